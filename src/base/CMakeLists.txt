@@ -1,0 +1,1 @@
+add_blockrelay_library(base fmt::fmt Boost::headers Threads::Threads)

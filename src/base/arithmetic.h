@@ -1,0 +1,12 @@
+// Integer arithmetic that the standard library lacks.
+#pragma once
+
+#include <cstddef>
+
+namespace blockrelay {
+
+constexpr std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,61 @@
+#include "base/parallel.h"
+
+#include <algorithm>
+#include <atomic>
+#include <latch>
+#include <thread>
+#include <utility>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+namespace blockrelay {
+namespace {
+
+constexpr std::size_t kBytesPerThread = 4 << 20;
+/// Memory bandwidth limits the parallel stages beyond this count.
+constexpr unsigned kMaxThreadCount = 8;
+
+/// Shared ownership lets a pool thread start after the caller has returned; it then finds no task.
+struct TaskGroup {
+  TaskGroup(std::size_t count, const std::function<void(std::size_t)>& function)
+      : task_count(count), run_task(function), unfinished(static_cast<std::ptrdiff_t>(count)) {}
+
+  void run_tasks() {
+    for (std::size_t index = next_index++; index < task_count; index = next_index++) {
+      try {
+        run_task(index);
+      } catch (...) {
+        if (!has_failed.exchange(true)) exception = std::current_exception();
+      }
+      unfinished.count_down();
+    }
+  }
+
+  const std::size_t task_count;
+  const std::function<void(std::size_t)>& run_task;
+  std::latch unfinished;
+  std::atomic<std::size_t> next_index = 0;
+  std::atomic<bool> has_failed = false;
+  std::exception_ptr exception;
+};
+
+}  // namespace
+
+void run_in_parallel(std::size_t task_count, std::size_t byte_count,
+                     const std::function<void(std::size_t)>& run_task) {
+  static const std::size_t core_count =
+      std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreadCount);
+  const auto group = std::make_shared<TaskGroup>(task_count, run_task);
+  const std::size_t thread_count =
+      std::min({core_count, task_count, 1 + byte_count / kBytesPerThread});
+  for (std::size_t index = 1; index < thread_count; ++index) {
+    static boost::asio::thread_pool pool(core_count - 1);
+    boost::asio::post(pool, [group] { group->run_tasks(); });
+  }
+  group->run_tasks();
+  group->unfinished.wait();
+  if (group->exception) std::rethrow_exception(std::exchange(group->exception, nullptr));
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,35 @@
+// The stream's view of a block that is being reconstructed.
+#pragma once
+
+#include "base/clock.h"
+#include "compact/stream_layout.h"
+
+namespace blockrelay {
+
+struct SymbolDemand {
+  enum class Phase {
+    kAwaitingManifest,  ///< More manifest symbols are required.
+    kMatching,          ///< The manifest is being decoded and matched with the pool.
+    kAwaitingBody,      ///< More body symbols are required.
+    kDecoding,          ///< The symbols suffice, or the block is complete.
+    kFailed,            ///< The symbols contradict the header, so only a fetch can make progress.
+  };
+  Phase phase = Phase::kAwaitingManifest;
+  /// The total number of distinct body symbols, including those added. Valid from kAwaitingBody
+  /// on. It can rise (redundant symbols) and fall (fetched transactions).
+  std::size_t required_body_count = 0;
+};
+
+/// Every call returns in microseconds; computation runs in jobs. Thread safety: event loop only.
+class SymbolSink {
+ public:
+  virtual ~SymbolSink() = default;
+  /// Precedes add_symbol. Called at most once.
+  virtual void start_stream(TimePoint now, const StreamLayout& layout) = 0;
+  /// symbol is authenticated and is not a duplicate. Body symbols may precede the manifest.
+  virtual void add_symbol(TimePoint now, StreamObject object, std::size_t symbol_index,
+                          const SharedBytes& symbol) = 0;
+  virtual SymbolDemand get_symbol_demand() const = 0;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,20 @@
+// The rateless stream: the default Propagation.
+#pragma once
+
+#include "relay/propagation.h"
+
+namespace blockrelay {
+
+class BatchCache;
+
+struct StreamConfig {
+  /// The code of the blocks that this node publishes. Receivers follow the announcement.
+  CodeKind code = CodeKind::kReedSolomon;
+  /// Optional. Simulated nodes share one cache, so that each batch is verified and stored once.
+  std::shared_ptr<BatchCache> batch_cache;
+};
+
+std::shared_ptr<BatchCache> create_batch_cache();
+PropagationFactory create_stream_factory(StreamConfig config);
+
+}  // namespace blockrelay

@@ -1,0 +1,108 @@
+// The sans-I/O interface between the protocol and a node's encrypted links.
+#pragma once
+
+#include <bitset>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+
+namespace blockrelay {
+
+/// The index of an established link, below kMaxLinkCount. The driver assigns the lowest unused
+/// index, so state that outlives a link must not be keyed by it.
+using LinkId = std::uint16_t;
+constexpr std::size_t kMaxLinkCount = 128;
+using LinkSet = std::bitset<kMaxLinkCount>;
+
+/// 1,280 B less the IPv6 (40), UDP (8) and DTLS record (37) overhead.
+constexpr std::size_t kMaxPacketBytes = 1'195;
+constexpr std::size_t kMaxDatagramBytes = 1'168;
+/// Callers split larger payloads, which bounds the reassembly memory of a link.
+constexpr std::size_t kMaxMessageBytes = 512 << 10;
+
+/// Messages are reliable, and ordered within a channel. kControl precedes all other traffic. kBulk
+/// yields to data datagrams but keeps a share of a contended uplink; links share it equally.
+enum class Channel : std::uint8_t { kControl, kBulk };
+
+/// kUrgent datagrams are small, and do not wait for data datagrams or for a link's congestion
+/// window. kData datagrams are requested only at the moment at which the pacer can send one.
+enum class DatagramClass : std::uint8_t { kUrgent, kData };
+
+/// An unreliable datagram that consists of head followed by tail.
+struct OutgoingDatagram {
+  LinkId link_id = 0;
+  /// Returned by handle_datagram_loss.
+  std::uint64_t tag = 0;
+  Bytes head;
+  SharedBytes tail;
+};
+
+/// The plaintext of one DTLS record: head followed by tail. The tail references the sender's
+/// payload, so that the simulator need not copy it.
+struct OutgoingPacket {
+  LinkId link_id = 0;
+  Bytes head;
+  SharedBytes tail;
+};
+
+struct LinkStatistics {
+  Duration min_rtt{};
+  Duration smoothed_rtt{};
+  /// Recent share of sent packets that were lost.
+  double loss_rate = 0;
+  TimePoint last_receive_time;
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t received_bytes = 0;
+  std::uint64_t lost_packet_count = 0;
+};
+
+/// The protocol's side. Spans are not retained. A callback may call send_message and the getters,
+/// but must not add or remove a link.
+class TransportListener {
+ public:
+  virtual ~TransportListener() = default;
+  virtual void handle_message(TimePoint now, LinkId link_id, ByteSpan message) = 0;
+  virtual void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) = 0;
+  /// The datagram was probably lost. The transport does not retransmit it.
+  virtual void handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag) = 0;
+  /// Fills the empty datagram for one of writable_links, or returns false.
+  virtual bool poll_datagram(TimePoint now, DatagramClass datagram_class,
+                             const LinkSet& writable_links, OutgoingDatagram& datagram) = 0;
+};
+
+/// After any input to the transport or to its listener, the driver calls poll_packet until it
+/// returns false, then sets a timer for get_next_deadline(). Precondition: now never decreases.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Called by the protocol.
+  virtual void set_listener(TransportListener& listener) = 0;
+  virtual void add_link(TimePoint now, LinkId link_id) = 0;
+  virtual void remove_link(LinkId link_id) = 0;
+  virtual void send_message(LinkId link_id, Channel channel, SharedBytes message) = 0;
+  /// Returns the unsent and unacknowledged bytes, from which callers derive backpressure.
+  virtual std::size_t get_queued_bytes(LinkId link_id, Channel channel) const = 0;
+  virtual const LinkStatistics& get_link_statistics(LinkId link_id) const = 0;
+  /// Returns the estimated capacity of the node's uplink in bytes per second.
+  virtual double get_uplink_rate() const = 0;
+
+  // Called by the driver.
+  /// arrival_time is the kernel's receive timestamp, at most now. An InputError, from the framing
+  /// or from the listener, means that the peer is faulty; the driver reports it to the engine.
+  virtual void handle_packet(TimePoint now, TimePoint arrival_time, LinkId link_id,
+                             ByteSpan packet) = 0;
+  /// Runs expired timers, then overwrites packet or returns false.
+  virtual bool poll_packet(TimePoint now, OutgoingPacket& packet) = 0;
+  virtual TimePoint get_next_deadline() const = 0;
+};
+
+struct TransportConfig {
+  /// Upper limit of the pacing rate in bytes per second.
+  std::optional<double> max_upload_rate;
+};
+
+std::unique_ptr<Transport> create_paced_transport(const TransportConfig& config);
+
+}  // namespace blockrelay
