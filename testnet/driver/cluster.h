@@ -1,0 +1,90 @@
+// The interface through which the scenario driver controls real or simulated nodes.
+#pragma once
+
+#include "testnet/report/observations.h"
+#include "testnet/scenario/workload.h"
+
+namespace blockrelay::testnet {
+
+enum class NodeBehavior { kCorrect, kCorruptSymbols, kWithhold };
+
+/// Applied in the order of the fields.
+struct PoolUpdate {
+  /// Removes every transaction of these blocks.
+  std::vector<WorkloadBlockPtr> removed_blocks;
+  /// Adds this transaction list, which no block contains. It may be empty.
+  SharedBytes unrelated_list;
+  /// Adds Workload::build_pool_list for each of these blocks.
+  std::vector<WorkloadBlockPtr> added_blocks;
+};
+
+struct PublishRequest {
+  WorkloadBlockPtr block;
+  BlockId parent_id{};
+  Bytes extra;
+};
+
+struct EventSubscription {
+  /// Empty to replay the log from its start.
+  std::string last_event_id;
+  /// Called once, before any event: 200, or 410 if last_event_id is not in the log.
+  std::function<void(const Reply&)> handle_reply;
+  /// read_time is when the harness read the event, which may precede this call.
+  std::function<void(TimePoint read_time, const NodeEvent&)> handle_event;
+};
+
+/// All methods and callbacks run on the thread of run_event_loop, and no callback runs inside the
+/// call that received it. Each request is answered exactly once: with status 0 if its node is
+/// killed first, and only after resume_node if its node is paused. The driver sends requests only
+/// to nodes that have started.
+class Cluster {
+ public:
+  template <typename Result>
+  using Callback = std::function<void(const Result&)>;
+  using Task = std::function<void()>;
+
+  virtual ~Cluster() = default;
+
+  virtual TimePoint get_time() const = 0;
+  /// A time in the past means as soon as possible.
+  virtual void schedule_task(TimePoint time, Task task) = 0;
+  /// Returns after stop_event_loop. Throws if the run itself fails, and passes on the exceptions
+  /// of callbacks.
+  virtual void run_event_loop() = 0;
+  virtual void stop_event_loop() = 0;
+
+  /// Starts or restarts a node with an empty pool and the behavior kCorrect. It dials its peers in
+  /// the plan's topology. handle_start runs once it answers requests, unless it is killed first.
+  virtual void start_node(NodeIndex node, Task handle_start) = 0;
+  /// Also ends the node's subscriptions. The node may be paused.
+  virtual void kill_node(NodeIndex node) = 0;
+  /// Deletes all data of a killed node except its keys and configuration.
+  virtual void wipe_node(NodeIndex node) = 0;
+  virtual void pause_node(NodeIndex node) = 0;
+  virtual void resume_node(NodeIndex node) = 0;
+  virtual void set_behavior(NodeIndex node, NodeBehavior behavior) = 0;
+  /// Returns how often the node has altered or withheld block data, across its restarts.
+  virtual std::uint64_t get_faulty_action_count(NodeIndex node) = 0;
+  /// The driver adds and removes partitions, and reads the counters.
+  virtual NetworkModel& get_network() = 0;
+
+  virtual void update_pool(NodeIndex node, PoolUpdate update, Callback<Reply> callback) = 0;
+  virtual void publish_block(NodeIndex node, PublishRequest request,
+                             Callback<PublishReply> callback) = 0;
+  /// Replays the node's event log and then follows it. A node may have several subscriptions.
+  virtual void subscribe_to_events(NodeIndex node, EventSubscription subscription) = 0;
+  /// Answers 200, or 404 or 503 if the block is not held.
+  virtual void read_block(NodeIndex node, const BlockId& block_id,
+                          Callback<ReadReply> callback) = 0;
+  /// Answers 200, or 503 with the reason.
+  virtual void probe_readiness(NodeIndex node, Callback<Reply> callback) = 0;
+  /// Answers with the number of established links, or 0 if the node is killed first.
+  virtual void count_peers(NodeIndex node, Callback<std::size_t> callback) = 0;
+  virtual void read_statistics(NodeIndex node, Callback<NodeStatistics> callback) = 0;
+
+  virtual ResourceUsage get_resource_usage() = 0;
+  /// Called once, after run_event_loop has returned.
+  virtual HostMeasurements measure_host() { return {}; }
+};
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,29 @@
+// Runs a scenario on a cluster of either mode, and reports the result.
+#pragma once
+
+#include "testnet/driver/cluster.h"
+#include "testnet/report/run_result.h"
+
+namespace blockrelay::testnet {
+
+struct RunOptions {
+  /// "processes" or "simulation".
+  std::string mode;
+  /// "rateless", "compact" or "full".
+  std::string protocol = "rateless";
+  /// "reed-solomon" or "random-linear".
+  std::string code = "reed-solomon";
+  /// Receives report.json, history.jsonl and blocks/. If it is empty, no file is written.
+  std::string output_directory;
+  /// Prints progress on stderr and the summary on stdout.
+  bool is_verbose = false;
+  /// Observation ends at the latest this long after the last publish call, restart or heal.
+  Duration observation_timeout = 15s;
+};
+
+/// Starts the nodes, fills pools, publishes, injects faults, reads every block back and checks the
+/// promises. No node of cluster has been started yet. Throws if the run itself fails.
+RunResult run_scenario(const Plan& plan, const Workload& workload, Cluster& cluster,
+                       const RunOptions& options);
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,120 @@
+// The sans-I/O link model of the emulator, the simulator and the transport's tests.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/clock.h"
+#include "testnet/network/random.h"
+
+namespace blockrelay::testnet {
+
+using NodeIndex = std::uint32_t;
+
+/// The IPv4 and UDP headers, which the model charges in addition to each payload.
+constexpr std::size_t kPacketHeaderBytes = 28;
+
+/// Converts Mbit/s to bytes per second, the unit of every rate below.
+constexpr double from_mbps(double mbps) { return mbps * 1e6 / 8; }
+
+struct AccessRates {
+  double uplink_rate = 0;
+  double downlink_rate = 0;
+};
+
+struct PathProperties {
+  Duration one_way_delay{};
+  double loss_rate = 0;
+};
+
+struct NetworkConfig {
+  std::uint64_t seed = 1;
+  std::vector<AccessRates> nodes;
+  /// Called on the first packet of each ordered pair, by the thread that calls send_packet.
+  std::function<PathProperties(NodeIndex source, NodeIndex destination)> get_path;
+  /// The drop-tail capacity of each uplink and downlink. An empty queue accepts any packet.
+  Duration queue_capacity = 100ms;
+  /// Mean number of consecutive packets that a path loses.
+  double loss_burst_length = 1;
+  /// Constant traffic that shares every uplink and downlink queue.
+  double background_rate = 0;
+  /// Upper limit of the uniform extra one-way delay.
+  Duration jitter{};
+  double duplication_rate = 0;
+};
+
+/// The times at which a packet reaches its destination's downlink queue.
+struct Transmission {
+  /// Absent if the packet was dropped.
+  std::optional<TimePoint> arrival_time;
+  std::optional<TimePoint> duplicate_arrival_time;
+};
+
+/// Which packets a partition drops, seen from its selected nodes.
+enum class PartitionDirection { kBoth, kOutbound, kInbound };
+using PartitionId = unsigned;
+
+/// Byte counts include kPacketHeaderBytes.
+struct TrafficCounters {
+  std::uint64_t sent_packet_count = 0;
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t delivered_bytes = 0;
+  std::uint64_t uplink_drop_count = 0;
+  std::uint64_t downlink_drop_count = 0;
+  std::uint64_t path_loss_count = 0;
+  /// Sum over the packets that an uplink accepted of their time behind other traffic.
+  Duration uplink_queue_time{};
+};
+
+/// A packet passes its source's uplink queue, a path and its destination's downlink queue. Call
+/// send_packet when it leaves the source, and receive_packet at each arrival time.
+///
+/// Thread safety: calls may be concurrent if each node is the source of send_packet on one thread
+/// at most, and the destination of receive_packet on one thread at most. One further thread may
+/// call the other methods.
+class NetworkModel {
+ public:
+  static constexpr unsigned kMaxPartitionCount = 64;
+
+  explicit NetworkModel(NetworkConfig config);
+  ~NetworkModel();
+
+  Transmission send_packet(TimePoint now, NodeIndex source, NodeIndex destination,
+                           std::size_t payload_bytes);
+  /// Returns the time at which destination has the whole packet, or std::nullopt for a drop. The
+  /// results for one destination never decrease.
+  std::optional<TimePoint> receive_packet(TimePoint arrival_time, NodeIndex source,
+                                          NodeIndex destination, std::size_t payload_bytes);
+
+  /// Applies to later packets; queued packets keep their departure times.
+  void set_uplink_rate(NodeIndex node, double rate);
+  /// Drops packets between nodes and all other nodes, including packets in flight. Throws
+  /// std::length_error if kMaxPartitionCount partitions are active.
+  PartitionId add_partition(std::span<const NodeIndex> nodes,
+                            PartitionDirection direction = PartitionDirection::kBoth);
+  void remove_partition(PartitionId partition_id);
+
+  /// Returns what node has sent and what has been delivered to it.
+  TrafficCounters get_node_counters(NodeIndex node) const;
+  TrafficCounters get_total_counters() const;
+
+ private:
+  struct Node;
+  struct Path;
+
+  Path& get_path_state(NodeIndex source, NodeIndex destination);
+  bool is_partitioned(NodeIndex source, NodeIndex destination) const;
+
+  NetworkConfig config_;
+  std::vector<Node> nodes_;
+  /// Bit i of each mask belongs to the partition with ID i.
+  std::vector<std::atomic<std::uint64_t>> membership_masks_;
+  std::atomic<std::uint64_t> outbound_mask_ = 0;
+  std::atomic<std::uint64_t> inbound_mask_ = 0;
+};
+
+}  // namespace blockrelay::testnet

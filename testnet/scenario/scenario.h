@@ -1,0 +1,109 @@
+// The contents of a scenario file. docs/testnet.md describes each key.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "testnet/network/network_model.h"
+
+namespace blockrelay::testnet {
+
+/// The bounds of a uniform distribution, both inclusive.
+template <typename Value>
+struct Range {
+  Value minimum{};
+  Value maximum{};
+  bool operator==(const Range&) const = default;
+};
+
+enum class RttModel { kUniform, kRegions };
+enum class TransactionSizes { kLognormal, kFixed, kPareto };
+enum class ProducerSelection { kZipf, kUniform, kSlowestUplink };
+enum class FaultSelection { kRandom, kProducerPeers, kFastestUplink, kProducer };
+enum class FaultKind { kKill, kWipe, kPause, kPartition, kCorruptSymbols, kWithhold };
+
+constexpr std::array<std::string_view, 6> kFaultKindNames = {
+    "kill", "wipe", "pause", "partition", "corrupt_symbols", "withhold"};
+
+constexpr std::string_view get_fault_name(FaultKind kind) {
+  return kFaultKindNames[static_cast<std::size_t>(kind)];
+}
+
+/// Rates are unscaled.
+struct NetworkSettings {
+  std::size_t node_count = 32;
+  Range<std::size_t> peer_count{8, 12};
+  Range<double> uplink_mbps{50, 200};
+  double downlink_factor = 4;
+  double queue_ms = 100;
+  Range<double> rtt_ms{20, 250};
+  RttModel rtt_model = RttModel::kUniform;
+  std::size_t region_count = 6;
+  Range<double> loss_percent{0, 0};
+  double loss_burst_length = 1;
+  double background_mbps = 0;
+  double jitter_ms = 0;
+  std::size_t scale = 1;
+  double duplication_percent = 0;
+  bool operator==(const NetworkSettings&) const = default;
+};
+
+/// Sizes and rates are unscaled.
+struct WorkloadSettings {
+  std::size_t block_count = 5;
+  double block_interval_s = 5;
+  std::vector<double> block_intervals_s;
+  std::size_t block_bytes = 32'000'000;
+  std::size_t transaction_count = 150'000;
+  TransactionSizes transaction_sizes = TransactionSizes::kLognormal;
+  std::string transactions_file;
+  Range<double> miss_percent{5, 5};
+  double shared_miss_fraction = 0.5;
+  double private_fraction = 0.5;
+  double cold_node_percent = 0;
+  double pool_extra_factor = 1;
+  double pool_insertions_per_s = 0;
+  std::size_t producer_count = 8;
+  ProducerSelection producer_selection = ProducerSelection::kZipf;
+  bool operator==(const WorkloadSettings&) const = default;
+};
+
+struct ForkSettings {
+  std::size_t block = 1;
+  std::size_t competitor_count = 2;
+  double offset_ms = 0;
+  double overlap_percent = 90;
+  bool across_partition = false;
+  bool operator==(const ForkSettings&) const = default;
+};
+
+struct FaultSettings {
+  FaultKind kind = FaultKind::kKill;
+  double node_percent = 10;
+  FaultSelection selection = FaultSelection::kRandom;
+  std::size_t block = 1;
+  double offset_ms = 150;
+  std::optional<double> duration_s;
+  PartitionDirection direction = PartitionDirection::kBoth;
+  bool operator==(const FaultSettings&) const = default;
+};
+
+struct Scenario {
+  std::uint64_t seed = 1;
+  NetworkSettings network;
+  WorkloadSettings workload;
+  std::vector<ForkSettings> forks;
+  std::vector<FaultSettings> faults;
+  bool operator==(const Scenario&) const = default;
+};
+
+/// Each override is KEY=VALUE, such as "network.node_count=200" or "fault.0.kind=pause". An unknown
+/// key or an invalid value throws an InputError that names the file, the line and the key.
+Scenario load_scenario(const std::string& path, const std::vector<std::string>& overrides = {});
+/// The same for the contents of the file at path.
+Scenario parse_scenario(std::string_view text, const std::string& path,
+                        const std::vector<std::string>& overrides = {});
+
+}  // namespace blockrelay::testnet

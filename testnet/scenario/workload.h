@@ -1,0 +1,70 @@
+// The transactions of blocks and pools, as pure functions of a plan.
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "base/bytes.h"
+#include "testnet/scenario/plan.h"
+
+namespace blockrelay::testnet {
+
+/// A transaction list with the position of each transaction.
+struct IndexedTransactions {
+  Bytes list;
+  /// The offset of each transaction's length prefix, followed by the size of list.
+  std::vector<std::uint32_t> offsets{0};
+
+  std::size_t get_count() const { return offsets.size() - 1; }
+  /// Returns the length prefix and the transaction.
+  ByteSpan get_entry(std::size_t index) const {
+    return {list.data() + offsets[index], list.data() + offsets[index + 1]};
+  }
+  ByteSpan get_transaction(std::size_t index) const {
+    return get_entry(index).subspan(sizeof(std::uint32_t));
+  }
+};
+
+struct WorkloadBlock : IndexedTransactions {
+  BlockOrdinal ordinal = 0;
+  /// One random value per transaction, from which its misses follow. A transaction has the same
+  /// key in every competitor that contains it.
+  std::vector<std::uint64_t> keys;
+};
+
+using WorkloadBlockPtr = std::shared_ptr<const WorkloadBlock>;
+
+/// Thread safety: all methods may be called concurrently.
+class Workload {
+ public:
+  /// plan must outlive this object. Throws InputError if transactions_file is invalid.
+  explicit Workload(const Plan& plan);
+
+  /// Generates the block, unless a caller still holds an earlier result.
+  WorkloadBlockPtr get_block(BlockOrdinal ordinal) const;
+
+  /// Returns, in ascending order, the transactions that node's filled pool lacks. Costs one integer
+  /// hash per transaction.
+  std::vector<std::uint32_t> get_missing_indexes(const WorkloadBlock& block, NodeIndex node) const;
+  /// Returns all other transactions as a list, in an order that is random for each node.
+  Bytes build_pool_list(const WorkloadBlock& block, NodeIndex node) const;
+
+  /// Returns the list of pool_extra_factor: transactions that every pool has and no block contains.
+  Bytes build_unrelated_list() const;
+  /// Returns a list of further unrelated transactions, which differ for each batch_index.
+  Bytes build_insertion_list(std::size_t batch_index, std::size_t transaction_count) const;
+
+ private:
+  WorkloadBlock generate_block(BlockOrdinal ordinal) const;
+  Bytes build_random_list(std::uint64_t seed, std::size_t transaction_count) const;
+
+  const Plan& plan_;
+  /// The scaled contents of transactions_file, if the scenario has one.
+  std::optional<IndexedTransactions> file_transactions_;
+  std::size_t transaction_count_ = 0;
+  std::size_t block_bytes_ = 0;
+  mutable std::mutex mutex_;
+  mutable std::vector<std::weak_ptr<const WorkloadBlock>> cached_blocks_;
+};
+
+}  // namespace blockrelay::testnet
