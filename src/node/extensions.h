@@ -1,0 +1,17 @@
+// The parts of a node that another program, such as the testnet's, may replace.
+#pragma once
+
+#include "relay/propagation.h"
+
+namespace blockrelay {
+
+/// Each function is optional, and is called once while the node starts. The objects that they
+/// return are used by the network thread only.
+struct NodeExtensions {
+  /// Replaces the rateless stream.
+  PropagationFactory create_propagation;
+  /// Receives the paced transport and returns the transport that the node uses.
+  std::function<std::unique_ptr<Transport>(std::unique_ptr<Transport>)> decorate_transport;
+};
+
+}  // namespace blockrelay
