@@ -15,6 +15,7 @@ constexpr std::size_t kMaxBlockBytes = 512 << 20;
 constexpr std::size_t kMaxExtraBytes = 512;
 /// Each transaction of a transaction list follows its length.
 constexpr std::size_t kLengthPrefixBytes = 4;
+constexpr std::size_t kMaxListBytes = kMaxBlockBytes + kLengthPrefixBytes * kMaxTransactionCount;
 
 struct Header {
   Hash chain_id{};
@@ -50,5 +51,7 @@ void write_signed_header(WireWriter& writer, const SignedHeader& signed_header);
 /// Computes block_id, and throws InputError if the version or a limit is violated. Does not check
 /// the chain, the producer or the signature.
 SignedHeader read_signed_header(WireReader& reader);
+/// Like read_signed_header, for a header that is exactly header_bytes.
+SignedHeader parse_signed_header(ByteSpan header_bytes, const Signature& signature);
 
 }  // namespace blockrelay

@@ -1,0 +1,1 @@
+add_blockrelay_library(block blockrelay_base blockrelay_crypto)

@@ -1,0 +1,163 @@
+#include "block/body_builder.h"
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include <fmt/core.h>
+
+#include "base/parallel.h"
+#include "block/merkle.h"
+#include "block/transaction_list.h"
+
+namespace blockrelay {
+namespace {
+
+/// A shorter list is hashed in under a millisecond, so it is not worth a thread.
+constexpr std::size_t kMinBackgroundHashBytes = 1 << 20;
+/// run_in_parallel sizes its thread count for memory-bound work, and hashing is this much slower.
+constexpr std::size_t kHashCostFactor = 8;
+constexpr std::size_t kStopHashing = SIZE_MAX;
+
+/// Hashes the chunks that offsets covers and body.chunk_roots does not. Does not use body.offsets,
+/// which the builder's caller extends concurrently.
+void hash_new_chunks(BlockBody& body, std::span<const std::uint32_t> offsets) {
+  const std::size_t transaction_count = offsets.size() - 1;
+  const std::size_t first_chunk_index = body.chunk_roots.size();
+  const std::size_t byte_count = offsets.back() - offsets[body.transaction_ids.size()];
+  body.transaction_ids.resize(transaction_count);
+  body.chunk_roots.resize(get_chunk_count(transaction_count));
+  const auto run_task = [&](std::size_t task_index) {
+    const std::size_t chunk_index = first_chunk_index + task_index;
+    const std::size_t first_index = chunk_index * kChunkTransactionCount;
+    const std::size_t count = get_chunk_transaction_count(transaction_count, chunk_index);
+    body.chunk_roots[chunk_index] =
+        hash_chunk(body.buffer.get_span(), offsets.subspan(first_index, count + 1),
+                   std::span(body.transaction_ids).subspan(first_index, count));
+  };
+  run_in_parallel(body.chunk_roots.size() - first_chunk_index, kHashCostFactor * byte_count,
+                  run_task);
+}
+
+template <typename Value>
+void check_committed_field(std::string_view field_name, const Value& header_value,
+                           const Value& body_value) {
+  if (header_value == body_value) return;
+  throw InputError(fmt::format("the header has {}={}, but the transaction list has {}", field_name,
+                               header_value, body_value));
+}
+
+}  // namespace
+
+/// While hash_thread runs, it owns body.transaction_ids and body.chunk_roots.
+struct BlockBodyBuilder::State {
+  ~State() { stop_hash_thread(); }
+
+  void set_ready_count(std::size_t transaction_count) {
+    const std::lock_guard lock(mutex);
+    ready_count = transaction_count;
+    ready_count_changed.notify_one();
+  }
+
+  std::size_t wait_for_ready_count() {
+    std::unique_lock lock(mutex);
+    ready_count_changed.wait(lock, [&] { return ready_count > body.transaction_ids.size(); });
+    return ready_count;
+  }
+
+  void hash_until_stopped(const std::uint32_t* offsets) {
+    for (std::size_t count; (count = wait_for_ready_count()) != kStopHashing;) {
+      hash_new_chunks(body, {offsets, count + 1});
+    }
+  }
+
+  void stop_hash_thread() {
+    if (!hash_thread.joinable()) return;
+    set_ready_count(kStopHashing);
+    hash_thread.join();
+  }
+
+  ByteSpan get_committed_bytes() const { return body.buffer.get_span().first(list_bytes); }
+
+  BlockBody body;
+  std::size_t list_bytes = 0;
+  /// The number of transactions in complete chunks, or kStopHashing.
+  std::size_t ready_count = 0;
+  std::mutex mutex;
+  std::condition_variable ready_count_changed;
+  std::thread hash_thread;
+};
+
+BlockBodyBuilder::BlockBodyBuilder(std::size_t max_list_bytes) : state_(std::make_unique<State>()) {
+  BlockBody& body = state_->body;
+  body.buffer = PageBuffer(check_range("list_bytes", max_list_bytes, 0, kMaxListBytes));
+  // The hash thread reads the offsets, so they must never be reallocated.
+  const std::size_t max_transaction_count =
+      std::min(kMaxTransactionCount, max_list_bytes / (kLengthPrefixBytes + 1));
+  body.offsets.reserve(max_transaction_count + 1);
+  body.transaction_ids.reserve(max_transaction_count);
+}
+
+BlockBodyBuilder::BlockBodyBuilder(BlockBodyBuilder&&) noexcept = default;
+BlockBodyBuilder& BlockBodyBuilder::operator=(BlockBodyBuilder&&) noexcept = default;
+BlockBodyBuilder::~BlockBodyBuilder() = default;
+
+MutableByteSpan BlockBodyBuilder::get_writable_bytes() {
+  return state_->body.buffer.get_span().subspan(state_->list_bytes);
+}
+
+void BlockBodyBuilder::commit_bytes(std::size_t byte_count) {
+  State& state = *state_;
+  state.list_bytes += byte_count;
+  extend_transaction_offsets(state.get_committed_bytes(), state.body.offsets);
+  if (state.list_bytes < kMinBackgroundHashBytes) return;
+  const std::size_t transaction_count = state.body.get_transaction_count();
+  state.set_ready_count(transaction_count - transaction_count % kChunkTransactionCount);
+  if (!state.hash_thread.joinable()) {
+    state.hash_thread = std::thread(&State::hash_until_stopped, &state, state.body.offsets.data());
+  }
+}
+
+void BlockBodyBuilder::append_bytes(ByteSpan bytes) {
+  check_range("list_bytes", state_->list_bytes + bytes.size(), 0, state_->body.buffer.size());
+  std::copy(bytes.begin(), bytes.end(), get_writable_bytes().begin());
+  commit_bytes(bytes.size());
+}
+
+BlockBody BlockBodyBuilder::finish() {
+  state_->stop_hash_thread();
+  BlockBody& body = state_->body;
+  check_list_complete(state_->get_committed_bytes(), body.offsets);
+  hash_new_chunks(body, body.offsets);
+  return std::move(body);
+}
+
+BlockBody build_block_body(ByteSpan list) {
+  PageBuffer buffer(check_range("list_bytes", list.size(), 0, kMaxListBytes));
+  std::copy(list.begin(), list.end(), buffer.data());
+  return build_block_body(std::move(buffer), list.size());
+}
+
+BlockBody build_block_body(PageBuffer buffer, std::size_t list_bytes) {
+  BlockBody body{.buffer = std::move(buffer)};
+  body.offsets = parse_transaction_offsets(body.buffer.get_span().first(list_bytes));
+  hash_new_chunks(body, body.offsets);
+  return body;
+}
+
+void set_header_commitment(Header& header, const BlockBody& body) {
+  header.transaction_count = static_cast<std::uint32_t>(body.get_transaction_count());
+  header.transaction_bytes = body.offsets.back() - kLengthPrefixBytes * header.transaction_count;
+  header.transaction_root = compute_merkle_root(body.chunk_roots);
+}
+
+void check_body_matches_header(const BlockBody& body, const Header& header) {
+  Header actual;
+  set_header_commitment(actual, body);
+  check_committed_field("transaction_count", header.transaction_count, actual.transaction_count);
+  check_committed_field("transaction_bytes", header.transaction_bytes, actual.transaction_bytes);
+  check_committed_field("transaction_root", to_hex(header.transaction_root),
+                        to_hex(actual.transaction_root));
+}
+
+}  // namespace blockrelay

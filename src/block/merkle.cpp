@@ -1,0 +1,60 @@
+#include "block/merkle.h"
+
+#include "base/parallel.h"
+
+namespace blockrelay {
+namespace {
+
+constexpr std::uint8_t kLeafPrefix = 0;
+constexpr std::uint8_t kInteriorPrefix = 1;
+
+}  // namespace
+
+Hash compute_transaction_id(ByteSpan transaction) {
+  return compute_sha256({ByteSpan(&kLeafPrefix, 1), transaction});
+}
+
+void compute_transaction_ids(std::span<const ByteSpan> transactions, std::span<Hash> ids) {
+  compute_sha256_batch(kLeafPrefix, transactions, ids);
+}
+
+Hash compute_merkle_root(std::span<const Hash> nodes) {
+  if (nodes.empty()) return compute_sha256({});
+  if (nodes.size() > kChunkTransactionCount) return compute_merkle_root(compute_chunk_roots(nodes));
+  std::array<Hash, kChunkTransactionCount / 2> parents;
+  while (nodes.size() > 1) {
+    const std::size_t pair_count = nodes.size() / 2;
+    compute_sha256_pairs(kInteriorPrefix, nodes.first(2 * pair_count),
+                         std::span(parents).first(pair_count));
+    if (nodes.size() % 2 == 1) parents[pair_count] = nodes.back();
+    nodes = std::span(parents).first(nodes.size() - pair_count);
+  }
+  return nodes.front();
+}
+
+std::vector<Hash> compute_chunk_roots(std::span<const Hash> transaction_ids) {
+  std::vector<Hash> chunk_roots(get_chunk_count(transaction_ids.size()));
+  run_in_parallel(chunk_roots.size(), transaction_ids.size_bytes(), [&](std::size_t chunk_index) {
+    chunk_roots[chunk_index] = compute_merkle_root(
+        transaction_ids.subspan(chunk_index * kChunkTransactionCount,
+                                get_chunk_transaction_count(transaction_ids.size(), chunk_index)));
+  });
+  return chunk_roots;
+}
+
+bool verify_chunk_roots(const Header& header, std::span<const Hash> chunk_roots) {
+  return chunk_roots.size() == get_chunk_count(header.transaction_count) &&
+         compute_merkle_root(chunk_roots) == header.transaction_root;
+}
+
+Hash hash_chunk(ByteSpan list, std::span<const std::uint32_t> offsets, std::span<Hash> ids) {
+  std::array<ByteSpan, kChunkTransactionCount> transactions;
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    transactions[index] =
+        list.first(offsets[index + 1]).subspan(offsets[index] + kLengthPrefixBytes);
+  }
+  compute_transaction_ids(std::span(transactions).first(ids.size()), ids);
+  return compute_merkle_root(ids);
+}
+
+}  // namespace blockrelay

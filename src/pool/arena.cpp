@@ -1,0 +1,40 @@
+#include "pool/arena.h"
+
+namespace blockrelay {
+
+PoolArena::PoolArena(std::size_t capacity_bytes)
+    : buffer_(capacity_bytes),
+      boundary_buffer_((capacity_bytes / (sizeof(Hash) + 1) + 1) * sizeof(std::uint32_t)),
+      boundaries_(boundary_buffer_.get_span<std::uint32_t>()) {
+  boundaries_[0] = static_cast<std::uint32_t>(capacity_bytes);
+}
+
+std::uint32_t PoolArena::append_entry(const Hash& id, ByteSpan transaction) {
+  const std::uint32_t index = get_entry_count();
+  boundaries_[index + 1] = boundaries_[index] - static_cast<std::uint32_t>(transaction.size());
+  std::copy(transaction.begin(), transaction.end(), buffer_.data() + boundaries_[index + 1]);
+  buffer_.get_span<Hash>()[index] = id;
+  is_live_.push_back(true);
+  live_bytes_ += get_entry_bytes(transaction);
+  entry_count_.store(index + 1, std::memory_order_release);
+  return index;
+}
+
+void PoolArena::remove_entry(std::uint32_t index) {
+  is_live_[index] = false;
+  live_bytes_ -= get_entry_bytes(get_transaction(index));
+}
+
+std::uint32_t PoolArena::find_oldest_live_entry() {
+  while (!is_live_[oldest_index_]) ++oldest_index_;
+  return oldest_index_;
+}
+
+PoolSegment PoolArena::get_segment() const {
+  return {.owner = shared_from_this(),
+          .ids = buffer_.get_span<Hash>().first(get_entry_count()),
+          .boundaries = boundaries_.data(),
+          .data = buffer_.data()};
+}
+
+}  // namespace blockrelay

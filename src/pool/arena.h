@@ -1,0 +1,52 @@
+// The pool's unit of allocation.
+#pragma once
+
+#include <atomic>
+
+#include "pool/pool_snapshot.h"
+
+namespace blockrelay {
+
+/// Append-only storage of fixed capacity. IDs grow upward from the start of one buffer and
+/// transactions downward from its end, so that any mix of sizes fills it.
+/// Thread safety: get_segment may run concurrently with one thread that calls anything.
+class PoolArena : public std::enable_shared_from_this<PoolArena> {
+ public:
+  static std::size_t get_entry_bytes(ByteSpan transaction) {
+    return sizeof(Hash) + transaction.size();
+  }
+
+  explicit PoolArena(std::size_t capacity_bytes);
+
+  /// Returns the entry's index. Precondition: get_entry_bytes(transaction) <= get_free_bytes().
+  std::uint32_t append_entry(const Hash& id, ByteSpan transaction);
+  /// Marks a live entry as removed. Its bytes remain readable.
+  void remove_entry(std::uint32_t index);
+  /// Precondition: get_live_bytes() > 0.
+  std::uint32_t find_oldest_live_entry();
+
+  PoolSegment get_segment() const;
+  const Hash& get_id(std::uint32_t index) const { return buffer_.get_span<Hash>()[index]; }
+  ByteSpan get_transaction(std::uint32_t index) const {
+    return {buffer_.data() + boundaries_[index + 1], buffer_.data() + boundaries_[index]};
+  }
+  bool is_live(std::uint32_t index) const { return is_live_[index]; }
+  std::uint32_t get_entry_count() const { return entry_count_.load(std::memory_order_acquire); }
+  std::size_t get_capacity_bytes() const { return buffer_.size(); }
+  std::size_t get_live_bytes() const { return live_bytes_; }
+  std::size_t get_free_bytes() const {
+    return boundaries_[get_entry_count()] - get_entry_count() * sizeof(Hash);
+  }
+
+ private:
+  PageBuffer buffer_;
+  /// Sized for one-byte transactions; only the used part becomes resident.
+  PageBuffer boundary_buffer_;
+  std::span<std::uint32_t> boundaries_;
+  std::atomic<std::uint32_t> entry_count_ = 0;
+  std::vector<bool> is_live_;
+  std::uint32_t oldest_index_ = 0;
+  std::size_t live_bytes_ = 0;
+};
+
+}  // namespace blockrelay

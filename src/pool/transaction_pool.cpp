@@ -1,0 +1,242 @@
+#include "pool/transaction_pool.h"
+
+#include <mutex>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "block/merkle.h"
+#include "block/transaction_list.h"
+#include "pool/arena.h"
+
+namespace blockrelay {
+namespace {
+
+constexpr std::size_t kMinArenaBytes = 64 << 10;
+/// One huge page.
+constexpr std::size_t kMaxArenaBytes = 2 << 20;
+
+/// Stores the hash code, so that growing the table reads no ID. Compaction moves the entry.
+struct IndexEntry {
+  mutable PoolArena* arena;
+  mutable std::uint32_t index;
+  std::uint32_t hash_code;
+
+  const Hash& get_id() const { return arena->get_id(index); }
+};
+
+struct IndexKey {
+  const Hash& id;
+  std::uint32_t hash_code;
+
+  const Hash& get_id() const { return id; }
+};
+
+struct IndexHash {
+  using is_transparent = void;
+  std::size_t operator()(const auto& key) const { return key.hash_code; }
+};
+
+struct IndexEqual {
+  using is_transparent = void;
+  bool operator()(const auto& left, const auto& right) const {
+    return left.hash_code == right.hash_code && left.get_id() == right.get_id();
+  }
+};
+
+}  // namespace
+
+class TransactionPool::State {
+ public:
+  explicit State(std::size_t max_bytes) : max_bytes_(max_bytes) {
+    fill_random_bytes({reinterpret_cast<std::uint8_t*>(&hash_multiplier_), sizeof(std::uint64_t)});
+    hash_multiplier_ |= 1;
+  }
+
+  PoolAddResult add_transactions(std::span<const ByteSpan> transactions,
+                                 std::span<const Hash> ids) {
+    const std::lock_guard lock(writer_mutex_);
+    PoolAddResult result;
+    for (std::size_t index = 0; index < ids.size(); ++index) {
+      const IndexKey key = make_key(ids[index]);
+      if (index_.contains(key)) {
+        ++result.duplicate_count;
+      } else {
+        ++result.added_count;
+        result.evicted_count += insert_entry(key, transactions[index]);
+      }
+    }
+    finish_update();
+    return result;
+  }
+
+  std::size_t remove_transactions(std::span<const Hash> ids) {
+    const std::lock_guard lock(writer_mutex_);
+    const std::size_t previous_count = index_.size();
+    for (const Hash& id : ids) remove_entry(id);
+    finish_update();
+    return previous_count - index_.size();
+  }
+
+  PoolSnapshot get_snapshot() {
+    const std::lock_guard lock(arena_list_mutex_);
+    PoolSnapshot snapshot;
+    snapshot.reserve(arenas_.size());
+    for (const auto& arena : arenas_) snapshot.push_back(arena->get_segment());
+    return snapshot;
+  }
+
+  /// The values after the last completed update.
+  std::atomic<std::size_t> reported_count = 0, reported_used_bytes = 0,
+                           reported_allocated_bytes = 0;
+
+ private:
+  /// Multiply-shift hashing with a secret multiplier, because anyone can choose transactions whose
+  /// IDs share a prefix.
+  IndexKey make_key(const Hash& id) const {
+    const auto prefix = WireReader(id).read_integer<std::uint64_t>("id");
+    return {id, static_cast<std::uint32_t>(prefix * hash_multiplier_ >> 32)};
+  }
+
+  std::size_t get_used_bytes() const {
+    return live_bytes_ + index_.size() * (kPoolEntryOverheadBytes - sizeof(Hash));
+  }
+
+  /// Arenas grow with the pool, so that a small pool stays small.
+  std::size_t get_arena_capacity() const {
+    return std::bit_floor(
+        std::clamp(std::min(live_bytes_ / 4, max_bytes_ / 64), kMinArenaBytes, kMaxArenaBytes));
+  }
+
+  /// Returns the number of evictions.
+  std::size_t insert_entry(const IndexKey& key, ByteSpan transaction) {
+    const std::size_t charged_bytes = transaction.size() + kPoolEntryOverheadBytes;
+    if (charged_bytes > max_bytes_) return 1;
+    std::size_t evicted_count = 0;
+    for (; get_used_bytes() + charged_bytes > max_bytes_; ++evicted_count) {
+      PoolArena& oldest = *arenas_.front();
+      remove_entry(oldest.get_id(oldest.find_oldest_live_entry()));
+    }
+    const std::size_t entry_bytes = PoolArena::get_entry_bytes(transaction);
+    if (arenas_.empty() || arenas_.back()->get_free_bytes() < entry_bytes) {
+      replace_arenas(arenas_.size(), 0,
+                     std::make_shared<PoolArena>(std::max(entry_bytes, get_arena_capacity())));
+    }
+    PoolArena& arena = *arenas_.back();
+    index_.insert(IndexEntry{&arena, arena.append_entry(key.id, transaction), key.hash_code});
+    live_bytes_ += entry_bytes;
+    return evicted_count;
+  }
+
+  void remove_entry(const Hash& id) {
+    const auto iterator = index_.find(make_key(id));
+    if (iterator == index_.end()) return;
+    const IndexEntry entry = *iterator;
+    index_.erase(iterator);
+    entry.arena->remove_entry(entry.index);
+    live_bytes_ -= PoolArena::get_entry_bytes(entry.arena->get_transaction(entry.index));
+    if (entry.arena->get_live_bytes() > 0) return;
+    std::size_t arena_index = 0;
+    while (arenas_[arena_index].get() != entry.arena) ++arena_index;
+    replace_arenas(arena_index, 1, nullptr);
+  }
+
+  /// Replaces arena_count arenas from first_index with replacement, which may be null.
+  void replace_arenas(std::size_t first_index, std::size_t arena_count,
+                      std::shared_ptr<PoolArena> replacement) {
+    const auto first = arenas_.begin() + first_index;
+    // These references defer unmapping until the lock is released.
+    const std::vector<std::shared_ptr<PoolArena>> replaced(first, first + arena_count);
+    for (const auto& arena : replaced) capacity_bytes_ -= arena->get_capacity_bytes();
+    const std::lock_guard lock(arena_list_mutex_);
+    const auto position = arenas_.erase(first, first + arena_count);
+    if (!replacement) return;
+    capacity_bytes_ += replacement->get_capacity_bytes();
+    arenas_.insert(position, std::move(replacement));
+  }
+
+  /// Copies the live entries of consecutive arenas, live_bytes in total, into one new arena.
+  void merge_arenas(std::size_t first_index, std::size_t arena_count, std::size_t live_bytes) {
+    auto merged = std::make_shared<PoolArena>(live_bytes);
+    for (const auto& arena : std::span(arenas_).subspan(first_index, arena_count)) {
+      for (std::uint32_t index = 0; index < arena->get_entry_count(); ++index) {
+        if (!arena->is_live(index)) continue;
+        const IndexEntry& entry = *index_.find(make_key(arena->get_id(index)));
+        entry.index = merged->append_entry(arena->get_id(index), arena->get_transaction(index));
+        entry.arena = merged.get();
+      }
+    }
+    replace_arenas(first_index, arena_count, std::move(merged));
+  }
+
+  /// Merges small neighbours, and rewrites the arenas whose ratio of garbage to live bytes exceeds
+  /// max_garbage_ratio. Preserves the order of entries.
+  void compact_arenas(double max_garbage_ratio) {
+    for (std::size_t first = 0; first < arenas_.size(); ++first) {
+      std::size_t live_bytes = arenas_[first]->get_live_bytes();
+      std::size_t end = first + 1;
+      while (end < arenas_.size() &&
+             live_bytes + arenas_[end]->get_live_bytes() <= get_arena_capacity()) {
+        live_bytes += arenas_[end++]->get_live_bytes();
+      }
+      if (end > first + 1 ||
+          arenas_[first]->get_capacity_bytes() > (1 + max_garbage_ratio) * live_bytes) {
+        merge_arenas(first, end - first, live_bytes);
+      }
+    }
+  }
+
+  void finish_update() {
+    const std::size_t garbage_bytes =
+        capacity_bytes_ - live_bytes_ - (arenas_.empty() ? 0 : arenas_.back()->get_free_bytes());
+    if (garbage_bytes > std::max(std::min(live_bytes_ / 2, max_bytes_ / 16), 2 * kMinArenaBytes)) {
+      // Frees at least half of the garbage, which amortizes the copying.
+      compact_arenas(0.5 * garbage_bytes / live_bytes_);
+    }
+    if (index_.size() < index_.bucket_count() / 8) index_.rehash(0);
+    reported_count = index_.size();
+    reported_used_bytes = get_used_bytes();
+    reported_allocated_bytes = capacity_bytes_ + index_.bucket_count() * (sizeof(IndexEntry) + 1);
+  }
+
+  const std::size_t max_bytes_;
+  std::uint64_t hash_multiplier_ = 0;
+  /// Guards the members below. Changing arenas_ takes both mutexes, and reading it takes either.
+  std::mutex writer_mutex_;
+  std::mutex arena_list_mutex_;
+  /// Oldest first. Each has a live entry.
+  std::vector<std::shared_ptr<PoolArena>> arenas_;
+  boost::unordered_flat_set<IndexEntry, IndexHash, IndexEqual> index_;
+  /// Sums over arenas_.
+  std::size_t live_bytes_ = 0;
+  std::size_t capacity_bytes_ = 0;
+};
+
+TransactionPool::TransactionPool(std::size_t max_bytes)
+    : state_(std::make_unique<State>(max_bytes)) {}
+
+TransactionPool::~TransactionPool() = default;
+
+PoolAddResult TransactionPool::add_transactions(ByteSpan list) {
+  const std::vector<ByteSpan> transactions = parse_transaction_list(list);
+  std::vector<Hash> ids(transactions.size());
+  compute_transaction_ids(transactions, ids);
+  return add_hashed_transactions(transactions, ids);
+}
+
+PoolAddResult TransactionPool::add_hashed_transactions(std::span<const ByteSpan> transactions,
+                                                       std::span<const Hash> ids) {
+  return state_->add_transactions(transactions, ids);
+}
+
+std::size_t TransactionPool::remove_transactions(std::span<const Hash> ids) {
+  return state_->remove_transactions(ids);
+}
+
+PoolSnapshot TransactionPool::get_snapshot() const { return state_->get_snapshot(); }
+std::size_t TransactionPool::get_transaction_count() const { return state_->reported_count; }
+std::size_t TransactionPool::get_used_bytes() const { return state_->reported_used_bytes; }
+std::size_t TransactionPool::get_allocated_bytes() const {
+  return state_->reported_allocated_bytes;
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,2 @@
+add_blockrelay_library(test_support blockrelay_block)
+set_target_properties(blockrelay_test_support PROPERTIES EXCLUDE_FROM_ALL ON)

@@ -1,0 +1,46 @@
+#include "tests/support/blocks.h"
+
+#include "block/body_builder.h"
+#include "block/transaction_list.h"
+
+namespace blockrelay {
+
+std::vector<Bytes> make_random_transactions(TestRandom& random, std::size_t transaction_count,
+                                            std::size_t min_bytes, std::size_t max_bytes) {
+  std::vector<Bytes> transactions(transaction_count);
+  for (Bytes& transaction : transactions) {
+    transaction = make_random_bytes(random, min_bytes + random() % (max_bytes - min_bytes + 1));
+  }
+  return transactions;
+}
+
+Bytes make_transaction_list(std::span<const Bytes> transactions) {
+  Bytes list;
+  for (const Bytes& transaction : transactions) append_transaction(list, transaction);
+  return list;
+}
+
+SigningKey make_test_key(std::uint64_t key_index) {
+  return SigningKey(compute_sha256({to_byte_span(std::to_string(key_index))}));
+}
+
+BlockPtr make_test_block(std::span<const Bytes> transactions, const TestBlockOptions& options) {
+  const SigningKey key = make_test_key(options.key_index);
+  const Hash chain_id = compute_chain_id(kTestChainName);
+  BlockBody body = build_block_body(make_transaction_list(transactions));
+  Header header{.chain_id = chain_id,
+                .height = options.parent ? options.parent->header.height + 1 : 1,
+                .parent_id = options.parent ? options.parent->block_id : chain_id,
+                .producer_key = key.get_public_key(),
+                .stream_key = key.get_public_key(),
+                .extra = options.extra};
+  set_header_commitment(header, body);
+  return std::make_shared<const Block>(Block{sign_header(std::move(header), key), std::move(body)});
+}
+
+BlockPtr make_random_block(TestRandom& random, std::size_t transaction_count,
+                           const TestBlockOptions& options) {
+  return make_test_block(make_random_transactions(random, transaction_count), options);
+}
+
+}  // namespace blockrelay
