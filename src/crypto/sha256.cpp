@@ -1,0 +1,115 @@
+#include "crypto/sha256.h"
+
+#include <openssl/evp.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/arithmetic.h"
+#include "crypto/cpu_features.h"
+#include "crypto/openssl_result.h"
+#include "crypto/sha256_kernel.h"
+
+namespace blockrelay {
+namespace {
+
+/// Messages are sorted by length in windows of this size, so that concurrent lanes end together.
+constexpr std::size_t kSortWindowSize = 1'024;
+/// A longer message rarely has enough others of its length to fill a kernel, and is hashed alone.
+constexpr std::size_t kMaxLaneBlockCount = 64;
+
+/// Returns nullptr if OpenSSL hashes every message.
+const Sha256Kernel* select_sha256_kernel() {
+#ifdef __x86_64__
+  const SimdLevel level = get_simd_level();
+  if (level == SimdLevel::kGfni) return &kSha256Avx512Kernel;
+  if (level == SimdLevel::kAvx2)
+    return has_sha_extensions() ? &kSha256ShaNiKernel : &kSha256Avx2Kernel;
+#endif
+  return nullptr;
+}
+
+/// The prefix takes 1 byte and the padding at least 9.
+std::size_t count_padded_blocks(ByteSpan message) {
+  return divide_rounding_up(message.size() + 10, kSha256BlockBytes);
+}
+
+Sha256Lane create_lane(ByteSpan message, Hash& hash) {
+  return {message.data(), static_cast<std::uint32_t>(message.size()),
+          static_cast<std::uint32_t>(count_padded_blocks(message)), hash.data()};
+}
+
+Hash hash_prefixed_message(std::uint8_t prefix, ByteSpan message) {
+  return compute_sha256({ByteSpan(&prefix, 1), message});
+}
+
+/// Processes lanes in order. Precondition: block_count never increases.
+void hash_sorted_lanes(std::uint8_t prefix, std::span<const Sha256Lane> lanes) {
+  const Sha256Kernel* kernel = select_sha256_kernel();
+  for (; kernel && lanes.size() >= kernel->lane_count; lanes = lanes.subspan(kernel->lane_count)) {
+    kernel->hash_lanes(prefix, lanes.data());
+  }
+  for (const Sha256Lane& lane : lanes) {
+    std::ranges::copy(hash_prefixed_message(prefix, {lane.message, lane.byte_count}), lane.hash);
+  }
+}
+
+void hash_window(std::uint8_t prefix, std::span<const ByteSpan> messages, std::span<Hash> hashes) {
+  // A counting sort by descending block count. positions[0] ends as the number of lanes.
+  std::array<std::size_t, kMaxLaneBlockCount + 1> positions{};
+  for (const ByteSpan message : messages) {
+    const std::size_t block_count = count_padded_blocks(message);
+    if (block_count <= kMaxLaneBlockCount) ++positions[block_count];
+  }
+  std::inclusive_scan(positions.rbegin(), positions.rend(), positions.rbegin());
+  std::array<Sha256Lane, kSortWindowSize> lanes;
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    const ByteSpan message = messages[index];
+    const std::size_t block_count = count_padded_blocks(message);
+    if (block_count > kMaxLaneBlockCount) {
+      hashes[index] = hash_prefixed_message(prefix, message);
+    } else {
+      lanes[--positions[block_count]] = create_lane(message, hashes[index]);
+    }
+  }
+  hash_sorted_lanes(prefix, std::span(lanes).first(positions[0]));
+}
+
+}  // namespace
+
+Hash compute_sha256(std::initializer_list<ByteSpan> parts) {
+  static const EVP_MD* const digest = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(
+      EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  if (!context) throw std::bad_alloc();
+  check_evp_result(EVP_DigestInit_ex2(context.get(), digest, nullptr), "EVP_DigestInit_ex2");
+  for (const ByteSpan part : parts) {
+    check_evp_result(EVP_DigestUpdate(context.get(), part.data(), part.size()), "EVP_DigestUpdate");
+  }
+  Hash hash;
+  check_evp_result(EVP_DigestFinal_ex(context.get(), hash.data(), nullptr), "EVP_DigestFinal_ex");
+  return hash;
+}
+
+void compute_sha256_batch(std::uint8_t prefix, std::span<const ByteSpan> messages,
+                          std::span<Hash> hashes) {
+  for (std::size_t first = 0; first < messages.size(); first += kSortWindowSize) {
+    const std::size_t count = std::min(kSortWindowSize, messages.size() - first);
+    hash_window(prefix, messages.subspan(first, count), hashes.subspan(first, count));
+  }
+}
+
+void compute_sha256_pairs(std::uint8_t prefix, std::span<const Hash> children,
+                          std::span<Hash> parents) {
+  std::array<Sha256Lane, kSortWindowSize> lanes;
+  for (std::size_t first = 0; first < parents.size(); first += lanes.size()) {
+    const std::size_t count = std::min(lanes.size(), parents.size() - first);
+    for (std::size_t index = first; index < first + count; ++index) {
+      const auto* pair = reinterpret_cast<const std::uint8_t*>(&children[2 * index]);
+      lanes[index - first] = create_lane({pair, 2 * sizeof(Hash)}, parents[index]);
+    }
+    hash_sorted_lanes(prefix, std::span(lanes).first(count));
+  }
+}
+
+}  // namespace blockrelay

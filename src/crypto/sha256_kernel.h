@@ -1,0 +1,30 @@
+// The interface of the kernels that hash several messages at once.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace blockrelay {
+
+constexpr std::size_t kSha256BlockBytes = 64;
+
+/// Requests SHA-256(prefix || message[0, byte_count)) in the 32 bytes at hash.
+struct Sha256Lane {
+  const std::uint8_t* message;
+  std::uint32_t byte_count;
+  std::uint32_t block_count;  ///< Includes the prefix and the padding.
+  std::uint8_t* hash;
+};
+
+struct Sha256Kernel {
+  std::size_t lane_count;
+  /// Reads all lane_count messages, then writes their hashes. Every lane costs as much as the
+  /// first. Precondition: no lane has a higher block_count than the first.
+  void (*hash_lanes)(std::uint8_t prefix, const Sha256Lane* lanes);
+};
+
+#ifdef __x86_64__
+extern const Sha256Kernel kSha256Avx512Kernel, kSha256Avx2Kernel, kSha256ShaNiKernel;
+#endif
+
+}  // namespace blockrelay

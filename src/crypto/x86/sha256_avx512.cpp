@@ -1,0 +1,8 @@
+#include "crypto/x86/sha256_multibuffer.h"
+
+namespace blockrelay {
+
+static_assert(kLaneCount == 16);
+constinit const Sha256Kernel kSha256Avx512Kernel{kLaneCount, hash_lanes};
+
+}  // namespace blockrelay

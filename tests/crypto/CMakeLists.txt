@@ -1,0 +1,1 @@
+add_blockrelay_test(crypto blockrelay_crypto)
