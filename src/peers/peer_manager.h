@@ -1,0 +1,80 @@
+// Decides which peers a node dials, accepts and disconnects.
+#pragma once
+
+#include "peers/connector.h"
+
+namespace blockrelay {
+
+struct PeerManagerConfig {
+  NodeId local_node_id{};
+  /// Redialled for ever, and exempt from the limits below.
+  std::vector<PeerAddress> configured_peers;
+  /// If false, only configured peers are dialled. Inbound peers are still accepted.
+  bool is_discovery_enabled = true;
+  /// Discovery dials until the node has this many links.
+  std::size_t min_peer_count = 8;
+  /// With discovery, further inbound peers only receive addresses.
+  std::size_t max_peer_count = 12;
+  /// Replaces max_peer_count without discovery, where the operators choose the topology.
+  std::size_t max_static_peer_count = 64;
+  /// Outbound links that are chosen for their RTT instead of at random (journal/discovery.md).
+  std::size_t low_latency_slot_count = 2;
+  std::uint64_t random_seed = 0;
+};
+
+/// A link that the owner must now close in its usual way, including handle_link_down.
+struct DisconnectRequest {
+  LinkId link_id = 0;
+  /// A string literal.
+  std::string_view reason;
+};
+
+/// Sans-I/O. After each call, the owner calls poll_disconnect until it returns std::nullopt, and
+/// sets a timer for get_next_deadline(). The first deadline has already expired.
+class PeerManager {
+ public:
+  /// kExchangeOnly: the node is full or the peer is banned. The link carries only kPeers messages,
+  /// the owner ignores all its other input, and poll_disconnect returns it within a few seconds.
+  enum class Admission : std::uint8_t { kAccepted, kExchangeOnly };
+
+  virtual ~PeerManager() = default;
+
+  /// Call after Transport::add_link.
+  [[nodiscard]] virtual Admission handle_link_up(TimePoint now, LinkId link_id,
+                                                 const PeerInfo& peer) = 0;
+  /// Call for every link's end, whichever side closed it.
+  virtual void handle_link_down(TimePoint now, LinkId link_id) = 0;
+  /// Takes a whole message of MessageGroup::kPeers. Throws InputError if it is malformed.
+  virtual void handle_message(TimePoint now, LinkId link_id, ByteSpan message) = 0;
+  virtual void handle_timeout(TimePoint now) = 0;
+  [[nodiscard]] virtual std::optional<DisconnectRequest> poll_disconnect() = 0;
+  virtual TimePoint get_next_deadline() const = 0;
+
+  /// Call when the peer announces a block or supplies its data. A discovered peer that does neither
+  /// for minutes, while other peers do, is replaced.
+  virtual void record_block_activity(TimePoint now, LinkId link_id) = 0;
+  /// Disconnects the node, and neither dials nor accepts it for duration, even if it is configured.
+  virtual void ban_peer(TimePoint now, const NodeId& node_id, Duration duration) = 0;
+  virtual bool is_banned(TimePoint now, const NodeId& node_id) const = 0;
+
+  /// Adds a configured peer or replaces its address, and ends its ban. Throws InputError for the
+  /// local node ID or if there are too many configured peers.
+  virtual void add_peer(TimePoint now, const PeerAddress& address) = 0;
+  /// Disconnects and forgets the node. Returns false if it was neither configured nor connected.
+  virtual bool remove_peer(TimePoint now, const NodeId& node_id) = 0;
+  virtual std::vector<PeerAddress> get_configured_peers() const = 0;
+  /// Returns true if there is any address to dial.
+  virtual bool has_known_peers() const = 0;
+
+  /// Returns the serialized address book if it has changed, at most once in 30 s. The owner saves
+  /// it.
+  [[nodiscard]] virtual std::optional<Bytes> poll_address_book(TimePoint now) = 0;
+  /// Restores a saved address book. Throws InputError, and changes nothing, if it is malformed.
+  virtual void load_address_book(ByteSpan serialized_book) = 0;
+};
+
+/// transport and connector must outlive the result.
+std::unique_ptr<PeerManager> create_peer_manager(const PeerManagerConfig& config,
+                                                 Transport& transport, Connector& connector);
+
+}  // namespace blockrelay
