@@ -2,11 +2,9 @@
 
 #include <mutex>
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "block/merkle.h"
 #include "block/transaction_list.h"
-#include "pool/arena.h"
+#include "pool/pool_index.h"
 
 namespace blockrelay {
 namespace {
@@ -14,34 +12,6 @@ namespace {
 constexpr std::size_t kMinArenaBytes = 64 << 10;
 /// One huge page.
 constexpr std::size_t kMaxArenaBytes = 2 << 20;
-
-/// Stores the hash code, so that growing the table reads no ID. Compaction moves the entry.
-struct IndexEntry {
-  mutable PoolArena* arena;
-  mutable std::uint32_t index;
-  std::uint32_t hash_code;
-
-  const Hash& get_id() const { return arena->get_id(index); }
-};
-
-struct IndexKey {
-  const Hash& id;
-  std::uint32_t hash_code;
-
-  const Hash& get_id() const { return id; }
-};
-
-struct IndexHash {
-  using is_transparent = void;
-  std::size_t operator()(const auto& key) const { return key.hash_code; }
-};
-
-struct IndexEqual {
-  using is_transparent = void;
-  bool operator()(const auto& left, const auto& right) const {
-    return left.hash_code == right.hash_code && left.get_id() == right.get_id();
-  }
-};
 
 }  // namespace
 
@@ -57,7 +27,7 @@ class TransactionPool::State {
     const std::lock_guard lock(writer_mutex_);
     PoolAddResult result;
     for (std::size_t index = 0; index < ids.size(); ++index) {
-      const IndexKey key = make_key(ids[index]);
+      const PoolIndexKey key = make_key(ids[index]);
       if (index_.contains(key)) {
         ++result.duplicate_count;
       } else {
@@ -92,7 +62,7 @@ class TransactionPool::State {
  private:
   /// Multiply-shift hashing with a secret multiplier, because anyone can choose transactions whose
   /// IDs share a prefix.
-  IndexKey make_key(const Hash& id) const {
+  PoolIndexKey make_key(const Hash& id) const {
     const auto prefix = WireReader(id).read_integer<std::uint64_t>("id");
     return {id, static_cast<std::uint32_t>(prefix * hash_multiplier_ >> 32)};
   }
@@ -108,7 +78,7 @@ class TransactionPool::State {
   }
 
   /// Returns the number of evictions.
-  std::size_t insert_entry(const IndexKey& key, ByteSpan transaction) {
+  std::size_t insert_entry(const PoolIndexKey& key, ByteSpan transaction) {
     const std::size_t charged_bytes = transaction.size() + kPoolEntryOverheadBytes;
     if (charged_bytes > max_bytes_) return 1;
     std::size_t evicted_count = 0;
@@ -122,7 +92,7 @@ class TransactionPool::State {
                      std::make_shared<PoolArena>(std::max(entry_bytes, get_arena_capacity())));
     }
     PoolArena& arena = *arenas_.back();
-    index_.insert(IndexEntry{&arena, arena.append_entry(key.id, transaction), key.hash_code});
+    index_.insert(PoolIndexEntry{&arena, arena.append_entry(key.id, transaction), key.hash_code});
     live_bytes_ += entry_bytes;
     return evicted_count;
   }
@@ -130,7 +100,7 @@ class TransactionPool::State {
   void remove_entry(const Hash& id) {
     const auto iterator = index_.find(make_key(id));
     if (iterator == index_.end()) return;
-    const IndexEntry entry = *iterator;
+    const PoolIndexEntry entry = *iterator;
     index_.erase(iterator);
     entry.arena->remove_entry(entry.index);
     live_bytes_ -= PoolArena::get_entry_bytes(entry.arena->get_transaction(entry.index));
@@ -160,7 +130,7 @@ class TransactionPool::State {
     for (const auto& arena : std::span(arenas_).subspan(first_index, arena_count)) {
       for (std::uint32_t index = 0; index < arena->get_entry_count(); ++index) {
         if (!arena->is_live(index)) continue;
-        const IndexEntry& entry = *index_.find(make_key(arena->get_id(index)));
+        const PoolIndexEntry& entry = *index_.find(make_key(arena->get_id(index)));
         entry.index = merged->append_entry(arena->get_id(index), arena->get_transaction(index));
         entry.arena = merged.get();
       }
@@ -195,7 +165,8 @@ class TransactionPool::State {
     if (index_.size() < index_.bucket_count() / 8) index_.rehash(0);
     reported_count = index_.size();
     reported_used_bytes = get_used_bytes();
-    reported_allocated_bytes = capacity_bytes_ + index_.bucket_count() * (sizeof(IndexEntry) + 1);
+    reported_allocated_bytes =
+        capacity_bytes_ + index_.bucket_count() * (sizeof(PoolIndexEntry) + 1);
   }
 
   const std::size_t max_bytes_;
@@ -205,7 +176,7 @@ class TransactionPool::State {
   std::mutex arena_list_mutex_;
   /// Oldest first. Each has a live entry.
   std::vector<std::shared_ptr<PoolArena>> arenas_;
-  boost::unordered_flat_set<IndexEntry, IndexHash, IndexEqual> index_;
+  PoolIndex index_;
   /// Sums over arenas_.
   std::size_t live_bytes_ = 0;
   std::size_t capacity_bytes_ = 0;

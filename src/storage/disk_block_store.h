@@ -1,0 +1,64 @@
+// Durable storage in a data directory: one file per block, and an SQLite index.
+#pragma once
+
+#include "storage/file_system.h"
+#include "storage/index_types.h"
+
+namespace blockrelay {
+
+struct DiskStoreOptions {
+  /// Created if its parent exists.
+  std::string data_directory;
+  /// A directory that has blocks of another chain is refused.
+  Hash chain_id{};
+  /// Part of the IDs of this instance's events, so it must differ at every start. The default is a
+  /// random value; a simulation derives it from its seed.
+  std::optional<std::uint64_t> event_epoch;
+};
+
+/// Thread safety: all functions may run concurrently. Reads never wait for a write's fsync, and
+/// see only durable state. Every function may throw StorageError.
+class DiskBlockStore final : public BlockStore {
+ public:
+  /// Locks the directory, and completes or removes interrupted operations. A valid block file that
+  /// the index lacks gets a kHeld event. file_system must outlive this object.
+  explicit DiskBlockStore(const DiskStoreOptions& options,
+                          FileSystem& file_system = get_posix_file_system());
+  ~DiskBlockStore() override;
+
+  StoredState load_state() override;
+  void write_block(const BlockPtr& block) override;
+  void append_events(std::span<const BlockEvent> events,
+                     std::span<const SignedHeader> held_headers) override;
+  void prune_blocks(std::uint64_t below_height) override;
+  void write_record(std::string_view name, ByteSpan value) override;
+  SignedHeader read_header(const BlockId& block_id) override;
+  std::vector<Hash> read_chunk_roots(const BlockId& block_id) override;
+  Bytes read_chunk(const BlockId& block_id, std::size_t chunk_index) override;
+  BlockPtr read_block(const BlockId& block_id) override;
+
+  /// Returns up to max_bytes of the transaction list from offset. Verifies checksums instead of
+  /// hashes, so it is several times as fast as read_block. Throws DamagedBlockError.
+  SharedBytes read_transaction_list(const BlockId& block_id, std::size_t offset = 0,
+                                    std::size_t max_bytes = kMaxListBytes);
+  /// Returns nothing if the block never had a kHeld event.
+  std::optional<IndexedBlock> find_block(const BlockId& block_id);
+  /// Returns the unpruned blocks in the order of their kHeld events.
+  std::vector<IndexedBlock> find_blocks_at_height(std::uint64_t height);
+
+  /// Returns the cursor after event_id, even if that event has been pruned, or nothing if this log
+  /// did not issue event_id.
+  std::optional<EventCursor> find_event_cursor(std::string_view event_id);
+  /// Examines a bounded number of events after cursor, and returns those whose height is at least
+  /// from_height. No state is kept for a reader, so a slow one costs nothing.
+  EventPage read_events(EventCursor cursor, std::uint64_t from_height = 0);
+
+  /// Returns the size of the unpruned blocks' transaction lists, without blocking.
+  std::uint64_t get_stored_bytes() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,63 @@
+// The file operations that storage needs, so that it also runs on a simulated disk.
+#pragma once
+
+#include "base/bytes.h"
+
+namespace blockrelay {
+
+/// Every function throws a StorageError that names the operation and the path.
+class File {
+ public:
+  virtual ~File() = default;
+
+  /// Returns the number of bytes read, which is less than output.size() only at the file's end.
+  virtual std::size_t read_bytes(std::uint64_t offset, MutableByteSpan output) = 0;
+  virtual void write_bytes(std::uint64_t offset, ByteSpan bytes) = 0;
+  virtual std::uint64_t get_size() = 0;
+  virtual void set_size(std::uint64_t byte_count) = 0;
+  /// Extends the file to byte_count, and takes the disk space immediately.
+  virtual void allocate_space(std::uint64_t byte_count) = 0;
+  /// Makes the contents and size durable, but not the directory entry. After a failure, earlier
+  /// writes may remain readable and yet never become durable.
+  virtual void sync_data() = 0;
+};
+
+enum class OpenMode {
+  kRead,
+  /// Creates the file if it does not exist.
+  kReadWrite,
+  /// Like kReadWrite, but bypasses the page cache where possible. Addresses, offsets and sizes
+  /// must be multiples of PageBuffer::kPageBytes.
+  kDirectWrite,
+};
+
+/// A change to a directory is durable only after sync_directory; before that, a power loss keeps
+/// or discards each change as a whole. Every function throws StorageError.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  /// Returns null if mode is kRead and the file does not exist.
+  virtual std::unique_ptr<File> open_file(const std::string& path, OpenMode mode) = 0;
+  /// Replaces new_path, which must be in the same directory.
+  virtual void rename_file(const std::string& old_path, const std::string& new_path) = 0;
+  /// Succeeds if the file does not exist.
+  virtual void remove_file(const std::string& path) = 0;
+
+  /// Also syncs the parent, which must exist. Succeeds if the directory exists.
+  virtual void create_directory(const std::string& path) = 0;
+  /// Returns the file names in any order.
+  virtual std::vector<std::string> list_directory(const std::string& path) = 0;
+  virtual void sync_directory(const std::string& path) = 0;
+  /// Returns an exclusive lock that lasts until it is destroyed or the process ends, or null if
+  /// another lock exists.
+  virtual std::shared_ptr<void> lock_directory(const std::string& path) = 0;
+
+  /// Returns the name of the SQLite VFS that accesses the same files.
+  virtual const char* get_sqlite_vfs_name() = 0;
+};
+
+/// Returns the operating system's file system, which is thread-safe.
+FileSystem& get_posix_file_system();
+
+}  // namespace blockrelay

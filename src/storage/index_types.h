@@ -1,0 +1,31 @@
+// The results of index queries.
+#pragma once
+
+#include <optional>
+
+#include "engine/block_store.h"
+
+namespace blockrelay {
+
+/// A position in the event log: the sequence number of the last event consumed, or 0 at the start.
+using EventCursor = std::uint64_t;
+
+struct LoggedEvent : BlockEvent {
+  /// Unique among all logs, including the logs that continue a backup of this one.
+  std::string event_id;
+};
+
+struct EventPage {
+  std::vector<LoggedEvent> events;
+  EventCursor next_cursor = 0;
+  /// Whether the end of the log was reached. A page can be empty before the end.
+  bool is_at_end = false;
+};
+
+struct IndexedBlock {
+  BlockState state = BlockState::kHeld;
+  /// Absent if the block is pruned.
+  std::optional<SignedHeader> signed_header;
+};
+
+}  // namespace blockrelay
