@@ -68,6 +68,9 @@ class Cluster {
   /// The driver adds and removes partitions, and reads the counters.
   virtual NetworkModel& get_network() = 0;
 
+  /// Returns the producer_key and stream_key of the blocks that node publishes.
+  virtual PublicKey get_producer_key(NodeIndex node) = 0;
+
   virtual void update_pool(NodeIndex node, PoolUpdate update, Callback<Reply> callback) = 0;
   virtual void publish_block(NodeIndex node, PublishRequest request,
                              Callback<PublishReply> callback) = 0;

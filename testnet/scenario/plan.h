@@ -38,6 +38,8 @@ struct PlannedFault {
   std::size_t round_index = 0;
   Duration offset{};
   std::optional<Duration> duration;
+
+  bool has_node(NodeIndex node) const;
 };
 
 struct Plan {

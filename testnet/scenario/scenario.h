@@ -27,6 +27,14 @@ enum class FaultKind { kKill, kWipe, kPause, kPartition, kCorruptSymbols, kWithh
 constexpr std::array<std::string_view, 6> kFaultKindNames = {
     "kill", "wipe", "pause", "partition", "corrupt_symbols", "withhold"};
 
+constexpr std::array<std::string_view, 3> kPartitionDirectionNames = {"both", "outbound",
+                                                                      "inbound"};
+
+/// Each node's loopback address has 16 bits for its index.
+constexpr std::size_t kMaxNodeCount = 60'000;
+
+std::size_t get_max_transaction_bytes(TransactionSizes sizes);
+
 constexpr std::string_view get_fault_name(FaultKind kind) {
   return kFaultKindNames[static_cast<std::size_t>(kind)];
 }

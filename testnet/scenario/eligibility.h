@@ -1,0 +1,33 @@
+// Which nodes can be expected to hold a block, decided from the fault schedule alone.
+#pragma once
+
+#include "testnet/scenario/plan.h"
+
+namespace blockrelay::testnet {
+
+/// kNoDeadline stands for a start or an end that has not happened.
+struct TimeInterval {
+  TimePoint start = kNoDeadline;
+  TimePoint end = kNoDeadline;
+
+  bool overlaps(const TimeInterval& other) const {
+    return start <= other.end && end >= other.start;
+  }
+};
+
+/// The label of a node that is faulty, killed or paused.
+constexpr NodeIndex kNoComponent = UINT32_MAX;
+
+/// Returns a label for each node. Nodes have the same label if they are correct, running and
+/// connected through such nodes throughout period. fault_intervals parallels plan.faults.
+std::vector<NodeIndex> label_components(const Plan& plan,
+                                        std::span<const TimeInterval> fault_intervals,
+                                        const TimeInterval& period);
+
+/// Returns for each node whether it is in the producer's component during the measured period, or
+/// in the largest component if the producer fails. The producer is not eligible.
+std::vector<bool> compute_eligibility(const Plan& plan,
+                                      std::span<const TimeInterval> fault_intervals,
+                                      NodeIndex producer, TimePoint publish_time);
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,12 @@
+// Reads the files that a user gives to the testnet.
+#pragma once
+
+#include "base/bytes.h"
+
+namespace blockrelay::testnet {
+
+/// Returns the contents of the file, decompressed if they are in the xz format. Throws InputError
+/// if the file is unreadable or damaged, or if the result would exceed max_bytes.
+Bytes read_input_file(const std::string& path, std::size_t max_bytes);
+
+}  // namespace blockrelay::testnet

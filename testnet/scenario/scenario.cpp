@@ -1,0 +1,162 @@
+#include "testnet/scenario/scenario.h"
+
+#include <filesystem>
+
+#include "block/header.h"
+#include "testnet/scenario/input_file.h"
+#include "testnet/scenario/table_reader.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+// The upper limits only catch typing errors and keep the arithmetic from overflowing.
+constexpr std::size_t kMaxScenarioBytes = 16 << 20;
+constexpr std::size_t kMaxBlockCount = 100'000;
+constexpr double kMaxSeconds = 86'400;
+constexpr double kMaxDelayMs = 60'000;
+constexpr double kMaxMbps = 1'000'000;
+constexpr Range<double> kPercentLimits{0, 100};
+constexpr Range<double> kFractionLimits{0, 1};
+
+void read_network(TableReader& reader, NetworkSettings& network) {
+  reader.read_number("node_count", network.node_count, {2, kMaxNodeCount});
+  reader.read_range("peer_count", network.peer_count, {1, kMaxNodeCount});
+  reader.read_range("uplink_mbps", network.uplink_mbps, {0.01, kMaxMbps});
+  reader.read_number("downlink_factor", network.downlink_factor, {0.01, 1'000});
+  reader.read_number("queue_ms", network.queue_ms, {0, kMaxDelayMs});
+  reader.read_range("rtt_ms", network.rtt_ms, {0, kMaxDelayMs});
+  reader.read_enum("rtt_model", network.rtt_model, {"uniform", "regions"});
+  reader.read_number("region_count", network.region_count, {1, kMaxNodeCount});
+  reader.read_range("loss_percent", network.loss_percent, kPercentLimits);
+  reader.read_number("loss_burst_length", network.loss_burst_length, {1, 10'000});
+  reader.read_number("background_mbps", network.background_mbps, {0, kMaxMbps});
+  reader.read_number("jitter_ms", network.jitter_ms, {0, kMaxDelayMs});
+  reader.read_number("scale", network.scale, {1, 100'000});
+  reader.read_number("duplication_percent", network.duplication_percent, kPercentLimits);
+
+  if (network.node_count > 2 && network.peer_count.maximum < 2) {
+    reader.reject_key("peer_count", "must allow 2 peers, or the graph cannot be connected");
+  }
+  const double slowest_mbps = network.uplink_mbps.minimum * std::min(1.0, network.downlink_factor);
+  if (network.background_mbps >= slowest_mbps) {
+    reader.reject_key("background_mbps",
+                      fmt::format("must be below the slowest link rate, {} Mbit/s", slowest_mbps));
+  }
+}
+
+void check_block_size(TableReader& reader, const WorkloadSettings& workload) {
+  if (!workload.transactions_file.empty() || workload.transaction_count == 0) return;
+  const std::size_t max_length = get_max_transaction_bytes(workload.transaction_sizes);
+  if (workload.block_bytes >= workload.transaction_count &&
+      workload.block_bytes <= workload.transaction_count * max_length) {
+    return;
+  }
+  reader.reject_key(
+      reader.has_key("block_bytes") ? "block_bytes" : "transaction_count",
+      fmt::format("must give each transaction 1 to {} B (block_bytes={}, transaction_count={})",
+                  max_length, workload.block_bytes, workload.transaction_count));
+}
+
+/// A relative path starts at the scenario file's directory or else at the working directory.
+void read_transactions_path(TableReader& reader, const std::string& scenario_path,
+                            std::string& path) {
+  reader.read_string("transactions_file", path);
+  if (path.empty()) return;
+  const auto sibling_path = std::filesystem::path(scenario_path).parent_path() / path;
+  if (std::filesystem::exists(sibling_path)) path = sibling_path;
+  if (!std::filesystem::exists(path)) reader.reject_key("transactions_file", "does not exist");
+}
+
+void read_workload(TableReader& reader, const std::string& path, WorkloadSettings& workload) {
+  reader.read_number("block_count", workload.block_count, {1, kMaxBlockCount});
+  reader.read_number("block_interval_s", workload.block_interval_s, {0, kMaxSeconds});
+  reader.read_numbers("block_intervals_s", workload.block_intervals_s, {0, kMaxSeconds});
+  reader.read_number("block_bytes", workload.block_bytes, {0, kMaxBlockBytes});
+  reader.read_number("transaction_count", workload.transaction_count, {0, kMaxTransactionCount});
+  reader.read_enum("transaction_sizes", workload.transaction_sizes,
+                   {"lognormal", "fixed", "pareto"});
+  read_transactions_path(reader, path, workload.transactions_file);
+  reader.read_range("miss_percent", workload.miss_percent, kPercentLimits);
+  reader.read_number("shared_miss_fraction", workload.shared_miss_fraction, kFractionLimits);
+  reader.read_number("private_fraction", workload.private_fraction, kFractionLimits);
+  reader.read_number("cold_node_percent", workload.cold_node_percent, kPercentLimits);
+  reader.read_number("pool_extra_factor", workload.pool_extra_factor, {0, 100});
+  reader.read_number("pool_insertions_per_s", workload.pool_insertions_per_s, {0, 1e6});
+  reader.read_number("producer_count", workload.producer_count, {1, kMaxNodeCount});
+  reader.read_enum("producer_selection", workload.producer_selection,
+                   {"zipf", "uniform", "slowest_uplink"});
+
+  if (reader.has_key("block_intervals_s") &&
+      workload.block_intervals_s.size() != workload.block_count - 1) {
+    reader.reject_key("block_intervals_s", fmt::format("must have block_count - 1 = {} elements",
+                                                       workload.block_count - 1));
+  }
+  check_block_size(reader, workload);
+}
+
+void read_block_index(TableReader& reader, const Scenario& scenario, std::size_t& block) {
+  reader.read_number("block", block, {0, kMaxBlockCount});
+  if (block >= scenario.workload.block_count) {
+    reader.reject_key("block", fmt::format("must be below block_count = {}; blocks count from 0",
+                                           scenario.workload.block_count));
+  }
+}
+
+void read_fork(TableReader& reader, Scenario& scenario) {
+  ForkSettings fork;
+  read_block_index(reader, scenario, fork.block);
+  reader.read_number("competitor_count", fork.competitor_count, {1, scenario.network.node_count});
+  reader.read_number("offset_ms", fork.offset_ms, {0, 1e3 * kMaxSeconds});
+  reader.read_number("overlap_percent", fork.overlap_percent, kPercentLimits);
+  reader.read_boolean("across_partition", fork.across_partition);
+  for (const ForkSettings& other : scenario.forks) {
+    if (other.block == fork.block) reader.reject_key("block", "must differ for each fork");
+  }
+  scenario.forks.push_back(fork);
+}
+
+void read_fault(TableReader& reader, Scenario& scenario) {
+  FaultSettings fault;
+  reader.read_enum("kind", fault.kind, {kFaultKindNames.begin(), kFaultKindNames.end()});
+  reader.read_number("node_percent", fault.node_percent, kPercentLimits);
+  reader.read_enum("selection", fault.selection,
+                   {"random", "producer_peers", "fastest_uplink", "producer"});
+  read_block_index(reader, scenario, fault.block);
+  reader.read_number("offset_ms", fault.offset_ms, {-1e3 * kMaxSeconds, 1e3 * kMaxSeconds});
+  double duration_s = 0;
+  reader.read_number("duration_s", duration_s, {0, kMaxSeconds});
+  if (reader.has_key("duration_s")) fault.duration_s = duration_s;
+  reader.read_enum("direction", fault.direction,
+                   {kPartitionDirectionNames.begin(), kPartitionDirectionNames.end()});
+  if (fault.node_percent == 0 && fault.selection != FaultSelection::kProducer) {
+    reader.reject_key("node_percent", "must be above 0, or the fault has no effect");
+  }
+  scenario.faults.push_back(fault);
+}
+
+}  // namespace
+
+std::size_t get_max_transaction_bytes(TransactionSizes sizes) {
+  return sizes == TransactionSizes::kPareto ? 100'000 : kMaxTransactionBytes;
+}
+
+Scenario parse_scenario(std::string_view text, const std::string& path,
+                        const std::vector<std::string>& overrides) {
+  Scenario scenario;
+  TableReader::read_all_keys(parse_table(text, path, overrides), "", [&](TableReader& root) {
+    root.read_number("seed", scenario.seed, {0, INT64_MAX});
+    root.read_table("network", [&](auto& reader) { read_network(reader, scenario.network); });
+    root.read_table("workload",
+                    [&](auto& reader) { read_workload(reader, path, scenario.workload); });
+    root.read_table_array("fork", [&](auto& reader) { read_fork(reader, scenario); });
+    root.read_table_array("fault", [&](auto& reader) { read_fault(reader, scenario); });
+  });
+  return scenario;
+}
+
+Scenario load_scenario(const std::string& path, const std::vector<std::string>& overrides) {
+  const Bytes contents = read_input_file(path, kMaxScenarioBytes);
+  return parse_scenario(std::string(contents.begin(), contents.end()), path, overrides);
+}
+
+}  // namespace blockrelay::testnet
