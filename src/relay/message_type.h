@@ -14,6 +14,6 @@ constexpr MessageGroup get_message_group(std::uint8_t first_byte) {
 }
 
 /// All datagrams belong to the stream. A kSymbol datagram ends with the symbol's bytes.
-enum class DatagramType : std::uint8_t { kAnnouncement, kStatus, kDescriptor, kSymbol };
+enum class DatagramType : std::uint8_t { kAnnouncement, kStatus, kDescriptor, kSymbol, kRefusal };
 
 }  // namespace blockrelay

@@ -1,0 +1,86 @@
+#include "stream/announcement.h"
+
+#include <algorithm>
+
+#include "stream/parameters.h"
+
+namespace blockrelay {
+namespace {
+
+constexpr std::string_view kAnnouncementDomain = "blockrelay/stream/v1";
+
+void write_stream_layout(WireWriter& writer, const Announcement& announcement) {
+  writer.write_varint(static_cast<std::uint8_t>(announcement.layout.code));
+  writer.write_varint(announcement.layout.manifest_bytes);
+  writer.write_bytes(announcement.layout.manifest_hash);
+}
+
+Bytes build_announcement_message(const Announcement& announcement) {
+  Bytes message;
+  WireWriter writer(message);
+  writer.write_bytes(compute_stream_id(announcement));
+  writer.write_integer(announcement.uplink_kilobytes_per_second);
+  return message;
+}
+
+}  // namespace
+
+Hash compute_stream_id(const Announcement& announcement) {
+  Bytes parameters;
+  WireWriter writer(parameters);
+  write_stream_layout(writer, announcement);
+  return compute_sha256({announcement.signed_header.block_id, parameters});
+}
+
+StreamGeometry compute_geometry(const Announcement& announcement) {
+  if (announcement.layout.manifest_bytes == 0) return {.stripe_count = 1};
+  const std::size_t list_bytes = announcement.signed_header.header.get_list_bytes();
+  StreamGeometry geometry;
+  geometry.manifest_row_count = get_row_count(announcement.layout.manifest_bytes);
+  geometry.stripe_count = std::min(geometry.manifest_row_count, kMaxStripeCount);
+  geometry.manifest_symbol_count =
+      geometry.manifest_row_count * (100 + kManifestRedundancyPercent) / 100 + 1;
+  geometry.body_row_count = get_row_count(list_bytes);
+  // Enough for an empty pool although some stripes lag, where the code has that many symbols.
+  const std::size_t body_symbol_count =
+      std::min<std::size_t>(geometry.body_row_count * 3 / 2 + 2 * geometry.get_round_symbol_count(),
+                            get_max_symbol_count(announcement.layout.code, list_bytes));
+  geometry.round_count =
+      (geometry.manifest_symbol_count + body_symbol_count) / geometry.get_round_symbol_count();
+  return geometry;
+}
+
+void sign_announcement(Announcement& announcement, const SigningKey& stream_key) {
+  announcement.signature =
+      stream_key.sign_message(kAnnouncementDomain, build_announcement_message(announcement));
+}
+
+bool verify_announcement(const Announcement& announcement) {
+  return verify_signature(announcement.signed_header.header.stream_key, kAnnouncementDomain,
+                          build_announcement_message(announcement), announcement.signature);
+}
+
+void write_announcement(WireWriter& writer, const Announcement& announcement) {
+  write_signed_header(writer, announcement.signed_header);
+  write_stream_layout(writer, announcement);
+  writer.write_varint(announcement.uplink_kilobytes_per_second);
+  writer.write_bytes(announcement.signature);
+}
+
+Announcement read_announcement(WireReader& reader) {
+  Announcement announcement{.signed_header = read_signed_header(reader)};
+  const std::size_t transaction_count = announcement.signed_header.header.transaction_count;
+  const bool is_empty = transaction_count == 0;
+  StreamLayout& layout = announcement.layout;
+  layout.code = static_cast<CodeKind>(
+      reader.read_varint("code", static_cast<std::uint8_t>(CodeKind::kRandomLinear)));
+  layout.manifest_bytes =
+      check_range("manifest_bytes", reader.read_varint("manifest_bytes"), is_empty ? 0 : 1,
+                  is_empty ? 0 : get_max_manifest_bytes(transaction_count));
+  layout.manifest_hash = reader.read_array<sizeof(Hash)>("manifest_hash");
+  announcement.uplink_kilobytes_per_second = reader.read_varint("uplink_rate", UINT32_MAX);
+  announcement.signature = reader.read_array<sizeof(Signature)>("stream_signature");
+  return announcement;
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,114 @@
+#include "stream/batch_generator.h"
+
+#include <algorithm>
+
+#include "base/parallel.h"
+
+namespace blockrelay {
+
+/// Immutable, so jobs may share it.
+struct BatchGenerator::Inputs {
+  std::shared_ptr<const BlockEncoder> encoder;
+  StreamGeometry geometry;
+  Hash stream_id;
+  SigningKey stream_key;
+
+  /// Returns the symbols with the numbers [begin, end).
+  PageBuffer encode_range(std::size_t begin, std::size_t end) const {
+    PageBuffer symbols((end - begin) * kSymbolBytes);
+    const std::size_t body_begin =
+        std::clamp<std::size_t>(geometry.manifest_symbol_count, begin, end);
+    const std::size_t manifest_bytes = (body_begin - begin) * kSymbolBytes;
+    if (begin < body_begin) {
+      encoder->encode_object(StreamObject::kManifest, begin,
+                             symbols.get_span().first(manifest_bytes));
+    }
+    if (body_begin < end) {
+      encoder->encode_object(StreamObject::kBody, body_begin - geometry.manifest_symbol_count,
+                             symbols.get_span().subspan(manifest_bytes));
+    }
+    return symbols;
+  }
+
+  /// symbols holds whole rounds, the first of which starts with batch first_batch_index.
+  std::vector<std::shared_ptr<Batch>> sign_batches(ByteSpan symbols,
+                                                   std::uint32_t first_batch_index) const {
+    std::vector<std::shared_ptr<Batch>> batches(symbols.size() / kSymbolBytes / kBatchSymbolCount);
+    run_in_parallel(batches.size(), symbols.size(), [&](std::uint32_t index) {
+      const std::uint32_t first_position = index / geometry.stripe_count * kBatchSymbolCount;
+      std::array<ByteSpan, kBatchSymbolCount> batch_symbols;
+      for (std::uint32_t slot = 0; slot < kBatchSymbolCount; ++slot) {
+        const std::size_t number =
+            geometry.get_symbol_number({index % geometry.stripe_count, first_position + slot});
+        batch_symbols[slot] = symbols.subspan(number * kSymbolBytes, kSymbolBytes);
+      }
+      batches[index] =
+          std::make_shared<Batch>(stream_key, stream_id, first_batch_index + index, batch_symbols);
+    });
+    return batches;
+  }
+};
+
+BatchGenerator::BatchGenerator(JobRunner& job_runner, std::shared_ptr<const BlockEncoder> encoder,
+                               const Announcement& announcement, const SigningKey& stream_key,
+                               BatchHandler handle_batches)
+    : job_runner_(job_runner),
+      inputs_(std::make_shared<Inputs>(Inputs{std::move(encoder), compute_geometry(announcement),
+                                              compute_stream_id(announcement), stream_key})),
+      handle_batches_(std::make_shared<BatchHandler>(std::move(handle_batches))) {}
+
+void BatchGenerator::request_positions(std::uint32_t position_count) {
+  requested_round_count_ =
+      std::clamp<std::uint32_t>(divide_rounding_up(position_count, kBatchSymbolCount),
+                                requested_round_count_, inputs_->geometry.round_count);
+  if (!is_generating_ && generated_round_count_ < requested_round_count_) encode_rounds();
+}
+
+void BatchGenerator::encode_rounds() {
+  const StreamGeometry& geometry = inputs_->geometry;
+  const std::uint32_t round_size = geometry.get_round_symbol_count();
+  // The manifest's rounds leave while the body is encoded. Each pass over the body reads the whole
+  // block, so it at least doubles the number of rounds.
+  const std::uint32_t manifest_round_count = geometry.manifest_symbol_count / round_size;
+  const bool is_manifest = generated_round_count_ < manifest_round_count;
+  const std::uint32_t end_round =
+      is_manifest
+          ? manifest_round_count
+          : std::clamp(2 * generated_round_count_, requested_round_count_, geometry.round_count);
+  const std::size_t row_count = is_manifest ? geometry.manifest_row_count : geometry.body_row_count;
+  const auto symbols = std::make_shared<PageBuffer>();
+  is_generating_ = true;
+  job_runner_.submit_job(
+      {.kind = JobKind::kEncodeSymbols,
+       .byte_count = row_count * kSymbolBytes,
+       .run = [inputs = inputs_, symbols, begin = generated_round_count_ * round_size,
+               end = end_round * round_size] { *symbols = inputs->encode_range(begin, end); },
+       .complete =
+           [this, handler = std::weak_ptr(handle_batches_), symbols, end_round](TimePoint) {
+             if (!handler.expired()) sign_rounds(symbols, end_round);
+           }});
+}
+
+void BatchGenerator::sign_rounds(std::shared_ptr<const PageBuffer> symbols,
+                                 std::uint32_t end_round) {
+  const std::uint32_t first_batch_index = generated_round_count_ * inputs_->geometry.stripe_count;
+  const auto batches = std::make_shared<std::vector<std::shared_ptr<Batch>>>();
+  job_runner_.submit_job({.kind = JobKind::kSignBatches,
+                          .byte_count = symbols->size(),
+                          .run =
+                              [inputs = inputs_, symbols, batches, first_batch_index] {
+                                *batches =
+                                    inputs->sign_batches(symbols->get_span(), first_batch_index);
+                              },
+                          .complete =
+                              [this, handler = std::weak_ptr(handle_batches_), batches,
+                               first_batch_index, end_round](TimePoint now) {
+                                if (handler.expired()) return;
+                                is_generating_ = false;
+                                generated_round_count_ = end_round;
+                                (*handle_batches_)(now, first_batch_index, *batches);
+                                request_positions(0);
+                              }});
+}
+
+}  // namespace blockrelay

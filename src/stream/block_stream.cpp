@@ -1,0 +1,350 @@
+#include "stream/block_stream.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "stream/parameters.h"
+
+namespace blockrelay {
+namespace {
+
+using PeerDescriptor = LinkBatch::PeerDescriptor;
+
+/// Returns true if the peer would stop sending too early, or send in vain, until it hears status.
+bool has_urgent_change(const StreamStatus& status, const StreamStatus& sent_status,
+                       const SymbolStore& symbols) {
+  bool is_urgent =
+      status.subscribed != sent_status.subscribed || status.is_complete != sent_status.is_complete;
+  visit_stripes(status.subscribed, [&](std::uint32_t stripe) {
+    const std::int64_t frontier = symbols.get_frontier(stripe);
+    const std::int64_t remaining_count = status.subscriptions[stripe].end - frontier;
+    const std::int64_t reported_count = sent_status.subscriptions[stripe].end - frontier;
+    is_urgent |= remaining_count > 0 && 3 * reported_count < 2 * remaining_count;
+  });
+  return is_urgent;
+}
+
+}  // namespace
+
+BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink)
+    : transport_(options.transport),
+      batch_cache_(options.batch_cache),
+      counters_(options.counters),
+      sink_(sink),
+      tick_deadline_(now + kTickInterval),
+      state_(now, options.handle, options.announcement),
+      demand_(state_, options.expected_need_fraction) {
+  if (sink_ == nullptr) {
+    demand_.clear_demand();
+  } else {
+    sink_->start_stream(now, options.announcement.layout);
+  }
+  state_.update_rates(transport_.get_uplink_rate());
+  demand_.update_limits(now);
+}
+
+BlockStream::BlockStream(TimePoint now, const Options& options, JobRunner& job_runner,
+                         std::shared_ptr<const BlockEncoder> encoder, const SigningKey& stream_key)
+    : BlockStream(now, options, nullptr) {
+  state_.is_producer = true;
+  distributor_ = create_producer_distributor(state_);
+  generator_.emplace(job_runner, std::move(encoder), options.announcement, stream_key,
+                     std::bind_front(&BlockStream::add_generated_batches, this));
+  update_flows(now);
+}
+
+void BlockStream::add_link(TimePoint now, LinkId link_id) {
+  const Duration rtt = transport_.get_link_statistics(link_id).min_rtt;
+  const auto successor =
+      std::ranges::find_if(state_.links, [&](const StreamLink& link) { return link.rtt > rtt; });
+  if (link_id >= links_by_id_.size()) links_by_id_.resize(link_id + 1);
+  links_by_id_[link_id] =
+      &*state_.links.insert(successor, {.link_id = link_id, .rtt = rtt, .status_deadline = now});
+  has_due_control_ = true;
+  schedule_tick(now);
+}
+
+void BlockStream::remove_link(TimePoint now, LinkId link_id) {
+  const StreamLink* link = find_link(link_id);
+  if (link == nullptr) return;
+  parents_.remove_link(*link);
+  send_queue_.remove_link(*link);
+  links_by_id_[link_id] = nullptr;
+  state_.links.remove_if([&](const StreamLink& other) { return other.link_id == link_id; });
+  schedule_tick(now);
+}
+
+bool BlockStream::handle_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
+                                  WireReader& reader) {
+  StreamLink* link = find_link(link_id);
+  if (link == nullptr) return true;
+  if (tag.type == DatagramType::kSymbol) return handle_symbol(now, *link, tag.index, reader);
+  if (tag.type == DatagramType::kStatus) {
+    handle_status(now, *link, read_status(reader, state_.geometry));
+  } else {
+    handle_descriptor(*link, tag.index, reader.read_array<sizeof(Descriptor)>("descriptor"));
+  }
+  reader.expect_end();
+  return true;
+}
+
+void BlockStream::handle_status(TimePoint now, StreamLink& link, const StreamStatus& status) {
+  if (status.sequence_number <= link.peer_status.sequence_number) return;
+  link.peer_status = status;
+  parents_.handle_offers(now, link, status.offered);
+  update_flows(now);
+  schedule_tick(now);
+}
+
+void BlockStream::handle_descriptor(StreamLink& link, std::uint32_t batch_index,
+                                    const Descriptor& descriptor) {
+  check_range("batch_index + 1", batch_index + 1, 1, state_.geometry.get_batch_count());
+  const Batch* known_batch = state_.symbols.find_batch(batch_index);
+  if (known_batch != nullptr &&
+      link.get_batch(batch_index).peer_descriptor != PeerDescriptor::kUnknown) {
+    return;
+  }
+  PeerDescriptor peer_descriptor = PeerDescriptor::kEqual;
+  if (known_batch == nullptr || known_batch->get_descriptor() != descriptor) {
+    std::shared_ptr<Batch> batch =
+        batch_cache_.verify_descriptor(state_.announcement.signed_header.header.stream_key,
+                                       state_.stream_id, batch_index, descriptor);
+    if (!batch) {
+      throw InputError(fmt::format("batch_index={} has an invalid signature", batch_index));
+    }
+    if (known_batch == nullptr) {
+      state_.symbols.add_batch(batch_index, std::move(batch));
+    } else {
+      peer_descriptor = PeerDescriptor::kConflicting;
+    }
+  }
+  link.get_batch(batch_index).peer_descriptor = peer_descriptor;
+}
+
+bool BlockStream::handle_symbol(TimePoint now, StreamLink& link, std::uint32_t number,
+                                WireReader& reader) {
+  const auto path_code = reader.read_integer<std::uint8_t>("path_latency");
+  const ByteSpan symbol = reader.read_bytes("symbol", kSymbolBytes);
+  reader.expect_end();
+  const SymbolAddress address = state_.geometry.get_address(number);
+  check_range("position + 1", address.position + 1, 1, state_.geometry.get_position_count());
+  const std::uint32_t batch_index = state_.geometry.get_batch_index(address);
+  const std::uint32_t slot = address.position % kBatchSymbolCount;
+  Batch* batch = state_.symbols.find_batch(batch_index);
+  if (batch == nullptr) return false;
+  LinkBatch& link_batch = link.get_batch(batch_index);
+  if (!batch->authenticate_symbol(slot, symbol)) {
+    if (link_batch.peer_descriptor == PeerDescriptor::kUnknown) return false;
+    ++counters_.rejected_symbol_count;
+    if (link_batch.peer_descriptor == PeerDescriptor::kConflicting) return true;
+    throw InputError(fmt::format("symbol_number={} contradicts its sender's descriptor", number));
+  }
+
+  link_batch.transferred_mask |= 1U << slot;
+  link.last_data_time = now;
+  link.has_timed_out = false;
+  const bool is_duplicate = state_.symbols.has_symbol(address);
+  if (!is_duplicate) state_.symbols.mark_held(now, address);
+  send_queue_.update_symbol(address);
+  ++(is_duplicate ? counters_.duplicate_symbol_count : counters_.accepted_symbol_count);
+  if (is_duplicate) return true;
+
+  demand_.handle_new_symbol(now, address.stripe);
+  if (state_.symbols.get_held_count(address.stripe) == 1) {
+    state_.path_latencies[address.stripe] = decode_path_latency(path_code, link.rtt);
+    parents_.handle_offers(now, link, 1U << address.stripe);  // A symbol implies an offer.
+    update_flows(now);
+  }
+  pass_to_sink(now, address);
+  schedule_tick(now);
+  return true;
+}
+
+void BlockStream::pass_to_sink(TimePoint now, SymbolAddress address) {
+  if (sink_ == nullptr) return;
+  const std::uint32_t number = state_.geometry.get_symbol_number(address);
+  const std::uint32_t manifest_count = state_.geometry.manifest_symbol_count;
+  const bool is_manifest = number < manifest_count;
+  sink_->add_symbol(now, is_manifest ? StreamObject::kManifest : StreamObject::kBody,
+                    is_manifest ? number : number - manifest_count,
+                    state_.symbols.share_symbol(address));
+  handle_demand_change(now);
+}
+
+void BlockStream::add_generated_batches(TimePoint now, std::uint32_t batch_index,
+                                        std::span<const std::shared_ptr<Batch>> batches) {
+  const std::uint32_t stripe_count = state_.geometry.stripe_count;
+  for (const std::shared_ptr<Batch>& batch : batches) {
+    state_.symbols.add_batch(batch_index, batch);
+    const SymbolAddress first{batch_index % stripe_count,
+                              batch_index / stripe_count * kBatchSymbolCount};
+    for (std::uint32_t slot = 0; slot < kBatchSymbolCount; ++slot) {
+      state_.symbols.mark_held(now, {first.stripe, first.position + slot});
+    }
+    send_queue_.update_symbol(first);
+    ++batch_index;
+  }
+  update_flows(now);
+  schedule_tick(now);
+}
+
+void BlockStream::handle_loss(TimePoint now, LinkId link_id, DatagramTag tag) {
+  StreamLink* link = find_link(link_id);
+  if (link == nullptr) return;
+  if (tag.type == DatagramType::kAnnouncement) {
+    link->is_announcement_pending = has_due_control_ = true;
+  } else if (tag.type == DatagramType::kStatus) {
+    state_.schedule_status(now, *link);
+  } else if (tag.type == DatagramType::kDescriptor) {
+    send_queue_.handle_descriptor_loss(*link, tag.index);
+  } else {
+    const SymbolAddress address = state_.geometry.get_address(tag.index);
+    link->get_batch(state_.geometry.get_batch_index(address)).transferred_mask &=
+        ~(1U << (address.position % kBatchSymbolCount));
+    send_queue_.update_symbol(address);
+  }
+}
+
+void BlockStream::handle_demand_change(TimePoint now) {
+  if (sink_ == nullptr) return;
+  const SymbolDemand demand = sink_->get_symbol_demand();
+  demand_.set_demand(demand);
+  if (std::exchange(phase_, demand.phase) != demand.phase) handle_phase_change(now);
+}
+
+void BlockStream::detach_sink(TimePoint now) {
+  sink_ = nullptr;
+  demand_.clear_demand();
+  handle_phase_change(now);
+}
+
+void BlockStream::handle_phase_change(TimePoint now) {
+  demand_.update_limits(now);
+  schedule_changed_statuses(now);
+  schedule_tick(now);
+}
+
+void BlockStream::handle_timeout(TimePoint now) {
+  if (now >= tick_deadline_) run_tick(now);
+  if (now < state_.status_deadline) return;
+  // A due status waits for poll_control and needs no timer.
+  has_due_control_ = true;
+  state_.status_deadline = kNoDeadline;
+  for (const StreamLink& link : state_.links) {
+    if (link.status_deadline <= now) continue;
+    state_.status_deadline = std::min(state_.status_deadline, link.status_deadline);
+  }
+}
+
+void BlockStream::schedule_tick(TimePoint now) {
+  tick_deadline_ = std::min(tick_deadline_, now + kTickInterval);
+}
+
+void BlockStream::run_tick(TimePoint now) {
+  for (StreamLink& link : state_.links) {
+    link.rtt = transport_.get_link_statistics(link.link_id).min_rtt;
+  }
+  state_.update_rates(transport_.get_uplink_rate());
+  demand_.update_limits(now);
+  parents_.handle_tick(now);
+  update_flows(now);
+  const bool has_unreported_change = schedule_changed_statuses(now);
+  const bool is_producing =
+      state_.is_producer && std::ranges::any_of(state_.links, [](const StreamLink& link) {
+        return !link.peer_status.is_complete;
+      });
+  const bool is_active = has_unreported_change || is_producing || !demand_.is_complete();
+  tick_deadline_ = is_active ? now + kTickInterval : kNoDeadline;
+}
+
+void BlockStream::update_flows(TimePoint now) {
+  const std::size_t queued_symbol_count = send_queue_.count_queued_symbols();
+  const std::vector<Flow> flows = distributor_->plan_flows(now, queued_symbol_count);
+  send_queue_.set_flows(now, flows);
+  if (!generator_) return;
+  // The generator covers the subscriptions, but stays at most kGeneratorLead ahead of the uplink.
+  std::uint32_t position_count = state_.expected_position_count;
+  for (const Flow& flow : flows) position_count = std::max(position_count, flow.positions.end);
+  const double sendable_count =
+      state_.uplink_rate / kSymbolWireBytes * to_seconds(now - state_.start_time + kGeneratorLead);
+  generator_->request_positions(
+      std::min<double>(position_count, 1 + sendable_count / state_.geometry.stripe_count));
+}
+
+StreamStatus BlockStream::build_status(const StreamLink& link) const {
+  StreamStatus status{.sequence_number = link.sent_status.sequence_number + 1,
+                      .is_complete = demand_.is_complete(),
+                      .is_producer = state_.is_producer,
+                      .offered = link.offered,
+                      .body_need = demand_.get_body_need(),
+                      .uplink_kilobytes_per_second = to_kilobytes_per_second(state_.uplink_rate)};
+  parents_.fill_status(link, status);
+  for (const StreamLink& other : state_.links) {
+    status.relayed |= other.peer_status.subscribed;
+    if (&other != &link) status.subscription_count += std::popcount(other.peer_status.subscribed);
+  }
+  visit_stripes(distributor_->get_advertised_stripes(link), [&](std::uint32_t stripe) {
+    status.held_counts[stripe] = state_.symbols.get_held_count(stripe);
+  });
+  return status;
+}
+
+bool BlockStream::schedule_changed_statuses(TimePoint now) {
+  bool has_unreported_change = false;
+  for (StreamLink& link : state_.links) {
+    const StreamStatus status = build_status(link);
+    const StreamStatus& sent = link.sent_status;
+    const bool needs_progress =
+        !link.peer_status.is_complete || (!status.is_complete && link.peer_status.is_producer);
+    const bool has_change = status.subscriptions != sent.subscriptions ||
+                            (needs_progress && status.held_counts != sent.held_counts);
+    if (has_urgent_change(status, sent, state_.symbols) ||
+        (has_change && now >= link.last_status_time + kStatusInterval)) {
+      state_.schedule_status(now, link);
+    } else {
+      has_unreported_change |= has_change;
+    }
+  }
+  return has_unreported_change;
+}
+
+bool BlockStream::poll_control(TimePoint now, const LinkSet& writable_links,
+                               OutgoingDatagram& datagram) {
+  if (!std::exchange(has_due_control_, false)) return false;
+  for (StreamLink& link : state_.links) {
+    if (!link.is_announcement_pending && now < link.status_deadline) continue;
+    has_due_control_ = true;
+    if (!writable_links[link.link_id]) continue;
+    const bool is_announcement = std::exchange(link.is_announcement_pending, false);
+    WireWriter writer = begin_datagram(
+        datagram, link.link_id,
+        {state_.handle, 0, is_announcement ? DatagramType::kAnnouncement : DatagramType::kStatus});
+    if (is_announcement) {
+      write_announcement(writer, state_.announcement);
+      return true;
+    }
+    link.sent_status = build_status(link);
+    link.status_deadline = kNoDeadline;
+    link.last_status_time = now;
+    write_status(writer, link.sent_status);
+    return true;
+  }
+  return false;
+}
+
+bool BlockStream::poll_data(TimePoint now, const LinkSet& writable_links,
+                            OutgoingDatagram& datagram) {
+  const auto sent = send_queue_.poll_datagram(now, writable_links, datagram);
+  if (!sent) return false;
+  counters_.sent_symbol_count += sent->is_symbol;
+  counters_.uplink_queue_time += sent->queue_time;
+  return true;
+}
+
+std::size_t BlockStream::get_retained_bytes() const {
+  const std::size_t encoder_row_count = generator_ ? state_.geometry.body_row_count : 0;
+  return (state_.symbols.get_total_count() + encoder_row_count) * kSymbolBytes;
+}
+
+}  // namespace blockrelay

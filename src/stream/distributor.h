@@ -1,0 +1,29 @@
+// To which peers a node offers and sends each stripe.
+#pragma once
+
+#include "stream/send_queue.h"
+
+namespace blockrelay {
+
+class Distributor {
+ public:
+  virtual ~Distributor() = default;
+  /// Makes new offers, and returns the flows that should now run.
+  virtual std::vector<Flow> plan_flows(TimePoint now, std::size_t queued_symbol_count) = 0;
+  /// Returns the stripes whose held counts the peer is told.
+  virtual StripeMask get_advertised_stripes(const StreamLink& link) const = 0;
+};
+
+/// - A relay offers the stripes that it holds to the peers that lack a parent for them, shortest
+///   path first, until the expected subscriptions fill its budget.
+/// - While a stripe is rare nearby, its symbols follow the offer without waiting for the answer.
+///   Rationale: the offer is almost sure to be accepted, and the whole subtree gains a round trip.
+/// state must outlive the result.
+std::unique_ptr<Distributor> create_relay_distributor(StreamState& state);
+
+/// - The producer gives each stripe to one peer, its root, so that its uplink sends nothing twice.
+/// - A stripe gets a further root if it stops spreading, or if the uplink would be idle.
+/// state must outlive the result.
+std::unique_ptr<Distributor> create_producer_distributor(StreamState& state);
+
+}  // namespace blockrelay

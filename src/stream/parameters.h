@@ -1,0 +1,71 @@
+// The scheduler's constants. One set serves every network size; journal/scheduler.md has the
+// measurements behind each value.
+#pragma once
+
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace blockrelay {
+
+/// The manifest decodes although two of 16 stripes are missing. Part of the wire protocol.
+constexpr std::uint32_t kManifestRedundancyPercent = 15;
+/// A symbol with its framing and its DTLS, UDP and IP headers.
+constexpr double kSymbolWireBytes = 1'232;
+
+// Status messages.
+constexpr Duration kTickInterval = 10ms;
+/// Changes within this delay share one status.
+constexpr Duration kStatusCoalescingDelay = 2ms;
+/// Between statuses that only report progress.
+constexpr Duration kStatusInterval = 50ms;
+
+// Offers.
+/// The share of the uplink that a node commits to subscriptions.
+constexpr double kOfferBudget = 0.8;
+/// The probability that an unanswered offer becomes a subscription.
+constexpr double kOfferWeight = 0.25;
+/// A rare stripe follows its offer if the link or the path so far is shorter than this.
+constexpr Duration kPushLatency = 60ms;
+/// A stripe is rare while at most this many peers, the parent included, receive it elsewhere.
+constexpr std::uint32_t kRarePeerCount = 1;
+/// A shorter stream is budgeted as if it took this long, which lets small blocks flood.
+constexpr Duration kMinStreamDuration = 60ms;
+
+// Send order. A short path or a subscriber that relays implies a large subtree.
+constexpr double kPathWeight = 2;
+constexpr Duration kRelayPriority = 100ms;
+constexpr Duration kPushPenalty = 100ms;
+
+// Subscription limits.
+/// Requested symbols over missing symbols.
+constexpr double kOverSubscription = 1.5;
+/// Until the manifest is matched, a node expects this multiple of its need for earlier blocks.
+constexpr double kNeedEstimateFactor = 2;
+/// A need above this multiple of the neighbourhood's median is left to the fetch.
+constexpr double kOutlierFactor = 2.5;
+
+// Parent switching.
+constexpr Duration kDataTimeout = 120ms;
+/// Added to the round trip that a new parent has for its first symbol.
+constexpr Duration kSwitchGrace = 30ms;
+constexpr Duration kSwitchMargin = 20ms;
+/// Cost of a peer whose load exceeds kOfferBudget by its whole uplink.
+constexpr Duration kSwitchLoadCost = 150ms;
+constexpr double kSwitchRttWeight = 0.5;
+constexpr Duration kTimeoutPenalty = 200ms;
+
+// Producer.
+/// The stripes start at this many of the nearest peers.
+constexpr std::uint32_t kRootPeerCount = 16;
+/// A stripe gets another root if it stops spreading for this long while others spread.
+constexpr Duration kStallTimeout = 150ms;
+/// Symbols are generated this long before the uplink can send them.
+constexpr Duration kGeneratorLead = 300ms;
+
+// Fallback to the fetch, which starts only if a peer holds the block.
+constexpr Duration kStartupTimeout = 400ms;
+constexpr Duration kProgressTimeout = 200ms;
+constexpr Duration kMaxRemainingTime = 500ms;
+
+}  // namespace blockrelay

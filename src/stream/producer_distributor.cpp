@@ -1,0 +1,142 @@
+#include <algorithm>
+
+#include "stream/distributor.h"
+#include "stream/parameters.h"
+
+namespace blockrelay {
+namespace {
+
+class ProducerDistributor final : public Distributor {
+ public:
+  explicit ProducerDistributor(StreamState& state)
+      : state_(state), stripes_(state.geometry.stripe_count) {}
+
+  std::vector<Flow> plan_flows(TimePoint now, std::size_t queued_symbol_count) override {
+    update_confirmations(now);
+    for (std::uint32_t stripe = 0; stripe < stripes_.size(); ++stripe) {
+      if ((count_roots(stripe) == 0 || is_stalled(now, stripe)) && add_root(now, stripe)) {
+        queued_symbol_count += state_.expected_position_count;
+      }
+    }
+    use_idle_uplink(now, queued_symbol_count);
+
+    std::vector<Flow> flows;
+    for (StreamLink& link : state_.links) {
+      const StreamStatus& status = link.peer_status;
+      visit_stripes(link.offered & (status.subscribed | ~status.routed), [&](std::uint32_t stripe) {
+        const Subscription positions = has_stripe(status.subscribed, stripe)
+                                           ? status.subscriptions[stripe]
+                                           : Subscription{.end = state_.expected_position_count};
+        // The offset makes a later root share the uplink instead of taking it until it catches up.
+        flows.push_back({&link, stripe, positions, stripes_[stripe].rank_offsets[link.link_id]});
+      });
+    }
+    return flows;
+  }
+
+  StripeMask get_advertised_stripes(const StreamLink& link) const override { return link.offered; }
+
+ private:
+  struct Stripe {
+    /// The largest held count among the peers that are not roots of the stripe.
+    std::uint32_t confirmed_count = 0;
+    TimePoint stall_deadline;
+    std::map<LinkId, Duration> rank_offsets;
+  };
+
+  std::size_t count_roots(std::uint32_t stripe) const {
+    return std::ranges::count_if(
+        state_.links, [&](const StreamLink& link) { return has_stripe(link.offered, stripe); });
+  }
+
+  /// Returns an upper estimate of the time for a stripe to return from its root to another peer.
+  Duration get_confirmation_timeout() const {
+    return kStallTimeout + std::min<Duration>(2 * state_.links.back().rtt, 1s);
+  }
+
+  void update_confirmations(TimePoint now) {
+    std::vector<std::uint32_t> counts;
+    for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
+      Stripe& stripe = stripes_[index];
+      for (const StreamLink& link : state_.links) {
+        const std::uint32_t held_count = link.peer_status.held_counts[index];
+        if (has_stripe(link.offered, index) || held_count <= stripe.confirmed_count) continue;
+        stripe.confirmed_count = held_count;
+        stripe.stall_deadline = now + kStallTimeout;
+      }
+      counts.push_back(stripe.confirmed_count);
+    }
+    std::ranges::sort(counts, std::greater<>());
+    const bool had_reference = reference_count_ > 0;
+    reference_count_ = counts[(counts.size() - 1) / 4];
+    if (had_reference || reference_count_ == 0) return;
+    // The confirmation delay depends on the network size, but its spread among stripes does not.
+    for (Stripe& stripe : stripes_) stripe.stall_deadline = now + kStallTimeout;
+  }
+
+  bool is_stalled(TimePoint now, std::uint32_t index) const {
+    const Stripe& stripe = stripes_[index];
+    return now > stripe.stall_deadline && 2 * stripe.confirmed_count <= reference_count_;
+  }
+
+  /// Chooses the nearest of the peers with the fewest stripes, avoiding the roots of stripes that
+  /// do not spread. Returns false if no peer needs the stripe.
+  bool add_root(TimePoint now, std::uint32_t stripe) {
+    StripeMask unconfirmed = 0;
+    for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
+      if (2 * stripes_[index].confirmed_count < reference_count_) unconfirmed |= 1U << index;
+    }
+    StreamLink* root = nullptr;
+    std::tuple<bool, bool, int> root_cost;
+    std::uint32_t peer_index = 0;
+    for (StreamLink& link : state_.links) {
+      if (link.peer_status.is_complete || has_stripe(link.offered, stripe)) continue;
+      const bool is_silent = link.peer_status.sequence_number == 0 &&
+                             now > state_.start_time + link.rtt + kDataTimeout;
+      const std::tuple cost{is_silent || (link.offered & unconfirmed) != 0,
+                            peer_index++ >= kRootPeerCount, std::popcount(link.offered)};
+      if (root != nullptr && cost >= root_cost) continue;
+      root = &link;
+      root_cost = cost;
+    }
+    if (root == nullptr) return false;
+    root->offered |= 1U << stripe;
+    state_.schedule_status(now, *root);
+    stripes_[stripe].stall_deadline = now + get_confirmation_timeout();
+    stripes_[stripe].rank_offsets[root->link_id] = now - state_.start_time;
+    return true;
+  }
+
+  /// Adds roots, least confirmed stripe first, until the uplink has work until the next tick.
+  void use_idle_uplink(TimePoint now, std::size_t queued_symbol_count) {
+    // While the encoder is behind, the uplink is only briefly idle.
+    if (state_.symbols.get_frontier(0) < state_.expected_position_count) return;
+    const double tick_symbol_count =
+        state_.uplink_rate * to_seconds(kTickInterval) / kSymbolWireBytes;
+    StripeMask candidates = state_.get_all_stripes();
+    while (candidates != 0 && static_cast<double>(queued_symbol_count) < tick_symbol_count) {
+      std::tuple<std::size_t, std::uint32_t, std::uint32_t> best{SIZE_MAX, 0, 0};
+      visit_stripes(candidates, [&](std::uint32_t stripe) {
+        best = std::min(best, {count_roots(stripe), stripes_[stripe].confirmed_count, stripe});
+      });
+      if (add_root(now, std::get<2>(best))) {
+        queued_symbol_count += state_.expected_position_count;
+      } else {
+        candidates &= ~(1U << std::get<2>(best));
+      }
+    }
+  }
+
+  StreamState& state_;
+  std::vector<Stripe> stripes_;
+  /// The confirmed count that a quarter of the stripes have reached.
+  std::uint32_t reference_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Distributor> create_producer_distributor(StreamState& state) {
+  return std::make_unique<ProducerDistributor>(state);
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,99 @@
+#include <algorithm>
+
+#include "stream/distributor.h"
+#include "stream/parameters.h"
+
+namespace blockrelay {
+namespace {
+
+class RelayDistributor final : public Distributor {
+ public:
+  explicit RelayDistributor(StreamState& state) : state_(state) {}
+
+  std::vector<Flow> plan_flows(TimePoint now, std::size_t /*queued_symbol_count*/) override {
+    make_offers(now);
+    const bool can_flood = kOfferBudget * state_.get_capacity(state_.uplink_rate) >=
+                           static_cast<double>(state_.geometry.stripe_count * state_.links.size());
+    const StripeMask rare = find_rare_stripes();
+    std::vector<Flow> flows;
+    flows.reserve(4 * kMaxStripeCount);
+    for (StreamLink& link : state_.links) {
+      const StreamStatus& status = link.peer_status;
+      visit_stripes(status.subscribed, [&](std::uint32_t stripe) {
+        const Duration priority = has_stripe(status.relayed, stripe) ? kRelayPriority : 0ms;
+        flows.push_back(
+            {&link, stripe, status.subscriptions[stripe], get_path_rank(stripe) - priority});
+      });
+      visit_stripes(get_unanswered_offers(link), [&](std::uint32_t stripe) {
+        const bool is_near = std::min(link.rtt / 2, state_.path_latencies[stripe]) < kPushLatency;
+        if (!can_flood && !(is_near && has_stripe(rare, stripe))) return;
+        flows.push_back({&link,
+                         stripe,
+                         {.end = state_.expected_position_count},
+                         get_path_rank(stripe) + kPushPenalty});
+      });
+    }
+    return flows;
+  }
+
+  StripeMask get_advertised_stripes(const StreamLink& /*link*/) const override {
+    return state_.get_all_stripes();
+  }
+
+ private:
+  static StripeMask get_unanswered_offers(const StreamLink& link) {
+    return link.offered & ~link.peer_status.routed & ~link.peer_status.subscribed;
+  }
+
+  Duration get_path_rank(std::uint32_t stripe) const {
+    return from_seconds(kPathWeight * to_seconds(state_.path_latencies[stripe]));
+  }
+
+  void make_offers(TimePoint now) {
+    struct Candidate {
+      Duration path_latency;
+      StreamLink* link;
+      std::uint32_t stripe;
+    };
+    std::vector<Candidate> candidates;
+    double budget = kOfferBudget * state_.get_capacity(state_.uplink_rate);
+    for (StreamLink& link : state_.links) {
+      budget -= std::popcount(link.peer_status.subscribed) +
+                kOfferWeight * std::popcount(get_unanswered_offers(link));
+      const StripeMask unoffered = ~link.offered & ~link.peer_status.routed;
+      visit_stripes(state_.symbols.get_nonempty_stripes() & unoffered, [&](std::uint32_t stripe) {
+        candidates.push_back({state_.path_latencies[stripe] + link.rtt / 2, &link, stripe});
+      });
+    }
+    if (budget <= 0) return;
+    std::ranges::stable_sort(candidates, {}, &Candidate::path_latency);
+    for (const Candidate& candidate : candidates) {
+      if (budget <= 0) break;
+      budget -= kOfferWeight;
+      candidate.link->offered |= 1U << candidate.stripe;
+      state_.schedule_status(now, *candidate.link);
+    }
+  }
+
+  StripeMask find_rare_stripes() const {
+    StripeMask rare = state_.get_all_stripes();
+    std::array<std::uint32_t, kMaxStripeCount> peer_counts{};
+    for (const StreamLink& link : state_.links) {
+      const StripeMask routed_elsewhere = link.peer_status.routed & ~link.peer_status.subscribed;
+      visit_stripes(routed_elsewhere & rare, [&](std::uint32_t stripe) {
+        if (++peer_counts[stripe] > kRarePeerCount) rare &= ~(1U << stripe);
+      });
+    }
+    return rare;
+  }
+
+  StreamState& state_;
+};
+
+}  // namespace
+
+std::unique_ptr<Distributor> create_relay_distributor(StreamState& state) {
+  return std::make_unique<RelayDistributor>(state);
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,133 @@
+#include "stream/send_queue.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace blockrelay {
+
+void SendQueue::set_flows(TimePoint now, std::span<const Flow> flows) {
+  std::array<std::uint16_t, kMaxStripeCount + 1> offsets{};
+  for (const Flow& flow : flows) ++offsets[flow.stripe + 1];
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  auto cursors = offsets;
+  std::vector<Entry> entries(flows.size());
+  for (const Flow& flow : flows) {
+    const auto end = entries_.begin() + stripe_offsets_[flow.stripe + 1];
+    const auto previous = std::find_if(entries_.begin() + stripe_offsets_[flow.stripe], end,
+                                       [&](const Entry& entry) { return entry.link == flow.link; });
+    const bool is_unchanged = previous != end && previous->positions == flow.positions;
+    entries[cursors[flow.stripe]++] = {
+        flow, flow.link->link_id,
+        is_unchanged ? previous->next_position : find_next_position(flow, flow.positions.begin),
+        previous != end ? previous->start_time : now};
+  }
+  entries_ = std::move(entries);
+  stripe_offsets_ = offsets;
+  has_ready_entry_ = true;
+}
+
+void SendQueue::remove_link(const StreamLink& link) {
+  std::erase_if(lost_descriptors_, [&](const auto& loss) { return loss.first == &link; });
+  std::vector<Flow> flows;
+  std::copy_if(entries_.begin(), entries_.end(), std::back_inserter(flows),
+               [&](const Entry& entry) { return entry.link != &link; });
+  set_flows(state_.start_time, flows);
+}
+
+void SendQueue::update_symbol(SymbolAddress address) {
+  for (std::size_t index = stripe_offsets_[address.stripe];
+       index < stripe_offsets_[address.stripe + 1]; ++index) {
+    Entry& entry = entries_[index];
+    if (address.position > entry.next_position) continue;
+    entry.next_position = find_next_position(entry, address.position);
+    has_ready_entry_ |= entry.next_position != kNoPosition;
+  }
+}
+
+void SendQueue::handle_descriptor_loss(StreamLink& link, std::uint32_t batch_index) {
+  link.get_batch(batch_index).is_descriptor_sent = false;
+  if (!link.peer_status.is_complete || link.peer_status.subscribed != 0) {
+    lost_descriptors_.emplace_back(&link, batch_index);
+  }
+}
+
+std::optional<SendQueue::SentDatagram> SendQueue::poll_datagram(TimePoint now,
+                                                                const LinkSet& writable_links,
+                                                                OutgoingDatagram& datagram) {
+  for (auto loss = lost_descriptors_.begin(); loss != lost_descriptors_.end(); ++loss) {
+    if (!writable_links[loss->first->link_id]) continue;
+    write_descriptor(*loss->first, loss->second, datagram);
+    lost_descriptors_.erase(loss);
+    return SentDatagram{};
+  }
+  if (!std::exchange(has_ready_entry_, false)) return std::nullopt;
+
+  Entry* best = nullptr;
+  Duration best_rank = Duration::max();
+  for (Entry& entry : entries_) {
+    if (entry.next_position == kNoPosition) continue;
+    has_ready_entry_ = true;
+    const Duration rank = entry.next_position * state_.position_interval + entry.rank_offset;
+    if (rank >= best_rank || !writable_links[entry.link_id]) continue;
+    best = &entry;
+    best_rank = rank;
+  }
+  if (best == nullptr) return std::nullopt;
+
+  const SymbolAddress address{best->stripe, best->next_position};
+  const std::uint32_t batch_index = state_.geometry.get_batch_index(address);
+  LinkBatch& batch = best->link->get_batch(batch_index);
+  if (!batch.is_descriptor_sent) {
+    write_descriptor(*best->link, batch_index, datagram);
+    return SentDatagram{};
+  }
+  begin_datagram(
+      datagram, best->link_id,
+      {state_.handle, state_.geometry.get_symbol_number(address), DatagramType::kSymbol});
+  datagram.head.push_back(
+      state_.is_producer ? 0 : encode_path_latency(state_.path_latencies[address.stripe]));
+  datagram.tail = state_.symbols.share_symbol(address);
+  batch.transferred_mask |= 1U << (address.position % kBatchSymbolCount);
+  best->next_position = find_next_position(*best, address.position + 1);
+  return SentDatagram{true,
+                      now - std::max(best->start_time, state_.symbols.get_arrival_time(address))};
+}
+
+std::size_t SendQueue::count_queued_symbols() const {
+  std::size_t symbol_count = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.next_position == kNoPosition) continue;
+    symbol_count += std::min(entry.positions.end, state_.symbols.get_frontier(entry.stripe)) -
+                    entry.next_position;
+  }
+  return symbol_count;
+}
+
+std::uint32_t SendQueue::find_next_position(const Flow& flow, std::uint32_t first_position) const {
+  const std::uint32_t end = std::min(flow.positions.end, state_.symbols.get_frontier(flow.stripe));
+  for (std::uint32_t position = std::max(first_position, flow.positions.begin); position < end;) {
+    const std::uint32_t batch_index = state_.geometry.get_batch_index({flow.stripe, position});
+    const std::uint32_t slot = position % kBatchSymbolCount;
+    std::uint32_t unsent_mask = state_.symbols.get_held_mask(batch_index);
+    if (unsent_mask != 0) unsent_mask &= ~flow.link->get_batch(batch_index).transferred_mask;
+    unsent_mask >>= slot;
+    if (unsent_mask == 0) {
+      position += kBatchSymbolCount - slot;
+      continue;
+    }
+    position += std::countr_zero(unsent_mask);
+    if (flow.positions.contains(position)) return position;
+    ++position;
+  }
+  return kNoPosition;
+}
+
+void SendQueue::write_descriptor(StreamLink& link, std::uint32_t batch_index,
+                                 OutgoingDatagram& datagram) {
+  link.get_batch(batch_index).is_descriptor_sent = true;
+  begin_datagram(datagram, link.link_id, {state_.handle, batch_index, DatagramType::kDescriptor})
+      .write_bytes(state_.symbols.find_batch(batch_index)->get_descriptor());
+}
+
+}  // namespace blockrelay

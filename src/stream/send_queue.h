@@ -1,0 +1,62 @@
+// Which symbol leaves next.
+#pragma once
+
+#include "stream/stream_state.h"
+
+namespace blockrelay {
+
+/// One stripe on its way to one peer.
+struct Flow {
+  StreamLink* link;
+  std::uint32_t stripe;
+  Subscription positions;
+  /// Added to a symbol's nominal time within the stripe. The lowest sum is sent first.
+  Duration rank_offset;
+};
+
+/// Holds no data: the choice is made when the pacer can send, from the latest statuses. A symbol
+/// crosses a link once unless it is lost, and always after its descriptor.
+/// Complexity: O(flows) per symbol.
+class SendQueue {
+ public:
+  explicit SendQueue(StreamState& state) : state_(state) {}
+
+  /// Replaces all flows.
+  void set_flows(TimePoint now, std::span<const Flow> flows);
+  void remove_link(const StreamLink& link);
+  /// Call when a symbol becomes held, or when a link's transferred bit for it changes.
+  void update_symbol(SymbolAddress address);
+  void handle_descriptor_loss(StreamLink& link, std::uint32_t batch_index);
+
+  struct SentDatagram {
+    bool is_symbol;
+    Duration queue_time;
+  };
+  std::optional<SentDatagram> poll_datagram(TimePoint now, const LinkSet& writable_links,
+                                            OutgoingDatagram& datagram);
+  /// Returns an upper bound of the number of symbols that are ready to leave.
+  std::size_t count_queued_symbols() const;
+
+ private:
+  static constexpr std::uint32_t kNoPosition = UINT32_MAX;
+
+  struct Entry : Flow {
+    LinkId link_id;
+    /// The lowest position that is held, requested and not transferred.
+    std::uint32_t next_position;
+    TimePoint start_time;
+  };
+
+  std::uint32_t find_next_position(const Flow& flow, std::uint32_t first_position) const;
+  void write_descriptor(StreamLink& link, std::uint32_t batch_index, OutgoingDatagram& datagram);
+
+  StreamState& state_;
+  /// False only if no entry has a next position.
+  bool has_ready_entry_ = false;
+  /// Sorted by stripe; those of stripe s are [stripe_offsets_[s], stripe_offsets_[s + 1]).
+  std::vector<Entry> entries_;
+  std::array<std::uint16_t, kMaxStripeCount + 1> stripe_offsets_{};
+  std::vector<std::pair<StreamLink*, std::uint32_t>> lost_descriptors_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,63 @@
+// The scheduler's only control message.
+#pragma once
+
+#include "stream/announcement.h"
+
+namespace blockrelay {
+
+/// One bit per stripe.
+using StripeMask = std::uint16_t;
+
+constexpr bool has_stripe(StripeMask mask, std::uint32_t stripe) { return mask >> stripe & 1; }
+
+template <typename Visitor>
+void visit_stripes(StripeMask mask, Visitor visit_stripe) {
+  for (; mask != 0; mask &= mask - 1) visit_stripe(std::uint32_t(std::countr_zero(mask)));
+}
+
+/// The positions [begin, end) of one stripe, without begin + i for each bit i of skip_mask.
+struct Subscription {
+  static constexpr std::uint32_t kSkipWindow = 64;
+
+  std::uint32_t begin = 0;
+  std::uint32_t end = 0;
+  std::uint64_t skip_mask = 0;
+
+  bool contains(std::uint32_t position) const {
+    if (position < begin || position >= end) return false;
+    return position - begin >= kSkipWindow || (skip_mask >> (position - begin) & 1) == 0;
+  }
+  bool operator==(const Subscription&) const = default;
+};
+
+/// The sender's whole state for one stream and link. It replaces any status with a lower sequence
+/// number, so loss, duplication and reordering need no special handling. No field is trusted.
+struct StreamStatus {
+  std::uint32_t sequence_number = 0;
+  /// The sender requires no more symbols for itself.
+  bool is_complete = false;
+  /// The producer is complete, yet needs its peers' progress.
+  bool is_producer = false;
+  /// The sender has a parent for these stripes, or needs none.
+  StripeMask routed = 0;
+  StripeMask offered = 0;
+  StripeMask subscribed = 0;
+  /// The sender has subscribers for these stripes.
+  StripeMask relayed = 0;
+  /// The body symbols that the sender needs, or expects to need.
+  std::uint32_t body_need = 0;
+  std::uint32_t uplink_kilobytes_per_second = 0;
+  /// The subscriptions that the sender serves on its other links.
+  std::uint32_t subscription_count = 0;
+  std::array<std::uint32_t, kMaxStripeCount> held_counts{};
+  /// Empty for the stripes that are not subscribed.
+  std::array<Subscription, kMaxStripeCount> subscriptions{};
+
+  bool operator==(const StreamStatus&) const = default;
+};
+
+void write_status(WireWriter& writer, const StreamStatus& status);
+/// Checks every mask, count and position against geometry. Throws InputError.
+StreamStatus read_status(WireReader& reader, const StreamGeometry& geometry);
+
+}  // namespace blockrelay

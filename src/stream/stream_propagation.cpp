@@ -1,0 +1,354 @@
+#include "stream/stream_propagation.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "stream/block_stream.h"
+#include "stream/parameters.h"
+
+namespace blockrelay {
+namespace {
+
+/// A finished stream serves late peers and healed partitions within these limits. The durations
+/// count from its last use. Until kMinRetention it is exempt from the byte limit.
+constexpr Duration kMaxRetention = 20s;
+constexpr Duration kMinRetention = 2s;
+constexpr std::size_t kMaxRetainedStreamCount = 32;
+constexpr std::size_t kMaxRetainedBytes = 12 << 20;
+/// Per link: datagrams that await a late announcement or descriptor, and unsent refusals.
+constexpr std::size_t kMaxDeferredCount = 256;
+constexpr std::size_t kMaxRefusalCount = 64;
+constexpr Duration kCleanupInterval = 1s;
+/// The need estimate is the largest need among this many blocks.
+constexpr std::size_t kNeedHistoryCount = 3;
+
+/// Routes datagrams to the BlockStream that they name, and manages the streams' lifetimes. A node
+/// takes part in one stream per block: the first that is announced to it.
+class StreamPropagation final : public Propagation {
+ public:
+  StreamPropagation(const StreamConfig& config, PropagationHost& host, Transport& transport,
+                    JobRunner& job_runner)
+      : code_(config.code),
+        batch_cache_(config.batch_cache ? config.batch_cache : create_batch_cache()),
+        host_(host),
+        transport_(transport),
+        job_runner_(job_runner) {}
+
+  void add_peer(TimePoint now, LinkId link_id) override {
+    if (link_id >= peers_.size()) peers_.resize(link_id + 1);
+    peers_[link_id].emplace();
+    for (Entry& entry : entries_) entry.stream->add_link(now, link_id);
+  }
+
+  void remove_peer(TimePoint now, LinkId link_id) override {
+    peers_[link_id].reset();
+    std::erase_if(refusals_, [&](const auto& refusal) { return refusal.first == link_id; });
+    for (Entry& entry : entries_) entry.stream->remove_link(now, link_id);
+  }
+
+  void publish_block(TimePoint now, BlockPtr block, const SigningKey& stream_key) override {
+    if (block->header.transaction_count == 0) return start_producer(now, *block, {}, stream_key);
+    const auto encoder = std::make_shared<std::optional<BlockEncoder>>();
+    job_runner_.submit_job(
+        {.kind = JobKind::kBuildManifest,
+         .byte_count = block->header.get_list_bytes(),
+         .run = [encoder, block, code = code_] { encoder->emplace(block, code); },
+         .complete =
+             [this, encoder, block, stream_key](TimePoint time) {
+               start_producer(time, *block, {encoder, &**encoder}, stream_key);
+             }});
+  }
+
+  void handle_demand_change(TimePoint now, const BlockId& block_id) override {
+    if (const Entry* entry = find_entry(block_id)) entry->stream->handle_demand_change(now);
+  }
+
+  void handle_verified_block(TimePoint now, const BlockPtr& block) override {
+    const Entry* entry = find_entry(block->block_id);
+    if (entry == nullptr) return;
+    BlockStream& stream = *entry->stream;
+    if (const auto need = stream.get_demand().get_measured_need()) {
+      need_fractions_.push_back(1.0 * *need / stream.get_state().geometry.body_row_count);
+      if (need_fractions_.size() > kNeedHistoryCount) need_fractions_.pop_front();
+    }
+    stream.detach_sink(now);
+    entries_[entry - entries_.data()].finish_time = now;
+    discard_old_streams(now);
+  }
+
+  void handle_saved_block(TimePoint /*now*/, const BlockPtr& /*block*/) override {}
+
+  void release_block(TimePoint /*now*/, const BlockId& block_id) override {
+    if (const Entry* entry = find_entry(block_id)) discard_stream(entry - entries_.data());
+  }
+
+  bool is_supplying_block(TimePoint now, const BlockId& block_id) const override {
+    const Entry* entry = find_entry(block_id);
+    return entry != nullptr && entry->stream->get_demand().is_completion_expected(now);
+  }
+
+  void handle_message(TimePoint /*now*/, LinkId /*link_id*/, ByteSpan /*message*/) override {
+    throw InputError("message_group=3 is not used by the stream");
+  }
+
+  void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override {
+    WireReader reader(datagram);
+    const DatagramTag tag = read_datagram_prefix(reader);
+    if (tag.type == DatagramType::kAnnouncement) {
+      handle_announcement(now, link_id, tag.handle, reader);
+    } else if (tag.type == DatagramType::kRefusal) {
+      reader.expect_end();
+      if (BlockStream* stream = find_own_stream(tag.handle)) stream->remove_link(now, link_id);
+    } else {
+      BlockStream* stream = find_peer_stream(link_id, tag.handle);
+      if (stream == nullptr || !stream->handle_datagram(now, link_id, tag, reader)) {
+        return defer_datagram(now, link_id, datagram);
+      }
+    }
+    if (tag.type == DatagramType::kAnnouncement || tag.type == DatagramType::kDescriptor) {
+      retry_deferred_datagrams(now, link_id);
+    }
+  }
+
+  void handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag_bits) override {
+    const auto tag = std::bit_cast<DatagramTag>(tag_bits);
+    if (tag.type == DatagramType::kRefusal) return queue_refusal(link_id, tag.handle);
+    if (BlockStream* stream = find_own_stream(tag.handle)) stream->handle_loss(now, link_id, tag);
+  }
+
+  bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
+                     OutgoingDatagram& datagram) override {
+    if (datagram_class == DatagramClass::kUrgent) {
+      return poll_control(now, writable_links, datagram);
+    }
+    // Round-robin, so that competing blocks share the uplink equally.
+    for (std::size_t attempt = 0; attempt < entries_.size(); ++attempt) {
+      if (++poll_index_ >= entries_.size()) poll_index_ = 0;
+      Entry& entry = entries_[poll_index_];
+      if (!entry.stream->poll_data(now, writable_links, datagram)) continue;
+      entry.last_send_time = now;
+      return true;
+    }
+    return false;
+  }
+
+  void handle_timeout(TimePoint now) override {
+    for (Entry& entry : entries_) entry.stream->handle_timeout(now);
+    if (now < cleanup_deadline_) return;
+    discard_old_streams(now);
+    bool is_idle = entries_.empty();
+    for (std::optional<Peer>& peer : peers_) {
+      if (!peer) continue;
+      peer->deferred.remove_if([&](const DeferredDatagram& deferred) {
+        return now > deferred.arrival_time + kCleanupInterval;
+      });
+      is_idle &= peer->deferred.empty();
+    }
+    cleanup_deadline_ = is_idle ? kNoDeadline : now + kCleanupInterval;
+  }
+
+  TimePoint get_next_deadline() const override {
+    TimePoint deadline = cleanup_deadline_;
+    for (const Entry& entry : entries_) {
+      deadline = std::min(deadline, entry.stream->get_next_deadline());
+    }
+    return deadline;
+  }
+
+  const PropagationCounters& get_counters() const override { return counters_; }
+
+ private:
+  struct Entry {
+    std::unique_ptr<BlockStream> stream;
+    /// When the node came to have the block.
+    std::optional<TimePoint> finish_time;
+    TimePoint last_send_time = kDistantPast;
+  };
+  struct DeferredDatagram {
+    TimePoint arrival_time;
+    Bytes bytes;
+  };
+  struct Peer {
+    /// The peer's handle for each stream, at most one.
+    std::vector<std::pair<StreamHandle, BlockStream*>> streams;
+    std::list<DeferredDatagram> deferred;
+  };
+
+  const Entry* find_entry(const BlockId& block_id) const {
+    for (const Entry& entry : entries_) {
+      if (entry.stream->get_state().announcement.signed_header.block_id == block_id) return &entry;
+    }
+    return nullptr;
+  }
+
+  BlockStream* find_own_stream(StreamHandle handle) const {
+    for (const Entry& entry : entries_) {
+      if (entry.stream->get_state().handle == handle) return entry.stream.get();
+    }
+    return nullptr;
+  }
+
+  BlockStream* find_peer_stream(LinkId link_id, StreamHandle handle) const {
+    for (const auto& [peer_handle, stream] : peers_[link_id]->streams) {
+      if (peer_handle == handle) return stream;
+    }
+    return nullptr;
+  }
+
+  /// role_arguments select the BlockStream constructor.
+  template <typename... Arguments>
+  Entry& add_stream(TimePoint now, const Announcement& announcement,
+                    Arguments&&... role_arguments) {
+    // Without a history, any miss rate is possible.
+    const double need_fraction =
+        need_fractions_.empty() ? 1 : kNeedEstimateFactor * std::ranges::max(need_fractions_);
+    const BlockStream::Options options{next_handle_++, announcement, transport_,
+                                       *batch_cache_,  counters_,    need_fraction};
+    auto stream =
+        std::make_unique<BlockStream>(now, options, std::forward<Arguments>(role_arguments)...);
+    for (LinkId link_id = 0; link_id < static_cast<LinkId>(peers_.size()); ++link_id) {
+      if (peers_[link_id]) stream->add_link(now, link_id);
+    }
+    cleanup_deadline_ = std::min(cleanup_deadline_, now + kCleanupInterval);
+    return entries_.emplace_back(Entry{std::move(stream)});
+  }
+
+  /// encoder is null for a block without transactions.
+  void start_producer(TimePoint now, const SignedHeader& header,
+                      std::shared_ptr<const BlockEncoder> encoder, const SigningKey& stream_key) {
+    // After a restart, peers may have announced this node's own interrupted stream to it.
+    release_block(now, header.block_id);
+    Announcement announcement{header, encoder ? encoder->get_layout() : StreamLayout{},
+                              to_kilobytes_per_second(transport_.get_uplink_rate())};
+    sign_announcement(announcement, stream_key);
+    Entry& entry = encoder
+                       ? add_stream(now, announcement, job_runner_, std::move(encoder), stream_key)
+                       : add_stream(now, announcement, nullptr);
+    entry.finish_time = now;
+    discard_old_streams(now);
+  }
+
+  void handle_announcement(TimePoint now, LinkId link_id, StreamHandle handle, WireReader& reader) {
+    if (find_peer_stream(link_id, handle) != nullptr) return;
+    const Announcement announcement = read_announcement(reader);
+    reader.expect_end();
+    const Entry* entry = find_entry(announcement.signed_header.block_id);
+    if (entry == nullptr) entry = join_stream(now, link_id, announcement);
+    auto& peer_streams = peers_[link_id]->streams;
+    const auto is_same_stream = [&](const auto& pair) {
+      return pair.second == entry->stream.get();
+    };
+    if (entry == nullptr || std::ranges::any_of(peer_streams, is_same_stream) ||
+        entry->stream->get_state().stream_id != compute_stream_id(announcement)) {
+      return queue_refusal(link_id, handle);
+    }
+    peer_streams.emplace_back(handle, entry->stream.get());
+  }
+
+  /// Returns nullptr if the engine does not reconstruct the block now.
+  const Entry* join_stream(TimePoint now, LinkId link_id, const Announcement& announcement) {
+    const SignedHeader& header = announcement.signed_header;
+    if (host_.admit_header(now, link_id, header) != Admission::kAssembling) return nullptr;
+    // The engine skips the signature of a header that it knows, but this copy will be forwarded.
+    if (!verify_announcement(announcement) || !verify_header_signature(header)) {
+      throw InputError("announcement of block_id=" + to_hex(header.block_id) +
+                       " has an invalid signature");
+    }
+    const bool is_empty = header.header.transaction_count == 0;
+    return &add_stream(now, announcement,
+                       is_empty ? nullptr : &host_.get_symbol_sink(header.block_id));
+  }
+
+  void defer_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) {
+    std::list<DeferredDatagram>& deferred = peers_[link_id]->deferred;
+    if (deferred.size() == kMaxDeferredCount) deferred.pop_front();
+    deferred.push_back({now, Bytes(datagram.begin(), datagram.end())});
+    cleanup_deadline_ = std::min(cleanup_deadline_, now + kCleanupInterval);
+  }
+
+  void retry_deferred_datagrams(TimePoint now, LinkId link_id) {
+    peers_[link_id]->deferred.remove_if([&](const DeferredDatagram& deferred) {
+      WireReader reader(deferred.bytes);
+      const DatagramTag tag = read_datagram_prefix(reader);
+      BlockStream* stream = find_peer_stream(link_id, tag.handle);
+      return stream != nullptr && stream->handle_datagram(now, link_id, tag, reader);
+    });
+  }
+
+  void queue_refusal(LinkId link_id, StreamHandle handle) {
+    const std::size_t refusal_count = std::ranges::count_if(
+        refusals_, [&](const auto& refusal) { return refusal.first == link_id; });
+    if (refusal_count < kMaxRefusalCount) refusals_.emplace_back(link_id, handle);
+  }
+
+  bool poll_control(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram) {
+    for (Entry& entry : entries_) {
+      if (entry.stream->poll_control(now, writable_links, datagram)) return true;
+    }
+    const auto refusal = std::ranges::find_if(
+        refusals_, [&](const auto& candidate) { return writable_links[candidate.first]; });
+    if (refusal == refusals_.end()) return false;
+    begin_datagram(datagram, refusal->first, {refusal->second, 0, DatagramType::kRefusal});
+    refusals_.erase(refusal);
+    return true;
+  }
+
+  void discard_old_streams(TimePoint now) {
+    std::size_t retained_count = 0, retained_bytes = 0;
+    for (std::size_t index = entries_.size(); index-- > 0;) {
+      const Entry& entry = entries_[index];
+      if (!entry.finish_time) continue;
+      retained_bytes += entry.stream->get_retained_bytes();
+      const Duration idle_time = now - std::max(*entry.finish_time, entry.last_send_time);
+      if (++retained_count > kMaxRetainedStreamCount || idle_time > kMaxRetention ||
+          (idle_time > kMinRetention && retained_bytes > kMaxRetainedBytes)) {
+        discard_stream(index);
+      }
+    }
+  }
+
+  /// The refusals make the peers move their subscriptions at once.
+  void discard_stream(std::size_t index) {
+    const BlockStream* stream = entries_[index].stream.get();
+    for (const StreamLink& link : stream->get_state().links) {
+      if (link.peer_status.is_complete) continue;
+      for (const auto& [handle, peer_stream] : peers_[link.link_id]->streams) {
+        if (peer_stream == stream) queue_refusal(link.link_id, handle);
+      }
+    }
+    for (std::optional<Peer>& peer : peers_) {
+      if (!peer) continue;
+      std::erase_if(peer->streams, [&](const auto& pair) { return pair.second == stream; });
+    }
+    entries_.erase(entries_.begin() + static_cast<std::ptrdiff_t>(index));
+  }
+
+  const CodeKind code_;
+  const std::shared_ptr<BatchCache> batch_cache_;
+  PropagationHost& host_;
+  Transport& transport_;
+  JobRunner& job_runner_;
+  PropagationCounters counters_;
+  /// Oldest first.
+  std::vector<Entry> entries_;
+  std::size_t poll_index_ = 0;
+  StreamHandle next_handle_ = 0;
+  /// Indexed by LinkId.
+  std::vector<std::optional<Peer>> peers_;
+  std::vector<std::pair<LinkId, StreamHandle>> refusals_;
+  std::deque<double> need_fractions_;
+  TimePoint cleanup_deadline_ = kNoDeadline;
+};
+
+}  // namespace
+
+std::shared_ptr<BatchCache> create_batch_cache() { return std::make_shared<BatchCache>(); }
+
+PropagationFactory create_stream_factory(StreamConfig config) {
+  return [config = std::move(config)](PropagationHost& host, Transport& transport,
+                                      JobRunner& job_runner) {
+    return std::make_unique<StreamPropagation>(config, host, transport, job_runner);
+  };
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,50 @@
+#include "stream/stream_state.h"
+
+#include <algorithm>
+
+#include "stream/parameters.h"
+
+namespace blockrelay {
+
+StreamState::StreamState(TimePoint now, StreamHandle stream_handle,
+                         const Announcement& stream_announcement)
+    : handle(stream_handle),
+      geometry(compute_geometry(stream_announcement)),
+      start_time(now),
+      symbols(geometry),
+      announcement(stream_announcement),
+      stream_id(compute_stream_id(stream_announcement)) {}
+
+void StreamState::schedule_status(TimePoint now, StreamLink& link) {
+  link.status_deadline = std::min(link.status_deadline, now + kStatusCoalescingDelay);
+  status_deadline = std::min(status_deadline, link.status_deadline);
+}
+
+void StreamState::update_rates(double own_uplink_rate) {
+  constexpr double kMinStreamRate = 10'000;
+  uplink_rate = own_uplink_rate;
+  std::vector<double> rates{uplink_rate};
+  for (const StreamLink& link : links) {
+    if (link.peer_status.sequence_number == 0) continue;
+    rates.push_back(1e3 * link.peer_status.uplink_kilobytes_per_second);
+  }
+  // The relays cannot sustain more than their typical uplink, however fast the producer is.
+  const double stream_rate =
+      std::min(find_median(rates), 1e3 * announcement.uplink_kilobytes_per_second);
+  position_interval = 1us + from_seconds(geometry.stripe_count * kSymbolWireBytes /
+                                         std::max(stream_rate, kMinStreamRate));
+}
+
+double StreamState::get_capacity(double rate) const {
+  const Duration interval =
+      std::max<Duration>(position_interval, kMinStreamDuration / expected_position_count);
+  return std::max(1.0, rate * to_seconds(interval) / kSymbolWireBytes);
+}
+
+double find_median(std::vector<double>& values) {
+  const auto median = values.begin() + std::ssize(values) / 2;
+  std::nth_element(values.begin(), median, values.end());
+  return *median;
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,80 @@
+// The state of one stream that the scheduling policies share.
+#pragma once
+
+#include <list>
+
+#include "stream/datagram.h"
+#include "stream/symbol_store.h"
+
+namespace blockrelay {
+
+/// What has crossed one link of one batch.
+struct LinkBatch {
+  /// The symbols sent or received. A loss clears a bit.
+  std::uint16_t transferred_mask = 0;
+  bool is_descriptor_sent = false;
+  /// kConflicting: the producer signed two descriptors for this batch, and the peer has the other.
+  enum class PeerDescriptor : std::uint8_t { kUnknown, kEqual, kConflicting } peer_descriptor{};
+};
+
+/// One peer's participation in one stream.
+struct StreamLink {
+  LinkId link_id = 0;
+  Duration rtt{};
+  TimePoint last_data_time = kDistantPast;
+  /// The peer owes symbols and has sent none for kDataTimeout.
+  bool has_timed_out = false;
+  /// The stripes that this node has offered to the peer.
+  StripeMask offered = 0;
+  std::vector<LinkBatch> batches;
+
+  bool is_announcement_pending = true;
+  TimePoint status_deadline = kNoDeadline;
+  TimePoint last_status_time = kDistantPast;
+  /// The latest statuses in each direction. A sequence number of 0 means none.
+  StreamStatus peer_status;
+  StreamStatus sent_status;
+
+  /// Precondition: the SymbolStore has this batch, which bounds the allocation.
+  LinkBatch& get_batch(std::uint32_t batch_index) {
+    if (batch_index >= batches.size()) batches.resize(batch_index + 1);
+    return batches[batch_index];
+  }
+};
+
+struct StreamState {
+  StreamState(TimePoint now, StreamHandle stream_handle, const Announcement& stream_announcement);
+
+  StripeMask get_all_stripes() const { return (1U << geometry.stripe_count) - 1; }
+  /// Makes a status to link due after the coalescing delay.
+  void schedule_status(TimePoint now, StreamLink& link);
+  /// Sets uplink_rate, and derives position_interval.
+  void update_rates(double own_uplink_rate);
+  /// Returns the number of subscriptions that an uplink of rate bytes per second can serve.
+  double get_capacity(double rate) const;
+
+  const StreamHandle handle;
+  const StreamGeometry geometry;
+  const TimePoint start_time;
+  bool is_producer = false;
+  SymbolStore symbols;
+  /// In ascending order of RTT. A list, because the policies hold pointers to its elements.
+  std::list<StreamLink> links;
+  /// No link has an earlier status_deadline.
+  TimePoint status_deadline = kNoDeadline;
+  /// Bytes per second.
+  double uplink_rate = 0;
+  /// The nominal time between consecutive symbols of a stripe.
+  Duration position_interval{1};
+  /// The number of positions that a subscription is expected to carry.
+  std::uint32_t expected_position_count = 1;
+  /// Per stripe, the sum of the link latencies from its root to this node.
+  std::array<Duration, kMaxStripeCount> path_latencies{};
+  const Announcement announcement;
+  const Hash stream_id;
+};
+
+/// Returns the upper median, which a minority of lying peers cannot move far. Reorders values.
+double find_median(std::vector<double>& values);
+
+}  // namespace blockrelay
