@@ -1,0 +1,2 @@
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+add_blockrelay_library(compact blockrelay_block blockrelay_fec blockrelay_pool PkgConfig::zstd)

@@ -1,0 +1,32 @@
+// The transactions of one chunk, as the fetch protocol exchanges them.
+#pragma once
+
+#include <bitset>
+
+#include "block/block.h"
+
+namespace blockrelay {
+
+/// Bit i selects transaction i of a chunk.
+using ChunkMask = std::bitset<kChunkTransactionCount>;
+
+/// Returns the mask of every transaction of a chunk.
+ChunkMask get_full_chunk_mask(std::size_t transaction_count, std::size_t chunk_index);
+
+/// Some or all transactions of a chunk. The referenced memory is immutable while owner exists.
+struct ChunkContents {
+  std::shared_ptr<const void> owner;
+  /// Indexed within the chunk. An entry that is empty or beyond the end is absent.
+  std::vector<ByteSpan> transactions;
+  /// The IDs of all transactions of a verified chunk, or empty if they are not cached.
+  std::span<const Hash> ids;
+  /// The supplier has verified the whole chunk. Otherwise the entries may include false matches.
+  bool is_verified = false;
+};
+
+/// Precondition: the block has a chunk with chunk_index.
+ChunkContents get_block_chunk(const BlockPtr& block, std::size_t chunk_index);
+/// chunk_list is a verified chunk's part of the transaction list. Throws InputError.
+ChunkContents parse_verified_chunk(const SharedBytes& chunk_list);
+
+}  // namespace blockrelay

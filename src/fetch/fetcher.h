@@ -1,0 +1,92 @@
+// The fetch protocol, which completes any block while trusting only its header.
+#pragma once
+
+#include "compact/block_assembly.h"
+#include "transport/transport.h"
+
+namespace blockrelay {
+
+/// The engine's side. No call re-enters the Fetcher.
+class FetchHost {
+ public:
+  /// Each callback is called once, after the read call has returned. Its result is empty if the
+  /// read failed for any reason, including an invalid chunk_index.
+  using ChunkRootsCallback = std::function<void(TimePoint now, std::vector<Hash> chunk_roots)>;
+  using ChunkCallback = std::function<void(TimePoint now, Bytes chunk_list)>;
+
+  virtual ~FetchHost() = default;
+  /// Returns a verified block that is in memory, whether saved or not, or null.
+  virtual BlockPtr find_cached_block(const BlockId& block_id) = 0;
+  /// Returns whether the block's contents are on disk, which the read functions require.
+  virtual bool is_block_stored(const BlockId& block_id) const = 0;
+  virtual void read_chunk_roots(const BlockId& block_id, ChunkRootsCallback callback) = 0;
+  virtual void read_chunk(const BlockId& block_id, std::size_t chunk_index,
+                          ChunkCallback callback) = 0;
+  /// Reports provable misbehaviour. The link is removed after the current call has returned.
+  virtual void ban_peer(TimePoint now, LinkId link_id, std::string_view reason) = 0;
+};
+
+struct FetchConfig {
+  /// Must differ between nodes, so that neighbours request different chunks first.
+  std::uint64_t seed = 0;
+  /// Asks the nearest peers for the transactions that the manifest shows to be missing, while the
+  /// stream runs. They answer from their pools, so the stream has to cover only shared misses. Off
+  /// until its effect on propagation time is measured; see journal/fetch.md.
+  bool fetches_from_pools = false;
+};
+
+enum class FetchPriority {
+  kNew,      ///< Matched with the pool. Such blocks go first and share the peers equally.
+  kCatchUp,  ///< Downloaded in full without a round trip for short IDs, lowest height first.
+};
+
+/// Totals since the node started. Bytes are those of whole messages.
+struct FetchCounters {
+  std::uint64_t sent_request_count = 0;
+  std::uint64_t received_bytes = 0;
+  /// Reply bytes that arrived after another source had supplied their content.
+  std::uint64_t duplicate_bytes = 0;
+  std::uint64_t served_bytes = 0;
+  std::uint64_t timeout_count = 0;
+};
+
+/// The client and the server; docs/protocol-fetch.md has the rules. Uses no socket, thread or
+/// clock. Calls about an unknown block do nothing. Thread safety: event loop thread only.
+class Fetcher {
+ public:
+  /// host and transport must outlive this object.
+  Fetcher(const FetchConfig& config, FetchHost& host, Transport& transport);
+  ~Fetcher();
+
+  void add_peer(TimePoint now, LinkId link_id);
+  /// Does not access the transport's link.
+  void remove_peer(TimePoint now, LinkId link_id);
+
+  /// Makes a new assembly's chunks available to peers. It must remain valid until remove_block.
+  void add_block(TimePoint now, BlockAssembly& assembly);
+  /// The peer has announced that it holds the whole block.
+  void add_holder(TimePoint now, const BlockId& block_id, LinkId link_id);
+  /// Requests whatever the assembly lacks, from now until remove_block. A repeated call changes
+  /// only the priority.
+  void start_fetch(TimePoint now, const BlockId& block_id, FetchPriority priority);
+  /// Must receive every update. For the last one, find_cached_block must already return the block.
+  void handle_assembly_update(TimePoint now, const BlockId& block_id, const AssemblyUpdate& update);
+  /// Cancels the block's requests.
+  void remove_block(TimePoint now, const BlockId& block_id);
+
+  /// Handles a message of MessageGroup::kFetch from an added peer. Throws InputError if it is
+  /// malformed.
+  void handle_message(TimePoint now, LinkId link_id, ByteSpan message);
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+  /// Returns when requested data of the block last arrived, or kDistantPast.
+  TimePoint get_last_progress_time(const BlockId& block_id) const;
+  const FetchCounters& get_counters() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace blockrelay
