@@ -1,0 +1,150 @@
+// The sans-I/O node, which the daemon and the simulator both drive.
+#pragma once
+
+#include "engine/block_index.h"
+#include "engine/engine_observer.h"
+#include "engine/producer_set.h"
+#include "fetch/fetcher.h"
+#include "peers/peer_manager.h"
+#include "relay/propagation.h"
+
+namespace blockrelay {
+
+struct EngineConfig {
+  Hash chain_id{};
+  /// Used unless set_producers has ever succeeded on this store.
+  std::vector<Producer> producers;
+  std::optional<SigningKey> producer_key;
+  /// Signs the symbols of the blocks whose headers the ledger signs.
+  std::optional<SigningKey> stream_key;
+  /// Saved, so that it still applies to a later start without one.
+  std::optional<BlockReference> checkpoint;
+  PeerManagerConfig peers;
+  FetchConfig fetch;
+};
+
+/// The references must outlive the engine, and store must outlive its jobs. The driver must not
+/// run a job's completion after destroying the engine.
+struct EngineDependencies {
+  Transport& transport;
+  Connector& connector;
+  JobRunner& job_runner;
+  BlockStore& store;
+  EngineObserver& observer;
+  PropagationFactory create_propagation;
+  AssemblyFactory create_assembly;
+  /// Optional. Called on the event loop thread.
+  std::function<PoolSnapshot()> get_pool_snapshot;
+};
+
+struct EngineStatus {
+  /// Empty if the node is ready.
+  std::string not_ready_reason;
+  bool is_catching_up = false;
+  /// The first block delivered at the greatest height; initially the checkpoint, or the chain ID
+  /// at height 0.
+  BlockReference tip;
+  std::uint64_t prune_height = 0;
+  std::size_t peer_count = 0;
+  std::size_t held_block_count = 0;
+  /// Held blocks whose parent is not delivered.
+  std::size_t undelivered_block_count = 0;
+  std::size_t assembling_block_count = 0;
+  /// Blocks with a checked header that a peer holds and this node needs.
+  std::size_t missing_block_count = 0;
+  std::size_t unsaved_block_count = 0;
+  std::size_t damaged_block_count = 0;
+
+  bool is_ready() const { return not_ready_reason.empty(); }
+};
+
+struct PeerStatus {
+  PeerInfo info;
+  LinkId link_id = 0;
+  TimePoint connect_time;
+  LinkStatistics link;
+  /// This node has the header of every block that the peer has announced.
+  bool is_synchronised = false;
+};
+
+/// A well-formed request contradicts the node's state (HTTP 409).
+class ConflictError : public InputError {
+ public:
+  using InputError::InputError;
+};
+
+struct PublishResult {
+  /// Empty if the block is held. Otherwise the block may still spread and become held.
+  std::string storage_error;
+  /// False if the block was held or being saved before the call.
+  bool is_new = false;
+};
+
+/// A callback runs exactly once unless the call throws or the engine is destroyed, possibly before
+/// the call returns. It may call only the engine's const functions.
+using PublishCallback = std::function<void(TimePoint now, const PublishResult& result)>;
+/// storage_error is empty if the change is durable and in effect.
+using WriteCallback = std::function<void(TimePoint now, const std::string& storage_error)>;
+
+/// Uses no socket, file, thread or clock: equal inputs produce equal outputs. It makes itself the
+/// transport's listener, so the driver passes packets to Transport::handle_packet. After any
+/// packet, job completion or non-const call, the driver polls the transport and sets a timer for
+/// the earlier of the two deadlines. Thread safety: event loop thread only. Precondition: now never
+/// decreases.
+class Engine {
+ public:
+  virtual ~Engine() = default;
+
+  /// The peer has agreed on the chain and wire version. The engine adds and removes the transport's
+  /// links.
+  virtual void handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& peer) = 0;
+  /// Not called for a link that the engine closed through the Connector.
+  virtual void handle_link_down(TimePoint now, LinkId link_id) = 0;
+  /// Transport::handle_packet has thrown an InputError. Bans the peer and closes the link.
+  virtual void handle_faulty_packet(TimePoint now, LinkId link_id, std::string_view reason) = 0;
+  virtual void handle_timeout(TimePoint now) = 0;
+  /// O(1). May have expired already. Excludes the transport's deadline.
+  virtual TimePoint get_next_deadline() const = 0;
+
+  /// Sets chain_id, height, producer_key and stream_key, and signs the header. Throws ConflictError
+  /// if the node has no producer key or parent_id is not delivered.
+  virtual SignedHeader complete_header(Header header) const = 0;
+  /// Starts to spread the block, saves it, and then calls callback. The header comes from
+  /// complete_header or from the ledger; the caller has checked that the body matches it. Throws
+  /// ConflictError if the parent is not delivered or the height is pruned, and InputError if the
+  /// header fails a check or names another node's stream_key.
+  virtual void publish_block(TimePoint now, BlockPtr block, PublishCallback callback) = 0;
+  /// Throws ConflictError if below_height exceeds the tip's height plus 1, which would stop
+  /// deliveries for ever.
+  virtual void prune_blocks(TimePoint now, std::uint64_t below_height, WriteCallback callback) = 0;
+  /// Throws InputError.
+  virtual void set_producers(TimePoint now, std::vector<Producer> producers,
+                             WriteCallback callback) = 0;
+  virtual const std::vector<Producer>& get_producers() const = 0;
+  /// A read outside the engine has thrown DamagedBlockError. The engine fetches the block again.
+  virtual void report_damaged_block(TimePoint now, const BlockId& block_id) = 0;
+
+  /// As in PeerManager.
+  virtual void add_peer(TimePoint now, const PeerAddress& address) = 0;
+  virtual bool remove_peer(TimePoint now, const NodeId& node_id) = 0;
+  virtual std::vector<PeerAddress> get_configured_peers() const = 0;
+  virtual std::vector<PeerStatus> get_connected_peers() const = 0;
+
+  /// Looks up blocks by ID and by height. The store has their headers and contents.
+  virtual const BlockIndex& get_block_index() const = 0;
+  /// Returns a held block that is still in memory, or null.
+  virtual BlockPtr find_recent_block(const BlockId& block_id) const = 0;
+  virtual EngineStatus get_status(TimePoint now) const = 0;
+  virtual const EngineCounters& get_counters() const = 0;
+  virtual const PropagationCounters& get_propagation_counters() const = 0;
+  virtual const FetchCounters& get_fetch_counters() const = 0;
+  /// Throws std::logic_error if cached state contradicts its source. O(n); for tests.
+  virtual void check_invariants() const = 0;
+};
+
+/// state is the result of BlockStore::load_state. Throws InputError if config or a saved record is
+/// invalid.
+std::unique_ptr<Engine> create_engine(TimePoint now, EngineConfig config,
+                                      EngineDependencies dependencies, const StoredState& state);
+
+}  // namespace blockrelay
