@@ -1,0 +1,74 @@
+#include "fec/field.h"
+
+#include <bit>
+
+namespace blockrelay::fec {
+namespace {
+
+/// Element 0 is 1, and element j is the smaller root of z^2 + z = element j - 1.
+constexpr Element kCantorBasis[16] = {0x0001, 0x00bc, 0x005c, 0x000c, 0x00ae, 0x005a,
+                                      0x000e, 0x0084, 0x01f6, 0xbc5c, 0x5c18, 0x0c7e,
+                                      0xae46, 0x5a68, 0x0e02, 0x8456};
+/// The smallest element of order 65,535.
+constexpr Element kGenerator = 0x108;
+
+constexpr std::uint8_t multiply_bytes(std::uint8_t left, std::uint8_t right) {
+  unsigned product = 0;
+  for (int bit_index = 7; bit_index >= 0; --bit_index) {
+    product = (product << 1) ^ (product & 0x80 ? 0x11b : 0) ^ ((right >> bit_index) & 1 ? left : 0);
+  }
+  return product;
+}
+
+Element multiply_elements(Element left, Element right) {
+  const unsigned low = multiply_bytes(left, right);
+  const unsigned high = multiply_bytes(multiply_bytes(left >> 8, right >> 8), kTowerConstant);
+  const unsigned sum = multiply_bytes(left ^ (left >> 8), right ^ (right >> 8));
+  return (low ^ high) | (low ^ sum) << 8;
+}
+
+constexpr ByteTables build_byte_tables() {
+  ByteTables tables{};
+  for (unsigned byte = 1; byte < 256; ++byte) {
+    tables.tower_products[byte] = multiply_bytes(byte, kTowerConstant);
+    for (unsigned half = 0; half < 2; ++half) {
+      tables.point_terms[half][byte] = tables.point_terms[half][byte & (byte - 1)] ^
+                                       kCantorBasis[8 * half + std::countr_zero(byte)];
+      for (unsigned nibble = 0; nibble < 16; ++nibble) {
+        tables.nibble_products[byte][half][nibble] = multiply_bytes(byte, nibble << 4 * half);
+      }
+    }
+  }
+  return tables;
+}
+
+}  // namespace
+
+constinit const ByteTables kByteTables = build_byte_tables();
+
+LogarithmTables::LogarithmTables() {
+  Element low_products[256], high_products[256];
+  for (unsigned byte = 0; byte < 256; ++byte) {
+    low_products[byte] = multiply_elements(byte, kGenerator);
+    high_products[byte] = multiply_elements(byte << 8, kGenerator);
+  }
+  logarithms[0] = 0;
+  Element power = 1;
+  for (std::size_t exponent = 0; exponent < kFieldSize; ++exponent) {
+    powers[exponent] = power;
+    logarithms[power] = exponent;
+    power = low_products[power % 256] ^ high_products[power / 256];
+  }
+}
+
+const LogarithmTables& get_logarithm_tables() {
+  static const LogarithmTables tables;
+  return tables;
+}
+
+Element invert_element(Element element) {
+  const LogarithmTables& tables = get_logarithm_tables();
+  return tables.powers[kFieldSize - 1 - tables.logarithms[element]];
+}
+
+}  // namespace blockrelay::fec

@@ -1,0 +1,16 @@
+#include "fec/kernel.h"
+
+#include "crypto/cpu_features.h"
+
+namespace blockrelay::fec {
+
+const Kernel& get_kernel() {
+#ifdef __x86_64__
+  const SimdLevel level = get_simd_level();
+  if (level == SimdLevel::kGfni) return kGfniKernel;
+  if (level == SimdLevel::kAvx2) return kAvx2Kernel;
+#endif
+  return kPortableKernel;
+}
+
+}  // namespace blockrelay::fec

@@ -1,0 +1,144 @@
+// Locator evaluation. Point i plus point j is point i ^ j, so the logarithm of a locator is the XOR
+// convolution of its root indicator with the logarithms of the points, which the Walsh-Hadamard
+// transform modulo 65,535 computes.
+#pragma once
+
+#include "fec/kernels/registers.h"
+
+namespace blockrelay::fec {
+namespace {
+
+/// This many words stay in the L1 cache.
+constexpr std::size_t kCachedWordCount = 8'192;
+
+/// Arithmetic modulo 65,535. A true comparison is -1 in every word.
+struct LogarithmArithmetic {
+  static Register add_words(Register left, Register right) { return subtract_words(left, ~right); }
+  static Register subtract_words(Register left, Register right) {
+    const Register difference = left - right;
+    if constexpr (kRegisterBytes == 64) return left < right ? difference - 1 : difference;
+    return difference + Register(left < right);
+  }
+  static Register multiply_words(Register left, Register right) {
+    return add_words(left * right, multiply_words_high(left, right));
+  }
+};
+
+/// The transform of an indicator lies in [-16,384, 32,768], so it needs no reduction until the end.
+struct IndicatorArithmetic {
+  static Register add_words(Register left, Register right) { return left + right; }
+  static Register subtract_words(Register left, Register right) { return left - right; }
+  static Register reduce_words(Register words) { return words + Register(words > 32'768); }
+};
+
+/// Applies the layers whose stride is at least kStride and less than a register.
+template <typename Arithmetic, std::size_t kStride, std::size_t... kIndexes>
+Register transform_register(Register words, std::index_sequence<kIndexes...> indexes) {
+  if constexpr (kStride >= kWordCount) {
+    return words;
+  } else {
+    const Register partners = __builtin_shufflevector(words, words, (kIndexes ^ kStride)...);
+    const Register is_upper{(kIndexes & kStride ? 0xffff : 0)...};
+    return transform_register<Arithmetic, 2 * kStride>(
+        (Arithmetic::add_words(partners, words) & ~is_upper) |
+            (Arithmetic::subtract_words(partners, words) & is_upper),
+        indexes);
+  }
+}
+
+/// Applies log2(kRadix) layers to kRadix * stride words.
+template <typename Arithmetic, std::size_t kRadix>
+[[gnu::always_inline]] inline void apply_walsh_layers(Logarithm* words, std::size_t stride) {
+  for (std::size_t offset = 0; offset < stride; offset += kWordCount) {
+    Register values[kRadix];
+    for (std::size_t index = 0; index < kRadix; ++index) {
+      values[index] = load_register(words + index * stride + offset);
+    }
+#pragma GCC unroll 4
+    for (std::size_t distance = 1; distance < kRadix; distance *= 2) {
+#pragma GCC unroll 8
+      for (std::size_t index = 0; index < kRadix; ++index) {
+        if (index & distance) continue;
+        const Register low = values[index], high = values[index | distance];
+        values[index] = Arithmetic::add_words(low, high);
+        values[index | distance] = Arithmetic::subtract_words(low, high);
+      }
+    }
+    for (std::size_t index = 0; index < kRadix; ++index) {
+      store_register(words + index * stride + offset, values[index]);
+    }
+  }
+}
+
+/// Transforms each column of a matrix of word_count words in kWidth columns.
+template <typename Arithmetic, std::size_t kWidth>
+void apply_walsh_transform(Logarithm* words, std::size_t word_count) {
+  for (std::size_t offset = 0; kWidth < kWordCount && offset < word_count; offset += kWordCount) {
+    store_register(words + offset, transform_register<Arithmetic, kWidth>(
+                                       load_register(words + offset), kWordIndexes));
+  }
+  std::size_t stride = kWidth < kWordCount ? kWordCount : kWidth;
+  for (; 4 * stride <= word_count; stride *= 4) {
+    for (std::size_t offset = 0; offset < word_count; offset += 4 * stride) {
+      apply_walsh_layers<Arithmetic, 4>(words + offset, stride);
+    }
+  }
+  if (stride < word_count) apply_walsh_layers<Arithmetic, 2>(words, stride);
+}
+
+inline void compute_spectrum(Logarithm* values, std::size_t size) {
+  const Register inverse_size = Register{} + static_cast<Logarithm>(kFieldSize / size);
+  for (Logarithm* words = values; words < values + size; words += kWordCount) {
+    store_register(words, LogarithmArithmetic::multiply_words(load_register(words), inverse_size));
+  }
+  apply_walsh_transform<LogarithmArithmetic, 1>(values, size);
+}
+
+/// Multiplies part of the transformed indicators by both spectra. Summing the rows modulo
+/// opposite_size is all that the outer layers of the opposite inverse transform would contribute.
+template <std::size_t kWidth>
+void multiply_spectra(LocatorTask task, PointSpectra spectra, std::size_t first_word,
+                      std::size_t word_count) {
+  const std::size_t opposite_mask = task.opposite_size * kWidth - 1;
+  for (std::size_t offset = first_word; offset < first_word + word_count; offset += kWordCount) {
+    const Register roots = IndicatorArithmetic::reduce_words(load_register(task.values + offset));
+    const auto multiply_roots = [&](const Logarithm* spectrum) {
+      return LogarithmArithmetic::multiply_words(
+          roots, load_repeated_words<kWidth>(spectrum + offset / kWidth, kWordIndexes));
+    };
+    store_register(task.values + offset, multiply_roots(spectra.source));
+    Logarithm* sum = task.opposite_values + (offset & opposite_mask);
+    store_register(
+        sum, LogarithmArithmetic::add_words(load_register(sum), multiply_roots(spectra.repair)));
+  }
+}
+
+/// Transforms, multiplies and transforms back depth first, so each part enters the cache once.
+template <std::size_t kWidth>
+void convolve_words(const LocatorTask& task, PointSpectra spectra, std::size_t first_word,
+                    std::size_t word_count) {
+  Logarithm* words = task.values + first_word;
+  if (word_count <= kCachedWordCount) {
+    apply_walsh_transform<IndicatorArithmetic, kWidth>(words, word_count);
+    multiply_spectra<kWidth>(task, spectra, first_word, word_count);
+    apply_walsh_transform<LogarithmArithmetic, kWidth>(words, word_count);
+    return;
+  }
+  const std::size_t stride = word_count / 4;
+  apply_walsh_layers<IndicatorArithmetic, 4>(words, stride);
+  for (std::size_t offset = 0; offset < word_count; offset += stride) {
+    convolve_words<kWidth>(task, spectra, first_word + offset, stride);
+  }
+  apply_walsh_layers<LogarithmArithmetic, 4>(words, stride);
+}
+
+template <std::size_t kWidth>
+void evaluate_locators(const LocatorTask& task, PointSpectra spectra) {
+  std::memset(task.opposite_values, 0, task.opposite_size * kWidth * sizeof(Logarithm));
+  convolve_words<kWidth>(task, spectra, 0, task.size * kWidth);
+  apply_walsh_transform<LogarithmArithmetic, kWidth>(task.opposite_values,
+                                                     task.opposite_size * kWidth);
+}
+
+}  // namespace
+}  // namespace blockrelay::fec

@@ -1,0 +1,153 @@
+// The only code that differs between instruction sets. BLOCKRELAY_REGISTER_BYTES selects AVX-512
+// with GFNI (64), AVX2 (32) or the compiler's portable vectors (16).
+#pragma once
+
+#if BLOCKRELAY_REGISTER_BYTES > 16
+#include <immintrin.h>
+#endif
+
+#include <cstring>
+#include <utility>
+
+#include "fec/kernel.h"
+
+namespace blockrelay::fec {
+namespace {
+
+constexpr std::size_t kRegisterBytes = BLOCKRELAY_REGISTER_BYTES;
+constexpr std::size_t kWordCount = kRegisterBytes / 2;
+constexpr std::make_index_sequence<kWordCount> kWordIndexes;
+
+using Register [[gnu::vector_size(kRegisterBytes)]] = std::uint16_t;
+using ByteRegister [[gnu::vector_size(kRegisterBytes)]] = std::uint8_t;
+
+inline Register load_register(const void* address) {
+  Register value;
+  std::memcpy(&value, address, sizeof(value));
+  return value;
+}
+
+inline void store_register(void* address, Register value) {
+  std::memcpy(address, &value, sizeof(value));
+}
+
+/// Returns a register whose word i is words[i / kRepeatCount].
+template <std::size_t kRepeatCount, std::size_t... kIndexes>
+Register load_repeated_words(const std::uint16_t* words, std::index_sequence<kIndexes...>) {
+  if constexpr (kRepeatCount >= kWordCount) {
+    return Register{} + *words;
+  } else {
+    typedef std::uint16_t Source __attribute__((vector_size(kRegisterBytes / kRepeatCount)));
+    Source source;
+    std::memcpy(&source, words, sizeof(source));
+    return __builtin_shufflevector(source, source, (kIndexes / kRepeatCount)...);
+  }
+}
+
+inline Register broadcast_byte(std::uint8_t byte) { return Register(ByteRegister{} + byte); }
+
+// Each instruction set defines:
+// - multiply_registers: the bytewise product in GF(256).
+// - multiply_words_high: the high halves of the products of 16-bit integers.
+// - ByteMultiplier: multiplies each byte by one factor in GF(256).
+#if BLOCKRELAY_REGISTER_BYTES == 64
+
+inline Register multiply_registers(Register left, Register right) {
+  return Register(_mm512_gf2p8mul_epi8(__m512i(left), __m512i(right)));
+}
+
+inline Register multiply_words_high(Register left, Register right) {
+  return Register(_mm512_mulhi_epu16(__m512i(left), __m512i(right)));
+}
+
+class ByteMultiplier {
+ public:
+  explicit ByteMultiplier(std::uint8_t factor) : factor_(broadcast_byte(factor)) {}
+  Register operator*(Register bytes) const { return multiply_registers(bytes, factor_); }
+
+ private:
+  Register factor_;
+};
+
+#else
+
+inline Register shift_bytes_left(Register bytes) {
+  return Register(ByteRegister(bytes) + ByteRegister(bytes));
+}
+
+inline Register get_high_bit_mask(Register bytes) {
+  using SignedBytes [[gnu::vector_size(kRegisterBytes)]] = std::int8_t;
+  return Register(SignedBytes(bytes) < 0);
+}
+
+/// Applies Horner's rule to the bits of right.
+inline Register multiply_registers(Register left, Register right) {
+  Register product = left & get_high_bit_mask(right);
+  for (int bit_index = 6; bit_index >= 0; --bit_index) {
+    right = shift_bytes_left(right);
+    product = shift_bytes_left(product) ^ (broadcast_byte(0x1b) & get_high_bit_mask(product)) ^
+              (left & get_high_bit_mask(right));
+  }
+  return product;
+}
+
+#endif
+#if BLOCKRELAY_REGISTER_BYTES == 32
+
+inline Register multiply_words_high(Register left, Register right) {
+  return Register(_mm256_mulhi_epu16(__m256i(left), __m256i(right)));
+}
+
+class ByteMultiplier {
+ public:
+  explicit ByteMultiplier(std::uint8_t factor)
+      : low_table_(load_table(kByteTables.nibble_products[factor][0])),
+        high_table_(load_table(kByteTables.nibble_products[factor][1])) {}
+  Register operator*(Register bytes) const {
+    return Register(_mm256_shuffle_epi8(low_table_, __m256i(bytes & 0x0f0f)) ^
+                    _mm256_shuffle_epi8(high_table_, __m256i(bytes >> 4 & 0x0f0f)));
+  }
+
+ private:
+  static __m256i load_table(const std::uint8_t* table) {
+    return _mm256_broadcastsi128_si256(_mm_load_si128(reinterpret_cast<const __m128i*>(table)));
+  }
+
+  __m256i low_table_, high_table_;
+};
+
+#elif BLOCKRELAY_REGISTER_BYTES == 16
+
+inline Register multiply_words_high(Register left, Register right) {
+  std::uint16_t products[kWordCount];
+  for (std::size_t index = 0; index < kWordCount; ++index) {
+    products[index] = std::uint32_t{left[index]} * right[index] >> 16;
+  }
+  return load_register(products);
+}
+
+class ByteMultiplier {
+ public:
+  explicit ByteMultiplier(std::uint8_t factor) {
+    for (int bit_index = 0; bit_index < 8; ++bit_index) {
+      bit_products_[bit_index] =
+          broadcast_byte(kByteTables.nibble_products[factor][bit_index / 4][1 << bit_index % 4]);
+    }
+  }
+  Register operator*(Register bytes) const {
+    Register product{};
+    for (int bit_index = 7; bit_index >= 0; --bit_index) {
+      product ^= bit_products_[bit_index] & get_high_bit_mask(bytes);
+      bytes = shift_bytes_left(bytes);
+    }
+    return product;
+  }
+
+ private:
+  Register bit_products_[8];
+};
+
+#endif
+
+}  // namespace
+}  // namespace blockrelay::fec

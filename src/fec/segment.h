@@ -1,0 +1,75 @@
+// Segments: the parts of an object that are coded independently. With n segments, segment s holds
+// rows s, s + n, s + 2n and so on, which spreads clustered erasures evenly.
+#pragma once
+
+#include "fec/codec.h"
+#include "fec/kernel.h"
+
+namespace blockrelay::fec {
+
+constexpr std::size_t kStripCount = kSymbolBytes / kStripBytes;
+static_assert(kSymbolBytes % kStripBytes == 0);
+
+/// Returns the view that starts byte_count bytes later.
+RowView skip_bytes(const RowView& rows, std::size_t byte_count);
+
+std::size_t count_rows(const RowView& rows);
+
+struct ErasurePattern {
+  /// Sorted by row, then by column.
+  std::array<std::vector<ErasedRun>, kStripCount> strip_runs;
+  /// The highest number of erased cells in any lane.
+  std::size_t max_erasure_count = 0;
+};
+
+/// Identifies a symbol within its segment.
+struct SymbolAddress {
+  std::size_t segment_index, local_index;
+};
+
+/// Symbol 16p + r belongs to segment (p + r) % n and has the local index 16 * (p / n) + r.
+/// Rationale: the stream sends each residue r as a stripe, so every prefix of every stripe must
+/// cover the segments evenly, which index % n does not for an even n.
+class SegmentLayout {
+ public:
+  SegmentLayout(std::size_t object_bytes, std::size_t max_row_count);
+
+  std::size_t get_segment_count() const { return segment_count_; }
+  RowView get_segment_rows(ByteSpan object, std::size_t segment_index) const;
+  SymbolAddress get_symbol_address(std::size_t symbol_index) const;
+  std::size_t get_symbol_index(SymbolAddress address) const;
+  /// Returns a lower bound of the local indexes of the symbols from first_index on.
+  std::size_t get_local_begin(std::size_t first_index) const;
+  /// Returns an exclusive upper bound of the local indexes of the symbols below index_limit.
+  std::size_t get_local_end(std::size_t index_limit) const;
+  /// Returns each segment's pattern. cell_bytes is a power of two up to kStripBytes. Throws
+  /// InputError unless erased_ranges are sorted, disjoint and inside the object.
+  std::vector<ErasurePattern> split_erasures(std::span<const ByteRange> erased_ranges,
+                                             std::size_t cell_bytes) const;
+
+ private:
+  std::size_t object_bytes_, segment_count_;
+};
+
+/// Decodes one segment that has erasures. The methods follow Decoder, with local symbol indexes.
+class SegmentDecoder {
+ public:
+  virtual ~SegmentDecoder() = default;
+
+  /// Returns the least number of further symbols that can complete the segment.
+  virtual std::size_t get_missing_count() const = 0;
+  virtual void prepare_symbols(std::size_t index_limit) = 0;
+  /// Precondition: the symbol is valid and new, and get_missing_count() is not 0.
+  virtual void add_symbol(std::size_t symbol_index, ByteSpan symbol) = 0;
+  /// output is the writable address of the first row. Call at most once.
+  virtual void recover_segment(std::uint8_t* output) = 0;
+};
+
+/// An erasure code for one segment.
+struct SegmentCode {
+  std::size_t max_row_count, max_symbol_count, cell_bytes;
+  void (*encode_symbols)(const RowView& rows, std::size_t first_index, MutableByteSpan symbols);
+  std::unique_ptr<SegmentDecoder> (*create_decoder)(const RowView& rows, ErasurePattern pattern);
+};
+
+}  // namespace blockrelay::fec
