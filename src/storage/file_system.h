@@ -44,8 +44,8 @@ class FileSystem {
   /// Succeeds if the file does not exist.
   virtual void remove_file(const std::string& path) = 0;
 
-  /// Also syncs the parent, which must exist. Succeeds if the directory exists.
-  virtual void create_directory(const std::string& path) = 0;
+  /// The parent must exist. Returns false if the directory already exists.
+  virtual bool create_directory(const std::string& path) = 0;
   /// Returns the file names in any order.
   virtual std::vector<std::string> list_directory(const std::string& path) = 0;
   virtual void sync_directory(const std::string& path) = 0;

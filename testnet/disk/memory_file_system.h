@@ -45,7 +45,7 @@ class MemoryFileSystem final : public FileSystem {
   std::unique_ptr<File> open_file(const std::string& path, OpenMode mode) override;
   void rename_file(const std::string& old_path, const std::string& new_path) override;
   void remove_file(const std::string& path) override;
-  void create_directory(const std::string& path) override;
+  bool create_directory(const std::string& path) override;
   std::vector<std::string> list_directory(const std::string& path) override;
   void sync_directory(const std::string& path) override;
   std::shared_ptr<void> lock_directory(const std::string& path) override;

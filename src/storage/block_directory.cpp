@@ -1,0 +1,142 @@
+#include "storage/block_directory.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "engine/block_store.h"
+
+namespace blockrelay {
+namespace {
+
+constexpr std::string_view kBlockSuffix = ".block";
+constexpr std::string_view kTemporarySuffix = ".incoming";
+/// One save in this many pays for a directory sync.
+constexpr std::size_t kTemporaryBatchSize = 32;
+/// Covers the blocks that a node's peers fetch at one time.
+constexpr std::size_t kMaxOpenBlockCount = 16;
+
+}  // namespace
+
+BlockDirectory::BlockDirectory(FileSystem& file_system, std::string path)
+    : file_system_(file_system), path_(std::move(path)) {
+  // Start-up acts on the names that it finds, so they must be durable.
+  if (!file_system_.create_directory(path_)) file_system_.sync_directory(path_);
+}
+
+void BlockDirectory::write_block(const Block& block) {
+  const std::string temporary_path = take_temporary_path();
+  try {
+    const std::unique_ptr<File> file =
+        file_system_.open_file(temporary_path, OpenMode::kDirectWrite);
+    write_block_file(*file, block);
+    file->sync_data();
+    file_system_.rename_file(temporary_path, get_block_path(block.block_id));
+  } catch (const StorageError&) {
+    // A retry must not reuse the file: after a failed sync, the next one may falsely succeed.
+    file_system_.remove_file(temporary_path);
+    throw;
+  }
+  close_block(block.block_id);
+}
+
+std::shared_ptr<const BlockFileReader> BlockDirectory::open_block(const BlockId& block_id) {
+  const std::lock_guard lock(reader_mutex_);
+  for (const auto& reader : readers_) {
+    if (reader->get_signed_header().block_id == block_id) return reader;
+  }
+  const std::string path = get_block_path(block_id);
+  auto reader = std::make_shared<const BlockFileReader>(open_existing_file(path), path);
+  if (reader->get_signed_header().block_id != block_id) {
+    throw DamagedBlockError(fmt::format("block file {} contains block {}", quote_text(path),
+                                        to_hex(reader->get_signed_header().block_id)));
+  }
+  if (readers_.size() == kMaxOpenBlockCount) readers_.erase(readers_.begin());
+  return readers_.emplace_back(std::move(reader));
+}
+
+void BlockDirectory::remove_block(const BlockId& block_id) {
+  file_system_.remove_file(get_block_path(block_id));
+  close_block(block_id);
+}
+
+BlockDirectoryListing BlockDirectory::list_files() {
+  BlockDirectoryListing listing;
+  for (const std::string_view name : file_system_.list_directory(path_)) {
+    const std::string_view stem = name.substr(0, name.find_first_not_of("0123456789abcdef"));
+    const std::string_view suffix = name.substr(stem.size());
+    if (suffix == kTemporarySuffix) {
+      listing.temporary_paths.push_back(fmt::format("{}/{}", path_, name));
+    } else if (suffix == kBlockSuffix && stem.size() == 2 * sizeof(BlockId)) {
+      listing.block_ids.push_back(parse_hex_array<sizeof(BlockId)>("block_id", stem));
+    }
+  }
+  std::sort(listing.block_ids.begin(), listing.block_ids.end());
+  return listing;
+}
+
+std::optional<BlockId> BlockDirectory::resolve_temporary_file(
+    const std::string& path, std::span<const BlockId> sorted_held_ids) {
+  try {
+    const BlockFileReader reader(open_existing_file(path), path);
+    const BlockId& block_id = reader.get_signed_header().block_id;
+    if (std::ranges::binary_search(sorted_held_ids, block_id)) {
+      reader.read_list(0, kMaxListBytes);
+      open_existing_file(path)->sync_data();
+      file_system_.rename_file(path, get_block_path(block_id));
+      // The temporary name is about to be reused.
+      file_system_.sync_directory(path_);
+      return block_id;
+    }
+  } catch (const DamagedBlockError&) {
+    // The file is unused, or its write was interrupted.
+  }
+  file_system_.remove_file(path);
+  return std::nullopt;
+}
+
+void BlockDirectory::sync_block(const BlockId& block_id) {
+  open_existing_file(get_block_path(block_id))->sync_data();
+}
+
+void BlockDirectory::create_temporary_files() {
+  std::vector<std::string> paths;
+  for (std::size_t index = 0; index < kTemporaryBatchSize; ++index) {
+    paths.push_back(fmt::format("{}/{}{}", path_, temporary_file_count_ + index, kTemporarySuffix));
+    file_system_.open_file(paths.back(), OpenMode::kReadWrite);
+  }
+  file_system_.sync_directory(path_);
+  temporary_file_count_ += paths.size();
+  temporary_paths_ = std::move(paths);
+}
+
+std::string BlockDirectory::get_block_path(const BlockId& block_id) const {
+  return fmt::format("{}/{}{}", path_, to_hex(block_id), kBlockSuffix);
+}
+
+std::unique_ptr<File> BlockDirectory::open_existing_file(const std::string& path) {
+  std::unique_ptr<File> file = file_system_.open_file(path, OpenMode::kRead);
+  if (!file) throw DamagedBlockError(fmt::format("block file {} is missing", quote_text(path)));
+  return file;
+}
+
+std::string BlockDirectory::take_temporary_path() {
+  const std::lock_guard lock(temporary_mutex_);
+  // If an operator has deleted the file, recreating it would need a directory sync.
+  if (temporary_paths_.empty() ||
+      !file_system_.open_file(temporary_paths_.back(), OpenMode::kRead)) {
+    create_temporary_files();
+  }
+  std::string path = std::move(temporary_paths_.back());
+  temporary_paths_.pop_back();
+  return path;
+}
+
+void BlockDirectory::close_block(const BlockId& block_id) {
+  const std::lock_guard lock(reader_mutex_);
+  std::erase_if(readers_, [&](const auto& reader) {
+    return reader->get_signed_header().block_id == block_id;
+  });
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,62 @@
+// The directory of block files.
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "storage/block_file.h"
+
+namespace blockrelay {
+
+struct BlockDirectoryListing {
+  /// In ascending order.
+  std::vector<BlockId> block_ids;
+  std::vector<std::string> temporary_paths;
+};
+
+/// A block is written to a temporary file whose directory entry is already durable, then synced
+/// and renamed. The rename is not synced, which removes one fsync from the critical path: after a
+/// power loss the complete file has either name, and start-up repeats the rename.
+/// Thread safety: all functions may run concurrently, except those marked start-up only.
+class BlockDirectory {
+ public:
+  BlockDirectory(FileSystem& file_system, std::string path);
+
+  /// Creates or replaces the block's file.
+  void write_block(const Block& block);
+  /// Throws DamagedBlockError if the file is missing or belongs to another block.
+  std::shared_ptr<const BlockFileReader> open_block(const BlockId& block_id);
+  /// Not durable: start-up removes the file again if a power loss restores it.
+  void remove_block(const BlockId& block_id);
+
+  // Start-up only.
+  /// Ignores the files whose names this class does not generate.
+  BlockDirectoryListing list_files();
+  /// If the temporary file is a complete copy of a held block, renames it and returns the block's
+  /// ID. Otherwise removes it.
+  std::optional<BlockId> resolve_temporary_file(const std::string& path,
+                                                std::span<const BlockId> sorted_held_ids);
+  /// Makes the contents of a file of unknown origin durable.
+  void sync_block(const BlockId& block_id);
+  /// Does the directory sync of the next saves in advance.
+  void create_temporary_files();
+
+ private:
+  std::string get_block_path(const BlockId& block_id) const;
+  std::unique_ptr<File> open_existing_file(const std::string& path);
+  std::string take_temporary_path();
+  void close_block(const BlockId& block_id);
+
+  FileSystem& file_system_;
+  const std::string path_;
+
+  std::mutex temporary_mutex_;
+  std::vector<std::string> temporary_paths_;
+  std::uint64_t temporary_file_count_ = 0;
+
+  std::mutex reader_mutex_;
+  /// Recently opened files with their metadata, oldest first.
+  std::vector<std::shared_ptr<const BlockFileReader>> readers_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,81 @@
+// An SQLite connection with cached statements. Every error is a StorageError.
+#pragma once
+
+#include <functional>
+#include <unordered_map>
+
+#include "crypto/sha256.h"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace blockrelay {
+
+constexpr std::string_view kIndexRepairAdvice =
+    "restore it from a backup, or delete it and its -wal file to rebuild it from the block files";
+
+/// SQLite's integers are signed, so a greater value would compare as negative.
+constexpr std::uint64_t clamp_to_sql_integer(std::uint64_t value) {
+  return std::min<std::uint64_t>(value, INT64_MAX);
+}
+
+/// One execution of a statement. A column's bytes are valid until the next read_row.
+class Query {
+ public:
+  explicit Query(sqlite3_stmt* statement);
+
+  void bind_parameter(int index, std::uint64_t value);
+  void bind_parameter(int index, ByteSpan value);
+  void bind_parameter(int index, std::string_view value);
+
+  /// Returns false after the last row.
+  bool read_row();
+  std::uint64_t get_integer(int column) const;
+  /// NULL reads as empty.
+  ByteSpan get_bytes(int column) const;
+  Hash get_hash(int column) const;
+
+ private:
+  std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> statement_;
+};
+
+/// Thread safety: one caller at a time.
+class Database {
+ public:
+  Database(const std::string& path, const char* vfs_name);
+
+  /// Runs any number of statements without parameters.
+  void run_script(const char* sql);
+
+  /// sql must be a string literal, because its address identifies the cached statement.
+  Query start_query(const char* sql, const auto&... parameters) {
+    Query query(prepare_statement(sql));
+    [[maybe_unused]] int index = 0;
+    (query.bind_parameter(++index, parameters), ...);
+    return query;
+  }
+
+  /// Returns the number of rows that the statement changed.
+  int run_update(const char* sql, const auto&... parameters) {
+    start_query(sql, parameters...).read_row();
+    return get_change_count();
+  }
+
+  /// Returns the first column of the first row, or 0 if there is none.
+  std::uint64_t read_integer(const char* sql, const auto&... parameters) {
+    Query query = start_query(sql, parameters...);
+    return query.read_row() ? query.get_integer(0) : 0;
+  }
+
+  /// Commits the updates of body, or rolls them back if it throws.
+  void run_transaction(const std::function<void()>& body);
+
+ private:
+  sqlite3_stmt* prepare_statement(const char* sql);
+  int get_change_count() const;
+
+  std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
+  std::unordered_map<const char*, std::shared_ptr<sqlite3_stmt>> statements_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,141 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include <fmt/core.h>
+
+#include "engine/block_store.h"
+#include "storage/file_system.h"
+
+namespace blockrelay {
+namespace {
+
+[[noreturn]] void throw_system_error(std::string_view operation, const std::string& path,
+                                     int error_number) {
+  throw StorageError(fmt::format("cannot {} {}: {}", operation, quote_text(path),
+                                 std::generic_category().message(error_number)));
+}
+
+template <typename Result>
+Result check_system_call(Result result, std::string_view operation, const std::string& path) {
+  if (result < 0) throw_system_error(operation, path, errno);
+  return result;
+}
+
+class PosixFile final : public File {
+ public:
+  /// Takes ownership of descriptor, which is the result of open.
+  PosixFile(int descriptor, const std::string& path)
+      : descriptor_(check_system_call(descriptor, "open", path)), path_(path) {}
+  PosixFile(const PosixFile&) = delete;
+  ~PosixFile() override { close(descriptor_); }
+
+  std::size_t read_bytes(std::uint64_t offset, MutableByteSpan output) override {
+    std::size_t total_bytes = 0;
+    while (total_bytes < output.size()) {
+      const ssize_t result = TEMP_FAILURE_RETRY(pread(
+          descriptor_, &output[total_bytes], output.size() - total_bytes, offset + total_bytes));
+      if (result == 0) break;
+      total_bytes += check_system_call(result, "read", path_);
+    }
+    return total_bytes;
+  }
+
+  void write_bytes(std::uint64_t offset, ByteSpan bytes) override {
+    for (std::size_t total_bytes = 0; total_bytes < bytes.size();) {
+      const ssize_t result = TEMP_FAILURE_RETRY(pwrite(
+          descriptor_, &bytes[total_bytes], bytes.size() - total_bytes, offset + total_bytes));
+      total_bytes += check_system_call(result, "write", path_);
+    }
+  }
+
+  std::uint64_t get_size() override {
+    return check_system_call(lseek(descriptor_, 0, SEEK_END), "seek", path_);
+  }
+
+  void set_size(std::uint64_t byte_count) override {
+    check_system_call(ftruncate(descriptor_, byte_count), "truncate", path_);
+  }
+
+  void allocate_space(std::uint64_t byte_count) override {
+    const int error_number = posix_fallocate(descriptor_, 0, byte_count);
+    if (error_number != 0) throw_system_error("allocate", path_, error_number);
+  }
+
+  void sync_data() override { check_system_call(fdatasync(descriptor_), "sync", path_); }
+
+  int get_descriptor() const { return descriptor_; }
+
+ private:
+  const int descriptor_;
+  const std::string path_;
+};
+
+std::unique_ptr<PosixFile> open_directory(const std::string& path) {
+  return std::make_unique<PosixFile>(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), path);
+}
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  std::unique_ptr<File> open_file(const std::string& path, OpenMode mode) override {
+    const int flags = mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT;
+    const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0644);
+    if (descriptor < 0 && errno == ENOENT && mode == OpenMode::kRead) return nullptr;
+    auto file = std::make_unique<PosixFile>(descriptor, path);
+    // A file system that refuses O_DIRECT is only slower.
+    if (mode == OpenMode::kDirectWrite) fcntl(descriptor, F_SETFL, O_DIRECT);
+    return file;
+  }
+
+  void rename_file(const std::string& old_path, const std::string& new_path) override {
+    check_system_call(rename(old_path.c_str(), new_path.c_str()), "rename", old_path);
+  }
+
+  void remove_file(const std::string& path) override {
+    if (unlink(path.c_str()) < 0 && errno != ENOENT) throw_system_error("remove", path, errno);
+  }
+
+  bool create_directory(const std::string& path) override {
+    if (mkdir(path.c_str(), 0700) == 0) return true;
+    if (errno != EEXIST) throw_system_error("create", path, errno);
+    return false;
+  }
+
+  std::vector<std::string> list_directory(const std::string& path) override {
+    std::vector<std::string> names;
+    try {
+      for (const auto& entry : std::filesystem::directory_iterator(path)) {
+        names.push_back(entry.path().filename());
+      }
+    } catch (const std::filesystem::filesystem_error& error) {
+      throw_system_error("list", path, error.code().value());
+    }
+    return names;
+  }
+
+  void sync_directory(const std::string& path) override {
+    check_system_call(fsync(open_directory(path)->get_descriptor()), "sync", path);
+  }
+
+  std::shared_ptr<void> lock_directory(const std::string& path) override {
+    std::unique_ptr<PosixFile> directory = open_directory(path);
+    const int result = flock(directory->get_descriptor(), LOCK_EX | LOCK_NB);
+    if (result < 0 && errno == EWOULDBLOCK) return nullptr;
+    check_system_call(result, "lock", path);
+    return directory;
+  }
+
+  const char* get_sqlite_vfs_name() override { return "unix"; }
+};
+
+}  // namespace
+
+FileSystem& get_posix_file_system() {
+  static PosixFileSystem file_system;
+  return file_system;
+}
+
+}  // namespace blockrelay

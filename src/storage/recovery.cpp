@@ -1,0 +1,80 @@
+#include "storage/recovery.h"
+
+#include <algorithm>
+
+namespace blockrelay {
+namespace {
+
+/// The arguments and the result are in ascending order.
+std::vector<BlockId> subtract_block_ids(const std::vector<BlockId>& block_ids,
+                                        const std::vector<BlockId>& excluded_ids) {
+  std::vector<BlockId> difference;
+  std::set_difference(block_ids.begin(), block_ids.end(), excluded_ids.begin(), excluded_ids.end(),
+                      std::back_inserter(difference));
+  return difference;
+}
+
+/// Returns the header if the file contains a valid block that is not below prune_height.
+std::optional<SignedHeader> verify_block_file(BlockDirectory& directory, const BlockId& block_id,
+                                              std::uint64_t prune_height) {
+  try {
+    const auto file = directory.open_block(block_id);
+    const SignedHeader& header = file->get_signed_header();
+    if (header.header.height < prune_height || !verify_header_signature(header))
+      return std::nullopt;
+    file->read_block();
+    return header;
+  } catch (const DamagedBlockError&) {
+    return std::nullopt;
+  }
+}
+
+/// A file without an index entry comes from an interrupted save, or is newer than a restored index.
+/// In the second case the block was reported as held, so it must not be removed.
+void adopt_block_files(BlockDirectory& directory, IndexWriter& writer,
+                       std::span<const BlockId> block_ids) {
+  const std::uint64_t prune_height = writer.read_prune_height();
+  std::vector<SignedHeader> headers;
+  for (const BlockId& block_id : block_ids) {
+    if (auto header = verify_block_file(directory, block_id, prune_height)) {
+      writer.check_chain_id(header->header.chain_id);
+      directory.sync_block(block_id);
+      headers.push_back(std::move(*header));
+    } else {
+      directory.remove_block(block_id);
+    }
+  }
+  std::stable_sort(headers.begin(), headers.end(), [](const auto& left, const auto& right) {
+    return left.header.height < right.header.height;
+  });
+  std::vector<BlockEvent> events;
+  for (const auto& [header, block_id, signature] : headers) {
+    events.push_back({BlockState::kHeld, block_id, header.parent_id, header.height});
+  }
+  writer.append_events(events, headers);
+}
+
+}  // namespace
+
+void finish_pruning(BlockDirectory& directory, IndexWriter& writer) {
+  const std::vector<BlockId> block_ids = writer.find_newly_pruned_blocks();
+  for (const BlockId& block_id : block_ids) directory.remove_block(block_id);
+  if (!block_ids.empty()) writer.delete_pruned_rows();
+}
+
+std::vector<BlockId> recover_blocks(BlockDirectory& directory, IndexWriter& writer,
+                                    IndexReader& reader) {
+  finish_pruning(directory, writer);
+  const std::vector<BlockId> indexed_ids = reader.list_unpruned_blocks();
+  const BlockDirectoryListing listing = directory.list_files();
+  std::vector<BlockId> missing_ids = subtract_block_ids(indexed_ids, listing.block_ids);
+  for (const std::string& path : listing.temporary_paths) {
+    if (const auto block_id = directory.resolve_temporary_file(path, indexed_ids)) {
+      std::erase(missing_ids, *block_id);
+    }
+  }
+  adopt_block_files(directory, writer, subtract_block_ids(listing.block_ids, indexed_ids));
+  return missing_ids;
+}
+
+}  // namespace blockrelay

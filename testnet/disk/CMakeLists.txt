@@ -1,0 +1,1 @@
+add_blockrelay_library(testnet_disk blockrelay_storage)
