@@ -1,4 +1,4 @@
 find_package(LibLZMA REQUIRED)
 find_package(tomlplusplus REQUIRED)
-add_blockrelay_library(scenario blockrelay_network)
+add_blockrelay_library(scenario blockrelay_network blockrelay_block)
 target_link_libraries(blockrelay_scenario PRIVATE LibLZMA::LibLZMA tomlplusplus::tomlplusplus)

@@ -10,6 +10,8 @@ struct TimeInterval {
   TimePoint start = kNoDeadline;
   TimePoint end = kNoDeadline;
 
+  /// Returns whether the interval has started and not ended.
+  bool is_open() const { return start != kNoDeadline && end == kNoDeadline; }
   bool overlaps(const TimeInterval& other) const {
     return start <= other.end && end >= other.start;
   }

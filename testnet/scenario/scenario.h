@@ -39,6 +39,11 @@ constexpr std::string_view get_fault_name(FaultKind kind) {
   return kFaultKindNames[static_cast<std::size_t>(kind)];
 }
 
+/// Returns whether nodes with this fault keep running but violate the protocol.
+constexpr bool is_misbehavior(FaultKind kind) {
+  return kind == FaultKind::kCorruptSymbols || kind == FaultKind::kWithhold;
+}
+
 /// Rates are unscaled.
 struct NetworkSettings {
   std::size_t node_count = 32;

@@ -7,7 +7,7 @@
 #include <numbers>
 #include <numeric>
 
-#include "block/header.h"
+#include "block/transaction_list.h"
 #include "testnet/scenario/input_file.h"
 
 namespace blockrelay::testnet {
@@ -79,18 +79,11 @@ std::size_t scale_transaction_count(std::size_t count, std::size_t scale) {
 }
 
 IndexedTransactions load_transactions(const std::string& path, std::size_t scale) {
-  IndexedTransactions transactions{
-      .list = read_input_file(path, kMaxBlockBytes + kLengthPrefixBytes * kMaxTransactionCount)};
+  IndexedTransactions transactions{.list = read_input_file(path, kMaxListBytes)};
   try {
-    for (WireReader reader(transactions.list); !reader.is_empty();) {
-      const auto length = reader.read_integer<std::uint32_t>("length");
-      reader.read_bytes("transaction", check_range("length", length, 1, kMaxTransactionBytes));
-      transactions.offsets.push_back(transactions.offsets.back() + kLengthPrefixBytes + length);
-    }
+    transactions.offsets = parse_transaction_offsets(transactions.list);
   } catch (const InputError& error) {
-    throw InputError(fmt::format("{}: transaction {} at offset {}: {}", path,
-                                 transactions.get_count(), transactions.offsets.back(),
-                                 error.what()));
+    throw InputError(fmt::format("{}: {}", path, error.what()));
   }
   transactions.offsets.resize(scale_transaction_count(transactions.get_count(), scale) + 1);
   transactions.list.resize(transactions.offsets.back());

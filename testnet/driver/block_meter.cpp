@@ -1,0 +1,57 @@
+#include "testnet/driver/block_meter.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "testnet/report/statistics.h"
+
+namespace blockrelay::testnet {
+
+void BlockMeter::start_measurement(BlockOrdinal block) {
+  BlockRecord& record = context_.record.blocks[block];
+  if (!initial_usage_) {
+    context_.record.initial_traffic = context_.cluster.get_network().get_total_counters();
+  }
+  record.initial_usage = context_.cluster.get_resource_usage();
+  if (active_count_++ == 0) initial_usage_ = record.initial_usage;
+  context_.wait_until(
+      "a block to spread", kNoTimeout, [this, block] { return has_spread(block); },
+      [this, block] { finish_measurement(block); });
+  record.publish_time = context_.cluster.get_time();
+}
+
+bool BlockMeter::has_spread(BlockOrdinal block) const {
+  const RunRecord& record = context_.record;
+  if (context_.cluster.get_time() >= record.blocks[block].publish_time + kMeasuredPeriod) {
+    return true;
+  }
+  for (NodeIndex node = 0; node < record.nodes.size(); ++node) {
+    if (!record.nodes[node].has_held(block) && !context_.has_failed(node)) return false;
+  }
+  return true;
+}
+
+void BlockMeter::finish_measurement(BlockOrdinal block) {
+  const ResourceUsage usage = context_.cluster.get_resource_usage();
+  context_.record.blocks[block].final_usage = usage;
+  if (--active_count_ == 0) {
+    add_usage_difference(context_.record.measured_usage, *initial_usage_, usage);
+  }
+  const std::vector<double> times =
+      compute_coverage(context_.plan, context_.record, block).eligible_held_ms;
+  const double t95_ms = compute_percentile(times, 95);
+  context_.print_progress(fmt::format(
+      "{} is held by {} of {} eligible nodes{}", format_block_name(context_.plan.blocks[block]),
+      times.size() - std::count(times.begin(), times.end(), INFINITY), times.size(),
+      std::isfinite(t95_ms) ? ", t95 " + format_milliseconds(t95_ms) : " so far"));
+}
+
+std::string format_block_name(const PlannedBlock& block) {
+  return block.competitor_index == 0
+             ? fmt::format("block {}", block.index)
+             : fmt::format("block {}.{}", block.index, block.competitor_index);
+}
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,31 @@
+// Measures resource usage while blocks spread.
+#pragma once
+
+#include "testnet/driver/run_context.h"
+
+namespace blockrelay::testnet {
+
+/// A block's measurement lasts from its publish call until every node without a fault holds it, and
+/// at most kMeasuredPeriod.
+class BlockMeter {
+ public:
+  explicit BlockMeter(RunContext& context) : context_(context) {}
+
+  /// Samples the usage, then starts the block's clock by setting its publish_time.
+  void start_measurement(BlockOrdinal block);
+  bool is_measuring() const { return active_count_ > 0; }
+
+ private:
+  bool has_spread(BlockOrdinal block) const;
+  void finish_measurement(BlockOrdinal block);
+
+  RunContext& context_;
+  std::size_t active_count_ = 0;
+  /// Sampled when active_count_ last rose from 0.
+  std::optional<ResourceUsage> initial_usage_;
+};
+
+/// Returns "block 3", or "block 3.1" for a competitor.
+std::string format_block_name(const PlannedBlock& block);
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,152 @@
+#include "testnet/driver/publisher.h"
+
+#include <fmt/core.h>
+
+namespace blockrelay::testnet {
+namespace {
+
+/// Rounds whose intervals leave no time to fill the pools are filled in advance, up to these
+/// limits. They keep a pool below a node's default capacity.
+constexpr std::size_t kMaxFilledRoundCount = 8;
+constexpr std::size_t kMaxFilledBytes = 384 << 20;
+
+}  // namespace
+
+Publisher::Publisher(RunContext& context, PoolManager& pools, FaultInjector& faults)
+    : context_(context), pools_(pools), faults_(faults), meter_(context) {}
+
+void Publisher::start_publishing(TimePoint earliest_time) { fill_pools(0, earliest_time); }
+
+void Publisher::publish_due_blocks(NodeIndex node) {
+  for (const BlockOrdinal block : std::set(due_blocks_)) {
+    if (context_.plan.blocks[block].producer == node) try_publish_block(block);
+  }
+}
+
+bool Publisher::is_finished() const {
+  return context_.record.ordinals.size() == context_.plan.blocks.size() && !meter_.is_measuring();
+}
+
+bool Publisher::has_time_to_fill(std::size_t round) const {
+  const PlannedRound& previous = context_.plan.rounds[round - 1];
+  const Duration publish_span = previous.competitor_offset * (std::ssize(previous.blocks) - 1);
+  return publish_span + kMeasuredPeriod + faults_.get_lead_time(round) <
+         context_.plan.rounds[round].interval;
+}
+
+void Publisher::prepare_round(std::size_t round, TimePoint earliest_time) {
+  const auto may_fill = [this, round] {
+    const BlockOrdinal last_block = context_.plan.rounds[round - 1].blocks.back();
+    const bool is_scheduled = context_.record.blocks[last_block].publish_time == kNoDeadline &&
+                              !due_blocks_.contains(last_block);
+    return !has_time_to_fill(round) || !(is_scheduled || meter_.is_measuring());
+  };
+  context_.wait_until("a measured period to end", kNoTimeout, may_fill,
+                      [=, this] { fill_pools(round, earliest_time); });
+}
+
+void Publisher::fill_pools(std::size_t round, TimePoint earliest_time) {
+  const std::size_t block_bytes = context_.record.blocks.front().header.transaction_bytes;
+  std::size_t count = 1;
+  while (round + count < context_.plan.rounds.size() && !has_time_to_fill(round + count) &&
+         count < kMaxFilledRoundCount && (count + 1) * block_bytes <= kMaxFilledBytes) {
+    ++count;
+  }
+  pools_.release_rounds(round + count);
+  context_.wait_until(
+      fmt::format("the pools of block {} to be filled", round), kBulkTransferTimeout,
+      [this, round] { return pools_.has_filled_round(round); },
+      [=, this] { schedule_round(round, earliest_time); });
+}
+
+void Publisher::schedule_round(std::size_t round, TimePoint earliest_time) {
+  TimePoint time =
+      std::max(earliest_time, context_.cluster.get_time() + faults_.get_lead_time(round));
+  faults_.schedule_early_faults(round, time);
+  for (const BlockOrdinal block : context_.plan.rounds[round].blocks) {
+    context_.cluster.schedule_task(time, [this, block] {
+      due_blocks_.insert(block);
+      context_.wait_until(
+          "a parent block", kNoTimeout, [this, block] { return try_publish_block(block); }, [] {});
+    });
+    time += context_.plan.rounds[round].competitor_offset;
+  }
+}
+
+bool Publisher::try_publish_block(BlockOrdinal block) {
+  if (!due_blocks_.contains(block)) return true;
+  const PlannedBlock& planned = context_.plan.blocks[block];
+  const bool has_timed_out = context_.has_observation_timed_out();
+  if (!context_.is_running(planned.producer) && !has_timed_out) return false;
+  std::optional<BlockOrdinal> parent;
+  for (std::size_t round = planned.index; round > 0 && !parent; --round) {
+    parent = find_delivered_block(planned, round - 1);
+    if (!parent && !has_timed_out) return false;
+  }
+  due_blocks_.erase(block);
+  publish_block(block, parent);
+  return true;
+}
+
+/// Prefers the child's own competitor_index, so that consecutive forks extend separate branches.
+std::optional<BlockOrdinal> Publisher::find_delivered_block(const PlannedBlock& child,
+                                                            std::size_t round) const {
+  const std::vector<BlockOrdinal>& blocks = context_.plan.rounds[round].blocks;
+  for (std::size_t step = 0; step < blocks.size(); ++step) {
+    const BlockOrdinal block = blocks[(child.competitor_index + step) % blocks.size()];
+    if (context_.record.nodes[child.producer].has_delivered(block)) return block;
+  }
+  return std::nullopt;
+}
+
+void Publisher::publish_block(BlockOrdinal block, std::optional<BlockOrdinal> parent) {
+  const PlannedBlock& planned = context_.plan.blocks[block];
+  BlockRecord& record = context_.record.blocks[block];
+  Header& header = record.header;
+  header.chain_id = compute_chain_id(kChainName);
+  header.height = parent ? context_.record.blocks[*parent].header.height + 1 : 1;
+  header.parent_id = parent ? context_.record.blocks[*parent].block_id : header.chain_id;
+  header.producer_key = header.stream_key = context_.cluster.get_producer_key(planned.producer);
+  // Keeps the IDs of empty blocks with one parent and producer distinct.
+  WireWriter(header.extra).write_integer<std::uint32_t>(block);
+  record.block_id = compute_sha256({serialize_header(header)});
+  context_.record.ordinals[record.block_id] = block;
+  context_.print_progress(fmt::format("publishing {} at node {} ({:.0f} Mbit/s)",
+                                      format_block_name(planned), planned.producer,
+                                      context_.plan.topology.uplink_mbps[planned.producer]));
+
+  PublishRequest request{pools_.prepare_publication(block), header.parent_id, header.extra};
+  meter_.start_measurement(block);
+  context_.last_change_time = record.publish_time;
+  context_.history.write_publish_request(block);
+  if (context_.is_running(planned.producer)) {
+    const std::size_t kill_count = context_.processes[planned.producer].kill_count;
+    context_.cluster.publish_block(
+        planned.producer, std::move(request),
+        [=, this](const PublishReply& reply) { handle_publish_reply(block, kill_count, reply); });
+  } else {
+    context_.history.write_publish_reply(block, {{.error = "the producer is not running"}});
+  }
+
+  if (planned.competitor_index > 0) return;
+  faults_.schedule_late_faults(planned.index, record.publish_time);
+  if (const std::size_t next_round = planned.index + 1; next_round < context_.plan.rounds.size()) {
+    prepare_round(next_round, record.publish_time + context_.plan.rounds[next_round].interval);
+  }
+}
+
+void Publisher::handle_publish_reply(BlockOrdinal block, std::size_t kill_count,
+                                     const PublishReply& reply) {
+  const PlannedBlock& planned = context_.plan.blocks[block];
+  context_.history.write_publish_reply(block, reply);
+  if (context_.is_cancelled(planned.producer, kill_count, reply)) return;
+  if (!reply.is_success()) {
+    throw std::runtime_error(fmt::format("node {} refused to publish {} with status {}: {}",
+                                         planned.producer, format_block_name(planned), reply.status,
+                                         quote_text(reply.error)));
+  }
+  context_.record.blocks[block].reply_time = context_.cluster.get_time();
+  context_.checker.check_publish_reply(block, reply);
+}
+
+}  // namespace blockrelay::testnet

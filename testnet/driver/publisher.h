@@ -1,0 +1,46 @@
+// Decides when pools are filled, and when and on which parent each block is published.
+#pragma once
+
+#include <set>
+
+#include "testnet/driver/block_meter.h"
+#include "testnet/driver/fault_injector.h"
+#include "testnet/driver/pool_manager.h"
+
+namespace blockrelay::testnet {
+
+/// A round is due one interval after the previous round's first publish call, or later if its pools
+/// are not filled by then. A due block is published as soon as its producer is running and has
+/// delivered a block of the previous round. If that cannot happen any more, because nothing has
+/// changed for observation_timeout, it is published on the producer's latest block instead.
+class Publisher {
+ public:
+  Publisher(RunContext& context, PoolManager& pools, FaultInjector& faults);
+
+  /// The first round is due at earliest_time or later.
+  void start_publishing(TimePoint earliest_time);
+  /// Publishes the due blocks of a node that has delivered a block, started or resumed.
+  void publish_due_blocks(NodeIndex node);
+  /// Returns whether every block has been published and measured.
+  bool is_finished() const;
+
+ private:
+  bool has_time_to_fill(std::size_t round) const;
+  void prepare_round(std::size_t round, TimePoint earliest_time);
+  void fill_pools(std::size_t round, TimePoint earliest_time);
+  void schedule_round(std::size_t round, TimePoint earliest_time);
+  /// Returns whether the block has been published, by this call or an earlier one.
+  bool try_publish_block(BlockOrdinal block);
+  std::optional<BlockOrdinal> find_delivered_block(const PlannedBlock& child,
+                                                   std::size_t round) const;
+  void publish_block(BlockOrdinal block, std::optional<BlockOrdinal> parent);
+  void handle_publish_reply(BlockOrdinal block, std::size_t kill_count, const PublishReply& reply);
+
+  RunContext& context_;
+  PoolManager& pools_;
+  FaultInjector& faults_;
+  BlockMeter meter_;
+  std::set<BlockOrdinal> due_blocks_;
+};
+
+}  // namespace blockrelay::testnet

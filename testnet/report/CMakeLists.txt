@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+add_blockrelay_library(report blockrelay_scenario nlohmann_json::nlohmann_json)

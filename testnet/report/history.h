@@ -1,0 +1,54 @@
+// Writes history.jsonl, which docs/history.md specifies.
+#pragma once
+
+#include <fstream>
+#include <nlohmann/json_fwd.hpp>
+
+#include "testnet/report/run_record.h"
+
+namespace blockrelay::testnet {
+
+/// Returns the path of a block's transaction list, relative to the output directory.
+std::string get_transactions_path(BlockOrdinal block);
+
+/// Each method appends one line, and throws if the write fails.
+class History {
+ public:
+  /// Writes nothing if output_directory is empty. plan and record must outlive this object.
+  History(const std::string& output_directory, const Plan& plan, const RunRecord& record,
+          std::function<TimePoint()> get_time);
+
+  void write_run(const RunLabels& labels, const std::vector<PublicKey>& producer_keys);
+  void write_node_start(NodeIndex node, bool was_wiped);
+  void write_node_stop(NodeIndex node);
+  void write_pool_update(NodeIndex node, const std::vector<BlockOrdinal>& added_blocks,
+                         const std::vector<BlockOrdinal>& removed_blocks, const Reply& reply);
+  void write_publish_request(BlockOrdinal block);
+  void write_publish_reply(BlockOrdinal block, const PublishReply& reply);
+  void write_subscription(NodeIndex node, std::size_t subscription_id,
+                          const std::string& last_event_id, const Reply& reply);
+  void write_event(TimePoint time, NodeIndex node, std::size_t subscription_id,
+                   const NodeEvent& event);
+  /// type is "fault_start" or "fault_end".
+  void write_fault(TimePoint time, std::string_view type, std::size_t fault_index);
+  void write_readiness(TimePoint request_time, NodeIndex node, const Reply& reply);
+  void write_read(TimePoint request_time, NodeIndex node, BlockOrdinal block,
+                  std::string_view reason, const ReadReply& reply);
+  void write_observation_end(bool has_timed_out);
+  /// Also flushes the file.
+  void write_end();
+
+ private:
+  double to_run_milliseconds(TimePoint time) const;
+  void write_line(std::string_view type, TimePoint time, const nlohmann::ordered_json& fields);
+  void write_reply(std::string_view type, NodeIndex node, const Reply& reply,
+                   nlohmann::ordered_json fields);
+
+  const Plan& plan_;
+  const RunRecord& record_;
+  std::function<TimePoint()> get_time_;
+  std::string path_;
+  std::ofstream file_;
+};
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,136 @@
+#include "testnet/report/promise_checker.h"
+
+#include <fmt/core.h>
+
+namespace blockrelay::testnet {
+
+PromiseChecker::PromiseChecker(const Plan& plan, RunRecord& record)
+    : plan_(plan),
+      record_(record),
+      events_(plan.get_node_count()),
+      is_confirmed_(plan.blocks.size()) {}
+
+void PromiseChecker::check_event(TimePoint time, NodeIndex node, std::size_t log_index,
+                                 const NodeEvent& event) {
+  if (log_index == events_[node].size()) {
+    events_[node].push_back(event);
+    check_new_event(time, node, event);
+  } else if (const NodeEvent& expected = events_[node].at(log_index); expected != event) {
+    add_violation(
+        2, node, expected.block_id,
+        fmt::format("event {} of the log was {} with id {} before a restart, and is now "
+                    "{} of block {} with id {}",
+                    log_index, quote_text(expected.type), quote_text(expected.id),
+                    quote_text(event.type), to_hex(event.block_id), quote_text(event.id)));
+  }
+}
+
+void PromiseChecker::check_new_event(TimePoint time, NodeIndex node, const NodeEvent& event) {
+  const auto require = [&](bool condition, int promise, std::string_view problem) {
+    if (condition) return;
+    add_violation(promise, node, event.block_id,
+                  fmt::format("the {} event {}", quote_text(event.type), problem));
+  };
+  const std::optional<BlockOrdinal> ordinal = record_.find_block(event.block_id);
+  require(ordinal.has_value(), 1, "names a block that was never published");
+  if (!ordinal) return;
+  BlockRecord& block = record_.blocks[*ordinal];
+  require(event.parent_id == block.header.parent_id && event.height == block.header.height, 1,
+          "contradicts the header's parent_id or height");
+  require(event.type != "invalid", 3, "rejects a valid block");
+
+  const bool was_held = record_.nodes[node].has_held(*ordinal);
+  EventLogRecord& log = record_.nodes[node].logs.back();
+  if (event.type == "held") {
+    require(!was_held, 2, "occurs twice in one log");
+    if (!was_held) log.held_times[*ordinal] = time;
+    block.is_published = true;
+  } else if (event.type == "delivered") {
+    require(was_held, 2, "precedes the held event");
+    require(has_delivered_parent(node, *ordinal), 3, "precedes the delivery of the parent");
+    require(!log.is_delivered[*ordinal], 3, "occurs twice in one log");
+    log.is_delivered[*ordinal] = true;
+  }
+}
+
+void PromiseChecker::record_wipe(TimePoint time, NodeIndex node) {
+  events_[node].clear();
+  record_.nodes[node].logs.back().wipe_time = time;
+  record_.start_event_log(node);
+  for (BlockOrdinal block = 0; block < plan_.blocks.size(); ++block) {
+    if (plan_.blocks[block].producer == node) is_confirmed_[block] = false;
+  }
+}
+
+void PromiseChecker::check_publish_reply(BlockOrdinal block, const PublishReply& reply) {
+  if (!reply.is_success()) return;
+  BlockRecord& expected = record_.blocks[block];
+  expected.is_published = true;
+  is_confirmed_[block] = true;
+  if (reply.header.value().header != expected.header) {
+    add_violation(1, plan_.blocks[block].producer, expected.block_id,
+                  fmt::format("the publish reply has the header {}, which contradicts the request",
+                              to_hex(serialize_header(reply.header->header))));
+  }
+}
+
+void PromiseChecker::check_read_reply(NodeIndex node, BlockOrdinal block, bool was_held,
+                                      const ReadReply& reply) {
+  const BlockRecord& expected = record_.blocks[block];
+  if (!reply.is_success()) {
+    if (!was_held) return;
+    add_violation(2, node, expected.block_id,
+                  fmt::format("reading the saved block failed with status {}: {}", reply.status,
+                              quote_text(reply.error)));
+  } else if (reply.list_sha256 != expected.list_sha256) {
+    add_violation(1, node, expected.block_id,
+                  fmt::format("the transaction list has {} B and SHA-256 {}; expected {} B and {}",
+                              reply.list_bytes, to_hex(reply.list_sha256),
+                              expected.header.get_list_bytes(), to_hex(expected.list_sha256)));
+  } else if (reply.header.value().header != expected.header) {
+    add_violation(1, node, expected.block_id, "the returned header differs from the published one");
+  }
+}
+
+bool PromiseChecker::is_saved(NodeIndex node, BlockOrdinal block) const {
+  return record_.nodes[node].has_held(block) ||
+         (is_confirmed_[block] && plan_.blocks[block].producer == node);
+}
+
+void PromiseChecker::check_completeness(TimePoint now) {
+  std::vector<TimeInterval> intervals = record_.fault_intervals;
+  for (std::size_t index = 0; index < intervals.size(); ++index) {
+    // Peers may still ban a node that has stopped corrupting, so it is not known to be connected.
+    if (plan_.faults[index].kind == FaultKind::kCorruptSymbols) intervals[index].end = kNoDeadline;
+  }
+  const std::vector<NodeIndex> labels = label_components(plan_, intervals, {now, now});
+  for (const auto& [block_id, block] : record_.ordinals) {
+    std::map<NodeIndex, NodeIndex> holder_by_label;
+    for (NodeIndex node = 0; node < labels.size(); ++node) {
+      if (is_saved(node, block)) holder_by_label.emplace(labels[node], node);
+    }
+    for (NodeIndex node = 0; node < labels.size(); ++node) {
+      if (labels[node] == kNoComponent || !holder_by_label.contains(labels[node])) continue;
+      if (!record_.nodes[node].has_held(block)) {
+        add_violation(4, node, block_id,
+                      fmt::format("the block is not held, although connected node {} has saved it",
+                                  holder_by_label[labels[node]]));
+      } else if (!record_.nodes[node].has_delivered(block) && has_delivered_parent(node, block)) {
+        add_violation(3, node, block_id, "the block is not delivered, although its parent is");
+      }
+    }
+  }
+}
+
+void PromiseChecker::add_violation(int promise, NodeIndex node, const BlockId& block_id,
+                                   std::string message) {
+  record_.violations.push_back({promise, node, block_id, std::move(message)});
+}
+
+bool PromiseChecker::has_delivered_parent(NodeIndex node, BlockOrdinal block) const {
+  const Header& header = record_.blocks[block].header;
+  return header.height == 1 ||
+         record_.nodes[node].has_delivered(record_.ordinals.at(header.parent_id));
+}
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,269 @@
+#include "testnet/report/report.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+#include <thread>
+
+#include "testnet/report/diagnostics_report.h"
+#include "testnet/report/summary.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+constexpr double kRequiredBytesPerTransaction = 6;
+constexpr double kRequiredBytesFactor = 1.1;
+/// Above this mean use of all cores during a block, nodes wait for a core.
+constexpr double kMaxUndistortedCpuPercent = 80;
+/// Half of the shortest default one-way delay.
+constexpr double kMaxUndistortedLatenessMs = 5;
+
+/// Returns the sum over all nodes but the producer.
+double compute_required_bytes(const Plan& plan, const RunRecord& record, BlockOrdinal ordinal) {
+  const BlockRecord& block = record.blocks[ordinal];
+  double bytes = 0;
+  for (NodeIndex node = 0; node < block.missing_bytes.size(); ++node) {
+    if (node == plan.blocks[ordinal].producer) continue;
+    bytes += kRequiredBytesPerTransaction * block.header.transaction_count;
+    bytes += block.missing_bytes[node];
+  }
+  return kRequiredBytesFactor * bytes;
+}
+
+double compute_floor_ms(const Plan& plan, const RunRecord& record, BlockOrdinal ordinal,
+                        const BlockCoverage& coverage) {
+  const NodeIndex producer = plan.blocks[ordinal].producer;
+  const std::vector<Duration> delays = compute_shortest_delays(plan.topology, producer);
+  std::vector<double> delays_ms;
+  for (NodeIndex node = 0; node < delays.size(); ++node) {
+    if (coverage.is_eligible[node]) delays_ms.push_back(to_milliseconds(delays[node]));
+  }
+  const double mean_bytes = compute_required_bytes(plan, record, ordinal) / (delays.size() - 1);
+  const double send_ms = 1e3 * mean_bytes / plan.topology.network.nodes[producer].uplink_rate;
+  return round_to_thousandths(send_ms + compute_percentile(delays_ms, 95));
+}
+
+double compute_host_percent(Duration time, const ResourceUsage& usage) {
+  return round_to_thousandths(100 * to_seconds(time) / to_seconds(usage.host_total_time));
+}
+
+Json report_block(const Plan& plan, const RunRecord& record, BlockOrdinal ordinal) {
+  const PlannedBlock& planned = plan.blocks[ordinal];
+  const BlockRecord& block = record.blocks[ordinal];
+  const BlockCoverage coverage = compute_coverage(plan, record, ordinal);
+  const std::vector<double>& times = coverage.eligible_held_ms;
+  ResourceUsage usage;
+  if (block.final_usage) add_usage_difference(usage, block.initial_usage, *block.final_usage);
+  Json report{
+      {"index", planned.index},
+      {"competitor_index", planned.competitor_index},
+      {"block_id", to_hex(block.block_id)},
+      {"parent_id", to_hex(block.header.parent_id)},
+      {"height", block.header.height},
+      {"transaction_count", block.header.transaction_count},
+      {"transaction_bytes", block.header.transaction_bytes},
+      {"transaction_root", to_hex(block.header.transaction_root)},
+      {"producer", planned.producer},
+      {"producer_uplink_mbps", round_to_thousandths(plan.topology.uplink_mbps[planned.producer])},
+      {"published", block.is_published},
+      {"published_at_ms", get_elapsed_ms(record.start_time, block.publish_time)},
+      {"publish_reply_ms", get_elapsed_ms(block.publish_time, block.reply_time)},
+      {"eligible_count", times.size()},
+      {"never_held_count", std::count(times.begin(), times.end(), INFINITY)},
+      {"t50_ms", compute_percentile(times, 50)},
+      {"t95_ms", compute_percentile(times, 95)},
+      {"t100_ms", compute_percentile(times, 100)},
+      {"floor_ms", compute_floor_ms(plan, record, ordinal, coverage)},
+      {"cpu_ms_per_node",
+       round_to_thousandths(to_milliseconds(usage.node_cpu_time) / plan.get_node_count())},
+      {"host_cpu_percent", compute_host_percent(usage.host_busy_time, usage)},
+      {"emulator_lateness_p99_ms", compute_percentile_ms(usage.emulator_lateness, 99)},
+      {"socket_drop_count", usage.socket_drop_count}};
+  report.update(report_block_diagnostics(plan, record, ordinal, coverage));
+  report["held_ms"] = coverage.held_ms;
+  report["eligible"] = coverage.is_eligible;
+  return report;
+}
+
+/// Returns when all of the fault's nodes held every block that was published before end_time.
+TimePoint compute_recovery_time(const PlannedFault& fault, const RunRecord& record,
+                                TimePoint end_time) {
+  TimePoint time = end_time;
+  for (BlockOrdinal ordinal = 0; ordinal < record.blocks.size(); ++ordinal) {
+    const BlockRecord& block = record.blocks[ordinal];
+    if (!block.is_published || block.publish_time >= end_time) continue;
+    for (const NodeIndex node : fault.nodes) {
+      time = std::max(time, record.nodes[node].get_held_time(ordinal, end_time));
+    }
+  }
+  return time;
+}
+
+Json report_faults(const Plan& plan, const RunRecord& record) {
+  Json faults = Json::array();
+  for (std::size_t index = 0; index < plan.faults.size(); ++index) {
+    const PlannedFault& fault = plan.faults[index];
+    const auto [start, end] = record.fault_intervals[index];
+    faults.push_back(
+        {{"kind", get_fault_name(fault.kind)},
+         {"nodes", fault.nodes},
+         {"started_at_ms", get_elapsed_ms(record.start_time, start)},
+         {"ended_at_ms", get_elapsed_ms(record.start_time, end)},
+         {"recovery_ms", get_elapsed_ms(end, compute_recovery_time(fault, record, end))}});
+  }
+  return faults;
+}
+
+Json report_traffic(const Plan& plan, const RunRecord& record) {
+  double required_bytes = 0;
+  for (BlockOrdinal ordinal = 0; ordinal < record.blocks.size(); ++ordinal) {
+    if (!record.blocks[ordinal].is_published) continue;
+    required_bytes += compute_required_bytes(plan, record, ordinal);
+  }
+  const auto get_growth = [&](auto counter) {
+    return record.final_traffic.*counter - record.initial_traffic.*counter;
+  };
+  const std::uint64_t packet_count = get_growth(&TrafficCounters::sent_packet_count);
+  const std::uint64_t uplink_drop_count = get_growth(&TrafficCounters::uplink_drop_count);
+  const double queue_ms = to_milliseconds(get_growth(&TrafficCounters::uplink_queue_time));
+  return {{"required_bytes", std::llround(required_bytes)},
+          {"sent_bytes", get_growth(&TrafficCounters::sent_bytes)},
+          {"delivered_bytes", get_growth(&TrafficCounters::delivered_bytes)},
+          {"sent_packet_count", packet_count},
+          {"uplink_drop_count", uplink_drop_count},
+          {"downlink_drop_count", get_growth(&TrafficCounters::downlink_drop_count)},
+          {"path_loss_count", get_growth(&TrafficCounters::path_loss_count)},
+          {"mean_router_queue_ms",
+           round_to_thousandths(queue_ms / (packet_count - uplink_drop_count))}};
+}
+
+/// Returns a field of every published block to which it applies.
+std::vector<double> collect_block_field(const Json& blocks, const char* field_name) {
+  std::vector<double> values;
+  for (const Json& block : blocks) {
+    const double value = block.at(field_name);
+    if (block.at("published") && !std::isnan(value)) values.push_back(value);
+  }
+  return values;
+}
+
+double sum_block_field(const Json& blocks, const char* field_name) {
+  const std::vector<double> values = collect_block_field(blocks, field_name);
+  return std::accumulate(values.begin(), values.end(), 0.0);
+}
+
+Json report_summary(const Plan& plan, const RunRecord& record, const Json& blocks,
+                    const Json& traffic) {
+  const double wire_bytes_ratio =
+      traffic.at("delivered_bytes").get<double>() / traffic.at("required_bytes").get<double>();
+  const double stream_only_share =
+      sum_block_field(blocks, "stream_only_count") / sum_block_field(blocks, "traced_count");
+  const double cpu_ms = to_milliseconds(record.measured_usage.node_cpu_time);
+  const auto& peak_rss_bytes = record.host.peak_node_rss_bytes;
+  Json summary{{"median_t95_ms",
+                round_to_thousandths(compute_median(collect_block_field(blocks, "t95_ms")))},
+               {"worst_t95_ms", compute_percentile(collect_block_field(blocks, "t95_ms"), 100)},
+               {"worst_t100_ms", compute_percentile(collect_block_field(blocks, "t100_ms"), 100)},
+               {"wire_bytes_ratio", round_to_thousandths(wire_bytes_ratio)},
+               {"peak_node_rss_bytes", peak_rss_bytes ? Json(*peak_rss_bytes) : Json()},
+               {"stream_only_percent", round_to_thousandths(100 * stream_only_share)},
+               {"cpu_ms_per_node_and_block",
+                round_to_thousandths(cpu_ms / (plan.get_node_count() * plan.blocks.size()))}};
+  summary.update(report_node_diagnostics(plan, record));
+  return summary;
+}
+
+Json list_distortions(const Plan& plan, const Json& host) {
+  Json distortions = Json::array();
+  if (const double percent = host.at("peak_cpu_percent"); percent > kMaxUndistortedCpuPercent) {
+    distortions.push_back(fmt::format("the CPU was {:.0f}% busy during a block", percent));
+  }
+  if (const double lateness_ms = host.at("emulator_lateness_p99_ms");
+      lateness_ms > kMaxUndistortedLatenessMs) {
+    distortions.push_back(fmt::format("1% of packets were {:.0f} ms late or more", lateness_ms));
+  }
+  // A paused node's socket overflows on any host.
+  const bool has_pause = std::any_of(plan.faults.begin(), plan.faults.end(),
+                                     [](auto& fault) { return fault.kind == FaultKind::kPause; });
+  if (const std::uint64_t count = host.at("socket_drop_count"); count > 0 && !has_pause) {
+    distortions.push_back(
+        fmt::format("full socket buffers dropped {} packets (see net.core.rmem_max)", count));
+  }
+  return distortions;
+}
+
+Json report_host(const Plan& plan, const RunRecord& record, const Json& blocks) {
+  const ResourceUsage& usage = record.measured_usage;
+  const auto& save_time = record.host.concurrent_save_time;
+  Json host{
+      {"core_count", std::thread::hardware_concurrency()},
+      {"peak_cpu_percent",
+       compute_percentile(collect_block_field(blocks, "host_cpu_percent"), 100)},
+      {"emulator_cpu_percent", compute_host_percent(usage.emulator_cpu_time, usage)},
+      {"emulator_lateness_p99_ms", compute_percentile_ms(usage.emulator_lateness, 99)},
+      {"socket_drop_count", usage.socket_drop_count},
+      {"concurrent_save_ms", save_time ? round_to_thousandths(to_milliseconds(*save_time)) : NAN}};
+  host["distortions"] = list_distortions(plan, host);
+  return host;
+}
+
+/// Promise 5 covers the blocks whose measured period precedes every fault.
+bool has_missed_latency(const RunRecord& record, const Json& blocks) {
+  TimePoint first_fault_time = kNoDeadline;
+  for (const TimeInterval& interval : record.fault_intervals) {
+    first_fault_time = std::min(first_fault_time, interval.start);
+  }
+  for (BlockOrdinal ordinal = 0; ordinal < record.blocks.size(); ++ordinal) {
+    if (record.blocks[ordinal].publish_time + kMeasuredPeriod < first_fault_time &&
+        blocks[ordinal].at("t95_ms").get<double>() > to_milliseconds(kMeasuredPeriod)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+ExitCode select_exit_code(const RunRecord& record, const Json& blocks) {
+  if (!record.violations.empty()) return ExitCode::kPromiseViolated;
+  if (!record.failures.empty()) return ExitCode::kRunFailed;
+  return has_missed_latency(record, blocks) ? ExitCode::kLatencyMissed : ExitCode::kSuccess;
+}
+
+}  // namespace
+
+RunResult create_report(const Plan& plan, const RunRecord& record, const RunLabels& labels) {
+  Json blocks = Json::array();
+  for (BlockOrdinal ordinal = 0; ordinal < plan.blocks.size(); ++ordinal) {
+    blocks.push_back(report_block(plan, record, ordinal));
+  }
+  Json violations = Json::array();
+  for (const Violation& violation : record.violations) {
+    violations.push_back({{"promise", violation.promise},
+                          {"node", violation.node},
+                          {"block_id", to_hex(violation.block_id)},
+                          {"message", violation.message}});
+  }
+  const Json traffic = report_traffic(plan, record);
+  const ExitCode exit_code = select_exit_code(record, blocks);
+  const Json report{{"mode", labels.mode},
+                    {"protocol", labels.protocol},
+                    {"code", labels.code},
+                    {"node_count", plan.get_node_count()},
+                    {"scale", plan.scenario.network.scale},
+                    {"seed", plan.scenario.seed},
+                    {"exit_code", exit_code},
+                    {"summary", report_summary(plan, record, blocks, traffic)},
+                    {"traffic", traffic},
+                    {"host", report_host(plan, record, blocks)},
+                    {"violations", violations},
+                    {"failures", record.failures},
+                    {"faults", report_faults(plan, record)},
+                    {"cold_nodes", plan.cold_nodes},
+                    {"blocks", blocks}};
+  return {.exit_code = exit_code,
+          .violations = record.violations,
+          .failures = record.failures,
+          .report_json = serialize_json(report, 1) + '\n',
+          .summary = format_summary(report)};
+}
+
+}  // namespace blockrelay::testnet

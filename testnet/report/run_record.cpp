@@ -1,0 +1,38 @@
+#include "testnet/report/run_record.h"
+
+#include <algorithm>
+
+namespace blockrelay::testnet {
+
+TimePoint NodeRecord::get_held_time(BlockOrdinal block, TimePoint min_wipe_time) const {
+  TimePoint time = kNoDeadline;
+  for (const EventLogRecord& log : logs) {
+    if (log.wipe_time > min_wipe_time) time = std::min(time, log.held_times[block]);
+  }
+  return time;
+}
+
+RunRecord::RunRecord(const Plan& plan)
+    : blocks(plan.blocks.size()),
+      nodes(plan.get_node_count()),
+      fault_intervals(plan.faults.size()) {
+  for (NodeIndex node = 0; node < nodes.size(); ++node) start_event_log(node);
+}
+
+void RunRecord::start_event_log(NodeIndex node) {
+  nodes[node].logs.push_back({.held_times = std::vector(blocks.size(), kNoDeadline),
+                              .is_delivered = std::vector<bool>(blocks.size())});
+}
+
+std::optional<BlockOrdinal> RunRecord::find_block(const BlockId& block_id) const {
+  const auto entry = ordinals.find(block_id);
+  return entry == ordinals.end() ? std::nullopt : std::optional(entry->second);
+}
+
+bool has_planned_fault(const Plan& plan, NodeIndex node, FaultKind kind) {
+  return std::any_of(plan.faults.begin(), plan.faults.end(), [&](const PlannedFault& fault) {
+    return fault.kind == kind && fault.has_node(node);
+  });
+}
+
+}  // namespace blockrelay::testnet

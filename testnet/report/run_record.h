@@ -1,0 +1,81 @@
+// Everything that the scenario driver has observed, from which the report is computed.
+#pragma once
+
+#include "testnet/report/run_result.h"
+#include "testnet/scenario/eligibility.h"
+
+namespace blockrelay::testnet {
+
+/// The labels of a run's figures.
+struct RunLabels {
+  std::string mode;
+  std::string protocol;
+  std::string code;
+};
+
+/// In this file, the time kNoDeadline means never.
+struct BlockRecord {
+  /// The commitment is set before the run, and the other fields by the publish call.
+  Header header;
+  BlockId block_id{};
+  Hash list_sha256{};
+  /// For each node, the transaction bytes that its pool lacked at the publish call.
+  std::vector<std::uint32_t> missing_bytes;
+  TimePoint publish_time = kNoDeadline;
+  TimePoint reply_time = kNoDeadline;
+  /// The publish call succeeded, or some node has reported the block as held.
+  bool is_published = false;
+  /// Sampled at the publish call, and when the block has spread or its measured period has ended.
+  ResourceUsage initial_usage;
+  std::optional<ResourceUsage> final_usage;
+};
+
+/// What a node has reported between two wipes.
+struct EventLogRecord {
+  TimePoint wipe_time = kNoDeadline;
+  /// Indexed by BlockOrdinal.
+  std::vector<TimePoint> held_times;
+  std::vector<bool> is_delivered;
+};
+
+struct NodeRecord {
+  /// The last log is the current one.
+  std::vector<EventLogRecord> logs;
+  TimePoint last_start_time = kNoDeadline;
+  std::optional<NodeStatistics> statistics;
+
+  bool has_held(BlockOrdinal block) const { return logs.back().held_times[block] != kNoDeadline; }
+  bool has_delivered(BlockOrdinal block) const { return logs.back().is_delivered[block]; }
+  /// Returns the block's first held event in a log that was not wiped by min_wipe_time.
+  TimePoint get_held_time(BlockOrdinal block, TimePoint min_wipe_time = kDistantPast) const;
+};
+
+struct RunRecord {
+  explicit RunRecord(const Plan& plan);
+
+  /// Gives node an empty current log.
+  void start_event_log(NodeIndex node);
+  std::optional<BlockOrdinal> find_block(const BlockId& block_id) const;
+
+  TimePoint start_time;
+  /// Indexed by BlockOrdinal.
+  std::vector<BlockRecord> blocks;
+  /// The blocks whose publish call has been made.
+  std::map<BlockId, BlockOrdinal> ordinals;
+  std::vector<NodeRecord> nodes;
+  /// Parallels Plan::faults.
+  std::vector<TimeInterval> fault_intervals;
+  /// Sampled at the first publish call and after observation.
+  TrafficCounters initial_traffic;
+  TrafficCounters final_traffic;
+  /// The usage while at least one block was being measured.
+  ResourceUsage measured_usage;
+  HostMeasurements host;
+  std::vector<Violation> violations;
+  std::vector<std::string> failures;
+};
+
+/// Returns whether node is ever subject to a fault of this kind.
+bool has_planned_fault(const Plan& plan, NodeIndex node, FaultKind kind);
+
+}  // namespace blockrelay::testnet
