@@ -12,7 +12,7 @@ namespace {
 constexpr std::string_view kBlockSuffix = ".block";
 constexpr std::string_view kTemporarySuffix = ".incoming";
 /// One save in this many pays for a directory sync.
-constexpr std::size_t kTemporaryBatchSize = 32;
+constexpr std::size_t kTemporaryBatchSize = 16;
 /// Covers the blocks that a node's peers fetch at one time.
 constexpr std::size_t kMaxOpenBlockCount = 16;
 

@@ -54,11 +54,6 @@ IndexWriter::IndexWriter(const std::string& path, const char* vfs_name, const Ha
   database_.run_script(
       "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY;"
       "PRAGMA secure_delete = OFF; PRAGMA cache_size = -512; PRAGMA journal_size_limit = 8388608");
-  // The write-ahead log may end with a commit that the previous process never synced. A checkpoint
-  // makes that commit durable before anything reports it or builds on it.
-  if (database_.read_integer("PRAGMA wal_checkpoint(RESTART)") != 0) {
-    throw StorageError(fmt::format("index {} is locked by another program", quote_text(path)));
-  }
   if (format_version != 0) {
     check_existing_index();
     return;

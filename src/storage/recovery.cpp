@@ -56,6 +56,16 @@ void adopt_block_files(BlockDirectory& directory, IndexWriter& writer,
 
 }  // namespace
 
+void rewrite_write_ahead_log(FileSystem& file_system, const std::string& index_path) {
+  const std::unique_ptr<File> file =
+      file_system.open_file(index_path + "-wal", OpenMode::kReadWrite);
+  Bytes contents(file->get_size());
+  if (contents.empty()) return;
+  file->read_bytes(0, contents);
+  file->write_bytes(0, contents);
+  file->sync_data();
+}
+
 void finish_pruning(BlockDirectory& directory, IndexWriter& writer) {
   const std::vector<BlockId> block_ids = writer.find_newly_pruned_blocks();
   for (const BlockId& block_id : block_ids) directory.remove_block(block_id);

@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(block blockrelay_test_support)

@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(pool blockrelay_pool blockrelay_test_support)

@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(storage blockrelay_storage blockrelay_test_support)

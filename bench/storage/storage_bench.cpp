@@ -1,0 +1,111 @@
+// The store on the file system of TMPDIR.
+#include <benchmark/benchmark.h>
+
+#include "tests/storage/store_helpers.h"
+#include "tests/support/temporary_directory.h"
+
+namespace blockrelay {
+namespace {
+
+/// The first argument is the transaction count. If the second is 1, each save also syncs the
+/// directory, as the conventional sequence does (journal/storage.md).
+void save_blocks(benchmark::State& state) {
+  const TemporaryDirectory directory;
+  DiskBlockStore store(make_store_options(directory.get_path()));
+  const auto block = std::const_pointer_cast<Block>(make_chain(1, state.range(0))[0]);
+  SignedHeader& header = *block;
+  for (auto _ : state) {
+    ++header.header.height;
+    header = sign_header(header.header, make_test_key());
+    store.write_block(block);
+    if (state.range(1)) get_posix_file_system().sync_directory(directory.get_path() + "/blocks");
+    store.append_events(std::array{make_event(BlockState::kHeld, header)}, {&header, 1});
+  }
+}
+
+/// Times read, which returns a byte count, on a 32 MB block in the page cache.
+void run_reads(benchmark::State& state, const auto& read) {
+  const TemporaryDirectory directory;
+  DiskBlockStore store(make_store_options(directory.get_path()));
+  static const BlockPtr block = make_chain(1, 150'000)[0];
+  save_block(store, block);
+  if (!has_intact_block(store, block)) state.SkipWithError("the stored block differs");
+  std::size_t byte_count = 0;
+  for (auto _ : state) byte_count += read(store, *block);
+  state.SetBytesProcessed(byte_count);
+}
+
+void read_transaction_list(benchmark::State& state) {
+  run_reads(state, [](DiskBlockStore& store, const Block& block) {
+    return store.read_transaction_list(block.block_id).bytes.size();
+  });
+}
+
+void read_and_hash_block(benchmark::State& state) {
+  run_reads(state, [](DiskBlockStore& store, const Block& block) {
+    return store.read_block(block.block_id)->body.get_list().size();
+  });
+}
+
+void read_random_chunk(benchmark::State& state) {
+  TestRandom random(1);
+  run_reads(state, [&](DiskBlockStore& store, const Block& block) {
+    return store.read_chunk(block.block_id, random() % block.body.chunk_roots.size()).size();
+  });
+}
+
+constexpr std::size_t kLargeStoreBlockCount = 100'000;
+
+/// The block files are empty, because start-up and replay never open an indexed block's file.
+void fill_large_store(const std::string& path) {
+  DiskBlockStore store(make_store_options(path));
+  std::vector<SignedHeader> headers;
+  std::vector<BlockEvent> events;
+  for (SignedHeader block = *make_test_block({}); headers.size() < kLargeStoreBlockCount;) {
+    get_posix_file_system().open_file(path + "/blocks/" + to_hex(block.block_id) + ".block",
+                                      OpenMode::kReadWrite);
+    headers.push_back(block);
+    events.push_back(make_event(BlockState::kHeld, block));
+    events.push_back(make_event(BlockState::kDelivered, block));
+    ++block.header.height;
+    block.header.parent_id = block.block_id;
+    block.block_id = compute_sha256({serialize_header(block.header)});
+  }
+  store.append_events(events, headers);
+}
+
+DiskStoreOptions get_large_store_options() {
+  static std::optional<TemporaryDirectory> directory;
+  if (!directory) fill_large_store(directory.emplace().get_path());
+  return make_store_options(directory->get_path());
+}
+
+void start_large_store(benchmark::State& state) {
+  const DiskStoreOptions options = get_large_store_options();
+  for (auto _ : state) {
+    if (DiskBlockStore(options).load_state().blocks.size() != kLargeStoreBlockCount) {
+      state.SkipWithError("the block count is wrong");
+    }
+  }
+}
+
+void replay_events(benchmark::State& state) {
+  DiskBlockStore store(get_large_store_options());
+  std::size_t event_count = 0;
+  for (auto _ : state) event_count += read_all_events(store).size();
+  state.SetItemsProcessed(event_count);
+}
+
+BENCHMARK(save_blocks)
+    ->ArgsProduct({{500, 9'375, 150'000}, {0, 1}})
+    ->Iterations(16)
+    ->MeasureProcessCPUTime()
+    ->Unit(benchmark::kMillisecond);
+BENCHMARK(read_transaction_list)->MeasureProcessCPUTime()->Unit(benchmark::kMillisecond);
+BENCHMARK(read_and_hash_block)->MeasureProcessCPUTime()->Unit(benchmark::kMillisecond);
+BENCHMARK(read_random_chunk)->Unit(benchmark::kMicrosecond);
+BENCHMARK(start_large_store)->Unit(benchmark::kMillisecond);
+BENCHMARK(replay_events)->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace blockrelay

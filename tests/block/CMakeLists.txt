@@ -1,0 +1,1 @@
+add_blockrelay_test(block blockrelay_test_support)

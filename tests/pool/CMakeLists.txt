@@ -1,0 +1,1 @@
+add_blockrelay_test(pool blockrelay_pool blockrelay_test_support)

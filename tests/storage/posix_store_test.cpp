@@ -1,0 +1,276 @@
+// The store on the operating system's file system.
+#include <atomic>
+#include <filesystem>
+#include <thread>
+
+#include "storage/database.h"
+#include "tests/storage/store_helpers.h"
+#include "tests/support/errors.h"
+#include "tests/support/temporary_directory.h"
+
+namespace blockrelay {
+namespace {
+
+namespace fs = std::filesystem;
+
+class PosixStore : public testing::Test {
+ protected:
+  PosixStore() { reopen_store(); }
+
+  void reopen_store() { store.emplace(make_store_options(data_path)); }
+
+  void save_blocks(std::size_t first_index, std::size_t end_index) {
+    for (std::size_t index = first_index; index < end_index; ++index)
+      save_block(*store, chain[index]);
+  }
+
+  std::string get_block_path(const BlockPtr& block) const {
+    return data_path + "/blocks/" + to_hex(block->block_id) + ".block";
+  }
+
+  void copy_while_stopped(const std::string& source_path, const std::string& target_path) {
+    store.reset();
+    fs::remove_all(target_path);
+    fs::copy(source_path, target_path, fs::copy_options::recursive);
+    reopen_store();
+  }
+
+  static void flip_bit(const std::string& path, std::size_t offset) {
+    const auto file = get_posix_file_system().open_file(path, OpenMode::kReadWrite);
+    Bytes byte(1);
+    file->read_bytes(offset, byte);
+    byte[0] ^= 1;
+    file->write_bytes(offset, byte);
+  }
+
+  TemporaryDirectory directory;
+  const std::string data_path = directory.get_path() + "/data";
+  const std::string backup_path = directory.get_path() + "/backup";
+  const std::string index_path = data_path + "/index.sqlite";
+  const std::vector<BlockPtr> chain = make_chain(4, 600);
+  std::optional<DiskBlockStore> store;
+};
+
+TEST_F(PosixStore, ReadsEveryFormOfABlockAfterRestart) {
+  TestRandom random(1);
+  for (const BlockPtr& block :
+       {make_test_block({}), make_test_block(std::vector<Bytes>{{1}}),
+        make_test_block(std::vector<Bytes>{Bytes(16'380, 7)}), make_random_block(random, 256),
+        make_random_block(random, 25'000, {.extra = Bytes(kMaxExtraBytes, 1)})}) {
+    SCOPED_TRACE(block->header.transaction_bytes);
+    save_block(*store, block);
+    reopen_store();
+    const ByteSpan list = block->body.get_list();
+    EXPECT_TRUE(has_intact_block(*store, block));
+    EXPECT_EQ(store->read_block(block->block_id)->body.transaction_ids,
+              block->body.transaction_ids);
+    EXPECT_EQ(store->read_chunk_roots(block->block_id), block->body.chunk_roots);
+    Bytes chunks, ranges;
+    const std::size_t chunk_count = block->body.chunk_roots.size();
+    for (std::size_t index = 0; index < chunk_count; ++index) {
+      WireWriter(chunks).write_bytes(store->read_chunk(block->block_id, index));
+    }
+    for (std::size_t offset = 0; offset < list.size() + 700'001; offset += 700'001) {
+      WireWriter(ranges).write_bytes(
+          store->read_transaction_list(block->block_id, offset, 700'001).bytes);
+    }
+    EXPECT_TRUE(are_bytes_equal(chunks, list));
+    EXPECT_TRUE(are_bytes_equal(ranges, list));
+    EXPECT_THROW(store->read_chunk(block->block_id, chunk_count), InputError);
+  }
+}
+
+TEST_F(PosixStore, WorksOnTmpfs) {
+  const TemporaryDirectory tmpfs_directory("/dev/shm");
+  DiskBlockStore tmpfs_store(make_store_options(tmpfs_directory.get_path()));
+  save_block(tmpfs_store, chain[0]);
+  EXPECT_TRUE(has_intact_block(tmpfs_store, chain[0]));
+}
+
+TEST_F(PosixStore, RestoresStateAndSkipsRepeatedEvents) {
+  for (const BlockPtr& block : {chain[2], chain[1], chain[3]}) {
+    store->write_block(block);
+    store->append_events(std::array{make_event(BlockState::kHeld, *block)},
+                         std::array<SignedHeader, 1>{*block});
+  }
+  save_blocks(0, 2);
+  save_blocks(0, 2);
+  store->append_events(std::array{make_event(BlockState::kInvalid, *chain[2])}, {});
+  store->write_record("producers", Bytes{1});
+  store->write_record("producers", Bytes{2, 0});
+  store->write_record("cursors", {});
+  reopen_store();
+  const StoredState state = store->load_state();
+  EXPECT_EQ(read_all_events(*store).size(), 7U);
+  ASSERT_EQ(state.blocks.size(), 4U);
+  EXPECT_EQ(state.blocks[0].state, BlockState::kInvalid);
+  EXPECT_EQ(state.blocks[0].delivery_sequence, 0U);
+  EXPECT_EQ(state.blocks[1].parent_id, chain[0]->block_id);
+  EXPECT_EQ(state.blocks[2].state, BlockState::kHeld);
+  EXPECT_GT(state.blocks[1].delivery_sequence, state.blocks[3].delivery_sequence);
+  EXPECT_EQ(state.records.at("producers"), (Bytes{2, 0}));
+  EXPECT_EQ(state.records.at("cursors"), Bytes{});
+}
+
+TEST_F(PosixStore, PruningKeepsBlockIdsAndEventIds) {
+  save_blocks(0, 3);
+  const std::string event_id = read_all_events(*store).back().event_id;
+  store->prune_blocks(4);
+  store->prune_blocks(2);
+  reopen_store();
+  save_blocks(2, 4);
+  EXPECT_FALSE(fs::exists(get_block_path(chain[0])) || fs::exists(get_block_path(chain[2])));
+  EXPECT_FALSE(store->find_block(chain[0]->block_id).value().signed_header);
+  EXPECT_FALSE(store->find_block(BlockId{}));
+  EXPECT_THROW(store->read_header(chain[0]->block_id), DamagedBlockError);
+  EXPECT_TRUE(store->find_blocks_at_height(3).empty());
+  EXPECT_EQ(store->find_blocks_at_height(4).size(), 1U);
+  EXPECT_EQ(store->load_state().prune_height, 4U);
+  EXPECT_EQ(store->load_state().blocks.size(), 4U);
+  EXPECT_EQ(store->get_stored_bytes(), chain[3]->body.get_list().size());
+  EXPECT_EQ(read_all_events(*store).size(), 2U);
+  EXPECT_EQ(read_all_events(*store, store->find_event_cursor(event_id).value()).size(), 2U);
+}
+
+TEST_F(PosixStore, ResumesAfterEachEventAndRejectsOtherIds) {
+  save_blocks(0, 2);
+  const auto events = read_all_events(*store);
+  reopen_store();
+  save_blocks(2, 4);
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    const EventCursor cursor = store->find_event_cursor(events[index].event_id).value();
+    EXPECT_EQ(read_all_events(*store, cursor).size(), 7 - index);
+  }
+  EXPECT_EQ(read_all_events(*store, 0, /*from_height=*/4).size(), 2U);
+  const std::string id = read_all_events(*store).back().event_id;
+  for (const std::string& invalid_id :
+       {std::string(), id.substr(0, 1), id + " ", "0" + id, "9" + id, std::string(30, '9') + id}) {
+    EXPECT_FALSE(store->find_event_cursor(invalid_id)) << invalid_id;
+  }
+}
+
+TEST_F(PosixStore, EventIdsAreForeignAfterAWipe) {
+  save_blocks(0, 1);
+  const std::string event_id = read_all_events(*store)[0].event_id;
+  store.reset();
+  fs::remove_all(data_path);
+  reopen_store();
+  save_blocks(0, 1);
+  EXPECT_FALSE(store->find_event_cursor(event_id));
+}
+
+TEST_F(PosixStore, RestoredDirectoryRejectsOnlyLaterEventIds) {
+  save_blocks(0, 2);
+  fs::copy(data_path, backup_path, fs::copy_options::recursive);
+  save_blocks(2, 4);
+  const auto events = read_all_events(*store);
+  copy_while_stopped(backup_path, data_path);
+  EXPECT_EQ(store->load_state().blocks.size(), 2U);
+  EXPECT_FALSE(store->find_event_cursor(events[4].event_id));
+  save_blocks(2, 4);
+  EXPECT_FALSE(store->find_event_cursor(events[4].event_id));
+  EXPECT_TRUE(store->find_event_cursor(events[3].event_id));
+}
+
+TEST_F(PosixStore, RestoredIndexAdoptsLaterBlocks) {
+  save_blocks(0, 2);
+  copy_while_stopped(index_path, backup_path);
+  save_blocks(2, 4);
+  const std::string later_event_id = read_all_events(*store)[4].event_id;
+  store->prune_blocks(2);
+  copy_while_stopped(backup_path, index_path);
+  const StoredState state = store->load_state();
+  ASSERT_EQ(state.blocks.size(), 4U);
+  EXPECT_TRUE(state.blocks[0].is_damaged);
+  EXPECT_EQ(state.blocks[3].state, BlockState::kHeld);
+  EXPECT_EQ(state.blocks[3].height, 4U);
+  EXPECT_TRUE(has_intact_block(*store, chain[3]));
+  EXPECT_FALSE(store->find_event_cursor(later_event_id));
+}
+
+TEST_F(PosixStore, DamagedIndexIsRefusedAndCanBeRebuilt) {
+  save_blocks(0, 4);
+  store.reset();
+  fs::resize_file(index_path, 10'000);
+  EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "rebuild it"));
+  fs::remove(index_path);
+  flip_bit(get_block_path(chain[3]), 5'000);
+  reopen_store();
+  EXPECT_EQ(store->load_state().blocks.size(), 3U);
+  EXPECT_TRUE(has_intact_block(*store, chain[2]));
+  EXPECT_FALSE(fs::exists(get_block_path(chain[3])));
+}
+
+TEST_F(PosixStore, DamagedBlockFileIsNeverServedAndCanBeReplaced) {
+  const BlockPtr& block = chain[0];
+  const std::string path = get_block_path(block);
+  save_blocks(0, 2);
+  std::vector<std::function<void()>> faults{
+      [&] { fs::remove(path); }, [&] { fs::resize_file(path, 0); },
+      [&] { fs::resize_file(path, 5'000); },
+      [&] { fs::copy(get_block_path(chain[1]), path, fs::copy_options::overwrite_existing); }};
+  for (const int offset : {0, 60, 97, 230, 280, 303, 390, 4'096, 40'000}) {
+    faults.emplace_back([&, offset] { flip_bit(path, offset); });
+  }
+  for (std::size_t index = 0; index < faults.size(); ++index) {
+    SCOPED_TRACE(index);
+    faults[index]();
+    EXPECT_THROW(store->read_chunk(block->block_id, 0), DamagedBlockError);
+    EXPECT_THROW(store->read_transaction_list(block->block_id), DamagedBlockError);
+    EXPECT_THROW(store->read_block(block->block_id), DamagedBlockError);
+    store->write_block(block);
+  }
+  EXPECT_TRUE(has_intact_block(*store, block));
+}
+
+TEST_F(PosixStore, StartUpReportsMissingFileAndKeepsUnknownFiles) {
+  save_blocks(0, 2);
+  fs::rename(get_block_path(chain[0]), get_block_path(chain[0]) + ".copy");
+  reopen_store();
+  EXPECT_TRUE(store->load_state().blocks[0].is_damaged);
+  EXPECT_FALSE(store->load_state().blocks[1].is_damaged);
+  EXPECT_TRUE(fs::exists(get_block_path(chain[0]) + ".copy"));
+}
+
+TEST_F(PosixStore, RefusesAnotherChainAndANewerFormat) {
+  save_blocks(0, 1);
+  store.reset();
+  EXPECT_TRUE(
+      throws_error<StorageError>([&] { store.emplace(DiskStoreOptions{data_path}); }, "chain_id="));
+  Database(index_path, "unix").run_script("PRAGMA user_version = 2");
+  EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "format_version=2"));
+}
+
+TEST_F(PosixStore, ReaderSeesOnlySavedBlocksDuringConcurrentWrites) {
+  const std::vector<BlockPtr> blocks = make_chain(70, 3);
+  std::atomic<std::size_t> next_index = 0;
+  const auto write_blocks = [&] {
+    for (std::size_t index; (index = next_index++) < blocks.size();)
+      save_block(*store, blocks[index]);
+  };
+  const std::jthread first_writer(write_blocks), second_writer(write_blocks);
+  std::size_t event_count = 0;
+  for (EventPage page; page.next_cursor < 2 * blocks.size(); std::this_thread::yield()) {
+    page = store->read_events(page.next_cursor);
+    for (const LoggedEvent& event : page.events) {
+      EXPECT_TRUE(has_intact_block(*store, blocks[event.height - 1]));
+    }
+    event_count += page.events.size();
+  }
+  EXPECT_EQ(event_count, 2 * blocks.size());
+}
+
+using PosixStoreDeathTest = PosixStore;
+
+TEST_F(PosixStoreDeathTest, RefusesASecondProcess) {
+  const auto open_second_store = [&] {
+    const DiskBlockStore second(make_store_options(data_path));
+  };
+  EXPECT_EXIT(_exit(throws_error<StorageError>(open_second_store, "in use by another") ? 0 : 1),
+              testing::ExitedWithCode(0), "");
+  save_blocks(0, 1);
+  EXPECT_TRUE(has_intact_block(*store, chain[0]));
+}
+
+}  // namespace
+}  // namespace blockrelay

@@ -1,0 +1,58 @@
+// Drives a store as the engine does.
+#pragma once
+
+#include <algorithm>
+
+#include "storage/disk_block_store.h"
+#include "tests/support/blocks.h"
+
+namespace blockrelay {
+
+inline DiskStoreOptions make_store_options(const std::string& data_directory = "/data") {
+  return {.data_directory = data_directory, .chain_id = compute_chain_id(kTestChainName)};
+}
+
+inline std::vector<BlockPtr> make_chain(std::size_t block_count, std::size_t transaction_count) {
+  TestRandom random(1);
+  std::vector<BlockPtr> chain;
+  while (chain.size() < block_count) {
+    chain.push_back(make_random_block(random, transaction_count,
+                                      {.parent = chain.empty() ? nullptr : chain.back().get()}));
+  }
+  return chain;
+}
+
+inline BlockEvent make_event(BlockState type, const SignedHeader& block) {
+  return {type, block.block_id, block.header.parent_id, block.header.height};
+}
+
+/// Writes block, and appends its kHeld and kDelivered events.
+inline void save_block(BlockStore& store, const BlockPtr& block) {
+  store.write_block(block);
+  const SignedHeader& header = *block;
+  store.append_events(
+      std::array{make_event(BlockState::kHeld, header), make_event(BlockState::kDelivered, header)},
+      {&header, 1});
+}
+
+inline std::vector<LoggedEvent> read_all_events(DiskBlockStore& store, EventCursor cursor = 0,
+                                                std::uint64_t from_height = 0) {
+  std::vector<LoggedEvent> events;
+  for (EventPage page{.next_cursor = cursor}; !page.is_at_end;) {
+    page = store.read_events(page.next_cursor, from_height);
+    std::move(page.events.begin(), page.events.end(), std::back_inserter(events));
+  }
+  return events;
+}
+
+inline bool are_bytes_equal(ByteSpan left, ByteSpan right) {
+  return std::equal(left.begin(), left.end(), right.begin(), right.end());
+}
+
+inline bool has_intact_block(DiskBlockStore& store, const BlockPtr& block) {
+  return store.read_header(block->block_id).signature == block->signature &&
+         are_bytes_equal(store.read_transaction_list(block->block_id).bytes,
+                         block->body.get_list());
+}
+
+}  // namespace blockrelay
