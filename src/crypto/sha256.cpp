@@ -43,11 +43,23 @@ Hash hash_prefixed_message(std::uint8_t prefix, ByteSpan message) {
   return compute_sha256({ByteSpan(&prefix, 1), message});
 }
 
+/// Sorted messages are in an order that the hardware prefetcher cannot predict.
+[[gnu::always_inline]] inline void prefetch_messages(std::span<const Sha256Lane> lanes) {
+  for (const Sha256Lane& lane : lanes) {
+    for (std::size_t offset = 0; offset < lane.byte_count; offset += kSha256BlockBytes) {
+      __builtin_prefetch(lane.message + offset);
+    }
+  }
+}
+
 /// Processes lanes in order. Precondition: block_count never increases.
 void hash_sorted_lanes(std::uint8_t prefix, std::span<const Sha256Lane> lanes) {
   const Sha256Kernel* kernel = select_sha256_kernel();
-  for (; kernel && lanes.size() >= kernel->lane_count; lanes = lanes.subspan(kernel->lane_count)) {
-    kernel->hash_lanes(prefix, lanes.data());
+  while (kernel && lanes.size() >= kernel->lane_count) {
+    const Sha256Lane* current_lanes = lanes.data();
+    lanes = lanes.subspan(kernel->lane_count);
+    prefetch_messages(lanes.first(std::min(lanes.size(), kernel->lane_count)));
+    kernel->hash_lanes(prefix, current_lanes);
   }
   for (const Sha256Lane& lane : lanes) {
     std::ranges::copy(hash_prefixed_message(prefix, {lane.message, lane.byte_count}), lane.hash);

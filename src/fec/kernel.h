@@ -69,6 +69,7 @@ struct CorrectionTask {
   StripRow* scratch;              ///< numerator.size rows.
   const Logarithm* loss_locator;  ///< Indexed by row.
   /// One for each cell of each run, with kStripLaneCount readable elements before and after.
+  /// Null if every derivative is 1.
   const Element* inverse_derivatives;
 };
 
@@ -92,7 +93,8 @@ struct Kernel {
                          std::uint8_t* output, std::size_t output_stride);
   /// sum += factor * term.
   void (*add_scaled_polynomial)(StripPolynomial sum, StripPolynomial term, Element factor);
-  /// row = (row + symbol) * locator, where locators holds one factor for each cell.
+  /// row = (row + symbol) * locator, where locators holds one factor for each cell, or is null
+  /// for 1.
   void (*compute_numerator)(std::uint8_t* row, const std::uint8_t* symbol, const Element* locators,
                             std::size_t byte_count);
   void (*correct_strip)(const CorrectionTask& task);

@@ -112,13 +112,20 @@ inline void add_scaled_polynomial(StripPolynomial sum, StripPolynomial term, Ele
   }
 }
 
+/// Multiplies the vector at offset in a row by the factors of its cells. Null factors mean 1.
+[[gnu::always_inline]] inline ElementVector scale_cells(const ElementVector& vector,
+                                                        const Element* cell_factors,
+                                                        std::size_t offset) {
+  if (!cell_factors) return vector;
+  return multiply_vectors(vector, load_cell_factors(cell_factors + offset / kCellBytes));
+}
+
 inline void compute_numerator(std::uint8_t* row, const std::uint8_t* symbol,
                               const Element* locators, std::size_t byte_count) {
   for (std::size_t offset = 0; offset < byte_count; offset += kVectorBytes) {
     const ElementVector syndrome =
         transpose_bytes(load_vector(row + offset) ^ load_vector(symbol + offset));
-    const ElementVector factors = load_cell_factors(locators + offset / kCellBytes);
-    store_vector(row + offset, transpose_bytes(multiply_vectors(syndrome, factors)));
+    store_vector(row + offset, transpose_bytes(scale_cells(syndrome, locators, offset)));
   }
 }
 
@@ -132,8 +139,7 @@ inline void correct_run(const CorrectionTask& task, ErasedRun run, const StripRo
   for (std::size_t offset = run.begin / kVectorBytes * kVectorBytes; offset < run.end;
        offset += kVectorBytes) {
     const ElementVector errors =
-        multiply_vectors(multiplier * evaluator.evaluate_vector(cubic, offset),
-                         load_cell_factors(cell_factors + offset / kCellBytes));
+        scale_cells(multiplier * evaluator.evaluate_vector(cubic, offset), cell_factors, offset);
     store_vector(corrected.bytes + offset, load_vector(bytes + offset) ^ transpose_bytes(errors));
   }
   std::memcpy(task.output + run.row * task.strip.row_stride + run.begin,
@@ -142,7 +148,7 @@ inline void correct_run(const CorrectionTask& task, ErasedRun run, const StripRo
 
 inline void correct_strip(const CorrectionTask& task) {
   const Element* powers = get_logarithm_tables().powers;
-  const Element* inverse_derivatives = task.inverse_derivatives;
+  const Element* cell_factors = task.inverse_derivatives;
   const auto [coefficients, size] = task.numerator;
   for (std::size_t index = 0; index < task.run_count;) {
     const std::size_t first_row = task.runs[index].row / size * size;
@@ -153,10 +159,10 @@ inline void correct_strip(const CorrectionTask& task) {
         prefetch_row(task.strip, task.runs[index + kRunPrefetchDistance].row);
       }
       const ErasedRun run = task.runs[index];
-      const Element* cell_factors = inverse_derivatives - run.begin / kCellBytes;
+      if (cell_factors) cell_factors -= run.begin / kCellBytes;
       correct_run(task, run, task.scratch + (run.row - first_row) / 4 * 4,
                   powers[kFieldSize - 1 - task.loss_locator[run.row]], cell_factors);
-      inverse_derivatives = cell_factors + (run.end + kCellBytes - 1) / kCellBytes;
+      if (cell_factors) cell_factors += (run.end + kCellBytes - 1) / kCellBytes;
     }
   }
 }

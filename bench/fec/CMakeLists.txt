@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(fec blockrelay_fec)
