@@ -16,6 +16,10 @@ struct BlockReference {
   auto operator<=>(const BlockReference&) const = default;
 };
 
+inline BlockReference get_block_reference(const SignedHeader& header) {
+  return {header.header.height, header.block_id};
+}
+
 /// Changes only after the store has, so everything that it reports is durable.
 /// Complexity: O(log n) per block for n blocks.
 class BlockIndex {
@@ -37,6 +41,7 @@ class BlockIndex {
   /// Returns the parents of all unpruned blocks that are in state kHeld.
   std::set<BlockId> get_awaited_parents() const;
 
+  const BlockReference& get_root() const { return root_; }
   const BlockReference& get_tip() const { return tip_; }
   std::uint64_t get_max_held_height() const;
   std::uint64_t get_prune_height() const { return prune_height_; }

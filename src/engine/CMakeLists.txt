@@ -1,0 +1,1 @@
+add_blockrelay_library(engine blockrelay_relay blockrelay_fetch blockrelay_peers)

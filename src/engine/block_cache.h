@@ -1,0 +1,28 @@
+// The most recently verified blocks, which peers fetch and competing blocks are matched against.
+#pragma once
+
+#include "base/jobs.h"
+#include "pool/pool_snapshot.h"
+
+namespace blockrelay {
+
+/// Keeps the latest two blocks, and further ones while they are small. Evicted blocks are released
+/// in a job, because unmapping 32 MB takes milliseconds.
+class BlockCache {
+ public:
+  explicit BlockCache(JobRunner& job_runner) : job_runner_(job_runner) {}
+
+  void add_block(const BlockPtr& block);
+  BlockPtr find_block(const BlockId& block_id) const;
+  /// Appends the blocks that can share transactions with header's block. Its ancestors cannot, and
+  /// hashing their IDs would delay every match.
+  void append_competitors(const Header& header, PoolSnapshot& snapshot) const;
+
+ private:
+  JobRunner& job_runner_;
+  /// Oldest first.
+  std::vector<BlockPtr> blocks_;
+  std::size_t cached_bytes_ = 0;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,119 @@
+// The components' calls to the engine, in the order in which a block causes them.
+#include "engine/node_engine.h"
+
+namespace blockrelay {
+
+Admission NodeEngine::admit_header(TimePoint now, LinkId link_id, const SignedHeader& header) {
+  if (reader_.find_cached_block(header.block_id) ||
+      !index_.needs_block(get_block_reference(header))) {
+    return Admission::kComplete;
+  }
+  if (const BlockAssembly* assembly = assemblies_.find_assembly(header.block_id)) {
+    // The block ID does not cover the signature, and the caller may forward this copy.
+    const bool is_valid =
+        assembly->get_header().signature == header.signature || check_header(now, link_id, header);
+    return is_valid ? Admission::kAssembling : Admission::kRefused;
+  }
+  if (!assemblies_.get_budget(BlockOrigin::kPropagation).has_capacity(header.header)) {
+    reporter_.report_refusal(now, header, RefusalReason::kProducerBudget);
+    return Admission::kRefused;
+  }
+  if (!check_header(now, link_id, header)) return Admission::kRefused;
+  assemblies_.start_assembly(now, header, BlockOrigin::kPropagation);
+  cached_deadline_.reset();
+  return Admission::kAssembling;
+}
+
+bool NodeEngine::check_header(TimePoint now, LinkId link_id, const SignedHeader& header) {
+  const auto reason = validator_.check_header(header);
+  if (!reason) return true;
+  reporter_.report_refusal(now, header, *reason);
+  if (is_sender_faulty(*reason)) ban_peer(now, link_id, describe_refusal(header, *reason));
+  return false;
+}
+
+void NodeEngine::ban_peer(TimePoint now, LinkId link_id, std::string_view reason) {
+  links_.ban_peer(now, link_id, reason);
+  cached_deadline_.reset();
+}
+
+const SignedHeader* NodeEngine::find_checked_header(const BlockId& block_id) {
+  const BlockAssembly* assembly = assemblies_.find_assembly(block_id);
+  const SignedHeader* header =
+      assembly != nullptr ? &assembly->get_header() : reader_.find_cached_block(block_id).get();
+  // A cached block may precede a change of the producer set.
+  return header != nullptr && !validator_.check_fields(*header) ? header : nullptr;
+}
+
+void NodeEngine::handle_holder(TimePoint now, LinkId link_id, const SignedHeader& header) {
+  assemblies_.add_holder(now, header.block_id, link_id);
+}
+
+void NodeEngine::handle_absent_block(const BlockId& block_id) {
+  publisher_.handle_absent_block(block_id);
+}
+
+SymbolSink& NodeEngine::get_symbol_sink(const BlockId& block_id) {
+  return *assemblies_.get_entries().at(block_id).assembly;
+}
+
+PoolSnapshot NodeEngine::get_known_transactions(const Header& header) {
+  PoolSnapshot snapshot = get_pool_snapshot_ ? get_pool_snapshot_() : PoolSnapshot();
+  cache_.append_competitors(header, snapshot);
+  return snapshot;
+}
+
+void NodeEngine::handle_stalled_block(TimePoint now, const BlockId& block_id) {
+  if (const MissingBlock* missing = missing_blocks_.find_block(block_id)) {
+    missing_blocks_.record_stall(now, block_id);
+    // Its holders may have pruned it.
+    sync_client_.query_block(get_block_reference(missing->header));
+  }
+  request_sync_update(now);
+}
+
+void NodeEngine::handle_invalid_block(TimePoint now, const SignedHeader& header) {
+  validator_.record_invalid_contents(header.block_id);
+  reporter_.report_refusal(now, header, RefusalReason::kInvalidContents);
+  sync_client_.resolve_block(header.block_id);
+  request_sync_update(now);
+}
+
+void NodeEngine::submit_verified_block(TimePoint now, BlockPtr block) {
+  assemblies_.submit_verified_block(now, block);
+}
+
+void NodeEngine::handle_verified_block(TimePoint now, const BlockPtr& block, BlockSummary summary) {
+  // Without capacity the block stays missing, and is fetched again when the disk has recovered.
+  if (saves_.has_capacity(block->header)) saves_.save_block(block, std::move(summary));
+  cache_.add_block(block);
+  request_sync_update(now);
+}
+
+void NodeEngine::handle_saved_block(TimePoint now, const BlockPtr& block, bool is_repair) {
+  if (!is_repair) {
+    propagation_->handle_saved_block(now, block);
+    sync_server_.announce_block(get_block_reference(*block));
+  }
+  sync_client_.resolve_block(block->block_id);
+  request_sync_update(now);
+}
+
+BlockPtr NodeEngine::find_cached_block(const BlockId& block_id) {
+  return reader_.find_cached_block(block_id);
+}
+
+bool NodeEngine::is_block_stored(const BlockId& block_id) const {
+  return reader_.is_block_stored(block_id);
+}
+
+void NodeEngine::read_chunk_roots(const BlockId& block_id, ChunkRootsCallback callback) {
+  reader_.read_chunk_roots(block_id, std::move(callback));
+}
+
+void NodeEngine::read_chunk(const BlockId& block_id, std::size_t chunk_index,
+                            ChunkCallback callback) {
+  reader_.read_chunk(block_id, chunk_index, std::move(callback));
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,139 @@
+// The Engine's implementation, which only connects the components that hold the policies.
+// engine.cpp routes the driver's input, engine_requests.cpp serves the ledger and the operator, and
+// engine_callbacks.cpp carries a block from its header to the disk.
+#pragma once
+
+#include "engine/assembly_manager.h"
+#include "engine/link_table.h"
+#include "engine/publisher.h"
+#include "engine/readiness.h"
+#include "engine/sync_client.h"
+#include "engine/sync_server.h"
+
+namespace blockrelay {
+
+class NodeEngine final : public Engine,
+                         TransportListener,
+                         PeerListener,
+                         PropagationHost,
+                         FetchHost,
+                         AssemblyHost,
+                         SyncHost {
+ public:
+  NodeEngine(TimePoint now, const EngineConfig& config, EngineDependencies dependencies,
+             const StoredState& state);
+
+  void handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& peer) override;
+  void handle_link_down(TimePoint now, LinkId link_id) override;
+  void handle_faulty_packet(TimePoint now, LinkId link_id, std::string_view reason) override;
+  void handle_timeout(TimePoint now) override;
+  TimePoint get_next_deadline() const override;
+
+  SignedHeader complete_header(Header header) const override;
+  void publish_block(TimePoint now, BlockPtr block, PublishCallback callback) override;
+  void prune_blocks(TimePoint now, std::uint64_t below_height, WriteCallback callback) override;
+  void set_producers(TimePoint now, std::vector<Producer> producers,
+                     WriteCallback callback) override;
+  const std::vector<Producer>& get_producers() const override;
+  void report_damaged_block(TimePoint now, const BlockId& block_id) override;
+  void add_peer(TimePoint now, const PeerAddress& address) override;
+  bool remove_peer(TimePoint now, const NodeId& node_id) override;
+  std::vector<PeerAddress> get_configured_peers() const override;
+  std::vector<PeerStatus> get_connected_peers() const override;
+  const BlockIndex& get_block_index() const override { return index_; }
+  BlockPtr find_recent_block(const BlockId& block_id) const override;
+  EngineStatus get_status(TimePoint now) const override;
+  const EngineCounters& get_counters() const override { return reporter_.get_counters(); }
+  const PropagationCounters& get_propagation_counters() const override;
+  const FetchCounters& get_fetch_counters() const override { return fetcher_.get_counters(); }
+  void check_invariants() const override;
+
+ private:
+  /// The earliest deadline of every component but the Propagation. Datagrams rarely change it, so
+  /// it is recomputed only after other input.
+  using CachedDeadline = std::optional<TimePoint>;
+
+  /// Invalidates the cached deadline after each completion.
+  class TrackingJobRunner final : public JobRunner {
+   public:
+    TrackingJobRunner(JobRunner& job_runner, CachedDeadline& deadline)
+        : job_runner_(job_runner), deadline_(deadline) {}
+    void submit_job(Job job) override;
+
+   private:
+    JobRunner& job_runner_;
+    CachedDeadline& deadline_;
+  };
+
+  // TransportListener.
+  void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override;
+  void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override;
+  void handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag) override;
+  bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
+                     OutgoingDatagram& datagram) override;
+  // PeerListener.
+  void handle_peer_added(TimePoint now, LinkId link_id, const PeerInfo& peer) override;
+  void handle_peer_removed(TimePoint now, LinkId link_id) override;
+  // PropagationHost and FetchHost.
+  Admission admit_header(TimePoint now, LinkId link_id, const SignedHeader& header) override;
+  SymbolSink& get_symbol_sink(const BlockId& block_id) override;
+  void submit_verified_block(TimePoint now, BlockPtr block) override;
+  void ban_peer(TimePoint now, LinkId link_id, std::string_view reason) override;
+  BlockPtr find_cached_block(const BlockId& block_id) override;
+  bool is_block_stored(const BlockId& block_id) const override;
+  void read_chunk_roots(const BlockId& block_id, ChunkRootsCallback callback) override;
+  void read_chunk(const BlockId& block_id, std::size_t chunk_index,
+                  ChunkCallback callback) override;
+  // AssemblyHost.
+  PoolSnapshot get_known_transactions(const Header& header) override;
+  void handle_verified_block(TimePoint now, const BlockPtr& block, BlockSummary summary) override;
+  void handle_invalid_block(TimePoint now, const SignedHeader& header) override;
+  void handle_stalled_block(TimePoint now, const BlockId& block_id) override;
+  // SyncHost.
+  const SignedHeader* find_checked_header(const BlockId& block_id) override;
+  bool check_header(TimePoint now, LinkId link_id, const SignedHeader& header) override;
+  void handle_holder(TimePoint now, LinkId link_id, const SignedHeader& header) override;
+  void handle_absent_block(const BlockId& block_id) override;
+
+  void handle_sync_message(TimePoint now, LinkId link_id, const SyncMessage& message);
+  void handle_saved_block(TimePoint now, const BlockPtr& block, bool is_repair);
+  /// Schedules update_synchronisation, which runs outside the components' callbacks.
+  void request_sync_update(TimePoint now);
+  void update_synchronisation(TimePoint now);
+  void run_maintenance(TimePoint now);
+  void release_unneeded_assemblies(TimePoint now);
+  void save_record(std::string_view name, Bytes value, WriteCallback callback = {});
+  void save_checkpoint();
+  Hash compute_policy_digest() const;
+
+  // The members of the datagram path are adjacent.
+  mutable CachedDeadline cached_deadline_;
+  TrackingJobRunner job_runner_;
+  std::unique_ptr<Propagation> propagation_;
+  std::unique_ptr<PeerManager> peer_manager_;
+  Reporter reporter_;
+  LinkTable links_;
+
+  Transport& transport_;
+  std::function<PoolSnapshot()> get_pool_snapshot_;
+  StoreClient store_;
+  BlockIndex index_;
+  HeaderValidator validator_;
+  BlockCache cache_;
+  SavePipeline saves_;
+  BlockReader reader_;
+  Publisher publisher_;
+  MissingBlocks missing_blocks_;
+  Fetcher fetcher_;
+  AssemblyManager assemblies_;
+  SyncServer sync_server_;
+  SyncClient sync_client_;
+  ReadinessTracker readiness_;
+
+  TimePoint sync_update_time_ = kNoDeadline;
+  TimePoint last_maintenance_time_;
+  TimePoint last_cursor_save_time_;
+  bool is_checkpoint_unsaved_;
+};
+
+}  // namespace blockrelay

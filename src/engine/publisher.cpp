@@ -1,0 +1,100 @@
+#include "engine/publisher.h"
+
+#include <fmt/core.h>
+
+namespace blockrelay {
+namespace {
+
+/// Covers reconnection after a restart. A peer that connects later fetches the block.
+constexpr Duration kLatestBlockQueryDuration = 5s;
+
+}  // namespace
+
+Publisher::Publisher(const EngineConfig& config, const BlockIndex& index,
+                     const HeaderValidator& validator, BlockReader& reader,
+                     Propagation& propagation)
+    : producer_key_(config.producer_key),
+      stream_key_(config.stream_key),
+      index_(index),
+      validator_(validator),
+      reader_(reader),
+      propagation_(propagation) {}
+
+SignedHeader Publisher::complete_header(Header header) const {
+  if (!producer_key_) {
+    throw ConflictError("the node has no producer_key, so it accepts only signed headers");
+  }
+  header.chain_id = validator_.get_chain_id();
+  header.height = get_child_height(header.parent_id);
+  header.producer_key = header.stream_key = producer_key_->get_public_key();
+  return sign_header(std::move(header), *producer_key_);
+}
+
+void Publisher::check_header(const SignedHeader& signed_header) const {
+  const Header& header = signed_header.header;
+  if (!verify_header_signature(signed_header)) {
+    throw InputError(describe_refusal(signed_header, RefusalReason::kInvalidSignature));
+  }
+  if (index_.is_held(signed_header.block_id)) return;
+  if (const auto reason = validator_.check_fields(signed_header)) {
+    throw InputError(describe_refusal(signed_header, *reason));
+  }
+  if (find_stream_key(header) == nullptr) {
+    throw InputError(
+        fmt::format("stream_key={} is not this node's stream key", to_hex(header.stream_key)));
+  }
+  const std::uint64_t expected_height = get_child_height(header.parent_id);
+  if (header.height != expected_height) {
+    throw InputError(fmt::format("height={} must be {}, the parent's height plus 1", header.height,
+                                 expected_height));
+  }
+  if (!index_.needs_block(get_block_reference(signed_header))) {
+    throw ConflictError(
+        fmt::format("height={} is pruned or is not above the checkpoint", header.height));
+  }
+}
+
+void Publisher::stream_block(TimePoint now, const BlockPtr& block) {
+  propagation_.publish_block(now, block, *find_stream_key(block->header));
+}
+
+void Publisher::load_latest_block(const BlockId& latest_block_id) {
+  reader_.read_headers({latest_block_id}, [this](TimePoint now, std::vector<SignedHeader> headers) {
+    if (headers.empty() || find_stream_key(headers[0].header) == nullptr) return;
+    latest_header_ = std::move(headers[0]);
+    query_deadline_ = now + kLatestBlockQueryDuration;
+  });
+}
+
+std::optional<BlockReference> Publisher::poll_latest_block(TimePoint now) {
+  if (now >= query_deadline_) latest_header_.reset();
+  if (!latest_header_) return std::nullopt;
+  return get_block_reference(*latest_header_);
+}
+
+void Publisher::handle_absent_block(const BlockId& block_id) {
+  if (!latest_header_ || latest_header_->block_id != block_id) return;
+  reader_.read_block(*latest_header_, [this](TimePoint now, const BlockPtr& block) {
+    if (!block) return;
+    stream_block(now, block);
+    propagation_.handle_saved_block(now, block);
+  });
+  latest_header_.reset();
+}
+
+const SigningKey* Publisher::find_stream_key(const Header& header) const {
+  for (const std::optional<SigningKey>* key : {&producer_key_, &stream_key_}) {
+    if (*key && (*key)->get_public_key() == header.stream_key) return &**key;
+  }
+  return nullptr;
+}
+
+std::uint64_t Publisher::get_child_height(const BlockId& parent_id) const {
+  const auto parent_height = index_.find_delivered_height(parent_id);
+  if (!parent_height) {
+    throw ConflictError(fmt::format("parent={} is not delivered", to_hex(parent_id)));
+  }
+  return *parent_height + 1;
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,44 @@
+// Signs, checks and streams this node's own blocks.
+#pragma once
+
+#include "engine/block_reader.h"
+#include "engine/engine.h"
+#include "engine/header_validator.h"
+
+namespace blockrelay {
+
+class Publisher {
+ public:
+  Publisher(const EngineConfig& config, const BlockIndex& index, const HeaderValidator& validator,
+            BlockReader& reader, Propagation& propagation);
+
+  /// As in Engine.
+  SignedHeader complete_header(Header header) const;
+  /// Throws as Engine::publish_block does. A held block needs only a valid signature, so that a
+  /// repeated request succeeds after the producer set has changed.
+  void check_header(const SignedHeader& header) const;
+  /// Precondition: check_header has accepted the block, and it is not held.
+  void stream_block(TimePoint now, const BlockPtr& block);
+
+  /// A crash can interrupt the stream of a saved block. If this node published latest_block_id, the
+  /// first call of handle_absent_block for it streams it again.
+  void load_latest_block(const BlockId& latest_block_id);
+  /// Returns the block about which to query the peers, for a short time after the start.
+  std::optional<BlockReference> poll_latest_block(TimePoint now);
+  void handle_absent_block(const BlockId& block_id);
+
+ private:
+  const SigningKey* find_stream_key(const Header& header) const;
+  std::uint64_t get_child_height(const BlockId& parent_id) const;
+
+  std::optional<SigningKey> producer_key_;
+  std::optional<SigningKey> stream_key_;
+  const BlockIndex& index_;
+  const HeaderValidator& validator_;
+  BlockReader& reader_;
+  Propagation& propagation_;
+  std::optional<SignedHeader> latest_header_;
+  TimePoint query_deadline_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,46 @@
+// Asynchronous access to the blocking BlockStore.
+#pragma once
+
+#include <list>
+
+#include "base/jobs.h"
+#include "engine/block_store.h"
+
+namespace blockrelay {
+
+struct StoreResult {
+  /// Empty on success.
+  std::string error;
+  bool is_damaged = false;
+
+  bool is_success() const { return error.empty(); }
+};
+
+struct StoreOperation {
+  /// Runs on a worker thread, and may throw.
+  std::function<void(BlockStore& store)> run;
+  std::function<void(TimePoint now, const StoreResult& result)> complete;
+};
+
+class StoreClient {
+ public:
+  /// Runs after all earlier updates have completed, so it sees their effects.
+  using UpdateFactory = std::function<StoreOperation()>;
+
+  StoreClient(BlockStore& store, JobRunner& job_runner) : store_(store), job_runner_(job_runner) {}
+
+  /// Runs concurrently with every other operation.
+  void submit_operation(JobKind kind, std::size_t byte_count, StoreOperation operation);
+  /// Index updates run one at a time, in the order of the calls.
+  void enqueue_update(UpdateFactory create_update);
+
+ private:
+  void start_next_update();
+
+  BlockStore& store_;
+  JobRunner& job_runner_;
+  /// The first one is running.
+  std::list<UpdateFactory> updates_;
+};
+
+}  // namespace blockrelay
