@@ -66,8 +66,7 @@ class PeerManager {
   /// Returns true if there is any address to dial.
   virtual bool has_known_peers() const = 0;
 
-  /// Returns the serialized address book if it has changed, at most once in 30 s. The owner saves
-  /// it.
+  /// Returns the serialized address book if it has changed and a save is due. The owner saves it.
   [[nodiscard]] virtual std::optional<Bytes> poll_address_book(TimePoint now) = 0;
   /// Restores a saved address book. Throws InputError, and changes nothing, if it is malformed.
   virtual void load_address_book(ByteSpan serialized_book) = 0;

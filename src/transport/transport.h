@@ -46,6 +46,7 @@ struct OutgoingPacket {
   SharedBytes tail;
 };
 
+/// The RTTs are 150 ms until the first sample. Byte counts include the IP, UDP and DTLS overhead.
 struct LinkStatistics {
   Duration min_rtt{};
   Duration smoothed_rtt{};
@@ -77,13 +78,15 @@ class Transport {
  public:
   virtual ~Transport() = default;
 
-  // Called by the protocol.
+  // Called by the protocol. set_listener precedes add_link; other functions require an added link.
   virtual void set_listener(TransportListener& listener) = 0;
   virtual void add_link(TimePoint now, LinkId link_id) = 0;
   virtual void remove_link(LinkId link_id) = 0;
   virtual void send_message(LinkId link_id, Channel channel, SharedBytes message) = 0;
   /// Returns the unsent and unacknowledged bytes, from which callers derive backpressure.
   virtual std::size_t get_queued_bytes(LinkId link_id, Channel channel) const = 0;
+  /// Returns the part of get_queued_bytes that has never been sent.
+  virtual std::size_t get_unsent_bytes(LinkId link_id, Channel channel) const = 0;
   virtual const LinkStatistics& get_link_statistics(LinkId link_id) const = 0;
   /// Returns the estimated capacity of the node's uplink in bytes per second.
   virtual double get_uplink_rate() const = 0;

@@ -1,0 +1,62 @@
+#include "peers/configured_peers.h"
+
+#include "base/input_error.h"
+
+namespace blockrelay {
+namespace {
+
+constexpr std::size_t kMaxConfiguredPeerCount = kMaxLinkCount / 2;
+constexpr Duration kMinRedialInterval = 400ms;
+constexpr Duration kMaxRedialInterval = 10s;
+constexpr Duration kFastRedialPeriod = 60s;
+
+Duration get_redial_interval(Duration outage_duration) {
+  if (outage_duration < kFastRedialPeriod) return kMinRedialInterval;
+  return std::min(outage_duration / 60, kMaxRedialInterval);
+}
+
+}  // namespace
+
+void ConfiguredPeers::add_peer(const PeerAddress& address, bool is_connected) {
+  if (!contains_peer(address.node_id)) {
+    check_range("configured_peer_count", peers_.size() + 1, 0, kMaxConfiguredPeerCount);
+  }
+  peers_[address.node_id] = {address, is_connected};
+  deadline_ = kDistantPast;
+}
+
+std::vector<PeerAddress> ConfiguredPeers::get_addresses() const {
+  std::vector<PeerAddress> addresses;
+  for (const auto& [node_id, peer] : peers_) addresses.push_back(peer.address);
+  return addresses;
+}
+
+void ConfiguredPeers::set_connected(const NodeId& node_id, bool is_connected) {
+  if (!contains_peer(node_id)) return;
+  Peer& peer = peers_.at(node_id);
+  peer.is_connected = is_connected;
+  peer.first_dial_time = kNoDeadline;
+  if (!is_connected) deadline_ = std::min(deadline_, peer.next_dial_time);
+}
+
+void ConfiguredPeers::defer_dial(const NodeId& node_id, TimePoint next_dial_time) {
+  if (!contains_peer(node_id)) return;
+  Peer& peer = peers_.at(node_id);
+  peer.next_dial_time = std::max(peer.next_dial_time, next_dial_time);
+}
+
+void ConfiguredPeers::dial_due_peers(TimePoint now, Connector& connector) {
+  if (now < deadline_) return;
+  deadline_ = kNoDeadline;
+  for (auto& [node_id, peer] : peers_) {
+    if (peer.is_connected) continue;
+    if (peer.next_dial_time <= now) {
+      peer.first_dial_time = std::min(peer.first_dial_time, now);
+      peer.next_dial_time = now + get_redial_interval(now - peer.first_dial_time);
+      connector.dial_peer(peer.address);
+    }
+    deadline_ = std::min(deadline_, peer.next_dial_time);
+  }
+}
+
+}  // namespace blockrelay

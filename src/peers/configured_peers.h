@@ -1,0 +1,41 @@
+// The peers that the operator has named, and their redial schedule.
+#pragma once
+
+#include <map>
+
+#include "peers/connector.h"
+
+namespace blockrelay {
+
+/// Dials each unconnected peer every 0.4 s for a minute, then less often, but never stops.
+class ConfiguredPeers {
+ public:
+  /// Adds the peer or replaces its address. Throws InputError if there are too many.
+  void add_peer(const PeerAddress& address, bool is_connected);
+  bool remove_peer(const NodeId& node_id) { return peers_.erase(node_id) > 0; }
+  bool contains_peer(const NodeId& node_id) const { return peers_.contains(node_id); }
+  bool is_empty() const { return peers_.empty(); }
+  std::vector<PeerAddress> get_addresses() const;
+
+  /// These two ignore a node that is not configured.
+  void set_connected(const NodeId& node_id, bool is_connected);
+  void defer_dial(const NodeId& node_id, TimePoint next_dial_time);
+
+  void dial_due_peers(TimePoint now, Connector& connector);
+  TimePoint get_next_deadline() const { return deadline_; }
+
+ private:
+  struct Peer {
+    PeerAddress address;
+    bool is_connected = false;
+    TimePoint next_dial_time = kDistantPast;
+    /// The first dial since the peer was last connected.
+    TimePoint first_dial_time = kNoDeadline;
+  };
+
+  std::map<NodeId, Peer> peers_;
+  /// At most the earliest next_dial_time of an unconnected peer.
+  TimePoint deadline_ = kDistantPast;
+};
+
+}  // namespace blockrelay

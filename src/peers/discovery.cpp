@@ -1,0 +1,210 @@
+#include "peers/discovery.h"
+
+#include <algorithm>
+
+#include "peers/peer_message.h"
+
+namespace blockrelay {
+namespace {
+
+constexpr Duration kUpdateInterval = 1s;
+constexpr unsigned kMaxDialAttemptCount = 3;
+constexpr Duration kAddressRequestInterval = 2s;
+constexpr std::size_t kMinRandomPeerCount = 2;
+constexpr std::ptrdiff_t kMaxPeersPerNetworkGroup = 3;
+/// Trials of low-latency peers are frequent at first, and become rare as they stop paying off.
+constexpr Duration kInitialTrialInterval = 2s;
+constexpr Duration kMaxTrialInterval = 10min;
+constexpr Duration kRotationInterval = 5min;
+/// By this age, a link has an RTT estimate and has not been refused.
+constexpr Duration kTrialDuration = 2s;
+/// Closing a link during a block's transfer would delay the block.
+constexpr Duration kIdleTimeBeforeClose = 2s;
+constexpr Duration kMaxCloseDelay = 30s;
+constexpr Duration kMaxInactiveTime = 5min;
+constexpr Duration kRedialDelayAfterClose = 1min;
+
+}  // namespace
+
+Discovery::Discovery(const PeerManagerConfig& config, DialFilter dial_filter,
+                     ManagedPeerTable& peers, AddressBook& book, Transport& transport,
+                     Connector& connector)
+    : config_(config),
+      dial_filter_(std::move(dial_filter)),
+      peers_(peers),
+      book_(book),
+      transport_(transport),
+      connector_(connector),
+      random_(~config.random_seed),
+      trial_interval_(kInitialTrialInterval) {}
+
+std::optional<PeerRole> Discovery::finish_dial(const AddressRecord& address) {
+  const auto dial = std::find_if(dials_.begin(), dials_.end(),
+                                 [&](const Dial& other) { return other.address == address; });
+  if (dial == dials_.end()) return std::nullopt;
+  const PeerRole role = dial->role;
+  dials_.erase(dial);
+  return role;
+}
+
+bool Discovery::has_inbound_slot(const AddressRecord& address) const {
+  const auto group_count = std::count_if(peers_.begin(), peers_.end(), [&](const auto& entry) {
+    return entry.second.is_accepted() &&
+           get_network_group(entry.second.address) == get_network_group(address);
+  });
+  const std::size_t outbound_slot_count = get_min_random_count() + config_.low_latency_slot_count;
+  return group_count < kMaxPeersPerNetworkGroup &&
+         peers_.count_accepted_peers() + dials_.size() < config_.max_peer_count &&
+         peers_.count_peers(PeerRole::kInbound) + outbound_slot_count < config_.max_peer_count;
+}
+
+void Discovery::request_addresses(LinkId link_id) {
+  peers_.get_peer(link_id).is_address_request_pending = true;
+  send_peer_message(transport_, link_id, {PeerMessage::Type::kGetAddresses});
+}
+
+void Discovery::record_block_activity(TimePoint now) {
+  if (now - last_activity_time_ >= kIdleTimeBeforeClose) activity_start_time_ = now;
+  last_activity_time_ = now;
+}
+
+void Discovery::handle_timeout(TimePoint now) {
+  if (now < deadline_) return;
+  deadline_ = now + kUpdateInterval;
+  if (now - last_activity_time_ >= kIdleTimeBeforeClose ||
+      now - activity_start_time_ >= kMaxCloseDelay) {
+    close_inactive_peer(now);
+    close_surplus_link(now);
+  }
+  fill_slots(now);
+  start_optional_dial(now);
+  advance_dials(now);
+}
+
+std::size_t Discovery::get_min_random_count() const {
+  const std::size_t slot_count = config_.low_latency_slot_count;
+  return std::max(config_.min_peer_count / 2, slot_count + kMinRandomPeerCount) - slot_count;
+}
+
+std::size_t Discovery::count_links_and_dials(PeerRole role) const {
+  return peers_.count_peers(role) +
+         std::count_if(dials_.begin(), dials_.end(),
+                       [&](const Dial& dial) { return dial.role == role; });
+}
+
+bool Discovery::start_dial(TimePoint now, PeerRole role) {
+  std::vector<std::uint64_t> used_groups;
+  for (const Dial& dial : dials_) used_groups.push_back(get_network_group(dial.address));
+  for (const auto& [link_id, peer] : peers_) {
+    if (peer.role == PeerRole::kRandom || peer.role == PeerRole::kLowLatency) {
+      used_groups.push_back(get_network_group(peer.address));
+    }
+  }
+  const auto address = book_.choose_address(now, [&](const AddressRecord& record) {
+    return std::count(used_groups.begin(), used_groups.end(), get_network_group(record)) == 0 &&
+           dial_filter_(now, record.node_id) && !peers_.find_peer(record.node_id);
+  });
+  if (address) dials_.push_back({*address, role});
+  return address.has_value();
+}
+
+void Discovery::fill_slots(TimePoint now) {
+  while (true) {
+    PeerRole role = PeerRole::kRandom;
+    if (count_links_and_dials(PeerRole::kRandom) >= get_min_random_count()) {
+      if (count_links_and_dials(PeerRole::kLowLatency) < config_.low_latency_slot_count) {
+        role = PeerRole::kLowLatency;
+      } else if (peers_.count_accepted_peers() + dials_.size() >= config_.min_peer_count) {
+        return;
+      }
+    }
+    if (peers_.count_accepted_peers() + dials_.size() >= config_.max_peer_count) return;
+    if (!start_dial(now, role)) return request_addresses_from_random_peer(now);
+  }
+}
+
+void Discovery::start_optional_dial(TimePoint now) {
+  if (!next_rotation_time_) next_rotation_time_ = now + randomize_interval(kRotationInterval);
+  if (!dials_.empty() || peers_.count_accepted_peers() >= config_.max_peer_count) return;
+  if (*next_rotation_time_ <= now) {
+    next_rotation_time_.reset();
+    start_dial(now, PeerRole::kRandom);
+  } else if (next_trial_time_ <= now && config_.low_latency_slot_count > 0 &&
+             peers_.count_peers(PeerRole::kLowLatency) == config_.low_latency_slot_count) {
+    next_trial_time_ = now + randomize_interval(trial_interval_);
+    trial_interval_ = std::min(trial_interval_ * 5 / 4, kMaxTrialInterval);
+    start_dial(now, PeerRole::kLowLatency);
+  }
+}
+
+void Discovery::advance_dials(TimePoint now) {
+  std::erase_if(dials_, [&](const Dial& dial) {
+    if (peers_.find_peer(dial.address.node_id) || !dial_filter_(now, dial.address.node_id))
+      return true;
+    if (dial.attempt_count < kMaxDialAttemptCount || now < dial.next_attempt_time) return false;
+    // Without any link, the fault is probably local, and must not empty the address book.
+    if (!peers_.empty()) book_.record_dial_failure(now, dial.address.node_id);
+    return true;
+  });
+  for (Dial& dial : dials_) {
+    if (now < dial.next_attempt_time) continue;
+    dial.next_attempt_time = now + kUpdateInterval;
+    ++dial.attempt_count;
+    connector_.dial_peer(
+        {dial.address.node_id, format_ip_address(dial.address.ip_address), dial.address.port});
+  }
+}
+
+void Discovery::request_addresses_from_random_peer(TimePoint now) {
+  if (peers_.empty() || now < next_address_request_time_) return;
+  next_address_request_time_ = now + kAddressRequestInterval;
+  const auto& [link_id, peer] = *std::next(peers_.begin(), random_() % peers_.size());
+  if (peer.is_accepted()) request_addresses(link_id);
+}
+
+void Discovery::close_inactive_peer(TimePoint now) {
+  for (auto& [link_id, peer] : peers_) {
+    if (peer.is_accepted() && peer.role != PeerRole::kConfigured &&
+        last_activity_time_ - peer.last_activity_time > kMaxInactiveTime) {
+      return close_peer(now, peer, "the peer relays no blocks");
+    }
+  }
+}
+
+void Discovery::close_surplus_link(TimePoint now) {
+  std::vector<LinkId> random_links;
+  std::vector<std::pair<Duration, LinkId>> measured_links;
+  for (const auto& [link_id, peer] : peers_) {
+    if (now - peer.connect_time < kTrialDuration) continue;
+    if (peer.role == PeerRole::kRandom) random_links.push_back(link_id);
+    if (peer.role == PeerRole::kLowLatency) {
+      measured_links.emplace_back(transport_.get_link_statistics(link_id).min_rtt, link_id);
+    }
+  }
+  // A young inbound link may be another node's trial.
+  const std::size_t stable_count = peers_.count_accepted_peers(now - 2 * kTrialDuration);
+  if (measured_links.size() > config_.low_latency_slot_count) {
+    ManagedPeer& peer =
+        peers_.get_peer(std::max_element(measured_links.begin(), measured_links.end())->second);
+    if (peers_.count_accepted_peers() > config_.min_peer_count) {
+      close_peer(now, peer, "other peers have a lower RTT");
+    } else {
+      peer.role = PeerRole::kRandom;
+    }
+  } else if (random_links.size() > get_min_random_count() &&
+             stable_count > (config_.min_peer_count + config_.max_peer_count) / 2) {
+    close_peer(now, peers_.get_peer(random_links[random_() % random_links.size()]),
+               "surplus outbound link");
+  }
+}
+
+void Discovery::close_peer(TimePoint now, ManagedPeer& peer, std::string_view reason) {
+  peers_.request_disconnect(peer, reason);
+  book_.defer_dial(peer.address.node_id, now + kRedialDelayAfterClose);
+}
+
+Duration Discovery::randomize_interval(Duration mean_interval) {
+  return Duration(random_() % (2 * mean_interval.count()));
+}
+
+}  // namespace blockrelay

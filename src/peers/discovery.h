@@ -1,0 +1,70 @@
+// Chooses the peers that the operator has not named.
+#pragma once
+
+#include "peers/address_book.h"
+#include "peers/peer_table.h"
+
+namespace blockrelay {
+
+/// - Dials until the node has min_peer_count links, half as many of which it chose itself, each in
+///   a different network group. Rationale: inbound peers alone must not be able to isolate it.
+/// - Closes surplus outbound links, so that the network keeps free slots for new nodes.
+/// - Tries further nodes, and keeps the nearest in the low-latency slots.
+/// - Adds a random link from time to time, which rejoins the sides of a healed partition.
+class Discovery {
+ public:
+  using DialFilter = std::function<bool(TimePoint now, const NodeId&)>;
+
+  /// Dials only the nodes that pass dial_filter. The references must outlive this object.
+  Discovery(const PeerManagerConfig& config, DialFilter dial_filter, ManagedPeerTable& peers,
+            AddressBook& book, Transport& transport, Connector& connector);
+
+  /// Completes the dial of address, if there is one, and returns the role of its link.
+  std::optional<PeerRole> finish_dial(const AddressRecord& address);
+  bool has_inbound_slot(const AddressRecord& address) const;
+  void request_addresses(LinkId link_id);
+  void record_block_activity(TimePoint now);
+  /// Brings the next deadline forward, because a link has ended or addresses have arrived.
+  void schedule_update(TimePoint now) { deadline_ = std::min(deadline_, now); }
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const { return deadline_; }
+
+ private:
+  struct Dial {
+    AddressRecord address;
+    PeerRole role = PeerRole::kRandom;
+    TimePoint next_attempt_time = kDistantPast;
+    unsigned attempt_count = 0;
+  };
+
+  std::size_t get_min_random_count() const;
+  std::size_t count_links_and_dials(PeerRole role) const;
+  bool start_dial(TimePoint now, PeerRole role);
+  void fill_slots(TimePoint now);
+  void start_optional_dial(TimePoint now);
+  void advance_dials(TimePoint now);
+  void request_addresses_from_random_peer(TimePoint now);
+  void close_inactive_peer(TimePoint now);
+  void close_surplus_link(TimePoint now);
+  void close_peer(TimePoint now, ManagedPeer& peer, std::string_view reason);
+  Duration randomize_interval(Duration mean_interval);
+
+  const PeerManagerConfig& config_;
+  DialFilter dial_filter_;
+  ManagedPeerTable& peers_;
+  AddressBook& book_;
+  Transport& transport_;
+  Connector& connector_;
+  std::mt19937_64 random_;
+  std::vector<Dial> dials_;
+  TimePoint deadline_ = kDistantPast;
+  TimePoint next_address_request_time_ = kDistantPast;
+  TimePoint next_trial_time_ = kDistantPast;
+  Duration trial_interval_;
+  std::optional<TimePoint> next_rotation_time_;
+  /// The latest period of block activity without a pause.
+  TimePoint activity_start_time_ = kDistantPast;
+  TimePoint last_activity_time_ = kDistantPast;
+};
+
+}  // namespace blockrelay

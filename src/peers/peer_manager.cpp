@@ -1,0 +1,233 @@
+#include "peers/peer_manager.h"
+
+#include <utility>
+
+#include "peers/ban_list.h"
+#include "peers/configured_peers.h"
+#include "peers/discovery.h"
+#include "peers/peer_message.h"
+
+namespace blockrelay {
+namespace {
+
+/// Allows several retransmissions of the refusal, after which the peer closes the link itself.
+constexpr Duration kExchangeTimeout = 2s;
+constexpr std::size_t kMaxExchangeLinkCount = kMaxLinkCount / 4;
+constexpr Duration kRedialDelayAfterRefusal = 30s;
+/// Prevents a dial loop with a discovered peer that closes every link at once.
+constexpr Duration kRedialDelayAfterLinkDown = 1s;
+constexpr Duration kMinAddressReplyInterval = 1s;
+/// A peer that does not acknowledge its replies gets no more.
+constexpr std::size_t kMaxBacklogForAddressReply = 64 << 10;
+constexpr Duration kAddressBookSaveInterval = 30s;
+
+class DefaultPeerManager final : public PeerManager {
+ public:
+  DefaultPeerManager(const PeerManagerConfig& config, Transport& transport, Connector& connector)
+      : config_(config), transport_(transport), connector_(connector), book_(config.random_seed) {
+    for (const PeerAddress& address : config.configured_peers) {
+      // Operators give all their nodes one list of peers.
+      if (address.node_id != config.local_node_id) configured_peers_.add_peer(address, false);
+    }
+    if (!config.is_discovery_enabled) return;
+    const auto dial_filter = [this](TimePoint now, const NodeId& node_id) {
+      return node_id != config_.local_node_id && !configured_peers_.contains_peer(node_id) &&
+             !bans_.is_banned(now, node_id);
+    };
+    discovery_ =
+        std::make_unique<Discovery>(config_, dial_filter, peers_, book_, transport, connector);
+  }
+
+  Admission handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& info) override {
+    const AddressRecord address{info.node_id, info.ip_address, info.port};
+    const PeerRole role = choose_role(now, address, info.is_outbound);
+    peers_.add_peer({.link_id = link_id, .address = address, .role = role, .connect_time = now});
+    configured_peers_.set_connected(info.node_id, true);
+    if (!is_banned(now, info.node_id) && is_address_permitted(address, info.ip_address)) {
+      book_.add_address(address,
+                        info.is_outbound ? Evidence::kOutboundLink : Evidence::kInboundLink,
+                        get_network_group(address));
+    }
+    if (role == PeerRole::kExchangeOnly) {
+      refuse_link(now, link_id);
+      return Admission::kExchangeOnly;
+    }
+    if (discovery_ && role != PeerRole::kInbound) discovery_->request_addresses(link_id);
+    return Admission::kAccepted;
+  }
+
+  void handle_link_down(TimePoint now, LinkId link_id) override {
+    const NodeId node_id = peers_.get_peer(link_id).address.node_id;
+    peers_.remove_peer(link_id);
+    configured_peers_.set_connected(node_id, false);
+    book_.defer_dial(node_id, now + kRedialDelayAfterLinkDown);
+    if (discovery_) discovery_->schedule_update(now);
+  }
+
+  void handle_message(TimePoint now, LinkId link_id, ByteSpan bytes) override {
+    const PeerMessage message = parse_peer_message(bytes);
+    ManagedPeer& peer = peers_.get_peer(link_id);
+    if (!peer.is_accepted()) return;
+    if (message.type == PeerMessage::Type::kGetAddresses) return send_addresses(now, link_id);
+    if (std::exchange(peer.is_address_request_pending, false)) {
+      add_reported_addresses(peer.address, message.records);
+      discovery_->schedule_update(now);
+    }
+    if (message.type == PeerMessage::Type::kRefusal) {
+      configured_peers_.defer_dial(peer.address.node_id, now + kRedialDelayAfterRefusal);
+      book_.defer_dial(peer.address.node_id, now + kRedialDelayAfterRefusal);
+      peers_.request_disconnect(peer, "the peer refused the link");
+    }
+  }
+
+  void handle_timeout(TimePoint now) override {
+    configured_peers_.dial_due_peers(now, connector_);
+    if (discovery_) discovery_->handle_timeout(now);
+    if (exchange_deadline_ <= now) close_expired_exchanges(now);
+  }
+
+  std::optional<DisconnectRequest> poll_disconnect() override { return peers_.poll_disconnect(); }
+
+  TimePoint get_next_deadline() const override {
+    return std::min({configured_peers_.get_next_deadline(), exchange_deadline_,
+                     discovery_ ? discovery_->get_next_deadline() : kNoDeadline});
+  }
+
+  void record_block_activity(TimePoint now, LinkId link_id) override {
+    peers_.get_peer(link_id).last_activity_time = now;
+    if (discovery_) discovery_->record_block_activity(now);
+  }
+
+  void ban_peer(TimePoint now, const NodeId& node_id, Duration duration) override {
+    bans_.add_ban(node_id, now + duration);
+    configured_peers_.defer_dial(node_id, now + duration);
+    book_.remove_address(node_id);
+    if (auto* peer = peers_.find_peer(node_id))
+      peers_.request_disconnect(*peer, "the peer is banned");
+  }
+
+  bool is_banned(TimePoint now, const NodeId& node_id) const override {
+    return bans_.is_banned(now, node_id);
+  }
+
+  void add_peer(TimePoint, const PeerAddress& address) override {
+    if (address.node_id == config_.local_node_id) {
+      throw InputError("node_id=" + to_hex(address.node_id) + " is this node's own ID");
+    }
+    ManagedPeer* const peer = peers_.find_peer(address.node_id);
+    configured_peers_.add_peer(address, peer != nullptr);
+    bans_.remove_ban(address.node_id);
+    if (peer && peer->is_accepted()) peer->role = PeerRole::kConfigured;
+  }
+
+  bool remove_peer(TimePoint, const NodeId& node_id) override {
+    book_.remove_address(node_id);
+    ManagedPeer* const peer = peers_.find_peer(node_id);
+    if (peer) peers_.request_disconnect(*peer, "the peer was removed");
+    return configured_peers_.remove_peer(node_id) || peer != nullptr;
+  }
+
+  std::vector<PeerAddress> get_configured_peers() const override {
+    return configured_peers_.get_addresses();
+  }
+
+  bool has_known_peers() const override {
+    return !configured_peers_.is_empty() || (discovery_ && !book_.is_empty());
+  }
+
+  std::optional<Bytes> poll_address_book(TimePoint now) override {
+    if (!discovery_ || now < next_save_time_) return std::nullopt;
+    std::optional<Bytes> serialized_book = book_.serialize_changes();
+    if (serialized_book) {
+      next_save_time_ = now + save_interval_;
+      save_interval_ = std::min(2 * save_interval_, kAddressBookSaveInterval);
+    }
+    return serialized_book;
+  }
+
+  void load_address_book(ByteSpan serialized_book) override { book_.load_entries(serialized_book); }
+
+ private:
+  using Evidence = AddressBook::Evidence;
+
+  PeerRole choose_role(TimePoint now, const AddressRecord& address, bool is_outbound) {
+    if (is_banned(now, address.node_id)) return PeerRole::kExchangeOnly;
+    if (configured_peers_.contains_peer(address.node_id)) return PeerRole::kConfigured;
+    if (!discovery_) {
+      // An outbound link belongs to a peer that was removed during the handshake.
+      const bool has_slot = peers_.count_accepted_peers() < config_.max_static_peer_count;
+      return has_slot && !is_outbound ? PeerRole::kInbound : PeerRole::kExchangeOnly;
+    }
+    const std::optional<PeerRole> dialled_role = discovery_->finish_dial(address);
+    if (dialled_role) return *dialled_role;
+    return discovery_->has_inbound_slot(address) ? PeerRole::kInbound : PeerRole::kExchangeOnly;
+  }
+
+  void refuse_link(TimePoint now, LinkId link_id) {
+    ManagedPeer& peer = peers_.get_peer(link_id);
+    if (peers_.count_peers(PeerRole::kExchangeOnly) > kMaxExchangeLinkCount) {
+      return peers_.request_disconnect(peer, "too many refused links");
+    }
+    PeerMessage message{PeerMessage::Type::kRefusal};
+    if (!is_banned(now, peer.address.node_id))
+      message.records = book_.sample_addresses(peer.address);
+    send_peer_message(transport_, link_id, message);
+    exchange_deadline_ = std::min(exchange_deadline_, now + kExchangeTimeout);
+  }
+
+  void close_expired_exchanges(TimePoint now) {
+    exchange_deadline_ = kNoDeadline;
+    for (auto& [link_id, peer] : peers_) {
+      if (peer.role != PeerRole::kExchangeOnly) continue;
+      const TimePoint deadline = peer.connect_time + kExchangeTimeout;
+      if (deadline <= now) {
+        peers_.request_disconnect(peer, "the link was refused");
+      } else {
+        exchange_deadline_ = std::min(exchange_deadline_, deadline);
+      }
+    }
+  }
+
+  void send_addresses(TimePoint now, LinkId link_id) {
+    ManagedPeer& peer = peers_.get_peer(link_id);
+    if (now - peer.last_address_reply_time < kMinAddressReplyInterval ||
+        transport_.get_queued_bytes(link_id, Channel::kControl) > kMaxBacklogForAddressReply) {
+      return;
+    }
+    peer.last_address_reply_time = now;
+    send_peer_message(transport_, link_id,
+                      {PeerMessage::Type::kAddresses, book_.sample_addresses(peer.address)});
+  }
+
+  void add_reported_addresses(const AddressRecord& source, std::span<const AddressRecord> records) {
+    for (const AddressRecord& record : records) {
+      if (record.node_id != config_.local_node_id &&
+          is_address_permitted(record, source.ip_address)) {
+        book_.add_address(record, Evidence::kReported, get_network_group(source));
+      }
+    }
+  }
+
+  PeerManagerConfig config_;
+  Transport& transport_;
+  Connector& connector_;
+  ManagedPeerTable peers_;
+  ConfiguredPeers configured_peers_;
+  BanList bans_;
+  /// Null if discovery is disabled.
+  std::unique_ptr<Discovery> discovery_;
+  TimePoint exchange_deadline_ = kNoDeadline;
+  TimePoint next_save_time_ = kDistantPast;
+  /// Short at first, when the book grows fastest.
+  Duration save_interval_ = 1s;
+  AddressBook book_;
+};
+
+}  // namespace
+
+std::unique_ptr<PeerManager> create_peer_manager(const PeerManagerConfig& config,
+                                                 Transport& transport, Connector& connector) {
+  return std::make_unique<DefaultPeerManager>(config, transport, connector);
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,59 @@
+// The established links, as peer management sees them.
+#pragma once
+
+#include <map>
+
+#include "peers/address_record.h"
+#include "peers/peer_manager.h"
+
+namespace blockrelay {
+
+/// Why the node keeps a link. kRandom and kLowLatency are the links that discovery has dialled.
+enum class PeerRole : std::uint8_t {
+  kConfigured,
+  kInbound,
+  kRandom,
+  kLowLatency,
+  kExchangeOnly,
+  kClosing
+};
+
+struct ManagedPeer {
+  LinkId link_id = 0;
+  AddressRecord address;
+  PeerRole role = PeerRole::kInbound;
+  TimePoint connect_time;
+  TimePoint last_activity_time = connect_time;
+  TimePoint last_address_reply_time = kDistantPast;
+  bool is_address_request_pending = false;
+
+  bool is_accepted() const { return role < PeerRole::kExchangeOnly; }
+};
+
+class ManagedPeerTable {
+ public:
+  void add_peer(const ManagedPeer& peer) { peers_[peer.link_id] = peer; }
+  void remove_peer(LinkId link_id);
+  ManagedPeer& get_peer(LinkId link_id) { return peers_.at(link_id); }
+  ManagedPeer* find_peer(const NodeId& node_id);
+
+  std::size_t count_peers(PeerRole role) const;
+  /// Counts the accepted peers that had connected by max_connect_time.
+  std::size_t count_accepted_peers(TimePoint max_connect_time = kNoDeadline) const;
+
+  /// Gives the peer PeerRole::kClosing. Only the first request for a link is returned.
+  void request_disconnect(ManagedPeer& peer, std::string_view reason);
+  std::optional<DisconnectRequest> poll_disconnect();
+
+  // A range of (link ID, peer) pairs.
+  auto begin() { return peers_.begin(); }
+  auto end() { return peers_.end(); }
+  std::size_t size() const { return peers_.size(); }
+  bool empty() const { return peers_.empty(); }
+
+ private:
+  std::map<LinkId, ManagedPeer> peers_;
+  std::vector<DisconnectRequest> disconnect_requests_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,212 @@
+#include "transport/link.h"
+
+#include <utility>
+
+namespace blockrelay {
+namespace {
+
+/// Doubles with each timeout up to 200 ms, so traffic resumes that soon after an outage.
+constexpr Duration kMinPingInterval = 25ms;
+constexpr Duration kMinTailPingDelay = 10ms;
+/// One loss burst must not raise the average to a level that indicates congestion.
+constexpr double kLossRateWeight = 1.0 / 256;
+constexpr std::array<std::uint8_t, kMaxDatagramBytes> kPaddingBytes{};
+
+std::size_t get_free_bytes(const OutgoingPacket& packet) {
+  return kMaxPacketBytes - packet.head.size() - packet.tail.bytes.size();
+}
+
+/// Only the last frame's tail is passed by reference; an earlier one is copied.
+void append_frame(const FrameHeader& header, ByteSpan head, SharedBytes tail,
+                  OutgoingPacket& packet) {
+  WireWriter writer(packet.head);
+  if (!packet.tail.bytes.empty()) writer.write_bytes(packet.tail.bytes);
+  write_frame_header(writer, header);
+  writer.write_bytes(head);
+  packet.tail = std::move(tail);
+}
+
+}  // namespace
+
+TransportLink::TransportLink(TimePoint now, LinkId link_id, Uplink& uplink,
+                             TransportListener& listener)
+    : link_id_(link_id), uplink_(uplink), listener_(listener), ack_tracker_(now) {
+  statistics_.last_receive_time = now;
+  update_rtt_statistics();
+}
+
+void TransportLink::add_message(Channel channel, SharedBytes message) {
+  senders_[static_cast<std::size_t>(channel)].add_message(std::move(message));
+}
+
+void TransportLink::handle_packet(TimePoint now, TimePoint arrival_time, ByteSpan packet) {
+  WireReader reader(packet);
+  const PacketHeader header = read_packet_header(reader);
+  statistics_.last_receive_time = now;
+  statistics_.received_bytes += packet.size() + kPacketOverheadBytes;
+  if (!ack_tracker_.add_packet(arrival_time, header, statistics_.min_rtt)) return;
+  if (header.has_ack) handle_ack(now, arrival_time, read_acknowledgement(reader));
+  while (!reader.is_empty()) {
+    const FrameHeader frame_header = read_frame_header(reader);
+    handle_frame(now, frame_header, reader.read_bytes("frame_payload", frame_header.payload_bytes));
+  }
+}
+
+void TransportLink::handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack) {
+  if (!loss_detector_.handle_ack(now, arrival_time, ack)) return;
+  update_rtt_statistics();
+  timeout_count_ = 0;
+  if (loss_detector_.get_in_flight_bytes() == 0) {
+    ack_timeout_deadline_ = tail_ping_deadline_ = kNoDeadline;
+  } else {
+    ack_timeout_deadline_ = now + get_ack_timeout();
+  }
+  uplink_.monitor.report_intervals(now);
+}
+
+void TransportLink::handle_frame(TimePoint now, const FrameHeader& header, ByteSpan payload) {
+  if (header.type == FrameType::kDatagram) {
+    listener_.handle_datagram(now, link_id_, payload);
+  } else if (is_fragment_type(header.type)) {
+    MessageReceiver& receiver = receivers_[static_cast<std::size_t>(header.type)];
+    receiver.add_fragment(header, payload);
+    while (const auto message = receiver.pop_message()) {
+      listener_.handle_message(now, link_id_, *message);
+    }
+  }
+}
+
+void TransportLink::handle_packet_outcome(TimePoint now, const SentPacket& packet,
+                                          const PacketOutcome& outcome) {
+  uplink_.handle_outcome(link_id_, packet, outcome);
+  if (packet.kind == PacketKind::kTrain) return;  // A train may overflow a queue by design.
+  if (packet.kind == PacketKind::kRegular) {
+    CongestionWindow::Feedback feedback{
+        .send_time = packet.send_time,
+        .is_lost = outcome.is_lost,
+        .in_flight_bytes = loss_detector_.get_in_flight_bytes() + packet.wire_bytes,
+        .loss_rate = statistics_.loss_rate};
+    if (outcome.delay) {
+      feedback.path_queue_delay =
+          outcome.delay->queue_delay - uplink_.monitor.get_queue_delay(packet);
+    }
+    window_.handle_feedback(now, feedback);
+  }
+  statistics_.lost_packet_count += outcome.is_lost;
+  // The lower limit keeps the average out of the slow subnormal range.
+  statistics_.loss_rate += kLossRateWeight * ((outcome.is_lost ? 1 : 0) - statistics_.loss_rate);
+  if (statistics_.loss_rate < 1e-9) statistics_.loss_rate = 0;
+}
+
+void TransportLink::handle_frame_outcome(TimePoint now, const SentFrame& frame, bool is_lost) {
+  if (is_fragment_type(frame.type)) {
+    senders_[static_cast<std::size_t>(frame.type)].handle_fragment_outcome(frame.identifier,
+                                                                           is_lost);
+  } else if (is_lost) {
+    listener_.handle_datagram_loss(now, link_id_, frame.identifier);
+  }
+}
+
+void TransportLink::handle_timeout(TimePoint now) {
+  if (loss_detector_.get_loss_deadline() <= now) loss_detector_.detect_losses(now);
+  if (tail_ping_deadline_ <= now) {
+    tail_ping_deadline_ = kNoDeadline;
+    request_ping();
+  }
+  if (ack_timeout_deadline_ <= now) {
+    timeout_count_ = std::min(timeout_count_ + 1, kUnresponsiveTimeoutCount);
+    ack_timeout_deadline_ = now + kMinPingInterval * (1 << (timeout_count_ - 1));
+    request_ping();
+  }
+}
+
+void TransportLink::handle_keepalive_timer(TimePoint now) {
+  requested_policy_ = std::max(requested_policy_, AckPolicy::kWithNextAck);
+  loss_detector_.expire_packets(now);
+  window_.expire_reduction(now);
+}
+
+TimePoint TransportLink::get_next_deadline(TimePoint now) const {
+  return std::min({loss_detector_.get_loss_deadline(), tail_ping_deadline_, ack_timeout_deadline_,
+                   is_packet_due(now) ? kNoDeadline : ack_tracker_.get_ack_deadline()});
+}
+
+void TransportLink::start_packet(TimePoint now, std::size_t reserved_bytes,
+                                 OutgoingPacket& packet) {
+  header_ = {.packet_number = loss_detector_.get_next_packet_number(),
+             .ack_policy = std::exchange(requested_policy_, AckPolicy::kNone)};
+  is_train_packet_ = false;
+  packet.link_id = link_id_;
+  packet.head.clear();
+  packet.tail = {};
+  WireWriter writer(packet.head);
+  write_packet_header(writer, header_);
+  const std::size_t free_bytes = get_free_bytes(packet);
+  if (reserved_bytes < free_bytes &&
+      (header_.ack_policy != AckPolicy::kNone || ack_tracker_.get_ack_deadline() != kNoDeadline)) {
+    header_.has_ack = ack_tracker_.write_ack(now, free_bytes - reserved_bytes, packet.head);
+  }
+}
+
+void TransportLink::append_fragments(Channel channel, OutgoingPacket& packet) {
+  MessageSender& sender = senders_[static_cast<std::size_t>(channel)];
+  while (sender.has_sendable_fragment()) {
+    const FrameHeader header = sender.peek_fragment();
+    if (get_frame_bytes(header) > get_free_bytes(packet)) return;
+    append_frame(header, {}, sender.pop_fragment(), packet);
+    loss_detector_.add_frame({header.type, header.sequence_number});
+    header_.ack_policy = std::max(header_.ack_policy, AckPolicy::kDelayed);
+  }
+}
+
+bool TransportLink::append_datagram(OutgoingDatagram& datagram, OutgoingPacket& packet) {
+  const FrameHeader header = make_datagram_header(datagram);
+  if (get_frame_bytes(header) > get_free_bytes(packet)) return false;
+  append_frame(header, datagram.head, std::exchange(datagram.tail, {}), packet);
+  loss_detector_.add_frame({header.type, datagram.tag});
+  header_.ack_policy = std::max(header_.ack_policy, AckPolicy::kDelayed);
+  return true;
+}
+
+void TransportLink::append_padding(OutgoingPacket& packet) {
+  append_frame({FrameType::kPadding, kPaddingBytes.size()}, {}, {.bytes = kPaddingBytes}, packet);
+  is_train_packet_ = true;
+  header_.ack_policy = std::max(header_.ack_policy, AckPolicy::kDelayed);
+}
+
+void TransportLink::finish_packet(TimePoint now, OutgoingPacket& packet) {
+  SentPacket sent_packet{
+      .send_time = now,
+      .wire_bytes = static_cast<std::uint16_t>(kMaxWireBytes - get_free_bytes(packet))};
+  if (header_.ack_policy >= AckPolicy::kDelayed) {
+    sent_packet.kind = is_train_packet_ ? PacketKind::kTrain : PacketKind::kRegular;
+  } else if (header_.ack_policy == AckPolicy::kWithNextAck) {
+    sent_packet.kind = PacketKind::kKeepalive;
+  }
+  uplink_.add_packet(link_id_, sent_packet);
+  loss_detector_.add_packet(sent_packet);
+  statistics_.sent_bytes += sent_packet.wire_bytes;
+
+  if (sent_packet.is_in_flight()) {
+    if (!has_window_space()) header_.ack_policy = AckPolicy::kImmediate;
+    if (ack_timeout_deadline_ == kNoDeadline) ack_timeout_deadline_ = now + get_ack_timeout();
+    // A ping behind the last packet of a burst reveals that packet's loss one RTT earlier than the
+    // timeout would. It is not worth its bytes on a network that loses nothing.
+    tail_ping_deadline_ = header_.ack_policy == AckPolicy::kDelayed && uplink_.has_recent_loss()
+                              ? now + std::max(statistics_.min_rtt / 4, kMinTailPingDelay)
+                              : kNoDeadline;
+  }
+  packet.head.front() = encode_packet_flags(header_);
+}
+
+void TransportLink::update_rtt_statistics() {
+  statistics_.min_rtt = loss_detector_.get_rtt_estimator().get_min_rtt();
+  statistics_.smoothed_rtt = loss_detector_.get_rtt_estimator().get_smoothed_rtt();
+}
+
+Duration TransportLink::get_ack_timeout() const {
+  return loss_detector_.get_rtt_estimator().get_rtt_bound() +
+         get_max_ack_delay(statistics_.min_rtt);
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,96 @@
+#include "transport/loss_detector.h"
+
+#include "transport/ack_tracker.h"
+
+namespace blockrelay {
+namespace {
+
+/// Exceeds the keepalive interval plus any usable RTT.
+constexpr Duration kPacketExpiryTime = 4s;
+
+}  // namespace
+
+void LossDetector::add_frame(const SentFrame& frame) {
+  frames_.push_back(frame);
+  ++pending_frame_count_;
+}
+
+void LossDetector::add_packet(const SentPacket& packet) {
+  records_.push_back({.packet = packet,
+                      .first_frame_number = next_frame_number_,
+                      .frame_count = pending_frame_count_,
+                      .is_resolved = packet.kind == PacketKind::kAckOnly});
+  ++next_packet_number_;
+  next_frame_number_ += pending_frame_count_;
+  pending_frame_count_ = 0;
+  if (packet.is_in_flight()) in_flight_bytes_ += packet.wire_bytes;
+}
+
+bool LossDetector::handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack) {
+  check_range("ack_end_number", ack.ranges.front().end, 0, next_packet_number_);
+  acknowledged_end_number_ = std::max(acknowledged_end_number_, ack.ranges.front().end);
+  bool has_new_packet = false;
+  for (const PacketArrival& arrival : ack.arrivals) {
+    if (arrival.packet_number < first_packet_number_) continue;
+    Record& record = records_[arrival.packet_number - first_packet_number_];
+    if (record.is_resolved) continue;
+    const TimePoint send_time = record.packet.send_time;
+    if (!has_new_packet) {
+      rtt_estimator_.add_sample(now,
+                                std::max<Duration>(arrival_time - send_time - arrival.age, 1us));
+    }
+    has_new_packet = true;
+    const Duration delay = ack.timestamp - arrival.age - send_time.time_since_epoch();
+    const Duration queue_delay = delay - min_one_way_delay_.add_sample(now, delay);
+    resolve_record(now, record, {.delay = DelaySample{delay, queue_delay}});
+  }
+  for (const PacketRange& range : ack.ranges) {
+    if (range.end <= first_packet_number_) break;
+    const auto end = records_.begin() + (range.end - first_packet_number_);
+    for (auto record = end - (range.end - std::max(range.begin, first_packet_number_));
+         record != end; ++record) {
+      if (record->is_resolved) continue;
+      has_new_packet = true;
+      resolve_record(now, *record, {});
+    }
+  }
+  detect_losses(now);
+  return has_new_packet;
+}
+
+void LossDetector::detect_losses(TimePoint now) {
+  const Duration loss_delay =
+      rtt_estimator_.get_rtt_bound() + get_gap_ack_delay(rtt_estimator_.get_min_rtt());
+  trim_history(now, acknowledged_end_number_, now - loss_delay);
+  loss_deadline_ = first_packet_number_ < acknowledged_end_number_
+                       ? records_.front().packet.send_time + loss_delay
+                       : kNoDeadline;
+}
+
+void LossDetector::expire_packets(TimePoint now) {
+  trim_history(now, next_packet_number_, now - kPacketExpiryTime);
+}
+
+void LossDetector::trim_history(TimePoint now, std::uint64_t end_number, TimePoint max_send_time) {
+  for (; !records_.empty(); records_.pop_front(), ++first_packet_number_) {
+    Record& record = records_.front();
+    if (!record.is_resolved) {
+      if (first_packet_number_ >= end_number || record.packet.send_time > max_send_time) return;
+      resolve_record(now, record, {.is_lost = true});
+    }
+    for (std::size_t index = 0; index < record.frame_count; ++index) frames_.pop_front();
+    first_frame_number_ += record.frame_count;
+  }
+}
+
+void LossDetector::resolve_record(TimePoint now, Record& record, const PacketOutcome& outcome) {
+  record.is_resolved = true;
+  if (record.packet.is_in_flight()) in_flight_bytes_ -= record.packet.wire_bytes;
+  listener_.handle_packet_outcome(now, record.packet, outcome);
+  const std::uint32_t first_index = record.first_frame_number - first_frame_number_;
+  for (std::size_t index = 0; index < record.frame_count; ++index) {
+    listener_.handle_frame_outcome(now, frames_[first_index + index], outcome.is_lost);
+  }
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,81 @@
+// The sending side of acknowledgements: decides which packets were delivered and which were lost.
+#pragma once
+
+#include <deque>
+
+#include "transport/delay_estimator.h"
+#include "transport/packet_format.h"
+#include "transport/sent_packet.h"
+
+namespace blockrelay {
+
+struct SentFrame {
+  FrameType type = FrameType::kPadding;
+  /// A datagram's tag or a fragment's sequence number.
+  std::uint64_t identifier = 0;
+};
+
+/// Receives exactly one outcome for each frame, and for each packet other than kAckOnly.
+class OutcomeListener {
+ public:
+  virtual void handle_packet_outcome(TimePoint now, const SentPacket& packet,
+                                     const PacketOutcome& outcome) = 0;
+  virtual void handle_frame_outcome(TimePoint now, const SentFrame& frame, bool is_lost) = 0;
+
+ protected:
+  ~OutcomeListener() = default;
+};
+
+/// A packet is lost once a later packet has been acknowledged and its own acknowledgement is
+/// overdue. Rationale: a time threshold tolerates any depth of reordering, and a peer that stalls
+/// causes no retransmission.
+class LossDetector {
+ public:
+  explicit LossDetector(OutcomeListener& listener) : listener_(listener) {}
+
+  std::uint64_t get_next_packet_number() const { return next_packet_number_; }
+  /// Records a frame of the packet that the next add_packet call completes.
+  void add_frame(const SentFrame& frame);
+  void add_packet(const SentPacket& packet);
+
+  /// Returns true if ack covers a new packet. Throws InputError if it covers an unsent packet.
+  bool handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack);
+  void detect_losses(TimePoint now);
+  /// Declares packets lost after seconds without any acknowledgement, which bounds the history.
+  void expire_packets(TimePoint now);
+
+  /// Returns when detect_losses must be called.
+  TimePoint get_loss_deadline() const { return loss_deadline_; }
+  std::size_t get_in_flight_bytes() const { return in_flight_bytes_; }
+  const RttEstimator& get_rtt_estimator() const { return rtt_estimator_; }
+
+ private:
+  struct Record {
+    SentPacket packet;
+    /// Frame numbers wrap; only their differences are used.
+    std::uint32_t first_frame_number = 0;
+    std::uint16_t frame_count = 0;
+    bool is_resolved = false;
+  };
+
+  void resolve_record(TimePoint now, Record& record, const PacketOutcome& outcome);
+  /// Declares the packets below end_number that were sent by max_send_time lost, and removes the
+  /// resolved prefix of the history.
+  void trim_history(TimePoint now, std::uint64_t end_number, TimePoint max_send_time);
+
+  OutcomeListener& listener_;
+  std::deque<Record> records_;
+  std::deque<SentFrame> frames_;
+  std::uint64_t first_packet_number_ = 0;
+  std::uint64_t next_packet_number_ = 0;
+  std::uint64_t acknowledged_end_number_ = 0;
+  std::uint32_t first_frame_number_ = 0;
+  std::uint32_t next_frame_number_ = 0;
+  std::uint16_t pending_frame_count_ = 0;
+  std::size_t in_flight_bytes_ = 0;
+  TimePoint loss_deadline_ = kNoDeadline;
+  RttEstimator rtt_estimator_;
+  RecentMinimum min_one_way_delay_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,40 @@
+// Spaces the packets of all links.
+#pragma once
+
+#include <algorithm>
+
+#include "base/clock.h"
+
+namespace blockrelay {
+
+/// Tracks when the uplink will have sent everything, and releases about 1 ms of packets shortly
+/// before then. Every packet waits here: it would otherwise wait as long in the router, where it
+/// could be neither overtaken nor merged with another.
+class Pacer {
+ public:
+  /// Returns the earliest time of the next packet.
+  TimePoint get_release_time() const { return release_time_; }
+
+  void add_packet(TimePoint now, Duration transmission_time) {
+    drain_time_ = std::max(drain_time_, is_idle_ ? now : now - kMaxLateness) + transmission_time;
+    is_idle_ = false;
+    if (drain_time_ >= now + kLeadTime + kQuantum) release_time_ = drain_time_ - kLeadTime;
+  }
+
+  /// Call when a packet could have been sent, but none was available.
+  void mark_idle() { is_idle_ = true; }
+
+ private:
+  static constexpr Duration kQuantum = 1ms;
+  /// The uplink stays busy if a timer is at most this late.
+  static constexpr Duration kLeadTime = 500us;
+  /// A later timer releases a larger burst, up to this limit. The resulting queue keeps the uplink
+  /// busy during the next such delay.
+  static constexpr Duration kMaxLateness = 8ms;
+
+  TimePoint drain_time_ = kDistantPast;
+  TimePoint release_time_ = kDistantPast;
+  bool is_idle_ = true;
+};
+
+}  // namespace blockrelay

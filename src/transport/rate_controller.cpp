@@ -1,0 +1,149 @@
+#include "transport/rate_controller.h"
+
+#include <algorithm>
+
+namespace blockrelay {
+namespace {
+
+/// 0.25 Mbit/s, 10 Mbit/s and 20 Gbit/s. The initial rate lasts until the first train's result.
+constexpr double kMinUplinkRate = 31'250;
+constexpr double kInitialUplinkRate = 1.25e6;
+constexpr double kMaxUplinkRate = 2.5e9;
+
+/// A rate sample spans at least one whole interval.
+constexpr std::size_t kMinReportCount = 3;
+constexpr std::size_t kMaxReportCount = 4;
+constexpr double kMinExcessShare = 0.02;
+constexpr double kMaxExcessShare = 0.25;
+/// Smaller differences between rates, and smaller loss rates, are treated as noise.
+constexpr double kNoiseShare = 0.1;
+/// The capacity falls after this many congested samples, which a process stall does not produce.
+constexpr std::size_t kLowSampleLimit = 6;
+
+constexpr Duration kMinDrainTime = 150ms;
+constexpr double kMinDrainGain = 0.6;
+constexpr double kMaxDrainGain = 0.97;
+constexpr Duration kTargetDecayTime = 1s;
+constexpr double kMinTargetShare = 0.7;
+
+}  // namespace
+
+RateController::RateController(std::optional<double> max_rate)
+    : max_rate_(max_rate.value_or(kMaxUplinkRate)) {
+  reset_capacity(kInitialUplinkRate);
+}
+
+void RateController::reset_capacity(double capacity) {
+  set_capacity(capacity);
+  reset_excess();
+  handle_report_gap();
+}
+
+void RateController::handle_report_gap() {
+  reports_.clear();
+  end_congestion();
+}
+
+void RateController::handle_report(TimePoint now, const IntervalReport& report) {
+  const bool had_queue = !reports_.empty() && has_queue(reports_.back());
+  if (reports_.size() == kMaxReportCount) reports_.erase(reports_.begin());
+  reports_.push_back(report);
+  const std::optional<RateSample> sample = measure_rates();
+  if (!has_queue(report)) {
+    if (sample) handle_uncongested_sample(*sample);
+    end_congestion();
+  } else if (had_queue && sample) {
+    handle_congested_sample(now, *sample);
+    reset_excess();
+  }
+}
+
+bool RateController::has_queue(const IntervalReport& report) const {
+  // The minimum delay comes from small packets, so a full packet's transmission time on the uplink
+  // and on the downlink appears as queueing delay.
+  return report.queue_delay > 2ms + from_seconds(2 * kMaxWireBytes / capacity_);
+}
+
+std::optional<RateController::RateSample> RateController::measure_rates() const {
+  if (reports_.size() < kMinReportCount) return std::nullopt;
+  const IntervalReport& first = reports_.front();
+  const IntervalReport& last = reports_.back();
+  const Duration send_duration = last.send_time - first.send_time;
+  const Duration departure_duration =
+      std::max<Duration>(last.departure_time - first.departure_time, 1us);
+  double min_pacing_rate = max_rate_;
+  double lost_count = 0;
+  double packet_count = 0;
+  for (const IntervalReport& report : reports_) {
+    min_pacing_rate = std::min(min_pacing_rate, report.pacing_rate);
+    lost_count += report.lost_count;
+    packet_count += report.lost_count + report.delivered_count;
+  }
+  const auto sent_bytes = static_cast<double>(last.uplink_offset - first.uplink_offset);
+  const double send_rate = sent_bytes / to_seconds(send_duration);
+  // Packets that a stall has delayed arrive in a burst, which is no evidence of capacity.
+  const double max_departure_rate = std::max(send_rate, capacity_);
+  return RateSample{
+      .send_rate = send_rate,
+      .departure_rate = std::min(sent_bytes / to_seconds(departure_duration), max_departure_rate),
+      .lost_share = lost_count / packet_count,
+      .interval_duration = send_duration / (std::ssize(reports_) - 1),
+      .is_pacer_limited = send_rate >= (1 - kNoiseShare) * min_pacing_rate};
+}
+
+void RateController::handle_uncongested_sample(const RateSample& sample) {
+  if (sample.lost_share > kNoiseShare || sample.departure_rate < capacity_) return;
+  set_capacity(sample.departure_rate);
+  if (capacity_ >= excess_base_rate_ * (1 + 0.75 * excess_share_)) {
+    excess_share_ = std::min(2 * excess_share_, kMaxExcessShare);
+    excess_base_rate_ = capacity_;
+  }
+}
+
+void RateController::handle_congested_sample(TimePoint now, const RateSample& sample) {
+  const double delivery_rate =
+      sample.departure_rate * (sample.lost_share > kNoiseShare ? 1 - sample.lost_share : 1);
+  const bool is_overloaded =
+      has_queue(reports_.front()) && delivery_rate < (1 - kNoiseShare) * sample.send_rate;
+  if (!is_overloaded && !sample.is_pacer_limited) return;
+
+  if (!congestion_ || is_overloaded || delivery_rate > congestion_->measured_rate) {
+    congestion_ = {.measured_rate = delivery_rate, .target_rate = delivery_rate};
+  }
+  double& target_rate = congestion_->target_rate;
+  const double weight = to_seconds(sample.interval_duration) / to_seconds(kTargetDecayTime);
+  target_rate = std::max({target_rate + weight * std::min(delivery_rate - target_rate, 0.0),
+                          delivery_rate, kMinTargetShare * congestion_->measured_rate});
+
+  max_low_rate_ = std::max(max_low_rate_, target_rate);
+  if (++low_sample_count_ == kLowSampleLimit || target_rate > capacity_)
+    set_capacity(max_low_rate_);
+
+  // Draining faster than the feedback arrives would leave the uplink idle afterwards.
+  const IntervalReport& report = reports_.back();
+  const Duration drain_time = std::max(kMinDrainTime, 2 * (now - report.send_time));
+  const double gain = 1 - to_seconds(report.queue_delay) / to_seconds(drain_time);
+  pacing_rate_ = clamp_rate(target_rate * std::clamp(gain, kMinDrainGain, kMaxDrainGain));
+}
+
+void RateController::set_capacity(double capacity) {
+  capacity_ = clamp_rate(capacity);
+  low_sample_count_ = 0;
+  max_low_rate_ = 0;
+}
+
+void RateController::reset_excess() {
+  excess_share_ = kMinExcessShare;
+  excess_base_rate_ = capacity_;
+}
+
+void RateController::end_congestion() {
+  congestion_.reset();
+  pacing_rate_ = clamp_rate(capacity_ * (1 + excess_share_));
+}
+
+double RateController::clamp_rate(double rate) const {
+  return std::min(std::max(rate, kMinUplinkRate), max_rate_);
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,40 @@
+// What the sender records about a packet, and what it later learns.
+#pragma once
+
+#include "transport/transport.h"
+
+namespace blockrelay {
+
+/// The IPv4 (20), UDP (8) and DTLS record (37) overhead, which every rate and window includes.
+constexpr std::size_t kPacketOverheadBytes = 65;
+constexpr std::size_t kMaxWireBytes = kMaxPacketBytes + kPacketOverheadBytes;
+
+/// Only kRegular and kTrain packets are acknowledged promptly, and count as in flight.
+enum class PacketKind : std::uint8_t { kAckOnly, kKeepalive, kRegular, kTrain };
+
+struct SentPacket {
+  TimePoint send_time;
+  /// The wire bytes that the node had sent on all links, including this packet.
+  std::uint64_t uplink_offset = 0;
+  /// The UplinkMonitor's measurement interval.
+  std::uint32_t interval_number = 0;
+  std::uint16_t wire_bytes = 0;
+  PacketKind kind = PacketKind::kAckOnly;
+
+  bool is_in_flight() const { return kind >= PacketKind::kRegular; }
+};
+
+struct DelaySample {
+  /// Includes the unknown offset between the two nodes' clocks.
+  Duration one_way_delay{};
+  /// The excess of one_way_delay over the link's recent minimum.
+  Duration queue_delay{};
+};
+
+struct PacketOutcome {
+  bool is_lost = false;
+  /// Absent if the packet, or its first acknowledgement, was lost.
+  std::optional<DelaySample> delay;
+};
+
+}  // namespace blockrelay

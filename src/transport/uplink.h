@@ -1,0 +1,42 @@
+// The state that all links of a node share.
+#pragma once
+
+#include "transport/pacer.h"
+#include "transport/uplink_monitor.h"
+#include "transport/uplink_prober.h"
+
+namespace blockrelay {
+
+class Uplink {
+ public:
+  explicit Uplink(std::optional<double> max_rate) : controller(max_rate) {}
+  Uplink(const Uplink&) = delete;
+
+  void add_packet(LinkId link_id, SentPacket& packet) {
+    monitor.add_packet(link_id, packet);
+    pacer.add_packet(packet.send_time,
+                     from_seconds(packet.wire_bytes / controller.get_pacing_rate()));
+  }
+
+  void handle_outcome(LinkId link_id, const SentPacket& packet, const PacketOutcome& outcome) {
+    if (packet.kind == PacketKind::kTrain) return prober.handle_outcome(packet, outcome);
+    if (packet.kind == PacketKind::kRegular) monitor.handle_outcome(link_id, packet, outcome);
+    loss_countdown_ = outcome.is_lost ? kLossHistoryPackets : std::max(loss_countdown_ - 1, 0);
+  }
+
+  /// Returns true unless enough packets have been delivered since the last loss on any link.
+  bool has_recent_loss() const { return loss_countdown_ > 0; }
+
+  Pacer pacer;
+  RateController controller;
+  UplinkMonitor monitor{controller};
+  UplinkProber prober{controller};
+
+ private:
+  /// Twice the mean distance between bursts of 10 packets at 1% loss.
+  static constexpr int kLossHistoryPackets = 2'000;
+
+  int loss_countdown_ = kLossHistoryPackets / 10;
+};
+
+}  // namespace blockrelay
