@@ -85,7 +85,9 @@ void NodeEngine::handle_peer_added(TimePoint now, LinkId link_id, const PeerInfo
   sync_server_.add_peer(link_id);
   sync_client_.add_peer(link_id, peer.node_id);
   readiness_.handle_link_up(now);
-  if (const auto block = publisher_.poll_latest_block(now)) sync_client_.query_block(*block);
+  if (const auto block = publisher_.poll_latest_block(now)) {
+    sync_client_.query_block(*block, LinkSet().set(link_id));
+  }
 }
 
 void NodeEngine::handle_peer_removed(TimePoint now, LinkId link_id) {

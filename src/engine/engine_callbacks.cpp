@@ -67,7 +67,7 @@ void NodeEngine::handle_stalled_block(TimePoint now, const BlockId& block_id) {
   if (const MissingBlock* missing = missing_blocks_.find_block(block_id)) {
     missing_blocks_.record_stall(now, block_id);
     // Its holders may have pruned it.
-    sync_client_.query_block(get_block_reference(missing->header));
+    sync_client_.query_block(get_block_reference(missing->header), missing->holders);
   }
   request_sync_update(now);
 }

@@ -124,8 +124,8 @@ void SyncClient::resolve_pruned_blocks() {
   }
 }
 
-void SyncClient::query_block(const BlockReference& block) {
-  enqueue_query(block);
+void SyncClient::query_block(const BlockReference& block, const LinkSet& links) {
+  enqueue_query(block, links);
   send_pending_requests();
 }
 
@@ -133,15 +133,19 @@ void SyncClient::query_damaged_blocks() {
   const std::set<BlockReference>& blocks = index_.get_damaged_blocks();
   auto block = blocks.lower_bound(next_damaged_block_);
   for (std::size_t count = 0; block != blocks.end() && count < kMaxLogCredit; ++block, ++count) {
-    const bool is_known = missing_blocks_.find_block(block->block_id) != nullptr;
-    if (!is_known && missing_blocks_.get_blocks().size() < kMaxRepairBacklog) enqueue_query(*block);
+    if (const MissingBlock* missing = missing_blocks_.find_block(block->block_id)) {
+      enqueue_query(*block, ~missing->holders);
+    } else if (missing_blocks_.get_blocks().size() < kMaxRepairBacklog) {
+      enqueue_query(*block, ~LinkSet());
+    }
   }
   next_damaged_block_ = block == blocks.end() ? BlockReference() : *block;
 }
 
-void SyncClient::enqueue_query(const BlockReference& block) {
+void SyncClient::enqueue_query(const BlockReference& block, const LinkSet& links) {
   for (auto& [link_id, peer] : peers_) {
-    if (peer.queued_requests.size() < kMaxQueuedQueryCount) peer.queued_requests.insert(block);
+    if (!links[link_id] || peer.queued_requests.size() >= kMaxQueuedQueryCount) continue;
+    peer.queued_requests.insert(block);
   }
 }
 

@@ -42,8 +42,8 @@ class SyncClient {
   void resolve_block(const BlockId& block_id);
   /// Resolves the blocks that the index no longer needs.
   void resolve_pruned_blocks();
-  /// Asks every peer whether it holds the block, regardless of the cursors.
-  void query_block(const BlockReference& block);
+  /// Asks the peers in links whether they hold the block, regardless of the cursors.
+  void query_block(const BlockReference& block, const LinkSet& links);
   /// Queries some of the damaged blocks; repeated calls cover all of them.
   void query_damaged_blocks();
   /// Repeats the header requests that a peer could not answer.
@@ -85,7 +85,7 @@ class SyncClient {
     void resolve_entry(const BlockId& block_id);
   };
 
-  void enqueue_query(const BlockReference& block);
+  void enqueue_query(const BlockReference& block, const LinkSet& links);
   void subscribe_to_log(LinkId link_id, Peer& peer);
   void handle_header(TimePoint now, LinkId link_id, const SignedHeader& header);
   void handle_absence(LinkId link_id, Peer& peer, const BlockId& block_id);

@@ -1,0 +1,1 @@
+add_blockrelay_test(engine blockrelay_engine blockrelay_test_support)

@@ -1,0 +1,102 @@
+// Engines and scripted peers on lossless links, in virtual time. Their Propagation spreads nothing,
+// so every block travels by synchronisation and fetch, on which the guarantees rest.
+#pragma once
+
+#include "engine/engine.h"
+#include "engine/sync_messages.h"
+#include "tests/engine/memory_store.h"
+#include "tests/support/blocks.h"
+
+namespace blockrelay {
+
+/// A scripted peer is a TestNode with a script instead of an engine.
+struct TestNode final : EngineObserver {
+  /// Receives every kSync message. A scripted peer ignores other messages, so it withholds data.
+  using Script = std::function<void(LinkId link_id, const SyncMessage& message)>;
+
+  const NodeId& get_node_id() const { return config.peers.local_node_id; }
+  bool has_state(const BlockPtr& block, BlockState state) const;
+  bool has_delivered(const BlockPtr& block) const {
+    return has_state(block, BlockState::kDelivered);
+  }
+  void send_sync_message(LinkId link_id, const SyncMessage& message);
+  /// Throws std::logic_error if an event is not durable.
+  void handle_events(TimePoint now, std::span<const BlockEvent> events) override;
+  void handle_block_summary(const BlockSummary& summary) override { summaries.push_back(summary); }
+  void handle_refusal(TimePoint, const SignedHeader&, RefusalReason) override {
+    ++reported_refusal_count;
+  }
+
+  /// Initially admits the test keys 0 and 1, and signs with key 0.
+  EngineConfig config;
+  MemoryStore store;
+  Script script;
+  /// The result of Propagation::is_supplying_block.
+  bool is_supplying = false;
+
+  std::vector<BlockId> streamed_ids;
+  std::vector<BlockEvent> reported_events;
+  std::vector<BlockSummary> summaries;
+  std::size_t reported_refusal_count = 0;
+  std::size_t sent_sync_message_count = 0;
+  std::size_t sent_sync_bytes = 0;
+  /// The result of Transport::get_queued_bytes for the control channel.
+  std::size_t queued_control_bytes = 0;
+  /// Set to stop the keepalives that this node receives.
+  std::optional<TimePoint> last_receive_time;
+
+  std::shared_ptr<Transport> transport;
+  std::unique_ptr<Engine> engine;
+  PropagationHost* host = nullptr;
+};
+
+class TestNetwork {
+ public:
+  static constexpr Duration kLinkDelay = 20ms;
+  static constexpr Duration kJobDuration = 2ms;
+
+  ~TestNetwork();
+
+  /// The node is stopped, and will dial peers.
+  TestNode& create_node(std::initializer_list<const TestNode*> peers = {});
+  TestNode& start_new_node(std::initializer_list<const TestNode*> peers = {});
+  /// Answers like a node that holds headers, but withholds their blocks. It never answers for
+  /// false_entries, which precede the headers in its log.
+  TestNode& start_withholding_peer(const std::vector<SignedHeader>& headers,
+                                   std::vector<BlockReference> false_entries = {});
+  /// Restarts the node if it is running.
+  void start_node(TestNode& node);
+  /// Discards the node's jobs without running them, as a crash does.
+  void stop_node(TestNode& node);
+
+  /// Returns when the publish callback has run.
+  PublishResult publish_block(TestNode& node, const BlockPtr& block);
+  void publish_blocks(TestNode& node, std::span<const BlockPtr> blocks);
+  /// Passes the block in as a Propagation does, and waits for its save.
+  void receive_block(TestNode& node, const BlockPtr& block);
+  /// The first block is a child of options.parent.
+  std::vector<BlockPtr> make_chain(std::size_t block_count, TestBlockOptions options = {},
+                                   std::size_t transaction_count = 3);
+
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout = 5s);
+  [[nodiscard]] bool run_until_delivered(const TestNode& node, const BlockPtr& block,
+                                         Duration timeout = 5s);
+  [[nodiscard]] bool run_until_ready(const TestNode& node, Duration timeout = 5s);
+  void advance_time(Duration duration);
+  TimePoint get_time() const { return now_; }
+  EngineStatus get_status(const TestNode& node) const { return node.engine->get_status(now_); }
+
+ private:
+  class Driver;
+
+  void schedule_task(Duration delay, std::function<void()> task);
+  /// Returns false if nothing is due until deadline.
+  bool run_next_task(TimePoint deadline);
+
+  TimePoint now_{1h};
+  TestRandom random_{1};
+  std::multimap<TimePoint, std::function<void()>> tasks_;
+  std::vector<std::unique_ptr<TestNode>> nodes_;
+};
+
+}  // namespace blockrelay
