@@ -8,8 +8,6 @@ namespace blockrelay::testnet {
 namespace {
 
 constexpr Duration kReadinessProbeInterval = 50ms;
-constexpr unsigned kStatusOk = 200;
-constexpr unsigned kStatusGone = 410;
 constexpr std::string_view kFinalReadReason = "final";
 
 }  // namespace

@@ -9,6 +9,8 @@ namespace blockrelay::testnet {
 struct RunOptions {
   /// "processes" or "simulation".
   std::string mode;
+  /// "real" or "modelled" in a simulation, and otherwise empty.
+  std::string fidelity;
   /// "rateless", "compact" or "full".
   std::string protocol = "rateless";
   /// "reed-solomon" or "random-linear".

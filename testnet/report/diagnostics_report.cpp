@@ -31,11 +31,6 @@ Json report_stages(const StageSamples& samples) {
   return stages;
 }
 
-bool is_always_correct(const Plan& plan, NodeIndex node) {
-  return !has_planned_fault(plan, node, FaultKind::kCorruptSymbols) &&
-         !has_planned_fault(plan, node, FaultKind::kWithhold);
-}
-
 }  // namespace
 
 Json report_block_diagnostics(const Plan& plan, const RunRecord& record, BlockOrdinal block,
@@ -81,7 +76,7 @@ Json report_node_diagnostics(const Plan& plan, const RunRecord& record) {
                                                    plan.topology.network.nodes[node].uplink_rate));
     ban_count += statistics.banned_peers.size();
     for (const NodeIndex peer : statistics.banned_peers) {
-      if (is_always_correct(plan, peer)) {
+      if (!has_planned_misbehavior(plan, peer)) {
         correct_peer_bans.push_back({{"node", node}, {"peer", peer}});
       }
     }

@@ -12,6 +12,9 @@ namespace blockrelay::testnet {
 /// The chain name of every testnet node.
 constexpr std::string_view kChainName = "testnet";
 
+constexpr unsigned kStatusOk = 200;
+constexpr unsigned kStatusGone = 410;
+
 /// The outcome of a request. The simulator uses the status that the HTTP API would.
 struct Reply {
   /// 0 if the node did not answer.

@@ -245,6 +245,7 @@ RunResult create_report(const Plan& plan, const RunRecord& record, const RunLabe
   const Json traffic = report_traffic(plan, record);
   const ExitCode exit_code = select_exit_code(record, blocks);
   const Json report{{"mode", labels.mode},
+                    {"fidelity", labels.fidelity.empty() ? Json() : Json(labels.fidelity)},
                     {"protocol", labels.protocol},
                     {"code", labels.code},
                     {"node_count", plan.get_node_count()},

@@ -29,9 +29,9 @@ std::optional<BlockOrdinal> RunRecord::find_block(const BlockId& block_id) const
   return entry == ordinals.end() ? std::nullopt : std::optional(entry->second);
 }
 
-bool has_planned_fault(const Plan& plan, NodeIndex node, FaultKind kind) {
+bool has_planned_misbehavior(const Plan& plan, NodeIndex node) {
   return std::any_of(plan.faults.begin(), plan.faults.end(), [&](const PlannedFault& fault) {
-    return fault.kind == kind && fault.has_node(node);
+    return is_misbehavior(fault.kind) && fault.has_node(node);
   });
 }
 

@@ -9,6 +9,7 @@ namespace blockrelay::testnet {
 /// The labels of a run's figures.
 struct RunLabels {
   std::string mode;
+  std::string fidelity;
   std::string protocol;
   std::string code;
 };
@@ -75,7 +76,7 @@ struct RunRecord {
   std::vector<std::string> failures;
 };
 
-/// Returns whether node is ever subject to a fault of this kind.
-bool has_planned_fault(const Plan& plan, NodeIndex node, FaultKind kind);
+/// Returns whether node corrupts or withholds block data at any time.
+bool has_planned_misbehavior(const Plan& plan, NodeIndex node);
 
 }  // namespace blockrelay::testnet

@@ -144,8 +144,12 @@ std::string format_verdict(const Json& report) {
 
 std::string format_summary(const Json& report) {
   const Json& blocks = report.at("blocks");
+  std::string mode = report.at("mode");
+  if (const Json& fidelity = report.at("fidelity"); fidelity.is_string()) {
+    mode += fmt::format(" ({} nodes)", fidelity.get<std::string>());
+  }
   return fmt::format("Protocol {}, mode {}, {} nodes, scale {}, seed {}\n\n",
-                     report.at("protocol").get<std::string>(), report.at("mode").get<std::string>(),
+                     report.at("protocol").get<std::string>(), mode,
                      format_number(report, "node_count"), format_number(report, "scale"),
                      report.at("seed").get<std::uint64_t>()) +
          format_blocks(blocks) + format_figures(report.at("summary"), report.at("traffic")) +

@@ -1,0 +1,90 @@
+// The command line of blockrelay-testnet.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "testnet/runner/process_cluster.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+/// The arguments that every mode accepts.
+struct ScenarioArguments {
+  std::string scenario_path;
+  std::vector<std::string> overrides;
+  RunOptions options{.is_verbose = true};
+};
+
+void add_scenario_options(CLI::App& command, ScenarioArguments& arguments) {
+  command.add_option("scenario", arguments.scenario_path, "Scenario file (TOML)")->required();
+  command
+      .add_option("--output-dir", arguments.options.output_directory,
+                  "Directory for report.json, history.jsonl and blocks/")
+      ->required()
+      ->check([](const std::string& path) { return path.empty() ? "must not be empty" : ""; });
+  command
+      .add_option("--set", arguments.overrides,
+                  "Override a scenario key, as in network.node_count=200; repeatable")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+  command.add_option("--protocol", arguments.options.protocol, "The relay or a baseline")
+      ->check(CLI::IsMember({"rateless", "compact", "full"}))
+      ->capture_default_str();
+  command.add_option("--code", arguments.options.code, "The producers' erasure code")
+      ->check(CLI::IsMember({"reed-solomon", "random-linear"}))
+      ->capture_default_str();
+  command
+      .add_option_function<unsigned>(
+          "--observation-timeout-s",
+          [&](unsigned seconds) { arguments.options.observation_timeout = seconds * 1s; },
+          "Seconds to wait for deliveries after the last publish call, restart or heal")
+      ->check(CLI::Range(1, 86'400))
+      ->default_str(std::to_string(arguments.options.observation_timeout / 1s));
+}
+
+ExitCode run_processes(const ScenarioArguments& arguments, bool keeps_logs) {
+  RunOptions options = arguments.options;
+  options.mode = "processes";
+  const Plan plan = create_plan(load_scenario(arguments.scenario_path, arguments.overrides));
+  const Workload workload(plan);
+  const auto program_directory = std::filesystem::read_symlink("/proc/self/exe").parent_path();
+  const auto cluster =
+      create_process_cluster(plan, workload, options, {program_directory, keeps_logs});
+  return run_scenario(plan, workload, *cluster, options).exit_code;
+}
+
+ExitCode run_command_line(int argc, char** argv) {
+  CLI::App app("Measures blockrelay on a shaped network, and checks its promises.");
+  app.require_subcommand(1);
+  app.footer(
+      "Exit status: 0 on success, 1 if one of promises 1 to 4 was violated, 2 if the run failed,\n"
+      "3 if only promise 5 (t95 within 3 s) was missed.");
+  ScenarioArguments arguments;
+  ExitCode exit_code = ExitCode::kSuccess;
+
+  bool keeps_logs = false;
+  CLI::App& run = *app.add_subcommand("run", "Run a scenario on real processes");
+  add_scenario_options(run, arguments);
+  run.add_flag("--keep-logs", keeps_logs, "Keep the nodes' logs in logs/");
+  run.callback([&] { exit_code = run_processes(arguments, keeps_logs); });
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kRunFailed;
+  }
+  return exit_code;
+}
+
+}  // namespace
+}  // namespace blockrelay::testnet
+
+int main(int argc, char** argv) {
+  using namespace blockrelay::testnet;
+  try {
+    return static_cast<int>(run_command_line(argc, argv));
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    return static_cast<int>(ExitCode::kRunFailed);
+  }
+}

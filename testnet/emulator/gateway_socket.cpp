@@ -1,0 +1,203 @@
+#include "testnet/emulator/gateway_socket.h"
+
+#include <arpa/inet.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace blockrelay::testnet {
+namespace {
+
+constexpr std::uint32_t kFirstNodeAddress = 0x7f4d0001;  // 127.77.0.1
+constexpr int kRequestedBufferBytes = 16 << 20;
+/// Messages per system call.
+constexpr std::size_t kBatchSize = 32;
+/// With GRO, a message holds all segments that a node sent in one call.
+constexpr std::size_t kMaxReceivedBytes = 1 << 16;
+/// Linux limits a GSO message to 64 segments and to the size of one IP packet.
+constexpr std::size_t kMaxSegmentCount = 64;
+constexpr std::size_t kMaxSegmentedBytes = 60'000;
+
+struct MessageStorage {
+  sockaddr_in address;
+  alignas(cmsghdr) std::array<char, 128> control;
+};
+
+in_addr to_address(NodeIndex node) { return {htonl(kFirstNodeAddress + node)}; }
+NodeIndex to_node_index(in_addr address) { return ntohl(address.s_addr) - kFirstNodeAddress; }
+
+template <typename Value>
+void set_socket_option(const FileDescriptor& socket, int level, int name, const Value& value) {
+  check_system_call("setsockopt", setsockopt(socket.get(), level, name, &value, sizeof(value)));
+}
+
+/// Returns a zero value if the message has no such control message.
+template <typename Value>
+Value read_control_message(msghdr& message, int level, int type) {
+  Value value{};
+  for (cmsghdr* entry = CMSG_FIRSTHDR(&message); entry; entry = CMSG_NXTHDR(&message, entry)) {
+    if (entry->cmsg_level == level && entry->cmsg_type == type) {
+      std::memcpy(&value, CMSG_DATA(entry), sizeof(value));
+    }
+  }
+  return value;
+}
+
+template <typename Value>
+void append_control_message(msghdr& message, int level, int type, const Value& value) {
+  const cmsghdr header{.cmsg_len = CMSG_LEN(sizeof(value)), .cmsg_level = level, .cmsg_type = type};
+  char* const entry = static_cast<char*>(message.msg_control) + message.msg_controllen;
+  std::memcpy(entry, &header, sizeof(header));
+  std::memcpy(entry + CMSG_LEN(0), &value, sizeof(value));
+  message.msg_controllen += CMSG_SPACE(sizeof(value));
+}
+
+msghdr create_message(MessageStorage& storage, std::span<iovec> vectors) {
+  return {.msg_name = &storage.address,
+          .msg_namelen = sizeof(storage.address),
+          .msg_iov = vectors.data(),
+          .msg_iovlen = vectors.size(),
+          .msg_control = storage.control.data()};
+}
+
+/// Returns what converts a kernel timestamp, which is wall-clock time, to monotonic time.
+Duration measure_clock_offset() {
+  while (true) {
+    const TimePoint before = std::chrono::steady_clock::now();
+    const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+    // A preemption between the reads would shift the timestamps.
+    if (std::chrono::steady_clock::now() - before < 20us)
+      return before.time_since_epoch() - wall_time;
+  }
+}
+
+void append_segments(mmsghdr& message, Duration clock_offset,
+                     std::span<std::atomic<std::uint16_t>> node_ports,
+                     std::vector<Packet>& packets) {
+  msghdr& header = message.msg_hdr;
+  const auto& source_address = *static_cast<const sockaddr_in*>(header.msg_name);
+  const NodeIndex source = to_node_index(source_address.sin_addr);
+  const NodeIndex destination =
+      to_node_index(read_control_message<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO).ipi_addr);
+  if (source >= node_ports.size() || destination >= node_ports.size()) return;
+  const std::uint16_t port = ntohs(source_address.sin_port);
+  if (node_ports[source] != port) node_ports[source] = port;
+
+  const TimePoint time(
+      to_duration(read_control_message<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS)) +
+      clock_offset);
+  const std::size_t segment_bytes = read_control_message<int>(header, SOL_UDP, UDP_GRO);
+  ByteSpan data(static_cast<const std::uint8_t*>(header.msg_iov->iov_base), message.msg_len);
+  do {
+    const std::size_t size =
+        segment_bytes == 0 ? data.size() : std::min(segment_bytes, data.size());
+    packets.push_back({time, source, destination, Bytes(data.data(), data.data() + size)});
+    data = data.subspan(size);
+  } while (!data.empty());
+}
+
+/// Returns how many packets at the start of packets form one GSO message.
+std::size_t count_segments(std::span<const Packet> packets) {
+  const Packet& first = packets.front();
+  if (first.payload.empty()) return 1;
+  const std::size_t max_count =
+      std::min({packets.size(), kMaxSegmentCount, kMaxSegmentedBytes / first.payload.size()});
+  std::size_t count = 1;
+  while (count < max_count && packets[count].source == first.source &&
+         packets[count].destination == first.destination &&
+         packets[count].payload.size() == first.payload.size()) {
+    ++count;
+  }
+  return count;
+}
+
+void send_messages(const FileDescriptor& socket, std::span<mmsghdr> messages) {
+  while (!messages.empty()) {
+    const int count =
+        TEMP_FAILURE_RETRY(sendmmsg(socket.get(), messages.data(), messages.size(), 0));
+    messages = messages.subspan(check_system_call("sendmmsg", count));
+  }
+}
+
+}  // namespace
+
+std::string get_node_host(NodeIndex node) {
+  const in_addr address = to_address(node);
+  std::array<char, INET_ADDRSTRLEN> text;
+  return inet_ntop(AF_INET, &address, text.data(), text.size());
+}
+
+GatewaySocket::GatewaySocket()
+    : socket_(check_system_call("socket", socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0))) {
+  set_socket_option(socket_, SOL_SOCKET, SO_BINDTODEVICE, "lo");
+  set_socket_option(socket_, SOL_SOCKET, SO_RCVBUF, kRequestedBufferBytes);
+  set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_socket_option(socket_, IPPROTO_IP, IP_PKTINFO, 1);
+  set_socket_option(socket_, SOL_UDP, UDP_GRO, 1);
+  sockaddr_in address{.sin_family = AF_INET};
+  auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
+  socklen_t address_bytes = sizeof(address);
+  check_system_call("bind", bind(socket_.get(), generic_address, address_bytes));
+  check_system_call("getsockname", getsockname(socket_.get(), generic_address, &address_bytes));
+  port_ = ntohs(address.sin_port);
+}
+
+std::size_t GatewaySocket::get_receive_buffer_bytes() const {
+  int bytes = 0;
+  socklen_t size = sizeof(bytes);
+  check_system_call("getsockopt", getsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &bytes, &size));
+  return bytes;
+}
+
+void GatewaySocket::receive_packets(std::span<std::atomic<std::uint16_t>> node_ports,
+                                    std::vector<Packet>& packets) {
+  thread_local Bytes buffer(kBatchSize * kMaxReceivedBytes);
+  std::array<MessageStorage, kBatchSize> storage;
+  std::array<iovec, kBatchSize> vectors;
+  std::array<mmsghdr, kBatchSize> messages;
+  const Duration clock_offset = measure_clock_offset();
+  for (int count = kBatchSize; count == kBatchSize;) {
+    for (std::size_t index = 0; index < kBatchSize; ++index) {
+      vectors[index] = {&buffer[index * kMaxReceivedBytes], kMaxReceivedBytes};
+      messages[index].msg_hdr = create_message(storage[index], {&vectors[index], 1});
+      messages[index].msg_hdr.msg_controllen = storage[index].control.size();
+    }
+    count = recvmmsg(socket_.get(), messages.data(), kBatchSize, MSG_DONTWAIT, nullptr);
+    if (count < 0 && errno == EAGAIN) return;
+    for (mmsghdr& message : std::span(messages).first(check_system_call("recvmmsg", count))) {
+      append_segments(message, clock_offset, node_ports, packets);
+    }
+  }
+}
+
+void GatewaySocket::send_packets(std::span<const std::atomic<std::uint16_t>> node_ports,
+                                 std::span<Packet> packets) {
+  std::vector<iovec> vectors;
+  vectors.reserve(packets.size());
+  for (Packet& packet : packets) vectors.push_back({packet.payload.data(), packet.payload.size()});
+  std::array<MessageStorage, kBatchSize> storage;
+  std::array<mmsghdr, kBatchSize> messages;
+  std::size_t message_count = 0;
+  for (std::size_t index = 0, segment_count = 0; index < packets.size(); index += segment_count) {
+    segment_count = count_segments(packets.subspan(index));
+    const Packet& packet = packets[index];
+    const std::uint16_t port = node_ports[packet.destination];
+    if (port == 0) continue;
+    storage[message_count] = {.address = {AF_INET, htons(port), to_address(packet.destination)}};
+    msghdr& header = messages[message_count].msg_hdr;
+    header = create_message(storage[message_count], {&vectors[index], segment_count});
+    append_control_message(header, IPPROTO_IP, IP_PKTINFO,
+                           in_pktinfo{.ipi_spec_dst = to_address(packet.source)});
+    if (segment_count > 1) {
+      append_control_message<std::uint16_t>(header, SOL_UDP, UDP_SEGMENT, packet.payload.size());
+    }
+    if (++message_count < kBatchSize) continue;
+    send_messages(socket_, messages);
+    message_count = 0;
+  }
+  send_messages(socket_, std::span(messages).first(message_count));
+}
+
+}  // namespace blockrelay::testnet

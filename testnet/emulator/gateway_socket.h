@@ -1,0 +1,49 @@
+// The UDP socket through which a group of nodes exchanges all its packets with the emulator.
+#pragma once
+
+#include <span>
+
+#include "base/bytes.h"
+#include "testnet/emulator/system_call.h"
+#include "testnet/network/network_model.h"
+
+namespace blockrelay::testnet {
+
+/// Returns the loopback address that identifies node, such as "127.77.0.1".
+std::string get_node_host(NodeIndex node);
+
+struct Packet {
+  /// When the packet reaches its next stage: the uplink, the downlink or the destination.
+  TimePoint time;
+  NodeIndex source = 0;
+  NodeIndex destination = 0;
+  Bytes payload;
+};
+
+/// One port on every address of the loopback interface, and on no other interface. A node reaches a
+/// peer at the peer's host and this port, and receives that peer's packets from the same address.
+/// Thread safety: get_port may be called concurrently with any method.
+class GatewaySocket {
+ public:
+  GatewaySocket();
+
+  std::uint16_t get_port() const { return port_; }
+  int get_descriptor() const { return socket_.get(); }
+  /// Returns what net.core.rmem_max has allowed.
+  std::size_t get_receive_buffer_bytes() const;
+
+  /// Appends the pending packets, each with the time at which its source sent it. node_ports has
+  /// one element per node, and receives each source's port. Ignores packets from or to other hosts.
+  void receive_packets(std::span<std::atomic<std::uint16_t>> node_ports,
+                       std::vector<Packet>& packets);
+  /// Adjacent packets of one size and path share one pass through the kernel. Drops packets to a
+  /// node whose port is still 0.
+  void send_packets(std::span<const std::atomic<std::uint16_t>> node_ports,
+                    std::span<Packet> packets);
+
+ private:
+  FileDescriptor socket_;
+  std::uint16_t port_ = 0;
+};
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,54 @@
+// Applies the link model to real UDP packets on the loopback interface.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "testnet/network/network_model.h"
+
+namespace blockrelay::testnet {
+
+struct EmulatorOptions {
+  std::size_t thread_count = 1;
+  /// The shortest one-way delay of any path. Sockets are read at least twice within it.
+  Duration min_path_delay = 10ms;
+};
+
+struct EmulatorStatistics {
+  Duration cpu_time{};
+  /// Maps an upper bound to the number of packets that were released that long after their time.
+  std::map<Duration, std::uint64_t> lateness_counts;
+};
+
+/// Node n binds any port of get_node_host(n), and can receive once it has sent a packet. The model
+/// is given the kernel's timestamp of each packet, so a late emulator delays only the release of a
+/// packet and never lengthens a queue. journal/link-emulator.md explains the design.
+class LinkEmulator {
+ public:
+  /// Starts the threads.
+  LinkEmulator(const NetworkConfig& config, const EmulatorOptions& options);
+  ~LinkEmulator();
+
+  /// Returns the port at which node reaches the get_node_host of any other node.
+  std::uint16_t get_gateway_port(NodeIndex node) const;
+  NetworkModel& get_model();
+  /// Rethrows the error of a thread that has failed.
+  EmulatorStatistics get_statistics() const;
+
+ private:
+  class Shard;
+
+  struct Route {
+    std::size_t shard_index = 0;
+    std::size_t socket_index = 0;
+  };
+
+  NetworkModel model_;
+  std::vector<std::atomic<std::uint16_t>> node_ports_;
+  /// One element per node.
+  std::vector<Route> routes_;
+  std::vector<std::unique_ptr<Shard>> shards_;
+};
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+add_blockrelay_library(runner blockrelay_driver blockrelay_emulator nlohmann_json::nlohmann_json)

@@ -1,0 +1,33 @@
+// Parses the responses of a node's HTTP API. Every function throws if its input is malformed.
+#pragma once
+
+#include "testnet/report/observations.h"
+
+namespace blockrelay::testnet {
+
+using NodeIndexById = std::map<std::string, NodeIndex>;
+
+/// Parses the addresses.json of a node's data directory.
+std::uint16_t parse_api_port(std::string_view json);
+/// Parses the body of GET /v1/status.
+std::size_t parse_peer_count(std::string_view json);
+/// Parses a block object, and checks its block_id against its header.
+SignedHeader parse_block_object(std::string_view json);
+/// Parses the body of GET /v1/diagnostics.
+NodeStatistics parse_diagnostics(std::string_view json, const NodeIndexById& node_indexes);
+
+/// Parses server-sent events, however the stream is split.
+class EventStreamParser {
+ public:
+  /// Returns the events that data completes.
+  std::vector<NodeEvent> parse_data(std::string_view data);
+
+ private:
+  void parse_line(std::string_view line, std::vector<NodeEvent>& events);
+
+  std::string partial_line_;
+  NodeEvent event_;
+  std::string event_data_;
+};
+
+}  // namespace blockrelay::testnet

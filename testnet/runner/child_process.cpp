@@ -1,0 +1,108 @@
+#include "testnet/runner/child_process.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <cstring>
+#include <fstream>
+#include <thread>
+
+#include "testnet/emulator/system_call.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+constexpr int kExecFailureStatus = 127;
+
+int open_file(const std::string& path, int flags) {
+  return check_system_call(path.c_str(), open(path.c_str(), flags | O_CLOEXEC, 0600));
+}
+
+std::vector<char*> to_pointers(std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  for (std::string& text : strings) pointers.push_back(text.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+/// posix_spawn cannot set the parent-death signal, and fork would stall the emulator's threads
+/// while it copies the page tables. The child of vfork makes only system calls.
+[[gnu::noinline]] pid_t spawn_process(char* const* arguments, char* const* environment,
+                                      const std::array<int, 3>& descriptors,
+                                      const ProcessOptions& options) {
+  const pid_t parent_pid = getpid();
+  const pid_t pid = vfork();
+  if (pid != 0) return pid;
+  prctl(PR_SET_PDEATHSIG, options.survives_parent ? 0UL : SIGKILL);
+  if (getppid() != parent_pid) _exit(kExecFailureStatus);
+  setpgid(0, 0);
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + options.niceness_increment);
+  dup2(descriptors[0], STDIN_FILENO);
+  dup2(descriptors[1], STDOUT_FILENO);
+  dup2(descriptors[2], STDERR_FILENO);
+  closefrom(STDERR_FILENO + 1);
+  execve(arguments[0], arguments, environment);
+  _exit(kExecFailureStatus);
+}
+
+}  // namespace
+
+ChildProcess::ChildProcess(ProcessOptions options) {
+  const std::string& executable = options.arguments.at(0);
+  check_system_call(("cannot run " + executable).c_str(), access(executable.c_str(), X_OK));
+  for (char** entry = environ; *entry; ++entry) options.environment.emplace_back(*entry);
+  const FileDescriptor null_input(open_file("/dev/null", O_RDONLY));
+  const FileDescriptor output(open_file(options.stdout_path, O_WRONLY | O_CREAT | O_APPEND));
+  const FileDescriptor errors(open_file(options.stderr_path, O_WRONLY | O_CREAT | O_APPEND));
+  const std::array descriptors{options.stdin_descriptor.value_or(null_input.get()), output.get(),
+                               errors.get()};
+  pid_ = check_system_call(
+      "vfork", spawn_process(to_pointers(options.arguments).data(),
+                             to_pointers(options.environment).data(), descriptors, options));
+}
+
+ChildProcess::~ChildProcess() {
+  send_signal(SIGKILL);
+  if (!exit_status_) TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+}
+
+void ChildProcess::send_signal(int signal_number) {
+  if (!exit_status_) kill(pid_, signal_number);
+}
+
+std::optional<int> ChildProcess::wait_for_exit(Duration timeout) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  while (!exit_status_) {
+    if (int status = 0; waitpid(pid_, &status, WNOHANG) == pid_) exit_status_ = status;
+    if (exit_status_ || std::chrono::steady_clock::now() >= deadline) break;
+    std::this_thread::sleep_for(1ms);
+  }
+  return exit_status_;
+}
+
+Duration ChildProcess::get_cpu_time() const {
+  clockid_t clock{};
+  return exit_status_ || clock_getcpuclockid(pid_, &clock) != 0 ? 0s : read_cpu_clock(clock);
+}
+
+std::uint64_t ChildProcess::get_peak_rss_bytes() const {
+  if (exit_status_) return 0;
+  // ru_maxrss would include the harness's memory, which the child shared until execve.
+  std::ifstream status(fmt::format("/proc/{}/status", pid_));
+  for (std::string word; status >> word && word != "VmHWM:";) continue;
+  std::uint64_t kibibytes = 0;
+  status >> kibibytes;
+  return kibibytes << 10;
+}
+
+std::string describe_exit_status(int status) {
+  return WIFEXITED(status) ? fmt::format("exited with status {}", WEXITSTATUS(status))
+                           : fmt::format("was terminated by signal {} ({})", WTERMSIG(status),
+                                         strsignal(WTERMSIG(status)));
+}
+
+}  // namespace blockrelay::testnet

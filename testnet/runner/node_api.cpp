@@ -1,0 +1,149 @@
+#include "testnet/runner/node_api.h"
+
+#include <fmt/core.h>
+
+#include "block/merkle.h"
+#include "block/transaction_list.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+/// Two competitors upload their blocks at once.
+constexpr std::size_t kControlThreadCount = 2;
+constexpr std::size_t kMaxCachedIdListCount = 16;
+
+HttpRequest create_request(const ApiEndpoint& endpoint, std::string target,
+                           std::function<SharedBytes()> build_body = {}) {
+  return {.port = endpoint.port,
+          .target = std::move(target),
+          .headers = {{"Authorization", "Bearer " + endpoint.token}},
+          .build_body = std::move(build_body)};
+}
+
+Reply create_reply(const HttpResponse& response) {
+  Reply reply{.status = response.status};
+  if (!reply.is_success()) reply.error = response.body;
+  return reply;
+}
+
+/// Returns a PublishReply or ReadReply with the header of the response's block object.
+template <typename BlockReply>
+BlockReply create_block_reply(const HttpResponse& response) {
+  BlockReply reply{create_reply(response)};
+  try {
+    if (reply.is_success()) reply.header = parse_block_object(response.body);
+  } catch (const std::exception& error) {
+    reply = {{.error = fmt::format("malformed block object: {}", error.what())}};
+  }
+  return reply;
+}
+
+}  // namespace
+
+NodeApi::NodeApi(const Workload& workload, std::size_t bulk_thread_count)
+    : workload_(workload),
+      event_client_(1),
+      control_client_(kControlThreadCount),
+      bulk_client_(bulk_thread_count) {}
+
+void NodeApi::get_text(const ApiEndpoint& endpoint, std::string target,
+                       Cluster::Callback<TextReply> callback) {
+  control_client_.send_request(create_request(endpoint, std::move(target)),
+                               [=](const HttpResponse& response) {
+                                 callback({create_reply(response), response.body});
+                               });
+}
+
+void NodeApi::update_pool(const ApiEndpoint& endpoint, NodeIndex node, const PoolUpdate& update,
+                          Cluster::Callback<Reply> callback) {
+  std::vector<HttpRequest> requests;
+  for (const WorkloadBlockPtr& block : update.removed_blocks) {
+    requests.push_back(create_request(endpoint, "/v1/transactions/remove",
+                                      [this, block] { return get_transaction_ids(*block); }));
+  }
+  if (const SharedBytes& list = update.unrelated_list; !list.bytes.empty()) {
+    requests.push_back(create_request(endpoint, "/v1/transactions", [list] { return list; }));
+  }
+  for (const WorkloadBlockPtr& block : update.added_blocks) {
+    requests.push_back(create_request(endpoint, "/v1/transactions", [this, block, node] {
+      return share_bytes(workload_.build_pool_list(*block, node));
+    }));
+  }
+  send_in_sequence(std::move(requests), std::move(callback));
+}
+
+void NodeApi::publish_block(const ApiEndpoint& endpoint, const PublishRequest& request,
+                            Cluster::Callback<PublishReply> callback) {
+  const std::string target = fmt::format("/v1/blocks?parent={}&extra={}", to_hex(request.parent_id),
+                                         to_hex(request.extra));
+  const SharedBytes body{request.block, request.block->list};
+  control_client_.send_request(
+      create_request(endpoint, target, [body] { return body; }),
+      [=](const HttpResponse& response) { callback(create_block_reply<PublishReply>(response)); });
+}
+
+void NodeApi::read_block(const ApiEndpoint& endpoint, const BlockId& block_id,
+                         Cluster::Callback<ReadReply> callback) {
+  const std::string target = "/v1/blocks/" + to_hex(block_id);
+  bulk_client_.send_request(
+      create_request(endpoint, target), [=, this](const HttpResponse& object) {
+        const auto object_reply = create_block_reply<ReadReply>(object);
+        if (!object_reply.is_success()) return callback(object_reply);
+        bulk_client_.send_request(
+            create_request(endpoint, target + "/transactions"), [=](const HttpResponse& list) {
+              callback({create_reply(list), object_reply.header,
+                        compute_sha256({to_byte_span(list.body)}), list.body.size()});
+            });
+      });
+}
+
+void NodeApi::subscribe_to_events(const ApiEndpoint& endpoint, EventSubscription subscription,
+                                  Cluster::Callback<Reply> handle_end) {
+  HttpRequest request = create_request(endpoint, "/v1/events");
+  if (!subscription.last_event_id.empty()) {
+    request.headers.emplace_back("Last-Event-ID", subscription.last_event_id);
+  }
+  // Holds a value once the stream has begun.
+  const auto parser = std::make_shared<std::optional<EventStreamParser>>();
+  request.handle_data = [=](std::string_view data) {
+    const TimePoint read_time = std::chrono::steady_clock::now();
+    if (!parser->has_value()) {
+      parser->emplace();
+      subscription.handle_reply({.status = kStatusOk});
+    }
+    for (const NodeEvent& event : parser->value().parse_data(data)) {
+      subscription.handle_event(read_time, event);
+    }
+  };
+  event_client_.send_request(std::move(request), [=](const HttpResponse& response) {
+    if (!parser->has_value()) return subscription.handle_reply(create_reply(response));
+    handle_end({.error = "the event stream ended: " + response.body});
+  });
+}
+
+void NodeApi::send_in_sequence(std::vector<HttpRequest> requests,
+                               Cluster::Callback<Reply> callback) {
+  if (requests.empty()) return callback({.status = kStatusOk});
+  HttpRequest first_request = std::move(requests.front());
+  requests.erase(requests.begin());
+  bulk_client_.send_request(std::move(first_request), [=, this](const HttpResponse& response) {
+    if (response.status != kStatusOk) return callback(create_reply(response));
+    send_in_sequence(requests, callback);
+  });
+}
+
+SharedBytes NodeApi::get_transaction_ids(const WorkloadBlock& block) {
+  const std::lock_guard lock(mutex_);
+  if (!transaction_ids_.contains(block.ordinal)) {
+    if (transaction_ids_.size() == kMaxCachedIdListCount) {
+      transaction_ids_.erase(transaction_ids_.begin());
+    }
+    const auto ids = std::make_shared<std::vector<Hash>>(block.get_count());
+    compute_transaction_ids(parse_transaction_list(block.list), *ids);
+    transaction_ids_[block.ordinal] = {
+        ids, {reinterpret_cast<const std::uint8_t*>(ids->data()), ids->size() * sizeof(Hash)}};
+  }
+  return transaction_ids_[block.ordinal];
+}
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,56 @@
+// The requests that the harness sends to a node's HTTP API.
+#pragma once
+
+#include <mutex>
+
+#include "testnet/driver/cluster.h"
+#include "testnet/runner/api_responses.h"
+#include "testnet/runner/http_client.h"
+
+namespace blockrelay::testnet {
+
+struct ApiEndpoint {
+  std::uint16_t port = 0;
+  std::string token;
+};
+
+/// A reply whose body is set on success.
+struct TextReply : Reply {
+  std::string body;
+};
+
+/// Callbacks run on other threads. Event streams, bulk transfers and all other requests each have
+/// their own threads, so that nothing delays a publish call or the reading of an event. A malformed
+/// response becomes a reply with status 0.
+class NodeApi {
+ public:
+  /// workload must outlive this object.
+  NodeApi(const Workload& workload, std::size_t bulk_thread_count);
+
+  void get_text(const ApiEndpoint& endpoint, std::string target,
+                Cluster::Callback<TextReply> callback);
+  void update_pool(const ApiEndpoint& endpoint, NodeIndex node, const PoolUpdate& update,
+                   Cluster::Callback<Reply> callback);
+  void publish_block(const ApiEndpoint& endpoint, const PublishRequest& request,
+                     Cluster::Callback<PublishReply> callback);
+  void read_block(const ApiEndpoint& endpoint, const BlockId& block_id,
+                  Cluster::Callback<ReadReply> callback);
+  /// handle_end runs when a stream with status 200 ends, with a reply whose status is 0.
+  void subscribe_to_events(const ApiEndpoint& endpoint, EventSubscription subscription,
+                           Cluster::Callback<Reply> handle_end);
+
+ private:
+  /// Sends requests one after another, and stops at the first failure.
+  void send_in_sequence(std::vector<HttpRequest> requests, Cluster::Callback<Reply> callback);
+  SharedBytes get_transaction_ids(const WorkloadBlock& block);
+
+  const Workload& workload_;
+  std::mutex mutex_;
+  /// Every node is sent the same IDs, so those of the latest blocks are kept.
+  std::map<BlockOrdinal, SharedBytes> transaction_ids_;
+  HttpClient event_client_;
+  HttpClient control_client_;
+  HttpClient bulk_client_;
+};
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,158 @@
+#include "testnet/runner/node_launcher.h"
+
+#include <fmt/core.h>
+
+#include <deque>
+#include <fstream>
+#include <sstream>
+
+#include "testnet/emulator/gateway_socket.h"
+#include "testnet/report/run_record.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+constexpr std::size_t kMaxConcurrentCommandCount = 32;
+constexpr Duration kCommandTimeout = 120s;
+constexpr std::size_t kLogTailBytes = 2'000;
+/// On a busy host, the emulator and the event reader then run before the nodes.
+constexpr int kNodeNicenessIncrement = 10;
+
+/// Returns an empty string if the file is absent.
+std::string read_trimmed_file(const std::string& path) {
+  std::ostringstream contents;
+  contents << std::ifstream(path).rdbuf();
+  std::string text = std::move(contents).str();
+  return text.erase(text.find_last_not_of(" \r\n") + 1);
+}
+
+}  // namespace
+
+NodeLauncher::NodeLauncher(const Plan& plan, RunOptions run_options, ProcessClusterOptions options)
+    : plan_(plan),
+      run_options_(std::move(run_options)),
+      options_(std::move(options)),
+      scratch_directory_(run_options_.output_directory),
+      log_directory_(get_scratch_path()) {
+  if (options_.keeps_logs) log_directory_ = run_options_.output_directory + "/logs";
+  std::filesystem::create_directories(log_directory_);
+  std::map<NodeIndex, Arguments> init_commands;
+  std::map<NodeIndex, Arguments> keygen_commands;
+  for (NodeIndex node = 0; node < plan.get_node_count(); ++node) {
+    std::filesystem::remove(get_log_path(node));
+    init_commands[node] = {"init", "--data-dir", get_node_path(node)};
+    if (plan.is_producer(node)) {
+      keygen_commands[node] = {"keygen", "--output", get_node_path(node, ".producer-key")};
+    }
+    if (has_planned_misbehavior(plan, node)) {
+      std::ofstream(get_node_path(node, ".action-count")) << std::string(sizeof(std::uint64_t), 0);
+    }
+  }
+  node_ids_ = run_commands(init_commands);
+  for (const auto& [node, node_id] : node_ids_) node_indexes_[node_id] = node;
+  for (const auto& [node, key] : run_commands(keygen_commands)) {
+    producer_keys_[node] = parse_hex_array<sizeof(PublicKey)>("producer_key", key);
+  }
+}
+
+std::unique_ptr<ChildProcess> NodeLauncher::launch_node(NodeIndex node,
+                                                        std::uint16_t gateway_port) const {
+  ProcessOptions process{.stdout_path = get_log_path(node),
+                         .stderr_path = get_log_path(node),
+                         .niceness_increment = kNodeNicenessIncrement};
+  if (run_options_.protocol != "rateless") {
+    process.environment.push_back("BLOCKRELAY_TEST_PROTOCOL=" + run_options_.protocol);
+  }
+  if (has_planned_misbehavior(plan_, node)) {
+    process.environment.push_back("BLOCKRELAY_TEST_ACTION_COUNT_FILE=" +
+                                  get_node_path(node, ".action-count"));
+  }
+  const char* const program = process.environment.empty() ? "blockrelay" : "blockrelay-test-node";
+  process.arguments = {options_.program_directory / program, "run", "--no-discovery"};
+  const auto add_option = [&](std::string_view name, std::string_view value) {
+    process.arguments.emplace_back(name);
+    process.arguments.emplace_back(value);
+  };
+  add_option("--data-dir", get_node_path(node));
+  add_option("--listen", get_node_host(node) + ":0");
+  add_option("--api-listen", "127.0.0.1:0");
+  add_option("--chain", kChainName);
+  if (run_options_.code != RunOptions().code) add_option("--code", run_options_.code);
+  for (const NodeIndex peer : plan_.topology.peers[node]) {
+    add_option("--peer",
+               fmt::format("{}@{}:{}", node_ids_.at(peer), get_node_host(peer), gateway_port));
+  }
+  for (const auto& [producer, key] : producer_keys_) {
+    add_option("--producer", to_hex(key));
+    if (producer == node) add_option("--producer-key", get_node_path(node, ".producer-key"));
+  }
+  std::filesystem::remove(get_node_path(node, "/addresses.json"));
+  return std::make_unique<ChildProcess>(std::move(process));
+}
+
+std::optional<std::uint16_t> NodeLauncher::read_api_port(NodeIndex node) const {
+  const std::string json = read_trimmed_file(get_node_path(node, "/addresses.json"));
+  return json.empty() ? std::nullopt : std::optional(parse_api_port(json));
+}
+
+std::string NodeLauncher::read_api_token(NodeIndex node) const {
+  return read_trimmed_file(get_node_path(node, "/api.token"));
+}
+
+std::uint64_t NodeLauncher::read_faulty_action_count(NodeIndex node) const {
+  std::uint64_t count = 0;
+  std::ifstream(get_node_path(node, ".action-count"))
+      .read(reinterpret_cast<char*>(&count), sizeof(count));
+  return count;
+}
+
+std::string NodeLauncher::read_log_tail(NodeIndex node) const {
+  const std::string log = read_trimmed_file(get_log_path(node));
+  return log.substr(log.size() - std::min(log.size(), kLogTailBytes));
+}
+
+void NodeLauncher::wipe_node(NodeIndex node) const {
+  for (const auto& entry : std::filesystem::directory_iterator(get_node_path(node))) {
+    const std::string name = entry.path().filename();
+    if (!name.ends_with(".key") && name != "api.token" && name != "config.toml") {
+      std::filesystem::remove_all(entry);
+    }
+  }
+}
+
+std::string NodeLauncher::get_node_path(NodeIndex node, std::string_view suffix) const {
+  return get_scratch_path() / fmt::format("node-{}{}", node, suffix);
+}
+
+std::string NodeLauncher::get_log_path(NodeIndex node) const {
+  return log_directory_ / fmt::format("node-{}.log", node);
+}
+
+std::map<NodeIndex, std::string> NodeLauncher::run_commands(
+    const std::map<NodeIndex, Arguments>& commands) const {
+  std::map<NodeIndex, std::string> outputs;
+  std::deque<std::pair<NodeIndex, ChildProcess>> processes;
+  const auto finish_oldest_process = [&] {
+    auto& [node, process] = processes.front();
+    if (const std::optional<int> status = process.wait_for_exit(kCommandTimeout); status != 0) {
+      throw std::runtime_error(
+          fmt::format("`blockrelay {}` for node {} {}:\n{}", commands.at(node).front(), node,
+                      status ? describe_exit_status(*status) : "timed out", read_log_tail(node)));
+    }
+    outputs[node] = read_trimmed_file(get_node_path(node, ".stdout"));
+    std::filesystem::remove(get_node_path(node, ".stdout"));
+    processes.pop_front();
+  };
+  for (const auto& [node, arguments] : commands) {
+    if (processes.size() == kMaxConcurrentCommandCount) finish_oldest_process();
+    ProcessOptions process{.arguments = arguments,
+                           .stdout_path = get_node_path(node, ".stdout"),
+                           .stderr_path = get_log_path(node)};
+    process.arguments.insert(process.arguments.begin(), options_.program_directory / "blockrelay");
+    processes.emplace_back(node, std::move(process));
+  }
+  while (!processes.empty()) finish_oldest_process();
+  return outputs;
+}
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,51 @@
+// Prepares the nodes' directories and command lines, as their operators would.
+#pragma once
+
+#include "testnet/runner/api_responses.h"
+#include "testnet/runner/process_cluster.h"
+#include "testnet/runner/scratch_directory.h"
+
+namespace blockrelay::testnet {
+
+/// A node is given only keys and peer addresses.
+class NodeLauncher {
+ public:
+  /// Runs `blockrelay init` for each node and `blockrelay keygen` for each producer.
+  NodeLauncher(const Plan& plan, RunOptions run_options, ProcessClusterOptions options);
+
+  /// The node binds ports of its own choice, and reaches its peers at gateway_port.
+  std::unique_ptr<ChildProcess> launch_node(NodeIndex node, std::uint16_t gateway_port) const;
+  /// Returns std::nullopt until the latest process of node has bound its ports.
+  std::optional<std::uint16_t> read_api_port(NodeIndex node) const;
+  std::string read_api_token(NodeIndex node) const;
+  std::uint64_t read_faulty_action_count(NodeIndex node) const;
+  /// Returns the last few lines.
+  std::string read_log_tail(NodeIndex node) const;
+  /// Deletes everything that `blockrelay init` did not create.
+  void wipe_node(NodeIndex node) const;
+
+  const PublicKey& get_producer_key(NodeIndex node) const { return producer_keys_.at(node); }
+  const NodeIndexById& get_node_indexes() const { return node_indexes_; }
+  const std::filesystem::path& get_scratch_path() const { return scratch_directory_.get_path(); }
+
+ private:
+  using Arguments = std::vector<std::string>;
+
+  /// Returns the path of one of the node's files, or of its data directory.
+  std::string get_node_path(NodeIndex node, std::string_view suffix = "") const;
+  std::string get_log_path(NodeIndex node) const;
+  /// Runs blockrelay once per node, several at a time, and returns what each run printed.
+  std::map<NodeIndex, std::string> run_commands(
+      const std::map<NodeIndex, Arguments>& commands) const;
+
+  const Plan& plan_;
+  RunOptions run_options_;
+  ProcessClusterOptions options_;
+  ScratchDirectory scratch_directory_;
+  std::filesystem::path log_directory_;
+  std::map<NodeIndex, std::string> node_ids_;
+  NodeIndexById node_indexes_;
+  std::map<NodeIndex, PublicKey> producer_keys_;
+};
+
+}  // namespace blockrelay::testnet

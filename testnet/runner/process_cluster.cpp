@@ -1,0 +1,271 @@
+#include "testnet/runner/process_cluster.h"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <thread>
+
+#include "testnet/emulator/link_emulator.h"
+#include "testnet/runner/host_usage.h"
+#include "testnet/runner/node_api.h"
+#include "testnet/runner/node_launcher.h"
+#include "testnet/runner/transfer_queue.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+constexpr Duration kStartPollInterval = 10ms;
+/// Leaves three quarters of the host to the nodes.
+constexpr std::size_t kCoresPerEmulatorThread = 4;
+
+std::size_t get_core_count() { return std::max(1U, std::thread::hardware_concurrency()); }
+
+EmulatorOptions select_emulator_options(const Plan& plan) {
+  return {.thread_count = std::max<std::size_t>(1, get_core_count() / kCoresPerEmulatorThread),
+          .min_path_delay = from_seconds(plan.scenario.network.rtt_ms.minimum / 1e3) / 2};
+}
+
+/// The harness keeps up to five connections per node.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  check_system_call("getrlimit", getrlimit(RLIMIT_NOFILE, &limit));
+  limit.rlim_cur = limit.rlim_max;
+  check_system_call("setrlimit", setrlimit(RLIMIT_NOFILE, &limit));
+}
+
+class ProcessCluster : public Cluster {
+ public:
+  ProcessCluster(const Plan& plan, const Workload& workload, const RunOptions& run_options,
+                 const ProcessClusterOptions& options)
+      : workload_(workload),
+        signals_(event_loop_, SIGINT, SIGTERM, SIGHUP),
+        launcher_(plan, run_options, options),
+        emulator_(plan.topology.network, select_emulator_options(plan)),
+        nodes_(plan.get_node_count()),
+        transfers_(2 * get_core_count()),
+        api_(workload, get_core_count()) {
+    raise_descriptor_limit();
+    signals_.async_wait([](const boost::system::error_code&, int signal_number) {
+      throw std::runtime_error(fmt::format("interrupted by signal {}", signal_number));
+    });
+  }
+
+  ~ProcessCluster() override { kill_all_nodes(); }
+
+  TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
+
+  void schedule_task(TimePoint time, Task task) override {
+    const auto timer = std::make_shared<boost::asio::steady_timer>(event_loop_, time);
+    timer->async_wait(
+        [timer, task = std::move(task)](const boost::system::error_code&) { task(); });
+  }
+
+  void run_event_loop() override { event_loop_.run(); }
+  void stop_event_loop() override { event_loop_.stop(); }
+
+  void start_node(NodeIndex node, Task handle_start) override {
+    nodes_[node].process.reset();  // Waits until the old process has released the data directory.
+    nodes_[node].process = launcher_.launch_node(node, emulator_.get_gateway_port(node));
+    nodes_[node].is_alive = true;
+    schedule_start_poll(node, nodes_[node].kill_count, handle_start);
+  }
+
+  void kill_node(NodeIndex node) final {
+    Node& state = nodes_[node];
+    if (!std::exchange(state.is_alive, false)) return;
+    peak_rss_bytes_ = std::max(peak_rss_bytes_, state.process->get_peak_rss_bytes());
+    killed_cpu_time_ += state.process->get_cpu_time();
+    state.process->send_signal(SIGKILL);
+    ++state.kill_count;
+    transfers_.resume_node(node);
+  }
+
+  void wipe_node(NodeIndex node) override {
+    nodes_[node].process.reset();
+    launcher_.wipe_node(node);
+  }
+
+  void pause_node(NodeIndex node) override {
+    nodes_[node].process->send_signal(SIGSTOP);
+    transfers_.pause_node(node);
+  }
+
+  void resume_node(NodeIndex node) override {
+    nodes_[node].process->send_signal(SIGCONT);
+    transfers_.resume_node(node);
+  }
+
+  void set_behavior(NodeIndex node, NodeBehavior behavior) override {
+    constexpr std::array kSignalsByBehavior{SIGHUP, SIGUSR1, SIGUSR2};
+    nodes_[node].process->send_signal(kSignalsByBehavior[static_cast<std::size_t>(behavior)]);
+  }
+
+  std::uint64_t get_faulty_action_count(NodeIndex node) override {
+    return launcher_.read_faulty_action_count(node);
+  }
+
+  NetworkModel& get_network() override { return emulator_.get_model(); }
+  PublicKey get_producer_key(NodeIndex node) override { return launcher_.get_producer_key(node); }
+
+  void update_pool(NodeIndex node, PoolUpdate update, Callback<Reply> callback) override {
+    const auto send_update = [=, this](const Callback<Reply>& handle_reply) {
+      api_.update_pool(nodes_[node].endpoint, node, update, handle_reply);
+    };
+    if (update.added_blocks.empty()) return send_update(bind_to_loop(node, callback));
+    queue_transfer<Reply>(node, send_update, callback);
+  }
+
+  void publish_block(NodeIndex node, PublishRequest request,
+                     Callback<PublishReply> callback) override {
+    api_.publish_block(nodes_[node].endpoint, request, bind_to_loop(node, callback));
+  }
+
+  void subscribe_to_events(NodeIndex node, EventSubscription subscription) override {
+    subscription.handle_reply = bind_to_loop(node, subscription.handle_reply);
+    subscription.handle_event = [this, handle_event = subscription.handle_event](
+                                    TimePoint time, const NodeEvent& event) {
+      post_task([=] { handle_event(time, event); });
+    };
+    api_.subscribe_to_events(nodes_[node].endpoint, std::move(subscription),
+                             bind_to_loop<Reply>(node, [](const Reply&) {}));
+  }
+
+  void read_block(NodeIndex node, const BlockId& block_id, Callback<ReadReply> callback) override {
+    const auto send_read = [=, this](const Callback<ReadReply>& handle_reply) {
+      api_.read_block(nodes_[node].endpoint, block_id, handle_reply);
+    };
+    queue_transfer<ReadReply>(node, send_read, callback);
+  }
+
+  void probe_readiness(NodeIndex node, Callback<Reply> callback) override {
+    api_.get_text(nodes_[node].endpoint, "/readyz", bind_to_loop(node, callback));
+  }
+
+  void count_peers(NodeIndex node, Callback<std::size_t> callback) override {
+    get_document(node, "/v1/status", [=](const TextReply& reply) {
+      callback(reply.is_success() ? parse_peer_count(reply.body) : 0);
+    });
+  }
+
+  void read_statistics(NodeIndex node, Callback<NodeStatistics> callback) override {
+    get_document(node, "/v1/diagnostics", [=, this](const TextReply& reply) {
+      callback(reply.is_success() ? parse_diagnostics(reply.body, launcher_.get_node_indexes())
+                                  : NodeStatistics());
+    });
+  }
+
+  ResourceUsage get_resource_usage() override {
+    ResourceUsage usage = read_host_usage();
+    EmulatorStatistics statistics = emulator_.get_statistics();
+    usage.emulator_cpu_time = statistics.cpu_time;
+    usage.emulator_lateness = std::move(statistics.lateness_counts);
+    usage.node_cpu_time = killed_cpu_time_;
+    for (const Node& node : nodes_) {
+      if (node.is_alive) usage.node_cpu_time += node.process->get_cpu_time();
+    }
+    return usage;
+  }
+
+  HostMeasurements measure_host() override {
+    kill_all_nodes();
+    return {peak_rss_bytes_, measure_concurrent_save(launcher_.get_scratch_path(), nodes_.size(),
+                                                     workload_.get_block(0)->list)};
+  }
+
+ private:
+  struct Node {
+    std::unique_ptr<ChildProcess> process;
+    bool is_alive = false;
+    std::size_t kill_count = 0;
+    ApiEndpoint endpoint;
+  };
+
+  void post_task(Task task) { boost::asio::post(event_loop_, std::move(task)); }
+
+  void kill_all_nodes() {
+    for (NodeIndex node = 0; node < nodes_.size(); ++node) kill_node(node);
+    for (Node& node : nodes_) node.process.reset();
+  }
+
+  [[noreturn]] void throw_node_failure(NodeIndex node, std::string_view symptom) {
+    const std::optional<int> status = nodes_[node].process->wait_for_exit(500ms);
+    throw std::runtime_error(fmt::format("node {} {} ({}). Its log ends with:\n{}", node,
+                                         status ? describe_exit_status(*status) : "failed", symptom,
+                                         launcher_.read_log_tail(node)));
+  }
+
+  void poll_start(NodeIndex node, std::size_t kill_count, const Task& handle_start) {
+    if (nodes_[node].kill_count != kill_count) return;
+    if (nodes_[node].process->wait_for_exit(0s)) throw_node_failure(node, "during its start");
+    if (const std::optional<std::uint16_t> port = launcher_.read_api_port(node)) {
+      nodes_[node].endpoint = {*port, launcher_.read_api_token(node)};
+      return handle_start();
+    }
+    schedule_start_poll(node, kill_count, handle_start);
+  }
+
+  void schedule_start_poll(NodeIndex node, std::size_t kill_count, const Task& handle_start) {
+    schedule_task(get_time() + kStartPollInterval,
+                  [=, this] { poll_start(node, kill_count, handle_start); });
+  }
+
+  /// Returns a callback for any thread. A missing answer fails the run unless node was killed.
+  template <typename Result>
+  Callback<Result> bind_to_loop(NodeIndex node, Callback<Result> callback) {
+    return [=, this, kill_count = nodes_[node].kill_count](const Result& reply) {
+      post_task([=, this] {
+        if (reply.status == 0 && nodes_[node].kill_count == kill_count) {
+          throw_node_failure(node, reply.error);
+        }
+        callback(reply);
+      });
+    };
+  }
+
+  template <typename Result>
+  void queue_transfer(NodeIndex node, Callback<Callback<Result>> send_request,
+                      Callback<Result> callback) {
+    const auto handle_reply = bind_to_loop<Result>(node, [=, this](const Result& reply) {
+      transfers_.finish_transfer(node);
+      callback(reply);
+    });
+    transfers_.add_transfer(node, [=, this, kill_count = nodes_[node].kill_count] {
+      if (nodes_[node].kill_count == kill_count) return send_request(handle_reply);
+      handle_reply(Result{Reply{.error = "the node was killed"}});
+    });
+  }
+
+  /// The run fails if the node answers with an error.
+  void get_document(NodeIndex node, const std::string& target, Callback<TextReply> callback) {
+    api_.get_text(nodes_[node].endpoint, target,
+                  bind_to_loop<TextReply>(node, [=, this](const TextReply& reply) {
+                    if (reply.status == 0 || reply.is_success()) return callback(reply);
+                    throw_node_failure(node, fmt::format("GET {}: {}", target, reply.error));
+                  }));
+  }
+
+  const Workload& workload_;
+  boost::asio::io_context event_loop_;
+  boost::asio::signal_set signals_;
+  NodeLauncher launcher_;
+  LinkEmulator emulator_;
+  std::vector<Node> nodes_;
+  TransferQueue transfers_;
+  NodeApi api_;
+  Duration killed_cpu_time_{};
+  std::uint64_t peak_rss_bytes_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Cluster> create_process_cluster(const Plan& plan, const Workload& workload,
+                                                const RunOptions& run_options,
+                                                const ProcessClusterOptions& options) {
+  return std::make_unique<ProcessCluster>(plan, workload, run_options, options);
+}
+
+}  // namespace blockrelay::testnet

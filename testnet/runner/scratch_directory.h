@@ -1,0 +1,27 @@
+// A temporary directory that is deleted even if the harness crashes.
+#pragma once
+
+#include <filesystem>
+
+#include "testnet/emulator/system_call.h"
+#include "testnet/runner/child_process.h"
+
+namespace blockrelay::testnet {
+
+/// The destructor deletes the directory. If it never runs, a separate process does so as soon as
+/// the harness's end of their pipe closes.
+class ScratchDirectory {
+ public:
+  /// Creates a directory with a unique name, and parent_path if it is absent.
+  explicit ScratchDirectory(const std::filesystem::path& parent_path);
+  ~ScratchDirectory();
+
+  const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+  std::optional<FileDescriptor> pipe_writer_;
+  std::optional<ChildProcess> cleanup_process_;
+};
+
+}  // namespace blockrelay::testnet
