@@ -27,6 +27,13 @@ void generate_coefficients(std::uint64_t symbol_index, std::size_t first_row,
 }
 
 void add_bytes(std::uint8_t* sum, ByteSpan term) {
+  std::uint64_t words[2];
+  for (; term.size() >= 8; term = term.subspan(8), sum += 8) {
+    std::memcpy(&words[0], sum, 8);
+    std::memcpy(&words[1], term.data(), 8);
+    words[0] ^= words[1];
+    std::memcpy(sum, &words[0], 8);
+  }
   for (const std::uint8_t byte : term) *sum++ ^= byte;
 }
 
