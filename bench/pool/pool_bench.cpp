@@ -60,13 +60,13 @@ void take_snapshot(benchmark::State& state) {
 }
 
 BENCHMARK(insert_transactions)
-    ->ArgsProduct({{300'000, 3'000'000}, {1, 1'000}})
+    ->ArgsProduct({{200'000, 2'000'000}, {1, 1'000}})
     ->Unit(benchmark::kMillisecond);
 BENCHMARK(insert_with_eviction)->Args({1'500'000, 1'000})->Unit(benchmark::kMillisecond);
 BENCHMARK(remove_in_random_order)
-    ->ArgsProduct({{300'000, 3'000'000}, {1, 150'000}})
+    ->ArgsProduct({{200'000, 2'000'000}, {1, 150'000}})
     ->Unit(benchmark::kMillisecond);
-BENCHMARK(take_snapshot)->Arg(300'000)->Arg(3'000'000)->Iterations(1'000);
+BENCHMARK(take_snapshot)->Arg(200'000)->Arg(2'000'000)->Iterations(1'000);
 
 }  // namespace
 }  // namespace blockrelay

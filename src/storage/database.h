@@ -12,7 +12,7 @@ struct sqlite3_stmt;
 namespace blockrelay {
 
 constexpr std::string_view kIndexRepairAdvice =
-    "restore it from a backup, or delete it and its -wal file to rebuild it from the block files";
+    "delete it and its -wal file, then restore a backup or let the node rebuild it";
 
 /// SQLite's integers are signed, so a greater value would compare as negative.
 constexpr std::uint64_t clamp_to_sql_integer(std::uint64_t value) {

@@ -65,7 +65,7 @@ IndexWriter::IndexWriter(const std::string& path, const char* vfs_name, const Ha
 }
 
 void IndexWriter::check_existing_index() {
-  if (database_.read_integer("SELECT quick_check != 'ok' FROM pragma_quick_check") != 0) {
+  if (database_.read_integer("SELECT integrity_check != 'ok' FROM pragma_integrity_check") != 0) {
     throw StorageError(
         fmt::format("index {} is damaged; {}", quote_text(path_), kIndexRepairAdvice));
   }

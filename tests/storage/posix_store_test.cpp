@@ -188,6 +188,21 @@ TEST_F(PosixStore, RestoredIndexAdoptsLaterBlocks) {
   EXPECT_FALSE(store->find_event_cursor(later_event_id));
 }
 
+TEST_F(PosixStore, RefusesARestoredIndexBesideANewerWriteAheadLog) {
+  save_blocks(0, 1);
+  copy_while_stopped(index_path, backup_path);
+  store->write_block(chain[1]);
+  store->append_events(std::array{make_event(BlockState::kHeld, *chain[1])},
+                       std::vector<SignedHeader>{*chain[1]});
+  reopen_store();
+  store->append_events(std::array{make_event(BlockState::kDelivered, *chain[1])}, {});
+  fs::copy(index_path + "-wal", backup_path + "-wal");
+  store.reset();
+  fs::copy(backup_path + "-wal", index_path + "-wal");
+  EXPECT_TRUE(throws_error<StorageError>([&] { copy_while_stopped(backup_path, index_path); },
+                                         "-wal file"));
+}
+
 TEST_F(PosixStore, DamagedIndexIsRefusedAndCanBeRebuilt) {
   save_blocks(0, 4);
   store.reset();
