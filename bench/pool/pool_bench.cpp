@@ -64,7 +64,7 @@ BENCHMARK(insert_transactions)
     ->Unit(benchmark::kMillisecond);
 BENCHMARK(insert_with_eviction)->Args({1'500'000, 1'000})->Unit(benchmark::kMillisecond);
 BENCHMARK(remove_in_random_order)
-    ->ArgsProduct({{200'000, 2'000'000}, {1, 150'000}})
+    ->ArgsProduct({{200'000, 2'000'000}, {1, 100'000}})
     ->Unit(benchmark::kMillisecond);
 BENCHMARK(take_snapshot)->Arg(200'000)->Arg(2'000'000)->Iterations(1'000);
 
