@@ -10,6 +10,20 @@ ChunkMask get_full_chunk_mask(std::size_t transaction_count, std::size_t chunk_i
          (kChunkTransactionCount - get_chunk_transaction_count(transaction_count, chunk_index));
 }
 
+ChunkMask ChunkContents::get_mask() const {
+  ChunkMask mask;
+  for (std::size_t index = 0; index < transactions.size(); ++index) {
+    if (!transactions[index].empty()) mask.set(index);
+  }
+  return mask;
+}
+
+std::size_t ChunkContents::get_byte_count() const {
+  std::size_t byte_count = 0;
+  for (const ByteSpan transaction : transactions) byte_count += transaction.size();
+  return byte_count;
+}
+
 ChunkContents get_block_chunk(const BlockPtr& block, std::size_t chunk_index) {
   const BlockBody& body = block->body;
   const std::size_t first_index = chunk_index * kChunkTransactionCount;

@@ -10,6 +10,15 @@ namespace blockrelay {
 /// Bit i selects transaction i of a chunk.
 using ChunkMask = std::bitset<kChunkTransactionCount>;
 
+/// Calls visit with the index of each set bit, in ascending order.
+template <typename Visitor>
+void visit_set_bits(const ChunkMask& mask, Visitor&& visit) {
+  for (std::size_t first_index = 0; first_index < mask.size(); first_index += 64) {
+    std::uint64_t word = ((mask >> first_index) & ChunkMask(UINT64_MAX)).to_ullong();
+    for (; word != 0; word &= word - 1) visit(first_index + std::countr_zero(word));
+  }
+}
+
 /// Returns the mask of every transaction of a chunk.
 ChunkMask get_full_chunk_mask(std::size_t transaction_count, std::size_t chunk_index);
 
@@ -22,6 +31,10 @@ struct ChunkContents {
   std::span<const Hash> ids;
   /// The supplier has verified the whole chunk. Otherwise the entries may include false matches.
   bool is_verified = false;
+
+  /// Returns the mask of the entries that are not absent.
+  ChunkMask get_mask() const;
+  std::size_t get_byte_count() const;
 };
 
 /// Precondition: the block has a chunk with chunk_index.

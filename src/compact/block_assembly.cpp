@@ -1,0 +1,264 @@
+#include "compact/block_assembly.h"
+
+#include "compact/symbol_queue.h"
+
+namespace blockrelay {
+namespace {
+
+/// Queues input on the event loop and passes it to a Reconstructor, one job at a time. Input that
+/// arrives during a job forms the next one, so the batches grow with the load.
+class JobAssembly final : public BlockAssembly {
+ public:
+  JobAssembly(const SignedHeader& signed_header, AssemblyContext context);
+  ~JobAssembly() override;
+
+  void start_stream(TimePoint, const StreamLayout& layout) override {
+    symbols_.start_stream(layout);
+  }
+  void add_symbol(TimePoint now, StreamObject object, std::size_t symbol_index,
+                  const SharedBytes& symbol) override;
+  SymbolDemand get_symbol_demand() const override;
+
+  const SignedHeader& get_header() const override { return worker_->signed_header; }
+  const AssemblyStatistics& get_statistics() const override { return statistics_; }
+  bool has_known_transactions() const override;
+  std::span<const Hash> get_chunk_roots() const override { return chunk_roots_; }
+  ChunkStatus get_chunk_status(std::size_t chunk_index) const override {
+    return statuses_[chunk_index];
+  }
+  ChunkContents get_chunk_contents(std::size_t chunk_index) const override {
+    return snapshots_[chunk_index].get_contents();
+  }
+
+  void add_chunk_roots(TimePoint now, std::vector<Hash> chunk_roots) override;
+  void add_short_ids(TimePoint now, std::size_t chunk_index,
+                     std::vector<std::uint64_t> short_ids) override;
+  void add_transactions(TimePoint now, std::size_t chunk_index, SourceId source_id,
+                        ChunkContents contents) override;
+
+ private:
+  struct Worker {
+    const SignedHeader signed_header;
+    /// Constructed by the first job, and accessed only by jobs.
+    std::optional<Reconstructor> reconstructor;
+  };
+
+  /// These update a ChunkStatus for input that no job has processed yet.
+  void anticipate_input(const FetchedShortIds& reply);
+  void anticipate_input(const FetchedTransactions& reply);
+  void start_step_if_needed();
+  Job classify_step() const;
+  void finish_step(TimePoint now, StepResult result);
+  void record_phase_time(TimePoint now);
+  void record_result(TimePoint now, const StepResult& result);
+
+  AssemblyContext context_;
+  std::shared_ptr<Worker> worker_;
+  /// Tells a job's completion whether this object still exists.
+  std::shared_ptr<JobAssembly*> self_ = std::make_shared<JobAssembly*>(this);
+  SymbolQueue symbols_;
+  StepInput input_;
+  std::vector<Hash> chunk_roots_;
+  std::vector<ChunkSnapshot> snapshots_;
+  std::vector<ChunkStatus> statuses_;
+  AssemblyStatistics statistics_;
+  TransactionTotal matched_;
+  bool is_step_running_ = false;
+  bool is_finished_ = false;
+};
+
+JobAssembly::JobAssembly(const SignedHeader& signed_header, AssemblyContext context)
+    : context_(std::move(context)),
+      worker_(new Worker{signed_header}),
+      symbols_(signed_header.header),
+      snapshots_(get_chunk_count(signed_header.header.transaction_count)) {
+  const Header& header = signed_header.header;
+  for (std::size_t index = 0; index < snapshots_.size(); ++index) {
+    statuses_.push_back({.missing = get_full_chunk_mask(header.transaction_count, index)});
+  }
+  if (snapshots_.size() == 1) input_.chunk_roots = chunk_roots_ = {header.transaction_root};
+  if (snapshots_.empty()) start_step_if_needed();
+}
+
+JobAssembly::~JobAssembly() {
+  *self_ = nullptr;
+  auto memory =
+      std::tuple(std::move(worker_), std::move(symbols_), std::move(input_), std::move(snapshots_));
+  auto owner = std::make_shared<std::optional<decltype(memory)>>(std::move(memory));
+  context_.job_runner->submit_job({.kind = JobKind::kVerifyChunks,
+                                   .run = [owner] { owner->reset(); },
+                                   .complete = [](TimePoint) {}});
+}
+
+void JobAssembly::add_symbol(TimePoint now, StreamObject object, std::size_t symbol_index,
+                             const SharedBytes& symbol) {
+  if (is_finished_) return;
+  if (!statistics_.first_symbol_time) statistics_.first_symbol_time = now;
+  symbols_.add_symbol(object, {symbol_index, symbol});
+  record_phase_time(now);
+  start_step_if_needed();
+}
+
+SymbolDemand JobAssembly::get_symbol_demand() const {
+  SymbolDemand demand = symbols_.get_demand();
+  if (is_finished_) {
+    demand.phase =
+        statistics_.verified_time ? SymbolDemand::Phase::kDecoding : SymbolDemand::Phase::kFailed;
+  }
+  return demand;
+}
+
+bool JobAssembly::has_known_transactions() const {
+  return std::ranges::any_of(context_.get_known_transactions(),
+                             [](const PoolSegment& segment) { return !segment.ids.empty(); });
+}
+
+void JobAssembly::add_chunk_roots(TimePoint, std::vector<Hash> chunk_roots) {
+  if (!chunk_roots_.empty()) return;
+  input_.chunk_roots = chunk_roots_ = std::move(chunk_roots);
+  start_step_if_needed();
+}
+
+void JobAssembly::add_short_ids(TimePoint, std::size_t chunk_index,
+                                std::vector<std::uint64_t> short_ids) {
+  const ChunkStatus& status = statuses_[chunk_index];
+  if (status.has_short_ids || status.missing.none()) return;
+  input_.short_ids.push_back({chunk_index, std::move(short_ids)});
+  anticipate_input(input_.short_ids.back());
+  start_step_if_needed();
+}
+
+void JobAssembly::add_transactions(TimePoint, std::size_t chunk_index, SourceId source_id,
+                                   ChunkContents contents) {
+  if ((statuses_[chunk_index].missing & contents.get_mask()).none()) return;
+  input_.transactions.push_back({chunk_index, source_id, std::move(contents)});
+  anticipate_input(input_.transactions.back());
+  start_step_if_needed();
+}
+
+void JobAssembly::anticipate_input(const FetchedShortIds& reply) {
+  statuses_[reply.chunk_index].has_short_ids = true;
+  statuses_[reply.chunk_index].missing.reset();
+}
+
+void JobAssembly::anticipate_input(const FetchedTransactions& reply) {
+  statuses_[reply.chunk_index].missing &= ~reply.contents.get_mask();
+}
+
+void JobAssembly::start_step_if_needed() {
+  if (is_step_running_ || is_finished_) return;
+  const bool has_fetched_input =
+      !input_.short_ids.empty() || !input_.transactions.empty() || input_.chunk_roots.size() > 1;
+  if (!symbols_.fill_step_input(input_) && !has_fetched_input && !statuses_.empty()) return;
+  if (!input_.manifest_symbols.empty() || !input_.short_ids.empty()) {
+    input_.pool = std::make_shared<PoolSnapshot>(context_.get_known_transactions());
+  }
+
+  struct Step {
+    std::shared_ptr<Worker> worker;
+    StepInput input;
+    StepResult result;
+  };
+  Job job = classify_step();
+  const auto step = std::make_shared<Step>(Step{worker_, std::exchange(input_, {})});
+  job.run = [step] {
+    // If this is the last reference, the memory is freed here and not on the event loop.
+    const std::shared_ptr<Worker> worker = std::move(step->worker);
+    if (!worker->reconstructor) worker->reconstructor.emplace(worker->signed_header);
+    step->result = worker->reconstructor->run_step(std::move(step->input));
+  };
+  job.complete = [step, self = self_](TimePoint now) {
+    if (*self) (*self)->finish_step(now, std::move(step->result));
+  };
+  is_step_running_ = true;
+  context_.job_runner->submit_job(std::move(job));
+}
+
+Job JobAssembly::classify_step() const {
+  const std::size_t list_bytes = get_header().header.get_list_bytes();
+  if (!input_.manifest_symbols.empty()) return {JobKind::kMatchPool, list_bytes};
+  if (input_.decodes_body) {
+    if (!symbols_.is_decoder_prepared()) return {JobKind::kPrepareDecoder, list_bytes};
+    if (symbols_.get_demand().phase == SymbolDemand::Phase::kDecoding) {
+      return {JobKind::kRecoverBlock, list_bytes};
+    }
+    return {JobKind::kPrepareDecoder, input_.body_symbols.size() * kSymbolBytes};
+  }
+  if (!input_.short_ids.empty()) {
+    return {JobKind::kMatchPool, list_bytes * input_.short_ids.size() / statuses_.size()};
+  }
+  Job job{JobKind::kVerifyChunks};
+  for (const FetchedTransactions& reply : input_.transactions) {
+    job.byte_count += reply.contents.get_byte_count();
+  }
+  return job;
+}
+
+void JobAssembly::finish_step(TimePoint now, StepResult result) {
+  is_step_running_ = false;
+  is_finished_ = result.block || !result.invalid_reason.empty();
+  symbols_.handle_step_result(result.stream);
+  record_result(now, result);
+  if (!is_finished_) record_phase_time(now);
+  if (chunk_roots_.empty()) chunk_roots_ = std::move(result.changes.chunk_roots);
+
+  AssemblyUpdate update{.faulty_sources = std::move(result.changes.evidence.faulty_sources),
+                        .block = std::move(result.block),
+                        .invalid_reason = std::move(result.invalid_reason)};
+  for (auto& [chunk_index, snapshot] : result.changes.chunks) {
+    statuses_[chunk_index] = snapshot.status;
+    snapshots_[chunk_index] = std::move(snapshot);
+    update.changed_chunks.push_back(chunk_index);
+  }
+  for (const FetchedShortIds& reply : input_.short_ids) anticipate_input(reply);
+  for (const FetchedTransactions& reply : input_.transactions) anticipate_input(reply);
+  start_step_if_needed();
+
+  const AssemblyListener listener = context_.listener;  // The call may destroy this object.
+  listener(now, update);
+}
+
+void JobAssembly::record_phase_time(TimePoint now) {
+  const SymbolDemand::Phase phase = symbols_.get_demand().phase;
+  if (phase == SymbolDemand::Phase::kAwaitingManifest) statistics_.manifest_time.reset();
+  if (phase == SymbolDemand::Phase::kAwaitingBody) statistics_.last_symbol_time.reset();
+  if (phase == SymbolDemand::Phase::kMatching && !statistics_.manifest_time) {
+    statistics_.manifest_time = now;
+  }
+  if (phase == SymbolDemand::Phase::kDecoding && !statistics_.last_symbol_time) {
+    statistics_.last_symbol_time = now;
+  }
+}
+
+void JobAssembly::record_result(TimePoint now, const StepResult& result) {
+  const DraftChanges& changes = result.changes;
+  const StreamProgress& stream = result.stream;
+  matched_.count += changes.matched.count;
+  matched_.bytes += changes.matched.bytes;
+  statistics_.fetched_transaction_count += changes.fetched.count;
+  statistics_.fetched_bytes += changes.fetched.bytes;
+  statistics_.false_match_count += changes.evidence.false_match_count;
+  statistics_.used_symbol_count = stream.used_manifest_symbol_count + stream.used_body_symbol_count;
+  if (stream.object == StreamObject::kBody && !statistics_.matched_time) {
+    statistics_.matched_time = now;
+  }
+  if (stream.used_body_symbol_count > 0 && !statistics_.decoded_time) {
+    statistics_.decoded_time = now;
+  }
+  if (result.block) statistics_.verified_time = now;
+  if (statistics_.matched_time || result.block) {
+    const Header& header = get_header().header;
+    statistics_.missing_transaction_count = header.transaction_count - matched_.count;
+    statistics_.missing_bytes =
+        header.transaction_bytes - std::min(header.transaction_bytes, matched_.bytes);
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<BlockAssembly> create_block_assembly(const SignedHeader& header,
+                                                     AssemblyContext context) {
+  return std::make_unique<JobAssembly>(header, std::move(context));
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,190 @@
+#include "compact/block_draft.h"
+
+#include "base/parallel.h"
+#include "block/merkle.h"
+
+namespace blockrelay {
+namespace {
+
+/// Fills the 16 lanes of the widest hash kernel at every level of the trees.
+constexpr std::size_t kChunksPerHashTask = 16;
+
+void count_transactions(const ChunkDraft& chunk, const ChunkMask& mask, TransactionTotal& total) {
+  total.count += mask.count();
+  visit_set_bits(mask,
+                 [&](std::size_t index) { total.bytes += chunk.get_transaction(index).size(); });
+}
+
+}  // namespace
+
+BlockDraft::BlockDraft(const SignedHeader& signed_header) : signed_header_(signed_header) {
+  const std::size_t transaction_count = signed_header.header.transaction_count;
+  const std::size_t chunk_count = get_chunk_count(transaction_count);
+  const auto slot_buffer = std::make_shared<PageBuffer>(chunk_count * sizeof(ChunkSlots));
+  chunks_.reserve(chunk_count);
+  for (ChunkSlots& slots : slot_buffer->get_span<ChunkSlots>()) {
+    chunks_.emplace_back(std::shared_ptr<ChunkSlots>(slot_buffer, &slots),
+                         get_chunk_transaction_count(transaction_count, chunks_.size()));
+  }
+  is_chunk_changed_.resize(chunk_count);
+}
+
+std::vector<std::uint32_t> BlockDraft::list_missing_transactions() const {
+  std::vector<std::uint32_t> indexes;
+  for (std::size_t chunk_index = 0; chunk_index < chunks_.size(); ++chunk_index) {
+    visit_set_bits(chunks_[chunk_index].get_missing_mask(), [&](std::size_t index) {
+      indexes.push_back(chunk_index * kChunkTransactionCount + index);
+    });
+  }
+  return indexes;
+}
+
+void BlockDraft::add_manifest(Manifest manifest, const std::shared_ptr<const PoolSnapshot>& pool) {
+  const auto matches = match_pool(*pool, manifest.format, manifest.short_ids, manifest.lengths);
+  for (std::size_t index = 0; index < chunks_.size(); ++index) {
+    add_matches(index, pool, std::span(matches).subspan(index * kChunkTransactionCount));
+  }
+  changes_.chunk_roots = chunk_roots_ = manifest.chunk_roots;
+  manifest_ = std::move(manifest);
+}
+
+void BlockDraft::add_short_ids(std::span<const FetchedShortIds> replies,
+                               const std::shared_ptr<const PoolSnapshot>& pool) {
+  std::vector<std::uint64_t> short_ids;
+  for (const FetchedShortIds& reply : replies) {
+    short_ids.insert(short_ids.end(), reply.short_ids.begin(), reply.short_ids.end());
+  }
+  const auto matches = match_pool(*pool, {signed_header_.block_id}, short_ids);
+  std::span remaining_matches(matches);
+  for (const FetchedShortIds& reply : replies) {
+    add_matches(reply.chunk_index, pool, remaining_matches);
+    remaining_matches = remaining_matches.subspan(reply.short_ids.size());
+  }
+}
+
+void BlockDraft::add_reply(const FetchedTransactions& reply) {
+  is_chunk_changed_[reply.chunk_index] = true;
+  if (exceeds_memory_limit(reply)) {
+    overflowed_chunks_.push_back(reply.chunk_index);
+    return;
+  }
+  const auto matches_manifest = [&](std::size_t index, ByteSpan transaction, const Hash& id) {
+    index += reply.chunk_index * kChunkTransactionCount;
+    return manifest_ && manifest_->lengths[index] == transaction.size() &&
+           manifest_->short_ids[index] == compute_short_ids(manifest_->format, {&id, 1})[0];
+  };
+  ChunkDraft& chunk = chunks_[reply.chunk_index];
+  count_transactions(chunk, chunk.add_reply(reply.source_id, reply.contents, matches_manifest),
+                     changes_.fetched);
+}
+
+bool BlockDraft::add_decoded_transactions(const std::shared_ptr<const BlockBody>& body) {
+  return hash_chunks(select_unverified_chunks(/*is_complete=*/false), [&](std::size_t chunk_index) {
+    ChunkDraft& chunk = chunks_[chunk_index];
+    ChunkContents contents{body, std::vector<ByteSpan>(chunk.get_transaction_count())};
+    visit_set_bits(chunk.get_missing_mask(), [&](std::size_t index) {
+      contents.transactions[index] =
+          body->get_transaction(chunk_index * kChunkTransactionCount + index);
+    });
+    chunk.add_decoded(contents);
+  });
+}
+
+void BlockDraft::precompute_trees() {
+  hash_chunks(select_unverified_chunks(/*is_complete=*/false), nullptr);
+}
+
+bool BlockDraft::verify_complete_chunks() {
+  bool has_kept_all =
+      chunk_roots_.empty() || hash_chunks(select_unverified_chunks(/*is_complete=*/true), nullptr);
+  for (const std::size_t chunk_index : std::exchange(overflowed_chunks_, {})) {
+    if (chunks_[chunk_index].is_verified()) continue;
+    chunks_[chunk_index].require_single_source();
+    has_kept_all = false;
+  }
+  return has_kept_all;
+}
+
+void BlockDraft::remove_transaction(std::size_t transaction_index) {
+  const std::size_t chunk_index = transaction_index / kChunkTransactionCount;
+  chunks_[chunk_index].remove_transactions(
+      ChunkMask().set(transaction_index % kChunkTransactionCount));
+  is_chunk_changed_[chunk_index] = true;
+}
+
+DraftChanges BlockDraft::take_changes() {
+  for (std::size_t index = 0; index < chunks_.size(); ++index) {
+    if (is_chunk_changed_[index])
+      changes_.chunks.emplace_back(index, chunks_[index].get_snapshot());
+  }
+  is_chunk_changed_.assign(chunks_.size(), false);
+  return std::exchange(changes_, {});
+}
+
+void BlockDraft::add_matches(std::size_t chunk_index,
+                             const std::shared_ptr<const PoolSnapshot>& pool,
+                             std::span<const PoolMatch> matches) {
+  ChunkDraft& chunk = chunks_[chunk_index];
+  count_transactions(chunk, chunk.add_matches(pool, matches.first(chunk.get_transaction_count())),
+                     changes_.matched);
+  is_chunk_changed_[chunk_index] = true;
+}
+
+/// Unverifiable replies may occupy twice the block's size. A reply that completes its chunk is
+/// exempt because this job verifies it, so faulty peers cannot exclude correct data.
+bool BlockDraft::exceeds_memory_limit(const FetchedTransactions& reply) const {
+  const ChunkMask missing = chunks_[reply.chunk_index].get_missing_mask();
+  if (reply.contents.is_verified && !chunk_roots_.empty() &&
+      (missing & ~reply.contents.get_mask()).none()) {
+    return false;
+  }
+  std::size_t total_bytes = reply.contents.get_byte_count();
+  for (const ChunkDraft& chunk : chunks_) total_bytes += chunk.get_present_bytes();
+  return total_bytes > 2 * signed_header_.header.transaction_bytes;
+}
+
+std::vector<std::size_t> BlockDraft::select_unverified_chunks(bool is_complete) const {
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < chunks_.size(); ++index) {
+    const ChunkDraft& chunk = chunks_[index];
+    if (!chunk.is_verified() && chunk.get_missing_mask().none() == is_complete) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+bool BlockDraft::hash_chunks(std::span<const std::size_t> chunk_indexes,
+                             const std::function<void(std::size_t chunk_index)>& fill_chunk) {
+  if (chunk_indexes.empty()) return true;
+  std::vector<ChunkEvidence> evidence(divide_rounding_up(chunk_indexes.size(), kChunksPerHashTask));
+  const std::size_t list_bytes =
+      signed_header_.header.get_list_bytes() * chunk_indexes.size() / chunks_.size();
+  run_in_parallel(evidence.size(), list_bytes, [&](std::size_t task_index) {
+    auto indexes = chunk_indexes.subspan(task_index * kChunksPerHashTask);
+    indexes = indexes.first(std::min(indexes.size(), kChunksPerHashTask));
+    std::vector<ChunkTree*> trees;
+    for (const std::size_t index : indexes) {
+      if (fill_chunk) fill_chunk(index);
+      trees.push_back(&chunks_[index].get_tree());
+    }
+    update_chunk_trees(trees);
+    for (const std::size_t index : indexes) {
+      if (chunks_[index].get_missing_mask().any()) continue;
+      chunks_[index].verify_root(chunk_roots_[index], evidence[task_index]);
+    }
+  });
+
+  for (const ChunkEvidence& task_evidence : evidence) {
+    changes_.evidence.false_match_count += task_evidence.false_match_count;
+    std::vector<SourceId>& sources = changes_.evidence.faulty_sources;
+    for (const SourceId source_id : task_evidence.faulty_sources) {
+      if (std::ranges::find(sources, source_id) == sources.end()) sources.push_back(source_id);
+    }
+  }
+  for (const std::size_t index : chunk_indexes) is_chunk_changed_[index] = true;
+  return std::ranges::all_of(chunk_indexes,
+                             [&](std::size_t index) { return chunks_[index].is_verified(); });
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,87 @@
+// All chunks of a block under reconstruction.
+#pragma once
+
+#include "compact/chunk_draft.h"
+#include "compact/manifest.h"
+
+namespace blockrelay {
+
+struct FetchedShortIds {
+  std::size_t chunk_index;
+  std::vector<std::uint64_t> short_ids;
+};
+
+struct FetchedTransactions {
+  std::size_t chunk_index;
+  SourceId source_id;
+  ChunkContents contents;
+};
+
+struct TransactionTotal {
+  std::size_t count = 0;
+  std::size_t bytes = 0;
+};
+
+/// What has happened since the last take_changes.
+struct DraftChanges {
+  std::vector<std::pair<std::uint32_t, ChunkSnapshot>> chunks;
+  /// Set if a manifest has supplied them.
+  std::vector<Hash> chunk_roots;
+  ChunkEvidence evidence;
+  TransactionTotal matched, fetched;
+};
+
+/// Collects transactions and verifies the chunks that they complete. Within one job, every addition
+/// must precede every function that can remove published transactions (see ChunkDraft).
+/// Thread safety: one job at a time.
+class BlockDraft {
+ public:
+  explicit BlockDraft(const SignedHeader& signed_header);
+
+  const SignedHeader& get_header() const { return signed_header_; }
+  std::span<const ChunkDraft> get_chunks() const { return chunks_; }
+  const std::vector<Hash>& get_chunk_roots() const { return chunk_roots_; }
+  /// Null until add_manifest.
+  const Manifest* get_manifest() const { return manifest_ ? &*manifest_ : nullptr; }
+  /// Returns the block indexes of the missing transactions, in ascending order.
+  std::vector<std::uint32_t> list_missing_transactions() const;
+
+  /// Precondition: verify_chunk_roots has accepted chunk_roots.
+  void add_chunk_roots(std::vector<Hash> chunk_roots) { chunk_roots_ = std::move(chunk_roots); }
+  void add_manifest(Manifest manifest, const std::shared_ptr<const PoolSnapshot>& pool);
+  void add_short_ids(std::span<const FetchedShortIds> replies,
+                     const std::shared_ptr<const PoolSnapshot>& pool);
+  void add_reply(const FetchedTransactions& reply);
+  /// Adds every missing transaction from body, and keeps those whose chunk then matches its root.
+  /// Returns whether all were kept.
+  bool add_decoded_transactions(const std::shared_ptr<const BlockBody>& body);
+
+  /// Hashes the subtrees that are already complete, which shortens the later verification.
+  void precompute_trees();
+  /// Verifies or empties each complete chunk. Returns false if any chunk was emptied.
+  bool verify_complete_chunks();
+  void remove_transaction(std::size_t transaction_index);
+
+  DraftChanges take_changes();
+
+ private:
+  void add_matches(std::size_t chunk_index, const std::shared_ptr<const PoolSnapshot>& pool,
+                   std::span<const PoolMatch> matches);
+  bool exceeds_memory_limit(const FetchedTransactions& reply) const;
+  std::vector<std::size_t> select_unverified_chunks(bool is_complete) const;
+  /// In parallel: calls fill_chunk if it is set, updates the trees and verifies complete chunks.
+  /// Returns whether all of chunk_indexes are verified.
+  bool hash_chunks(std::span<const std::size_t> chunk_indexes,
+                   const std::function<void(std::size_t chunk_index)>& fill_chunk);
+
+  SignedHeader signed_header_;
+  std::vector<ChunkDraft> chunks_;
+  std::vector<Hash> chunk_roots_;
+  std::optional<Manifest> manifest_;
+  std::vector<bool> is_chunk_changed_;
+  /// Chunks for which a reply was refused by exceeds_memory_limit.
+  std::vector<std::size_t> overflowed_chunks_;
+  DraftChanges changes_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,37 @@
+// The copying of a draft's scattered transactions into one transaction list.
+#pragma once
+
+#include "compact/block_draft.h"
+
+namespace blockrelay {
+
+/// Owns the future Block. Each transaction is copied once, however often gather_transactions runs.
+class BlockGatherer {
+ public:
+  /// Lays out the list for transactions of the given lengths. draft must outlive this object.
+  BlockGatherer(const BlockDraft& draft, std::span<const std::uint32_t> lengths);
+
+  /// Writes every length prefix, and the bytes and ID of every present transaction. Returns false
+  /// if a transaction's length contradicts the layout.
+  [[nodiscard]] bool gather_transactions();
+  /// Must be called between a removal from the draft and the next addition.
+  void invalidate_removed_transactions();
+
+  std::shared_ptr<const BlockBody> get_body() const { return {block_, &block_->body}; }
+  MutableByteSpan get_list() { return block_->body.buffer.get_span(); }
+
+  /// Returns null if the layout is wrong. Precondition: every chunk is verified.
+  BlockPtr finish_block();
+
+ private:
+  bool gather_chunk(std::size_t chunk_index);
+
+  const BlockDraft& draft_;
+  std::shared_ptr<Block> block_;
+  std::vector<ChunkMask> gathered_masks_;
+};
+
+/// Precondition: every chunk is verified, and the byte total matches the header.
+BlockPtr gather_verified_block(const BlockDraft& draft);
+
+}  // namespace blockrelay

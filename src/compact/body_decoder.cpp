@@ -1,0 +1,84 @@
+#include "compact/body_decoder.h"
+
+#include "compact/false_match.h"
+
+namespace blockrelay {
+namespace {
+
+/// Stripes advance unevenly, so received indexes reach up to this multiple of the required count.
+constexpr std::size_t kSymbolIndexSpread = 2;
+/// Bounds the computation that a faulty producer can cause.
+constexpr std::size_t kMaxRecoveryCount = 3;
+
+}  // namespace
+
+BodyDecoder::BodyDecoder(BlockDraft& draft, CodeKind code)
+    : draft_(draft), code_(code), gatherer_(draft, draft.get_manifest()->lengths) {}
+
+void BodyDecoder::update_erasures() {
+  gatherer_.invalidate_removed_transactions();
+  if (has_failed_) return;
+  std::vector<std::uint32_t> missing_indexes = draft_.list_missing_transactions();
+  if (missing_indexes == erased_indexes_) return;
+  decoder_.reset();
+  erased_indexes_ = std::move(missing_indexes);
+  erased_ranges_.clear();
+  const auto body = gatherer_.get_body();
+  for (const std::uint32_t index : erased_indexes_) {
+    erased_ranges_.push_back({body->offsets[index] + kLengthPrefixBytes, body->offsets[index + 1]});
+  }
+  required_count_ = count_required_symbols(code_, body->get_list().size(), erased_ranges_);
+}
+
+void BodyDecoder::add_symbols(std::vector<IndexedSymbol> symbols) {
+  std::ranges::move(symbols, std::back_inserter(symbols_));
+}
+
+void BodyDecoder::decode_symbols() {
+  if (has_failed_ || erased_indexes_.empty()) return;
+  if (!decoder_ && !prepare_decoder()) {
+    has_failed_ = true;
+    return;
+  }
+  // The lowest indexes are the most likely to be prepared.
+  std::ranges::sort(std::span(symbols_).subspan(added_symbol_count_), {}, &IndexedSymbol::index);
+  while (added_symbol_count_ < symbols_.size() && !decoder_->can_recover()) {
+    const auto& [index, symbol] = symbols_[added_symbol_count_++];
+    decoder_->add_symbol(index, symbol.bytes);
+  }
+  if (decoder_->can_recover()) {
+    recover_transactions();
+  } else {
+    required_count_ = std::max(decoder_->get_required_count(), symbols_.size() + 1);
+  }
+}
+
+bool BodyDecoder::prepare_decoder() {
+  if (!gatherer_.gather_transactions()) return false;
+  const MutableByteSpan list = gatherer_.get_list();
+  decoder_ = create_decoder(code_, list, erased_ranges_);
+  added_symbol_count_ = 0;
+  if (symbols_.size() < required_count_) {
+    decoder_->prepare_symbols(
+        std::min(kSymbolIndexSpread * required_count_, get_max_symbol_count(code_, list.size())));
+    draft_.precompute_trees();
+  }
+  return true;
+}
+
+void BodyDecoder::recover_transactions() {
+  decoder_->recover_object();
+  used_symbol_count_ = added_symbol_count_;
+  if (draft_.add_decoded_transactions(gatherer_.get_body())) return;
+
+  std::vector<std::uint32_t> candidates;
+  if (++recovery_count_ < kMaxRecoveryCount) {
+    candidates = find_false_match_candidates(draft_, *gatherer_.get_body(), erased_indexes_);
+  }
+  for (const std::uint32_t index : candidates) draft_.remove_transaction(index);
+  has_failed_ = candidates.empty();
+  decoder_.reset();
+  update_erasures();
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,55 @@
+// The recovery of a draft's missing transactions from body symbols.
+#pragma once
+
+#include "compact/block_gatherer.h"
+
+namespace blockrelay {
+
+struct IndexedSymbol {
+  std::size_t index;
+  SharedBytes symbol;
+};
+
+/// Retains the symbols, because a Decoder serves only one set of erasures and must be replaced
+/// whenever the draft changes. Thread safety: one job at a time.
+class BodyDecoder {
+ public:
+  /// draft has a manifest, and must outlive this object.
+  BodyDecoder(BlockDraft& draft, CodeKind code);
+
+  /// Must follow every change that others make to the draft.
+  void update_erasures();
+  void add_symbols(std::vector<IndexedSymbol> symbols);
+  /// Does all work that the symbols allow: prepares a decoder and, if they suffice, adds the
+  /// missing transactions to the draft. After a false match it removes the candidates instead, and
+  /// the next call decodes again.
+  void decode_symbols();
+
+  std::size_t get_required_count() const { return required_count_; }
+  std::size_t get_used_symbol_count() const { return used_symbol_count_; }
+  bool is_prepared() const { return decoder_ != nullptr; }
+  /// The manifest or the symbols contradict the header, or a false match was not located.
+  bool has_failed() const { return has_failed_; }
+  /// See BlockGatherer::finish_block.
+  BlockPtr finish_block() { return gatherer_.finish_block(); }
+
+ private:
+  bool prepare_decoder();
+  void recover_transactions();
+
+  BlockDraft& draft_;
+  CodeKind code_;
+  BlockGatherer gatherer_;
+  std::vector<std::uint32_t> erased_indexes_;
+  std::vector<ByteRange> erased_ranges_;
+  std::vector<IndexedSymbol> symbols_;
+  std::unique_ptr<Decoder> decoder_;
+  /// The length of the prefix of symbols_ that decoder_ has.
+  std::size_t added_symbol_count_ = 0;
+  std::size_t required_count_ = 0;
+  std::size_t used_symbol_count_ = 0;
+  std::size_t recovery_count_ = 0;
+  bool has_failed_ = false;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,103 @@
+// One chunk under reconstruction: its transactions, their origins and its verification.
+#pragma once
+
+#include "compact/block_assembly.h"
+#include "compact/chunk_tree.h"
+#include "compact/pool_matcher.h"
+
+namespace blockrelay {
+
+/// The fixed-size part of a ChunkDraft. Zero bytes are its initial state.
+struct ChunkSlots {
+  ChunkTree tree;
+  std::array<ByteSpan, kChunkTransactionCount> transactions;
+};
+
+/// The state of a ChunkDraft after a job, which the event loop reads during the next job.
+struct ChunkSnapshot {
+  ChunkStatus status;
+  std::shared_ptr<const void> owner;
+  /// Only the entries outside status.missing may be accessed.
+  std::span<const ByteSpan> transactions;
+  std::span<const Hash> ids;
+
+  ChunkContents get_contents() const;
+};
+
+/// What the verification of chunks has proved.
+struct ChunkEvidence {
+  std::vector<SourceId> faulty_sources;
+  std::size_t false_match_count = 0;
+};
+
+/// References transactions where they are: in the pool, in a reply or in the decoded list.
+/// A snapshot reads the slots concurrently, so a job must not add to a chunk after removing from
+/// it.
+class ChunkDraft {
+ public:
+  ChunkDraft(std::shared_ptr<ChunkSlots> slots, std::size_t transaction_count);
+
+  std::size_t get_transaction_count() const { return transaction_count_; }
+  const ChunkMask& get_present_mask() const { return present_; }
+  ChunkMask get_missing_mask() const { return full_mask_ & ~present_; }
+  /// Returns the transactions that are present because of a short ID, here or at a peer.
+  const ChunkMask& get_matched_mask() const { return matched_; }
+  ByteSpan get_transaction(std::size_t index) const { return slots_->transactions[index]; }
+  const Hash& get_id(std::size_t index) const { return slots_->tree.get_leaves()[index]; }
+  std::size_t get_present_bytes() const { return present_bytes_; }
+  bool is_verified() const { return is_verified_; }
+  ChunkSnapshot get_snapshot() const;
+
+  // The add functions skip present transactions, and return the mask of the others.
+  /// matches has one entry for each transaction.
+  ChunkMask add_matches(const std::shared_ptr<const PoolSnapshot>& pool,
+                        std::span<const PoolMatch> matches);
+  /// is_plausible filters the transactions of unverified contents.
+  using TransactionFilter = std::function<bool(std::size_t index, ByteSpan, const Hash& id)>;
+  ChunkMask add_reply(SourceId source_id, const ChunkContents& contents,
+                      const TransactionFilter& is_plausible);
+  ChunkMask add_decoded(const ChunkContents& contents);
+
+  /// Returns the tree for update_chunk_trees.
+  ChunkTree& get_tree();
+  /// On failure, removes the decoded transactions if there are any, and otherwise all of them.
+  /// Precondition: no transaction is missing, and the tree is up to date.
+  void verify_root(const Hash& expected_root, ChunkEvidence& evidence);
+
+  /// Remembers the removed IDs, so that verify_root can identify the wrong ones later.
+  void remove_transactions(ChunkMask mask);
+  /// Removes everything, and accepts only whole chunks from now on, so that a further failure
+  /// identifies its source.
+  void require_single_source();
+
+ private:
+  struct Reply {
+    SourceId source_id;
+    ChunkMask mask;
+  };
+  struct RemovedTransaction {
+    /// Absent for a match.
+    std::optional<SourceId> source_id;
+    std::size_t index;
+    Hash id;
+  };
+
+  ChunkMask add_contents(const ChunkContents& contents, const TransactionFilter& is_accepted);
+  void set_slot(std::size_t index, ByteSpan transaction, const Hash& id);
+  void retain_memory(std::shared_ptr<const void> owner);
+
+  std::shared_ptr<ChunkSlots> slots_;
+  /// An immutable list of the owners of slots_ and of every referenced transaction.
+  std::shared_ptr<const void> owners_;
+  std::size_t transaction_count_;
+  std::size_t present_bytes_ = 0;
+  ChunkMask full_mask_, present_, matched_, decoded_;
+  /// The replies that were declared as verified.
+  std::vector<Reply> replies_;
+  std::vector<RemovedTransaction> removed_transactions_;
+  bool is_verified_ = false;
+  bool has_short_ids_ = false;
+  bool needs_single_source_ = false;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,16 @@
+// The location of a false pool match from the errors that it causes, without a round trip.
+#pragma once
+
+#include "compact/block_draft.h"
+
+namespace blockrelay {
+
+/// The columns of the code are independent, so a wrong known transaction corrupts decoded bytes in
+/// exactly the columns that it occupies. The manifest's short IDs show which decoded transactions
+/// are corrupt, and thereby those columns. Returns the block indexes of the unverified matches that
+/// occupy them most exactly, or nothing if the errors do not resemble a single false match.
+/// body is the decoder's output, and decoded_indexes are the transactions that it wrote.
+std::vector<std::uint32_t> find_false_match_candidates(
+    const BlockDraft& draft, const BlockBody& body, std::span<const std::uint32_t> decoded_indexes);
+
+}  // namespace blockrelay

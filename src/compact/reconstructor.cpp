@@ -1,0 +1,85 @@
+#include "compact/reconstructor.h"
+
+#include <fmt/core.h>
+
+#include "block/merkle.h"
+
+namespace blockrelay {
+
+StepResult Reconstructor::run_step(StepInput input) {
+  if (!input.chunk_roots.empty()) draft_.add_chunk_roots(std::move(input.chunk_roots));
+  for (const FetchedTransactions& reply : input.transactions) draft_.add_reply(reply);
+  if (!input.manifest_symbols.empty()) decode_manifest(input);
+  if (!input.short_ids.empty()) draft_.add_short_ids(input.short_ids, input.pool);
+  // The event loop may still be reading an emptied chunk, so only the next step can refill it.
+  const bool has_kept_all = draft_.verify_complete_chunks();
+  if (body_decoder_) decode_body(std::move(input.body_symbols), input.decodes_body && has_kept_all);
+
+  StepResult result{.changes = draft_.take_changes(), .stream = stream_};
+  check_completion(result);
+  return result;
+}
+
+void Reconstructor::decode_manifest(const StepInput& input) {
+  const StreamLayout& layout = input.layout;
+  if (!manifest_decoder_) {
+    manifest_bytes_.resize(layout.manifest_bytes);
+    const ByteRange whole_object{0, layout.manifest_bytes};
+    manifest_decoder_ = create_decoder(layout.code, manifest_bytes_, {&whole_object, 1});
+  }
+  for (const auto& [index, symbol] : input.manifest_symbols) {
+    if (manifest_decoder_->can_recover()) break;
+    manifest_decoder_->add_symbol(index, symbol.bytes);
+  }
+  stream_.required_count = manifest_decoder_->get_required_count();
+  if (!manifest_decoder_->can_recover()) return;
+
+  std::exchange(manifest_decoder_, nullptr)->recover_object();
+  stream_.used_manifest_symbol_count = stream_.required_count;
+  const Bytes bytes = std::exchange(manifest_bytes_, {});
+  try {
+    if (compute_sha256({bytes}) != layout.manifest_hash) {
+      throw InputError("the symbols contradict manifest_hash=" + to_hex(layout.manifest_hash));
+    }
+    draft_.add_manifest(parse_manifest(draft_.get_header(), bytes), input.pool);
+  } catch (const InputError&) {
+    stream_.has_failed = true;
+    return;
+  }
+  body_decoder_.emplace(draft_, layout.code);
+}
+
+void Reconstructor::decode_body(std::vector<IndexedSymbol> symbols, bool runs_decoder) {
+  body_decoder_->update_erasures();
+  body_decoder_->add_symbols(std::move(symbols));
+  if (runs_decoder) body_decoder_->decode_symbols();
+  stream_.object = StreamObject::kBody;
+  stream_.required_count = body_decoder_->get_required_count();
+  stream_.is_decoder_prepared = body_decoder_->is_prepared();
+  stream_.has_failed = body_decoder_->has_failed();
+  stream_.used_body_symbol_count = body_decoder_->get_used_symbol_count();
+}
+
+void Reconstructor::check_completion(StepResult& result) {
+  bool is_complete = true;
+  std::size_t verified_bytes = 0;
+  for (const ChunkDraft& chunk : draft_.get_chunks()) {
+    is_complete &= chunk.is_verified();
+    if (chunk.is_verified()) verified_bytes += chunk.get_present_bytes();
+  }
+  const Header& header = draft_.get_header().header;
+  if (verified_bytes > header.transaction_bytes ||
+      (is_complete && verified_bytes < header.transaction_bytes)) {
+    result.invalid_reason =
+        fmt::format("transaction_bytes={} contradicts the verified transactions of {} bytes",
+                    header.transaction_bytes, verified_bytes);
+  } else if (header.transaction_count == 0 && header.transaction_root != compute_merkle_root({})) {
+    result.invalid_reason = fmt::format("transaction_root={} contradicts transaction_count=0",
+                                        to_hex(header.transaction_root));
+  } else if (is_complete) {
+    if (body_decoder_) result.block = body_decoder_->finish_block();
+    if (!result.block) result.block = gather_verified_block(draft_);
+  }
+}
+
+}  // namespace blockrelay

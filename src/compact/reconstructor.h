@@ -1,0 +1,61 @@
+// The computation of a BlockAssembly, as a sequence of steps that each run in one job.
+#pragma once
+
+#include "compact/body_decoder.h"
+
+namespace blockrelay {
+
+/// What has arrived since the previous step.
+struct StepInput {
+  /// Set if there are symbols.
+  StreamLayout layout;
+  std::vector<IndexedSymbol> manifest_symbols;
+  /// Only after a step has reported the manifest.
+  std::vector<IndexedSymbol> body_symbols;
+  /// Allows the step to prepare and run the body's decoder.
+  bool decodes_body = false;
+  std::vector<Hash> chunk_roots;
+  std::vector<FetchedShortIds> short_ids;
+  std::vector<FetchedTransactions> transactions;
+  /// Set if there are manifest symbols or short IDs.
+  std::shared_ptr<const PoolSnapshot> pool;
+};
+
+struct StreamProgress {
+  /// The object that is being decoded, and the total number of symbols that it requires.
+  StreamObject object = StreamObject::kManifest;
+  std::size_t required_count = 0;
+  bool is_decoder_prepared = false;
+  bool has_failed = false;
+  std::size_t used_manifest_symbol_count = 0;
+  std::size_t used_body_symbol_count = 0;
+};
+
+struct StepResult {
+  DraftChanges changes;
+  StreamProgress stream;
+  BlockPtr block;
+  std::string invalid_reason;
+};
+
+/// Thread safety: one call at a time.
+class Reconstructor {
+ public:
+  explicit Reconstructor(const SignedHeader& signed_header) : draft_(signed_header) {}
+
+  /// Precondition: no earlier result had a block or an invalid_reason.
+  StepResult run_step(StepInput input);
+
+ private:
+  void decode_manifest(const StepInput& input);
+  void decode_body(std::vector<IndexedSymbol> symbols, bool runs_decoder);
+  void check_completion(StepResult& result);
+
+  BlockDraft draft_;
+  StreamProgress stream_;
+  Bytes manifest_bytes_;
+  std::unique_ptr<Decoder> manifest_decoder_;
+  std::optional<BodyDecoder> body_decoder_;
+};
+
+}  // namespace blockrelay

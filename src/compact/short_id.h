@@ -1,0 +1,31 @@
+// Short IDs: truncated keyed hashes of transaction IDs.
+#pragma once
+
+#include "block/block.h"
+
+namespace blockrelay {
+
+constexpr unsigned kMinShortIdBits = 24;
+constexpr unsigned kMaxShortIdBits = 48;
+
+/// The short IDs of one block. The block ID commits to the transactions, so nobody can prepare a
+/// collision before the block exists.
+struct ShortIdFormat {
+  BlockId block_id{};
+  unsigned bit_count = kMaxShortIdBits;
+};
+
+std::vector<std::uint64_t> compute_short_ids(const ShortIdFormat& format,
+                                             std::span<const Hash> transaction_ids);
+
+constexpr std::size_t get_packed_short_id_bytes(std::size_t id_count, unsigned bit_count) {
+  return divide_rounding_up(id_count * bit_count, 8);
+}
+
+/// Concatenates the IDs, least significant bit first, and pads the last byte with zeros.
+Bytes pack_short_ids(std::span<const std::uint64_t> short_ids, unsigned bit_count);
+/// Throws InputError if the input is truncated.
+std::vector<std::uint64_t> read_short_ids(WireReader& reader, std::size_t id_count,
+                                          unsigned bit_count);
+
+}  // namespace blockrelay
