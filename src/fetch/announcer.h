@@ -1,0 +1,35 @@
+// Announcements of verified chunks, which let a block pass through a node before it is complete.
+#pragma once
+
+#include "fetch/block_source.h"
+
+namespace blockrelay {
+
+/// Announces only to peers that have declared interest, so a streamed block costs no fetch bytes.
+class ChunkAnnouncer {
+ public:
+  /// The arguments must outlive this object.
+  ChunkAnnouncer(FetchHost& host, Transport& transport, const AssemblyMap& assemblies)
+      : host_(host), transport_(transport), assemblies_(assemblies) {}
+
+  void remove_peer(LinkId link_id) { interests_.erase(link_id); }
+  /// The block may still be unknown.
+  void handle_interest(LinkId link_id, const FetchInterest& message);
+  void handle_assembly_update(const BlockAssembly& assembly, const AssemblyUpdate& update);
+
+ private:
+  struct Interest {
+    InterestLevel level = InterestLevel::kNone;
+    bool has_announced_match = false;
+  };
+
+  /// Sends the part of announcement that interest selects, if there is any.
+  void send_announcement(LinkId link_id, Interest& interest, ChunkAnnouncement announcement);
+
+  FetchHost& host_;
+  Transport& transport_;
+  const AssemblyMap& assemblies_;
+  std::map<LinkId, std::map<BlockId, Interest>> interests_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,204 @@
+#include "fetch/block_download.h"
+
+#include <boost/container_hash/hash.hpp>
+
+#include "fetch/reply_payload.h"
+
+namespace blockrelay {
+namespace {
+
+/// A smaller block arrives sooner in full than after a round trip for its short IDs.
+constexpr std::size_t kMinShortIdListBytes = 128 << 10;
+/// A chunk of large transactions is divided among the peers in requests of about this size.
+constexpr std::size_t kTargetReplyBytes = 256 << 10;
+/// Approximates the framing of a request and its reply.
+constexpr std::size_t kRequestOverheadBytes = 64;
+
+/// Advances chunk_index cyclically to the next member of chunks. Returns false if there is none.
+bool advance_to_next_chunk(const boost::dynamic_bitset<>& chunks, std::size_t& chunk_index) {
+  if (chunks.none()) return false;
+  chunk_index = chunks.find_next(chunk_index);
+  if (chunk_index >= chunks.size()) chunk_index = chunks.find_first();
+  return true;
+}
+
+}  // namespace
+
+BlockDownload::BlockDownload(BlockAssembly& assembly, std::uint64_t seed)
+    : assembly_(assembly),
+      chunk_count_(get_chunk_count(get_header().transaction_count)),
+      seed_(seed) {}
+
+bool BlockDownload::is_holder(LinkId link_id) const {
+  const auto entry = sources_.find(link_id);
+  return entry != sources_.end() && entry->second.verified_chunks.all();
+}
+
+void BlockDownload::start_fetch(FetchPriority priority) {
+  priority_ = priority;
+  uses_short_ids_ = priority == FetchPriority::kNew &&
+                    get_header().get_list_bytes() >= kMinShortIdListBytes &&
+                    assembly_.has_known_transactions();
+  allocate_chunk_state();
+}
+
+void BlockDownload::add_pool_source(LinkId link_id) {
+  get_source(link_id).is_pool_source = true;
+  allocate_chunk_state();
+}
+
+void BlockDownload::add_holder(LinkId link_id) {
+  Source& source = get_source(link_id);
+  source.verified_chunks.set();
+  source.resume_time = kDistantPast;
+}
+
+void BlockDownload::add_announcement(LinkId link_id, const ChunkAnnouncement& announcement) {
+  Source& source = get_source(link_id);
+  source.has_matched_pool |= announcement.has_matched_pool;
+  for (const auto& [begin, end] : announcement.verified_ranges) {
+    if (end <= chunk_count_) source.verified_chunks.set(begin, end - begin, true);
+  }
+}
+
+void BlockDownload::suspend_source(LinkId link_id, TimePoint resume_time) {
+  get_source(link_id).resume_time = resume_time;
+}
+
+void BlockDownload::update_chunk(std::size_t chunk_index) {
+  if (claims_.empty()) return;
+  const ChunkStatus status = assembly_.get_chunk_status(chunk_index);
+  const ChunkClaims& claims = claims_[chunk_index];
+  const bool waits_for_claim =
+      claims.has_short_id_claim || (status.needs_single_source && claims.transactions.any());
+  requestable_chunks_[chunk_index] =
+      !waits_for_claim && (status.missing & ~claims.transactions).any();
+  if (status.needs_single_source) pool_chunks_.reset(chunk_index);
+}
+
+std::optional<FetchRequest> BlockDownload::select_request(TimePoint now, LinkId link_id) {
+  const auto entry = sources_.find(link_id);
+  if (entry == sources_.end() || now < entry->second.resume_time) return std::nullopt;
+  Source& source = entry->second;
+  if (priority_ && !has_chunk_roots_claim_ && assembly_.get_chunk_roots().empty() &&
+      source.verified_chunks.any()) {
+    return FetchRequest{.block_id = assembly_.get_header().block_id,
+                        .kind = RequestKind::kChunkRoots};
+  }
+  // A running pool match is about to supply most of what is missing now.
+  if (requestable_chunks_.none() ||
+      assembly_.get_symbol_demand().phase == SymbolDemand::Phase::kMatching) {
+    return std::nullopt;
+  }
+  if (priority_ && advance_to_next_chunk(requestable_chunks_ & source.verified_chunks,
+                                         source.last_chunk_index)) {
+    return build_chunk_request(source.last_chunk_index, RequestKind::kTransactions);
+  }
+  if (source.is_pool_source && source.has_matched_pool && assembly_.get_statistics().matched_time &&
+      advance_to_next_chunk(requestable_chunks_ & pool_chunks_, source.last_chunk_index)) {
+    return build_chunk_request(source.last_chunk_index, RequestKind::kPoolTransactions);
+  }
+  return std::nullopt;
+}
+
+bool BlockDownload::can_answer_request(TimePoint now, LinkId link_id,
+                                       const FetchRequest& request) const {
+  const auto entry = sources_.find(link_id);
+  if (!priority_ || entry == sources_.end() || now < entry->second.resume_time) return false;
+  const ChunkSet& chunks = entry->second.verified_chunks;
+  return request.kind == RequestKind::kChunkRoots ? chunks.any() : chunks[request.chunk_index];
+}
+
+bool BlockDownload::needs_reply(const FetchRequest& request) const {
+  if (request.kind == RequestKind::kChunkRoots) return assembly_.get_chunk_roots().empty();
+  const ChunkStatus status = assembly_.get_chunk_status(request.chunk_index);
+  if (request.kind == RequestKind::kShortIds) return !status.has_short_ids && status.missing.any();
+  return (status.missing & request.mask).any();
+}
+
+std::size_t BlockDownload::estimate_reply_bytes(const FetchRequest& request) const {
+  const Header& header = get_header();
+  return kRequestOverheadBytes +
+         (request.mask.any()
+              ? header.transaction_bytes * request.mask.count() / header.transaction_count
+              : get_max_payload_bytes(header, request));
+}
+
+bool BlockDownload::claim_request(const FetchRequest& request) {
+  allocate_chunk_state();
+  const ChunkClaims& claims = claims_[request.chunk_index];
+  if (request.kind == RequestKind::kChunkRoots
+          ? has_chunk_roots_claim_
+          : claims.has_short_id_claim || (claims.transactions & request.mask).any()) {
+    return false;
+  }
+  set_claim(request, true);
+  return true;
+}
+
+void BlockDownload::release_request(const FetchRequest& request) { set_claim(request, false); }
+
+void BlockDownload::mark_attempted(const FetchRequest& request) {
+  allocate_chunk_state();
+  if (request.kind == RequestKind::kShortIds) {
+    claims_[request.chunk_index].has_attempted_short_ids = true;
+  } else if (request.kind == RequestKind::kPoolTransactions) {
+    pool_chunks_.reset(request.chunk_index);
+  }
+}
+
+BlockDownload::Source& BlockDownload::get_source(LinkId link_id) {
+  const auto [entry, is_new] = sources_.try_emplace(link_id);
+  if (is_new && chunk_count_ > 0) {
+    std::size_t hash = seed_;
+    boost::hash_combine(hash, link_id);
+    entry->second.verified_chunks.resize(chunk_count_);
+    entry->second.last_chunk_index = hash % chunk_count_;
+  }
+  return entry->second;
+}
+
+void BlockDownload::allocate_chunk_state() {
+  if (!claims_.empty()) return;
+  claims_.resize(chunk_count_);
+  requestable_chunks_.resize(chunk_count_);
+  pool_chunks_.resize(chunk_count_, true);
+  for (std::size_t index = 0; index < chunk_count_; ++index) update_chunk(index);
+}
+
+void BlockDownload::set_claim(const FetchRequest& request, bool is_claimed) {
+  ChunkClaims& claims = claims_[request.chunk_index];
+  if (request.kind == RequestKind::kChunkRoots) {
+    has_chunk_roots_claim_ = is_claimed;
+  } else if (request.kind == RequestKind::kShortIds) {
+    claims.has_short_id_claim = is_claimed;
+  } else if (is_claimed) {
+    claims.transactions |= request.mask;
+  } else {
+    claims.transactions &= ~request.mask;
+  }
+  update_chunk(request.chunk_index);
+}
+
+FetchRequest BlockDownload::build_chunk_request(std::size_t chunk_index, RequestKind kind) const {
+  FetchRequest request{.block_id = assembly_.get_header().block_id,
+                       .kind = kind,
+                       .chunk_index = static_cast<std::uint32_t>(chunk_index)};
+  const ChunkStatus status = assembly_.get_chunk_status(chunk_index);
+  const ChunkClaims& claims = claims_[chunk_index];
+  const Header& header = get_header();
+  if (status.needs_single_source) {
+    request.mask = get_full_chunk_mask(header.transaction_count, chunk_index);
+  } else if (uses_short_ids_ && !status.has_short_ids && !claims.has_attempted_short_ids) {
+    request.kind = RequestKind::kShortIds;
+  } else {
+    const std::size_t max_count =
+        divide_rounding_up(kTargetReplyBytes * header.transaction_count, header.get_list_bytes());
+    std::size_t count = 0;
+    visit_set_bits(status.missing & ~claims.transactions,
+                   [&](std::size_t index) { request.mask[index] = count++ < max_count; });
+  }
+  return request;
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,84 @@
+// The choice of what to request for one block.
+#pragma once
+
+#include <map>
+
+#include <boost/dynamic_bitset.hpp>
+
+#include "fetch/fetcher.h"
+#include "fetch/messages.h"
+
+namespace blockrelay {
+
+/// Tracks which peer has which chunk and which data is claimed by a request, so that requests are
+/// disjoint. Requests that it returns have no request_id.
+class BlockDownload {
+ public:
+  /// assembly must outlive this object. seed selects the chunk at which each peer starts.
+  BlockDownload(BlockAssembly& assembly, std::uint64_t seed);
+
+  BlockAssembly& get_assembly() const { return assembly_; }
+  const Header& get_header() const { return assembly_.get_header().header; }
+  /// Absent until start_fetch.
+  std::optional<FetchPriority> get_priority() const { return priority_; }
+  bool is_holder(LinkId link_id) const;
+
+  void start_fetch(FetchPriority priority);
+  /// Enables kPoolTransactions requests to a peer, from its announcement of a pool match on.
+  void add_pool_source(LinkId link_id);
+  void add_holder(LinkId link_id);
+  /// Ignores chunks that the block does not have.
+  void add_announcement(LinkId link_id, const ChunkAnnouncement& announcement);
+  void suspend_source(LinkId link_id, TimePoint resume_time);
+  void remove_source(LinkId link_id) { sources_.erase(link_id); }
+  /// Must follow every change of the chunk's ChunkStatus.
+  void update_chunk(std::size_t chunk_index);
+
+  /// Returns an unclaimed request that the peer can answer.
+  std::optional<FetchRequest> select_request(TimePoint now, LinkId link_id);
+  bool can_answer_request(TimePoint now, LinkId link_id, const FetchRequest& request) const;
+  bool needs_reply(const FetchRequest& request) const;
+  std::size_t estimate_reply_bytes(const FetchRequest& request) const;
+  /// Returns false, and changes nothing, if another request has claimed any of the data.
+  bool claim_request(const FetchRequest& request);
+  void release_request(const FetchRequest& request);
+  /// Excludes a repetition of an optional request: one for short IDs or pool transactions.
+  void mark_attempted(const FetchRequest& request);
+
+ private:
+  using ChunkSet = boost::dynamic_bitset<>;
+
+  struct Source {
+    ChunkSet verified_chunks;
+    bool is_pool_source = false;
+    bool has_matched_pool = false;
+    TimePoint resume_time = kDistantPast;
+    std::size_t last_chunk_index = 0;
+  };
+  struct ChunkClaims {
+    ChunkMask transactions;
+    bool has_short_id_claim = false;
+    bool has_attempted_short_ids = false;
+  };
+
+  Source& get_source(LinkId link_id);
+  /// A block that only the stream supplies never allocates the per-chunk state.
+  void allocate_chunk_state();
+  void set_claim(const FetchRequest& request, bool is_claimed);
+  FetchRequest build_chunk_request(std::size_t chunk_index, RequestKind kind) const;
+
+  BlockAssembly& assembly_;
+  std::size_t chunk_count_;
+  std::uint64_t seed_;
+  std::optional<FetchPriority> priority_;
+  bool uses_short_ids_ = false;
+  std::map<LinkId, Source> sources_;
+  bool has_chunk_roots_claim_ = false;
+  std::vector<ChunkClaims> claims_;
+  /// The chunks that have missing transactions without a claim.
+  ChunkSet requestable_chunks_;
+  /// The chunks for which a kPoolTransactions request may still help.
+  ChunkSet pool_chunks_;
+};
+
+}  // namespace blockrelay

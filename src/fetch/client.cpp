@@ -1,0 +1,210 @@
+#include "fetch/client.h"
+
+#include "block/merkle.h"
+#include "compact/manifest.h"
+#include "fetch/reply_payload.h"
+
+namespace blockrelay {
+namespace {
+
+/// The resolution of all client timeouts. The timer runs only while a block is being fetched.
+constexpr Duration kProgressCheckInterval = 20ms;
+/// The time for which a peer is not asked for a block that it has refused.
+constexpr Duration kRefusalBackoff = 1s;
+/// The number of nearest peers whose pools FetchConfig::fetches_from_pools uses.
+constexpr std::size_t kPoolSourceCount = 3;
+
+/// Throws InputError if the payload is malformed or its chunk roots contradict the header.
+void add_payload(TimePoint now, BlockAssembly& assembly, SourceId source_id,
+                 const FetchRequest& request, Bytes payload) {
+  const Header& header = assembly.get_header().header;
+  WireReader reader(payload);
+  if (request.kind == RequestKind::kChunkRoots) {
+    assembly.add_chunk_roots(now, read_chunk_roots(reader, header));
+  } else if (request.kind == RequestKind::kShortIds) {
+    const std::size_t count =
+        get_chunk_transaction_count(header.transaction_count, request.chunk_index);
+    assembly.add_short_ids(now, request.chunk_index,
+                           read_short_ids(reader, count, kMaxShortIdBits));
+  } else {
+    assembly.add_transactions(now, request.chunk_index, source_id,
+                              parse_transaction_payload(request, std::move(payload)));
+  }
+}
+
+}  // namespace
+
+void FetchClient::add_peer(LinkId link_id) {
+  pipelines_.try_emplace(link_id, transport_, link_id, next_source_id_++);
+  for (auto& [block_id, block] : blocks_) {
+    if (block.download.get_priority()) send_interest(block, link_id, InterestLevel::kChunks);
+  }
+}
+
+void FetchClient::remove_peer(TimePoint now, LinkId link_id) {
+  if (auto entry = pipelines_.extract(link_id)) entry.mapped().release_claims();
+  for (auto& [block_id, block] : blocks_) {
+    block.download.remove_source(link_id);
+    block.interest_links.reset(link_id);
+  }
+  send_requests(now);
+}
+
+void FetchClient::add_block(BlockAssembly& assembly) {
+  const auto [entry, is_new] =
+      blocks_.try_emplace(assembly.get_header().block_id, BlockEntry{{assembly, config_.seed}});
+  if (is_new && config_.fetches_from_pools) select_pool_sources(entry->second);
+}
+
+void FetchClient::add_holder(TimePoint now, const BlockId& block_id, LinkId link_id) {
+  BlockEntry* block = find_block(block_id);
+  if (!block) return;
+  block->download.add_holder(link_id);
+  send_requests(now);
+}
+
+void FetchClient::start_fetch(TimePoint now, const BlockId& block_id, FetchPriority priority) {
+  BlockEntry* block = find_block(block_id);
+  if (!block || block->download.get_priority() == priority) return;
+  if (!block->download.get_priority()) {
+    for (const auto& [link_id, pipeline] : pipelines_) {
+      if (!block->download.is_holder(link_id))
+        send_interest(*block, link_id, InterestLevel::kChunks);
+    }
+  }
+  block->download.start_fetch(priority);
+  scheduler_.add_download(block->download);
+  send_requests(now);
+}
+
+void FetchClient::handle_assembly_update(TimePoint now, const BlockId& block_id,
+                                         const AssemblyUpdate& update) {
+  BlockEntry* block = find_block(block_id);
+  if (!block) return;
+  for (const std::uint32_t index : update.changed_chunks) block->download.update_chunk(index);
+  for (auto& [link_id, pipeline] : pipelines_) {
+    pipeline.cancel_requests([&](const OutstandingRequest& outstanding) {
+      return outstanding.request.block_id == block_id &&
+             !block->download.needs_reply(outstanding.request);
+    });
+    if (std::ranges::count(update.faulty_sources, pipeline.get_source_id()) > 0) {
+      block->download.remove_source(link_id);
+      host_.ban_peer(now, link_id, "fetched transactions contradict block " + to_hex(block_id));
+    }
+  }
+  send_requests(now);
+}
+
+void FetchClient::remove_block(TimePoint now, const BlockId& block_id) {
+  BlockEntry* block = find_block(block_id);
+  if (!block) return;
+  for (auto& [link_id, pipeline] : pipelines_) {
+    pipeline.cancel_requests([&](const OutstandingRequest& outstanding) {
+      return outstanding.request.block_id == block_id;
+    });
+    if (block->interest_links[link_id]) send_interest(*block, link_id, InterestLevel::kNone);
+  }
+  scheduler_.remove_download(block->download);
+  blocks_.erase(block_id);
+  send_requests(now);
+}
+
+void FetchClient::handle_reply_part(TimePoint now, LinkId link_id, const FetchReplyPart& part) {
+  RequestPipeline& pipeline = pipelines_.at(link_id);
+  scheduler_.add_received_bytes(part.payload.size());
+  if (const FetchRequest* request = pipeline.find_request(part.request_id); !request) {
+    counters_.duplicate_bytes += part.payload.size();
+  } else if (BlockEntry* block = find_block(request->block_id); block && !part.payload.empty()) {
+    block->last_progress_time = now;
+  }
+  const bool was_stalled = pipeline.is_stalled();
+  RequestPipeline::RequestList replies = pipeline.add_reply_part(now, part);
+  if (replies.empty()) return;
+  for (OutstandingRequest& reply : replies) handle_reply(now, pipeline, reply);
+  if (was_stalled && !pipeline.is_stalled()) restore_claims(pipeline);
+  send_requests(now);
+}
+
+void FetchClient::handle_announcement(TimePoint now, LinkId link_id,
+                                      const ChunkAnnouncement& announcement) {
+  BlockEntry* block = find_block(announcement.block_id);
+  if (!block) return;
+  block->download.add_announcement(link_id, announcement);
+  send_requests(now);
+}
+
+void FetchClient::handle_timeout(TimePoint now) {
+  if (now < check_time_) return;
+  check_time_ = kNoDeadline;
+  counters_.timeout_count += scheduler_.detect_stalls(now);
+  send_requests(now);
+  scheduler_.replace_slow_requests(now);
+}
+
+TimePoint FetchClient::get_last_progress_time(const BlockId& block_id) const {
+  const auto entry = blocks_.find(block_id);
+  return entry == blocks_.end() ? kDistantPast : entry->second.last_progress_time;
+}
+
+FetchClient::BlockEntry* FetchClient::find_block(const BlockId& block_id) {
+  const auto entry = blocks_.find(block_id);
+  return entry == blocks_.end() ? nullptr : &entry->second;
+}
+
+void FetchClient::send_interest(BlockEntry& block, LinkId link_id, InterestLevel level) {
+  block.interest_links.set(link_id);
+  const FetchInterest interest{block.download.get_assembly().get_header().block_id, level};
+  transport_.send_message(link_id, Channel::kControl, serialize_fetch_message(interest));
+}
+
+void FetchClient::select_pool_sources(BlockEntry& block) {
+  std::vector<std::pair<Duration, LinkId>> peers;
+  for (const auto& [link_id, pipeline] : pipelines_)
+    peers.emplace_back(pipeline.get_min_rtt(), link_id);
+  std::ranges::sort(peers);
+  peers.resize(std::min(peers.size(), kPoolSourceCount));
+  for (const auto& [rtt, link_id] : peers) {
+    block.download.add_pool_source(link_id);
+    send_interest(block, link_id, InterestLevel::kPoolMatch);
+  }
+  scheduler_.add_download(block.download);
+}
+
+void FetchClient::handle_reply(TimePoint now, const RequestPipeline& pipeline,
+                               OutstandingRequest& reply) {
+  const FetchRequest& request = reply.request;
+  if (!reply.payload.empty()) scheduler_.handle_reply(now, reply);
+  BlockEntry* block = find_block(request.block_id);
+  if (!block || !block->download.needs_reply(request)) {
+    counters_.duplicate_bytes += reply.payload.size();
+    return;
+  }
+  BlockDownload& download = block->download;
+  download.mark_attempted(request);
+  if (!reply.payload.empty()) {
+    add_payload(now, download.get_assembly(), pipeline.get_source_id(), request,
+                std::move(reply.payload));
+    download.update_chunk(request.chunk_index);
+  } else if (request.kind == RequestKind::kChunkRoots ||
+             request.kind == RequestKind::kTransactions) {
+    download.suspend_source(pipeline.get_link_id(), now + kRefusalBackoff);
+  }
+}
+
+void FetchClient::restore_claims(RequestPipeline& pipeline) {
+  for (OutstandingRequest& outstanding : pipeline.get_requests()) {
+    BlockEntry* block = find_block(outstanding.request.block_id);
+    if (block && block->download.claim_request(outstanding.request)) {
+      outstanding.claimed_download = &block->download;
+    }
+  }
+  pipeline.cancel_requests(
+      [](const OutstandingRequest& outstanding) { return !outstanding.claimed_download; });
+}
+
+void FetchClient::send_requests(TimePoint now) {
+  scheduler_.send_requests(now);
+  if (scheduler_.has_downloads()) check_time_ = std::min(check_time_, now + kProgressCheckInterval);
+}
+
+}  // namespace blockrelay

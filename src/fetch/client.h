@@ -1,0 +1,58 @@
+// The requesting side of the fetch protocol.
+#pragma once
+
+#include "fetch/request_scheduler.h"
+
+namespace blockrelay {
+
+/// Declares interest in blocks and passes replies to their assemblies. Fetcher has the contracts.
+class FetchClient {
+ public:
+  /// The references must outlive this object.
+  FetchClient(const FetchConfig& config, FetchHost& host, Transport& transport,
+              FetchCounters& counters)
+      : config_(config), host_(host), transport_(transport), counters_(counters) {}
+
+  void add_peer(LinkId link_id);
+  void remove_peer(TimePoint now, LinkId link_id);
+  void add_block(BlockAssembly& assembly);
+  void add_holder(TimePoint now, const BlockId& block_id, LinkId link_id);
+  void start_fetch(TimePoint now, const BlockId& block_id, FetchPriority priority);
+  void handle_assembly_update(TimePoint now, const BlockId& block_id, const AssemblyUpdate& update);
+  void remove_block(TimePoint now, const BlockId& block_id);
+
+  /// A refusal is a last part without payload.
+  void handle_reply_part(TimePoint now, LinkId link_id, const FetchReplyPart& part);
+  void handle_announcement(TimePoint now, LinkId link_id, const ChunkAnnouncement& announcement);
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const { return check_time_; }
+  TimePoint get_last_progress_time(const BlockId& block_id) const;
+
+ private:
+  struct BlockEntry {
+    BlockDownload download;
+    /// The peers to which interest has been declared.
+    LinkSet interest_links;
+    TimePoint last_progress_time = kDistantPast;
+  };
+
+  BlockEntry* find_block(const BlockId& block_id);
+  void send_interest(BlockEntry& block, LinkId link_id, InterestLevel level);
+  void select_pool_sources(BlockEntry& block);
+  void handle_reply(TimePoint now, const RequestPipeline& pipeline, OutstandingRequest& reply);
+  /// Restores the claims of a peer whose stall has ended, and cancels what others have claimed.
+  void restore_claims(RequestPipeline& pipeline);
+  void send_requests(TimePoint now);
+
+  FetchConfig config_;
+  FetchHost& host_;
+  Transport& transport_;
+  FetchCounters& counters_;
+  std::map<BlockId, BlockEntry> blocks_;
+  PipelineMap pipelines_;
+  RequestScheduler scheduler_{transport_, pipelines_};
+  SourceId next_source_id_ = 1;
+  TimePoint check_time_ = kNoDeadline;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,87 @@
+// The outstanding requests to one peer.
+#pragma once
+
+#include <list>
+
+#include "fetch/block_download.h"
+#include "fetch/request_window.h"
+
+namespace blockrelay {
+
+struct OutstandingRequest {
+  FetchRequest request;
+  /// The download in which this request holds a claim. Null if others may request the same data.
+  BlockDownload* claimed_download = nullptr;
+  std::size_t estimated_bytes = 0;
+  std::size_t max_payload_bytes = 0;
+  /// The number of slower requests that this one replaces.
+  unsigned replacement_count = 0;
+  RequestWindow::Mark node_mark, peer_mark;
+  /// The received parts. After the last one, empty means that the peer supplied nothing.
+  Bytes payload;
+
+  void release_claim();
+};
+
+/// Sends requests, reassembles their replies, and detects a lack of progress. A stalled peer's
+/// requests hold no claims, so nothing waits for it, but its replies are still accepted.
+class RequestPipeline {
+ public:
+  using RequestList = std::list<OutstandingRequest>;
+
+  /// transport must outlive this object.
+  RequestPipeline(Transport& transport, LinkId link_id, SourceId source_id)
+      : transport_(transport), link_id_(link_id), source_id_(source_id) {}
+
+  LinkId get_link_id() const { return link_id_; }
+  SourceId get_source_id() const { return source_id_; }
+  /// The caller may change only the claims.
+  RequestList& get_requests() { return requests_; }
+  bool is_stalled() const { return is_stalled_; }
+  std::size_t get_outstanding_bytes() const { return outstanding_bytes_; }
+  Duration get_min_rtt() const;
+  /// Returns the outstanding share of the window. From 1 on, the peer takes no further request.
+  double get_window_usage() const;
+  /// Returns a generous bound of the time in which this peer, if idle, supplies reply_bytes.
+  Duration estimate_reply_time(std::size_t reply_bytes) const;
+
+  /// Assigns the request_id and peer_mark.
+  void send_request(TimePoint now, OutstandingRequest request);
+  /// Returns the requests that part ends, in order, with their claims released. Replies are
+  /// ordered, so all but the last were skipped by the peer. A refusal is a last part without
+  /// payload.
+  RequestList add_reply_part(TimePoint now, const FetchReplyPart& part);
+  /// Returns null unless the request is outstanding.
+  const FetchRequest* find_request(std::uint64_t request_id) const;
+  /// A stalled peer's oldest request only loses its claim, because its reply ends the stall.
+  void cancel_requests(const std::function<bool(const OutstandingRequest&)>& is_obsolete);
+  void release_claims();
+  /// Returns true if the peer has just become stalled.
+  bool check_progress(TimePoint now);
+
+  /// A peer below this rate, in bytes per second, becomes stalled.
+  void set_min_rate(double min_rate) { min_rate_ = min_rate; }
+  /// Returns 0 unless a reply has completed recently.
+  double get_recent_rate(TimePoint now) const;
+
+ private:
+  Duration get_progress_timeout() const;
+  void record_progress(TimePoint now, std::size_t byte_count);
+  void cancel_request(RequestList::iterator request);
+
+  Transport& transport_;
+  LinkId link_id_;
+  SourceId source_id_;
+  RequestList requests_;
+  std::uint64_t next_request_id_ = 0;
+  std::size_t outstanding_bytes_ = 0;
+  /// Replies to cancelled requests may still precede others. This many bytes count as progress.
+  std::size_t cancelled_bytes_ = 0;
+  RequestWindow window_;
+  double min_rate_ = 0;
+  TimePoint progress_deadline_;
+  std::optional<TimePoint> last_reply_time_;
+  bool is_stalled_ = false;
+};
+
+}  // namespace blockrelay
