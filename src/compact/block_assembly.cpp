@@ -9,7 +9,8 @@ namespace {
 /// arrives during a job forms the next one, so the batches grow with the load.
 class JobAssembly final : public BlockAssembly {
  public:
-  JobAssembly(const SignedHeader& signed_header, AssemblyContext context);
+  JobAssembly(const SignedHeader& signed_header, AssemblyContext context,
+              ReconstructorFactory factory);
   ~JobAssembly() override;
 
   void start_stream(TimePoint, const StreamLayout& layout) override {
@@ -39,8 +40,9 @@ class JobAssembly final : public BlockAssembly {
  private:
   struct Worker {
     const SignedHeader signed_header;
+    const ReconstructorFactory factory;
     /// Constructed by the first job, and accessed only by jobs.
-    std::optional<Reconstructor> reconstructor;
+    std::unique_ptr<Reconstructor> reconstructor;
   };
 
   /// These update a ChunkStatus for input that no job has processed yet.
@@ -67,9 +69,10 @@ class JobAssembly final : public BlockAssembly {
   bool is_finished_ = false;
 };
 
-JobAssembly::JobAssembly(const SignedHeader& signed_header, AssemblyContext context)
+JobAssembly::JobAssembly(const SignedHeader& signed_header, AssemblyContext context,
+                         ReconstructorFactory factory)
     : context_(std::move(context)),
-      worker_(new Worker{signed_header}),
+      worker_(new Worker{signed_header, std::move(factory)}),
       symbols_(signed_header.header),
       snapshots_(get_chunk_count(signed_header.header.transaction_count)) {
   const Header& header = signed_header.header;
@@ -164,7 +167,7 @@ void JobAssembly::start_step_if_needed() {
   job.run = [step] {
     // If this is the last reference, the memory is freed here and not on the event loop.
     const std::shared_ptr<Worker> worker = std::move(step->worker);
-    if (!worker->reconstructor) worker->reconstructor.emplace(worker->signed_header);
+    if (!worker->reconstructor) worker->reconstructor = worker->factory(worker->signed_header);
     step->result = worker->reconstructor->run_step(std::move(step->input));
   };
   job.complete = [step, self = self_](TimePoint now) {
@@ -258,7 +261,13 @@ void JobAssembly::record_result(TimePoint now, const StepResult& result) {
 
 std::unique_ptr<BlockAssembly> create_block_assembly(const SignedHeader& header,
                                                      AssemblyContext context) {
-  return std::make_unique<JobAssembly>(header, std::move(context));
+  return create_custom_assembly(header, std::move(context), create_reconstructor);
+}
+
+std::unique_ptr<BlockAssembly> create_custom_assembly(const SignedHeader& header,
+                                                      AssemblyContext context,
+                                                      ReconstructorFactory factory) {
+  return std::make_unique<JobAssembly>(header, std::move(context), std::move(factory));
 }
 
 }  // namespace blockrelay

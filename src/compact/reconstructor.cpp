@@ -5,8 +5,27 @@
 #include "block/merkle.h"
 
 namespace blockrelay {
+namespace {
 
-StepResult Reconstructor::run_step(StepInput input) {
+class DraftReconstructor final : public Reconstructor {
+ public:
+  explicit DraftReconstructor(const SignedHeader& signed_header) : draft_(signed_header) {}
+
+  StepResult run_step(StepInput input) override;
+
+ private:
+  void decode_manifest(const StepInput& input);
+  void decode_body(std::vector<IndexedSymbol> symbols, bool runs_decoder);
+  void check_completion(StepResult& result);
+
+  BlockDraft draft_;
+  StreamProgress stream_;
+  Bytes manifest_bytes_;
+  std::unique_ptr<Decoder> manifest_decoder_;
+  std::optional<BodyDecoder> body_decoder_;
+};
+
+StepResult DraftReconstructor::run_step(StepInput input) {
   if (!input.chunk_roots.empty()) draft_.add_chunk_roots(std::move(input.chunk_roots));
   for (const FetchedTransactions& reply : input.transactions) draft_.add_reply(reply);
   if (!input.manifest_symbols.empty()) decode_manifest(input);
@@ -20,7 +39,7 @@ StepResult Reconstructor::run_step(StepInput input) {
   return result;
 }
 
-void Reconstructor::decode_manifest(const StepInput& input) {
+void DraftReconstructor::decode_manifest(const StepInput& input) {
   const StreamLayout& layout = input.layout;
   if (!manifest_decoder_) {
     manifest_bytes_.resize(layout.manifest_bytes);
@@ -49,7 +68,7 @@ void Reconstructor::decode_manifest(const StepInput& input) {
   body_decoder_.emplace(draft_, layout.code);
 }
 
-void Reconstructor::decode_body(std::vector<IndexedSymbol> symbols, bool runs_decoder) {
+void DraftReconstructor::decode_body(std::vector<IndexedSymbol> symbols, bool runs_decoder) {
   body_decoder_->update_erasures();
   body_decoder_->add_symbols(std::move(symbols));
   if (runs_decoder) body_decoder_->decode_symbols();
@@ -60,7 +79,7 @@ void Reconstructor::decode_body(std::vector<IndexedSymbol> symbols, bool runs_de
   stream_.used_body_symbol_count = body_decoder_->get_used_symbol_count();
 }
 
-void Reconstructor::check_completion(StepResult& result) {
+void DraftReconstructor::check_completion(StepResult& result) {
   bool is_complete = true;
   std::size_t verified_bytes = 0;
   for (const ChunkDraft& chunk : draft_.get_chunks()) {
@@ -80,6 +99,12 @@ void Reconstructor::check_completion(StepResult& result) {
     if (body_decoder_) result.block = body_decoder_->finish_block();
     if (!result.block) result.block = gather_verified_block(draft_);
   }
+}
+
+}  // namespace
+
+std::unique_ptr<Reconstructor> create_reconstructor(const SignedHeader& signed_header) {
+  return std::make_unique<DraftReconstructor>(signed_header);
 }
 
 }  // namespace blockrelay

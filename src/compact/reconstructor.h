@@ -41,21 +41,19 @@ struct StepResult {
 /// Thread safety: one call at a time.
 class Reconstructor {
  public:
-  explicit Reconstructor(const SignedHeader& signed_header) : draft_(signed_header) {}
-
+  virtual ~Reconstructor() = default;
   /// Precondition: no earlier result had a block or an invalid_reason.
-  StepResult run_step(StepInput input);
-
- private:
-  void decode_manifest(const StepInput& input);
-  void decode_body(std::vector<IndexedSymbol> symbols, bool runs_decoder);
-  void check_completion(StepResult& result);
-
-  BlockDraft draft_;
-  StreamProgress stream_;
-  Bytes manifest_bytes_;
-  std::unique_ptr<Decoder> manifest_decoder_;
-  std::optional<BodyDecoder> body_decoder_;
+  virtual StepResult run_step(StepInput input) = 0;
 };
+
+std::unique_ptr<Reconstructor> create_reconstructor(const SignedHeader& signed_header);
+
+/// Called once, inside the assembly's first job.
+using ReconstructorFactory = std::function<std::unique_ptr<Reconstructor>(const SignedHeader&)>;
+
+/// Like create_block_assembly, with another computation, such as the simulator's cost model.
+std::unique_ptr<BlockAssembly> create_custom_assembly(const SignedHeader& header,
+                                                      AssemblyContext context,
+                                                      ReconstructorFactory factory);
 
 }  // namespace blockrelay
