@@ -249,8 +249,7 @@ class StreamPropagation final : public Propagation {
   const Entry* join_stream(TimePoint now, LinkId link_id, const Announcement& announcement) {
     const SignedHeader& header = announcement.signed_header;
     if (host_.admit_header(now, link_id, header) != Admission::kAssembling) return nullptr;
-    // The engine skips the signature of a header that it knows, but this copy will be forwarded.
-    if (!verify_announcement(announcement) || !verify_header_signature(header)) {
+    if (!verify_announcement(announcement)) {
       throw InputError("announcement of block_id=" + to_hex(header.block_id) +
                        " has an invalid signature");
     }

@@ -1,0 +1,1 @@
+add_blockrelay_test(stream blockrelay_stream blockrelay_test_support)

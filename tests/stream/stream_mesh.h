@@ -1,0 +1,84 @@
+// Streams with real reconstruction, joined by ideal links in virtual time.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "compact/block_assembly.h"
+#include "pool/transaction_pool.h"
+#include "stream/datagram.h"
+#include "stream/stream_propagation.h"
+
+namespace blockrelay {
+
+/// Handles one block. A LinkId is the index of the peer.
+class MeshNode final : public PropagationHost, public Transport, public JobRunner {
+ public:
+  static constexpr Duration kRtt = 20ms;
+  static constexpr std::size_t kDatagramsPerMillisecond = 1;
+
+  Admission admit_header(TimePoint, LinkId, const SignedHeader& header) override;
+  SymbolSink& get_symbol_sink(const BlockId&) override { return *assembly; }
+  void submit_verified_block(TimePoint, BlockPtr verified_block) override {
+    block = verified_block;
+  }
+  void ban_peer(TimePoint, LinkId link_id, std::string_view reason) override {
+    bans[link_id] = reason;
+  }
+  void submit_job(Job job) override { jobs.push_back(std::move(job)); }
+
+  const LinkStatistics& get_link_statistics(LinkId) const override { return statistics; }
+  double get_uplink_rate() const override { return 1.2e6 * kDatagramsPerMillisecond; }
+  void set_listener(TransportListener&) override {}
+  void add_link(TimePoint, LinkId) override {}
+  void remove_link(LinkId) override {}
+  void send_message(LinkId, Channel, SharedBytes) override {}
+  std::size_t get_queued_bytes(LinkId, Channel) const override { return 0; }
+  std::size_t get_unsent_bytes(LinkId, Channel) const override { return 0; }
+  void handle_packet(TimePoint, TimePoint, LinkId, ByteSpan) override {}
+  bool poll_packet(TimePoint, OutgoingPacket&) override { return false; }
+  TimePoint get_next_deadline() const override { return kNoDeadline; }
+
+  LinkStatistics statistics{.min_rtt = kRtt};
+  LinkSet links;
+  TransactionPool pool{1 << 30};
+  std::deque<Job> jobs;
+  std::unique_ptr<BlockAssembly> assembly;
+  BlockPtr block;
+  std::map<LinkId, std::string> bans;
+  std::unique_ptr<Propagation> stream = create_stream_factory({})(*this, *this, *this);
+};
+
+struct MeshDatagram {
+  LinkId sender, receiver;
+  DatagramTag tag;
+  Bytes bytes;
+};
+
+class StreamMesh {
+ public:
+  explicit StreamMesh(std::size_t node_count) : nodes(node_count) {}
+
+  void connect_nodes(LinkId first, LinkId second);
+  void connect_all_nodes();
+  /// Returns false if is_done stays false for timeout.
+  bool run_until(const std::function<bool()>& is_done, Duration timeout = 5s);
+  /// An InputError bans and disconnects the sender.
+  void deliver_datagram(const MeshDatagram& datagram);
+
+  TimePoint now;
+  std::deque<MeshNode> nodes;
+  /// Sees and may alter each datagram on departure. Returning false drops it.
+  std::function<bool(MeshDatagram&)> filter = [](MeshDatagram&) { return true; };
+  /// Whether the sender of a dropped datagram learns of the loss.
+  bool reports_losses = true;
+
+ private:
+  void run_node(LinkId index);
+  bool send_datagram(LinkId index, DatagramClass datagram_class);
+
+  /// The Boolean is false for a loss report.
+  std::multimap<TimePoint, std::pair<bool, MeshDatagram>> in_flight_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,307 @@
+#include <algorithm>
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "stream/batch.h"
+#include "stream/status.h"
+#include "tests/stream/stream_mesh.h"
+#include "tests/support/blocks.h"
+
+namespace blockrelay {
+namespace {
+
+constexpr LinkId kProducer = 0;
+
+class Stream : public testing::Test {
+ protected:
+  /// Each pool but the producer's lacks a different miss_percent of the block.
+  void create_mesh(std::size_t node_count, std::size_t transaction_count = 4'000,
+                   unsigned miss_percent = 20) {
+    mesh.emplace(node_count);
+    const std::vector<Bytes> transactions = make_random_transactions(random, transaction_count);
+    block = make_test_block(transactions);
+    for (std::size_t index = 1; index < node_count; ++index) {
+      std::vector<Bytes> known = transactions;
+      std::erase_if(known, [&](const Bytes&) { return random() % 100 < miss_percent; });
+      mesh->nodes[index].pool.add_transactions(make_transaction_list(known));
+    }
+  }
+
+  void publish_block() {
+    mesh->nodes[kProducer].block = block;
+    mesh->nodes[kProducer].stream->publish_block(mesh->now, block, make_test_key());
+  }
+
+  void expect_block_at(std::initializer_list<LinkId> indexes) {
+    for (const LinkId index : indexes) {
+      const MeshNode& node = mesh->nodes[index];
+      ASSERT_TRUE(mesh->run_until([&] { return node.block != nullptr; })) << "node=" << index;
+      EXPECT_TRUE(std::ranges::equal(node.block->body.get_list(), block->body.get_list()));
+    }
+  }
+
+  std::set<LinkId> get_banned_nodes() const {
+    std::set<LinkId> banned_nodes;
+    for (const MeshNode& node : mesh->nodes) {
+      for (const auto& [peer, reason] : node.bans) banned_nodes.insert(peer);
+    }
+    return banned_nodes;
+  }
+
+  /// Records the announcement, and returns a reader for the bytes after the prefix.
+  WireReader read_payload(const MeshDatagram& datagram) {
+    WireReader reader(datagram.bytes);
+    if (read_datagram_prefix(reader).type == DatagramType::kAnnouncement) {
+      WireReader copy = reader;
+      announcement = read_announcement(copy);
+    }
+    return reader;
+  }
+
+  TestRandom random{1};
+  std::optional<StreamMesh> mesh;
+  BlockPtr block;
+  Announcement announcement;
+};
+
+bool is_symbol(const MeshDatagram& datagram) { return datagram.tag.type == DatagramType::kSymbol; }
+
+TEST_F(Stream, ForwardsSymbolsBeforeItCanDecode) {
+  create_mesh(3);
+  mesh->connect_nodes(0, 1);
+  mesh->connect_nodes(1, 2);
+  std::map<SymbolDemand::Phase, std::size_t> forwarded_counts;
+  mesh->filter = [&](MeshDatagram& datagram) {
+    if (is_symbol(datagram) && datagram.sender == 1) {
+      ++forwarded_counts[mesh->nodes[1].assembly->get_symbol_demand().phase];
+    }
+    return true;
+  };
+  publish_block();
+  expect_block_at({1, 2});
+  EXPECT_GT(forwarded_counts[SymbolDemand::Phase::kAwaitingManifest], 0U);
+  EXPECT_GT(forwarded_counts[SymbolDemand::Phase::kAwaitingBody], 100U);
+}
+
+TEST_F(Stream, DecodesFromSeveralPeersNoneOfWhichSentEnough) {
+  constexpr LinkId kReceiver = 5;
+  create_mesh(6);
+  for (LinkId relay = 1; relay < kReceiver; ++relay) {
+    mesh->connect_nodes(kProducer, relay);
+    mesh->connect_nodes(relay, kReceiver);
+  }
+  std::map<LinkId, std::size_t> symbol_counts;
+  mesh->filter = [&](MeshDatagram& datagram) {
+    if (is_symbol(datagram) && datagram.receiver == kReceiver) ++symbol_counts[datagram.sender];
+    return true;
+  };
+  publish_block();
+  expect_block_at({kReceiver});
+  const std::size_t missing_bytes = mesh->nodes[kReceiver].assembly->get_statistics().missing_bytes;
+  EXPECT_EQ(symbol_counts.size(), 4U);
+  for (const auto& [peer, count] : symbol_counts) {
+    EXPECT_LT(count * kSymbolBytes, missing_bytes) << "peer=" << peer;
+  }
+}
+
+TEST_F(Stream, SuppliesEveryMissRateAndBlockSize) {
+  for (const std::size_t transaction_count : {0, 1, 300, 2'000}) {
+    for (const unsigned miss_percent : {0, 40, 100}) {
+      SCOPED_TRACE(testing::Message()
+                   << transaction_count << " transactions, " << miss_percent << "%");
+      create_mesh(4, transaction_count, miss_percent);
+      mesh->connect_all_nodes();
+      publish_block();
+      expect_block_at({1, 2, 3});
+    }
+  }
+}
+
+TEST_F(Stream, SuppliesPeersThatOnlyTheProducerConnects) {
+  create_mesh(4);
+  for (const LinkId peer : {1, 2, 3}) mesh->connect_nodes(kProducer, peer);
+  publish_block();
+  expect_block_at({1, 2, 3});
+}
+
+TEST_F(Stream, SendsASymbolOncePerLinkAndThenFallsSilent) {
+  create_mesh(6);
+  mesh->connect_all_nodes();
+  std::set<std::tuple<LinkId, LinkId, std::uint32_t>> transfers;
+  std::size_t datagram_count = 0;
+  mesh->filter = [&](MeshDatagram& datagram) {
+    ++datagram_count;
+    const std::uint32_t number = datagram.tag.index;
+    EXPECT_TRUE(!is_symbol(datagram) ||
+                transfers.emplace(datagram.sender, datagram.receiver, number).second);
+    return true;
+  };
+  publish_block();
+  expect_block_at({1, 2, 3, 4, 5});
+  mesh->run_until([] { return false; }, 500ms);
+  datagram_count = 0;
+  EXPECT_TRUE(mesh->run_until(
+      [&] { return mesh->nodes[3].stream->get_next_deadline() == kNoDeadline; }, 30s))
+      << "the stream was not discarded";
+  EXPECT_EQ(datagram_count, 0U);
+}
+
+TEST_F(Stream, ProducerSendsDistinctSymbolsBeforeAnyCopy) {
+  create_mesh(6);
+  mesh->connect_all_nodes();
+  std::vector<std::uint32_t> numbers;
+  mesh->filter = [&](MeshDatagram& datagram) {
+    if (is_symbol(datagram) && datagram.sender == kProducer) numbers.push_back(datagram.tag.index);
+    return true;
+  };
+  publish_block();
+  expect_block_at({1});
+  const std::size_t required_count =
+      mesh->nodes[1].assembly->get_statistics().missing_bytes / kSymbolBytes;
+  ASSERT_GE(numbers.size(), required_count);
+  EXPECT_EQ(std::set(numbers.begin(), numbers.begin() + required_count).size(), required_count);
+}
+
+TEST_F(Stream, DropsCorruptSymbolsAtTheFirstHopAndBansOnlyTheirSender) {
+  for (const DatagramType type :
+       {DatagramType::kSymbol, DatagramType::kDescriptor, DatagramType::kAnnouncement}) {
+    create_mesh(6);
+    // Node 5 hears of the block from the faulty node 1 first.
+    for (const auto& [first, second] :
+         {std::pair{0, 1}, {0, 2}, {0, 3}, {2, 3}, {3, 4}, {1, 5}, {4, 5}}) {
+      mesh->connect_nodes(first, second);
+    }
+    mesh->filter = [&](MeshDatagram& datagram) {
+      if (datagram.sender == 1 && datagram.tag.type == type) datagram.bytes.back() ^= 1;
+      return true;
+    };
+    publish_block();
+    expect_block_at({2, 3, 4, 5});
+    EXPECT_EQ(get_banned_nodes(), std::set<LinkId>{1});
+  }
+}
+
+TEST_F(Stream, LossOfAnyDatagramBansNobody) {
+  for (const std::uint64_t seed : get_test_seeds(5)) {
+    SCOPED_TRACE(describe_seed(seed));
+    random.seed(seed);
+    create_mesh(5);
+    mesh->connect_all_nodes();
+    mesh->filter = [&](MeshDatagram&) { return random() % 100 >= 25; };
+    publish_block();
+    expect_block_at({1, 2, 3, 4});
+    EXPECT_TRUE(get_banned_nodes().empty());
+  }
+}
+
+TEST_F(Stream, CompletesDespitePeersThatClaimEverySymbolAndSendNone) {
+  create_mesh(7);
+  mesh->connect_all_nodes();
+  mesh->reports_losses = false;
+  mesh->filter = [&](MeshDatagram& datagram) {
+    WireReader reader = read_payload(datagram);
+    if (datagram.sender < 4) return true;
+    if (datagram.tag.type == DatagramType::kStatus) {
+      const StreamGeometry geometry = compute_geometry(announcement);
+      const std::size_t prefix_bytes = datagram.bytes.size() - reader.get_remainder().size();
+      StreamStatus status = read_status(reader, geometry);
+      status.offered = (1U << geometry.stripe_count) - 1;
+      status.uplink_kilobytes_per_second = UINT32_MAX;
+      status.subscription_count = 0;
+      std::fill_n(status.held_counts.begin(), geometry.stripe_count, geometry.get_position_count());
+      datagram.bytes.resize(prefix_bytes);
+      WireWriter writer(datagram.bytes);
+      write_status(writer, status);
+    }
+    return !is_symbol(datagram);
+  };
+  publish_block();
+  expect_block_at({1, 2, 3});
+}
+
+TEST_F(Stream, ConflictingDescriptorsOfTheProducerBanNoRelay) {
+  create_mesh(2);
+  mesh->connect_all_nodes();
+  mesh->filter = [&](MeshDatagram& datagram) { return read_payload(datagram), true; };
+  publish_block();
+  expect_block_at({1});
+
+  // Node 2 relays a second, validly signed version of batch 0.
+  mesh->nodes.emplace_back();
+  mesh->connect_nodes(1, 2);
+  const auto deliver = [&](DatagramType type, ByteSpan payload) {
+    OutgoingDatagram datagram;
+    begin_datagram(datagram, 1, {0, 0, type}).write_bytes(payload);
+    mesh->deliver_datagram({2, 1, {}, datagram.head});
+  };
+  Bytes announcement_bytes;
+  WireWriter writer(announcement_bytes);
+  write_announcement(writer, announcement);
+  const Bytes symbol_payload(1 + kSymbolBytes, 7);
+  std::array<ByteSpan, kBatchSymbolCount> symbols;
+  symbols.fill(ByteSpan(symbol_payload).subspan(1));
+  deliver(DatagramType::kSymbol, symbol_payload);
+  deliver(DatagramType::kAnnouncement, announcement_bytes);
+  deliver(DatagramType::kDescriptor,
+          Batch(make_test_key(), compute_stream_id(announcement), 0, symbols).get_descriptor());
+  EXPECT_EQ(mesh->nodes[1].stream->get_counters().rejected_symbol_count, 1U);
+  EXPECT_TRUE(get_banned_nodes().empty());
+}
+
+TEST_F(Stream, StopsClaimingABlockOnceSymbolsCease) {
+  create_mesh(2);
+  mesh->connect_all_nodes();
+  mesh->reports_losses = false;
+  mesh->filter = [](MeshDatagram& datagram) {
+    return !is_symbol(datagram) || datagram.tag.index < 64;
+  };
+  publish_block();
+  const auto is_supplying = [&] {
+    return mesh->nodes[1].stream->is_supplying_block(mesh->now, block->block_id);
+  };
+  EXPECT_TRUE(mesh->run_until(is_supplying));
+  EXPECT_TRUE(mesh->run_until(std::not_fn(is_supplying), 1s));
+  EXPECT_EQ(mesh->nodes[1].block, nullptr);
+}
+
+TEST_F(Stream, RejectsSignedParametersOutsideTheirLimits) {
+  create_mesh(1, 10);
+  for (const StreamLayout& layout :
+       {StreamLayout{.manifest_bytes = 0}, StreamLayout{.manifest_bytes = 1 << 30},
+        StreamLayout{.code = static_cast<CodeKind>(2), .manifest_bytes = 100}}) {
+    Announcement invalid{*block, layout};
+    sign_announcement(invalid, make_test_key());
+    Bytes bytes;
+    WireWriter writer(bytes);
+    write_announcement(writer, invalid);
+    WireReader reader(bytes);
+    EXPECT_THROW(read_announcement(reader), InputError);
+  }
+}
+
+TEST_F(Stream, MutatedDatagramsAffectOnlyTheirSender) {
+  for (const std::uint64_t seed : get_test_seeds(30)) {
+    SCOPED_TRACE(describe_seed(seed));
+    random.seed(seed);
+    create_mesh(4, 600);
+    mesh->connect_all_nodes();
+    mesh->filter = [&](MeshDatagram& datagram) {
+      // Announcements are left intact, because checking headers is the engine's job.
+      if (datagram.sender != 1 || datagram.tag.type == DatagramType::kAnnouncement) return true;
+      const std::size_t offset =
+          1 + random() % std::min<std::size_t>(datagram.bytes.size() - 1, 40);
+      if (random() % 4 == 0) datagram.bytes[offset] = random();
+      if (random() % 40 == 0) datagram.bytes.resize(offset);
+      return true;
+    };
+    publish_block();
+    expect_block_at({2, 3});
+    std::set<LinkId> banned_nodes = get_banned_nodes();
+    banned_nodes.erase(1);
+    EXPECT_TRUE(banned_nodes.empty());
+  }
+}
+
+}  // namespace
+}  // namespace blockrelay
