@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(emulator blockrelay_emulator)

@@ -1,0 +1,109 @@
+#include "testnet/network/network_model.h"
+
+#include <gtest/gtest.h>
+
+namespace blockrelay::testnet {
+namespace {
+
+/// Takes 1 ms on each link of create_model_config.
+constexpr std::size_t kModelPayloadBytes = 1'000 - kPacketHeaderBytes;
+
+NetworkConfig create_model_config(double loss_rate = 0) {
+  return {.nodes = std::vector<AccessRates>(3, {1e6, 1e6}),
+          .get_path =
+              [=](NodeIndex, NodeIndex) {
+                return PathProperties{10ms, loss_rate};
+              },
+          .queue_capacity = 5'500us};
+}
+
+/// Returns -1 for a drop.
+double to_result_ms(std::optional<TimePoint> time) {
+  return time ? std::chrono::round<std::chrono::microseconds>(time->time_since_epoch()) / 1.0ms
+              : -1;
+}
+
+double send_model_packet(NetworkModel& model, Duration time, NodeIndex source = 0,
+                         NodeIndex destination = 1) {
+  return to_result_ms(
+      model.send_packet(TimePoint(time), source, destination, kModelPayloadBytes).arrival_time);
+}
+
+TEST(NetworkModel, AllPathsShareBoundedUplinkAndDownlinkQueues) {
+  NetworkModel model(create_model_config());
+  for (NodeIndex index = 0; index < 6; ++index) {
+    const NodeIndex peer = 1 + index % 2;
+    EXPECT_EQ(send_model_packet(model, 0s, 0, peer), index < 5 ? 11.0 + index : -1);
+    EXPECT_EQ(to_result_ms(model.receive_packet(TimePoint(), peer, 0, kModelPayloadBytes)),
+              index < 5 ? 1.0 + index : -1);
+  }
+  const TrafficCounters counters = model.get_total_counters();
+  EXPECT_EQ(counters.sent_bytes, 6'000u);
+  EXPECT_EQ(counters.delivered_bytes, 5'000u);
+  EXPECT_EQ(counters.uplink_drop_count, 1u);
+  EXPECT_EQ(counters.downlink_drop_count, 1u);
+}
+
+TEST(NetworkModel, FollowsAChangedUplinkRate) {
+  NetworkModel model(create_model_config());
+  model.set_uplink_rate(0, 0.5e6);
+  EXPECT_EQ(send_model_packet(model, 0s), 12);
+}
+
+TEST(NetworkModel, BackgroundTrafficTakesItsShare) {
+  NetworkConfig config = create_model_config();
+  config.background_rate = 0.3e6;
+  NetworkModel model(config);
+  for (Duration time = 0s; time < 1s; time += 1ms) send_model_packet(model, time);
+  EXPECT_NEAR(model.get_total_counters().uplink_drop_count, 300, 6);
+}
+
+TEST(NetworkModel, BurstsKeepTheLossRate) {
+  NetworkConfig config = create_model_config(/*loss_rate=*/0.05);
+  config.loss_burst_length = 4;
+  NetworkModel model(config);
+  double burst_count = 0;
+  bool was_lost = false;
+  for (Duration time = 0s; time < 400s; time += 2ms) {
+    const bool is_lost = send_model_packet(model, time) < 0;
+    burst_count += is_lost && !was_lost;
+    was_lost = is_lost;
+  }
+  const double loss_count = model.get_total_counters().path_loss_count;
+  EXPECT_NEAR(loss_count / 200'000, 0.05, 0.004);
+  EXPECT_NEAR(loss_count / burst_count, 4, 0.25);
+}
+
+TEST(NetworkModel, DuplicatesHaveTheirOwnJitter) {
+  NetworkConfig config = create_model_config();
+  config.jitter = 6ms;
+  config.duplication_rate = 1;
+  NetworkModel model(config);
+  Duration total_difference{};
+  for (TimePoint time; time < TimePoint(10s); time += 10ms) {
+    const auto [first, second] = model.send_packet(time, 0, 1, kModelPayloadBytes);
+    ASSERT_NEAR(to_milliseconds(first.value() - time), 14, 3);
+    total_difference += std::chrono::abs(*first - second.value());
+  }
+  EXPECT_NEAR(to_milliseconds(total_difference) / 1'000, 2, 0.2);
+}
+
+TEST(NetworkModel, PartitionsDropOnlyTheirDirectionUntilRemoved) {
+  using enum PartitionDirection;
+  for (const PartitionDirection direction : {kBoth, kOutbound, kInbound}) {
+    NetworkModel model(create_model_config());
+    const PartitionId partition_id = model.add_partition(std::vector<NodeIndex>{0, 1}, direction);
+    EXPECT_GT(send_model_packet(model, 0s, 0, 1), 0);
+    EXPECT_EQ(send_model_packet(model, 0s, 0, 2) > 0, direction == kInbound);
+    EXPECT_EQ(send_model_packet(model, 0s, 2, 0) > 0, direction == kOutbound);
+    EXPECT_EQ(model.receive_packet(TimePoint(), 2, 0, 1).has_value(), direction == kOutbound);
+    model.add_partition(std::vector<NodeIndex>{1});
+    model.remove_partition(partition_id);
+    EXPECT_GT(send_model_packet(model, 1s, 0, 2), 0);
+    EXPECT_GT(send_model_packet(model, 1s, 2, 0), 0);
+    EXPECT_EQ(send_model_packet(model, 1s, 0, 1), -1);
+  }
+}
+
+}  // namespace
+}  // namespace blockrelay::testnet
