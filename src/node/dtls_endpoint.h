@@ -1,0 +1,97 @@
+// All DTLS sessions of one UDP socket.
+#pragma once
+
+#include <map>
+
+#include "node/dtls_record.h"
+#include "node/dtls_session.h"
+#include "peers/connector.h"
+
+namespace blockrelay {
+
+/// A callback may call dial_peer, close_link and send_packet.
+class LinkListener {
+ public:
+  virtual ~LinkListener() = default;
+  virtual void handle_link_up(LinkId link_id, const PeerInfo& peer) = 0;
+  /// Not called for close_link.
+  virtual void handle_link_down(LinkId link_id) = 0;
+  virtual void handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) = 0;
+};
+
+/// Routes records to sessions by remote address, and turns completed handshakes into links.
+/// - An address has at most one link and one handshake. The link survives until the handshake
+///   completes. Rationale: a restarted peer reconnects at once, and a forged record changes
+///   nothing.
+/// - A node ID has at most one link. A new link replaces the old one.
+/// - If both nodes dial, the one with the lower node ID stays the client.
+/// - Application data without a session is answered with kUnknownSessionAlert. That alert is not
+///   authenticated, so it starts a handshake only if the link has also missed a keepalive.
+/// Thread safety: one thread.
+class DtlsEndpoint {
+ public:
+  /// Beyond half of this count, each IP address may have only one pending handshake.
+  static constexpr std::size_t kMaxInboundHandshakeCount = 256;
+  static constexpr Duration kHandshakeTimeout = 5s;
+  /// Exceeds the transport's keepalive interval of 1 s.
+  static constexpr Duration kLostSessionTimeout = 1200ms;
+
+  /// context and listener must outlive this object.
+  DtlsEndpoint(const DtlsContext& context, LinkListener& listener)
+      : context_(context), listener_(listener) {}
+
+  /// Does nothing if address has a pending handshake or node_id has a link.
+  void dial_peer(TimePoint now, const SocketAddress& address, const NodeId& node_id);
+  /// Notifies the peer. Like send_packet, it ignores an unused link_id.
+  void close_link(LinkId link_id);
+  void send_packet(LinkId link_id, ByteSpan packet);
+
+  void handle_datagram(TimePoint arrival_time, const NetworkPath& path, ByteSpan datagram);
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const { return next_deadline_; }
+
+  std::size_t get_pending_handshake_count() const { return handshakes_.size(); }
+  /// Excludes the dials that were never answered.
+  std::uint64_t get_failed_handshake_count() const { return failed_handshake_count_; }
+
+ private:
+  struct Handshake {
+    std::unique_ptr<DtlsSession> session;
+    TimePoint expiry_time;
+    /// The time from which this dial gives way to the peer's simultaneous dial.
+    TimePoint yield_time = kNoDeadline;
+  };
+  struct Link {
+    std::unique_ptr<DtlsSession> session;
+    TimePoint start_time;
+    TimePoint last_receive_time;
+    /// kUnknownSessionAlert has arrived since the last authentic packet.
+    bool is_reported_lost = false;
+  };
+
+  void route_record(TimePoint now, const NetworkPath& path, const DtlsRecord& record);
+  void handle_link_record(TimePoint now, LinkId link_id, ByteSpan record);
+  void handle_client_hello(TimePoint now, const NetworkPath& path, const DtlsRecord& record);
+  bool admit_handshake(TimePoint now, const SocketAddress& address);
+  void start_handshake(TimePoint now, std::unique_ptr<DtlsSession> session);
+  void advance_handshake(TimePoint now, const SocketAddress& address, ByteSpan record);
+  void report_handshake_failure(const DtlsSession& session);
+  void add_link(TimePoint now, std::unique_ptr<DtlsSession> session);
+  std::unique_ptr<DtlsSession> remove_link(LinkId link_id);
+  /// Removes the link and reports its end.
+  void end_link(LinkId link_id, std::string reason);
+  std::optional<LinkId> find_link(const SocketAddress& address) const;
+  std::optional<LinkId> find_link(const NodeId& node_id) const;
+
+  const DtlsContext& context_;
+  LinkListener& listener_;
+  std::array<Link, kMaxLinkCount> links_;
+  std::map<SocketAddress, LinkId> link_ids_;
+  std::map<SocketAddress, Handshake> handshakes_;
+  /// Answers every ClientHello until one has a valid cookie.
+  std::unique_ptr<DtlsSession> listening_session_;
+  TimePoint next_deadline_ = kNoDeadline;
+  std::uint64_t failed_handshake_count_ = 0;
+};
+
+}  // namespace blockrelay

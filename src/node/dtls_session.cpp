@@ -1,0 +1,97 @@
+#include "node/dtls_session.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <sys/time.h>
+
+#include "node/udp_socket.h"
+
+namespace blockrelay {
+namespace {
+
+/// The interval is constant, so that a link returns soon after an outage. OpenSSL abandons a flight
+/// after 12 retransmissions, which bounds their cost.
+unsigned get_retransmission_interval_us(SSL*, unsigned) { return 300'000; }
+
+}  // namespace
+
+DtlsSession::DtlsSession(const DtlsContext& context, const NetworkPath& path,
+                         const std::optional<NodeId>& expected_node_id)
+    : context_(context),
+      path_(path),
+      expected_node_id_(expected_node_id),
+      peer_node_id_(expected_node_id.value_or(NodeId{})),
+      ssl_(SSL_new(context.ssl_context_.get()), SSL_free) {
+  BIO* bio = ssl_ ? BIO_new(context.bio_method_.get()) : nullptr;
+  check_openssl_result(bio != nullptr, "create a DTLS session");
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  SSL_set_mtu(ssl_.get(), kMaxUdpPayloadBytes);
+  DTLS_set_timer_cb(ssl_.get(), get_retransmission_interval_us);
+  if (is_client()) handle_ssl_failure(SSL_connect(ssl_.get()));
+}
+
+bool DtlsSession::accept_client_hello(const NetworkPath& path, ByteSpan record) {
+  path_ = path;
+  input_ = record;
+  const std::unique_ptr<BIO_ADDR, void (*)(BIO_ADDR*)> address(BIO_ADDR_new(), BIO_ADDR_free);
+  const bool has_cookie = DTLSv1_listen(ssl_.get(), address.get()) > 0;
+  ERR_clear_error();
+  return has_cookie;
+}
+
+ByteSpan DtlsSession::receive_record(ByteSpan record, MutableByteSpan buffer) {
+  input_ = record;
+  has_received_record_ = true;
+  const bool is_handshaking = state_ == State::kHandshaking;
+  const int result = is_handshaking ? SSL_do_handshake(ssl_.get())
+                                    : SSL_read(ssl_.get(), buffer.data(), buffer.size());
+  input_ = {};
+  if (result <= 0) {
+    handle_ssl_failure(result);
+    return {};
+  }
+  state_ = State::kEstablished;
+  return is_handshaking ? ByteSpan{} : buffer.first(result);
+}
+
+void DtlsSession::handle_ssl_failure(int result) {
+  // A discarded record can leave an error in the queue, which SSL_get_error would report as fatal.
+  const std::string reason = take_openssl_error();
+  if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
+  state_ = State::kClosed;
+  if (close_reason_.empty()) close_reason_ = reason;
+  if (close_reason_.ends_with("no application protocol")) {
+    close_reason_ = "the peer has another chain or wire version";
+  }
+}
+
+void DtlsSession::send_packet(ByteSpan packet) {
+  if (SSL_write(ssl_.get(), packet.data(), packet.size()) <= 0) ERR_clear_error();
+}
+
+void DtlsSession::send_close_notify() {
+  SSL_shutdown(ssl_.get());
+  ERR_clear_error();
+}
+
+TimePoint DtlsSession::get_retransmission_time(TimePoint now) const {
+  timeval timeout;
+  if (DTLSv1_get_timeout(ssl_.get(), &timeout) != 1) return kNoDeadline;
+  return now + std::chrono::seconds(timeout.tv_sec) + std::chrono::microseconds(timeout.tv_usec);
+}
+
+void DtlsSession::retransmit_expired_flight() {
+  if (DTLSv1_handle_timeout(ssl_.get()) >= 0) return;
+  state_ = State::kClosed;
+  close_reason_ = take_openssl_error();
+}
+
+Hash DtlsSession::get_client_random() const {
+  Hash random{};
+  SSL_get_client_random(ssl_.get(), random.data(), random.size());
+  return random;
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,57 @@
+// Turns the engine's reports into log lines, statistics and notifications.
+#pragma once
+
+#include <deque>
+
+#include "engine/engine_observer.h"
+#include "node/duration_histogram.h"
+#include "node/event_notifier.h"
+
+namespace blockrelay {
+
+struct BlockStage {
+  std::string_view name;
+  /// From BlockSummary::start_time until the stage was reached.
+  Duration elapsed_time;
+};
+
+/// Returns the stages that occurred.
+std::vector<BlockStage> get_block_stages(const BlockSummary& summary);
+std::string_view get_origin_name(BlockOrigin origin);
+std::string_view get_event_name(BlockState type);
+
+struct EngineHistory {
+  static constexpr std::size_t kMaxBlockCount = 64;
+  static constexpr std::size_t kMaxBanCount = 1024;
+
+  /// Oldest first.
+  std::deque<BlockSummary> recent_blocks;
+  std::deque<NodeId> banned_node_ids;
+  // The remaining fields cover the received blocks.
+  std::map<std::string_view, DurationHistogram> stage_times;
+  std::uint64_t transaction_count = 0;
+  std::uint64_t missing_transaction_count = 0;
+  std::uint64_t fetched_transaction_count = 0;
+};
+
+/// Thread safety: event loop thread only.
+class EngineMonitor final : public EngineObserver {
+ public:
+  explicit EngineMonitor(EventNotifier& notifier) : notifier_(notifier) {}
+
+  const EngineHistory& get_history() const { return history_; }
+
+  void handle_events(TimePoint now, std::span<const BlockEvent> events) override;
+  void handle_block_summary(const BlockSummary& summary) override;
+  void handle_refusal(TimePoint now, const SignedHeader& header, RefusalReason reason) override;
+  void handle_ban(TimePoint now, const PeerInfo& peer, std::string_view reason) override;
+  void handle_disconnect(TimePoint now, const PeerInfo& peer, std::string_view reason) override;
+  void handle_save_failure(TimePoint now, std::string_view message) override;
+  void handle_damaged_block(TimePoint now, const BlockId& block_id) override;
+
+ private:
+  EventNotifier& notifier_;
+  EngineHistory history_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,98 @@
+#include "node/network_driver.h"
+
+#include <fmt/core.h>
+
+#include "node/log.h"
+#include "node/version.h"
+
+namespace blockrelay {
+
+using std::chrono::steady_clock;
+
+NetworkDriver::NetworkDriver(const SocketAddress& listen_address, const NodeKey& key,
+                             const Hash& chain_id, EventLoop& event_loop, Transport& transport)
+    : event_loop_(event_loop),
+      transport_(transport),
+      socket_(listen_address),
+      dtls_context_(key, fmt::format("blockrelay/{}/{}", kWireVersion, to_hex(chain_id)),
+                    [this](const NetworkPath& path, ByteSpan datagram) {
+                      counters_.sent_bytes += datagram.size();
+                      socket_.queue_datagram(path, datagram);
+                    }),
+      resolver_(event_loop, has_ipv4_address(listen_address) ? AF_INET : AF_UNSPEC) {}
+
+void NetworkDriver::run_engine(Engine& engine) {
+  engine_ = &engine;
+  const BatchedUdpSocket::DatagramHandler handle_datagram =
+      [this](TimePoint arrival_time, const NetworkPath& path, ByteSpan datagram) {
+        counters_.received_bytes += datagram.size();
+        endpoint_.handle_datagram(arrival_time, path, datagram);
+      };
+  while (!is_stop_requested_) {
+    const TimePoint deadline = std::min({engine.get_next_deadline(), transport_.get_next_deadline(),
+                                         endpoint_.get_next_deadline()});
+    if (event_loop_.process_events(socket_.get_descriptor(), deadline)) {
+      socket_.receive_datagrams(handle_datagram);
+    }
+    const TimePoint now = steady_clock::now();
+    if (engine.get_next_deadline() <= now) engine.handle_timeout(now);
+    if (endpoint_.get_next_deadline() <= now) endpoint_.handle_timeout(now);
+    send_due_packets();
+    ++counters_.loop_iteration_count;
+  }
+  for (LinkId link_id = 0; link_id < LinkId{kMaxLinkCount}; ++link_id) close_link(link_id);
+  socket_.flush_datagrams();
+}
+
+void NetworkDriver::send_due_packets() {
+  const TimePoint now = steady_clock::now();
+  while (transport_.poll_packet(now, packet_)) {
+    WireWriter(packet_.head).write_bytes(packet_.tail.bytes);
+    endpoint_.send_packet(packet_.link_id, packet_.head);
+  }
+  packet_.tail = {};
+  socket_.flush_datagrams();
+}
+
+void NetworkDriver::dial_peer(const PeerAddress& address) {
+  const auto dial_ip_address = [this, address](const IpAddress& ip_address) {
+    const SocketAddress socket_address{ip_address, address.port};
+    if (socket_.can_send_to(socket_address)) {
+      return endpoint_.dial_peer(steady_clock::now(), socket_address, address.node_id);
+    }
+    write_limited_log(LogSeverity::kWarning, "cannot dial peer",
+                      {{"address", format_socket_address(socket_address)},
+                       {"reason", "an IPv6 peer requires an IPv6 listen address, such as [::]"}});
+  };
+  resolver_.resolve_address(steady_clock::now(), address.host, dial_ip_address);
+}
+
+void NetworkDriver::handle_link_up(LinkId link_id, const PeerInfo& peer) {
+  engine_->handle_link_up(steady_clock::now(), link_id, peer);
+}
+
+void NetworkDriver::handle_link_down(LinkId link_id) {
+  engine_->handle_link_down(steady_clock::now(), link_id);
+}
+
+void NetworkDriver::handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) {
+  const std::uint64_t symbol_count = engine_->get_propagation_counters().accepted_symbol_count;
+  try {
+    transport_.handle_packet(steady_clock::now(), arrival_time, link_id, packet);
+  } catch (const InputError& error) {
+    engine_->handle_faulty_packet(steady_clock::now(), link_id, error.what());
+  }
+  if (engine_->get_propagation_counters().accepted_symbol_count > symbol_count) {
+    counters_.hop_delay.add_sample(steady_clock::now() - arrival_time);
+  }
+}
+
+NetworkCounters NetworkDriver::get_counters() const {
+  NetworkCounters counters = counters_;
+  counters.socket_drop_count = socket_.get_drop_count();
+  counters.send_error_count = socket_.get_send_error_count();
+  counters.failed_handshake_count = endpoint_.get_failed_handshake_count();
+  return counters;
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,85 @@
+#include "node/whole_file.h"
+
+#include <fcntl.h>
+
+#include <cstdio>
+#include <filesystem>
+#include <functional>
+
+#include "base/input_error.h"
+#include "node/file_descriptor.h"
+
+namespace blockrelay {
+namespace {
+
+/// Passes a complete temporary file beside path to commit_file, and removes it on failure.
+void write_through_temporary_file(
+    const std::string& path, std::string_view contents,
+    const std::function<int(int descriptor, const char* temporary_path)>& commit_file) {
+  const std::string description = "cannot create " + path;
+  std::string temporary_path = path + ".XXXXXX";
+  const UniqueDescriptor file(check_errno(mkostemp(temporary_path.data(), O_CLOEXEC), description));
+  try {
+    while (!contents.empty()) {
+      contents.remove_prefix(
+          check_errno(write(file.get(), contents.data(), contents.size()), description));
+    }
+    check_errno(commit_file(file.get(), temporary_path.c_str()), description);
+  } catch (const std::system_error&) {
+    unlink(temporary_path.c_str());
+    throw;
+  }
+}
+
+}  // namespace
+
+bool has_file(const std::string& path) { return std::filesystem::exists(path); }
+
+std::string get_parent_directory(const std::string& path) {
+  return std::filesystem::absolute(path).parent_path();
+}
+
+std::string read_descriptor(int descriptor, const std::string& path, std::size_t max_bytes) {
+  const std::string description = "cannot read " + path;
+  std::string contents;
+  char buffer[64 << 10];
+  while (const auto byte_count =
+             check_errno(read(descriptor, buffer, sizeof buffer), description)) {
+    check_range(path + ": size", contents.size() + byte_count, 0, max_bytes);
+    contents.append(buffer, byte_count);
+  }
+  return contents;
+}
+
+std::string read_whole_file(const std::string& path, std::size_t max_bytes) {
+  const std::string description = "cannot open " + path;
+  const UniqueDescriptor file(check_errno(open(path.c_str(), O_RDONLY | O_CLOEXEC), description));
+  return read_descriptor(file.get(), path, max_bytes);
+}
+
+std::string read_text_file(const std::string& path) {
+  constexpr std::size_t kMaxTextBytes = 16 << 20;
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  const std::string text = read_whole_file(path, kMaxTextBytes);
+  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
+void create_durable_file(const std::string& path, std::string_view contents) {
+  write_through_temporary_file(path, contents, [&](int descriptor, const char* temporary_path) {
+    if (fsync(descriptor) < 0) return -1;
+    return renameat2(AT_FDCWD, temporary_path, AT_FDCWD, path.c_str(), RENAME_NOREPLACE);
+  });
+  const std::string directory_path = get_parent_directory(path);
+  const std::string description = "cannot sync " + directory_path;
+  const UniqueDescriptor directory(
+      check_errno(open(directory_path.c_str(), O_RDONLY | O_CLOEXEC), description));
+  check_errno(fsync(directory.get()), description);
+}
+
+void replace_file(const std::string& path, std::string_view contents) {
+  write_through_temporary_file(path, contents, [&](int, const char* temporary_path) {
+    return std::rename(temporary_path, path.c_str());
+  });
+}
+
+}  // namespace blockrelay

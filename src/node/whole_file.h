@@ -1,0 +1,21 @@
+// Whole-file input and output. Failures throw a std::system_error that names the path.
+#pragma once
+
+#include <string>
+
+namespace blockrelay {
+
+bool has_file(const std::string& path);
+std::string get_parent_directory(const std::string& path);
+
+/// Reads descriptor to its end. Throws InputError beyond max_bytes.
+std::string read_descriptor(int descriptor, const std::string& path, std::size_t max_bytes);
+std::string read_whole_file(const std::string& path, std::size_t max_bytes);
+/// Omits a byte order mark.
+std::string read_text_file(const std::string& path);
+
+/// Both functions create a file of mode 0600 atomically. create_durable_file fails if path exists.
+void create_durable_file(const std::string& path, std::string_view contents);
+void replace_file(const std::string& path, std::string_view contents);
+
+}  // namespace blockrelay
