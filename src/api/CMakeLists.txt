@@ -1,0 +1,2 @@
+find_package(nlohmann_json REQUIRED)
+add_blockrelay_library(api blockrelay_node nlohmann_json::nlohmann_json)

@@ -1,0 +1,48 @@
+// A blocking client of a node's HTTP API.
+#pragma once
+
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+
+#include "node/socket_address.h"
+
+namespace blockrelay {
+
+/// Reports a running node's bound addresses in its data directory, while this object exists.
+class AddressFile {
+ public:
+  AddressFile(const std::string& data_directory, const NodeId& node_id,
+              const SocketAddress& listen_address, const SocketAddress& api_address);
+  AddressFile(const AddressFile&) = delete;
+  ~AddressFile();
+
+ private:
+  std::string path_;
+};
+
+struct ApiCall {
+  std::string method = "GET";
+  std::string target;
+  ByteSpan body;
+  /// Omitted if empty.
+  std::string last_event_id;
+};
+
+/// Each call uses a new connection. A failure or an error response throws std::runtime_error.
+class NodeApiClient {
+ public:
+  /// Reads the API's address and token from data_directory.
+  explicit NodeApiClient(const std::string& data_directory);
+
+  /// Passes each part of the response body to handle_part as it arrives.
+  void stream_response(const ApiCall& call,
+                       const std::function<void(std::string_view part)>& handle_part) const;
+  std::string request_bytes(const ApiCall& call) const;
+  nlohmann::json request_json(const ApiCall& call) const;
+
+ private:
+  std::string token_;
+  SocketAddress address_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,107 @@
+#include "api/api_router.h"
+
+#include <fmt/core.h>
+#include <sodium/utils.h>
+
+#include "api/handlers.h"
+#include "engine/engine.h"
+
+namespace blockrelay {
+namespace {
+
+struct ApiRoute {
+  std::string_view method;
+  /// An asterisk matches one path segment.
+  std::string_view pattern;
+  void (*handler)(ApiRequest&);
+  std::vector<std::string_view> parameter_names;
+};
+
+const ApiRoute kApiRoutes[] = {
+    {"POST", "/v1/transactions", handle_add_transactions},
+    {"POST", "/v1/transactions/remove", handle_remove_transactions},
+    {"POST", "/v1/blocks", handle_publish_block, {"parent", "extra", "header", "signature"}},
+    {"GET", "/v1/blocks", handle_list_blocks, {"height"}},
+    {"GET", "/v1/blocks/*", handle_get_block},
+    {"GET", "/v1/blocks/*/transactions", handle_get_block_transactions},
+    {"GET", "/v1/events", handle_stream_events, {"from_height"}},
+    {"POST", "/v1/prune", handle_prune_blocks},
+    {"GET", "/v1/status", handle_get_status},
+    {"GET", "/v1/diagnostics", handle_get_diagnostics},
+    {"GET", "/v1/peers", handle_list_peers},
+    {"POST", "/v1/peers", handle_add_peer},
+    {"DELETE", "/v1/peers/*", handle_remove_peer},
+    {"GET", "/v1/producers", handle_get_producers},
+    {"PUT", "/v1/producers", handle_set_producers},
+    {"GET", "/livez", handle_get_liveness},
+    {"GET", "/readyz", handle_get_readiness},
+    {"GET", "/metrics", handle_get_metrics},
+};
+
+/// Returns the segment that matches the wildcard, which is empty if pattern has none.
+std::optional<std::string_view> match_route_pattern(std::string_view pattern,
+                                                    std::string_view path) {
+  const std::size_t wildcard_index = pattern.find('*');
+  if (path.substr(0, wildcard_index) != pattern.substr(0, wildcard_index)) return std::nullopt;
+  if (wildcard_index == pattern.npos) return "";
+  path.remove_prefix(wildcard_index);
+  const std::string_view segment = path.substr(0, path.find('/'));
+  if (path.substr(segment.size()) != pattern.substr(wildcard_index + 1)) return std::nullopt;
+  return segment;
+}
+
+}  // namespace
+
+void ApiRouter::handle_request(HttpExchange& exchange) {
+  if (exchange.get_head().target.starts_with("/v1")) check_token(exchange);
+  try {
+    route_request(exchange);
+  } catch (const ConflictError& error) {
+    throw HttpError(409, "conflict", error.what());
+  } catch (const StorageError& error) {
+    throw HttpError(503, "storage_failure", error.what());
+  }
+}
+
+void ApiRouter::send_error(HttpExchange& exchange, const HttpError& error) {
+  send_json_error(exchange, error);
+}
+
+void ApiRouter::check_token(HttpExchange& exchange) const {
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string_view credentials = exchange.get_header("Authorization");
+  if (credentials.size() == kScheme.size() + token_.size() &&
+      equals_ignoring_case(credentials.substr(0, kScheme.size()), kScheme) &&
+      sodium_memcmp(&credentials[kScheme.size()], token_.data(), token_.size()) == 0) {
+    return;
+  }
+  exchange.add_response_header("WWW-Authenticate", "Bearer");
+  throw HttpError(401, "unauthorized",
+                  "the Authorization header must be `Bearer` and the contents of api.token");
+}
+
+void ApiRouter::route_request(HttpExchange& exchange) {
+  const std::string_view method = exchange.get_head().method;
+  const std::string_view target = exchange.get_head().target;
+  const std::string_view path = target.substr(0, target.find('?'));
+  const std::string_view query = target.substr(std::min(target.size(), path.size() + 1));
+  std::string allowed_methods;
+  for (const ApiRoute& route : kApiRoutes) {
+    const auto path_parameter = match_route_pattern(route.pattern, path);
+    if (!path_parameter) continue;
+    if (route.method == (method == "HEAD" ? "GET" : method)) {
+      ApiRequest request{node_, exchange, *path_parameter,
+                         parse_query(query, route.parameter_names)};
+      return route.handler(request);
+    }
+    allowed_methods.append(allowed_methods.empty() ? "" : ", ").append(route.method);
+  }
+  if (allowed_methods.empty()) {
+    throw HttpError(404, "unknown_path", fmt::format("path={} does not exist", quote_text(path)));
+  }
+  exchange.add_response_header("Allow", allowed_methods);
+  throw HttpError(405, "method_not_allowed",
+                  fmt::format("method={} is not one of {}", quote_text(method), allowed_methods));
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,31 @@
+// One function for each endpoint; docs/api.md describes them. Each sends a response or throws.
+#pragma once
+
+#include "api/api_request.h"
+
+namespace blockrelay {
+
+void handle_add_transactions(ApiRequest& request);
+void handle_remove_transactions(ApiRequest& request);
+
+void handle_publish_block(ApiRequest& request);
+void handle_get_block(ApiRequest& request);
+void handle_get_block_transactions(ApiRequest& request);
+void handle_list_blocks(ApiRequest& request);
+void handle_prune_blocks(ApiRequest& request);
+
+void handle_stream_events(ApiRequest& request);
+
+void handle_list_peers(ApiRequest& request);
+void handle_add_peer(ApiRequest& request);
+void handle_remove_peer(ApiRequest& request);
+void handle_get_producers(ApiRequest& request);
+void handle_set_producers(ApiRequest& request);
+
+void handle_get_status(ApiRequest& request);
+void handle_get_diagnostics(ApiRequest& request);
+void handle_get_liveness(ApiRequest& request);
+void handle_get_readiness(ApiRequest& request);
+void handle_get_metrics(ApiRequest& request);
+
+}  // namespace blockrelay

@@ -1,0 +1,73 @@
+// HTTP/1.1 messages on a blocking socket, for both the server and the client.
+#pragma once
+
+#include <optional>
+#include <stdexcept>
+
+#include "base/bytes.h"
+#include "node/file_descriptor.h"
+
+namespace blockrelay {
+
+/// The connection has ended or timed out.
+class HttpConnectionError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// A failure that the server reports in its response. code is a string literal.
+class HttpError : public std::runtime_error {
+ public:
+  HttpError(int status, const char* code, const std::string& message)
+      : std::runtime_error(message), status(status), code(code) {}
+
+  int status;
+  const char* code;
+};
+
+/// The start line and the framing of a message.
+struct HttpHead {
+  std::string method;
+  std::string target;
+  int status = 0;
+  bool is_http_1_0 = false;
+  bool is_keep_alive = false;
+  /// Absent if the body is chunked, or ends with the connection.
+  std::optional<std::uint64_t> body_bytes;
+};
+
+std::string_view get_http_reason_phrase(int status);
+bool equals_ignoring_case(std::string_view left, std::string_view right);
+
+/// Reads throw HttpError for a malformed message. Reads and writes throw HttpConnectionError.
+class HttpConnection {
+ public:
+  /// Includes the target, which can contain a block header in hex.
+  static constexpr std::size_t kMaxHeadBytes = 16 << 10;
+
+  explicit HttpConnection(const UniqueDescriptor& socket) : socket_(socket) {}
+  virtual ~HttpConnection() = default;
+
+  /// Precondition: the previous message's body is complete.
+  virtual HttpHead read_head() = 0;
+  /// Returns a field of the current message, or an empty view.
+  virtual std::string_view get_header(std::string_view name) const = 0;
+  /// Returns the number of bytes written to output, which must not be empty, or 0 at the body's
+  /// end. A body of known size goes from the socket to output without a copy.
+  virtual std::size_t read_body(MutableByteSpan output) = 0;
+  virtual bool is_body_complete() const = 0;
+
+  /// Writes the concatenation of parts, with one system call if they fit the socket's buffer.
+  void write_parts(std::initializer_list<ByteSpan> parts);
+  const UniqueDescriptor& get_socket() const { return socket_; }
+
+ private:
+  const UniqueDescriptor& socket_;
+};
+
+/// A server connection reads requests, and a client connection reads responses. socket must outlive
+/// the result.
+std::unique_ptr<HttpConnection> create_server_connection(const UniqueDescriptor& socket);
+std::unique_ptr<HttpConnection> create_client_connection(const UniqueDescriptor& socket);
+
+}  // namespace blockrelay

@@ -1,0 +1,104 @@
+#include "api/http_exchange.h"
+
+#include <fmt/core.h>
+#include <poll.h>
+
+#include "base/page_buffer.h"
+#include "node/socket.h"
+
+namespace blockrelay {
+namespace {
+
+template <typename Buffer>
+SharedBytes read_body_into_buffer(HttpExchange& exchange, std::size_t capacity_bytes) {
+  const auto buffer = std::make_shared<Buffer>(capacity_bytes);
+  const MutableByteSpan output(buffer->data(), capacity_bytes);
+  std::size_t offset = 0;
+  while (const std::size_t byte_count = exchange.read_body(output.subspan(offset))) {
+    offset += byte_count;
+  }
+  return {buffer, output.first(offset)};
+}
+
+}  // namespace
+
+void HttpExchange::check_body_size(std::uint64_t body_bytes) const {
+  if (body_bytes <= max_body_bytes_) return;
+  throw HttpError(
+      413, "body_too_large",
+      fmt::format("body_bytes={} exceeds the limit of {}", body_bytes, max_body_bytes_));
+}
+
+std::size_t HttpExchange::accept_body(std::size_t max_bytes) {
+  max_body_bytes_ = max_bytes;
+  check_body_size(head_.body_bytes.value_or(0));
+  if (!head_.is_http_1_0 && equals_ignoring_case(get_header("Expect"), "100-continue")) {
+    connection_.write_parts({to_byte_span("HTTP/1.1 100 Continue\r\n\r\n")});
+  }
+  return head_.body_bytes.value_or(max_bytes);
+}
+
+std::size_t HttpExchange::read_body(MutableByteSpan output) {
+  std::array<std::uint8_t, 1> excess;
+  const std::size_t byte_count = connection_.read_body(output.empty() ? excess : output);
+  check_body_size(received_body_bytes_ += byte_count);
+  return byte_count;
+}
+
+SharedBytes HttpExchange::read_whole_body(std::size_t max_bytes) {
+  // A mapping costs two system calls, but becomes resident only as the body arrives.
+  constexpr std::size_t kMaxHeapBytes = 128 << 10;
+  const std::size_t capacity_bytes = accept_body(max_bytes);
+  return capacity_bytes <= kMaxHeapBytes ? read_body_into_buffer<Bytes>(*this, capacity_bytes)
+                                         : read_body_into_buffer<PageBuffer>(*this, capacity_bytes);
+}
+
+void HttpExchange::add_response_header(std::string_view name, std::string_view value) {
+  response_headers_.append(name).append(": ").append(value).append("\r\n");
+}
+
+std::string HttpExchange::format_response_head(int status, std::string_view content_type,
+                                               std::optional<std::size_t> body_bytes) {
+  has_begun_response_ = true;
+  is_keep_alive_ = head_.is_keep_alive && body_bytes && connection_.is_body_complete();
+  is_response_chunked_ = !body_bytes && !head_.is_http_1_0 && head_.method != "HEAD";
+  add_response_header("Content-Type", content_type);
+  if (body_bytes) add_response_header("Content-Length", std::to_string(*body_bytes));
+  if (is_response_chunked_) add_response_header("Transfer-Encoding", "chunked");
+  add_response_header("Connection", is_keep_alive_ ? "keep-alive" : "close");
+  return fmt::format("HTTP/1.1 {} {}\r\n{}\r\n", status, get_http_reason_phrase(status),
+                     response_headers_);
+}
+
+void HttpExchange::send_response(int status, std::string_view content_type, ByteSpan body) {
+  connection_.write_parts({to_byte_span(format_response_head(status, content_type, body.size())),
+                           head_.method == "HEAD" ? ByteSpan{} : body});
+}
+
+void HttpExchange::begin_response(std::string_view content_type,
+                                  std::optional<std::size_t> body_bytes) {
+  if (!body_bytes) set_socket_option(connection_.get_socket(), SOL_SOCKET, SO_SNDTIMEO, timeval{});
+  connection_.write_parts({to_byte_span(format_response_head(200, content_type, body_bytes))});
+}
+
+void HttpExchange::write_body(ByteSpan bytes) {
+  if (bytes.empty() || head_.method == "HEAD") return;
+  if (!is_response_chunked_) return connection_.write_parts({bytes});
+  connection_.write_parts(
+      {to_byte_span(fmt::format("{:x}\r\n", bytes.size())), bytes, to_byte_span("\r\n")});
+}
+
+HttpExchange::WaitResult HttpExchange::wait_until_readable(int descriptor, Duration timeout) const {
+  pollfd requests[] = {{connection_.get_socket().get(), POLLRDHUP}, {descriptor, POLLIN}};
+  const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout);
+  poll(requests, std::size(requests), std::max(timeout_ms, 0ms).count());
+  if (requests[0].revents != 0) return WaitResult::kDisconnected;
+  return requests[1].revents != 0 ? WaitResult::kReadable : WaitResult::kTimeout;
+}
+
+bool HttpExchange::finish_response() {
+  if (is_response_chunked_) connection_.write_parts({to_byte_span("0\r\n\r\n")});
+  return is_keep_alive_;
+}
+
+}  // namespace blockrelay

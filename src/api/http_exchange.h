@@ -1,0 +1,56 @@
+// One request and its response, as a handler sees them.
+#pragma once
+
+#include "api/http_connection.h"
+#include "base/clock.h"
+
+namespace blockrelay {
+
+class HttpExchange {
+ public:
+  enum class WaitResult { kReadable, kTimeout, kDisconnected };
+
+  explicit HttpExchange(HttpConnection& connection) : connection_(connection) {}
+
+  void read_head() { head_ = connection_.read_head(); }
+  const HttpHead& get_head() const { return head_; }
+  std::string_view get_header(std::string_view name) const { return connection_.get_header(name); }
+
+  /// Precedes read_body, and answers `Expect: 100-continue`. Returns an upper bound of the body's
+  /// size. Either function throws HttpError 413 as soon as the body is known to exceed max_bytes.
+  std::size_t accept_body(std::size_t max_bytes);
+  /// Returns the number of bytes read, or 0 at the end. output may be empty only when the result of
+  /// accept_body has been read in total.
+  std::size_t read_body(MutableByteSpan output);
+  /// Replaces the two functions above.
+  SharedBytes read_whole_body(std::size_t max_bytes);
+
+  void add_response_header(std::string_view name, std::string_view value);
+  void send_response(int status, std::string_view content_type, ByteSpan body);
+  /// Starts a response of status 200 whose body follows through write_body. Without body_bytes, it
+  /// is a stream, whose writes have no timeout.
+  void begin_response(std::string_view content_type, std::optional<std::size_t> body_bytes);
+  void write_body(ByteSpan bytes);
+  /// Lets a stream wait for descriptor. kDisconnected also means that the server is stopping.
+  WaitResult wait_until_readable(int descriptor, Duration timeout) const;
+
+  bool has_begun_response() const { return has_begun_response_; }
+  /// Ends the response. Returns whether the connection can carry another request.
+  bool finish_response();
+
+ private:
+  std::string format_response_head(int status, std::string_view content_type,
+                                   std::optional<std::size_t> body_bytes);
+  void check_body_size(std::uint64_t body_bytes) const;
+
+  HttpConnection& connection_;
+  HttpHead head_;
+  std::size_t max_body_bytes_ = 0;
+  std::size_t received_body_bytes_ = 0;
+  std::string response_headers_;
+  bool has_begun_response_ = false;
+  bool is_response_chunked_ = false;
+  bool is_keep_alive_ = false;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,115 @@
+// /v1/peers and /v1/producers.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "api/handlers.h"
+#include "node/node.h"
+
+namespace blockrelay {
+namespace {
+
+Json make_peer_object(const PeerAddress& address) {
+  return {{"node_id", to_hex(address.node_id)}, {"address", format_peer_address(address)}};
+}
+
+Json make_connected_peer_object(const PeerStatus& peer, TimePoint now) {
+  const PeerInfo& info = peer.info;
+  Json object = make_peer_object({info.node_id, format_ip_address(info.ip_address), info.port});
+  object.update(Json{{"direction", info.is_outbound ? "outbound" : "inbound"},
+                     {"synchronised", peer.is_synchronised},
+                     {"connected_s", to_seconds(now - peer.connect_time)},
+                     {"silent_s", to_seconds(now - peer.link.last_receive_time)},
+                     {"rtt_ms", to_milliseconds(peer.link.smoothed_rtt)},
+                     {"min_rtt_ms", to_milliseconds(peer.link.min_rtt)},
+                     {"loss_percent", 100 * peer.link.loss_rate},
+                     {"sent_bytes", peer.link.sent_bytes},
+                     {"received_bytes", peer.link.received_bytes}});
+  return object;
+}
+
+Producer parse_producer(const std::string& field_name, const Json& object) {
+  check_json_object(field_name, object, "key", {"first_height", "last_height"});
+  const std::string key_name = field_name + ".key";
+  Producer producer{parse_hex_array<32>(key_name, get_json_string(key_name, object["key"]))};
+  const auto read_height = [&](const std::string& key, std::uint64_t& height) {
+    if (!object.contains(key) || object[key].is_null()) return;
+    height = get_json_unsigned(field_name + "." + key, object[key]);
+  };
+  read_height("first_height", producer.first_height);
+  read_height("last_height", producer.last_height);
+  return producer;
+}
+
+void send_producers(HttpExchange& exchange, const std::vector<Producer>& producers) {
+  constexpr Producer kUnbounded;
+  Json objects = Json::array();
+  for (const auto& [key, first_height, last_height] : producers) {
+    Json& object = objects.emplace_back();
+    object["key"] = to_hex(key);
+    if (first_height != kUnbounded.first_height) object["first_height"] = first_height;
+    if (last_height != kUnbounded.last_height) object["last_height"] = last_height;
+  }
+  send_json(exchange, {{"producers", std::move(objects)}});
+}
+
+}  // namespace
+
+void handle_list_peers(ApiRequest& request) {
+  std::vector<PeerStatus> connected_peers;
+  std::vector<PeerAddress> configured_peers;
+  request.node.call_engine([&](Engine& engine, TimePoint) {
+    connected_peers = engine.get_connected_peers();
+    configured_peers = engine.get_configured_peers();
+  });
+  const TimePoint now = std::chrono::steady_clock::now();
+  Json body{{"peers", Json::array()}, {"disconnected_peers", Json::array()}};
+  for (const PeerStatus& peer : connected_peers) {
+    Json& object = body["peers"].emplace_back(make_connected_peer_object(peer, now));
+    object["configured"] = std::erase_if(configured_peers, [&](const PeerAddress& address) {
+                             return address.node_id == peer.info.node_id;
+                           }) > 0;
+  }
+  for (const PeerAddress& address : configured_peers) {
+    body["disconnected_peers"].push_back(make_peer_object(address));
+  }
+  send_json(request.exchange, body);
+}
+
+void handle_add_peer(ApiRequest& request) {
+  const PeerAddress address = parse_peer_address(
+      "address", get_json_string("address", read_json_member(request.exchange, "address")));
+  request.node.call_engine([&](Engine& engine, TimePoint now) { engine.add_peer(now, address); });
+  send_json(request.exchange, make_peer_object(address));
+}
+
+void handle_remove_peer(ApiRequest& request) {
+  const NodeId node_id = parse_hex_array<32>("node_id", request.path_parameter);
+  bool is_removed = false;
+  request.node.call_engine(
+      [&](Engine& engine, TimePoint now) { is_removed = engine.remove_peer(now, node_id); });
+  if (!is_removed) {
+    throw HttpError(404, "peer_not_found",
+                    fmt::format("node_id={} is neither configured nor connected", to_hex(node_id)));
+  }
+  send_json(request.exchange, {{"node_id", to_hex(node_id)}});
+}
+
+void handle_get_producers(ApiRequest& request) {
+  std::vector<Producer> producers;
+  request.node.call_engine([&](Engine& engine, TimePoint) { producers = engine.get_producers(); });
+  send_producers(request.exchange, producers);
+}
+
+void handle_set_producers(ApiRequest& request) {
+  const Json objects = read_json_member(request.exchange, "producers");
+  if (!objects.is_array()) throw_json_type_error("producers", objects, "an array");
+  std::vector<Producer> producers;
+  for (const Json& object : objects) {
+    producers.push_back(parse_producer(fmt::format("producers[{}]", producers.size()), object));
+  }
+  request.node.set_producers(producers);
+  send_producers(request.exchange, producers);
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,116 @@
+// Status, diagnostics, health and metrics.
+#include <nlohmann/json.hpp>
+
+#include "api/handlers.h"
+#include "crypto/cpu_features.h"
+#include "node/node.h"
+#include "node/version.h"
+
+namespace blockrelay {
+namespace {
+
+Json make_histogram_object(const DurationHistogram& histogram) {
+  Json buckets = Json::array();
+  for (std::size_t index = 0; index < DurationHistogram::kBucketCount; ++index) {
+    if (histogram.get_bucket_count(index) == 0) continue;
+    buckets.push_back(
+        {{"upper_bound_ms", to_milliseconds(DurationHistogram::get_upper_bound(index))},
+         {"count", histogram.get_bucket_count(index)}});
+  }
+  return {{"count", histogram.get_sample_count()},
+          {"p50_ms", to_milliseconds(histogram.get_quantile(0.5))},
+          {"p99_ms", to_milliseconds(histogram.get_quantile(0.99))},
+          {"buckets", std::move(buckets)}};
+}
+
+Json make_summary_object(const BlockSummary& summary) {
+  Json stages = Json::object();
+  for (const auto& [name, elapsed_time] : get_block_stages(summary)) {
+    stages[name] = to_milliseconds(elapsed_time);
+  }
+  const AssemblyStatistics& assembly = summary.assembly;
+  return {{"block_id", to_hex(summary.header.block_id)},
+          {"height", summary.header.header.height},
+          {"origin", get_origin_name(summary.origin)},
+          {"transaction_count", summary.header.header.transaction_count},
+          {"missing_transaction_count", assembly.missing_transaction_count},
+          {"missing_bytes", assembly.missing_bytes},
+          {"fetched_transaction_count", assembly.fetched_transaction_count},
+          {"fetched_bytes", assembly.fetched_bytes},
+          {"used_symbol_count", assembly.used_symbol_count},
+          {"false_match_count", assembly.false_match_count},
+          {"started_at_monotonic_ms", to_milliseconds(summary.start_time.time_since_epoch())},
+          {"stage_ms", std::move(stages)}};
+}
+
+}  // namespace
+
+void handle_get_status(ApiRequest& request) {
+  Node& node = request.node;
+  const EngineStatus status = node.get_status();
+  send_json(request.exchange,
+            {{"node_id", to_hex(node.get_node_id())},
+             {"stream_key", to_hex(node.get_stream_key())},
+             {"chain", node.get_config().chain},
+             {"chain_id", to_hex(compute_chain_id(node.get_config().chain))},
+             {"listen", format_socket_address(node.get_listen_address())},
+             {"ready", status.is_ready()},
+             {"not_ready_reason", status.is_ready() ? Json() : Json(status.not_ready_reason)},
+             {"peer_count", status.peer_count},
+             {"tip_height", status.tip.height},
+             {"tip_id", to_hex(status.tip.block_id)},
+             {"prune_height", status.prune_height},
+             {"held_block_count", status.held_block_count},
+             {"undelivered_block_count", status.undelivered_block_count},
+             {"missing_block_count", status.missing_block_count},
+             {"stored_bytes", node.get_store().get_stored_bytes()},
+             {"pool_transaction_count", node.get_pool().get_transaction_count()},
+             {"pool_bytes", node.get_pool().get_used_bytes()},
+             {"pool_epoch", node.get_pool_epoch()},
+             {"version", get_program_version()}});
+}
+
+void handle_get_diagnostics(ApiRequest& request) {
+  const NodeReport report = request.node.collect_report();
+  const PropagationCounters& stream = report.propagation;
+  const std::uint64_t sent_symbol_count = std::max<std::uint64_t>(1, stream.sent_symbol_count);
+  Json body{{"simd_kernel", get_simd_kernel_name()},
+            {"uplink_mbps", report.uplink_rate * 8 / 1e6},
+            {"socket_drop_count", report.network.socket_drop_count},
+            {"disk_available_bytes", report.disk_available_bytes},
+            {"mean_uplink_queue_ms", to_milliseconds(stream.uplink_queue_time) / sent_symbol_count},
+            {"hop_delay", make_histogram_object(report.network.hop_delay)},
+            {"bans", Json::array()},
+            {"blocks", Json::array()}};
+  for (const NamedCounter& counter : list_counters(report)) {
+    body["counters"][counter.name] = counter.value;
+  }
+  for (std::uint8_t index = 0; const std::uint64_t refusal_count : report.engine.refusal_counts) {
+    body["refusals"][get_refusal_name(RefusalReason{index++})] = refusal_count;
+  }
+  for (const NodeId& node_id : report.history.banned_node_ids) {
+    body["bans"].push_back(to_hex(node_id));
+  }
+  for (const BlockSummary& summary : report.history.recent_blocks) {
+    body["blocks"].push_back(make_summary_object(summary));
+  }
+  send_json(request.exchange, body);
+}
+
+void handle_get_liveness(ApiRequest& request) {
+  request.node.get_status();  // Proves that the network thread responds.
+  send_json(request.exchange, {{"live", true}});
+}
+
+void handle_get_readiness(ApiRequest& request) {
+  const EngineStatus status = request.node.get_status();
+  if (!status.is_ready()) throw HttpError(503, "not_ready", status.not_ready_reason);
+  send_json(request.exchange, {{"ready", true}});
+}
+
+void handle_get_metrics(ApiRequest& request) {
+  request.exchange.send_response(200, "text/plain; version=0.0.4; charset=utf-8",
+                                 to_byte_span(format_metrics(request.node.collect_report())));
+}
+
+}  // namespace blockrelay
