@@ -1,0 +1,148 @@
+#include "cli/command_line.h"
+
+#include <CLI/CLI.hpp>
+
+#include "cli/client_commands.h"
+#include "cli/run_command.h"
+#include "node/data_directory.h"
+#include "node/version.h"
+
+namespace blockrelay {
+namespace {
+
+/// Holds the parsed values, which the callback of the selected command reads.
+class CommandLine {
+ public:
+  explicit CommandLine(const NodeExtensions& extensions) {
+    program_.set_version_flag("--version", "blockrelay " + std::string(get_program_version()));
+    program_.require_subcommand(0, 1);
+    add_setup_commands();
+    add_run_command(extensions);
+    add_client_commands();
+  }
+
+  int run_command(int argc, char** argv) {
+    constexpr int kUsageExitStatus = 2;
+    try {
+      program_.parse(argc, argv);
+    } catch (const CLI::ParseError& error) {
+      return program_.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitStatus;
+    }
+    if (!program_.get_subcommands().empty()) return EXIT_SUCCESS;
+    std::cerr << program_.help();
+    return kUsageExitStatus;
+  }
+
+ private:
+  /// Distinguishes an empty value, such as an unset shell variable, from an absent option.
+  static void add_optional_value(CLI::App* command, const std::string& flag,
+                                 const std::string& value_name, std::optional<std::string>& value,
+                                 const std::string& description) {
+    command->add_option(flag, description)
+        ->type_name(value_name)
+        ->each([&value](const std::string& text) { value = text; });
+  }
+
+  CLI::App* add_node_command(const std::string& name, const std::string& description) {
+    CLI::App* command = program_.add_subcommand(name, description);
+    command->add_option("--data-dir", arguments_.data_directory, "The node's data directory")
+        ->type_name("DIR")
+        ->envname("BLOCKRELAY_DATA_DIR")
+        ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; })
+        ->required();
+    return command;
+  }
+
+  CLI::App* add_client_command(const std::string& name, const std::string& description,
+                               void (*run_client)(const ClientArguments&)) {
+    CLI::App* command = add_node_command(name, description);
+    command->add_flag("--json", arguments_.is_json, "Print JSON");
+    return command->callback([this, run_client] { run_client(arguments_); });
+  }
+
+  void add_setup_commands() {
+    add_node_command("init", "Create a node's keys and configuration, and print its ID")
+        ->callback([this] {
+          write_standard_output(to_hex(initialize_data_directory(arguments_.data_directory)) +
+                                "\n");
+        });
+    CLI::App* keygen =
+        program_.add_subcommand("keygen", "Create a producer key, and print its public key");
+    keygen->add_option("--output", key_path_, "The key file, which must not exist")
+        ->type_name("FILE")
+        ->required();
+    keygen->callback(
+        [this] { write_standard_output(to_hex(create_signing_key_file(key_path_)) + "\n"); });
+  }
+
+  void add_run_command(const NodeExtensions& extensions) {
+    CLI::App* command = add_node_command("run", "Run a node until SIGINT or SIGTERM");
+    command->add_option("--config", config_path_, "Read this file instead of DIR/config.toml")
+        ->type_name("FILE");
+    for (const ConfigOption& option : get_config_options()) {
+      CLI::Option* flag = option.type == ConfigOption::Type::kBoolean
+                              ? command->add_flag(option.get_flag(), option.description)
+                              : command->add_option(option.get_flag(), option.description)
+                                    ->type_name(option.value_name)
+                                    ->default_str(option.default_value);
+      flag->take_all()->each(
+          [this, &option](const std::string& value) { overrides_[option.key].push_back(value); });
+    }
+    command->footer(
+        "Each option overrides the key in config.toml that has its name with "
+        "underscores.\n--peer and --producer are repeatable.");
+    command->callback([this, &extensions] {
+      run_node_until_signal(load_config(arguments_.data_directory, overrides_, config_path_),
+                            extensions);
+    });
+  }
+
+  void add_client_commands() {
+    CLI::App* publish = add_client_command(
+        "publish", "Publish a transaction list as a block, and print its ID", run_publish_command);
+    publish->add_option("FILE", arguments_.input_path, "The transaction list, or - for stdin")
+        ->required();
+    add_optional_value(publish, "--parent", "ID", arguments_.parent_id,
+                       "The parent block; the default is the tip");
+
+    add_client_command("status", "Show the node's state and performance", run_status_command);
+
+    CLI::App* peers = add_client_command("peers", "List, add or remove peers", run_peers_command);
+    add_optional_value(peers, "--add", "NODE_ID@HOST:PORT", arguments_.added_peer,
+                       "Dial this peer from now on");
+    add_optional_value(peers, "--remove", "NODE_ID", arguments_.removed_peer,
+                       "Disconnect and forget this peer");
+
+    CLI::App* events =
+        add_client_command("events", "Replay and follow the event log", run_events_command);
+    events->add_option("--from-height", arguments_.from_height, "Skip lower blocks")
+        ->type_name("HEIGHT");
+    events->add_option("--last-event-id", arguments_.last_event_id, "Continue after this event")
+        ->type_name("ID");
+
+    CLI::App* get_block =
+        add_client_command("get-block", "Show a held block", run_get_block_command);
+    get_block->add_option("ID", arguments_.block_id, "The block ID")->required();
+    add_optional_value(get_block, "--output", "FILE", arguments_.output_path,
+                       "Write the transaction list to FILE; - prints only that list");
+  }
+
+  CLI::App program_{"A peer-to-peer block relay", "blockrelay"};
+  ClientArguments arguments_;
+  std::string key_path_;
+  std::string config_path_;
+  ConfigOverrides overrides_;
+};
+
+}  // namespace
+
+int run_command_line(int argc, char** argv, const NodeExtensions& extensions) {
+  try {
+    return CommandLine(extensions).run_command(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "blockrelay: " << error.what() << '\n';
+    return EXIT_FAILURE;
+  }
+}
+
+}  // namespace blockrelay
