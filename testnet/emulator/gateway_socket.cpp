@@ -135,6 +135,8 @@ GatewaySocket::GatewaySocket()
   set_socket_option(socket_, SOL_SOCKET, SO_RCVBUF, kRequestedBufferBytes);
   set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_socket_option(socket_, IPPROTO_IP, IP_PKTINFO, 1);
+  // Packets that are never fragmented need no IP ID, which costs a hash and a shared counter.
+  set_socket_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   set_socket_option(socket_, SOL_UDP, UDP_GRO, 1);
   sockaddr_in address{.sin_family = AF_INET};
   auto* const generic_address = reinterpret_cast<sockaddr*>(&address);

@@ -19,13 +19,16 @@ namespace blockrelay::testnet {
 namespace {
 
 constexpr Duration kStartPollInterval = 10ms;
-/// Leaves three quarters of the host to the nodes.
-constexpr std::size_t kCoresPerEmulatorThread = 4;
+/// 60,000 full packets per second keep an emulator thread about 60% busy.
+constexpr double kUplinkRatePerEmulatorThread = 75e6;
 
 std::size_t get_core_count() { return std::max(1U, std::thread::hardware_concurrency()); }
 
 EmulatorOptions select_emulator_options(const Plan& plan) {
-  return {.thread_count = std::max<std::size_t>(1, get_core_count() / kCoresPerEmulatorThread),
+  double total_rate = 0;
+  for (const AccessRates& rates : plan.topology.network.nodes) total_rate += rates.uplink_rate;
+  const std::size_t thread_count = 1 + total_rate / kUplinkRatePerEmulatorThread;
+  return {.thread_count = std::min(thread_count, (get_core_count() + 1) / 2),
           .min_path_delay = from_seconds(plan.scenario.network.rtt_ms.minimum / 1e3) / 2};
 }
 
