@@ -1,0 +1,1 @@
+"""Checks a recorded run. Written from the documented formats; shares no code with the relay."""

@@ -1,0 +1,53 @@
+"""Promises 1 and 2: a held block is valid, and stays readable."""
+
+from collections.abc import Iterator
+
+from ..block_format import is_valid_signature
+from ..history import History, Publication
+from ..records import Read
+from ..violation import Violation
+
+
+def _check_read_contents(read: Read, block: Publication) -> Iterator[Violation]:
+    if read.header != block.header.encoding:
+        message = f"header={read.header} does not hash to the block ID"
+        yield Violation("wrong-header", read.node, read.block_id, message)
+    if not is_valid_signature(block.header, read.signature):
+        message = f"signature={read.signature} does not verify"
+        yield Violation("wrong-signature", read.node, read.block_id, message)
+    if (read.list_bytes, read.list_sha256) != (block.list_bytes, block.list_sha256):
+        message = (
+            f"list_bytes={read.list_bytes} list_sha256={read.list_sha256}, "
+            f"expected {block.list_bytes} and {block.list_sha256}"
+        )
+        yield Violation("wrong-contents", read.node, read.block_id, message)
+
+
+def check_integrity(history: History) -> Iterator[Violation]:
+    for node in history.node_histories:
+        for block_id, time_ms in node.held_at_ms.items():
+            if block_id not in history.blocks:
+                message = f"held at {time_ms:.1f} ms, but no publish request has this block ID"
+                yield Violation("unknown-block", node.node, block_id, message)
+            elif error := history.blocks[block_id].validity_error:
+                yield Violation("invalid-block", node.node, block_id, f"held although {error}")
+        for read in node.get_records(Read):
+            if read.is_success and read.block_id in history.blocks:
+                yield from _check_read_contents(read, history.blocks[read.block_id])
+
+
+def check_durability(history: History) -> Iterator[Violation]:
+    for node in history.node_histories:
+        for read in node.get_records(Read):
+            block = history.blocks.get(read.block_id)
+            if read.is_success or not block:
+                continue
+            if read.status == 410 and node.is_possibly_pruned(block.header.height, read.time_ms):
+                continue
+            is_running = history.network.is_running(node.node, read.start_ms, read.time_ms)
+            if (read.is_error or is_running) and node.was_held_before(read.block_id, read.start_ms):
+                message = (
+                    f"held at {node.held_at_ms[read.block_id]:.1f} ms, "
+                    f"but the read at {read.start_ms:.1f} ms has status={read.status}"
+                )
+                yield Violation("lost-block", node.node, read.block_id, message)

@@ -1,0 +1,78 @@
+"""Promise 3, and the tip that follows from the deliveries."""
+
+from collections.abc import Iterator
+
+from ..history import History
+from ..node_history import NodeHistory
+from ..records import NodeStatus
+from ..violation import Violation
+
+
+def _check_order(history: History, node: NodeHistory) -> Iterator[Violation]:
+    held_ids = set()
+    delivered_heights: dict[str, int] = {}
+    for event in node.first_events.values():
+        if event.event == "held":
+            held_ids.add(event.block_id)
+            continue
+        prefix = f"{event.event} event id={event.id} at {event.time_ms:.1f} ms"
+        if event.block_id not in held_ids:
+            message = f"{prefix} has no preceding held event"
+            yield Violation("delivery-before-held", node.node, event.block_id, message)
+        delivered_heights |= history.get_root_heights(node, event.time_ms)
+        parent_height = delivered_heights.get(event.parent_id)
+        if parent_height is None:
+            message = f"{prefix} precedes the delivery of parent_id={event.parent_id}"
+            yield Violation("delivery-before-parent", node.node, event.block_id, message)
+        elif event.event != ("delivered" if event.height == parent_height + 1 else "invalid"):
+            message = f"{prefix} has height={event.height}; the parent has height={parent_height}"
+            yield Violation("wrong-event-type", node.node, event.block_id, message)
+        if event.event == "delivered":
+            delivered_heights[event.block_id] = event.height
+
+
+def _check_pending_blocks(history: History, node: NodeHistory) -> Iterator[Violation]:
+    end_ms = history.observation_end_ms
+    for (event_type, block_id), event in node.first_events.items():
+        if (
+            event_type == "held"
+            and event.time_ms <= end_ms
+            and history.was_delivered_before(node, event.parent_id, end_ms)
+            and ("delivered", block_id) not in node.first_events
+            and ("invalid", block_id) not in node.first_events
+            and not node.is_possibly_pruned(event.height, end_ms)
+            and event.height > node.get_checkpoint_height(end_ms)
+        ):
+            message = f"held at {event.time_ms:.1f} ms and not delivered, although its parent is"
+            yield Violation("undelivered-block", node.node, block_id, message)
+
+
+def check_delivery(history: History) -> Iterator[Violation]:
+    for node in history.node_histories:
+        yield from _check_order(history, node)
+    if history.is_complete:
+        subgraph = history.network.get_subgraph(history.observation_end_ms, history.end_ms)
+        for node in history.latest_histories.values():
+            if node.node in subgraph.nodes:
+                yield from _check_pending_blocks(history, node)
+
+
+def _check_tip(history: History, node: NodeHistory, status: NodeStatus) -> Iterator[Violation]:
+    deliveries = [event for event in node.first_events.values() if event.event == "delivered"]
+    root_heights = history.get_root_heights(node, status.time_ms)
+    heights = [event.height for event in deliveries if event.time_ms < status.start_ms]
+    minimum_height = max([*heights, *root_heights.values()])
+    first = next((event for event in deliveries if event.height == status.tip_height), None)
+    if status.tip_height < minimum_height:
+        message = f"tip_height={status.tip_height} after a delivery at height={minimum_height}"
+        yield Violation("wrong-tip", node.node, status.tip_id, message)
+    elif first and status.tip_id not in (first.block_id, *root_heights):
+        message = f"the first block delivered at tip_height={first.height} is {first.block_id}"
+        yield Violation("wrong-tip", node.node, status.tip_id, message)
+
+
+def check_tips(history: History) -> Iterator[Violation]:
+    for node in history.node_histories:
+        for status in node.get_records(NodeStatus):
+            if status.is_success:
+                yield from _check_tip(history, node, status)
