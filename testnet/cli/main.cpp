@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "testnet/runner/process_cluster.h"
+#include "testnet/simulator/random_run.h"
 
 namespace blockrelay::testnet {
 namespace {
@@ -53,6 +54,25 @@ ExitCode run_processes(const ScenarioArguments& arguments, bool keeps_logs) {
   return run_scenario(plan, workload, *cluster, options).exit_code;
 }
 
+ExitCode run_simulation(const ScenarioArguments& arguments) {
+  SimulationOptions simulation;
+  if (arguments.options.fidelity == "real") simulation.fidelity = Fidelity::kReal;
+  if (arguments.options.fidelity == "modelled") simulation.fidelity = Fidelity::kModelled;
+  const Scenario scenario = load_scenario(arguments.scenario_path, arguments.overrides);
+  return simulate_scenario(scenario, arguments.options, simulation).exit_code;
+}
+
+void add_random_options(CLI::App& command, RandomRunOptions& options) {
+  command.add_option("--first-seed", options.first_seed, "The first seed")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command.add_option("--seed-count", options.seed_count, "The number of consecutive seeds")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command.add_option("--output-dir", options.output_directory,
+                     "Write each seed's report and history to seed-N/, and print its progress");
+}
+
 ExitCode run_command_line(int argc, char** argv) {
   CLI::App app("Measures blockrelay on a shaped network, and checks its promises.");
   app.require_subcommand(1);
@@ -67,6 +87,20 @@ ExitCode run_command_line(int argc, char** argv) {
   add_scenario_options(run, arguments);
   run.add_flag("--keep-logs", keeps_logs, "Keep the nodes' logs in logs/");
   run.callback([&] { exit_code = run_processes(arguments, keeps_logs); });
+
+  CLI::App& simulate = *app.add_subcommand("simulate", "Run a scenario in virtual time");
+  add_scenario_options(simulate, arguments);
+  simulate
+      .add_option("--fidelity", arguments.options.fidelity,
+                  "Real pools, decoding and storage, or their model; by default chosen by size")
+      ->check(CLI::IsMember({"real", "modelled"}));
+  simulate.callback([&] { exit_code = run_simulation(arguments); });
+
+  RandomRunOptions random_options;
+  CLI::App& simulate_random =
+      *app.add_subcommand("simulate-random", "Check the promises in scenarios drawn from seeds");
+  add_random_options(simulate_random, random_options);
+  simulate_random.callback([&] { exit_code = run_random_seeds(random_options); });
 
   try {
     app.parse(argc, argv);

@@ -1,0 +1,1 @@
+add_blockrelay_library(baselines blockrelay_compact blockrelay_relay)

@@ -1,0 +1,3 @@
+add_blockrelay_library(simulator
+  blockrelay_driver blockrelay_faulty blockrelay_testnet_disk
+  blockrelay_engine blockrelay_storage blockrelay_stream blockrelay_transport)

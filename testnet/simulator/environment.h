@@ -1,0 +1,28 @@
+// What the nodes of one simulation share.
+#pragma once
+
+#include "engine/producer_set.h"
+#include "stream/stream_propagation.h"
+#include "testnet/baselines/store_and_forward.h"
+#include "testnet/simulator/block_catalog.h"
+#include "testnet/simulator/packet_network.h"
+#include "testnet/simulator/simulation.h"
+
+namespace blockrelay::testnet {
+
+struct Environment {
+  const Plan& plan;
+  const Workload& workload;
+  SimulationOptions options;
+  EventLoop& event_loop;
+  PacketNetwork& network;
+  std::vector<Producer> producers;
+  /// If set, replaces the stream.
+  std::optional<Baseline> baseline;
+  StreamConfig stream;
+  BlockCatalog catalog;
+
+  bool is_modelled() const { return options.fidelity == Fidelity::kModelled; }
+};
+
+}  // namespace blockrelay::testnet

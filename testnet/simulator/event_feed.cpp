@@ -1,0 +1,40 @@
+#include "testnet/simulator/event_feed.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+NodeEvent to_node_event(const LoggedEvent& event) {
+  constexpr std::array kTypeNames = {"held", "delivered", "invalid"};
+  return {.type = kTypeNames[static_cast<std::size_t>(event.type)],
+          .id = event.event_id,
+          .block_id = event.block_id,
+          .parent_id = event.parent_id,
+          .height = event.height};
+}
+
+}  // namespace
+
+void EventFeed::add_subscriber(TimePoint now, const EventSubscription& subscription,
+                               const Responder<Reply>& responder) {
+  const std::string& last_event_id = subscription.last_event_id;
+  const std::optional<EventCursor> cursor =
+      last_event_id.empty() ? 0 : disk_.find_event_cursor(last_event_id);
+  if (!cursor) return responder.send_reply(now, {410, last_event_id + " is not in this log"});
+  responder.send_reply(now, {.status = 200});
+  subscribers_.push_back({*cursor, subscription.handle_event});
+  send_new_events(now);
+}
+
+void EventFeed::send_new_events(TimePoint now) {
+  for (Subscriber& subscriber : subscribers_) {
+    for (EventPage page; !page.is_at_end; subscriber.cursor = page.next_cursor) {
+      page = disk_.read_events(subscriber.cursor);
+      for (const LoggedEvent& event : page.events) {
+        event_loop_.schedule_task(
+            now, std::bind_front(subscriber.handle_event, now, to_node_event(event)));
+      }
+    }
+  }
+}
+
+}  // namespace blockrelay::testnet

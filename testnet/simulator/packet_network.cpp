@@ -1,0 +1,68 @@
+#include "testnet/simulator/packet_network.h"
+
+#include <algorithm>
+
+namespace blockrelay::testnet {
+
+PacketNetwork::PacketNetwork(const NetworkConfig& config, EventLoop& event_loop)
+    : model_(config), event_loop_(event_loop), inboxes_(config.nodes.size()) {}
+
+void PacketNetwork::send_record(TimePoint now, NodeIndex source, NodeIndex destination,
+                                Record&& record) {
+  const auto [arrival_time, duplicate_arrival_time] =
+      model_.send_packet(now, source, destination, record.get_payload_bytes());
+  if (duplicate_arrival_time) {
+    add_arrival(*duplicate_arrival_time, source, destination, Record(record));
+  }
+  if (arrival_time) add_arrival(*arrival_time, source, destination, std::move(record));
+}
+
+void PacketNetwork::add_arrival(TimePoint time, NodeIndex source, NodeIndex destination,
+                                Record&& record) {
+  Inbox& inbox = inboxes_[destination];
+  const std::size_t index = std::ranges::find(inbox.sources, source) - inbox.sources.begin();
+  if (index == inbox.sources.size()) {
+    inbox.sources.push_back(source);
+    inbox.first_arrival_times.push_back(kNoDeadline);
+    inbox.queues.emplace_back();
+  }
+  ArrivalQueue& queue = inbox.queues[index];
+  if (queue.empty() || queue.back().time <= time) {
+    queue.emplace_back(time, std::move(record));
+  } else {
+    const auto is_later = [&](const Arrival& arrival) { return arrival.time > time; };
+    queue.emplace(std::find_if(queue.begin(), queue.end(), is_later), time, std::move(record));
+  }
+  inbox.first_arrival_times[index] = std::min(inbox.first_arrival_times[index], time);
+  event_loop_.wake_node(destination, time);
+}
+
+// The downlink is a FIFO queue, so a record's delivery time can be computed as late as when its
+// predecessor has been delivered.
+TimePoint PacketNetwork::find_next_delivery_time(NodeIndex node, TimePoint end_time) {
+  Inbox& inbox = inboxes_[node];
+  Delivery& delivery = inbox.next_delivery;
+  while (delivery.time == kNoDeadline && !inbox.sources.empty()) {
+    const auto first_time = std::ranges::min_element(inbox.first_arrival_times);
+    // A record that has not been sent yet could precede an arrival after the window.
+    if (*first_time >= end_time) return *first_time;
+
+    const std::size_t index = first_time - inbox.first_arrival_times.begin();
+    ArrivalQueue& queue = inbox.queues[index];
+    delivery.source = inbox.sources[index];
+    delivery.record = std::move(queue.front().record);
+    const std::size_t payload_bytes = delivery.record.get_payload_bytes();
+    delivery.time = model_.receive_packet(*first_time, delivery.source, node, payload_bytes)
+                        .value_or(kNoDeadline);
+    queue.pop_front();
+    *first_time = queue.empty() ? kNoDeadline : queue.front().time;
+  }
+  return delivery.time;
+}
+
+Delivery PacketNetwork::pop_delivery(NodeIndex node) {
+  Delivery& delivery = inboxes_[node].next_delivery;
+  return {std::exchange(delivery.time, kNoDeadline), delivery.source, std::move(delivery.record)};
+}
+
+}  // namespace blockrelay::testnet

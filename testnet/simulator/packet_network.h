@@ -1,0 +1,88 @@
+// The packets in flight between simulated nodes.
+#pragma once
+
+#include <boost/container/deque.hpp>
+#include <boost/container/small_vector.hpp>
+
+#include "base/bytes.h"
+#include "testnet/simulator/event_loop.h"
+
+namespace blockrelay::testnet {
+
+/// The header, nonce and tag of a DTLS 1.2 record with AES-128-GCM.
+constexpr std::size_t kRecordOverheadBytes = 37;
+
+/// The six flights of a DTLS handshake are consecutive.
+enum class RecordType : std::uint8_t {
+  kData,
+  kCloseNotify,
+  kClientHello,
+  kHelloVerifyRequest,
+  kClientHelloWithCookie,
+  kServerHello,
+  kClientFinished,
+  kServerFinished,
+};
+
+/// A DTLS record whose plaintext is head followed by tail.
+struct Record {
+  RecordType type = RecordType::kData;
+  /// Stands for the session's keys: a record of another session is discarded.
+  std::uint32_t session_id = 0;
+  /// Symbols and acknowledgements fit without an allocation.
+  boost::container::small_vector<std::uint8_t, 40> head;
+  SharedBytes tail;
+
+  std::size_t get_payload_bytes() const {
+    return kRecordOverheadBytes + head.size() + tail.bytes.size();
+  }
+};
+
+struct Delivery {
+  /// When the record's last byte has left the destination's downlink.
+  TimePoint time = kNoDeadline;
+  NodeIndex source = 0;
+  Record record;
+};
+
+/// Carries records through a NetworkModel, and wakes their destinations.
+class PacketNetwork {
+ public:
+  PacketNetwork(const NetworkConfig& config, EventLoop& event_loop);
+
+  NetworkModel& get_model() { return model_; }
+  std::uint32_t allocate_session_id() { return ++last_session_id_; }
+
+  void send_record(TimePoint now, NodeIndex source, NodeIndex destination, Record&& record);
+  /// Returns the time of the node's next delivery if it precedes end_time, the end of the current
+  /// window. Otherwise, returns a lower bound that is at least end_time.
+  TimePoint find_next_delivery_time(NodeIndex node, TimePoint end_time);
+  /// Precondition: find_next_delivery_time has returned a time before its end_time.
+  Delivery pop_delivery(NodeIndex node);
+
+ private:
+  struct Arrival {
+    TimePoint time;
+    Record record;
+  };
+  using ArrivalQueue =
+      boost::container::deque<Arrival, void,
+                              boost::container::deque_options_t<boost::container::block_size<16>>>;
+
+  /// One queue per source, because arrivals from one source are already almost sorted.
+  struct Inbox {
+    std::vector<NodeIndex> sources;
+    std::vector<TimePoint> first_arrival_times;
+    std::vector<ArrivalQueue> queues;
+    Delivery next_delivery;
+  };
+
+  void add_arrival(TimePoint time, NodeIndex source, NodeIndex destination, Record&& record);
+
+  NetworkModel model_;
+  EventLoop& event_loop_;
+  std::vector<Inbox> inboxes_;
+  std::uint32_t last_session_id_ = 0;
+};
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,102 @@
+#include "testnet/simulator/simulated_cluster.h"
+
+#include <fmt/core.h>
+
+#include "testnet/simulator/identity.h"
+
+namespace blockrelay::testnet {
+
+SimulatedCluster::SimulatedCluster(const Plan& plan, const Workload& workload,
+                                   const RunOptions& run_options, const SimulationOptions& options)
+    : event_loop_(plan.get_node_count(), from_seconds(plan.scenario.network.rtt_ms.minimum / 2e3),
+                  std::bind_front(&SimulatedCluster::run_node, this)),
+      network_(plan.topology.network, event_loop_),
+      environment_{
+          .plan = plan,
+          .workload = workload,
+          .options = options,
+          .event_loop = event_loop_,
+          .network = network_,
+          .baseline = parse_baseline(run_options.protocol),
+          .stream = {.code = run_options.code == "random-linear" ? CodeKind::kRandomLinear
+                                                                 : CodeKind::kReedSolomon}},
+      hosts_(plan.get_node_count()),
+      nodes_(plan.get_node_count()) {
+  if (environment_.is_modelled()) environment_.stream.batch_cache = create_batch_cache();
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (plan.is_producer(node)) environment_.producers.push_back({get_producer_key(node)});
+    wipe_node(node);
+  }
+}
+
+void SimulatedCluster::audit_durability() {
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (!nodes_[node]) continue;
+    const BlockIndex index = nodes_[node]->get_process().get_engine().get_block_index();
+    kill_node(node);
+    BlockStore& store = hosts_[node].disk->open_store();
+    std::size_t intact_count = 0;
+    for (const StoredBlock& block : store.load_state().blocks) {
+      const StoredBlock* reported = index.find_block(block.block_id);
+      intact_count +=
+          reported && reported->state <= block.state && store.read_block(block.block_id);
+    }
+    if (intact_count != index.get_held_count()) {
+      throw std::runtime_error(fmt::format("node {} has {} of {} held blocks after a power loss",
+                                           node, intact_count, index.get_held_count()));
+    }
+  }
+}
+
+void SimulatedCluster::start_node(NodeIndex node, Task handle_start) {
+  schedule_task(get_time() + kProcessStartTime, [=, this, kill_count = hosts_[node].kill_count] {
+    if (hosts_[node].kill_count != kill_count) return;
+    nodes_[node] = std::make_unique<SimulatedNode>(environment_, node, hosts_[node]);
+    handle_start();
+  });
+}
+
+void SimulatedCluster::kill_node(NodeIndex node) {
+  ++hosts_[node].kill_count;
+  if (!nodes_[node]) return;
+  killed_cpu_time_ += nodes_[node]->get_process().get_cpu_time();
+  nodes_[node]->lose_power();
+  nodes_[node].reset();
+}
+
+void SimulatedCluster::wipe_node(NodeIndex node) {
+  const std::uint64_t seed = derive_seed(environment_.plan.scenario.seed, "disk",
+                                         hosts_[node].kill_count * kMaxNodeCount + node);
+  hosts_[node].disk =
+      environment_.is_modelled() ? create_modelled_disk(seed) : create_real_disk(seed);
+}
+
+PublicKey SimulatedCluster::get_producer_key(NodeIndex node) {
+  return make_simulated_key(node).get_public_key();
+}
+
+ResourceUsage SimulatedCluster::get_resource_usage() {
+  ResourceUsage usage{.node_cpu_time = killed_cpu_time_};
+  for (const auto& node : nodes_) {
+    if (node) usage.node_cpu_time += node->get_process().get_cpu_time();
+  }
+  return usage;
+}
+
+TimePoint SimulatedCluster::run_node(NodeIndex node, TimePoint end_time) {
+  if (!nodes_[node]) {
+    while (network_.find_next_delivery_time(node, end_time) < end_time) network_.pop_delivery(node);
+    return network_.find_next_delivery_time(node, end_time);
+  }
+  try {
+    SimulatedProcess& process = nodes_[node]->get_process();
+    const TimePoint next_time = process.run_until(end_time);
+    if (environment_.options.audits_nodes) process.get_engine().check_invariants();
+    return next_time;
+  } catch (const std::exception& error) {
+    throw std::runtime_error(fmt::format("node {} failed at time_ms={:.0f}: {}", node,
+                                         to_milliseconds(get_time() - start_time_), error.what()));
+  }
+}
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,136 @@
+#include "testnet/simulator/simulated_endpoint.h"
+
+#include <algorithm>
+
+#include "base/input_error.h"
+#include "testnet/simulator/identity.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+/// A handshake without progress for this long is abandoned.
+constexpr Duration kHandshakeTimeout = 3s;
+
+/// With P-256 certificates on both sides, the six flights total about 1,800 B.
+constexpr std::size_t get_control_record_bytes(RecordType type) {
+  switch (type) {
+    case RecordType::kClientHello:
+    case RecordType::kClientHelloWithCookie:
+      return 130;
+    case RecordType::kServerHello:
+    case RecordType::kClientFinished:
+      return 630;
+    default:
+      return 30;
+  }
+}
+
+}  // namespace
+
+void SimulatedEndpoint::dial_peer(const PeerAddress& address) {
+  const NodeIndex peer = get_simulated_node_index(address.node_id);
+  const Handshake* handshake = find_handshake(peer);
+  if (!handshake) {
+    advance_handshake({peer, network_.allocate_session_id()}, RecordType::kClientHello);
+  } else if (handshake->is_client()) {
+    send_control_record({peer, handshake->session_id}, handshake->last_flight);
+  }
+}
+
+void SimulatedEndpoint::close_link(LinkId link_id) {
+  send_control_record(std::exchange(sessions_.at(link_id), {}), RecordType::kCloseNotify);
+}
+
+void SimulatedEndpoint::send_packet(OutgoingPacket& packet) {
+  check_range("packet_bytes", packet.head.size() + packet.tail.bytes.size(), 1, kMaxPacketBytes);
+  const Session& session = sessions_.at(packet.link_id);
+  if (session.session_id == 0) throw std::logic_error("a packet was sent on a closed link");
+  network_.send_record(now_, node_, session.peer,
+                       {.session_id = session.session_id,
+                        .head = {packet.head.data(), packet.head.data() + packet.head.size()},
+                        .tail = std::exchange(packet.tail, {})});
+}
+
+void SimulatedEndpoint::handle_delivery(const Delivery& delivery) {
+  const Record& record = delivery.record;
+  const std::optional<LinkId> link_id = find_link(record.session_id);
+  if (!link_id) {
+    handle_flight({delivery.source, record.session_id}, record.type);
+  } else if (record.type == RecordType::kData) {
+    std::array<std::uint8_t, kMaxPacketBytes> packet;
+    std::uint8_t* end = std::copy_n(record.head.data(), record.head.size(), packet.data());
+    end = std::copy_n(record.tail.bytes.data(), record.tail.bytes.size(), end);
+    listener_.handle_packet(delivery.time, *link_id, {packet.data(), end});
+  } else if (record.type == RecordType::kCloseNotify) {
+    end_link(*link_id);
+  } else if (record.type == RecordType::kClientFinished) {
+    send_control_record(sessions_[*link_id], RecordType::kServerFinished);
+  }
+}
+
+std::optional<LinkId> SimulatedEndpoint::find_link(std::uint32_t session_id) const {
+  const auto session = std::ranges::find(sessions_, session_id, &Session::session_id);
+  if (session == sessions_.end()) return std::nullopt;
+  return static_cast<LinkId>(session - sessions_.begin());
+}
+
+const SimulatedEndpoint::Handshake* SimulatedEndpoint::find_handshake(NodeIndex peer) const {
+  const auto entry = handshakes_.find(peer);
+  return entry != handshakes_.end() && now_ < entry->second.expiry_time ? &entry->second : nullptr;
+}
+
+void SimulatedEndpoint::handle_flight(const Session& session, RecordType flight) {
+  using enum RecordType;
+  if (flight == kClientHello) return send_control_record(session, kHelloVerifyRequest);
+
+  const Handshake* handshake = find_handshake(session.peer);
+  if (flight == kClientHelloWithCookie) {
+    // If both sides dial, the lower node ID remains the client.
+    const bool remains_client =
+        handshake && handshake->is_client() &&
+        make_simulated_node_id(node_) < make_simulated_node_id(session.peer);
+    if (!remains_client) advance_handshake(session, kServerHello);
+    return;
+  }
+
+  if (!handshake || handshake->session_id != session.session_id ||
+      static_cast<int>(flight) != static_cast<int>(handshake->last_flight) + 1) {
+    return;
+  }
+  if (flight == kHelloVerifyRequest) return advance_handshake(session, kClientHelloWithCookie);
+  if (flight == kServerHello) return advance_handshake(session, kClientFinished);
+  if (flight == kClientFinished) send_control_record(session, kServerFinished);
+  establish_link(session, /*is_outbound=*/flight == kServerFinished);
+}
+
+void SimulatedEndpoint::advance_handshake(const Session& session, RecordType flight) {
+  handshakes_[session.peer] = {session.session_id, flight, now_ + kHandshakeTimeout};
+  send_control_record(session, flight);
+}
+
+void SimulatedEndpoint::send_control_record(const Session& session, RecordType type) {
+  Record record{.type = type, .session_id = session.session_id};
+  record.head.resize(get_control_record_bytes(type));
+  network_.send_record(now_, node_, session.peer, std::move(record));
+}
+
+void SimulatedEndpoint::establish_link(const Session& session, bool is_outbound) {
+  handshakes_.erase(session.peer);
+  for (std::size_t index = 0; index < sessions_.size(); ++index) {
+    if (sessions_[index].session_id != 0 && sessions_[index].peer == session.peer) {
+      end_link(static_cast<LinkId>(index));
+    }
+  }
+  const LinkId link_id = find_link(0).value_or(sessions_.size());
+  if (link_id == sessions_.size()) sessions_.emplace_back();
+  sessions_[link_id] = session;
+  if (link_id == kMaxLinkCount) return close_link(link_id);
+  listener_.handle_link_up(link_id, make_simulated_peer_info(session.peer, is_outbound));
+}
+
+void SimulatedEndpoint::end_link(LinkId link_id) {
+  sessions_[link_id] = {};
+  listener_.handle_link_down(link_id);
+}
+
+}  // namespace blockrelay::testnet

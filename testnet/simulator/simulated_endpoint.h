@@ -1,0 +1,64 @@
+// A node's DTLS sessions, with their round trips and sizes but without cryptography.
+#pragma once
+
+#include "peers/connector.h"
+#include "testnet/simulator/packet_network.h"
+
+namespace blockrelay::testnet {
+
+/// Lives as long as the node's process, so a restarted node discards records of earlier sessions.
+class SimulatedEndpoint final : public Connector {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void handle_link_up(LinkId link_id, const PeerInfo& peer) = 0;
+    virtual void handle_link_down(LinkId link_id) = 0;
+    virtual void handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) = 0;
+  };
+
+  /// now references the clock of the node's network thread.
+  SimulatedEndpoint(NodeIndex node, const TimePoint& now, PacketNetwork& network,
+                    Listener& listener)
+      : node_(node), now_(now), network_(network), listener_(listener) {}
+
+  void dial_peer(const PeerAddress& address) override;
+  void close_link(LinkId link_id) override;
+
+  /// Takes packet.tail without copying its bytes.
+  void send_packet(OutgoingPacket& packet);
+  void handle_delivery(const Delivery& delivery);
+
+ private:
+  struct Session {
+    NodeIndex peer = 0;
+    /// 0 if the link ID is unused.
+    std::uint32_t session_id = 0;
+  };
+  struct Handshake {
+    std::uint32_t session_id = 0;
+    RecordType last_flight = RecordType::kClientHello;
+    TimePoint expiry_time;
+
+    bool is_client() const { return last_flight != RecordType::kServerHello; }
+  };
+
+  std::optional<LinkId> find_link(std::uint32_t session_id) const;
+  /// Returns null if there is none or it has expired.
+  const Handshake* find_handshake(NodeIndex peer) const;
+  void handle_flight(const Session& session, RecordType flight);
+  void advance_handshake(const Session& session, RecordType flight);
+  void send_control_record(const Session& session, RecordType type);
+  void establish_link(const Session& session, bool is_outbound);
+  void end_link(LinkId link_id);
+
+  NodeIndex node_;
+  const TimePoint& now_;
+  PacketNetwork& network_;
+  Listener& listener_;
+  /// Indexed by LinkId.
+  std::vector<Session> sessions_;
+  std::map<NodeIndex, Handshake> handshakes_;
+};
+
+}  // namespace blockrelay::testnet

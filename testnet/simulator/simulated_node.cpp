@@ -1,0 +1,181 @@
+#include "testnet/simulator/simulated_node.h"
+
+#include <fmt/core.h>
+
+#include "block/body_builder.h"
+#include "block/transaction_list.h"
+#include "testnet/faulty/faulty_transport.h"
+#include "testnet/simulator/identity.h"
+#include "testnet/simulator/node_statistics.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+bool is_corrupting_node(const Plan& plan, NodeIndex node) {
+  return std::ranges::any_of(plan.faults, [&](const PlannedFault& fault) {
+    return fault.kind == FaultKind::kCorruptSymbols && fault.has_node(node);
+  });
+}
+
+}  // namespace
+
+SimulatedNode::SimulatedNode(Environment& environment, NodeIndex node, NodeHost& host)
+    : environment_(environment),
+      node_(node),
+      host_(host),
+      seed_(derive_seed(environment.plan.scenario.seed, "process",
+                        host.kill_count * kMaxNodeCount + node)),
+      store_(host.disk->open_store()),
+      pool_(environment.is_modelled()
+                ? create_modelled_pool(environment.workload, node, environment.catalog)
+                : create_real_pool(environment.workload, node)),
+      event_feed_(environment.event_loop, *host.disk),
+      process_(make_engine_config(), make_process_resources()) {}
+
+EngineConfig SimulatedNode::make_engine_config() const {
+  EngineConfig config{.chain_id = compute_chain_id(kChainName),
+                      .producers = environment_.producers,
+                      .peers = {.local_node_id = make_simulated_node_id(node_),
+                                .is_discovery_enabled = false,
+                                .random_seed = derive_seed(seed_, "peers")},
+                      .fetch = {.seed = derive_seed(seed_, "fetch")}};
+  if (environment_.plan.is_producer(node_)) config.producer_key = make_simulated_key(node_);
+  for (const NodeIndex peer : environment_.plan.topology.peers[node_]) {
+    config.peers.configured_peers.push_back(make_simulated_address(peer));
+  }
+  return config;
+}
+
+ProcessResources SimulatedNode::make_process_resources() {
+  const std::optional<Baseline>& baseline = environment_.baseline;
+  return {.node = node_,
+          .event_loop = environment_.event_loop,
+          .network = environment_.network,
+          .store = store_,
+          .pool = *pool_,
+          .observer = *this,
+          .transport = create_faulty_transport(create_paced_transport({}), behavior_,
+                                               host_.faulty_action_count),
+          .create_propagation =
+              baseline ? create_baseline_factory(*baseline, pool_->create_baseline_codec())
+                       : create_stream_factory(environment_.stream),
+          .max_job_delay = environment_.options.max_job_delay,
+          .seed = derive_seed(seed_, "jobs")};
+}
+
+void SimulatedNode::lose_power() {
+  host_.disk->lose_power([this] { process_.get_job_runner().run_pending_writes(); });
+}
+
+void SimulatedNode::update_pool(PoolUpdate update, Responder<Reply> responder) {
+  process_.post_request([this, update = std::move(update), responder](TimePoint now) {
+    pool_->apply_update(update);
+    responder.send_reply(now, {.status = 200});
+  });
+}
+
+void SimulatedNode::publish_block(PublishRequest request, Responder<PublishReply> responder) {
+  Job upload{.kind = JobKind::kHashBlock, .byte_count = request.block->list.size()};
+  upload.complete = [this, request = std::move(request), responder](TimePoint now) {
+    try {
+      publish_uploaded_block(now, request, responder);
+    } catch (const ConflictError& error) {
+      responder.send_reply(now, {{409, error.what()}});
+    }
+  };
+  process_.post_request(
+      [this, upload](TimePoint) { process_.get_job_runner().submit_job(upload); });
+}
+
+void SimulatedNode::publish_uploaded_block(TimePoint now, const PublishRequest& request,
+                                           const Responder<PublishReply>& responder) {
+  Engine& engine = process_.get_engine();
+  BlockBody body = build_block_body(request.block->list);
+  Header header{.parent_id = request.parent_id, .extra = request.extra};
+  set_header_commitment(header, body);
+  const SignedHeader signed_header = engine.complete_header(std::move(header));
+  const auto block = std::make_shared<const Block>(Block{signed_header, std::move(body)});
+  if (environment_.is_modelled()) {
+    const ByteSpan list = block->body.get_list();
+    environment_.catalog.emplace(
+        block->block_id,
+        CatalogEntry{block, request.block, parse_transaction_list(list), compute_sha256({list})});
+  }
+  engine.publish_block(now, block, [=](TimePoint reply_time, const PublishResult& result) {
+    responder.send_reply(reply_time,
+                         result.storage_error.empty()
+                             ? PublishReply{{result.is_new ? 201u : 200u}, signed_header}
+                             : PublishReply{{507, result.storage_error}});
+  });
+}
+
+void SimulatedNode::subscribe_to_events(EventSubscription subscription) {
+  const Responder<Reply> responder(environment_.event_loop, subscription.handle_reply);
+  process_.post_request([this, subscription = std::move(subscription), responder](TimePoint now) {
+    event_feed_.add_subscriber(now, subscription, responder);
+  });
+}
+
+void SimulatedNode::read_block(const BlockId& block_id, Responder<ReadReply> responder) {
+  process_.post_request(
+      [=, this](TimePoint now) { responder.send_reply(now, read_held_block(now, block_id)); });
+}
+
+ReadReply SimulatedNode::read_held_block(TimePoint now, const BlockId& block_id) {
+  const Engine& engine = process_.get_engine();
+  if (!engine.get_block_index().is_held(block_id)) {
+    return {{engine.get_status(now).is_catching_up ? 503u : 404u, "the block is not held"}};
+  }
+  try {
+    const BlockPtr block = store_.read_block(block_id);
+    const ByteSpan list = block->body.get_list();
+    const Hash list_sha256 = environment_.is_modelled()
+                                 ? environment_.catalog.at(block->block_id).list_sha256
+                                 : compute_sha256({list});
+    return {{.status = 200}, SignedHeader(*block), list_sha256, list.size()};
+  } catch (const StorageError& error) {
+    return {{500, error.what()}};
+  }
+}
+
+void SimulatedNode::probe_readiness(Responder<Reply> responder) {
+  process_.post_request([=, this](TimePoint now) {
+    const EngineStatus status = process_.get_engine().get_status(now);
+    responder.send_reply(now, {status.is_ready() ? 200u : 503u, status.not_ready_reason});
+  });
+}
+
+void SimulatedNode::count_peers(Responder<std::size_t> responder) {
+  process_.post_request([=, this](TimePoint now) {
+    responder.send_reply(now, process_.get_engine().get_status(now).peer_count);
+  });
+}
+
+void SimulatedNode::read_statistics(Responder<NodeStatistics> responder) {
+  process_.post_request([=, this](TimePoint now) {
+    copy_node_counters(process_.get_engine(), process_.get_transport(), statistics_);
+    responder.send_reply(now, statistics_);
+  });
+}
+
+void SimulatedNode::handle_events(TimePoint now, std::span<const BlockEvent> events) {
+  event_feed_.send_new_events(now);
+  if (!environment_.options.audits_nodes) return;
+  for (const BlockEvent& event : events) {
+    if (event.type == BlockState::kHeld) store_.read_block(event.block_id);
+  }
+}
+
+void SimulatedNode::handle_block_summary(const BlockSummary& summary) {
+  statistics_.blocks.push_back(make_block_trace(summary));
+}
+
+void SimulatedNode::handle_ban(TimePoint, const PeerInfo& peer, std::string_view reason) {
+  const NodeIndex peer_index = get_simulated_node_index(peer.node_id);
+  statistics_.banned_peers.push_back(peer_index);
+  if (environment_.options.audits_nodes && !is_corrupting_node(environment_.plan, peer_index)) {
+    throw std::logic_error(fmt::format("banned the correct node {}: {}", peer_index, reason));
+  }
+}
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,59 @@
+// A running simulated node, as the scenario driver sees it.
+#pragma once
+
+#include "testnet/simulator/environment.h"
+#include "testnet/simulator/event_feed.h"
+#include "testnet/simulator/simulated_process.h"
+
+namespace blockrelay::testnet {
+
+/// The state of a node that survives a kill.
+struct NodeHost {
+  std::unique_ptr<NodeDisk> disk;
+  std::uint64_t kill_count = 0;
+  std::atomic<std::uint64_t> faulty_action_count = 0;
+};
+
+/// Takes the place of the HTTP API. The methods implement those of Cluster.
+class SimulatedNode final : private EngineObserver {
+ public:
+  SimulatedNode(Environment& environment, NodeIndex node, NodeHost& host);
+
+  SimulatedProcess& get_process() { return process_; }
+  void set_behavior(NodeBehavior behavior) { behavior_ = behavior; }
+  /// Interrupts the pending writes. Afterwards, only destruction is valid.
+  void lose_power();
+
+  void update_pool(PoolUpdate update, Responder<Reply> responder);
+  void publish_block(PublishRequest request, Responder<PublishReply> responder);
+  void subscribe_to_events(EventSubscription subscription);
+  void read_block(const BlockId& block_id, Responder<ReadReply> responder);
+  void probe_readiness(Responder<Reply> responder);
+  void count_peers(Responder<std::size_t> responder);
+  void read_statistics(Responder<NodeStatistics> responder);
+
+ private:
+  void handle_events(TimePoint now, std::span<const BlockEvent> events) override;
+  void handle_block_summary(const BlockSummary& summary) override;
+  void handle_ban(TimePoint now, const PeerInfo& peer, std::string_view reason) override;
+
+  EngineConfig make_engine_config() const;
+  ProcessResources make_process_resources();
+  /// Throws InputError if the engine refuses the block.
+  void publish_uploaded_block(TimePoint now, const PublishRequest& request,
+                              const Responder<PublishReply>& responder);
+  ReadReply read_held_block(TimePoint now, const BlockId& block_id);
+
+  Environment& environment_;
+  NodeIndex node_;
+  NodeHost& host_;
+  std::uint64_t seed_;
+  BlockStore& store_;
+  std::unique_ptr<NodePool> pool_;
+  std::atomic<NodeBehavior> behavior_ = NodeBehavior::kCorrect;
+  EventFeed event_feed_;
+  NodeStatistics statistics_;
+  SimulatedProcess process_;
+};
+
+}  // namespace blockrelay::testnet

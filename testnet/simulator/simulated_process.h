@@ -1,0 +1,75 @@
+// One run of a simulated node: the real engine and transport on a virtual network thread.
+#pragma once
+
+#include "engine/engine.h"
+#include "testnet/simulator/node_pool.h"
+#include "testnet/simulator/simulated_endpoint.h"
+#include "testnet/simulator/simulated_job_runner.h"
+
+namespace blockrelay::testnet {
+
+/// The references must outlive the process.
+struct ProcessResources {
+  NodeIndex node;
+  EventLoop& event_loop;
+  PacketNetwork& network;
+  BlockStore& store;
+  NodePool& pool;
+  EngineObserver& observer;
+  std::unique_ptr<Transport> transport;
+  PropagationFactory create_propagation;
+  Duration max_job_delay{};
+  std::uint64_t seed = 0;
+};
+
+/// The thread's clock advances by the cost of each event, so packets queue while it is busy.
+class SimulatedProcess final : private SimulatedEndpoint::Listener {
+ public:
+  using Request = std::function<void(TimePoint now)>;
+
+  SimulatedProcess(EngineConfig config, ProcessResources resources);
+
+  /// Runs the events before end_time, and returns the time of the next one. Throws
+  /// std::logic_error if a deadline remains expired, which would occupy a real core.
+  TimePoint run_until(TimePoint end_time);
+  /// Runs request on the network thread. Only a request may change the engine or submit a job.
+  void post_request(Request request);
+  void set_paused(bool is_paused);
+
+  Engine& get_engine() { return *engine_; }
+  SimulatedJobRunner& get_job_runner() { return job_runner_; }
+  const Transport& get_transport() const { return *transport_; }
+  Duration get_cpu_time() const { return thread_cpu_time_ + job_runner_.get_cpu_time(); }
+
+ private:
+  class SignatureMeter;
+
+  void handle_link_up(LinkId link_id, const PeerInfo& peer) override;
+  void handle_link_down(LinkId link_id) override;
+  void handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) override;
+
+  void charge_cpu_time(Duration cost);
+  void receive_packets(TimePoint end_time);
+  /// Runs expired timers, sends packets and sets deadline_.
+  void produce_output();
+
+  NodeIndex node_;
+  EventLoop& event_loop_;
+  PacketNetwork& network_;
+  TimePoint now_;
+  TimePoint deadline_;
+  Duration thread_cpu_time_{};
+  std::size_t expired_deadline_count_ = 0;
+  bool is_paused_ = false;
+  TimePoint resume_time_;
+  /// Deliveries that waited in the socket's buffer during the last pause.
+  std::size_t buffered_packet_count_ = 0;
+  std::vector<Request> requests_;
+  OutgoingPacket packet_;
+  SimulatedEndpoint endpoint_;
+  SimulatedJobRunner job_runner_;
+  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<Engine> engine_;
+};
+
+}  // namespace blockrelay::testnet

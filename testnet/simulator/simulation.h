@@ -1,0 +1,27 @@
+// Runs a scenario on the real protocol code in virtual time. docs/simulator.md has the model.
+#pragma once
+
+#include "testnet/driver/run_scenario.h"
+
+namespace blockrelay::testnet {
+
+enum class Fidelity {
+  kReal,      ///< Real pools, decoding and storage.
+  kModelled,  ///< Erasure counts from the workload's misses; all nodes share each block.
+};
+
+struct SimulationOptions {
+  /// By default, kReal if the pools and blocks of all nodes fit in about 2 GB.
+  std::optional<Fidelity> fidelity;
+  /// Upper limit of a random extra delay of each job.
+  Duration max_job_delay{};
+  /// Checks the engines' invariants throughout, reads each block from the store when it is
+  /// reported as held, and repeats those reads after a final power loss on every node.
+  bool audits_nodes = false;
+};
+
+/// Equal arguments give equal results. Throws if the run itself or an audit fails.
+RunResult simulate_scenario(const Scenario& scenario, RunOptions run_options,
+                            SimulationOptions options = {});
+
+}  // namespace blockrelay::testnet
