@@ -136,7 +136,7 @@ void FetchClient::handle_announcement(TimePoint now, LinkId link_id,
 void FetchClient::handle_timeout(TimePoint now) {
   if (now < check_time_) return;
   check_time_ = kNoDeadline;
-  counters_.timeout_count += scheduler_.detect_stalls(now);
+  scheduler_.detect_stalls(now);
   send_requests(now);
   scheduler_.replace_slow_requests(now);
 }

@@ -50,7 +50,7 @@ class FetchClient {
   FetchCounters& counters_;
   std::map<BlockId, BlockEntry> blocks_;
   PipelineMap pipelines_;
-  RequestScheduler scheduler_{transport_, pipelines_};
+  RequestScheduler scheduler_{transport_, pipelines_, counters_};
   SourceId next_source_id_ = 1;
   TimePoint check_time_ = kNoDeadline;
 };

@@ -61,17 +61,15 @@ void RequestScheduler::send_requests(TimePoint now) {
   }
 }
 
-std::size_t RequestScheduler::detect_stalls(TimePoint now) {
+void RequestScheduler::detect_stalls(TimePoint now) {
   double max_rate = 0;
   for (const auto& [link_id, pipeline] : pipelines_) {
     max_rate = std::max(max_rate, pipeline.get_recent_rate(now));
   }
-  std::size_t stall_count = 0;
   for (auto& [link_id, pipeline] : pipelines_) {
     pipeline.set_min_rate(max_rate / kMaxRateRatio);
-    stall_count += pipeline.check_progress(now);
+    counters_.timeout_count += pipeline.check_progress(now);
   }
-  return stall_count;
 }
 
 void RequestScheduler::replace_slow_requests(TimePoint now) {
@@ -104,6 +102,7 @@ bool RequestScheduler::send_next_request(TimePoint now, RequestPipeline& pipelin
 void RequestScheduler::send_request(TimePoint now, RequestPipeline& pipeline,
                                     BlockDownload& download, const FetchRequest& request,
                                     unsigned replacement_count) {
+  ++counters_.sent_request_count;
   const bool has_claim = !pipeline.is_stalled() && download.claim_request(request);
   pipeline.send_request(now,
                         {.request = request,

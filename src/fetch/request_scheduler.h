@@ -12,8 +12,8 @@ using PipelineMap = std::map<LinkId, RequestPipeline>;
 class RequestScheduler {
  public:
   /// The arguments must outlive this object.
-  RequestScheduler(const Transport& transport, PipelineMap& pipelines)
-      : transport_(transport), pipelines_(pipelines) {}
+  RequestScheduler(const Transport& transport, PipelineMap& pipelines, FetchCounters& counters)
+      : transport_(transport), pipelines_(pipelines), counters_(counters) {}
 
   /// Inserts download according to its current priority. It must be valid until remove_download.
   void add_download(BlockDownload& download);
@@ -21,8 +21,7 @@ class RequestScheduler {
   bool has_downloads() const { return !new_downloads_.empty() || !old_downloads_.empty(); }
 
   void send_requests(TimePoint now);
-  /// Returns the number of peers that have become stalled.
-  std::size_t detect_stalls(TimePoint now);
+  void detect_stalls(TimePoint now);
   /// The endgame: gives each idle peer a copy of a request that another peer is slow to answer.
   void replace_slow_requests(TimePoint now);
 
@@ -39,6 +38,7 @@ class RequestScheduler {
 
   const Transport& transport_;
   PipelineMap& pipelines_;
+  FetchCounters& counters_;
   /// Least recently served first.
   std::list<BlockDownload*> new_downloads_;
   /// Lowest height first.

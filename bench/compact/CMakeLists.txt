@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(compact blockrelay_compact_harness)

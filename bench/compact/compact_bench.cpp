@@ -1,0 +1,108 @@
+// The stages of encoding and reconstructing a block of 32 MB and 150,000 transactions.
+#include <benchmark/benchmark.h>
+
+#include <ctime>
+
+#include "compact/block_encoder.h"
+#include "tests/compact/harness/assembly_harness.h"
+
+namespace blockrelay {
+namespace {
+
+constexpr std::size_t kTransactionCount = 150'000;
+
+std::vector<Bytes> make_lognormal_transactions(std::uint64_t seed) {
+  TestRandom random(seed);
+  std::lognormal_distribution draw_size(std::log(213.5) - 0.6 * 0.6 / 2, 0.6);
+  std::vector<Bytes> transactions(kTransactionCount);
+  for (Bytes& transaction : transactions)
+    transaction = make_random_bytes(random, draw_size(random));
+  return transactions;
+}
+
+const BlockPtr& get_nominal_block() {
+  static const BlockPtr block = make_test_block(make_lognormal_transactions(1));
+  return block;
+}
+
+/// Sets a counter to the lowest CPU time, over all threads, that run_stage has taken so far.
+void measure_stage(benchmark::State& state, const std::string& name,
+                   const std::function<void()>& run_stage) {
+  const std::clock_t start_time = std::clock();
+  run_stage();
+  const double milliseconds = 1e3 * (std::clock() - start_time) / CLOCKS_PER_SEC;
+  double& lowest = state.counters.try_emplace(name + "_ms", milliseconds).first->second.value;
+  lowest = std::min(lowest, milliseconds);
+}
+
+/// Measures the jobs that symbols cause. Like a stream, it omits every fourth index.
+void measure_symbols(benchmark::State& state, const std::string& name, AssemblyHarness& harness,
+                     const BlockEncoder& encoder, StreamObject object, std::size_t begin,
+                     std::size_t end) {
+  const auto symbols = std::make_shared<Bytes>(end * 4 / 3 * kSymbolBytes);
+  encoder.encode_object(object, 0, *symbols);
+  measure_stage(state, name, [&] {
+    for (std::size_t position = begin; position < end; ++position) {
+      const std::size_t index = position * 4 / 3;
+      harness.assembly->add_symbol(
+          harness.now, object, index,
+          {symbols, ByteSpan(*symbols).subspan(index * kSymbolBytes, kSymbolBytes)});
+    }
+    harness.run_jobs(/*max_job_count=*/object == StreamObject::kManifest ? 1 : SIZE_MAX);
+  });
+}
+
+void measure_encoder_construction(benchmark::State& state) {
+  const BlockPtr block = get_nominal_block();
+  for (auto _ : state) {
+    measure_stage(state, "construct", [&] {
+      state.counters["manifest_bytes"] =
+          BlockEncoder(block, CodeKind::kReedSolomon).get_layout().manifest_bytes;
+    });
+  }
+}
+BENCHMARK(measure_encoder_construction)->Iterations(20)->Unit(benchmark::kMillisecond);
+
+void measure_stream_stages(benchmark::State& state) {
+  TestRandom random(1);
+  const BlockPtr block = get_nominal_block();
+  const BlockEncoder encoder(block, CodeKind::kReedSolomon);
+  const PoolSnapshot pool =
+      make_partial_pool(random, *block, state.range(0) / 100.0, make_lognormal_transactions(2));
+  for (auto _ : state) {
+    AssemblyHarness harness(block, pool);
+    measure_symbols(state, "match", harness, encoder, StreamObject::kManifest, 0,
+                    get_row_count(encoder.get_layout().manifest_bytes));
+    if (const std::size_t count = harness.assembly->get_symbol_demand().required_body_count) {
+      measure_stage(state, "prepare", [&] { harness.run_jobs(); });
+      measure_symbols(state, "add_symbols", harness, encoder, StreamObject::kBody, 0, count - 128);
+      measure_symbols(state, "after_last_symbol", harness, encoder, StreamObject::kBody,
+                      count - 128, count);
+    }
+    if (!harness.has_source_block()) state.SkipWithError("the reconstructed block is wrong");
+    measure_stage(state, "release", [&] {
+      harness.assembly.reset();
+      harness.run_jobs();
+    });
+  }
+}
+BENCHMARK(measure_stream_stages)
+    ->ArgName("miss_percent")
+    ->Arg(0)
+    ->Arg(5)
+    ->Arg(30)
+    ->Iterations(7)
+    ->Unit(benchmark::kMillisecond);
+
+void measure_fetch_verification(benchmark::State& state) {
+  const BlockPtr block = get_nominal_block();
+  for (auto _ : state) {
+    AssemblyHarness harness(block, {});
+    measure_stage(state, "verify", [&] { harness.fetch_remainder(); });
+    if (!harness.has_source_block()) state.SkipWithError("the reconstructed block is wrong");
+  }
+}
+BENCHMARK(measure_fetch_verification)->Iterations(5)->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace blockrelay

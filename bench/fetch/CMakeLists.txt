@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(fetch blockrelay_fetch_harness)

@@ -1,0 +1,210 @@
+#include <gtest/gtest.h>
+
+#include "block/body_builder.h"
+#include "block/merkle.h"
+#include "tests/compact/harness/assembly_harness.h"
+
+namespace blockrelay {
+namespace {
+
+/// Returns a block that pairs header with transactions, whether they match it or not.
+BlockPtr forge_block(const Header& header, std::span<const Bytes> transactions) {
+  return std::make_shared<Block>(Block{sign_header(header, make_test_key()),
+                                       build_block_body(make_transaction_list(transactions))});
+}
+
+/// Returns a manifest with the chunk roots of block and the short IDs and lengths of transactions.
+Bytes forge_manifest(const Block& block, std::span<const Bytes> transactions) {
+  Block forged{block, build_block_body(make_transaction_list(transactions))};
+  forged.body.chunk_roots = block.body.chunk_roots;
+  return serialize_manifest(forged, kMaxShortIdBits);
+}
+
+struct AssemblyFault : testing::Test {
+  BlockPtr alter_transaction(std::size_t index) const {
+    std::vector<Bytes> altered = transactions;
+    altered[index][0] ^= 1;
+    return forge_block(block->header, altered);
+  }
+
+  TestRandom random{1};
+  std::vector<Bytes> transactions = make_random_transactions(random, 2'000);
+  const BlockPtr block = make_test_block(transactions);
+};
+
+TEST(FalseMatch, IsLocatedWithoutAFetch) {
+  for (const std::uint64_t seed : get_test_seeds(/*default_seed_count=*/10)) {
+    SCOPED_TRACE(describe_seed(seed));
+    TestRandom random(seed);
+    auto transactions = make_random_transactions(random, 20'000);
+    const BlockPtr block = make_test_block(transactions);
+    // Giving the decoy's short ID to the manifest has the same effect as a collision.
+    Bytes& decoy = transactions[random() % transactions.size()];
+    decoy = make_random_bytes(random, decoy.size());
+    AssemblyHarness harness(block, make_partial_pool(random, *block, 0.1, {&decoy, 1}));
+    harness.send_manifest(forge_manifest(*block, transactions));
+    const std::size_t required_count = harness.assembly->get_symbol_demand().required_body_count;
+    harness.satisfy_demand();
+    ASSERT_TRUE(harness.has_source_block());
+    EXPECT_EQ(harness.assembly->get_statistics().false_match_count, 1);
+    EXPECT_LE(harness.sent_symbol_count, 1.1 * required_count);
+  }
+}
+
+TEST(FalseMatch, SeveralRealCollisionsCostOneChunkEach) {
+  TestRandom random(1);
+  const BlockPtr block = make_test_block(make_random_transactions(random, 40'000, 32, 32));
+  const auto unrelated = make_random_transactions(random, 40'000, 32, 32);
+  AssemblyHarness harness(block, make_partial_pool(random, *block, 0.05, unrelated));
+  harness.send_manifest(serialize_manifest(*block, kMinShortIdBits));
+  harness.satisfy_demand();
+  harness.fetch_remainder();
+  ASSERT_TRUE(harness.has_source_block());
+  EXPECT_TRUE(harness.result.faulty_sources.empty());
+  const AssemblyStatistics& statistics = harness.assembly->get_statistics();
+  EXPECT_GT(statistics.false_match_count, 1);
+  EXPECT_LE(
+      statistics.fetched_transaction_count,
+      statistics.missing_transaction_count + kChunkTransactionCount * statistics.false_match_count);
+}
+
+TEST_F(AssemblyFault, FetchCompletesTheBlockAfterAWrongManifest) {
+  std::swap(transactions[10], transactions[1'500]);  // Wrong lengths with the correct sum.
+  for (const Bytes& manifest :
+       {make_random_bytes(random, 5'000), forge_manifest(*block, transactions),
+        serialize_manifest(*alter_transaction(0), kMaxShortIdBits)}) {
+    for (const double miss_rate : {0.05, 1.0}) {
+      AssemblyHarness harness(block, make_partial_pool(random, *block, miss_rate));
+      harness.send_manifest(manifest);
+      harness.satisfy_demand();
+      EXPECT_EQ(harness.assembly->get_symbol_demand().phase, SymbolDemand::Phase::kFailed);
+      harness.fetch_remainder();
+      EXPECT_TRUE(harness.has_source_block());
+      EXPECT_TRUE(harness.result.faulty_sources.empty());
+    }
+  }
+}
+
+TEST_F(AssemblyFault, FetchCompletesTheBlockAfterInconsistentSymbols) {
+  AssemblyHarness harness(block, make_partial_pool(random, *block, 0.05));
+  const Bytes other_list = make_random_bytes(random, block->header.get_list_bytes());
+  harness.send_manifest();
+  harness.send_body_symbols(3);
+  harness.streamed_list = other_list;
+  harness.satisfy_demand();
+  EXPECT_EQ(harness.assembly->get_symbol_demand().phase, SymbolDemand::Phase::kFailed);
+  harness.fetch_remainder();
+  ASSERT_TRUE(harness.has_source_block());
+  const AssemblyStatistics& statistics = harness.assembly->get_statistics();
+  EXPECT_EQ(statistics.fetched_bytes, statistics.missing_bytes);
+}
+
+TEST_F(AssemblyFault, BlamesTheOnlySourceOfAWrongChunkAtOnce) {
+  AssemblyHarness harness(block, {});
+  harness.send_reply(0, 7, alter_transaction(3));
+  harness.assembly->add_chunk_roots(harness.now, block->body.chunk_roots);
+  harness.run_jobs();
+  EXPECT_EQ(harness.result.faulty_sources, std::vector<SourceId>{7});
+  harness.fetch_remainder();
+  EXPECT_TRUE(harness.has_source_block());
+}
+
+TEST_F(AssemblyFault, BlamesOneOfSeveralSourcesOnlyAfterTheChunkIsVerified) {
+  AssemblyHarness harness(block, {});
+  harness.assembly->add_chunk_roots(harness.now, block->body.chunk_roots);
+  ChunkContents correct_part = get_block_chunk(block, 0);
+  correct_part.transactions.resize(100);
+  harness.assembly->add_transactions(harness.now, 0, 6, correct_part);
+  harness.send_reply(0, 7, alter_transaction(200));
+  EXPECT_TRUE(harness.result.faulty_sources.empty());
+  EXPECT_TRUE(harness.assembly->get_chunk_status(0).needs_single_source);
+  harness.fetch_remainder();
+  EXPECT_TRUE(harness.has_source_block());
+  EXPECT_EQ(harness.result.faulty_sources, std::vector<SourceId>{7});
+}
+
+TEST_F(AssemblyFault, DiscardsUnverifiableRepliesBeyondTwiceTheBlockSize) {
+  const BlockPtr oversized =
+      make_test_block(std::vector<Bytes>{Bytes(block->header.transaction_bytes)});
+  AssemblyHarness harness(block, {});
+  std::size_t retained_bytes = 0;
+  for (std::size_t index = 0; index < block->body.chunk_roots.size(); ++index) {
+    harness.assembly->add_transactions(harness.now, index, 7, get_block_chunk(oversized, 0));
+    harness.run_jobs();
+    retained_bytes += harness.assembly->get_chunk_contents(index).get_byte_count();
+  }
+  EXPECT_LE(retained_bytes, 2 * block->header.transaction_bytes);
+  harness.fetch_remainder();
+  EXPECT_TRUE(harness.has_source_block());
+}
+
+TEST_F(AssemblyFault, AWrongByteTotalInvalidatesTheBlockAndBlamesNoPeer) {
+  for (const int difference : {-1, 1}) {
+    Header header = block->header;
+    header.transaction_bytes += difference;
+    AssemblyHarness harness(forge_block(header, transactions), {});
+    harness.fetch_remainder();
+    EXPECT_FALSE(harness.result.block);
+    EXPECT_TRUE(harness.result.invalid_reason.starts_with("transaction_bytes="));
+    EXPECT_TRUE(harness.result.faulty_sources.empty());
+  }
+}
+
+TEST_F(AssemblyFault, AnEmptyBlockWithAWrongRootIsInvalid) {
+  Header header = make_test_block({})->header;
+  header.transaction_root = block->header.transaction_root;
+  AssemblyHarness harness(forge_block(header, {}), {});
+  harness.run_jobs();
+  EXPECT_FALSE(harness.result.block);
+  EXPECT_TRUE(harness.result.invalid_reason.starts_with("transaction_root="));
+}
+
+TEST_F(AssemblyFault, DropsAWrongPoolReplyWithoutBlame) {
+  AssemblyHarness harness(block, {});
+  harness.send_manifest();
+  ChunkContents contents = get_block_chunk(alter_transaction(3), 0);
+  contents.is_verified = false;
+  harness.assembly->add_transactions(harness.now, 0, 7, contents);
+  harness.run_jobs();
+  EXPECT_EQ(harness.assembly->get_chunk_status(0).missing, ChunkMask().set(3));
+  harness.satisfy_demand();
+  EXPECT_TRUE(harness.has_source_block());
+  EXPECT_TRUE(harness.result.faulty_sources.empty());
+}
+
+TEST_F(AssemblyFault, AnyOrderOfCorrectAndWrongInputEndsWithTheCorrectBlock) {
+  constexpr SourceId kFaultySource = 7;
+  const BlockPtr other_block = make_random_block(random, transactions.size());
+  std::swap(transactions[10], transactions[700]);
+  const Bytes wrong_manifest = forge_manifest(*block, transactions);
+  for (const std::uint64_t seed : get_test_seeds(/*default_seed_count=*/100)) {
+    SCOPED_TRACE(describe_seed(seed));
+    random.seed(seed);
+    AssemblyHarness harness(block, make_partial_pool(random, *block, (random() % 50) / 100.0));
+    const std::size_t manifest_step = random() % 30;
+    for (std::size_t step = 0; step < 25; ++step) {
+      if (step == manifest_step) harness.send_manifest(random() % 4 ? Bytes() : wrong_manifest);
+      if (step >= manifest_step && random() % 2) harness.send_body_symbols(1 + random() % 60);
+      const std::size_t chunk_index = random() % block->body.chunk_roots.size();
+      const bool is_faulty = random() % 3 == 0;
+      ChunkContents contents = get_block_chunk(is_faulty ? other_block : block, chunk_index);
+      if (random() % 4 == 0) {
+        harness.assembly->add_short_ids(harness.now, chunk_index,
+                                        compute_short_ids({block->block_id}, contents.ids));
+        continue;
+      }
+      if (random() % 2) contents.transactions.resize(random() % contents.transactions.size());
+      contents.is_verified = random() % 4 > 0;
+      harness.assembly->add_transactions(harness.now, chunk_index, is_faulty ? kFaultySource : 1,
+                                         contents);
+      if (random() % 2) harness.run_jobs();
+    }
+    harness.fetch_remainder();
+    ASSERT_TRUE(harness.has_source_block());
+    for (const SourceId source_id : harness.result.faulty_sources)
+      ASSERT_EQ(source_id, kFaultySource);
+  }
+}
+
+}  // namespace
+}  // namespace blockrelay

@@ -1,0 +1,1 @@
+add_blockrelay_library(compact_harness blockrelay_compact blockrelay_test_support)

@@ -1,0 +1,84 @@
+#include <gtest/gtest.h>
+
+#include "compact/pool_matcher.h"
+#include "tests/compact/harness/assembly_harness.h"
+
+namespace blockrelay {
+namespace {
+
+TEST(Manifest, RoundTripsAtEveryShortIdWidth) {
+  TestRandom random(1);
+  for (const std::size_t count : {1, 7, 257, 8'200}) {
+    const BlockPtr block = make_random_block(random, count);
+    for (unsigned bit_count = kMinShortIdBits; bit_count <= kMaxShortIdBits; ++bit_count) {
+      const Bytes bytes = serialize_manifest(*block, bit_count);
+      EXPECT_LE(bytes.size(), get_max_manifest_bytes(count));
+      const Manifest manifest = parse_manifest(*block, bytes);
+      EXPECT_EQ(manifest.chunk_roots, block->body.chunk_roots);
+      EXPECT_EQ(manifest.short_ids,
+                compute_short_ids({block->block_id, bit_count}, block->body.transaction_ids));
+      for (std::size_t index = 0; index < count; ++index) {
+        ASSERT_EQ(manifest.lengths[index], block->body.get_transaction(index).size());
+      }
+    }
+  }
+}
+
+TEST(Manifest, RejectsTruncationAndContradictionsOfTheHeader) {
+  TestRandom random(1);
+  const BlockPtr block = make_random_block(random, 300);
+  const Bytes bytes = serialize_manifest(*block, kMinShortIdBits);
+  for (std::size_t size = 0; size < bytes.size(); ++size) {
+    ASSERT_THROW(parse_manifest(*block, ByteSpan(bytes).first(size)), InputError) << size;
+  }
+  for (const std::size_t offset : {0, 1, 64}) {  // The width and the two chunk roots.
+    Bytes altered = bytes;
+    altered[offset] ^= 0x40;
+    EXPECT_THROW(parse_manifest(*block, altered), InputError) << offset;
+  }
+  SignedHeader header = *block;
+  ++header.header.transaction_bytes;
+  EXPECT_THROW(parse_manifest(header, bytes), InputError);
+}
+
+TEST(PoolMatcher, MatchesRepeatedShortIdsAndIgnoresRepeatedPoolEntries) {
+  const std::vector<Bytes> transactions{{1}, {2, 2}, {1}, {3}};
+  const BlockPtr block = make_test_block(transactions);
+  const PoolSegment segment = make_block_segment(make_test_block(std::span(transactions).first(3)));
+  const PoolSnapshot pool{segment, segment};
+  const ShortIdFormat format{block->block_id};
+  const auto short_ids = compute_short_ids(format, block->body.transaction_ids);
+
+  const auto matches = match_pool(pool, format, short_ids);
+  for (std::size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(matches[index].is_found());
+    EXPECT_EQ(matches[index].get_id(pool), block->body.transaction_ids[index]);
+  }
+  EXPECT_FALSE(matches[3].is_found());
+
+  const std::vector<std::uint32_t> lengths{1, 3, 1, 1};
+  EXPECT_TRUE(match_pool(pool, format, short_ids, lengths)[2].is_found());
+  EXPECT_FALSE(match_pool(pool, format, short_ids, lengths)[1].is_found());
+}
+
+TEST(PoolMatcher, ReportsCollidingPoolEntriesAsAmbiguous) {
+  TestRandom random(1);
+  const BlockPtr block = make_random_block(random, 20'000);  // About 12 collisions at 24 bits.
+  const PoolSnapshot pool{make_block_segment(block)};
+  const ShortIdFormat format{block->block_id, kMinShortIdBits};
+  const auto short_ids = compute_short_ids(format, block->body.transaction_ids);
+  const auto matches = match_pool(pool, format, short_ids);
+  std::size_t ambiguous_count = 0;
+  for (std::size_t index = 0; index < matches.size(); ++index) {
+    if (matches[index].is_found()) {
+      ASSERT_EQ(matches[index].entry_index, index);
+    } else {
+      ASSERT_GT(std::ranges::count(short_ids, short_ids[index]), 1);
+      ++ambiguous_count;
+    }
+  }
+  EXPECT_GT(ambiguous_count, 0);
+}
+
+}  // namespace
+}  // namespace blockrelay

@@ -1,0 +1,2 @@
+add_subdirectory(harness EXCLUDE_FROM_ALL)
+add_blockrelay_test(fetch blockrelay_fetch_harness)

@@ -1,0 +1,137 @@
+// All times are virtual, so the bounds do not depend on the host.
+#include <gtest/gtest.h>
+
+#include "tests/fetch/harness/fetch_network.h"
+
+namespace blockrelay {
+namespace {
+
+struct FaultyFetchPeer : testing::Test {
+  FaultyFetchPeer() { network.cache_at_peers(block); }
+
+  void inject_message(FetchNode& receiver, const FetchMessage& message) {
+    receiver.fetcher.handle_message(network.get_time(), *receiver.peers.begin(),
+                                    serialize_fetch_message(message).bytes);
+  }
+
+  TestRandom random{1};
+  const BlockPtr block = make_random_block(random, 5'000);
+  FetchNetwork network;
+  FetchNode& client = network.get_node(0);
+  FetchNode& peer = network.get_node(1);
+};
+
+TEST_F(FaultyFetchPeer, BansExactlyThePeersThatCorruptData) {
+  for (const LinkId link_id : {1, 3}) {
+    network.get_node(link_id).alter_data_message = [](Bytes& message) { message.back() ^= 1; };
+  }
+  client.pool = make_partial_pool(random, *block, 0.05);
+  client.fetch_block(*block);
+  EXPECT_LT(to_milliseconds(network.run_until_complete()), 800);
+  EXPECT_TRUE(client.has_block(*block));
+  EXPECT_EQ(client.banned_peers, (std::set<LinkId>{1, 3}));
+}
+
+TEST_F(FaultyFetchPeer, AWithholderCostsOneTimeoutForAllBlocks) {
+  peer.alter_data_message = [](Bytes& message) { message.clear(); };
+  client.fetch_block(*block);
+  EXPECT_LT(to_milliseconds(network.run_until_complete()), 700);
+  for (int block_index = 0; block_index < 4; ++block_index) {
+    network.advance_time(1s);
+    const BlockPtr next_block = make_random_block(random, 2'000);
+    network.cache_at_peers(next_block);
+    client.fetch_block(*next_block);
+    EXPECT_LT(to_milliseconds(network.run_until_complete()), 300);
+  }
+  EXPECT_EQ(client.fetcher.get_counters().timeout_count, 1);
+  EXPECT_TRUE(client.banned_peers.empty());
+}
+
+TEST_F(FaultyFetchPeer, RetriesTheOnlyHolderAfterSilenceAndAfterARefusal) {
+  for (const LinkId link_id : {2, 3, 4}) network.get_node(link_id).cached_blocks.clear();
+  peer.alter_data_message = [](Bytes& message) { message.clear(); };
+  client.fetch_block(*block);
+  network.advance_time(5s);
+  peer.alter_data_message = nullptr;
+  peer.cached_blocks.clear();
+  network.advance_time(10s);
+  EXPECT_EQ(client.fetcher.get_last_progress_time(block->block_id), kDistantPast);
+  EXPECT_LT(client.fetcher.get_counters().sent_request_count, 300);
+  peer.stored_blocks[block->block_id] = block;
+  EXPECT_LT(to_milliseconds(network.run_until_complete()), 2'500);
+  EXPECT_TRUE(client.has_block(*block));
+}
+
+TEST_F(FaultyFetchPeer, ASlowPeerDoesNotDetermineTheCompletionTime) {
+  for (const double slow_mbps : {0.1, 0.3, 1.0}) {
+    FetchNetwork uneven({.uplink_mbps = {50, slow_mbps, 50}});
+    uneven.cache_at_peers(block);
+    uneven.get_node(0).fetch_block(*block);
+    EXPECT_LT(to_milliseconds(uneven.run_until_complete()), 1'200) << slow_mbps;
+  }
+}
+
+TEST_F(FaultyFetchPeer, ReassignsTheRequestsOfARemovedPeerAtOnce) {
+  client.fetch_block(*block);
+  network.advance_time(20ms);
+  client.ban_peer(network.get_time(), 1, "test");
+  network.run_until_complete();
+  EXPECT_TRUE(client.has_block(*block));
+  EXPECT_EQ(client.fetcher.get_counters().timeout_count, 0);
+}
+
+TEST_F(FaultyFetchPeer, ServerBoundsItsQueuesForAClientThatDoesNotRead) {
+  client.peers.clear();  // Drops every packet, so nothing is acknowledged.
+  const auto send_requests = [&] {
+    for (std::size_t index = 0; index < kMaxOutstandingRequestCount; ++index) {
+      inject_message(peer, FetchRequest{index, block->block_id, RequestKind::kTransactions, 0,
+                                        ChunkMask().set()});
+    }
+  };
+  send_requests();  // 55 MB of replies.
+  network.advance_time(2s);
+  EXPECT_LT(peer.transport->get_queued_bytes(0, Channel::kBulk), 4'000'000);
+  EXPECT_THROW(send_requests(), InputError);
+}
+
+TEST_F(FaultyFetchPeer, ArbitraryMessagesAffectOnlyTheirSender) {
+  const Bytes payload = make_random_bytes(random, kReplyPartBytes);
+  const BlockId& block_id = block->block_id;
+  for (const std::uint64_t seed : get_test_seeds(/*default_seed_count=*/10)) {
+    SCOPED_TRACE(describe_seed(seed));
+    random.seed(seed);
+    client.cached_blocks.clear();
+    client.pool = make_partial_pool(random, *block, seed % 2 ? 0.1 : 1.0);
+    client.fetch_block(*block);
+    for (int step = 0; step < 1'000 && client.peers.contains(1); ++step) {
+      const std::uint32_t number = random() % 25;
+      const std::array<FetchMessage, 7> messages{
+          FetchRequest{number, block_id, RequestKind(random() % 4), number,
+                       ChunkMask(random()) << 190},
+          FetchCancellation{number},
+          FetchReplyPart{number, payload, false},
+          FetchReplyPart{number, ByteSpan(payload).first(1 + random() % 2'000), true},
+          FetchRefusal{number},
+          FetchInterest{block_id, InterestLevel(random() % 3)},
+          ChunkAnnouncement{block_id, true, {{number, number + 3}}}};
+      const SharedBytes valid = serialize_fetch_message(messages[random() % messages.size()]);
+      ASSERT_TRUE(std::ranges::equal(
+          serialize_fetch_message(parse_fetch_message(valid.bytes)).bytes, valid.bytes));
+      Bytes message(valid.bytes.begin(), valid.bytes.end());
+      if (random() % 4 == 0) message[random() % message.size()] = random();
+      if (random() % 8 == 0) message.resize(random() % message.size());
+      try {
+        client.fetcher.handle_message(network.get_time(), 1, message);
+      } catch (const InputError&) {
+        // The link stays, so that the sequence reaches more states.
+      }
+      network.advance_time(300us);
+    }
+    network.run_until_complete();
+    ASSERT_TRUE(client.has_block(*block));
+    for (const LinkId link_id : client.banned_peers) ASSERT_EQ(link_id, 1);
+  }
+}
+
+}  // namespace
+}  // namespace blockrelay

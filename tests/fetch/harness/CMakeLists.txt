@@ -1,0 +1,1 @@
+add_blockrelay_library(fetch_harness blockrelay_fetch blockrelay_network blockrelay_compact_harness)

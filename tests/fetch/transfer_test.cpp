@@ -1,0 +1,137 @@
+// All times are virtual, so the bounds do not depend on the host.
+#include <gtest/gtest.h>
+
+#include "compact/block_encoder.h"
+#include "tests/fetch/harness/fetch_network.h"
+
+namespace blockrelay {
+namespace {
+
+void stream_manifest(FetchNetwork& network, BlockAssembly& assembly, const BlockEncoder& encoder) {
+  assembly.start_stream(network.get_time(), encoder.get_layout());
+  for (std::size_t index = 0; index < get_row_count(encoder.get_layout().manifest_bytes); ++index) {
+    Bytes symbol(kSymbolBytes);
+    encoder.encode_object(StreamObject::kManifest, index, symbol);
+    assembly.add_symbol(network.get_time(), StreamObject::kManifest, index, share_bytes(symbol));
+  }
+}
+
+struct FetchTransfer : testing::Test {
+  TestRandom random{1};
+  FetchNetwork network;
+  FetchNode& client = network.get_node(0);
+};
+
+TEST_F(FetchTransfer, SpreadsDisjointRequestsOverAllHolders) {
+  const BlockPtr block = make_random_block(random, 20'000);
+  network.cache_at_peers(block);
+  client.fetch_block(*block);
+  network.run_until_complete();
+  ASSERT_TRUE(client.has_block(*block));
+  const std::size_t list_bytes = block->header.get_list_bytes();
+  EXPECT_LT(client.fetcher.get_counters().received_bytes, list_bytes);
+  for (const LinkId link_id : client.peers) {
+    EXPECT_GT(network.get_node(link_id).fetcher.get_counters().served_bytes, list_bytes / 8);
+  }
+  network.advance_time(1s);
+  EXPECT_EQ(client.fetcher.get_next_deadline(), kNoDeadline);
+}
+
+TEST_F(FetchTransfer, FetchesOnlyShortIdsAndMissesForANodeWithAPool) {
+  for (const double miss_rate : {0.0, 0.05, 0.5}) {
+    const BlockPtr block = make_random_block(random, 3'000);
+    network.cache_at_peers(block);
+    client.pool = make_partial_pool(random, *block, miss_rate);
+    const std::size_t previous_bytes = client.fetcher.get_counters().received_bytes;
+    client.fetch_block(*block);
+    EXPECT_LT(to_milliseconds(network.run_until_complete()), 300);
+    ASSERT_TRUE(client.has_block(*block));
+    EXPECT_LT(client.fetcher.get_counters().received_bytes - previous_bytes,
+              (miss_rate + 0.06) * block->header.get_list_bytes());
+  }
+}
+
+TEST_F(FetchTransfer, FetchesASmallBlockInOneRoundTrip) {
+  for (const std::size_t transaction_count : {0, 1, 300}) {
+    const BlockPtr block =
+        make_test_block(make_random_transactions(random, transaction_count, 1, 1));
+    network.cache_at_peers(block);
+    client.pool = make_partial_pool(random, *block, 0.5);
+    client.fetch_block(*block);
+    EXPECT_LT(to_milliseconds(network.run_until_complete()), 150);
+    EXPECT_TRUE(client.has_block(*block));
+  }
+}
+
+TEST_F(FetchTransfer, DividesALargeChunkAndReadsItFromEachDiskOnce) {
+  auto transactions = make_random_transactions(random, 30, 1, 300'000);
+  transactions.push_back(make_random_bytes(random, kMaxTransactionBytes));
+  const BlockPtr block = make_test_block(transactions);
+  for (const LinkId link_id : client.peers)
+    network.get_node(link_id).stored_blocks[block->block_id] = block;
+  client.fetch_block(*block, FetchPriority::kCatchUp);
+  network.run_until_complete();
+  ASSERT_TRUE(client.has_block(*block));
+  for (const LinkId link_id : client.peers) EXPECT_EQ(network.get_node(link_id).disk_read_count, 1);
+}
+
+TEST_F(FetchTransfer, CompetitorsShareThePeersAndOvertakeAnOldBlock) {
+  const std::array blocks{make_random_block(random, 80'000), make_random_block(random, 15'000),
+                          make_random_block(random, 15'000)};
+  for (const BlockPtr& block : blocks) {
+    network.cache_at_peers(block);
+    client.fetch_block(*block, block == blocks[0] ? FetchPriority::kCatchUp : FetchPriority::kNew);
+  }
+  network.run_until([&] { return client.cached_blocks.size() == 1; });
+  EXPECT_LT(to_milliseconds(network.run_until([&] { return client.cached_blocks.size() == 2; })),
+            80);
+  EXPECT_FALSE(client.has_block(*blocks[0]));
+  network.run_until_complete();
+  EXPECT_TRUE(client.has_block(*blocks[0]));
+}
+
+TEST(FetchRelay, ForwardsChunksBeforeTheBlockIsComplete) {
+  TestRandom random(1);
+  const BlockPtr block = make_random_block(random, 10'000);
+  FetchNetwork network({.node_count = 3, .is_chain = true, .rtt = 20ms, .uplink_mbps = {10}});
+  network.get_node(0).cached_blocks[block->block_id] = block;
+  network.get_node(2).fetch_block(*block);
+  network.advance_time(100ms);  // The interest reaches node 1 before the header does.
+  network.get_node(1).fetch_block(*block);
+  network.run_until([&] { return network.get_node(1).assemblies.empty(); });
+  EXPECT_GT(network.get_node(2).fetcher.get_counters().received_bytes,
+            block->header.get_list_bytes() / 2);
+  network.run_until_complete();
+  EXPECT_TRUE(network.get_node(2).has_block(*block));
+}
+
+TEST(FetchRelay, UsesThePoolsOfPeersOnlyIfConfigured) {
+  TestRandom random(1);
+  const auto transactions = make_random_transactions(random, 5'000);
+  const BlockPtr block = make_test_block(transactions);
+  const BlockEncoder encoder(block, CodeKind::kReedSolomon);
+  for (const bool fetches_from_pools : {false, true}) {
+    FetchNetwork network({.node_count = 2, .fetches_from_pools = fetches_from_pools});
+    for (const std::size_t node_index : {0, 1}) {
+      // In each group of 64, both nodes lack transaction 5, and each lacks one of its own.
+      std::vector<Bytes> known;
+      for (std::size_t index = 0; index < transactions.size(); ++index) {
+        if (index % 64 != 5 && index % 64 != node_index) known.push_back(transactions[index]);
+      }
+      FetchNode& node = network.get_node(node_index);
+      node.pool = {make_block_segment(make_test_block(known))};
+      stream_manifest(network, node.add_block(*block), encoder);
+    }
+    network.advance_time(1s);
+    FetchNode& node = network.get_node(0);
+    for (std::size_t index = 0; index < transactions.size() / kChunkTransactionCount; ++index) {
+      EXPECT_EQ(node.add_block(*block).get_chunk_status(index).missing.count(),
+                fetches_from_pools ? 4 : 8);
+    }
+    EXPECT_EQ(node.fetcher.get_counters().received_bytes > 0, fetches_from_pools);
+    EXPECT_EQ(node.fetcher.get_counters().sent_request_count, fetches_from_pools ? 20 : 0);
+  }
+}
+
+}  // namespace
+}  // namespace blockrelay
