@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kSupplyPollInterval = 20ms;
 constexpr Duration kStallTimeout = 10s;
+/// Fetched data counts as flowing while its gaps are shorter than this.
+constexpr Duration kMaxFetchGap = 1s;
 /// Without a holder, a fetch can use only the chunks of peers that are fetching too. It starts
 /// after a gap in the supply that is longer than a round trip.
 constexpr Duration kCutThroughFetchDelay = 300ms;
@@ -58,8 +60,14 @@ void AssemblyManager::release_block(TimePoint now, BlockId block_id) {
 void AssemblyManager::handle_timeout(TimePoint now) {
   if (now < get_next_deadline()) return;
   poll_time_ = now + kSupplyPollInterval;
+  const Duration elapsed = now - std::exchange(last_poll_time_, now);
+  const bool is_data_flowing = now - last_fetch_time_ < kMaxFetchGap;
   std::vector<BlockId> stalled_blocks;
   for (auto& [block_id, entry] : entries_) {
+    // A held block's requests may be queued behind those of other blocks, which is no stall.
+    if (is_data_flowing && dependencies_.missing_blocks.find_block(block_id) != nullptr) {
+      entry.progress_time = std::min(now, entry.progress_time + elapsed);
+    }
     poll_entry(now, block_id, entry);
     if (now - entry.progress_time >= kStallTimeout) stalled_blocks.push_back(block_id);
   }

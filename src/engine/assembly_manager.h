@@ -28,7 +28,8 @@ class AssemblyManager {
     std::unique_ptr<BlockAssembly> assembly;
     BlockOrigin origin;
     TimePoint start_time;
-    /// The latest supply by the Propagation, fetched data, completed job or new holder.
+    /// The latest supply by the Propagation, fetched data, completed job or new holder, plus the
+    /// time since then during which the block has waited behind other fetches.
     TimePoint progress_time;
     bool has_fetched_data = false;
     std::optional<TimePoint> fetch_start_time;
@@ -77,6 +78,7 @@ class AssemblyManager {
   std::map<BlockId, Entry> entries_;
   std::array<ProducerBudget, 2> budgets_;
   TimePoint poll_time_ = kNoDeadline;
+  TimePoint last_poll_time_ = kDistantPast;
   TimePoint last_fetch_time_ = kDistantPast;
 };
 

@@ -1,5 +1,7 @@
 #include "engine/download_window.h"
 
+#include <algorithm>
+
 namespace blockrelay {
 namespace {
 
@@ -11,7 +13,7 @@ constexpr std::size_t kMaxWindowBytes = 72 << 20;
 constexpr Duration kDownloadIdleTimeout = 2s;
 /// Half of a producer's budget, which one peer therefore cannot exhaust.
 constexpr std::size_t kMaxUnansweredCountPerPeer = ProducerBudget::kMaxBlockCount / 2;
-/// Lets the other blocks of a stalled block's producer use the budget first.
+/// Lets the holders of a stalled block report that they have pruned it.
 constexpr Duration kStallRetryDelay = 1s;
 
 class DownloadWindow {
@@ -50,6 +52,20 @@ class DownloadWindow {
   LinkSet saturated_links_;
 };
 
+/// Stalled blocks follow all others and take turns, so they cannot occupy the window for ever.
+std::vector<const MissingBlock*> order_candidates(TimePoint now, const MissingBlocks& blocks) {
+  std::vector<const MissingBlock*> candidates;
+  for (const auto& [reference, block] : blocks.get_blocks()) {
+    if (now - block.stall_time.value_or(kDistantPast) >= kStallRetryDelay) {
+      candidates.push_back(&block);
+    }
+  }
+  std::stable_sort(candidates.begin(), candidates.end(), [](const auto* left, const auto* right) {
+    return left->stall_time < right->stall_time;
+  });
+  return candidates;
+}
+
 }  // namespace
 
 void start_downloads(TimePoint now, const MissingBlocks& missing_blocks, const BlockIndex& index,
@@ -63,19 +79,18 @@ void start_downloads(TimePoint now, const MissingBlocks& missing_blocks, const B
   }
 
   const ProducerBudget& budget = assemblies.get_budget(BlockOrigin::kSynchronisation);
-  for (const auto& [reference, missing] : missing_blocks.get_blocks()) {
-    const Header& header = missing.header.header;
+  for (const MissingBlock* missing : order_candidates(now, missing_blocks)) {
+    const auto& [header, block_id, signature] = missing->header;
     const bool is_exempt =
         header.height == index.get_tip().height + 1 && budget.is_unused(header.producer_key);
     const bool has_capacity = (is_exempt || window.has_capacity(header)) &&
                               budget.has_capacity(header) && saves.has_capacity(header);
-    if (!has_capacity || !(is_exempt || window.has_available_holder(missing.holders))) continue;
-    if (missing.stall_time && now - *missing.stall_time < kStallRetryDelay) continue;
-    if (assemblies.find_assembly(reference.block_id) != nullptr) continue;
-    if (saves.find_unsaved_block(reference.block_id)) continue;
-    assemblies.start_assembly(now, missing.header, BlockOrigin::kSynchronisation);
+    if (!has_capacity || !(is_exempt || window.has_available_holder(missing->holders))) continue;
+    if (assemblies.find_assembly(block_id) != nullptr) continue;
+    if (saves.find_unsaved_block(block_id)) continue;
+    assemblies.start_assembly(now, missing->header, BlockOrigin::kSynchronisation);
     window.add_block(header);
-    window.add_unanswered_download(missing.holders);
+    window.add_unanswered_download(missing->holders);
   }
 }
 

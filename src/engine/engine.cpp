@@ -38,7 +38,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       get_pool_snapshot_(std::move(dependencies.get_pool_snapshot)),
       store_(dependencies.store, job_runner_),
       index_(load_root(config, state), state),
-      validator_(config.chain_id, load_producers(config, state)),
+      validator_(config.chain_id, load_producers(config, state), index_),
       cache_(job_runner_),
       saves_(index_, store_, reporter_, std::bind_front(&NodeEngine::handle_saved_block, this)),
       reader_(index_, cache_, saves_, store_, reporter_),

@@ -37,10 +37,12 @@ std::optional<RefusalReason> HeaderValidator::check_fields(
     const SignedHeader& signed_header) const {
   const Header& header = signed_header.header;
   if (header.chain_id != chain_id_) return RefusalReason::kWrongChain;
-  if (header.height == 0 || (header.height == 1 && header.parent_id != chain_id_)) {
+  if (header.height == 0 || header.height > kMaxHeight ||
+      (header.height == 1 && header.parent_id != chain_id_)) {
     return RefusalReason::kInvalidHeight;
   }
-  if (!producers_.contains_producer(header.producer_key, header.height)) {
+  if (!producers_.contains_producer(header.producer_key, header.height) &&
+      !index_.is_held(signed_header.block_id)) {
     return RefusalReason::kUnknownProducer;
   }
   if (invalid_blocks_.contains(signed_header.block_id)) return RefusalReason::kInvalidContents;

@@ -9,6 +9,9 @@
 
 namespace blockrelay {
 
+/// No chain reaches this height, and a store may keep heights as signed integers.
+constexpr std::uint64_t kMaxHeight = INT64_MAX;
+
 /// A correct peer never sends a header that is refused for such a reason. Producer sets and budgets
 /// differ between correct nodes, and contents are unknown when a header is forwarded.
 constexpr bool is_sender_faulty(RefusalReason reason) {
@@ -21,10 +24,11 @@ std::string describe_refusal(const SignedHeader& header, RefusalReason reason);
 
 class HeaderValidator {
  public:
-  HeaderValidator(const Hash& chain_id, ProducerSet producers)
-      : chain_id_(chain_id), producers_(std::move(producers)) {}
+  HeaderValidator(const Hash& chain_id, ProducerSet producers, const BlockIndex& index)
+      : chain_id_(chain_id), producers_(std::move(producers)), index_(index) {}
 
-  /// Performs every check except the signature's, which costs a thousand times as much.
+  /// Performs every check except the costly one of the signature. A held block is exempt from the
+  /// producer set, so that it can be repaired after its producer has left.
   std::optional<RefusalReason> check_fields(const SignedHeader& header) const;
   std::optional<RefusalReason> check_header(const SignedHeader& header) const;
   /// Refuses the block from now on. Only the latest such blocks are remembered; a forgotten one
@@ -38,6 +42,7 @@ class HeaderValidator {
  private:
   Hash chain_id_;
   ProducerSet producers_;
+  const BlockIndex& index_;
   std::set<BlockId> invalid_blocks_;
   /// The same blocks, oldest first.
   std::list<BlockId> invalid_block_queue_;

@@ -38,8 +38,12 @@ const MissingBlock* MissingBlocks::find_block(const BlockId& block_id) const {
 }
 
 std::uint64_t MissingBlocks::get_max_height() const {
+  LinkSet stalled_links;
+  for (const auto& [reference, block] : blocks_) {
+    if (block.stall_time) stalled_links |= block.holders;
+  }
   for (auto entry = blocks_.rbegin(); entry != blocks_.rend(); ++entry) {
-    if (!entry->second.stall_time) return entry->first.height;
+    if ((entry->second.holders & ~stalled_links).any()) return entry->first.height;
   }
   return 0;
 }

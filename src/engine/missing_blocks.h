@@ -26,7 +26,7 @@ class MissingBlocks {
 
   const MissingBlock* find_block(const BlockId& block_id) const;
   const std::map<BlockReference, MissingBlock>& get_blocks() const { return blocks_; }
-  /// Ignores stalled blocks, and returns 0 if there are no others.
+  /// Ignores the holders of stalled blocks, and returns 0 if no block has another holder.
   std::uint64_t get_max_height() const;
 
  private:

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "engine/header_validator.h"
+
 namespace blockrelay {
 namespace {
 
@@ -29,7 +31,7 @@ BlockReference load_root(const EngineConfig& config, const StoredState& state) {
   }
   const BlockReference root = config.checkpoint.value_or(saved_root);
   if (root == saved_root) return root;
-  check_range("checkpoint_height", root.height, 1, INT64_MAX);
+  check_range("checkpoint_height", root.height, 1, kMaxHeight);
   for (const StoredBlock& block : state.blocks) {
     if (block.block_id == root.block_id && block.height != root.height) {
       throw InputError(fmt::format("checkpoint={} names a stored block of height={}",

@@ -1,6 +1,7 @@
 // Header admission, producer budgets, the decision to fetch, and link timeouts.
 #include <gtest/gtest.h>
 
+#include "engine/header_validator.h"
 #include "engine/producer_budget.h"
 #include "tests/engine/test_network.h"
 
@@ -52,6 +53,12 @@ TEST_F(AdmissionTest, WrongChainBansTheSender) {
 TEST_F(AdmissionTest, HeightOneRequiresTheChainIdAsParent) {
   Header header = block->header;
   header.parent_id[0] ^= 1;
+  expect_ban(sign_header(header, make_test_key()));
+}
+
+TEST_F(AdmissionTest, HeightMustFitASignedInteger) {
+  Header header = block->header;
+  header.height = kMaxHeight + 1;
   expect_ban(sign_header(header, make_test_key()));
 }
 

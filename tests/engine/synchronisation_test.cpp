@@ -41,6 +41,38 @@ TEST_F(SynchronisationTest, WipedNodeIsReadyOnlyWithEveryBranchOfALongLog) {
   EXPECT_LE(max_pending_count, 65u);
 }
 
+TEST_F(SynchronisationTest, BlocksQueuedBehindOthersOnASlowLinkAreNotStalled) {
+  const auto large_chain = make_chain(20, {}, 2'000);
+  publish_blocks(producer, large_chain);
+  producer.upload_rate = 200e3;
+  TestNode& node = start_new_node({&producer});
+  ASSERT_TRUE(run_until_ready(node, 2min));
+  EXPECT_EQ(get_status(node).tip.height, large_chain.size());
+  EXPECT_EQ(node.engine->get_counters().released_block_count, 0u);
+}
+
+TEST_F(SynchronisationTest, UnavailableBlocksDoNotStarveHigherBlocksOfTheSamePeer) {
+  const auto long_chain = make_chain(100);
+  publish_blocks(producer, long_chain);
+  for (const BlockPtr& block : long_chain) producer.store.damaged_ids.insert(block->block_id);
+  producer.store.damaged_ids.erase(long_chain.back()->block_id);
+  start_node(producer);
+  TestNode& node = start_new_node({&producer});
+  EXPECT_TRUE(
+      run_until([&] { return node.has_state(long_chain.back(), BlockState::kHeld); }, 1min));
+}
+
+TEST_F(SynchronisationTest, RepairsABlockWhoseProducerHasLeftTheSet) {
+  publish_block(producer, chain[0]);
+  TestNode& node = start_new_node({&producer});
+  ASSERT_TRUE(run_until_delivered(node, chain[0]));
+  node.config.producers.clear();
+  start_node(node);
+  node.store.damaged_ids = {chain[0]->block_id};
+  node.engine->report_damaged_block(get_time(), chain[0]->block_id);
+  EXPECT_TRUE(run_until([&] { return node.store.damaged_ids.empty(); }));
+}
+
 TEST_F(SynchronisationTest, CatchesUpFromAllPeers) {
   const auto large_chain = make_chain(12, {}, 2'000);
   TestNode& relay = start_new_node({&producer});

@@ -75,12 +75,18 @@ class TestNetwork::Driver final : public Transport,
     while (!links_.empty()) close_link(links_.begin()->first);
   }
 
-  void send_message(LinkId link_id, Channel, SharedBytes message) override {
+  void send_message(LinkId link_id, Channel channel, SharedBytes message) override {
     if (is_sync_message(message.bytes)) {
       ++node_.sent_sync_message_count;
       node_.sent_sync_bytes += message.bytes.size();
     }
-    network_.schedule_task(kLinkDelay, [message, weak_link = std::weak_ptr(links_.at(link_id))] {
+    Duration delay = kLinkDelay;
+    if (channel == Channel::kBulk) {
+      upload_end_time_ = std::max(upload_end_time_, network_.now_) +
+                         from_seconds(message.bytes.size() / node_.upload_rate);
+      delay += upload_end_time_ - network_.now_;
+    }
+    network_.schedule_task(delay, [message, weak_link = std::weak_ptr(links_.at(link_id))] {
       if (const auto link = weak_link.lock()) {
         link->remote.receive_message(link->remote_link_id, message.bytes);
       }
@@ -97,7 +103,8 @@ class TestNetwork::Driver final : public Transport,
   }
 
   void set_listener(TransportListener& listener) override { listener_ = &listener; }
-  double get_uplink_rate() const override { return 12.5e6; }
+  double get_uplink_rate() const override { return node_.upload_rate; }
+  std::size_t get_unsent_bytes(LinkId, Channel) const override { return 0; }
   void add_link(TimePoint, LinkId) override {}
   void remove_link(LinkId) override {}
   void handle_packet(TimePoint, TimePoint, LinkId, ByteSpan) override {}
@@ -147,6 +154,7 @@ class TestNetwork::Driver final : public Transport,
 
   TestNetwork& network_;
   TestNode& node_;
+  TimePoint upload_end_time_;
   TransportListener* listener_ = nullptr;
   std::map<LinkId, std::shared_ptr<Link>> links_;
 };

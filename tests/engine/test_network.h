@@ -33,6 +33,8 @@ struct TestNode final : EngineObserver {
   Script script;
   /// The result of Propagation::is_supplying_block.
   bool is_supplying = false;
+  /// Bytes per second, shared by the bulk channels of all links.
+  double upload_rate = 1e9;
 
   std::vector<BlockId> streamed_ids;
   std::vector<BlockEvent> reported_events;
