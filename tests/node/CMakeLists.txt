@@ -1,0 +1,1 @@
+add_blockrelay_test(node blockrelay_node blockrelay_test_support)

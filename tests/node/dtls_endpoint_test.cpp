@@ -1,0 +1,239 @@
+#include "node/dtls_endpoint.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <thread>
+
+#include "node/udp_socket.h"
+#include "tests/support/random.h"
+
+namespace blockrelay {
+namespace {
+
+using std::chrono::steady_clock;
+
+struct QueuedDatagram {
+  SocketAddress source, destination;
+  Bytes bytes;
+};
+
+struct EndpointHost final : LinkListener {
+  EndpointHost(const SocketAddress& address, const NodeKey& key, std::string_view protocol_name,
+               std::deque<QueuedDatagram>& queue)
+      : address(address),
+        key(key),
+        context(key, protocol_name, [address, &queue](const NetworkPath& path, ByteSpan datagram) {
+          EXPECT_LE(datagram.size(), kMaxUdpPayloadBytes);
+          queue.push_back({address, path.remote_address, {datagram.begin(), datagram.end()}});
+        }) {}
+
+  void dial_host(const EndpointHost& peer) {
+    endpoint.dial_peer(steady_clock::now(), peer.address, peer.context.get_node_id());
+  }
+  void handle_link_up(LinkId link_id, const PeerInfo& peer) override {
+    EXPECT_TRUE(links.emplace(link_id, peer).second);
+    ++link_up_count;
+  }
+  void handle_link_down(LinkId link_id) override { EXPECT_EQ(links.erase(link_id), 1U); }
+  void handle_packet(TimePoint, LinkId, ByteSpan packet) override {
+    packets.emplace_back(packet.begin(), packet.end());
+  }
+
+  SocketAddress address;
+  NodeKey key;
+  DtlsContext context;
+  DtlsEndpoint endpoint{context, *this};
+  std::map<LinkId, PeerInfo> links;
+  std::size_t link_up_count = 0;
+  std::vector<Bytes> packets;
+};
+
+/// Connects endpoints through a queue in memory.
+class DtlsEndpointTest : public testing::Test {
+ protected:
+  /// Replaces any host that has the same port.
+  EndpointHost& start_host(std::uint16_t port, NodeKey key = generate_node_key(),
+                           std::string_view protocol_name = "test/1") {
+    const SocketAddress address{make_ipv4_address(0x7f000001), port};
+    return *(hosts_[address] = std::make_unique<EndpointHost>(address, key, protocol_name, queue_));
+  }
+
+  void deliver_datagrams() {
+    for (; !queue_.empty(); queue_.pop_front()) {
+      const QueuedDatagram datagram = queue_.front();
+      if (!hosts_.contains(datagram.destination) || (is_lost_ && is_lost_(datagram))) continue;
+      hosts_[datagram.destination]->endpoint.handle_datagram(steady_clock::now(), {datagram.source},
+                                                             datagram.bytes);
+    }
+  }
+
+  bool run_until(const std::function<bool()>& is_complete) {
+    for (const TimePoint deadline = steady_clock::now() + 60s; steady_clock::now() < deadline;) {
+      if (is_complete()) return true;
+      for (auto& [address, host] : hosts_) host->endpoint.handle_timeout(steady_clock::now());
+      deliver_datagrams();
+      std::this_thread::sleep_for(2ms);
+    }
+    return false;
+  }
+
+  void connect_hosts(EndpointHost& client, EndpointHost& server) {
+    client.dial_host(server);
+    deliver_datagrams();
+    expect_one_working_link(client, server);
+  }
+
+  void expect_one_working_link(EndpointHost& first, EndpointHost& second) {
+    for (const auto& [sender, receiver] : {std::pair{&first, &second}, {&second, &first}}) {
+      ASSERT_EQ(sender->links.size(), 1U);
+      const auto [link_id, peer] = *sender->links.begin();
+      EXPECT_EQ(peer.node_id, receiver->context.get_node_id());
+      const Bytes packet = make_random_bytes(random_, kMaxPacketBytes);
+      sender->endpoint.send_packet(link_id, packet);
+      deliver_datagrams();
+      EXPECT_EQ(std::exchange(receiver->packets, {}), std::vector<Bytes>{packet});
+    }
+  }
+
+  TestRandom random_{1};
+  std::deque<QueuedDatagram> queue_;
+  std::map<SocketAddress, std::unique_ptr<EndpointHost>> hosts_;
+  std::function<bool(const QueuedDatagram&)> is_lost_;
+};
+
+TEST_F(DtlsEndpointTest, ConnectsAndCloses) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  connect_hosts(client, server);
+  EXPECT_TRUE(client.links.at(0).is_outbound);
+  EXPECT_FALSE(server.links.at(0).is_outbound);
+  client.endpoint.close_link(0);
+  deliver_datagrams();
+  EXPECT_TRUE(server.links.empty());
+}
+
+TEST_F(DtlsEndpointTest, RefusesWrongNodeIdAndWrongProtocol) {
+  EndpointHost &server = start_host(1), &client = start_host(2);
+  EndpointHost& upgraded_client = start_host(3, generate_node_key(), "test/2");
+  client.endpoint.dial_peer(steady_clock::now(), server.address, NodeId{1});
+  upgraded_client.dial_host(server);
+  deliver_datagrams();
+  for (const auto& [address, host] : hosts_) {
+    EXPECT_EQ(host->link_up_count, 0U);
+    EXPECT_EQ(host->endpoint.get_failed_handshake_count(), host.get() == &server ? 2U : 1U);
+  }
+}
+
+TEST_F(DtlsEndpointTest, LowerNodeIdStaysClientOfSimultaneousDials) {
+  EndpointHost &first = start_host(1), &second = start_host(2);
+  second.dial_host(first);
+  connect_hosts(first, second);
+  EXPECT_EQ(first.link_up_count + second.link_up_count, 2U);
+  EXPECT_EQ(first.links.at(0).is_outbound,
+            first.context.get_node_id() < second.context.get_node_id());
+}
+
+TEST_F(DtlsEndpointTest, ConnectsWhilePeerDialsAnOutdatedNodeId) {
+  EndpointHost *lower = &start_host(1), *higher = &start_host(2);
+  if (higher->context.get_node_id() < lower->context.get_node_id()) std::swap(lower, higher);
+  ASSERT_TRUE(run_until([&] {
+    lower->dial_host(*higher);
+    higher->endpoint.dial_peer(steady_clock::now(), lower->address, NodeId{});
+    return !lower->links.empty();
+  }));
+  expect_one_working_link(*lower, *higher);
+}
+
+TEST_F(DtlsEndpointTest, RestartedClientReplacesItsLinkFromAnyPort) {
+  EndpointHost& server = start_host(1);
+  const NodeKey key = generate_node_key();
+  for (const std::uint16_t port : {2, 2, 3}) connect_hosts(start_host(port, key), server);
+  EXPECT_EQ(server.link_up_count, 3U);
+}
+
+TEST_F(DtlsEndpointTest, RestartedServerIsRedialledWithoutALinkTimeout) {
+  EndpointHost& client = start_host(1);
+  const NodeKey key = generate_node_key();
+  connect_hosts(client, start_host(2, key));
+  EndpointHost& server = start_host(2, key);
+  client.endpoint.send_packet(0, Bytes{1});
+  ASSERT_TRUE(run_until([&] { return client.link_up_count == 2; }));
+  expect_one_working_link(client, server);
+}
+
+TEST_F(DtlsEndpointTest, RecoversFromTheLossOfEachFlight) {
+  constexpr int kFlightCount = 6;
+  for (int lost_index = 0; lost_index < kFlightCount; ++lost_index) {
+    SCOPED_TRACE("lost_index=" + std::to_string(lost_index));
+    EndpointHost &client = start_host(1), &server = start_host(2);
+    is_lost_ = [&, index = 0](const QueuedDatagram&) mutable { return index++ == lost_index; };
+    client.dial_host(server);
+    ASSERT_TRUE(run_until([&] { return client.endpoint.get_pending_handshake_count() == 0; }));
+    expect_one_working_link(client, server);
+  }
+}
+
+TEST_F(DtlsEndpointTest, LinkIgnoresDuplicateCorruptAndTruncatedRecords) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  std::vector<QueuedDatagram> history;
+  is_lost_ = [&](const QueuedDatagram& datagram) {
+    history.push_back(datagram);
+    return false;
+  };
+  connect_hosts(client, server);
+  is_lost_ = nullptr;
+  for (const QueuedDatagram& datagram : history) {
+    queue_.push_back(datagram);
+    for (std::size_t index = 0; index < datagram.bytes.size(); ++index) {
+      queue_.emplace_back(datagram).bytes[index] ^= 1 << random_() % 8;
+      queue_.emplace_back(datagram).bytes.resize(index);
+    }
+  }
+  for (std::uint8_t content_type = 19; content_type <= 24; ++content_type) {
+    for (std::uint8_t payload_bytes = 0; payload_bytes < 40; ++payload_bytes) {
+      Bytes record{content_type, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 1, 0, 0, payload_bytes};
+      record.resize(record.size() + payload_bytes);
+      queue_.push_back({client.address, server.address, record});
+    }
+  }
+  deliver_datagrams();
+  expect_one_working_link(client, server);
+  EXPECT_EQ(client.link_up_count + server.link_up_count, 2U);
+}
+
+TEST_F(DtlsEndpointTest, AuthenticPacketCancelsUnknownSessionAlert) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  connect_hosts(client, server);
+  server.context.send_datagram({client.address}, kUnknownSessionAlert);
+  expect_one_working_link(client, server);
+  client.endpoint.handle_timeout(steady_clock::now() + DtlsEndpoint::kLostSessionTimeout);
+  EXPECT_EQ(client.endpoint.get_pending_handshake_count(), 0U);
+}
+
+TEST_F(DtlsEndpointTest, FirstClientHelloCausesNoStateAndASmallerReply) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  client.dial_host(server);
+  server.endpoint.handle_datagram(steady_clock::now(), {client.address}, queue_.front().bytes);
+  ASSERT_EQ(queue_.size(), 2U);
+  EXPECT_LT(queue_.back().bytes.size(), queue_.front().bytes.size());
+  EXPECT_EQ(server.endpoint.get_pending_handshake_count(), 0U);
+}
+
+TEST_F(DtlsEndpointTest, PendingHandshakesOfOneIpAddressAreBoundedAndExpire) {
+  EndpointHost& server = start_host(1);
+  const NodeKey key = generate_node_key();
+  constexpr std::size_t kMaxCookieReplyBytes = 100;
+  is_lost_ = [&](const QueuedDatagram& datagram) {
+    return datagram.source == server.address && datagram.bytes.size() > kMaxCookieReplyBytes;
+  };
+  for (std::uint16_t port = 2; port < 150; ++port) start_host(port, key).dial_host(server);
+  deliver_datagrams();
+  EXPECT_EQ(server.endpoint.get_pending_handshake_count(),
+            DtlsEndpoint::kMaxInboundHandshakeCount / 2);
+  server.endpoint.handle_timeout(steady_clock::now() + DtlsEndpoint::kHandshakeTimeout);
+  EXPECT_EQ(server.endpoint.get_pending_handshake_count(), 0U);
+  EXPECT_EQ(server.endpoint.get_next_deadline(), kNoDeadline);
+}
+
+}  // namespace
+}  // namespace blockrelay

@@ -1,0 +1,39 @@
+import contextlib
+import itertools
+from types import SimpleNamespace
+
+import pytest
+
+from node_process import NodeProcess, get_program_output
+
+
+@pytest.fixture
+def producer_key(tmp_path):
+    path = tmp_path / "producer.key"
+    return SimpleNamespace(path=path, public_key=get_program_output("keygen", "--output", path))
+
+
+@pytest.fixture
+def start_node(tmp_path, producer_key):
+    """Returns a function that starts a node, which can publish and must later stop cleanly."""
+    indexes = itertools.count()
+    with contextlib.ExitStack() as cleanup:
+
+        def start_process(*peers, **options):
+            defaults = {
+                "peer": [peer.address for peer in peers],
+                "producer": producer_key.public_key,
+                "producer_key": producer_key.path,
+                "no_discovery": True,
+            }
+            process = NodeProcess(tmp_path / f"node{next(indexes)}", defaults | options)
+            cleanup.callback(process.stop)
+            process.start()
+            return process
+
+        yield start_process
+
+
+@pytest.fixture
+def node(start_node):
+    return start_node()
