@@ -71,6 +71,7 @@ void measure_stream_stages(benchmark::State& state) {
       make_partial_pool(random, *block, state.range(0) / 100.0, make_lognormal_transactions(2));
   for (auto _ : state) {
     AssemblyHarness harness(block, pool);
+    harness.assembly->start_stream(harness.now, encoder.get_layout());
     measure_symbols(state, "match", harness, encoder, StreamObject::kManifest, 0,
                     get_row_count(encoder.get_layout().manifest_bytes));
     if (const std::size_t count = harness.assembly->get_symbol_demand().required_body_count) {

@@ -7,6 +7,8 @@ namespace {
 constexpr std::size_t kSymbolCountMargin = 64;
 /// A prepared decoder takes symbols in batches of this size, so that few remain for the last step.
 constexpr std::size_t kSymbolBatchCount = 256;
+/// Bounds the decoders that are prepared before their symbols suffice.
+constexpr std::size_t kMaxPreparationCount = 2;
 
 }  // namespace
 
@@ -30,6 +32,11 @@ void SymbolQueue::add_symbol(StreamObject object, IndexedSymbol symbol) {
 
 bool SymbolQueue::fill_step_input(StepInput& input) {
   input.layout = layout_;
+  // A fetch of verified chunks continues until the block is complete, and each reply would
+  // invalidate a prepared decoder.
+  if (!input.transactions.empty() && input.transactions.back().contents.is_verified) {
+    preparation_count_ = kMaxPreparationCount;
+  }
   const SymbolDemand::Phase phase = get_demand().phase;
   if (phase == SymbolDemand::Phase::kMatching) {
     input.manifest_symbols = std::exchange(manifest_.symbols, {});
@@ -72,7 +79,8 @@ SymbolDemand SymbolQueue::get_demand() const {
 /// decoder that a fetch has invalidated, wait until half of the symbols have arrived.
 bool SymbolQueue::should_prepare_decoder() const {
   if (preparation_count_ == 0 && 8 * progress_.required_count <= body_.row_count) return true;
-  return preparation_count_ < 2 && 2 * body_.received_count >= progress_.required_count;
+  return preparation_count_ < kMaxPreparationCount &&
+         2 * body_.received_count >= progress_.required_count;
 }
 
 }  // namespace blockrelay
