@@ -1,7 +1,7 @@
 // What the nodes of one simulation share.
 #pragma once
 
-#include "engine/producer_set.h"
+#include "engine/engine.h"
 #include "stream/stream_propagation.h"
 #include "testnet/baselines/store_and_forward.h"
 #include "testnet/simulator/block_catalog.h"
@@ -9,6 +9,9 @@
 #include "testnet/simulator/simulation.h"
 
 namespace blockrelay::testnet {
+
+/// Changes a node's configuration at each of its starts.
+using ConfigOverride = std::function<void(NodeIndex node, EngineConfig& config)>;
 
 struct Environment {
   const Plan& plan;
@@ -20,6 +23,7 @@ struct Environment {
   /// If set, replaces the stream.
   std::optional<Baseline> baseline;
   StreamConfig stream;
+  ConfigOverride override_config;
   BlockCatalog catalog;
 
   bool is_modelled() const { return options.fidelity == Fidelity::kModelled; }

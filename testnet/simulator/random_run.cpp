@@ -6,6 +6,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "testnet/simulator/life_cycle.h"
+
 namespace blockrelay::testnet {
 namespace {
 
@@ -111,13 +113,14 @@ class ScenarioGenerator {
   }
 
   void draw_fault() {
-    FaultSettings fault{.kind = draw_enumerator(FaultKind::kWithhold),
-                        .node_percent = random_.draw_uniform(1, 35),
-                        .selection = draw_enumerator(FaultSelection::kProducer),
-                        .block = random_.draw_index(scenario_.workload.block_count),
-                        // Small offsets interrupt the producer's own save.
-                        .offset_ms = draw_log_uniform(0.5, 1'000) - draw_optional(0.2, 500),
-                        .duration_s = draw_log_uniform(0.05, 20)};
+    FaultSettings fault{
+        .kind = draw_enumerator(FaultKind::kWithhold),
+        .node_percent = random_.draw_uniform(1, random_.draw_boolean(0.15) ? 100 : 35),
+        .selection = draw_enumerator(FaultSelection::kProducer),
+        .block = random_.draw_index(scenario_.workload.block_count),
+        // Small offsets interrupt the producer's own save.
+        .offset_ms = draw_log_uniform(0.5, 1'000) - draw_optional(0.2, 500),
+        .duration_s = draw_log_uniform(0.05, 20)};
     if (fault.kind == FaultKind::kPartition) {
       fault.direction = draw_enumerator(PartitionDirection::kInbound);
     }
@@ -141,7 +144,9 @@ std::vector<std::string> run_random_seed(std::uint64_t seed, RunOptions options)
                                      .max_job_delay = random.draw_boolean(0.5) ? 200ms : 0ms,
                                      .audits_nodes = true};
   try {
-    const RunResult result = simulate_scenario(generate_random_scenario(seed), options, simulation);
+    const Scenario scenario = generate_random_scenario(seed);
+    const RunResult result = simulate_scenario(scenario, options, simulation);
+    if (result.violations.empty() && seed % 2 == 0) simulate_life_cycle(scenario, simulation);
     std::vector<std::string> failures;
     for (const Violation& violation : result.violations) {
       failures.push_back(fmt::format("promise {}, node {}, block {:.8}: {}", violation.promise,

@@ -48,6 +48,12 @@ void SimulatedCluster::audit_durability() {
   }
 }
 
+void SimulatedCluster::call_engine(NodeIndex node, std::function<void(TimePoint, Engine&)> call) {
+  SimulatedProcess& process = nodes_[node]->get_process();
+  process.post_request(
+      [&process, call = std::move(call)](TimePoint now) { call(now, process.get_engine()); });
+}
+
 void SimulatedCluster::start_node(NodeIndex node, Task handle_start) {
   schedule_task(get_time() + kProcessStartTime, [=, this, kill_count = hosts_[node].kill_count] {
     if (hosts_[node].kill_count != kill_count) return;

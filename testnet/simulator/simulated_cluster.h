@@ -14,6 +14,11 @@ class SimulatedCluster final : public Cluster {
   /// Cuts the power of every running node, and throws std::runtime_error unless its disk still has
   /// every event and block.
   void audit_durability();
+  void set_config_override(ConfigOverride override_config) {
+    environment_.override_config = std::move(override_config);
+  }
+  /// Runs call on the network thread of a running node, unless the node is killed first.
+  void call_engine(NodeIndex node, std::function<void(TimePoint now, Engine& engine)> call);
 
   TimePoint get_time() const override { return event_loop_.get_time(); }
   void schedule_task(TimePoint time, Task task) override {

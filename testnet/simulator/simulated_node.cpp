@@ -43,6 +43,7 @@ EngineConfig SimulatedNode::make_engine_config() const {
   for (const NodeIndex peer : environment_.plan.topology.peers[node_]) {
     config.peers.configured_peers.push_back(make_simulated_address(peer));
   }
+  if (environment_.override_config) environment_.override_config(node_, config);
   return config;
 }
 
