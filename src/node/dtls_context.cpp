@@ -57,10 +57,9 @@ struct DtlsCallbacks {
   }
 
   static int write_datagram(BIO* bio, const char* input, int input_bytes) {
-    const DtlsSession& session = get_session(bio);
     const ByteSpan datagram = to_byte_span({input, static_cast<std::size_t>(input_bytes)});
     if (datagram.size() > kMaxUdpPayloadBytes) return -1;
-    session.context_.send_datagram(session.path_, datagram);
+    get_session(bio).send_datagram(datagram);
     return input_bytes;
   }
 

@@ -30,12 +30,12 @@ void DtlsEndpoint::send_packet(LinkId link_id, ByteSpan packet) {
 
 void DtlsEndpoint::handle_datagram(TimePoint arrival_time, const NetworkPath& path,
                                    ByteSpan datagram) {
-  if (std::ranges::equal(datagram, kUnknownSessionAlert)) {
-    if (const auto link_id = find_link(path.remote_address)) {
-      Link& link = links_[*link_id];
-      link.is_reported_lost = true;
-      next_deadline_ = std::min(next_deadline_, link.last_receive_time + kLostSessionTimeout);
-    }
+  if (is_unknown_session_alert(datagram)) {
+    const auto link_id = find_link(path.remote_address);
+    if (!link_id || !links_[*link_id].session->has_sent_record(get_record_suffix(datagram))) return;
+    TimePoint& redial_time = links_[*link_id].redial_time;
+    redial_time = std::min(redial_time, arrival_time + kLostSessionTimeout);
+    next_deadline_ = std::min(next_deadline_, redial_time);
     return;
   }
   while (const auto record = take_dtls_record(datagram)) route_record(arrival_time, path, *record);
@@ -50,7 +50,7 @@ void DtlsEndpoint::route_record(TimePoint now, const NetworkPath& path, const Dt
   if (record.content_type != DtlsContentType::kApplicationData) {
     advance_handshake(now, path.remote_address, record.bytes);
   } else if (!link_id && record.is_encrypted && !handshakes_.contains(path.remote_address)) {
-    context_.send_datagram(path, kUnknownSessionAlert);
+    context_.send_datagram(path, make_unknown_session_alert(record.bytes));
   }
 }
 
@@ -59,8 +59,7 @@ void DtlsEndpoint::handle_link_record(TimePoint now, LinkId link_id, ByteSpan re
   std::array<std::uint8_t, kMaxUdpPayloadBytes> buffer;
   const ByteSpan packet = link.session->receive_record(record, buffer);
   if (!packet.empty()) {
-    link.last_receive_time = now;
-    link.is_reported_lost = false;
+    link.redial_time = kNoDeadline;
     listener_.handle_packet(now, link_id, packet);
   } else if (link.session->get_state() == DtlsSession::State::kClosed) {
     end_link(link_id, link.session->get_close_reason());
@@ -96,7 +95,7 @@ bool DtlsEndpoint::admit_handshake(TimePoint now, const SocketAddress& address) 
       return true;
     }
     // If either node dials an outdated node ID, both may consider themselves the client.
-    handshake.yield_time = std::min(handshake.yield_time, now + 1s);
+    handshake.yield_time = std::min(handshake.yield_time, now + kSimultaneousDialInterval);
     return now >= handshake.yield_time;
   }
   if (handshakes_.size() < kMaxInboundHandshakeCount / 2) return true;
@@ -146,7 +145,7 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session)
     // Simultaneous dials over different addresses both complete. Each end keeps the same one.
     const Link& link = links_[*link_id];
     const bool prefers_outbound = context_.get_node_id() < peer.node_id;
-    if (now - link.start_time < kLostSessionTimeout &&
+    if (now - link.start_time < kSimultaneousDialInterval &&
         link.session->is_client() == prefers_outbound && peer.is_outbound != prefers_outbound) {
       return session->send_close_notify();
     }
@@ -160,7 +159,7 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session)
   std::vector<LogField> fields = describe_session(*session);
   fields.push_back({"node_id", to_hex(peer.node_id)});
   write_limited_log(LogSeverity::kInfo, "peer connected", std::move(fields));
-  *link = {std::move(session), now, now};
+  *link = {std::move(session), now};
   const LinkId link_id = link - links_.begin();
   link_ids_[address] = link_id;
   listener_.handle_link_up(link_id, peer);
@@ -183,12 +182,11 @@ void DtlsEndpoint::handle_timeout(TimePoint now) {
   TimePoint deadline = kNoDeadline;
   for (const auto& [address, link_id] : link_ids_) {
     Link& link = links_[link_id];
-    if (!link.is_reported_lost) continue;
-    if (now < link.last_receive_time + kLostSessionTimeout) {
-      deadline = std::min(deadline, link.last_receive_time + kLostSessionTimeout);
+    if (now < link.redial_time) {
+      deadline = std::min(deadline, link.redial_time);
       continue;
     }
-    link.is_reported_lost = false;
+    link.redial_time = kNoDeadline;
     if (handshakes_.contains(address)) continue;
     start_handshake(now, std::make_unique<DtlsSession>(context_, link.session->get_path(),
                                                        link.session->get_peer_node_id()));

@@ -25,16 +25,19 @@ class LinkListener {
 ///   nothing.
 /// - A node ID has at most one link. A new link replaces the old one.
 /// - If both nodes dial, the one with the lower node ID stays the client.
-/// - Application data without a session is answered with kUnknownSessionAlert. That alert is not
-///   authenticated, so it starts a handshake only if the link has also missed a keepalive.
+/// - Application data without a session is answered with an unknown-session alert, which starts a
+///   handshake. The alert is not authenticated, so it must quote a recently sent record, and an
+///   authentic packet within kLostSessionTimeout cancels it.
 /// Thread safety: one thread.
 class DtlsEndpoint {
  public:
   /// Beyond half of this count, each IP address may have only one pending handshake.
   static constexpr std::size_t kMaxInboundHandshakeCount = 256;
   static constexpr Duration kHandshakeTimeout = 5s;
-  /// Exceeds the transport's keepalive interval of 1 s.
-  static constexpr Duration kLostSessionTimeout = 1200ms;
+  /// Exceeds the time by which a running peer delays its acknowledgement of the quoted record.
+  static constexpr Duration kLostSessionTimeout = 50ms;
+  /// Two nodes' dials count as simultaneous within this interval.
+  static constexpr Duration kSimultaneousDialInterval = 1s;
 
   /// context and listener must outlive this object.
   DtlsEndpoint(const DtlsContext& context, LinkListener& listener)
@@ -64,9 +67,8 @@ class DtlsEndpoint {
   struct Link {
     std::unique_ptr<DtlsSession> session;
     TimePoint start_time;
-    TimePoint last_receive_time;
-    /// kUnknownSessionAlert has arrived since the last authentic packet.
-    bool is_reported_lost = false;
+    /// Set if an unknown-session alert has arrived since the last authentic packet.
+    TimePoint redial_time = kNoDeadline;
   };
 
   void route_record(TimePoint now, const NetworkPath& path, const DtlsRecord& record);

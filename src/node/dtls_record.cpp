@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace blockrelay {
+namespace {
+
+/// A record header of epoch 0 and length 10, followed by a close_notify warning.
+constexpr std::array<std::uint8_t, 15> kUnknownSessionPrefix{21, 0xfe, 0xfd, 0, 0,  0, 0, 0,
+                                                             0,  0,    0,    0, 10, 1, 0};
+
+}  // namespace
 
 std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
   constexpr std::size_t kEpochOffset = 3, kLengthOffset = 11, kHeaderBytes = 13;
@@ -17,8 +24,7 @@ std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
   };
   const std::size_t epoch = read_uint16(kEpochOffset);
   const std::size_t payload_bytes = read_uint16(kLengthOffset);
-  // Without renegotiation, the last epoch is 1. OpenSSL treats an encrypted record that is too
-  // short for its tag as a fatal error, which would let a forged record end a session.
+  // Without renegotiation, the last epoch is 1. No node sends a record without plaintext.
   if (epoch > 1 || payload_bytes > datagram.size() - kHeaderBytes ||
       payload_bytes <= epoch * kNonceAndTagBytes) {
     return std::nullopt;
@@ -33,6 +39,24 @@ std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
   }
   datagram = datagram.subspan(record.bytes.size());
   return record;
+}
+
+RecordSuffix get_record_suffix(ByteSpan record) {
+  RecordSuffix suffix;
+  std::ranges::copy(record.last(suffix.size()), suffix.begin());
+  return suffix;
+}
+
+Bytes make_unknown_session_alert(ByteSpan record) {
+  Bytes alert(kUnknownSessionPrefix.size() + sizeof(RecordSuffix));
+  const auto suffix_start = std::ranges::copy(kUnknownSessionPrefix, alert.begin()).out;
+  std::ranges::copy(get_record_suffix(record), suffix_start);
+  return alert;
+}
+
+bool is_unknown_session_alert(ByteSpan datagram) {
+  return datagram.size() == kUnknownSessionPrefix.size() + sizeof(RecordSuffix) &&
+         std::ranges::equal(datagram.first(kUnknownSessionPrefix.size()), kUnknownSessionPrefix);
 }
 
 }  // namespace blockrelay

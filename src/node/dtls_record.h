@@ -26,9 +26,15 @@ struct DtlsRecord {
 /// Removes the first record from datagram. Returns nothing if that record is malformed.
 std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram);
 
-/// The reply to application data from an address without a session: an unencrypted close_notify
-/// warning. It is shorter than any record that causes it, and causes no reply itself.
-constexpr std::array<std::uint8_t, 15> kUnknownSessionAlert{21, 0xfe, 0xfd, 0, 0, 0, 0, 0,
-                                                            0,  0,    0,    0, 2, 1, 0};
+/// The end of an encrypted record's authentication tag, which a host off the path cannot know.
+using RecordSuffix = std::array<std::uint8_t, 8>;
+
+/// Precondition: record includes its header.
+RecordSuffix get_record_suffix(ByteSpan record);
+
+/// Returns the reply to application data from an address without a session: an unencrypted alert
+/// that ends with the record's suffix. It is shorter than the record, and causes no reply itself.
+Bytes make_unknown_session_alert(ByteSpan record);
+bool is_unknown_session_alert(ByteSpan datagram);
 
 }  // namespace blockrelay

@@ -4,6 +4,8 @@
 #include <openssl/ssl.h>
 #include <sys/time.h>
 
+#include <algorithm>
+
 #include "node/udp_socket.h"
 
 namespace blockrelay {
@@ -74,6 +76,17 @@ void DtlsSession::send_packet(ByteSpan packet) {
 void DtlsSession::send_close_notify() {
   SSL_shutdown(ssl_.get());
   ERR_clear_error();
+}
+
+void DtlsSession::send_datagram(ByteSpan datagram) {
+  if (state_ == State::kEstablished) {
+    sent_suffixes_[sent_datagram_count_++ % sent_suffixes_.size()] = get_record_suffix(datagram);
+  }
+  context_.send_datagram(path_, datagram);
+}
+
+bool DtlsSession::has_sent_record(const RecordSuffix& suffix) const {
+  return std::count(sent_suffixes_.begin(), sent_suffixes_.end(), suffix) > 0;
 }
 
 TimePoint DtlsSession::get_retransmission_time(TimePoint now) const {

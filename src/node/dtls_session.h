@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/clock.h"
+#include "node/dtls_record.h"
 #include "node/node_key.h"
 #include "node/socket_address.h"
 
@@ -57,6 +58,8 @@ class DtlsSession {
   /// Precondition: the state is kEstablished, and packet is not empty.
   void send_packet(ByteSpan packet);
   void send_close_notify();
+  /// Returns whether one of the latest sent records ends with suffix.
+  bool has_sent_record(const RecordSuffix& suffix) const;
 
   /// OpenSSL times its retransmissions with the real clock.
   TimePoint get_retransmission_time(TimePoint now) const;
@@ -77,6 +80,7 @@ class DtlsSession {
  private:
   friend struct DtlsCallbacks;
 
+  void send_datagram(ByteSpan datagram);
   void handle_ssl_failure(int result);
 
   const DtlsContext& context_;
@@ -86,6 +90,9 @@ class DtlsSession {
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   /// The record that OpenSSL reads next.
   ByteSpan input_;
+  /// A ring buffer. It can be small, because a sender stops when its packets are not acknowledged.
+  std::array<std::optional<RecordSuffix>, 16> sent_suffixes_;
+  std::size_t sent_datagram_count_ = 0;
   State state_ = State::kHandshaking;
   bool has_received_record_ = false;
   std::string close_reason_;

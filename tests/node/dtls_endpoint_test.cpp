@@ -201,13 +201,21 @@ TEST_F(DtlsEndpointTest, LinkIgnoresDuplicateCorruptAndTruncatedRecords) {
   EXPECT_EQ(client.link_up_count + server.link_up_count, 2U);
 }
 
-TEST_F(DtlsEndpointTest, AuthenticPacketCancelsUnknownSessionAlert) {
+TEST_F(DtlsEndpointTest, UnknownSessionAlertNeedsASentRecordAndASilentPeer) {
   EndpointHost &client = start_host(1), &server = start_host(2);
   connect_hosts(client, server);
-  server.context.send_datagram({client.address}, kUnknownSessionAlert);
-  expect_one_working_link(client, server);
-  client.endpoint.handle_timeout(steady_clock::now() + DtlsEndpoint::kLostSessionTimeout);
-  EXPECT_EQ(client.endpoint.get_pending_handshake_count(), 0U);
+  client.endpoint.send_packet(0, Bytes{1});
+  const Bytes sent_record = queue_.back().bytes;
+  const auto count_handshakes_after_alert = [&](ByteSpan quoted_record, bool is_peer_silent) {
+    server.context.send_datagram({client.address}, make_unknown_session_alert(quoted_record));
+    if (!is_peer_silent) server.endpoint.send_packet(0, Bytes{2});
+    deliver_datagrams();
+    client.endpoint.handle_timeout(steady_clock::now() + DtlsEndpoint::kLostSessionTimeout);
+    return client.endpoint.get_pending_handshake_count();
+  };
+  EXPECT_EQ(count_handshakes_after_alert(Bytes(sent_record.size()), /*is_peer_silent=*/true), 0U);
+  EXPECT_EQ(count_handshakes_after_alert(sent_record, /*is_peer_silent=*/false), 0U);
+  EXPECT_EQ(count_handshakes_after_alert(sent_record, /*is_peer_silent=*/true), 1U);
 }
 
 TEST_F(DtlsEndpointTest, FirstClientHelloCausesNoStateAndASmallerReply) {
