@@ -48,7 +48,7 @@ void DtlsEndpoint::route_record(TimePoint now, const NetworkPath& path, const Dt
   // shows that its last flight was lost.
   if (link_id && record.is_encrypted) handle_link_record(now, *link_id, record.bytes);
   if (record.content_type != DtlsContentType::kApplicationData) {
-    advance_handshake(now, path.remote_address, record.bytes);
+    advance_handshake(now, path.remote_address, record);
   } else if (!link_id && record.is_encrypted && !handshakes_.contains(path.remote_address)) {
     context_.send_datagram(path, make_unknown_session_alert(record.bytes));
   }
@@ -110,10 +110,14 @@ void DtlsEndpoint::start_handshake(TimePoint now, std::unique_ptr<DtlsSession> s
   next_deadline_ = kDistantPast;
 }
 
-void DtlsEndpoint::advance_handshake(TimePoint now, const SocketAddress& address, ByteSpan record) {
+void DtlsEndpoint::advance_handshake(TimePoint now, const SocketAddress& address,
+                                     const DtlsRecord& record) {
   const auto entry = handshakes_.find(address);
   if (entry == handshakes_.end()) return;
-  entry->second.session->receive_record(record);
+  // A HelloVerifyRequest repeats its ClientHello's sequence number. Further ones would mark the
+  // numbers of the server's next flight as replayed.
+  if (record.is_hello_verify_request && entry->second.session->has_received_record()) return;
+  entry->second.session->receive_record(record.bytes);
   if (entry->second.session->get_state() == DtlsSession::State::kHandshaking) return;
   auto session = std::move(entry->second.session);
   handshakes_.erase(entry);

@@ -76,7 +76,7 @@ class DtlsEndpoint {
   void handle_client_hello(TimePoint now, const NetworkPath& path, const DtlsRecord& record);
   bool admit_handshake(TimePoint now, const SocketAddress& address);
   void start_handshake(TimePoint now, std::unique_ptr<DtlsSession> session);
-  void advance_handshake(TimePoint now, const SocketAddress& address, ByteSpan record);
+  void advance_handshake(TimePoint now, const SocketAddress& address, const DtlsRecord& record);
   void report_handshake_failure(const DtlsSession& session);
   void add_link(TimePoint now, std::unique_ptr<DtlsSession> session);
   std::unique_ptr<DtlsSession> remove_link(LinkId link_id);

@@ -14,7 +14,7 @@ constexpr std::array<std::uint8_t, 15> kUnknownSessionPrefix{21, 0xfe, 0xfd, 0, 
 std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
   constexpr std::size_t kEpochOffset = 3, kLengthOffset = 11, kHeaderBytes = 13;
   constexpr std::size_t kNonceAndTagBytes = 24;
-  constexpr std::uint8_t kClientHelloType = 1;
+  constexpr std::uint8_t kClientHelloType = 1, kHelloVerifyRequestType = 3;
   // The random value follows the handshake header and the protocol version.
   constexpr std::size_t kRandomOffset = kHeaderBytes + 12 + 2;
 
@@ -32,8 +32,12 @@ std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
   DtlsRecord record{.content_type = DtlsContentType{datagram[0]},
                     .is_encrypted = epoch == 1,
                     .bytes = datagram.first(kHeaderBytes + payload_bytes)};
-  if (record.content_type == DtlsContentType::kHandshake && !record.is_encrypted &&
-      record.bytes[kHeaderBytes] == kClientHelloType) {
+  const auto has_handshake_type = [&](std::uint8_t handshake_type) {
+    return record.content_type == DtlsContentType::kHandshake && !record.is_encrypted &&
+           record.bytes[kHeaderBytes] == handshake_type;
+  };
+  record.is_hello_verify_request = has_handshake_type(kHelloVerifyRequestType);
+  if (has_handshake_type(kClientHelloType)) {
     if (record.bytes.size() < kRandomOffset + sizeof(Hash)) return std::nullopt;
     std::copy_n(&record.bytes[kRandomOffset], sizeof(Hash), record.client_random.emplace().begin());
   }

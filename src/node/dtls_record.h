@@ -17,6 +17,7 @@ enum class DtlsContentType : std::uint8_t {
 struct DtlsRecord {
   DtlsContentType content_type;
   bool is_encrypted = false;
+  bool is_hello_verify_request = false;
   /// Present if the record is a ClientHello.
   std::optional<Hash> client_random;
   /// Includes the header.

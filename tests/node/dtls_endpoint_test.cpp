@@ -173,6 +173,17 @@ TEST_F(DtlsEndpointTest, RecoversFromTheLossOfEachFlight) {
   }
 }
 
+TEST_F(DtlsEndpointTest, ResumedServerConnectsWithoutRetransmission) {
+  constexpr std::size_t kSequenceNumberOffset = 10;
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  client.dial_host(server);
+  // The socket of a paused server has also queued the retransmissions of abandoned dials.
+  for (std::uint8_t sequence_number = 1; sequence_number <= 12; ++sequence_number) {
+    queue_.emplace_back(queue_.front()).bytes[kSequenceNumberOffset] = sequence_number;
+  }
+  connect_hosts(client, server);
+}
+
 TEST_F(DtlsEndpointTest, LinkIgnoresDuplicateCorruptAndTruncatedRecords) {
   EndpointHost &client = start_host(1), &server = start_host(2);
   std::vector<QueuedDatagram> history;
