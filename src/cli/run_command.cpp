@@ -1,5 +1,7 @@
 #include "cli/run_command.h"
 
+#include <malloc.h>
+
 #include <csignal>
 
 #include "api/api_client.h"
@@ -21,6 +23,10 @@ void run_node_until_signal(const NodeConfig& config, const NodeExtensions& exten
   // A closed log or a file size limit must fail the write instead of ending the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+
+  // By default glibc raises this threshold to 32 MiB, and each thread's arena then retains the
+  // large buffers of past blocks (journal/dtls-and-sockets.md).
+  mallopt(M_MMAP_THRESHOLD, 512 << 10);
 
   const LogWriter log_writer(config.log_level, config.log_format);
   const std::string token = load_api_token(config.data_directory);
