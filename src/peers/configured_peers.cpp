@@ -36,13 +36,14 @@ void ConfiguredPeers::set_connected(const NodeId& node_id, bool is_connected) {
   Peer& peer = peers_.at(node_id);
   peer.is_connected = is_connected;
   peer.first_dial_time = kNoDeadline;
+  peer.next_dial_time = peer.min_dial_time;
   if (!is_connected) deadline_ = std::min(deadline_, peer.next_dial_time);
 }
 
 void ConfiguredPeers::defer_dial(const NodeId& node_id, TimePoint next_dial_time) {
   if (!contains_peer(node_id)) return;
   Peer& peer = peers_.at(node_id);
-  peer.next_dial_time = std::max(peer.next_dial_time, next_dial_time);
+  peer.next_dial_time = peer.min_dial_time = std::max(peer.min_dial_time, next_dial_time);
 }
 
 void ConfiguredPeers::dial_due_peers(TimePoint now, Connector& connector) {
@@ -53,6 +54,7 @@ void ConfiguredPeers::dial_due_peers(TimePoint now, Connector& connector) {
     if (peer.next_dial_time <= now) {
       peer.first_dial_time = std::min(peer.first_dial_time, now);
       peer.next_dial_time = now + get_redial_interval(now - peer.first_dial_time);
+      peer.min_dial_time = now + kMinRedialInterval;
       connector.dial_peer(peer.address);
     }
     deadline_ = std::min(deadline_, peer.next_dial_time);

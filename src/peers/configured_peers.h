@@ -29,6 +29,8 @@ class ConfiguredPeers {
     PeerAddress address;
     bool is_connected = false;
     TimePoint next_dial_time = kDistantPast;
+    /// The part of that delay that a successful connection does not cancel.
+    TimePoint min_dial_time = kDistantPast;
     /// The first dial since the peer was last connected.
     TimePoint first_dial_time = kNoDeadline;
   };

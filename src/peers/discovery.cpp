@@ -20,7 +20,9 @@ constexpr Duration kRotationInterval = 5min;
 constexpr Duration kTrialDuration = 2s;
 /// Closing a link during a block's transfer would delay the block.
 constexpr Duration kIdleTimeBeforeClose = 2s;
-constexpr Duration kMaxCloseDelay = 30s;
+constexpr Duration kMaxActivityPeriod = 30s;
+/// A peer is useless once it has exceeded both limits.
+constexpr unsigned kMaxMissedPeriodCount = 3;
 constexpr Duration kMaxInactiveTime = 5min;
 constexpr Duration kRedialDelayAfterClose = 1min;
 
@@ -63,16 +65,22 @@ void Discovery::request_addresses(LinkId link_id) {
   send_peer_message(transport_, link_id, {PeerMessage::Type::kGetAddresses});
 }
 
-void Discovery::record_block_activity(TimePoint now) {
-  if (now - last_activity_time_ >= kIdleTimeBeforeClose) activity_start_time_ = now;
-  last_activity_time_ = now;
+void Discovery::record_block_activity(TimePoint now, ManagedPeer& active_peer) {
+  if (now - last_activity_time_ >= kIdleTimeBeforeClose ||
+      now - activity_start_time_ >= kMaxActivityPeriod) {
+    activity_start_time_ = now;
+    for (auto& [link_id, peer] : peers_) ++peer.missed_period_count;
+  }
+  active_peer.missed_period_count = 0;
+  active_peer.last_activity_time = last_activity_time_ = now;
 }
 
 void Discovery::handle_timeout(TimePoint now) {
   if (now < deadline_) return;
   deadline_ = now + kUpdateInterval;
   if (now - last_activity_time_ >= kIdleTimeBeforeClose ||
-      now - activity_start_time_ >= kMaxCloseDelay) {
+      now - last_close_check_time_ >= kMaxActivityPeriod) {
+    last_close_check_time_ = now;
     close_inactive_peer(now);
     close_surplus_link(now);
   }
@@ -165,7 +173,8 @@ void Discovery::request_addresses_from_random_peer(TimePoint now) {
 void Discovery::close_inactive_peer(TimePoint now) {
   for (auto& [link_id, peer] : peers_) {
     if (peer.is_accepted() && peer.role != PeerRole::kConfigured &&
-        last_activity_time_ - peer.last_activity_time > kMaxInactiveTime) {
+        peer.missed_period_count > kMaxMissedPeriodCount &&
+        now - peer.last_activity_time > kMaxInactiveTime) {
       return close_peer(now, peer, "the peer relays no blocks");
     }
   }

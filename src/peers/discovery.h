@@ -23,7 +23,7 @@ class Discovery {
   std::optional<PeerRole> finish_dial(const AddressRecord& address);
   bool has_inbound_slot(const AddressRecord& address) const;
   void request_addresses(LinkId link_id);
-  void record_block_activity(TimePoint now);
+  void record_block_activity(TimePoint now, ManagedPeer& active_peer);
   /// Brings the next deadline forward, because a link has ended or addresses have arrived.
   void schedule_update(TimePoint now) { deadline_ = std::min(deadline_, now); }
   void handle_timeout(TimePoint now);
@@ -62,9 +62,10 @@ class Discovery {
   TimePoint next_trial_time_ = kDistantPast;
   Duration trial_interval_;
   std::optional<TimePoint> next_rotation_time_;
-  /// The latest period of block activity without a pause.
+  /// The latest period of block activity, which ends at a pause or after 30 s.
   TimePoint activity_start_time_ = kDistantPast;
   TimePoint last_activity_time_ = kDistantPast;
+  TimePoint last_close_check_time_ = kDistantPast;
 };
 
 }  // namespace blockrelay

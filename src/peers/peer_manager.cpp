@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kExchangeTimeout = 2s;
 constexpr std::size_t kMaxExchangeLinkCount = kMaxLinkCount / 4;
 constexpr Duration kRedialDelayAfterRefusal = 30s;
+/// 8,000 nodes that no longer need their common seed cost it 13 handshakes per second.
+constexpr Duration kFullSeedRedialDelay = 10min;
 /// Prevents a dial loop with a discovered peer that closes every link at once.
 constexpr Duration kRedialDelayAfterLinkDown = 1s;
 constexpr Duration kMinAddressReplyInterval = 1s;
@@ -74,7 +76,11 @@ class DefaultPeerManager final : public PeerManager {
       discovery_->schedule_update(now);
     }
     if (message.type == PeerMessage::Type::kRefusal) {
-      configured_peers_.defer_dial(peer.address.node_id, now + kRedialDelayAfterRefusal);
+      const bool has_enough_peers =
+          discovery_ && peers_.count_accepted_peers() > config_.min_peer_count;
+      configured_peers_.defer_dial(
+          peer.address.node_id,
+          now + (has_enough_peers ? kFullSeedRedialDelay : kRedialDelayAfterRefusal));
       book_.defer_dial(peer.address.node_id, now + kRedialDelayAfterRefusal);
       peers_.request_disconnect(peer, "the peer refused the link");
     }
@@ -94,8 +100,7 @@ class DefaultPeerManager final : public PeerManager {
   }
 
   void record_block_activity(TimePoint now, LinkId link_id) override {
-    peers_.get_peer(link_id).last_activity_time = now;
-    if (discovery_) discovery_->record_block_activity(now);
+    if (discovery_) discovery_->record_block_activity(now, peers_.get_peer(link_id));
   }
 
   void ban_peer(TimePoint now, const NodeId& node_id, Duration duration) override {

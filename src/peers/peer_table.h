@@ -24,6 +24,8 @@ struct ManagedPeer {
   PeerRole role = PeerRole::kInbound;
   TimePoint connect_time;
   TimePoint last_activity_time = connect_time;
+  /// The periods of block activity on other links since last_activity_time.
+  unsigned missed_period_count = 0;
   TimePoint last_address_reply_time = kDistantPast;
   bool is_address_request_pending = false;
 

@@ -7,6 +7,8 @@ namespace {
 
 /// At this ratio, acknowledgements cost 0.5% of the acknowledged bytes.
 constexpr std::size_t kPacketsPerAck = 32;
+/// Unless gaps are frequent, the ranges of this many acknowledgements cover each packet.
+constexpr std::size_t kAckRedundancy = 8;
 constexpr std::size_t kMinAckBytes = 5;
 constexpr std::size_t kMinArrivalBytes = 2;
 
@@ -77,7 +79,8 @@ Acknowledgement AckTracker::build_ack(TimePoint now) const {
   Acknowledgement ack;
   ack.timestamp = now - start_time_;
   for (auto range = ranges_.rbegin(); range != ranges_.rend(); ++range) {
-    if (range->end <= min_number || ack.ranges.size() == kMaxAckRangeCount) break;
+    if (range->end + kAckRedundancy * kPacketsPerAck <= end_number) break;
+    if (ack.ranges.size() == kMaxAckRangeCount) break;
     if (range->begin >= end_number) continue;
     ack.ranges.push_back({std::max(range->begin, min_number), std::min(range->end, end_number)});
   }

@@ -14,8 +14,11 @@ constexpr double kMaxPathLossRate = 0.15;
 constexpr std::size_t kMinWindowAfterDelay = 8 * kMaxWireBytes;
 /// Keeps a link with heavy random loss usable.
 constexpr std::size_t kMinWindowAfterLoss = 48 * kMaxWireBytes;
+constexpr double kDrainFactor = 0.85;
 constexpr double kMinReductionFactor = 0.125;
 constexpr Duration kReductionLifetime = 1s;
+constexpr double kGrowthPerRtt = 0.08;
+constexpr Duration kMaxLinkBurstTime = 2ms;
 
 }  // namespace
 
@@ -41,11 +44,15 @@ void CongestionWindow::finish_round(TimePoint now, const Feedback& last_feedback
     // Slightly less than the path holds without a queue, so that the queue empties.
     const Duration rtt = std::max(now - last_feedback.send_time, *round_.min_queue_delay);
     const double queued_share = to_seconds(*round_.min_queue_delay) / to_seconds(rtt);
-    reduce_window(now, 0.95 * (1 - queued_share) * (1 - lost_share), kMinWindowAfterDelay);
+    reduce_window(now, kDrainFactor * (1 - queued_share) * (1 - lost_share), kMinWindowAfterDelay);
   } else if (std::min(lost_share, last_feedback.loss_rate) > kMaxPathLossRate) {
     reduce_window(now, (1 - lost_share) / (1 - kMaxPathLossRate), kMinWindowAfterLoss);
   } else if (round_.max_in_flight_bytes >= window_bytes_ / 2) {
-    window_bytes_ = std::min(window_bytes_ + window_bytes_ / 16 + kMaxWireBytes, kMaxWindowBytes);
+    const Duration round_duration = last_feedback.send_time - round_.first_send_time;
+    const double rtt_count = to_seconds(round_duration) /
+                             to_seconds(std::max(now - last_feedback.send_time, round_duration));
+    const auto growth_bytes = static_cast<std::size_t>(kGrowthPerRtt * rtt_count * window_bytes_);
+    window_bytes_ = std::min(window_bytes_ + growth_bytes, kMaxWindowBytes);
     limit_time_ = now;
   }
 }
@@ -55,6 +62,15 @@ void CongestionWindow::reduce_window(TimePoint now, double factor, std::size_t m
       std::max(factor, kMinReductionFactor) * std::min(window_bytes_, round_.max_in_flight_bytes));
   window_bytes_ = std::min(window_bytes_, std::max(reduced_bytes, min_window_bytes));
   reduction_time_ = limit_time_ = now;
+}
+
+void CongestionWindow::add_packet(const SentPacket& packet, Duration rtt) {
+  if (window_bytes_ == kMaxWindowBytes) return;
+  const Duration interval = from_seconds(to_seconds(rtt) * packet.wire_bytes / window_bytes_);
+  // Urgent packets do not wait, so the limit keeps them from postponing data indefinitely.
+  release_time_ =
+      std::clamp(release_time_, packet.send_time - kMaxLinkBurstTime, packet.send_time + rtt) +
+      interval;
 }
 
 void CongestionWindow::expire_reduction(TimePoint now) {

@@ -25,7 +25,12 @@ class CongestionWindow {
   void handle_feedback(TimePoint now, const Feedback& feedback);
   /// Call about once per second.
   void expire_reduction(TimePoint now);
+  /// Spreads a reduced window over the RTT, because a burst at the uplink's rate would overflow a
+  /// short queue.
+  void add_packet(const SentPacket& packet, Duration rtt);
   std::size_t get_window_bytes() const { return window_bytes_; }
+  /// Returns the earliest time of the link's next data packet.
+  TimePoint get_release_time() const { return release_time_; }
 
  private:
   /// Consecutively sent packets whose outcomes are evaluated together.
@@ -44,6 +49,7 @@ class CongestionWindow {
   TimePoint reduction_time_ = kDistantPast;
   /// When the window last limited the link.
   TimePoint limit_time_ = kDistantPast;
+  TimePoint release_time_ = kDistantPast;
   Round round_;
 };
 

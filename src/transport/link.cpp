@@ -8,8 +8,6 @@ namespace {
 /// Doubles with each timeout up to 200 ms, so traffic resumes that soon after an outage.
 constexpr Duration kMinPingInterval = 25ms;
 constexpr Duration kMinTailPingDelay = 10ms;
-/// One loss burst must not raise the average to a level that indicates congestion.
-constexpr double kLossRateWeight = 1.0 / 256;
 constexpr std::array<std::uint8_t, kMaxDatagramBytes> kPaddingBytes{};
 
 std::size_t get_free_bytes(const OutgoingPacket& packet) {
@@ -80,6 +78,8 @@ void TransportLink::handle_packet_outcome(TimePoint now, const SentPacket& packe
                                           const PacketOutcome& outcome) {
   uplink_.handle_outcome(link_id_, packet, outcome);
   if (packet.kind == PacketKind::kTrain) return;  // A train may overflow a queue by design.
+  statistics_.lost_packet_count += outcome.is_lost;
+  if (outcome.is_lost && !is_responsive()) return;  // An outage is not congestion.
   if (packet.kind == PacketKind::kRegular) {
     CongestionWindow::Feedback feedback{
         .send_time = packet.send_time,
@@ -92,10 +92,7 @@ void TransportLink::handle_packet_outcome(TimePoint now, const SentPacket& packe
     }
     window_.handle_feedback(now, feedback);
   }
-  statistics_.lost_packet_count += outcome.is_lost;
-  // The lower limit keeps the average out of the slow subnormal range.
-  statistics_.loss_rate += kLossRateWeight * ((outcome.is_lost ? 1 : 0) - statistics_.loss_rate);
-  if (statistics_.loss_rate < 1e-9) statistics_.loss_rate = 0;
+  statistics_.loss_rate = update_loss_rate(statistics_.loss_rate, outcome.is_lost);
 }
 
 void TransportLink::handle_frame_outcome(TimePoint now, const SentFrame& frame, bool is_lost) {
@@ -128,6 +125,7 @@ void TransportLink::handle_keepalive_timer(TimePoint now) {
 
 TimePoint TransportLink::get_next_deadline(TimePoint now) const {
   return std::min({loss_detector_.get_loss_deadline(), tail_ping_deadline_, ack_timeout_deadline_,
+                   window_.get_release_time() <= now ? kNoDeadline : window_.get_release_time(),
                    is_packet_due(now) ? kNoDeadline : ack_tracker_.get_ack_deadline()});
 }
 
@@ -188,6 +186,7 @@ void TransportLink::finish_packet(TimePoint now, OutgoingPacket& packet) {
   statistics_.sent_bytes += sent_packet.wire_bytes;
 
   if (sent_packet.is_in_flight()) {
+    window_.add_packet(sent_packet, statistics_.min_rtt);
     if (!has_window_space()) header_.ack_policy = AckPolicy::kImmediate;
     if (ack_timeout_deadline_ == kNoDeadline) ack_timeout_deadline_ = now + get_ack_timeout();
     // A ping behind the last packet of a burst reveals that packet's loss one RTT earlier than the

@@ -43,7 +43,10 @@ class TransportLink final : private OutcomeListener {
     return is_responsive() &&
            loss_detector_.get_in_flight_bytes() < window_.get_window_bytes() + extra_window_bytes;
   }
-  /// Returns when handle_timeout must be called, or is_packet_due becomes true after now.
+  bool can_send_data(TimePoint now) const {
+    return has_window_space() && window_.get_release_time() <= now;
+  }
+  /// Returns when handle_timeout must be called, or a predicate above becomes true after now.
   TimePoint get_next_deadline(TimePoint now) const;
   const MessageSender& get_sender(Channel channel) const {
     return senders_[static_cast<std::size_t>(channel)];

@@ -100,12 +100,12 @@ class PacedTransport final : public Transport {
     if (responsive_links_[link_id] != link.is_responsive()) {
       uplink_.monitor.set_responsive_link_count(responsive_links_.flip(link_id).count());
     }
-    writable_links_[link_id] = link.has_window_space();
+    writable_links_[link_id] = link.can_send_data(now_);
     due_links_[link_id] = link.is_packet_due(now_);
     control_queue_.links[link_id] = link.get_sender(Channel::kControl).has_sendable_fragment() &&
                                     link.has_window_space(kControlWindowBytes);
     bulk_queue_.links[link_id] =
-        link.get_sender(Channel::kBulk).has_sendable_fragment() && link.has_window_space();
+        link.get_sender(Channel::kBulk).has_sendable_fragment() && writable_links_[link_id];
     timer_deadline_ = std::min(timer_deadline_, link.get_next_deadline(now_));
   }
 

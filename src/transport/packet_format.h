@@ -11,7 +11,7 @@ namespace blockrelay {
 
 /// A packet whose number is this far below the largest received number is discarded.
 constexpr std::uint64_t kReceiveWindowPackets = 1'024;
-constexpr std::size_t kMaxAckRangeCount = 8;
+constexpr std::size_t kMaxAckRangeCount = 32;
 /// Keeps the largest acknowledgement within one packet.
 constexpr std::size_t kMaxAckArrivalCount = 96;
 

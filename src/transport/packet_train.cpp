@@ -5,7 +5,6 @@
 namespace blockrelay {
 namespace {
 
-constexpr std::size_t kMinTrainPointCount = 4;
 /// Interrupt coalescing can give this many seconds of packets one timestamp.
 constexpr double kTimestampResolutionSeconds = 200e-6;
 /// How far the fitted rate may exceed the rate that the absolute arrival times prove.
@@ -30,7 +29,7 @@ std::vector<TrainPoint> compute_lower_hull(const std::vector<TrainPoint>& sorted
 }  // namespace
 
 std::optional<TrainEstimate> estimate_train_rate(std::vector<TrainPoint> points) {
-  if (points.size() < kMinTrainPointCount) return std::nullopt;
+  if (points.size() < 2) return std::nullopt;
   std::sort(points.begin(), points.end(), [](const TrainPoint& left, const TrainPoint& right) {
     return left.offset_bytes < right.offset_bytes;
   });

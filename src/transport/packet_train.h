@@ -24,7 +24,7 @@ struct TrainEstimate {
 
 /// Fits the line that lies below all points and is closest to them. Rationale: jitter, batching and
 /// stalls only ever delay a packet, which biases a least-squares fit but not the lower envelope.
-/// Returns std::nullopt for fewer than four points. Precondition: the offsets are distinct.
+/// Returns std::nullopt for fewer than two points. Precondition: the offsets are distinct.
 std::optional<TrainEstimate> estimate_train_rate(std::vector<TrainPoint> points);
 
 }  // namespace blockrelay

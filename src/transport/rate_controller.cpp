@@ -12,11 +12,16 @@ constexpr double kMaxUplinkRate = 2.5e9;
 
 /// A rate sample spans at least one whole interval.
 constexpr std::size_t kMinReportCount = 3;
-constexpr std::size_t kMaxReportCount = 4;
-constexpr double kMinExcessShare = 0.02;
+constexpr std::size_t kMaxReportCount = kIntervalsPerRateSample + 1;
+constexpr double kMinExcessShare = 0.015;
 constexpr double kMaxExcessShare = 0.25;
+/// The limits of the period over which a higher capacity is measured.
+constexpr Duration kMinProofDuration = 35ms;
+constexpr Duration kMaxProofDuration = 1s;
 /// Smaller differences between rates, and smaller loss rates, are treated as noise.
 constexpr double kNoiseShare = 0.1;
+/// Any loss behind a queue this long is attributed to its overflow.
+constexpr Duration kLongQueueDelay = 30ms;
 /// The capacity falls after this many congested samples, which a process stall does not produce.
 constexpr std::size_t kLowSampleLimit = 6;
 
@@ -35,12 +40,14 @@ RateController::RateController(std::optional<double> max_rate)
 
 void RateController::reset_capacity(double capacity) {
   set_capacity(capacity);
+  probed_capacity_ = capacity_;
   reset_excess();
   handle_report_gap();
 }
 
 void RateController::handle_report_gap() {
   reports_.clear();
+  reference_report_.reset();
   end_congestion();
 }
 
@@ -54,6 +61,7 @@ void RateController::handle_report(TimePoint now, const IntervalReport& report) 
     end_congestion();
   } else if (had_queue && sample) {
     handle_congested_sample(now, *sample);
+    reference_report_.reset();
     reset_excess();
   }
 }
@@ -72,12 +80,8 @@ std::optional<RateController::RateSample> RateController::measure_rates() const 
   const Duration departure_duration =
       std::max<Duration>(last.departure_time - first.departure_time, 1us);
   double min_pacing_rate = max_rate_;
-  double lost_count = 0;
-  double packet_count = 0;
   for (const IntervalReport& report : reports_) {
     min_pacing_rate = std::min(min_pacing_rate, report.pacing_rate);
-    lost_count += report.lost_count;
-    packet_count += report.lost_count + report.delivered_count;
   }
   const auto sent_bytes = static_cast<double>(last.uplink_offset - first.uplink_offset);
   const double send_rate = sent_bytes / to_seconds(send_duration);
@@ -86,23 +90,42 @@ std::optional<RateController::RateSample> RateController::measure_rates() const 
   return RateSample{
       .send_rate = send_rate,
       .departure_rate = std::min(sent_bytes / to_seconds(departure_duration), max_departure_rate),
-      .lost_share = lost_count / packet_count,
       .interval_duration = send_duration / (std::ssize(reports_) - 1),
       .is_pacer_limited = send_rate >= (1 - kNoiseShare) * min_pacing_rate};
 }
 
 void RateController::handle_uncongested_sample(const RateSample& sample) {
-  if (sample.lost_share > kNoiseShare || sample.departure_rate < capacity_) return;
-  set_capacity(sample.departure_rate);
-  if (capacity_ >= excess_base_rate_ * (1 + 0.75 * excess_share_)) {
+  const IntervalReport& report = reports_.back();
+  const bool has_loss = std::max(report.lost_share, report.recent_loss_rate) > kNoiseShare;
+  if (has_loss && capacity_ > probed_capacity_) {
+    // A bottleneck without a queue shows that the increases were wrong only by dropping packets.
+    set_capacity(std::max(probed_capacity_, capacity_ * kMaxDrainGain));
+    reset_excess();
+  }
+  if (!reference_report_ || !sample.is_pacer_limited || has_loss ||
+      report.pacing_rate > reference_report_->pacing_rate * (1 + kMinExcessShare)) {
+    reference_report_ = report;
+    return;
+  }
+  // A lower bound whatever the noise, since these bytes left the uplink within this time.
+  const Duration duration = report.departure_time - reference_report_->send_time;
+  if (duration < kMinProofDuration) return;
+  const double proven_rate =
+      static_cast<double>(report.uplink_offset - reference_report_->uplink_offset) /
+      to_seconds(duration);
+  if (duration > kMaxProofDuration) reference_report_ = report;
+  if (proven_rate < capacity_) return;
+  set_capacity(proven_rate);
+  if (capacity_ >= excess_base_rate_ * (1 + excess_share_ / 2)) {
     excess_share_ = std::min(2 * excess_share_, kMaxExcessShare);
     excess_base_rate_ = capacity_;
   }
 }
 
 void RateController::handle_congested_sample(TimePoint now, const RateSample& sample) {
-  const double delivery_rate =
-      sample.departure_rate * (sample.lost_share > kNoiseShare ? 1 - sample.lost_share : 1);
+  const IntervalReport& report = reports_.back();
+  const bool may_overflow = report.lost_share > kNoiseShare || report.queue_delay > kLongQueueDelay;
+  const double delivery_rate = sample.departure_rate * (may_overflow ? 1 - report.lost_share : 1);
   const bool is_overloaded =
       has_queue(reports_.front()) && delivery_rate < (1 - kNoiseShare) * sample.send_rate;
   if (!is_overloaded && !sample.is_pacer_limited) return;
@@ -120,7 +143,6 @@ void RateController::handle_congested_sample(TimePoint now, const RateSample& sa
     set_capacity(max_low_rate_);
 
   // Draining faster than the feedback arrives would leave the uplink idle afterwards.
-  const IntervalReport& report = reports_.back();
   const Duration drain_time = std::max(kMinDrainTime, 2 * (now - report.send_time));
   const double gain = 1 - to_seconds(report.queue_delay) / to_seconds(drain_time);
   pacing_rate_ = clamp_rate(target_rate * std::clamp(gain, kMinDrainGain, kMaxDrainGain));

@@ -6,6 +6,8 @@
 
 namespace blockrelay {
 
+constexpr std::size_t kIntervalsPerRateSample = 3;
+
 /// The feedback for the packets that the node sent, on all links, in one measurement interval.
 struct IntervalReport {
   /// These three describe the packet with the least queueing delay.
@@ -15,8 +17,10 @@ struct IntervalReport {
   /// The queueing delay that all links have in common.
   Duration queue_delay = Duration::max();
   double pacing_rate = 0;
-  std::uint32_t delivered_count = 0;
-  std::uint32_t lost_count = 0;
+  /// Covers the preceding intervals, since most losses of this one have not been detected yet.
+  double lost_share = 0;
+  /// A moving average over a longer time.
+  double recent_loss_rate = 0;
 
   bool has_delay_sample() const { return uplink_offset != 0; }
 };
@@ -25,7 +29,7 @@ struct IntervalReport {
 ///   delivers it.
 /// - With a queue, it paces below the measured delivery rate, in proportion to the queue. The
 ///   reduction is bounded, so a competing flow that keeps the queue full gets a share but not all.
-/// - Only a persistent queue lowers the capacity: not loss alone, idle time or a lack of data.
+/// - Only a persistent queue lowers the probed capacity: not loss alone, or a lack of data.
 class RateController {
  public:
   explicit RateController(std::optional<double> max_rate);
@@ -48,7 +52,6 @@ class RateController {
     double send_rate = 0;
     /// The rate at which the sent bytes left the queue, or were dropped by it.
     double departure_rate = 0;
-    double lost_share = 0;
     Duration interval_duration{};
     bool is_pacer_limited = false;
   };
@@ -68,11 +71,14 @@ class RateController {
   void end_congestion();
 
   double max_rate_;
+  double probed_capacity_ = 0;
   double capacity_ = 0;
   double pacing_rate_ = 0;
   /// The share by which the pacing rate exceeds the capacity, and the capacity when it was chosen.
   double excess_share_ = 0;
   double excess_base_rate_ = 0;
+  /// The start of the current period at one pacing rate without a queue.
+  std::optional<IntervalReport> reference_report_;
   std::optional<Congestion> congestion_;
   /// The congested samples since the capacity was last confirmed.
   std::size_t low_sample_count_ = 0;

@@ -37,4 +37,12 @@ struct PacketOutcome {
   std::optional<DelaySample> delay;
 };
 
+/// Returns a moving average over so many packets that one loss burst does not resemble congestion.
+inline double update_loss_rate(double loss_rate, bool is_lost) {
+  constexpr double kWeight = 1.0 / 256;
+  // Keeps the average out of the subnormal range, where arithmetic is slow.
+  constexpr double kMinLossRate = 1e-9;
+  return (loss_rate < kMinLossRate ? 0 : loss_rate * (1 - kWeight)) + (is_lost ? kWeight : 0);
+}
+
 }  // namespace blockrelay

@@ -48,11 +48,13 @@ void UplinkMonitor::add_packet(LinkId link_id, SentPacket& packet) {
 
 void UplinkMonitor::handle_outcome(LinkId link_id, const SentPacket& packet,
                                    const PacketOutcome& outcome) {
+  recent_loss_rate_ = update_loss_rate(recent_loss_rate_, outcome.is_lost);
   const std::size_t index = get_interval_index(packet);
   if (index >= intervals_.size()) return;
   Interval& interval = intervals_[index];
   IntervalReport& report = interval.report;
-  ++(outcome.is_lost ? report.lost_count : report.delivered_count);
+  ++interval.outcome_count;
+  interval.lost_count += outcome.is_lost;
   if (!outcome.delay) return;
 
   const Duration queue_delay = outcome.delay->queue_delay;
@@ -94,6 +96,16 @@ void UplinkMonitor::report_intervals(TimePoint now) {
   }
 }
 
+double UplinkMonitor::compute_preceding_lost_share(std::size_t interval_index) const {
+  double lost_count = 0;
+  double outcome_count = 0;
+  for (std::size_t age = 1; age <= std::min(interval_index, kIntervalsPerRateSample); ++age) {
+    lost_count += intervals_[interval_index - age].lost_count;
+    outcome_count += intervals_[interval_index - age].outcome_count;
+  }
+  return lost_count / std::max(outcome_count, 1.0);
+}
+
 bool UplinkMonitor::report_interval(TimePoint now, std::size_t interval_index) {
   Interval& interval = intervals_[interval_index];
   const TimePoint end_time = intervals_[interval_index + 1].start_time;
@@ -108,6 +120,8 @@ bool UplinkMonitor::report_interval(TimePoint now, std::size_t interval_index) {
   if (can_wait && !is_conclusive && used_link_count >= quorum) return false;
 
   if (can_wait && is_conclusive && interval.report.has_delay_sample()) {
+    interval.report.lost_share = compute_preceding_lost_share(interval_index);
+    interval.report.recent_loss_rate = recent_loss_rate_;
     controller_.handle_report(now, interval.report);
   } else {
     interval.report.queue_delay = {};

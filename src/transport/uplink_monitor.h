@@ -37,6 +37,8 @@ class UplinkMonitor {
   struct Interval {
     TimePoint start_time = kDistantPast;
     std::size_t sent_bytes = 0;
+    std::uint32_t outcome_count = 0;
+    std::uint32_t lost_count = 0;
     LinkSet used_links;
     LinkSet reporting_links;
     IntervalReport report;
@@ -47,6 +49,7 @@ class UplinkMonitor {
     return static_cast<std::uint32_t>(packet.interval_number - first_interval_number_);
   }
   void add_reporting_link(LinkId link_id, std::size_t interval_index, Duration queue_delay);
+  double compute_preceding_lost_share(std::size_t interval_index) const;
   /// Returns false if the interval must wait for more feedback.
   bool report_interval(TimePoint now, std::size_t interval_index);
 
@@ -59,6 +62,7 @@ class UplinkMonitor {
   std::uint64_t uplink_offset_ = 0;
   std::size_t min_quorum_ = 0;
   bool needs_another_link_ = false;
+  double recent_loss_rate_ = 0;
   Duration latest_queue_delay_{};
   TimePoint latest_sample_send_time_ = kDistantPast;
   TimePoint last_busy_time_ = kDistantPast;

@@ -17,6 +17,7 @@ constexpr std::size_t kMinTrainPacketCount = 16;
 /// Fits in a receive buffer of the default size. Only scattered arrivals lead to twice as many.
 constexpr std::size_t kMaxTrainPacketCount = 128;
 constexpr double kMaxTrainError = 0.03;
+constexpr std::size_t kMinPrecisePointCount = 5;
 
 constexpr std::size_t kMaxTrainsPerProbe = 10;
 /// A probe ends with the minimum number of precise results if the two highest agree.
@@ -28,6 +29,16 @@ constexpr Duration kMinProbeInterval = 2s;
 constexpr Duration kMaxProbeInterval = 256s;
 /// The back-off restarts if no probe was needed for this long after it had expired.
 constexpr Duration kProbeBackoffResetTime = 120s;
+
+std::size_t get_train_length(double rate, std::size_t length_factor) {
+  const auto count_packets = [&](Duration duration) {
+    return static_cast<std::size_t>(rate * to_seconds(duration) / kMaxWireBytes);
+  };
+  const std::size_t usual_count =
+      std::clamp(count_packets(kTrainDuration), kMinTrainPacketCount, kMaxTrainPacketCount);
+  return std::min({usual_count * length_factor, 2 * kMaxTrainPacketCount,
+                   std::max(count_packets(kMaxTrainDuration), kTrainGrowthFactor)});
+}
 
 bool are_rates_similar(double first, double second) {
   return std::max(first, second) <= kAgreementRatio * std::min(first, second);
@@ -60,14 +71,8 @@ std::size_t UplinkProber::choose_train_length() const {
   const double rate = controller_.clamp_rate(probe_.all_rates.empty()
                                                  ? controller_.get_capacity()
                                                  : probe_.all_rates[probe_.all_rates.size() / 2]);
-  const auto count_packets = [&](Duration duration) {
-    return static_cast<std::size_t>(rate * to_seconds(duration) / kMaxWireBytes);
-  };
-  const std::size_t usual_count =
-      std::clamp(count_packets(kTrainDuration), kMinTrainPacketCount, kMaxTrainPacketCount);
-  return std::min({usual_count * probe_.length_factor, 2 * kMaxTrainPacketCount,
-                   std::max(count_packets(kMaxTrainDuration), kTrainGrowthFactor),
-                   previous_packet_count_ * kTrainGrowthFactor});
+  return std::min(get_train_length(rate, probe_.length_factor),
+                  previous_packet_count_ * kTrainGrowthFactor);
 }
 
 void UplinkProber::handle_outcome(const SentPacket& packet, const PacketOutcome& outcome) {
@@ -95,21 +100,26 @@ std::vector<TrainPoint> UplinkProber::get_train_points() const {
   return points;
 }
 
+void UplinkProber::record_train_result() {
+  const std::vector<TrainPoint> points = get_train_points();
+  const std::optional<TrainEstimate> estimate = estimate_train_rate(points);
+  if (!estimate) return;
+  insert_sorted_rate(probe_.all_rates, estimate->rate);
+  probe_.has_unapplied_result = true;
+  if (estimate->was_delayed || points.size() < kMinPrecisePointCount) return;
+
+  const auto is_long_enough = [&] {
+    return 3 * train_->packet_count >=
+           2 * get_train_length(controller_.clamp_rate(estimate->rate), probe_.length_factor);
+  };
+  if (is_long_enough() && estimate->relative_error > kMaxTrainError) probe_.length_factor *= 2;
+  if (!is_long_enough()) return;
+  insert_sorted_rate(probe_.precise_rates, estimate->rate);
+  probe_.measured_links[train_->link_id] = true;
+}
+
 void UplinkProber::finish_train() {
-  if (const auto estimate = estimate_train_rate(get_train_points())) {
-    const double duration_s = train_->packet_count * kMaxWireBytes / estimate->rate;
-    const bool is_short = duration_s < to_seconds(kTrainDuration) / 2;
-    const bool is_scattered = !is_short && estimate->relative_error > kMaxTrainError;
-    // No permitted length gives a better result for an uplink above about 400 Mbit/s.
-    const bool is_precise = is_short ? train_->packet_count >= kMaxTrainPacketCount : !is_scattered;
-    if (is_scattered) probe_.length_factor *= 2;
-    insert_sorted_rate(probe_.all_rates, estimate->rate);
-    if (is_precise && !estimate->was_delayed) {
-      insert_sorted_rate(probe_.precise_rates, estimate->rate);
-      probe_.measured_links[train_->link_id] = true;
-    }
-    probe_.has_unapplied_result = true;
-  }
+  record_train_result();
   train_.reset();
 
   const std::vector<double>& rates = probe_.precise_rates;

@@ -50,6 +50,7 @@ class UplinkProber {
 
   std::size_t choose_train_length() const;
   std::vector<TrainPoint> get_train_points() const;
+  void record_train_result();
   void finish_train();
   void apply_result();
 

@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(peers blockrelay_peers_support)

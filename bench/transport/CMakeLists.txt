@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(transport blockrelay_transport_support)

@@ -1,0 +1,126 @@
+// Congestion control in virtual time. The results are the counters, not the timings.
+#include <benchmark/benchmark.h>
+
+#include <algorithm>
+
+#include "tests/transport_support/star_network.h"
+
+namespace blockrelay {
+namespace {
+
+using Measurements = std::map<std::string, double>;
+using Experiment = Measurements (*)(StarNetwork& network, double uplink_mbps);
+
+/// Reports the mean of each measurement over several seeds, and the minimum of rate_percent.
+void run_experiment(benchmark::State& state, Experiment experiment, StarOptions options,
+                    std::uint64_t seed_count) {
+  options.uplink_mbps = state.range(0);
+  std::vector<double> rates;
+  for ([[maybe_unused]] const auto iteration : state) {
+    for (options.seed = 1; options.seed <= seed_count; ++options.seed) {
+      StarNetwork network(options);
+      network.advance_time(2s);
+      const Measurements measurements = experiment(network, options.uplink_mbps);
+      for (const auto& [name, value] : measurements) state.counters[name] += value / seed_count;
+      rates.push_back(measurements.at("rate_percent"));
+    }
+  }
+  state.counters["rate_min"] = *std::min_element(rates.begin(), rates.end());
+}
+
+Measurements describe_transfer(const TransferResult& result, double uplink_mbps) {
+  return {{"rate_percent", 100 * result.delivered_mbps / uplink_mbps},
+          {"queue_ms", result.queue_delay_ms},
+          {"loss_percent", 100 * result.lost_share}};
+}
+
+Measurements measure_probe(StarNetwork& network, double uplink_mbps) {
+  return {{"rate_percent", 100 * network.get_estimated_mbps() / uplink_mbps},
+          {"error_percent", std::abs(100 * network.get_estimated_mbps() / uplink_mbps - 100)},
+          {"sent_bytes", network.get_model().get_node_counters(0).sent_bytes}};
+}
+
+/// Measures the fifth burst, so that any drift of the estimate is included.
+Measurements measure_burst(StarNetwork& network, double uplink_mbps) {
+  constexpr int kBurstCount = 5;
+  const double initial_bytes = network.get_model().get_node_counters(0).sent_bytes;
+  TransferResult result;
+  for (int index = 0; index < kBurstCount; ++index) {
+    result = network.send_burst(network.get_all_links(), 200ms);
+    network.advance_time(4s);
+  }
+  Measurements measurements = describe_transfer(result, uplink_mbps);
+  measurements["estimate_percent"] = 100 * network.get_estimated_mbps() / uplink_mbps;
+  measurements["bytes_ratio"] =
+      (network.get_model().get_node_counters(0).sent_bytes - initial_bytes) /
+      (kBurstCount * 0.2 * testnet::from_mbps(uplink_mbps));
+  return measurements;
+}
+
+Measurements measure_bulk(StarNetwork& network, double uplink_mbps) {
+  network.send_continuously(network.get_all_links(), 2s);
+  return describe_transfer(network.send_continuously(network.get_all_links(), 20s), uplink_mbps);
+}
+
+Measurements measure_rate_change(StarNetwork& network, double uplink_mbps) {
+  network.send_continuously(network.get_all_links(), 1s);
+  const auto change_rate = [&](double mbps) {
+    const TimePoint start_time = network.get_time();
+    network.get_model().set_uplink_rate(0, testnet::from_mbps(mbps));
+    network.run_until([&] { return std::abs(network.get_estimated_mbps() / mbps - 1) < 0.1; }, 20s);
+    return to_seconds(network.get_time() - start_time);
+  };
+  const double halving_s = change_rate(uplink_mbps / 2);
+  Measurements measurements =
+      describe_transfer(network.send_continuously(network.get_all_links(), 5s), uplink_mbps / 2);
+  measurements["halving_s"] = halving_s;
+  measurements["doubling_s"] = change_rate(uplink_mbps);
+  return measurements;
+}
+
+template <bool kIsAdaptive>
+Measurements measure_competition(StarNetwork& network, double uplink_mbps) {
+  network.start_competing_flow({0.3 * uplink_mbps, kIsAdaptive});
+  const TransferResult result = network.send_continuously(network.get_all_links(), 60s);
+  Measurements measurements = describe_transfer(result, uplink_mbps);
+  measurements["competitor_percent"] = 100 * result.competitor_mbps / uplink_mbps;
+  return measurements;
+}
+
+bool register_experiments() {
+  const auto add_experiment = [](const std::string& name, Experiment experiment,
+                                 const StarOptions& options, std::uint64_t seed_count) {
+    return benchmark::RegisterBenchmark(name.c_str(), run_experiment, experiment, options,
+                                        seed_count)
+        ->Iterations(1)
+        ->Arg(3)
+        ->Arg(50);
+  };
+  const std::pair<std::string, StarOptions> conditions[] = {
+      {"ideal", {}},
+      {"one_link", {.rtts = {250ms}}},
+      {"batches", {.batch_interval = 1ms}},
+      {"jitter", {.jitter = 10ms}},
+      {"stalls", {.batch_interval = 500us, .stall_duration = 40ms}},
+      {"late_timers", {.timer_lateness = 5ms}},
+      {"burst_loss", {.loss_rate = 0.03, .loss_burst_length = 5}},
+      {"heavy_loss", {.loss_rate = 0.3}},
+      {"short_queue", {.queue_capacity = 8ms}},
+      {"slow_downlinks", {.downlink_mbps = {1, 2, 1, 2}}}};
+  for (const auto& [name, options] : conditions) {
+    add_experiment("probe/" + name, measure_probe, options, 20)->Arg(12)->Arg(200);
+    add_experiment("burst/" + name, measure_burst, options, 10)->Arg(12)->Arg(200);
+    add_experiment("bulk/" + name, measure_bulk, options, 1);
+  }
+  add_experiment("bulk/no_queue", measure_bulk, {.queue_capacity = 2ms}, 1);
+  add_experiment("change/ten_links", measure_rate_change, {.timer_lateness = 1ms}, 5);
+  add_experiment("change/one_link", measure_rate_change, {.rtts = {100ms}}, 1);
+  add_experiment("competition/constant", measure_competition<false>, {}, 1);
+  add_experiment("competition/aimd", measure_competition<true>, {}, 1);
+  return true;
+}
+
+[[maybe_unused]] const bool kAreExperimentsRegistered = register_experiments();
+
+}  // namespace
+}  // namespace blockrelay

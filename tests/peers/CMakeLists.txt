@@ -1,0 +1,1 @@
+add_blockrelay_test(peers blockrelay_peers_support blockrelay_test_support)

@@ -1,0 +1,74 @@
+#include <gtest/gtest.h>
+
+#include "tests/peers_support/discovery_mesh.h"
+#include "tests/support/random.h"
+
+namespace blockrelay {
+namespace {
+
+bool is_mesh_connected(const DiscoveryMesh& mesh) {
+  return mesh.compute_path_delays(1).back() != Duration::max();
+}
+
+void expect_healthy_mesh(const DiscoveryMesh& mesh) {
+  EXPECT_TRUE(is_mesh_connected(mesh));
+  const std::vector<std::size_t> peer_counts = mesh.get_peer_counts();
+  // At any moment, a few nodes are replacing a link that their peer has just closed.
+  EXPECT_GE(peer_counts.front(), 6);
+  EXPECT_GE(peer_counts[peer_counts.size() / 10], 8);
+  EXPECT_LE(peer_counts.back(), 12);
+}
+
+void expect_mesh_formation_and_repair(MeshOptions options) {
+  for (const std::uint64_t seed : get_test_seeds(3)) {
+    SCOPED_TRACE(describe_seed(seed));
+    options.seed = seed;
+    DiscoveryMesh mesh(options);
+    mesh.advance_time(options.node_count * options.start_interval + 60s);
+    expect_healthy_mesh(mesh);
+    for (std::uint32_t index = 0; index < options.node_count; index += 5) mesh.kill_node(index);
+    EXPECT_TRUE(is_mesh_connected(mesh));
+    mesh.advance_time(60s);
+    expect_healthy_mesh(mesh);
+  }
+}
+
+TEST(Discovery, FormsAndRepairsAMeshOnLoopback) { expect_mesh_formation_and_repair({}); }
+
+TEST(Discovery, FormsAndRepairsAMeshThatGrowsInOnePrivateSubnet) {
+  expect_mesh_formation_and_repair(
+      {.first_ip_address = 0x0a000001, .ip_address_step = 1, .start_interval = 1s});
+}
+
+TEST(Discovery, FormsAndRepairsAPublicMeshWithNatNodes) {
+  expect_mesh_formation_and_repair(
+      {.first_ip_address = 0x20000001, .ip_address_step = 1 << 16, .nat_nodes_per_ten = 2});
+}
+
+TEST(Discovery, RejoinsAHealedPartitionWithoutTheSeed) {
+  DiscoveryMesh mesh({.low_latency_slot_count = 0});
+  mesh.advance_time(30s);
+  mesh.kill_node(0);
+  mesh.set_partition(true);
+  mesh.advance_time(120s);
+  ASSERT_FALSE(is_mesh_connected(mesh));
+  mesh.set_partition(false);
+  mesh.advance_time(60s);
+  EXPECT_TRUE(is_mesh_connected(mesh));
+}
+
+TEST(Discovery, ShortensPathsWithinARegionWithLowLatencySlots) {
+  const auto sum_path_delays = [](std::size_t slot_count) {
+    DiscoveryMesh mesh({.low_latency_slot_count = slot_count});
+    mesh.advance_time(180s);
+    double sum_s = 0;
+    for (std::uint32_t source = 0; source < 100; ++source) {
+      sum_s += to_seconds(mesh.compute_path_delays(source)[100 / 6 - 1]);
+    }
+    return sum_s;
+  };
+  EXPECT_LT(sum_path_delays(2), 0.9 * sum_path_delays(0));
+}
+
+}  // namespace
+}  // namespace blockrelay

@@ -1,0 +1,213 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tests/peers_support/fake_peer_driver.h"
+
+namespace blockrelay {
+namespace {
+
+/// Node i uses link ID i. The local node is node 0.
+class PeerManagerTest : public testing::Test {
+ protected:
+  static PeerAddress make_address(LinkId index) {
+    return {make_test_node_id(index), "localhost", 7'000};
+  }
+
+  static AddressRecord make_record(LinkId index, const std::string& host) {
+    return {make_test_node_id(index), parse_ip_address(host).value(), 7'000};
+  }
+
+  void start_manager(PeerManagerConfig config) {
+    config.local_node_id = make_test_node_id(0);
+    manager_ = create_peer_manager(config, driver_, driver_);
+  }
+
+  /// Returns true if the link is accepted.
+  bool connect_peer(LinkId index, const std::string& host = "127.0.0.1", bool is_outbound = false) {
+    const AddressRecord record = make_record(index, host);
+    driver_.statistics[index] = {};
+    return manager_->handle_link_up(
+               now_, index, {record.node_id, record.ip_address, record.port, is_outbound}) ==
+           PeerManager::Admission::kAccepted;
+  }
+
+  void receive_message(LinkId index, const PeerMessage& message) {
+    manager_->handle_message(now_, index, serialize_peer_message(message));
+  }
+
+  /// Returns the number of dials.
+  std::size_t advance_time(Duration duration) {
+    driver_.dials.clear();
+    const TimePoint end_time = now_ + duration;
+    while (manager_->get_next_deadline() < end_time) {
+      now_ = std::max(now_, manager_->get_next_deadline());
+      manager_->handle_timeout(now_);
+    }
+    now_ = end_time;
+    return driver_.dials.size();
+  }
+
+  std::set<std::string> get_dialled_hosts() const {
+    std::set<std::string> hosts;
+    for (const PeerAddress& address : driver_.dials) hosts.insert(address.host);
+    return hosts;
+  }
+
+  std::vector<LinkId> close_requested_links() {
+    std::vector<LinkId> link_ids;
+    while (const auto request = manager_->poll_disconnect()) {
+      link_ids.push_back(request->link_id);
+      manager_->handle_link_down(now_, request->link_id);
+    }
+    return link_ids;
+  }
+
+  TimePoint now_{1h};
+  FakePeerDriver driver_;
+  std::unique_ptr<PeerManager> manager_;
+};
+
+TEST_F(PeerManagerTest, RedialsAConfiguredPeerQuicklyForAMinuteAndThenForEver) {
+  start_manager({.configured_peers = {make_address(0), make_address(1)}});
+  EXPECT_EQ(advance_time(60s), 150);
+  advance_time(2h);
+  EXPECT_EQ(advance_time(60s), 6);
+  ASSERT_TRUE(connect_peer(1));
+  EXPECT_EQ(advance_time(1s), 0);
+  manager_->handle_link_down(now_, 1);
+  EXPECT_EQ(advance_time(2s), 5);
+}
+
+TEST_F(PeerManagerTest, AddsAndRemovesPeersAtRunTime) {
+  start_manager({});
+  EXPECT_FALSE(manager_->has_known_peers());
+  EXPECT_THROW(manager_->add_peer(now_, make_address(0)), InputError);
+  manager_->add_peer(now_, make_address(1));
+  EXPECT_EQ(manager_->get_configured_peers(), std::vector{make_address(1)});
+  EXPECT_EQ(advance_time(1ms), 1);
+  ASSERT_TRUE(connect_peer(1));
+  EXPECT_TRUE(manager_->remove_peer(now_, make_test_node_id(1)));
+  EXPECT_EQ(close_requested_links(), std::vector<LinkId>{1});
+  EXPECT_FALSE(manager_->remove_peer(now_, make_test_node_id(1)));
+  EXPECT_EQ(advance_time(60s), 0);
+}
+
+TEST_F(PeerManagerTest, NeitherDialsNorAcceptsAPeerUntilItsBanExpires) {
+  start_manager({.configured_peers = {make_address(1)}});
+  ASSERT_TRUE(connect_peer(1));
+  manager_->ban_peer(now_, make_test_node_id(1), 10s);
+  EXPECT_EQ(close_requested_links(), std::vector<LinkId>{1});
+  EXPECT_FALSE(connect_peer(1));
+  EXPECT_EQ(advance_time(5s), 0);
+  EXPECT_EQ(close_requested_links(), std::vector<LinkId>{1});
+  EXPECT_EQ(advance_time(5s), 0);
+  EXPECT_EQ(advance_time(1ms), 1);
+  EXPECT_TRUE(connect_peer(1));
+}
+
+TEST_F(PeerManagerTest, GivesAddressesToARefusedPeer) {
+  start_manager({.configured_peers = {make_address(20)}});
+  for (LinkId index = 1; index <= 8; ++index) ASSERT_TRUE(connect_peer(index));
+  EXPECT_FALSE(connect_peer(9));
+  ASSERT_EQ(driver_.messages.size(), 1);
+  EXPECT_EQ(driver_.messages[0].second.type, PeerMessage::Type::kRefusal);
+  EXPECT_EQ(driver_.messages[0].second.records.size(), 8);
+  EXPECT_TRUE(connect_peer(20));
+}
+
+TEST_F(PeerManagerTest, UsesTheAddressesOfARefusalAndDelaysTheRedial) {
+  start_manager({.configured_peers = {make_address(1)}});
+  ASSERT_TRUE(connect_peer(1));
+  receive_message(1, {PeerMessage::Type::kRefusal, {make_record(2, "127.0.0.2")}});
+  EXPECT_EQ(close_requested_links(), std::vector<LinkId>{1});
+  advance_time(20s);
+  EXPECT_EQ(get_dialled_hosts(), std::set<std::string>{"127.0.0.2"});
+  advance_time(20s);
+  EXPECT_TRUE(get_dialled_hosts().contains("localhost"));
+}
+
+TEST_F(PeerManagerTest, DialsOnlyPublicAddressesFromAPublicPeer) {
+  start_manager({.configured_peers = {make_address(1)}});
+  ASSERT_TRUE(connect_peer(1, "192.0.2.1"));
+  PeerMessage message{PeerMessage::Type::kAddresses};
+  for (const char* host :
+       {"127.0.0.1", "::1", "10.0.0.1", "::ffff:192.168.1.1", "fd12::1", "169.254.1.1", "fe80::1",
+        "0.0.0.0", "224.0.0.1", "203.0.113.1", "2001:db8::1"}) {
+    message.records.push_back(make_record(2 + message.records.size(), host));
+  }
+  receive_message(1, message);
+  advance_time(60s);
+  EXPECT_EQ(get_dialled_hosts(), (std::set<std::string>{"203.0.113.1", "2001:db8::1"}));
+}
+
+TEST_F(PeerManagerTest, LimitsPeersPerPublicSubnet) {
+  start_manager({.configured_peers = {make_address(1)}});
+  ASSERT_TRUE(connect_peer(1, "192.0.2.1"));
+  receive_message(1, {PeerMessage::Type::kAddresses,
+                      {make_record(2, "203.0.113.1"), make_record(3, "203.0.113.2")}});
+  EXPECT_EQ(advance_time(1ms), 1);
+  for (LinkId index = 4; index < 7; ++index) EXPECT_TRUE(connect_peer(index, "198.51.100.1"));
+  EXPECT_FALSE(connect_peer(7, "198.51.100.2"));
+}
+
+TEST_F(PeerManagerTest, WithholdsPrivateAddressesFromPublicPeersAndLimitsReplies) {
+  start_manager({});
+  ASSERT_TRUE(connect_peer(1, "192.0.2.1") && connect_peer(2, "10.0.0.2") &&
+              connect_peer(3, "203.0.113.1"));
+  for (int index = 0; index < 100; ++index) receive_message(1, {PeerMessage::Type::kGetAddresses});
+  ASSERT_EQ(driver_.messages.size(), 1);
+  EXPECT_EQ(driver_.messages[0].second.records, std::vector{make_record(3, "203.0.113.1")});
+}
+
+TEST_F(PeerManagerTest, IgnoresUnrequestedAddresses) {
+  start_manager({});
+  ASSERT_TRUE(connect_peer(1));
+  receive_message(1, {PeerMessage::Type::kAddresses, {make_record(2, "127.0.0.2")}});
+  EXPECT_EQ(advance_time(10s), 0);
+}
+
+TEST_F(PeerManagerTest, AcceptsButNeverDialsOtherNodesWithoutDiscovery) {
+  start_manager({.configured_peers = {make_address(1)}, .is_discovery_enabled = false});
+  for (LinkId index = 1; index <= 64; ++index) ASSERT_TRUE(connect_peer(index));
+  EXPECT_FALSE(connect_peer(65));
+  receive_message(1, {PeerMessage::Type::kAddresses, {make_record(99, "127.0.0.2")}});
+  manager_->handle_link_down(now_, 2);
+  EXPECT_EQ(advance_time(60s), 0);
+}
+
+TEST_F(PeerManagerTest, KeepsDiallingSavedAddressesWhileOffline) {
+  start_manager({});
+  ASSERT_TRUE(connect_peer(1, "127.0.0.2"));
+  const Bytes saved_book = manager_->poll_address_book(now_).value();
+  start_manager({});
+  manager_->load_address_book(saved_book);
+  EXPECT_TRUE(manager_->has_known_peers());
+  advance_time(1h);
+  advance_time(5s);
+  EXPECT_EQ(get_dialled_hosts(), std::set<std::string>{"127.0.0.2"});
+}
+
+TEST_F(PeerManagerTest, ClosesOnlyADiscoveredPeerThatRelaysNoBlocks) {
+  start_manager({.configured_peers = {make_address(1)}});
+  ASSERT_TRUE(connect_peer(1) && connect_peer(2) && connect_peer(3));
+  advance_time(1h);
+  EXPECT_TRUE(close_requested_links().empty());
+  for (int block_index = 0; block_index < 10; ++block_index) {
+    manager_->record_block_activity(now_, 2);
+    advance_time(60s);
+  }
+  EXPECT_EQ(close_requested_links(), std::vector<LinkId>{3});
+}
+
+TEST_F(PeerManagerTest, KeepsASlowPeerAfterAPauseInBlockProduction) {
+  start_manager({});
+  ASSERT_TRUE(connect_peer(1) && connect_peer(2));
+  advance_time(1h);
+  manager_->record_block_activity(now_, 1);
+  advance_time(30s);
+  EXPECT_TRUE(close_requested_links().empty());
+}
+
+}  // namespace
+}  // namespace blockrelay

@@ -1,0 +1,2 @@
+add_blockrelay_library(peers_support blockrelay_peers)
+set_target_properties(blockrelay_peers_support PROPERTIES EXCLUDE_FROM_ALL ON)

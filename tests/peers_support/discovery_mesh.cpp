@@ -1,0 +1,175 @@
+#include "tests/peers_support/discovery_mesh.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace blockrelay {
+namespace {
+
+constexpr Duration kSilenceTimeout = 10s;
+
+Duration get_one_way_delay(std::uint32_t first, std::uint32_t second) {
+  const std::uint32_t offset = (first % 6 + 6 - second % 6) % 6;
+  return 10ms + Duration(115ms) * std::min(offset, 6 - offset) / 3;
+}
+
+}  // namespace
+
+DiscoveryMesh::DiscoveryMesh(const MeshOptions& options)
+    : options_(options), nodes_(options.node_count) {
+  for (std::uint32_t index = 0; index < options.node_count; ++index) {
+    schedule_event(get_time() + index * options.start_interval,
+                   [this, index] { start_node(index); });
+  }
+}
+
+AddressRecord DiscoveryMesh::get_address(std::uint32_t index) const {
+  return {make_test_node_id(index),
+          make_ipv4_address(options_.first_ip_address + index * options_.ip_address_step),
+          static_cast<std::uint16_t>(10'000 + index)};
+}
+
+bool DiscoveryMesh::can_communicate(std::uint32_t first, std::uint32_t second) const {
+  return nodes_[first].manager && nodes_[second].manager &&
+         (!is_partitioned_ || first % 2 == second % 2);
+}
+
+void DiscoveryMesh::start_node(std::uint32_t index) {
+  const AddressRecord seed = get_address(0);
+  Node& node = nodes_[index];
+  node.manager = create_peer_manager(
+      {.local_node_id = make_test_node_id(index),
+       .configured_peers = {{seed.node_id, format_ip_address(seed.ip_address), seed.port}},
+       .low_latency_slot_count = options_.low_latency_slot_count,
+       .random_seed = options_.seed << 32 | index},
+      node.driver, node.driver);
+  poll_node(index);
+}
+
+void DiscoveryMesh::poll_node(std::uint32_t index) {
+  Node& node = nodes_[index];
+  if (!node.manager) return;
+  if (node.manager->get_next_deadline() <= get_time()) node.manager->handle_timeout(get_time());
+  for (const PeerAddress& address : std::exchange(node.driver.dials, {})) {
+    const auto server = WireReader(address.node_id).read_integer<std::uint32_t>("index");
+    schedule_event(get_time() + 6 * get_one_way_delay(index, server),
+                   [=, this] { connect_nodes(index, server); });
+  }
+  for (const auto& [link_id, message] : std::exchange(node.driver.messages, {})) {
+    const Link link = node.links.at(link_id);
+    if (!can_communicate(index, link.remote_index)) continue;
+    const auto deliver_message = [=, this, bytes = serialize_peer_message(message)] {
+      nodes_[link.remote_index].manager->handle_message(get_time(), link.remote_link_id, bytes);
+    };
+    schedule_remote_event(link, get_one_way_delay(index, link.remote_index), deliver_message);
+  }
+  while (const auto request = node.manager->poll_disconnect()) {
+    const Link& link = node.links.at(request->link_id);
+    schedule_remote_close(link, get_one_way_delay(index, link.remote_index));
+    close_link(index, request->link_id);
+  }
+  const TimePoint deadline = node.manager->get_next_deadline();
+  if (std::exchange(node.timer_deadline, deadline) != deadline || deadline <= get_time()) {
+    schedule_event(deadline, [=, this] { poll_node(index); });
+  }
+}
+
+void DiscoveryMesh::connect_nodes(std::uint32_t client, std::uint32_t server) {
+  const auto has_link = [&](std::uint32_t index, std::uint32_t remote_index) {
+    return std::any_of(
+        nodes_[index].links.begin(), nodes_[index].links.end(),
+        [&](const auto& entry) { return entry.second.remote_index == remote_index; });
+  };
+  if (!can_communicate(client, server) || server % 10 >= 10 - options_.nat_nodes_per_ten ||
+      has_link(client, server) || has_link(server, client)) {
+    return;
+  }
+  const auto add_link = [&](std::uint32_t index, std::uint32_t remote_index) {
+    Node& node = nodes_[index];
+    LinkId link_id = 0;
+    while (node.links.contains(link_id)) ++link_id;
+    node.driver.statistics[link_id].min_rtt = 2 * get_one_way_delay(client, server);
+    const AddressRecord address = get_address(remote_index);
+    const auto admission = node.manager->handle_link_up(
+        get_time(), link_id, {address.node_id, address.ip_address, address.port, index == client});
+    return std::pair(link_id, admission == PeerManager::Admission::kAccepted);
+  };
+  const auto [client_link_id, has_client_accepted] = add_link(client, server);
+  const auto [server_link_id, has_server_accepted] = add_link(server, client);
+  const bool is_accepted = has_client_accepted && has_server_accepted;
+  ++handshake_count_;
+  nodes_[client].links[client_link_id] = {server, server_link_id, handshake_count_, is_accepted};
+  nodes_[server].links[server_link_id] = {client, client_link_id, handshake_count_, is_accepted};
+  poll_node(client);
+  poll_node(server);
+}
+
+void DiscoveryMesh::close_link(std::uint32_t index, LinkId link_id) {
+  nodes_[index].links.erase(link_id);
+  nodes_[index].manager->handle_link_down(get_time(), link_id);
+}
+
+void DiscoveryMesh::schedule_remote_event(const Link& link, Duration delay,
+                                          std::function<void()> callback) {
+  schedule_event(get_time() + delay, [this, link, callback = std::move(callback)] {
+    const auto& links = nodes_[link.remote_index].links;
+    const auto entry = links.find(link.remote_link_id);
+    if (entry == links.end() || entry->second.handshake_number != link.handshake_number) return;
+    callback();
+    poll_node(link.remote_index);
+  });
+}
+
+void DiscoveryMesh::schedule_remote_close(const Link& link, Duration delay) {
+  schedule_remote_event(link, delay,
+                        [this, link] { close_link(link.remote_index, link.remote_link_id); });
+}
+
+void DiscoveryMesh::kill_node(std::uint32_t index) {
+  nodes_[index].manager.reset();
+  for (const auto& [link_id, link] : std::exchange(nodes_[index].links, {})) {
+    schedule_remote_close(link, kSilenceTimeout);
+  }
+}
+
+void DiscoveryMesh::set_partition(bool is_enabled) {
+  is_partitioned_ = is_enabled;
+  for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
+    for (const auto& [link_id, link] : nodes_[index].links) {
+      if (!can_communicate(index, link.remote_index)) schedule_remote_close(link, kSilenceTimeout);
+    }
+  }
+}
+
+std::vector<std::size_t> DiscoveryMesh::get_peer_counts() const {
+  std::vector<std::size_t> peer_counts;
+  for (const Node& node : nodes_) {
+    if (!node.manager) continue;
+    peer_counts.push_back(
+        std::count_if(node.links.begin(), node.links.end(), [&](const auto& entry) {
+          return entry.second.is_accepted && nodes_[entry.second.remote_index].manager;
+        }));
+  }
+  std::sort(peer_counts.begin(), peer_counts.end());
+  return peer_counts;
+}
+
+std::vector<Duration> DiscoveryMesh::compute_path_delays(std::uint32_t source) const {
+  std::vector<Duration> delays;
+  std::vector<bool> is_visited(nodes_.size());
+  for (std::multimap<Duration, std::uint32_t> frontier{{0s, source}}; !frontier.empty();) {
+    const auto [delay, index] = *frontier.begin();
+    frontier.erase(frontier.begin());
+    if (is_visited[index] || !nodes_[index].manager) continue;
+    is_visited[index] = true;
+    delays.push_back(delay);
+    for (const auto& [link_id, link] : nodes_[index].links) {
+      if (!link.is_accepted) continue;
+      frontier.emplace(delay + get_one_way_delay(index, link.remote_index), link.remote_index);
+    }
+  }
+  delays.resize(get_peer_counts().size(), Duration::max());
+  return delays;
+}
+
+}  // namespace blockrelay

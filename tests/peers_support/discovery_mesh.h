@@ -1,0 +1,72 @@
+// Peer managers that discover each other in virtual time, from node 0 as their only seed.
+#pragma once
+
+#include <deque>
+
+#include "tests/peers_support/fake_peer_driver.h"
+#include "tests/transport_support/event_queue.h"
+
+namespace blockrelay {
+
+struct MeshOptions {
+  std::uint64_t seed = 1;
+  std::uint32_t node_count = 100;
+  /// Node i has the IPv4 address first_ip_address + i * ip_address_step.
+  std::uint32_t first_ip_address = 0x7f000001;
+  std::uint32_t ip_address_step = 0;
+  /// This many of each ten nodes accept no inbound link.
+  std::uint32_t nat_nodes_per_ten = 0;
+  Duration start_interval{};
+  std::size_t low_latency_slot_count = PeerManagerConfig().low_latency_slot_count;
+};
+
+/// The nodes form a ring of six regions, with RTTs from 20 to 250 ms.
+class DiscoveryMesh : public TestEventQueue {
+ public:
+  explicit DiscoveryMesh(const MeshOptions& options);
+
+  /// The node's peers close their links after 10 s.
+  void kill_node(std::uint32_t index);
+  /// While enabled, even and odd nodes cannot reach each other.
+  void set_partition(bool is_enabled);
+
+  /// Returns each running node's number of running peers, in ascending order.
+  std::vector<std::size_t> get_peer_counts() const;
+  /// Returns the one-way delays from source to the running nodes in ascending order, with
+  /// Duration::max() for an unreachable node.
+  std::vector<Duration> compute_path_delays(std::uint32_t source) const;
+  std::size_t get_handshake_count() const { return handshake_count_; }
+
+ private:
+  struct Link {
+    std::uint32_t remote_index = 0;
+    LinkId remote_link_id = 0;
+    /// Distinguishes the links that reuse one ID.
+    std::size_t handshake_number = 0;
+    bool is_accepted = false;
+  };
+
+  struct Node {
+    FakePeerDriver driver;
+    std::unique_ptr<PeerManager> manager;
+    std::map<LinkId, Link> links;
+    TimePoint timer_deadline = kNoDeadline;
+  };
+
+  AddressRecord get_address(std::uint32_t index) const;
+  bool can_communicate(std::uint32_t first, std::uint32_t second) const;
+  void start_node(std::uint32_t index);
+  void poll_node(std::uint32_t index);
+  void connect_nodes(std::uint32_t client, std::uint32_t server);
+  void close_link(std::uint32_t index, LinkId link_id);
+  /// Runs callback and polls the remote node, if its end of link still exists after delay.
+  void schedule_remote_event(const Link& link, Duration delay, std::function<void()> callback);
+  void schedule_remote_close(const Link& link, Duration delay);
+
+  MeshOptions options_;
+  std::deque<Node> nodes_;
+  bool is_partitioned_ = false;
+  std::size_t handshake_count_ = 0;
+};
+
+}  // namespace blockrelay

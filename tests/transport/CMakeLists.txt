@@ -1,0 +1,1 @@
+add_blockrelay_test(transport blockrelay_transport_support blockrelay_test_support)

@@ -1,0 +1,142 @@
+#include <gtest/gtest.h>
+
+#include "tests/transport_support/star_network.h"
+
+namespace blockrelay {
+namespace {
+
+TransferResult measure_steady_transfer(StarNetwork& network, const LinkSet& links,
+                                       Duration duration) {
+  network.send_continuously(links, 3s);
+  return network.send_continuously(links, duration);
+}
+
+TransferResult measure_steady_transfer(const StarOptions& options) {
+  StarNetwork network(options);
+  network.advance_time(2s);
+  return measure_steady_transfer(network, network.get_all_links(), 10s);
+}
+
+TEST(CongestionControl, SendsAtFullRateOnTheLongestLinkAfterAMinuteIdle) {
+  for (const double uplink_mbps : {3, 200}) {
+    StarNetwork network({.uplink_mbps = uplink_mbps, .batch_interval = 1ms, .timer_lateness = 2ms});
+    network.advance_time(62s);
+    const TransferResult result = network.send_burst(LinkSet().set(2), 200ms);
+    EXPECT_GT(result.delivered_mbps, 0.95 * uplink_mbps);
+    EXPECT_LT(result.queue_delay_ms, 10);
+    EXPECT_EQ(result.lost_share, 0);
+  }
+}
+
+TEST(CongestionControl, KeepsTheQueueShortDuringALongTransfer) {
+  StarNetwork network({.uplink_mbps = 20});
+  network.send_continuously(network.get_all_links(), 90s);
+  const TransferResult result = network.send_continuously(network.get_all_links(), 10s);
+  EXPECT_GT(result.delivered_mbps, 19.5);
+  EXPECT_LT(result.queue_delay_ms, 8);
+}
+
+TEST(CongestionControl, DoesNotMistakeLossForCongestion) {
+  for (const double burst_length : {1, 8}) {
+    const auto result = measure_steady_transfer(
+        {.uplink_mbps = 20, .loss_rate = 0.03, .loss_burst_length = burst_length});
+    EXPECT_GT(result.delivered_mbps, 0.95 * 0.97 * 20) << "burst_length=" << burst_length;
+  }
+}
+
+TEST(CongestionControl, DoesNotMistakeJitterOrStallsForCongestionOrLoss) {
+  for (const auto& result :
+       {measure_steady_transfer({.uplink_mbps = 20, .jitter = 15ms}),
+        measure_steady_transfer({.uplink_mbps = 20, .stall_duration = 50ms})}) {
+    EXPECT_GT(result.delivered_mbps, 19);
+    EXPECT_LT(result.lost_share, 0.002);
+  }
+}
+
+TEST(CongestionControl, RespectsTheUploadLimit) {
+  const auto result = measure_steady_transfer({.sender_config = {testnet::from_mbps(10)}});
+  EXPECT_GT(result.delivered_mbps, 9.8);
+  EXPECT_LE(result.delivered_mbps, 10.01);
+}
+
+TEST(CongestionControl, DoesNotOverrunABottleneckWithoutAQueue) {
+  const auto result = measure_steady_transfer({.uplink_mbps = 3, .queue_capacity = 8ms});
+  EXPECT_GT(result.delivered_mbps, 2.7);
+  EXPECT_LT(result.lost_share, 0.15);
+}
+
+TEST(CongestionControl, FollowsAnUplinkThatHalvesAndRecovers) {
+  for (const StarOptions& options :
+       {StarOptions{.uplink_mbps = 40}, {.uplink_mbps = 40, .rtts = {80ms}}}) {
+    StarNetwork network(options);
+    network.send_continuously(network.get_all_links(), 2s);
+    for (const double uplink_mbps : {20, 40}) {
+      network.get_model().set_uplink_rate(0, testnet::from_mbps(uplink_mbps));
+      const TransferResult result = measure_steady_transfer(network, network.get_all_links(), 2s);
+      EXPECT_NEAR(network.get_estimated_mbps(), uplink_mbps, 0.05 * uplink_mbps);
+      EXPECT_GT(result.delivered_mbps, 0.95 * uplink_mbps);
+      EXPECT_LT(result.queue_delay_ms, 10);
+      EXPECT_EQ(result.lost_share, 0);
+    }
+  }
+}
+
+TEST(CongestionControl, DrainsTheFullQueueOfASlowUplinkThatHalves) {
+  StarNetwork network({.uplink_mbps = 3});
+  network.advance_time(2s);
+  network.send_continuously(network.get_all_links(), 1s);
+  network.get_model().set_uplink_rate(0, testnet::from_mbps(1.5));
+  network.advance_time(10s);
+  const TransferResult result = measure_steady_transfer(network, network.get_all_links(), 10s);
+  EXPECT_NEAR(network.get_estimated_mbps(), 1.5, 0.15);
+  EXPECT_LT(result.queue_delay_ms, 50);
+  EXPECT_EQ(result.lost_share, 0);
+}
+
+TEST(CongestionControl, BacksOffOnlyTheLinkWithASlowDownlink) {
+  for (const Duration queue_capacity : {100ms, 10ms}) {
+    StarNetwork network(
+        {.uplink_mbps = 50, .downlink_mbps = {10}, .queue_capacity = queue_capacity});
+    network.advance_time(2s);
+    const TransferResult single_result = measure_steady_transfer(network, LinkSet().set(0), 15s);
+    EXPECT_GT(single_result.delivered_mbps, 7.5);
+    EXPECT_LT(single_result.queue_delay_ms, 40);
+    EXPECT_LT(single_result.lost_share, queue_capacity == 100ms ? 0.01 : 0.2);
+    EXPECT_NEAR(network.get_estimated_mbps(), 50, 1);
+    EXPECT_GT(measure_steady_transfer(network, LinkSet(0b111), 1s).delivered_mbps, 47);
+  }
+}
+
+TEST(CongestionControl, LeavesAConstantFlowItsRate) {
+  StarNetwork network({.uplink_mbps = 20});
+  network.send_continuously(network.get_all_links(), 2s);
+  network.start_competing_flow({.mbps = 8});
+  const TransferResult result = measure_steady_transfer(network, network.get_all_links(), 10s);
+  EXPECT_GT(result.competitor_mbps, 7.9);
+  EXPECT_GT(result.delivered_mbps, 11.4);
+  EXPECT_LT(result.queue_delay_ms, 20);
+}
+
+TEST(CongestionControl, SharesTheUplinkWithAnAimdFlow) {
+  StarNetwork network({.uplink_mbps = 20});
+  network.send_continuously(network.get_all_links(), 2s);
+  network.start_competing_flow({.mbps = 1, .is_adaptive = true});
+  const TransferResult result = measure_steady_transfer(network, network.get_all_links(), 60s);
+  EXPECT_GT(result.competitor_mbps, 5);
+  EXPECT_GT(result.delivered_mbps, 5);
+}
+
+TEST(CongestionControl, KeepsTheEstimateWhileApplicationLimited) {
+  StarNetwork network({.uplink_mbps = 50, .stall_duration = 50ms});
+  network.advance_time(3s);
+  network.get_sender().target_links = network.get_all_links();
+  for (int index = 0; index < 1'000; ++index) {
+    network.get_sender().unsent_data_count = 10;
+    network.poll_endpoints();
+    network.advance_time(10ms);
+    ASSERT_GT(network.get_estimated_mbps(), 49) << "index=" << index;
+  }
+}
+
+}  // namespace
+}  // namespace blockrelay

@@ -1,0 +1,86 @@
+#include <gtest/gtest.h>
+
+#include "tests/support/random.h"
+#include "tests/transport_support/star_network.h"
+#include "transport/packet_train.h"
+
+namespace blockrelay {
+namespace {
+
+void expect_probed_rates(StarOptions options, double max_error) {
+  for (const double uplink_mbps : {3, 12, 200}) {
+    for (const std::uint64_t seed : get_test_seeds(5)) {
+      SCOPED_TRACE(describe_seed(seed));
+      options.seed = seed;
+      options.uplink_mbps = uplink_mbps;
+      StarNetwork network(options);
+      network.advance_time(3s);
+      EXPECT_NEAR(network.get_estimated_mbps(), uplink_mbps, max_error * uplink_mbps);
+    }
+  }
+}
+
+TEST(UplinkProbe, MeasuresRatesFromOneMegabitToOneGigabitWithinASecond) {
+  for (const double uplink_mbps : {1, 5, 50, 1'000}) {
+    StarNetwork network({.uplink_mbps = uplink_mbps});
+    network.advance_time(1s);
+    EXPECT_NEAR(network.get_estimated_mbps(), uplink_mbps, 0.01 * uplink_mbps);
+  }
+}
+
+TEST(UplinkProbe, WorksWithOneLink) { expect_probed_rates({.rtts = {0ms}}, 0.01); }
+
+TEST(UplinkProbe, ToleratesBatchedDelivery) { expect_probed_rates({.batch_interval = 1ms}, 0.05); }
+
+TEST(UplinkProbe, ToleratesJitter) { expect_probed_rates({.jitter = 5ms}, 0.1); }
+
+TEST(UplinkProbe, ToleratesStalls) { expect_probed_rates({.stall_duration = 50ms}, 0.05); }
+
+TEST(UplinkProbe, ToleratesHeavyLoss) { expect_probed_rates({.loss_rate = 0.3}, 0.05); }
+
+TEST(UplinkProbe, WorksWithAQueueOfTwoPackets) {
+  expect_probed_rates({.queue_capacity = 8ms}, 0.05);
+}
+
+TEST(UplinkProbe, IgnoresSlowDownlinks) { expect_probed_rates({.downlink_mbps = {1, 2}}, 0.05); }
+
+TEST(UplinkProbe, IgnoresANearPeerWithFalseTimestamps) {
+  expect_probed_rates({.clock_speeds = {1, 0.5}}, 0.05);
+  expect_probed_rates({.clock_speeds = {1, 4}}, 0.05);
+}
+
+TEST(UplinkProbe, IsNotRepeatedBecauseOfJitter) {
+  StarNetwork network({.uplink_mbps = 3, .jitter = 10ms});
+  network.advance_time(10s);
+  const std::uint64_t initial_count = network.get_model().get_node_counters(0).sent_packet_count;
+  network.advance_time(60s);
+  const std::uint64_t keepalive_count = 60 * network.get_all_links().count();
+  EXPECT_EQ(network.get_model().get_node_counters(0).sent_packet_count - initial_count,
+            keepalive_count);
+}
+
+TEST(UplinkProbe, FollowsARateChangeBetweenShortBursts) {
+  for (const double new_mbps : {4, 80}) {
+    StarNetwork network({.uplink_mbps = 40});
+    network.advance_time(5s);
+    network.get_model().set_uplink_rate(0, testnet::from_mbps(new_mbps));
+    for (int index = 0; index < 4; ++index) {
+      network.send_burst(network.get_all_links(), new_mbps < 40 ? 20ms : 200ms);
+      network.advance_time(4s);
+    }
+    EXPECT_NEAR(network.get_estimated_mbps(), new_mbps, 0.05 * new_mbps);
+  }
+}
+
+TEST(PacketTrain, DoesNotTrustTheSpacingOfADelayedTrain) {
+  std::vector<TrainPoint> points;
+  for (int index = 1; index <= 20; ++index)
+    points.push_back({1'000.0 * index, 0.05 + 1e-6 * index});
+  const std::optional<TrainEstimate> estimate = estimate_train_rate(points);
+  ASSERT_TRUE(estimate);
+  EXPECT_TRUE(estimate->was_delayed);
+  EXPECT_NEAR(estimate->rate, 20'000 / 0.05, 1'000);
+}
+
+}  // namespace
+}  // namespace blockrelay

@@ -1,0 +1,2 @@
+add_blockrelay_library(transport_support blockrelay_transport blockrelay_network)
+set_target_properties(blockrelay_transport_support PROPERTIES EXCLUDE_FROM_ALL ON)

@@ -1,0 +1,196 @@
+#include "tests/transport_support/star_network.h"
+
+#include <algorithm>
+
+namespace blockrelay {
+namespace {
+
+using testnet::from_mbps;
+using testnet::NodeIndex;
+
+constexpr std::size_t kDtlsRecordBytes = 37;
+/// With a packet header and a frame header of usual size.
+constexpr double kDatagramWireBytes =
+    kMaxDatagramBytes + 5 + kDtlsRecordBytes + testnet::kPacketHeaderBytes;
+constexpr Duration kStallPeriod = 250ms;
+constexpr Duration kCompetitorRtt = 50ms;
+constexpr std::size_t kCompetitorPacketBytes = 1'500;
+
+testnet::NetworkConfig make_network_config(const StarOptions& options) {
+  const double rate = from_mbps(options.uplink_mbps);
+  testnet::NetworkConfig config{.seed = options.seed,
+                                .queue_capacity = options.queue_capacity,
+                                .loss_burst_length = options.loss_burst_length,
+                                .jitter = options.jitter,
+                                .duplication_rate = options.duplication_rate};
+  // The last node is the competing flow's destination.
+  config.nodes.assign(options.rtts.size() + 2, {rate, 4 * rate});
+  for (std::size_t index = 0; index < options.downlink_mbps.size(); ++index) {
+    config.nodes[index + 1].downlink_rate = from_mbps(options.downlink_mbps[index]);
+  }
+  config.get_path = [options](NodeIndex source, NodeIndex destination) {
+    const std::size_t peer_index = std::max(source, destination) - 1;
+    if (peer_index == options.rtts.size()) return testnet::PathProperties{};
+    return testnet::PathProperties{options.rtts[peer_index] / 2, options.loss_rate};
+  };
+  return config;
+}
+
+TimePoint scale_time(TimePoint time, double factor) {
+  return TimePoint(std::chrono::ceil<Duration>(time.time_since_epoch() * factor));
+}
+
+}  // namespace
+
+StarNetwork::StarNetwork(StarOptions options)
+    : options_(std::move(options)), model_(make_network_config(options_)), random_(options_.seed) {
+  nodes_.emplace_back(options_.sender_config);
+  for (std::size_t index = 0; index < options_.rtts.size(); ++index) {
+    Node& peer = nodes_.emplace_back(TransportConfig{});
+    if (index < options_.clock_speeds.size()) peer.clock_speed = options_.clock_speeds[index];
+    schedule_event(get_time() + 3 * options_.rtts[index], [this, index, &peer] {
+      get_sender().transport->add_link(get_time(), static_cast<LinkId>(index));
+      peer.endpoint.transport->add_link(scale_time(get_time(), peer.clock_speed), 0);
+      poll_endpoints();
+    });
+  }
+}
+
+double StarNetwork::get_estimated_mbps() const {
+  return nodes_.front().endpoint.transport->get_uplink_rate() / from_mbps(1);
+}
+
+LinkSet StarNetwork::get_all_links() const { return ~(~LinkSet() << options_.rtts.size()); }
+
+void StarNetwork::poll_endpoints() {
+  for (NodeIndex index = 0; index < nodes_.size(); ++index) poll_node(index);
+}
+
+void StarNetwork::poll_node(NodeIndex index) {
+  Node& node = nodes_[index];
+  Transport& transport = *node.endpoint.transport;
+  OutgoingPacket packet;
+  while (transport.poll_packet(scale_time(get_time(), node.clock_speed), packet)) {
+    send_packet(index, packet);
+  }
+  const TimePoint deadline = transport.get_next_deadline();
+  if (deadline == node.timer_deadline || deadline == kNoDeadline) return;
+  node.timer_deadline = deadline;
+  const Duration lateness =
+      from_seconds(to_seconds(options_.timer_lateness) * random_.draw_fraction());
+  schedule_event(scale_time(deadline, 1 / node.clock_speed) + lateness, [this, index, deadline] {
+    if (nodes_[index].timer_deadline != deadline) return;
+    nodes_[index].timer_deadline = kNoDeadline;
+    poll_node(index);
+  });
+}
+
+void StarNetwork::send_packet(NodeIndex source, OutgoingPacket& packet) {
+  const NodeIndex destination = source == 0 ? packet.link_id + 1 : 0;
+  packet.head.insert(packet.head.end(), packet.tail.bytes.begin(), packet.tail.bytes.end());
+  if (packet.head.size() > kMaxPacketBytes)
+    throw std::length_error("packet exceeds kMaxPacketBytes");
+  const std::size_t record_bytes = packet.head.size() + kDtlsRecordBytes;
+  const auto deliver_packet = [=, this, plaintext = share_bytes(packet.head)] {
+    const TimePoint now = scale_time(get_time(), nodes_[destination].clock_speed);
+    const auto link_id = static_cast<LinkId>(source == 0 ? 0 : source - 1);
+    nodes_[destination].endpoint.transport->handle_packet(now, now, link_id, plaintext.bytes);
+    poll_node(destination);
+  };
+  const auto transmission = model_.send_packet(get_time(), source, destination, record_bytes);
+  for (const auto& time : {transmission.arrival_time, transmission.duplicate_arrival_time}) {
+    if (!time) continue;
+    schedule_event(*time, [=, this] {
+      const auto delivery_time =
+          model_.receive_packet(get_time(), source, destination, record_bytes);
+      if (delivery_time) schedule_event(delay_delivery(*delivery_time), deliver_packet);
+    });
+  }
+}
+
+TimePoint StarNetwork::delay_delivery(TimePoint time) const {
+  const auto period_index = time.time_since_epoch() / kStallPeriod;
+  testnet::Random random(testnet::derive_seed(options_.seed, "stall", period_index));
+  const Duration offset =
+      from_seconds(to_seconds(kStallPeriod - options_.stall_duration) * random.draw_fraction());
+  const TimePoint stall_start(period_index * kStallPeriod + offset);
+  if (time >= stall_start) time = std::max(time, stall_start + options_.stall_duration);
+  return time + options_.batch_interval - time.time_since_epoch() % options_.batch_interval;
+}
+
+void StarNetwork::start_competing_flow(const CompetingFlow& flow) {
+  competitor_ = flow;
+  competitor_window_bytes_ = from_mbps(flow.mbps) * to_seconds(kCompetitorRtt);
+  send_competing_packet();
+}
+
+void StarNetwork::send_competing_packet() {
+  constexpr double kPacketBytes = kCompetitorPacketBytes;
+  const auto departure_time = model_
+                                  .send_packet(get_time(), 0, nodes_.size(),
+                                               kCompetitorPacketBytes - testnet::kPacketHeaderBytes)
+                                  .arrival_time;
+  if (departure_time) {
+    competitor_delivered_bytes_ += kPacketBytes;
+    competitor_window_bytes_ += kPacketBytes * kPacketBytes / competitor_window_bytes_;
+    const double rtt_s = to_seconds(kCompetitorRtt + (*departure_time - get_time()));
+    if (competitor_.is_adaptive) competitor_.mbps = competitor_window_bytes_ / rtt_s / from_mbps(1);
+  } else if (get_time() >= competitor_recovery_end_) {
+    competitor_recovery_end_ = get_time() + kCompetitorRtt + options_.queue_capacity;
+    competitor_window_bytes_ = std::max(competitor_window_bytes_ / 2, 2 * kPacketBytes);
+  }
+  schedule_event(get_time() + from_seconds(kPacketBytes / from_mbps(competitor_.mbps)),
+                 [this] { send_competing_packet(); });
+}
+
+void StarNetwork::start_transfer(const LinkSet& links, std::size_t datagram_count) {
+  for (Node& node : nodes_) node.endpoint.received_datagrams.clear();
+  competitor_delivered_bytes_ = 0;
+  get_sender().lost_datagrams.clear();
+  get_sender().target_links = links;
+  get_sender().unsent_data_count = datagram_count;
+  poll_node(0);
+}
+
+TransferResult StarNetwork::send_burst(const LinkSet& links, Duration duration) {
+  const TimePoint start_time = get_time();
+  start_transfer(links,
+                 from_mbps(options_.uplink_mbps) * to_seconds(duration) / kDatagramWireBytes);
+  run_until([&] { return get_sender().unsent_data_count == 0; }, 1000 * duration);
+  advance_time(1s);
+  TimePoint end_time = start_time;
+  for (std::size_t index = 0; index < options_.rtts.size(); ++index) {
+    for (const auto& datagram : get_peer(index).received_datagrams) {
+      end_time = std::max(end_time, datagram.time - options_.rtts[index] / 2);
+    }
+  }
+  return summarize_transfer(end_time - start_time);
+}
+
+TransferResult StarNetwork::send_continuously(const LinkSet& links, Duration duration) {
+  start_transfer(links, SIZE_MAX);
+  advance_time(duration);
+  return summarize_transfer(duration);
+}
+
+TransferResult StarNetwork::summarize_transfer(Duration duration) {
+  const double bytes_per_mbps = from_mbps(1) * to_seconds(duration);
+  TransferResult result{.competitor_mbps = competitor_delivered_bytes_ / bytes_per_mbps};
+  double received_count = 0;
+  for (std::size_t index = 0; index < options_.rtts.size(); ++index) {
+    const auto& datagrams = get_peer(index).received_datagrams;
+    for (const auto& datagram : datagrams) {
+      result.queue_delay_ms +=
+          to_milliseconds(datagram.time - datagram.send_time - options_.rtts[index] / 2);
+    }
+    received_count += datagrams.size();
+    result.peer_mbps.push_back(datagrams.size() * kDatagramWireBytes / bytes_per_mbps);
+    result.delivered_mbps += result.peer_mbps.back();
+  }
+  const double lost_count = get_sender().lost_datagrams.size();
+  result.lost_share = lost_count / (lost_count + received_count);
+  result.queue_delay_ms /= received_count;
+  return result;
+}
+
+}  // namespace blockrelay

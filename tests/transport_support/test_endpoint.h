@@ -1,0 +1,38 @@
+// A transport with a listener that generates datagrams and records what happens to them.
+#pragma once
+
+#include "transport/transport.h"
+
+namespace blockrelay {
+
+class TestEndpoint final : public TransportListener {
+ public:
+  struct DatagramEvent {
+    TimePoint send_time;
+    /// When the datagram was received or reported as lost.
+    TimePoint time;
+  };
+
+  explicit TestEndpoint(const TransportConfig& config = {});
+
+  void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override;
+  void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override;
+  void handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag) override;
+  bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
+                     OutgoingDatagram& datagram) override;
+
+  std::unique_ptr<Transport> transport;
+  /// Datagrams go to these links in turn. Data datagrams have the maximum size, urgent ones 108 B.
+  LinkSet target_links;
+  std::size_t unsent_data_count = 0;
+  std::size_t unsent_urgent_count = 0;
+
+  std::vector<Bytes> received_messages;
+  std::vector<DatagramEvent> received_datagrams;
+  std::vector<DatagramEvent> lost_datagrams;
+
+ private:
+  LinkId previous_link_id_ = 0;
+};
+
+}  // namespace blockrelay
