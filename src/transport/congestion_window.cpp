@@ -17,7 +17,8 @@ constexpr std::size_t kMinWindowAfterLoss = 48 * kMaxWireBytes;
 constexpr double kDrainFactor = 0.85;
 constexpr double kMinReductionFactor = 0.125;
 constexpr Duration kReductionLifetime = 1s;
-constexpr double kGrowthPerRtt = 0.08;
+/// The window grows by 2% in the first RTT after a reduction, by 4% in the second, and so on.
+constexpr double kGrowthAcceleration = 0.02;
 constexpr Duration kMaxLinkBurstTime = 2ms;
 
 }  // namespace
@@ -48,13 +49,19 @@ void CongestionWindow::finish_round(TimePoint now, const Feedback& last_feedback
   } else if (std::min(lost_share, last_feedback.loss_rate) > kMaxPathLossRate) {
     reduce_window(now, (1 - lost_share) / (1 - kMaxPathLossRate), kMinWindowAfterLoss);
   } else if (round_.max_in_flight_bytes >= window_bytes_ / 2) {
-    const Duration round_duration = last_feedback.send_time - round_.first_send_time;
-    const double rtt_count = to_seconds(round_duration) /
-                             to_seconds(std::max(now - last_feedback.send_time, round_duration));
-    const auto growth_bytes = static_cast<std::size_t>(kGrowthPerRtt * rtt_count * window_bytes_);
-    window_bytes_ = std::min(window_bytes_ + growth_bytes, kMaxWindowBytes);
-    limit_time_ = now;
+    grow_window(now, last_feedback.send_time);
   }
+}
+
+void CongestionWindow::grow_window(TimePoint now, TimePoint last_send_time) {
+  const double round_s = to_seconds(last_send_time - round_.first_send_time);
+  const double rtt_s = std::max(to_seconds(now - last_send_time), round_s);
+  const double uncongested_rtt_count = to_seconds(now - reduction_time_) / rtt_s;
+  const double growth_per_rtt = std::min(kGrowthAcceleration * uncongested_rtt_count, 1.0);
+  const auto growth_bytes =
+      static_cast<std::size_t>(growth_per_rtt * round_s / rtt_s * window_bytes_);
+  window_bytes_ = std::min(window_bytes_ + growth_bytes, kMaxWindowBytes);
+  limit_time_ = now;
 }
 
 void CongestionWindow::reduce_window(TimePoint now, double factor, std::size_t min_window_bytes) {
