@@ -43,6 +43,7 @@ class CongestionWindow {
   };
 
   void finish_round(TimePoint now, const Feedback& last_feedback);
+  void grow_window(TimePoint now, TimePoint last_send_time);
   void reduce_window(TimePoint now, double factor, std::size_t min_window_bytes);
 
   std::size_t window_bytes_ = kMaxWindowBytes;
