@@ -1,0 +1,1 @@
+add_blockrelay_test(simulator blockrelay_simulator blockrelay_test_support)

@@ -1,0 +1,135 @@
+#include <gtest/gtest.h>
+
+#include "testnet/simulator/identity.h"
+#include "testnet/simulator/simulated_endpoint.h"
+#include "testnet/simulator/simulated_job_runner.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+constexpr Duration kOneWayDelay = 50ms;
+constexpr double kAccessRate = 1e6;
+
+class RecordingNode final : public SimulatedEndpoint::Listener {
+ public:
+  RecordingNode(NodeIndex node, PacketNetwork& network) : endpoint(node, now, network, *this) {}
+
+  void handle_link_up(LinkId, const PeerInfo& peer) override {
+    link_up_times.push_back(now);
+    is_outbound = peer.is_outbound;
+  }
+  void handle_link_down(LinkId) override { ++link_down_count; }
+  void handle_packet(TimePoint arrival_time, LinkId, ByteSpan packet) override {
+    packets.emplace(arrival_time, Bytes(packet.begin(), packet.end()));
+  }
+
+  TimePoint now;
+  SimulatedEndpoint endpoint;
+  std::vector<TimePoint> link_up_times;
+  bool is_outbound = false;
+  int link_down_count = 0;
+  std::multimap<TimePoint, Bytes> packets;
+};
+
+class SimulatedLink : public testing::Test {
+ protected:
+  SimulatedLink() {
+    restart_node(0);
+    restart_node(1);
+  }
+
+  void restart_node(NodeIndex node) {
+    nodes[node].emplace(node, network).now = event_loop.get_time();
+  }
+
+  void dial_peer(NodeIndex node) {
+    nodes[node]->endpoint.dial_peer(make_simulated_address(1 - node));
+  }
+
+  void advance_time(Duration duration) {
+    event_loop.schedule_task(event_loop.get_time() + duration, [&] { event_loop.request_stop(); });
+    event_loop.run_until_stopped();
+    for (auto& node : nodes) node->now = event_loop.get_time();
+  }
+
+  TimePoint run_node(NodeIndex node, TimePoint end_time) {
+    while (network.find_next_delivery_time(node, end_time) < end_time) {
+      const Delivery delivery = network.pop_delivery(node);
+      nodes[node]->now = delivery.time;
+      nodes[node]->endpoint.handle_delivery(delivery);
+    }
+    return network.find_next_delivery_time(node, end_time);
+  }
+
+  EventLoop event_loop{2, kOneWayDelay, std::bind_front(&SimulatedLink::run_node, this)};
+  PacketNetwork network{{.nodes = {2, {kAccessRate, kAccessRate}},
+                         .get_path = [](auto, auto) { return PathProperties{kOneWayDelay}; }},
+                        event_loop};
+  std::array<std::optional<RecordingNode>, 2> nodes;
+};
+
+TEST_F(SimulatedLink, HandshakeTakesThreeRoundTrips) {
+  const TimePoint start_time = event_loop.get_time();
+  dial_peer(0);
+  advance_time(1s);
+  EXPECT_EQ((nodes[0]->link_up_times.at(0) - start_time) / kOneWayDelay, 6);
+  EXPECT_EQ((nodes[1]->link_up_times.at(0) - start_time) / kOneWayDelay, 5);
+}
+
+TEST_F(SimulatedLink, SimultaneousDialsCreateOneLink) {
+  dial_peer(0);
+  dial_peer(1);
+  advance_time(1s);
+  EXPECT_EQ(nodes[0]->link_up_times.size(), 1u);
+  EXPECT_EQ(nodes[1]->link_up_times.size(), 1u);
+  EXPECT_NE(nodes[0]->is_outbound, nodes[1]->is_outbound);
+}
+
+TEST_F(SimulatedLink, ChargesRecordAndPacketHeadersOnBothAccessLinks) {
+  dial_peer(0);
+  advance_time(1s);
+  const TimePoint send_time = event_loop.get_time();
+  OutgoingPacket packet{.head = Bytes(35, 7), .tail = share_bytes(Bytes(900, 7))};
+  nodes[0]->endpoint.send_packet(packet);
+  advance_time(1s);
+  ASSERT_EQ(nodes[1]->packets.size(), 1u);
+  const auto& [arrival_time, bytes] = *nodes[1]->packets.begin();
+  EXPECT_EQ(bytes, Bytes(935, 7));
+  EXPECT_NEAR(to_milliseconds(arrival_time - send_time - kOneWayDelay), 2, 1e-4);
+}
+
+TEST_F(SimulatedLink, RestartedNodeDiscardsOldSessionAndReplacesIt) {
+  dial_peer(0);
+  advance_time(1s);
+  restart_node(1);
+  OutgoingPacket packet{.head = {1}};
+  nodes[0]->endpoint.send_packet(packet);
+  dial_peer(1);
+  advance_time(1s);
+  EXPECT_TRUE(nodes[1]->packets.empty());
+  EXPECT_EQ(nodes[0]->link_down_count, 1);
+  EXPECT_EQ(nodes[0]->link_up_times.size(), 2u);
+}
+
+/// Returns the time that job_count simultaneous jobs need, relative to that of one.
+double measure_relative_duration(JobKind kind, std::size_t job_count) {
+  TimePoint now;
+  SimulatedJobRunner runner(now, /*max_extra_delay=*/0s, /*seed=*/1);
+  std::vector<double> completion_times_s;
+  for (std::size_t index = 0; index < job_count; ++index) {
+    runner.submit_job({.kind = kind, .byte_count = 32'000'000, .complete = [&](TimePoint time) {
+                         completion_times_s.push_back(to_seconds(time.time_since_epoch()));
+                       }});
+  }
+  while ((now = runner.get_next_completion_time()) != kNoDeadline) runner.complete_elapsed_jobs();
+  return completion_times_s.at(job_count - 1) / completion_times_s.front();
+}
+
+TEST(SimulatedJobRunner, HasFourCoresAndOneDisk) {
+  EXPECT_DOUBLE_EQ(measure_relative_duration(JobKind::kServeChunks, 4), 1);
+  EXPECT_DOUBLE_EQ(measure_relative_duration(JobKind::kServeChunks, 5), 2);
+  EXPECT_GT(measure_relative_duration(JobKind::kWriteBlock, 2), 1.5);
+}
+
+}  // namespace
+}  // namespace blockrelay::testnet

@@ -1,0 +1,113 @@
+#include "testnet/simulator/simulation.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/input_error.h"
+#include "testnet/simulator/random_run.h"
+#include "tests/support/random.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+Scenario make_small_scenario() {
+  return {.network = {.node_count = 24, .scale = 32},
+          .workload = {.block_count = 2, .pool_extra_factor = 0.1}};
+}
+
+/// Expects a valid run without a violation, and returns its report.
+nlohmann::json simulate_valid_run(const Scenario& scenario, Fidelity fidelity,
+                                  const std::string& protocol = "rateless") {
+  const RunResult result =
+      simulate_scenario(scenario, {.protocol = protocol, .observation_timeout = 180s},
+                        {.fidelity = fidelity, .audits_nodes = true});
+  EXPECT_TRUE(result.violations.empty() && result.failures.empty()) << result.summary;
+  return nlohmann::json::parse(result.report_json);
+}
+
+double get_summary_value(const nlohmann::json& report, const char* name) {
+  return report.at("summary").at(name);
+}
+
+double get_node_counter(const nlohmann::json& report, const char* name) {
+  return report.at("summary").at("node_counters").at(name);
+}
+
+TEST(Simulation, KeepsPromisesInRandomScenarios) {
+  for (const std::uint64_t seed : get_test_seeds(/*default_seed_count=*/10)) {
+    SCOPED_TRACE(describe_seed(seed));
+    EXPECT_EQ(run_random_seed(seed), std::vector<std::string>());
+  }
+}
+
+TEST(Simulation, ReportDependsOnlyOnTheScenario) {
+  Scenario scenario = generate_random_scenario(3);
+  scenario.network.loss_percent = {1, 3};
+  scenario.faults.push_back({.kind = FaultKind::kKill, .node_percent = 30, .duration_s = 1});
+  for (const Fidelity fidelity : {Fidelity::kReal, Fidelity::kModelled}) {
+    const auto create_report = [&] {
+      return simulate_scenario(scenario, {}, {.fidelity = fidelity, .max_job_delay = 50ms})
+          .report_json;
+    };
+    const std::string first_report = create_report();
+    EXPECT_EQ(create_report(), first_report);
+    scenario.network.jitter_ms += 1;
+    EXPECT_NE(create_report(), first_report);
+  }
+}
+
+TEST(Simulation, ModelledFidelityMatchesRealFidelity) {
+  for (const double cold_node_percent : {0, 20}) {
+    Scenario scenario = make_small_scenario();
+    scenario.workload.cold_node_percent = cold_node_percent;
+    const nlohmann::json real = simulate_valid_run(scenario, Fidelity::kReal);
+    const nlohmann::json modelled = simulate_valid_run(scenario, Fidelity::kModelled);
+    EXPECT_EQ(real.at("fidelity"), "real");
+    EXPECT_EQ(modelled.at("fidelity"), "modelled");
+    for (const char* name : {"median_t95_ms", "wire_bytes_ratio"}) {
+      EXPECT_NEAR(get_summary_value(modelled, name) / get_summary_value(real, name), 1, 0.05)
+          << name << " at cold_node_percent=" << cold_node_percent;
+    }
+  }
+}
+
+TEST(Simulation, ModelledNodesRecoverFromEveryFault) {
+  using enum FaultKind;
+  Scenario scenario = make_small_scenario();
+  for (const FaultKind kind : {kKill, kWipe, kPause, kPartition, kCorruptSymbols, kWithhold}) {
+    scenario.faults.push_back({.kind = kind, .offset_ms = 100, .duration_s = 2});
+  }
+  const nlohmann::json report = simulate_valid_run(scenario, Fidelity::kModelled);
+  EXPECT_GT(get_summary_value(report, "ban_count"), 0);
+  for (const nlohmann::json& fault : report.at("faults")) {
+    EXPECT_TRUE(fault.at("recovery_ms").is_number()) << fault;
+  }
+}
+
+TEST(Baselines, DeliverWithoutTheFetchAndSendTheirDesignsBytes) {
+  Scenario scenario = make_small_scenario();
+  scenario.workload.block_count = 1;
+  for (const Fidelity fidelity : {Fidelity::kReal, Fidelity::kModelled}) {
+    const nlohmann::json compact = simulate_valid_run(scenario, fidelity, "compact");
+    const nlohmann::json full = simulate_valid_run(scenario, fidelity, "full");
+    EXPECT_EQ(get_node_counter(compact, "fetch_received_bytes"), 0);
+    EXPECT_EQ(get_node_counter(full, "fetch_received_bytes"), 0);
+    // A node receives up to four copies of the short IDs. A block is 11.6 times the required bytes.
+    EXPECT_NEAR(get_summary_value(compact, "wire_bytes_ratio"), 1.8, 0.8);
+    EXPECT_NEAR(get_summary_value(full, "wire_bytes_ratio"), 14, 2.4);
+  }
+}
+
+TEST(Baselines, FallBackToTheFetchAfterFaultyTransfers) {
+  Scenario scenario = make_small_scenario();
+  for (const FaultKind kind : {FaultKind::kCorruptSymbols, FaultKind::kWithhold}) {
+    scenario.faults.push_back({.kind = kind, .node_percent = 20, .offset_ms = 0});
+  }
+  const nlohmann::json report = simulate_valid_run(scenario, Fidelity::kReal, "compact");
+  EXPECT_GT(get_node_counter(report, "fetch_received_bytes"), 0);
+  EXPECT_THROW(simulate_valid_run(scenario, Fidelity::kModelled, "compact"), InputError);
+}
+
+}  // namespace
+}  // namespace blockrelay::testnet
