@@ -29,6 +29,26 @@ A fetch could wait for a peer that holds the whole block. Among nodes with empty
 store-and-forward, so it also starts after the stream has not been supplying for 300 ms. The gain of
 that rule alone is not measured.
 
+## Measurements
+
+Catch-up, simulated, 9 nodes (`scenarios/wiped-node-catch-up.toml`): a wiped node fetches 685 MB,
+divided by the scale. The time runs from the restart, so it includes connecting.
+
+| Limit | Scale, fidelity | Ideal | Measured, by seed | Share of the limit |
+| --- | --- | --- | --- | --- |
+| Downlink, 400 Mbit/s | 1, modelled | 13.7 s | 16.8, 16.8 s | 81% |
+| Downlink, 400 Mbit/s | 16, real | 13.7 s | 16.3, 16.3 s | 84% |
+| Eight uplinks of 100 Mbit/s (`downlink_factor=10`) | 1, modelled | 6.8 s | 9.3 s | 74% |
+
+Building and destroying the index and the held log (`engine_bench`, CPU time on a loaded host):
+
+| Index by block ID | 100,000 blocks | 1,000,000 blocks |
+| --- | --- | --- |
+| `std::map`, one run | 190 ms | 4.8 s |
+| **Hash table**, and hinted insertion by height, three runs | 76 to 112 ms | 1.5 to 2.0 s |
+
+The cost per block still nearly doubles with ten times the blocks, presumably from cache misses.
+
 ## Faults found
 
 Each of the first four was reproduced by its test before the fix.

@@ -18,6 +18,7 @@ std::vector<BlockId> get_mapped_ids(const std::multimap<Key, BlockId>& index, co
 
 BlockIndex::BlockIndex(const BlockReference& root, const StoredState& state)
     : root_(root), tip_(root), prune_height_(state.prune_height) {
+  blocks_.reserve(state.blocks.size());
   std::uint64_t tip_sequence = 0;
   for (const StoredBlock& block : state.blocks) {
     insert_block(block);
@@ -128,7 +129,7 @@ void BlockIndex::insert_block(StoredBlock block) {
   block.is_damaged &= !is_pruned;
   blocks_.emplace(block.block_id, block);
   if (is_pruned) return;
-  blocks_by_height_.emplace(block.height, block.block_id);
+  blocks_by_height_.emplace_hint(blocks_by_height_.end(), block.height, block.block_id);
   if (block.state == BlockState::kHeld) waiting_children_.emplace(block.parent_id, block.block_id);
   if (block.is_damaged) damaged_blocks_.insert({block.height, block.block_id});
 }

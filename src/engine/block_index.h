@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <set>
+#include <unordered_map>
 
 #include "engine/block_store.h"
 
@@ -58,13 +59,19 @@ class BlockIndex {
   void check_invariants() const;
 
  private:
+  struct BlockIdHash {
+    std::size_t operator()(const BlockId& block_id) const {
+      return std::bit_cast<std::array<std::uint64_t, 4>>(block_id)[0];
+    }
+  };
+
   void insert_block(StoredBlock block);
   void erase_waiting_child(const StoredBlock& block);
 
   BlockReference root_;
   BlockReference tip_;
   std::uint64_t prune_height_;
-  std::map<BlockId, StoredBlock> blocks_;
+  std::unordered_map<BlockId, StoredBlock, BlockIdHash> blocks_;
   // The secondary indexes exclude pruned blocks.
   std::multimap<std::uint64_t, BlockId> blocks_by_height_;
   std::multimap<BlockId, BlockId> waiting_children_;

@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(engine blockrelay_engine)
