@@ -92,3 +92,9 @@ Two races shaped the handlers:
   the network thread.
 - Closing a socket with unread input resets it, so a client that is still uploading would lose the error
   response. The server half-closes and discards the input for up to 20 s.
+
+### Fault: a valid request aborted the node
+
+Beast 1.81 asserts that 5 bytes are buffered when it resumes a final chunk, but an empty chunked body can
+be split after 4. The parser is correct without the assertion, so the API is built with
+`BOOST_DISABLE_ASSERTS`. Test: `test_chunked_request_arrives_byte_by_byte`.

@@ -5,6 +5,7 @@ import http.client
 import json
 import socket
 import subprocess
+import time
 
 import pytest
 
@@ -102,6 +103,9 @@ def test_malformed_and_oversized_requests(node):
     for request, expected_status in [
         (b"\x16\x03\x01 not HTTP\r\n\r\n", 400),
         (format_post(node, "Content-Length: -5"), 400),
+        (format_post(node, "Content-Length:"), 400),
+        (format_post(node, "Content-Length: 1\r\nContent-Length: 2"), 400),
+        (format_post(node, "Content-Length: 1\r\nTransfer-Encoding: chunked"), 400),
         (format_post(node, "Transfer-Encoding: gzip"), 400),
         (chunked_head + b"zz\r\n", 400),
         (chunked_head + b"1;" + b"x" * 100_000, 400),
@@ -126,6 +130,21 @@ def test_interrupted_upload_changes_nothing(node):
         connection.shutdown(socket.SHUT_WR)
         assert connection.recv(1) == b""
     assert node.get_status()["pool_transaction_count"] == 0
+
+
+@pytest.mark.parametrize("chunks", [b"", b"5;name=value\r\n\1\0\0\0a\r\n"], ids=["empty", "one"])
+@pytest.mark.parametrize("trailer", [b"", b"Name: value\r\n"], ids=["plain", "trailer"])
+def test_chunked_request_arrives_byte_by_byte(node, chunks, trailer):
+    request = (
+        format_post(node, "Transfer-Encoding: chunked") + chunks + b"0\r\n" + trailer + b"\r\n"
+    )
+    with connect_socket(node) as connection, connection.makefile("rb") as reader:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        for byte in request:
+            connection.send(bytes([byte]))
+            time.sleep(0.002)  # Makes separate reads likely; the result does not depend on it.
+        assert reader.readline() == b"HTTP/1.1 200 OK\r\n"
+    assert node.get_status()["pool_transaction_count"] == bool(chunks)
 
 
 def test_pipelined_requests_share_a_connection(node):
