@@ -63,6 +63,15 @@ void measure_encoder_construction(benchmark::State& state) {
 }
 BENCHMARK(measure_encoder_construction)->Iterations(20)->Unit(benchmark::kMillisecond);
 
+void measure_short_id_width(benchmark::State& state) {
+  const Block& block = *get_nominal_block();
+  unsigned bit_count = 0;
+  for (auto _ : state) bit_count = choose_short_id_bits(block.body);
+  state.counters["short_id_bits"] = bit_count;
+  state.counters["manifest_bytes"] = serialize_manifest(block, bit_count).size();
+}
+BENCHMARK(measure_short_id_width)->Iterations(20)->Unit(benchmark::kMillisecond);
+
 void measure_stream_stages(benchmark::State& state) {
   TestRandom random(1);
   const BlockPtr block = get_nominal_block();

@@ -6,7 +6,6 @@ namespace blockrelay {
 namespace {
 
 constexpr std::uint8_t kLeafPrefix = 0;
-constexpr std::uint8_t kInteriorPrefix = 1;
 
 }  // namespace
 

@@ -12,6 +12,9 @@
 
 namespace blockrelay {
 
+/// Precedes the two children in the hash input of an interior node.
+constexpr std::uint8_t kInteriorPrefix = 1;
+
 /// Precondition: chunk_index < get_chunk_count(transaction_count).
 constexpr std::size_t get_chunk_transaction_count(std::size_t transaction_count,
                                                   std::size_t chunk_index) {

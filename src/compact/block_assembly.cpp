@@ -236,8 +236,7 @@ void JobAssembly::record_phase_time(TimePoint now) {
 void JobAssembly::record_result(TimePoint now, const StepResult& result) {
   const DraftChanges& changes = result.changes;
   const StreamProgress& stream = result.stream;
-  matched_.count += changes.matched.count;
-  matched_.bytes += changes.matched.bytes;
+  matched_ += changes.matched;
   statistics_.fetched_transaction_count += changes.fetched.count;
   statistics_.fetched_bytes += changes.fetched.bytes;
   statistics_.false_match_count += changes.evidence.false_match_count;

@@ -1,5 +1,7 @@
 #include "compact/block_draft.h"
 
+#include <numeric>
+
 #include "base/parallel.h"
 #include "block/merkle.h"
 
@@ -8,12 +10,6 @@ namespace {
 
 /// Fills the 16 lanes of the widest hash kernel at every level of the trees.
 constexpr std::size_t kChunksPerHashTask = 16;
-
-void count_transactions(const ChunkDraft& chunk, const ChunkMask& mask, TransactionTotal& total) {
-  total.count += mask.count();
-  visit_set_bits(mask,
-                 [&](std::size_t index) { total.bytes += chunk.get_transaction(index).size(); });
-}
 
 }  // namespace
 
@@ -41,25 +37,22 @@ std::vector<std::uint32_t> BlockDraft::list_missing_transactions() const {
 
 void BlockDraft::add_manifest(Manifest manifest, const std::shared_ptr<const PoolSnapshot>& pool) {
   const auto matches = match_pool(*pool, manifest.format, manifest.short_ids, manifest.lengths);
-  for (std::size_t index = 0; index < chunks_.size(); ++index) {
-    add_matches(index, pool, std::span(matches).subspan(index * kChunkTransactionCount));
-  }
+  std::vector<std::size_t> chunk_indexes(chunks_.size());
+  std::iota(chunk_indexes.begin(), chunk_indexes.end(), 0);
+  add_matches(chunk_indexes, pool, matches);
   changes_.chunk_roots = chunk_roots_ = manifest.chunk_roots;
   manifest_ = std::move(manifest);
 }
 
 void BlockDraft::add_short_ids(std::span<const FetchedShortIds> replies,
                                const std::shared_ptr<const PoolSnapshot>& pool) {
+  std::vector<std::size_t> chunk_indexes;
   std::vector<std::uint64_t> short_ids;
   for (const FetchedShortIds& reply : replies) {
+    chunk_indexes.push_back(reply.chunk_index);
     short_ids.insert(short_ids.end(), reply.short_ids.begin(), reply.short_ids.end());
   }
-  const auto matches = match_pool(*pool, {signed_header_.block_id}, short_ids);
-  std::span remaining_matches(matches);
-  for (const FetchedShortIds& reply : replies) {
-    add_matches(reply.chunk_index, pool, remaining_matches);
-    remaining_matches = remaining_matches.subspan(reply.short_ids.size());
-  }
+  add_matches(chunk_indexes, pool, match_pool(*pool, {signed_header_.block_id}, short_ids));
 }
 
 void BlockDraft::add_reply(const FetchedTransactions& reply) {
@@ -73,9 +66,8 @@ void BlockDraft::add_reply(const FetchedTransactions& reply) {
     return manifest_ && manifest_->lengths[index] == transaction.size() &&
            manifest_->short_ids[index] == compute_short_ids(manifest_->format, {&id, 1})[0];
   };
-  ChunkDraft& chunk = chunks_[reply.chunk_index];
-  count_transactions(chunk, chunk.add_reply(reply.source_id, reply.contents, matches_manifest),
-                     changes_.fetched);
+  changes_.fetched +=
+      chunks_[reply.chunk_index].add_reply(reply.source_id, reply.contents, matches_manifest);
 }
 
 bool BlockDraft::add_decoded_transactions(const std::shared_ptr<const BlockBody>& body) {
@@ -121,13 +113,24 @@ DraftChanges BlockDraft::take_changes() {
   return std::exchange(changes_, {});
 }
 
-void BlockDraft::add_matches(std::size_t chunk_index,
+void BlockDraft::add_matches(std::span<const std::size_t> chunk_indexes,
                              const std::shared_ptr<const PoolSnapshot>& pool,
                              std::span<const PoolMatch> matches) {
-  ChunkDraft& chunk = chunks_[chunk_index];
-  count_transactions(chunk, chunk.add_matches(pool, matches.first(chunk.get_transaction_count())),
-                     changes_.matched);
-  is_chunk_changed_[chunk_index] = true;
+  struct Task {
+    ChunkDraft& chunk;
+    std::span<const PoolMatch> matches;
+    TransactionTotal added;
+  };
+  std::vector<Task> tasks;
+  for (const std::size_t index : chunk_indexes) {
+    tasks.push_back({chunks_[index], matches.first(chunks_[index].get_transaction_count())});
+    matches = matches.subspan(tasks.back().matches.size());
+    is_chunk_changed_[index] = true;
+  }
+  run_in_parallel(tasks.size(), tasks.size() * sizeof(ChunkSlots), [&](std::size_t index) {
+    tasks[index].added = tasks[index].chunk.add_matches(pool, tasks[index].matches);
+  });
+  for (const Task& task : tasks) changes_.matched += task.added;
 }
 
 /// Unverifiable replies may occupy twice the block's size. A reply that completes its chunk is

@@ -17,11 +17,6 @@ struct FetchedTransactions {
   ChunkContents contents;
 };
 
-struct TransactionTotal {
-  std::size_t count = 0;
-  std::size_t bytes = 0;
-};
-
 /// What has happened since the last take_changes.
 struct DraftChanges {
   std::vector<std::pair<std::uint32_t, ChunkSnapshot>> chunks;
@@ -65,7 +60,9 @@ class BlockDraft {
   DraftChanges take_changes();
 
  private:
-  void add_matches(std::size_t chunk_index, const std::shared_ptr<const PoolSnapshot>& pool,
+  /// matches covers the transactions of the distinct chunk_indexes, in that order.
+  void add_matches(std::span<const std::size_t> chunk_indexes,
+                   const std::shared_ptr<const PoolSnapshot>& pool,
                    std::span<const PoolMatch> matches);
   bool exceeds_memory_limit(const FetchedTransactions& reply) const;
   std::vector<std::size_t> select_unverified_chunks(bool is_complete) const;

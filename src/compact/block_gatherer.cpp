@@ -15,7 +15,8 @@ constexpr std::size_t kMaxPrefetchBytes = 8 * kCacheLineBytes;
 /// About one huge page of a nominal block, so that threads seldom fault on the same page.
 constexpr std::size_t kChunksPerGatherTask = 40;
 
-void prefetch_transaction(ByteSpan transaction) {
+/// Without inlining, GCC finds no side effect in this function and removes the call.
+[[gnu::always_inline]] inline void prefetch_transaction(ByteSpan transaction) {
   const std::size_t byte_count = std::min(transaction.size(), kMaxPrefetchBytes);
   for (std::size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) {
     __builtin_prefetch(transaction.data() + offset);

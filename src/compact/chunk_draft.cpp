@@ -28,10 +28,10 @@ ChunkSnapshot ChunkDraft::get_snapshot() const {
           .ids = slots_->tree.get_leaves().first(transaction_count_)};
 }
 
-ChunkMask ChunkDraft::add_matches(const std::shared_ptr<const PoolSnapshot>& pool,
-                                  std::span<const PoolMatch> matches) {
+TransactionTotal ChunkDraft::add_matches(const std::shared_ptr<const PoolSnapshot>& pool,
+                                         std::span<const PoolMatch> matches) {
   ChunkMask added;
-  if (std::exchange(has_short_ids_, true) || needs_single_source_) return added;
+  if (std::exchange(has_short_ids_, true) || needs_single_source_) return {};
   // Block order is unrelated to pool order, so each access would otherwise wait for main memory.
   for (const PoolMatch& match : matches) {
     if (match.is_found()) __builtin_prefetch(&match.get_id(*pool));
@@ -43,11 +43,11 @@ ChunkMask ChunkDraft::add_matches(const std::shared_ptr<const PoolSnapshot>& poo
   }
   retain_memory(pool);
   matched_ |= added;
-  return added;
+  return sum_transactions(added);
 }
 
-ChunkMask ChunkDraft::add_reply(SourceId source_id, const ChunkContents& contents,
-                                const TransactionFilter& is_plausible) {
+TransactionTotal ChunkDraft::add_reply(SourceId source_id, const ChunkContents& contents,
+                                       const TransactionFilter& is_plausible) {
   if (needs_single_source_ && (!contents.is_verified || contents.get_mask() != full_mask_)) {
     return {};
   }
@@ -57,11 +57,11 @@ ChunkMask ChunkDraft::add_reply(SourceId source_id, const ChunkContents& content
   } else if (added.any()) {
     replies_.push_back({source_id, added});
   }
-  return added;
+  return sum_transactions(added);
 }
 
-ChunkMask ChunkDraft::add_decoded(const ChunkContents& contents) {
-  return decoded_ = add_contents(contents, nullptr);
+void ChunkDraft::add_decoded(const ChunkContents& contents) {
+  decoded_ = add_contents(contents, nullptr);
 }
 
 ChunkTree& ChunkDraft::get_tree() {
@@ -140,6 +140,12 @@ ChunkMask ChunkDraft::add_contents(const ChunkContents& contents,
   });
   if (added.any()) retain_memory(contents.owner);
   return added;
+}
+
+TransactionTotal ChunkDraft::sum_transactions(const ChunkMask& mask) const {
+  TransactionTotal total;
+  visit_set_bits(mask, [&](std::size_t index) { total += {1, get_transaction(index).size()}; });
+  return total;
 }
 
 void ChunkDraft::set_slot(std::size_t index, ByteSpan transaction, const Hash& id) {

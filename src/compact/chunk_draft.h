@@ -24,6 +24,16 @@ struct ChunkSnapshot {
   ChunkContents get_contents() const;
 };
 
+struct TransactionTotal {
+  std::size_t count = 0;
+  std::size_t bytes = 0;
+
+  void operator+=(const TransactionTotal& other) {
+    count += other.count;
+    bytes += other.bytes;
+  }
+};
+
 /// What the verification of chunks has proved.
 struct ChunkEvidence {
   std::vector<SourceId> faulty_sources;
@@ -48,15 +58,15 @@ class ChunkDraft {
   bool is_verified() const { return is_verified_; }
   ChunkSnapshot get_snapshot() const;
 
-  // The add functions skip present transactions, and return the mask of the others.
+  // The add functions skip present transactions, and return the total of the others.
   /// matches has one entry for each transaction.
-  ChunkMask add_matches(const std::shared_ptr<const PoolSnapshot>& pool,
-                        std::span<const PoolMatch> matches);
+  TransactionTotal add_matches(const std::shared_ptr<const PoolSnapshot>& pool,
+                               std::span<const PoolMatch> matches);
   /// is_plausible filters the transactions of unverified contents.
   using TransactionFilter = std::function<bool(std::size_t index, ByteSpan, const Hash& id)>;
-  ChunkMask add_reply(SourceId source_id, const ChunkContents& contents,
-                      const TransactionFilter& is_plausible);
-  ChunkMask add_decoded(const ChunkContents& contents);
+  TransactionTotal add_reply(SourceId source_id, const ChunkContents& contents,
+                             const TransactionFilter& is_plausible);
+  void add_decoded(const ChunkContents& contents);
 
   /// Returns the tree for update_chunk_trees.
   ChunkTree& get_tree();
@@ -83,6 +93,7 @@ class ChunkDraft {
   };
 
   ChunkMask add_contents(const ChunkContents& contents, const TransactionFilter& is_accepted);
+  TransactionTotal sum_transactions(const ChunkMask& mask) const;
   void set_slot(std::size_t index, ByteSpan transaction, const Hash& id);
   void retain_memory(std::shared_ptr<const void> owner);
 

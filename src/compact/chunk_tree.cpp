@@ -3,9 +3,6 @@
 namespace blockrelay {
 namespace {
 
-/// RFC 6962, section 2.1.
-constexpr std::uint8_t kInteriorNodePrefix = 1;
-
 bool is_node_known(const ChunkTree& tree, std::size_t node_index) {
   return node_index < kChunkTransactionCount
              ? tree.known_interior_nodes[node_index]
@@ -33,7 +30,7 @@ void update_chunk_trees(std::span<ChunkTree* const> trees) {
         tree->known_interior_nodes[index] = true;
       }
     }
-    compute_sha256_pairs(kInteriorNodePrefix, batch, std::span(batch).first(parents.size()));
+    compute_sha256_pairs(kInteriorPrefix, batch, std::span(batch).first(parents.size()));
     for (std::size_t index = 0; index < parents.size(); ++index) *parents[index] = batch[index];
   }
 }

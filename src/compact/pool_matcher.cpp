@@ -1,66 +1,129 @@
 #include "compact/pool_matcher.h"
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "base/parallel.h"
 
 namespace blockrelay {
 namespace {
 
 constexpr std::size_t kPoolEntriesPerTask = 8'192;
+/// In table accesses; covers the latency of main memory.
+constexpr std::size_t kSlotPrefetchDistance = 24;
 
-/// A producer can put any values in a manifest, so a secret seed prevents hash flooding. No result
-/// depends on the seed. The table applies its own mixing function to this value.
-struct SeededKeyHash {
-  static std::uint64_t generate_odd_seed() {
-    std::array<std::uint8_t, sizeof(std::uint64_t)> bytes;
-    fill_random_bytes(bytes);
-    return std::bit_cast<std::uint64_t>(bytes) | 1;
-  }
-  std::size_t operator()(std::uint64_t key) const { return std::rotl(key * seed, 32) * seed; }
-
-  std::uint64_t seed = generate_odd_seed();
+struct PoolHit {
+  std::uint32_t transaction_index, entry_index;
 };
 
-/// Maps a short ID and length to the first transaction of the block that has them.
-using MatchTable = boost::unordered_flat_map<std::uint64_t, std::uint32_t, SeededKeyHash>;
+/// A linear-probing index of the block's transactions by short ID and length. Its 4-byte slots and
+/// batched lookups avoid the cache misses of a general hash map; see journal/reconstruction.md.
+class MatchTable {
+ public:
+  MatchTable(std::span<const std::uint64_t> short_ids, std::span<const std::uint32_t> lengths);
 
-/// Equal keys with equal lengths imply equal short IDs.
-std::uint64_t make_match_key(std::uint64_t short_id, std::uint64_t length) {
-  return short_id ^ std::rotl(length, kMaxShortIdBits);
+  /// Returns the hits of the entries from first_entry_index on, which have entry_short_ids.
+  std::vector<PoolHit> find_hits(const PoolSegment& segment, std::uint32_t first_entry_index,
+                                 std::span<const std::uint64_t> entry_short_ids) const;
+  /// Pairs each transaction that is not in the table with the earlier one that represents it.
+  const auto& get_repetitions() const { return repetitions_; }
+
+ private:
+  /// A slot is 0, or a nonzero tag from the hash above the transaction's index.
+  static constexpr std::uint32_t kIndexMask = kMaxTransactionCount - 1;
+  static_assert(std::has_single_bit(kMaxTransactionCount));
+
+  /// For each key, calls visit_candidate(key_index, transaction_index) for every slot
+  /// with the key's tag, then visit_end(key_index, slot_index, tag) for the first empty slot.
+  void probe_slots(std::span<const std::uint64_t> short_ids, auto get_length, auto visit_candidate,
+                   auto visit_end) const;
+  bool has_key(std::size_t index, std::uint64_t short_id, std::size_t length) const {
+    return short_ids_[index] == short_id && (lengths_.empty() || lengths_[index] == length);
+  }
+
+  std::span<const std::uint64_t> short_ids_;
+  std::span<const std::uint32_t> lengths_;
+  /// A producer can put any values in a manifest, so secret multipliers prevent hash flooding. No
+  /// result depends on them.
+  std::array<std::uint64_t, 3> multipliers_;
+  std::vector<std::uint32_t> slots_;
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> repetitions_;
+};
+
+void MatchTable::probe_slots(std::span<const std::uint64_t> short_ids, auto get_length,
+                             auto visit_candidate, auto visit_end) const {
+  const auto hash_key = [&](std::size_t index) {
+    const std::uint64_t length = lengths_.empty() ? 0 : get_length(index);
+    const std::uint64_t sum = short_ids[index] * multipliers_[0] + length * multipliers_[1];
+    return (sum ^ sum >> 32) * multipliers_[2];
+  };
+  const auto find_first_slot = [&](std::uint64_t hash) {
+    return (hash >> 32) * slots_.size() >> 32;
+  };
+  for (std::size_t index = 0; index < short_ids.size(); ++index) {
+    const std::size_t later_index = std::min(index + kSlotPrefetchDistance, short_ids.size() - 1);
+    __builtin_prefetch(&slots_[find_first_slot(hash_key(later_index))]);
+    const std::uint64_t hash = hash_key(index);
+    const std::uint32_t tag = (hash & ~kIndexMask) | (kIndexMask + 1);
+    std::size_t slot_index = find_first_slot(hash);
+    while (const std::uint32_t slot = slots_[slot_index]) {
+      if ((slot & ~kIndexMask) == tag) visit_candidate(index, slot & kIndexMask);
+      if (++slot_index == slots_.size()) slot_index = 0;
+    }
+    visit_end(index, slot_index, tag);
+  }
+}
+
+MatchTable::MatchTable(std::span<const std::uint64_t> short_ids,
+                       std::span<const std::uint32_t> lengths)
+    : short_ids_(short_ids), lengths_(lengths), slots_(3 * short_ids.size() + 1) {
+  fill_random_bytes({reinterpret_cast<std::uint8_t*>(multipliers_.data()), sizeof(multipliers_)});
+  for (std::uint64_t& multiplier : multipliers_) multiplier |= 1;
+
+  const auto get_length = [&](std::size_t index) { return lengths.empty() ? 0 : lengths[index]; };
+  const auto detect_repetition = [&](std::size_t index, std::uint32_t earlier_index) {
+    if (has_key(earlier_index, short_ids[index], get_length(index))) {
+      repetitions_.emplace_back(index, earlier_index);
+    }
+  };
+  const auto fill_slot = [&](std::size_t index, std::size_t slot_index, std::uint32_t tag) {
+    if (repetitions_.empty() || repetitions_.back().first != index)
+      slots_[slot_index] = tag | index;
+  };
+  probe_slots(short_ids, get_length, detect_repetition, fill_slot);
+}
+
+std::vector<PoolHit> MatchTable::find_hits(const PoolSegment& segment,
+                                           std::uint32_t first_entry_index,
+                                           std::span<const std::uint64_t> entry_short_ids) const {
+  std::vector<PoolHit> hits;
+  hits.reserve(entry_short_ids.size());
+  const auto get_length = [&](std::size_t index) {
+    return segment.get_transaction(first_entry_index + index).size();
+  };
+  const auto add_hit = [&](std::uint32_t index, std::uint32_t transaction_index) {
+    __builtin_prefetch(&short_ids_[transaction_index]);
+    if (!lengths_.empty()) __builtin_prefetch(&lengths_[transaction_index]);
+    hits.push_back({transaction_index, first_entry_index + index});
+  };
+  probe_slots(entry_short_ids, get_length, add_hit, [](auto...) {});
+  std::erase_if(hits, [&](const PoolHit& hit) {
+    const std::size_t index = hit.entry_index - first_entry_index;
+    return !has_key(hit.transaction_index, entry_short_ids[index], get_length(index));
+  });
+  return hits;
 }
 
 struct ProbeTask {
-  struct Hit {
-    std::uint32_t transaction_index, entry_index;
-  };
   std::uint32_t segment_index, first_entry_index;
-  std::vector<Hit> hits;
+  std::span<const Hash> ids;
+  std::vector<PoolHit> hits;
 };
-
-void probe_table(const MatchTable& table, const PoolSegment& segment, const ShortIdFormat& format,
-                 std::span<const std::uint32_t> lengths, ProbeTask& task) {
-  const auto ids = segment.ids.subspan(task.first_entry_index);
-  const auto short_ids =
-      compute_short_ids(format, ids.first(std::min(ids.size(), kPoolEntriesPerTask)));
-  task.hits.reserve(short_ids.size());
-  std::uint32_t entry_index = task.first_entry_index;
-  for (const std::uint64_t short_id : short_ids) {
-    const std::size_t length = lengths.empty() ? 0 : segment.get_transaction(entry_index).size();
-    const auto entry = table.find(make_match_key(short_id, length));
-    if (entry != table.end() && (lengths.empty() || lengths[entry->second] == length)) {
-      task.hits.push_back({entry->second, entry_index});
-    }
-    ++entry_index;
-  }
-}
 
 std::vector<ProbeTask> split_pool(const PoolSnapshot& pool) {
   std::vector<ProbeTask> tasks;
   for (std::uint32_t segment_index = 0; segment_index < pool.size(); ++segment_index) {
-    const std::size_t entry_count = pool[segment_index].ids.size();
-    for (std::size_t index = 0; index < entry_count; index += kPoolEntriesPerTask) {
-      tasks.push_back({segment_index, static_cast<std::uint32_t>(index)});
+    const std::span<const Hash> ids = pool[segment_index].ids;
+    for (std::uint32_t index = 0; index < ids.size(); index += kPoolEntriesPerTask) {
+      tasks.push_back({segment_index, index,
+                       ids.subspan(index, std::min(ids.size() - index, kPoolEntriesPerTask))});
     }
   }
   return tasks;
@@ -75,25 +138,17 @@ std::vector<PoolMatch> match_pool(const PoolSnapshot& pool, const ShortIdFormat&
   std::vector<ProbeTask> tasks = split_pool(pool);
   if (tasks.empty()) return matches;
 
-  MatchTable table;
-  table.reserve(short_ids.size());
-  std::vector<std::pair<std::uint32_t, std::uint32_t>> repetitions;
-  for (std::size_t index = 0; index < short_ids.size(); ++index) {
-    const auto [entry, is_new] = table.try_emplace(
-        make_match_key(short_ids[index], lengths.empty() ? 0 : lengths[index]), index);
-    if (!is_new && (lengths.empty() || lengths[index] == lengths[entry->second])) {
-      repetitions.emplace_back(index, entry->second);
-    }
-  }
-
+  const MatchTable table(short_ids, lengths);
   std::size_t id_bytes = 0;
-  for (const PoolSegment& segment : pool) id_bytes += segment.ids.size_bytes();
+  for (const ProbeTask& task : tasks) id_bytes += task.ids.size_bytes();
   run_in_parallel(tasks.size(), id_bytes, [&](std::size_t task_index) {
-    probe_table(table, pool[tasks[task_index].segment_index], format, lengths, tasks[task_index]);
+    ProbeTask& task = tasks[task_index];
+    task.hits = table.find_hits(pool[task.segment_index], task.first_entry_index,
+                                compute_short_ids(format, task.ids));
   });
 
   for (const ProbeTask& task : tasks) {
-    for (const ProbeTask::Hit& hit : task.hits) {
+    for (const PoolHit& hit : task.hits) {
       const PoolMatch candidate{task.segment_index, hit.entry_index};
       PoolMatch& match = matches[hit.transaction_index];
       if (match.segment_index == PoolMatch::kAbsent) {
@@ -103,7 +158,9 @@ std::vector<PoolMatch> match_pool(const PoolSnapshot& pool, const ShortIdFormat&
       }
     }
   }
-  for (const auto& [index, first_index] : repetitions) matches[index] = matches[first_index];
+  for (const auto& [index, earlier_index] : table.get_repetitions()) {
+    matches[index] = matches[earlier_index];
+  }
   return matches;
 }
 

@@ -1,15 +1,43 @@
 #include "compact/short_id.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "crypto/keyed_hash.h"
 
 namespace blockrelay {
 namespace {
+
+// The receiver for which the width is chosen; see journal/short-ids.md.
+constexpr double kAssumedMissRate = 0.05;
+constexpr double kMinAssumedPoolCount = 600'000;
+constexpr double kMaxFalseMatchProbability = 0.005;
+/// Lengths that share a bucket count as equal, which can only widen the IDs.
+constexpr std::size_t kLengthBucketCount = 4'096;
 
 constexpr std::uint64_t truncate_to_bits(std::uint64_t value, unsigned bit_count) {
   return value & ((std::uint64_t{1} << bit_count) - 1);
 }
 
 }  // namespace
+
+unsigned choose_short_id_bits(const BlockBody& body) {
+  const std::size_t count = body.get_transaction_count();
+  std::array<std::uint32_t, kLengthBucketCount> histogram{};
+  for (std::size_t index = 0; index < count; ++index) {
+    ++histogram[body.get_transaction(index).size() % kLengthBucketCount];
+  }
+  // The expected number of the block's transactions that have the length of one pool entry.
+  double equal_length_count = 0;
+  for (const double frequency : histogram) {
+    if (frequency > 0) equal_length_count += frequency * frequency / count;
+  }
+  const double pair_count =
+      std::max(kMinAssumedPoolCount, 2.0 * count) * equal_length_count * kAssumedMissRate;
+  return static_cast<unsigned>(
+      std::clamp<double>(std::ceil(std::log2(pair_count / kMaxFalseMatchProbability)),
+                         kMinShortIdBits, kMaxShortIdBits));
+}
 
 std::vector<std::uint64_t> compute_short_ids(const ShortIdFormat& format,
                                              std::span<const Hash> transaction_ids) {

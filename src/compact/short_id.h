@@ -15,6 +15,10 @@ struct ShortIdFormat {
   unsigned bit_count = kMaxShortIdBits;
 };
 
+/// Returns the lowest width at which a node with a large pool has a false match in body with a
+/// probability below 0.5%. A match needs an equal length too, so diverse lengths save bits.
+unsigned choose_short_id_bits(const BlockBody& body);
+
 std::vector<std::uint64_t> compute_short_ids(const ShortIdFormat& format,
                                              std::span<const Hash> transaction_ids);
 

@@ -5,8 +5,9 @@
 namespace blockrelay {
 namespace {
 
-/// Replies are ordered, so under loss they take two round trips. The third lets the rate grow.
-constexpr double kWindowRoundTripCount = 3;
+/// Replies are ordered, so under loss they take up to three round trips. One more lets the rate
+/// grow.
+constexpr double kWindowRoundTripCount = 4;
 /// Covers the server's disk and both event loops.
 constexpr Duration kServiceDelay = 10ms;
 /// Bounds memory, and allows 2 Gbit/s at a round trip of 250 ms.

@@ -81,9 +81,9 @@ void FetchServer::load_payloads(RequestQueue& queue) {
   }
 }
 
-/// Queued bytes include unacknowledged ones, which a retransmission holds for a second round trip.
+/// Queued bytes include unacknowledged ones, which retransmissions hold for further round trips.
 std::size_t FetchServer::get_send_budget(LinkId link_id) const {
-  const Duration queue_time = 2 * transport_.get_link_statistics(link_id).min_rtt + kQueueMargin;
+  const Duration queue_time = 3 * transport_.get_link_statistics(link_id).min_rtt + kQueueMargin;
   const auto limit_bytes = static_cast<std::size_t>(std::clamp<double>(
       transport_.get_uplink_rate() * to_seconds(queue_time), kMinQueuedBytes, kMaxQueuedBytes));
   const std::size_t queued_bytes = transport_.get_queued_bytes(link_id, Channel::kBulk);

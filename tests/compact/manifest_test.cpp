@@ -41,6 +41,17 @@ TEST(Manifest, RejectsTruncationAndContradictionsOfTheHeader) {
   EXPECT_THROW(parse_manifest(header, bytes), InputError);
 }
 
+TEST(ShortId, DiverseLengthsReduceTheWidth) {
+  TestRandom random(1);
+  const auto choose_width = [&](std::size_t count, std::size_t max_bytes) {
+    return choose_short_id_bits(
+        make_test_block(make_random_transactions(random, count, 1, max_bytes))->body);
+  };
+  EXPECT_EQ(choose_width(150'000, 1), 40);
+  EXPECT_EQ(choose_width(150'000, 64), 34);
+  EXPECT_EQ(choose_width(1, 64), kMinShortIdBits);
+}
+
 TEST(PoolMatcher, MatchesRepeatedShortIdsAndIgnoresRepeatedPoolEntries) {
   const std::vector<Bytes> transactions{{1}, {2, 2}, {1}, {3}};
   const BlockPtr block = make_test_block(transactions);
