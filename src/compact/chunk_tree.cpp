@@ -1,5 +1,7 @@
 #include "compact/chunk_tree.h"
 
+#include "block/merkle.h"
+
 namespace blockrelay {
 namespace {
 
