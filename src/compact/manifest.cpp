@@ -8,22 +8,30 @@
 namespace blockrelay {
 namespace {
 
-/// Plane p has byte p of every length. The planes' distributions differ, so each is its own frame.
-constexpr std::size_t kLengthPlaneCount = 3;
-static_assert(kMaxTransactionBytes >> (8 * kLengthPlaneCount) == 0);
+/// A length is one byte, which saturates at this value; the excess is then a varint. The first
+/// bytes and the excesses have different distributions, so each kind has its own frame.
+constexpr std::size_t kSaturatedLength = 255;
+constexpr std::size_t kLengthFrameCount = 2;
+constexpr std::size_t kMaxExcessBytes = 4;
+static_assert(kMaxTransactionBytes >> (7 * kMaxExcessBytes) == 0);
 
 /// A multiple of 8, so that the packed IDs of a task end on a byte boundary.
 constexpr std::size_t kShortIdsPerTask = 8'192;
 
-Bytes compress_length_plane(const BlockBody& body, std::size_t plane_index) {
-  Bytes plane(body.get_transaction_count());
-  std::transform(body.offsets.begin(), body.offsets.end() - 1, body.offsets.begin() + 1,
-                 plane.begin(), [plane_index](std::uint32_t begin, std::uint32_t end) {
-                   return (end - begin - kLengthPrefixBytes) >> (8 * plane_index);
-                 });
-  Bytes frame(ZSTD_compressBound(plane.size()));
-  const std::size_t frame_bytes =
-      ZSTD_compress(frame.data(), frame.size(), plane.data(), plane.size(), /*compressionLevel=*/1);
+Bytes compress_lengths(const BlockBody& body, std::size_t frame_index) {
+  Bytes content;
+  content.reserve(body.get_transaction_count());
+  for (std::size_t index = 0; index < body.get_transaction_count(); ++index) {
+    const std::size_t length = body.get_transaction(index).size();
+    if (frame_index == 0) {
+      content.push_back(std::min(length, kSaturatedLength));
+    } else if (length >= kSaturatedLength) {
+      WireWriter(content).write_varint(length - kSaturatedLength);
+    }
+  }
+  Bytes frame(ZSTD_compressBound(content.size()));
+  const std::size_t frame_bytes = ZSTD_compress(frame.data(), frame.size(), content.data(),
+                                                content.size(), /*compressionLevel=*/1);
   if (ZSTD_isError(frame_bytes)) throw std::bad_alloc();  // The output capacity always suffices.
   frame.resize(frame_bytes);
   return frame;
@@ -31,20 +39,22 @@ Bytes compress_length_plane(const BlockBody& body, std::size_t plane_index) {
 
 std::vector<std::uint32_t> decompress_lengths(const Header& header, ByteSpan frames) {
   const std::size_t count = header.transaction_count;
-  Bytes planes(kLengthPlaneCount * count);
-  const std::size_t plane_bytes =
-      ZSTD_decompress(planes.data(), planes.size(), frames.data(), frames.size());
-  if (ZSTD_isError(plane_bytes)) {
-    throw InputError(std::string("lengths: ") + ZSTD_getErrorName(plane_bytes));
+  Bytes content((1 + kMaxExcessBytes) * count);
+  const std::size_t content_bytes =
+      ZSTD_decompress(content.data(), content.size(), frames.data(), frames.size());
+  if (ZSTD_isError(content_bytes)) {
+    throw InputError(std::string("lengths: ") + ZSTD_getErrorName(content_bytes));
   }
-  check_range("length_plane_bytes", plane_bytes, planes.size(), planes.size());
-
-  std::vector<std::uint32_t> lengths(count);
+  WireReader reader(ByteSpan(content).first(content_bytes));
+  const ByteSpan first_bytes = reader.read_bytes("lengths", count);
+  std::vector<std::uint32_t> lengths(first_bytes.begin(), first_bytes.end());
   std::uint64_t length_sum = 0;
-  for (std::size_t index = 0; index < count; ++index) {
-    lengths[index] = planes[index] | planes[count + index] << 8 | planes[2 * count + index] << 16;
-    length_sum += check_range("transaction_length", lengths[index], 1, kMaxTransactionBytes);
+  for (std::uint32_t& length : lengths) {
+    if (length == kSaturatedLength)
+      length += reader.read_varint("length_excess", kMaxTransactionBytes);
+    length_sum += check_range("transaction_length", length, 1, kMaxTransactionBytes);
   }
+  reader.expect_end();
   check_range("length_sum", length_sum, header.transaction_bytes, header.transaction_bytes);
   return lengths;
 }
@@ -54,20 +64,20 @@ std::vector<std::uint32_t> decompress_lengths(const Header& header, ByteSpan fra
 Bytes serialize_manifest(const Block& block, unsigned short_id_bits) {
   const BlockBody& body = block.body;
   std::vector<Bytes> sections(divide_rounding_up(body.get_transaction_count(), kShortIdsPerTask) +
-                              kLengthPlaneCount);
-  // The planes are the longest tasks, so they start first.
+                              kLengthFrameCount);
+  // The lengths are the longest tasks, so they start first.
   run_in_parallel(sections.size(), body.get_list().size(), [&](std::size_t task_index) {
-    if (task_index < kLengthPlaneCount) {
-      sections[task_index] = compress_length_plane(body, task_index);
+    if (task_index < kLengthFrameCount) {
+      sections[task_index] = compress_lengths(body, task_index);
       return;
     }
     auto ids = std::span(body.transaction_ids)
-                   .subspan((task_index - kLengthPlaneCount) * kShortIdsPerTask);
+                   .subspan((task_index - kLengthFrameCount) * kShortIdsPerTask);
     ids = ids.first(std::min(ids.size(), kShortIdsPerTask));
     sections[task_index] =
         pack_short_ids(compute_short_ids({block.block_id, short_id_bits}, ids), short_id_bits);
   });
-  std::rotate(sections.begin(), sections.begin() + kLengthPlaneCount, sections.end());
+  std::rotate(sections.begin(), sections.begin() + kLengthFrameCount, sections.end());
 
   std::size_t manifest_bytes = 1 + sizeof(Hash) * body.chunk_roots.size();
   for (const Bytes& section : sections) manifest_bytes += section.size();
