@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+
 from node_process import PROGRAM, REPOSITORY
 
 SCENARIO = """
