@@ -40,7 +40,8 @@ keeps the old link. Anybody can forge such an alert, and a completed handshake r
 | Act only after 1.2 s of silence, which is a missed keepalive | 1.06 to 1.14 s (3 runs) |
 | **Quote 8 bytes of the tag of one of the last 16 records; an authentic packet within 50 ms cancels** | 0.37 to 0.97 s (6 runs) |
 
-What remains is the wait for the peer's next keepalive, so the worst case is 1.05 s plus 4 round trips.
+The 50 ms were later raised to 80 ms, because the transport delays an acknowledgement by up to 50 ms.
+What remains is the wait for the peer's next keepalive, so the worst case is 1.08 s plus 4 round trips.
 A restarted node that dials is back after 0.06 to 0.12 s, plus 3 round trips on a real network. An
 observer on the path can still reset a link.
 

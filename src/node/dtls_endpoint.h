@@ -35,7 +35,7 @@ class DtlsEndpoint {
   static constexpr std::size_t kMaxInboundHandshakeCount = 256;
   static constexpr Duration kHandshakeTimeout = 5s;
   /// Exceeds the time by which a running peer delays its acknowledgement of the quoted record.
-  static constexpr Duration kLostSessionTimeout = 50ms;
+  static constexpr Duration kLostSessionTimeout = 80ms;
   /// Two nodes' dials count as simultaneous within this interval.
   static constexpr Duration kSimultaneousDialInterval = 1s;
 
