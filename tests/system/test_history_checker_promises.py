@@ -168,3 +168,11 @@ def test_eligibility_follows_the_fault_schedule(tmp_path, kind, nodes, offset_ms
     (latency,) = measure_latencies(load_history(run.finish_run()))
     assert latency.eligible_nodes == expected
     assert latency.is_fault_free == (offset_ms > 3000)
+
+
+def test_a_node_is_eligible_again_after_it_stops_corrupting(run):
+    run.add_record("fault_end", fault=run.start_fault("corrupt_symbols", [2]))
+    run.relay_block(nodes=[0, 1])
+    (latency,) = measure_latencies(load_history(run.finish_run()))
+    assert latency.eligible_nodes == {1, 2}
+    assert not latency.is_fault_free

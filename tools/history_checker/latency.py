@@ -24,6 +24,7 @@ def _measure_block(history: History, block: Publication) -> BlockLatency:
     eligible_nodes = history.network.find_eligible_nodes(block.request.node, start_ms, end_ms)
     held_ms = dict.fromkeys(eligible_nodes, math.inf)
     is_fault_free = not history.network.get_active_faults(start_ms, end_ms)
+    is_fault_free &= eligible_nodes <= history.network.get_unbanned_subgraph(start_ms, end_ms).nodes
     for node in history.node_histories:
         if node.node in eligible_nodes:
             elapsed_ms = node.get_event_time("held", block.header.block_id) - start_ms

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 STOPPING_KINDS = frozenset({"kill", "wipe", "pause"})
 FAULT_KINDS = STOPPING_KINDS | {"corrupt_symbols", "withhold", "partition"}
@@ -88,10 +88,15 @@ class Network:
                 partitions.append(fault.nodes)
             else:
                 nodes -= fault.nodes
-        for fault in self.faults.values():
-            if fault.kind == "corrupt_symbols" and fault.start_ms <= end_ms:
-                nodes -= fault.nodes  # Their bans may outlast the fault.
         return Subgraph(self.peers, nodes, partitions)
+
+    def get_unbanned_subgraph(self, start_ms: float, end_ms: float) -> Subgraph:
+        """Also omits the nodes that corrupted data earlier, whose bans may outlast the fault."""
+        subgraph = self.get_subgraph(start_ms, end_ms)
+        for fault in self.get_active_faults(0, end_ms):
+            if fault.kind == "corrupt_symbols":
+                subgraph = replace(subgraph, nodes=subgraph.nodes - fault.nodes)
+        return subgraph
 
     def find_eligible_nodes(self, producer: int, start_ms: float, end_ms: float) -> set[int]:
         subgraph = self.get_subgraph(start_ms, end_ms)

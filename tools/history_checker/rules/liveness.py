@@ -13,7 +13,7 @@ from ..violation import Violation
 def check_propagation(history: History) -> Iterator[Violation]:
     """Every holder counts as a source, which is stricter than the producer alone."""
     end_ms = history.observation_end_ms
-    subgraph = history.network.get_subgraph(end_ms, end_ms)
+    subgraph = history.network.get_unbanned_subgraph(end_ms, end_ms)
     nodes = history.latest_histories
     for block_id, block in history.blocks.items():
         if block.validity_error:
@@ -47,7 +47,7 @@ def _check_catch_up(
     if ready is None:
         return
     start_ms = history.network.get_restart_time(node.node, process[0].time_ms)
-    subgraph = history.network.get_subgraph(start_ms, ready.time_ms)
+    subgraph = history.network.get_unbanned_subgraph(start_ms, ready.time_ms)
     if node.node not in subgraph.nodes:
         return
     neighbors = set(subgraph.get_neighbors(node.node))
