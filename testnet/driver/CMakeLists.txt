@@ -1,1 +1,1 @@
-add_blockrelay_library(driver blockrelay_report)
+add_blockrelay_library(driver blockrelay_html blockrelay_report)

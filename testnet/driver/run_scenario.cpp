@@ -9,6 +9,7 @@
 #include "testnet/driver/node_observer.h"
 #include "testnet/driver/output_file.h"
 #include "testnet/driver/publisher.h"
+#include "testnet/html/html_report.h"
 #include "testnet/report/report.h"
 
 namespace blockrelay::testnet {
@@ -154,11 +155,13 @@ std::vector<PublicKey> list_producer_keys(const Plan& plan, Cluster& cluster) {
 RunResult run_scenario(const Plan& plan, const Workload& workload, Cluster& cluster,
                        const RunOptions& options) {
   const std::string report_path = options.output_directory + "/report.json";
+  const std::string page_path = options.output_directory + "/report.html";
   const bool has_output = !options.output_directory.empty();
   if (has_output) {
     std::filesystem::create_directories(options.output_directory + "/blocks");
     // An earlier run's report must not pass for the result of a run that fails.
     std::filesystem::remove(report_path);
+    std::filesystem::remove(page_path);
   }
   RunContext context(plan, workload, cluster, options);
   for (BlockOrdinal block = 0; block < plan.blocks.size(); ++block) describe_block(context, block);
@@ -173,7 +176,10 @@ RunResult run_scenario(const Plan& plan, const Workload& workload, Cluster& clus
   context.record.host = cluster.measure_host();
 
   RunResult result = create_report(plan, context.record, labels);
-  if (has_output) write_synced_file(report_path, to_byte_span(result.report_json));
+  if (has_output) {
+    write_synced_file(report_path, to_byte_span(result.report_json));
+    write_synced_file(page_path, to_byte_span(format_html_report(result.report_json)));
+  }
   if (options.is_verbose) fmt::print("\n{}", result.summary);
   return result;
 }

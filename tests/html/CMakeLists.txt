@@ -1,0 +1,1 @@
+add_blockrelay_test(html blockrelay_html)
