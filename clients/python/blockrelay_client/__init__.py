@@ -1,0 +1,49 @@
+"""A typed client of the blockrelay HTTP API."""
+
+from .client import RelayClient
+from .connection import Endpoint
+from .errors import (
+    ApiError,
+    BlockPrunedError,
+    ConflictError,
+    RelayError,
+    RelayUnavailableError,
+    TemporaryApiError,
+    UnknownEventIdError,
+)
+from .models import (
+    Block,
+    ConnectedPeer,
+    Event,
+    Peer,
+    PeerList,
+    PoolAddResult,
+    PoolRemoveResult,
+    Producer,
+    Status,
+)
+from .transactions import compute_transaction_id, decode_transaction_list, encode_transaction_list
+
+__all__ = [
+    "ApiError",
+    "Block",
+    "BlockPrunedError",
+    "ConflictError",
+    "ConnectedPeer",
+    "Endpoint",
+    "Event",
+    "Peer",
+    "PeerList",
+    "PoolAddResult",
+    "PoolRemoveResult",
+    "Producer",
+    "RelayClient",
+    "RelayError",
+    "RelayUnavailableError",
+    "Status",
+    "TemporaryApiError",
+    "UnknownEventIdError",
+    "compute_transaction_id",
+    "decode_transaction_list",
+    "encode_transaction_list",
+]

@@ -1,0 +1,170 @@
+"""One method for each request of the API."""
+
+import json
+import logging
+import math
+import time
+from collections.abc import Generator, Iterable
+from pathlib import Path
+from typing import Any, cast
+from urllib.parse import quote, urlencode
+
+from .connection import Endpoint, open_response, read_endpoint
+from .errors import RelayUnavailableError
+from .event_stream import parse_events
+from .models import Block, Event, Peer, PeerList, PoolAddResult, PoolRemoveResult, Producer, Status
+from .transactions import decode_transaction_list, encode_transaction_list
+
+# Three times the interval of the comments that an idle stream carries.
+EVENT_STREAM_TIMEOUT_S = 45.0
+RECONNECT_INTERVAL_S = 0.2
+TRANSACTION_ID_BYTES = 32
+
+logger = logging.getLogger("blockrelay_client")
+
+
+class RelayClient:
+    """Calls one node. Thread-safe: each request has its own connection.
+
+    node is an Endpoint or the node's data directory, which is read again for each request.
+    timeout_s limits each socket operation. Only follow_events retries.
+    """
+
+    def __init__(self, node: Endpoint | Path | str, *, timeout_s: float = 60.0) -> None:
+        self._node = node
+        self._timeout_s = timeout_s
+
+    def add_transactions(self, transactions: Iterable[bytes]) -> PoolAddResult:
+        body = encode_transaction_list(transactions)
+        return cast(PoolAddResult, self._request_json("POST", "/v1/transactions", body))
+
+    def remove_transactions(self, transaction_ids: Iterable[bytes]) -> PoolRemoveResult:
+        transaction_ids = list(transaction_ids)
+        for index, transaction_id in enumerate(transaction_ids):
+            if len(transaction_id) != TRANSACTION_ID_BYTES:
+                raise ValueError(
+                    f"transaction_ids[{index}] has {len(transaction_id)} bytes, "
+                    f"expected {TRANSACTION_ID_BYTES}"
+                )
+        body = b"".join(transaction_ids)
+        return cast(PoolRemoveResult, self._request_json("POST", "/v1/transactions/remove", body))
+
+    def publish_block(
+        self, parent_id: str, transactions: Iterable[bytes], extra: bytes = b""
+    ) -> Block:
+        """Returns once the node has signed and saved the block. Equal arguments give one block."""
+        return self._post_block(transactions, parent=parent_id, extra=extra.hex())
+
+    def publish_signed_block(
+        self, header: bytes, signature: bytes, transactions: Iterable[bytes]
+    ) -> Block:
+        """header must name the stream_key of the node's status."""
+        return self._post_block(transactions, header=header.hex(), signature=signature.hex())
+
+    def get_block(self, block_id: str) -> Block:
+        return cast(Block, self._request_json("GET", f"/v1/blocks/{quote(block_id, safe='')}"))
+
+    def get_block_transactions(self, block_id: str) -> list[bytes]:
+        target = f"/v1/blocks/{quote(block_id, safe='')}/transactions"
+        return decode_transaction_list(self._request_bytes("GET", target))
+
+    def list_blocks(self, height: int) -> list[Block]:
+        return cast(list[Block], self._request_json("GET", f"/v1/blocks?height={height}")["blocks"])
+
+    def prune_blocks(self, below_height: int) -> int:
+        """Permanently deletes the lower blocks and their events. Returns the prune height."""
+        body = json.dumps({"below_height": below_height}).encode()
+        return cast(int, self._request_json("POST", "/v1/prune", body)["prune_height"])
+
+    def list_peers(self) -> PeerList:
+        return cast(PeerList, self._request_json("GET", "/v1/peers"))
+
+    def add_peer(self, address: str) -> Peer:
+        """address is NODE_ID@HOST:PORT."""
+        body = json.dumps({"address": address}).encode()
+        return cast(Peer, self._request_json("POST", "/v1/peers", body))
+
+    def remove_peer(self, node_id: str) -> None:
+        self._request_bytes("DELETE", f"/v1/peers/{quote(node_id, safe='')}")
+
+    def get_producers(self) -> list[Producer]:
+        return cast(list[Producer], self._request_json("GET", "/v1/producers")["producers"])
+
+    def set_producers(self, producers: Iterable[Producer]) -> None:
+        body = json.dumps({"producers": list(producers)}).encode()
+        self._request_bytes("PUT", "/v1/producers", body)
+
+    def get_status(self) -> Status:
+        return cast(Status, self._request_json("GET", "/v1/status"))
+
+    def get_diagnostics(self) -> dict[str, Any]:
+        return cast(dict[str, Any], self._request_json("GET", "/v1/diagnostics"))
+
+    def get_metrics(self) -> str:
+        """Returns the Prometheus text format."""
+        return self._request_bytes("GET", "/metrics").decode()
+
+    def is_live(self) -> bool:
+        return self._probe_health("/livez")
+
+    def is_ready(self) -> bool:
+        return self._probe_health("/readyz")
+
+    def follow_events(
+        self,
+        last_event_id: str | None = None,
+        *,
+        from_height: int = 0,
+        reconnect_timeout_s: float = math.inf,
+    ) -> Generator[Event, None, None]:
+        """Yields every event after last_event_id, or from the start, and then waits for more.
+
+        Resumes without a gap or a duplicate after a disconnection or a restart of the node.
+        Raises UnknownEventIdError if the log no longer has the last event, and
+        RelayUnavailableError once attempts to connect have failed for reconnect_timeout_s.
+        """
+        reconnect_deadline = None
+        while True:
+            try:
+                with open_response(
+                    self._get_endpoint(),
+                    "GET",
+                    f"/v1/events?from_height={from_height}",
+                    headers={"Last-Event-ID": last_event_id} if last_event_id else None,
+                    timeout_s=EVENT_STREAM_TIMEOUT_S,
+                ) as response:
+                    reconnect_deadline = None
+                    for event in parse_events(response):
+                        last_event_id = event.id
+                        yield event
+                raise RelayUnavailableError("the node closed the event stream")
+            except RelayUnavailableError as error:
+                if reconnect_deadline is None:
+                    logger.warning("the event stream is disconnected: %s", error)
+                    reconnect_deadline = time.monotonic() + reconnect_timeout_s
+                if time.monotonic() >= reconnect_deadline:
+                    raise
+            time.sleep(RECONNECT_INTERVAL_S)
+
+    def _get_endpoint(self) -> Endpoint:
+        return self._node if isinstance(self._node, Endpoint) else read_endpoint(Path(self._node))
+
+    def _request_bytes(self, method: str, target: str, body: bytes | None = None) -> bytes:
+        with open_response(
+            self._get_endpoint(), method, target, body=body, timeout_s=self._timeout_s
+        ) as response:
+            return response.read()
+
+    def _request_json(self, method: str, target: str, body: bytes | None = None) -> Any:
+        return json.loads(self._request_bytes(method, target, body))
+
+    def _post_block(self, transactions: Iterable[bytes], **parameters: str) -> Block:
+        body = encode_transaction_list(transactions)
+        return cast(Block, self._request_json("POST", f"/v1/blocks?{urlencode(parameters)}", body))
+
+    def _probe_health(self, target: str) -> bool:
+        try:
+            self._request_bytes("GET", target)
+        except RelayUnavailableError:
+            return False
+        return True

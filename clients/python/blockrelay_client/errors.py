@@ -1,0 +1,56 @@
+"""The errors of API requests."""
+
+import json
+
+
+class RelayError(Exception):
+    """The base class of this package's errors."""
+
+
+class RelayUnavailableError(RelayError):
+    """The connection failed or the node answered 503. Every request is safe to repeat."""
+
+
+class ApiError(RelayError):
+    """The node answered with an error status."""
+
+    def __init__(self, status: int, code: str, message: str) -> None:
+        super().__init__(status, code, message)
+        self.status = status
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.status} {self.code}: {self.message}"
+
+
+class ConflictError(ApiError):
+    """409: the request contradicts the node's state, as when the parent is not delivered."""
+
+
+class BlockPrunedError(ApiError):
+    """410: the node has deleted the block permanently."""
+
+
+class UnknownEventIdError(ApiError):
+    """410: the node was wiped or restored. Replay its log and skip the blocks already consumed."""
+
+
+class TemporaryApiError(ApiError, RelayUnavailableError):
+    """503: the node is catching up, repairing a block, overloaded or unable to save."""
+
+
+def parse_api_error(status: int, body: bytes) -> ApiError:
+    try:
+        error = json.loads(body)["error"]
+        code, message = error["code"], error["message"]
+    except (ValueError, KeyError, TypeError):
+        code, message = "unexpected_response", repr(body[:200])
+    error_types: dict[str, type[ApiError]] = {
+        "conflict": ConflictError,
+        "block_pruned": BlockPrunedError,
+        "unknown_event_id": UnknownEventIdError,
+    }
+    if status == 503:
+        return TemporaryApiError(status, code, message)
+    return error_types.get(code, ApiError)(status, code, message)

@@ -1,0 +1,96 @@
+"""The API's objects. Block IDs, hashes and keys are lowercase hex."""
+
+from dataclasses import dataclass
+from typing import Literal, NotRequired, TypedDict
+
+
+@dataclass(frozen=True)
+class Event:
+    """An entry of the event log. type is held, delivered or invalid; id is opaque."""
+
+    id: str
+    type: str
+    block_id: str
+    parent_id: str
+    height: int
+
+
+class Block(TypedDict):
+    block_id: str
+    version: int
+    chain_id: str
+    height: int
+    parent_id: str
+    transaction_count: int
+    transaction_bytes: int
+    transaction_root: str
+    producer_key: str
+    stream_key: str
+    extra_length: int
+    extra: str
+    header: str
+    signature: str
+    delivered: bool
+
+
+class Status(TypedDict):
+    node_id: str
+    stream_key: str
+    chain: str
+    chain_id: str
+    listen: str
+    version: str
+    ready: bool
+    not_ready_reason: str | None
+    peer_count: int
+    tip_height: int
+    tip_id: str
+    prune_height: int
+    held_block_count: int
+    undelivered_block_count: int
+    missing_block_count: int
+    stored_bytes: int
+    pool_transaction_count: int
+    pool_bytes: int
+    pool_epoch: str
+
+
+class PoolAddResult(TypedDict):
+    added_count: int
+    duplicate_count: int
+    evicted_count: int
+    pool_epoch: str
+
+
+class PoolRemoveResult(TypedDict):
+    removed_count: int
+    pool_epoch: str
+
+
+class Peer(TypedDict):
+    node_id: str
+    address: str
+
+
+class ConnectedPeer(Peer):
+    direction: Literal["inbound", "outbound"]
+    configured: bool
+    synchronised: bool
+    connected_s: float
+    silent_s: float
+    rtt_ms: float
+    min_rtt_ms: float
+    loss_percent: float
+    sent_bytes: int
+    received_bytes: int
+
+
+class PeerList(TypedDict):
+    peers: list[ConnectedPeer]
+    disconnected_peers: list[Peer]
+
+
+class Producer(TypedDict):
+    key: str
+    first_height: NotRequired[int]
+    last_height: NotRequired[int]

@@ -1,0 +1,1 @@
+"""An example ledger that uses a blockrelay node; see docs/clients.md."""

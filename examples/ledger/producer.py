@@ -1,0 +1,61 @@
+"""Mirrors the pool into the relay and publishes this ledger's blocks."""
+
+import logging
+import time
+from dataclasses import dataclass
+from typing import NoReturn
+
+from blockrelay_client import (
+    ConflictError,
+    RelayClient,
+    RelayUnavailableError,
+    Status,
+    compute_transaction_id,
+)
+
+from .store import LedgerStore
+
+
+@dataclass(frozen=True)
+class Schedule:
+    """Round-robin production: producer 0 has height 1."""
+
+    producer_index: int
+    producer_count: int
+    interval_s: float
+
+    def is_own_height(self, height: int) -> bool:
+        return (height - 1) % self.producer_count == self.producer_index
+
+
+def mirror_pool(client: RelayClient, store: LedgerStore, pool_epoch: str) -> None:
+    if executed := store.list_executed_pool_transactions():
+        client.remove_transactions(map(compute_transaction_id, executed))
+        store.delete_pool_transactions(executed)
+    if unmirrored := store.list_unmirrored_transactions(pool_epoch):
+        store.set_pool_epoch(unmirrored, client.add_transactions(unmirrored)["pool_epoch"])
+
+
+def publish_next_block(client: RelayClient, store: LedgerStore, status: Status) -> None:
+    """Publishes the block after the relay's tip.
+
+    The proposal is durable before it is sent, so no restart can make the ledger sign two blocks at
+    one height, and a block that was lost with the relay's disk is published again unchanged.
+    """
+    height = status["tip_height"] + 1
+    if status["ready"] and store.get_tip_height() == status["tip_height"]:
+        store.create_proposal(height, status["tip_id"])
+    if proposal := store.find_proposal(height):
+        client.publish_block(proposal.parent_id, proposal.transactions)
+
+
+def produce_blocks(client: RelayClient, store: LedgerStore, schedule: Schedule) -> NoReturn:
+    while True:
+        try:
+            status = client.get_status()
+            mirror_pool(client, store, status["pool_epoch"])
+            if schedule.is_own_height(status["tip_height"] + 1):
+                publish_next_block(client, store, status)
+        except (RelayUnavailableError, ConflictError) as error:
+            logging.warning("retrying after an error: %s", error)
+        time.sleep(schedule.interval_s)

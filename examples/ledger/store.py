@@ -1,0 +1,113 @@
+"""The ledger's durable state. Each method that writes is one SQLite transaction."""
+
+import sqlite3
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+from blockrelay_client import Event, decode_transaction_list, encode_transaction_list
+
+SCHEMA = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+-- The application state: how often each transaction has been executed.
+CREATE TABLE IF NOT EXISTS executions (body BLOB PRIMARY KEY, execution_count INTEGER);
+CREATE TABLE IF NOT EXISTS blocks (block_id TEXT PRIMARY KEY, height INTEGER);
+CREATE INDEX IF NOT EXISTS blocks_by_height ON blocks (height);
+CREATE TABLE IF NOT EXISTS event_cursor (singleton INTEGER PRIMARY KEY, event_id TEXT);
+CREATE TABLE IF NOT EXISTS proposals (height INTEGER PRIMARY KEY, parent_id TEXT, list BLOB);
+-- pool_epoch identifies the relay pool that has the transaction. An executed transaction keeps its
+-- row until the relay has confirmed the removal.
+CREATE TABLE IF NOT EXISTS pool (body BLOB PRIMARY KEY, pool_epoch TEXT, is_executed DEFAULT 0);
+"""
+SET_CURSOR_STATEMENT = "REPLACE INTO event_cursor VALUES (1, ?)"
+LOCK_TIMEOUT_S = 60
+# Together these keep every request and block below the relay's limit of 512 MiB.
+MAX_TRANSACTION_BYTES = 2048
+MAX_BATCH_COUNT = 150_000
+
+
+class Proposal(NamedTuple):
+    parent_id: str
+    transactions: list[bytes]
+
+
+class MissingParentError(Exception):
+    """The relay has pruned or skipped a block that the ledger has not consumed."""
+
+
+class LedgerStore:
+    """One connection, for use by one thread."""
+
+    def __init__(self, path: Path) -> None:
+        self._database = sqlite3.connect(path, timeout=LOCK_TIMEOUT_S)
+        self._database.executescript(SCHEMA)
+
+    def submit_transactions(self, transactions: Iterable[bytes]) -> None:
+        self._write_each("INSERT OR IGNORE INTO pool (body) VALUES (?)", transactions)
+
+    def list_unmirrored_transactions(self, pool_epoch: str) -> list[bytes]:
+        return self._read_pool("NOT is_executed AND pool_epoch IS NOT ?", pool_epoch)
+
+    def set_pool_epoch(self, transactions: Iterable[bytes], pool_epoch: str) -> None:
+        self._write_each("UPDATE pool SET pool_epoch = ? WHERE body = ?", transactions, pool_epoch)
+
+    def list_executed_pool_transactions(self) -> list[bytes]:
+        return self._read_pool("is_executed")
+
+    def delete_pool_transactions(self, transactions: Iterable[bytes]) -> None:
+        self._write_each("DELETE FROM pool WHERE body = ?", transactions)
+
+    def get_event_cursor(self) -> str | None:
+        row = self._database.execute("SELECT event_id FROM event_cursor").fetchone()
+        return row[0] if row else None
+
+    def set_event_cursor(self, event_id: str) -> None:
+        with self._database as database:
+            database.execute(SET_CURSOR_STATEMENT, (event_id,))
+
+    def has_block(self, block_id: str) -> bool:
+        query = "SELECT 1 FROM blocks WHERE block_id = ?"
+        return self._database.execute(query, (block_id,)).fetchone() is not None
+
+    def get_tip_height(self) -> int:
+        return self._database.execute("SELECT max(height) FROM blocks").fetchone()[0] or 0
+
+    def execute_block(self, event: Event, transactions: list[bytes]) -> None:
+        """Atomically executes the transactions, records the block and advances the cursor."""
+        if event.height > 1 and not self.has_block(event.parent_id):
+            raise MissingParentError(
+                f"parent_id={event.parent_id} of the block at height={event.height} was never "
+                "consumed; the relay has pruned it or started at a checkpoint"
+            )
+        rows = [(transaction,) for transaction in transactions]
+        with self._database as database:
+            database.executemany(
+                "INSERT INTO executions VALUES (?, 1) "
+                "ON CONFLICT DO UPDATE SET execution_count = execution_count + 1",
+                rows,
+            )
+            database.executemany("UPDATE pool SET is_executed = 1 WHERE body = ?", rows)
+            database.execute("INSERT INTO blocks VALUES (?, ?)", (event.block_id, event.height))
+            database.execute(SET_CURSOR_STATEMENT, (event.id,))
+
+    def create_proposal(self, height: int, parent_id: str) -> None:
+        """Fixes the contents of this ledger's block at height, unless they are already fixed."""
+        encoded = encode_transaction_list(self._read_pool("NOT is_executed"))
+        with self._database as database:
+            database.execute(
+                "INSERT OR IGNORE INTO proposals VALUES (?, ?, ?)", (height, parent_id, encoded)
+            )
+
+    def find_proposal(self, height: int) -> Proposal | None:
+        query = "SELECT parent_id, list FROM proposals WHERE height = ?"
+        row = self._database.execute(query, (height,)).fetchone()
+        return Proposal(row[0], decode_transaction_list(row[1])) if row else None
+
+    def _read_pool(self, condition: str, *parameters: str) -> list[bytes]:
+        query = f"SELECT body FROM pool WHERE {condition} ORDER BY rowid LIMIT {MAX_BATCH_COUNT}"
+        return [body for (body,) in self._database.execute(query, parameters)]
+
+    def _write_each(self, statement: str, transactions: Iterable[bytes], *parameters: str) -> None:
+        with self._database as database:
+            database.executemany(statement, ((*parameters, body) for body in transactions))

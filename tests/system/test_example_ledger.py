@@ -1,0 +1,140 @@
+"""Runs examples/ledger on real nodes while either side is killed, restarted or wiped."""
+
+import contextlib
+import os
+import signal
+import sqlite3
+import subprocess
+import sys
+
+import pytest
+
+from disk_faults import wipe_storage
+from node_process import REPOSITORY, TIMEOUT_S, wait_until
+
+ENVIRONMENT = os.environ | {"PYTHONPATH": f"{REPOSITORY}/clients/python:{REPOSITORY}/examples"}
+
+
+class LedgerProcess:
+    def __init__(self, node, producer_index, producer_count):
+        self.node = node
+        self.database_path = node.directory.with_suffix(".sqlite")
+        self.command = [sys.executable, "-m", "ledger", "--database", self.database_path]
+        self.run_arguments = [
+            f"--data-dir={node.directory}",
+            f"--producer-index={producer_index}",
+            f"--producer-count={producer_count}",
+            "--interval-s=0.03",
+        ]
+        self.submit_transactions([])
+
+    def start(self):
+        command = [*self.command, "run", *self.run_arguments]
+        self.process = subprocess.Popen(command, env=ENVIRONMENT)
+
+    def stop(self, stop_signal=signal.SIGKILL):
+        self.process.send_signal(stop_signal)
+        self.process.wait(TIMEOUT_S)
+
+    def submit_transactions(self, transactions):
+        lines = b"\n".join(transactions)
+        subprocess.run([*self.command, "submit"], input=lines, env=ENVIRONMENT, check=True)
+
+    def query_rows(self, query):
+        with contextlib.closing(sqlite3.connect(self.database_path, TIMEOUT_S)) as database:
+            return database.execute(query).fetchall()
+
+    def list_blocks(self):
+        return self.query_rows("SELECT height, block_id FROM blocks ORDER BY rowid")
+
+    def get_execution_counts(self):
+        return dict(self.query_rows("SELECT body, execution_count FROM executions"))
+
+    def wait_for_height(self, height):
+        wait_until(lambda: len(self.list_blocks()) >= height, f"ledger height {height}")
+
+    def wait_for_executions(self, transactions):
+        wait_until(lambda: self.get_execution_counts().keys() >= set(transactions), "execution")
+
+
+@pytest.fixture
+def start_ledger(start_node):
+    with contextlib.ExitStack() as cleanup:
+
+        def start_process(node, producer_index, producer_count):
+            ledger = LedgerProcess(node, producer_index, producer_count)
+            ledger.start()
+            cleanup.callback(ledger.stop)
+            return ledger
+
+        yield start_process
+
+
+def test_each_block_is_consumed_once_across_restarts(start_node, start_ledger):
+    nodes = []
+    for _ in range(3):
+        nodes.append(start_node(*nodes))
+    ledgers = [start_ledger(node, index, 3) for index, node in enumerate(nodes)]
+    wiped_node = nodes[2]
+    faults = [
+        ([ledgers[0]], signal.SIGKILL),
+        ([nodes[1]], signal.SIGKILL),
+        ([wiped_node], signal.SIGKILL),
+        ([ledgers[1], nodes[1]], signal.SIGTERM),
+        ([*ledgers, wiped_node], signal.SIGKILL),
+    ]
+    submitted = []
+    for fault_index, (processes, stop_signal) in enumerate(faults):
+        ledgers[2].wait_for_height(len(ledgers[2].list_blocks()) + 3)
+        transactions = [f"transaction {fault_index}.{index}".encode() for index in range(200)]
+        ledgers[fault_index % 3].submit_transactions(transactions)
+        submitted += transactions
+        assert all(ledger.process.poll() is None for ledger in ledgers)
+        for process in processes:
+            process.stop(stop_signal)
+        if wiped_node in processes:
+            wipe_storage(wiped_node)
+        for process in processes:
+            process.start()
+
+    height = nodes[0].get_status()["tip_height"] + 3
+    for ledger in ledgers:
+        ledger.wait_for_executions(submitted)
+        ledger.wait_for_height(height)
+    expected_blocks = [
+        (block["height"], block["block_id"])
+        for index in range(height)
+        for block in nodes[0].get_json(f"/v1/blocks?height={index + 1}")["blocks"]
+    ]
+    assert len(expected_blocks) == height, "a producer signed two blocks at one height"
+    for producer_index, ledger in enumerate(ledgers):
+        assert ledger.list_blocks()[:height] == expected_blocks
+        assert ledger.get_execution_counts() == dict.fromkeys(submitted, 1)
+        turns = ledger.query_rows("SELECT DISTINCT (height - 1) % 3 FROM proposals")
+        assert turns == [(producer_index,)]
+        ledger.node.wait_for_status(pool_transaction_count=0)
+
+
+def test_wiped_relay_without_peers_regains_its_block_and_pool(node, start_ledger):
+    ledger = start_ledger(node, producer_index=0, producer_count=3)
+    ledger.wait_for_height(1)
+    tip_id = node.get_status()["tip_id"]
+    ledger.submit_transactions([b"first", b"second", b"third"])
+    node.wait_for_status(pool_transaction_count=3)
+    node.stop(signal.SIGKILL)
+    wipe_storage(node)
+    node.start()
+    node.wait_for_status(pool_transaction_count=3, tip_id=tip_id)
+
+    node.publish_block([b"second"], tip_id)
+    node.wait_for_status(pool_transaction_count=2)
+    assert ledger.get_execution_counts() == {b"second": 1}
+
+
+def test_ledger_stops_instead_of_skipping_pruned_blocks(node, start_ledger, capfd):
+    node.publish_chain(2)
+    node.send_request("POST", "/v1/prune", {"below_height": 2}).get_json()
+    ledger = start_ledger(node, producer_index=0, producer_count=1)
+    assert ledger.process.wait(TIMEOUT_S) == 1
+    assert "height=2 was never consumed" in capfd.readouterr().err
+    assert not ledger.list_blocks()

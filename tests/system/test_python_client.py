@@ -1,0 +1,120 @@
+"""The Python client against real nodes."""
+
+import hashlib
+import signal
+
+import pytest
+from nacl.signing import SigningKey
+
+import blockrelay_client as relay
+from block_format import CHAIN_ID, SIGNATURE_DOMAIN, encode_header, make_transactions
+from blockrelay_client.event_stream import parse_events
+from disk_faults import wipe_storage
+from node_process import wait_until
+
+
+@pytest.fixture
+def client(node):
+    return relay.RelayClient(node.directory)
+
+
+def assert_has_fields(value, model):
+    assert set(value) == set(model.__annotations__)
+
+
+def test_pool_requests(client):
+    added = client.add_transactions([b"first", b"second"])
+    assert_has_fields(added, relay.PoolAddResult)
+    removed = client.remove_transactions([relay.compute_transaction_id(b"first")])
+    assert removed == {"removed_count": 1, "pool_epoch": added["pool_epoch"]}
+    assert client.get_status()["pool_transaction_count"] == 1
+    with pytest.raises(ValueError, match=r"transaction_ids\[0\] has 64 bytes"):
+        client.remove_transactions([bytes(64)])
+
+
+def test_block_requests(client):
+    transactions = make_transactions(50)
+    block = client.publish_block(CHAIN_ID, transactions, extra=b"\1")
+    assert_has_fields(block, relay.Block)
+    assert block["extra"] == "01"
+    assert client.list_blocks(1) == [client.get_block(block["block_id"])] == [block]
+    assert client.get_block_transactions(block["block_id"]) == transactions
+    with pytest.raises(relay.ConflictError):
+        client.publish_block("11" * 32, [])
+    assert client.prune_blocks(2) == 2
+    with pytest.raises(relay.BlockPrunedError, match=f"410 .*{block['block_id']}"):
+        client.get_block_transactions(block["block_id"])
+
+
+def test_ledger_signed_block(client):
+    key = SigningKey.generate()
+    producer = {"key": bytes(key.verify_key).hex(), "last_height": 9}
+    client.set_producers([producer])
+    assert client.get_producers() == [producer]
+    stream_key = client.get_status()["stream_key"]
+    header = encode_header([b"body"], producer_key=producer["key"], stream_key=stream_key)
+    block_id = hashlib.sha256(header).digest()
+    signature = key.sign(SIGNATURE_DOMAIN + block_id).signature
+    assert client.publish_signed_block(header, signature, [b"body"])["block_id"] == block_id.hex()
+
+
+def test_peer_requests(client, start_node):
+    peer = start_node()
+    assert client.add_peer(peer.address)["node_id"] == peer.node_id
+    (connected_peer,) = wait_until(lambda: client.list_peers()["peers"], "a connection")
+    assert_has_fields(connected_peer, relay.ConnectedPeer)
+    client.remove_peer(peer.node_id)
+    wait_until(lambda: not client.list_peers()["peers"], "a disconnection")
+
+
+def test_monitoring_requests(client, node):
+    assert_has_fields(client.get_status(), relay.Status)
+    assert "hop_delay" in client.get_diagnostics()
+    assert "blockrelay_ready 1" in client.get_metrics()
+    assert client.is_live() and client.is_ready()
+    node.stop()
+    assert not client.is_live() and not client.is_ready()
+    with pytest.raises(relay.RelayUnavailableError, match="no node is running"):
+        next(client.follow_events(reconnect_timeout_s=0))
+
+
+def test_wrong_token_is_reported_even_during_a_large_upload(node):
+    client = relay.RelayClient(relay.Endpoint(node.api_address, "wrong"))
+    with pytest.raises(relay.ApiError, match="401 unauthorized"):
+        client.add_transactions([bytes(1 << 20)] * 32)
+    with pytest.raises(relay.ApiError, match="401 unauthorized"):
+        next(client.follow_events())
+
+
+def test_event_stream_resumes_after_restarts_and_reports_a_wipe(client, node):
+    events = client.follow_events()
+    block_id = CHAIN_ID
+    for stop_signal in (signal.SIGTERM, signal.SIGKILL, signal.SIGTERM):
+        node.stop(stop_signal)
+        node.start()
+        block_id = client.publish_block(block_id, [])["block_id"]
+        for expected_type in ("held", "delivered"):
+            event = next(events)
+            assert (event.type, event.block_id) == (expected_type, block_id)
+    assert next(client.follow_events(from_height=3)).block_id == block_id
+    node.stop()
+    wipe_storage(node)
+    node.start()
+    with pytest.raises(relay.UnknownEventIdError, match=f"410 .*{event.id}"):
+        next(events)
+
+
+def test_truncated_event_is_discarded():
+    stream = (
+        b': comment\n\nid: 7\nevent: held\ndata: {"block_id":"b","parent_id":"a","height":1}\n\n'
+    )
+    assert list(parse_events(stream.splitlines(True))) == [relay.Event("7", "held", "b", "a", 1)]
+    for length in range(len(stream)):
+        assert not list(parse_events(stream[:length].splitlines(True)))
+
+
+def test_malformed_arguments_are_named():
+    with pytest.raises(ValueError, match="offset=5"):
+        relay.decode_transaction_list(b"\1\0\0\0a\0")
+    with pytest.raises(ValueError, match="is not HOST:PORT"):
+        relay.Endpoint("http://127.0.0.1:7341", "token")
