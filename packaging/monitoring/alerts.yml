@@ -1,0 +1,115 @@
+# The scrape job must be named blockrelay. The durations assume at least one block per minute.
+groups:
+  - name: blockrelay
+    rules:
+      - alert: BlockrelayDown
+        expr: up{job="blockrelay"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: "Check `systemctl status blockrelay` and the log."
+
+      - alert: BlockrelayNotReady
+        expr: blockrelay_ready == 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready"
+          description: "`blockrelay status` gives the reason."
+
+      - alert: BlockrelayNoPeers
+        expr: blockrelay_peers == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no peers"
+          description: "Check the UDP firewall, the chain name and `blockrelay peers`."
+
+      - alert: BlockrelayTipStalled
+        expr: changes(blockrelay_tip_height[5m]) == 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} delivers no blocks"
+          description: "Compare the tip with other nodes, and check the producer set."
+
+      - alert: BlockrelaySaveFailures
+        expr: increase(blockrelay_save_failures_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk"
+          description: "The log has the error. Free space or replace the disk."
+
+      - alert: BlockrelayDiskLow
+        expr: blockrelay_disk_available_bytes < 5e9
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has less than 5 GB of free disk space"
+          description: "Prune blocks or enlarge the disk."
+
+      - alert: BlockrelayDiskFilling
+        expr: predict_linear(blockrelay_disk_available_bytes[6h], 24 * 3600) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will fill its disk within a day"
+          description: "Prune blocks or enlarge the disk."
+
+      - alert: BlockrelayDamagedBlocks
+        expr: increase(blockrelay_damaged_blocks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found a damaged block"
+          description: "The node fetches the block again. Check the disk."
+
+      - alert: BlockrelayFewPeers
+        expr: blockrelay_peers > 0 and blockrelay_peers < 4
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has fewer than 4 peers"
+          description: "Add peers or enable discovery."
+
+      - alert: BlockrelayUndeliveredBlocks
+        expr: blockrelay_undelivered_blocks > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds blocks whose parent is not delivered"
+          description: "No peer supplies an ancestor. Add a peer that has it, set a checkpoint or prune the branch."
+
+      - alert: BlockrelayUnknownProducer
+        expr: increase(blockrelay_refused_headers_total{reason="unknown_producer"}[10m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses the blocks of an unknown producer"
+          description: "The ledger must update the producer set."
+
+      - alert: BlockrelaySlowBlocks
+        expr: histogram_quantile(0.95, rate(blockrelay_block_stage_seconds_bucket{stage="held"}[30m])) > 3
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} needs more than 3 s for over 5% of blocks"
+          description: "`blockrelay status` shows the time by stage."
+
+      - alert: BlockrelayPoolMisses
+        expr: >-
+          rate(blockrelay_missing_transactions_total[15m])
+          / rate(blockrelay_block_transactions_total[15m]) > 0.3
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks over 30% of block transactions"
+          description: "Check that the ledger mirrors its pool, and max_pool_bytes."
+
+      - alert: BlockrelaySocketDrops
+        expr: increase(blockrelay_socket_drops_total[10m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops packets at its UDP socket"
+          description: "Raise net.core.rmem_max to 4194304, restart the node and check the CPU load."

@@ -1,0 +1,46 @@
+"""Runs the examples of the documentation against a real node."""
+
+import os
+import re
+import subprocess
+import sys
+
+from node_process import REPOSITORY, TIMEOUT_S
+
+# Makes every HTTP error fatal. Status 28 is the normal end of a stream with --max-time.
+CURL_WRAPPER = """
+curl() { command curl --fail --noproxy '*' "$@" || [[ $? == 28 && $* == *--max-time* ]]; }
+"""
+
+
+def extract_code_blocks(page_name, language):
+    text = (REPOSITORY / "docs" / page_name).read_text()
+    return re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
+
+
+def run_example(node, *command):
+    variables = {"DATA_DIR": node.directory, "PYTHONPATH": REPOSITORY / "clients/python"}
+    return subprocess.check_output(
+        command, cwd=node.directory.parent, env=os.environ | variables, text=True, timeout=TIMEOUT_S
+    )
+
+
+def run_curl_examples(node, page_name):
+    script = "".join(block for block in extract_code_blocks(page_name, "sh") if "curl " in block)
+    return run_example(node, "bash", "-euo", "pipefail", "-c", CURL_WRAPPER + script)
+
+
+def test_api_page_publishes_a_block(node):
+    assert '"added_count":1' in run_curl_examples(node, "api.md")
+    assert node.get_status()["tip_height"] >= 1
+
+
+def test_operations_page_prunes_nothing_from_a_short_chain(node):
+    node.publish_chain(2)
+    assert "prune_height" in run_curl_examples(node, "operations.md")
+    assert node.get_status()["held_block_count"] == 2
+
+
+def test_clients_page_publishes_and_reads_a_block(node):
+    (script,) = extract_code_blocks("clients.md", "python")
+    assert run_example(node, sys.executable, "-c", script) == "1 [b'hello', b'world']\n"
