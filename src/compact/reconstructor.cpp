@@ -21,6 +21,7 @@ class DraftReconstructor final : public Reconstructor {
   BlockDraft draft_;
   StreamProgress stream_;
   Bytes manifest_bytes_;
+  std::size_t manifest_symbol_count_ = 0;
   std::unique_ptr<Decoder> manifest_decoder_;
   std::optional<BodyDecoder> body_decoder_;
 };
@@ -49,12 +50,17 @@ void DraftReconstructor::decode_manifest(const StepInput& input) {
   for (const auto& [index, symbol] : input.manifest_symbols) {
     if (manifest_decoder_->can_recover()) break;
     manifest_decoder_->add_symbol(index, symbol.bytes);
+    ++manifest_symbol_count_;
   }
-  stream_.required_count = manifest_decoder_->get_required_count();
-  if (!manifest_decoder_->can_recover()) return;
+  if (!manifest_decoder_->can_recover()) {
+    // The decoder does not count the symbols that it has ignored.
+    stream_.required_count =
+        std::max(manifest_decoder_->get_required_count(), manifest_symbol_count_ + 1);
+    return;
+  }
 
   std::exchange(manifest_decoder_, nullptr)->recover_object();
-  stream_.used_manifest_symbol_count = stream_.required_count;
+  stream_.used_manifest_symbol_count = manifest_symbol_count_;
   const Bytes bytes = std::exchange(manifest_bytes_, {});
   try {
     if (compute_sha256({bytes}) != layout.manifest_hash) {

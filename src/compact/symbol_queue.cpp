@@ -5,6 +5,9 @@ namespace {
 
 /// Symbols beyond twice an object's rows plus this count are dropped; no correct stream needs them.
 constexpr std::size_t kSymbolCountMargin = 64;
+/// A decoder's memory grows with the highest index. This limit on an index, as a multiple of the
+/// symbol count limit, still lets one of 16 stripes supply a whole object.
+constexpr std::size_t kMaxIndexFactor = 16;
 /// A prepared decoder takes symbols in batches of this size, so that few remain for the last step.
 constexpr std::size_t kSymbolBatchCount = 256;
 /// Bounds the decoders that are prepared before their symbols suffice.
@@ -22,8 +25,9 @@ void SymbolQueue::start_stream(const StreamLayout& layout) {
 
 void SymbolQueue::add_symbol(StreamObject object, IndexedSymbol symbol) {
   ObjectQueue& queue = object == StreamObject::kManifest ? manifest_ : body_;
-  if (progress_.has_failed || object < progress_.object ||
-      queue.received_count >= 2 * queue.row_count + kSymbolCountMargin) {
+  const std::size_t max_count = 2 * queue.row_count + kSymbolCountMargin;
+  if (progress_.has_failed || object < progress_.object || queue.received_count >= max_count ||
+      symbol.index >= kMaxIndexFactor * max_count) {
     return;
   }
   ++queue.received_count;

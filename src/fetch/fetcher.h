@@ -40,9 +40,10 @@ enum class FetchPriority {
   kCatchUp,  ///< Downloaded in full without a round trip for short IDs, lowest height first.
 };
 
-/// Totals since the node started. Bytes are those of whole messages.
+/// Totals since the node started.
 struct FetchCounters {
   std::uint64_t sent_request_count = 0;
+  /// Whole messages of every fetch type.
   std::uint64_t received_bytes = 0;
   /// Reply bytes that arrived after another source had supplied their content.
   std::uint64_t duplicate_bytes = 0;

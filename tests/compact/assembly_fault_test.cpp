@@ -99,6 +99,17 @@ TEST_F(AssemblyFault, FetchCompletesTheBlockAfterInconsistentSymbols) {
   EXPECT_EQ(statistics.fetched_bytes, statistics.missing_bytes);
 }
 
+TEST_F(AssemblyFault, UnusableManifestSymbolsDoNotLeaveThePhaseAtMatching) {
+  AssemblyHarness harness(block, {});
+  harness.assembly->start_stream(harness.now, {.manifest_bytes = 2 * kSymbolBytes});
+  for (const std::size_t index : {0, 0, 30'000, 1'000'000}) {
+    harness.assembly->add_symbol(harness.now, StreamObject::kManifest, index,
+                                 share_bytes(Bytes(kSymbolBytes)));
+  }
+  harness.run_jobs();
+  EXPECT_EQ(harness.assembly->get_symbol_demand().phase, SymbolDemand::Phase::kAwaitingManifest);
+}
+
 TEST_F(AssemblyFault, BlamesTheOnlySourceOfAWrongChunkAtOnce) {
   AssemblyHarness harness(block, {});
   harness.send_reply(0, 7, alter_transaction(3));
