@@ -1,0 +1,47 @@
+# Fetch
+
+**Problem.** The fetch must fill any downlink from 12 to 800 Mbit/s at 250 ms without being told the
+rates, and a withholding, slow or lying peer must cost little.
+
+## Decisions
+
+These were chosen by reasoning; the alternatives were not built.
+
+- **One chunk per request.** A request with 13 misses has about 52 B, for a reply of 2.7 kB. Batching
+  would save under 2% and make cancellation, blame and retry partial.
+- **Replies in 8 KiB parts.** A timeout can then measure progress inside a 4 MiB transaction, and the
+  server copies a part in microseconds, so it needs no jobs.
+- **Windows follow the delivery rate.** A latency target would collapse under loss, because ordered
+  delivery delays most replies by a retransmission.
+- **One deadline per peer** detects both silence and a slow sender: each byte extends it by the byte's
+  duration at 1/32 of the fastest peer's rate.
+- **A stalled peer holds no claims.** It keeps one duplicate request, whose reply ends the stall. A
+  withholder therefore costs one timeout per connection, and an only holder is still retried.
+
+## Window size
+
+Utilization at 1% loss (`fetch_bench`: 10 peers, 250 ms, real transport, virtual time). The two
+parameters were changed together.
+
+| Downlink / peer uplink, Mbit/s | Window 3 RTT, server queue 2 RTT | Window 4 RTT, server queue 3 RTT |
+| --- | --- | --- |
+| 800 / 200 | 0.59 | 0.63 |
+| 800 / 50 | 0.71 | 0.76 |
+| 12 / 200 | 0.70 | 0.78 |
+| 12 / 8 | 0.68 | 0.81 |
+| 12 / 1 | 0.62 | 0.75 |
+
+Wrong guess: that a reply takes at most two round trips under loss. With thousands of packets in
+flight, some retransmission is often lost too. A larger window makes a new block wait longer behind
+catch-up requests that are already sent; that cost was not measured.
+
+The first row misses 70%. The probable limit is the transport's reassembly window of 4.8 MB per link,
+which at three round trips allows 51 Mbit/s per link; this was not confirmed by changing it. Without
+loss every row is between 0.81 and 0.90. Three withholders among ten peers lower 0.90 to 0.80.
+
+## Fetching from pools
+
+`FetchConfig::fetches_from_pools` is implemented and tested for correctness, and its effect on t95 is
+not measured. The server announces its match first, because a request that arrived before it would
+be refused. The client accepts a pool transaction only if its length and short ID match the manifest,
+and then treats it like a match of its own, so a peer's false match is never blamed.
