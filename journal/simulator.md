@@ -1,0 +1,79 @@
+# Simulator
+
+## Problem
+
+The target network has 8,000 nodes, and one host runs about 1,000 processes at a sixteenth of the block
+size. Fault schedules also need thousands of reproducible runs. The network-only model that selected
+the design has no transport, CPU, disk or loss, and runs none of the product's code. The budget for
+8,000 nodes at scale 1 is 16 GiB and 5 minutes per block on one core, or 8.5 µs for each of about 35
+million packets.
+
+All CPU times below are single runs on a shared, heavily loaded 2-core host.
+
+## Decisions
+
+**Windows instead of one event queue.** No packet arrives sooner than half the minimum RTT (10 ms by
+default), so a node can run 10 ms of its events without interruption. Each node has one FIFO per
+source, which stays sorted unless there is jitter. The downlink is FIFO too, so a packet's delivery time
+is computed when its predecessor is delivered, and no second queue exists. A single global heap was not
+built: it would hold millions of packets and switch node on every event. The cost of windows is that
+the scenario driver reacts to an event up to 10 ms late. Events keep their exact times, and faults and
+publish calls end a window, so no measured time changes.
+
+**Symbols are not copied in flight.** A packet is at most 40 inline bytes plus a reference to the
+sender's symbol, and modelled nodes share one batch cache.
+
+**Substitute as little as possible.** The first draft replaced the whole `BlockAssembly`, and would have
+repeated its rules for when to match, prepare and decode. Only `Reconstructor::run_step` is replaced
+now, so both fidelities submit the same jobs. A test requires their t95 and bytes to agree within 5%,
+with and without empty pools.
+
+**A job takes effect when it completes.** At a kill, the pending writes run against a file system that
+crashes at a random operation and then tears what was not synced.
+
+## Costs
+
+The first values of `cost_table.h` are sums of separate kernel measurements on a Zen 5 core (median
+runs), for a 32 MB block. They have not been calibrated against undistorted process runs.
+
+| Cost | Value | Source |
+| --- | --- | --- |
+| Publish upload | 13 ms | Estimate: 2.5 GB/s on loopback |
+| Hash the block | 36 ms over 4 cores | 29 ms for transactions, 7 ms for the tree |
+| Build the manifest | 5 ms | Estimate: short IDs and zstd |
+| Encode | 12 ms per pass | 8 ms best case, times 1.5 |
+| Sign batches | 2.2 ms/MB | SHA-256, and 27 µs per 16 symbols |
+| Match and gather | 21 ms | Manifest 2, short IDs 3, table 8, gather 8 |
+| Prepare the decoder | 19 ms | Additive FFT before the last symbol |
+| Recover and verify | 14 ms | Decode 4, hash 3, tree 7 |
+| Save | 12 ms, plus 1.2 ms for the index | `O_DIRECT` from huge pages, rename, directory sync; the index is an estimate |
+| Packet | 4 µs to receive, 3 µs to send | Socket and DTLS; the protocol's share is an estimate |
+| Signature check | 77 µs | libsodium |
+
+## Speed
+
+| Run, one block at scale 1, including start-up | Packets | CPU | Peak memory |
+| --- | --- | --- | --- |
+| 500 modelled nodes, `rateless` | 2.5 million | 9.3 to 9.8 s | 393 MB |
+| 500 modelled nodes, `compact` | not recorded | 3.6 s | 252 MB |
+
+The profile is flat: `memmove` 10%, the packet queues 9%, miss sets 6%, and no other function above 3%.
+Prefetching the next packet and its symbol gained nothing (8.69 to 8.61 s of user time), and was removed.
+
+## Random mode
+
+A seed takes 0.5 s of CPU, or 0.7 s on average with the life cycle. Seeds 1 to 280 found no fault in the
+relay. Seeds 101 to 200 ran before the life cycle and faults on more than 35% of nodes were added.
+
+A checker that finds nothing needs evidence that it can:
+
+- Without the block file's `fdatasync`, 5 of 5 seeds failed. Without the directory sync, 5 of 5 failed.
+- Without the sync of a file that start-up adopts, 0 of 5 failed. That fault needs a process crash that
+  keeps unsynced data, followed by a power loss, and every simulated kill is a power loss. It is outside
+  this mode's coverage.
+- Of seeds 41 to 100, 47 used the fetch, 17 banned a corrupting peer, 9 released a stalled block, 8 lost
+  a block with its producer, and 23 had a fork two to five blocks deep. 14 of their 199 faults had no
+  effect, which random mode tolerates.
+- `tools/check_history.py` found no violated promise in those 60 histories. In 18, all with a temporary
+  `corrupt_symbols` fault, it disagreed with the report about eligibility: the report counted a node
+  again once it had stopped corrupting, although its peers still banned it.
