@@ -20,7 +20,7 @@ namespace {
 }
 
 template <typename Result>
-Result check_system_call(Result result, std::string_view operation, const std::string& path) {
+Result check_errno(std::string_view operation, const std::string& path, Result result) {
   if (result < 0) throw_system_error(operation, path, errno);
   return result;
 }
@@ -29,7 +29,7 @@ class PosixFile final : public File {
  public:
   /// Takes ownership of descriptor, which is the result of open.
   PosixFile(int descriptor, const std::string& path)
-      : descriptor_(check_system_call(descriptor, "open", path)), path_(path) {}
+      : descriptor_(check_errno("open", path, descriptor)), path_(path) {}
   PosixFile(const PosixFile&) = delete;
   ~PosixFile() override { close(descriptor_); }
 
@@ -39,7 +39,7 @@ class PosixFile final : public File {
       const ssize_t result = TEMP_FAILURE_RETRY(pread(
           descriptor_, &output[total_bytes], output.size() - total_bytes, offset + total_bytes));
       if (result == 0) break;
-      total_bytes += check_system_call(result, "read", path_);
+      total_bytes += check_errno("read", path_, result);
     }
     return total_bytes;
   }
@@ -48,16 +48,16 @@ class PosixFile final : public File {
     for (std::size_t total_bytes = 0; total_bytes < bytes.size();) {
       const ssize_t result = TEMP_FAILURE_RETRY(pwrite(
           descriptor_, &bytes[total_bytes], bytes.size() - total_bytes, offset + total_bytes));
-      total_bytes += check_system_call(result, "write", path_);
+      total_bytes += check_errno("write", path_, result);
     }
   }
 
   std::uint64_t get_size() override {
-    return check_system_call(lseek(descriptor_, 0, SEEK_END), "seek", path_);
+    return check_errno("seek", path_, lseek(descriptor_, 0, SEEK_END));
   }
 
   void set_size(std::uint64_t byte_count) override {
-    check_system_call(ftruncate(descriptor_, byte_count), "truncate", path_);
+    check_errno("truncate", path_, ftruncate(descriptor_, byte_count));
   }
 
   void allocate_space(std::uint64_t byte_count) override {
@@ -65,7 +65,7 @@ class PosixFile final : public File {
     if (error_number != 0) throw_system_error("allocate", path_, error_number);
   }
 
-  void sync_data() override { check_system_call(fdatasync(descriptor_), "sync", path_); }
+  void sync_data() override { check_errno("sync", path_, fdatasync(descriptor_)); }
 
   int get_descriptor() const { return descriptor_; }
 
@@ -91,7 +91,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void rename_file(const std::string& old_path, const std::string& new_path) override {
-    check_system_call(rename(old_path.c_str(), new_path.c_str()), "rename", old_path);
+    check_errno("rename", old_path, rename(old_path.c_str(), new_path.c_str()));
   }
 
   void remove_file(const std::string& path) override {
@@ -117,14 +117,14 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void sync_directory(const std::string& path) override {
-    check_system_call(fsync(open_directory(path)->get_descriptor()), "sync", path);
+    check_errno("sync", path, fsync(open_directory(path)->get_descriptor()));
   }
 
   std::shared_ptr<void> lock_directory(const std::string& path) override {
     std::unique_ptr<PosixFile> directory = open_directory(path);
     const int result = flock(directory->get_descriptor(), LOCK_EX | LOCK_NB);
     if (result < 0 && errno == EWOULDBLOCK) return nullptr;
-    check_system_call(result, "lock", path);
+    check_errno("lock", path, result);
     return directory;
   }
 

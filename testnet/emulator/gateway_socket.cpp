@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "testnet/emulator/posix_clock.h"
+
 namespace blockrelay::testnet {
 namespace {
 
@@ -29,8 +31,8 @@ in_addr to_address(NodeIndex node) { return {htonl(kFirstNodeAddress + node)}; }
 NodeIndex to_node_index(in_addr address) { return ntohl(address.s_addr) - kFirstNodeAddress; }
 
 template <typename Value>
-void set_socket_option(const FileDescriptor& socket, int level, int name, const Value& value) {
-  check_system_call("setsockopt", setsockopt(socket.get(), level, name, &value, sizeof(value)));
+void set_socket_option(const UniqueDescriptor& socket, int level, int name, const Value& value) {
+  check_errno(setsockopt(socket.get(), level, name, &value, sizeof(value)), "setsockopt");
 }
 
 /// Returns a zero value if the message has no such control message.
@@ -113,11 +115,11 @@ std::size_t count_segments(std::span<const Packet> packets) {
   return count;
 }
 
-void send_messages(const FileDescriptor& socket, std::span<mmsghdr> messages) {
+void send_messages(const UniqueDescriptor& socket, std::span<mmsghdr> messages) {
   while (!messages.empty()) {
     const int count =
         TEMP_FAILURE_RETRY(sendmmsg(socket.get(), messages.data(), messages.size(), 0));
-    messages = messages.subspan(check_system_call("sendmmsg", count));
+    messages = messages.subspan(check_errno(count, "sendmmsg"));
   }
 }
 
@@ -130,7 +132,7 @@ std::string get_node_host(NodeIndex node) {
 }
 
 GatewaySocket::GatewaySocket()
-    : socket_(check_system_call("socket", socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0))) {
+    : socket_(check_errno(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket")) {
   set_socket_option(socket_, SOL_SOCKET, SO_BINDTODEVICE, "lo");
   set_socket_option(socket_, SOL_SOCKET, SO_RCVBUF, kRequestedBufferBytes);
   set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
@@ -141,15 +143,15 @@ GatewaySocket::GatewaySocket()
   sockaddr_in address{.sin_family = AF_INET};
   auto* const generic_address = reinterpret_cast<sockaddr*>(&address);
   socklen_t address_bytes = sizeof(address);
-  check_system_call("bind", bind(socket_.get(), generic_address, address_bytes));
-  check_system_call("getsockname", getsockname(socket_.get(), generic_address, &address_bytes));
+  check_errno(bind(socket_.get(), generic_address, address_bytes), "bind");
+  check_errno(getsockname(socket_.get(), generic_address, &address_bytes), "getsockname");
   port_ = ntohs(address.sin_port);
 }
 
 std::size_t GatewaySocket::get_receive_buffer_bytes() const {
   int bytes = 0;
   socklen_t size = sizeof(bytes);
-  check_system_call("getsockopt", getsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &bytes, &size));
+  check_errno(getsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &bytes, &size), "getsockopt");
   return bytes;
 }
 
@@ -168,7 +170,7 @@ void GatewaySocket::receive_packets(std::span<std::atomic<std::uint16_t>> node_p
     }
     count = recvmmsg(socket_.get(), messages.data(), kBatchSize, MSG_DONTWAIT, nullptr);
     if (count < 0 && errno == EAGAIN) return;
-    for (mmsghdr& message : std::span(messages).first(check_system_call("recvmmsg", count))) {
+    for (mmsghdr& message : std::span(messages).first(check_errno(count, "recvmmsg"))) {
       append_segments(message, clock_offset, node_ports, packets);
     }
   }

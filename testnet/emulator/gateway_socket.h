@@ -4,7 +4,7 @@
 #include <span>
 
 #include "base/bytes.h"
-#include "testnet/emulator/system_call.h"
+#include "node/file_descriptor.h"
 #include "testnet/network/network_model.h"
 
 namespace blockrelay::testnet {
@@ -42,7 +42,7 @@ class GatewaySocket {
                     std::span<Packet> packets);
 
  private:
-  FileDescriptor socket_;
+  UniqueDescriptor socket_;
   std::uint16_t port_ = 0;
 };
 

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "testnet/emulator/gateway_socket.h"
+#include "testnet/emulator/posix_clock.h"
 #include "testnet/network/single_writer_counter.h"
 
 namespace blockrelay::testnet {

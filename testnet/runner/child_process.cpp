@@ -11,7 +11,8 @@
 #include <fstream>
 #include <thread>
 
-#include "testnet/emulator/system_call.h"
+#include "node/file_descriptor.h"
+#include "testnet/emulator/posix_clock.h"
 
 namespace blockrelay::testnet {
 namespace {
@@ -19,7 +20,7 @@ namespace {
 constexpr int kExecFailureStatus = 127;
 
 int open_file(const std::string& path, int flags) {
-  return check_system_call(path.c_str(), open(path.c_str(), flags | O_CLOEXEC, 0600));
+  return check_errno(open(path.c_str(), flags | O_CLOEXEC, 0600), path);
 }
 
 std::vector<char*> to_pointers(std::vector<std::string>& strings) {
@@ -53,16 +54,16 @@ std::vector<char*> to_pointers(std::vector<std::string>& strings) {
 
 ChildProcess::ChildProcess(ProcessOptions options) {
   const std::string& executable = options.arguments.at(0);
-  check_system_call(("cannot run " + executable).c_str(), access(executable.c_str(), X_OK));
+  check_errno(access(executable.c_str(), X_OK), "cannot run " + executable);
   for (char** entry = environ; *entry; ++entry) options.environment.emplace_back(*entry);
-  const FileDescriptor null_input(open_file("/dev/null", O_RDONLY));
-  const FileDescriptor output(open_file(options.stdout_path, O_WRONLY | O_CREAT | O_APPEND));
-  const FileDescriptor errors(open_file(options.stderr_path, O_WRONLY | O_CREAT | O_APPEND));
+  const UniqueDescriptor null_input(open_file("/dev/null", O_RDONLY));
+  const UniqueDescriptor output(open_file(options.stdout_path, O_WRONLY | O_CREAT | O_APPEND));
+  const UniqueDescriptor errors(open_file(options.stderr_path, O_WRONLY | O_CREAT | O_APPEND));
   const std::array descriptors{options.stdin_descriptor.value_or(null_input.get()), output.get(),
                                errors.get()};
-  pid_ = check_system_call(
-      "vfork", spawn_process(to_pointers(options.arguments).data(),
-                             to_pointers(options.environment).data(), descriptors, options));
+  pid_ = check_errno(spawn_process(to_pointers(options.arguments).data(),
+                                   to_pointers(options.environment).data(), descriptors, options),
+                     "vfork");
 }
 
 ChildProcess::~ChildProcess() {

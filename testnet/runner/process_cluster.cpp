@@ -35,9 +35,9 @@ EmulatorOptions select_emulator_options(const Plan& plan) {
 /// The harness keeps up to five connections per node.
 void raise_descriptor_limit() {
   rlimit limit{};
-  check_system_call("getrlimit", getrlimit(RLIMIT_NOFILE, &limit));
+  check_errno(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
   limit.rlim_cur = limit.rlim_max;
-  check_system_call("setrlimit", setrlimit(RLIMIT_NOFILE, &limit));
+  check_errno(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
 }
 
 class ProcessCluster : public Cluster {
@@ -45,7 +45,7 @@ class ProcessCluster : public Cluster {
   ProcessCluster(const Plan& plan, const Workload& workload, const RunOptions& run_options,
                  const ProcessClusterOptions& options)
       : workload_(workload),
-        signals_(event_loop_, SIGINT, SIGTERM, SIGHUP),
+        signals_(event_loop_, SIGINT, SIGTERM),
         launcher_(plan, run_options, options),
         emulator_(plan.topology.network, select_emulator_options(plan)),
         nodes_(plan.get_node_count()),

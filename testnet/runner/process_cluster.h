@@ -15,8 +15,8 @@ struct ProcessClusterOptions {
 };
 
 /// The nodes' data is in a temporary directory inside the output directory. Destroying the result
-/// kills the nodes and deletes that directory, and so does a crash of this process. SIGINT, SIGTERM
-/// and SIGHUP make run_event_loop throw. plan and workload must outlive the result.
+/// kills the nodes and deletes that directory, and so does a crash of this process. SIGINT and
+/// SIGTERM make run_event_loop throw. plan and workload must outlive the result.
 std::unique_ptr<Cluster> create_process_cluster(const Plan& plan, const Workload& workload,
                                                 const RunOptions& run_options,
                                                 const ProcessClusterOptions& options);

@@ -14,8 +14,8 @@ constexpr const char* kCleanupScript = R"(read -r line; sleep 1; rm -rf -- "$0")
 
 ScratchDirectory::ScratchDirectory(const std::filesystem::path& parent_path) {
   std::array<int, 2> pipe_ends;
-  check_system_call("pipe2", pipe2(pipe_ends.data(), O_CLOEXEC));
-  const FileDescriptor pipe_reader(pipe_ends[0]);
+  check_errno(pipe2(pipe_ends.data(), O_CLOEXEC), "pipe2");
+  const UniqueDescriptor pipe_reader(pipe_ends[0]);
   pipe_writer_.emplace(pipe_ends[1]);
 
   std::filesystem::create_directories(parent_path);

@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "testnet/emulator/system_call.h"
+#include "node/file_descriptor.h"
 #include "testnet/runner/child_process.h"
 
 namespace blockrelay::testnet {
@@ -20,7 +20,7 @@ class ScratchDirectory {
 
  private:
   std::filesystem::path path_;
-  std::optional<FileDescriptor> pipe_writer_;
+  std::optional<UniqueDescriptor> pipe_writer_;
   std::optional<ChildProcess> cleanup_process_;
 };
 

@@ -32,7 +32,7 @@ def start_testnet(directory, *arguments, tables=""):
     scenario_path = directory / "scenario.toml"
     scenario_path.write_text(SMALL_SCENARIO + tables)
     command = [BIN_DIRECTORY / "blockrelay-testnet", "run", scenario_path]
-    command += ["--output-dir", directory / "output", *arguments]
+    command += ["--output-dir", directory / "output", "--observation-timeout-s", "120", *arguments]
     with subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
     ) as process:
