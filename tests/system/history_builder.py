@@ -33,7 +33,9 @@ def encode_transactions(transactions):
     return b"".join(struct.pack("<I", len(item)) + item for item in transactions)
 
 
-def make_block(parent=GENESIS, height=None, key=PRODUCER_KEY, extra=b"", version=1):
+def make_block(
+    parent=GENESIS, height=None, key=PRODUCER_KEY, extra=b"", version=1, stream_key=None
+):
     transactions = [b"a", b"bc", b"def"]
     height = parent.height + 1 if height is None else height
     header = b"".join(
@@ -41,7 +43,8 @@ def make_block(parent=GENESIS, height=None, key=PRODUCER_KEY, extra=b"", version
             struct.pack("<I", version) + bytes.fromhex(GENESIS.block_id),
             struct.pack("<Q", height) + bytes.fromhex(parent.block_id),
             struct.pack("<IQ", len(transactions), sum(map(len, transactions))),
-            compute_reference_root(transactions) + bytes(key.verify_key) * 2,
+            compute_reference_root(transactions) + bytes(key.verify_key),
+            stream_key or bytes(key.verify_key),
             struct.pack("<H", len(extra)) + extra,
         ]
     )
@@ -113,7 +116,7 @@ class HistoryBuilder:
         for subscription in self.subscriptions[node]:
             self.add_record("event", node=node, subscription=subscription, **event | fields)
 
-    def publish_block(self, block, node=0, status=201, is_ledger_signed=False, **fields):
+    def add_publish_request(self, block, node, is_ledger_signed):
         ordinal = next(self.identifiers)
         (self.directory / f"{ordinal}.txs").write_bytes(block.body)
         self.add_record(
@@ -124,6 +127,10 @@ class HistoryBuilder:
             expected_header=block.header,
             signature=block.signature if is_ledger_signed else None,
         )
+        return ordinal
+
+    def publish_block(self, block, node=0, status=201, is_ledger_signed=False, **fields):
+        ordinal = self.add_publish_request(block, node, is_ledger_signed)
         reply = {name: getattr(block, name) for name in ("block_id", "header", "signature")}
         self.add_reply("publish_reply", node, status, ordinal=ordinal, **reply | fields)
         return block

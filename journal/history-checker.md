@@ -1,0 +1,43 @@
+# An independent history checker
+
+## Problem
+
+The testnet checks the promises with the relay's own header, hash and Merkle code, and computes its own
+headline figure. A defect that both share, or a lenient eligibility rule, would pass unnoticed. The
+checker was therefore written in Python from the specifications and `docs/`, without reading `src/` or
+the testnet's checks.
+
+## Decisions
+
+- **Possible and confirmed state.** A prune or producer update takes effect at an unknown time before
+  its reply. A linearizability search is unnecessary: the prune height only rises and updates are
+  sequential, so two bounds decide every rule.
+- **Promise 4 from every holder.** Following only the producer's component would excuse every loss after
+  the producer is killed. The checker starts from all correct holders.
+- **Pruning is evaluated per event.** Ignoring all events below the final prune height would leave most
+  of a log unchecked. An event is exempt only if a prune could have deleted it when it was read.
+- **Broken nodes wrap the real daemon.** Editing a recorded history tests only the rules. A wrapper also
+  shows that the testnet records the evidence. The testnet waits for all connections before it publishes,
+  so promise 4's broken node connects and refuses every block.
+
+## Results
+
+The host had 2 cores and a load average of 20 to 60, so only CPU times are meaningful.
+
+| Check | Result |
+| --- | --- |
+| Root of the real 32 MB block | Equals the specified root; 0.25 s of CPU |
+| Synthetic history, 1,000 nodes and 20 tiny blocks (40,000 events, 20,001 reads) | 1.5 s of CPU |
+| 14 process runs, 10 nodes, scale 32, 16 MB before scaling, up to 1% loss, pool load; every fault kind alone and combined, on producers too, with forks (seeds 100 to 111, 200, 201) | No violation of promises 1 to 4 or of an API guarantee. Seed 101 missed promise 5 |
+| 74 random simulator seeds (70001 to 70014, 80001 to 80060) | No violation |
+
+In seed 101 the first block's t95 was 3,335 ms with the CPU 100% busy. The same scenario's worst t95 in
+the simulator is 769 ms, which suggests the host; the seed was not repeated on an idle one. In the
+simulator its killed nodes needed 3.6 s to recover at most three 0.5 MB blocks, which no rule limits.
+
+## Wrong guess
+
+The checker first kept a node ineligible for ever after it had corrupted data, because its bans may last.
+`report-mismatch` exposed the difference in seed 70004. The testnet's reading is the specified one and is
+stricter, so the checker now excludes such a node only from the liveness rules. The regression test is
+`test_a_node_is_eligible_again_after_it_stops_corrupting`.
