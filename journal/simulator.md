@@ -62,8 +62,8 @@ Prefetching the next packet and its symbol gained nothing (8.69 to 8.61 s of use
 
 ## Random mode
 
-A seed takes 0.5 s of CPU, or 0.7 s on average with the life cycle. Seeds 1 to 280 found no fault in the
-relay. Seeds 101 to 200 ran before the life cycle and faults on more than 35% of nodes were added.
+A seed takes 0.5 s of CPU, or 0.7 s on average with the life cycle. Of seeds 1 to 335, only 289 failed (see
+below). Seeds 101 to 200 ran before the life cycle and faults on more than 35% of nodes were added.
 
 A checker that finds nothing needs evidence that it can:
 
@@ -75,5 +75,18 @@ A checker that finds nothing needs evidence that it can:
   a block with its producer, and 23 had a fork two to five blocks deep. 14 of their 199 faults had no
   effect, which random mode tolerates.
 - `tools/check_history.py` found no violated promise in those 60 histories. In 18, all with a temporary
-  `corrupt_symbols` fault, it disagreed with the report about eligibility: the report counted a node
-  again once it had stopped corrupting, although its peers still banned it.
+  `corrupt_symbols` fault, it disagreed with the report about eligibility. The checker was wrong: a node
+  is eligible again once it stops corrupting.
+
+### Open: seed 289 and the end of observation
+
+The harness reported a violation of promise 4. Twelve of 15 nodes corrupted data until 23.3 s, and one
+block existed only on its corrupting producer, which its peers had banned. The block first left that
+node at 37.0 s, which matches the end of a 32 s ban. A correct node held it at 37.30 s, observation
+ended at 38.27 s, and the reported node, two hops further, held it at 38.36 s. `tools/check_history.py`
+finds no violation in this history.
+
+The end of a ban acts as a heal that the harness does not see, so the node had 1 s instead of 15 s. The
+proposed correction is to continue observation until 15 s after a block is first held in a component of
+correct nodes. It is neither implemented nor reviewed. The seed passes on later commits, but they do not
+address this cause, so another seed can fail in the same way.
