@@ -6,33 +6,82 @@ namespace blockrelay {
 namespace {
 
 constexpr std::string_view kBatchDomain = "blockrelay/batch/v1";
-/// The Merkle tree uses the prefixes 0 and 1.
-constexpr std::array<std::uint8_t, 1> kSymbolHashPrefix{2};
+/// The block's Merkle tree uses the prefixes 0 and 1.
+constexpr std::array<std::uint8_t, 1> kSymbolHashPrefix{2}, kBatchHashPrefix{3}, kPairHashPrefix{4};
+/// Exceeds the number of rounds that are in transit at once for a few competing blocks.
+constexpr std::size_t kMaxVerifiedSignatureCount = 64;
 
-Bytes build_batch_message(const Hash& stream_id, std::uint32_t batch_index,
-                          const Descriptor& descriptor) {
+using ShortHash = std::array<std::uint8_t, kSymbolHashBytes>;
+
+ShortHash compute_short_hash(std::initializer_list<ByteSpan> parts) {
+  ShortHash hash;
+  std::copy_n(compute_sha256(parts).begin(), hash.size(), hash.begin());
+  return hash;
+}
+
+ShortHash hash_batch(const Descriptor& descriptor) {
+  return compute_short_hash({kBatchHashPrefix, ByteSpan(descriptor).first(kBatchHashBytes)});
+}
+
+ShortHash compute_round_root(std::uint32_t stripe, const Descriptor& descriptor) {
+  ShortHash hash = hash_batch(descriptor);
+  for (std::size_t level = 0; level < kProofLength; ++level) {
+    const ByteSpan sibling(&descriptor[kBatchHashBytes + level * kSymbolHashBytes],
+                           kSymbolHashBytes);
+    hash = stripe >> level & 1 ? compute_short_hash({kPairHashPrefix, sibling, hash})
+                               : compute_short_hash({kPairHashPrefix, hash, sibling});
+  }
+  return hash;
+}
+
+Bytes build_round_message(const Hash& stream_id, std::uint32_t round, const ShortHash& root) {
   Bytes message;
   WireWriter writer(message);
   writer.write_bytes(stream_id);
-  writer.write_integer(batch_index);
-  writer.write_bytes(ByteSpan(descriptor).first(kBatchHashBytes));
+  writer.write_integer(round);
+  writer.write_bytes(root);
   return message;
 }
 
 }  // namespace
 
-Batch::Batch(const SigningKey& stream_key, const Hash& stream_id, std::uint32_t batch_index,
-             const std::array<ByteSpan, kBatchSymbolCount>& symbols)
-    : stored_mask_(UINT16_MAX) {
-  std::array<Hash, kBatchSymbolCount> hashes;
-  compute_sha256_batch(kSymbolHashPrefix[0], symbols, hashes);
-  for (std::size_t slot = 0; slot < kBatchSymbolCount; ++slot) {
-    std::copy_n(hashes[slot].begin(), kSymbolHashBytes, &descriptor_[slot * kSymbolHashBytes]);
-    std::copy_n(symbols[slot].begin(), kSymbolBytes, symbols_[slot].begin());
+std::vector<std::shared_ptr<Batch>> Batch::sign_round(const SigningKey& stream_key,
+                                                      const Hash& stream_id, std::uint32_t round,
+                                                      ByteSpan symbols) {
+  std::vector<ByteSpan> rows;
+  for (std::size_t offset = 0; offset < symbols.size(); offset += kSymbolBytes) {
+    rows.push_back(symbols.subspan(offset, kSymbolBytes));
   }
-  const Signature signature = stream_key.sign_message(
-      kBatchDomain, build_batch_message(stream_id, batch_index, descriptor_));
-  std::copy(signature.begin(), signature.end(), &descriptor_[kBatchHashBytes]);
+  std::vector<Hash> hashes(rows.size());
+  compute_sha256_batch(kSymbolHashPrefix[0], rows, hashes);
+
+  // Node i has the children 2i and 2i + 1. The leaves of absent stripes are zero.
+  std::array<ShortHash, 2 * kMaxStripeCount> tree{};
+  std::vector<std::shared_ptr<Batch>> batches(rows.size() / kBatchSymbolCount);
+  for (std::size_t stripe = 0; stripe < batches.size(); ++stripe) {
+    Batch& batch = *(batches[stripe] = std::make_shared<Batch>(Descriptor{}));
+    for (std::size_t slot = 0; slot < kBatchSymbolCount; ++slot) {
+      const std::size_t index = slot * batches.size() + stripe;
+      std::copy_n(hashes[index].begin(), kSymbolHashBytes,
+                  &batch.descriptor_[slot * kSymbolHashBytes]);
+      std::copy_n(rows[index].begin(), kSymbolBytes, batch.symbols_[slot].begin());
+    }
+    batch.stored_mask_ = UINT16_MAX;
+    tree[kMaxStripeCount + stripe] = hash_batch(batch.descriptor_);
+  }
+  for (std::size_t node = kMaxStripeCount - 1; node > 0; --node) {
+    tree[node] = compute_short_hash({kPairHashPrefix, tree[2 * node], tree[2 * node + 1]});
+  }
+  const Signature signature =
+      stream_key.sign_message(kBatchDomain, build_round_message(stream_id, round, tree[1]));
+  for (std::size_t stripe = 0; stripe < batches.size(); ++stripe) {
+    std::uint8_t* output = &batches[stripe]->descriptor_[kBatchHashBytes];
+    for (std::size_t node = kMaxStripeCount + stripe; node > 1; node /= 2) {
+      output = std::ranges::copy(tree[node ^ 1], output).out;
+    }
+    std::ranges::copy(signature, output);
+  }
+  return batches;
 }
 
 bool Batch::authenticate_symbol(std::uint32_t slot, ByteSpan symbol) {
@@ -50,21 +99,26 @@ bool Batch::authenticate_symbol(std::uint32_t slot, ByteSpan symbol) {
 }
 
 std::shared_ptr<Batch> BatchCache::verify_descriptor(const PublicKey& stream_key,
-                                                     const Hash& stream_id,
-                                                     std::uint32_t batch_index,
+                                                     const Hash& stream_id, std::uint32_t round,
+                                                     std::uint32_t stripe,
                                                      const Descriptor& descriptor) {
   if (batches_.size() > cleanup_size_) {
     std::erase_if(batches_, [](const auto& entry) { return entry.second.expired(); });
     cleanup_size_ = 2 * batches_.size();
   }
-  std::weak_ptr<Batch>& cached_batch = batches_[{batch_index, stream_id}];
+  std::weak_ptr<Batch>& cached_batch = batches_[{round * kMaxStripeCount + stripe, stream_id}];
   std::shared_ptr<Batch> batch = cached_batch.lock();
   if (batch && batch->get_descriptor() == descriptor) return batch;
 
-  Signature signature;
-  std::copy_n(&descriptor[kBatchHashBytes], signature.size(), signature.begin());
-  const Bytes message = build_batch_message(stream_id, batch_index, descriptor);
-  if (!verify_signature(stream_key, kBatchDomain, message, signature)) return nullptr;
+  std::pair signed_message{
+      Signature{}, build_round_message(stream_id, round, compute_round_root(stripe, descriptor))};
+  auto& [signature, message] = signed_message;
+  std::copy_n(&descriptor[kSignatureOffset], signature.size(), signature.begin());
+  if (std::ranges::find(verified_signatures_, signed_message) == verified_signatures_.end()) {
+    if (!verify_signature(stream_key, kBatchDomain, message, signature)) return nullptr;
+    verified_signatures_.push_front(std::move(signed_message));
+    if (verified_signatures_.size() > kMaxVerifiedSignatureCount) verified_signatures_.pop_back();
+  }
   // make_shared would keep the symbol storage allocated until the weak_ptr is erased.
   batch = std::make_unique<Batch>(descriptor);
   cached_batch = batch;

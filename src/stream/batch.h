@@ -1,6 +1,8 @@
-// Symbol authentication: one signature covers the hashes of a batch of symbols.
+// Symbol authentication: a descriptor lists the hashes of one batch, and one signature covers a
+// Merkle tree over the descriptors of a round.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "stream/announcement.h"
@@ -10,16 +12,20 @@ namespace blockrelay {
 constexpr std::size_t kSymbolHashBytes = 16;
 constexpr std::size_t kBatchHashBytes = kBatchSymbolCount * kSymbolHashBytes;
 
-/// The truncated hash of each symbol, followed by the stream key's signature.
-using Descriptor = std::array<std::uint8_t, kBatchHashBytes + sizeof(Signature)>;
+constexpr std::size_t kProofLength = std::countr_zero(kMaxStripeCount);
+constexpr std::size_t kSignatureOffset = kBatchHashBytes + kProofLength * kSymbolHashBytes;
+
+/// The truncated hash of each symbol, the batch's Merkle proof, and the signature of its round.
+using Descriptor = std::array<std::uint8_t, kSignatureOffset + sizeof(Signature)>;
 
 /// A descriptor whose signature is valid, and storage for the symbols that match it.
 class Batch {
  public:
   explicit Batch(const Descriptor& descriptor) : descriptor_(descriptor) {}
-  /// Creates and signs a full batch.
-  Batch(const SigningKey& stream_key, const Hash& stream_id, std::uint32_t batch_index,
-        const std::array<ByteSpan, kBatchSymbolCount>& symbols);
+  /// Returns the full batches of a round. symbols holds the round's symbols in ascending order.
+  static std::vector<std::shared_ptr<Batch>> sign_round(const SigningKey& stream_key,
+                                                        const Hash& stream_id, std::uint32_t round,
+                                                        ByteSpan symbols);
 
   const Descriptor& get_descriptor() const { return descriptor_; }
   /// Stores symbol and returns true if it matches the descriptor.
@@ -38,11 +44,14 @@ class BatchCache {
  public:
   /// Returns nullptr if the signature is invalid. Precondition: stream_id determines stream_key.
   std::shared_ptr<Batch> verify_descriptor(const PublicKey& stream_key, const Hash& stream_id,
-                                           std::uint32_t batch_index, const Descriptor& descriptor);
+                                           std::uint32_t round, std::uint32_t stripe,
+                                           const Descriptor& descriptor);
 
  private:
   std::map<std::pair<std::uint32_t, Hash>, std::weak_ptr<Batch>> batches_;
   std::size_t cleanup_size_ = 0;
+  /// The latest valid signatures, each with its message.
+  std::deque<std::pair<Signature, Bytes>> verified_signatures_;
 };
 
 }  // namespace blockrelay

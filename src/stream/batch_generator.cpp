@@ -34,16 +34,12 @@ struct BatchGenerator::Inputs {
   std::vector<std::shared_ptr<Batch>> sign_batches(ByteSpan symbols,
                                                    std::uint32_t first_batch_index) const {
     std::vector<std::shared_ptr<Batch>> batches(symbols.size() / kSymbolBytes / kBatchSymbolCount);
-    run_in_parallel(batches.size(), symbols.size(), [&](std::uint32_t index) {
-      const std::uint32_t first_position = index / geometry.stripe_count * kBatchSymbolCount;
-      std::array<ByteSpan, kBatchSymbolCount> batch_symbols;
-      for (std::uint32_t slot = 0; slot < kBatchSymbolCount; ++slot) {
-        const std::size_t number =
-            geometry.get_symbol_number({index % geometry.stripe_count, first_position + slot});
-        batch_symbols[slot] = symbols.subspan(number * kSymbolBytes, kSymbolBytes);
-      }
-      batches[index] =
-          std::make_shared<Batch>(stream_key, stream_id, first_batch_index + index, batch_symbols);
+    const std::size_t round_bytes = geometry.get_round_symbol_count() * kSymbolBytes;
+    run_in_parallel(symbols.size() / round_bytes, symbols.size(), [&](std::size_t index) {
+      const std::uint32_t round = first_batch_index / geometry.stripe_count + index;
+      std::ranges::move(Batch::sign_round(stream_key, stream_id, round,
+                                          symbols.subspan(index * round_bytes, round_bytes)),
+                        &batches[index * geometry.stripe_count]);
     });
     return batches;
   }

@@ -109,7 +109,8 @@ void BlockStream::handle_descriptor(StreamLink& link, std::uint32_t batch_index,
   if (known_batch == nullptr || known_batch->get_descriptor() != descriptor) {
     std::shared_ptr<Batch> batch =
         batch_cache_.verify_descriptor(state_.announcement.signed_header.header.stream_key,
-                                       state_.stream_id, batch_index, descriptor);
+                                       state_.stream_id, batch_index / state_.geometry.stripe_count,
+                                       batch_index % state_.geometry.stripe_count, descriptor);
     if (!batch) {
       throw InputError(fmt::format("batch_index={} has an invalid signature", batch_index));
     }
@@ -260,6 +261,8 @@ void BlockStream::run_tick(TimePoint now) {
 
 void BlockStream::update_flows(TimePoint now) {
   const std::size_t queued_symbol_count = send_queue_.count_queued_symbols();
+  queue_ms_ = std::min<double>(1e3 * queued_symbol_count * kSymbolWireBytes / state_.uplink_rate,
+                               UINT16_MAX);
   const std::vector<Flow> flows = distributor_->plan_flows(now, queued_symbol_count);
   send_queue_.set_flows(now, flows);
   if (!generator_) return;
@@ -272,14 +275,15 @@ void BlockStream::update_flows(TimePoint now) {
       std::min<double>(position_count, 1 + sendable_count / state_.geometry.stripe_count));
 }
 
-StreamStatus BlockStream::build_status(const StreamLink& link) const {
+StreamStatus BlockStream::build_status(TimePoint now, const StreamLink& link) const {
   StreamStatus status{.sequence_number = link.sent_status.sequence_number + 1,
                       .is_complete = demand_.is_complete(),
                       .is_producer = state_.is_producer,
                       .offered = link.offered,
                       .body_need = demand_.get_body_need(),
                       .uplink_kilobytes_per_second = to_kilobytes_per_second(state_.uplink_rate)};
-  parents_.fill_status(link, status);
+  status.queue_ms = queue_ms_;
+  parents_.fill_status(now, link, status);
   for (const StreamLink& other : state_.links) {
     status.relayed |= other.peer_status.subscribed;
     if (&other != &link) status.subscription_count += std::popcount(other.peer_status.subscribed);
@@ -293,7 +297,7 @@ StreamStatus BlockStream::build_status(const StreamLink& link) const {
 bool BlockStream::schedule_changed_statuses(TimePoint now) {
   bool has_unreported_change = false;
   for (StreamLink& link : state_.links) {
-    const StreamStatus status = build_status(link);
+    const StreamStatus status = build_status(now, link);
     const StreamStatus& sent = link.sent_status;
     const bool needs_progress =
         !link.peer_status.is_complete || (!status.is_complete && link.peer_status.is_producer);
@@ -324,7 +328,7 @@ bool BlockStream::poll_control(TimePoint now, const LinkSet& writable_links,
       write_announcement(writer, state_.announcement);
       return true;
     }
-    link.sent_status = build_status(link);
+    link.sent_status = build_status(now, link);
     link.status_deadline = kNoDeadline;
     link.last_status_time = now;
     write_status(writer, link.sent_status);

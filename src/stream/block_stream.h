@@ -67,7 +67,7 @@ class BlockStream {
   void schedule_tick(TimePoint now);
   void run_tick(TimePoint now);
   void update_flows(TimePoint now);
-  StreamStatus build_status(const StreamLink& link) const;
+  StreamStatus build_status(TimePoint now, const StreamLink& link) const;
   /// Schedules the statuses that are due. Returns true if a change remains unreported.
   bool schedule_changed_statuses(TimePoint now);
 
@@ -78,6 +78,7 @@ class BlockStream {
   SymbolDemand::Phase phase_ = SymbolDemand::Phase::kAwaitingManifest;
   /// False only if no announcement and no status is due.
   bool has_due_control_ = false;
+  std::uint32_t queue_ms_ = 0;
   TimePoint tick_deadline_;
   std::vector<StreamLink*> links_by_id_;
   StreamState state_;

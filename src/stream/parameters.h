@@ -25,8 +25,13 @@ constexpr Duration kStatusInterval = 50ms;
 constexpr double kOfferBudget = 0.8;
 /// The probability that an unanswered offer becomes a subscription.
 constexpr double kOfferWeight = 0.25;
+constexpr double kRareOfferWeight = 0.25;
+/// A rare stripe is offered this often even beyond the budget.
+constexpr std::uint32_t kMinRareOfferCount = 0;
+constexpr bool kAnswersOffers = 0;
 /// A rare stripe follows its offer if the link or the path so far is shorter than this.
 constexpr Duration kPushLatency = 60ms;
+constexpr Duration kPushPathLatency = 60ms;
 /// A stripe is rare while at most this many peers, the parent included, receive it elsewhere.
 constexpr std::uint32_t kRarePeerCount = 1;
 /// A shorter stream is budgeted as if it took this long, which lets small blocks flood.
@@ -34,8 +39,11 @@ constexpr Duration kMinStreamDuration = 60ms;
 
 // Send order. A short path or a subscriber that relays implies a large subtree.
 constexpr double kPathWeight = 2;
+constexpr double kLinkRankWeight = 0;
 constexpr Duration kRelayPriority = 100ms;
 constexpr Duration kPushPenalty = 100ms;
+/// Nothing can be matched or decoded before the manifest.
+constexpr Duration kManifestPriority = 0ms;
 
 // Subscription limits.
 /// Requested symbols over missing symbols.
@@ -53,6 +61,10 @@ constexpr Duration kSwitchMargin = 20ms;
 /// Cost of a peer whose load exceeds kOfferBudget by its whole uplink.
 constexpr Duration kSwitchLoadCost = 150ms;
 constexpr double kSwitchRttWeight = 0.5;
+constexpr double kSwitchQueueWeight = 0;
+constexpr Duration kFirstParentGain = 20ms;
+constexpr Duration kOvertakeMargin = 1000ms;
+constexpr std::uint32_t kMaxSwitchCount = 1;
 constexpr Duration kTimeoutPenalty = 200ms;
 
 // Producer.

@@ -8,7 +8,20 @@ namespace blockrelay {
 
 void ParentSelector::handle_offers(TimePoint now, StreamLink& link, StripeMask offered) {
   if (demand_.is_complete() || link.has_timed_out) return;
-  visit_stripes(offered & ~routed_, [&](std::uint32_t stripe) { set_parent(now, stripe, link); });
+  visit_stripes(offered, [&](std::uint32_t stripe) {
+    if (!has_stripe(routed_, stripe) || can_start_earlier(now, stripe, link))
+      set_parent(now, stripe, link);
+  });
+  // The answer frees the peer's budget and ends its push.
+  if (kAnswersOffers && (offered & ~link.sent_status.routed) != 0)
+    state_.schedule_status(now, link);
+}
+
+bool ParentSelector::can_start_earlier(TimePoint request_time, std::uint32_t stripe,
+                                       const StreamLink& link) const {
+  const Route& route = routes_[stripe];
+  return state_.symbols.get_held_count(stripe) == 0 && route.parent != &link &&
+         request_time + link.rtt + kSwitchGrace + kOvertakeMargin < route.data_deadline;
 }
 
 void ParentSelector::handle_tick(TimePoint now) {
@@ -29,7 +42,9 @@ void ParentSelector::handle_tick(TimePoint now) {
     reset_subscription(stripe, 0);
     state_.schedule_status(now, parent);
   });
-  if (!demand_.is_complete()) switch_best_stripe(now);
+  for (std::uint32_t count = 0; count < kMaxSwitchCount && !demand_.is_complete(); ++count) {
+    if (!switch_best_stripe(now)) break;
+  }
 }
 
 void ParentSelector::remove_link(const StreamLink& link) {
@@ -40,10 +55,14 @@ void ParentSelector::remove_link(const StreamLink& link) {
   });
 }
 
-void ParentSelector::fill_status(const StreamLink& link, StreamStatus& status) const {
+void ParentSelector::fill_status(TimePoint now, const StreamLink& link,
+                                 StreamStatus& status) const {
   status.routed = demand_.is_complete() ? state_.get_all_stripes() : routed_;
   visit_stripes(routed_, [&](std::uint32_t stripe) {
     const Route& route = routes_[stripe];
+    if (!demand_.is_complete() && can_start_earlier(now + link.rtt / 2, stripe, link)) {
+      status.routed &= ~(1U << stripe);
+    }
     if (route.parent != &link || demand_.get_limit(stripe) <= route.subscription.begin) return;
     status.subscribed |= 1U << stripe;
     status.subscriptions[stripe] = route.subscription;
@@ -121,11 +140,12 @@ Duration ParentSelector::get_switch_cost(const StreamLink& link) const {
   const double overload = std::clamp(utilization - kOfferBudget, 0.0, 1.0);
   return kSwitchMargin + (link.has_timed_out ? kTimeoutPenalty : 0ms) +
          from_seconds(overload * to_seconds(kSwitchLoadCost) +
-                      kSwitchRttWeight * to_seconds(link.rtt));
+                      kSwitchRttWeight * to_seconds(link.rtt) +
+                      kSwitchQueueWeight * link.peer_status.queue_ms / 1e3);
 }
 
 // The time since the node's latest symbol adds to every lead, so a stalled node accepts any cost.
-void ParentSelector::switch_best_stripe(TimePoint now) {
+bool ParentSelector::switch_best_stripe(TimePoint now) {
   const Duration idle_time = now - demand_.get_last_progress_time();
   Duration best_gain{};
   StreamLink* best_link = nullptr;
@@ -138,8 +158,8 @@ void ParentSelector::switch_best_stripe(TimePoint now) {
       if (lead == 0 || route.parent == &link) continue;
       // The claims of a peer that has timed out count for nothing, however large they are.
       Duration gain = (link.has_timed_out ? 0 : lead) * state_.position_interval + idle_time - cost;
-      if (route.parent == nullptr) {
-        gain += kSwitchMargin;
+      if (route.parent == nullptr || can_start_earlier(now, stripe, link)) {
+        gain += kFirstParentGain;
       } else if (now < route.data_deadline) {
         continue;
       } else if (route.parent->has_timed_out) {
@@ -152,6 +172,7 @@ void ParentSelector::switch_best_stripe(TimePoint now) {
     }
   }
   if (best_link != nullptr) set_parent(now, best_stripe, *best_link);
+  return best_link != nullptr;
 }
 
 }  // namespace blockrelay

@@ -11,26 +11,29 @@ class RelayDistributor final : public Distributor {
   explicit RelayDistributor(StreamState& state) : state_(state) {}
 
   std::vector<Flow> plan_flows(TimePoint now, std::size_t /*queued_symbol_count*/) override {
-    make_offers(now);
+    const StripeMask rare = find_rare_stripes();
+    make_offers(now, rare);
     const bool can_flood = kOfferBudget * state_.get_capacity(state_.uplink_rate) >=
                            static_cast<double>(state_.geometry.stripe_count * state_.links.size());
-    const StripeMask rare = find_rare_stripes();
     std::vector<Flow> flows;
     flows.reserve(4 * kMaxStripeCount);
     for (StreamLink& link : state_.links) {
       const StreamStatus& status = link.peer_status;
       visit_stripes(status.subscribed, [&](std::uint32_t stripe) {
         const Duration priority = has_stripe(status.relayed, stripe) ? kRelayPriority : 0ms;
-        flows.push_back(
-            {&link, stripe, status.subscriptions[stripe], get_path_rank(stripe) - priority});
+        flows.push_back({&link, stripe, status.subscriptions[stripe],
+                         get_path_rank(stripe) - priority +
+                             from_seconds(kLinkRankWeight * to_seconds(link.rtt))});
       });
       visit_stripes(get_unanswered_offers(link), [&](std::uint32_t stripe) {
-        const bool is_near = std::min(link.rtt / 2, state_.path_latencies[stripe]) < kPushLatency;
+        const bool is_near =
+            link.rtt / 2 < kPushLatency || state_.path_latencies[stripe] < kPushPathLatency;
         if (!can_flood && !(is_near && has_stripe(rare, stripe))) return;
         flows.push_back({&link,
                          stripe,
                          {.end = state_.expected_position_count},
-                         get_path_rank(stripe) + kPushPenalty});
+                         get_path_rank(stripe) + kPushPenalty +
+                             from_seconds(kLinkRankWeight * to_seconds(link.rtt))});
       });
     }
     return flows;
@@ -49,27 +52,33 @@ class RelayDistributor final : public Distributor {
     return from_seconds(kPathWeight * to_seconds(state_.path_latencies[stripe]));
   }
 
-  void make_offers(TimePoint now) {
+  void make_offers(TimePoint now, StripeMask rare) {
     struct Candidate {
       Duration path_latency;
       StreamLink* link;
       std::uint32_t stripe;
     };
     std::vector<Candidate> candidates;
+    std::array<std::uint32_t, kMaxStripeCount> offer_counts{};
     double budget = kOfferBudget * state_.get_capacity(state_.uplink_rate);
     for (StreamLink& link : state_.links) {
       budget -= std::popcount(link.peer_status.subscribed) +
-                kOfferWeight * std::popcount(get_unanswered_offers(link));
+                kOfferWeight * count_stripes(get_unanswered_offers(link) & ~rare) +
+                kRareOfferWeight * count_stripes(get_unanswered_offers(link) & rare);
+      visit_stripes(link.offered, [&](std::uint32_t stripe) { ++offer_counts[stripe]; });
       const StripeMask unoffered = ~link.offered & ~link.peer_status.routed;
       visit_stripes(state_.symbols.get_nonempty_stripes() & unoffered, [&](std::uint32_t stripe) {
         candidates.push_back({state_.path_latencies[stripe] + link.rtt / 2, &link, stripe});
       });
     }
-    if (budget <= 0) return;
+
     std::ranges::stable_sort(candidates, {}, &Candidate::path_latency);
     for (const Candidate& candidate : candidates) {
-      if (budget <= 0) break;
-      budget -= kOfferWeight;
+      const bool is_rare = has_stripe(rare, candidate.stripe);
+      if (budget <= 0 && !(is_rare && offer_counts[candidate.stripe] < kMinRareOfferCount))
+        continue;
+      ++offer_counts[candidate.stripe];
+      budget -= is_rare ? kRareOfferWeight : kOfferWeight;
       candidate.link->offered |= 1U << candidate.stripe;
       state_.schedule_status(now, *candidate.link);
     }

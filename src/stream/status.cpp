@@ -16,6 +16,7 @@ void write_status(WireWriter& writer, const StreamStatus& status) {
   writer.write_varint(status.body_need);
   writer.write_varint(status.uplink_kilobytes_per_second);
   writer.write_varint(status.subscription_count);
+  writer.write_varint(status.queue_ms);
   visit_stripes(nonempty,
                 [&](std::uint32_t stripe) { writer.write_varint(status.held_counts[stripe]); });
   visit_stripes(status.subscribed, [&](std::uint32_t stripe) {
@@ -44,6 +45,7 @@ StreamStatus read_status(WireReader& reader, const StreamGeometry& geometry) {
   status.body_need = reader.read_varint("body_need", geometry.body_row_count);
   status.uplink_kilobytes_per_second = reader.read_varint("uplink_rate", UINT32_MAX);
   status.subscription_count = reader.read_varint("subscription_count", UINT16_MAX);
+  status.queue_ms = reader.read_varint("queue_ms", UINT16_MAX);
   visit_stripes(nonempty, [&](std::uint32_t stripe) {
     status.held_counts[stripe] = reader.read_varint("held_count", position_count);
   });

@@ -10,6 +10,8 @@ using StripeMask = std::uint16_t;
 
 constexpr bool has_stripe(StripeMask mask, std::uint32_t stripe) { return mask >> stripe & 1; }
 
+constexpr int count_stripes(StripeMask mask) { return std::popcount(mask); }
+
 template <typename Visitor>
 void visit_stripes(StripeMask mask, Visitor visit_stripe) {
   for (; mask != 0; mask &= mask - 1) visit_stripe(std::uint32_t(std::countr_zero(mask)));
@@ -49,6 +51,8 @@ struct StreamStatus {
   std::uint32_t uplink_kilobytes_per_second = 0;
   /// The subscriptions that the sender serves on its other links.
   std::uint32_t subscription_count = 0;
+  /// The time that the sender's uplink needs for the symbols that are ready to leave.
+  std::uint32_t queue_ms = 0;
   std::array<std::uint32_t, kMaxStripeCount> held_counts{};
   /// Empty for the stripes that are not subscribed.
   std::array<Subscription, kMaxStripeCount> subscriptions{};

@@ -239,12 +239,12 @@ TEST_F(Stream, ConflictingDescriptorsOfTheProducerBanNoRelay) {
   WireWriter writer(announcement_bytes);
   write_announcement(writer, announcement);
   const Bytes symbol_payload(1 + kSymbolBytes, 7);
-  std::array<ByteSpan, kBatchSymbolCount> symbols;
-  symbols.fill(ByteSpan(symbol_payload).subspan(1));
+  const Bytes symbols(kBatchSymbolCount * kSymbolBytes, 7);
   deliver(DatagramType::kSymbol, symbol_payload);
   deliver(DatagramType::kAnnouncement, announcement_bytes);
   deliver(DatagramType::kDescriptor,
-          Batch(make_test_key(), compute_stream_id(announcement), 0, symbols).get_descriptor());
+          Batch::sign_round(make_test_key(), compute_stream_id(announcement), 0, symbols)[0]
+              ->get_descriptor());
   EXPECT_EQ(mesh->nodes[1].stream->get_counters().rejected_symbol_count, 1U);
   EXPECT_TRUE(get_banned_nodes().empty());
 }
