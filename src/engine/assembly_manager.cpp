@@ -102,13 +102,15 @@ void AssemblyManager::handle_update(TimePoint now, BlockId block_id, const Assem
 
 void AssemblyManager::finish_assembly(TimePoint now, const AssemblyUpdate& update) {
   const BlockPtr block = update.block;
-  const Entry& entry = entries_.at(block->block_id);
+  Entry& entry = entries_.at(block->block_id);
+  record_fetch_progress(block->block_id, entry);
   if (entry.origin == BlockOrigin::kSynchronisation) last_fetch_time_ = now;
   dependencies_.host.handle_verified_block(now, block,
                                            {.header = *block,
                                             .origin = entry.origin,
                                             .start_time = entry.start_time,
                                             .fetch_start_time = entry.fetch_start_time,
+                                            .first_fetched_time = entry.first_fetched_time,
                                             .verified_time = now,
                                             .assembly = entry.assembly->get_statistics()});
   dependencies_.fetcher.handle_assembly_update(now, block->block_id, update);
@@ -116,12 +118,7 @@ void AssemblyManager::finish_assembly(TimePoint now, const AssemblyUpdate& updat
 }
 
 void AssemblyManager::poll_entry(TimePoint now, const BlockId& block_id, Entry& entry) {
-  if (entry.fetch_start_time) {
-    const TimePoint fetch_time = dependencies_.fetcher.get_last_progress_time(block_id);
-    entry.progress_time = std::max(entry.progress_time, fetch_time);
-    entry.has_fetched_data = fetch_time != kDistantPast;
-    last_fetch_time_ = std::max(last_fetch_time_, fetch_time);
-  }
+  record_fetch_progress(block_id, entry);
   if (now - entry.start_time < kMaxSupplyDuration &&
       dependencies_.propagation.is_supplying_block(now, block_id)) {
     entry.progress_time = now;
@@ -129,6 +126,15 @@ void AssemblyManager::poll_entry(TimePoint now, const BlockId& block_id, Entry& 
              now - entry.progress_time >= kCutThroughFetchDelay) {
     start_fetch(now, entry);
   }
+}
+
+void AssemblyManager::record_fetch_progress(const BlockId& block_id, Entry& entry) {
+  if (!entry.fetch_start_time) return;
+  const TimePoint fetch_time = dependencies_.fetcher.get_last_progress_time(block_id);
+  if (fetch_time == kDistantPast) return;
+  entry.progress_time = std::max(entry.progress_time, fetch_time);
+  if (!entry.first_fetched_time) entry.first_fetched_time = fetch_time;
+  last_fetch_time_ = std::max(last_fetch_time_, fetch_time);
 }
 
 void AssemblyManager::start_fetch(TimePoint now, Entry& entry) {

@@ -31,8 +31,8 @@ class AssemblyManager {
     /// The latest supply by the Propagation, fetched data, completed job or new holder, plus the
     /// time since then during which the block has waited behind other fetches.
     TimePoint progress_time;
-    bool has_fetched_data = false;
     std::optional<TimePoint> fetch_start_time;
+    std::optional<TimePoint> first_fetched_time;
   };
 
   struct Dependencies {
@@ -71,6 +71,7 @@ class AssemblyManager {
   void handle_update(TimePoint now, BlockId block_id, const AssemblyUpdate& update);
   void finish_assembly(TimePoint now, const AssemblyUpdate& update);
   void poll_entry(TimePoint now, const BlockId& block_id, Entry& entry);
+  void record_fetch_progress(const BlockId& block_id, Entry& entry);
   void start_fetch(TimePoint now, Entry& entry);
   void erase_entry(TimePoint now, const BlockId& block_id);
 

@@ -75,7 +75,7 @@ void start_downloads(TimePoint now, const MissingBlocks& missing_blocks, const B
     const MissingBlock* missing = missing_blocks.find_block(block_id);
     if (missing == nullptr || entry.origin != BlockOrigin::kSynchronisation) continue;
     if (now - entry.progress_time < kDownloadIdleTimeout) window.add_block(missing->header.header);
-    if (!entry.has_fetched_data) window.add_unanswered_download(missing->holders);
+    if (!entry.first_fetched_time) window.add_unanswered_download(missing->holders);
   }
 
   const ProducerBudget& budget = assemblies.get_budget(BlockOrigin::kSynchronisation);

@@ -36,6 +36,8 @@ struct BlockSummary {
   TimePoint start_time;
   /// Set if the engine fell back to the fetch protocol.
   std::optional<TimePoint> fetch_start_time;
+  /// When the first fetched data had arrived, with a resolution of 20 ms.
+  std::optional<TimePoint> first_fetched_time;
   TimePoint verified_time;
   TimePoint written_time;
   TimePoint held_time;

@@ -22,6 +22,7 @@ std::vector<BlockStage> get_block_stages(const BlockSummary& summary) {
       {"last_symbol", assembly.last_symbol_time},
       {"decoded", assembly.decoded_time},
       {"fetch_started", summary.fetch_start_time},
+      {"first_fetched", summary.first_fetched_time},
       {"verified", summary.verified_time},
       {"written", summary.written_time},
       {"held", summary.held_time}};

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "testnet/report/diagnostics_report.h"
+#include "testnet/report/fault_report.h"
 #include "testnet/report/summary.h"
 
 namespace blockrelay::testnet {
@@ -83,35 +84,6 @@ Json report_block(const Plan& plan, const RunRecord& record, BlockOrdinal ordina
   report["held_ms"] = coverage.held_ms;
   report["eligible"] = coverage.is_eligible;
   return report;
-}
-
-/// Returns when all of the fault's nodes held every block that was published before end_time.
-TimePoint compute_recovery_time(const PlannedFault& fault, const RunRecord& record,
-                                TimePoint end_time) {
-  TimePoint time = end_time;
-  for (BlockOrdinal ordinal = 0; ordinal < record.blocks.size(); ++ordinal) {
-    const BlockRecord& block = record.blocks[ordinal];
-    if (!block.is_published || block.publish_time >= end_time) continue;
-    for (const NodeIndex node : fault.nodes) {
-      time = std::max(time, record.nodes[node].get_held_time(ordinal, end_time));
-    }
-  }
-  return time;
-}
-
-Json report_faults(const Plan& plan, const RunRecord& record) {
-  Json faults = Json::array();
-  for (std::size_t index = 0; index < plan.faults.size(); ++index) {
-    const PlannedFault& fault = plan.faults[index];
-    const auto [start, end] = record.fault_intervals[index];
-    faults.push_back(
-        {{"kind", get_fault_name(fault.kind)},
-         {"nodes", fault.nodes},
-         {"started_at_ms", get_elapsed_ms(record.start_time, start)},
-         {"ended_at_ms", get_elapsed_ms(record.start_time, end)},
-         {"recovery_ms", get_elapsed_ms(end, compute_recovery_time(fault, record, end))}});
-  }
-  return faults;
 }
 
 Json report_traffic(const Plan& plan, const RunRecord& record) {

@@ -16,6 +16,7 @@ BlockTrace make_block_trace(const BlockSummary& summary) {
       {"last_symbol", assembly.last_symbol_time},
       {"decoded", assembly.decoded_time},
       {"fetch_started", summary.fetch_start_time},
+      {"first_fetched", summary.first_fetched_time},
       {"verified", summary.verified_time},
       {"written", summary.written_time},
       {"held", summary.held_time}};
