@@ -71,6 +71,7 @@ class PacedTransport final : public Transport {
     is_waiting_for_pacer_ =
         now < uplink_.pacer.get_release_time() && !uplink_.prober.is_sending_train();
     if (is_waiting_for_pacer_) return false;
+    if (uplink_.pacer.has_stalled(now)) uplink_.monitor.record_stall();
     if (timer_deadline_ <= now) run_timers();
     if (!assemble_packet(packet)) {
       uplink_.pacer.mark_idle();

@@ -15,6 +15,9 @@ class Pacer {
   /// Returns the earliest time of the next packet.
   TimePoint get_release_time() const { return release_time_; }
 
+  /// Returns true if the process has not run for so long that the last packets may have left late.
+  bool has_stalled(TimePoint now) const { return !is_idle_ && now - drain_time_ > kMaxLateness; }
+
   void add_packet(TimePoint now, Duration transmission_time) {
     drain_time_ = std::max(drain_time_, is_idle_ ? now : now - kMaxLateness) + transmission_time;
     is_idle_ = false;

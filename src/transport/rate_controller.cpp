@@ -47,6 +47,7 @@ void RateController::reset_capacity(double capacity) {
 
 void RateController::handle_report_gap() {
   reports_.clear();
+  reset_low_samples();
   reference_report_.reset();
   end_congestion();
 }
@@ -128,7 +129,13 @@ void RateController::handle_congested_sample(TimePoint now, const RateSample& sa
   const double delivery_rate = sample.departure_rate * (may_overflow ? 1 - report.lost_share : 1);
   const bool is_overloaded =
       has_queue(reports_.front()) && delivery_rate < (1 - kNoiseShare) * sample.send_rate;
-  if (!is_overloaded && !sample.is_pacer_limited) return;
+  // Delays that rise and fall while the pacer is not the limit are noise or other traffic.
+  const bool is_queue_growing = std::is_sorted(
+      reports_.begin(), reports_.end(),
+      [](const auto& left, const auto& right) { return left.queue_delay < right.queue_delay; });
+  const bool is_overload_certain =
+      is_overloaded && (is_queue_growing || report.lost_share > kNoiseShare);
+  if (!is_overload_certain && !sample.is_pacer_limited) return;
 
   if (!congestion_ || is_overloaded || delivery_rate > congestion_->measured_rate) {
     congestion_ = {.measured_rate = delivery_rate, .target_rate = delivery_rate};
@@ -150,6 +157,10 @@ void RateController::handle_congested_sample(TimePoint now, const RateSample& sa
 
 void RateController::set_capacity(double capacity) {
   capacity_ = clamp_rate(capacity);
+  reset_low_samples();
+}
+
+void RateController::reset_low_samples() {
   low_sample_count_ = 0;
   max_low_rate_ = 0;
 }

@@ -67,6 +67,7 @@ class RateController {
   void handle_uncongested_sample(const RateSample& sample);
   void handle_congested_sample(TimePoint now, const RateSample& sample);
   void set_capacity(double capacity);
+  void reset_low_samples();
   void reset_excess();
   void end_congestion();
 

@@ -119,12 +119,13 @@ bool UplinkMonitor::report_interval(TimePoint now, std::size_t interval_index) {
       !controller_.has_queue(interval.report) || interval.reporting_links.count() >= quorum;
   if (can_wait && !is_conclusive && used_link_count >= quorum) return false;
 
-  if (can_wait && is_conclusive && interval.report.has_delay_sample()) {
+  const bool is_measured = can_wait && is_conclusive && interval.report.has_delay_sample();
+  if (!is_measured) interval.report.queue_delay = Duration::zero();
+  if (is_measured && !interval.has_stall) {
     interval.report.lost_share = compute_preceding_lost_share(interval_index);
     interval.report.recent_loss_rate = recent_loss_rate_;
     controller_.handle_report(now, interval.report);
   } else {
-    interval.report.queue_delay = {};
     controller_.handle_report_gap();
   }
   latest_queue_delay_ = interval.report.queue_delay;

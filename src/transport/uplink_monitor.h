@@ -8,7 +8,7 @@
 namespace blockrelay {
 
 /// Divides the sent packets into measurement intervals, and reports each interval's minimum
-/// queueing delay over all links to a RateController. Jitter, a stalled process, a slow peer and a
+/// queueing delay over all links to a RateController. Jitter, a stalled peer, a slow peer and a
 /// peer that exaggerates its delays can only add delay, so the minimum excludes them. One link can
 /// show that there is no queue; reporting a queue requires feedback from a quorum of links.
 class UplinkMonitor {
@@ -18,6 +18,9 @@ class UplinkMonitor {
   void set_responsive_link_count(std::size_t link_count);
   /// Sets the uplink_offset and interval_number of packet.
   void add_packet(LinkId link_id, SentPacket& packet);
+  /// Withholds the current interval from the controller, because a stall of this process delays the
+  /// packets of all links, as a queue would.
+  void record_stall() { intervals_.back().has_stall = true; }
   /// Takes the outcome of a PacketKind::kRegular packet.
   void handle_outcome(LinkId link_id, const SentPacket& packet, const PacketOutcome& outcome);
   /// Passes the intervals whose feedback is sufficient, or overdue, to the controller.
@@ -39,6 +42,7 @@ class UplinkMonitor {
     std::size_t sent_bytes = 0;
     std::uint32_t outcome_count = 0;
     std::uint32_t lost_count = 0;
+    bool has_stall = false;
     LinkSet used_links;
     LinkSet reporting_links;
     IntervalReport report;

@@ -66,11 +66,13 @@ std::optional<UplinkProber::TrainPacket> UplinkProber::poll_train_packet(
   return TrainPacket{train_->link_id, ++train_->sent_count == train_->packet_count};
 }
 
+double UplinkProber::get_provisional_rate() const {
+  if (!probe_.all_rates.empty()) return probe_.all_rates[probe_.all_rates.size() / 2];
+  return probe_.max_delayed_rate > 0 ? probe_.max_delayed_rate : controller_.get_capacity();
+}
+
 std::size_t UplinkProber::choose_train_length() const {
-  // The capacity may be far too low while a repeated probe is still incomplete.
-  const double rate = controller_.clamp_rate(probe_.all_rates.empty()
-                                                 ? controller_.get_capacity()
-                                                 : probe_.all_rates[probe_.all_rates.size() / 2]);
+  const double rate = controller_.clamp_rate(get_provisional_rate());
   return std::min(get_train_length(rate, probe_.length_factor),
                   previous_packet_count_ * kTrainGrowthFactor);
 }
@@ -104,9 +106,13 @@ void UplinkProber::record_train_result() {
   const std::vector<TrainPoint> points = get_train_points();
   const std::optional<TrainEstimate> estimate = estimate_train_rate(points);
   if (!estimate) return;
-  insert_sorted_rate(probe_.all_rates, estimate->rate);
   probe_.has_unapplied_result = true;
-  if (estimate->was_delayed || points.size() < kMinPrecisePointCount) return;
+  if (estimate->was_delayed) {
+    probe_.max_delayed_rate = std::max(probe_.max_delayed_rate, estimate->rate);
+    return;
+  }
+  insert_sorted_rate(probe_.all_rates, estimate->rate);
+  if (points.size() < kMinPrecisePointCount) return;
 
   const auto is_long_enough = [&] {
     return 3 * train_->packet_count >=
@@ -138,7 +144,7 @@ void UplinkProber::apply_result() {
                                                                     : rates.back());
     probed_capacity_ = controller_.get_capacity();
   } else if (!probed_capacity_) {
-    controller_.reset_capacity(probe_.all_rates[probe_.all_rates.size() / 2]);
+    controller_.reset_capacity(get_provisional_rate());
   }
 }
 

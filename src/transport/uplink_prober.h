@@ -39,8 +39,10 @@ class UplinkProber {
   struct Probe {
     LinkSet measured_links;
     std::vector<double> precise_rates;
-    /// The results of all trains, in ascending order like precise_rates.
+    /// The results of all trains that were not delayed, in ascending order like precise_rates.
     std::vector<double> all_rates;
+    /// A delayed train gives only a lower bound.
+    double max_delayed_rate = 0;
     std::size_t train_count = 0;
     /// Doubles after each train whose arrival times were too scattered.
     std::size_t length_factor = 1;
@@ -48,6 +50,7 @@ class UplinkProber {
     bool is_complete = false;
   };
 
+  double get_provisional_rate() const;
   std::size_t choose_train_length() const;
   std::vector<TrainPoint> get_train_points() const;
   void record_train_result();

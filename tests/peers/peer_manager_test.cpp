@@ -127,6 +127,15 @@ TEST_F(PeerManagerTest, UsesTheAddressesOfARefusalAndDelaysTheRedial) {
   EXPECT_TRUE(get_dialled_hosts().contains("localhost"));
 }
 
+TEST_F(PeerManagerTest, RarelyRedialsAFullSeedWhileItHasEnoughPeers) {
+  start_manager({.configured_peers = {make_address(1)}});
+  for (LinkId index = 1; index <= 9; ++index) ASSERT_TRUE(connect_peer(index));
+  receive_message(1, {PeerMessage::Type::kRefusal});
+  close_requested_links();
+  EXPECT_EQ(advance_time(10min), 0);
+  EXPECT_EQ(advance_time(1ms), 1);
+}
+
 TEST_F(PeerManagerTest, DialsOnlyPublicAddressesFromAPublicPeer) {
   start_manager({.configured_peers = {make_address(1)}});
   ASSERT_TRUE(connect_peer(1, "192.0.2.1"));

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "tests/support/random.h"
 #include "tests/transport_support/star_network.h"
 
 namespace blockrelay {
@@ -124,6 +125,16 @@ TEST(CongestionControl, SharesTheUplinkWithAnAimdFlow) {
   const TransferResult result = measure_steady_transfer(network, network.get_all_links(), 60s);
   EXPECT_GT(result.competitor_mbps, 5);
   EXPECT_GT(result.delivered_mbps, 5);
+}
+
+TEST(CongestionControl, KeepsTheEstimateWhileTheSenderLacksCpuTime) {
+  for (const std::uint64_t seed : get_test_seeds(5)) {
+    StarNetwork network({.seed = seed, .uplink_mbps = 100, .jitter = 5ms});
+    network.advance_time(3s);
+    network.set_sender_stall(100ms);
+    network.send_continuously(network.get_all_links(), 20s);
+    EXPECT_GT(network.get_estimated_mbps(), 90) << describe_seed(seed);
+  }
 }
 
 TEST(CongestionControl, KeepsTheEstimateWhileApplicationLimited) {

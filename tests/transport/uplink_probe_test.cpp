@@ -49,6 +49,15 @@ TEST(UplinkProbe, IgnoresANearPeerWithFalseTimestamps) {
   expect_probed_rates({.clock_speeds = {1, 4}}, 0.05);
 }
 
+TEST(UplinkProbe, ToleratesASenderThatLacksCpuTime) {
+  for (const std::uint64_t seed : get_test_seeds(20)) {
+    StarNetwork network({.seed = seed, .uplink_mbps = 100, .jitter = 5ms});
+    network.set_sender_stall(100ms);
+    network.advance_time(5s);
+    EXPECT_NEAR(network.get_estimated_mbps(), 100, 15) << describe_seed(seed);
+  }
+}
+
 TEST(UplinkProbe, IsNotRepeatedBecauseOfJitter) {
   StarNetwork network({.uplink_mbps = 3, .jitter = 10ms});
   network.advance_time(10s);

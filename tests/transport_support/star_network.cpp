@@ -66,14 +66,30 @@ void StarNetwork::poll_endpoints() {
   for (NodeIndex index = 0; index < nodes_.size(); ++index) poll_node(index);
 }
 
-void StarNetwork::poll_node(NodeIndex index) {
+void StarNetwork::send_due_packets(NodeIndex index) {
   Node& node = nodes_[index];
-  Transport& transport = *node.endpoint.transport;
+  if (get_time() < node.resume_time) return;
+  const double stall_share =
+      index == 0 && sender_stall_ > 0s ? 1.5 * random_.draw_fraction() - 0.5 : 0;
   OutgoingPacket packet;
-  while (transport.poll_packet(scale_time(get_time(), node.clock_speed), packet)) {
-    send_packet(index, packet);
+  while (node.endpoint.transport->poll_packet(scale_time(get_time(), node.clock_speed), packet)) {
+    if (stall_share <= 0) {
+      send_packet(index, packet);
+      continue;
+    }
+    node.resume_time = get_time() + from_seconds(stall_share * to_seconds(sender_stall_));
+    schedule_event(node.resume_time,
+                   [this, index, packet]() mutable { send_packet(index, packet); });
   }
-  const TimePoint deadline = transport.get_next_deadline();
+  if (get_time() < node.resume_time)
+    schedule_event(node.resume_time, [this, index] { poll_node(index); });
+}
+
+void StarNetwork::poll_node(NodeIndex index) {
+  send_due_packets(index);
+  Node& node = nodes_[index];
+  if (get_time() < node.resume_time) return;
+  const TimePoint deadline = node.endpoint.transport->get_next_deadline();
   if (deadline == node.timer_deadline || deadline == kNoDeadline) return;
   node.timer_deadline = deadline;
   const Duration lateness =

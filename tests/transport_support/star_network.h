@@ -62,6 +62,10 @@ class StarNetwork : public TestEventQueue {
   LinkSet get_all_links() const;
   /// Call after giving an endpoint something to send.
   void poll_endpoints();
+  /// Sets the upper limit of the uniform time for which the sender is descheduled, in two of three
+  /// polls,
+  /// between assembling its packets and sending them.
+  void set_sender_stall(Duration duration) { sender_stall_ = duration; }
   void start_competing_flow(const CompetingFlow& flow);
 
   /// Sends what the uplink can carry in duration, and waits for it. The rates cover the time until
@@ -76,10 +80,12 @@ class StarNetwork : public TestEventQueue {
 
     TestEndpoint endpoint;
     TimePoint timer_deadline = kNoDeadline;
+    TimePoint resume_time = kDistantPast;
     double clock_speed = 1;
   };
 
   void poll_node(testnet::NodeIndex index);
+  void send_due_packets(testnet::NodeIndex index);
   void send_packet(testnet::NodeIndex source, OutgoingPacket& packet);
   TimePoint delay_delivery(TimePoint time) const;
   void send_competing_packet();
@@ -90,6 +96,7 @@ class StarNetwork : public TestEventQueue {
   testnet::NetworkModel model_;
   testnet::Random random_;
   std::deque<Node> nodes_;
+  Duration sender_stall_{};
   CompetingFlow competitor_;
   double competitor_window_bytes_ = 0;
   double competitor_delivered_bytes_ = 0;
