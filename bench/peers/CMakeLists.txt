@@ -1,1 +1,3 @@
-add_blockrelay_benchmark(peers blockrelay_peers_support)
+find_package(nlohmann_json REQUIRED)
+add_blockrelay_benchmark(peers
+  blockrelay_peers_support blockrelay_simulator nlohmann_json::nlohmann_json)

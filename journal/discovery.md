@@ -1,0 +1,42 @@
+# Discovery
+
+## Problem
+
+From one seed, a node must find and keep 8 to 12 peers. The range is narrow: a newcomer that dials 8 nodes uses 16 link ends and
+contributes only 12, so a network that only adds links fills up. Nodes above 10 peers therefore close surplus outbound links.
+docs/peers.md has the rules.
+
+## Low-latency slots
+
+`peers_bench --benchmark_filter=relay_blocks` simulates 200 whole nodes at scale 16 with `rtt_model = "regions"`. They discover
+each other from one seed for 3 minutes and then relay 8 blocks. `form_mesh` runs only the peer managers, for 10 minutes.
+
+| Slots | Mean t95, ms, seed 1 / seed 2 | p95 of the shortest one-way path, ms, 100 / 1,000 nodes |
+| --- | --- | --- |
+| 0 | 621 / 660 | 143 / 161 |
+| 1 | 571 / 633 | 143 / 155 |
+| **2** | 564 / 616 | 144 / 155 |
+| 3 | 559 / not measured | 145 / 155 |
+
+Two slots gain 7 to 9% of t95. A third gains 1% more, but takes an inbound slot and raises the mean peer count from 10.1 to 10.6.
+
+The wrong guess was that the slots would shorten paths by over 10%. The mean path shrank by 3%, because RTTs add up along the
+ring and a random graph is already close to the 125 ms minimum for its far side. t95 gains far more than the paths do, probably
+because subscriptions cost round trips to direct peers; this was not measured separately.
+
+## Formation
+
+In `form_mesh`, 95% of the nodes have 8 peers after 3 s with 100 nodes and after 8.5 s with 1,000. With 30% of 100 nodes behind
+NAT it takes 22 s. With 50% the slots run out and the worst node has 4 peers; with 70% some have none.
+
+100 real processes on loopback, on two overloaded cores, all had 8 or more peers 32 s after the last had started. (A sweep that
+ended at 30 s still found a node without any.) One block reached the survivors directly after the seed and 19 other nodes were
+killed, and about 30 s later every survivor had 8 to 12 peers again.
+
+## Faults found
+
+- A full seed was redialled every 30 s by every node, which would cost it 270 handshakes per second with 8,000 nodes. A node
+  that has enough peers now waits 10 minutes.
+- Judging a peer by the time since its last announcement would close good peers at the first block after a long pause in
+  production. A peer must now also miss four periods of activity.
+- A peer that had reconnected during a long back-off kept the old redial time when its link ended again.
