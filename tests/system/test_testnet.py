@@ -9,6 +9,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+
 from node_process import BIN_DIRECTORY, wait_until
 
 RUN_TIMEOUT_S = 300
