@@ -9,11 +9,9 @@ namespace {
 constexpr Duration kLinkTimeout = 10s;
 /// Far more than all components queue for a peer that acknowledges their messages.
 constexpr std::size_t kMaxQueuedControlBytes = 8 << 20;
-/// A node ID costs nothing, so a long first ban would hurt only a peer with a transient fault.
-constexpr Duration kMinBanDuration = 8s;
-constexpr Duration kMaxBanDuration = 1h;
-constexpr int kBanDurationFactor = 4;
-constexpr std::size_t kMaxBanHistoryCount = 1'024;
+/// A node ID costs nothing, so a longer ban would delay only a peer whose fault has ended, and the
+/// blocks that it alone holds.
+constexpr Duration kBanDuration = 8s;
 
 }  // namespace
 
@@ -43,7 +41,7 @@ void LinkTable::ban_peer(TimePoint now, LinkId link_id, std::string_view reason)
   active_links_.reset(link_id);
   ++reporter_.get_counters().ban_count;
   reporter_.get_observer().handle_ban(now, peer, reason);
-  peer_manager_.ban_peer(now, peer.node_id, extend_ban_duration(peer.node_id));
+  peer_manager_.ban_peer(now, peer.node_id, kBanDuration);
   close_time_ = now;
 }
 
@@ -87,13 +85,6 @@ void LinkTable::close_link(TimePoint now, LinkId link_id, std::string_view reaso
   reporter_.get_observer().handle_disconnect(now, links_.at(link_id).peer, reason);
   remove_link(now, link_id);
   connector_.close_link(link_id);
-}
-
-Duration LinkTable::extend_ban_duration(const NodeId& node_id) {
-  if (ban_durations_.size() >= kMaxBanHistoryCount) ban_durations_.clear();
-  Duration& duration = ban_durations_[node_id];
-  duration = std::clamp(duration * kBanDurationFactor, kMinBanDuration, kMaxBanDuration);
-  return duration;
 }
 
 }  // namespace blockrelay

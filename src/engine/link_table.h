@@ -37,7 +37,7 @@ class LinkTable {
   /// Passes a message of MessageGroup::kPeers, from any link, to the PeerManager.
   void handle_peers_message(TimePoint now, LinkId link_id, ByteSpan message);
   /// Deactivates the link at once, and leaves closing it to close_requested_links, so it is safe
-  /// inside any callback. Each ban of a node lasts longer than its previous one.
+  /// inside any callback.
   void ban_peer(TimePoint now, LinkId link_id, std::string_view reason);
 
   // These functions must not run inside a callback of the transport or of a protocol component.
@@ -56,7 +56,6 @@ class LinkTable {
 
  private:
   void close_link(TimePoint now, LinkId link_id, std::string_view reason);
-  Duration extend_ban_duration(const NodeId& node_id);
 
   LinkSet active_links_;
   PeerListener& listener_;
@@ -65,7 +64,6 @@ class LinkTable {
   Connector& connector_;
   Reporter& reporter_;
   std::map<LinkId, Link> links_;
-  std::map<NodeId, Duration> ban_durations_;
   TimePoint close_time_ = kNoDeadline;
 };
 
