@@ -84,8 +84,12 @@ bool DemandTracker::is_completion_expected(TimePoint now) const {
   if (demand_.phase == Phase::kMatching || demand_.phase == Phase::kDecoding) return true;
   if (is_outlier_ && measured_need_) return false;
   if (now < state_.start_time + kStartupTimeout) return true;
+  // Body symbols do not reduce the manifest's deficit.
+  const double body_share =
+      state_.symbols.get_body_count() / (state_.symbols.get_total_count() + 1.0);
+  const double useful_rate = symbol_rate_ * (needs_manifest() ? 1 - body_share : 1);
   return now < last_progress_time_ + kProgressTimeout &&
-         get_deficit() < symbol_rate_ * to_seconds(kMaxRemainingTime);
+         get_deficit() < useful_rate * to_seconds(kMaxRemainingTime);
 }
 
 std::uint32_t DemandTracker::get_deficit() const {

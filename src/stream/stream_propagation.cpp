@@ -37,7 +37,11 @@ class StreamPropagation final : public Propagation {
   void add_peer(TimePoint now, LinkId link_id) override {
     if (link_id >= peers_.size()) peers_.resize(link_id + 1);
     peers_[link_id].emplace();
-    for (Entry& entry : entries_) entry.stream->add_link(now, link_id);
+    for (Entry& entry : entries_) {
+      // Announcing a stalled stream would restart it on the nodes that have released it, for ever.
+      if (!entry.finish_time && !entry.stream->get_demand().is_completion_expected(now)) continue;
+      entry.stream->add_link(now, link_id);
+    }
   }
 
   void remove_peer(TimePoint now, LinkId link_id) override {
@@ -243,6 +247,9 @@ class StreamPropagation final : public Propagation {
       return queue_refusal(link_id, handle);
     }
     peer_streams.emplace_back(handle, entry->stream.get());
+    if (std::ranges::count(entry->stream->get_state().links, link_id, &StreamLink::link_id) == 0) {
+      entry->stream->add_link(now, link_id);
+    }
   }
 
   /// Returns nullptr if the engine does not reconstruct the block now.
