@@ -275,7 +275,7 @@ void BlockStream::update_flows(TimePoint now) {
       std::min<double>(position_count, 1 + sendable_count / state_.geometry.stripe_count));
 }
 
-StreamStatus BlockStream::build_status(TimePoint now, const StreamLink& link) const {
+StreamStatus BlockStream::build_status(const StreamLink& link) const {
   StreamStatus status{.sequence_number = link.sent_status.sequence_number + 1,
                       .is_complete = demand_.is_complete(),
                       .is_producer = state_.is_producer,
@@ -283,9 +283,8 @@ StreamStatus BlockStream::build_status(TimePoint now, const StreamLink& link) co
                       .body_need = demand_.get_body_need(),
                       .uplink_kilobytes_per_second = to_kilobytes_per_second(state_.uplink_rate)};
   status.queue_ms = queue_ms_;
-  parents_.fill_status(now, link, status);
+  parents_.fill_status(link, status);
   for (const StreamLink& other : state_.links) {
-    status.relayed |= other.peer_status.subscribed;
     if (&other != &link) status.subscription_count += std::popcount(other.peer_status.subscribed);
   }
   visit_stripes(distributor_->get_advertised_stripes(link), [&](std::uint32_t stripe) {
@@ -297,7 +296,7 @@ StreamStatus BlockStream::build_status(TimePoint now, const StreamLink& link) co
 bool BlockStream::schedule_changed_statuses(TimePoint now) {
   bool has_unreported_change = false;
   for (StreamLink& link : state_.links) {
-    const StreamStatus status = build_status(now, link);
+    const StreamStatus status = build_status(link);
     const StreamStatus& sent = link.sent_status;
     const bool needs_progress =
         !link.peer_status.is_complete || (!status.is_complete && link.peer_status.is_producer);
@@ -328,7 +327,7 @@ bool BlockStream::poll_control(TimePoint now, const LinkSet& writable_links,
       write_announcement(writer, state_.announcement);
       return true;
     }
-    link.sent_status = build_status(now, link);
+    link.sent_status = build_status(link);
     link.status_deadline = kNoDeadline;
     link.last_status_time = now;
     write_status(writer, link.sent_status);

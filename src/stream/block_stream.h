@@ -67,7 +67,7 @@ class BlockStream {
   void schedule_tick(TimePoint now);
   void run_tick(TimePoint now);
   void update_flows(TimePoint now);
-  StreamStatus build_status(TimePoint now, const StreamLink& link) const;
+  StreamStatus build_status(const StreamLink& link) const;
   /// Schedules the statuses that are due. Returns true if a change remains unreported.
   bool schedule_changed_statuses(TimePoint now);
 

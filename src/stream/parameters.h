@@ -26,9 +26,6 @@ constexpr double kOfferBudget = 0.8;
 /// The probability that an unanswered offer becomes a subscription.
 constexpr double kOfferWeight = 0.25;
 constexpr double kRareOfferWeight = 0.25;
-/// A rare stripe is offered this often even beyond the budget.
-constexpr std::uint32_t kMinRareOfferCount = 0;
-constexpr bool kAnswersOffers = 0;
 /// A rare stripe follows its offer if the link or the path so far is shorter than this.
 constexpr Duration kPushLatency = 60ms;
 constexpr Duration kPushPathLatency = 60ms;
@@ -37,13 +34,10 @@ constexpr std::uint32_t kRarePeerCount = 1;
 /// A shorter stream is budgeted as if it took this long, which lets small blocks flood.
 constexpr Duration kMinStreamDuration = 60ms;
 
-// Send order. A short path or a subscriber that relays implies a large subtree.
+// Send order. A short path to the subscriber implies a large subtree.
 constexpr double kPathWeight = 2;
 constexpr double kLinkRankWeight = 0;
-constexpr Duration kRelayPriority = 100ms;
 constexpr Duration kPushPenalty = 100ms;
-/// Nothing can be matched or decoded before the manifest.
-constexpr Duration kManifestPriority = 0ms;
 
 // Subscription limits.
 /// Requested symbols over missing symbols.
@@ -62,14 +56,9 @@ constexpr Duration kSwitchMargin = 20ms;
 constexpr Duration kSwitchLoadCost = 150ms;
 constexpr double kSwitchRttWeight = 0.5;
 constexpr double kSwitchQueueWeight = 0;
-constexpr Duration kFirstParentGain = 20ms;
-constexpr Duration kOvertakeMargin = 1000ms;
-constexpr std::uint32_t kMaxSwitchCount = 1;
 constexpr Duration kTimeoutPenalty = 200ms;
 
 // Producer.
-/// The stripes start at this many of the nearest peers.
-constexpr std::uint32_t kRootPeerCount = 16;
 /// A stripe gets another root if it stops spreading for this long while others spread.
 constexpr Duration kStallTimeout = 150ms;
 /// Symbols are generated this long before the uplink can send them.

@@ -8,20 +8,7 @@ namespace blockrelay {
 
 void ParentSelector::handle_offers(TimePoint now, StreamLink& link, StripeMask offered) {
   if (demand_.is_complete() || link.has_timed_out) return;
-  visit_stripes(offered, [&](std::uint32_t stripe) {
-    if (!has_stripe(routed_, stripe) || can_start_earlier(now, stripe, link))
-      set_parent(now, stripe, link);
-  });
-  // The answer frees the peer's budget and ends its push.
-  if (kAnswersOffers && (offered & ~link.sent_status.routed) != 0)
-    state_.schedule_status(now, link);
-}
-
-bool ParentSelector::can_start_earlier(TimePoint request_time, std::uint32_t stripe,
-                                       const StreamLink& link) const {
-  const Route& route = routes_[stripe];
-  return state_.symbols.get_held_count(stripe) == 0 && route.parent != &link &&
-         request_time + link.rtt + kSwitchGrace + kOvertakeMargin < route.data_deadline;
+  visit_stripes(offered & ~routed_, [&](std::uint32_t stripe) { set_parent(now, stripe, link); });
 }
 
 void ParentSelector::handle_tick(TimePoint now) {
@@ -42,9 +29,7 @@ void ParentSelector::handle_tick(TimePoint now) {
     reset_subscription(stripe, 0);
     state_.schedule_status(now, parent);
   });
-  for (std::uint32_t count = 0; count < kMaxSwitchCount && !demand_.is_complete(); ++count) {
-    if (!switch_best_stripe(now)) break;
-  }
+  if (!demand_.is_complete()) switch_best_stripe(now);
 }
 
 void ParentSelector::remove_link(const StreamLink& link) {
@@ -55,14 +40,10 @@ void ParentSelector::remove_link(const StreamLink& link) {
   });
 }
 
-void ParentSelector::fill_status(TimePoint now, const StreamLink& link,
-                                 StreamStatus& status) const {
+void ParentSelector::fill_status(const StreamLink& link, StreamStatus& status) const {
   status.routed = demand_.is_complete() ? state_.get_all_stripes() : routed_;
   visit_stripes(routed_, [&](std::uint32_t stripe) {
     const Route& route = routes_[stripe];
-    if (!demand_.is_complete() && can_start_earlier(now + link.rtt / 2, stripe, link)) {
-      status.routed &= ~(1U << stripe);
-    }
     if (route.parent != &link || demand_.get_limit(stripe) <= route.subscription.begin) return;
     status.subscribed |= 1U << stripe;
     status.subscriptions[stripe] = route.subscription;
@@ -145,7 +126,7 @@ Duration ParentSelector::get_switch_cost(const StreamLink& link) const {
 }
 
 // The time since the node's latest symbol adds to every lead, so a stalled node accepts any cost.
-bool ParentSelector::switch_best_stripe(TimePoint now) {
+void ParentSelector::switch_best_stripe(TimePoint now) {
   const Duration idle_time = now - demand_.get_last_progress_time();
   Duration best_gain{};
   StreamLink* best_link = nullptr;
@@ -158,8 +139,8 @@ bool ParentSelector::switch_best_stripe(TimePoint now) {
       if (lead == 0 || route.parent == &link) continue;
       // The claims of a peer that has timed out count for nothing, however large they are.
       Duration gain = (link.has_timed_out ? 0 : lead) * state_.position_interval + idle_time - cost;
-      if (route.parent == nullptr || can_start_earlier(now, stripe, link)) {
-        gain += kFirstParentGain;
+      if (route.parent == nullptr) {
+        gain += kSwitchMargin;
       } else if (now < route.data_deadline) {
         continue;
       } else if (route.parent->has_timed_out) {
@@ -172,7 +153,6 @@ bool ParentSelector::switch_best_stripe(TimePoint now) {
     }
   }
   if (best_link != nullptr) set_parent(now, best_stripe, *best_link);
-  return best_link != nullptr;
 }
 
 }  // namespace blockrelay

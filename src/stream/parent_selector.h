@@ -20,7 +20,7 @@ class ParentSelector {
   void remove_link(const StreamLink& link);
 
   /// Sets routed, subscribed and subscriptions.
-  void fill_status(TimePoint now, const StreamLink& link, StreamStatus& status) const;
+  void fill_status(const StreamLink& link, StreamStatus& status) const;
 
  private:
   struct Route {
@@ -40,13 +40,8 @@ class ParentSelector {
   std::uint32_t estimate_in_flight_count(TimePoint now, std::uint32_t stripe) const;
   /// Returns how many more of the stripe's requested symbols the peer claims to hold.
   std::uint32_t get_lead(const StreamLink& link, std::uint32_t stripe) const;
-  /// Returns true if the stripe awaits its first symbol, and a subscription at link, sent at
-  /// request_time, would deliver it clearly earlier.
-  bool can_start_earlier(TimePoint request_time, std::uint32_t stripe,
-                         const StreamLink& link) const;
   Duration get_switch_cost(const StreamLink& link) const;
-  /// Returns false if no switch gains.
-  bool switch_best_stripe(TimePoint now);
+  void switch_best_stripe(TimePoint now);
 
   StreamState& state_;
   const DemandTracker& demand_;

@@ -87,14 +87,13 @@ class ProducerDistributor final : public Distributor {
       if (2 * stripes_[index].confirmed_count < reference_count_) unconfirmed |= 1U << index;
     }
     StreamLink* root = nullptr;
-    std::tuple<bool, bool, int> root_cost;
-    std::uint32_t peer_index = 0;
+    std::tuple<bool, int> root_cost;
     for (StreamLink& link : state_.links) {
       if (link.peer_status.is_complete || has_stripe(link.offered, stripe)) continue;
       const bool is_silent = link.peer_status.sequence_number == 0 &&
                              now > state_.start_time + link.rtt + kDataTimeout;
       const std::tuple cost{is_silent || (link.offered & unconfirmed) != 0,
-                            peer_index++ >= kRootPeerCount, std::popcount(link.offered)};
+                            std::popcount(link.offered)};
       if (root != nullptr && cost >= root_cost) continue;
       root = &link;
       root_cost = cost;

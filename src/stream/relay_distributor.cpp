@@ -20,10 +20,8 @@ class RelayDistributor final : public Distributor {
     for (StreamLink& link : state_.links) {
       const StreamStatus& status = link.peer_status;
       visit_stripes(status.subscribed, [&](std::uint32_t stripe) {
-        const Duration priority = has_stripe(status.relayed, stripe) ? kRelayPriority : 0ms;
-        flows.push_back({&link, stripe, status.subscriptions[stripe],
-                         get_path_rank(stripe) - priority +
-                             from_seconds(kLinkRankWeight * to_seconds(link.rtt))});
+        flows.push_back(
+            {&link, stripe, status.subscriptions[stripe], get_rank_offset(link, stripe)});
       });
       visit_stripes(get_unanswered_offers(link), [&](std::uint32_t stripe) {
         const bool is_near =
@@ -32,8 +30,7 @@ class RelayDistributor final : public Distributor {
         flows.push_back({&link,
                          stripe,
                          {.end = state_.expected_position_count},
-                         get_path_rank(stripe) + kPushPenalty +
-                             from_seconds(kLinkRankWeight * to_seconds(link.rtt))});
+                         get_rank_offset(link, stripe) + kPushPenalty});
       });
     }
     return flows;
@@ -48,8 +45,9 @@ class RelayDistributor final : public Distributor {
     return link.offered & ~link.peer_status.routed & ~link.peer_status.subscribed;
   }
 
-  Duration get_path_rank(std::uint32_t stripe) const {
-    return from_seconds(kPathWeight * to_seconds(state_.path_latencies[stripe]));
+  Duration get_rank_offset(const StreamLink& link, std::uint32_t stripe) const {
+    return from_seconds(kPathWeight * to_seconds(state_.path_latencies[stripe]) +
+                        kLinkRankWeight * to_seconds(link.rtt));
   }
 
   void make_offers(TimePoint now, StripeMask rare) {
@@ -59,13 +57,13 @@ class RelayDistributor final : public Distributor {
       std::uint32_t stripe;
     };
     std::vector<Candidate> candidates;
-    std::array<std::uint32_t, kMaxStripeCount> offer_counts{};
+    StripeMask offered = 0;
     double budget = kOfferBudget * state_.get_capacity(state_.uplink_rate);
     for (StreamLink& link : state_.links) {
       budget -= std::popcount(link.peer_status.subscribed) +
-                kOfferWeight * count_stripes(get_unanswered_offers(link) & ~rare) +
-                kRareOfferWeight * count_stripes(get_unanswered_offers(link) & rare);
-      visit_stripes(link.offered, [&](std::uint32_t stripe) { ++offer_counts[stripe]; });
+                kOfferWeight * std::popcount<StripeMask>(get_unanswered_offers(link) & ~rare) +
+                kRareOfferWeight * std::popcount<StripeMask>(get_unanswered_offers(link) & rare);
+      offered |= link.offered;
       const StripeMask unoffered = ~link.offered & ~link.peer_status.routed;
       visit_stripes(state_.symbols.get_nonempty_stripes() & unoffered, [&](std::uint32_t stripe) {
         candidates.push_back({state_.path_latencies[stripe] + link.rtt / 2, &link, stripe});
@@ -75,9 +73,9 @@ class RelayDistributor final : public Distributor {
     std::ranges::stable_sort(candidates, {}, &Candidate::path_latency);
     for (const Candidate& candidate : candidates) {
       const bool is_rare = has_stripe(rare, candidate.stripe);
-      if (budget <= 0 && !(is_rare && offer_counts[candidate.stripe] < kMinRareOfferCount))
-        continue;
-      ++offer_counts[candidate.stripe];
+      // A rare stripe gets one offer even beyond the budget, so that it does not end here.
+      if (budget <= 0 && !has_stripe(rare & ~offered, candidate.stripe)) continue;
+      offered |= 1U << candidate.stripe;
       budget -= is_rare ? kRareOfferWeight : kOfferWeight;
       candidate.link->offered |= 1U << candidate.stripe;
       state_.schedule_status(now, *candidate.link);

@@ -4,8 +4,6 @@
 #include <numeric>
 #include <utility>
 
-#include "stream/parameters.h"
-
 namespace blockrelay {
 
 void SendQueue::set_flows(TimePoint now, std::span<const Flow> flows) {
@@ -65,15 +63,12 @@ std::optional<SendQueue::SentDatagram> SendQueue::poll_datagram(TimePoint now,
   }
   if (!std::exchange(has_ready_entry_, false)) return std::nullopt;
 
-  const std::uint32_t manifest_position_count =
-      state_.geometry.manifest_symbol_count / state_.geometry.stripe_count;
   Entry* best = nullptr;
   Duration best_rank = Duration::max();
   for (Entry& entry : entries_) {
     if (entry.next_position == kNoPosition) continue;
     has_ready_entry_ = true;
-    const Duration rank = entry.next_position * state_.position_interval + entry.rank_offset -
-                          (entry.next_position < manifest_position_count ? kManifestPriority : 0ms);
+    const Duration rank = entry.next_position * state_.position_interval + entry.rank_offset;
     if (rank >= best_rank || !writable_links[entry.link_id]) continue;
     best = &entry;
     best_rank = rank;

@@ -9,8 +9,7 @@ void write_status(WireWriter& writer, const StreamStatus& status) {
   }
   writer.write_varint(status.sequence_number);
   writer.write_varint(status.is_complete | status.is_producer << 1);
-  for (const StripeMask mask :
-       {status.routed, status.offered, status.subscribed, status.relayed, nonempty}) {
+  for (const StripeMask mask : {status.routed, status.offered, status.subscribed, nonempty}) {
     writer.write_integer(mask);
   }
   writer.write_varint(status.body_need);
@@ -40,7 +39,6 @@ StreamStatus read_status(WireReader& reader, const StreamGeometry& geometry) {
   status.routed = read_mask("routed");
   status.offered = read_mask("offered");
   status.subscribed = read_mask("subscribed");
-  status.relayed = read_mask("relayed");
   const StripeMask nonempty = read_mask("nonempty");
   status.body_need = reader.read_varint("body_need", geometry.body_row_count);
   status.uplink_kilobytes_per_second = reader.read_varint("uplink_rate", UINT32_MAX);

@@ -10,8 +10,6 @@ using StripeMask = std::uint16_t;
 
 constexpr bool has_stripe(StripeMask mask, std::uint32_t stripe) { return mask >> stripe & 1; }
 
-constexpr int count_stripes(StripeMask mask) { return std::popcount(mask); }
-
 template <typename Visitor>
 void visit_stripes(StripeMask mask, Visitor visit_stripe) {
   for (; mask != 0; mask &= mask - 1) visit_stripe(std::uint32_t(std::countr_zero(mask)));
@@ -44,8 +42,6 @@ struct StreamStatus {
   StripeMask routed = 0;
   StripeMask offered = 0;
   StripeMask subscribed = 0;
-  /// The sender has subscribers for these stripes.
-  StripeMask relayed = 0;
   /// The body symbols that the sender needs, or expects to need.
   std::uint32_t body_need = 0;
   std::uint32_t uplink_kilobytes_per_second = 0;
