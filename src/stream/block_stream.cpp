@@ -210,7 +210,7 @@ void BlockStream::handle_loss(TimePoint now, LinkId link_id, DatagramTag tag) {
 void BlockStream::handle_demand_change(TimePoint now) {
   if (sink_ == nullptr) return;
   const SymbolDemand demand = sink_->get_symbol_demand();
-  demand_.set_demand(demand);
+  demand_.set_demand(now, demand);
   if (std::exchange(phase_, demand.phase) != demand.phase) handle_phase_change(now);
 }
 
@@ -232,14 +232,10 @@ void BlockStream::handle_timeout(TimePoint now) {
   // A due status waits for poll_control and needs no timer.
   has_due_control_ = true;
   state_.status_deadline = kNoDeadline;
-  for (const StreamLink& link : state_.links) {
-    if (link.status_deadline <= now) continue;
-    state_.status_deadline = std::min(state_.status_deadline, link.status_deadline);
-  }
 }
 
 void BlockStream::schedule_tick(TimePoint now) {
-  tick_deadline_ = std::min(tick_deadline_, now + kTickInterval);
+  tick_deadline_ = std::min(tick_deadline_, now + state_.timer_stretch * kTickInterval);
 }
 
 void BlockStream::run_tick(TimePoint now) {
@@ -255,8 +251,8 @@ void BlockStream::run_tick(TimePoint now) {
       state_.is_producer && std::ranges::any_of(state_.links, [](const StreamLink& link) {
         return !link.peer_status.is_complete;
       });
-  const bool is_active = has_unreported_change || is_producing || !demand_.is_complete();
-  tick_deadline_ = is_active ? now + kTickInterval : kNoDeadline;
+  tick_deadline_ = kNoDeadline;
+  if (has_unreported_change || is_producing || !demand_.is_complete()) schedule_tick(now);
 }
 
 void BlockStream::update_flows(TimePoint now) {
@@ -303,7 +299,7 @@ bool BlockStream::schedule_changed_statuses(TimePoint now) {
     const bool has_change = status.subscriptions != sent.subscriptions ||
                             (needs_progress && status.held_counts != sent.held_counts);
     if (has_urgent_change(status, sent, state_.symbols) ||
-        (has_change && now >= link.last_status_time + kStatusInterval)) {
+        (has_change && now >= link.last_status_time + state_.timer_stretch * kStatusInterval)) {
       state_.schedule_status(now, link);
     } else {
       has_unreported_change |= has_change;

@@ -19,7 +19,10 @@ DemandTracker::DemandTracker(StreamState& state, double expected_need_fraction)
   last_symbol_times_.fill(kDistantPast);
 }
 
-void DemandTracker::set_demand(const SymbolDemand& demand) {
+void DemandTracker::set_demand(TimePoint now, const SymbolDemand& demand) {
+  match_deadline_ = demand.phase == Phase::kMatching
+                        ? std::min(match_deadline_, now + kMatchTimeout)
+                        : kNoDeadline;
   demand_ = demand;
   if (demand.phase == Phase::kAwaitingBody || demand.phase == Phase::kDecoding) {
     measured_need_ =
@@ -54,7 +57,7 @@ void DemandTracker::update_limits(TimePoint now) {
 }
 
 void DemandTracker::set_own_limits(TimePoint now) {
-  if (is_complete()) return limits_.fill(0);
+  if (is_complete() || now > match_deadline_) return limits_.fill(0);
   if (demand_.phase != Phase::kAwaitingBody || is_outlier_) {
     return limits_.fill(state_.expected_position_count);
   }

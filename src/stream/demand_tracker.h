@@ -16,7 +16,7 @@ class DemandTracker {
   /// expected_need_fraction is the estimated share of the body's rows. state must outlive this.
   DemandTracker(StreamState& state, double expected_need_fraction);
 
-  void set_demand(const SymbolDemand& demand);
+  void set_demand(TimePoint now, const SymbolDemand& demand);
   /// The node has the block, or has given up on the stream. It still relays.
   void clear_demand() { demand_.phase = SymbolDemand::Phase::kDecoding; }
   void handle_new_symbol(TimePoint now, std::uint32_t stripe);
@@ -49,6 +49,7 @@ class DemandTracker {
   std::optional<std::uint32_t> measured_need_;
   bool is_outlier_ = false;
   TimePoint last_progress_time_;
+  TimePoint match_deadline_ = kNoDeadline;
   /// Symbols per second, averaged over kProgressTimeout.
   double symbol_rate_ = 0;
   TimePoint rate_sample_time_;

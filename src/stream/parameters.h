@@ -9,53 +9,59 @@
 namespace blockrelay {
 
 /// The manifest decodes although two of 16 stripes are missing. Part of the wire protocol.
-constexpr std::uint32_t kManifestRedundancyPercent = 15;
+constexpr std::uint32_t kManifestRedundancyPercent = 22;
 /// A symbol with its framing and its DTLS, UDP and IP headers.
 constexpr double kSymbolWireBytes = 1'232;
 
-// Status messages.
-constexpr Duration kTickInterval = 10ms;
+// Timers. Slow links stretch all three by a factor of up to kMaxTimerStretch, because statuses
+// would otherwise outnumber symbols.
+constexpr Duration kTickInterval = 8ms;
 /// Changes within this delay share one status.
-constexpr Duration kStatusCoalescingDelay = 2ms;
+constexpr Duration kStatusCoalescingDelay = 3ms;
 /// Between statuses that only report progress.
-constexpr Duration kStatusInterval = 50ms;
+constexpr Duration kStatusInterval = 32ms;
+/// The position interval above which the timers are stretched.
+constexpr Duration kUnstretchedInterval = 4ms;
+constexpr std::int64_t kMaxTimerStretch = 4;
 
 // Offers.
-/// The share of the uplink that a node commits to subscriptions.
-constexpr double kOfferBudget = 0.8;
+/// The multiple of its uplink that a node commits to subscriptions, which do not all overlap.
+constexpr double kOfferBudget = 1.15;
 /// The probability that an unanswered offer becomes a subscription.
-constexpr double kOfferWeight = 0.25;
-constexpr double kRareOfferWeight = 0.25;
-/// A rare stripe follows its offer if the link or the path so far is shorter than this.
-constexpr Duration kPushLatency = 60ms;
-constexpr Duration kPushPathLatency = 60ms;
+constexpr double kOfferWeight = 0.2;
+constexpr double kRareOfferWeight = 0.65;
+/// A rare stripe follows its offer if the link or the path so far is this short.
+constexpr Duration kPushLatency = 70ms;
+constexpr Duration kPushPathLatency = 100ms;
 /// A stripe is rare while at most this many peers, the parent included, receive it elsewhere.
 constexpr std::uint32_t kRarePeerCount = 1;
 /// A shorter stream is budgeted as if it took this long, which lets small blocks flood.
 constexpr Duration kMinStreamDuration = 60ms;
 
 // Send order. A short path to the subscriber implies a large subtree.
-constexpr double kPathWeight = 2;
-constexpr double kLinkRankWeight = 0;
-constexpr Duration kPushPenalty = 100ms;
+constexpr double kPathWeight = 4;
+constexpr double kLinkRankWeight = 0.6;
+constexpr Duration kPushPenalty = 250ms;
 
 // Subscription limits.
 /// Requested symbols over missing symbols.
-constexpr double kOverSubscription = 1.5;
+constexpr double kOverSubscription = 1.2;
 /// Until the manifest is matched, a node expects this multiple of its need for earlier blocks.
-constexpr double kNeedEstimateFactor = 2;
+constexpr double kNeedEstimateFactor = 1.5;
+/// A node whose CPU takes longer to match the manifest stops requesting symbols meanwhile.
+constexpr Duration kMatchTimeout = 60ms;
 /// A need above this multiple of the neighbourhood's median is left to the fetch.
 constexpr double kOutlierFactor = 2.5;
 
 // Parent switching.
-constexpr Duration kDataTimeout = 120ms;
+constexpr Duration kDataTimeout = 150ms;
 /// Added to the round trip that a new parent has for its first symbol.
-constexpr Duration kSwitchGrace = 30ms;
-constexpr Duration kSwitchMargin = 20ms;
+constexpr Duration kSwitchGrace = 20ms;
+constexpr Duration kSwitchMargin = 25ms;
 /// Cost of a peer whose load exceeds kOfferBudget by its whole uplink.
 constexpr Duration kSwitchLoadCost = 150ms;
-constexpr double kSwitchRttWeight = 0.5;
-constexpr double kSwitchQueueWeight = 0;
+constexpr double kSwitchRttWeight = 0.6;
+constexpr double kSwitchQueueWeight = 2;
 constexpr Duration kTimeoutPenalty = 200ms;
 
 // Producer.

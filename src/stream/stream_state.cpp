@@ -16,8 +16,9 @@ StreamState::StreamState(TimePoint now, StreamHandle stream_handle,
       stream_id(compute_stream_id(stream_announcement)) {}
 
 void StreamState::schedule_status(TimePoint now, StreamLink& link) {
-  link.status_deadline = std::min(link.status_deadline, now + kStatusCoalescingDelay);
-  status_deadline = std::min(status_deadline, link.status_deadline);
+  // One deadline for all links saves wake-ups.
+  status_deadline = std::min(status_deadline, now + timer_stretch * kStatusCoalescingDelay);
+  link.status_deadline = std::min(link.status_deadline, status_deadline);
 }
 
 void StreamState::update_rates(double own_uplink_rate) {
@@ -33,6 +34,8 @@ void StreamState::update_rates(double own_uplink_rate) {
       std::min(find_median(rates), 1e3 * announcement.uplink_kilobytes_per_second);
   position_interval = 1us + from_seconds(geometry.stripe_count * kSymbolWireBytes /
                                          std::max(stream_rate, kMinStreamRate));
+  timer_stretch =
+      std::clamp<std::int64_t>(position_interval / kUnstretchedInterval, 1, kMaxTimerStretch);
 }
 
 double StreamState::get_capacity(double rate) const {

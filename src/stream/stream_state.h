@@ -48,7 +48,7 @@ struct StreamState {
   StripeMask get_all_stripes() const { return (1U << geometry.stripe_count) - 1; }
   /// Makes a status to link due after the coalescing delay.
   void schedule_status(TimePoint now, StreamLink& link);
-  /// Sets uplink_rate, and derives position_interval.
+  /// Sets uplink_rate, and derives position_interval and timer_stretch.
   void update_rates(double own_uplink_rate);
   /// Returns the number of subscriptions that an uplink of rate bytes per second can serve.
   double get_capacity(double rate) const;
@@ -60,12 +60,14 @@ struct StreamState {
   SymbolStore symbols;
   /// In ascending order of RTT. A list, because the policies hold pointers to its elements.
   std::list<StreamLink> links;
-  /// No link has an earlier status_deadline.
+  /// When the scheduled statuses become due.
   TimePoint status_deadline = kNoDeadline;
   /// Bytes per second.
   double uplink_rate = 0;
   /// The nominal time between consecutive symbols of a stripe.
   Duration position_interval{1};
+  /// The factor by which the timers of parameters.h are stretched.
+  std::int64_t timer_stretch = 1;
   /// The number of positions that a subscription is expected to carry.
   std::uint32_t expected_position_count = 1;
   /// Per stripe, the sum of the link latencies from its root to this node.
