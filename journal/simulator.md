@@ -78,7 +78,7 @@ A checker that finds nothing needs evidence that it can:
   `corrupt_symbols` fault, it disagreed with the report about eligibility. The checker was wrong: a node
   is eligible again once it stops corrupting.
 
-### Open: seed 289 and the end of observation
+### Seed 289: a ban outlasted its fault
 
 The harness reported a violation of promise 4. Twelve of 15 nodes corrupted data until 23.3 s, and one
 block existed only on its corrupting producer, which its peers had banned. The block first left that
@@ -86,7 +86,6 @@ node at 37.0 s, which matches the end of a 32 s ban. A correct node held it at 3
 ended at 38.27 s, and the reported node, two hops further, held it at 38.36 s. `tools/check_history.py`
 finds no violation in this history.
 
-The end of a ban acts as a heal that the harness does not see, so the node had 1 s instead of 15 s. The
-proposed correction is to continue observation until 15 s after a block is first held in a component of
-correct nodes. It is neither implemented nor reviewed. The seed passes on later commits, but they do not
-address this cause, so another seed can fail in the same way.
+The first proposal was to observe for longer, which would have changed the test instead of the system.
+Bans grew fourfold with each repeat. That costs an attacker nothing, because a node ID is free, and it
+delays only a repaired node. Every ban now lasts 8 s, and the harness is unchanged.
