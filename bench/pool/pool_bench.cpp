@@ -35,7 +35,7 @@ void insert_with_eviction(benchmark::State& state) { run_insertions(state, 64 <<
 
 void remove_in_random_order(benchmark::State& state) {
   const BlockPtr block = make_pool_contents(state);
-  std::vector<Hash> ids = block->body.transaction_ids;
+  auto ids = block->body.transaction_ids;
   std::shuffle(ids.begin(), ids.end(), TestRandom(2));
   TransactionPool pool(kDefaultPoolBytes);
   for (auto _ : state) {

@@ -1,22 +1,138 @@
 #include "base/page_buffer.h"
 
+#include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <bit>
+#include <mutex>
 #include <new>
+#include <optional>
 
 namespace blockrelay {
+namespace {
 
-PageBuffer::PageBuffer(std::size_t byte_count) {
-  if (byte_count == 0) return;
+/// glibc reuses smaller allocations without a system call.
+constexpr std::size_t kMinRecycledBytes = 128 << 10;
+/// Exceeds the number of buffers that one block uses at a time.
+constexpr std::size_t kMaxRecyclableCount = 32;
+
+void* map_pages(std::size_t byte_count) {
   void* address =
       mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) throw std::bad_alloc();
   madvise(address, byte_count, MADV_HUGEPAGE);  // A failure affects only speed.
-  bytes_ = {static_cast<std::uint8_t*>(address), byte_count};
+  return address;
+}
+
+/// Unused mappings, of which the least recently released is unmapped first. Each is a power of two
+/// long, so that blocks of similar sizes share it; its unwritten part takes no memory.
+class MappingCache {
+ public:
+  MappingCache() { mappings_.reserve(kMaxRecyclableCount); }
+
+  void* take_mapping(std::size_t byte_count) {
+    std::unique_lock lock(mutex_);
+    for (std::size_t index = mappings_.size(); index-- > 0;) {
+      if (std::bit_ceil(mappings_[index].used_bytes) != std::bit_ceil(byte_count)) continue;
+      return remove_mapping(index).address;
+    }
+    lock.unlock();
+    return map_pages(std::bit_ceil(byte_count));
+  }
+
+  void release_mapping(void* address, std::size_t byte_count) {
+    const Mapping mapping{address, byte_count};
+    if (byte_count > kMaxRecyclableBytes) return unmap_pages(mapping);
+    while (const std::optional<Mapping> evicted = insert_or_evict(mapping)) unmap_pages(*evicted);
+  }
+
+  std::size_t get_used_bytes() {
+    const std::lock_guard lock(mutex_);
+    return used_bytes_;
+  }
+
+ private:
+  struct Mapping {
+    void* address;
+    std::size_t used_bytes;
+  };
+
+  static void unmap_pages(Mapping mapping) {
+    munmap(mapping.address, std::bit_ceil(mapping.used_bytes));
+  }
+
+  /// Inserts mapping if it fits. Otherwise removes and returns the oldest one.
+  std::optional<Mapping> insert_or_evict(Mapping mapping) {
+    const std::lock_guard lock(mutex_);
+    if (mappings_.size() == kMaxRecyclableCount ||
+        used_bytes_ + mapping.used_bytes > kMaxRecyclableBytes) {
+      return remove_mapping(0);
+    }
+    ASAN_POISON_MEMORY_REGION(mapping.address, mapping.used_bytes);
+    mappings_.push_back(mapping);
+    used_bytes_ += mapping.used_bytes;
+    return std::nullopt;
+  }
+
+  Mapping remove_mapping(std::size_t index) {
+    const Mapping mapping = mappings_[index];
+    mappings_.erase(mappings_.begin() + static_cast<std::ptrdiff_t>(index));
+    used_bytes_ -= mapping.used_bytes;
+    ASAN_UNPOISON_MEMORY_REGION(mapping.address, mapping.used_bytes);
+    return mapping;
+  }
+
+  std::mutex mutex_;
+  /// In the order of release.
+  std::vector<Mapping> mappings_;
+  std::size_t used_bytes_ = 0;
+};
+
+MappingCache& get_mapping_cache() {
+  // Never destroyed, because static objects and worker threads release buffers during exit.
+  static auto* const cache = new MappingCache;
+  return *cache;
+}
+
+}  // namespace
+
+PageBuffer::PageBuffer(std::size_t byte_count) {
+  if (byte_count > 0) bytes_ = {static_cast<std::uint8_t*>(map_pages(byte_count)), byte_count};
+}
+
+PageBuffer PageBuffer::allocate_recycled(std::size_t byte_count) {
+  PageBuffer buffer;
+  if (byte_count == 0) return buffer;
+  buffer.bytes_ = {static_cast<std::uint8_t*>(get_mapping_cache().take_mapping(byte_count)),
+                   byte_count};
+  buffer.is_recycled_ = true;
+  buffer.clear_page_remainder(byte_count);
+  return buffer;
 }
 
 PageBuffer::~PageBuffer() {
-  if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
+  if (is_recycled_) {
+    get_mapping_cache().release_mapping(data(), size());
+  } else if (!bytes_.empty()) {
+    munmap(data(), size());
+  }
+}
+
+void PageBuffer::clear_page_remainder(std::size_t offset) const {
+  std::fill_n(data() + offset, -offset % kPageBytes, 0);
+}
+
+std::size_t get_recyclable_bytes() { return get_mapping_cache().get_used_bytes(); }
+
+void* allocate_recycled_memory(std::size_t byte_count) {
+  if (byte_count < kMinRecycledBytes) return operator new(byte_count);
+  return get_mapping_cache().take_mapping(byte_count);
+}
+
+void release_recycled_memory(void* address, std::size_t byte_count) noexcept {
+  if (byte_count < kMinRecycledBytes) return operator delete(address);
+  get_mapping_cache().release_mapping(address, byte_count);
 }
 
 }  // namespace blockrelay

@@ -1,4 +1,4 @@
-// Large buffers that return their memory to the kernel when destroyed.
+// Large buffers outside the heap, and their reuse.
 #pragma once
 
 #include <utility>
@@ -7,19 +7,23 @@
 
 namespace blockrelay {
 
-/// A zero-initialized anonymous mapping. Pages become resident on first access, as transparent
-/// huge pages where the buffer covers one. data() is aligned to kPageBytes, and the bytes from
-/// size() to the next page boundary are readable zeros, as O_DIRECT requires.
+/// An anonymous mapping. Pages become resident on first access, as transparent huge pages where the
+/// mapping covers one. data() is aligned to kPageBytes, and the bytes from size() to the next page
+/// boundary are readable zeros, as O_DIRECT requires.
 class PageBuffer {
  public:
   static constexpr std::size_t kPageBytes = 4096;
 
   PageBuffer() = default;
-  /// Throws std::bad_alloc.
+  /// Zero-initialized, and unmapped on destruction. Throws std::bad_alloc.
   explicit PageBuffer(std::size_t byte_count);
-  PageBuffer(PageBuffer&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  /// Avoids page faults by reusing the memory of a destroyed buffer (journal/block-cpu.md). The
+  /// contents are that buffer's, so only bytes that the caller has written may leave the process.
+  static PageBuffer allocate_recycled(std::size_t byte_count);
+  PageBuffer(PageBuffer&& other) noexcept { *this = std::move(other); }
   PageBuffer& operator=(PageBuffer&& other) noexcept {
     std::swap(bytes_, other.bytes_);
+    std::swap(is_recycled_, other.is_recycled_);
     return *this;
   }
   ~PageBuffer();
@@ -32,8 +36,42 @@ class PageBuffer {
     return {reinterpret_cast<Value*>(data()), size() / sizeof(Value)};
   }
 
+  /// Zeroes the bytes from offset, which is at most size(), to the next page boundary.
+  void clear_page_remainder(std::size_t offset) const;
+
  private:
   MutableByteSpan bytes_;
+  bool is_recycled_ = false;
 };
+
+/// The limit of get_recyclable_bytes(): the buffers that one 32 MB block needs.
+constexpr std::size_t kMaxRecyclableBytes = 80 << 20;
+/// Returns the size of the unused buffers that the process retains for reuse.
+std::size_t get_recyclable_bytes();
+
+/// Small sizes use the heap. Both calls must have the same byte_count. Thread safety: any thread.
+void* allocate_recycled_memory(std::size_t byte_count);
+void release_recycled_memory(void* address, std::size_t byte_count) noexcept;
+
+template <typename Value>
+struct RecyclingAllocator {
+  using value_type = Value;
+
+  RecyclingAllocator() = default;
+  template <typename Other>
+  explicit RecyclingAllocator(const RecyclingAllocator<Other>&) {}
+
+  Value* allocate(std::size_t count) {
+    return static_cast<Value*>(allocate_recycled_memory(count * sizeof(Value)));
+  }
+  void deallocate(Value* values, std::size_t count) {
+    release_recycled_memory(values, count * sizeof(Value));
+  }
+  bool operator==(const RecyclingAllocator&) const = default;
+};
+
+/// For an array that each block allocates anew. Elements are initialized as in any vector.
+template <typename Value>
+using RecycledVector = std::vector<Value, RecyclingAllocator<Value>>;
 
 }  // namespace blockrelay

@@ -17,11 +17,11 @@ constexpr std::size_t get_chunk_count(std::size_t transaction_count) {
 /// A hashed transaction list. The same bytes are the publish request, the erasure-coded object and
 /// the stored contents, so no stage copies them.
 struct BlockBody {
-  /// Starts with the transaction list; any further bytes are zero.
+  /// Starts with the transaction list; zeros follow up to a page boundary.
   PageBuffer buffer;
   /// The offset of each transaction's length prefix, followed by the size of the list.
   std::vector<std::uint32_t> offsets{0};
-  std::vector<Hash> transaction_ids;
+  RecycledVector<Hash> transaction_ids;
   std::vector<Hash> chunk_roots;
 
   std::size_t get_transaction_count() const { return offsets.size() - 1; }

@@ -17,6 +17,8 @@ namespace {
 constexpr std::size_t kMinBackgroundHashBytes = 1 << 20;
 /// run_in_parallel sizes its thread count for memory-bound work, and hashing is this much slower.
 constexpr std::size_t kHashCostFactor = 8;
+/// The IDs are reallocated only if the mean transaction is shorter than this.
+constexpr std::size_t kReservedListBytesPerId = 160;
 constexpr std::size_t kStopHashing = SIZE_MAX;
 
 /// Hashes the chunks that offsets covers and body.chunk_roots does not. Does not use body.offsets,
@@ -90,12 +92,14 @@ struct BlockBodyBuilder::State {
 
 BlockBodyBuilder::BlockBodyBuilder(std::size_t max_list_bytes) : state_(std::make_unique<State>()) {
   BlockBody& body = state_->body;
-  body.buffer = PageBuffer(check_range("list_bytes", max_list_bytes, 0, kMaxListBytes));
+  body.buffer =
+      PageBuffer::allocate_recycled(check_range("list_bytes", max_list_bytes, 0, kMaxListBytes));
   // The hash thread reads the offsets, so they must never be reallocated.
   const std::size_t max_transaction_count =
       std::min(kMaxTransactionCount, max_list_bytes / (kLengthPrefixBytes + 1));
   body.offsets.reserve(max_transaction_count + 1);
-  body.transaction_ids.reserve(max_transaction_count);
+  body.transaction_ids.reserve(
+      std::min(max_transaction_count, max_list_bytes / kReservedListBytesPerId));
 }
 
 BlockBodyBuilder::BlockBodyBuilder(BlockBodyBuilder&&) noexcept = default;
@@ -128,6 +132,7 @@ BlockBody BlockBodyBuilder::finish() {
   state_->stop_hash_thread();
   BlockBody& body = state_->body;
   check_list_complete(state_->get_committed_bytes(), body.offsets);
+  body.buffer.clear_page_remainder(state_->list_bytes);
   hash_new_chunks(body, body.offsets);
   return std::move(body);
 }

@@ -16,7 +16,8 @@ constexpr std::size_t kChunksPerHashTask = 16;
 BlockDraft::BlockDraft(const SignedHeader& signed_header) : signed_header_(signed_header) {
   const std::size_t transaction_count = signed_header.header.transaction_count;
   const std::size_t chunk_count = get_chunk_count(transaction_count);
-  const auto slot_buffer = std::make_shared<PageBuffer>(chunk_count * sizeof(ChunkSlots));
+  const auto slot_buffer =
+      std::make_shared<PageBuffer>(PageBuffer::allocate_recycled(chunk_count * sizeof(ChunkSlots)));
   chunks_.reserve(chunk_count);
   for (ChunkSlots& slots : slot_buffer->get_span<ChunkSlots>()) {
     chunks_.emplace_back(std::shared_ptr<ChunkSlots>(slot_buffer, &slots),

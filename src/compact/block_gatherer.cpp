@@ -35,7 +35,7 @@ BlockGatherer::BlockGatherer(const BlockDraft& draft, std::span<const std::uint3
   for (std::size_t index = 0; index < lengths.size(); ++index) {
     body.offsets[index + 1] = body.offsets[index] + kLengthPrefixBytes + lengths[index];
   }
-  body.buffer = PageBuffer(body.offsets.back());
+  body.buffer = PageBuffer::allocate_recycled(body.offsets.back());
 }
 
 bool BlockGatherer::gather_transactions() {
@@ -70,10 +70,10 @@ bool BlockGatherer::gather_chunk(std::size_t chunk_index) {
   const ChunkDraft& chunk = draft_.get_chunks()[chunk_index];
   BlockBody& body = block_->body;
   ChunkMask& gathered = gathered_masks_[chunk_index];
-  const ChunkMask remaining = (chunk.get_present_mask() & ~gathered) | chunk.get_missing_mask();
-  visit_set_bits(remaining, [&](std::size_t index) {
+  const ChunkMask copied = chunk.get_present_mask() & ~gathered;
+  visit_set_bits(copied | chunk.get_missing_mask(), [&](std::size_t index) {
     const std::size_t prefetch_index = index + kPrefetchDistance;
-    if (prefetch_index < remaining.size() && remaining[prefetch_index]) {
+    if (prefetch_index < copied.size() && copied[prefetch_index]) {
       prefetch_transaction(chunk.get_transaction(prefetch_index));
     }
     const std::size_t block_index = chunk_index * kChunkTransactionCount + index;

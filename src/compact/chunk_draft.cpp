@@ -19,7 +19,9 @@ ChunkDraft::ChunkDraft(std::shared_ptr<ChunkSlots> slots, std::size_t transactio
     : slots_(std::move(slots)),
       owners_(slots_),
       transaction_count_(transaction_count),
-      full_mask_(get_full_chunk_mask(transaction_count, 0)) {}
+      full_mask_(get_full_chunk_mask(transaction_count, 0)) {
+  slots_->tree.known_interior_nodes.reset();
+}
 
 ChunkSnapshot ChunkDraft::get_snapshot() const {
   return {.status = {get_missing_mask(), is_verified_, has_short_ids_, needs_single_source_},

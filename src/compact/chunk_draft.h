@@ -7,7 +7,7 @@
 
 namespace blockrelay {
 
-/// The fixed-size part of a ChunkDraft. Zero bytes are its initial state.
+/// The fixed-size part of a ChunkDraft. Its initial bytes are arbitrary.
 struct ChunkSlots {
   ChunkTree tree;
   std::array<ByteSpan, kChunkTransactionCount> transactions;

@@ -15,12 +15,24 @@ void BlockCache::add_block(const BlockPtr& block) {
   cached_bytes_ += block->header.get_list_bytes();
   while (blocks_.size() > kMaxCachedCount ||
          (blocks_.size() > kMinCachedCount && cached_bytes_ > kMaxCachedBytes)) {
-    cached_bytes_ -= blocks_.front()->header.get_list_bytes();
-    job_runner_.submit_job({JobKind::kServeChunks, 0,
-                            [evicted = std::move(blocks_.front())]() mutable { evicted.reset(); },
-                            [](TimePoint) {}});
-    blocks_.erase(blocks_.begin());
+    evict_oldest_block();
   }
+}
+
+void BlockCache::evict_grandparent(const Header& header) {
+  const BlockPtr parent = find_block(header.parent_id);
+  if (parent && parent->header.parent_id == blocks_.front()->block_id &&
+      cached_bytes_ + header.get_list_bytes() > kMaxCachedBytes) {
+    evict_oldest_block();
+  }
+}
+
+void BlockCache::evict_oldest_block() {
+  cached_bytes_ -= blocks_.front()->header.get_list_bytes();
+  job_runner_.submit_job({JobKind::kServeChunks, 0,
+                          [evicted = std::move(blocks_.front())]() mutable { evicted.reset(); },
+                          [](TimePoint) {}});
+  blocks_.erase(blocks_.begin());
 }
 
 BlockPtr BlockCache::find_block(const BlockId& block_id) const {

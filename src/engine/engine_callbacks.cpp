@@ -19,6 +19,7 @@ Admission NodeEngine::admit_header(TimePoint now, LinkId link_id, const SignedHe
     return Admission::kRefused;
   }
   if (!check_header(now, link_id, header)) return Admission::kRefused;
+  cache_.evict_grandparent(header.header);
   assemblies_.start_assembly(now, header, BlockOrigin::kPropagation);
   cached_deadline_.reset();
   return Admission::kAssembling;

@@ -81,7 +81,8 @@ class ReedSolomonDecoder final : public SegmentDecoder {
     const std::size_t symbol_count = get_transform_size(index_limit);
     const std::size_t prepared_bytes = prepared_count_ * kSymbolBytes;
     const std::size_t locator_bytes = has_shared_locator() ? 0 : kLaneCount * sizeof(Logarithm);
-    PageBuffer storage = allocate_scratch(symbol_count * (kSymbolBytes + locator_bytes));
+    PageBuffer storage =
+        PageBuffer::allocate_recycled(symbol_count * (kSymbolBytes + locator_bytes));
     std::copy_n(storage_.data(), prepared_bytes, storage.data());
     encode_reed_solomon(
         rows_, prepared_count_,

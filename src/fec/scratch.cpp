@@ -2,18 +2,9 @@
 
 #include <atomic>
 
-#include "base/arithmetic.h"
 #include "base/parallel.h"
 
 namespace blockrelay::fec {
-
-PageBuffer allocate_scratch(std::size_t byte_count) {
-  constexpr std::size_t kHugePageBytes = 2 << 20;
-  // Clearing one huge page takes less time than the faults of this many bytes of small pages.
-  constexpr std::size_t kMinRoundedBytes = 512 << 10;
-  if (byte_count < kMinRoundedBytes) return PageBuffer(byte_count);
-  return PageBuffer(divide_rounding_up(byte_count, kHugePageBytes) * kHugePageBytes);
-}
 
 void run_with_scratch(std::size_t task_count, std::size_t input_bytes, std::size_t scratch_bytes,
                       const std::function<void(std::size_t, MutableByteSpan)>& run_task) {
@@ -22,7 +13,7 @@ void run_with_scratch(std::size_t task_count, std::size_t input_bytes, std::size
   run_in_parallel(task_count, input_bytes, [&](std::size_t) {
     PageBuffer scratch;
     for (std::size_t index = next_index++; index < task_count; index = next_index++) {
-      if (!scratch.data()) scratch = allocate_scratch(scratch_bytes);
+      if (!scratch.data()) scratch = PageBuffer::allocate_recycled(scratch_bytes);
       run_task(index, {scratch.data(), scratch_bytes});
     }
   });

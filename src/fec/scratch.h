@@ -7,9 +7,6 @@
 
 namespace blockrelay::fec {
 
-/// Returns at least byte_count zero bytes. A large buffer is rounded up to whole huge pages.
-PageBuffer allocate_scratch(std::size_t byte_count);
-
 /// Like run_in_parallel, and gives each task scratch_bytes of page-aligned memory with arbitrary
 /// content. Consecutive tasks reuse the memory, which is released on return.
 void run_with_scratch(

@@ -70,9 +70,9 @@ void write_block_file(File& file, const Block& block) {
       append_tables(metadata, block.body);
     }
   });
-  const PageBuffer aligned_metadata(list_offset);
+  const PageBuffer aligned_metadata = PageBuffer::allocate_recycled(metadata.size());
   std::copy(metadata.begin(), metadata.end(), aligned_metadata.data());
-  file.write_bytes(0, aligned_metadata.get_span());
+  file.write_bytes(0, {aligned_metadata.data(), list_offset});
 }
 
 template <typename Function>
@@ -159,7 +159,8 @@ SharedBytes BlockFileReader::read_list(std::size_t offset, std::size_t max_bytes
   const std::size_t list_bytes = signed_header_.header.get_list_bytes();
   if (offset >= list_bytes) return {};
   const std::size_t end = offset + std::min(max_bytes, list_bytes - offset);
-  const auto buffer = std::make_shared<PageBuffer>(get_covering_bytes(offset, end));
+  const auto buffer =
+      std::make_shared<PageBuffer>(PageBuffer::allocate_recycled(get_covering_bytes(offset, end)));
   return {buffer, read_range(offset, end, buffer->get_span())};
 }
 
@@ -177,7 +178,7 @@ Bytes BlockFileReader::read_chunk(std::size_t chunk_index) const {
 
 BlockPtr BlockFileReader::read_block() const {
   const std::size_t list_bytes = signed_header_.header.get_list_bytes();
-  PageBuffer buffer(list_bytes);
+  PageBuffer buffer = PageBuffer::allocate_recycled(list_bytes);
   read_range(0, list_bytes, buffer.get_span());
   return report_as_damage([&] {
     BlockBody body = build_block_body(std::move(buffer), list_bytes);

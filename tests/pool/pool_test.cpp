@@ -78,7 +78,7 @@ TEST(TransactionPool, MatchesReferenceUnderRandomOperations) {
         ASSERT_EQ(pool.add_transactions(make_transaction_list(batch)),
                   reference.add_transactions(batch));
       } else {
-        const std::vector<Hash> ids = make_test_block(batch)->body.transaction_ids;
+        const auto ids = make_test_block(batch)->body.transaction_ids;
         std::size_t expected_count = 0;
         for (const Hash& id : ids) expected_count += reference.remove_transaction(id);
         ASSERT_EQ(pool.remove_transactions(ids), expected_count);
@@ -117,7 +117,7 @@ TEST(TransactionPool, ScatteredRemovalsReleaseMemoryButNotSnapshots) {
   pool.add_transactions(block->body.get_list());
   const PoolSnapshot snapshot = pool.get_snapshot();
   const std::size_t initial_bytes = pool.get_allocated_bytes();
-  std::vector<Hash> ids = block->body.transaction_ids;
+  auto ids = block->body.transaction_ids;
   std::shuffle(ids.begin(), ids.end(), random);
   for (const Hash& id : std::span(ids).first(48'000)) pool.remove_transactions({&id, 1});
   EXPECT_LT(pool.get_allocated_bytes(), initial_bytes / 10);

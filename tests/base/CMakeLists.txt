@@ -1,0 +1,1 @@
+add_blockrelay_test(base blockrelay_base)
