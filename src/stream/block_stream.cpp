@@ -181,7 +181,9 @@ void BlockStream::add_generated_batches(TimePoint now, std::uint32_t batch_index
     const SymbolAddress first{batch_index % stripe_count,
                               batch_index / stripe_count * kBatchSymbolCount};
     for (std::uint32_t slot = 0; slot < kBatchSymbolCount; ++slot) {
-      state_.symbols.mark_held(now, {first.stripe, first.position + slot});
+      // A restarted producer may have received its own symbols from its peers.
+      const SymbolAddress address{first.stripe, first.position + slot};
+      if (!state_.symbols.has_symbol(address)) state_.symbols.mark_held(now, address);
     }
     send_queue_.update_symbol(first);
     ++batch_index;

@@ -249,6 +249,39 @@ TEST_F(Stream, ConflictingDescriptorsOfTheProducerBanNoRelay) {
   EXPECT_TRUE(get_banned_nodes().empty());
 }
 
+TEST_F(Stream, RestartedProducerCountsItsOwnReturnedSymbolsOnce) {
+  create_mesh(2, 10, 100);
+  mesh->connect_all_nodes();
+  std::vector<MeshDatagram> datagrams;
+  mesh->filter = [&](MeshDatagram& datagram) {
+    read_payload(datagram);
+    if (datagram.sender == kProducer && datagram.tag.type != DatagramType::kStatus)
+      datagrams.push_back({1, kProducer, datagram.tag, datagram.bytes});
+    return true;
+  };
+  publish_block();
+  expect_block_at({1});
+
+  mesh.emplace(2);
+  mesh->connect_all_nodes();
+  std::uint32_t held_count = 0;
+  mesh->filter = [&](MeshDatagram& datagram) {
+    WireReader reader = read_payload(datagram);
+    if (datagram.sender == kProducer && datagram.tag.type == DatagramType::kStatus) {
+      held_count = read_status(reader, compute_geometry(announcement)).held_counts[0];
+    }
+    return false;
+  };
+  publish_block();
+  mesh->run_until([] { return false; }, 0ms);  // Builds the manifest, but encodes nothing yet.
+  for (const MeshDatagram& datagram : datagrams) mesh->deliver_datagram(datagram);
+  ASSERT_GT(mesh->nodes[kProducer].stream->get_counters().accepted_symbol_count % kBatchSymbolCount,
+            0U);
+  mesh->run_until([] { return false; }, 200ms);
+  EXPECT_GT(held_count, 0U);
+  EXPECT_EQ(held_count % kBatchSymbolCount, 0U);
+}
+
 TEST_F(Stream, StopsClaimingABlockOnceSymbolsCease) {
   create_mesh(2);
   mesh->connect_all_nodes();
