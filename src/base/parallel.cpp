@@ -3,18 +3,19 @@
 #include <algorithm>
 #include <atomic>
 #include <latch>
-#include <thread>
 #include <utility>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+
+#include "base/cores.h"
 
 namespace blockrelay {
 namespace {
 
 constexpr std::size_t kBytesPerThread = 4 << 20;
 /// Memory bandwidth limits the parallel stages beyond this count.
-constexpr unsigned kMaxThreadCount = 8;
+constexpr std::size_t kMaxThreadCount = 8;
 
 /// Shared ownership lets a pool thread start after the caller has returned; it then finds no task.
 struct TaskGroup {
@@ -44,8 +45,7 @@ struct TaskGroup {
 
 void run_in_parallel(std::size_t task_count, std::size_t byte_count,
                      const std::function<void(std::size_t)>& run_task) {
-  static const std::size_t core_count =
-      std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreadCount);
+  static const std::size_t core_count = std::min(get_core_count(), kMaxThreadCount);
   const auto group = std::make_shared<TaskGroup>(task_count, run_task);
   const std::size_t thread_count =
       std::min({core_count, task_count, 1 + byte_count / kBytesPerThread});

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "base/cores.h"
+
 namespace blockrelay {
 
 ThreadedJobRunner::ThreadedJobRunner(EventLoop& event_loop)
     : event_loop_(event_loop),
       // At least three, so that a short job need not wait for two competing blocks' long ones.
-      compute_pool_("compute", std::clamp(std::thread::hardware_concurrency(), 3U, 8U)) {}
+      compute_pool_("compute", std::clamp<std::size_t>(get_core_count(), 3, 8)) {}
 
 void ThreadedJobRunner::submit_job(Job job) {
   WorkerPool& pool = select_pool(job.kind);

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include <cmath>
-#include <thread>
 
+#include "base/cores.h"
 #include "testnet/report/diagnostics_report.h"
 #include "testnet/report/fault_report.h"
 #include "testnet/report/summary.h"
@@ -168,7 +168,7 @@ Json report_host(const Plan& plan, const RunRecord& record, const Json& blocks) 
   const ResourceUsage& usage = record.measured_usage;
   const auto& save_time = record.host.concurrent_save_time;
   Json host{
-      {"core_count", std::thread::hardware_concurrency()},
+      {"core_count", get_core_count()},
       {"peak_cpu_percent",
        compute_percentile(collect_block_field(blocks, "host_cpu_percent"), 100)},
       {"emulator_cpu_percent", compute_host_percent(usage.emulator_cpu_time, usage)},

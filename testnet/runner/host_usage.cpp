@@ -2,10 +2,12 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <future>
 #include <sstream>
 
+#include "base/cores.h"
 #include "testnet/driver/output_file.h"
 
 namespace blockrelay::testnet {
@@ -26,16 +28,25 @@ std::uint64_t read_udp_drop_count() {
 }  // namespace
 
 ResourceUsage read_host_usage() {
-  std::string label;
-  std::int64_t user = 0, nice = 0, system = 0, idle = 0, iowait = 0, irq = 0, softirq = 0,
-               steal = 0;
-  std::ifstream("/proc/stat") >> label >> user >> nice >> system >> idle >> iowait >> irq >>
-      softirq >> steal;
+  const std::vector<std::size_t> core_indexes = get_core_indexes();
   const Duration tick = Duration(1s) / sysconf(_SC_CLK_TCK);
-  const Duration busy_time = tick * (user + nice + system + irq + softirq + steal);
-  return {.host_busy_time = busy_time,
-          .host_total_time = busy_time + tick * (idle + iowait),
-          .socket_drop_count = read_udp_drop_count()};
+  ResourceUsage usage{.socket_drop_count = read_udp_drop_count()};
+  std::ifstream file("/proc/stat");
+  std::string line;
+  std::getline(file, line);  // The sum over all cores.
+  constexpr std::string_view kCorePrefix = "cpu";
+  while (std::getline(file, line) && line.starts_with(kCorePrefix)) {
+    std::size_t core_index = 0;
+    std::int64_t user = 0, nice = 0, system = 0, idle = 0, iowait = 0, irq = 0, softirq = 0,
+                 steal = 0;
+    std::istringstream(line.substr(kCorePrefix.size())) >> core_index >> user >> nice >> system >>
+        idle >> iowait >> irq >> softirq >> steal;
+    if (!std::ranges::binary_search(core_indexes, core_index)) continue;
+    const Duration busy_time = tick * (user + nice + system + irq + softirq + steal);
+    usage.host_busy_time += busy_time;
+    usage.host_total_time += busy_time + tick * (idle + iowait);
+  }
+  return usage;
 }
 
 Duration measure_concurrent_save(const std::filesystem::path& directory, std::size_t writer_count,

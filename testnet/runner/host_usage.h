@@ -7,7 +7,8 @@
 
 namespace blockrelay::testnet {
 
-/// Returns the host's CPU times, and the UDP packets that it dropped at full receive buffers.
+/// Returns the CPU times of the cores in the affinity mask, and the UDP packets that the host
+/// dropped at full receive buffers.
 ResourceUsage read_host_usage();
 
 /// Returns the time for writer_count threads to write and fsync contents at once, each to its own

@@ -7,8 +7,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <thread>
 
+#include "base/cores.h"
 #include "testnet/emulator/link_emulator.h"
 #include "testnet/runner/host_usage.h"
 #include "testnet/runner/node_api.h"
@@ -21,8 +21,6 @@ namespace {
 constexpr Duration kStartPollInterval = 10ms;
 /// 60,000 full packets per second keep an emulator thread about 60% busy.
 constexpr double kUplinkRatePerEmulatorThread = 75e6;
-
-std::size_t get_core_count() { return std::max(1U, std::thread::hardware_concurrency()); }
 
 EmulatorOptions select_emulator_options(const Plan& plan) {
   double total_rate = 0;
