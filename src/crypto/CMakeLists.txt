@@ -1,6 +1,8 @@
 find_package(OpenSSL 3 REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 add_blockrelay_library(crypto blockrelay_base OpenSSL::Crypto PkgConfig::sodium)
+# Declares SHA256_Init. The EVP interface that replaces it allocates a context for each hash.
+target_compile_definitions(blockrelay_crypto PRIVATE OPENSSL_API_COMPAT=10101)
 
 # On x86-64, adds source to target and compiles it alone, with the options that follow. The source
 # must use no inline function or template with external linkage, including the standard library's:

@@ -1,13 +1,12 @@
 #include "crypto/sha256.h"
 
-#include <openssl/evp.h>
+#include <openssl/sha.h>
 
 #include <algorithm>
 #include <numeric>
 
 #include "base/arithmetic.h"
 #include "crypto/cpu_features.h"
-#include "crypto/openssl_result.h"
 #include "crypto/sha256_kernel.h"
 
 namespace blockrelay {
@@ -90,16 +89,12 @@ void hash_window(std::uint8_t prefix, std::span<const ByteSpan> messages, std::s
 }  // namespace
 
 Hash compute_sha256(std::initializer_list<ByteSpan> parts) {
-  static const EVP_MD* const digest = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(
-      EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  if (!context) throw std::bad_alloc();
-  check_evp_result(EVP_DigestInit_ex2(context.get(), digest, nullptr), "EVP_DigestInit_ex2");
-  for (const ByteSpan part : parts) {
-    check_evp_result(EVP_DigestUpdate(context.get(), part.data(), part.size()), "EVP_DigestUpdate");
-  }
+  // These three functions cannot fail.
+  SHA256_CTX context;
+  SHA256_Init(&context);
+  for (const ByteSpan part : parts) SHA256_Update(&context, part.data(), part.size());
   Hash hash;
-  check_evp_result(EVP_DigestFinal_ex(context.get(), hash.data(), nullptr), "EVP_DigestFinal_ex");
+  SHA256_Final(hash.data(), &context);
   return hash;
 }
 
