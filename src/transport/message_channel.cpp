@@ -3,13 +3,20 @@
 #include <utility>
 
 namespace blockrelay {
+namespace {
+
+/// The memory of a queue entry and its owner, which exceeds the payload of a short message. It
+/// counts as queued, so that a limit on the queued bytes also bounds the memory.
+constexpr std::size_t kQueuedMessageOverheadBytes = 128;
+
+}  // namespace
 
 void MessageSender::add_message(SharedBytes message) {
   if (message.bytes.size() > kMaxMessageBytes) {
     throw std::length_error("message_bytes=" + std::to_string(message.bytes.size()) +
                             " exceeds kMaxMessageBytes");
   }
-  queued_bytes_ += message.bytes.size();
+  queued_bytes_ += message.bytes.size() + kQueuedMessageOverheadBytes;
   unsent_bytes_ += message.bytes.size();
   unsent_messages_.push_back(std::move(message));
 }
@@ -47,6 +54,7 @@ void MessageSender::handle_fragment_outcome(std::uint64_t sequence_number, bool 
   }
   SentFragment& fragment = sent_fragments_[sequence_number - first_number_];
   queued_bytes_ -= fragment.payload.bytes.size();
+  if (fragment.is_message_end) queued_bytes_ -= kQueuedMessageOverheadBytes;
   fragment = {.is_acknowledged = true};
   for (; !sent_fragments_.empty() && sent_fragments_.front().is_acknowledged; ++first_number_) {
     sent_fragments_.pop_front();
