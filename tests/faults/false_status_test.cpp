@@ -1,0 +1,95 @@
+#include "tests/faults/fault_test.h"
+
+namespace blockrelay {
+namespace {
+
+/// The faulty node is a peer of every node, sends no symbol, and alters every status.
+struct FalseStatus : FaultTest {
+  using StatusMutator = std::function<void(StreamStatus&)>;
+
+  FalseStatus() {
+    for (std::size_t index = kFaultyNodeDegree; index < correct_nodes.size(); ++index) {
+      faulty_node.connect_to_node(correct_nodes[index]);
+    }
+    events.advance_time(2s);
+  }
+
+  void expect_delivery(const StatusMutator& alter_status) {
+    std::size_t altered_count = 0;
+    faulty_node.datagram_filter = [&](OutgoingDatagram& datagram) {
+      WireReader reader(datagram.head);
+      const DatagramTag tag = read_datagram_prefix(reader);
+      if (tag.type == DatagramType::kAnnouncement) {
+        geometry = compute_geometry(read_announcement(reader));
+      } else if (tag.type == DatagramType::kStatus) {
+        StreamStatus status = read_status(reader, geometry);
+        alter_status(status);
+        datagram.head.clear();
+        WireWriter writer = begin_datagram(datagram, datagram.link_id, tag);
+        write_status(writer, status);
+        ++altered_count;
+      }
+      return tag.type != DatagramType::kSymbol;
+    };
+    EXPECT_TRUE(run_until_delivered(publish_correct_block(), /*timeout=*/1s));
+    faulty_node.datagram_filter = nullptr;
+    EXPECT_GT(altered_count, 0);
+    // A ban would mean that a status was malformed, and never reached the scheduler.
+    for (const FaultNode& node : correct_nodes) EXPECT_TRUE(node.bans.empty());
+  }
+
+  StripeMask get_all_stripes() const { return (1U << geometry.stripe_count) - 1; }
+
+  StreamGeometry geometry;
+};
+
+TEST_F(FalseStatus, ClaimsEverySymbolAndAnUnlimitedUplink) {
+  expect_delivery([&](StreamStatus& status) {
+    status.routed = status.offered = status.relayed = get_all_stripes();
+    status.uplink_kilobytes_per_second = UINT32_MAX;
+    status.subscription_count = 0;
+    status.held_counts.fill(geometry.get_position_count());
+  });
+}
+
+TEST_F(FalseStatus, ClaimsToBeTheProducer) {
+  expect_delivery([&](StreamStatus& status) {
+    status.is_producer = status.is_complete = true;
+    status.routed = status.offered = get_all_stripes();
+  });
+}
+
+TEST_F(FalseStatus, SubscribesToEverySymbolWithoutAnUplink) {
+  expect_delivery([&](StreamStatus& status) {
+    status.is_complete = false;
+    status.subscribed = status.relayed = get_all_stripes();
+    status.body_need = geometry.body_row_count;
+    status.uplink_kilobytes_per_second = 0;
+    status.subscriptions.fill({0, geometry.get_position_count()});
+  });
+}
+
+TEST_F(FalseStatus, HasRandomFields) {
+  const auto draw_position = [&]() -> std::uint32_t {
+    return random() % (geometry.get_position_count() + 1);
+  };
+  for (int block_index = 0; block_index < 10; ++block_index) {
+    expect_delivery([&](StreamStatus& status) {
+      status.is_complete = random() % 2;
+      status.is_producer = random() % 2;
+      for (auto* mask : {&status.routed, &status.offered, &status.subscribed, &status.relayed}) {
+        *mask = random() & get_all_stripes();
+      }
+      status.body_need = random() % (geometry.body_row_count + 1);
+      status.uplink_kilobytes_per_second = UINT32_MAX >> random() % 32;
+      status.subscription_count = UINT16_MAX >> random() % 17;
+      std::ranges::generate(status.held_counts, draw_position);
+      for (auto& subscription : status.subscriptions) {
+        subscription = {draw_position(), draw_position(), random()};
+      }
+    });
+  }
+}
+
+}  // namespace
+}  // namespace blockrelay

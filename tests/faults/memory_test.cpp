@@ -1,0 +1,86 @@
+#include <gtest/gtest.h>
+
+#include "tests/faults/allocation_counter.h"
+#include "tests/faults/harness/fault_network.h"
+#include "tests/faults/harness/forged_stream.h"
+
+namespace blockrelay {
+namespace {
+
+struct NodeMemory {
+  std::int64_t held_block_count = 0;
+  /// Directly after the last block.
+  std::int64_t loaded_bytes = 0;
+  /// After every stream has expired.
+  std::int64_t idle_bytes = 0;
+};
+
+/// Sends the manifest and too few of the body's symbols.
+void abandon_block(FaultNetwork& network, TestRandom& random, const Block* parent) {
+  const ForgedStream stream(*make_random_block(random, 400, {parent, kFaultyKeyIndex}));
+  network.reconnect_faulty_node();
+  network.broadcast_datagrams(std::array{stream.make_announcement()});
+  network.broadcast_datagrams(stream.make_rounds(0, 1));
+}
+
+/// Every 10 heights have one fork, one abandoned block, one new node ID and one replaced link.
+NodeMemory measure_chain_memory(std::size_t height_count) {
+  TestRandom random(1);
+  FaultNetwork network(/*correct_node_count=*/4);
+  network.faulty_node.exchanges_datagrams = network.faulty_node.exchanges_messages = false;
+  std::deque<FaultNode>& nodes = network.correct_nodes;
+  BlockPtr tip;
+  for (std::size_t index = 0; index < height_count; ++index) {
+    FaultNode& producer = nodes[index % nodes.size()];
+    FaultNode& peer = nodes[(index + 1) % nodes.size()];
+    if (index % 10 == 1) peer.publish_block(make_random_block(random, 20, {tip.get()}));
+    if (index % 10 == 4) abandon_block(network, random, tip.get());
+    tip = make_random_block(random, 20, {tip.get()});
+    producer.publish_block(tip);
+    network.events.advance_time(25ms);
+    if (index % 10 == 7) {
+      producer.disconnect_from_node(peer);
+      producer.connect_to_node(peer);
+    }
+    network.events.advance_time(175ms);
+    EXPECT_TRUE(network.run_until_delivered(tip)) << "height=" << tip->header.height;
+  }
+  network.check_invariants();
+  EXPECT_GT(nodes[0].get_engine().get_counters().released_block_count, height_count / 20);
+  NodeMemory memory{static_cast<std::int64_t>(nodes[0].get_status().held_block_count)};
+  memory.loaded_bytes = stop_and_measure_memory(nodes[0]);
+  network.events.advance_time(40s);
+  EXPECT_EQ(nodes[1].get_status().assembling_block_count, 0);
+  memory.idle_bytes = stop_and_measure_memory(nodes[1]);
+  return memory;
+}
+
+TEST(Memory, GrowsOnlyByTheBlockIndexOverAThousandBlocks) {
+  // The block index takes 216 B and up to two hash buckets. The held log takes 56 B in vectors that
+  // may be half empty. The records of former peers are bounded, but not yet at their limits.
+  constexpr std::int64_t kMaxBytesPerBlock = 216 + 2 * 8 + 2 * 56 + 24;
+  // The streams in progress differ by a few batches between the two measurements.
+  constexpr std::int64_t kLoadToleranceBytes = 128 << 10;
+
+  const NodeMemory early = measure_chain_memory(250);
+  const std::int64_t initial_bytes = get_allocated_bytes();
+  const NodeMemory late = measure_chain_memory(1'000);
+  EXPECT_EQ(get_allocated_bytes(), initial_bytes) << "memory has outlived the nodes";
+
+  ASSERT_EQ(late.held_block_count, 1'100);
+  const std::int64_t added_count = late.held_block_count - early.held_block_count;
+  const std::int64_t bytes_per_block = (late.idle_bytes - early.idle_bytes) / added_count;
+  EXPECT_GE(bytes_per_block, std::int64_t{sizeof(StoredBlock)});
+  EXPECT_LE(bytes_per_block, kMaxBytesPerBlock);
+  EXPECT_LE(late.loaded_bytes - early.loaded_bytes,
+            kMaxBytesPerBlock * added_count + kLoadToleranceBytes);
+  RecordProperty("bytes_per_block", std::to_string(bytes_per_block));
+  for (const NodeMemory& memory : {early, late}) {
+    const std::string suffix = "_bytes_at_" + std::to_string(memory.held_block_count);
+    RecordProperty("loaded" + suffix, std::to_string(memory.loaded_bytes));
+    RecordProperty("idle" + suffix, std::to_string(memory.idle_bytes));
+  }
+}
+
+}  // namespace
+}  // namespace blockrelay
