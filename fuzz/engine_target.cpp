@@ -1,0 +1,72 @@
+// Any sequence of input from one peer, against the real engine, stream and assembly.
+#include "fuzz/fuzz_target.h"
+#include "fuzz/seeds.h"
+#include "tests/faults/harness/fault_network.h"
+
+namespace blockrelay {
+namespace {
+
+/// The low two bits of an operation's code. The others select the time that passes afterwards.
+enum EngineOperation : std::uint8_t { kSendMessage, kSendDatagram, kReconnect, kPublishSeedBlock };
+constexpr unsigned kEngineOperationCount = 4;
+/// The last one exceeds the timeout of a stalled block.
+constexpr std::array<Duration, 8> kOperationDelays{10ms, 0ms, 0ms, 2ms, 4ms, 50ms, 600ms, 11s};
+
+void run_engine_operation(FaultNetwork& network, const FuzzOperation& operation) {
+  FaultNode& target = network.correct_nodes[0];
+  const ByteSpan payload = operation.payload;
+  switch (operation.code % kEngineOperationCount) {
+    case kSendMessage:
+      return target.receive_message(network.faulty_node, payload);
+    case kSendDatagram:
+      return target.receive_datagram(network.faulty_node,
+                                     payload.first(std::min(payload.size(), kMaxDatagramBytes)));
+    case kReconnect:
+      return network.reconnect_faulty_node();
+    default:
+      return network.correct_nodes[1].publish_block(get_seed_block());
+  }
+}
+
+/// Whatever the faulty peer has sent about the seed block, the target must deliver it with the
+/// correct bytes once its correct peer has published it. A ban of the faulty peer is a rejection.
+void check_engine_input(ByteSpan input) {
+  FaultNetwork network(/*correct_node_count=*/2);
+  network.faulty_node.exchanges_datagrams = network.faulty_node.exchanges_messages = false;
+  const TimePoint end_time = network.events.get_time() + 15s;
+  for (const FuzzOperation& operation : parse_operations(input)) {
+    run_engine_operation(network, operation);
+    const Duration delay =
+        kOperationDelays[operation.code / kEngineOperationCount % kOperationDelays.size()];
+    network.events.advance_time(std::min(delay, end_time - network.events.get_time()));
+    network.check_invariants();
+  }
+  run_engine_operation(network, {kPublishSeedBlock});
+  check_property(network.run_until_delivered(get_seed_block()), "the block is delivered in 3 s");
+  network.check_invariants();
+  const auto& bans = network.correct_nodes[0].bans;
+  if (!bans.empty()) throw InputError(bans.begin()->second);
+}
+
+std::vector<Bytes> make_engine_seeds() {
+  using Inputs = std::pair<EngineOperation, std::vector<Bytes>>;
+  const auto join_inputs = [](std::initializer_list<Inputs> groups) {
+    std::vector<FuzzOperation> operations;
+    for (const auto& [code, payloads] : groups) {
+      for (const Bytes& payload : payloads) operations.push_back({code, payload});
+    }
+    return serialize_operations(operations);
+  };
+  const Inputs stream{kSendDatagram, make_stream_seeds()}, sync{kSendMessage, make_sync_seeds()};
+  return {join_inputs({stream, {kSendMessage, make_peer_seeds()}}),
+          join_inputs({sync, {kSendMessage, make_fetch_seeds()}}),
+          join_inputs({sync, {kReconnect, {Bytes()}}, {kPublishSeedBlock, {Bytes()}}, stream})};
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> get_engine_targets() {
+  return {{"engine", check_engine_input, make_engine_seeds}};
+}
+
+}  // namespace blockrelay

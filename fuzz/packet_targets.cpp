@@ -1,0 +1,98 @@
+// DTLS record headers and transport packets.
+#include "fuzz/fuzz_target.h"
+#include "node/dtls_record.h"
+#include "tests/transport_support/test_endpoint.h"
+#include "transport/packet_format.h"
+
+namespace blockrelay {
+namespace {
+
+void check_dtls_input(ByteSpan input) {
+  for (ByteSpan remainder = input; !remainder.empty();) {
+    const auto record = take_dtls_record(remainder);
+    if (!record) throw InputError("the DTLS record is malformed");
+    check_property(record->bytes.data() + record->bytes.size() == remainder.data(),
+                   "a record ends where the remainder starts");
+    if (!record->is_encrypted) continue;
+    const Bytes alert = make_unknown_session_alert(record->bytes);
+    check_property(is_unknown_session_alert(alert) && alert.size() < record->bytes.size(),
+                   "an unknown session alert is shorter than its cause");
+  }
+}
+
+std::vector<Bytes> make_dtls_seeds() {
+  constexpr std::uint8_t kHeaderBytes = 13, kPayloadBytes = 50;
+  Bytes client_hello{22, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 0, 0, kPayloadBytes, 1};
+  Bytes application_data{23, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 0, 0, 0, kPayloadBytes};
+  client_hello.resize(kHeaderBytes + kPayloadBytes);
+  application_data.resize(kHeaderBytes + kPayloadBytes);
+  return {client_hello, application_data};
+}
+
+Bytes reserialize_packet(ByteSpan input) {
+  Bytes packet;
+  WireReader reader(input);
+  WireWriter writer(packet);
+  const PacketHeader header = read_packet_header(reader);
+  write_packet_header(writer, header);
+  if (header.has_ack) write_acknowledgement(writer, read_acknowledgement(reader));
+  while (!reader.is_empty()) {
+    const FrameHeader frame = read_frame_header(reader);
+    const std::size_t frame_end = packet.size() + get_frame_bytes(frame);
+    write_frame_header(writer, frame);
+    writer.write_bytes(reader.read_bytes("payload", frame.payload_bytes));
+    check_property(packet.size() == frame_end, "get_frame_bytes is the serialized size");
+  }
+  return packet;
+}
+
+/// Packet n has a frame of type n, and acknowledges the packets up to n.
+std::vector<Bytes> make_packet_seeds() {
+  std::vector<Bytes> packets(4);
+  for (std::uint8_t number = 0; number < packets.size(); ++number) {
+    WireWriter writer(packets[number]);
+    write_packet_header(writer, {number, AckPolicy{number}, true});
+    write_acknowledgement(
+        writer, {(number + 1) * 20ms, {PacketRange{0, number + 1U}}, {PacketArrival{number, 1ms}}});
+    write_frame_header(writer, {FrameType{number}, sizeof(std::uint64_t), 0, true});
+    writer.write_integer<std::uint64_t>(0);
+  }
+  return packets;
+}
+
+/// A transport with a backlog receives each payload as a packet, `code` milliseconds after the
+/// last.
+void check_transport_input(ByteSpan input) {
+  TestEndpoint endpoint;
+  Transport& transport = *endpoint.transport;
+  TimePoint now{1h};
+  transport.add_link(now, 0);
+  endpoint.target_links.set(0);
+  for (const auto& [code, payload] : parse_operations(input)) {
+    transport.send_message(0, static_cast<Channel>(code % 2), share_bytes(Bytes(3'000)));
+    endpoint.unsent_data_count = 20;
+    for (OutgoingPacket packet; transport.poll_packet(now, packet);) {
+      check_property(packet.head.size() + packet.tail.bytes.size() <= kMaxPacketBytes,
+                     "packet_bytes <= kMaxPacketBytes");
+    }
+    check_property(transport.get_uplink_rate() > 0, "uplink_rate > 0");
+    now += code * 1ms;
+    transport.handle_packet(now, now, 0, payload);
+  }
+}
+
+std::vector<Bytes> make_transport_seeds() {
+  std::vector<FuzzOperation> operations;
+  for (const Bytes& packet : make_packet_seeds()) operations.push_back({20, packet});
+  return {serialize_operations(operations)};
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> get_packet_targets() {
+  return {{"dtls_record", check_dtls_input, make_dtls_seeds},
+          {"transport_packet", check_round_trip<reserialize_packet>, make_packet_seeds},
+          {"transport_sequence", check_transport_input, make_transport_seeds}};
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,85 @@
+#include "fuzz/seeds.h"
+
+#include "engine/sync_messages.h"
+#include "fetch/reply_payload.h"
+#include "fuzz/fuzz_target.h"
+#include "peers/peer_message.h"
+#include "tests/faults/harness/forged_stream.h"
+
+namespace blockrelay {
+
+const BlockPtr& get_seed_block() {
+  static const BlockPtr block = [] {
+    TestRandom random(1);
+    return make_test_block(make_random_transactions(random, kChunkTransactionCount + 4, 2, 4),
+                           {.key_index = kFaultyKeyIndex});
+  }();
+  return block;
+}
+
+std::vector<Bytes> make_stream_seeds() {
+  const ForgedStream stream(*get_seed_block());
+  const StreamGeometry& geometry = stream.get_geometry();
+  std::vector<Bytes> datagrams{
+      stream.make_announcement(),
+      stream.make_status({.sequence_number = 1,
+                          .offered = 1,
+                          .subscribed = 2,
+                          .held_counts = {4},
+                          .subscriptions = {Subscription{}, Subscription{0, 8, 2}}})};
+  for (const Bytes& datagram : stream.make_rounds(0, 1)) {
+    WireReader reader(datagram);
+    if (read_datagram_prefix(reader).index <
+        geometry.manifest_symbol_count + geometry.body_row_count) {
+      datagrams.push_back(datagram);
+    }
+  }
+  OutgoingDatagram refusal;
+  begin_datagram(refusal, 0, {1, 0, DatagramType::kRefusal});
+  datagrams.push_back(refusal.head);
+  return datagrams;
+}
+
+std::vector<Bytes> make_sync_seeds() {
+  const SignedHeader& header = *get_seed_block();
+  std::vector<Bytes> seeds;
+  for (const SyncMessage& message : std::initializer_list<SyncMessage>{
+           LogEntriesMessage{1, {1, 1}, true, {get_block_reference(header)}},
+           HeadersMessage{{header}}, SubscribeLogMessage{1}, LogCreditMessage{0},
+           GetHeadersMessage{{header.block_id}}}) {
+    seeds.push_back(copy_bytes(serialize_sync_message(message).bytes));
+  }
+  return seeds;
+}
+
+std::vector<Bytes> make_fetch_seeds() {
+  const BlockId& block_id = get_seed_block()->block_id;
+  Bytes roots;
+  for (const Hash& root : get_seed_block()->body.chunk_roots) WireWriter(roots).write_bytes(root);
+  const std::array chunks{make_chunk_payload(0), make_chunk_payload(1)};
+  std::vector<Bytes> seeds;
+  for (const FetchMessage& message : std::initializer_list<FetchMessage>{
+           FetchInterest{block_id, InterestLevel::kChunks},
+           ChunkAnnouncement{block_id, true, {{0, 2}}}, FetchReplyPart{0, roots, true},
+           FetchReplyPart{1, chunks[1], true}, FetchReplyPart{2, chunks[0], true},
+           FetchRequest{0, block_id}, FetchRequest{1, block_id, RequestKind::kShortIds, 1},
+           FetchRequest{2, block_id, RequestKind::kTransactions, 0, ~ChunkMask()},
+           FetchRequest{3, block_id, RequestKind::kPoolTransactions, 1, ChunkMask(5)},
+           FetchCancellation{3}, FetchRefusal{2}}) {
+    seeds.push_back(copy_bytes(serialize_fetch_message(message).bytes));
+  }
+  return seeds;
+}
+
+std::vector<Bytes> make_peer_seeds() {
+  const AddressRecord record{{9}, make_ipv4_address(0x7f000002), 1};
+  return {serialize_peer_message({}),
+          serialize_peer_message({PeerMessage::Type::kAddresses, {record}}),
+          serialize_peer_message({PeerMessage::Type::kRefusal, {record, record}})};
+}
+
+Bytes make_chunk_payload(std::size_t chunk_index) {
+  return ReplyPayload(get_block_chunk(get_seed_block(), chunk_index), ~ChunkMask()).take_part();
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,122 @@
+// Block files, the engine's saved records and event IDs.
+#include "engine/cursor_table.h"
+#include "engine/records.h"
+#include "fuzz/fuzz_target.h"
+#include "fuzz/seeds.h"
+#include "peers/address_book.h"
+#include "storage/block_file.h"
+#include "storage/disk_block_store.h"
+#include "testnet/disk/memory_file_system.h"
+
+namespace blockrelay {
+namespace {
+
+std::unique_ptr<File> create_block_file(FileSystem& file_system) {
+  file_system.create_directory("/data");
+  return file_system.open_file("/data/block", OpenMode::kReadWrite);
+}
+
+void check_block_file_input(ByteSpan input) {
+  MemoryFileSystem file_system(1);
+  auto file = create_block_file(file_system);
+  if (!input.empty()) file->write_bytes(0, input);
+  const ByteSpan list = get_seed_block()->body.get_list();
+  try {
+    const BlockFileReader reader(std::move(file), "block");
+    check_property(reader.get_signed_header().header == get_seed_block()->header,
+                   "the header is the written one");
+    Bytes chunks;
+    for (std::size_t index = 0; index < reader.get_chunk_roots().size(); ++index) {
+      WireWriter(chunks).write_bytes(reader.read_chunk(index));
+    }
+    check_equal_bytes(chunks, list, "read_chunk returns the written bytes");
+    check_equal_bytes(reader.read_list(0, kMaxListBytes).bytes, list,
+                      "read_list returns the written bytes");
+    check_equal_bytes(reader.read_block()->body.get_list(), list,
+                      "read_block returns the written bytes");
+  } catch (const DamagedBlockError& error) {
+    throw InputError(error.what());
+  }
+}
+
+std::vector<Bytes> make_block_file_seeds() {
+  MemoryFileSystem file_system(1);
+  const auto file = create_block_file(file_system);
+  write_block_file(*file, *get_seed_block());
+  Bytes contents(file->get_size());
+  file->read_bytes(0, contents);
+  return {contents};
+}
+
+Bytes reserialize_producer_record(ByteSpan input) {
+  return ProducerSet::parse_record(input).serialize_record();
+}
+
+std::vector<Bytes> make_producer_record_seeds() {
+  return {ProducerSet({Producer{{1}}, Producer{{2}, 5, 300}}).serialize_record()};
+}
+
+Bytes reserialize_checkpoint_record(ByteSpan input) {
+  const StoredState state{.records = {{std::string(kCheckpointRecord), copy_bytes(input)}}};
+  return serialize_checkpoint(load_root({}, state));
+}
+
+std::vector<Bytes> make_checkpoint_record_seeds() { return {serialize_checkpoint({300, {1}})}; }
+
+/// Changes one cursor twice, because only a changed table is serialized.
+Bytes reserialize_cursor_record(ByteSpan input) {
+  CursorTable table({}, input);
+  table.set_cursor({1}, {1, 1});
+  table.set_cursor({1}, {2, 2});
+  return table.poll_record().value();
+}
+
+/// Adds an address, because only a changed book is serialized.
+Bytes reserialize_address_book(ByteSpan input) {
+  AddressBook book(1);
+  if (!input.empty()) book.load_entries(input);
+  book.remove_address({1});
+  book.add_address({{1}, make_ipv4_address(0x7f000001), 1}, AddressBook::Evidence::kOutboundLink,
+                   0);
+  return book.serialize_changes().value();
+}
+
+/// Has one event.
+struct EventStore {
+  EventStore() {
+    const BlockPtr& block = get_seed_block();
+    const SignedHeader& header = *block;
+    const BlockEvent event{BlockState::kHeld, block->block_id, block->header.parent_id, 1};
+    store.write_block(block);
+    store.append_events({&event, 1}, {&header, 1});
+    event_id = store.read_events(0).events.at(0).event_id;
+  }
+
+  MemoryFileSystem file_system{1};
+  DiskBlockStore store{{"/data", get_seed_block()->header.chain_id, 1}, file_system};
+  std::string event_id;
+};
+
+void check_event_id_input(ByteSpan input) {
+  static EventStore events;
+  if (!events.store.find_event_cursor(to_text(input))) throw InputError("event_id is unknown");
+  check_property(to_text(input) == events.event_id, "only an issued event_id has a cursor");
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> get_storage_targets() {
+  return {{"block_file", check_block_file_input, make_block_file_seeds},
+          {"producer_record", check_round_trip<reserialize_producer_record>,
+           make_producer_record_seeds},
+          {"checkpoint_record", check_round_trip<reserialize_checkpoint_record>,
+           make_checkpoint_record_seeds},
+          {"cursor_record", check_round_trip<reserialize_cursor_record>,
+           [] { return std::vector<Bytes>{reserialize_cursor_record({})}; }},
+          {"address_book", check_round_trip<reserialize_address_book>,
+           [] { return std::vector<Bytes>{reserialize_address_book({})}; }},
+          {"event_id", check_event_id_input,
+           [] { return std::vector<Bytes>{copy_bytes(to_byte_span(EventStore().event_id))}; }}};
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,1 @@
+add_blockrelay_test(fuzz blockrelay_fuzz_targets)
