@@ -47,7 +47,7 @@ TEST_F(FalseStatus, ClaimsEverySymbolAndAnUnlimitedUplink) {
   expect_delivery([&](StreamStatus& status) {
     status.routed = status.offered = status.relayed = get_all_stripes();
     status.uplink_kilobytes_per_second = UINT32_MAX;
-    status.subscription_count = 0;
+    status.subscription_count = status.queue_ms = 0;
     status.held_counts.fill(geometry.get_position_count());
   });
 }
@@ -83,6 +83,7 @@ TEST_F(FalseStatus, HasRandomFields) {
       status.body_need = random() % (geometry.body_row_count + 1);
       status.uplink_kilobytes_per_second = UINT32_MAX >> random() % 32;
       status.subscription_count = UINT16_MAX >> random() % 17;
+      status.queue_ms = UINT16_MAX >> random() % 17;
       std::ranges::generate(status.held_counts, draw_position);
       for (auto& subscription : status.subscriptions) {
         subscription = {draw_position(), draw_position(), random()};

@@ -54,18 +54,20 @@ std::vector<Bytes> ForgedStream::make_rounds(std::uint32_t begin_round,
     writer.write_bytes(payload);
     datagrams.push_back(std::move(datagram.head));
   };
-  for (auto index = begin_round * stripe_count; index < end_round * stripe_count; ++index) {
-    const std::uint32_t first_number = geometry_.get_symbol_number(
-        {index % stripe_count, index / stripe_count * kBatchSymbolCount});
-    std::array<ByteSpan, kBatchSymbolCount> symbols;
-    for (std::uint32_t slot = 0; slot < kBatchSymbolCount; ++slot) {
-      symbols[slot] = {&encoded[(first_number + slot * stripe_count) * kSymbolBytes], kSymbolBytes};
-    }
-    const Batch batch(make_test_key(kFaultyKeyIndex), compute_stream_id(announcement_), index,
-                      symbols);
-    append_datagram(DatagramType::kDescriptor, index, batch.get_descriptor());
-    for (std::uint32_t slot = 0; slot < kBatchSymbolCount; ++slot) {
-      append_datagram(DatagramType::kSymbol, first_number + slot * stripe_count, symbols[slot]);
+  const SigningKey key = make_test_key(kFaultyKeyIndex);
+  const std::size_t round_bytes = geometry_.get_round_symbol_count() * kSymbolBytes;
+  for (std::uint32_t round = begin_round; round < end_round; ++round) {
+    const auto batches = Batch::sign_round(key, compute_stream_id(announcement_), round,
+                                           {&encoded[round * round_bytes], round_bytes});
+    for (std::uint32_t stripe = 0; stripe < stripe_count; ++stripe) {
+      const Batch& batch = *batches[stripe];
+      append_datagram(DatagramType::kDescriptor, round * stripe_count + stripe,
+                      batch.get_descriptor());
+      for (std::uint32_t slot = 0; slot < kBatchSymbolCount; ++slot) {
+        const SymbolAddress address{stripe, round * kBatchSymbolCount + slot};
+        append_datagram(DatagramType::kSymbol, geometry_.get_symbol_number(address),
+                        batch.get_symbol(slot));
+      }
     }
   }
   return datagrams;
