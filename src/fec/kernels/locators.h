@@ -87,7 +87,8 @@ void apply_walsh_transform(Logarithm* words, std::size_t word_count) {
 }
 
 inline void compute_spectrum(Logarithm* values, std::size_t size) {
-  const Register inverse_size = Register{} + static_cast<Logarithm>(kFieldSize / size);
+  const auto inverse_word = static_cast<Logarithm>(kFieldSize / size);
+  const Register inverse_size = Register{} + inverse_word;
   for (Logarithm* words = values; words < values + size; words += kWordCount) {
     store_register(words, LogarithmArithmetic::multiply_words(load_register(words), inverse_size));
   }
