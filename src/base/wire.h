@@ -1,4 +1,4 @@
-// Bounds-checked serialization. Fixed-width integers are little-endian; a varint is unsigned LEB128.
+// Bounds-checked serialization: little-endian fixed-width integers and unsigned LEB128 varints.
 #pragma once
 
 #include <bit>
