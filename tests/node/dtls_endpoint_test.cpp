@@ -11,8 +11,6 @@
 namespace blockrelay {
 namespace {
 
-using std::chrono::steady_clock;
-
 struct QueuedDatagram {
   SocketAddress source, destination;
   Bytes bytes;
@@ -20,8 +18,9 @@ struct QueuedDatagram {
 
 struct EndpointHost final : LinkListener {
   EndpointHost(const SocketAddress& address, const NodeKey& key, std::string_view protocol_name,
-               std::deque<QueuedDatagram>& queue)
-      : address(address),
+               std::deque<QueuedDatagram>& queue, const TimePoint& now)
+      : now(now),
+        address(address),
         key(key),
         context(key, protocol_name, [address, &queue](const NetworkPath& path, ByteSpan datagram) {
           EXPECT_LE(datagram.size(), kMaxUdpPayloadBytes);
@@ -29,7 +28,7 @@ struct EndpointHost final : LinkListener {
         }) {}
 
   void dial_host(const EndpointHost& peer) {
-    endpoint.dial_peer(steady_clock::now(), peer.address, peer.context.get_node_id());
+    endpoint.dial_peer(now, peer.address, peer.context.get_node_id());
   }
   void handle_link_up(LinkId link_id, const PeerInfo& peer) override {
     EXPECT_TRUE(links.emplace(link_id, peer).second);
@@ -40,6 +39,7 @@ struct EndpointHost final : LinkListener {
     packets.emplace_back(packet.begin(), packet.end());
   }
 
+  const TimePoint& now;
   SocketAddress address;
   NodeKey key;
   DtlsContext context;
@@ -56,24 +56,25 @@ class DtlsEndpointTest : public testing::Test {
   EndpointHost& start_host(std::uint16_t port, NodeKey key = generate_node_key(),
                            std::string_view protocol_name = "test/1") {
     const SocketAddress address{make_ipv4_address(0x7f000001), port};
-    return *(hosts_[address] = std::make_unique<EndpointHost>(address, key, protocol_name, queue_));
+    return *(hosts_[address] =
+                 std::make_unique<EndpointHost>(address, key, protocol_name, queue_, now_));
   }
 
   void deliver_datagrams() {
     for (; !queue_.empty(); queue_.pop_front()) {
       const QueuedDatagram datagram = queue_.front();
       if (!hosts_.contains(datagram.destination) || (is_lost_ && is_lost_(datagram))) continue;
-      hosts_[datagram.destination]->endpoint.handle_datagram(steady_clock::now(), {datagram.source},
+      hosts_[datagram.destination]->endpoint.handle_datagram(now_, {datagram.source},
                                                              datagram.bytes);
     }
   }
 
   bool run_until(const std::function<bool()>& is_complete) {
-    for (const TimePoint deadline = steady_clock::now() + 60s; steady_clock::now() < deadline;) {
+    for (const TimePoint deadline = now_ + 60s; now_ < deadline; now_ += 2ms) {
       if (is_complete()) return true;
-      for (auto& [address, host] : hosts_) host->endpoint.handle_timeout(steady_clock::now());
+      for (auto& [address, host] : hosts_) host->endpoint.handle_timeout(now_);
       deliver_datagrams();
-      std::this_thread::sleep_for(2ms);
+      std::this_thread::sleep_for(2ms);  // OpenSSL's retransmission timer reads the real clock.
     }
     return false;
   }
@@ -96,6 +97,8 @@ class DtlsEndpointTest : public testing::Test {
     }
   }
 
+  /// Only run_until advances it, so a slow host cannot make a handshake expire.
+  TimePoint now_{1h};
   TestRandom random_{1};
   std::deque<QueuedDatagram> queue_;
   std::map<SocketAddress, std::unique_ptr<EndpointHost>> hosts_;
@@ -115,7 +118,7 @@ TEST_F(DtlsEndpointTest, ConnectsAndCloses) {
 TEST_F(DtlsEndpointTest, RefusesWrongNodeIdAndWrongProtocol) {
   EndpointHost &server = start_host(1), &client = start_host(2);
   EndpointHost& upgraded_client = start_host(3, generate_node_key(), "test/2");
-  client.endpoint.dial_peer(steady_clock::now(), server.address, NodeId{1});
+  client.endpoint.dial_peer(now_, server.address, NodeId{1});
   upgraded_client.dial_host(server);
   deliver_datagrams();
   for (const auto& [address, host] : hosts_) {
@@ -138,7 +141,7 @@ TEST_F(DtlsEndpointTest, ConnectsWhilePeerDialsAnOutdatedNodeId) {
   if (higher->context.get_node_id() < lower->context.get_node_id()) std::swap(lower, higher);
   ASSERT_TRUE(run_until([&] {
     lower->dial_host(*higher);
-    higher->endpoint.dial_peer(steady_clock::now(), lower->address, NodeId{});
+    higher->endpoint.dial_peer(now_, lower->address, NodeId{});
     return !lower->links.empty();
   }));
   expect_one_working_link(*lower, *higher);
@@ -221,7 +224,7 @@ TEST_F(DtlsEndpointTest, UnknownSessionAlertNeedsASentRecordAndASilentPeer) {
     server.context.send_datagram({client.address}, make_unknown_session_alert(quoted_record));
     if (!is_peer_silent) server.endpoint.send_packet(0, Bytes{2});
     deliver_datagrams();
-    client.endpoint.handle_timeout(steady_clock::now() + DtlsEndpoint::kLostSessionTimeout);
+    client.endpoint.handle_timeout(now_ + DtlsEndpoint::kLostSessionTimeout);
     return client.endpoint.get_pending_handshake_count();
   };
   EXPECT_EQ(count_handshakes_after_alert(Bytes(sent_record.size()), /*is_peer_silent=*/true), 0U);
@@ -232,7 +235,7 @@ TEST_F(DtlsEndpointTest, UnknownSessionAlertNeedsASentRecordAndASilentPeer) {
 TEST_F(DtlsEndpointTest, FirstClientHelloCausesNoStateAndASmallerReply) {
   EndpointHost &client = start_host(1), &server = start_host(2);
   client.dial_host(server);
-  server.endpoint.handle_datagram(steady_clock::now(), {client.address}, queue_.front().bytes);
+  server.endpoint.handle_datagram(now_, {client.address}, queue_.front().bytes);
   ASSERT_EQ(queue_.size(), 2U);
   EXPECT_LT(queue_.back().bytes.size(), queue_.front().bytes.size());
   EXPECT_EQ(server.endpoint.get_pending_handshake_count(), 0U);
@@ -249,7 +252,7 @@ TEST_F(DtlsEndpointTest, PendingHandshakesOfOneIpAddressAreBoundedAndExpire) {
   deliver_datagrams();
   EXPECT_EQ(server.endpoint.get_pending_handshake_count(),
             DtlsEndpoint::kMaxInboundHandshakeCount / 2);
-  server.endpoint.handle_timeout(steady_clock::now() + DtlsEndpoint::kHandshakeTimeout);
+  server.endpoint.handle_timeout(now_ + DtlsEndpoint::kHandshakeTimeout);
   EXPECT_EQ(server.endpoint.get_pending_handshake_count(), 0U);
   EXPECT_EQ(server.endpoint.get_next_deadline(), kNoDeadline);
 }

@@ -35,6 +35,7 @@ def test_streamed_block_appears_in_diagnostics_metrics_and_log(start_node, code)
     receiver.wait_for_status(peer_count=1, ready=True)
     block_id = producer.publish_block(transactions)
     assert receiver.wait_for_transactions(block_id) == encode_list(transactions)
+    receiver.wait_for_status(tip_id=block_id)
 
     diagnostics = receiver.get_json("/v1/diagnostics")
     [block] = diagnostics["blocks"]
