@@ -15,7 +15,7 @@ struct BatchGenerator::Inputs {
 
   /// Returns the symbols with the numbers [begin, end).
   PageBuffer encode_range(std::size_t begin, std::size_t end) const {
-    PageBuffer symbols((end - begin) * kSymbolBytes);
+    PageBuffer symbols = PageBuffer::allocate_recycled((end - begin) * kSymbolBytes);
     const std::size_t body_begin =
         std::clamp<std::size_t>(geometry.manifest_symbol_count, begin, end);
     const std::size_t manifest_bytes = (body_begin - begin) * kSymbolBytes;

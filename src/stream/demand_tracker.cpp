@@ -92,7 +92,8 @@ bool DemandTracker::is_completion_expected(TimePoint now) const {
       state_.symbols.get_body_count() / (state_.symbols.get_total_count() + 1.0);
   const double useful_rate = symbol_rate_ * (needs_manifest() ? 1 - body_share : 1);
   return now < last_progress_time_ + kProgressTimeout &&
-         get_deficit() < useful_rate * to_seconds(kMaxRemainingTime);
+         (get_deficit() < useful_rate * to_seconds(kMaxRemainingTime) ||
+          useful_rate * kSymbolWireBytes > kMinRateShare * state_.uplink_rate);
 }
 
 std::uint32_t DemandTracker::get_deficit() const {

@@ -74,5 +74,7 @@ constexpr Duration kGeneratorLead = 300ms;
 constexpr Duration kStartupTimeout = 400ms;
 constexpr Duration kProgressTimeout = 200ms;
 constexpr Duration kMaxRemainingTime = 500ms;
+/// A stream that arrives at this share of the node's uplink rate is long rather than slow.
+constexpr double kMinRateShare = 0.2;
 
 }  // namespace blockrelay
