@@ -16,7 +16,7 @@ class Pacer {
   TimePoint get_release_time() const { return release_time_; }
 
   /// Returns true if the process has not run for so long that the last packets may have left late.
-  bool has_stalled(TimePoint now) const { return !is_idle_ && now - drain_time_ > kMaxLateness; }
+  bool has_stalled(TimePoint now) const { return !is_idle_ && now - drain_time_ > kStallLateness; }
 
   void add_packet(TimePoint now, Duration transmission_time) {
     drain_time_ = std::max(drain_time_, is_idle_ ? now : now - kMaxLateness) + transmission_time;
@@ -33,7 +33,9 @@ class Pacer {
   static constexpr Duration kLeadTime = 500us;
   /// A later timer releases a larger burst, up to this limit. The resulting queue keeps the uplink
   /// busy during the next such delay.
-  static constexpr Duration kMaxLateness = 8ms;
+  static constexpr Duration kMaxLateness = 30ms;
+  /// A later timer invalidates the current delay measurement.
+  static constexpr Duration kStallLateness = 8ms;
 
   TimePoint drain_time_ = kDistantPast;
   TimePoint release_time_ = kDistantPast;

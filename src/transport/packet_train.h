@@ -18,7 +18,7 @@ struct TrainEstimate {
   double rate = 0;
   /// The expected relative error that the scatter of the arrival times causes.
   double relative_error = 0;
-  /// The whole train was delayed, so its spacing may have been compressed.
+  /// A stall has delayed the train or a part of it, so rate is only a lower bound.
   bool was_delayed = false;
 };
 

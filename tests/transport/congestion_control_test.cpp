@@ -137,6 +137,15 @@ TEST(CongestionControl, KeepsTheEstimateWhileTheSenderLacksCpuTime) {
   }
 }
 
+TEST(CongestionControl, KeepsTheUplinkBusyDuringShortStallsOfTheSender) {
+  StarNetwork network({.uplink_mbps = 6});
+  network.advance_time(3s);
+  network.set_sender_stall(30ms);
+  const TransferResult result = network.send_burst(network.get_all_links(), 3s);
+  EXPECT_GT(result.delivered_mbps, 0.85 * 6);
+  EXPECT_EQ(result.lost_share, 0);
+}
+
 TEST(CongestionControl, KeepsTheEstimateWhileApplicationLimited) {
   StarNetwork network({.uplink_mbps = 50, .stall_duration = 50ms});
   network.advance_time(3s);

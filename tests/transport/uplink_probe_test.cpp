@@ -81,6 +81,19 @@ TEST(UplinkProbe, FollowsARateChangeBetweenShortBursts) {
   }
 }
 
+TEST(UplinkProbe, KeepsTheEstimateWhileTheNetworkStallsMostOfTheTime) {
+  for (const std::uint64_t seed : get_test_seeds(6)) {
+    StarNetwork network({.seed = seed, .uplink_mbps = 6});
+    network.advance_time(3s);
+    network.set_network_stall(200ms);
+    for (int burst_index = 0; burst_index < 5; ++burst_index) {
+      network.send_burst(network.get_all_links(), 700ms);
+      network.advance_time(2s);
+      EXPECT_GT(network.get_estimated_mbps(), 5) << describe_seed(seed);
+    }
+  }
+}
+
 TEST(PacketTrain, DoesNotTrustTheSpacingOfADelayedTrain) {
   std::vector<TrainPoint> points;
   for (int index = 1; index <= 20; ++index)

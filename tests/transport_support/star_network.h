@@ -66,6 +66,7 @@ class StarNetwork : public TestEventQueue {
   /// polls,
   /// between assembling its packets and sending them.
   void set_sender_stall(Duration duration) { sender_stall_ = duration; }
+  void set_network_stall(Duration duration) { options_.stall_duration = duration; }
   void start_competing_flow(const CompetingFlow& flow);
 
   /// Sends what the uplink can carry in duration, and waits for it. The rates cover the time until
