@@ -23,10 +23,12 @@ void BlockMeter::start_measurement(BlockOrdinal block) {
 }
 
 bool BlockMeter::has_spread(BlockOrdinal block) const {
+  const TimePoint end_time = context_.record.blocks[block].publish_time + kMeasuredPeriod;
+  return context_.cluster.get_time() >= end_time || is_held_by_all(block);
+}
+
+bool BlockMeter::is_held_by_all(BlockOrdinal block) const {
   const RunRecord& record = context_.record;
-  if (context_.cluster.get_time() >= record.blocks[block].publish_time + kMeasuredPeriod) {
-    return true;
-  }
   for (NodeIndex node = 0; node < record.nodes.size(); ++node) {
     if (!record.nodes[node].has_held(block) && !context_.has_failed(node)) return false;
   }

@@ -14,6 +14,8 @@ class BlockMeter {
   /// Samples the usage, then starts the block's clock by setting its publish_time.
   void start_measurement(BlockOrdinal block);
   bool is_measuring() const { return active_count_ > 0; }
+  /// Returns whether every node without a fault holds block.
+  bool is_held_by_all(BlockOrdinal block) const;
 
  private:
   bool has_spread(BlockOrdinal block) const;

@@ -35,11 +35,16 @@ bool Publisher::has_time_to_fill(std::size_t round) const {
 }
 
 void Publisher::prepare_round(std::size_t round, TimePoint earliest_time) {
-  const auto may_fill = [this, round] {
+  const auto may_fill = [=, this] {
     const BlockOrdinal last_block = context_.plan.rounds[round - 1].blocks.back();
     const bool is_scheduled = context_.record.blocks[last_block].publish_time == kNoDeadline &&
                               !due_blocks_.contains(last_block);
-    return !has_time_to_fill(round) || !(is_scheduled || meter_.is_measuring());
+    if (!has_time_to_fill(round)) return true;
+    if (is_scheduled || meter_.is_measuring()) return false;
+    // Filling would take CPU time from a slow block. Waiting can delay the next round, which a
+    // fault schedule does not permit.
+    return !context_.plan.faults.empty() || meter_.is_held_by_all(last_block) ||
+           context_.cluster.get_time() >= earliest_time;
   };
   context_.wait_until("a measured period to end", kNoTimeout, may_fill,
                       [=, this] { fill_pools(round, earliest_time); });

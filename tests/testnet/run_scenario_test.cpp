@@ -81,6 +81,12 @@ TEST(RunScenario, FillsPoolsBetweenMeasurementsAndKeepsTheirSize) {
   }
 }
 
+TEST(RunScenario, PostponesFillingUntilTheIntervalEndsWhileABlockSpreads) {
+  const FakeRun run({}, Defect::kIsSlow);
+  const TimePoint update_time = run.cluster.get_pool_updates(run.node).at(1).time;
+  EXPECT_GE(to_milliseconds(update_time.time_since_epoch()), run.get_publish_ms(0) + 5'000);
+}
+
 TEST(RunScenario, FillsPoolsInAdvanceAndWaitsForTheParentAtShortIntervals) {
   const FakeRun run({"workload.block_interval_s=0"});
   EXPECT_EQ(run.cluster.get_pool_updates(run.node).size(), 1u);
