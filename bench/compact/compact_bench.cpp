@@ -104,6 +104,24 @@ BENCHMARK(measure_stream_stages)
     ->Iterations(7)
     ->Unit(benchmark::kMillisecond);
 
+/// A node that lacks CPU time has enough body symbols before its match ends.
+void measure_late_match(benchmark::State& state) {
+  TestRandom random(1);
+  const BlockPtr block = get_nominal_block();
+  const BlockEncoder encoder(block, CodeKind::kReedSolomon);
+  const PoolSnapshot pool = make_partial_pool(random, *block, 0.05, make_lognormal_transactions(2));
+  for (auto _ : state) {
+    AssemblyHarness harness(block, pool);
+    harness.assembly->start_stream(harness.now, encoder.get_layout());
+    measure_symbols(state, "queue", harness, encoder, StreamObject::kBody, 0, 2'000);
+    measure_symbols(state, "match", harness, encoder, StreamObject::kManifest, 0,
+                    get_row_count(encoder.get_layout().manifest_bytes));
+    measure_stage(state, "decode", [&] { harness.run_jobs(); });
+    if (!harness.has_source_block()) state.SkipWithError("the reconstructed block is wrong");
+  }
+}
+BENCHMARK(measure_late_match)->Iterations(7)->Unit(benchmark::kMillisecond);
+
 void measure_fetch_verification(benchmark::State& state) {
   const BlockPtr block = get_nominal_block();
   for (auto _ : state) {

@@ -12,6 +12,16 @@ constexpr std::size_t kMaxRecoveryCount = 3;
 
 }  // namespace
 
+void prepare_for_symbols(Decoder& decoder, std::span<IndexedSymbol> symbols,
+                         std::size_t added_count, std::size_t min_index_limit) {
+  std::ranges::sort(symbols, {}, &IndexedSymbol::index);
+  const std::size_t required_count = decoder.get_required_count();
+  const std::size_t used_count =
+      std::min(symbols.size(), required_count - std::min(required_count, added_count));
+  decoder.prepare_symbols(
+      std::max(min_index_limit, used_count == 0 ? 0 : symbols[used_count - 1].index + 1));
+}
+
 BodyDecoder::BodyDecoder(BlockDraft& draft, CodeKind code)
     : draft_(draft), code_(code), gatherer_(draft, draft.get_manifest()->lengths) {}
 
@@ -40,8 +50,10 @@ void BodyDecoder::decode_symbols() {
     has_failed_ = true;
     return;
   }
-  // The lowest indexes are the most likely to be prepared.
-  std::ranges::sort(std::span(symbols_).subspan(added_symbol_count_), {}, &IndexedSymbol::index);
+  const bool awaits_symbols = symbols_.size() < required_count_;
+  prepare_for_symbols(*decoder_, std::span(symbols_).subspan(added_symbol_count_),
+                      added_symbol_count_,
+                      awaits_symbols ? kSymbolIndexSpread * required_count_ : 0);
   while (added_symbol_count_ < symbols_.size() && !decoder_->can_recover()) {
     const auto& [index, symbol] = symbols_[added_symbol_count_++];
     decoder_->add_symbol(index, symbol.bytes);
@@ -55,14 +67,9 @@ void BodyDecoder::decode_symbols() {
 
 bool BodyDecoder::prepare_decoder() {
   if (!gatherer_.gather_transactions()) return false;
-  const MutableByteSpan list = gatherer_.get_list();
-  decoder_ = create_decoder(code_, list, erased_ranges_);
+  decoder_ = create_decoder(code_, gatherer_.get_list(), erased_ranges_);
   added_symbol_count_ = 0;
-  if (symbols_.size() < required_count_) {
-    decoder_->prepare_symbols(
-        std::min(kSymbolIndexSpread * required_count_, get_max_symbol_count(code_, list.size())));
-    draft_.precompute_trees();
-  }
+  if (symbols_.size() < required_count_) draft_.precompute_trees();
   return true;
 }
 

@@ -10,6 +10,11 @@ struct IndexedSymbol {
   SharedBytes symbol;
 };
 
+/// Sorts symbols by index, and prepares decoder, which has added_count symbols, for as many of them
+/// as it requires. Otherwise add_symbol would repeat the preparation at each power of two.
+void prepare_for_symbols(Decoder& decoder, std::span<IndexedSymbol> symbols,
+                         std::size_t added_count, std::size_t min_index_limit = 0);
+
 /// Retains the symbols, because a Decoder serves only one set of erasures and must be replaced
 /// whenever the draft changes. Thread safety: one job at a time.
 class BodyDecoder {

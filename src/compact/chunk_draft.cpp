@@ -36,7 +36,9 @@ TransactionTotal ChunkDraft::add_matches(const std::shared_ptr<const PoolSnapsho
   if (std::exchange(has_short_ids_, true) || needs_single_source_) return {};
   // Block order is unrelated to pool order, so each access would otherwise wait for main memory.
   for (const PoolMatch& match : matches) {
-    if (match.is_found()) __builtin_prefetch(&match.get_id(*pool));
+    if (!match.is_found()) continue;
+    __builtin_prefetch(&match.get_id(*pool));
+    __builtin_prefetch((*pool)[match.segment_index].boundaries + match.entry_index);
   }
   for (std::size_t index = 0; index < transaction_count_; ++index) {
     if (present_[index] || !matches[index].is_found()) continue;

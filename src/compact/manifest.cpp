@@ -37,9 +37,9 @@ Bytes compress_lengths(const BlockBody& body, std::size_t frame_index) {
   return frame;
 }
 
-std::vector<std::uint32_t> decompress_lengths(const Header& header, ByteSpan frames) {
+RecycledVector<std::uint32_t> decompress_lengths(const Header& header, ByteSpan frames) {
   const std::size_t count = header.transaction_count;
-  Bytes content((1 + kMaxExcessBytes) * count);
+  RecycledVector<std::uint8_t> content((1 + kMaxExcessBytes) * count);
   const std::size_t content_bytes =
       ZSTD_decompress(content.data(), content.size(), frames.data(), frames.size());
   if (ZSTD_isError(content_bytes)) {
@@ -47,7 +47,7 @@ std::vector<std::uint32_t> decompress_lengths(const Header& header, ByteSpan fra
   }
   WireReader reader(ByteSpan(content).first(content_bytes));
   const ByteSpan first_bytes = reader.read_bytes("lengths", count);
-  std::vector<std::uint32_t> lengths(first_bytes.begin(), first_bytes.end());
+  RecycledVector<std::uint32_t> lengths(first_bytes.begin(), first_bytes.end());
   std::uint64_t length_sum = 0;
   for (std::uint32_t& length : lengths) {
     if (length == kSaturatedLength)
@@ -98,7 +98,8 @@ Manifest parse_manifest(const SignedHeader& signed_header, ByteSpan bytes) {
       check_range("short_id_bits", reader.read_integer<std::uint8_t>("short_id_bits"),
                   kMinShortIdBits, kMaxShortIdBits);
   manifest.chunk_roots = read_chunk_roots(reader, header);
-  manifest.short_ids = read_short_ids(reader, header.transaction_count, manifest.format.bit_count);
+  manifest.short_ids.resize(header.transaction_count);
+  read_short_ids_into(reader, manifest.format.bit_count, manifest.short_ids);
   manifest.lengths = decompress_lengths(header, reader.get_remainder());
   return manifest;
 }

@@ -9,8 +9,8 @@ namespace blockrelay {
 struct Manifest {
   ShortIdFormat format;
   std::vector<Hash> chunk_roots;
-  std::vector<std::uint64_t> short_ids;
-  std::vector<std::uint32_t> lengths;
+  RecycledVector<std::uint64_t> short_ids;
+  RecycledVector<std::uint32_t> lengths;
 };
 
 /// Precondition: block has at least one transaction.

@@ -1,20 +1,39 @@
 #include "compact/pool_matcher.h"
 
+#include <mutex>
+
 #include "base/parallel.h"
 
 namespace blockrelay {
 namespace {
 
-constexpr std::size_t kPoolEntriesPerTask = 8'192;
-/// In table accesses; covers the latency of main memory.
-constexpr std::size_t kSlotPrefetchDistance = 24;
+/// A task's temporary arrays stay in the L2 cache, and below the size at which glibc trims the
+/// heap.
+constexpr std::size_t kPoolEntriesPerTask = 4'096;
+constexpr std::size_t kSlotsPerBucket = 8;
+/// 1.2% of the buckets are then full.
+constexpr std::size_t kMeanKeysPerBucket = 3;
+
+/// Returns the high bit of each byte of tags that equals tag.
+constexpr std::uint64_t match_tags(std::uint64_t tags, std::uint8_t tag) {
+  constexpr std::uint64_t kLowBits = 0x7f7f'7f7f'7f7f'7f7f;
+  const std::uint64_t difference = tags ^ tag * std::uint64_t{0x0101'0101'0101'0101};
+  return ~(((difference & kLowBits) + kLowBits) | difference | kLowBits);
+}
+
+/// tag_mask is a result of match_tags.
+constexpr std::uint32_t find_first_slot(std::size_t bucket_index, std::uint64_t tag_mask) {
+  return bucket_index * kSlotsPerBucket + std::countr_zero(tag_mask | std::uint64_t{1} << 63) / 8;
+}
+
+constexpr bool is_bucket_full(std::uint64_t tags) { return tags >> 56 != 0; }
 
 struct PoolHit {
   std::uint32_t transaction_index, entry_index;
 };
 
-/// A linear-probing index of the block's transactions by short ID and length. Its 4-byte slots and
-/// batched lookups avoid the cache misses of a general hash map; see journal/reconstruction.md.
+/// An index of the block's transactions by short ID and length. About half of all lookups succeed,
+/// so a lookup compares a bucket's eight tags without a branch; see journal/block-cpu.md.
 class MatchTable {
  public:
   MatchTable(std::span<const std::uint64_t> short_ids, std::span<const std::uint32_t> lengths);
@@ -26,14 +45,28 @@ class MatchTable {
   const auto& get_repetitions() const { return repetitions_; }
 
  private:
-  /// A slot is 0, or a nonzero tag from the hash above the transaction's index.
-  static constexpr std::uint32_t kIndexMask = kMaxTransactionCount - 1;
-  static_assert(std::has_single_bit(kMaxTransactionCount));
+  struct KeyHash {
+    std::size_t bucket_index;
+    std::uint8_t tag;
+  };
 
-  /// For each key, calls visit_candidate(key_index, transaction_index) for every slot
-  /// with the key's tag, then visit_end(key_index, slot_index, tag) for the first empty slot.
-  void probe_slots(std::span<const std::uint64_t> short_ids, auto get_length, auto visit_candidate,
-                   auto visit_end) const;
+  KeyHash hash_key(std::uint64_t short_id, std::size_t length) const {
+    const std::uint64_t sum = short_id * multipliers_[0] + length * multipliers_[1];
+    const std::uint64_t hash = (sum ^ sum >> 32) * multipliers_[2];
+    const auto tag = static_cast<std::uint8_t>(hash >> 24);
+    return {(hash >> 32) * bucket_tags_.size() >> 32, static_cast<std::uint8_t>(tag + (tag == 0))};
+  }
+  /// Calls visit_slot with the index of each slot that may hold the key. Returns the first bucket
+  /// that is not full.
+  std::size_t probe_buckets(KeyHash hash, auto visit_slot) const {
+    for (std::size_t index = hash.bucket_index;; index = (index + 1) % bucket_tags_.size()) {
+      const std::uint64_t tags = bucket_tags_[index];
+      for (std::uint64_t mask = match_tags(tags, hash.tag); mask != 0; mask &= mask - 1) {
+        visit_slot(find_first_slot(index, mask));
+      }
+      if (!is_bucket_full(tags)) return index;
+    }
+  }
   bool has_key(std::size_t index, std::uint64_t short_id, std::size_t length) const {
     return short_ids_[index] == short_id && (lengths_.empty() || lengths_[index] == length);
   }
@@ -43,67 +76,67 @@ class MatchTable {
   /// A producer can put any values in a manifest, so secret multipliers prevent hash flooding. No
   /// result depends on them.
   std::array<std::uint64_t, 3> multipliers_;
-  std::vector<std::uint32_t> slots_;
+  /// One byte for each slot, which is 0 if the slot is empty.
+  RecycledVector<std::uint64_t> bucket_tags_;
+  /// The transaction index in each slot.
+  RecycledVector<std::uint32_t> slots_;
   std::vector<std::pair<std::uint32_t, std::uint32_t>> repetitions_;
 };
 
-void MatchTable::probe_slots(std::span<const std::uint64_t> short_ids, auto get_length,
-                             auto visit_candidate, auto visit_end) const {
-  const auto hash_key = [&](std::size_t index) {
-    const std::uint64_t length = lengths_.empty() ? 0 : get_length(index);
-    const std::uint64_t sum = short_ids[index] * multipliers_[0] + length * multipliers_[1];
-    return (sum ^ sum >> 32) * multipliers_[2];
-  };
-  const auto find_first_slot = [&](std::uint64_t hash) {
-    return (hash >> 32) * slots_.size() >> 32;
-  };
-  for (std::size_t index = 0; index < short_ids.size(); ++index) {
-    const std::size_t later_index = std::min(index + kSlotPrefetchDistance, short_ids.size() - 1);
-    __builtin_prefetch(&slots_[find_first_slot(hash_key(later_index))]);
-    const std::uint64_t hash = hash_key(index);
-    const std::uint32_t tag = (hash & ~kIndexMask) | (kIndexMask + 1);
-    std::size_t slot_index = find_first_slot(hash);
-    while (const std::uint32_t slot = slots_[slot_index]) {
-      if ((slot & ~kIndexMask) == tag) visit_candidate(index, slot & kIndexMask);
-      if (++slot_index == slots_.size()) slot_index = 0;
-    }
-    visit_end(index, slot_index, tag);
-  }
-}
-
 MatchTable::MatchTable(std::span<const std::uint64_t> short_ids,
                        std::span<const std::uint32_t> lengths)
-    : short_ids_(short_ids), lengths_(lengths), slots_(3 * short_ids.size() + 1) {
+    : short_ids_(short_ids),
+      lengths_(lengths),
+      bucket_tags_(short_ids.size() / kMeanKeysPerBucket + 1),
+      slots_(bucket_tags_.size() * kSlotsPerBucket) {
   fill_random_bytes({reinterpret_cast<std::uint8_t*>(multipliers_.data()), sizeof(multipliers_)});
   for (std::uint64_t& multiplier : multipliers_) multiplier |= 1;
+  if (lengths.empty()) multipliers_[1] = 0;
 
-  const auto get_length = [&](std::size_t index) { return lengths.empty() ? 0 : lengths[index]; };
-  const auto detect_repetition = [&](std::size_t index, std::uint32_t earlier_index) {
-    if (has_key(earlier_index, short_ids[index], get_length(index))) {
-      repetitions_.emplace_back(index, earlier_index);
+  for (std::uint32_t index = 0; index < short_ids.size(); ++index) {
+    const std::size_t length = lengths.empty() ? 0 : lengths[index];
+    const KeyHash hash = hash_key(short_ids[index], length);
+    std::uint32_t first_index = index;
+    const std::size_t bucket_index = probe_buckets(hash, [&](std::uint32_t slot_index) {
+      if (has_key(slots_[slot_index], short_ids[index], length)) first_index = slots_[slot_index];
+    });
+    if (first_index != index) {
+      repetitions_.emplace_back(index, first_index);
+      continue;
     }
-  };
-  const auto fill_slot = [&](std::size_t index, std::size_t slot_index, std::uint32_t tag) {
-    if (repetitions_.empty() || repetitions_.back().first != index)
-      slots_[slot_index] = tag | index;
-  };
-  probe_slots(short_ids, get_length, detect_repetition, fill_slot);
+    std::uint64_t& tags = bucket_tags_[bucket_index];
+    const std::size_t slot_index = find_first_slot(bucket_index, match_tags(tags, 0));
+    tags |= std::uint64_t{hash.tag} << 8 * (slot_index % kSlotsPerBucket);
+    slots_[slot_index] = index;
+  }
 }
 
 std::vector<PoolHit> MatchTable::find_hits(const PoolSegment& segment,
                                            std::uint32_t first_entry_index,
                                            std::span<const std::uint64_t> entry_short_ids) const {
-  std::vector<PoolHit> hits;
-  hits.reserve(entry_short_ids.size());
   const auto get_length = [&](std::size_t index) {
     return segment.get_transaction(first_entry_index + index).size();
   };
-  const auto add_hit = [&](std::uint32_t index, std::uint32_t transaction_index) {
-    __builtin_prefetch(&short_ids_[transaction_index]);
-    if (!lengths_.empty()) __builtin_prefetch(&lengths_[transaction_index]);
-    hits.push_back({transaction_index, first_entry_index + index});
-  };
-  probe_slots(entry_short_ids, get_length, add_hit, [](auto...) {});
+  // Each pass has independent iterations, whose cache misses overlap. Until the second one,
+  // transaction_index is a slot's index.
+  std::vector<PoolHit> hits(entry_short_ids.size()), collision_hits;
+  std::size_t hit_count = 0;
+  for (std::uint32_t index = 0; index < entry_short_ids.size(); ++index) {
+    const KeyHash hash = hash_key(entry_short_ids[index], get_length(index));
+    const std::uint64_t tags = bucket_tags_[hash.bucket_index];
+    const std::uint64_t mask = match_tags(tags, hash.tag);
+    if (is_bucket_full(tags) || (mask & (mask - 1)) != 0) [[unlikely]] {
+      probe_buckets(hash, [&](std::uint32_t slot_index) {
+        collision_hits.push_back({slot_index, first_entry_index + index});
+      });
+      continue;
+    }
+    hits[hit_count] = {find_first_slot(hash.bucket_index, mask), first_entry_index + index};
+    hit_count += mask != 0;
+  }
+  hits.resize(hit_count);
+  hits.insert(hits.end(), collision_hits.begin(), collision_hits.end());
+  for (PoolHit& hit : hits) hit.transaction_index = slots_[hit.transaction_index];
   std::erase_if(hits, [&](const PoolHit& hit) {
     const std::size_t index = hit.entry_index - first_entry_index;
     return !has_key(hit.transaction_index, entry_short_ids[index], get_length(index));
@@ -114,7 +147,6 @@ std::vector<PoolHit> MatchTable::find_hits(const PoolSegment& segment,
 struct ProbeTask {
   std::uint32_t segment_index, first_entry_index;
   std::span<const Hash> ids;
-  std::vector<PoolHit> hits;
 };
 
 std::vector<ProbeTask> split_pool(const PoolSnapshot& pool) {
@@ -131,24 +163,23 @@ std::vector<ProbeTask> split_pool(const PoolSnapshot& pool) {
 
 }  // namespace
 
-std::vector<PoolMatch> match_pool(const PoolSnapshot& pool, const ShortIdFormat& format,
-                                  std::span<const std::uint64_t> short_ids,
-                                  std::span<const std::uint32_t> lengths) {
-  std::vector<PoolMatch> matches(short_ids.size());
+RecycledVector<PoolMatch> match_pool(const PoolSnapshot& pool, const ShortIdFormat& format,
+                                     std::span<const std::uint64_t> short_ids,
+                                     std::span<const std::uint32_t> lengths) {
+  RecycledVector<PoolMatch> matches(short_ids.size());
   std::vector<ProbeTask> tasks = split_pool(pool);
   if (tasks.empty()) return matches;
 
   const MatchTable table(short_ids, lengths);
   std::size_t id_bytes = 0;
   for (const ProbeTask& task : tasks) id_bytes += task.ids.size_bytes();
+  std::mutex matches_mutex;
   run_in_parallel(tasks.size(), id_bytes, [&](std::size_t task_index) {
-    ProbeTask& task = tasks[task_index];
-    task.hits = table.find_hits(pool[task.segment_index], task.first_entry_index,
-                                compute_short_ids(format, task.ids));
-  });
-
-  for (const ProbeTask& task : tasks) {
-    for (const PoolHit& hit : task.hits) {
+    const ProbeTask& task = tasks[task_index];
+    const std::vector<PoolHit> hits = table.find_hits(
+        pool[task.segment_index], task.first_entry_index, compute_short_ids(format, task.ids));
+    const std::lock_guard lock(matches_mutex);
+    for (const PoolHit& hit : hits) {
       const PoolMatch candidate{task.segment_index, hit.entry_index};
       PoolMatch& match = matches[hit.transaction_index];
       if (match.segment_index == PoolMatch::kAbsent) {
@@ -157,7 +188,7 @@ std::vector<PoolMatch> match_pool(const PoolSnapshot& pool, const ShortIdFormat&
         match.segment_index = PoolMatch::kAmbiguous;
       }
     }
-  }
+  });
   for (const auto& [index, earlier_index] : table.get_repetitions()) {
     matches[index] = matches[earlier_index];
   }

@@ -27,8 +27,8 @@ struct PoolMatch {
 /// Returns for each short ID the transaction of pool that has it. lengths is either empty, or has
 /// the length that each match must also have. Short IDs may repeat, and so may the pool's IDs.
 /// Complexity: linear in both inputs, on several cores.
-std::vector<PoolMatch> match_pool(const PoolSnapshot& pool, const ShortIdFormat& format,
-                                  std::span<const std::uint64_t> short_ids,
-                                  std::span<const std::uint32_t> lengths = {});
+RecycledVector<PoolMatch> match_pool(const PoolSnapshot& pool, const ShortIdFormat& format,
+                                     std::span<const std::uint64_t> short_ids,
+                                     std::span<const std::uint32_t> lengths = {});
 
 }  // namespace blockrelay

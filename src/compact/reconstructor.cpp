@@ -14,13 +14,13 @@ class DraftReconstructor final : public Reconstructor {
   StepResult run_step(StepInput input) override;
 
  private:
-  void decode_manifest(const StepInput& input);
+  void decode_manifest(StepInput& input);
   void decode_body(std::vector<IndexedSymbol> symbols, bool runs_decoder);
   void check_completion(StepResult& result);
 
   BlockDraft draft_;
   StreamProgress stream_;
-  Bytes manifest_bytes_;
+  RecycledVector<std::uint8_t> manifest_bytes_;
   std::size_t manifest_symbol_count_ = 0;
   std::unique_ptr<Decoder> manifest_decoder_;
   std::optional<BodyDecoder> body_decoder_;
@@ -40,13 +40,14 @@ StepResult DraftReconstructor::run_step(StepInput input) {
   return result;
 }
 
-void DraftReconstructor::decode_manifest(const StepInput& input) {
+void DraftReconstructor::decode_manifest(StepInput& input) {
   const StreamLayout& layout = input.layout;
   if (!manifest_decoder_) {
     manifest_bytes_.resize(layout.manifest_bytes);
     const ByteRange whole_object{0, layout.manifest_bytes};
     manifest_decoder_ = create_decoder(layout.code, manifest_bytes_, {&whole_object, 1});
   }
+  prepare_for_symbols(*manifest_decoder_, input.manifest_symbols, manifest_symbol_count_);
   for (const auto& [index, symbol] : input.manifest_symbols) {
     if (manifest_decoder_->can_recover()) break;
     manifest_decoder_->add_symbol(index, symbol.bytes);
@@ -61,7 +62,7 @@ void DraftReconstructor::decode_manifest(const StepInput& input) {
 
   std::exchange(manifest_decoder_, nullptr)->recover_object();
   stream_.used_manifest_symbol_count = manifest_symbol_count_;
-  const Bytes bytes = std::exchange(manifest_bytes_, {});
+  const auto bytes = std::exchange(manifest_bytes_, {});
   try {
     if (compute_sha256({bytes}) != layout.manifest_hash) {
       throw InputError("the symbols contradict manifest_hash=" + to_hex(layout.manifest_hash));

@@ -65,12 +65,11 @@ Bytes pack_short_ids(std::span<const std::uint64_t> short_ids, unsigned bit_coun
   return packed;
 }
 
-std::vector<std::uint64_t> read_short_ids(WireReader& reader, std::size_t id_count,
-                                          unsigned bit_count) {
+void read_short_ids_into(WireReader& reader, unsigned bit_count,
+                         std::span<std::uint64_t> short_ids) {
   const ByteSpan packed =
-      reader.read_bytes("short_ids", get_packed_short_id_bytes(id_count, bit_count));
-  std::vector<std::uint64_t> short_ids(id_count);
-  for (std::size_t index = 0; index < id_count; ++index) {
+      reader.read_bytes("short_ids", get_packed_short_id_bytes(short_ids.size(), bit_count));
+  for (std::size_t index = 0; index < short_ids.size(); ++index) {
     const std::size_t bit_offset = index * bit_count;
     const ByteSpan remainder = packed.subspan(bit_offset / 8);
     std::uint64_t word = 0;
@@ -81,6 +80,12 @@ std::vector<std::uint64_t> read_short_ids(WireReader& reader, std::size_t id_cou
     }
     short_ids[index] = truncate_to_bits(word >> (bit_offset % 8), bit_count);
   }
+}
+
+std::vector<std::uint64_t> read_short_ids(WireReader& reader, std::size_t id_count,
+                                          unsigned bit_count) {
+  std::vector<std::uint64_t> short_ids(id_count);
+  read_short_ids_into(reader, bit_count, short_ids);
   return short_ids;
 }
 

@@ -29,6 +29,8 @@ constexpr std::size_t get_packed_short_id_bytes(std::size_t id_count, unsigned b
 /// Concatenates the IDs, least significant bit first, and pads the last byte with zeros.
 Bytes pack_short_ids(std::span<const std::uint64_t> short_ids, unsigned bit_count);
 /// Throws InputError if the input is truncated.
+void read_short_ids_into(WireReader& reader, unsigned bit_count,
+                         std::span<std::uint64_t> short_ids);
 std::vector<std::uint64_t> read_short_ids(WireReader& reader, std::size_t id_count,
                                           unsigned bit_count);
 

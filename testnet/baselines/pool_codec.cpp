@@ -69,7 +69,7 @@ class PoolDecoder final : public BaselineDecoder {
 
   SignedHeader header_;
   PoolSnapshot pool_;
-  std::vector<PoolMatch> matches_;
+  RecycledVector<PoolMatch> matches_;
   std::size_t missing_count_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "compact/body_decoder.h"
 #include "compact/pool_matcher.h"
 #include "tests/compact/harness/assembly_harness.h"
 
@@ -15,7 +16,7 @@ TEST(Manifest, RoundTripsAtEveryShortIdWidth) {
       EXPECT_LE(bytes.size(), get_max_manifest_bytes(count));
       const Manifest manifest = parse_manifest(*block, bytes);
       EXPECT_EQ(manifest.chunk_roots, block->body.chunk_roots);
-      EXPECT_EQ(manifest.short_ids,
+      EXPECT_EQ(std::vector(manifest.short_ids.begin(), manifest.short_ids.end()),
                 compute_short_ids({block->block_id, bit_count}, block->body.transaction_ids));
       for (std::size_t index = 0; index < count; ++index) {
         ASSERT_EQ(manifest.lengths[index], block->body.get_transaction(index).size());
@@ -89,6 +90,25 @@ TEST(PoolMatcher, ReportsCollidingPoolEntriesAsAmbiguous) {
     }
   }
   EXPECT_GT(ambiguous_count, 0);
+}
+
+struct PreparationRecorder final : Decoder {
+  std::size_t get_required_count() const override { return 3; }
+  void prepare_symbols(std::size_t index_limit) override { index_limits.push_back(index_limit); }
+  void add_symbol(std::size_t, ByteSpan) override {}
+  bool can_recover() const override { return false; }
+  void recover_object() override {}
+
+  std::vector<std::size_t> index_limits;
+};
+
+TEST(DecoderPreparation, CoversTheRequiredSymbolsInOneCall) {
+  PreparationRecorder decoder;
+  std::vector<IndexedSymbol> symbols{{9'000}, {700}, {2}, {40}};
+  prepare_for_symbols(decoder, symbols, /*added_count=*/0);
+  prepare_for_symbols(decoder, symbols, /*added_count=*/1);
+  prepare_for_symbols(decoder, {}, /*added_count=*/0, /*min_index_limit=*/6);
+  EXPECT_EQ(decoder.index_limits, (std::vector<std::size_t>{701, 41, 6}));
 }
 
 }  // namespace
