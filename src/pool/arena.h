@@ -30,6 +30,11 @@ class PoolArena : public std::enable_shared_from_this<PoolArena> {
   ByteSpan get_transaction(std::uint32_t index) const {
     return {buffer_.data() + boundaries_[index + 1], buffer_.data() + boundaries_[index]};
   }
+  /// Without inlining, GCC finds no side effect in a prefetching function and removes the call.
+  [[gnu::always_inline]] void prefetch_entry(std::uint32_t index) const {
+    __builtin_prefetch(&get_id(index));
+    __builtin_prefetch(&boundaries_[index]);
+  }
   bool is_live(std::uint32_t index) const { return is_live_[index]; }
   std::uint32_t get_entry_count() const { return entry_count_.load(std::memory_order_acquire); }
   std::size_t get_capacity_bytes() const { return buffer_.size(); }

@@ -23,6 +23,11 @@ struct PoolIndexKey {
   const Hash& get_id() const { return id; }
 };
 
+/// Finds the probable entry of an ID without accessing an arena.
+struct PoolIndexHashCode {
+  std::uint32_t hash_code;
+};
+
 struct PoolIndexHash {
   using is_transparent = void;
   std::size_t operator()(const auto& key) const { return key.hash_code; }
@@ -30,6 +35,9 @@ struct PoolIndexHash {
 
 struct PoolIndexEqual {
   using is_transparent = void;
+  bool operator()(const PoolIndexHashCode& key, const PoolIndexEntry& entry) const {
+    return key.hash_code == entry.hash_code;
+  }
   bool operator()(const auto& left, const auto& right) const {
     return left.hash_code == right.hash_code && left.get_id() == right.get_id();
   }

@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kMinArenaBytes = 64 << 10;
 /// One huge page.
 constexpr std::size_t kMaxArenaBytes = 2 << 20;
+/// The cache lines of this many entries fit in the L1 cache.
+constexpr std::size_t kPrefetchGroupSize = 64;
 
 }  // namespace
 
@@ -42,7 +44,12 @@ class TransactionPool::State {
   std::size_t remove_transactions(std::span<const Hash> ids) {
     const std::lock_guard lock(writer_mutex_);
     const std::size_t previous_count = index_.size();
-    for (const Hash& id : ids) remove_entry(id);
+    while (!ids.empty()) {
+      const std::span<const Hash> group = ids.first(std::min(ids.size(), kPrefetchGroupSize));
+      prefetch_entries(group);
+      for (const Hash& id : group) remove_entry(id);
+      ids = ids.subspan(group.size());
+    }
     finish_update();
     return previous_count - index_.size();
   }
@@ -63,7 +70,8 @@ class TransactionPool::State {
   /// Multiply-shift hashing with a secret multiplier, because anyone can choose transactions whose
   /// IDs share a prefix.
   PoolIndexKey make_key(const Hash& id) const {
-    const auto prefix = WireReader(id).read_integer<std::uint64_t>("id");
+    std::uint64_t prefix = 0;
+    std::memcpy(&prefix, id.data(), sizeof(prefix));
     return {id, static_cast<std::uint32_t>(prefix * hash_multiplier_ >> 32)};
   }
 
@@ -97,6 +105,14 @@ class TransactionPool::State {
     return evicted_count;
   }
 
+  /// These lookups are independent, so their cache misses overlap.
+  [[gnu::always_inline]] void prefetch_entries(std::span<const Hash> ids) const {
+    for (const Hash& id : ids) {
+      const auto entry = index_.find(PoolIndexHashCode{make_key(id).hash_code});
+      if (entry != index_.end()) entry->arena->prefetch_entry(entry->index);
+    }
+  }
+
   void remove_entry(const Hash& id) {
     const auto iterator = index_.find(make_key(id));
     if (iterator == index_.end()) return;
@@ -128,11 +144,19 @@ class TransactionPool::State {
   void merge_arenas(std::size_t first_index, std::size_t arena_count, std::size_t live_bytes) {
     auto merged = std::make_shared<PoolArena>(live_bytes);
     for (const auto& arena : std::span(arenas_).subspan(first_index, arena_count)) {
+      // Separate passes let the cache misses of the lookups overlap.
+      std::vector<std::uint32_t> live_indexes;
       for (std::uint32_t index = 0; index < arena->get_entry_count(); ++index) {
-        if (!arena->is_live(index)) continue;
-        const PoolIndexEntry& entry = *index_.find(make_key(arena->get_id(index)));
-        entry.index = merged->append_entry(arena->get_id(index), arena->get_transaction(index));
-        entry.arena = merged.get();
+        if (arena->is_live(index)) live_indexes.push_back(index);
+      }
+      std::vector<const PoolIndexEntry*> entries;
+      entries.reserve(live_indexes.size());
+      for (const std::uint32_t index : live_indexes) {
+        entries.push_back(&*index_.find(make_key(arena->get_id(index))));
+      }
+      for (const PoolIndexEntry* entry : entries) {
+        entry->index = merged->append_entry(entry->get_id(), arena->get_transaction(entry->index));
+        entry->arena = merged.get();
       }
     }
     replace_arenas(first_index, arena_count, std::move(merged));
@@ -155,10 +179,17 @@ class TransactionPool::State {
     }
   }
 
+  /// A limit in proportion to the live bytes keeps the copying per removal constant. Only a nearly
+  /// full pool has no memory for that.
+  std::size_t get_garbage_limit() const {
+    return std::max({2 * kMinArenaBytes, std::min(live_bytes_ / 2, max_bytes_ / 16),
+                     std::min(live_bytes_ / 3, max_bytes_ - get_used_bytes())});
+  }
+
   void finish_update() {
     const std::size_t garbage_bytes =
         capacity_bytes_ - live_bytes_ - (arenas_.empty() ? 0 : arenas_.back()->get_free_bytes());
-    if (garbage_bytes > std::max(std::min(live_bytes_ / 2, max_bytes_ / 16), 2 * kMinArenaBytes)) {
+    if (garbage_bytes > get_garbage_limit()) {
       // Frees at least half of the garbage, which amortizes the copying.
       compact_arenas(0.5 * garbage_bytes / live_bytes_);
     }
