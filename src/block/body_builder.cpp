@@ -1,5 +1,7 @@
 #include "block/body_builder.h"
 
+#include <sys/mman.h>
+
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -19,6 +21,9 @@ constexpr std::size_t kMinBackgroundHashBytes = 1 << 20;
 constexpr std::size_t kHashCostFactor = 8;
 /// The IDs are reallocated only if the mean transaction is shorter than this.
 constexpr std::size_t kReservedListBytesPerId = 160;
+/// One huge page. Each step delays the mmap calls of other threads.
+constexpr std::size_t kPopulateStepBytes = 2 << 20;
+constexpr std::size_t kMinPopulatedListBytes = 4 * kPopulateStepBytes;
 constexpr std::size_t kStopHashing = SIZE_MAX;
 
 /// Hashes the chunks that offsets covers and body.chunk_roots does not. Does not use body.offsets,
@@ -39,6 +44,15 @@ void hash_new_chunks(BlockBody& body, std::span<const std::uint32_t> offsets) {
   };
   run_in_parallel(body.chunk_roots.size() - first_chunk_index, kHashCostFactor * byte_count,
                   run_task);
+}
+
+/// Takes the page faults of buffer from its end, while the upload fills it from its start.
+void populate_pages(const std::stop_token& stop_token, MutableByteSpan buffer) {
+  for (std::size_t index = buffer.size() / kPopulateStepBytes;
+       index-- > 1 && !stop_token.stop_requested();) {
+    // A failure affects only speed.
+    madvise(&buffer[index * kPopulateStepBytes], kPopulateStepBytes, MADV_POPULATE_WRITE);
+  }
 }
 
 template <typename Value>
@@ -88,12 +102,16 @@ struct BlockBodyBuilder::State {
   std::mutex mutex;
   std::condition_variable ready_count_changed;
   std::thread hash_thread;
+  std::jthread populate_thread;
 };
 
 BlockBodyBuilder::BlockBodyBuilder(std::size_t max_list_bytes) : state_(std::make_unique<State>()) {
   BlockBody& body = state_->body;
   body.buffer =
       PageBuffer::allocate_recycled(check_range("list_bytes", max_list_bytes, 0, kMaxListBytes));
+  if (max_list_bytes >= kMinPopulatedListBytes && max_list_bytes < kMaxListBytes) {
+    state_->populate_thread = std::jthread(populate_pages, body.buffer.get_span());
+  }
   // The hash thread reads the offsets, so they must never be reallocated.
   const std::size_t max_transaction_count =
       std::min(kMaxTransactionCount, max_list_bytes / (kLengthPrefixBytes + 1));
@@ -129,6 +147,7 @@ void BlockBodyBuilder::append_bytes(ByteSpan bytes) {
 }
 
 BlockBody BlockBodyBuilder::finish() {
+  state_->populate_thread = {};
   state_->stop_hash_thread();
   BlockBody& body = state_->body;
   check_list_complete(state_->get_committed_bytes(), body.offsets);

@@ -11,7 +11,7 @@ namespace blockrelay {
 /// After an exception, only destruction is valid. Thread safety: one caller at a time.
 class BlockBodyBuilder {
  public:
-  /// max_list_bytes is the list's size if known. Memory becomes resident only when written.
+  /// max_list_bytes is the list's size if known. Otherwise only written bytes become resident.
   /// Throws InputError if max_list_bytes exceeds kMaxListBytes.
   explicit BlockBodyBuilder(std::size_t max_list_bytes = kMaxListBytes);
   BlockBodyBuilder(BlockBodyBuilder&&) noexcept;

@@ -9,7 +9,9 @@ namespace {
 constexpr std::size_t kParserPrefetchBytes = 2048;
 
 std::uint32_t read_length_prefix(ByteSpan list, std::size_t offset) {
-  return WireReader(list.subspan(offset)).read_integer<std::uint32_t>("length");
+  std::uint32_t length = 0;
+  std::memcpy(&length, &list[offset], kLengthPrefixBytes);
+  return length;
 }
 
 /// Reports an error in the first transaction that offsets does not cover.
@@ -19,8 +21,9 @@ std::uint32_t read_length_prefix(ByteSpan list, std::size_t offset) {
       fmt::format("transaction {} at offset {}: {}", offsets.size() - 1, offsets.back(), reason));
 }
 
-void check_transaction_field(std::span<const std::uint32_t> offsets, std::string_view field_name,
-                             std::size_t value, std::size_t maximum) {
+[[gnu::always_inline]] inline void check_transaction_field(std::span<const std::uint32_t> offsets,
+                                                           std::string_view field_name,
+                                                           std::size_t value, std::size_t maximum) {
   if (value >= 1 && value <= maximum) [[likely]]
     return;
   throw_transaction_error(
