@@ -58,13 +58,21 @@ int __wrap_munmap(void* address, std::size_t byte_count) {
 
 namespace blockrelay {
 
-std::int64_t get_allocated_bytes() { return static_cast<std::int64_t>(allocated_bytes); }
+std::int64_t measure_allocated_bytes() {
+  // Releasing these buffers displaces every mapping that is retained for reuse.
+  constexpr std::size_t kBufferCount = 256;
+  for (PageBuffer& buffer : std::vector<PageBuffer>(kBufferCount)) {
+    buffer = PageBuffer::allocate_recycled(1);
+  }
+  check_range("recyclable_bytes", get_recyclable_bytes(), 0, kBufferCount);
+  return static_cast<std::int64_t>(allocated_bytes);
+}
 
 std::int64_t stop_and_measure_memory(FaultNode& node) {
   node.store.blocks.clear();  // Leaves the engine as the only owner of its cached blocks.
-  const std::int64_t initial_bytes = get_allocated_bytes();
+  const std::int64_t initial_bytes = measure_allocated_bytes();
   node.stop_engine();
-  return initial_bytes - get_allocated_bytes();
+  return initial_bytes - measure_allocated_bytes();
 }
 
 }  // namespace blockrelay

@@ -7,7 +7,8 @@ namespace blockrelay {
 
 /// Returns the requested sizes of the live allocations and mappings, so the result depends on
 /// neither the allocator nor a sanitizer. A mapping counts in full even if it is not resident.
-std::int64_t get_allocated_bytes();
+/// Excludes the unused mappings that PageBuffer retains.
+std::int64_t measure_allocated_bytes();
 
 /// Stops node, and returns the memory that its engine and transport owned. Excludes its store,
 /// which represents the disk.

@@ -45,7 +45,7 @@ struct FalseStatus : FaultTest {
 
 TEST_F(FalseStatus, ClaimsEverySymbolAndAnUnlimitedUplink) {
   expect_delivery([&](StreamStatus& status) {
-    status.routed = status.offered = status.relayed = get_all_stripes();
+    status.routed = status.offered = get_all_stripes();
     status.uplink_kilobytes_per_second = UINT32_MAX;
     status.subscription_count = status.queue_ms = 0;
     status.held_counts.fill(geometry.get_position_count());
@@ -62,7 +62,7 @@ TEST_F(FalseStatus, ClaimsToBeTheProducer) {
 TEST_F(FalseStatus, SubscribesToEverySymbolWithoutAnUplink) {
   expect_delivery([&](StreamStatus& status) {
     status.is_complete = false;
-    status.subscribed = status.relayed = get_all_stripes();
+    status.subscribed = get_all_stripes();
     status.body_need = geometry.body_row_count;
     status.uplink_kilobytes_per_second = 0;
     status.subscriptions.fill({0, geometry.get_position_count()});
@@ -77,7 +77,7 @@ TEST_F(FalseStatus, HasRandomFields) {
     expect_delivery([&](StreamStatus& status) {
       status.is_complete = random() % 2;
       status.is_producer = random() % 2;
-      for (auto* mask : {&status.routed, &status.offered, &status.subscribed, &status.relayed}) {
+      for (auto* mask : {&status.routed, &status.offered, &status.subscribed}) {
         *mask = random() & get_all_stripes();
       }
       status.body_need = random() % (geometry.body_row_count + 1);

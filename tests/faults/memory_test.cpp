@@ -63,9 +63,9 @@ TEST(Memory, GrowsOnlyByTheBlockIndexOverAThousandBlocks) {
   constexpr std::int64_t kLoadToleranceBytes = 128 << 10;
 
   const NodeMemory early = measure_chain_memory(250);
-  const std::int64_t initial_bytes = get_allocated_bytes();
+  const std::int64_t initial_bytes = measure_allocated_bytes();
   const NodeMemory late = measure_chain_memory(1'000);
-  EXPECT_EQ(get_allocated_bytes(), initial_bytes) << "memory has outlived the nodes";
+  EXPECT_EQ(measure_allocated_bytes(), initial_bytes) << "memory has outlived the nodes";
 
   ASSERT_EQ(late.held_block_count, 1'100);
   const std::int64_t added_count = late.held_block_count - early.held_block_count;
