@@ -63,3 +63,15 @@ growth.
 | Interests and address requests | 50,000 each | 128 |
 | Log subscriptions, never acknowledged | 50,000 | 125 |
 | Fetch requests, never acknowledged | 200,000 | 49 |
+
+These figures precede the reuse of mappings and other changes to the engine's cache. Afterwards,
+the node under load has 5.2 and 5.5 MB, and the idle node grows by 363 B per block.
+
+## Fuzzing
+
+The 24 targets passed 13 seeds of mutations with g++ and no sanitizer: 13,000 inputs per parser and
+1,300 for the engine. They found no fault.
+
+No libFuzzer run has been made yet. Clang 14 compiled the libraries from `base` to `storage`, but
+the build did not finish on two shared cores. With all of UBSan, a library took 20 to 30 s of CPU
+time, so the `fuzz` preset keeps only the arithmetic checks.
