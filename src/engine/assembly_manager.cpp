@@ -13,7 +13,7 @@ constexpr Duration kCutThroughFetchDelay = 300ms;
 /// Bounds the harm of a Propagation that never completes. Exceeds the time for a store-and-forward
 /// protocol to send a nominal block to 12 peers at 50 Mbit/s.
 constexpr Duration kMaxSupplyDuration = 90s;
-/// The pool is unlikely to have the transactions of a block this far below the newest missing one.
+/// A block this far below the newest missing one is matched with the pool only while that pays off.
 constexpr std::uint64_t kCatchUpDepth = 8;
 
 }  // namespace
@@ -105,6 +105,9 @@ void AssemblyManager::finish_assembly(TimePoint now, const AssemblyUpdate& updat
   Entry& entry = entries_.at(block->block_id);
   record_fetch_progress(block->block_id, entry);
   if (entry.origin == BlockOrigin::kSynchronisation) last_fetch_time_ = now;
+  if (const std::uint64_t total_bytes = block->header.transaction_bytes) {
+    is_pool_effective_ = 2 * entry.assembly->get_statistics().missing_bytes < total_bytes;
+  }
   dependencies_.host.handle_verified_block(now, block,
                                            {.header = *block,
                                             .origin = entry.origin,
@@ -144,7 +147,7 @@ void AssemblyManager::start_fetch(TimePoint now, Entry& entry) {
   ++dependencies_.reporter.get_counters().fetch_fallback_count;
   const std::uint64_t max_height =
       std::max(header.height, dependencies_.missing_blocks.get_max_height());
-  const bool is_old = max_height - header.height >= kCatchUpDepth;
+  const bool is_old = max_height - header.height >= kCatchUpDepth && !is_pool_effective_;
   dependencies_.fetcher.start_fetch(now, block_id,
                                     is_old ? FetchPriority::kCatchUp : FetchPriority::kNew);
 }

@@ -66,6 +66,8 @@ class AssemblyManager {
   const std::map<BlockId, Entry>& get_entries() const { return entries_; }
   /// Returns when fetched data of any block last arrived.
   TimePoint get_last_fetch_time() const { return last_fetch_time_; }
+  /// Returns true if the pool supplied most of the latest block since this process started.
+  bool is_pool_effective() const { return is_pool_effective_; }
 
  private:
   void handle_update(TimePoint now, BlockId block_id, const AssemblyUpdate& update);
@@ -81,6 +83,7 @@ class AssemblyManager {
   TimePoint poll_time_ = kNoDeadline;
   TimePoint last_poll_time_ = kDistantPast;
   TimePoint last_fetch_time_ = kDistantPast;
+  bool is_pool_effective_ = false;
 };
 
 }  // namespace blockrelay

@@ -2,6 +2,12 @@
 #include "engine/node_engine.h"
 
 namespace blockrelay {
+namespace {
+
+/// A new peer announces the streams that it has retained within this time.
+constexpr Duration kRetainedStreamPeriod = 1s;
+
+}  // namespace
 
 Admission NodeEngine::admit_header(TimePoint now, LinkId link_id, const SignedHeader& header) {
   if (reader_.find_cached_block(header.block_id) ||
@@ -23,6 +29,13 @@ Admission NodeEngine::admit_header(TimePoint now, LinkId link_id, const SignedHe
   assemblies_.start_assembly(now, header, BlockOrigin::kPropagation);
   cached_deadline_.reset();
   return Admission::kAssembling;
+}
+
+// A retained stream has only the symbols that a good pool needs. For any other pool they are wasted
+// bytes that also delay the fetch (journal/catch-up.md). At height 1, no pool has been tried yet.
+bool NodeEngine::prefers_fetch(TimePoint now, LinkId link_id, const Header& header) const {
+  return header.height > 1 && !assemblies_.is_pool_effective() &&
+         now - links_.get_links().at(link_id).connect_time < kRetainedStreamPeriod;
 }
 
 bool NodeEngine::check_header(TimePoint now, LinkId link_id, const SignedHeader& header) {

@@ -76,6 +76,7 @@ class NodeEngine final : public Engine,
   void handle_peer_removed(TimePoint now, LinkId link_id) override;
   // PropagationHost and FetchHost.
   Admission admit_header(TimePoint now, LinkId link_id, const SignedHeader& header) override;
+  bool prefers_fetch(TimePoint now, LinkId link_id, const Header& header) const override;
   SymbolSink& get_symbol_sink(const BlockId& block_id) override;
   void submit_verified_block(TimePoint now, BlockPtr block) override;
   void ban_peer(TimePoint now, LinkId link_id, std::string_view reason) override;

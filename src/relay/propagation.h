@@ -24,6 +24,12 @@ class PropagationHost {
   virtual ~PropagationHost() = default;
   /// Checks the chain, the producer, the signature and the producer's budget.
   virtual Admission admit_header(TimePoint now, LinkId link_id, const SignedHeader& header) = 0;
+  /// Returns true if the engine will fetch an admitted block, so that this peer's offer of it
+  /// should be declined.
+  virtual bool prefers_fetch(TimePoint /*now*/, LinkId /*link_id*/,
+                             const Header& /*header*/) const {
+    return false;
+  }
   /// The result is valid from kAssembling until handle_verified_block or release_block.
   virtual SymbolSink& get_symbol_sink(const BlockId& block_id) = 0;
   /// Completes an admitted block that the Propagation has reconstructed and verified itself.

@@ -261,6 +261,7 @@ class StreamPropagation final : public Propagation {
                        " has an invalid signature");
     }
     const bool is_empty = header.header.transaction_count == 0;
+    if (!is_empty && host_.prefers_fetch(now, link_id, header.header)) return nullptr;
     return &add_stream(now, announcement,
                        is_empty ? nullptr : &host_.get_symbol_sink(header.block_id));
   }

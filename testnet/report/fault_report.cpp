@@ -16,7 +16,7 @@ constexpr std::array kDataStageNames = {"first_symbol", "first_fetched", "manife
 /// One node's download of the published blocks that it lacked at a fault's end.
 struct CatchUp {
   std::vector<BlockId> block_ids;
-  /// The transaction bytes that its pool did not have.
+  /// Per block, the transactions that its pool lacked and the short IDs, or all transactions.
   std::uint64_t missing_bytes = 0;
   TimePoint finish_time;
 };
@@ -31,8 +31,10 @@ CatchUp find_catch_up(const RunRecord& record, NodeIndex node, TimePoint end_tim
     if (held_time <= end_time) continue;
     const bool has_lost_pool = block.publish_time < restart_time && restart_time < held_time;
     catch_up.block_ids.push_back(block.block_id);
-    catch_up.missing_bytes +=
-        has_lost_pool ? block.header.transaction_bytes : block.missing_bytes[node];
+    const std::uint64_t full_bytes = block.header.transaction_bytes;
+    const std::uint64_t compact_bytes =
+        block.missing_bytes[node] + kRequiredBytesPerTransaction * block.header.transaction_count;
+    catch_up.missing_bytes += has_lost_pool ? full_bytes : std::min(full_bytes, compact_bytes);
     catch_up.finish_time = std::max(catch_up.finish_time, held_time);
   }
   return catch_up;

@@ -12,7 +12,6 @@
 namespace blockrelay::testnet {
 namespace {
 
-constexpr double kRequiredBytesPerTransaction = 6;
 constexpr double kRequiredBytesFactor = 1.1;
 /// Above this mean use of all cores during a block, nodes wait for a core.
 constexpr double kMaxUndistortedCpuPercent = 80;

@@ -5,6 +5,9 @@
 
 namespace blockrelay::testnet {
 
+/// The size of a short ID in the definition of a node's required bytes.
+constexpr std::uint64_t kRequiredBytesPerTransaction = 6;
+
 double round_to_thousandths(double value);
 /// Returns infinity if end is kNoDeadline.
 double get_elapsed_ms(TimePoint start, TimePoint end);

@@ -92,15 +92,23 @@ std::string format_figures(const Json& summary, const Json& traffic) {
                                         summary.at("correct_peer_bans").size()));
 }
 
+std::string format_recovery(const Json& fault) {
+  std::string text = "recovery " + format_time(fault, "recovery_ms");
+  if (const double percent = fault.at("catch_up_rate_percent"); std::isfinite(percent)) {
+    text += fmt::format(", first data {}, {:.0f}% of the possible rate",
+                        format_time(fault, "first_data_ms"), percent);
+  }
+  return text;
+}
+
 std::string format_faults(const Json& faults) {
   std::string text;
   for (const Json& fault : faults) {
     const bool has_ended = std::isfinite(fault.at("ended_at_ms").get<double>());
-    text += format_row(
-        "Fault",
-        fmt::format("{} of {} node(s), {}", fault.at("kind").get<std::string>(),
-                    fault.at("nodes").size(),
-                    has_ended ? "recovery " + format_time(fault, "recovery_ms") : "until the end"));
+    text +=
+        format_row("Fault", fmt::format("{} of {} node(s), {}", fault.at("kind").get<std::string>(),
+                                        fault.at("nodes").size(),
+                                        has_ended ? format_recovery(fault) : "until the end"));
   }
   return text;
 }

@@ -1,0 +1,39 @@
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "testnet/simulator/simulation.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+/// Returns the report of a run in which one node misses all blocks but the first.
+nlohmann::json simulate_catch_up(FaultKind kind, std::size_t missed_count, double duration_s) {
+  const Scenario scenario{
+      .network = {.node_count = 8, .scale = 16},
+      .workload = {.block_count = missed_count + 1, .block_interval_s = 2, .producer_count = 2},
+      .faults = {{.kind = kind, .offset_ms = -500, .duration_s = duration_s}}};
+  const RunResult result = simulate_scenario(scenario, {}, {.fidelity = Fidelity::kModelled});
+  EXPECT_EQ(result.exit_code, ExitCode::kSuccess) << result.summary;
+  return nlohmann::json::parse(result.report_json);
+}
+
+TEST(CatchUp, RestartedNodeDownloadsAtTheRateOfItsLinks) {
+  const nlohmann::json fault = simulate_catch_up(FaultKind::kKill, 5, 10).at("faults").at(0);
+  ASSERT_EQ(fault.at("catch_ups").size(), 1);
+  EXPECT_EQ(fault.at("catch_ups").at(0).at("block_count"), 5);
+  EXPECT_EQ(fault.at("catch_ups").at(0).at("missing_bytes"), 5 * 2'000'000);
+  EXPECT_LT(fault.at("first_data_ms").get<double>(), 1'000);
+  EXPECT_NEAR(fault.at("catch_up_rate_percent").get<double>(), 85, 15);
+}
+
+TEST(CatchUp, ReconnectedNodeTakesOldBlocksFromItsPool) {
+  // The peers have discarded every stream by the time of the heal.
+  const nlohmann::json report = simulate_catch_up(FaultKind::kPartition, 12, 50);
+  const double fetched_bytes = report.at("summary").at("node_counters").at("fetch_received_bytes");
+  const double missing_bytes = report.at("faults").at(0).at("catch_ups").at(0).at("missing_bytes");
+  EXPECT_NEAR(fetched_bytes / missing_bytes, 1.2, 0.3);
+}
+
+}  // namespace
+}  // namespace blockrelay::testnet
