@@ -8,6 +8,10 @@ namespace {
 /// Doubles with each timeout up to 200 ms, so traffic resumes that soon after an outage.
 constexpr Duration kMinPingInterval = 25ms;
 constexpr Duration kMinTailPingDelay = 10ms;
+/// A peer whose keepalive is overdue gets keepalives more often. Rationale: if it restarts and does
+/// not dial, the link returns only after its answer to one of them.
+constexpr Duration kMaxRegularSilence = 1'250ms;
+constexpr Duration kFastKeepaliveInterval = 200ms;
 constexpr std::array<std::uint8_t, kMaxDatagramBytes> kPaddingBytes{};
 
 std::size_t get_free_bytes(const OutgoingPacket& packet) {
@@ -51,8 +55,12 @@ void TransportLink::handle_packet(TimePoint now, TimePoint arrival_time, ByteSpa
 }
 
 void TransportLink::handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack) {
+  const std::size_t previous_in_flight_bytes = loss_detector_.get_in_flight_bytes();
   if (!loss_detector_.handle_ack(now, arrival_time, ack)) return;
   update_rtt_statistics();
+  // The late acknowledgement of a keepalive from before an outage does not end the outage, whose
+  // losses would then count as congestion.
+  if (!is_responsive() && loss_detector_.get_in_flight_bytes() == previous_in_flight_bytes) return;
   timeout_count_ = 0;
   if (loss_detector_.get_in_flight_bytes() == 0) {
     ack_timeout_deadline_ = tail_ping_deadline_ = kNoDeadline;
@@ -106,6 +114,7 @@ void TransportLink::handle_frame_outcome(TimePoint now, const SentFrame& frame, 
 
 void TransportLink::handle_timeout(TimePoint now) {
   if (loss_detector_.get_loss_deadline() <= now) loss_detector_.detect_losses(now);
+  if (fast_keepalive_deadline_ <= now) request_keepalive(now);
   if (tail_ping_deadline_ <= now) {
     tail_ping_deadline_ = kNoDeadline;
     request_ping();
@@ -117,14 +126,21 @@ void TransportLink::handle_timeout(TimePoint now) {
   }
 }
 
-void TransportLink::handle_keepalive_timer(TimePoint now) {
+void TransportLink::request_keepalive(TimePoint now) {
   requested_policy_ = std::max(requested_policy_, AckPolicy::kWithNextAck);
+  const bool is_silent = now - statistics_.last_receive_time > kMaxRegularSilence;
+  fast_keepalive_deadline_ = is_silent ? now + kFastKeepaliveInterval : kNoDeadline;
+}
+
+void TransportLink::handle_keepalive_timer(TimePoint now) {
+  request_keepalive(now);
   loss_detector_.expire_packets(now);
   window_.expire_reduction(now);
 }
 
 TimePoint TransportLink::get_next_deadline(TimePoint now) const {
   return std::min({loss_detector_.get_loss_deadline(), tail_ping_deadline_, ack_timeout_deadline_,
+                   fast_keepalive_deadline_,
                    window_.get_release_time() <= now ? kNoDeadline : window_.get_release_time(),
                    is_packet_due(now) ? kNoDeadline : ack_tracker_.get_ack_deadline()});
 }

@@ -62,6 +62,7 @@ class TransportLink final : private OutcomeListener {
   void handle_packet_outcome(TimePoint now, const SentPacket& packet,
                              const PacketOutcome& outcome) override;
   void handle_frame_outcome(TimePoint now, const SentFrame& frame, bool is_lost) override;
+  void request_keepalive(TimePoint now);
   void update_rtt_statistics();
   Duration get_ack_timeout() const;
 
@@ -77,6 +78,7 @@ class TransportLink final : private OutcomeListener {
   unsigned timeout_count_ = 0;
   TimePoint ack_timeout_deadline_ = kNoDeadline;
   TimePoint tail_ping_deadline_ = kNoDeadline;
+  TimePoint fast_keepalive_deadline_ = kNoDeadline;
   AckTracker ack_tracker_;
   CongestionWindow window_;
   LossDetector loss_detector_{*this};

@@ -75,6 +75,21 @@ TEST(Delivery, ReportsTheLossOfAFinalDatagramSoonAfterOneRtt) {
   EXPECT_TRUE(network.run_until([&] { return sender.lost_datagrams.size() == 1; }, 140ms));
 }
 
+TEST(Delivery, ReachesASilentPeerSoonAfterItsReturnOnAnIdleLink) {
+  for (const Duration outage : {3100ms, 3400ms, 3700ms}) {
+    StarNetwork network({.rtts = {20ms}});
+    network.advance_time(10s);
+    const auto partition_id = network.get_model().add_partition(kSenderNodes);
+    network.advance_time(outage);
+    network.get_model().remove_partition(partition_id);
+    const TimePoint return_time = network.get_time();
+    const auto has_received = [&] {
+      return network.get_peer(0).transport->get_link_statistics(0).last_receive_time > return_time;
+    };
+    EXPECT_TRUE(network.run_until(has_received, 220ms)) << to_seconds(outage);
+  }
+}
+
 TEST(Delivery, ResumesSoonAfterAPartition) {
   for (const Duration outage : {1s, 3s, 8s}) {
     StarNetwork network({.uplink_mbps = 50, .rtts = {100ms}});
