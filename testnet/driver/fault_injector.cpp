@@ -68,7 +68,7 @@ void FaultInjector::start_fault(std::size_t index) {
   }
   const TimePoint now = context_.cluster.get_time();
   context_.last_change_time = context_.record.fault_intervals[index].start = now;
-  context_.history.write_fault(now, "fault_start", index);
+  context_.history.write_fault(now, "fault_start", index, fault);
   initial_action_counts_[index] = count_faulty_actions(index);
   if (fault.kind == FaultKind::kPartition) {
     partition_ids_[index] =
@@ -90,7 +90,7 @@ void FaultInjector::end_fault(std::size_t index) {
   check_faulty_actions(index);
   const TimePoint now = context_.cluster.get_time();
   context_.last_change_time = context_.record.fault_intervals[index].end = now;
-  context_.history.write_fault(now, "fault_end", index);
+  context_.history.write_fault(now, "fault_end", index, fault);
   if (fault.kind == FaultKind::kPartition) {
     context_.cluster.get_network().remove_partition(partition_ids_[index]);
   }

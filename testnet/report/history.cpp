@@ -48,8 +48,14 @@ void History::write_run(const RunLabels& labels, const std::vector<PublicKey>& p
               {"cold_nodes", plan_.cold_nodes}});
 }
 
-void History::write_node_start(NodeIndex node, bool was_wiped) {
-  write_line("node_start", get_time_(), {{"node", node}, {"wiped", was_wiped}});
+void History::write_node_start(NodeIndex node, bool was_wiped,
+                               std::optional<BlockReference> checkpoint) {
+  Json fields{{"node", node}, {"wiped", was_wiped}};
+  if (checkpoint) {
+    fields["checkpoint_height"] = checkpoint->height;
+    fields["checkpoint_id"] = to_hex(checkpoint->block_id);
+  }
+  write_line("node_start", get_time_(), fields);
 }
 
 void History::write_node_stop(NodeIndex node) {
@@ -63,7 +69,7 @@ void History::write_pool_update(NodeIndex node, const std::vector<BlockOrdinal>&
               {{"added_blocks", added_blocks}, {"removed_blocks", removed_blocks}});
 }
 
-void History::write_publish_request(BlockOrdinal block) {
+void History::write_publish_request(BlockOrdinal block, std::optional<Signature> signature) {
   const PlannedBlock& planned = plan_.blocks[block];
   const Header& header = record_.blocks[block].header;
   write_line("publish_request", record_.blocks[block].publish_time,
@@ -74,7 +80,8 @@ void History::write_publish_request(BlockOrdinal block) {
               {"parent_id", to_hex(header.parent_id)},
               {"extra", to_hex(header.extra)},
               {"transactions_file", get_transactions_path(block)},
-              {"expected_header", to_hex(serialize_header(header))}});
+              {"expected_header", to_hex(serialize_header(header))},
+              {"signature", signature ? Json(to_hex(*signature)) : Json()}});
 }
 
 void History::write_publish_reply(BlockOrdinal block, const PublishReply& reply) {
@@ -105,8 +112,8 @@ void History::write_event(TimePoint time, NodeIndex node, std::size_t subscripti
               {"height", event.height}});
 }
 
-void History::write_fault(TimePoint time, std::string_view type, std::size_t fault_index) {
-  const PlannedFault& fault = plan_.faults[fault_index];
+void History::write_fault(TimePoint time, std::string_view type, std::size_t fault_index,
+                          const PlannedFault& fault) {
   write_line(type, time,
              {{"fault", fault_index},
               {"kind", get_fault_name(fault.kind)},
@@ -115,20 +122,18 @@ void History::write_fault(TimePoint time, std::string_view type, std::size_t fau
 }
 
 void History::write_readiness(TimePoint request_time, NodeIndex node, const Reply& reply) {
-  write_reply("readiness", node, reply, {{"requested_at_ms", to_run_milliseconds(request_time)}});
+  write_timed_reply("readiness", {request_time, node}, reply, Json::object());
 }
 
 void History::write_read(TimePoint request_time, NodeIndex node, BlockOrdinal block,
                          std::string_view reason, const ReadReply& reply) {
-  Json fields{{"block_id", to_hex(record_.blocks[block].block_id)},
-              {"reason", reason},
-              {"requested_at_ms", to_run_milliseconds(request_time)}};
+  Json fields{{"block_id", to_hex(record_.blocks[block].block_id)}, {"reason", reason}};
   if (reply.is_success()) {
     add_signed_header(fields, reply.header.value());
     fields["list_bytes"] = reply.list_bytes;
     fields["list_sha256"] = to_hex(reply.list_sha256);
   }
-  write_reply("read", node, reply, std::move(fields));
+  write_timed_reply("read", {request_time, node}, reply, std::move(fields));
 }
 
 void History::write_observation_end(bool has_timed_out) {
@@ -139,6 +144,49 @@ void History::write_end() {
   write_line("end", get_time_(), Json::object());
   file_.flush();
   check_stream(file_, path_);
+}
+
+void History::write_prune(const Request& request, const Reply& reply, std::uint64_t below_height) {
+  write_timed_reply("prune", request, reply, {{"below_height", below_height}});
+}
+
+void History::write_producers(std::string_view type, const Request& request, const Reply& reply,
+                              const std::vector<Producer>& producers) {
+  Json entries = Json::array();
+  for (const Producer& producer : producers) {
+    entries.push_back({{"key", to_hex(producer.key)},
+                       {"first_height", producer.first_height},
+                       {"last_height", producer.last_height}});
+  }
+  write_timed_reply(type, request, reply, {{"producers", entries}});
+}
+
+void History::write_pool_add(const Request& request, const Reply& reply, const Hash& transaction_id,
+                             const PoolAddResult& counts, const std::string& pool_epoch) {
+  Json fields{{"transaction_ids", Json::array({to_hex(transaction_id)})}};
+  if (reply.is_success()) {
+    fields["added_count"] = counts.added_count;
+    fields["duplicate_count"] = counts.duplicate_count;
+    fields["evicted_count"] = counts.evicted_count;
+    fields["pool_epoch"] = pool_epoch;
+  }
+  write_timed_reply("pool_add", request, reply, std::move(fields));
+}
+
+void History::write_pool_remove(const Request& request, const Reply& reply,
+                                const Hash& transaction_id) {
+  write_timed_reply("pool_remove", request, reply,
+                    {{"transaction_ids", Json::array({to_hex(transaction_id)})}});
+}
+
+void History::write_node_status(const Request& request, const Reply& reply,
+                                const BlockReference& tip, const std::string& pool_epoch) {
+  Json fields = Json::object();
+  if (reply.is_success()) {
+    fields = {
+        {"tip_height", tip.height}, {"tip_id", to_hex(tip.block_id)}, {"pool_epoch", pool_epoch}};
+  }
+  write_timed_reply("node_status", request, reply, std::move(fields));
 }
 
 double History::to_run_milliseconds(TimePoint time) const {
@@ -158,6 +206,12 @@ void History::write_reply(std::string_view type, NodeIndex node, const Reply& re
   fields["status"] = reply.status;
   fields["error"] = reply.is_success() ? Json() : Json(reply.error);
   write_line(type, get_time_(), fields);
+}
+
+void History::write_timed_reply(std::string_view type, const Request& request, const Reply& reply,
+                                Json fields) {
+  fields["requested_at_ms"] = to_run_milliseconds(request.time);
+  write_reply(type, request.node, reply, std::move(fields));
 }
 
 }  // namespace blockrelay::testnet

@@ -4,6 +4,9 @@
 #include <fstream>
 #include <nlohmann/json_fwd.hpp>
 
+#include "engine/block_index.h"
+#include "engine/producer_set.h"
+#include "pool/transaction_pool.h"
 #include "testnet/report/run_record.h"
 
 namespace blockrelay::testnet {
@@ -14,23 +17,31 @@ std::string get_transactions_path(BlockOrdinal block);
 /// Each method appends one line, and throws if the write fails.
 class History {
  public:
+  struct Request {
+    TimePoint time;
+    NodeIndex node = 0;
+  };
+
   /// Writes nothing if output_directory is empty. plan and record must outlive this object.
   History(const std::string& output_directory, const Plan& plan, const RunRecord& record,
           std::function<TimePoint()> get_time);
 
   void write_run(const RunLabels& labels, const std::vector<PublicKey>& producer_keys);
-  void write_node_start(NodeIndex node, bool was_wiped);
+  void write_node_start(NodeIndex node, bool was_wiped,
+                        std::optional<BlockReference> checkpoint = {});
   void write_node_stop(NodeIndex node);
   void write_pool_update(NodeIndex node, const std::vector<BlockOrdinal>& added_blocks,
                          const std::vector<BlockOrdinal>& removed_blocks, const Reply& reply);
-  void write_publish_request(BlockOrdinal block);
+  /// signature is set if the ledger has signed the header.
+  void write_publish_request(BlockOrdinal block, std::optional<Signature> signature = {});
   void write_publish_reply(BlockOrdinal block, const PublishReply& reply);
   void write_subscription(NodeIndex node, std::size_t subscription_id,
                           const std::string& last_event_id, const Reply& reply);
   void write_event(TimePoint time, NodeIndex node, std::size_t subscription_id,
                    const NodeEvent& event);
   /// type is "fault_start" or "fault_end".
-  void write_fault(TimePoint time, std::string_view type, std::size_t fault_index);
+  void write_fault(TimePoint time, std::string_view type, std::size_t fault_index,
+                   const PlannedFault& fault);
   void write_readiness(TimePoint request_time, NodeIndex node, const Reply& reply);
   void write_read(TimePoint request_time, NodeIndex node, BlockOrdinal block,
                   std::string_view reason, const ReadReply& reply);
@@ -38,11 +49,24 @@ class History {
   /// Also flushes the file.
   void write_end();
 
+  // The life-cycle records.
+  void write_prune(const Request& request, const Reply& reply, std::uint64_t below_height);
+  /// type is "set_producers" or "get_producers".
+  void write_producers(std::string_view type, const Request& request, const Reply& reply,
+                       const std::vector<Producer>& producers);
+  void write_pool_add(const Request& request, const Reply& reply, const Hash& transaction_id,
+                      const PoolAddResult& counts, const std::string& pool_epoch);
+  void write_pool_remove(const Request& request, const Reply& reply, const Hash& transaction_id);
+  void write_node_status(const Request& request, const Reply& reply, const BlockReference& tip,
+                         const std::string& pool_epoch);
+
  private:
   double to_run_milliseconds(TimePoint time) const;
   void write_line(std::string_view type, TimePoint time, const nlohmann::ordered_json& fields);
   void write_reply(std::string_view type, NodeIndex node, const Reply& reply,
                    nlohmann::ordered_json fields);
+  void write_timed_reply(std::string_view type, const Request& request, const Reply& reply,
+                         nlohmann::ordered_json fields);
 
   const Plan& plan_;
   const RunRecord& record_;

@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <filesystem>
+
 #include "block/body_builder.h"
 #include "testnet/simulator/identity.h"
-#include "testnet/simulator/simulated_cluster.h"
+#include "testnet/simulator/recording_client.h"
 
 namespace blockrelay::testnet {
 namespace {
@@ -15,6 +17,8 @@ constexpr std::uint64_t kRotationHeight = 5;
 /// It never publishes, so wiping it loses no block.
 constexpr NodeIndex kRejoiningNode = 0;
 constexpr Duration kLifeCycleTimeout = 15s;
+/// Few enough that random requests add duplicates and remove absent transactions.
+constexpr std::size_t kProbeTransactionCount = 2;
 
 SigningKey make_ledger_key(std::uint64_t height) {
   return make_simulated_key(kMaxNodeCount + (height >= kRotationHeight));
@@ -29,11 +33,14 @@ std::vector<Producer> list_ledger_producers(bool is_rotated) {
 
 class SimulatedLedger {
  public:
-  SimulatedLedger(const Plan& plan, const SimulationOptions& options)
-      : workload_(plan),
+  SimulatedLedger(const Plan& plan, const SimulationOptions& options,
+                  const std::string& output_directory)
+      : plan_(plan),
+        workload_(plan),
         random_(derive_seed(plan.scenario.seed, "life cycle")),
         nodes_(plan.get_node_count()),
-        cluster_(plan, workload_, {}, options) {
+        cluster_(plan, workload_, {}, options),
+        client_(plan, cluster_, output_directory) {
     cluster_.set_config_override([this](NodeIndex node, EngineConfig& config) {
       config.producers = list_ledger_producers(/*is_rotated=*/false);
       config.producer_key.reset();
@@ -43,6 +50,9 @@ class SimulatedLedger {
   }
 
   void run_chain() {
+    History& history = client_.get_history();
+    history.write_run({.mode = "simulation", .protocol = "rateless"},
+                      {make_ledger_key(1).get_public_key()});
     for (NodeIndex node = 0; node < nodes_.size(); ++node) start_node(node);
     while (chain_.size() <= kLifeCycleHeight) {
       publish_next_block();
@@ -51,10 +61,10 @@ class SimulatedLedger {
     for (NodeIndex node = 0; node < nodes_.size(); ++node) rotate_producers(node);
     wait_until("the last block's delivery",
                [&] { return get_common_height() == kLifeCycleHeight; });
-    for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-      cluster_.kill_node(node);
-      start_node(node);
-    }
+    for (NodeIndex node = 0; node < nodes_.size(); ++node) restart_node(node);
+    history.write_observation_end(/*has_timed_out=*/false);
+    for (NodeIndex node = 0; node < nodes_.size(); ++node) read_blocks(node, "final");
+    history.write_end();
   }
 
  private:
@@ -64,15 +74,12 @@ class SimulatedLedger {
     std::uint64_t delivered_height = 0;
     std::uint64_t confirmed_prune_height = 0;
     bool is_rotation_requested = false;
+    bool is_rotation_pending = false;
     bool is_rotation_confirmed = false;
     std::set<std::uint64_t> held_heights;
     std::string last_event_id;
+    std::string pool_epoch;
   };
-
-  void advance_time(Duration duration) {
-    cluster_.schedule_task(cluster_.get_time() + duration, [this] { cluster_.stop_event_loop(); });
-    cluster_.run_event_loop();
-  }
 
   void wait_until(std::string_view description, const std::function<bool()>& condition) {
     for (const TimePoint deadline = cluster_.get_time() + kLifeCycleTimeout; !condition();) {
@@ -80,7 +87,7 @@ class SimulatedLedger {
         throw std::runtime_error(fmt::format("life cycle: timeout at height={} waiting for {}",
                                              chain_.size() - 1, description));
       }
-      advance_time(5ms);
+      cluster_.advance_time(5ms);
     }
   }
 
@@ -98,24 +105,61 @@ class SimulatedLedger {
       require_condition(reply.is_success(), node, "cannot resume its event log");
       is_subscribed = true;
     };
-    cluster_.start_node(node, [&] {
-      cluster_.call_engine(node, [&](TimePoint, Engine& engine) { check_state(node, engine); });
-      cluster_.subscribe_to_events(node,
-                                   {nodes_[node].last_event_id, handle_reply,
-                                    std::bind_front(&SimulatedLedger::check_event, this, node)});
+    client_.start_node(node, nodes_[node].checkpoint, [&] {
+      client_.subscribe_to_events(node,
+                                  {nodes_[node].last_event_id, handle_reply,
+                                   std::bind_front(&SimulatedLedger::check_event, this, node)});
     });
     wait_until("a subscription", [&] { return is_subscribed; });
+    check_state(node);
   }
 
-  void check_state(NodeIndex node, const Engine& engine) const {
-    const NodeRecord& record = nodes_[node];
-    const BlockIndex& index = engine.get_block_index();
-    require_condition(index.get_tip().height >= record.delivered_height, node, "lost its tip");
-    require_condition(index.get_prune_height() >= record.confirmed_prune_height, node,
+  void restart_node(NodeIndex node) {
+    client_.stop_node(node, FaultKind::kKill);
+    start_node(node);
+    read_blocks(node, "restart");
+    probe_pool(node);
+  }
+
+  /// Also fills the pool again if pool_epoch shows that the node has lost it.
+  void check_state(NodeIndex node) {
+    const NodeRecord record = nodes_[node];
+    std::optional<StateReply> state;
+    client_.read_state(node, [&](const StateReply& reply) { state = reply; });
+    wait_until("a node's state", [&] { return state.has_value(); });
+    require_condition(state->engine.tip.height >= record.delivered_height, node, "lost its tip");
+    require_condition(state->engine.prune_height >= record.confirmed_prune_height, node,
                       "lost its prune height");
     require_condition(!record.is_rotation_confirmed ||
-                          engine.get_producers() == list_ledger_producers(/*is_rotated=*/true),
+                          state->producers == list_ledger_producers(/*is_rotated=*/true),
                       node, "lost its producer set");
+    if (std::exchange(nodes_[node].pool_epoch, state->pool_epoch) != state->pool_epoch) {
+      cluster_.update_pool(node, {.added_blocks = pooled_blocks_}, {});
+    }
+  }
+
+  void read_blocks(NodeIndex node, const std::string& reason) {
+    const std::size_t block_count = chain_.size() - 1;
+    std::size_t reply_count = 0;
+    for (BlockOrdinal ordinal = 0; ordinal < block_count; ++ordinal) {
+      client_.read_block(node, ordinal, reason, [&](const Reply&) { ++reply_count; });
+    }
+    wait_until("the blocks to be read", [&] { return reply_count == block_count; });
+  }
+
+  void probe_pool(NodeIndex node) {
+    for (std::size_t count = random_.draw_index(8); count > 0; --count) {
+      const std::string text = fmt::format("probe {}", random_.draw_index(kProbeTransactionCount));
+      const Bytes transaction(text.begin(), text.end());
+      bool has_reply = false;
+      const auto handle_reply = [&](const Reply&) { has_reply = true; };
+      if (random_.draw_boolean(0.3)) {
+        client_.remove_transaction(node, transaction, handle_reply);
+      } else {
+        client_.add_transaction(node, transaction, handle_reply);
+      }
+      wait_until("a pool reply", [&] { return has_reply; });
+    }
   }
 
   void check_event(NodeIndex node, TimePoint, const NodeEvent& event) {
@@ -135,11 +179,12 @@ class SimulatedLedger {
 
   void publish_next_block() {
     const std::uint64_t height = chain_.size();
-    PoolUpdate update{.added_blocks = {workload_.get_block(height - 1)}};
-    if (height > 1) update.removed_blocks = {workload_.get_block(height - 2)};
+    const std::vector added_blocks{workload_.get_block(height - 1)};
+    const PoolUpdate update{.removed_blocks = std::exchange(pooled_blocks_, added_blocks),
+                            .added_blocks = added_blocks};
     for (NodeIndex node = 0; node < nodes_.size(); ++node) cluster_.update_pool(node, update, {});
 
-    const NodeIndex node = 1 + random_.draw_index(nodes_.size() - 1);
+    const NodeIndex node = plan_.blocks[height - 1].producer;
     const NodeRecord& record = nodes_[node];
     // Nodes that lag may separate the producer from its parent, so they learn one by one.
     wait_until("the producer to deliver the parent", [&] {
@@ -155,11 +200,8 @@ class SimulatedLedger {
 
     const BlockPtr block = sign_next_block(node, update.added_blocks.front()->list);
     bool is_saved = false;
-    cluster_.call_engine(node, [&](TimePoint now, Engine& engine) {
-      engine.publish_block(now, block, [&](TimePoint, const PublishResult& result) {
-        is_saved = result.storage_error.empty();
-      });
-    });
+    client_.publish_block(height - 1, block,
+                          [&](const Reply& reply) { is_saved = reply.is_success(); });
     wait_until("the publish reply", [&] { return is_saved; });
   }
 
@@ -180,48 +222,48 @@ class SimulatedLedger {
   void apply_random_action() {
     const NodeIndex node = random_.draw_index(nodes_.size());
     const double choice = random_.draw_fraction();
-    if (choice < 0.4) {
+    if (choice < 0.35) {
       rotate_producers(node);
-    } else if (choice < 0.9) {
+    } else if (choice < 0.75) {
       prune_blocks(node);
+    } else if (choice < 0.9) {
+      probe_pool(node);
+      check_state(node);
+      read_blocks(node, "probe");
     } else {
       rejoin_at_checkpoint();
     }
     if (random_.draw_boolean(0.25)) {
-      advance_time(from_seconds(random_.draw_uniform(0, 0.003)));  // May interrupt the request.
-      cluster_.kill_node(node);
-      start_node(node);
+      // The restart may interrupt the request.
+      cluster_.advance_time(from_seconds(random_.draw_uniform(0, 0.003)));
+      restart_node(node);
     }
-    advance_time(from_seconds(random_.draw_uniform(0, 0.3)));
+    cluster_.advance_time(from_seconds(random_.draw_uniform(0, 0.3)));
   }
 
   void rotate_producers(NodeIndex node) {
     NodeRecord& record = nodes_[node];
-    if (record.is_rotation_confirmed) return;
-    record.is_rotation_requested = true;
-    cluster_.call_engine(node, [&record](TimePoint now, Engine& engine) {
-      engine.set_producers(now, list_ledger_producers(/*is_rotated=*/true),
-                           [&record](TimePoint, const std::string& storage_error) {
-                             record.is_rotation_confirmed = storage_error.empty();
-                           });
-    });
+    if (record.is_rotation_confirmed || record.is_rotation_pending) return;
+    record.is_rotation_requested = record.is_rotation_pending = true;
+    const auto handle_reply = [&record](const Reply& reply) {
+      record.is_rotation_pending = false;
+      record.is_rotation_confirmed = reply.is_success();
+    };
+    client_.set_producers(node, list_ledger_producers(/*is_rotated=*/true), handle_reply);
   }
 
   /// Prunes only blocks that every node has delivered.
   void prune_blocks(NodeIndex node) {
     max_pruned_height_ = get_common_height();
     const std::uint64_t below_height = max_pruned_height_ + 1;
-    cluster_.call_engine(node, [=, this](TimePoint now, Engine& engine) {
-      engine.prune_blocks(now, below_height, [=, this](TimePoint, const std::string& error) {
-        if (error.empty()) nodes_[node].confirmed_prune_height = below_height;
-      });
+    client_.prune_blocks(node, below_height, [=, this](const Reply& reply) {
+      if (reply.is_success()) nodes_[node].confirmed_prune_height = below_height;
     });
   }
 
   void rejoin_at_checkpoint() {
-    cluster_.kill_node(kRejoiningNode);
-    cluster_.wipe_node(kRejoiningNode);
-    advance_time(10ms);  // Receives the node's last events.
+    client_.stop_node(kRejoiningNode, FaultKind::kWipe);
+    cluster_.advance_time(10ms);  // Receives the node's last events.
     const std::uint64_t height =
         max_pruned_height_ + random_.draw_index(get_common_height() - max_pruned_height_ + 1);
     NodeRecord& record = nodes_[kRejoiningNode] = {.delivered_height = height};
@@ -229,24 +271,34 @@ class SimulatedLedger {
     start_node(kRejoiningNode);
   }
 
+  const Plan& plan_;
   Workload workload_;
   Random random_;
   std::vector<NodeRecord> nodes_;
   /// Indexed by height.
   std::vector<BlockId> chain_{compute_chain_id(kChainName)};
   std::uint64_t max_pruned_height_ = 0;
+  /// The blocks whose transactions are in the ledger's pool.
+  std::vector<WorkloadBlockPtr> pooled_blocks_;
   SimulatedCluster cluster_;
+  RecordingClient client_;
 };
 
 }  // namespace
 
-void simulate_life_cycle(Scenario scenario, const SimulationOptions& options) {
+void simulate_life_cycle(Scenario scenario, const SimulationOptions& options,
+                         const std::string& output_directory) {
   scenario.forks.clear();
   scenario.faults.clear();
   scenario.workload.block_count = kLifeCycleHeight;
   scenario.workload.block_intervals_s.clear();
-  const Plan plan = create_plan(scenario);
-  SimulatedLedger(plan, options).run_chain();
+  Plan plan = create_plan(scenario);
+  Random random(derive_seed(scenario.seed, "life cycle producers"));
+  for (PlannedBlock& block : plan.blocks) {
+    block.producer = kRejoiningNode + 1 + random.draw_index(plan.get_node_count() - 1);
+  }
+  if (!output_directory.empty()) std::filesystem::create_directories(output_directory + "/blocks");
+  SimulatedLedger(plan, options, output_directory).run_chain();
 }
 
 }  // namespace blockrelay::testnet

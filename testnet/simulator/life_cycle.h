@@ -9,6 +9,9 @@ namespace blockrelay::testnet {
 /// faults. Meanwhile, random nodes learn of a producer rotation, prune and lose power, and one node
 /// is wiped and rejoins at checkpoints. Throws std::runtime_error if a node skips or repeats a
 /// delivery, holds a block that it must refuse, forgets a confirmed request, or misses a block.
-void simulate_life_cycle(Scenario scenario, const SimulationOptions& options);
+/// Writes a history to output_directory unless it is empty. Precondition: options.fidelity is
+/// kReal.
+void simulate_life_cycle(Scenario scenario, const SimulationOptions& options,
+                         const std::string& output_directory);
 
 }  // namespace blockrelay::testnet

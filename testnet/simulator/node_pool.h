@@ -2,6 +2,7 @@
 #pragma once
 
 #include "compact/block_assembly.h"
+#include "pool/transaction_pool.h"
 #include "testnet/baselines/baseline_codec.h"
 #include "testnet/driver/cluster.h"
 #include "testnet/simulator/block_catalog.h"
@@ -15,6 +16,8 @@ class NodePool {
 
   virtual void apply_update(const PoolUpdate& update) = 0;
   virtual PoolSnapshot get_snapshot() const = 0;
+  /// Returns nullptr if the pool is modelled.
+  virtual TransactionPool* get_transaction_pool() { return nullptr; }
   virtual std::unique_ptr<BlockAssembly> create_assembly(const SignedHeader& header,
                                                          AssemblyContext context) = 0;
   virtual std::shared_ptr<BaselineCodec> create_baseline_codec() = 0;

@@ -146,7 +146,10 @@ std::vector<std::string> run_random_seed(std::uint64_t seed, RunOptions options)
   try {
     const Scenario scenario = generate_random_scenario(seed);
     const RunResult result = simulate_scenario(scenario, options, simulation);
-    if (result.violations.empty() && seed % 2 == 0) simulate_life_cycle(scenario, simulation);
+    if (result.violations.empty() && seed % 2 == 0) {
+      const std::string& directory = options.output_directory;
+      simulate_life_cycle(scenario, simulation, directory.empty() ? "" : directory + "/life-cycle");
+    }
     std::vector<std::string> failures;
     for (const Violation& violation : result.violations) {
       failures.push_back(fmt::format("promise {}, node {}, block {:.8}: {}", violation.promise,

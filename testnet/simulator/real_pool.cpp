@@ -26,6 +26,7 @@ class RealPool final : public NodePool {
   }
 
   PoolSnapshot get_snapshot() const override { return pool_.get_snapshot(); }
+  TransactionPool* get_transaction_pool() override { return &pool_; }
 
   std::unique_ptr<BlockAssembly> create_assembly(const SignedHeader& header,
                                                  AssemblyContext context) override {

@@ -48,10 +48,9 @@ void SimulatedCluster::audit_durability() {
   }
 }
 
-void SimulatedCluster::call_engine(NodeIndex node, std::function<void(TimePoint, Engine&)> call) {
-  SimulatedProcess& process = nodes_[node]->get_process();
-  process.post_request(
-      [&process, call = std::move(call)](TimePoint now) { call(now, process.get_engine()); });
+void SimulatedCluster::advance_time(Duration duration) {
+  schedule_task(get_time() + duration, [this] { stop_event_loop(); });
+  run_event_loop();
 }
 
 void SimulatedCluster::start_node(NodeIndex node, Task handle_start) {

@@ -17,8 +17,19 @@ class SimulatedCluster final : public Cluster {
   void set_config_override(ConfigOverride override_config) {
     environment_.override_config = std::move(override_config);
   }
-  /// Runs call on the network thread of a running node, unless the node is killed first.
-  void call_engine(NodeIndex node, std::function<void(TimePoint now, Engine& engine)> call);
+  /// Runs the event loop for duration.
+  void advance_time(Duration duration);
+  /// Runs handler on the network thread of a running node, unless the node is killed first.
+  template <typename Result>
+  void send_request(
+      NodeIndex node,
+      std::function<void(TimePoint, SimulatedNode&, const Responder<Result>&)> handler,
+      Callback<Result> callback) {
+    SimulatedNode& server = *nodes_[node];
+    const Responder<Result> responder(event_loop_, std::move(callback));
+    server.get_process().post_request(
+        [=, &server](TimePoint now) { handler(now, server, responder); });
+  }
 
   TimePoint get_time() const override { return event_loop_.get_time(); }
   void schedule_task(TimePoint time, Task task) override {

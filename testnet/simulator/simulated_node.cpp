@@ -102,6 +102,13 @@ void SimulatedNode::publish_uploaded_block(TimePoint now, const PublishRequest& 
         block->block_id,
         CatalogEntry{block, request.block, parse_transaction_list(list), compute_sha256({list})});
   }
+  publish_signed_block(now, block, responder);
+}
+
+void SimulatedNode::publish_signed_block(TimePoint now, const BlockPtr& block,
+                                         const Responder<PublishReply>& responder) {
+  Engine& engine = process_.get_engine();
+  const SignedHeader& signed_header = *block;
   engine.publish_block(now, block, [=](TimePoint reply_time, const PublishResult& result) {
     responder.send_reply(reply_time,
                          result.storage_error.empty()
@@ -125,6 +132,8 @@ void SimulatedNode::read_block(const BlockId& block_id, Responder<ReadReply> res
 ReadReply SimulatedNode::read_held_block(TimePoint now, const BlockId& block_id) {
   const Engine& engine = process_.get_engine();
   if (!engine.get_block_index().is_held(block_id)) {
+    if (engine.get_block_index().find_block(block_id))
+      return {{kStatusGone, "the block is pruned"}};
     return {{engine.get_status(now).is_catching_up ? 503u : 404u, "the block is not held"}};
   }
   try {

@@ -20,6 +20,8 @@ class SimulatedNode final : private EngineObserver {
   SimulatedNode(Environment& environment, NodeIndex node, NodeHost& host);
 
   SimulatedProcess& get_process() { return process_; }
+  TransactionPool* get_transaction_pool() { return pool_->get_transaction_pool(); }
+  std::string get_pool_epoch() const { return std::to_string(seed_); }
   void set_behavior(NodeBehavior behavior) { behavior_ = behavior; }
   /// Interrupts the pending writes. Afterwards, only destruction is valid.
   void lose_power();
@@ -31,6 +33,9 @@ class SimulatedNode final : private EngineObserver {
   void probe_readiness(Responder<Reply> responder);
   void count_peers(Responder<std::size_t> responder);
   void read_statistics(Responder<NodeStatistics> responder);
+  /// Must run on the network thread. Throws InputError if the engine refuses the block.
+  void publish_signed_block(TimePoint now, const BlockPtr& block,
+                            const Responder<PublishReply>& responder);
 
  private:
   void handle_events(TimePoint now, std::span<const BlockEvent> events) override;

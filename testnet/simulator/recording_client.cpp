@@ -1,0 +1,176 @@
+#include "testnet/simulator/recording_client.h"
+
+#include "block/merkle.h"
+#include "testnet/driver/output_file.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+auto make_write_callback(const Responder<Reply>& responder) {
+  return [responder](TimePoint now, const std::string& storage_error) {
+    responder.send_reply(now, {storage_error.empty() ? 200u : 507u, storage_error});
+  };
+}
+
+}  // namespace
+
+RecordingClient::RecordingClient(const Plan& plan, SimulatedCluster& cluster,
+                                 const std::string& output_directory)
+    : plan_(plan),
+      cluster_(cluster),
+      output_directory_(output_directory),
+      record_(plan),
+      history_(output_directory, plan, record_, [&cluster] { return cluster.get_time(); }) {
+  record_.start_time = cluster.get_time();
+}
+
+void RecordingClient::stop_node(NodeIndex node, FaultKind kind) {
+  const std::size_t index = fault_indexes_[node] = faults_.size();
+  faults_.push_back({.kind = kind, .nodes = {node}});
+  history_.write_fault(cluster_.get_time(), "fault_start", index, faults_[index]);
+  cluster_.kill_node(node);
+  history_.write_node_stop(node);
+  if (kind == FaultKind::kWipe) cluster_.wipe_node(node);
+}
+
+void RecordingClient::start_node(NodeIndex node, std::optional<BlockReference> checkpoint,
+                                 Cluster::Task handle_start) {
+  bool was_wiped = false;
+  if (const auto entry = fault_indexes_.extract(node)) {
+    const PlannedFault& fault = faults_[entry.mapped()];
+    history_.write_fault(cluster_.get_time(), "fault_end", entry.mapped(), fault);
+    was_wiped = fault.kind == FaultKind::kWipe;
+  }
+  cluster_.start_node(node, [=, this] {
+    history_.write_node_start(node, was_wiped, checkpoint);
+    handle_start();
+  });
+}
+
+void RecordingClient::subscribe_to_events(NodeIndex node, const EventSubscription& subscription) {
+  const std::size_t id = next_subscription_id_++;
+  const auto handle_reply = [=, this](const Reply& reply) {
+    history_.write_subscription(node, id, subscription.last_event_id, reply);
+    subscription.handle_reply(reply);
+  };
+  const auto handle_event = [=, this](TimePoint time, const NodeEvent& event) {
+    history_.write_event(time, node, id, event);
+    subscription.handle_event(time, event);
+  };
+  cluster_.subscribe_to_events(node, {subscription.last_event_id, handle_reply, handle_event});
+}
+
+void RecordingClient::publish_block(BlockOrdinal ordinal, const BlockPtr& block,
+                                    Callback<Reply> callback) {
+  record_.blocks[ordinal] = {
+      .header = block->header, .block_id = block->block_id, .publish_time = cluster_.get_time()};
+  if (!output_directory_.empty()) {
+    write_synced_file(output_directory_ + '/' + get_transactions_path(ordinal),
+                      block->body.get_list());
+  }
+  history_.write_publish_request(ordinal, block->signature);
+  cluster_.send_request<PublishReply>(
+      plan_.blocks[ordinal].producer,
+      [=](TimePoint now, SimulatedNode& server, const Responder<PublishReply>& responder) {
+        server.publish_signed_block(now, block, responder);
+      },
+      [=, this](const PublishReply& reply) {
+        history_.write_publish_reply(ordinal, reply);
+        callback(reply);
+      });
+}
+
+void RecordingClient::read_block(NodeIndex node, BlockOrdinal ordinal, std::string reason,
+                                 Callback<Reply> callback) {
+  const TimePoint request_time = cluster_.get_time();
+  cluster_.read_block(node, record_.blocks[ordinal].block_id, [=, this](const ReadReply& reply) {
+    history_.write_read(request_time, node, ordinal, reason, reply);
+    callback(reply);
+  });
+}
+
+void RecordingClient::read_state(NodeIndex node, Callback<StateReply> callback) {
+  const History::Request request{cluster_.get_time(), node};
+  cluster_.send_request<StateReply>(
+      node,
+      [](TimePoint now, SimulatedNode& server, const Responder<StateReply>& responder) {
+        const Engine& engine = server.get_process().get_engine();
+        responder.send_reply(
+            now,
+            {{kStatusOk}, engine.get_status(now), engine.get_producers(), server.get_pool_epoch()});
+      },
+      [=, this](const StateReply& reply) {
+        history_.write_node_status(request, reply, reply.engine.tip, reply.pool_epoch);
+        history_.write_producers("get_producers", request, reply, reply.producers);
+        callback(reply);
+      });
+}
+
+void RecordingClient::prune_blocks(NodeIndex node, std::uint64_t below_height,
+                                   Callback<Reply> callback) {
+  const History::Request request{cluster_.get_time(), node};
+  cluster_.send_request<Reply>(
+      node,
+      [=](TimePoint now, SimulatedNode& server, const Responder<Reply>& responder) {
+        Engine& engine = server.get_process().get_engine();
+        engine.prune_blocks(now, below_height, make_write_callback(responder));
+      },
+      [=, this](const Reply& reply) {
+        history_.write_prune(request, reply, below_height);
+        callback(reply);
+      });
+}
+
+void RecordingClient::set_producers(NodeIndex node, const std::vector<Producer>& producers,
+                                    Callback<Reply> callback) {
+  const History::Request request{cluster_.get_time(), node};
+  cluster_.send_request<Reply>(
+      node,
+      [=](TimePoint now, SimulatedNode& server, const Responder<Reply>& responder) {
+        Engine& engine = server.get_process().get_engine();
+        engine.set_producers(now, producers, make_write_callback(responder));
+      },
+      [=, this](const Reply& reply) {
+        history_.write_producers("set_producers", request, reply, producers);
+        callback(reply);
+      });
+}
+
+void RecordingClient::add_transaction(NodeIndex node, const Bytes& transaction,
+                                      Callback<Reply> callback) {
+  struct PoolReply : Reply {
+    PoolAddResult counts;
+    std::string pool_epoch;
+  };
+  const History::Request request{cluster_.get_time(), node};
+  const Hash id = compute_transaction_id(transaction);
+  cluster_.send_request<PoolReply>(
+      node,
+      [=](TimePoint now, SimulatedNode& server, const Responder<PoolReply>& responder) {
+        const PoolAddResult counts = server.get_transaction_pool()->add_hashed_transactions(
+            std::array{ByteSpan(transaction)}, {&id, 1});
+        responder.send_reply(now, {{kStatusOk}, counts, server.get_pool_epoch()});
+      },
+      [=, this](const PoolReply& reply) {
+        history_.write_pool_add(request, reply, id, reply.counts, reply.pool_epoch);
+        callback(reply);
+      });
+}
+
+void RecordingClient::remove_transaction(NodeIndex node, const Bytes& transaction,
+                                         Callback<Reply> callback) {
+  const History::Request request{cluster_.get_time(), node};
+  const Hash id = compute_transaction_id(transaction);
+  cluster_.send_request<Reply>(
+      node,
+      [=](TimePoint now, SimulatedNode& server, const Responder<Reply>& responder) {
+        server.get_transaction_pool()->remove_transactions({&id, 1});
+        responder.send_reply(now, {kStatusOk});
+      },
+      [=, this](const Reply& reply) {
+        history_.write_pool_remove(request, reply, id);
+        callback(reply);
+      });
+}
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,57 @@
+// A ledger's requests to simulated nodes, each of which is written to a history.
+#pragma once
+
+#include "testnet/report/history.h"
+#include "testnet/simulator/simulated_cluster.h"
+
+namespace blockrelay::testnet {
+
+/// Combines GET /v1/status and GET /v1/producers.
+struct StateReply : Reply {
+  EngineStatus engine;
+  std::vector<Producer> producers;
+  std::string pool_epoch;
+};
+
+/// Requests follow the contract of Cluster, and a callback runs after its reply has been recorded.
+/// Precondition: the cluster has Fidelity::kReal.
+class RecordingClient {
+ public:
+  template <typename Result>
+  using Callback = Cluster::Callback<Result>;
+
+  /// Writes nothing if output_directory is empty. plan and cluster must outlive this object.
+  RecordingClient(const Plan& plan, SimulatedCluster& cluster, const std::string& output_directory);
+
+  History& get_history() { return history_; }
+
+  /// Starts a fault of kind kKill or kWipe, which the next start_node ends.
+  void stop_node(NodeIndex node, FaultKind kind);
+  /// checkpoint must be that of the node's configuration.
+  void start_node(NodeIndex node, std::optional<BlockReference> checkpoint,
+                  Cluster::Task handle_start);
+  void subscribe_to_events(NodeIndex node, const EventSubscription& subscription);
+  /// Publishes a ledger-signed block at the plan's producer for ordinal.
+  void publish_block(BlockOrdinal ordinal, const BlockPtr& block, Callback<Reply> callback);
+  void read_block(NodeIndex node, BlockOrdinal ordinal, std::string reason,
+                  Callback<Reply> callback);
+  void read_state(NodeIndex node, Callback<StateReply> callback);
+  void prune_blocks(NodeIndex node, std::uint64_t below_height, Callback<Reply> callback);
+  void set_producers(NodeIndex node, const std::vector<Producer>& producers,
+                     Callback<Reply> callback);
+  void add_transaction(NodeIndex node, const Bytes& transaction, Callback<Reply> callback);
+  void remove_transaction(NodeIndex node, const Bytes& transaction, Callback<Reply> callback);
+
+ private:
+  const Plan& plan_;
+  SimulatedCluster& cluster_;
+  std::string output_directory_;
+  RunRecord record_;
+  History history_;
+  std::vector<PlannedFault> faults_;
+  /// Maps each stopped node to its element of faults_.
+  std::map<NodeIndex, std::size_t> fault_indexes_;
+  std::size_t next_subscription_id_ = 0;
+};
+
+}  // namespace blockrelay::testnet
