@@ -41,3 +41,11 @@ The checker first kept a node ineligible for ever after it had corrupted data, b
 `report-mismatch` exposed the difference in seed 70004. The testnet's reading is the specified one and is
 stricter, so the checker now excludes such a node only from the liveness rules. The regression test is
 `test_a_node_is_eligible_again_after_it_stops_corrupting`.
+
+## Simulated life cycles
+
+The random simulation's life cycle first had only its own assertions. It now writes every request to a
+history, and 13 of 13 (the even seeds from 2 to 26) pass the unchanged checker. To show that the records
+carry evidence, `test_checker_detects_unrecorded_requests` deletes the `prune`, `set_producers` or
+`pool_remove` records and expects the corresponding violation. The simulator has no HTTP layer and
+generates `pool_epoch` itself, so only the recorded real nodes test the node's own epoch.
