@@ -10,6 +10,8 @@ namespace {
 /// A task's temporary arrays stay in the L2 cache, and below the size at which glibc trims the
 /// heap.
 constexpr std::size_t kPoolEntriesPerTask = 4'096;
+/// In table accesses; covers the latency of main memory.
+constexpr std::size_t kBucketPrefetchDistance = 24;
 constexpr std::size_t kSlotsPerBucket = 8;
 /// 1.2% of the buckets are then full.
 constexpr std::size_t kMeanKeysPerBucket = 3;
@@ -56,6 +58,11 @@ class MatchTable {
     const auto tag = static_cast<std::uint8_t>(hash >> 24);
     return {(hash >> 32) * bucket_tags_.size() >> 32, static_cast<std::uint8_t>(tag + (tag == 0))};
   }
+  [[gnu::always_inline]] void prefetch_bucket(std::span<const std::uint64_t> short_ids,
+                                              auto get_length, std::size_t index) const {
+    if (index >= short_ids.size()) return;
+    __builtin_prefetch(&bucket_tags_[hash_key(short_ids[index], get_length(index)).bucket_index]);
+  }
   /// Calls visit_slot with the index of each slot that may hold the key. Returns the first bucket
   /// that is not full.
   std::size_t probe_buckets(KeyHash hash, auto visit_slot) const {
@@ -93,8 +100,10 @@ MatchTable::MatchTable(std::span<const std::uint64_t> short_ids,
   for (std::uint64_t& multiplier : multipliers_) multiplier |= 1;
   if (lengths.empty()) multipliers_[1] = 0;
 
+  const auto get_length = [&](std::size_t index) { return lengths.empty() ? 0 : lengths[index]; };
   for (std::uint32_t index = 0; index < short_ids.size(); ++index) {
-    const std::size_t length = lengths.empty() ? 0 : lengths[index];
+    prefetch_bucket(short_ids, get_length, index + kBucketPrefetchDistance);
+    const std::size_t length = get_length(index);
     const KeyHash hash = hash_key(short_ids[index], length);
     std::uint32_t first_index = index;
     const std::size_t bucket_index = probe_buckets(hash, [&](std::uint32_t slot_index) {
@@ -122,6 +131,7 @@ std::vector<PoolHit> MatchTable::find_hits(const PoolSegment& segment,
   std::vector<PoolHit> hits(entry_short_ids.size()), collision_hits;
   std::size_t hit_count = 0;
   for (std::uint32_t index = 0; index < entry_short_ids.size(); ++index) {
+    prefetch_bucket(entry_short_ids, get_length, index + kBucketPrefetchDistance);
     const KeyHash hash = hash_key(entry_short_ids[index], get_length(index));
     const std::uint64_t tags = bucket_tags_[hash.bucket_index];
     const std::uint64_t mask = match_tags(tags, hash.tag);
@@ -136,7 +146,11 @@ std::vector<PoolHit> MatchTable::find_hits(const PoolSegment& segment,
   }
   hits.resize(hit_count);
   hits.insert(hits.end(), collision_hits.begin(), collision_hits.end());
-  for (PoolHit& hit : hits) hit.transaction_index = slots_[hit.transaction_index];
+  for (PoolHit& hit : hits) {
+    hit.transaction_index = slots_[hit.transaction_index];
+    __builtin_prefetch(&short_ids_[hit.transaction_index]);
+    if (!lengths_.empty()) __builtin_prefetch(&lengths_[hit.transaction_index]);
+  }
   std::erase_if(hits, [&](const PoolHit& hit) {
     const std::size_t index = hit.entry_index - first_entry_index;
     return !has_key(hit.transaction_index, entry_short_ids[index], get_length(index));
@@ -178,6 +192,7 @@ RecycledVector<PoolMatch> match_pool(const PoolSnapshot& pool, const ShortIdForm
     const ProbeTask& task = tasks[task_index];
     const std::vector<PoolHit> hits = table.find_hits(
         pool[task.segment_index], task.first_entry_index, compute_short_ids(format, task.ids));
+    for (const PoolHit& hit : hits) __builtin_prefetch(&matches[hit.transaction_index]);
     const std::lock_guard lock(matches_mutex);
     for (const PoolHit& hit : hits) {
       const PoolMatch candidate{task.segment_index, hit.entry_index};
