@@ -4,10 +4,13 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <mutex>
 #include <new>
 #include <optional>
+
+#include "base/memory_reservation.h"
 
 namespace blockrelay {
 namespace {
@@ -38,13 +41,26 @@ class MappingCache {
       return remove_mapping(index).address;
     }
     lock.unlock();
-    return map_pages(std::bit_ceil(byte_count));
+    return create_mapping(byte_count);
   }
 
   void release_mapping(void* address, std::size_t byte_count) {
-    const Mapping mapping{address, byte_count};
-    if (byte_count > kMaxRecyclableBytes) return unmap_pages(mapping);
-    while (const std::optional<Mapping> evicted = insert_or_evict(mapping)) unmap_pages(*evicted);
+    retain_mapping({address, byte_count});
+  }
+
+  void reserve_mappings(std::span<const std::size_t> sizes) {
+    while (const std::optional<Mapping> mapping = remove_reserved_mapping()) unmap_pages(*mapping);
+    std::array<std::size_t, kSizeClassCount> required_counts{};
+    for (const std::size_t byte_count : sizes) {
+      if (byte_count < kMinRecycledBytes) continue;
+      const std::size_t size_class = get_size_class(byte_count);
+      if (++required_counts[size_class] <= mapping_counts_[size_class]) continue;
+      void* address = create_mapping(byte_count);
+      for (std::size_t offset = 0; offset < byte_count; offset += PageBuffer::kPageBytes) {
+        static_cast<volatile std::uint8_t*>(address)[offset] = 0;
+      }
+      retain_mapping({.address = address, .used_bytes = byte_count, .is_reserved = true});
+    }
   }
 
   std::size_t get_used_bytes() {
@@ -56,10 +72,36 @@ class MappingCache {
   struct Mapping {
     void* address;
     std::size_t used_bytes;
+    /// No buffer has used the mapping yet.
+    bool is_reserved = false;
   };
 
-  static void unmap_pages(Mapping mapping) {
+  static constexpr std::size_t kSizeClassCount = 64;
+  static std::size_t get_size_class(std::size_t byte_count) {
+    return std::bit_width(byte_count - 1);
+  }
+
+  void* create_mapping(std::size_t byte_count) {
+    void* address = map_pages(std::bit_ceil(byte_count));
+    ++mapping_counts_[get_size_class(byte_count)];
+    return address;
+  }
+
+  void unmap_pages(Mapping mapping) {
+    --mapping_counts_[get_size_class(mapping.used_bytes)];
     munmap(mapping.address, std::bit_ceil(mapping.used_bytes));
+  }
+
+  void retain_mapping(Mapping mapping) {
+    if (mapping.used_bytes > kMaxRecyclableBytes) return unmap_pages(mapping);
+    while (const std::optional<Mapping> evicted = insert_or_evict(mapping)) unmap_pages(*evicted);
+  }
+
+  std::optional<Mapping> remove_reserved_mapping() {
+    const std::lock_guard lock(mutex_);
+    const auto mapping = std::ranges::find_if(mappings_, &Mapping::is_reserved);
+    if (mapping == mappings_.end()) return std::nullopt;
+    return remove_mapping(mapping - mappings_.begin());
   }
 
   /// Inserts mapping if it fits. Otherwise removes and returns the oldest one.
@@ -83,6 +125,8 @@ class MappingCache {
     return mapping;
   }
 
+  /// For each size class, including the mappings that are in use.
+  std::array<std::atomic<std::size_t>, kSizeClassCount> mapping_counts_{};
   std::mutex mutex_;
   /// In the order of release.
   std::vector<Mapping> mappings_;
@@ -124,6 +168,10 @@ void PageBuffer::clear_page_remainder(std::size_t offset) const {
 }
 
 std::size_t get_recyclable_bytes() { return get_mapping_cache().get_used_bytes(); }
+
+void reserve_recycled_buffers(std::span<const std::size_t> buffer_sizes) {
+  get_mapping_cache().reserve_mappings(buffer_sizes);
+}
 
 void* allocate_recycled_memory(std::size_t byte_count) {
   if (byte_count < kMinRecycledBytes) return operator new(byte_count);

@@ -7,6 +7,7 @@
 #include "api/api_client.h"
 #include "api/api_router.h"
 #include "crypto/cpu_features.h"
+#include "node/buffer_prefaulter.h"
 #include "node/data_directory.h"
 #include "node/node.h"
 #include "node/version.h"
@@ -26,11 +27,14 @@ void run_node_until_signal(const NodeConfig& config, const NodeExtensions& exten
 
   // By default glibc raises this threshold to 32 MiB, and each thread's arena then retains the
   // large buffers of past blocks (journal/dtls-and-sockets.md).
-  mallopt(M_MMAP_THRESHOLD, 512 << 10);
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
+  // An arena keeps this much free memory, so that a block's symbols reuse the previous block's.
+  mallopt(M_TRIM_THRESHOLD, 8 << 20);
 
   const LogWriter log_writer(config.log_level, config.log_format);
   const std::string token = load_api_token(config.data_directory);
   Node node(config, extensions);
+  const std::jthread buffer_prefaulter = start_buffer_prefaulter(node);
   UniqueDescriptor api_socket =
       listen_on_tcp_socket("api_listen", resolve_host(config.api_listen).front());
   const SocketAddress api_address = get_bound_address(api_socket);

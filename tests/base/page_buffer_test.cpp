@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/memory_reservation.h"
+
 namespace blockrelay {
 namespace {
 
@@ -19,6 +21,15 @@ TEST(PageBuffer, ZeroInitializedContainersHaveNoStaleBytes) {
   std::ranges::fill(PageBuffer::allocate_recycled(1'000'000).get_span(), 7);
   EXPECT_EQ(std::ranges::count(PageBuffer(1'000'000).get_span(), 0), 1'000'000);
   EXPECT_EQ(std::ranges::count(RecycledVector<std::uint8_t>(1'000'000), 0), 1'000'000);
+}
+
+TEST(PageBuffer, ReservationCountsBuffersInUseAndReplacesTheEarlierOne) {
+  const std::size_t buffer_bytes = 200'000, initial_bytes = get_recyclable_bytes();
+  const PageBuffer buffer_in_use = PageBuffer::allocate_recycled(buffer_bytes);
+  reserve_recycled_buffers(std::vector(3, buffer_bytes));
+  EXPECT_EQ(get_recyclable_bytes(), initial_bytes + 2 * buffer_bytes);
+  reserve_recycled_buffers({});
+  EXPECT_EQ(get_recyclable_bytes(), initial_bytes);
 }
 
 TEST(PageBuffer, RetainedMemoryIsBounded) {

@@ -1,0 +1,18 @@
+// The memory that a reconstruction is expected to need.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+namespace blockrelay {
+
+struct BlockSize {
+  std::size_t list_bytes = 0;
+  std::size_t transaction_count = 0;
+};
+
+/// Returns the sizes of the recycled buffers of block_count blocks and of one reconstruction with
+/// 5% misses. An inaccurate size affects only speed.
+std::vector<std::size_t> estimate_buffer_sizes(BlockSize size, std::size_t block_count);
+
+}  // namespace blockrelay
