@@ -33,22 +33,25 @@ crashes at a random operation and then tears what was not synced.
 
 ## Costs
 
-The first values of `cost_table.h` are sums of separate kernel measurements on a Zen 5 core (median
-runs), for a 32 MB block. They have not been calibrated against undistorted process runs.
+The first values of `cost_table.h` were sums of kernel measurements. We then calibrated them against the
+stage times of two processes on 4 cores of a Zen 5 VM (32 MB, medians of nine blocks). The first guesses
+were too low for the upload and the disk, and too high for the work after the last symbol.
 
-| Cost | Value | Source |
-| --- | --- | --- |
-| Publish upload | 13 ms | Estimate: 2.5 GB/s on loopback |
-| Hash the block | 36 ms over 4 cores | 29 ms for transactions, 7 ms for the tree |
-| Build the manifest | 5 ms | Estimate: short IDs and zstd |
-| Encode | 12 ms per pass | 8 ms best case, times 1.5 |
-| Sign batches | 2.2 ms/MB | SHA-256, and 27 µs per 16 symbols |
-| Match and gather | 21 ms | Manifest 2, short IDs 3, table 8, gather 8 |
-| Prepare the decoder | 19 ms | Additive FFT before the last symbol |
-| Recover and verify | 14 ms | Decode 4, hash 3, tree 7 |
-| Save | 12 ms, plus 1.2 ms for the index | `O_DIRECT` from huge pages, rename, directory sync; the index is an estimate |
-| Packet | 4 µs to receive, 3 µs to send | Socket and DTLS; the protocol's share is an estimate |
-| Signature check | 77 µs | libsodium |
+| Cost | First value | Now | Source |
+| --- | --- | --- | --- |
+| Upload and hash a block | 22 ms | 31 ms | Process runs: 29 and 33 ms |
+| Manifest, first encoding and signing | 9 ms | 6 ms | Process runs: 7 ms |
+| Encode the body | 12 ms | 6 ms | `fec_bench`, 4,096 symbols |
+| Match and gather | 21 ms | 21 ms | Process run |
+| Prepare the decoder | 19 ms | 19 ms | Kernel measurement; not on the critical path |
+| Recover and verify | 14 ms | 5 ms | Process run |
+| Save, and commit the event | 13 ms | 23 ms | Process run |
+| Packet | 4 µs in, 3 µs out | The same | Socket and DTLS; the protocol's share is an estimate |
+| Loop iteration | 2 µs | 20 µs | Estimate from the network thread's CPU time |
+| Signature check | 77 µs | 77 µs | libsodium |
+
+The costs ignore the code and the miss rate, so they undercharge the random linear code by far, and
+30% misses by about 25 ms.
 
 ## Speed
 

@@ -11,10 +11,12 @@ namespace blockrelay::testnet {
 constexpr Duration kPacketReceiveCost = 4us;
 /// The scheduler, encryption and the system call.
 constexpr Duration kPacketSendCost = 3us;
-/// Charged for every announcement and batch descriptor, including duplicates.
+/// Charged for every announcement, including duplicates.
 constexpr Duration kSignatureCheckCost = 77us;
-/// One iteration of the event loop.
-constexpr Duration kLoopIterationCost = 2us;
+/// The Merkle proof, and a sixteenth of the round's signature check.
+constexpr Duration kDescriptorCheckCost = 7us;
+/// One iteration of the event loop, including the wake-up.
+constexpr Duration kLoopIterationCost = 20us;
 /// From a timer's deadline until the idle thread runs.
 constexpr Duration kTimerLatency = 50us;
 
@@ -37,25 +39,25 @@ struct JobCost {
 constexpr JobCost get_job_cost(JobKind kind) {
   switch (kind) {
     case JobKind::kHashBlock:  // The serial part is the upload of a publish request.
-      return {.fixed_ms = 0.3, .serial_ms_per_mb = 0.4, .parallel_ms_per_mb = 1.1};
+      return {.fixed_ms = 0.3, .serial_ms_per_mb = 0.66, .parallel_ms_per_mb = 1.1};
     case JobKind::kBuildManifest:
-      return {.serial_ms_per_mb = 0.15};
+      return {.serial_ms_per_mb = 0.11};
     case JobKind::kEncodeSymbols:
-      return {.fixed_ms = 0.3, .serial_ms_per_mb = 0.37};
+      return {.fixed_ms = 0.3, .serial_ms_per_mb = 0.19};
     case JobKind::kSignBatches:
-      return {.serial_ms_per_mb = 2.2};
+      return {.serial_ms_per_mb = 1.1};
     case JobKind::kMatchPool:
       return {.serial_ms_per_mb = 0.65};
     case JobKind::kPrepareDecoder:
       return {.serial_ms_per_mb = 0.58};
     case JobKind::kRecoverBlock:
-      return {.serial_ms_per_mb = 0.42};
+      return {.serial_ms_per_mb = 0.16};
     case JobKind::kVerifyChunks:
       return {.serial_ms_per_mb = 1.1};
     case JobKind::kServeChunks:
       return {.serial_ms_per_mb = 0.2};
     case JobKind::kWriteBlock:
-      return {.serial_ms_per_mb = 0.02, .disk_fixed_ms = 2.1, .disk_ms_per_mb = 0.28};
+      return {.serial_ms_per_mb = 0.02, .disk_fixed_ms = 2.8, .disk_ms_per_mb = 0.57};
     case JobKind::kReadBlock:
       return {.serial_ms_per_mb = 1.1, .disk_fixed_ms = 0.1, .disk_ms_per_mb = 0.28};
     case JobKind::kUpdateIndex:

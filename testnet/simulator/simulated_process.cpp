@@ -24,9 +24,8 @@ class SimulatedProcess::SignatureMeter final : public TransportDecorator {
  private:
   void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override {
     const DatagramType type{datagram.front()};
-    if (type == DatagramType::kAnnouncement || type == DatagramType::kDescriptor) {
-      process_.charge_cpu_time(kSignatureCheckCost);
-    }
+    if (type == DatagramType::kAnnouncement) process_.charge_cpu_time(kSignatureCheckCost);
+    if (type == DatagramType::kDescriptor) process_.charge_cpu_time(kDescriptorCheckCost);
     TransportDecorator::handle_datagram(now, link_id, datagram);
   }
 
