@@ -35,8 +35,9 @@ Wrong guess: that a reply takes at most two round trips under loss. With thousan
 flight, some retransmission is often lost too. A larger window makes a new block wait longer behind
 catch-up requests that are already sent; that cost was not measured.
 
-The first row misses 70%. The probable limit is the transport's reassembly window of 4.8 MB per link,
-which at three round trips allows 51 Mbit/s per link; this was not confirmed by changing it. Without
+The first row misses 70%. The limit was the transport's reassembly window: in a later run, windows of
+4,096, 8,192 and 16,384 fragments (4.8, 9.6 and 19 MB per link) gave 0.60, 0.74 and 0.74, the last with a
+request window of 128 MiB instead of 64. With 8,192, a request window of 96 MiB gave 0.72. Without
 loss every row is between 0.81 and 0.90. Three withholders among ten peers lower 0.90 to 0.80.
 
 ## Fetching from pools

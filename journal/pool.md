@@ -38,7 +38,13 @@ Insertion includes parsing, SHA-256 and page faults.
 
 A full 64 MiB pool takes 1,402,000 insertions per second with eviction. The cost per operation
 rises with the pool's size. The presumed cause, not profiled, is cache misses: compaction looks up
-each entry that it moves. Prefetching and a huge-page hash table are untried.
+each entry that it moves.
+
+A second cause is the fixed garbage limit, at which a 500 MB pool copies 8 bytes for each removed one.
+A pool with spare capacity now tolerates garbage of a third of its live bytes, which costs memory and
+lengthens the match. Together with prefetching, batch removals rose from 2,590,000 to 3,130,000 per
+second at 200,000 entries, and from 553,000 to 747,000 at 2,000,000 (one run). The cost therefore still
+rises with the size. A huge-page hash table is untried.
 
 ## Hashing a publish request
 

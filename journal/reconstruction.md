@@ -34,9 +34,8 @@ the event loop must not compute, and CPU time after the last symbol adds to t95.
 - Subtrees without a missing transaction are hashed during preparation. By calculation that leaves
   33,000 of 150,000 interior nodes for the last step. Its gain was not measured alone.
 
-The sum is about 60 ms, of which the codec's own benchmark accounts for 16. Not tried: reusing
-buffers between blocks (each block zeroes over 50 MB of new pages), and hashing the pool's IDs
-before the manifest arrives.
+The sum is about 60 ms, of which the codec's own benchmark accounts for 16. [CPU time per block](block-cpu.md)
+continues from there.
 
 ## False matches
 

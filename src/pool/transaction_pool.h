@@ -21,8 +21,8 @@ struct PoolAddResult {
 
 /// A bounded set of transactions that evicts the oldest first.
 /// - get_used_bytes() never exceeds max_bytes.
-/// - Removed transactions occupy memory until compaction, which keeps them below both half of the
-///   used bytes and max_bytes / 16 (or 128 KiB). A snapshot retains the memory that it references.
+/// - Removed transactions occupy memory until compaction, which keeps them below half of the used
+///   bytes (or 128 KiB), and the total below 17/16 of max_bytes. A snapshot retains its memory.
 /// Thread safety: any thread may call any function. The getters never wait for a batch of
 /// insertions or removals, so the event loop may call them.
 class TransactionPool {
