@@ -16,14 +16,15 @@ void EventLoop::post_task(std::function<void()> task) {
   eventfd_write(wakeup_event_.get(), 1);
 }
 
-bool EventLoop::process_events(int descriptor, TimePoint deadline) {
+EventLoop::Wakeup EventLoop::process_events(int descriptor, TimePoint deadline) {
   const TimePoint now = std::chrono::steady_clock::now();
   const Duration remainder = std::max(deadline, now) - now;
   const timespec timeout{remainder / 1s, (remainder % 1s).count()};
   pollfd requests[] = {{descriptor, POLLIN}, {wakeup_event_.get(), POLLIN}};
-  if (ppoll(requests, std::size(requests), &timeout, nullptr) <= 0) return false;
+  ppoll(requests, std::size(requests), &timeout, nullptr);  // A failure leaves revents 0.
+  const Wakeup wakeup{std::chrono::steady_clock::now(), requests[0].revents != 0};
   if (requests[1].revents != 0) run_posted_tasks();
-  return requests[0].revents != 0;
+  return wakeup;
 }
 
 void EventLoop::run_posted_tasks() {

@@ -12,13 +12,18 @@ namespace blockrelay {
 
 class EventLoop {
  public:
+  struct Wakeup {
+    TimePoint time;
+    bool is_readable = false;
+  };
+
   EventLoop();
 
   /// Queues task for the loop's thread. Thread safety: any thread.
   void post_task(std::function<void()> task);
   /// Waits with one system call until descriptor is readable, a task is posted or deadline passes.
-  /// Runs the posted tasks in order, and returns whether descriptor is readable.
-  bool process_events(int descriptor, TimePoint deadline);
+  /// Then runs the posted tasks in order.
+  Wakeup process_events(int descriptor, TimePoint deadline);
 
  private:
   void run_posted_tasks();

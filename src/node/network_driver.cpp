@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "node/log.h"
 #include "node/version.h"
 
@@ -23,17 +25,8 @@ NetworkDriver::NetworkDriver(const SocketAddress& listen_address, const NodeKey&
 
 void NetworkDriver::run_engine(Engine& engine) {
   engine_ = &engine;
-  const BatchedUdpSocket::DatagramHandler handle_datagram =
-      [this](TimePoint arrival_time, const NetworkPath& path, ByteSpan datagram) {
-        counters_.received_bytes += datagram.size();
-        endpoint_.handle_datagram(arrival_time, path, datagram);
-      };
   while (!is_stop_requested_) {
-    const TimePoint deadline = std::min({engine.get_next_deadline(), transport_.get_next_deadline(),
-                                         endpoint_.get_next_deadline()});
-    if (event_loop_.process_events(socket_.get_descriptor(), deadline)) {
-      socket_.receive_datagrams(handle_datagram);
-    }
+    process_input();
     const TimePoint now = steady_clock::now();
     if (engine.get_next_deadline() <= now) engine.handle_timeout(now);
     if (endpoint_.get_next_deadline() <= now) endpoint_.handle_timeout(now);
@@ -42,6 +35,35 @@ void NetworkDriver::run_engine(Engine& engine) {
   }
   for (LinkId link_id = 0; link_id < LinkId{kMaxLinkCount}; ++link_id) close_link(link_id);
   socket_.flush_datagrams();
+}
+
+void NetworkDriver::process_input() {
+  const double uplink_rate = transport_.get_uplink_rate();
+  // The sum cannot overflow, because the engine always has a deadline.
+  const TimePoint deadline = std::min({engine_->get_next_deadline(), transport_.get_next_deadline(),
+                                       endpoint_.get_next_deadline()}) +
+                             WakeupLimiter::get_timer_slack(uplink_rate);
+  const TimePoint now = steady_clock::now();
+  const TimePoint wait_start_time = std::max(now, earliest_wakeup_time_);
+  std::this_thread::sleep_for(wait_start_time - now);
+  const EventLoop::Wakeup wakeup = event_loop_.process_events(socket_.get_descriptor(), deadline);
+
+  TimePoint event_time = deadline;
+  const auto handle_datagram = [&](TimePoint arrival_time, const NetworkPath& path,
+                                   ByteSpan datagram) {
+    event_time = std::min(event_time, arrival_time);
+    counters_.received_bytes += datagram.size();
+    endpoint_.handle_datagram(arrival_time, path, datagram);
+  };
+  const bool has_unread_datagrams =
+      wakeup.is_readable && socket_.receive_datagrams(handle_datagram);
+  // The time at which a task was posted is unknown, so its wake-up gives no sample.
+  if (event_time <= wakeup.time) {
+    wakeup_limiter_.add_scheduling_delay(wakeup.time - std::max(event_time, wait_start_time));
+  }
+  if (!has_unread_datagrams) {
+    earliest_wakeup_time_ = wakeup.time + wakeup_limiter_.get_min_interval(uplink_rate);
+  }
 }
 
 void NetworkDriver::send_due_packets() {

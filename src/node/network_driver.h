@@ -6,6 +6,7 @@
 #include "node/host_resolver.h"
 #include "node/node_report.h"
 #include "node/udp_socket.h"
+#include "node/wakeup_limiter.h"
 
 namespace blockrelay {
 
@@ -32,6 +33,8 @@ class NetworkDriver final : public Connector, private LinkListener {
   void handle_link_up(LinkId link_id, const PeerInfo& peer) override;
   void handle_link_down(LinkId link_id) override;
   void handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) override;
+  /// Waits for input or a deadline, then runs the posted tasks and reads one batch of datagrams.
+  void process_input();
   void send_due_packets();
 
   EventLoop& event_loop_;
@@ -41,6 +44,8 @@ class NetworkDriver final : public Connector, private LinkListener {
   DtlsContext dtls_context_;
   DtlsEndpoint endpoint_{dtls_context_, *this};
   HostResolver resolver_;
+  WakeupLimiter wakeup_limiter_;
+  TimePoint earliest_wakeup_time_ = kDistantPast;
   OutgoingPacket packet_;
   NetworkCounters counters_;
   bool is_stop_requested_ = false;

@@ -105,7 +105,7 @@ BatchedUdpSocket::BatchedUdpSocket(const SocketAddress& address)
   }
 }
 
-void BatchedUdpSocket::receive_datagrams(const DatagramHandler& handle_datagram) {
+bool BatchedUdpSocket::receive_datagrams(const DatagramHandler& handle_datagram) {
   std::array<mmsghdr, kReceiveBatchCount> messages;
   std::array<iovec, kReceiveBatchCount> slots;
   std::array<sockaddr_storage, kReceiveBatchCount> sources;
@@ -136,6 +136,7 @@ void BatchedUdpSocket::receive_datagrams(const DatagramHandler& handle_datagram)
       payload = payload.subspan(datagram.size());
     }
   }
+  return message_count == kReceiveBatchCount;
 }
 
 BatchedUdpSocket::SegmentGroup& BatchedUdpSocket::select_group(const NetworkPath& path,

@@ -28,8 +28,8 @@ class BatchedUdpSocket {
     return family_ == AF_INET6 || has_ipv4_address(address);
   }
 
-  /// Makes one system call, so further datagrams may be waiting.
-  void receive_datagrams(const DatagramHandler& handle_datagram);
+  /// Makes one system call, and returns whether further datagrams may be waiting.
+  bool receive_datagrams(const DatagramHandler& handle_datagram);
   /// Copies datagram, and flushes if the queue is full.
   /// Precondition: 0 < datagram.size() <= kMaxUdpPayloadBytes, and can_send_to the remote address.
   void queue_datagram(const NetworkPath& path, ByteSpan datagram);

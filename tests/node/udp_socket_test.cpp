@@ -17,7 +17,7 @@ class UdpSocketTest : public testing::Test {
   std::vector<Bytes> receive_datagrams(BatchedUdpSocket& receiver, std::size_t datagram_count) {
     std::vector<Bytes> datagrams;
     while (datagrams.size() < datagram_count &&
-           EventLoop().process_events(receiver.get_descriptor(), start_time_ + 60s)) {
+           EventLoop().process_events(receiver.get_descriptor(), start_time_ + 60s).is_readable) {
       receiver.receive_datagrams(
           [&](TimePoint arrival_time, const NetworkPath& path, ByteSpan bytes) {
             EXPECT_GE(arrival_time, start_time_);
