@@ -17,8 +17,6 @@
 namespace blockrelay::testnet {
 namespace {
 
-/// A thread wakes at most this often, which bounds its cost. It is the release precision.
-constexpr Duration kMinSleepInterval = 100us;
 constexpr Duration kMaxSleepInterval = 2ms;
 /// A socket takes as many nodes as can send at full rate for this long without overflowing it.
 constexpr Duration kBufferedTime = 100ms;
@@ -56,8 +54,9 @@ class LinkEmulator::Shard {
  public:
   Shard(LinkEmulator& emulator, const EmulatorOptions& options)
       : emulator_(emulator),
+        min_sleep_interval_(options.min_sleep_interval),
         max_sleep_interval_(
-            std::clamp(options.min_path_delay / 3, kMinSleepInterval, kMaxSleepInterval)),
+            std::clamp(options.min_path_delay / 3, min_sleep_interval_, kMaxSleepInterval)),
         outboxes_(options.thread_count) {}
 
   /// Returns the index of the socket for one more node.
@@ -113,7 +112,7 @@ class LinkEmulator::Shard {
       release_packets(now);
       const TimePoint next_time = std::min(arrivals_.get_next_time(), deliveries_.get_next_time());
       std::this_thread::sleep_until(
-          std::clamp(next_time, start + kMinSleepInterval, start + max_sleep_interval_));
+          std::clamp(next_time, start + min_sleep_interval_, start + max_sleep_interval_));
     }
   }
 
@@ -189,6 +188,7 @@ class LinkEmulator::Shard {
   }
 
   LinkEmulator& emulator_;
+  Duration min_sleep_interval_;
   Duration max_sleep_interval_;
   /// These three are parallel.
   std::deque<GatewaySocket> sockets_;

@@ -13,6 +13,8 @@ struct EmulatorOptions {
   std::size_t thread_count = 1;
   /// The shortest one-way delay of any path. Sockets are read at least twice within it.
   Duration min_path_delay = 10ms;
+  /// A thread wakes at most this often, so a packet is released up to this late. At most 2 ms.
+  Duration min_sleep_interval = 100us;
 };
 
 struct EmulatorStatistics {

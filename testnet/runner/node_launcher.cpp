@@ -6,6 +6,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/cores.h"
 #include "testnet/emulator/gateway_socket.h"
 #include "testnet/report/run_record.h"
 
@@ -15,8 +16,14 @@ namespace {
 constexpr std::size_t kMaxConcurrentCommandCount = 32;
 constexpr Duration kCommandTimeout = 120s;
 constexpr std::size_t kLogTailBytes = 2'000;
-/// On a busy host, the emulator and the event reader then run before the nodes.
-constexpr int kNodeNicenessIncrement = 10;
+
+/// Gives the emulator and the event reader about as much scheduler weight as all nodes of a core.
+/// The higher increment is not used for every run, because other programs then starve the nodes.
+int select_niceness_increment(std::size_t node_count) {
+  constexpr std::size_t kDenseNodesPerCore = 12;
+  constexpr int kUsualIncrement = 10, kDenseIncrement = 19;
+  return node_count < kDenseNodesPerCore * get_core_count() ? kUsualIncrement : kDenseIncrement;
+}
 
 /// Returns an empty string if the file is absent.
 std::string read_trimmed_file(const std::string& path) {
@@ -59,7 +66,7 @@ std::unique_ptr<ChildProcess> NodeLauncher::launch_node(NodeIndex node,
                                                         std::uint16_t gateway_port) const {
   ProcessOptions process{.stdout_path = get_log_path(node),
                          .stderr_path = get_log_path(node),
-                         .niceness_increment = kNodeNicenessIncrement};
+                         .niceness_increment = select_niceness_increment(plan_.get_node_count())};
   if (run_options_.protocol != "rateless") {
     process.environment.push_back("BLOCKRELAY_TEST_PROTOCOL=" + run_options_.protocol);
   }

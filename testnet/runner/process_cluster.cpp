@@ -22,12 +22,23 @@ constexpr Duration kStartPollInterval = 10ms;
 /// 60,000 full packets per second keep an emulator thread about 60% busy.
 constexpr double kUplinkRatePerEmulatorThread = 75e6;
 
+/// The emulator wakes once per full packet of the fastest uplink, within these limits.
+constexpr double kFullPacketBytes = 1'260;
+constexpr Duration kMinEmulatorInterval = 250us;
+constexpr Duration kMaxEmulatorInterval = 1ms;
+
 EmulatorOptions select_emulator_options(const Plan& plan) {
   double total_rate = 0;
-  for (const AccessRates& rates : plan.topology.network.nodes) total_rate += rates.uplink_rate;
+  double max_rate = 0;
+  for (const AccessRates& rates : plan.topology.network.nodes) {
+    total_rate += rates.uplink_rate;
+    max_rate = std::max(max_rate, rates.uplink_rate);
+  }
   const std::size_t thread_count = 1 + total_rate / kUplinkRatePerEmulatorThread;
   return {.thread_count = std::min(thread_count, (get_core_count() + 1) / 2),
-          .min_path_delay = from_seconds(plan.scenario.network.rtt_ms.minimum / 1e3) / 2};
+          .min_path_delay = from_seconds(plan.scenario.network.rtt_ms.minimum / 1e3) / 2,
+          .min_sleep_interval = std::clamp(from_seconds(kFullPacketBytes / max_rate),
+                                           kMinEmulatorInterval, kMaxEmulatorInterval)};
 }
 
 /// The harness keeps up to five connections per node.
