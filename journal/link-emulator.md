@@ -62,6 +62,8 @@ The price is that any other busy program on the host takes precedence over the n
 the runs at 10. An increment of 14 raises that price for an unclear gain. The summary warns of both a busy
 host and a late emulator.
 
+network-cpu.md later raised the increment of dense runs to 19, and the shortest sleep to between 0.25 and 1 ms.
+
 ## Cleanup
 
 A signal handler cannot cover SIGKILL or a crash. Nodes get `PR_SET_PDEATHSIG`, and a shell that waits on a
