@@ -11,30 +11,18 @@ namespace {
 
 using PeerDescriptor = LinkBatch::PeerDescriptor;
 
-/// Returns true if the peer would stop sending too early, or send in vain, until it hears status.
-bool has_urgent_change(const StreamStatus& status, const StreamStatus& sent_status,
-                       const SymbolStore& symbols) {
-  bool is_urgent =
-      status.subscribed != sent_status.subscribed || status.is_complete != sent_status.is_complete;
-  visit_stripes(status.subscribed, [&](std::uint32_t stripe) {
-    const std::int64_t frontier = symbols.get_frontier(stripe);
-    const std::int64_t remaining_count = status.subscriptions[stripe].end - frontier;
-    const std::int64_t reported_count = sent_status.subscriptions[stripe].end - frontier;
-    is_urgent |= remaining_count > 0 && 3 * reported_count < 2 * remaining_count;
-  });
-  return is_urgent;
-}
-
 }  // namespace
 
-BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink)
+BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink,
+                         DistributorFactory create_distributor)
     : transport_(options.transport),
       batch_cache_(options.batch_cache),
       counters_(options.counters),
       sink_(sink),
       tick_deadline_(now + kTickInterval),
       state_(now, options.handle, options.announcement),
-      demand_(state_, options.expected_need_fraction) {
+      demand_(state_, options.expected_need_fraction),
+      distributor_(create_distributor(state_)) {
   if (sink_ == nullptr) {
     demand_.clear_demand();
   } else {
@@ -44,11 +32,13 @@ BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink
   demand_.update_limits(now);
 }
 
+BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink)
+    : BlockStream(now, options, sink, create_relay_distributor) {}
+
 BlockStream::BlockStream(TimePoint now, const Options& options, JobRunner& job_runner,
                          std::shared_ptr<const BlockEncoder> encoder, const SigningKey& stream_key)
-    : BlockStream(now, options, nullptr) {
+    : BlockStream(now, options, nullptr, create_producer_distributor) {
   state_.is_producer = true;
-  distributor_ = create_producer_distributor(state_);
   generator_.emplace(job_runner, std::move(encoder), options.announcement, stream_key,
                      std::bind_front(&BlockStream::add_generated_batches, this));
   update_flows(now);
@@ -61,7 +51,7 @@ void BlockStream::add_link(TimePoint now, LinkId link_id) {
   if (link_id >= links_by_id_.size()) links_by_id_.resize(link_id + 1);
   links_by_id_[link_id] =
       &*state_.links.insert(successor, {.link_id = link_id, .rtt = rtt, .status_deadline = now});
-  has_due_control_ = true;
+  control_.schedule_announcement(*links_by_id_[link_id]);
   schedule_tick(now);
 }
 
@@ -75,18 +65,16 @@ void BlockStream::remove_link(TimePoint now, LinkId link_id) {
   schedule_tick(now);
 }
 
-bool BlockStream::handle_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
-                                  WireReader& reader) {
+BlockStream::DatagramResult BlockStream::handle_datagram(TimePoint now, LinkId link_id,
+                                                         DatagramTag tag, ByteSpan payload) {
   StreamLink* link = find_link(link_id);
-  if (link == nullptr) return true;
+  if (link == nullptr) return DatagramResult::kHandled;
+  WireReader reader(payload);
   if (tag.type == DatagramType::kSymbol) return handle_symbol(now, *link, tag.index, reader);
-  if (tag.type == DatagramType::kStatus) {
-    handle_status(now, *link, read_status(reader, state_.geometry));
-  } else {
-    handle_descriptor(*link, tag.index, reader.read_array<sizeof(Descriptor)>("descriptor"));
-  }
+  if (tag.type == DatagramType::kDescriptor) return handle_descriptor(*link, tag.index, reader);
+  handle_status(now, *link, read_status(reader, state_.geometry));
   reader.expect_end();
-  return true;
+  return DatagramResult::kHandled;
 }
 
 void BlockStream::handle_status(TimePoint now, StreamLink& link, const StreamStatus& status) {
@@ -97,13 +85,16 @@ void BlockStream::handle_status(TimePoint now, StreamLink& link, const StreamSta
   schedule_tick(now);
 }
 
-void BlockStream::handle_descriptor(StreamLink& link, std::uint32_t batch_index,
-                                    const Descriptor& descriptor) {
+BlockStream::DatagramResult BlockStream::handle_descriptor(StreamLink& link,
+                                                           std::uint32_t batch_index,
+                                                           WireReader& reader) {
+  const Descriptor descriptor = reader.read_array<sizeof(Descriptor)>("descriptor");
+  reader.expect_end();
   check_range("batch_index + 1", batch_index + 1, 1, state_.geometry.get_batch_count());
   const Batch* known_batch = state_.symbols.find_batch(batch_index);
   if (known_batch != nullptr &&
       link.get_batch(batch_index).peer_descriptor != PeerDescriptor::kUnknown) {
-    return;
+    return DatagramResult::kHandled;
   }
   PeerDescriptor peer_descriptor = PeerDescriptor::kEqual;
   if (known_batch == nullptr || known_batch->get_descriptor() != descriptor) {
@@ -121,10 +112,11 @@ void BlockStream::handle_descriptor(StreamLink& link, std::uint32_t batch_index,
     }
   }
   link.get_batch(batch_index).peer_descriptor = peer_descriptor;
+  return DatagramResult::kNewDescriptor;
 }
 
-bool BlockStream::handle_symbol(TimePoint now, StreamLink& link, std::uint32_t number,
-                                WireReader& reader) {
+BlockStream::DatagramResult BlockStream::handle_symbol(TimePoint now, StreamLink& link,
+                                                       std::uint32_t number, WireReader& reader) {
   const auto path_code = reader.read_integer<std::uint8_t>("path_latency");
   const ByteSpan symbol = reader.read_bytes("symbol", kSymbolBytes);
   reader.expect_end();
@@ -133,12 +125,12 @@ bool BlockStream::handle_symbol(TimePoint now, StreamLink& link, std::uint32_t n
   const std::uint32_t batch_index = state_.geometry.get_batch_index(address);
   const std::uint32_t slot = address.position % kBatchSymbolCount;
   Batch* batch = state_.symbols.find_batch(batch_index);
-  if (batch == nullptr) return false;
+  if (batch == nullptr) return DatagramResult::kPremature;
   LinkBatch& link_batch = link.get_batch(batch_index);
   if (!batch->authenticate_symbol(slot, symbol)) {
-    if (link_batch.peer_descriptor == PeerDescriptor::kUnknown) return false;
+    if (link_batch.peer_descriptor == PeerDescriptor::kUnknown) return DatagramResult::kPremature;
     ++counters_.rejected_symbol_count;
-    if (link_batch.peer_descriptor == PeerDescriptor::kConflicting) return true;
+    if (link_batch.peer_descriptor == PeerDescriptor::kConflicting) return DatagramResult::kHandled;
     throw InputError(fmt::format("symbol_number={} contradicts its sender's descriptor", number));
   }
 
@@ -149,7 +141,7 @@ bool BlockStream::handle_symbol(TimePoint now, StreamLink& link, std::uint32_t n
   if (!is_duplicate) state_.symbols.mark_held(now, address);
   send_queue_.update_symbol(address);
   ++(is_duplicate ? counters_.duplicate_symbol_count : counters_.accepted_symbol_count);
-  if (is_duplicate) return true;
+  if (is_duplicate) return DatagramResult::kHandled;
 
   demand_.handle_new_symbol(now, address.stripe);
   if (state_.symbols.get_held_count(address.stripe) == 1) {
@@ -159,7 +151,7 @@ bool BlockStream::handle_symbol(TimePoint now, StreamLink& link, std::uint32_t n
   }
   pass_to_sink(now, address);
   schedule_tick(now);
-  return true;
+  return DatagramResult::kHandled;
 }
 
 void BlockStream::pass_to_sink(TimePoint now, SymbolAddress address) {
@@ -196,7 +188,7 @@ void BlockStream::handle_loss(TimePoint now, LinkId link_id, DatagramTag tag) {
   StreamLink* link = find_link(link_id);
   if (link == nullptr) return;
   if (tag.type == DatagramType::kAnnouncement) {
-    link->is_announcement_pending = has_due_control_ = true;
+    control_.schedule_announcement(*link);
   } else if (tag.type == DatagramType::kStatus) {
     state_.schedule_status(now, *link);
   } else if (tag.type == DatagramType::kDescriptor) {
@@ -224,16 +216,13 @@ void BlockStream::detach_sink(TimePoint now) {
 
 void BlockStream::handle_phase_change(TimePoint now) {
   demand_.update_limits(now);
-  schedule_changed_statuses(now);
+  control_.schedule_changed_statuses(now);
   schedule_tick(now);
 }
 
 void BlockStream::handle_timeout(TimePoint now) {
   if (now >= tick_deadline_) run_tick(now);
-  if (now < state_.status_deadline) return;
-  // A due status waits for poll_control and needs no timer.
-  has_due_control_ = true;
-  state_.status_deadline = kNoDeadline;
+  control_.handle_timeout(now);
 }
 
 void BlockStream::schedule_tick(TimePoint now) {
@@ -248,7 +237,7 @@ void BlockStream::run_tick(TimePoint now) {
   demand_.update_limits(now);
   parents_.handle_tick(now);
   update_flows(now);
-  const bool has_unreported_change = schedule_changed_statuses(now);
+  const bool has_unreported_change = control_.schedule_changed_statuses(now);
   const bool is_producing =
       state_.is_producer && std::ranges::any_of(state_.links, [](const StreamLink& link) {
         return !link.peer_status.is_complete;
@@ -259,8 +248,7 @@ void BlockStream::run_tick(TimePoint now) {
 
 void BlockStream::update_flows(TimePoint now) {
   const std::size_t queued_symbol_count = send_queue_.count_queued_symbols();
-  queue_ms_ = std::min<double>(1e3 * queued_symbol_count * kSymbolWireBytes / state_.uplink_rate,
-                               UINT16_MAX);
+  control_.set_queued_symbol_count(queued_symbol_count);
   const std::vector<Flow> flows = distributor_->plan_flows(now, queued_symbol_count);
   send_queue_.set_flows(now, flows);
   if (!generator_) return;
@@ -271,67 +259,6 @@ void BlockStream::update_flows(TimePoint now) {
       state_.uplink_rate / kSymbolWireBytes * to_seconds(now - state_.start_time + kGeneratorLead);
   generator_->request_positions(
       std::min<double>(position_count, 1 + sendable_count / state_.geometry.stripe_count));
-}
-
-StreamStatus BlockStream::build_status(const StreamLink& link) const {
-  StreamStatus status{.sequence_number = link.sent_status.sequence_number + 1,
-                      .is_complete = demand_.is_complete(),
-                      .is_producer = state_.is_producer,
-                      .offered = link.offered,
-                      .body_need = demand_.get_body_need(),
-                      .uplink_kilobytes_per_second = to_kilobytes_per_second(state_.uplink_rate)};
-  status.queue_ms = queue_ms_;
-  parents_.fill_status(link, status);
-  for (const StreamLink& other : state_.links) {
-    if (&other != &link) status.subscription_count += std::popcount(other.peer_status.subscribed);
-  }
-  visit_stripes(distributor_->get_advertised_stripes(link), [&](std::uint32_t stripe) {
-    status.held_counts[stripe] = state_.symbols.get_held_count(stripe);
-  });
-  return status;
-}
-
-bool BlockStream::schedule_changed_statuses(TimePoint now) {
-  bool has_unreported_change = false;
-  for (StreamLink& link : state_.links) {
-    const StreamStatus status = build_status(link);
-    const StreamStatus& sent = link.sent_status;
-    const bool needs_progress =
-        !link.peer_status.is_complete || (!status.is_complete && link.peer_status.is_producer);
-    const bool has_change = status.subscriptions != sent.subscriptions ||
-                            (needs_progress && status.held_counts != sent.held_counts);
-    if (has_urgent_change(status, sent, state_.symbols) ||
-        (has_change && now >= link.last_status_time + state_.timer_stretch * kStatusInterval)) {
-      state_.schedule_status(now, link);
-    } else {
-      has_unreported_change |= has_change;
-    }
-  }
-  return has_unreported_change;
-}
-
-bool BlockStream::poll_control(TimePoint now, const LinkSet& writable_links,
-                               OutgoingDatagram& datagram) {
-  if (!std::exchange(has_due_control_, false)) return false;
-  for (StreamLink& link : state_.links) {
-    if (!link.is_announcement_pending && now < link.status_deadline) continue;
-    has_due_control_ = true;
-    if (!writable_links[link.link_id]) continue;
-    const bool is_announcement = std::exchange(link.is_announcement_pending, false);
-    WireWriter writer = begin_datagram(
-        datagram, link.link_id,
-        {state_.handle, 0, is_announcement ? DatagramType::kAnnouncement : DatagramType::kStatus});
-    if (is_announcement) {
-      write_announcement(writer, state_.announcement);
-      return true;
-    }
-    link.sent_status = build_status(link);
-    link.status_deadline = kNoDeadline;
-    link.last_status_time = now;
-    write_status(writer, link.sent_status);
-    return true;
-  }
-  return false;
 }
 
 bool BlockStream::poll_data(TimePoint now, const LinkSet& writable_links,

@@ -3,13 +3,12 @@
 
 #include "relay/propagation.h"
 #include "stream/batch_generator.h"
-#include "stream/distributor.h"
-#include "stream/parent_selector.h"
+#include "stream/control_sender.h"
 
 namespace blockrelay {
 
-/// Authenticates the stream's datagrams, passes the symbols to the SendQueue and to the sink, runs
-/// the policies and exchanges statuses. Handlers throw InputError for provable misbehaviour.
+/// Authenticates the stream's datagrams, passes the symbols to the SendQueue and to the sink, and
+/// runs the policies. Handlers throw InputError for provable misbehaviour.
 class BlockStream {
  public:
   /// The references must outlive the stream.
@@ -23,6 +22,12 @@ class BlockStream {
     double expected_need_fraction;
   };
 
+  enum class DatagramResult {
+    kHandled,
+    kNewDescriptor,  ///< The sender's first descriptor for its batch.
+    kPremature,  ///< Nothing has changed, because the datagram depends on one that has not arrived.
+  };
+
   /// Creates a relay. sink is nullptr if the node needs no symbols.
   BlockStream(TimePoint now, const Options& options, SymbolSink* sink);
   /// Creates the producer.
@@ -34,17 +39,18 @@ class BlockStream {
   void add_link(TimePoint now, LinkId link_id);
   void remove_link(TimePoint now, LinkId link_id);
 
-  /// Handles a status, a descriptor or a symbol. Returns false, without any change, for a symbol
-  /// that cannot be judged until its sender's descriptor arrives.
-  [[nodiscard]] bool handle_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
-                                     WireReader& reader);
+  /// Handles a status, a descriptor or a symbol. payload follows the datagram's prefix.
+  [[nodiscard]] DatagramResult handle_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
+                                               ByteSpan payload);
   void handle_loss(TimePoint now, LinkId link_id, DatagramTag tag);
   void handle_demand_change(TimePoint now);
   /// The sink no longer exists. The stream keeps relaying.
   void detach_sink(TimePoint now);
   void handle_timeout(TimePoint now);
 
-  bool poll_control(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram);
+  bool poll_control(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram) {
+    return control_.poll_datagram(now, writable_links, datagram);
+  }
   bool poll_data(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram);
 
   TimePoint get_next_deadline() const { return std::min(tick_deadline_, state_.status_deadline); }
@@ -54,12 +60,18 @@ class BlockStream {
   std::size_t get_retained_bytes() const;
 
  private:
+  using DistributorFactory = std::unique_ptr<Distributor> (*)(StreamState&);
+
+  BlockStream(TimePoint now, const Options& options, SymbolSink* sink,
+              DistributorFactory create_distributor);
+
   StreamLink* find_link(LinkId link_id) const {
     return link_id < links_by_id_.size() ? links_by_id_[link_id] : nullptr;
   }
   void handle_status(TimePoint now, StreamLink& link, const StreamStatus& status);
-  void handle_descriptor(StreamLink& link, std::uint32_t batch_index, const Descriptor& descriptor);
-  bool handle_symbol(TimePoint now, StreamLink& link, std::uint32_t number, WireReader& reader);
+  DatagramResult handle_descriptor(StreamLink& link, std::uint32_t batch_index, WireReader& reader);
+  DatagramResult handle_symbol(TimePoint now, StreamLink& link, std::uint32_t number,
+                               WireReader& reader);
   void pass_to_sink(TimePoint now, SymbolAddress address);
   void add_generated_batches(TimePoint now, std::uint32_t batch_index,
                              std::span<const std::shared_ptr<Batch>> batches);
@@ -67,25 +79,20 @@ class BlockStream {
   void schedule_tick(TimePoint now);
   void run_tick(TimePoint now);
   void update_flows(TimePoint now);
-  StreamStatus build_status(const StreamLink& link) const;
-  /// Schedules the statuses that are due. Returns true if a change remains unreported.
-  bool schedule_changed_statuses(TimePoint now);
 
   const Transport& transport_;
   BatchCache& batch_cache_;
   PropagationCounters& counters_;
   SymbolSink* sink_;
   SymbolDemand::Phase phase_ = SymbolDemand::Phase::kAwaitingManifest;
-  /// False only if no announcement and no status is due.
-  bool has_due_control_ = false;
-  std::uint32_t queue_ms_ = 0;
   TimePoint tick_deadline_;
   std::vector<StreamLink*> links_by_id_;
   StreamState state_;
   SendQueue send_queue_{state_};
   DemandTracker demand_;
   ParentSelector parents_{state_, demand_};
-  std::unique_ptr<Distributor> distributor_ = create_relay_distributor(state_);
+  std::unique_ptr<Distributor> distributor_;
+  ControlSender control_{state_, demand_, parents_, *distributor_};
   std::optional<BatchGenerator> generator_;
 };
 

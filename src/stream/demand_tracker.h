@@ -8,7 +8,7 @@ namespace blockrelay {
 
 /// - Until the manifest is matched, the need is an estimate, spread evenly over the stripes.
 /// - Afterwards the deficit is spread over the stripes that are delivering. Rationale: any symbols
-///   decode, so a late or dead stripe only raises the limits of the others.
+///   decode, so a late or stalled stripe only raises the limits of the others.
 /// - A limit covers the subscribers' limits, except those of outliers. Rationale: one empty pool
 ///   must not pull the whole block through every node upstream; the fetch serves it.
 class DemandTracker {
@@ -17,7 +17,7 @@ class DemandTracker {
   DemandTracker(StreamState& state, double expected_need_fraction);
 
   void set_demand(TimePoint now, const SymbolDemand& demand);
-  /// The node has the block, or has given up on the stream. It still relays.
+  /// The node has the block, or needs no symbols for it. It still relays.
   void clear_demand() { demand_.phase = SymbolDemand::Phase::kDecoding; }
   void handle_new_symbol(TimePoint now, std::uint32_t stripe);
   /// Recomputes the limits and the progress rate.
@@ -30,7 +30,6 @@ class DemandTracker {
   std::uint32_t get_body_need() const { return measured_need_.value_or(expected_need_); }
   /// Returns the end of the stripe's subscription, or 0 if nobody needs the stripe.
   std::uint32_t get_limit(std::uint32_t stripe) const { return limits_[stripe]; }
-  TimePoint get_last_symbol_time(std::uint32_t stripe) const { return last_symbol_times_[stripe]; }
   TimePoint get_last_progress_time() const { return last_progress_time_; }
   /// Returns false if the stream has failed, has stalled or is too slow for this node's deficit.
   bool is_completion_expected(TimePoint now) const;

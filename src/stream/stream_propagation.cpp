@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "stream/block_stream.h"
+#include "stream/datagram_router.h"
 #include "stream/parameters.h"
 
 namespace blockrelay {
@@ -15,15 +15,13 @@ constexpr Duration kMaxRetention = 20s;
 constexpr Duration kMinRetention = 2s;
 constexpr std::size_t kMaxRetainedStreamCount = 32;
 constexpr std::size_t kMaxRetainedBytes = 12 << 20;
-/// Per link: datagrams that await a late announcement or descriptor, and unsent refusals.
-constexpr std::size_t kMaxDeferredCount = 256;
-constexpr std::size_t kMaxRefusalCount = 64;
+/// Also the minimum lifetime of a deferred datagram.
 constexpr Duration kCleanupInterval = 1s;
 /// The need estimate is the largest need among this many blocks.
 constexpr std::size_t kNeedHistoryCount = 3;
 
-/// Routes datagrams to the BlockStream that they name, and manages the streams' lifetimes. A node
-/// takes part in one stream per block: the first that is announced to it.
+/// Creates, retains and discards the streams. A node takes part in one stream per block: the first
+/// that is announced to it.
 class StreamPropagation final : public Propagation {
  public:
   StreamPropagation(const StreamConfig& config, PropagationHost& host, Transport& transport,
@@ -35,8 +33,7 @@ class StreamPropagation final : public Propagation {
         job_runner_(job_runner) {}
 
   void add_peer(TimePoint now, LinkId link_id) override {
-    if (link_id >= peers_.size()) peers_.resize(link_id + 1);
-    peers_[link_id].emplace();
+    router_.add_link(link_id);
     for (Entry& entry : entries_) {
       // Announcing a stalled stream would restart it on the nodes that have released it, for ever.
       if (!entry.finish_time && !entry.stream->get_demand().is_completion_expected(now)) continue;
@@ -45,8 +42,7 @@ class StreamPropagation final : public Propagation {
   }
 
   void remove_peer(TimePoint now, LinkId link_id) override {
-    peers_[link_id].reset();
-    std::erase_if(refusals_, [&](const auto& refusal) { return refusal.first == link_id; });
+    router_.remove_link(link_id);
     for (Entry& entry : entries_) entry.stream->remove_link(now, link_id);
   }
 
@@ -88,7 +84,9 @@ class StreamPropagation final : public Propagation {
 
   bool is_supplying_block(TimePoint now, const BlockId& block_id) const override {
     const Entry* entry = find_entry(block_id);
-    return entry != nullptr && entry->stream->get_demand().is_completion_expected(now);
+    // A finished stream has no sink, so it cannot supply a block that is needed a second time.
+    return entry != nullptr && !entry->finish_time &&
+           entry->stream->get_demand().is_completion_expected(now);
   }
 
   void handle_message(TimePoint /*now*/, LinkId /*link_id*/, ByteSpan /*message*/) override {
@@ -103,20 +101,14 @@ class StreamPropagation final : public Propagation {
     } else if (tag.type == DatagramType::kRefusal) {
       reader.expect_end();
       if (BlockStream* stream = find_own_stream(tag.handle)) stream->remove_link(now, link_id);
-    } else {
-      BlockStream* stream = find_peer_stream(link_id, tag.handle);
-      if (stream == nullptr || !stream->handle_datagram(now, link_id, tag, reader)) {
-        return defer_datagram(now, link_id, datagram);
-      }
-    }
-    if (tag.type == DatagramType::kAnnouncement || tag.type == DatagramType::kDescriptor) {
-      retry_deferred_datagrams(now, link_id);
+    } else if (!router_.route_datagram(now, link_id, tag, reader.get_remainder())) {
+      schedule_cleanup(now);
     }
   }
 
   void handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag_bits) override {
     const auto tag = std::bit_cast<DatagramTag>(tag_bits);
-    if (tag.type == DatagramType::kRefusal) return queue_refusal(link_id, tag.handle);
+    if (tag.type == DatagramType::kRefusal) return router_.queue_refusal(link_id, tag.handle);
     if (BlockStream* stream = find_own_stream(tag.handle)) stream->handle_loss(now, link_id, tag);
   }
 
@@ -140,15 +132,10 @@ class StreamPropagation final : public Propagation {
     for (Entry& entry : entries_) entry.stream->handle_timeout(now);
     if (now < cleanup_deadline_) return;
     discard_old_streams(now);
-    bool is_idle = entries_.empty();
-    for (std::optional<Peer>& peer : peers_) {
-      if (!peer) continue;
-      peer->deferred.remove_if([&](const DeferredDatagram& deferred) {
-        return now > deferred.arrival_time + kCleanupInterval;
-      });
-      is_idle &= peer->deferred.empty();
+    cleanup_deadline_ = kNoDeadline;
+    if (router_.expire_deferred_datagrams(now - kCleanupInterval) || !entries_.empty()) {
+      schedule_cleanup(now);
     }
-    cleanup_deadline_ = is_idle ? kNoDeadline : now + kCleanupInterval;
   }
 
   TimePoint get_next_deadline() const override {
@@ -168,15 +155,6 @@ class StreamPropagation final : public Propagation {
     std::optional<TimePoint> finish_time;
     TimePoint last_send_time = kDistantPast;
   };
-  struct DeferredDatagram {
-    TimePoint arrival_time;
-    Bytes bytes;
-  };
-  struct Peer {
-    /// The peer's handle for each stream, at most one.
-    std::vector<std::pair<StreamHandle, BlockStream*>> streams;
-    std::list<DeferredDatagram> deferred;
-  };
 
   const Entry* find_entry(const BlockId& block_id) const {
     for (const Entry& entry : entries_) {
@@ -192,13 +170,6 @@ class StreamPropagation final : public Propagation {
     return nullptr;
   }
 
-  BlockStream* find_peer_stream(LinkId link_id, StreamHandle handle) const {
-    for (const auto& [peer_handle, stream] : peers_[link_id]->streams) {
-      if (peer_handle == handle) return stream;
-    }
-    return nullptr;
-  }
-
   /// role_arguments select the BlockStream constructor.
   template <typename... Arguments>
   Entry& add_stream(TimePoint now, const Announcement& announcement,
@@ -210,10 +181,8 @@ class StreamPropagation final : public Propagation {
                                        *batch_cache_,  counters_,    need_fraction};
     auto stream =
         std::make_unique<BlockStream>(now, options, std::forward<Arguments>(role_arguments)...);
-    for (LinkId link_id = 0; link_id < static_cast<LinkId>(peers_.size()); ++link_id) {
-      if (peers_[link_id]) stream->add_link(now, link_id);
-    }
-    cleanup_deadline_ = std::min(cleanup_deadline_, now + kCleanupInterval);
+    for (const LinkId link_id : router_.list_links()) stream->add_link(now, link_id);
+    schedule_cleanup(now);
     return entries_.emplace_back(Entry{std::move(stream)});
   }
 
@@ -233,23 +202,20 @@ class StreamPropagation final : public Propagation {
   }
 
   void handle_announcement(TimePoint now, LinkId link_id, StreamHandle handle, WireReader& reader) {
-    if (find_peer_stream(link_id, handle) != nullptr) return;
+    if (router_.find_stream(link_id, handle) != nullptr) return;
     const Announcement announcement = read_announcement(reader);
     reader.expect_end();
     const Entry* entry = find_entry(announcement.signed_header.block_id);
     if (entry == nullptr) entry = join_stream(now, link_id, announcement);
-    auto& peer_streams = peers_[link_id]->streams;
-    const auto is_same_stream = [&](const auto& pair) {
-      return pair.second == entry->stream.get();
-    };
-    if (entry == nullptr || std::ranges::any_of(peer_streams, is_same_stream) ||
-        entry->stream->get_state().stream_id != compute_stream_id(announcement)) {
-      return queue_refusal(link_id, handle);
+    if (entry == nullptr ||
+        entry->stream->get_state().stream_id != compute_stream_id(announcement) ||
+        !router_.bind_handle(link_id, handle, *entry->stream)) {
+      return router_.queue_refusal(link_id, handle);
     }
-    peer_streams.emplace_back(handle, entry->stream.get());
     if (std::ranges::count(entry->stream->get_state().links, link_id, &StreamLink::link_id) == 0) {
       entry->stream->add_link(now, link_id);
     }
+    router_.retry_deferred_datagrams(now, link_id);
   }
 
   /// Returns nullptr if the engine does not reconstruct the block now.
@@ -266,38 +232,15 @@ class StreamPropagation final : public Propagation {
                        is_empty ? nullptr : &host_.get_symbol_sink(header.block_id));
   }
 
-  void defer_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) {
-    std::list<DeferredDatagram>& deferred = peers_[link_id]->deferred;
-    if (deferred.size() == kMaxDeferredCount) deferred.pop_front();
-    deferred.push_back({now, Bytes(datagram.begin(), datagram.end())});
+  void schedule_cleanup(TimePoint now) {
     cleanup_deadline_ = std::min(cleanup_deadline_, now + kCleanupInterval);
-  }
-
-  void retry_deferred_datagrams(TimePoint now, LinkId link_id) {
-    peers_[link_id]->deferred.remove_if([&](const DeferredDatagram& deferred) {
-      WireReader reader(deferred.bytes);
-      const DatagramTag tag = read_datagram_prefix(reader);
-      BlockStream* stream = find_peer_stream(link_id, tag.handle);
-      return stream != nullptr && stream->handle_datagram(now, link_id, tag, reader);
-    });
-  }
-
-  void queue_refusal(LinkId link_id, StreamHandle handle) {
-    const std::size_t refusal_count = std::ranges::count_if(
-        refusals_, [&](const auto& refusal) { return refusal.first == link_id; });
-    if (refusal_count < kMaxRefusalCount) refusals_.emplace_back(link_id, handle);
   }
 
   bool poll_control(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram) {
     for (Entry& entry : entries_) {
       if (entry.stream->poll_control(now, writable_links, datagram)) return true;
     }
-    const auto refusal = std::ranges::find_if(
-        refusals_, [&](const auto& candidate) { return writable_links[candidate.first]; });
-    if (refusal == refusals_.end()) return false;
-    begin_datagram(datagram, refusal->first, {refusal->second, 0, DatagramType::kRefusal});
-    refusals_.erase(refusal);
-    return true;
+    return router_.poll_refusal(writable_links, datagram);
   }
 
   void discard_old_streams(TimePoint now) {
@@ -314,19 +257,8 @@ class StreamPropagation final : public Propagation {
     }
   }
 
-  /// The refusals make the peers move their subscriptions at once.
   void discard_stream(std::size_t index) {
-    const BlockStream* stream = entries_[index].stream.get();
-    for (const StreamLink& link : stream->get_state().links) {
-      if (link.peer_status.is_complete) continue;
-      for (const auto& [handle, peer_stream] : peers_[link.link_id]->streams) {
-        if (peer_stream == stream) queue_refusal(link.link_id, handle);
-      }
-    }
-    for (std::optional<Peer>& peer : peers_) {
-      if (!peer) continue;
-      std::erase_if(peer->streams, [&](const auto& pair) { return pair.second == stream; });
-    }
+    router_.remove_stream(*entries_[index].stream);
     entries_.erase(entries_.begin() + static_cast<std::ptrdiff_t>(index));
   }
 
@@ -340,9 +272,7 @@ class StreamPropagation final : public Propagation {
   std::vector<Entry> entries_;
   std::size_t poll_index_ = 0;
   StreamHandle next_handle_ = 0;
-  /// Indexed by LinkId.
-  std::vector<std::optional<Peer>> peers_;
-  std::vector<std::pair<LinkId, StreamHandle>> refusals_;
+  DatagramRouter router_;
   std::deque<double> need_fractions_;
   TimePoint cleanup_deadline_ = kNoDeadline;
 };

@@ -22,13 +22,13 @@ struct StreamLink {
   LinkId link_id = 0;
   Duration rtt{};
   TimePoint last_data_time = kDistantPast;
-  /// The peer owes symbols and has sent none for kDataTimeout.
+  /// The peer holds requested symbols and has sent none for kDataTimeout.
   bool has_timed_out = false;
   /// The stripes that this node has offered to the peer.
   StripeMask offered = 0;
   std::vector<LinkBatch> batches;
 
-  bool is_announcement_pending = true;
+  bool is_announcement_pending = false;
   TimePoint status_deadline = kNoDeadline;
   TimePoint last_status_time = kDistantPast;
   /// The latest statuses in each direction. A sequence number of 0 means none.

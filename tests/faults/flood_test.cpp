@@ -131,6 +131,27 @@ TEST_F(Flood, SymbolsWithoutADescriptor) {
   EXPECT_EQ(final_status.held_block_count, 1);
 }
 
+TEST_F(Flood, RepeatedDatagramsDoNotReprocessDeferredSymbols) {
+  const std::vector<Bytes> datagrams = ForgedStream(*block).make_all_datagrams();
+  const Bytes& announcement = datagrams[0];
+  const auto get_descriptor = [&](std::size_t batch_index) {
+    return datagrams[1 + batch_index * (1 + kBatchSymbolCount)];
+  };
+  const PropagationCounters& counters = target.get_engine().get_propagation_counters();
+  target.receive_datagram(faulty_node, announcement);
+  target.receive_datagram(faulty_node, get_descriptor(1));
+  target.receive_datagram(faulty_node, datagrams[2]);  // A symbol of batch 0.
+  // From now on, processing the deferred symbol again accepts it.
+  target.receive_datagram(correct_nodes[1], announcement);
+  target.receive_datagram(correct_nodes[1], get_descriptor(0));
+
+  target.receive_datagram(faulty_node, announcement);
+  target.receive_datagram(faulty_node, get_descriptor(1));
+  EXPECT_EQ(counters.accepted_symbol_count, 0);
+  target.receive_datagram(faulty_node, get_descriptor(2));
+  EXPECT_EQ(counters.accepted_symbol_count, 1);
+}
+
 TEST_F(Flood, InterestsAndAddressRequests) {
   run_flood(50'000, 40us, /*max_bytes=*/1 << 20, [&](std::uint32_t) {
     const FetchInterest interest{make_unknown_id(), InterestLevel::kChunks};

@@ -167,7 +167,7 @@ TEST_F(Stream, DropsCorruptSymbolsAtTheFirstHopAndBansOnlyTheirSender) {
   for (const DatagramType type :
        {DatagramType::kSymbol, DatagramType::kDescriptor, DatagramType::kAnnouncement}) {
     create_mesh(6);
-    // Node 5 hears of the block from the faulty node 1 first.
+    // Node 5 receives the announcement from the faulty node 1 first.
     for (const auto& [first, second] :
          {std::pair{0, 1}, {0, 2}, {0, 3}, {2, 3}, {3, 4}, {1, 5}, {4, 5}}) {
       mesh->connect_nodes(first, second);

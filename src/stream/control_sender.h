@@ -1,0 +1,37 @@
+// When a node sends a stream's announcement and statuses, and what each status contains.
+#pragma once
+
+#include "stream/distributor.h"
+#include "stream/parent_selector.h"
+
+namespace blockrelay {
+
+/// Holds no messages: a status is built when the pacer can send it, so it is never stale.
+class ControlSender {
+ public:
+  /// The arguments must outlive this object.
+  ControlSender(StreamState& state, const DemandTracker& demand, const ParentSelector& parents,
+                const Distributor& distributor)
+      : state_(state), demand_(demand), parents_(parents), distributor_(distributor) {}
+
+  void schedule_announcement(StreamLink& link);
+  /// Schedules the statuses that are due. Returns true if a change remains unreported.
+  bool schedule_changed_statuses(TimePoint now);
+  /// Sets the queue_ms of later statuses.
+  void set_queued_symbol_count(std::size_t symbol_count);
+  void handle_timeout(TimePoint now);
+  bool poll_datagram(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram);
+
+ private:
+  StreamStatus build_status(const StreamLink& link) const;
+
+  /// False only if no announcement and no status is due.
+  bool has_due_datagram_ = false;
+  std::uint32_t queue_ms_ = 0;
+  StreamState& state_;
+  const DemandTracker& demand_;
+  const ParentSelector& parents_;
+  const Distributor& distributor_;
+};
+
+}  // namespace blockrelay

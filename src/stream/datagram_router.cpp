@@ -1,0 +1,112 @@
+#include "stream/datagram_router.h"
+
+#include <algorithm>
+
+namespace blockrelay {
+namespace {
+
+using DatagramResult = BlockStream::DatagramResult;
+
+/// Per link: datagrams that await a late announcement or descriptor, and unsent refusals.
+constexpr std::size_t kMaxDeferredCount = 256;
+constexpr std::size_t kMaxRefusalCount = 64;
+
+}  // namespace
+
+void DatagramRouter::add_link(LinkId link_id) {
+  if (link_id >= peers_.size()) peers_.resize(link_id + 1);
+  peers_[link_id] = Peer{};
+}
+
+void DatagramRouter::remove_link(LinkId link_id) {
+  peers_[link_id].reset();
+  std::erase_if(refusals_, [&](const Refusal& refusal) { return refusal.link_id == link_id; });
+}
+
+std::vector<LinkId> DatagramRouter::list_links() const {
+  std::vector<LinkId> link_ids;
+  for (std::size_t link_id = 0; link_id < peers_.size(); ++link_id) {
+    if (peers_[link_id]) link_ids.push_back(link_id);
+  }
+  return link_ids;
+}
+
+BlockStream* DatagramRouter::find_stream(LinkId link_id, StreamHandle handle) const {
+  for (const Binding& binding : peers_[link_id]->bindings) {
+    if (binding.handle == handle) return binding.stream;
+  }
+  return nullptr;
+}
+
+bool DatagramRouter::bind_handle(LinkId link_id, StreamHandle handle, BlockStream& stream) {
+  std::vector<Binding>& bindings = peers_[link_id]->bindings;
+  if (std::ranges::count(bindings, &stream, &Binding::stream) > 0) return false;
+  bindings.push_back({handle, &stream});
+  return true;
+}
+
+void DatagramRouter::remove_stream(const BlockStream& stream) {
+  for (const StreamLink& link : stream.get_state().links) {
+    if (link.peer_status.is_complete) continue;
+    for (const Binding& binding : peers_[link.link_id]->bindings) {
+      if (binding.stream == &stream) queue_refusal(link.link_id, binding.handle);
+    }
+  }
+  for (std::optional<Peer>& peer : peers_) {
+    if (!peer) continue;
+    std::erase_if(peer->bindings,
+                  [&](const Binding& binding) { return binding.stream == &stream; });
+  }
+}
+
+bool DatagramRouter::route_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
+                                    ByteSpan payload) {
+  const DatagramResult result = dispatch_datagram(now, link_id, tag, payload);
+  if (result == DatagramResult::kNewDescriptor) retry_deferred_datagrams(now, link_id);
+  if (result != DatagramResult::kPremature) return true;
+  std::list<DeferredDatagram>& deferred_datagrams = peers_[link_id]->deferred_datagrams;
+  if (deferred_datagrams.size() == kMaxDeferredCount) deferred_datagrams.pop_front();
+  deferred_datagrams.push_back({now, tag, Bytes(payload.begin(), payload.end())});
+  return false;
+}
+
+void DatagramRouter::retry_deferred_datagrams(TimePoint now, LinkId link_id) {
+  peers_[link_id]->deferred_datagrams.remove_if([&](const DeferredDatagram& datagram) {
+    return dispatch_datagram(now, link_id, datagram.tag, datagram.payload) !=
+           DatagramResult::kPremature;
+  });
+}
+
+bool DatagramRouter::expire_deferred_datagrams(TimePoint min_arrival_time) {
+  bool has_deferred_datagram = false;
+  for (std::optional<Peer>& peer : peers_) {
+    if (!peer) continue;
+    peer->deferred_datagrams.remove_if(
+        [&](const DeferredDatagram& datagram) { return datagram.arrival_time < min_arrival_time; });
+    has_deferred_datagram |= !peer->deferred_datagrams.empty();
+  }
+  return has_deferred_datagram;
+}
+
+void DatagramRouter::queue_refusal(LinkId link_id, StreamHandle handle) {
+  const std::size_t refusal_count = std::ranges::count(refusals_, link_id, &Refusal::link_id);
+  if (refusal_count < kMaxRefusalCount) refusals_.push_back({link_id, handle});
+}
+
+bool DatagramRouter::poll_refusal(const LinkSet& writable_links, OutgoingDatagram& datagram) {
+  const auto refusal = std::ranges::find_if(
+      refusals_, [&](const Refusal& candidate) { return writable_links[candidate.link_id]; });
+  if (refusal == refusals_.end()) return false;
+  begin_datagram(datagram, refusal->link_id, {refusal->handle, 0, DatagramType::kRefusal});
+  refusals_.erase(refusal);
+  return true;
+}
+
+DatagramResult DatagramRouter::dispatch_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
+                                                 ByteSpan payload) const {
+  BlockStream* stream = find_stream(link_id, tag.handle);
+  if (stream == nullptr) return DatagramResult::kPremature;
+  return stream->handle_datagram(now, link_id, tag, payload);
+}
+
+}  // namespace blockrelay

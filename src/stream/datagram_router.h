@@ -1,0 +1,62 @@
+// The mapping from each peer's stream handles to this node's streams.
+#pragma once
+
+#include "stream/block_stream.h"
+
+namespace blockrelay {
+
+/// Defers the datagrams that precede their announcement or descriptor, and queues the refusals of
+/// handles. Both are bounded per link. Precondition: each link_id has been added.
+class DatagramRouter {
+ public:
+  void add_link(LinkId link_id);
+  void remove_link(LinkId link_id);
+  std::vector<LinkId> list_links() const;
+
+  /// Returns nullptr if the peer's handle is not bound.
+  BlockStream* find_stream(LinkId link_id, StreamHandle handle) const;
+  /// Returns false if the link has a handle for stream already. stream must remain valid until
+  /// remove_stream.
+  [[nodiscard]] bool bind_handle(LinkId link_id, StreamHandle handle, BlockStream& stream);
+  /// Refuses the handles of incomplete peers, which then move their subscriptions at once.
+  void remove_stream(const BlockStream& stream);
+
+  /// Passes a status, a descriptor or a symbol to its stream, or defers it and returns false.
+  /// Throws the stream's InputError.
+  bool route_datagram(TimePoint now, LinkId link_id, DatagramTag tag, ByteSpan payload);
+  /// May hash every deferred symbol, so input that a peer can repeat must not cause a call.
+  void retry_deferred_datagrams(TimePoint now, LinkId link_id);
+  /// Returns true if any deferred datagram remains.
+  bool expire_deferred_datagrams(TimePoint min_arrival_time);
+
+  void queue_refusal(LinkId link_id, StreamHandle handle);
+  bool poll_refusal(const LinkSet& writable_links, OutgoingDatagram& datagram);
+
+ private:
+  struct Binding {
+    StreamHandle handle;
+    BlockStream* stream;
+  };
+  struct DeferredDatagram {
+    TimePoint arrival_time;
+    DatagramTag tag;
+    Bytes payload;
+  };
+  struct Peer {
+    std::vector<Binding> bindings;
+    std::list<DeferredDatagram> deferred_datagrams;
+  };
+  struct Refusal {
+    LinkId link_id;
+    StreamHandle handle;
+  };
+
+  BlockStream::DatagramResult dispatch_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
+                                                ByteSpan payload) const;
+
+  /// Indexed by LinkId.
+  std::vector<std::optional<Peer>> peers_;
+  std::vector<Refusal> refusals_;
+};
+
+}  // namespace blockrelay
