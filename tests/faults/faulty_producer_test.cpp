@@ -40,6 +40,17 @@ struct FaultyProducer : FaultTest {
     return serialize_manifest(forged, kMaxShortIdBits);
   }
 
+  /// Replaces each miss by another transaction in the pools and in the manifest, which has the same
+  /// effect as a short ID collision.
+  ForgedStream force_collisions() {
+    std::vector<Bytes> claimed = transactions;
+    for (std::size_t index = 0; index < claimed.size(); index += kMissInterval) {
+      claimed[index] = make_random_bytes(random, claimed[index].size());
+    }
+    fill_pools(claimed);
+    return {*block, forge_manifest(claimed), list};
+  }
+
   void expect_delivery_by_fetch(std::span<const Bytes> datagrams) {
     broadcast_datagrams(datagrams);
     faulty_node.publish_block(block);
@@ -63,13 +74,15 @@ struct FaultyProducer : FaultTest {
   /// Streams and serves the transactions of block under header.
   void expect_no_event(const Header& header) {
     const BlockPtr forged = replace_block_header(*block, header);
-    // An announcement of a manifest above the limit would end the producer's links at once.
-    if (manifest.size() <= get_max_manifest_bytes(header.transaction_count)) {
-      broadcast_datagrams(ForgedStream(*forged).make_all_datagrams());
-    }
+    Bytes forged_manifest = serialize_manifest(*forged, kMaxShortIdBits);
+    // The announcement of a longer manifest would be refused before any symbol.
+    forged_manifest.resize(
+        std::min(manifest.size(), get_max_manifest_bytes(header.transaction_count)));
+    broadcast_datagrams(ForgedStream(*forged, forged_manifest, list).make_all_datagrams());
     faulty_node.publish_block(forged);
     events.advance_time(3s);
     EXPECT_GT(count_fetch_fallbacks(), 0);
+    EXPECT_GT(correct_nodes[0].get_engine().get_propagation_counters().accepted_symbol_count, 0);
     for (const FaultNode& node : correct_nodes) EXPECT_TRUE(node.store.events.empty());
     EXPECT_TRUE(run_until_delivered(publish_correct_block()));
   }
@@ -124,15 +137,16 @@ TEST_F(FaultyProducer, SignsAManifestInTheWrongOrder) {
 }
 
 TEST_F(FaultyProducer, ForcesAShortIdCollisionForEveryMiss) {
-  // Naming a decoy in the manifest has the same effect as a collision with it.
-  std::vector<Bytes> claimed = transactions;
-  for (std::size_t index = 0; index < claimed.size(); index += kMissInterval) {
-    claimed[index] = make_random_bytes(random, claimed[index].size());
-  }
-  fill_pools(claimed);
-  broadcast_datagrams(ForgedStream(*block, forge_manifest(claimed), list).make_all_datagrams());
+  broadcast_datagrams(force_collisions().make_all_datagrams());
   EXPECT_TRUE(run_until_delivered(block));
-  EXPECT_EQ(correct_nodes[0].false_match_count, claimed.size() / kMissInterval);
+  EXPECT_EQ(correct_nodes[0].false_match_count, transactions.size() / kMissInterval);
+}
+
+TEST_F(FaultyProducer, ForcesCollisionsAndSignsTooFewSymbolsToRepairThem) {
+  const ForgedStream stream = force_collisions();
+  broadcast_datagrams(std::array{stream.make_announcement()});
+  expect_delivery_by_fetch(stream.make_rounds(0, 1));
+  EXPECT_EQ(correct_nodes[0].false_match_count, transactions.size() / kMissInterval);
 }
 
 TEST_F(FaultyProducer, GivesEveryTransactionOfALengthTheSameShortId) {
@@ -173,6 +187,14 @@ TEST_F(FaultyProducer, IsBannedForASymbolIndexBeyondTheStream) {
   broadcast_datagrams(stream.make_rounds(round_count, round_count + 1));
   EXPECT_TRUE(run_until_delivered(publish_correct_block()));
   EXPECT_EQ(correct_nodes[0].bans.size(), 1);
+}
+
+TEST_F(FaultyProducer, IsBannedForAManifestAboveTheLimit) {
+  const Bytes long_manifest(get_max_manifest_bytes(transactions.size()) + 1);
+  broadcast_datagrams(std::array{ForgedStream(*block, long_manifest, list).make_announcement()});
+  EXPECT_TRUE(run_until_delivered(publish_correct_block()));
+  EXPECT_EQ(correct_nodes[0].bans.size(), 1);
+  EXPECT_EQ(correct_nodes[0].get_status().assembling_block_count, 0);
 }
 
 TEST_F(FaultyProducer, SlowStreamDoesNotPostponeTheFetch) {
@@ -224,7 +246,7 @@ TEST_F(FaultyProducer, AbandonedBlockDoesNotCirculateOverNewLinks) {
   }
   for (const FaultNode& node : correct_nodes) {
     EXPECT_EQ(node.get_status().assembling_block_count, 0);
-    EXPECT_LE(node.get_engine().get_counters().released_block_count, 1);
+    EXPECT_EQ(node.get_engine().get_counters().released_block_count, &node == &late_node ? 0 : 1);
   }
 }
 

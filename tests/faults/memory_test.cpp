@@ -51,6 +51,7 @@ NodeMemory measure_chain_memory(std::size_t height_count) {
   memory.loaded_bytes = stop_and_measure_memory(nodes[0]);
   network.events.advance_time(40s);
   EXPECT_EQ(nodes[1].get_status().assembling_block_count, 0);
+  EXPECT_EQ(nodes[1].get_engine().get_counters().released_block_count, height_count / 10);
   memory.idle_bytes = stop_and_measure_memory(nodes[1]);
   return memory;
 }
