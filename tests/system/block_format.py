@@ -35,9 +35,10 @@ def encode_header(
     parent_id=CHAIN_ID,
     chain_id=CHAIN_ID,
     extra=b"",
+    version=1,
 ):
     fields = (
-        1,
+        version,
         bytes.fromhex(chain_id),
         height,
         bytes.fromhex(parent_id),

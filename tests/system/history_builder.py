@@ -2,12 +2,12 @@
 
 import itertools
 import json
-import struct
 from hashlib import sha256
 from types import SimpleNamespace
 
 from nacl.signing import SigningKey
 
+from block_format import SIGNATURE_DOMAIN, encode_header, encode_list
 from history_checker.guarantees import check_guarantees
 from history_checker.history import load_history
 
@@ -20,33 +20,20 @@ def get_public_key(key):
     return bytes(key.verify_key).hex()
 
 
-def compute_reference_root(transactions):
-    """The recursive definition of RFC 6962, section 2.1."""
-    if len(transactions) <= 1:
-        return sha256(b"\0" + transactions[0] if transactions else b"").digest()
-    split = 1 << ((len(transactions) - 1).bit_length() - 1)
-    left, right = transactions[:split], transactions[split:]
-    return sha256(b"\1" + compute_reference_root(left) + compute_reference_root(right)).digest()
-
-
-def encode_transactions(transactions):
-    return b"".join(struct.pack("<I", len(item)) + item for item in transactions)
-
-
 def make_block(
     parent=GENESIS, height=None, key=PRODUCER_KEY, extra=b"", version=1, stream_key=None
 ):
     transactions = [b"a", b"bc", b"def"]
     height = parent.height + 1 if height is None else height
-    header = b"".join(
-        [
-            struct.pack("<I", version) + bytes.fromhex(GENESIS.block_id),
-            struct.pack("<Q", height) + bytes.fromhex(parent.block_id),
-            struct.pack("<IQ", len(transactions), sum(map(len, transactions))),
-            compute_reference_root(transactions) + bytes(key.verify_key),
-            stream_key or bytes(key.verify_key),
-            struct.pack("<H", len(extra)) + extra,
-        ]
+    header = encode_header(
+        transactions,
+        producer_key=get_public_key(key),
+        stream_key=stream_key.hex() if stream_key else get_public_key(key),
+        height=height,
+        parent_id=parent.block_id,
+        chain_id=GENESIS.block_id,
+        extra=extra,
+        version=version,
     )
     block_id = sha256(header).digest()
     return SimpleNamespace(
@@ -54,8 +41,8 @@ def make_block(
         parent_id=parent.block_id,
         height=height,
         header=header.hex(),
-        signature=key.sign(b"blockrelay/header/v1" + block_id).signature.hex(),
-        body=encode_transactions(transactions),
+        signature=key.sign(SIGNATURE_DOMAIN + block_id).signature.hex(),
+        body=encode_list(transactions),
     )
 
 

@@ -3,7 +3,8 @@
 import signal
 from hashlib import sha256
 
-from history_builder import HistoryBuilder, encode_transactions
+from block_format import encode_list
+from history_builder import HistoryBuilder
 
 
 class HistoryRecorder(HistoryBuilder):
@@ -50,7 +51,7 @@ class HistoryRecorder(HistoryBuilder):
     def probe_pool(self, node):
         transactions = [b"first probe", b"second probe"]
         ids = [sha256(b"\0" + item).hexdigest() for item in transactions]
-        insertion = ("pool_add", node, "POST /v1/transactions", encode_transactions(transactions))
+        insertion = ("pool_add", node, "POST /v1/transactions", encode_list(transactions))
         removal = ("pool_remove", node, "POST /v1/transactions/remove", bytes.fromhex(ids[0]))
         for arguments, transaction_ids in ((insertion, ids), (removal, ids[:1]), (insertion, ids)):
             assert self.record_request(*arguments, transaction_ids=transaction_ids) == 200

@@ -2,7 +2,8 @@
 
 import pytest
 
-from history_builder import HistoryBuilder, compute_reference_root, encode_transactions, make_block
+from block_format import compute_root, encode_list
+from history_builder import HistoryBuilder, make_block
 from history_checker.block_format import compute_commitment
 from history_checker.history import load_history
 from history_checker.latency import measure_latencies
@@ -16,8 +17,8 @@ def run(tmp_path):
 def test_merkle_root_matches_the_recursive_definition():
     for transaction_count in range(70):
         transactions = [bytes([index]) * (index + 1) for index in range(transaction_count)]
-        commitment = compute_commitment(encode_transactions(transactions))
-        assert commitment.transaction_root == compute_reference_root(transactions).hex()
+        commitment = compute_commitment(encode_list(transactions))
+        assert commitment.transaction_root == compute_root(transactions).hex()
 
 
 def test_accepts_forks_and_children_held_before_parents(run):
@@ -38,8 +39,8 @@ def test_detects_a_block_that_nobody_published(run):
 @pytest.mark.parametrize(
     "fields",
     [
-        {"body": encode_transactions([b"a", b"bc", b"deg"])},
-        {"body": encode_transactions([b"a", b"bc"])},
+        {"body": encode_list([b"a", b"bc", b"deg"])},
+        {"body": encode_list([b"a", b"bc"])},
         {"body": make_block().body + b"\1"},
         {"signature": "00" * 64},
         vars(make_block(version=2)),
