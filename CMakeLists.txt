@@ -19,7 +19,5 @@ foreach(directory
     src/base src/crypto src/block src/fec src/pool src/compact src/transport src/relay
     src/fetch src/stream src/peers src/engine src/storage src/node src/api src/cli
     testnet tests bench fuzz experiments packaging)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+  add_subdirectory(${directory})
 endforeach()
