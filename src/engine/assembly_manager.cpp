@@ -13,7 +13,7 @@ constexpr Duration kCutThroughFetchDelay = 300ms;
 /// Bounds the harm of a Propagation that never completes. Exceeds the time for a store-and-forward
 /// protocol to send a nominal block to 12 peers at 50 Mbit/s.
 constexpr Duration kMaxSupplyDuration = 90s;
-/// A block this far below the newest missing one is matched with the pool only while that pays off.
+/// A block this far below the newest missing one is matched only if is_pool_effective().
 constexpr std::uint64_t kCatchUpDepth = 8;
 
 }  // namespace

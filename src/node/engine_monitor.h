@@ -3,22 +3,11 @@
 
 #include <deque>
 
-#include "engine/engine_observer.h"
+#include "engine/diagnostics.h"
 #include "node/duration_histogram.h"
 #include "node/event_notifier.h"
 
 namespace blockrelay {
-
-struct BlockStage {
-  std::string_view name;
-  /// From BlockSummary::start_time until the stage was reached.
-  Duration elapsed_time;
-};
-
-/// Returns the stages that occurred.
-std::vector<BlockStage> get_block_stages(const BlockSummary& summary);
-std::string_view get_origin_name(BlockOrigin origin);
-std::string_view get_event_name(BlockState type);
 
 struct EngineHistory {
   static constexpr std::size_t kMaxBlockCount = 64;

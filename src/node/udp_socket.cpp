@@ -8,6 +8,7 @@
 #include <bit>
 #include <cstring>
 
+#include "node/control_message.h"
 #include "node/log.h"
 
 namespace blockrelay {
@@ -26,32 +27,15 @@ struct alignas(cmsghdr) ControlBuffer {
                      CMSG_SPACE(sizeof(int))];
 };
 
-template <typename Value>
-Value read_control_value(cmsghdr& control) {
-  Value value;
-  std::memcpy(&value, CMSG_DATA(&control), sizeof value);
-  return value;
-}
-
-template <typename Value>
-void append_control_value(msghdr& message, int level, int type, const Value& value) {
-  std::uint8_t* output = static_cast<std::uint8_t*>(message.msg_control) + message.msg_controllen;
-  const cmsghdr header{CMSG_LEN(sizeof value), level, type};
-  std::memset(output, 0, CMSG_SPACE(sizeof value));
-  std::memcpy(output, &header, sizeof header);
-  std::memcpy(output + CMSG_LEN(0), &value, sizeof value);
-  message.msg_controllen += CMSG_SPACE(sizeof value);
-}
-
 void append_source_address(msghdr& message, int family, const IpAddress& address) {
   if (family == AF_INET6) {
-    append_control_value(message, IPPROTO_IPV6, IPV6_PKTINFO,
-                         in6_pktinfo{.ipi6_addr = std::bit_cast<in6_addr>(address)});
+    append_control_message(message, IPPROTO_IPV6, IPV6_PKTINFO,
+                           in6_pktinfo{.ipi6_addr = std::bit_cast<in6_addr>(address)});
     return;
   }
   in_pktinfo info{};
   std::memcpy(&info.ipi_spec_dst, &address[kMappedIpv4Offset], sizeof info.ipi_spec_dst);
-  append_control_value(message, IPPROTO_IP, IP_PKTINFO, info);
+  append_control_message(message, IPPROTO_IP, IP_PKTINFO, info);
 }
 
 struct ReceiveMetadata {
@@ -62,23 +46,17 @@ struct ReceiveMetadata {
 
 ReceiveMetadata read_metadata(msghdr& message) {
   ReceiveMetadata metadata;
-  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
-       control = CMSG_NXTHDR(&message, control)) {
-    const auto has_type = [&](int level, int type) {
-      return control->cmsg_level == level && control->cmsg_type == type;
-    };
-    if (has_type(SOL_SOCKET, SCM_TIMESTAMPNS)) {
-      const auto time = read_control_value<timespec>(*control);
-      metadata.wall_clock_time = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-    } else if (has_type(SOL_UDP, UDP_GRO)) {
-      metadata.segment_bytes = std::max(1, read_control_value<int>(*control));
-    } else if (has_type(IPPROTO_IP, IP_PKTINFO)) {
-      metadata.local_ip_address =
-          make_ipv4_address(ntohl(read_control_value<in_pktinfo>(*control).ipi_addr.s_addr));
-    } else if (has_type(IPPROTO_IPV6, IPV6_PKTINFO)) {
-      metadata.local_ip_address =
-          std::bit_cast<IpAddress>(read_control_value<in6_pktinfo>(*control).ipi6_addr);
-    }
+  if (const auto time = find_control_message<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS)) {
+    metadata.wall_clock_time = std::chrono::seconds(time->tv_sec) + Duration(time->tv_nsec);
+  }
+  if (const auto segment_bytes = find_control_message<int>(message, SOL_UDP, UDP_GRO)) {
+    metadata.segment_bytes = std::max(1, *segment_bytes);
+  }
+  if (const auto ipv4 = find_control_message<in_pktinfo>(message, IPPROTO_IP, IP_PKTINFO)) {
+    metadata.local_ip_address = make_ipv4_address(ntohl(ipv4->ipi_addr.s_addr));
+  } else if (const auto ipv6 =
+                 find_control_message<in6_pktinfo>(message, IPPROTO_IPV6, IPV6_PKTINFO)) {
+    metadata.local_ip_address = std::bit_cast<IpAddress>(ipv6->ipi6_addr);
   }
   return metadata;
 }
@@ -176,8 +154,8 @@ void BatchedUdpSocket::flush_datagrams() {
                .msg_iovlen = segments.size(),
                .msg_control = &controls[index]};
     if (segments.size() > 1) {
-      append_control_value(message, SOL_UDP, UDP_SEGMENT,
-                           static_cast<std::uint16_t>(segments.front().iov_len));
+      append_control_message(message, SOL_UDP, UDP_SEGMENT,
+                             static_cast<std::uint16_t>(segments.front().iov_len));
     }
     if (path.local_ip_address != IpAddress{}) {
       append_source_address(message, family_, path.local_ip_address);

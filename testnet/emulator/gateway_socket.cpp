@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "node/control_message.h"
+#include "node/socket.h"
 #include "testnet/emulator/posix_clock.h"
 
 namespace blockrelay::testnet {
@@ -29,32 +31,6 @@ struct MessageStorage {
 
 in_addr to_address(NodeIndex node) { return {htonl(kFirstNodeAddress + node)}; }
 NodeIndex to_node_index(in_addr address) { return ntohl(address.s_addr) - kFirstNodeAddress; }
-
-template <typename Value>
-void set_socket_option(const UniqueDescriptor& socket, int level, int name, const Value& value) {
-  check_errno(setsockopt(socket.get(), level, name, &value, sizeof(value)), "setsockopt");
-}
-
-/// Returns a zero value if the message has no such control message.
-template <typename Value>
-Value read_control_message(msghdr& message, int level, int type) {
-  Value value{};
-  for (cmsghdr* entry = CMSG_FIRSTHDR(&message); entry; entry = CMSG_NXTHDR(&message, entry)) {
-    if (entry->cmsg_level == level && entry->cmsg_type == type) {
-      std::memcpy(&value, CMSG_DATA(entry), sizeof(value));
-    }
-  }
-  return value;
-}
-
-template <typename Value>
-void append_control_message(msghdr& message, int level, int type, const Value& value) {
-  const cmsghdr header{.cmsg_len = CMSG_LEN(sizeof(value)), .cmsg_level = level, .cmsg_type = type};
-  char* const entry = static_cast<char*>(message.msg_control) + message.msg_controllen;
-  std::memcpy(entry, &header, sizeof(header));
-  std::memcpy(entry + CMSG_LEN(0), &value, sizeof(value));
-  message.msg_controllen += CMSG_SPACE(sizeof(value));
-}
 
 msghdr create_message(MessageStorage& storage, std::span<iovec> vectors) {
   return {.msg_name = &storage.address,
@@ -82,15 +58,18 @@ void append_segments(mmsghdr& message, Duration clock_offset,
   const auto& source_address = *static_cast<const sockaddr_in*>(header.msg_name);
   const NodeIndex source = to_node_index(source_address.sin_addr);
   const NodeIndex destination =
-      to_node_index(read_control_message<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO).ipi_addr);
+      to_node_index(find_control_message<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)
+                        .value_or(in_pktinfo{})
+                        .ipi_addr);
   if (source >= node_ports.size() || destination >= node_ports.size()) return;
   const std::uint16_t port = ntohs(source_address.sin_port);
   if (node_ports[source] != port) node_ports[source] = port;
 
   const TimePoint time(
-      to_duration(read_control_message<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS)) +
+      to_duration(find_control_message<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS)
+                      .value_or(timespec{})) +
       clock_offset);
-  const std::size_t segment_bytes = read_control_message<int>(header, SOL_UDP, UDP_GRO);
+  const std::size_t segment_bytes = find_control_message<int>(header, SOL_UDP, UDP_GRO).value_or(0);
   ByteSpan data(static_cast<const std::uint8_t*>(header.msg_iov->iov_base), message.msg_len);
   do {
     const std::size_t size =

@@ -1,11 +1,12 @@
 #include "testnet/simulator/event_feed.h"
 
+#include "engine/diagnostics.h"
+
 namespace blockrelay::testnet {
 namespace {
 
 NodeEvent to_node_event(const LoggedEvent& event) {
-  constexpr std::array kTypeNames = {"held", "delivered", "invalid"};
-  return {.type = kTypeNames[static_cast<std::size_t>(event.type)],
+  return {.type = std::string(get_event_name(event.type)),
           .id = event.event_id,
           .block_id = event.block_id,
           .parent_id = event.parent_id,

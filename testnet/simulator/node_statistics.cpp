@@ -1,27 +1,16 @@
 #include "testnet/simulator/node_statistics.h"
 
 #include "crypto/cpu_features.h"
+#include "engine/diagnostics.h"
 
 namespace blockrelay::testnet {
 
 BlockTrace make_block_trace(const BlockSummary& summary) {
-  const AssemblyStatistics& assembly = summary.assembly;
   BlockTrace trace{.block_id = summary.header.block_id,
-                   .fetched_transaction_count = assembly.fetched_transaction_count};
-  const std::pair<const char*, std::optional<TimePoint>> stages[] = {
-      {"header", summary.start_time},
-      {"first_symbol", assembly.first_symbol_time},
-      {"manifest", assembly.manifest_time},
-      {"matched", assembly.matched_time},
-      {"last_symbol", assembly.last_symbol_time},
-      {"decoded", assembly.decoded_time},
-      {"fetch_started", summary.fetch_start_time},
-      {"first_fetched", summary.first_fetched_time},
-      {"verified", summary.verified_time},
-      {"written", summary.written_time},
-      {"held", summary.held_time}};
-  for (const auto& [name, time] : stages) {
-    if (time) trace.stage_times[name] = *time;
+                   .fetched_transaction_count = summary.assembly.fetched_transaction_count};
+  trace.stage_times["header"] = summary.start_time;
+  for (const BlockStage& stage : get_block_stages(summary)) {
+    trace.stage_times[std::string(stage.name)] = summary.start_time + stage.elapsed_time;
   }
   return trace;
 }

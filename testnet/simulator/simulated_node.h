@@ -14,7 +14,7 @@ struct NodeHost {
   std::atomic<std::uint64_t> faulty_action_count = 0;
 };
 
-/// Takes the place of the HTTP API. The methods implement those of Cluster.
+/// Replaces the HTTP API. The methods implement those of Cluster.
 class SimulatedNode final : private EngineObserver {
  public:
   SimulatedNode(Environment& environment, NodeIndex node, NodeHost& host);
