@@ -26,6 +26,8 @@ constexpr double kBufferOverheadFactor = 2;
 constexpr std::size_t kBucketsPerOctave = 8;
 constexpr std::size_t kLatenessBucketCount = 25 * kBucketsPerOctave;
 
+}  // namespace
+
 /// Orders packets by their time.
 class PacketHeap {
  public:
@@ -46,8 +48,6 @@ class PacketHeap {
  private:
   std::vector<Packet> packets_;
 };
-
-}  // namespace
 
 /// One thread, which owns the sockets, uplinks and downlinks of a range of nodes.
 class LinkEmulator::Shard {

@@ -7,7 +7,6 @@
 #include "testnet/network/single_writer_counter.h"
 
 namespace blockrelay::testnet {
-namespace {
 
 /// A FIFO queue, represented by the time that its contents need to leave. Background traffic is a
 /// fluid that enters continuously, so it slows the rate at which that backlog drains.
@@ -42,6 +41,8 @@ class DropTailQueue {
   TimePoint update_time_ = kDistantPast;
   double backlog_s_ = 0;
 };
+
+namespace {
 
 /// The Gilbert model: returns the loss probability that gives bursts their mean length and keeps
 /// the overall loss_rate. Bursts are never shorter than those of independent losses.
