@@ -48,8 +48,9 @@ Bytes reserialize_packet(ByteSpan input) {
 
 /// Packet n has a frame of type n, and acknowledges the packets up to n.
 std::vector<Bytes> make_packet_seeds() {
-  std::vector<Bytes> packets(4);
-  for (std::uint8_t number = 0; number < packets.size(); ++number) {
+  constexpr std::uint8_t kPacketCount = 4;
+  std::vector<Bytes> packets(kPacketCount);
+  for (std::uint8_t number = 0; number < kPacketCount; ++number) {
     WireWriter writer(packets[number]);
     write_packet_header(writer, {number, AckPolicy{number}, true});
     write_acknowledgement(

@@ -53,7 +53,7 @@ void measure_symbols(benchmark::State& state, const std::string& name, AssemblyH
 }
 
 void measure_encoder_construction(benchmark::State& state) {
-  const BlockPtr block = get_nominal_block();
+  const BlockPtr& block = get_nominal_block();
   for (auto _ : state) {
     measure_stage(state, "construct", [&] {
       state.counters["manifest_bytes"] =
@@ -74,7 +74,7 @@ BENCHMARK(measure_short_id_width)->Iterations(20)->Unit(benchmark::kMillisecond)
 
 void measure_stream_stages(benchmark::State& state) {
   TestRandom random(1);
-  const BlockPtr block = get_nominal_block();
+  const BlockPtr& block = get_nominal_block();
   const BlockEncoder encoder(block, CodeKind::kReedSolomon);
   const PoolSnapshot pool =
       make_partial_pool(random, *block, state.range(0) / 100.0, make_lognormal_transactions(2));
@@ -123,7 +123,7 @@ void measure_late_match(benchmark::State& state) {
 BENCHMARK(measure_late_match)->Iterations(7)->Unit(benchmark::kMillisecond);
 
 void measure_fetch_verification(benchmark::State& state) {
-  const BlockPtr block = get_nominal_block();
+  const BlockPtr& block = get_nominal_block();
   for (auto _ : state) {
     AssemblyHarness harness(block, {});
     measure_stage(state, "verify", [&] { harness.fetch_remainder(); });
