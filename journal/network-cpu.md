@@ -84,7 +84,7 @@ Virtual time, 6 and 50 Mbit/s, bursts of 700 ms, 6 seeds.
 | The estimate collapsed if the network stalled for 200 of every 250 ms | A train that straddles a stall has a lower envelope with the stall's slope. At so low a rate it counted as long enough | Discard a slope that one pause dominates | Lowest 0.03 | Lowest 1.00 |
 | Sender stalls of up to 30 ms left the uplink idle | The pacer made up for only 8 ms | 30 ms | 56 to 58% used | 93 to 94% |
 
-Wrong guess: stalls were expected to cause spurious losses. No packet was declared lost at any stall from 10 to 300 ms.
+Wrong guess: stalls were expected to cause spurious losses. The reported loss stayed below 0.01% for stalls from 10 to 300 ms.
 
 ## Open
 

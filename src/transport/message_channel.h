@@ -9,9 +9,9 @@
 namespace blockrelay {
 
 /// Returns how far a fragment's sequence number may exceed the first undelivered one. This bounds
-/// a link's reassembly memory to 0.6 MB for kControl and 4.8 MB for kBulk, plus one message each.
+/// a link's reassembly memory to 0.6 MB for kControl and 9.6 MB for kBulk, plus one message each.
 constexpr std::size_t get_fragment_window(Channel channel) {
-  return channel == Channel::kControl ? 512 : 4'096;
+  return channel == Channel::kControl ? 512 : 8'192;
 }
 
 class MessageSender {
