@@ -57,9 +57,13 @@ preparation after the last symbol.
 ## Memory
 
 Unused buffers are limited to 32 and to 80 MiB, counted by the size of their last use. A receiver
-alternates between two block buffers and has about 140 MB beyond its pool, against a target of 148; it
+alternates between two block buffers and has 130 MB beyond its pool, against a target of 148; it
 had 177 MB in runs in which it lacked CPU time. A producer needs a third buffer, because its upload
-precedes the header, and had 146 to 212 MB, against 116 MB without recycling.
+precedes the header, and had 146 to 224 MB, against 116 MB without recycling.
+
+With 5 MB blocks and 47% misses, a receiver had 64 and 66 MB of anonymous memory beyond its pool. Three
+changes together gave 51 MB, against a target of 40: preparing 1.5 instead of 2 times the required count
+at high miss rates, no huge page for a partly used range, and a trim threshold of 2 MiB.
 
 ## Writing known data early
 

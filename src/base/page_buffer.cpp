@@ -15,16 +15,21 @@
 namespace blockrelay {
 namespace {
 
+constexpr std::size_t kHugePageBytes = 2 << 20;
 /// glibc reuses smaller allocations without a system call.
 constexpr std::size_t kMinRecycledBytes = 128 << 10;
 /// Exceeds the number of buffers that one block uses at a time.
 constexpr std::size_t kMaxRecyclableCount = 32;
 
-void* map_pages(std::size_t byte_count) {
+/// Requests huge pages only where used_bytes fills at least 7/8 of one.
+void* map_pages(std::size_t byte_count, std::size_t used_bytes) {
   void* address =
       mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) throw std::bad_alloc();
-  madvise(address, byte_count, MADV_HUGEPAGE);  // A failure affects only speed.
+  const std::size_t huge_bytes =
+      (used_bytes + kHugePageBytes / 8) / kHugePageBytes * kHugePageBytes;
+  // A failure affects only speed.
+  madvise(address, std::min(byte_count, huge_bytes), MADV_HUGEPAGE);
   return address;
 }
 
@@ -82,7 +87,7 @@ class MappingCache {
   }
 
   void* create_mapping(std::size_t byte_count) {
-    void* address = map_pages(std::bit_ceil(byte_count));
+    void* address = map_pages(std::bit_ceil(byte_count), byte_count);
     ++mapping_counts_[get_size_class(byte_count)];
     return address;
   }
@@ -142,7 +147,8 @@ MappingCache& get_mapping_cache() {
 }  // namespace
 
 PageBuffer::PageBuffer(std::size_t byte_count) {
-  if (byte_count > 0) bytes_ = {static_cast<std::uint8_t*>(map_pages(byte_count)), byte_count};
+  if (byte_count > 0)
+    bytes_ = {static_cast<std::uint8_t*>(map_pages(byte_count, byte_count)), byte_count};
 }
 
 PageBuffer PageBuffer::allocate_recycled(std::size_t byte_count) {

@@ -29,7 +29,7 @@ void run_node_until_signal(const NodeConfig& config, const NodeExtensions& exten
   // large buffers of past blocks (journal/dtls-and-sockets.md).
   mallopt(M_MMAP_THRESHOLD, 1 << 20);
   // An arena keeps this much free memory, so that a block's symbols reuse the previous block's.
-  mallopt(M_TRIM_THRESHOLD, 8 << 20);
+  mallopt(M_TRIM_THRESHOLD, 2 << 20);
 
   const LogWriter log_writer(config.log_level, config.log_format);
   const std::string token = load_api_token(config.data_directory);

@@ -5,10 +5,15 @@
 namespace blockrelay {
 namespace {
 
-/// Stripes advance unevenly, so received indexes reach up to this multiple of the required count.
-constexpr std::size_t kSymbolIndexSpread = 2;
 /// Bounds the computation that a faulty producer can cause.
 constexpr std::size_t kMaxRecoveryCount = 3;
+
+/// Stripes advance unevenly, so received indexes reach up to twice the required count. Long stripes
+/// differ less, and their margin would take more memory than the block.
+std::size_t estimate_index_limit(std::size_t required_count, std::size_t list_bytes) {
+  return required_count +
+         std::clamp(get_row_count(list_bytes) / 8, required_count / 2, required_count);
+}
 
 }  // namespace
 
@@ -51,9 +56,9 @@ void BodyDecoder::decode_symbols() {
     return;
   }
   const bool awaits_symbols = symbols_.size() < required_count_;
-  prepare_for_symbols(*decoder_, std::span(symbols_).subspan(added_symbol_count_),
-                      added_symbol_count_,
-                      awaits_symbols ? kSymbolIndexSpread * required_count_ : 0);
+  prepare_for_symbols(
+      *decoder_, std::span(symbols_).subspan(added_symbol_count_), added_symbol_count_,
+      awaits_symbols ? estimate_index_limit(required_count_, gatherer_.get_list().size()) : 0);
   while (added_symbol_count_ < symbols_.size() && !decoder_->can_recover()) {
     const auto& [index, symbol] = symbols_[added_symbol_count_++];
     decoder_->add_symbol(index, symbol.bytes);
