@@ -1,0 +1,80 @@
+"""Runs tools/check_power_loss.py with SIGKILL in place of a power loss."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from node_process import BIN_DIRECTORY, REPOSITORY, wait_until
+
+
+def make_command(name, directory):
+    command = [sys.executable, REPOSITORY / "tools/check_power_loss.py", name]
+    command += ["--bin-directory", BIN_DIRECTORY, "--data-directory", directory / "data"]
+    return [*command, "--record-directory", directory]
+
+
+def read_entries(directory, entry_type):
+    """Returns the entries of node0."""
+    path = directory / "record.jsonl"
+    entries = map(json.loads, path.read_text().split("\n")[:-1] if path.exists() else [])
+    return [entry for entry in entries if entry["type"] == entry_type and entry["node"] == "node0"]
+
+
+def run_and_kill_load(directory):
+    expected_counts = {key: len(read_entries(directory, key)) + 5 for key in ("publish", "event")}
+
+    def has_enough_entries():
+        assert load.poll() is None
+        return all(len(read_entries(directory, key)) >= n for key, n in expected_counts.items())
+
+    command = make_command("load", directory)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as load:
+        try:
+            wait_until(has_enough_entries, f"entry counts {expected_counts}")
+        finally:
+            os.killpg(load.pid, signal.SIGKILL)
+            load.communicate()  # The nodes share the pipe, so this waits for them too.
+
+
+def run_check(directory, expected_status):
+    result = subprocess.run(make_command("check", directory), capture_output=True, text=True)
+    assert result.returncode == expected_status, result.stdout + result.stderr
+    return result.stdout + result.stderr
+
+
+def test_blocks_and_events_survive_two_rounds(tmp_path):
+    for _ in range(2):
+        run_and_kill_load(tmp_path)
+        assert "every node has delivered all" in run_check(tmp_path, expected_status=0)
+
+
+def test_check_detects_a_deleted_block_file(tmp_path):
+    run_and_kill_load(tmp_path)
+    block_id = read_entries(tmp_path, "publish")[0]["block_id"]
+    (tmp_path / f"data/node0/blocks/{block_id}.block").unlink()
+    assert f"node0: block {block_id} is unreadable" in run_check(tmp_path, expected_status=1)
+
+
+def test_check_detects_a_rebuilt_event_log(tmp_path):
+    run_and_kill_load(tmp_path)
+    for path in tmp_path.glob("data/node0/index.sqlite*"):
+        path.unlink()
+    assert "node0: event 0 is" in run_check(tmp_path, expected_status=1)
+
+
+@pytest.mark.parametrize(
+    ("contents", "expected_error"),
+    [
+        ("", "has no event"),
+        ('{"type": "load_start", "public_key": "00"}\n{"type": "pub', "has no event"),
+        ('{"type": "load_end", "error": "timeout"}\n', "ended without a power loss"),
+        ("{}\n", "record.jsonl:1"),
+    ],
+)
+def test_check_fails_without_evidence(tmp_path, contents, expected_error):
+    (tmp_path / "record.jsonl").write_text(contents)
+    assert expected_error in run_check(tmp_path, expected_status=1)

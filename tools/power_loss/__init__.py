@@ -1,0 +1,1 @@
+"""Records what real nodes confirm until they lose power, and checks them against that record."""

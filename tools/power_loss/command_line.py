@@ -1,0 +1,34 @@
+"""Arguments and exit status of check_power_loss.py."""
+
+import argparse
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from blockrelay_client import RelayError
+
+from .check import check_nodes
+from .cluster import CheckError, Cluster
+from .load import run_load
+from .record import Record
+
+
+def main(description: str) -> None:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("command", choices=["load", "check"])
+    parser.add_argument("--bin-directory", type=Path, required=True, help="contains blockrelay")
+    parser.add_argument("--data-directory", type=Path, required=True, help="loses power")
+    parser.add_argument("--record-directory", type=Path, required=True, help="keeps its power")
+    parser.add_argument("--timeout-s", type=float, default=60, help="for the load and each wait")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # The exception stops the nodes.
+    program = options.bin_directory.resolve() / "blockrelay"
+    cluster = Cluster(program, options.data_directory, options.timeout_s)
+    run_command = run_load if options.command == "load" else check_nodes
+    try:
+        run_command(cluster, Record(options.record_directory / "record.jsonl"))
+    except (CheckError, OSError, RelayError, subprocess.CalledProcessError) as error:
+        sys.exit(f"error: {error}")
+    except KeyboardInterrupt:
+        sys.exit("error: interrupted")

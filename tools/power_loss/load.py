@@ -1,0 +1,83 @@
+"""Publishes blocks from every node and records their replies and events, until it is killed."""
+
+import queue
+import random
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import asdict
+from hashlib import sha256
+
+from blockrelay_client import RelayClient, RelayError, encode_transaction_list
+
+from .cluster import CheckError, Cluster
+from .record import Record
+
+# Mostly small blocks, so that a power loss is likely to interrupt a commit. The largest is 4 MB.
+TRANSACTION_COUNTS = (0, 1, 20, 300, 3_000, 20_000)
+TRANSACTION_COUNT_WEIGHTS = (5, 20, 40, 28, 6, 1)
+MAX_TRANSACTION_BYTES = 425
+POOL_HIT_RATE = 0.95
+MAX_PUBLISH_INTERVAL_S = 0.1
+# A power loss may kill the nodes just before this process. That is not a failure of the load.
+ERROR_DELAY_S = 2.0
+
+Clients = dict[str, RelayClient]
+
+
+def _publish_blocks(name: str, clients: Clients, record: Record) -> None:
+    """extra is the transaction list's SHA-256, so even an unconfirmed block can be checked."""
+    producer = clients[name]
+    while True:
+        (count,) = random.choices(TRANSACTION_COUNTS, TRANSACTION_COUNT_WEIGHTS)
+        sizes = random.choices(range(1, MAX_TRANSACTION_BYTES + 1), k=count)
+        transactions = [random.randbytes(size) for size in sizes]
+        for client in clients.values():
+            client.add_transactions(random.sample(transactions, int(count * POOL_HIT_RATE)))
+        extra = sha256(encode_transaction_list(transactions)).digest()
+        block = producer.publish_block(producer.get_status()["tip_id"], transactions, extra)
+        record.append_entry(
+            "publish", node=name, block_id=block["block_id"], signature=block["signature"]
+        )
+        time.sleep(random.uniform(0, MAX_PUBLISH_INTERVAL_S))
+
+
+def _record_events(name: str, clients: Clients, record: Record) -> None:
+    """Resumes after the previous load's last event, so the record is a prefix of the event log."""
+    last_event_id = record.events[name][-1].id if record.events[name] else None
+    for event in clients[name].follow_events(last_event_id, reconnect_timeout_s=0):
+        record.append_entry("event", node=name, event=asdict(event))
+
+
+def _run_workers(clients: Clients, record: Record, timeout_s: float) -> str:
+    """Returns the first error."""
+    errors: queue.Queue[str] = queue.Queue()
+
+    def run_worker(worker: Callable[[str, Clients, Record], None], name: str) -> None:
+        try:
+            worker(name, clients, record)
+        except (OSError, RelayError) as error:
+            time.sleep(ERROR_DELAY_S)
+            errors.put(f"{name}: {error}")
+
+    for name in clients:
+        for worker in (_record_events, _publish_blocks):
+            threading.Thread(target=run_worker, args=(worker, name), daemon=True).start()
+    print(f"publishing; cut the power within {timeout_s:g} s", flush=True)
+    try:
+        return errors.get(timeout=timeout_s)
+    except queue.Empty:
+        return f"no power loss within timeout_s={timeout_s:g}"
+
+
+def run_load(cluster: Cluster, record: Record) -> None:
+    """Never returns: the process is killed, or the load fails."""
+    record.path.parent.mkdir(parents=True, exist_ok=True)
+    public_key = record.public_key or cluster.create_nodes()
+    record.append_entry("load_start", public_key=public_key)
+    try:
+        with cluster.run_connected_nodes(public_key) as clients:
+            raise CheckError(_run_workers(clients, record, cluster.timeout_s))
+    except BaseException as error:
+        record.append_entry("load_end", error=repr(error))
+        raise
