@@ -88,3 +88,7 @@ recounting erasures that we stopped it. It stays off, and suits networks with ve
   searched parameters that gave 1.8.
 - At 30% misses half of the nodes began to fetch although symbols arrived at full rate, because the
   remaining time alone decided. The rate now counts too.
+- With five withholding peers of the producer, 8,000 nodes took 3,663 ms, although 64 nodes were fast.
+  A peer counted as suspect while any of its stripes was unconfirmed, so each correct peer became suspect
+  on taking over one stripe, and the other stripes went to withholders again. The producer now counts
+  stalls per root. Test: `MovesStalledStripesOnlyToRootsThatRelay`.

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <utility>
 
 #include "stream/distributor.h"
 #include "stream/parameters.h"
@@ -13,6 +14,11 @@ class ProducerDistributor final : public Distributor {
 
   std::vector<Flow> plan_flows(TimePoint now, std::size_t queued_symbol_count) override {
     update_confirmations(now);
+    // All failures are recorded first, so that no stalled stripe moves to another one's root.
+    for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
+      std::optional<LinkId>& root = stripes_[index].latest_root;
+      if (root && is_stalled(now, index)) ++stall_counts_[*std::exchange(root, std::nullopt)];
+    }
     for (std::uint32_t stripe = 0; stripe < stripes_.size(); ++stripe) {
       if ((count_roots(stripe) == 0 || is_stalled(now, stripe)) && add_root(now, stripe)) {
         queued_symbol_count += state_.expected_position_count;
@@ -41,6 +47,8 @@ class ProducerDistributor final : public Distributor {
     /// The largest held count among the peers that are not roots of the stripe.
     std::uint32_t confirmed_count = 0;
     TimePoint stall_deadline;
+    /// Empty once this root has been charged with a stall.
+    std::optional<LinkId> latest_root;
     std::map<LinkId, Duration> rank_offsets;
   };
 
@@ -79,21 +87,16 @@ class ProducerDistributor final : public Distributor {
     return now > stripe.stall_deadline && 2 * stripe.confirmed_count <= reference_count_;
   }
 
-  /// Chooses the nearest of the peers with the fewest stripes, avoiding the roots of stripes that
-  /// do not spread. Returns false if no peer needs the stripe.
+  /// Chooses the nearest of the peers with the fewest stripes, avoiding those at which stripes have
+  /// stalled. Returns false if no peer needs the stripe.
   bool add_root(TimePoint now, std::uint32_t stripe) {
-    StripeMask unconfirmed = 0;
-    for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
-      if (2 * stripes_[index].confirmed_count < reference_count_) unconfirmed |= 1U << index;
-    }
     StreamLink* root = nullptr;
-    std::tuple<bool, int> root_cost;
+    std::tuple<bool, int, int> root_cost;
     for (StreamLink& link : state_.links) {
       if (link.peer_status.is_complete || has_stripe(link.offered, stripe)) continue;
       const bool is_silent = link.peer_status.sequence_number == 0 &&
                              now > state_.start_time + link.rtt + kDataTimeout;
-      const std::tuple cost{is_silent || (link.offered & unconfirmed) != 0,
-                            std::popcount(link.offered)};
+      const std::tuple cost{is_silent, stall_counts_[link.link_id], std::popcount(link.offered)};
       if (root != nullptr && cost >= root_cost) continue;
       root = &link;
       root_cost = cost;
@@ -101,6 +104,7 @@ class ProducerDistributor final : public Distributor {
     if (root == nullptr) return false;
     root->offered |= 1U << stripe;
     state_.schedule_status(now, *root);
+    stripes_[stripe].latest_root = root->link_id;
     stripes_[stripe].stall_deadline = now + get_confirmation_timeout();
     stripes_[stripe].rank_offsets[root->link_id] = now - state_.start_time;
     return true;
@@ -128,6 +132,7 @@ class ProducerDistributor final : public Distributor {
 
   StreamState& state_;
   std::vector<Stripe> stripes_;
+  std::map<LinkId, int> stall_counts_;
   /// The confirmed count that a quarter of the stripes have reached.
   std::uint32_t reference_count_ = 0;
 };

@@ -282,6 +282,24 @@ TEST_F(Stream, RestartedProducerCountsItsOwnReturnedSymbolsOnce) {
   EXPECT_EQ(held_count % kBatchSymbolCount, 0U);
 }
 
+TEST_F(Stream, MovesStalledStripesOnlyToRootsThatRelay) {
+  constexpr LinkId kFirstWithholder = 4;
+  create_mesh(9, 8'000, 100);
+  for (LinkId peer = 1; peer < 9; ++peer) mesh->connect_nodes(kProducer, peer);
+  for (LinkId peer = 1; peer < kFirstWithholder; ++peer) mesh->connect_nodes(peer, peer % 3 + 1);
+  std::map<LinkId, StripeMask> offered;
+  mesh->filter = [&](MeshDatagram& datagram) {
+    WireReader reader = read_payload(datagram);
+    if (datagram.sender == kProducer && datagram.tag.type == DatagramType::kStatus) {
+      offered[datagram.receiver] = read_status(reader, compute_geometry(announcement)).offered;
+    }
+    return true;
+  };
+  publish_block();
+  ASSERT_TRUE(mesh->run_until([&] { return (offered[1] | offered[2] | offered[3]) == 0xffff; }));
+  for (LinkId peer = kFirstWithholder; peer < 9; ++peer) EXPECT_EQ(std::popcount(offered[peer]), 2);
+}
+
 TEST_F(Stream, StopsClaimingABlockOnceSymbolsCease) {
   create_mesh(2);
   mesh->connect_all_nodes();
