@@ -86,9 +86,22 @@ Virtual time, 6 and 50 Mbit/s, bursts of 700 ms, 6 seeds.
 
 Wrong guess: stalls were expected to cause spurious losses. The reported loss stayed below 0.01% for stalls from 10 to 300 ms.
 
+## Hop delay
+
+Hop delay p99 at scale 1 was 4 to 20 ms even with 4 cores per node, at a median of 0.1 ms. We suspected the
+run queue, but `perf sched` showed at most 2 ms there. It also showed the network thread blocked in
+`mprotect`: glibc grows a thread's arena by one allocation at a time, and each call waits for the address
+space lock while the workers fault in pages. With 4 nodes on 16 cores and 2,500 pool insertions per second:
+
+| `M_TOP_PAD` | Hop delay p99 in each run, ms | Peak RSS, MB |
+| --- | --- | --- |
+| Default | 10, 8, 6 | 336 |
+| **8 MiB** | 0.8, 0.8 | 346 |
+| 16 MiB | 0.8, 0.8 | 361 to 370 |
+| 32 MiB | 1.0, 0.8, 0.8 | 361 to 382 |
+
 ## Open
 
 - The aim was a factor of 2 to 3. The gain is a factor of 1.25 to 1.35 for a node at scale 16, and 1.07 at scale 1.
 - The cost per packet is unchanged. Protecting records outside libssl would shorten that path, but means maintaining a record layer.
-- Hop delay p99 at scale 1 is 4 to 5 ms even with 4 cores per node, at a median of 0.1 ms. The cause was not found.
 - On a 2-core host that was also compiling, noise hid every effect above.

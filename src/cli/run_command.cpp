@@ -28,8 +28,9 @@ void run_node_until_signal(const NodeConfig& config, const NodeExtensions& exten
   // By default glibc raises this threshold to 32 MiB, and each thread's arena then retains the
   // large buffers of past blocks (journal/dtls-and-sockets.md).
   mallopt(M_MMAP_THRESHOLD, 1 << 20);
-  // An arena keeps this much free memory, so that a block's symbols reuse the previous block's.
-  mallopt(M_TRIM_THRESHOLD, 2 << 20);
+  // An arena keeps room for a block's symbols. Growing or trimming it takes the address space lock,
+  // for which the network thread would wait behind the workers' page faults.
+  mallopt(M_TOP_PAD, 8 << 20);
 
   const LogWriter log_writer(config.log_level, config.log_format);
   const std::string token = load_api_token(config.data_directory);
