@@ -1,1 +1,1 @@
-add_blockrelay_test(crypto blockrelay_crypto)
+add_blockrelay_test(crypto blockrelay_crypto blockrelay_test_support)

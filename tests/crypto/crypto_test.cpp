@@ -14,9 +14,9 @@ Hash compute_reference_hash(std::uint8_t prefix, ByteSpan message) {
   return compute_sha256({ByteSpan(&prefix, 1), message});
 }
 
-std::vector<Hash> generate_hashes(std::size_t count, std::mt19937_64& random) {
+std::vector<Hash> generate_hashes(std::size_t count, TestRandom& random) {
   std::vector<Hash> hashes(count);
-  for (Hash& hash : hashes) hash = compute_sha256({generate_bytes(8, random)});
+  for (Hash& hash : hashes) hash = compute_sha256({make_random_bytes(random, 8)});
   return hashes;
 }
 
@@ -42,7 +42,7 @@ INSTANTIATE_TEST_SUITE_P(, BatchedSha256, testing::ValuesIn(kAllSimdLevels),
 TEST_P(BatchedSha256, MatchesOpenSslForEveryLength) {
   std::vector<Bytes> messages;
   for (std::size_t size = 0; size < 4'200; ++size)
-    messages.push_back(generate_bytes(size, random_));
+    messages.push_back(make_random_bytes(random_, size));
   check_batch(messages);
 }
 
@@ -51,7 +51,7 @@ TEST_P(BatchedSha256, MatchesOpenSslForEveryCountOfUnequalMessages) {
   while (messages.size() < 100) {
     check_batch(messages);
     const std::size_t size_limit = 2 << random_() % 13;
-    messages.push_back(generate_bytes(random_() % size_limit, random_));
+    messages.push_back(make_random_bytes(random_, random_() % size_limit));
   }
 }
 
@@ -72,8 +72,8 @@ TEST_P(BatchedSha256, HashesPairsInPlace) {
 // No SIMD level selects this kernel on a CPU that has the SHA extensions.
 TEST(Sha256, Avx2KernelMatchesOpenSsl) {
   if (get_simd_level() < SimdLevel::kAvx2) GTEST_SKIP() << "AVX2 is unavailable";
-  std::mt19937_64 random(1);
-  const Bytes bytes = generate_bytes(500, random);
+  TestRandom random(1);
+  const Bytes bytes = make_random_bytes(random, 500);
   for (std::uint32_t shortest_size = 0; shortest_size < 200; ++shortest_size) {
     Hash hashes[8];
     Sha256Lane lanes[8];
@@ -90,7 +90,7 @@ TEST(Sha256, Avx2KernelMatchesOpenSsl) {
 #endif
 
 TEST(KeyedHasher, MatchesLastCbcBlock) {
-  std::mt19937_64 random(1);
+  TestRandom random(1);
   const Hash key = compute_sha256({to_byte_span("key")});
   const std::vector<Hash> ids = generate_hashes(700, random);
   std::vector<std::uint64_t> values(ids.size());

@@ -3,11 +3,8 @@
 
 #include <gtest/gtest.h>
 
-#include <cstring>
-#include <random>
-
-#include "base/bytes.h"
 #include "crypto/cpu_features.h"
+#include "tests/support/random.h"
 
 namespace blockrelay {
 
@@ -24,16 +21,7 @@ class SimdLevelTest : public testing::TestWithParam<SimdLevel> {
   }
 
   ScopedSimdLimit limit_{GetParam()};
-  std::mt19937_64 random_{1};
+  TestRandom random_{1};
 };
-
-inline Bytes generate_bytes(std::size_t byte_count, std::mt19937_64& random) {
-  Bytes bytes(byte_count);
-  for (std::size_t offset = 0; offset < byte_count; offset += 8) {
-    const std::uint64_t word = random();
-    std::memcpy(&bytes[offset], &word, std::min(sizeof(word), byte_count - offset));
-  }
-  return bytes;
-}
 
 }  // namespace blockrelay

@@ -1,4 +1,4 @@
-add_blockrelay_test(fec blockrelay_fec)
+add_blockrelay_test(fec blockrelay_fec blockrelay_test_support)
 
 add_test(NAME kernel_symbols COMMAND ${CMAKE_COMMAND} -DNM=${CMAKE_NM}
   "-DOBJECTS=$<TARGET_OBJECTS:blockrelay_crypto>;$<TARGET_OBJECTS:blockrelay_fec>"

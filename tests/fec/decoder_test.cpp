@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cstring>
 #include <numeric>
 
 #include "base/input_error.h"
@@ -32,7 +33,7 @@ Bytes overwrite_ranges(Bytes object, const Ranges& ranges) {
 
 /// The ranges are unaligned, and may be empty or adjacent.
 Ranges generate_ranges(std::size_t object_bytes, std::size_t gap_limit, std::size_t length_limit,
-                       std::mt19937_64& random) {
+                       TestRandom& random) {
   Ranges ranges;
   for (std::size_t begin = random() % gap_limit; begin < object_bytes;
        begin = ranges.back().end + random() % gap_limit) {
@@ -43,10 +44,10 @@ Ranges generate_ranges(std::size_t object_bytes, std::size_t gap_limit, std::siz
 
 /// Decodes from a random subset of the first symbols, in random order.
 void check_round_trip(CodeKind code, std::size_t object_bytes, const Ranges& ranges,
-                      std::mt19937_64& random) {
+                      TestRandom& random) {
   SCOPED_TRACE(testing::Message() << "code=" << static_cast<int>(code)
                                   << " object_bytes=" << object_bytes);
-  const Bytes source = generate_bytes(object_bytes, random);
+  const Bytes source = make_random_bytes(random, object_bytes);
   Bytes object = overwrite_ranges(source, ranges);
   const auto decoder = create_decoder(code, object, ranges);
   const std::size_t required_count = decoder->get_required_count();
@@ -112,7 +113,7 @@ TEST_P(RoundTrip, RestoresSeveralSegments) {
 }
 
 TEST(Decoder, RestoresFullSegmentFromAllItsSymbols) {
-  std::mt19937_64 random(1);
+  TestRandom random(1);
   constexpr std::size_t kSize = 32'768 * kSymbolBytes;
   check_round_trip(CodeKind::kReedSolomon, kSize, {{0, kSize}}, random);
 }
@@ -120,8 +121,8 @@ TEST(Decoder, RestoresFullSegmentFromAllItsSymbols) {
 TEST(Decoder, RestoresLargestObjectFromHalfOfTheStripes) {
   const PageBuffer buffer(520 << 20);  // Pages that are only read take no memory.
   const MutableByteSpan object = buffer.get_span(), tail = object.last(300'001);
-  std::mt19937_64 random(1);
-  const Bytes expected = generate_bytes(tail.size(), random);
+  TestRandom random(1);
+  const Bytes expected = make_random_bytes(random, tail.size());
   std::ranges::copy(expected, tail.begin());
   std::ranges::copy(expected, object.begin());
   const Bytes symbols = encode_range(CodeKind::kReedSolomon, object, 0, 720);
@@ -137,8 +138,8 @@ TEST(Decoder, RestoresLargestObjectFromHalfOfTheStripes) {
 }
 
 TEST(Decoder, IgnoresDuplicateInvalidAndSurplusSymbols) {
-  std::mt19937_64 random(1);
-  const Bytes source = generate_bytes(2 * kSymbolBytes, random), corrupt(kSymbolBytes, 1);
+  TestRandom random(1);
+  const Bytes source = make_random_bytes(random, 2 * kSymbolBytes), corrupt(kSymbolBytes, 1);
   for (const CodeKind code : kBothCodes) {
     Bytes object(source.size());
     const auto decoder = create_decoder(code, object, Ranges{{0, object.size()}});
@@ -159,14 +160,14 @@ TEST(Decoder, IgnoresDuplicateInvalidAndSurplusSymbols) {
 }
 
 TEST(Decoder, CorruptSymbolsChangeNoKnownByte) {
-  std::mt19937_64 random(1);
+  TestRandom random(1);
   const Ranges ranges = generate_ranges(50'001, 300, 30, random);
-  const Bytes expected = overwrite_ranges(generate_bytes(50'001, random), ranges);
+  const Bytes expected = overwrite_ranges(make_random_bytes(random, 50'001), ranges);
   for (const CodeKind code : kBothCodes) {
     Bytes object = expected;
     const auto decoder = create_decoder(code, object, ranges);
     for (std::size_t index = 0; !decoder->can_recover(); ++index) {
-      decoder->add_symbol(index, generate_bytes(kSymbolBytes, random));
+      decoder->add_symbol(index, make_random_bytes(random, kSymbolBytes));
     }
     decoder->recover_object();
     EXPECT_TRUE(overwrite_ranges(object, ranges) == expected);

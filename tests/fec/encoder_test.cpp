@@ -80,7 +80,7 @@ INSTANTIATE_TEST_SUITE_P(, Encoder, testing::ValuesIn(kAllSimdLevels),
 
 TEST_P(Encoder, MatchesReferenceInEveryElementOfSmallObjects) {
   for (const std::size_t object_bytes : {1, 2, 127, 128, 129, 1'151, 1'152, 1'153, 5'000, 40'001}) {
-    const Bytes object = generate_bytes(object_bytes, random_);
+    const Bytes object = make_random_bytes(random_, object_bytes);
     for (const std::size_t first_index : {0, 2'047, 32'765})
       check_symbols(object, first_index, 3, SIZE_MAX);
   }
@@ -89,15 +89,15 @@ TEST_P(Encoder, MatchesReferenceInEveryElementOfSmallObjects) {
 TEST_P(Encoder, MatchesReferenceForEveryRowCount) {
   for (std::size_t row_count = 1; row_count <= 130; ++row_count) {
     const Bytes object =
-        generate_bytes(row_count * kSymbolBytes - random_() % kSymbolBytes, random_);
+        make_random_bytes(random_, row_count * kSymbolBytes - random_() % kSymbolBytes);
     const std::size_t first_index = random_() % 32'000;
     check_symbols(object, first_index, 1 + random_() % 150, 20);
   }
 }
 
 TEST_P(Encoder, MatchesReferenceForLargeObjects) {
-  check_symbols(generate_bytes(4'000'001, random_), 1'000, 300, 40);
-  check_symbols(generate_bytes(38'000'001, random_), 37, 20, 10);
+  check_symbols(make_random_bytes(random_, 4'000'001), 1'000, 300, 40);
+  check_symbols(make_random_bytes(random_, 38'000'001), 37, 20, 10);
 }
 
 TEST(EncoderArguments, AreValidated) {

@@ -1,4 +1,4 @@
-// A plain UDP socket that takes the place of a node behind the link emulator.
+// A plain UDP socket that acts as a node behind the link emulator.
 #pragma once
 
 #include <arpa/inet.h>
