@@ -76,6 +76,12 @@ def test_compares_the_report_with_its_own_figures(run, fields):
     assert run.find_violations() == ({("report-mismatch", None)} if fields else set())
 
 
+def test_detects_a_ban_of_a_correct_peer(run):
+    report = {"blocks": [], "summary": {"correct_peer_bans": [{"node": 1, "peer": 2}]}}
+    (run.directory / "report.json").write_text(json.dumps(report))
+    assert run.find_violations() == {("correct-peer-banned", 1)}
+
+
 def test_finds_one_wrong_read_among_1000_nodes_and_20_blocks(tmp_path, capsys):
     run = HistoryBuilder(tmp_path, node_count=1000)
     block = GENESIS

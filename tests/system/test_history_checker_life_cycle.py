@@ -21,6 +21,7 @@ def run(tmp_path):
         (200, 1, 410, None),
         (0, 1, 410, None),
         (0, 1, 200, None),
+        (503, 1, 410, None),
         (200, 1, 200, "pruned-block-status"),
         (200, 2, 410, "lost-block"),
         (400, 1, 410, "lost-block"),

@@ -129,7 +129,7 @@ def test_requires_a_block_only_where_a_correct_path_exists(run, kind, has_ended)
     run.relay_block(nodes=[0])
     if has_ended:
         run.add_record("fault_end", fault=fault)
-    expected_nodes = [1, 2] if has_ended and kind != "corrupt_symbols" else []
+    expected_nodes = [1, 2] if has_ended else []
     assert run.find_violations() == {("missing-block", node) for node in expected_nodes}
 
 

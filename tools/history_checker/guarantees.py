@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 
 from .history import History
-from .rules import blocks, delivery, event_log, harness, life_cycle, liveness, pool, publish
+from .rules import bans, blocks, delivery, event_log, harness, life_cycle, liveness, pool, publish
 from .violation import Violation
 
 
@@ -42,6 +42,7 @@ GUARANTEES = (
     Guarantee("checkpoint", life_cycle.check_checkpoints),
     Guarantee("producer set", life_cycle.check_producer_sets),
     Guarantee("pool", pool.check_pools),
+    Guarantee("bans", bans.check_bans, needs_complete_history=True),
     Guarantee("history", harness.check_completeness, ExitCode.RUN_FAILED),
     Guarantee("report", harness.check_report, ExitCode.RUN_FAILED, needs_complete_history=True),
 )

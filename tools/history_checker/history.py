@@ -1,9 +1,13 @@
 """Loads a run's output directory and indexes its records by block and by node."""
 
+import contextlib
+import json
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 from hashlib import sha256
 from pathlib import Path
+from typing import Any
 
 from . import records
 from .block_format import Header, find_validity_error, is_valid_signature, parse_header
@@ -112,6 +116,16 @@ class History:
         self.publications[request.ordinal] = publication
         if header.block_id not in self.blocks or self.blocks[header.block_id].validity_error:
             self.blocks[header.block_id] = publication
+
+
+@contextlib.contextmanager
+def open_report(history: History) -> Iterator[dict[str, Any] | None]:
+    """Yields the run's report.json, if it has one. A malformed field raises HistoryError."""
+    path = history.directory / "report.json"
+    try:
+        yield dict(json.loads(path.read_bytes())) if path.exists() else None
+    except (OSError, ValueError, KeyError, TypeError, AttributeError) as error:
+        raise HistoryError(f"{path}: {error!r}") from error
 
 
 def load_history(path: Path) -> History:

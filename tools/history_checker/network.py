@@ -6,6 +6,8 @@ from dataclasses import dataclass, replace
 
 STOPPING_KINDS = frozenset({"kill", "wipe", "pause"})
 FAULT_KINDS = STOPPING_KINDS | {"corrupt_symbols", "withhold", "partition"}
+# A ban lasts 8 s. The remainder lets the node reconnect and catch up.
+BAN_RECOVERY_MS = 12_000.0
 
 
 @dataclass
@@ -91,9 +93,9 @@ class Network:
         return Subgraph(self.peers, nodes, partitions)
 
     def get_unbanned_subgraph(self, start_ms: float, end_ms: float) -> Subgraph:
-        """Also omits the nodes that corrupted data earlier, whose bans may outlast the fault."""
+        """Also omits the nodes that corrupted data recently, whose bans may outlast the fault."""
         subgraph = self.get_subgraph(start_ms, end_ms)
-        for fault in self.get_active_faults(0, end_ms):
+        for fault in self.get_active_faults(start_ms - BAN_RECOVERY_MS, end_ms):
             if fault.kind == "corrupt_symbols":
                 subgraph = replace(subgraph, nodes=subgraph.nodes - fault.nodes)
         return subgraph

@@ -73,7 +73,7 @@ class NodeHistory:
 
     def is_possibly_pruned(self, height: int, time_ms: float) -> bool:
         return any(
-            height < prune.below_height and not prune.is_error and prune.start_ms <= time_ms
+            height < prune.below_height and not prune.is_client_error and prune.start_ms <= time_ms
             for prune in self.get_records(Prune)
         )
 
@@ -89,7 +89,7 @@ class NodeHistory:
         for update in self.get_records(SetProducers):
             if update.is_success and update.time_ms < start_ms:
                 producer_sets.clear()
-            if not update.is_error and update.start_ms <= end_ms:
+            if not update.is_client_error and update.start_ms <= end_ms:
                 producer_sets.append(frozenset(update.producers))
         return producer_sets
 

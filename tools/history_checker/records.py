@@ -92,8 +92,13 @@ class Reply(NodeRecord):
 
     @property
     def is_error(self) -> bool:
-        """An error changes no state. Status 0 is neither an error nor a success."""
+        """Status 0 is neither an error nor a success."""
         return self.status >= 400
+
+    @property
+    def is_client_error(self) -> bool:
+        """Only a 4xx status promises that the request changed no state."""
+        return 400 <= self.status < 500
 
 
 @dataclass(kw_only=True)

@@ -1,11 +1,10 @@
 """Checks of the harness itself, so that missing evidence or a wrong figure cannot pass."""
 
-import json
 import math
 from collections.abc import Iterator
 from typing import Any
 
-from ..history import History, HistoryError
+from ..history import History, open_report
 from ..latency import BlockLatency, measure_latencies
 from ..records import Read
 from ..violation import Violation
@@ -46,18 +45,14 @@ def _compare_block(latency: BlockLatency, entry: dict[str, Any]) -> Iterator[Vio
 
 
 def check_report(history: History) -> Iterator[Violation]:
-    """Compares report.json, if the directory has one. No other rule reads that file."""
-    path = history.directory / "report.json"
-    if not path.exists():
-        return
-    latencies = measure_latencies(history)
-    try:
-        entries = {entry["block_id"]: entry for entry in json.loads(path.read_bytes())["blocks"]}
-        for latency in latencies:
+    """Compares report.json, if the directory has one."""
+    with open_report(history) as report:
+        if report is None:
+            return
+        entries = {entry["block_id"]: entry for entry in report["blocks"]}
+        for latency in measure_latencies(history):
             block_id = latency.block.header.block_id
             if block_id in entries:
                 yield from _compare_block(latency, entries[block_id])
             else:
                 yield Violation("report-mismatch", None, block_id, "report.json omits the block")
-    except (OSError, ValueError, KeyError, TypeError) as error:
-        raise HistoryError(f"{path}: {error!r}") from error

@@ -12,11 +12,11 @@ def _check_counts(process: list[NodeRecord]) -> Iterator[Violation]:
     confirmed_ids: set[str] = set()
     possible_ids: set[str] = set()
     for reply in process:
-        if isinstance(reply, PoolRemove) and not reply.is_error:
+        if isinstance(reply, PoolRemove) and not reply.is_client_error:
             confirmed_ids.difference_update(reply.transaction_ids)
             if reply.is_success:
                 possible_ids.difference_update(reply.transaction_ids)
-        elif isinstance(reply, PoolAdd) and not reply.is_error:
+        elif isinstance(reply, PoolAdd) and not reply.is_client_error:
             request_ids = set(reply.transaction_ids)
             minimum, maximum = len(request_ids - possible_ids), len(request_ids - confirmed_ids)
             possible_ids |= request_ids

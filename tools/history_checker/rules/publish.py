@@ -62,7 +62,7 @@ def _check_block(history: History, block_id: str, calls: list[Publication]) -> I
             if call.reply.status not in expected_statuses:
                 message = f"status={call.reply.status}, expected one of {list(expected_statuses)}"
                 yield Violation("wrong-publish-status", call.reply.node, block_id, message)
-    if all(call.reply and 400 <= call.reply.status < 500 for call in calls):
+    if all(call.reply and call.reply.is_client_error for call in calls):
         for node in history.node_histories:
             if block_id in node.held_at_ms:
                 message = "held although every publish call for it has a 4xx status"
