@@ -119,7 +119,7 @@ bool BatchedUdpSocket::receive_datagrams(const DatagramHandler& handle_datagram)
 
 BatchedUdpSocket::SegmentGroup& BatchedUdpSocket::select_group(const NetworkPath& path,
                                                                std::size_t datagram_bytes) {
-  for (std::size_t index = group_count_; is_segmentation_enabled_ && index-- > 0;) {
+  for (std::size_t index = group_count_; index-- > 0;) {
     SegmentGroup& group = groups_[index];
     if (group.path != path) continue;
     const std::size_t segment_bytes = group.segments.front().iov_len;
@@ -153,12 +153,12 @@ void BatchedUdpSocket::flush_datagrams() {
                .msg_iov = segments.data(),
                .msg_iovlen = segments.size(),
                .msg_control = &controls[index]};
+    if (path.local_ip_address != IpAddress{}) {
+      append_source_address(message, family_, path.local_ip_address);
+    }
     if (segments.size() > 1) {
       append_control_message(message, SOL_UDP, UDP_SEGMENT,
                              static_cast<std::uint16_t>(segments.front().iov_len));
-    }
-    if (path.local_ip_address != IpAddress{}) {
-      append_source_address(message, family_, path.local_ip_address);
     }
   }
   for (std::size_t index = 0; index < group_count_;) {
@@ -167,18 +167,30 @@ void BatchedUdpSocket::flush_datagrams() {
     if (sent_count > 0) {
       index += sent_count;
     } else {
-      handle_send_error(groups_[index++], errno);
+      handle_send_error(groups_[index].path, messages[index].msg_hdr, errno);
+      ++index;
     }
   }
   group_count_ = queued_count_ = 0;
 }
 
-void BatchedUdpSocket::handle_send_error(const SegmentGroup& group, int error) {
-  send_error_count_ += group.segments.size();
-  // UDP_SEGMENT fails with EIO on a route without checksum offload.
-  if (error == EIO && group.segments.size() > 1) is_segmentation_enabled_ = false;
+void BatchedUdpSocket::handle_send_error(const NetworkPath& path, msghdr message, int error) {
+  const std::span segments(message.msg_iov, message.msg_iovlen);
+  // UDP_SEGMENT fails with EIO on a route without checksum offload, and with EMSGSIZE (EINVAL
+  // before Linux 6.14) on an interface that would have to fragment the segments.
+  if (segments.size() > 1 && (error == EIO || error == EMSGSIZE || error == EINVAL)) {
+    message.msg_controllen -= CMSG_SPACE(sizeof(std::uint16_t));  // UDP_SEGMENT is the last value.
+    message.msg_iovlen = 1;
+    for (iovec& segment : segments) {
+      message.msg_iov = &segment;
+      if (sendmsg(socket_.get(), &message, MSG_DONTWAIT) < 0)
+        handle_send_error(path, message, errno);
+    }
+    return;
+  }
+  send_error_count_ += segments.size();
   write_limited_log(LogSeverity::kWarning, "cannot send datagram",
-                    {{"address", format_socket_address(group.path.remote_address)},
+                    {{"address", format_socket_address(path.remote_address)},
                      {"error", std::generic_category().message(error)}});
 }
 

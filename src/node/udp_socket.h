@@ -51,7 +51,8 @@ class BatchedUdpSocket {
   };
 
   SegmentGroup& select_group(const NetworkPath& path, std::size_t datagram_bytes);
-  void handle_send_error(const SegmentGroup& group, int error);
+  /// Sends the segments separately if the route cannot segment, and otherwise counts them as lost.
+  void handle_send_error(const NetworkPath& path, msghdr message, int error);
 
   UniqueDescriptor socket_;
   int family_;
@@ -60,7 +61,6 @@ class BatchedUdpSocket {
   std::array<SegmentGroup, kMaxQueuedCount> groups_;
   std::size_t group_count_ = 0;
   std::size_t queued_count_ = 0;
-  bool is_segmentation_enabled_ = true;
   std::uint64_t send_error_count_ = 0;
 };
 

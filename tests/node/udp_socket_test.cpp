@@ -62,6 +62,21 @@ TEST_F(UdpSocketTest, SendErrorLosesOnlyItsDatagram) {
   EXPECT_EQ(receive_datagrams(receivers_[0], 1), std::vector<Bytes>{Bytes{2}});
 }
 
+TEST_F(UdpSocketTest, SendsDatagramsSeparatelyIfSegmentationFails) {
+  // Segmentation then fails with EINVAL, as it does on an interface with a small MTU.
+  const int is_checksum_disabled = 1;
+  ASSERT_EQ(setsockopt(sender_.get_descriptor(), SOL_SOCKET, SO_NO_CHECK, &is_checksum_disabled,
+                       sizeof is_checksum_disabled),
+            0);
+  const std::vector<Bytes> expected{{1, 1}, {2, 2}, {3}};
+  for (const Bytes& datagram : expected) {
+    sender_.queue_datagram({receivers_[0].get_local_address()}, datagram);
+  }
+  sender_.flush_datagrams();
+  ASSERT_EQ(sender_.get_send_error_count(), 0U);
+  EXPECT_EQ(receive_datagrams(receivers_[0], expected.size()), expected);
+}
+
 TEST_F(UdpSocketTest, CountsReceiveBufferOverflow) {
   const NetworkPath path{receivers_[0].get_local_address()};
   EXPECT_EQ(receivers_[0].get_drop_count(), 0U);
