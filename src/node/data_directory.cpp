@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <filesystem>
 
 #include "node/config.h"
 #include "node/whole_file.h"
@@ -40,9 +39,7 @@ std::string get_addresses_path(const std::string& data_directory) {
 }
 
 NodeId initialize_data_directory(const std::string& data_directory) {
-  std::error_code error;
-  std::filesystem::create_directories(data_directory, error);
-  if (error) throw std::system_error(error, "cannot create " + quote_text(data_directory));
+  create_durable_directory(data_directory);
   const auto create_missing_file = [](const std::string& path, std::string_view contents) {
     if (!has_file(path)) create_durable_file(path, contents);
   };

@@ -31,6 +31,14 @@ void write_through_temporary_file(
   }
 }
 
+void sync_parent_directory(const std::string& path) {
+  const std::string directory_path = get_parent_directory(path);
+  const std::string description = "cannot sync " + directory_path;
+  const UniqueDescriptor directory(
+      check_errno(open(directory_path.c_str(), O_RDONLY | O_CLOEXEC), description));
+  check_errno(fsync(directory.get()), description);
+}
+
 }  // namespace
 
 bool has_file(const std::string& path) { return std::filesystem::exists(path); }
@@ -64,16 +72,23 @@ std::string read_text_file(const std::string& path) {
   return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
 }
 
+void create_durable_directory(const std::string& path) {
+  std::filesystem::path prefix;
+  for (const std::filesystem::path& component : std::filesystem::path(path)) {
+    prefix /= component;
+    std::error_code error;
+    if (std::filesystem::create_directory(prefix, error)) sync_parent_directory(prefix);
+    if (error) throw std::system_error(error, "cannot create " + quote_text(prefix.string()));
+  }
+}
+
 void create_durable_file(const std::string& path, std::string_view contents) {
   write_through_temporary_file(path, contents, [&](int descriptor, const char* temporary_path) {
-    if (fsync(descriptor) < 0) return -1;
-    return renameat2(AT_FDCWD, temporary_path, AT_FDCWD, path.c_str(), RENAME_NOREPLACE);
+    // RENAME_NOREPLACE would fail on several file systems, such as ZFS before 2.2.
+    if (fsync(descriptor) < 0 || link(temporary_path, path.c_str()) < 0) return -1;
+    return unlink(temporary_path);
   });
-  const std::string directory_path = get_parent_directory(path);
-  const std::string description = "cannot sync " + directory_path;
-  const UniqueDescriptor directory(
-      check_errno(open(directory_path.c_str(), O_RDONLY | O_CLOEXEC), description));
-  check_errno(fsync(directory.get()), description);
+  sync_parent_directory(path);
 }
 
 void replace_file(const std::string& path, std::string_view contents) {

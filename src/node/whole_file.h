@@ -14,6 +14,9 @@ std::string read_whole_file(const std::string& path, std::size_t max_bytes);
 /// Omits a byte order mark.
 std::string read_text_file(const std::string& path);
 
+/// Creates path and its missing ancestors, and syncs their directory entries.
+void create_durable_directory(const std::string& path);
+
 /// Both functions create a file of mode 0600 atomically. create_durable_file fails if path exists.
 void create_durable_file(const std::string& path, std::string_view contents);
 void replace_file(const std::string& path, std::string_view contents);

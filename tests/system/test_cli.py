@@ -34,6 +34,16 @@ def test_init_keeps_existing_files(tmp_path):
     assert {path: path.read_bytes() for path in directory.iterdir()} == files
 
 
+def test_init_syncs_new_directories_and_needs_no_rename_flags(tmp_path):
+    directory = tmp_path / "new" / "node"
+    # LeakSanitizer cannot run under strace.
+    options = ["-y", "-E", "ASAN_OPTIONS=detect_leaks=0", "--inject=renameat2:error=EINVAL"]
+    command = ["strace", *options, PROGRAM, "init", "--data-dir", directory]
+    trace = subprocess.check_output(command, stderr=subprocess.STDOUT, text=True)
+    synced_paths = set(re.findall(r"fsync\(\d+<(.*)>\)", trace))
+    assert synced_paths >= {str(tmp_path), str(directory.parent), str(directory)}
+
+
 def test_keygen_refuses_to_overwrite(producer_key, tmp_path):
     assert re.fullmatch("[0-9a-f]{64}", producer_key.public_key)
     assert producer_key.path.stat().st_mode & 0o777 == 0o600
