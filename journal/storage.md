@@ -61,7 +61,7 @@ The tests run the store and SQLite on a simulated disk, and crash or fail each o
   `SurvivesCrashesDuringRecoveryFromAnIoError`.
 - **A restored `index.sqlite` beside a newer `-wal` file was accepted**, because `quick_check` does
   not compare tables with their indexes. `integrity_check` does, and changes start-up with 100,000
-  blocks from 387 to 545 ms of CPU to 543 to 559 ms. It is not proven to detect every such mixture.
+  blocks from 387 to 545 ms of CPU to 543 to 559 ms. It missed some mixtures; see [assumptions](assumptions.md).
   Test: `RefusesARestoredIndexBesideANewerWriteAheadLog`.
 
 To check the tests themselves, three changes were applied one at a time: no file sync, no directory

@@ -92,7 +92,13 @@ void Database::run_script(const char* sql) {
 void Database::run_transaction(const std::function<void()>& body) {
   try {
     run_update("BEGIN IMMEDIATE");
+    const sqlite3_int64 initial_change_count = sqlite3_total_changes64(connection_.get());
     body();
+    if (sqlite3_total_changes64(connection_.get()) != initial_change_count) {
+      const auto commit_count =
+          static_cast<std::int32_t>(read_integer("PRAGMA application_id") + 1);
+      run_script(fmt::format("PRAGMA application_id = {}", commit_count).c_str());
+    }
     run_update("COMMIT");
   } catch (...) {
     // Fails harmlessly after the errors for which SQLite has already rolled back.

@@ -67,7 +67,8 @@ class Database {
     return query.read_row() ? query.get_integer(0) : 0;
   }
 
-  /// Commits the updates of body, or rolls them back if it throws.
+  /// Commits the updates of body, or rolls them back if it throws. The header's application_id
+  /// counts the commits that changed a row, so that recovery can match a log with its database.
   void run_transaction(const std::function<void()>& body);
 
  private:

@@ -56,7 +56,7 @@ DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file
   state.reserve.run_with_reserve([&] {
     state.reader.reset();
     state.writer.reset();
-    rewrite_write_ahead_log(file_system, index_path);
+    recover_write_ahead_log(file_system, index_path);
     state.writer.emplace(index_path, file_system.get_sqlite_vfs_name(), options.chain_id,
                          options.event_epoch ? *options.event_epoch : generate_event_epoch());
     file_system.sync_directory(options.data_directory);

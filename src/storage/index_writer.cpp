@@ -54,6 +54,8 @@ IndexWriter::IndexWriter(const std::string& path, const char* vfs_name, const Ha
   database_.run_script(
       "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY;"
       "PRAGMA secure_delete = OFF; PRAGMA cache_size = -512; PRAGMA journal_size_limit = 8388608");
+  // The log then starts with the database header, where recover_write_ahead_log reads it.
+  database_.run_script("PRAGMA cache_spill = OFF");
   if (format_version != 0) {
     check_existing_index();
     return;
@@ -131,7 +133,8 @@ bool IndexWriter::set_block_outcome(const BlockEvent& event, std::uint64_t seque
 }
 
 void IndexWriter::write_record(std::string_view name, ByteSpan value) {
-  database_.run_update("REPLACE INTO records VALUES (?, ?)", name, value);
+  database_.run_transaction(
+      [&] { database_.run_update("REPLACE INTO records VALUES (?, ?)", name, value); });
 }
 
 std::uint64_t IndexWriter::read_prune_height() {
@@ -140,8 +143,10 @@ std::uint64_t IndexWriter::read_prune_height() {
 
 std::uint64_t IndexWriter::raise_prune_height(std::uint64_t below_height) {
   const std::uint64_t pruned_bytes = count_stored_bytes(below_height);
-  database_.run_update("UPDATE pruning SET below_height = ?1 WHERE below_height < ?1",
-                       clamp_to_sql_integer(below_height));
+  database_.run_transaction([&] {
+    database_.run_update("UPDATE pruning SET below_height = ?1 WHERE below_height < ?1",
+                         clamp_to_sql_integer(below_height));
+  });
   return pruned_bytes;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <fmt/core.h>
+
 namespace blockrelay {
 namespace {
 
@@ -54,13 +56,45 @@ void adopt_block_files(BlockDirectory& directory, IndexWriter& writer,
   writer.append_events(events, headers);
 }
 
+/// Returns the commit count (see Database::run_transaction) if a database header starts at offset.
+std::optional<std::uint32_t> read_commit_count(File& file, std::uint64_t offset) {
+  constexpr std::string_view kMagic = "SQLite format 3";
+  constexpr std::size_t kApplicationIdOffset = 68;
+  Bytes header(kApplicationIdOffset + sizeof(std::uint32_t));
+  if (file.read_bytes(offset, header) != header.size() ||
+      !std::equal(kMagic.begin(), kMagic.end(), header.begin())) {
+    return std::nullopt;
+  }
+  std::uint32_t commit_count = 0;
+  for (const std::uint8_t byte : ByteSpan(header).subspan(kApplicationIdOffset)) {
+    commit_count = commit_count << 8 | byte;
+  }
+  return commit_count;
+}
+
+void check_log_continues_index(FileSystem& file_system, const std::string& index_path, File& log) {
+  // After the headers of the log and its first frame. One sector contains all three headers.
+  constexpr std::uint64_t kFirstPageOffset = 32 + 24;
+  const std::unique_ptr<File> index = file_system.open_file(index_path, OpenMode::kRead);
+  if (!index) return;
+  const auto index_count = read_commit_count(*index, 0);
+  const auto log_count = read_commit_count(log, kFirstPageOffset);
+  if (!index_count || !log_count || static_cast<std::int32_t>(*log_count - *index_count) <= 1)
+    return;
+  throw StorageError(fmt::format(
+      "index {} ends at commit {}, but its -wal file starts at commit {}; to complete a restore, "
+      "delete the -wal file",
+      quote_text(index_path), *index_count, *log_count));
+}
+
 }  // namespace
 
-void rewrite_write_ahead_log(FileSystem& file_system, const std::string& index_path) {
+void recover_write_ahead_log(FileSystem& file_system, const std::string& index_path) {
   const std::unique_ptr<File> file =
       file_system.open_file(index_path + "-wal", OpenMode::kReadWrite);
   Bytes contents(file->get_size());
   if (contents.empty()) return;
+  check_log_continues_index(file_system, index_path, *file);
   file->read_bytes(0, contents);
   file->write_bytes(0, contents);
   file->sync_data();

@@ -10,7 +10,9 @@ namespace blockrelay {
 /// Makes the visible contents of the index's write-ahead log durable. Call it before opening the
 /// index: SQLite would recover a commit whose sync was interrupted or failed from the page cache.
 /// A sync alone is insufficient, because a failed sync leaves the pages marked as clean.
-void rewrite_write_ahead_log(FileSystem& file_system, const std::string& index_path);
+/// Throws StorageError if the index is older than the log's first commit, as after an incomplete
+/// restore: SQLite would combine the two files without the commits between them.
+void recover_write_ahead_log(FileSystem& file_system, const std::string& index_path);
 
 /// Removes the files, and then the events and headers, of the blocks below the prune height.
 void finish_pruning(BlockDirectory& directory, IndexWriter& writer);

@@ -203,6 +203,23 @@ TEST_F(PosixStore, RefusesARestoredIndexBesideANewerWriteAheadLog) {
                                          "-wal file"));
 }
 
+TEST_F(PosixStore, RefusesAWriteAheadLogWithAGapThatPassesTheIntegrityCheck) {
+  copy_while_stopped(index_path, backup_path);
+  store->write_record("producers", Bytes{1});
+  reopen_store();
+  save_blocks(0, 1);
+  fs::copy(index_path + "-wal", backup_path + "-wal");
+  store.reset();
+  fs::copy(backup_path + "-wal", index_path + "-wal");
+  fs::copy(backup_path, index_path, fs::copy_options::overwrite_existing);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "delete the -wal file"));
+  }
+  fs::remove(index_path + "-wal");
+  reopen_store();
+  EXPECT_TRUE(has_intact_block(*store, chain[0]));
+}
+
 TEST_F(PosixStore, DamagedIndexIsRefusedAndCanBeRebuilt) {
   save_blocks(0, 4);
   store.reset();
