@@ -70,9 +70,11 @@ void ApiRouter::send_error(HttpExchange& exchange, const HttpError& error) {
 void ApiRouter::check_token(HttpExchange& exchange) const {
   constexpr std::string_view kScheme = "Bearer ";
   const std::string_view credentials = exchange.get_header("Authorization");
-  if (credentials.size() == kScheme.size() + token_.size() &&
+  const std::string_view token = credentials.substr(
+      std::min(credentials.size(), credentials.find_first_not_of(' ', kScheme.size())));
+  if (token.size() == token_.size() &&
       equals_ignoring_case(credentials.substr(0, kScheme.size()), kScheme) &&
-      sodium_memcmp(&credentials[kScheme.size()], token_.data(), token_.size()) == 0) {
+      sodium_memcmp(token.data(), token_.data(), token_.size()) == 0) {
     return;
   }
   exchange.add_response_header("WWW-Authenticate", "Bearer");
@@ -95,6 +97,7 @@ void ApiRouter::route_request(HttpExchange& exchange) {
       return route.handler(request);
     }
     allowed_methods.append(allowed_methods.empty() ? "" : ", ").append(route.method);
+    if (route.method == "GET") allowed_methods += ", HEAD";
   }
   if (allowed_methods.empty()) {
     throw HttpError(404, "unknown_path", fmt::format("path={} does not exist", quote_text(path)));

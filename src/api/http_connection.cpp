@@ -23,6 +23,14 @@ std::size_t transfer_bytes(const auto& call_socket) {
   }
 }
 
+/// A server must also accept a target with a scheme and a host (RFC 9112, section 3.2.2).
+std::string_view to_origin_form(std::string_view target) {
+  constexpr std::string_view kScheme = "http://";
+  if (!equals_ignoring_case(target.substr(0, kScheme.size()), kScheme)) return target;
+  const std::size_t path_offset = target.find_first_of("/?", kScheme.size());
+  return path_offset == target.npos ? "/" : target.substr(path_offset);
+}
+
 template <bool kIsRequest>
 class BeastConnection final : public HttpConnection {
  public:
@@ -37,7 +45,7 @@ class BeastConnection final : public HttpConnection {
     HttpHead head{.is_http_1_0 = message.version() == 10, .is_keep_alive = parser_->keep_alive()};
     if constexpr (kIsRequest) {
       head.method = message.method_string();
-      head.target = message.target();
+      head.target = to_origin_form(message.target());
     } else {
       head.status = message.result_int();
     }

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <poll.h>
 
+#include <ctime>
+
 #include "base/page_buffer.h"
 #include "node/socket.h"
 
@@ -18,6 +20,13 @@ SharedBytes read_body_into_buffer(HttpExchange& exchange, std::size_t capacity_b
     offset += byte_count;
   }
   return {buffer, output.first(offset)};
+}
+
+std::string format_current_http_date() {
+  const std::time_t now = std::time(nullptr);
+  std::tm fields;
+  char text[32];
+  return {text, std::strftime(text, sizeof text, "%a, %d %b %Y %T GMT", gmtime_r(&now, &fields))};
 }
 
 }  // namespace
@@ -62,6 +71,7 @@ std::string HttpExchange::format_response_head(int status, std::string_view cont
   has_begun_response_ = true;
   is_keep_alive_ = head_.is_keep_alive && body_bytes && connection_.is_body_complete();
   is_response_chunked_ = !body_bytes && !head_.is_http_1_0 && head_.method != "HEAD";
+  add_response_header("Date", format_current_http_date());
   add_response_header("Content-Type", content_type);
   if (body_bytes) add_response_header("Content-Length", std::to_string(*body_bytes));
   if (is_response_chunked_) add_response_header("Transfer-Encoding", "chunked");

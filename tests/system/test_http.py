@@ -1,6 +1,7 @@
 """Authentication, routing and HTTP framing."""
 
 import contextlib
+import email.utils
 import http.client
 import json
 import socket
@@ -80,11 +81,27 @@ def test_only_v1_requires_the_token(node):
     assert node.get_status()["pool_transaction_count"] == 0
 
 
+def test_absolute_target_is_routed_and_requires_the_token(node):
+    target = f"http://{node.api_address}/v1/blocks?height=1"
+    assert node.get_json(target) == {"blocks": []}
+    assert node.send_request("GET", target, headers={"Authorization": ""}).status == 401
+
+
+def test_authorization_scheme_allows_any_case_and_several_spaces(node):
+    headers = {"Authorization": f"bearer  {node.token}"}
+    assert node.send_request("GET", "/v1/status", headers=headers).status == 200
+
+
+def test_response_has_the_current_date(node):
+    date = email.utils.parsedate_to_datetime(node.send_request("GET", "/livez").headers["Date"])
+    assert date.timestamp() == pytest.approx(time.time(), abs=TIMEOUT_S)
+
+
 def test_routing_errors(node):
     assert "/v1/absent" in node.send_request("GET", "/v1/absent").get_error_message(404)
     response = node.send_request("DELETE", "/v1/producers")
     assert "DELETE" in response.get_error_message(405)
-    assert response.headers["Allow"] == "GET, PUT"
+    assert response.headers["Allow"] == "GET, HEAD, PUT"
     for target, expected_text in [
         ("/v1/events?form_height=1", "form_height"),
         ("/v1/events?from_height=-1", "-1"),
