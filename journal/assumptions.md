@@ -1,0 +1,64 @@
+# Assumptions about libraries, the kernel and HTTP
+
+## Problem
+
+The tests run on one kernel and one file system, over loopback, with a few clients. Behaviour that
+differs elsewhere passes them. `src/node`, `src/api`, `src/cli` and `src/storage` were therefore read
+independently of their writing, and the daemon was used with curl and the CLI as the user `nobody`
+(Linux 6.18, ext4, 2 cores at a load average of 8 to 16).
+
+The sources opened were Linux's `udp_send_skb`, OpenSSL's replay check, `DTLSv1_listen(3)`, SQLite's
+`wal.c`, and other projects' reports on `UDP_SEGMENT` and `RENAME_NOREPLACE`. The other rules,
+including HTTP's, were applied without their text at hand.
+
+## Faults found
+
+| Assumption | Fact | Fix | Test |
+| --- | --- | --- | --- |
+| `UDP_SEGMENT` fails only with `EIO` | It also fails with `EMSGSIZE`, or `EINVAL` before Linux 6.14, if a segment exceeds the interface's MTU. At an MTU of 1,200, a 32 MB block had not arrived after 20 s and 21,928 send errors. | The segments are sent separately, and the kernel fragments them. The block then arrived in 6.8 s without a send error. | `SendsDatagramsSeparatelyIfSegmentationFails` |
+| `integrity_check` detects a restored index beside a newer `-wal` file | It checks only structure. A table that changed only in the missing commits silently reverts. A real node started with its latest block and its previous producer set. | A commit count; see below | `RefusesAWriteAheadLogWithAGapThatPassesTheIntegrityCheck` |
+| The store syncs the data directory's own entry | It does so only if it creates the directory, but `init` always does that first. | `init` syncs the parent of each directory that it creates. | `test_init_syncs_new_directories_and_needs_no_rename_flags` |
+| Every file system has `RENAME_NOREPLACE` | ZFS before 2.2 and several FUSE file systems return `EINVAL`, which fails `init` and `keygen`. | `link` and `unlink`. FAT has no links, but cannot keep mode 0600 either. | The same |
+| A request target starts with `/` | A server must accept `http://host/path`. It got 404. | The connection removes the prefix before the token check. | `test_absolute_target_is_routed_and_requires_the_token` |
+| HTTP details | `Date` was absent, `Allow` omitted `HEAD`, and two spaces after `Bearer` got 401. | Corrected | `tests/system/test_http.py` |
+
+Disabling segmentation for the socket at the first error, as was done for `EIO`, was rejected: `EINVAL`
+has other causes, and one route would slow every peer. A route without segmentation now costs one failed
+system call for each group.
+
+### Matching the log with its index
+
+| Option | Decision |
+| --- | --- |
+| Check after opening the index | Closing the connection checkpoints the log into the restored file, so the refusal itself mixes the two. |
+| A digest of all rows in each commit | Not built: every statement would have to maintain it. |
+| **Count commits in the header's `application_id`** | Each commit then starts with page 1, so start-up compares two integers before SQLite opens either file. It adds at most one 4 KiB page to a commit and no sync; the time was not measured. |
+
+## Assumptions that hold
+
+| Topic | Assumption |
+| --- | --- |
+| UDP | 48 segments of 1,232 B are within the limits of 64 segments and 65,507 B. A coalesced datagram fits a 64 KiB slot. An unconnected socket without `IP_RECVERR` gets no ICMP errors. No option needs a privilege; `UDP_GRO` needs Linux 5.0. |
+| DTLS | A ClientHello fits one datagram, as `DTLSv1_listen` requires. The error queue is empty before each call. Each session stays on one thread. A node key with a compressed point connects. |
+| Files | `O_DIRECT` buffers, offsets and sizes are multiples of 4,096. A file is never synced again after a failed sync. |
+| SQLite | Each `NOMUTEX` connection has its own mutex, and only one writes. Transactions are `IMMEDIATE`, so the busy timeout applies. The index is opened outside SQLite only while no connection exists; closing it would otherwise drop SQLite's locks. |
+| Events | Each event has an ID and ends with an empty line. Responses are not cacheable. |
+
+## Accepted differences
+
+- **Default socket buffers.** A preloaded library reduced both requests to 212,992 B. A 32 MB block
+  reached an empty pool intact in both runs: with 2,170 socket drops and 64.5 MB sent at
+  `--max-upload-mbps 200`, and with 1,018 drops and 42.8 MB without a limit. `status` named the sysctl.
+  The receiver lacked CPU time, so these counts do not describe an idle host. The excess bytes
+  have another cause: a run at 200 Mbit/s without any drop sent 68.4 MB.
+- **Replay window.** OpenSSL discards a record that 64 later ones have overtaken. That is 6 ms of
+  reordering on a link at 100 Mbit/s. The transport repairs it as loss, but the simulator has no such
+  window, so it is optimistic for `jitter_ms` at scale 1.
+- **`Host`.** HTTP/1.1 requires 400 without it. The node ignores the header, because it has one site
+  and `/v1` requires the token.
+
+## Input files
+
+Key and token files work with a byte order mark, CRLF and upper-case hex. Of 28 variants each of a
+`config.toml` and a scenario (encodings, line ends, quoting, typing errors), none was misread. Five and
+eight were rejected with the line and the cause. An empty file selects every default.
