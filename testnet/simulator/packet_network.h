@@ -62,6 +62,8 @@ class PacketNetwork {
 
  private:
   struct Arrival {
+    Arrival(TimePoint time, Record&& record) : time(time), record(std::move(record)) {}
+
     TimePoint time;
     Record record;
   };
