@@ -44,7 +44,7 @@ def main() -> None:
     buffer = mmap.mmap(-1, appendix.stop * PAGE_BYTES, mmap.MAP_PRIVATE)
     buffer.madvise(mmap.MADV_HUGEPAGE)
     buffer.write(generator.randbytes(len(buffer)))
-    designs = {
+    designs: dict[str, tuple[list[range], list[range]]] = {
         "whole list afterwards": ([], [whole_list]),
         "early write, rewrite incomplete pages": ([whole_list], list_incomplete_pages(generator)),
         "early write, append recovered bytes": ([whole_list], [appendix]),
