@@ -17,6 +17,7 @@ including HTTP's, were applied without their text at hand.
 | --- | --- | --- | --- |
 | `UDP_SEGMENT` fails only with `EIO` | It also fails with `EMSGSIZE`, or `EINVAL` before Linux 6.14, if a segment exceeds the interface's MTU. At an MTU of 1,200, a 32 MB block had not arrived after 20 s and 21,928 send errors. | The segments are sent separately, and the kernel fragments them. The block then arrived in 6.8 s without a send error. | `SendsDatagramsSeparatelyIfSegmentationFails` |
 | `integrity_check` detects a restored index beside a newer `-wal` file | It checks only structure. A table that changed only in the missing commits silently reverts. A real node started with its latest block and its previous producer set. | A commit count; see below | `RefusesAWriteAheadLogWithAGapThatPassesTheIntegrityCheck` |
+| A node that holds what its peers hold has caught up | Its peers may be wiped too. | `sync_depth`; see below | `WipedNodeWaitsForItsWipedPeers`, `NewNetworkIsReadyWithoutATimeout` |
 | The store syncs the data directory's own entry | It does so only if it creates the directory, but `init` always does that first. | `init` syncs the parent of each directory that it creates. | `test_init_syncs_new_directories_and_needs_no_rename_flags` |
 | Every file system has `RENAME_NOREPLACE` | ZFS before 2.2 and several FUSE file systems return `EINVAL`, which fails `init` and `keygen`. | `link` and `unlink`. FAT has no links, but cannot keep mode 0600 either. | The same |
 | A request target starts with `/` | A server must accept `http://host/path`. It got 404. | The connection removes the prefix before the token check. | `test_absolute_target_is_routed_and_requires_the_token` |
@@ -33,6 +34,23 @@ system call for each group.
 | Check after opening the index | Closing the connection checkpoints the log into the restored file, so the refusal itself mixes the two. |
 | A digest of all rows in each commit | Not built: every statement would have to maintain it. |
 | **Count commits in the header's `application_id`** | Each commit then starts with page 1, so start-up compares two integers before SQLite opens either file. It adds at most one 4 KiB page to a commit and no sync; the time was not measured. |
+
+### Readiness among wiped nodes
+
+| Option | Decision |
+| --- | --- |
+| A "catching up" flag | Not built: every node of a new network would wait for the 10 s timeout. |
+| Wait for every peer to be ready | Not built: one slow neighbour would delay a node that has a ready peer. |
+| **Report the number of hops within which the node is synchronised** | One byte in LogEntries, and at most 8 further messages on a link at a start. A new network is ready after 8 one-way delays. |
+
+The wait has its own timeout of 60 s, because a peer can need more than the usual 10 s for one block
+(`WaitsForAWipedPeerWhoseFirstBlockIsSlow`). That timeout was the wrong guess for the first failure of
+the four-node test; the cause was that the server never filled in the new field. Both tests then
+still failed, because the timeouts for headers and blocks had expired during the wait. They now start
+at its end.
+
+A wiped region that extends 8 hops from a node is indistinguishable from a new network. A wiped node
+without configured peers has no known peers, and is ready by definition.
 
 ## Assumptions that hold
 

@@ -63,8 +63,6 @@ Each of the first four was reproduced by its test before the fix.
 
 ## Known limits
 
-- A wiped node whose peers are all wiped too is synchronised with them, and reports ready until they
-  announce blocks. A "catching up" flag in LogEntries would fix that, but every node of a new network
-  would then wait for the timeout.
+- A wiped node waits for wiped peers only within eight hops; see [assumptions](assumptions.md).
 - A peer's log is read in its order, 512 unresolved entries at a time, so during a long catch-up new
   blocks arrive only by stream.

@@ -58,6 +58,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
   }
   // Nothing below throws, so no job outlives a failed construction.
   if (peer_manager_->has_known_peers()) readiness_.await_peers();
+  sync_server_.set_sync_depth(readiness_.get_sync_depth());
   transport_.set_listener(*this);
   save_checkpoint();
   saves_.commit_due_deliveries();
@@ -175,6 +176,7 @@ void NodeEngine::update_synchronisation(TimePoint now) {
   start_downloads(now, missing_blocks_, index_, saves_, assemblies_);
 
   SyncProgress progress{.are_connected_peers_synchronised = sync_client_.are_all_synchronised(),
+                        .peer_sync_depth = sync_client_.get_peer_sync_depth(),
                         .tip_height = index_.get_tip().height,
                         .last_fetch_time = assemblies_.get_last_fetch_time()};
   if (const std::uint64_t missing_height = missing_blocks_.get_max_height()) {
@@ -182,6 +184,7 @@ void NodeEngine::update_synchronisation(TimePoint now) {
   }
   progress.are_peers_connected = !readiness_.is_catching_up() || links_.are_peers_connected();
   readiness_.update_state(now, progress);
+  sync_server_.set_sync_depth(readiness_.get_sync_depth());
 }
 
 void NodeEngine::run_maintenance(TimePoint now) {

@@ -77,6 +77,7 @@ void SyncClient::handle_message(TimePoint now, LinkId link_id, const LogEntriesM
   ++peer.page_count;
   peer.read_cursor = message.cursor;
   peer.is_at_log_end = message.is_log_end;
+  peer.sync_depth = message.sync_depth;
   send_header_request(link_id, peer);
   send_credit(link_id, peer);
 }
@@ -166,6 +167,15 @@ bool SyncClient::is_synchronised(LinkId link_id) const {
 bool SyncClient::are_all_synchronised() const {
   return std::all_of(peers_.begin(), peers_.end(),
                      [this](const auto& entry) { return is_synchronised(entry.first); });
+}
+
+std::size_t SyncClient::get_peer_sync_depth() const {
+  std::size_t min_depth = kMaxSyncDepth;
+  for (const auto& [link_id, peer] : peers_) {
+    if (peer.sync_depth == kMaxSyncDepth) return kMaxSyncDepth;
+    min_depth = std::min(min_depth, peer.sync_depth);
+  }
+  return min_depth;
 }
 
 std::optional<Bytes> SyncClient::poll_cursor_record() {

@@ -52,6 +52,9 @@ class SyncClient {
   /// Returns true if the peer's log was read to its end, and every needed header has arrived.
   bool is_synchronised(LinkId link_id) const;
   bool are_all_synchronised() const;
+  /// Returns the lowest sync_depth of the peers if all are catching up, and otherwise
+  /// kMaxSyncDepth.
+  std::size_t get_peer_sync_depth() const;
   /// Returns the serialized cursors if they have changed since the last call.
   std::optional<Bytes> poll_cursor_record();
   /// Throws std::logic_error if a peer's state exceeds its limits.
@@ -74,6 +77,7 @@ class SyncClient {
     std::uint64_t page_count = 0;
     LogCursor read_cursor;
     bool is_at_log_end = false;
+    std::size_t sync_depth = 0;
     std::size_t credit = 0;
     std::map<BlockId, UnresolvedEntry> unresolved_entries;
     std::set<BlockReference> queued_requests;

@@ -44,6 +44,7 @@ void write_fields(WireWriter& writer, const LogEntriesMessage& message) {
     writer.write_varint(entry.height);
     writer.write_bytes(entry.block_id);
   }
+  writer.write_varint(message.sync_depth);
 }
 
 SyncMessage read_log_entries(WireReader& reader) {
@@ -53,6 +54,7 @@ SyncMessage read_log_entries(WireReader& reader) {
   for (BlockReference& entry : message.entries) {
     entry = {reader.read_varint("height"), reader.read_array<sizeof(BlockId)>("block_id")};
   }
+  message.sync_depth = reader.read_varint("sync_depth", kMaxSyncDepth);
   return message;
 }
 

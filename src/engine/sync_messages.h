@@ -13,6 +13,9 @@ constexpr std::size_t kMaxLogCredit = 512;
 constexpr std::size_t kMaxRequestedHeaderCount = 32;
 /// Replies wait while a link's control channel has this much queued.
 constexpr std::size_t kMaxQueuedSyncBytes = 64 << 10;
+/// The sync_depth of a node that is not catching up. The nodes of a new network are all catching
+/// up, so they become ready after this many one-way delays.
+constexpr std::size_t kMaxSyncDepth = 8;
 
 /// A position in a held log. The default is the start of every log.
 struct LogCursor {
@@ -42,6 +45,8 @@ struct LogEntriesMessage {
   LogCursor cursor;
   bool is_log_end = false;
   std::vector<BlockReference> entries;
+  /// The sender has synchronised with every node within this many hops.
+  std::size_t sync_depth = kMaxSyncDepth;
 };
 
 /// At most one is unanswered on a link.

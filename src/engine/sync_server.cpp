@@ -7,7 +7,7 @@ void SyncServer::add_peer(LinkId link_id) { peers_[link_id].connection_id = ++co
 void SyncServer::handle_message(TimePoint, LinkId link_id, const SubscribeLogMessage& message) {
   Peer& peer = peers_.at(link_id);
   peer.subscription = message;
-  peer.is_subscription_new = true;
+  peer.is_message_due = true;
   peer.credit = kMaxLogCredit;
   send_replies(link_id, peer);
 }
@@ -32,14 +32,20 @@ void SyncServer::announce_block(const BlockReference& block) {
   send_pending_replies();
 }
 
+void SyncServer::set_sync_depth(std::size_t sync_depth) {
+  if (sync_depth == sync_depth_) return;
+  sync_depth_ = sync_depth;
+  for (auto& [link_id, peer] : peers_) peer.is_message_due = peer.subscription.has_value();
+  send_pending_replies();
+}
+
 void SyncServer::send_pending_replies() {
   for (auto& [link_id, peer] : peers_) send_replies(link_id, peer);
 }
 
 void SyncServer::send_replies(LinkId link_id, Peer& peer) {
-  const bool has_entries =
-      peer.is_subscription_new ||
-      (peer.subscription && peer.credit > 0 && peer.subscription->cursor != log_.get_end());
+  const bool has_entries = peer.is_message_due || (peer.subscription && peer.credit > 0 &&
+                                                   peer.subscription->cursor != log_.get_end());
   if (!has_entries && !peer.header_request) return;
   if (transport_.get_queued_bytes(link_id, Channel::kControl) >= kMaxQueuedSyncBytes) return;
   if (has_entries) send_entries(link_id, peer);
@@ -49,8 +55,9 @@ void SyncServer::send_replies(LinkId link_id, Peer& peer) {
 void SyncServer::send_entries(LinkId link_id, Peer& peer) {
   LogEntriesMessage page = log_.read_entries(peer.subscription->cursor, peer.credit);
   page.subscription_id = peer.subscription->subscription_id;
+  page.sync_depth = sync_depth_;
   peer.subscription->cursor = page.cursor;
-  peer.is_subscription_new = false;
+  peer.is_message_due = false;
   peer.credit -= page.entries.size();
   transport_.send_message(link_id, Channel::kControl, serialize_sync_message(std::move(page)));
 }

@@ -26,6 +26,8 @@ class SyncServer {
   /// Call in the order of the durable kHeld events.
   void announce_block(const BlockReference& block);
   void prune_blocks(std::uint64_t below_height) { log_.prune_blocks(below_height); }
+  /// Tells the subscribers if sync_depth has changed.
+  void set_sync_depth(std::size_t sync_depth);
   /// Sends what full queues have delayed.
   void send_pending_replies();
 
@@ -34,8 +36,8 @@ class SyncServer {
     /// Distinguishes this link from later ones with its LinkId.
     std::uint64_t connection_id = 0;
     std::optional<SubscribeLogMessage> subscription;
-    /// A new subscription is answered even if it has no entries.
-    bool is_subscription_new = false;
+    /// A new subscription or sync_depth causes a message even if it has no entries.
+    bool is_message_due = false;
     std::size_t credit = 0;
     std::optional<GetHeadersMessage> header_request;
     bool is_reading_headers = false;
@@ -51,6 +53,7 @@ class SyncServer {
   Transport& transport_;
   std::map<LinkId, Peer> peers_;
   std::uint64_t connection_count_ = 0;
+  std::size_t sync_depth_ = 0;
 };
 
 }  // namespace blockrelay

@@ -41,6 +41,37 @@ TEST_F(SynchronisationTest, WipedNodeIsReadyOnlyWithEveryBranchOfALongLog) {
   EXPECT_LE(max_pending_count, 65u);
 }
 
+TEST_F(SynchronisationTest, WipedNodeWaitsForItsWipedPeers) {
+  // The transfer lasts longer than the timeout for peers.
+  const auto large_chain = make_chain(20, {}, 2'000);
+  publish_blocks(producer, large_chain);
+  producer.upload_rate = 200e3;
+  TestNode* node = &producer;
+  for (int hop_count = 0; hop_count < 4; ++hop_count) node = &start_new_node({node});
+  ASSERT_TRUE(run_until_ready(*node, 2min));
+  EXPECT_EQ(get_status(*node).tip.height, large_chain.size());
+}
+
+TEST_F(SynchronisationTest, WaitsForAWipedPeerWhoseFirstBlockIsSlow) {
+  publish_blocks(producer, make_chain(1, {}, 20'000));
+  producer.upload_rate = 200e3;
+  TestNode& node = start_new_node({&start_new_node({&producer})});
+  EXPECT_FALSE(run_until_ready(node, 12s));
+  EXPECT_EQ(get_status(node).not_ready_reason, "catching up: every peer is catching up too");
+  ASSERT_TRUE(run_until_ready(node, 2min));
+  EXPECT_EQ(get_status(node).tip.height, 1u);
+}
+
+TEST_F(SynchronisationTest, NewNetworkIsReadyWithoutATimeout) {
+  TestNode& first = create_node();
+  TestNode& second = create_node({&first});
+  TestNode& third = create_node({&second});
+  first.config.peers.configured_peers = third.config.peers.configured_peers;
+  for (TestNode* node : {&first, &second, &third}) start_node(*node);
+  for (const TestNode* node : {&first, &second, &third}) EXPECT_FALSE(get_status(*node).is_ready());
+  for (const TestNode* node : {&first, &second, &third}) EXPECT_TRUE(run_until_ready(*node, 1s));
+}
+
 TEST_F(SynchronisationTest, BlocksQueuedBehindOthersOnASlowLinkAreNotStalled) {
   const auto large_chain = make_chain(20, {}, 2'000);
   publish_blocks(producer, large_chain);
@@ -95,7 +126,7 @@ TEST_F(SynchronisationTest, SteadyStateCostsOneSmallMessagePerLinkAndBlock) {
     EXPECT_FALSE(run_until([&] { return !get_status(node).is_ready(); }, 5s));
   }
   EXPECT_EQ(node.sent_sync_message_count, chain.size());
-  EXPECT_EQ(node.sent_sync_bytes, 46 * chain.size());
+  EXPECT_EQ(node.sent_sync_bytes, 47 * chain.size());
 }
 
 TEST_F(SynchronisationTest, RestartResumesFromTheSavedCursor) {
