@@ -1,7 +1,5 @@
 #include "fetch/block_download.h"
 
-#include <boost/container_hash/hash.hpp>
-
 #include "fetch/reply_payload.h"
 
 namespace blockrelay {
@@ -14,20 +12,12 @@ constexpr std::size_t kTargetReplyBytes = 256 << 10;
 /// Approximates the framing of a request and its reply.
 constexpr std::size_t kRequestOverheadBytes = 64;
 
-/// Advances chunk_index cyclically to the next member of chunks. Returns false if there is none.
-bool advance_to_next_chunk(const boost::dynamic_bitset<>& chunks, std::size_t& chunk_index) {
-  if (chunks.none()) return false;
-  chunk_index = chunks.find_next(chunk_index);
-  if (chunk_index >= chunks.size()) chunk_index = chunks.find_first();
-  return true;
-}
-
 }  // namespace
 
 BlockDownload::BlockDownload(BlockAssembly& assembly, std::uint64_t seed)
     : assembly_(assembly),
       chunk_count_(get_chunk_count(get_header().transaction_count)),
-      seed_(seed) {}
+      random_(seed) {}
 
 bool BlockDownload::is_holder(LinkId link_id) const {
   const auto entry = sources_.find(link_id);
@@ -90,15 +80,29 @@ std::optional<FetchRequest> BlockDownload::select_request(TimePoint now, LinkId 
       assembly_.get_symbol_demand().phase == SymbolDemand::Phase::kMatching) {
     return std::nullopt;
   }
-  if (priority_ && advance_to_next_chunk(requestable_chunks_ & source.verified_chunks,
-                                         source.last_chunk_index)) {
-    return build_chunk_request(source.last_chunk_index, RequestKind::kTransactions);
+  if (const ChunkSet chunks = requestable_chunks_ & source.verified_chunks;
+      priority_ && chunks.any()) {
+    return build_chunk_request(choose_chunk(chunks, source), RequestKind::kTransactions);
   }
   if (source.is_pool_source && source.has_matched_pool && assembly_.get_statistics().matched_time &&
-      advance_to_next_chunk(requestable_chunks_ & pool_chunks_, source.last_chunk_index)) {
-    return build_chunk_request(source.last_chunk_index, RequestKind::kPoolTransactions);
+      requestable_chunks_.intersects(pool_chunks_)) {
+    return build_chunk_request(choose_chunk(requestable_chunks_ & pool_chunks_, source),
+                               RequestKind::kPoolTransactions);
   }
   return std::nullopt;
+}
+
+std::size_t BlockDownload::choose_chunk(const ChunkSet& chunks, const Source& source) {
+  ChunkSet rare_chunks = chunks;
+  for (const auto& [link_id, other] : sources_) {
+    if (&other != &source && !other.verified_chunks.all()) rare_chunks -= other.verified_chunks;
+  }
+  const ChunkSet& candidates = rare_chunks.any() ? rare_chunks : chunks;
+  std::size_t chunk_index = candidates.find_first();
+  for (std::size_t skip_count = random_() % candidates.count(); skip_count > 0; --skip_count) {
+    chunk_index = candidates.find_next(chunk_index);
+  }
+  return chunk_index;
 }
 
 bool BlockDownload::can_answer_request(TimePoint now, LinkId link_id,
@@ -149,12 +153,7 @@ void BlockDownload::mark_attempted(const FetchRequest& request) {
 
 BlockDownload::Source& BlockDownload::get_source(LinkId link_id) {
   const auto [entry, is_new] = sources_.try_emplace(link_id);
-  if (is_new && chunk_count_ > 0) {
-    std::size_t hash = seed_;
-    boost::hash_combine(hash, link_id);
-    entry->second.verified_chunks.resize(chunk_count_);
-    entry->second.last_chunk_index = hash % chunk_count_;
-  }
+  if (is_new) entry->second.verified_chunks.resize(chunk_count_);
   return entry->second;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <random>
 
 #include <boost/dynamic_bitset.hpp>
 
@@ -14,7 +15,7 @@ namespace blockrelay {
 /// disjoint. Requests that it returns have no request_id.
 class BlockDownload {
  public:
-  /// assembly must outlive this object. seed selects the chunk at which each peer starts.
+  /// assembly must outlive this object. seed must differ between nodes.
   BlockDownload(BlockAssembly& assembly, std::uint64_t seed);
 
   BlockAssembly& get_assembly() const { return assembly_; }
@@ -53,7 +54,6 @@ class BlockDownload {
     bool is_pool_source = false;
     bool has_matched_pool = false;
     TimePoint resume_time = kDistantPast;
-    std::size_t last_chunk_index = 0;
   };
   struct ChunkClaims {
     ChunkMask transactions;
@@ -62,6 +62,9 @@ class BlockDownload {
   };
 
   Source& get_source(LinkId link_id);
+  /// Returns a random member of the non-empty chunks, if possible one that no other fetching peer
+  /// has. Rationale: nodes that share one holder must get different chunks from it to exchange.
+  std::size_t choose_chunk(const ChunkSet& chunks, const Source& source);
   /// A block that only the stream supplies never allocates the per-chunk state.
   void allocate_chunk_state();
   void set_claim(const FetchRequest& request, bool is_claimed);
@@ -69,7 +72,7 @@ class BlockDownload {
 
   BlockAssembly& assembly_;
   std::size_t chunk_count_;
-  std::uint64_t seed_;
+  std::minstd_rand random_;
   std::optional<FetchPriority> priority_;
   bool uses_short_ids_ = false;
   std::map<LinkId, Source> sources_;
