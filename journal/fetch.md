@@ -46,3 +46,20 @@ loss every row is between 0.81 and 0.90. Three withholders among ten peers lower
 not measured. The server announces its match first, because a request that arrived before it would
 be refused. The client accepts a pool transaction only if its length and short ID match the manifest,
 and then treats it like a match of its own, so a peer's false match is never blamed.
+
+## Fault: several nodes and one holder
+
+The final promise check found a block that arrived 26.7 s after six peers of its producer had restarted
+with empty pools, which is after the end of observation. Each node walked the chunks from its own random
+start. We had expected that to keep them apart, but a node skips what it gets from its peers, so all
+cursors converged on the same gap and the holder sent about four copies. Simulated recovery times, in s;
+one copy takes about 5:
+
+| Change | `single-holder.toml` | `overlapping-faults.toml`, last fault |
+| --- | --- | --- |
+| Consecutive chunks | 20.9 | Over 26 |
+| A random chunk that no fetching peer has | 13.7 | 16.2 |
+| Also cancel at a sole holder what a peer announces | 12.9 | 6.8 |
+
+The rest is collisions: these scaled blocks have 37 chunks, and eight nodes have at least two requests
+each outstanding. Test: `test_single_holder_supplies_restarted_peers`.

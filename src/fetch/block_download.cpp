@@ -24,6 +24,14 @@ bool BlockDownload::is_holder(LinkId link_id) const {
   return entry != sources_.end() && entry->second.verified_chunks.all();
 }
 
+std::optional<LinkId> BlockDownload::find_sole_holder() const {
+  std::optional<LinkId> holder;
+  for (const auto& [link_id, source] : sources_) {
+    if (source.verified_chunks.all() && std::exchange(holder, link_id)) return std::nullopt;
+  }
+  return holder;
+}
+
 void BlockDownload::start_fetch(FetchPriority priority) {
   priority_ = priority;
   uses_short_ids_ = priority == FetchPriority::kNew &&

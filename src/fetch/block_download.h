@@ -23,6 +23,8 @@ class BlockDownload {
   /// Absent until start_fetch.
   std::optional<FetchPriority> get_priority() const { return priority_; }
   bool is_holder(LinkId link_id) const;
+  /// Empty unless exactly one peer has the whole block.
+  std::optional<LinkId> find_sole_holder() const;
 
   void start_fetch(FetchPriority priority);
   /// Enables kPoolTransactions requests to a peer, from its announcement of a pool match on.

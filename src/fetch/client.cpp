@@ -129,7 +129,17 @@ void FetchClient::handle_announcement(TimePoint now, LinkId link_id,
                                       const ChunkAnnouncement& announcement) {
   BlockEntry* block = find_block(announcement.block_id);
   if (!block) return;
-  block->download.add_announcement(link_id, announcement);
+  BlockDownload& download = block->download;
+  download.add_announcement(link_id, announcement);
+  // A sole holder is everybody's bottleneck, so it must not send what this peer can send.
+  if (const auto holder = download.find_sole_holder();
+      holder && *holder != link_id && !pipelines_.at(link_id).is_stalled()) {
+    pipelines_.at(*holder).cancel_requests([&](const OutstandingRequest& outstanding) {
+      return outstanding.claimed_download == &download && outstanding.payload.empty() &&
+             outstanding.request.kind == RequestKind::kTransactions &&
+             download.can_answer_request(now, link_id, outstanding.request);
+    });
+  }
   send_requests(now);
 }
 
