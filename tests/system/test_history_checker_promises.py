@@ -7,6 +7,7 @@ from history_builder import HistoryBuilder, make_block
 from history_checker.block_format import compute_commitment
 from history_checker.history import load_history
 from history_checker.latency import measure_latencies
+from history_checker.rules.liveness import check_propagation
 
 
 @pytest.fixture
@@ -131,6 +132,14 @@ def test_requires_a_block_only_where_a_correct_path_exists(run, kind, has_ended)
         run.add_record("fault_end", fault=fault)
     expected_nodes = [1, 2] if has_ended else []
     assert run.find_violations() == {("missing-block", node) for node in expected_nodes}
+
+
+def test_a_block_held_after_the_observation_end_is_missing(run):
+    block = run.relay_block(nodes=[0, 1])
+    run.finish_run()
+    run.deliver_block(block, [2])
+    (violation,) = check_propagation(load_history(run.write_history()))
+    assert (violation.rule, violation.node) == ("missing-block", 2)
 
 
 @pytest.mark.parametrize(("holders", "expected"), [([], set()), ([1], {("missing-block", 2)})])

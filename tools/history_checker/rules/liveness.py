@@ -23,7 +23,7 @@ def check_propagation(history: History) -> Iterator[Violation]:
         )
         holders = [index for index in relays if nodes[index].was_held_before(block_id, end_ms)]
         for index in sorted(replace(subgraph, nodes=relays).find_reachable_nodes(holders)):
-            if ("held", block_id) not in nodes[index].first_events:
+            if nodes[index].get_event_time("held", block_id) > end_ms:
                 message = (
                     f"no held event {end_ms - block.request.time_ms:.0f} ms after the publish "
                     f"call, although connected to a holder (holder_count={len(holders)})"
