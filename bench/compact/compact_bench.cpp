@@ -107,7 +107,7 @@ BENCHMARK(measure_stream_stages)
 /// A node that lacks CPU time has enough body symbols before its match ends.
 void measure_late_match(benchmark::State& state) {
   TestRandom random(1);
-  const BlockPtr block = get_nominal_block();
+  const BlockPtr& block = get_nominal_block();
   const BlockEncoder encoder(block, CodeKind::kReedSolomon);
   const PoolSnapshot pool = make_partial_pool(random, *block, 0.05, make_lognormal_transactions(2));
   for (auto _ : state) {

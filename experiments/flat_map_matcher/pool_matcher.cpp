@@ -70,10 +70,10 @@ std::vector<ProbeTask> split_pool(const PoolSnapshot& pool) {
 
 }  // namespace
 
-std::vector<PoolMatch> match_pool(const PoolSnapshot& pool, const ShortIdFormat& format,
-                                  std::span<const std::uint64_t> short_ids,
-                                  std::span<const std::uint32_t> lengths) {
-  std::vector<PoolMatch> matches(short_ids.size());
+RecycledVector<PoolMatch> match_pool(const PoolSnapshot& pool, const ShortIdFormat& format,
+                                     std::span<const std::uint64_t> short_ids,
+                                     std::span<const std::uint32_t> lengths) {
+  RecycledVector<PoolMatch> matches(short_ids.size());
   std::vector<ProbeTask> tasks = split_pool(pool);
   if (tasks.empty()) return matches;
 
