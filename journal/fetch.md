@@ -63,3 +63,8 @@ one copy takes about 5:
 
 The rest is collisions: these scaled blocks have 37 chunks, and eight nodes have at least two requests
 each outstanding. Test: `test_single_holder_supplies_restarted_peers`.
+
+`full-size.toml` still failed, and showed a second cause: a restarted node refused every stream on a new
+link, even that of a producer, which can generate enough symbols for an empty pool. An announcement now
+says whether it comes from a finished relay, and only those are refused. The two times above fell to 9.0
+and 3.9 s, and `full-size.toml` recovers in 9.0 s.

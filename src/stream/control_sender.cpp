@@ -86,9 +86,11 @@ bool ControlSender::poll_datagram(TimePoint now, const LinkSet& writable_links,
     has_due_datagram_ = true;
     if (!writable_links[link.link_id]) continue;
     const bool is_announcement = std::exchange(link.is_announcement_pending, false);
-    WireWriter writer = begin_datagram(
-        datagram, link.link_id,
-        {state_.handle, 0, is_announcement ? DatagramType::kAnnouncement : DatagramType::kStatus});
+    const bool is_retained = is_announcement && demand_.is_complete() && !state_.is_producer;
+    WireWriter writer =
+        begin_datagram(datagram, link.link_id,
+                       {state_.handle, is_retained,
+                        is_announcement ? DatagramType::kAnnouncement : DatagramType::kStatus});
     if (is_announcement) {
       write_announcement(writer, state_.announcement);
       return true;

@@ -97,7 +97,7 @@ class StreamPropagation final : public Propagation {
     WireReader reader(datagram);
     const DatagramTag tag = read_datagram_prefix(reader);
     if (tag.type == DatagramType::kAnnouncement) {
-      handle_announcement(now, link_id, tag.handle, reader);
+      handle_announcement(now, link_id, tag, reader);
     } else if (tag.type == DatagramType::kRefusal) {
       reader.expect_end();
       if (BlockStream* stream = find_own_stream(tag.handle)) stream->remove_link(now, link_id);
@@ -201,12 +201,14 @@ class StreamPropagation final : public Propagation {
     discard_old_streams(now);
   }
 
-  void handle_announcement(TimePoint now, LinkId link_id, StreamHandle handle, WireReader& reader) {
+  void handle_announcement(TimePoint now, LinkId link_id, DatagramTag tag, WireReader& reader) {
+    const StreamHandle handle = tag.handle;
     if (router_.find_stream(link_id, handle) != nullptr) return;
     const Announcement announcement = read_announcement(reader);
     reader.expect_end();
     const Entry* entry = find_entry(announcement.signed_header.block_id);
-    if (entry == nullptr) entry = join_stream(now, link_id, announcement);
+    if (entry == nullptr)
+      entry = join_stream(now, link_id, announcement, /*is_retained=*/tag.index != 0);
     if (entry == nullptr ||
         entry->stream->get_state().stream_id != compute_stream_id(announcement) ||
         !router_.bind_handle(link_id, handle, *entry->stream)) {
@@ -219,7 +221,8 @@ class StreamPropagation final : public Propagation {
   }
 
   /// Returns nullptr if the engine does not reconstruct the block now.
-  const Entry* join_stream(TimePoint now, LinkId link_id, const Announcement& announcement) {
+  const Entry* join_stream(TimePoint now, LinkId link_id, const Announcement& announcement,
+                           bool is_retained) {
     const SignedHeader& header = announcement.signed_header;
     if (host_.admit_header(now, link_id, header) != Admission::kAssembling) return nullptr;
     if (!verify_announcement(announcement)) {
@@ -227,7 +230,8 @@ class StreamPropagation final : public Propagation {
                        " has an invalid signature");
     }
     const bool is_empty = header.header.transaction_count == 0;
-    if (!is_empty && host_.prefers_fetch(now, link_id, header.header)) return nullptr;
+    if (!is_empty && is_retained && host_.prefers_fetch(now, link_id, header.header))
+      return nullptr;
     return &add_stream(now, announcement,
                        is_empty ? nullptr : &host_.get_symbol_sink(header.block_id));
   }
