@@ -62,6 +62,11 @@ weights of path and link latency replace it, so that field left the status. The 
 The optimum is flat. The mesh runs at its capacity, so a rule that speeds up one subtree slows down
 another. Bytes matter more: 32-bit short IDs alone took 400 nodes from 712 to 662 ms.
 
+With 8,000 nodes, producers of 180 Mbit/s are about 20 ms slower than those of 115. We guessed that their
+early stripes displace the late ones, and limited the producer to 0.85, 1.0 and 1.2 times its peers' median
+uplink: 607, 605 and 605 ms against 606 (1,000 nodes, scale 2). Serving near or far roots first gave 615
+and 610 ms.
+
 At scale 16, timers of 2 to 8 times the length cost 5 ms of 579, so slow links stretch them to save
 wake-ups.
 
@@ -91,4 +96,4 @@ recounting erasures that we stopped it. It stays off, and suits networks with ve
 - With five withholding peers of the producer, 8,000 nodes took 3,663 ms, although 64 nodes were fast.
   A peer counted as suspect while any of its stripes was unconfirmed, so each correct peer became suspect
   on taking over one stripe, and the other stripes went to withholders again. The producer now counts
-  stalls per root. Test: `MovesStalledStripesOnlyToRootsThatRelay`.
+  stalls per root, which gave 1,111 ms. Test: `MovesStalledStripesOnlyToRootsThatRelay`.
