@@ -36,7 +36,7 @@ CPU seconds on a shared 2-core host, summed over separate commands:
 |---|---|---|
 | style | 10 | |
 | test | about 1,000, extrapolated from 13 of 306 files | not measured |
-| tidy | 370 | |
+| tidy | 270 to 370 | |
 | asan | 590 | 370 (faults 127, simulator 79, storage 48) |
 | tsan | about 220 | about 90 |
 
