@@ -72,6 +72,6 @@ the node under load has 5.2 and 5.5 MB, and the idle node grows by 363 B per blo
 The 24 targets passed 13 seeds of mutations with g++ and no sanitizer: 13,000 inputs per parser and
 1,300 for the engine. They found no fault.
 
-No libFuzzer run has been made yet. Clang 14 compiled the libraries from `base` to `storage`, but
-the build did not finish on two shared cores. With all of UBSan, a library took 20 to 30 s of CPU
+libFuzzer ran each of the 24 targets for 5 s and the engine for 45 s more (4,982 inputs), and found
+nothing. That is a smoke test, not a campaign. With all of UBSan, a library took 20 to 30 s of CPU
 time, so the `fuzz` preset keeps only the arithmetic checks.

@@ -70,3 +70,10 @@ A signal handler cannot cover SIGKILL or a crash. Nodes get `PR_SET_PDEATHSIG`, 
 pipe from the harness deletes their data. Nodes are started with `vfork`: `posix_spawn` cannot set that
 signal, and `fork` would copy the page tables of a harness that holds several blocks while packets are due.
 Peak RSS comes from `VmHWM`, because `ru_maxrss` includes the memory that the child shared before `execve`.
+
+## Fault: connections to paused nodes
+
+With 1,000 nodes under pool load, every insertion to a paused node opened another connection, and the
+harness reached its limit of 20,000 descriptors. It now has one insertion request per node outstanding, and
+sends the transactions that accumulate meanwhile with the next. `scenarios/promise-check/thousand-nodes.toml`
+reproduces it.

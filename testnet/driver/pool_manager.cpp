@@ -130,9 +130,16 @@ void PoolManager::send_insertions(std::size_t batch_index, TimePoint time) {
 void PoolManager::insert_list(NodeIndex node, const SharedBytes& list) {
   if (!context_.is_running(node) || context_.plan.is_cold_node(node)) return;
   const std::size_t kill_count = context_.processes[node].kill_count;
-  context_.cluster.update_pool(node, {.unrelated_list = list}, [=, this](const Reply& reply) {
-    check_reply(node, kill_count, reply);
-  });
+  InsertionQueue& queue = insertion_queues_[{node, kill_count}];
+  queue.list.insert(queue.list.end(), list.bytes.begin(), list.bytes.end());
+  if (queue.list.empty() || std::exchange(queue.has_request, true)) return;
+  const SharedBytes queued_list = share_bytes(std::exchange(queue.list, {}));
+  context_.cluster.update_pool(node, {.unrelated_list = queued_list},
+                               [=, this](const Reply& reply) {
+                                 insertion_queues_[{node, kill_count}].has_request = false;
+                                 if (check_reply(node, kill_count, reply) && is_inserting_)
+                                   insert_list(node, {});
+                               });
 }
 
 WorkloadBlockPtr PoolManager::retain_block(BlockOrdinal block) {

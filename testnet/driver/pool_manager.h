@@ -52,6 +52,13 @@ class PoolManager {
   std::map<BlockOrdinal, WorkloadBlockPtr> retained_blocks_;
   BlockOrdinal released_block_count_ = 0;
   bool is_inserting_ = false;
+  /// One request at a time, because each one to a paused node would hold a connection.
+  struct InsertionQueue {
+    Bytes list;
+    bool has_request = false;
+  };
+  /// Keyed by node and kill count.
+  std::map<std::pair<NodeIndex, std::size_t>, InsertionQueue> insertion_queues_;
 };
 
 }  // namespace blockrelay::testnet
