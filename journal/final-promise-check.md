@@ -6,6 +6,64 @@ The earlier fault scenarios were written together with the code, and the code wa
 This check uses new scenarios and seeds, written from the design and `docs/` without reading `src/`.
 [promises.md](../docs/promises.md) lists what is promised and the rule or test for each promise.
 
+## Results
+
+No completed process run and no power loss violated a promise. The runs used one 32-core virtual machine,
+after the fix of the fault below:
+
+```sh
+blockrelay-testnet run scenarios/promise-check/NAME.toml --output-dir DIR --keep-logs
+tools/check_history.py DIR
+```
+
+| Scenario | Nodes | Scale | Blocks | Faults | Events | Reads | Fault-free t95, ms | Converged after, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `single-holder` | 9 | 16 | 2 | 1 | 68 | 26 | 816 | 9.6 |
+| `full-size` | 12 | 1 | 5 | 7 | 242 | 106 | 796 | 7.2 |
+| `rapid-blocks` | 40 | 16 | 18 | 6 | 1,852 | 874 | No such block | 2.5 |
+| `producer-faults` | 50 | 16 | 9 | 8 | 1,036 | 473 | 557 | 1.8 |
+| `deep-fork` | 72 | 16 | 13 | 6 | 2,472 | 1,148 | 464 | 7.3 |
+| `overlapping-faults` | 100 | 16 | 8 | 8 | 1,920 | 888 | 1,448 | 2.6 |
+| `thousand-nodes` | 1,000 | 32 | 6 | 8 | 12,748 | 6,176 | 1,820 | 2.9 |
+
+Convergence counts from the last publish call or end of a fault; the limit is 15 s. The host's CPU was over
+80% busy at times in `producer-faults`, `deep-fork` and `thousand-nodes`, so these times are not
+benchmarks. The first attempt at `thousand-nodes` ended early, with no violation until then: the harness's
+requests to paused nodes exhausted its file descriptors. It was repeated after a fix to the harness alone.
+
+A separate pass over the histories and node logs confirmed that:
+
+- Every node without an active fault delivered every block, parents first, including former corrupters.
+- Every ban in the logs names a node that corrupted data.
+- The scenarios did what they describe: `deep-fork` had two branches of five blocks, and 14 blocks of
+  `rapid-blocks` were published before half of the nodes had delivered the parent.
+
+**Power loss.** Four nodes lost power three times on the same directories, the last time with the disk
+limited to 400 IOPS. Without peers, each node returned all of its confirmed blocks and events: 412 publish
+replies and 3,298 events in total. One more block had been saved without a reply. Once connected, every
+node had delivered all 413.
+
+## What the results do not show
+
+- Each scenario completed once with real processes, and promise 5 applies at most to its first block.
+- The power loss is the virtual machine's: it drops unsynced buffered writes, but keeps `O_DIRECT` writes,
+  tears no 4 KiB block, and any `fsync` saves all renames. It therefore tests the index and event log more
+  than the syncs of block files, which only `tests/storage` covers. In the first two rounds no node had an
+  unrecorded event, and the nodes never differed, so convergence had nothing to transfer.
+- Pruning, checkpoints and producer rotation are in no scenario. Random simulation seeds 920001 to 920030,
+  15 of them with a life cycle, passed the checker before the last fetch and readiness changes.
+
+## Slow, but within the promises
+
+- In `producer-faults`, a producer withheld its block for 1.5 s, and t95 was 4.9 s. After a crash of the same
+  length it was 2.6 s.
+- In `overlapping-faults`, one node with an empty pool, which was also wiped 4.5 s after the publish call,
+  needed 15.8 s.
+- Six restarted nodes in these runs were not yet ready when their run ended, 1.1 to 3.6 s after their last
+  block. No rule limits that time.
+- Around partitions and restarts, some DTLS handshakes failed with `unexpected
+  message` or `bad signature`. The cause was not investigated; no block was missing.
+
 ## Differences between the documents and the checker
 
 | Documented | The checker did | Change |
