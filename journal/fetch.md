@@ -42,8 +42,8 @@ loss every row is between 0.81 and 0.90. Three withholders among ten peers lower
 
 ## Fetching from pools
 
-`FetchConfig::fetches_from_pools` is implemented and tested for correctness, and its effect on t95 is
-not measured. The server announces its match first, because a request that arrived before it would
+`FetchConfig::fetches_from_pools` is off; [scheduler.md](scheduler.md) has its effect on t95.
+The server announces its match first, because a request that arrived before it would
 be refused. The client accepts a pool transaction only if its length and short ID match the manifest,
 and then treats it like a match of its own, so a peer's false match is never blamed.
 
@@ -68,3 +68,5 @@ each outstanding. Test: `test_single_holder_supplies_restarted_peers`.
 link, even that of a producer, which can generate enough symbols for an empty pool. An announcement now
 says whether it comes from a finished relay, and only those are refused. The two times above fell to 9.0
 and 3.9 s, and `full-size.toml` recovers in 9.0 s.
+The first version also accepted a producer's old streams, which lowered the catch-up rate of its restarted
+peer to 68%. A producer's stream now counts as finished once half of its peers are complete.

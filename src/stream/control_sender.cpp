@@ -23,6 +23,13 @@ bool has_urgent_change(const StreamStatus& status, const StreamStatus& sent_stat
   return is_urgent;
 }
 
+/// Returns true for a producer that most of its peers still depend on.
+bool is_producing(const StreamState& state) {
+  return state.is_producer && 2 * std::ranges::count_if(state.links, [](const StreamLink& link) {
+                                return link.peer_status.is_complete;
+                              }) < std::ssize(state.links);
+}
+
 }  // namespace
 
 void ControlSender::schedule_announcement(StreamLink& link) {
@@ -86,7 +93,7 @@ bool ControlSender::poll_datagram(TimePoint now, const LinkSet& writable_links,
     has_due_datagram_ = true;
     if (!writable_links[link.link_id]) continue;
     const bool is_announcement = std::exchange(link.is_announcement_pending, false);
-    const bool is_retained = is_announcement && demand_.is_complete() && !state_.is_producer;
+    const bool is_retained = is_announcement && demand_.is_complete() && !is_producing(state_);
     WireWriter writer =
         begin_datagram(datagram, link.link_id,
                        {state_.handle, is_retained,
