@@ -111,3 +111,16 @@ lost stripe would fall on them alone. Symbol `16p + r` therefore belongs to segm
   4,096 and 57 MB for all 32,768. The highest index sets this cost, whatever the size of the object.
 - An index beyond the prepared ones repeats the preparation inside `add_symbol`.
 - Scratch memory is 2 MiB for each thread (up to 8 MiB at the highest indexes), and is unmapped after each call.
+
+## End to end
+
+Six processes at scale 1, three blocks; median / worst t95 in ms, and wire_bytes_ratio.
+
+| Misses | Reed-Solomon | Random linear |
+| --- | --- | --- |
+| 1% | 410 / 498, 2.46 | 359 / 563, 2.73 |
+| 5% | 410 / 720, 1.60 | 476 / 818, 1.84 |
+| 13% | 629 / 1,111, 1.26 | 870 / 1,295, 1.51 |
+| 30% | 938 / 2,050, 1.15 | 2,517 / 3,622, 1.31 |
+
+At 1% the difference is within the spread between blocks. Reed-Solomon stays the default.

@@ -36,9 +36,11 @@ def compute_coverage_curve(reports: list[Report]) -> Curve:
 
 
 def get_miss_percent(report: Report) -> float:
-    counters = report["summary"]["node_counters"]
-    share: float = counters["missing_transaction_count"] / counters["block_transaction_count"]
-    return round(100 * share)
+    """Inverts the definition of required bytes: 1.1 x (6 B per transaction + missing bytes)."""
+    node_bytes: float = report["traffic"]["required_bytes"] / 1.1 / (report["node_count"] - 1)
+    id_bytes: int = sum(6 * block["transaction_count"] for block in report["blocks"])
+    block_bytes: int = sum(block["transaction_bytes"] for block in report["blocks"])
+    return round(100 * (node_bytes - id_bytes) / block_bytes)
 
 
 def compute_t95_curve(reports: list[Report], plot_kind: str) -> Curve:
