@@ -99,3 +99,10 @@ same way. [fetch.md](fetch.md) has the fixes. No scenario was changed after it h
   26 MB. The sizes were halved so that a failure indicates a defect.
 - `full-size.toml` first had one withholding node, which in a four-node trial had no data to send. The
   second one changed the timing, and exposed the fault above.
+
+## Repetition
+
+One change followed these runs: a producer's stream counts as finished once half of its peers are complete.
+All seven process runs were repeated on it, and both the testnet and `tools/check_history.py` found no
+violation. Random seeds 10,001 to 12,100 passed too. The power losses were not repeated, because the change
+does not touch storage.
