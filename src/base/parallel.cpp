@@ -50,8 +50,9 @@ void run_in_parallel(std::size_t task_count, std::size_t byte_count,
   const std::size_t thread_count =
       std::min({core_count, task_count, 1 + byte_count / kBytesPerThread});
   for (std::size_t index = 1; index < thread_count; ++index) {
-    static boost::asio::thread_pool pool(core_count - 1);
-    boost::asio::post(pool, [group] { group->run_tasks(); });
+    // Never destroyed: its threads would end after OpenSSL's exit handler and leak their state.
+    static auto* const pool = new boost::asio::thread_pool(core_count - 1);
+    boost::asio::post(*pool, [group] { group->run_tasks(); });
   }
   group->run_tasks();
   group->unfinished.wait();
