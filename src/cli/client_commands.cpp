@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/api_client.h"
+#include "base/server_sent_events.h"
 #include "cli/text_output.h"
 #include "node/config.h"
 #include "node/file_descriptor.h"
@@ -32,22 +33,11 @@ std::string normalize_id(std::string_view field_name, std::string_view text) {
   return to_hex(parse_hex_array<32>(field_name, text));
 }
 
-/// Merges the fields of one server-sent event with its data. Returns null for a comment.
-json parse_server_sent_event(std::string_view text) {
-  json event;
-  while (!text.empty()) {
-    const std::string_view line = text.substr(0, text.find('\n'));
-    text.remove_prefix(std::min(text.size(), line.size() + 1));
-    const std::size_t separator = line.find(": ");
-    if (separator == 0 || separator == line.npos) continue;
-    const std::string_view name = line.substr(0, separator), value = line.substr(separator + 2);
-    if (name == "data") {
-      event.update(json::parse(std::string(value)));
-    } else {
-      event[name] = value;
-    }
-  }
-  return event;
+json make_event_object(const ServerSentEvent& event) {
+  json object = json::parse(event.data);
+  object["id"] = event.id;
+  object["event"] = event.type;
+  return object;
 }
 
 }  // namespace
@@ -94,16 +84,12 @@ void run_events_command(const ClientArguments& arguments) {
   const ApiCall call{.target = fmt::format("/v1/events?from_height={}",
                                            parse_unsigned("--from-height", arguments.from_height)),
                      .last_event_id = arguments.last_event_id};
-  std::string input;
+  ServerSentEventParser parser;
   NodeApiClient(arguments.data_directory).stream_response(call, [&](std::string_view part) {
-    input += part;
-    std::size_t begin = 0;
-    for (std::size_t end; (end = input.find("\n\n", begin)) != input.npos; begin = end + 2) {
-      const json event = parse_server_sent_event(input.substr(begin, end - begin));
-      if (event.is_null()) continue;
-      write_standard_output(arguments.is_json ? event.dump() + "\n" : format_event_text(event));
+    for (const ServerSentEvent& event : parser.parse_part(part)) {
+      const json object = make_event_object(event);
+      write_standard_output(arguments.is_json ? object.dump() + "\n" : format_event_text(object));
     }
-    input.erase(0, begin);
   });
   throw std::runtime_error("the node has stopped; resume with --last-event-id");
 }

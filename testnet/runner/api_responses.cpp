@@ -1,5 +1,6 @@
 #include "testnet/runner/api_responses.h"
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 namespace blockrelay::testnet {
@@ -9,17 +10,34 @@ BlockId read_block_id(const nlohmann::json& object, const char* key) {
   return parse_hex_array<sizeof(BlockId)>(key, object.at(key).get<std::string>());
 }
 
-Duration read_milliseconds(const nlohmann::json& number) {
-  return from_seconds(number.get<double>() / 1e3);
+/// The JSON library would convert a negative or fractional number without an error.
+std::uint64_t read_unsigned(const nlohmann::json& object, const std::string& key) {
+  const auto& value = object.at(key);
+  if (!value.is_number_unsigned()) {
+    throw InputError(key + "=" + quote_text(value.dump()) + " is not an unsigned integer");
+  }
+  return value;
+}
+
+/// Returns the value times factor. The sum of two results cannot overflow.
+Duration read_milliseconds(const nlohmann::json& object, const std::string& key,
+                           double factor = 1) {
+  constexpr double kMaxSeconds = 4e9;
+  const double seconds = object.at(key).get<double>() / 1e3 * factor;
+  if (std::abs(seconds) > kMaxSeconds) {
+    throw InputError(quote_text(key) + "=" + object.at(key).dump() + " overflows a duration");
+  }
+  return from_seconds(seconds);
 }
 
 /// The node's monotonic clock is the harness's, since they share a host.
 BlockTrace read_block_trace(const nlohmann::json& block) {
   BlockTrace trace{.block_id = read_block_id(block, "block_id"),
-                   .fetched_transaction_count = block.at("fetched_transaction_count")};
-  const TimePoint start_time(read_milliseconds(block.at("started_at_monotonic_ms")));
-  for (const auto& [name, offset] : block.at("stage_ms").items()) {
-    if (offset.is_number()) trace.stage_times[name] = start_time + read_milliseconds(offset);
+                   .fetched_transaction_count = read_unsigned(block, "fetched_transaction_count")};
+  const TimePoint start_time(read_milliseconds(block, "started_at_monotonic_ms"));
+  const auto& stages = block.at("stage_ms");
+  for (const auto& [name, offset] : stages.items()) {
+    if (offset.is_number()) trace.stage_times[name] = start_time + read_milliseconds(stages, name);
   }
   return trace;
 }
@@ -28,11 +46,17 @@ BlockTrace read_block_trace(const nlohmann::json& block) {
 
 std::uint16_t parse_api_port(std::string_view json) {
   const std::string address = nlohmann::json::parse(json).at("api_listen");
-  return std::stoul(address.substr(address.rfind(':') + 1));
+  const char* const end = address.data() + address.size();
+  std::uint16_t port = 0;
+  const auto result = std::from_chars(address.data() + (address.rfind(':') + 1), end, port);
+  if (result.ec != std::errc() || result.ptr != end) {
+    throw InputError("api_listen=" + quote_text(address) + " does not end with a port");
+  }
+  return port;
 }
 
 std::size_t parse_peer_count(std::string_view json) {
-  return nlohmann::json::parse(json).at("peer_count");
+  return read_unsigned(nlohmann::json::parse(json), "peer_count");
 }
 
 SignedHeader parse_block_object(std::string_view json) {
@@ -50,20 +74,25 @@ SignedHeader parse_block_object(std::string_view json) {
 
 NodeStatistics parse_diagnostics(std::string_view json, const NodeIndexById& node_indexes) {
   const auto object = nlohmann::json::parse(json);
-  NodeStatistics statistics{.simd_kernel = object.at("simd_kernel"),
-                            .sent_symbol_count = object.at("counters").at("sent_symbol_count"),
-                            .estimated_uplink_rate = from_mbps(object.at("uplink_mbps"))};
+  NodeStatistics statistics{
+      .simd_kernel = object.at("simd_kernel"),
+      .sent_symbol_count = read_unsigned(object.at("counters"), "sent_symbol_count"),
+      .estimated_uplink_rate = from_mbps(object.at("uplink_mbps"))};
   if (statistics.sent_symbol_count > 0) {
     statistics.uplink_queue_time =
-        read_milliseconds(object.at("mean_uplink_queue_ms")) * statistics.sent_symbol_count;
+        read_milliseconds(object, "mean_uplink_queue_ms", statistics.sent_symbol_count);
   }
   for (const auto& block : object.at("blocks"))
     statistics.blocks.push_back(read_block_trace(block));
   for (const auto& bucket : object.at("hop_delay").at("buckets")) {
-    statistics.hop_delays[read_milliseconds(bucket.at("upper_bound_ms"))] = bucket.at("count");
+    statistics.hop_delays[read_milliseconds(bucket, "upper_bound_ms")] =
+        read_unsigned(bucket, "count");
   }
   for (const auto& node_id : object.at("bans")) {
-    statistics.banned_peers.push_back(node_indexes.at(node_id));
+    const auto entry = node_indexes.find(node_id.get<std::string>());
+    if (entry == node_indexes.end())
+      throw InputError("bans has the unknown node " + node_id.dump());
+    statistics.banned_peers.push_back(entry->second);
   }
   for (const auto& [name, value] : object.at("counters").items()) {
     if (value.is_number()) statistics.counters[name] = value;
@@ -73,32 +102,15 @@ NodeStatistics parse_diagnostics(std::string_view json, const NodeIndexById& nod
 
 std::vector<NodeEvent> EventStreamParser::parse_data(std::string_view data) {
   std::vector<NodeEvent> events;
-  for (const char character : data) {
-    if (character == '\n') {
-      parse_line(partial_line_, events);
-      partial_line_.clear();
-    } else if (character != '\r') {
-      partial_line_ += character;
-    }
+  for (const ServerSentEvent& event : parser_.parse_part(data)) {
+    const auto object = nlohmann::json::parse(std::string_view(event.data));
+    events.push_back({.type = event.type,
+                      .id = event.id,
+                      .block_id = read_block_id(object, "block_id"),
+                      .parent_id = read_block_id(object, "parent_id"),
+                      .height = read_unsigned(object, "height")});
   }
   return events;
-}
-
-void EventStreamParser::parse_line(std::string_view line, std::vector<NodeEvent>& events) {
-  if (line.empty() && !event_data_.empty()) {
-    const auto object = nlohmann::json::parse(std::string_view(event_data_));
-    event_.block_id = read_block_id(object, "block_id");
-    event_.parent_id = read_block_id(object, "parent_id");
-    event_.height = object.at("height");
-    events.push_back(std::exchange(event_, {}));
-    event_data_.clear();
-  }
-  const std::string_view name = line.substr(0, line.find(':'));
-  std::string_view value = line.substr(std::min(name.size() + 1, line.size()));
-  if (value.starts_with(' ')) value.remove_prefix(1);
-  if (name == "event") event_.type = value;
-  if (name == "id") event_.id = value;
-  if (name == "data") event_data_.append(value).append("\n");
 }
 
 }  // namespace blockrelay::testnet

@@ -1,6 +1,7 @@
 // Parses the responses of a node's HTTP API. Every function throws if its input is malformed.
 #pragma once
 
+#include "base/server_sent_events.h"
 #include "testnet/report/observations.h"
 
 namespace blockrelay::testnet {
@@ -23,11 +24,7 @@ class EventStreamParser {
   std::vector<NodeEvent> parse_data(std::string_view data);
 
  private:
-  void parse_line(std::string_view line, std::vector<NodeEvent>& events);
-
-  std::string partial_line_;
-  NodeEvent event_;
-  std::string event_data_;
+  ServerSentEventParser parser_;
 };
 
 }  // namespace blockrelay::testnet
