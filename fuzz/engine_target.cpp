@@ -66,7 +66,7 @@ std::vector<Bytes> make_engine_seeds() {
 }  // namespace
 
 std::vector<FuzzTarget> get_engine_targets() {
-  return {{"engine", check_engine_input, make_engine_seeds}};
+  return {{"engine", check_engine_input, make_engine_seeds, /*test_input_count=*/100}};
 }
 
 }  // namespace blockrelay

@@ -15,8 +15,10 @@ bool FuzzTarget::run_input(ByteSpan input) const {
 
 std::vector<FuzzTarget> get_fuzz_targets() {
   std::vector<FuzzTarget> targets;
-  for (const auto get_targets : {get_block_targets, get_message_targets, get_packet_targets,
-                                 get_storage_targets, get_text_targets, get_engine_targets}) {
+  for (const auto get_targets :
+       {get_api_targets, get_baseline_targets, get_block_targets, get_dtls_targets,
+        get_engine_targets, get_file_targets, get_http_targets, get_message_targets,
+        get_packet_targets, get_response_targets, get_storage_targets, get_text_targets}) {
     for (const FuzzTarget& target : get_targets()) targets.push_back(target);
   }
   return targets;
@@ -37,6 +39,12 @@ void check_round_trip(ByteSpan input, Bytes (*reserialize)(ByteSpan)) {
   } catch (const InputError& error) {
     throw std::logic_error(std::string("a serialized value was rejected: ") + error.what());
   }
+}
+
+std::vector<Bytes> make_text_seeds(std::initializer_list<std::string> texts) {
+  std::vector<Bytes> seeds;
+  for (const std::string& text : texts) seeds.push_back(copy_bytes(to_byte_span(text)));
+  return seeds;
 }
 
 Bytes serialize_operations(const std::vector<FuzzOperation>& operations) {

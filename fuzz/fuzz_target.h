@@ -11,6 +11,8 @@ struct FuzzTarget {
   void (*check_input)(ByteSpan input);
   /// Returns inputs that check_input accepts.
   std::vector<Bytes> (*make_seeds)();
+  /// The mutated inputs for each seed of the seeded test. Lower for a slow target.
+  std::size_t test_input_count = 1'000;
 
   /// Returns false if input was rejected.
   bool run_input(ByteSpan input) const;
@@ -19,10 +21,16 @@ struct FuzzTarget {
 std::vector<FuzzTarget> get_fuzz_targets();
 
 // The parts of get_fuzz_targets, one per source file.
+std::vector<FuzzTarget> get_api_targets();
+std::vector<FuzzTarget> get_baseline_targets();
 std::vector<FuzzTarget> get_block_targets();
+std::vector<FuzzTarget> get_dtls_targets();
 std::vector<FuzzTarget> get_engine_targets();
+std::vector<FuzzTarget> get_file_targets();
+std::vector<FuzzTarget> get_http_targets();
 std::vector<FuzzTarget> get_message_targets();
 std::vector<FuzzTarget> get_packet_targets();
+std::vector<FuzzTarget> get_response_targets();
 std::vector<FuzzTarget> get_storage_targets();
 std::vector<FuzzTarget> get_text_targets();
 
@@ -42,6 +50,7 @@ inline Bytes copy_bytes(ByteSpan bytes) { return {bytes.begin(), bytes.end()}; }
 inline std::string_view to_text(ByteSpan bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
+std::vector<Bytes> make_text_seeds(std::initializer_list<std::string> texts);
 
 /// The input of a stateful target is a sequence of `u8 code || u16 length || payload`.
 struct FuzzOperation {

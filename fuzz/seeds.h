@@ -5,6 +5,9 @@
 
 namespace blockrelay {
 
+/// An ID, a public key or a key seed.
+inline const std::string kSeedHex(64, 'A');
+
 /// Has two chunks of short transactions, and the signature of kFaultyKeyIndex.
 const BlockPtr& get_seed_block();
 

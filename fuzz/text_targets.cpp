@@ -1,23 +1,12 @@
 // Text from operators and API clients. No target resolves or dials an address that it parses.
-#include <cmath>
-#include <fstream>
-
 #include "api/api_request.h"
 #include "fuzz/fuzz_target.h"
+#include "fuzz/seeds.h"
 #include "node/config.h"
 #include "testnet/scenario/scenario.h"
-#include "tests/support/temporary_directory.h"
 
 namespace blockrelay {
 namespace {
-
-const std::string kSeedHex(64, 'A');
-
-std::vector<Bytes> make_text_seeds(std::initializer_list<std::string> texts) {
-  std::vector<Bytes> seeds;
-  for (const std::string& text : texts) seeds.push_back(copy_bytes(to_byte_span(text)));
-  return seeds;
-}
 
 Bytes reserialize_peer_address(ByteSpan input) {
   return copy_bytes(to_byte_span(format_peer_address(parse_peer_address("peer", to_text(input)))));
@@ -42,23 +31,6 @@ Bytes reserialize_query(ByteSpan input) {
 
 std::vector<Bytes> make_query_seeds() {
   return make_text_seeds({"height=18446744073709551615&extra=0aFF", "%68eight=%37&&extra"});
-}
-
-void check_config_input(ByteSpan input) {
-  static const TemporaryDirectory directory;
-  const std::string path = directory.get_path() + "/config.toml";
-  std::ofstream(path, std::ios::binary) << to_text(input);
-  const NodeConfig config = load_config(directory.get_path(), {}, path);
-  const double upload_mbps = config.max_upload_mbps.value_or(1);
-  check_property(upload_mbps > 0 && std::isfinite(upload_mbps), "max_upload_mbps is a valid rate");
-}
-
-std::vector<Bytes> make_config_seeds() {
-  return make_text_seeds(
-      {"listen = '127.0.0.1:0'\napi_listen = '[::1]:0'\nchain = 'test'\n"
-       "max_upload_mbps = 2.5\nno_discovery = true\nlog_level = 'info'\n",
-       "peer = ['" + kSeedHex + "@127.0.0.1:1']\nproducer = ['" + kSeedHex +
-           "']\ncheckpoint = '7:" + kSeedHex + "'\n"});
 }
 
 void check_scenario(const testnet::Scenario& scenario) {
@@ -90,7 +62,6 @@ std::vector<Bytes> make_override_seeds() {
 std::vector<FuzzTarget> get_text_targets() {
   return {{"peer_address", check_round_trip<reserialize_peer_address>, make_peer_address_seeds},
           {"api_query", check_round_trip<reserialize_query>, make_query_seeds},
-          {"config", check_config_input, make_config_seeds},
           {"scenario", check_scenario_input, make_scenario_seeds},
           {"scenario_override", check_override_input, make_override_seeds}};
 }

@@ -34,7 +34,8 @@ std::string_view to_origin_form(std::string_view target) {
 template <bool kIsRequest>
 class BeastConnection final : public HttpConnection {
  public:
-  using HttpConnection::HttpConnection;
+  BeastConnection(const UniqueDescriptor& socket, std::size_t max_receive_bytes)
+      : HttpConnection(socket), max_receive_bytes_(max_receive_bytes) {}
 
   HttpHead read_head() override {
     parser_.emplace();
@@ -80,8 +81,8 @@ class BeastConnection final : public HttpConnection {
 
  private:
   std::size_t receive_bytes(boost::asio::mutable_buffer output) {
-    return transfer_bytes(
-        [&] { return recv(get_socket().get(), output.data(), output.size(), 0); });
+    const std::size_t max_bytes = std::min(output.size(), max_receive_bytes_);
+    return transfer_bytes([&] { return recv(get_socket().get(), output.data(), max_bytes, 0); });
   }
 
   std::size_t read_chunked_body(MutableByteSpan output) {
@@ -107,6 +108,7 @@ class BeastConnection final : public HttpConnection {
     input_.commit(receive_bytes(input_.prepare(input_.capacity() - input_.size())));
   }
 
+  const std::size_t max_receive_bytes_;
   std::optional<http::parser<kIsRequest, http::buffer_body>> parser_;
   /// Set for a body of known size, which bypasses the parser.
   std::optional<std::uint64_t> remaining_bytes_;
@@ -142,12 +144,14 @@ void HttpConnection::write_parts(std::initializer_list<ByteSpan> parts) {
   }
 }
 
-std::unique_ptr<HttpConnection> create_server_connection(const UniqueDescriptor& socket) {
-  return std::make_unique<BeastConnection<true>>(socket);
+std::unique_ptr<HttpConnection> create_server_connection(const UniqueDescriptor& socket,
+                                                         std::size_t max_receive_bytes) {
+  return std::make_unique<BeastConnection<true>>(socket, max_receive_bytes);
 }
 
-std::unique_ptr<HttpConnection> create_client_connection(const UniqueDescriptor& socket) {
-  return std::make_unique<BeastConnection<false>>(socket);
+std::unique_ptr<HttpConnection> create_client_connection(const UniqueDescriptor& socket,
+                                                         std::size_t max_receive_bytes) {
+  return std::make_unique<BeastConnection<false>>(socket, max_receive_bytes);
 }
 
 }  // namespace blockrelay

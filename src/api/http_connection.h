@@ -66,8 +66,10 @@ class HttpConnection {
 };
 
 /// A server connection reads requests, and a client connection reads responses. socket must outlive
-/// the result.
-std::unique_ptr<HttpConnection> create_server_connection(const UniqueDescriptor& socket);
-std::unique_ptr<HttpConnection> create_client_connection(const UniqueDescriptor& socket);
+/// the result. max_receive_bytes limits each socket read, so that a test can split the input.
+std::unique_ptr<HttpConnection> create_server_connection(const UniqueDescriptor& socket,
+                                                         std::size_t max_receive_bytes = SIZE_MAX);
+std::unique_ptr<HttpConnection> create_client_connection(const UniqueDescriptor& socket,
+                                                         std::size_t max_receive_bytes = SIZE_MAX);
 
 }  // namespace blockrelay

@@ -42,12 +42,11 @@ TEST_P(FuzzProperty, AcceptsItsSeeds) {
 
 TEST_P(FuzzProperty, HoldsForMutatedSeeds) {
   const std::vector<Bytes> inputs = GetParam().make_seeds();
-  const std::size_t input_count = GetParam().name == "engine" ? 100 : 1'000;
   for (const std::uint64_t seed : get_test_seeds(/*default_seed_count=*/3)) {
     SCOPED_TRACE(describe_seed(seed));
     TestRandom random(seed);
     std::size_t rejected_count = 0;
-    for (std::size_t index = 0; index < input_count; ++index) {
+    for (std::size_t index = 0; index < GetParam().test_input_count; ++index) {
       Bytes input = inputs[index % inputs.size()];
       do {
         mutate_input(random, input);
