@@ -7,15 +7,13 @@ starts, and responses are checked after it stops.
 
 import argparse
 import contextlib
-import hashlib
 import json
 import math
 import random
 import re
 import socket
 import statistics
-import struct
-import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -23,6 +21,11 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "clients/python"))
+
+from blockrelay_client import compute_transaction_id, encode_transaction_list  # noqa: E402
+from local_node import NodeLauncher, wait_until  # noqa: E402
 
 BLOCK_TRANSACTION_COUNT = 150_000
 BATCH_TRANSACTION_COUNT = 1_000
@@ -43,12 +46,8 @@ def make_transactions(generator: random.Random, count: int) -> list[bytes]:
     return [generator.randbytes(size) for size in sizes]
 
 
-def encode_list(transactions: Sequence[bytes]) -> bytes:
-    return b"".join(struct.pack("<I", len(item)) + item for item in transactions)
-
-
 def encode_ids(transactions: Sequence[bytes]) -> bytes:
-    return b"".join(hashlib.sha256(b"\0" + item).digest() for item in transactions)
+    return b"".join(map(compute_transaction_id, transactions))
 
 
 class Connection:
@@ -107,24 +106,13 @@ class Connection:
 
 @contextlib.contextmanager
 def start_node(program: Path, directory: Path) -> Iterator[Connection]:
-    key_path, data_directory = directory / "producer.key", directory / "node"
-    public_key = subprocess.check_output([program, "keygen", "--output", key_path], text=True)
-    subprocess.check_output([program, "init", "--data-dir", data_directory])
-    command = [str(program), "run", "--data-dir", str(data_directory), "--no-discovery"]
-    command += ["--listen", "127.0.0.1:0", "--api-listen", "127.0.0.1:0", "--log-level", "error"]
-    command += ["--producer", public_key.strip(), "--producer-key", str(key_path)]
-    command += ["--max-pool-bytes", str(4 << 30)]
-    with subprocess.Popen(command) as process:
-        try:
-            deadline = time.monotonic() + TIMEOUT_S
-            while not (data_directory / "addresses.json").exists():
-                if process.poll() is not None or time.monotonic() > deadline:
-                    raise RuntimeError(f"{program} did not start, status={process.returncode}")
-                time.sleep(0.01)
-            with contextlib.closing(Connection(data_directory)) as connection:
-                yield connection
-        finally:
-            process.terminate()
+    launcher = NodeLauncher(program, directory)
+    launcher.create_node("node")
+    options = "--no-discovery", "--max-pool-bytes", str(4 << 30)
+    with launcher.launch_node("node", launcher.create_producer_key(), *options) as node:
+        wait_until(node.has_started, "the node has started", TIMEOUT_S)
+        with contextlib.closing(Connection(node.directory)) as connection:
+            yield connection
 
 
 class Benchmark:
@@ -148,7 +136,7 @@ class Benchmark:
         count = len(transactions)
         shuffled = self.generator.sample(transactions, count)
         for name, target, field, encode_body, items in (
-            ("insert", "/v1/transactions", "added_count", encode_list, transactions),
+            ("insert", "/v1/transactions", "added_count", encode_transaction_list, transactions),
             ("remove", "/v1/transactions/remove", "removed_count", encode_ids, shuffled),
         ):
             bodies = (
@@ -204,7 +192,7 @@ class Benchmark:
 
     def measure_all_operations(self, data_directory: Path, repetition_count: int) -> None:
         count = int(BLOCK_TRANSACTION_COUNT * self.size_factor)
-        body = encode_list(make_transactions(self.generator, count))
+        body = encode_transaction_list(make_transactions(self.generator, count))
         # One block's transactions stay in the pool throughout.
         self.connection.request_json(
             self.connection.build_request("POST", "/v1/transactions", body)

@@ -17,6 +17,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "clients/python"))
 
 from blockrelay_client import RelayClient, RelayError  # noqa: E402
+from local_node import CheckError, LocalNode, NodeLauncher  # noqa: E402
 
 MIN_PEER_COUNT = 8
 TRANSACTION_COUNT = 2_000
@@ -24,15 +25,9 @@ TRANSACTION_BYTES = 213
 POLL_INTERVAL_S = 0.1
 
 
-class CheckError(Exception):
-    """The network did not behave as expected."""
-
-
-@dataclass
-class Node:
-    directory: Path
+@dataclass(frozen=True)
+class Node(LocalNode):
     node_id: str
-    process: subprocess.Popen[bytes]
     client: RelayClient
 
 
@@ -40,22 +35,20 @@ class DiscoveryCheck:
     def __init__(
         self, program: Path, directory: Path, timeout_s: float, cleanup: contextlib.ExitStack
     ) -> None:
-        self._program = program
-        self._directory = directory
+        self._launcher = NodeLauncher(program, directory)
         self._timeout_s = timeout_s
         self._cleanup = cleanup
         self._start_time = time.monotonic()
-        self._key_path = directory / "producer.key"
-        self._public_key = self._run_program("keygen", "--output", self._key_path)
+        self._public_key = self._launcher.create_producer_key()
         self._nodes: list[Node] = []
 
     def start_nodes(self, node_count: int) -> None:
         self._start_node()
-        self._wait_for_nodes("the seed has started", _has_started)
+        self._wait_for_nodes("the seed has started", Node.has_started)
         seed = json.loads((self._nodes[0].directory / "addresses.json").read_text())
         while len(self._nodes) < node_count:
             self._start_node("--peer", f"{seed['node_id']}@{seed['listen']}")
-        self._wait_for_nodes(f"{node_count} nodes have started", _has_started)
+        self._wait_for_nodes(f"{node_count} nodes have started", Node.has_started)
 
     def wait_for_mesh(self) -> None:
         node_ids = {node.node_id for node in self._nodes}
@@ -69,13 +62,13 @@ class DiscoveryCheck:
         self._wait_for_nodes(description, has_enough_peers)
 
     def kill_nodes(self) -> None:
-        victims = [self._nodes[0], *random.sample(self._nodes[1:], len(self._nodes) // 5)]
-        for node in victims:
+        killed_nodes = [self._nodes[0], *random.sample(self._nodes[1:], len(self._nodes) // 5)]
+        for node in killed_nodes:
             node.process.kill()
             self._nodes.remove(node)
-        for node in victims:
+        for node in killed_nodes:
             node.process.wait()
-        print("killed", *(node.directory.name for node in victims))
+        print("killed", *(node.directory.name for node in killed_nodes))
 
     def relay_block(self) -> None:
         transactions = [random.randbytes(TRANSACTION_BYTES) for _ in range(TRANSACTION_COUNT)]
@@ -89,19 +82,13 @@ class DiscoveryCheck:
             if node.client.get_block_transactions(block["block_id"]) != transactions:
                 raise CheckError(f"{node.directory.name} returned different transactions")
 
-    def _run_program(self, *arguments: str | Path) -> str:
-        return subprocess.check_output([self._program, *arguments], text=True).strip()
-
     def _start_node(self, *options: str) -> None:
-        directory = self._directory / f"node{len(self._nodes)}"
-        node_id = self._run_program("init", "--data-dir", directory)
-        command: list[str | Path] = [self._program, "run", "--data-dir", directory, *options]
-        command += ["--listen", "127.0.0.1:0", "--api-listen", "127.0.0.1:0"]
-        command += ["--producer", self._public_key, "--producer-key", self._key_path]
-        command += ["--log-level", "warning"]
-        process = self._cleanup.enter_context(subprocess.Popen(command))
-        self._cleanup.callback(process.kill)
-        self._nodes.append(Node(directory, node_id, process, RelayClient(directory)))
+        name = f"node{len(self._nodes)}"
+        node_id = self._launcher.create_node(name)
+        node = self._cleanup.enter_context(
+            self._launcher.launch_node(name, self._public_key, *options)
+        )
+        self._nodes.append(Node(node.directory, node.process, node_id, RelayClient(node.directory)))
 
     def _wait_for_nodes(self, description: str, condition: Callable[[Node], bool]) -> None:
         start_time = time.monotonic()
@@ -112,12 +99,6 @@ class DiscoveryCheck:
                 )
             time.sleep(POLL_INTERVAL_S)
         print(f"[{time.monotonic() - self._start_time:5.1f} s] {description}", flush=True)
-
-
-def _has_started(node: Node) -> bool:
-    if (exit_status := node.process.poll()) is not None:
-        raise CheckError(f"{node.directory.name} exited with status {exit_status}")
-    return (node.directory / "addresses.json").exists()
 
 
 def main() -> None:

@@ -7,12 +7,18 @@ import math
 import statistics
 from collections import defaultdict
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
 import matplotlib.pyplot as pyplot  # type: ignore[import]
 
 Report = dict[str, Any]
 Curve = tuple[list[float], list[float]]
+
+
+def load_report(file: TextIO) -> Report:
+    """Omits the blocks that were never published, as the report's own totals do."""
+    report: Report = json.load(file)
+    return report | {"blocks": [block for block in report["blocks"] if block["published"]]}
 
 
 def get_label(report: Report) -> str:
@@ -60,7 +66,7 @@ def main() -> None:
     arguments = parser.parse_args()
 
     groups: dict[str, list[Report]] = defaultdict(list)
-    for report in map(json.load, arguments.reports):
+    for report in map(load_report, arguments.reports):
         groups[get_label(report)].append(report)
     figure, axes = pyplot.subplots(figsize=(7, 3.8), layout="constrained")
     for label, reports in groups.items():

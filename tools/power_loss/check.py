@@ -8,8 +8,9 @@ from pathlib import Path
 from blockrelay_client import Event, RelayClient, RelayError, encode_transaction_list
 from blockrelay_client.connection import open_response, read_endpoint
 from blockrelay_client.event_stream import parse_events
+from local_node import CheckError
 
-from .cluster import NODE_NAMES, CheckError, Cluster
+from .cluster import NODE_NAMES, Cluster
 from .record import Record
 
 # Below the 15 s between an idle stream's comments, so that a log that is too short is an error.

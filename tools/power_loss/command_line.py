@@ -7,9 +7,10 @@ import sys
 from pathlib import Path
 
 from blockrelay_client import RelayError
+from local_node import CheckError
 
 from .check import check_nodes
-from .cluster import CheckError, Cluster
+from .cluster import Cluster
 from .load import run_load
 from .record import Record
 

@@ -9,8 +9,9 @@ from dataclasses import asdict
 from hashlib import sha256
 
 from blockrelay_client import RelayClient, RelayError, encode_transaction_list
+from local_node import CheckError
 
-from .cluster import CheckError, Cluster
+from .cluster import Cluster
 from .record import Record
 
 # Mostly small blocks, so that a power loss is likely to interrupt a commit. The largest is 4 MB.

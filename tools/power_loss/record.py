@@ -8,8 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from blockrelay_client import Event
-
-from .cluster import CheckError
+from local_node import CheckError
 
 
 class Record:

@@ -1,0 +1,29 @@
+"""The benchmark and plot tools."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+from node_process import BIN_DIRECTORY, REPOSITORY, TIMEOUT_S
+
+
+def test_api_benchmark_checks_and_reports_every_operation():
+    command = [sys.executable, REPOSITORY / "tools/benchmark_api.py", "--size-factors", "0.001"]
+    command += ["--bin-directory", BIN_DIRECTORY, "--repetition-count", "1"]
+    output = subprocess.check_output(command, text=True, timeout=TIMEOUT_S)
+    for operation in "insert, pipelined", "publish", "read from disk", "event replay":
+        assert f"| {operation} |" in output
+
+
+def test_plots_omit_blocks_that_were_never_published(tmp_path):
+    pytest.importorskip("matplotlib")
+    import plot_reports
+
+    blocks = [{"published": True, "t95_ms": 500}, {"published": False, "t95_ms": None}]
+    path = tmp_path / "report.json"
+    path.write_text(json.dumps({"node_count": 8, "blocks": blocks}))
+    with path.open() as file:
+        report = plot_reports.load_report(file)
+    assert plot_reports.compute_t95_curve([report], "node-count") == ([8], [0.5])
