@@ -5,18 +5,13 @@
 #include <future>
 
 #include "crypto/cpu_features.h"
+#include "crypto/random.h"
 #include "node/data_directory.h"
 #include "node/network_driver.h"
 #include "stream/stream_propagation.h"
 
 namespace blockrelay {
 namespace {
-
-std::uint64_t generate_random_seed() {
-  std::array<std::uint8_t, sizeof(std::uint64_t)> bytes;
-  fill_random_bytes(bytes);
-  return std::bit_cast<std::uint64_t>(bytes);
-}
 
 std::unique_ptr<Transport> create_node_transport(const NodeConfig& config,
                                                  const NodeExtensions& extensions) {
@@ -39,12 +34,9 @@ EngineConfig make_engine_config(const NodeConfig& config, const NodeId& node_id,
   engine_config.checkpoint = config.checkpoint;
   engine_config.peers.local_node_id = node_id;
   engine_config.peers.configured_peers = config.peers;
-  // Operators often give one peer list to all of their nodes.
-  std::erase_if(engine_config.peers.configured_peers,
-                [&](const PeerAddress& peer) { return peer.node_id == node_id; });
   engine_config.peers.is_discovery_enabled = config.is_discovery_enabled;
-  engine_config.peers.random_seed = generate_random_seed();
-  engine_config.fetch.seed = generate_random_seed();
+  engine_config.peers.random_seed = generate_random_integer();
+  engine_config.fetch.seed = generate_random_integer();
   return engine_config;
 }
 

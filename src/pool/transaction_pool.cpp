@@ -4,6 +4,7 @@
 
 #include "block/merkle.h"
 #include "block/transaction_list.h"
+#include "crypto/random.h"
 #include "pool/pool_index.h"
 
 namespace blockrelay {
@@ -19,10 +20,7 @@ constexpr std::size_t kPrefetchGroupSize = 64;
 
 class TransactionPool::State {
  public:
-  explicit State(std::size_t max_bytes) : max_bytes_(max_bytes) {
-    fill_random_bytes({reinterpret_cast<std::uint8_t*>(&hash_multiplier_), sizeof(std::uint64_t)});
-    hash_multiplier_ |= 1;
-  }
+  explicit State(std::size_t max_bytes) : max_bytes_(max_bytes) {}
 
   PoolAddResult add_transactions(std::span<const ByteSpan> transactions,
                                  std::span<const Hash> ids) {
@@ -201,7 +199,7 @@ class TransactionPool::State {
   }
 
   const std::size_t max_bytes_;
-  std::uint64_t hash_multiplier_ = 0;
+  const std::uint64_t hash_multiplier_ = generate_random_integer() | 1;
   /// Guards the members below. Changing arenas_ takes both mutexes, and reading it takes either.
   std::mutex writer_mutex_;
   std::mutex arena_list_mutex_;

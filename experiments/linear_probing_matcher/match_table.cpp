@@ -1,31 +1,25 @@
-// The second implementation of src/compact/pool_matcher.cpp; see journal/block-cpu.md.
+// The second implementation of src/compact/match_table.cpp; see journal/block-cpu.md.
 // To measure it, copy it over that file and run compact_bench.
-#include "compact/pool_matcher.h"
+#include "compact/match_table.h"
 
-#include "base/parallel.h"
+#include "crypto/random.h"
 
 namespace blockrelay {
 namespace {
 
-constexpr std::size_t kPoolEntriesPerTask = 8'192;
 /// In table accesses; covers the latency of main memory.
 constexpr std::size_t kSlotPrefetchDistance = 24;
 
-struct PoolHit {
-  std::uint32_t transaction_index, entry_index;
-};
-
 /// A linear-probing index of the block's transactions by short ID and length. Its 4-byte slots and
 /// batched lookups avoid the cache misses of a general hash map; see journal/reconstruction.md.
-class MatchTable {
+class LinearProbingTable final : public MatchTable {
  public:
-  MatchTable(std::span<const std::uint64_t> short_ids, std::span<const std::uint32_t> lengths);
+  LinearProbingTable(std::span<const std::uint64_t> short_ids,
+                     std::span<const std::uint32_t> lengths);
 
-  /// Returns the hits of the entries from first_entry_index on, which have entry_short_ids.
   std::vector<PoolHit> find_hits(const PoolSegment& segment, std::uint32_t first_entry_index,
-                                 std::span<const std::uint64_t> entry_short_ids) const;
-  /// Pairs each transaction that is not in the table with the earlier one that represents it.
-  const auto& get_repetitions() const { return repetitions_; }
+                                 std::span<const std::uint64_t> entry_short_ids) const override;
+  const Repetitions& get_repetitions() const override { return repetitions_; }
 
  private:
   /// A slot is 0, or a nonzero tag from the hash above the transaction's index.
@@ -46,11 +40,11 @@ class MatchTable {
   /// result depends on them.
   std::array<std::uint64_t, 3> multipliers_;
   std::vector<std::uint32_t> slots_;
-  std::vector<std::pair<std::uint32_t, std::uint32_t>> repetitions_;
+  Repetitions repetitions_;
 };
 
-void MatchTable::probe_slots(std::span<const std::uint64_t> short_ids, auto get_length,
-                             auto visit_candidate, auto visit_end) const {
+void LinearProbingTable::probe_slots(std::span<const std::uint64_t> short_ids, auto get_length,
+                                     auto visit_candidate, auto visit_end) const {
   const auto hash_key = [&](std::size_t index) {
     const std::uint64_t length = lengths_.empty() ? 0 : get_length(index);
     const std::uint64_t sum = short_ids[index] * multipliers_[0] + length * multipliers_[1];
@@ -73,11 +67,10 @@ void MatchTable::probe_slots(std::span<const std::uint64_t> short_ids, auto get_
   }
 }
 
-MatchTable::MatchTable(std::span<const std::uint64_t> short_ids,
-                       std::span<const std::uint32_t> lengths)
+LinearProbingTable::LinearProbingTable(std::span<const std::uint64_t> short_ids,
+                                       std::span<const std::uint32_t> lengths)
     : short_ids_(short_ids), lengths_(lengths), slots_(3 * short_ids.size() + 1) {
-  fill_random_bytes({reinterpret_cast<std::uint8_t*>(multipliers_.data()), sizeof(multipliers_)});
-  for (std::uint64_t& multiplier : multipliers_) multiplier |= 1;
+  for (std::uint64_t& multiplier : multipliers_) multiplier = generate_random_integer() | 1;
 
   const auto get_length = [&](std::size_t index) { return lengths.empty() ? 0 : lengths[index]; };
   const auto detect_repetition = [&](std::size_t index, std::uint32_t earlier_index) {
@@ -92,9 +85,9 @@ MatchTable::MatchTable(std::span<const std::uint64_t> short_ids,
   probe_slots(short_ids, get_length, detect_repetition, fill_slot);
 }
 
-std::vector<PoolHit> MatchTable::find_hits(const PoolSegment& segment,
-                                           std::uint32_t first_entry_index,
-                                           std::span<const std::uint64_t> entry_short_ids) const {
+std::vector<PoolHit> LinearProbingTable::find_hits(
+    const PoolSegment& segment, std::uint32_t first_entry_index,
+    std::span<const std::uint64_t> entry_short_ids) const {
   std::vector<PoolHit> hits;
   hits.reserve(entry_short_ids.size());
   const auto get_length = [&](std::size_t index) {
@@ -113,57 +106,11 @@ std::vector<PoolHit> MatchTable::find_hits(const PoolSegment& segment,
   return hits;
 }
 
-struct ProbeTask {
-  std::uint32_t segment_index, first_entry_index;
-  std::span<const Hash> ids;
-  std::vector<PoolHit> hits;
-};
-
-std::vector<ProbeTask> split_pool(const PoolSnapshot& pool) {
-  std::vector<ProbeTask> tasks;
-  for (std::uint32_t segment_index = 0; segment_index < pool.size(); ++segment_index) {
-    const std::span<const Hash> ids = pool[segment_index].ids;
-    for (std::uint32_t index = 0; index < ids.size(); index += kPoolEntriesPerTask) {
-      tasks.push_back({segment_index, index,
-                       ids.subspan(index, std::min(ids.size() - index, kPoolEntriesPerTask))});
-    }
-  }
-  return tasks;
-}
-
 }  // namespace
 
-RecycledVector<PoolMatch> match_pool(const PoolSnapshot& pool, const ShortIdFormat& format,
-                                     std::span<const std::uint64_t> short_ids,
-                                     std::span<const std::uint32_t> lengths) {
-  RecycledVector<PoolMatch> matches(short_ids.size());
-  std::vector<ProbeTask> tasks = split_pool(pool);
-  if (tasks.empty()) return matches;
-
-  const MatchTable table(short_ids, lengths);
-  std::size_t id_bytes = 0;
-  for (const ProbeTask& task : tasks) id_bytes += task.ids.size_bytes();
-  run_in_parallel(tasks.size(), id_bytes, [&](std::size_t task_index) {
-    ProbeTask& task = tasks[task_index];
-    task.hits = table.find_hits(pool[task.segment_index], task.first_entry_index,
-                                compute_short_ids(format, task.ids));
-  });
-
-  for (const ProbeTask& task : tasks) {
-    for (const PoolHit& hit : task.hits) {
-      const PoolMatch candidate{task.segment_index, hit.entry_index};
-      PoolMatch& match = matches[hit.transaction_index];
-      if (match.segment_index == PoolMatch::kAbsent) {
-        match = candidate;
-      } else if (match.is_found() && match.get_id(pool) != candidate.get_id(pool)) {
-        match.segment_index = PoolMatch::kAmbiguous;
-      }
-    }
-  }
-  for (const auto& [index, earlier_index] : table.get_repetitions()) {
-    matches[index] = matches[earlier_index];
-  }
-  return matches;
+std::unique_ptr<MatchTable> create_match_table(std::span<const std::uint64_t> short_ids,
+                                               std::span<const std::uint32_t> lengths) {
+  return std::make_unique<LinearProbingTable>(short_ids, lengths);
 }
 
 }  // namespace blockrelay
