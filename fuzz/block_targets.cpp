@@ -6,6 +6,7 @@
 #include "compact/manifest.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/seeds.h"
+#include "tests/support/body_upload.h"
 
 namespace blockrelay {
 namespace {
@@ -44,7 +45,7 @@ void check_incremental_list_input(ByteSpan input) {
   const ByteSpan list = reader.get_remainder();
   BlockBodyBuilder builder(list.size());
   for (std::size_t offset = 0; offset < list.size(); offset += part_bytes) {
-    builder.append_bytes(list.subspan(offset, std::min(part_bytes, list.size() - offset)));
+    upload_bytes(builder, list.subspan(offset, std::min(part_bytes, list.size() - offset)));
   }
   const BlockBody body = builder.finish();
   check_equal_bytes(body.get_list(), list, "the body has the list's bytes");

@@ -4,6 +4,7 @@
 #include "block/body_builder.h"
 #include "block/transaction_list.h"
 #include "tests/support/blocks.h"
+#include "tests/support/body_upload.h"
 
 namespace blockrelay {
 namespace {
@@ -31,7 +32,7 @@ void hash_during_arrival(benchmark::State& state) {
     BlockBodyBuilder builder;
     for (ByteSpan rest = block.body.get_list(); !rest.empty();) {
       const std::size_t byte_count = std::min<std::size_t>(rest.size(), 256 << 10);
-      builder.append_bytes(rest.first(byte_count));
+      upload_bytes(builder, rest.first(byte_count));
       rest = rest.subspan(byte_count);
     }
     check_body_matches_header(builder.finish(), block.header);

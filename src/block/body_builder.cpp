@@ -140,12 +140,6 @@ void BlockBodyBuilder::commit_bytes(std::size_t byte_count) {
   }
 }
 
-void BlockBodyBuilder::append_bytes(ByteSpan bytes) {
-  check_range("list_bytes", state_->list_bytes + bytes.size(), 0, state_->body.buffer.size());
-  std::copy(bytes.begin(), bytes.end(), get_writable_bytes().begin());
-  commit_bytes(bytes.size());
-}
-
 BlockBody BlockBodyBuilder::finish() {
   state_->populate_thread = {};
   state_->stop_hash_thread();

@@ -22,8 +22,6 @@ class BlockBodyBuilder {
   MutableByteSpan get_writable_bytes();
   /// Throws InputError as soon as the list is malformed or exceeds a limit.
   void commit_bytes(std::size_t byte_count);
-  /// Copies and commits bytes. Also throws InputError beyond max_list_bytes.
-  void append_bytes(ByteSpan bytes);
   /// Waits for the hashing. Throws InputError if the list ends inside a transaction.
   BlockBody finish();
 
