@@ -1,12 +1,10 @@
 // The simulator's random mode, in which one seed selects a whole scenario.
 #pragma once
 
+#include "testnet/simulator/random_scenario.h"
 #include "testnet/simulator/simulation.h"
 
 namespace blockrelay::testnet {
-
-/// Draws a small network, pools, blocks, forks and faults. Every fault ends.
-Scenario generate_random_scenario(std::uint64_t seed);
 
 /// Simulates the seed's scenario with real fidelity and audits, and returns a description of each
 /// failure. Promise 5 is not checked, and a fault need not take effect. The seed also selects
