@@ -17,7 +17,7 @@ include(cmake/targets.cmake)
 
 foreach(directory
     src/base src/crypto src/block src/fec src/pool src/compact src/transport src/relay
-    src/fetch src/stream src/peers src/engine src/storage src/node src/api src/cli
+    src/fetch src/stream src/peers src/engine src/storage src/node src/api src/client src/cli
     testnet tests bench fuzz experiments packaging)
   add_subdirectory(${directory})
 endforeach()

@@ -5,7 +5,7 @@
 #include <stdexcept>
 
 #include "base/bytes.h"
-#include "node/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace blockrelay {
 

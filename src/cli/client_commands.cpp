@@ -4,12 +4,12 @@
 
 #include <nlohmann/json.hpp>
 
-#include "api/api_client.h"
+#include "base/file_descriptor.h"
 #include "base/server_sent_events.h"
+#include "base/whole_file.h"
+#include "cli/api_client.h"
 #include "cli/text_output.h"
 #include "node/config.h"
-#include "node/file_descriptor.h"
-#include "node/whole_file.h"
 
 namespace blockrelay {
 namespace {

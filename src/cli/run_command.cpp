@@ -4,8 +4,8 @@
 
 #include <csignal>
 
-#include "api/api_client.h"
 #include "api/api_router.h"
+#include "cli/address_file.h"
 #include "crypto/cpu_features.h"
 #include "node/buffer_prefaulter.h"
 #include "node/data_directory.h"

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "base/whole_file.h"
 #include "node/config.h"
 #include "node/data_directory.h"
-#include "node/whole_file.h"
 
 namespace blockrelay {
 namespace {

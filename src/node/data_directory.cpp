@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "base/whole_file.h"
 #include "node/config.h"
-#include "node/whole_file.h"
 
 namespace blockrelay {
 namespace {

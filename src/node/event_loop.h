@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "node/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace blockrelay {
 

@@ -3,8 +3,8 @@
 
 #include <mutex>
 
+#include "base/file_descriptor.h"
 #include "engine/block_store.h"
-#include "node/file_descriptor.h"
 
 namespace blockrelay {
 

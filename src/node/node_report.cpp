@@ -3,31 +3,14 @@
 namespace blockrelay {
 
 std::vector<NamedCounter> list_counters(const NodeReport& report) {
-  const auto& [engine, stream, fetch, network, history] =
-      std::tie(report.engine, report.propagation, report.fetch, report.network, report.history);
-  return {
-      {"published_block_count", engine.published_block_count, "Blocks published by this node."},
-      {"fetch_fallback_count", engine.fetch_fallback_count, "Blocks for which a fetch started."},
-      {"released_block_count", engine.released_block_count,
-       "Reconstructions discarded for lack of progress."},
-      {"save_failure_count", engine.save_failure_count, "Failed writes, including retries."},
-      {"damaged_block_count", engine.damaged_block_count, "Stored blocks that failed a check."},
-      {"ban_count", engine.ban_count, "Bans of faulty peers."},
+  const NetworkCounters& network = report.network;
+  const EngineHistory& history = report.history;
+  const std::initializer_list<NamedCounter> process_counters{
       {"block_transaction_count", history.transaction_count, "Transactions in received blocks."},
       {"missing_transaction_count", history.missing_transaction_count,
        "Transactions of received blocks that the pool lacked."},
       {"fetched_transaction_count", history.fetched_transaction_count,
        "Transactions obtained by fetch instead of the stream."},
-      {"accepted_symbol_count", stream.accepted_symbol_count, "New, authentic symbols received."},
-      {"duplicate_symbol_count", stream.duplicate_symbol_count, "Symbols received repeatedly."},
-      {"rejected_symbol_count", stream.rejected_symbol_count, "Symbols that failed a check."},
-      {"sent_symbol_count", stream.sent_symbol_count, "Symbols sent."},
-      {"duplicate_bytes", stream.duplicate_symbol_count * kSymbolBytes + fetch.duplicate_bytes,
-       "Bytes of symbols and fetch replies whose content had already arrived."},
-      {"fetch_request_count", fetch.sent_request_count, "Fetch requests sent."},
-      {"fetch_timeout_count", fetch.timeout_count, "Fetch requests that timed out."},
-      {"fetch_received_bytes", fetch.received_bytes, "Bytes of fetch replies received."},
-      {"fetch_served_bytes", fetch.served_bytes, "Bytes of fetch replies sent."},
       {"sent_bytes", network.sent_bytes, "UDP payload bytes sent."},
       {"received_bytes", network.received_bytes, "UDP payload bytes received."},
       {"socket_drop_count", network.socket_drop_count,
@@ -37,6 +20,10 @@ std::vector<NamedCounter> list_counters(const NodeReport& report) {
        "DTLS handshakes that failed after the peer had answered."},
       {"loop_iteration_count", network.loop_iteration_count, "Wake-ups of the network thread."},
   };
+  std::vector<NamedCounter> counters =
+      list_protocol_counters(report.engine, report.propagation, report.fetch);
+  counters.insert(counters.end(), process_counters);
+  return counters;
 }
 
 }  // namespace blockrelay

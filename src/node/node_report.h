@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/engine.h"
+#include "engine/named_counters.h"
 #include "node/engine_monitor.h"
 
 namespace blockrelay {
@@ -32,13 +33,6 @@ struct NodeReport {
   std::size_t pool_bytes = 0;
   std::uint64_t stored_bytes = 0;
   std::uint64_t disk_available_bytes = 0;
-};
-
-struct NamedCounter {
-  /// Ends with "_count" or "_bytes".
-  std::string_view name;
-  std::uint64_t value;
-  std::string_view description;
 };
 
 /// Returns the counters that have no label.

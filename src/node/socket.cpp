@@ -27,22 +27,6 @@ UniqueDescriptor listen_on_tcp_socket(std::string_view field_name, const SocketA
   return socket;
 }
 
-UniqueDescriptor connect_tcp_socket(std::string_view server_name, const SocketAddress& address,
-                                    const timeval& timeout) {
-  const std::string description =
-      fmt::format("cannot connect to {} at {}", server_name, format_socket_address(address));
-  const int family = has_ipv4_address(address) ? AF_INET : AF_INET6;
-  UniqueDescriptor socket(
-      check_errno(::socket(family, SOCK_STREAM | SOCK_CLOEXEC, 0), description));
-  set_socket_option(socket, SOL_SOCKET, SO_RCVTIMEO, timeout);
-  set_socket_option(socket, SOL_SOCKET, SO_SNDTIMEO, timeout);
-  sockaddr_storage native_address;
-  const socklen_t address_bytes = to_native_address(address, family, native_address);
-  check_errno(connect(socket.get(), reinterpret_cast<sockaddr*>(&native_address), address_bytes),
-              description);
-  return socket;
-}
-
 SocketAddress get_bound_address(const UniqueDescriptor& socket) {
   sockaddr_storage storage;
   socklen_t address_bytes = sizeof storage;

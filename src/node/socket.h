@@ -1,7 +1,7 @@
 // Creation and configuration of sockets.
 #pragma once
 
-#include "node/file_descriptor.h"
+#include "base/file_descriptor.h"
 #include "node/socket_address.h"
 
 namespace blockrelay {
@@ -10,9 +10,6 @@ namespace blockrelay {
 /// carries IPv4. Throws a std::system_error that names field_name and address.
 UniqueDescriptor bind_socket(std::string_view field_name, const SocketAddress& address, int type);
 UniqueDescriptor listen_on_tcp_socket(std::string_view field_name, const SocketAddress& address);
-/// timeout also applies to each later read and write. The error names server_name and address.
-UniqueDescriptor connect_tcp_socket(std::string_view server_name, const SocketAddress& address,
-                                    const timeval& timeout);
 SocketAddress get_bound_address(const UniqueDescriptor& socket);
 
 template <typename Value>

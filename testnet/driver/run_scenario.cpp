@@ -5,9 +5,9 @@
 #include <filesystem>
 
 #include "base/parallel.h"
+#include "base/whole_file.h"
 #include "block/body_builder.h"
 #include "testnet/driver/node_observer.h"
-#include "testnet/driver/output_file.h"
 #include "testnet/driver/publisher.h"
 #include "testnet/html/html_report.h"
 #include "testnet/report/report.h"
@@ -38,6 +38,7 @@ void describe_block(RunContext& context, BlockOrdinal ordinal) {
     record.missing_bytes[node] = missing_bytes;
   });
   if (const std::string& directory = context.options.output_directory; !directory.empty()) {
+    // Without the sync, the file's write-back could delay a node's fsync.
     write_synced_file(directory + '/' + get_transactions_path(ordinal), block->list);
   }
 }

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "base/bytes.h"
-#include "node/file_descriptor.h"
+#include "base/file_descriptor.h"
 #include "testnet/network/network_model.h"
 
 namespace blockrelay::testnet {

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "testnet/scenario/fault_queries.h"
+
 namespace blockrelay::testnet {
 namespace {
 
@@ -76,7 +78,7 @@ Json report_node_diagnostics(const Plan& plan, const RunRecord& record) {
                                                    plan.topology.network.nodes[node].uplink_rate));
     ban_count += statistics.banned_peers.size();
     for (const NodeIndex peer : statistics.banned_peers) {
-      if (!has_planned_misbehavior(plan, peer)) {
+      if (!may_be_banned(plan, peer)) {
         correct_peer_bans.push_back({{"node", node}, {"peer", peer}});
       }
     }

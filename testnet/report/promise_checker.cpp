@@ -3,6 +3,13 @@
 #include <fmt/core.h>
 
 namespace blockrelay::testnet {
+namespace {
+
+/// A node that has stopped corrupting may remain banned for 8 s, and must then reconnect and catch
+/// up. This is below the default observation timeout, so by default every such node is checked.
+constexpr Duration kBanRecoveryTime = 12s;
+
+}  // namespace
 
 PromiseChecker::PromiseChecker(const Plan& plan, RunRecord& record)
     : plan_(plan),
@@ -100,8 +107,10 @@ bool PromiseChecker::is_saved(NodeIndex node, BlockOrdinal block) const {
 void PromiseChecker::check_completeness(TimePoint now) {
   std::vector<TimeInterval> intervals = record_.fault_intervals;
   for (std::size_t index = 0; index < intervals.size(); ++index) {
-    // Peers may still ban a node that has stopped corrupting, so it is not known to be connected.
-    if (plan_.faults[index].kind == FaultKind::kCorruptSymbols) intervals[index].end = kNoDeadline;
+    TimePoint& end = intervals[index].end;
+    if (plan_.faults[index].kind == FaultKind::kCorruptSymbols && end != kNoDeadline) {
+      end += kBanRecoveryTime;
+    }
   }
   const std::vector<NodeIndex> labels = label_components(plan_, intervals, {now, now});
   for (const auto& [block_id, block] : record_.ordinals) {

@@ -29,10 +29,4 @@ std::optional<BlockOrdinal> RunRecord::find_block(const BlockId& block_id) const
   return entry == ordinals.end() ? std::nullopt : std::optional(entry->second);
 }
 
-bool has_planned_misbehavior(const Plan& plan, NodeIndex node) {
-  return std::any_of(plan.faults.begin(), plan.faults.end(), [&](const PlannedFault& fault) {
-    return is_misbehavior(fault.kind) && fault.has_node(node);
-  });
-}
-
 }  // namespace blockrelay::testnet

@@ -76,7 +76,4 @@ struct RunRecord {
   std::vector<std::string> failures;
 };
 
-/// Returns whether node corrupts or withholds block data at any time.
-bool has_planned_misbehavior(const Plan& plan, NodeIndex node);
-
 }  // namespace blockrelay::testnet

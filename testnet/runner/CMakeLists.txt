@@ -1,2 +1,3 @@
 find_package(nlohmann_json REQUIRED)
-add_blockrelay_library(runner blockrelay_driver blockrelay_emulator nlohmann_json::nlohmann_json)
+add_blockrelay_library(runner
+  blockrelay_client blockrelay_driver blockrelay_emulator nlohmann_json::nlohmann_json)

@@ -61,11 +61,9 @@ std::size_t parse_peer_count(std::string_view json) {
 
 SignedHeader parse_block_object(std::string_view json) {
   const auto object = nlohmann::json::parse(json);
-  const Bytes bytes = parse_hex(
-      "header", object.at("header").get<std::string>() + object.at("signature").get<std::string>());
-  WireReader reader(bytes);
-  SignedHeader header = read_signed_header(reader);
-  reader.expect_end();
+  SignedHeader header = parse_signed_header(
+      parse_hex("header", object.at("header").get<std::string>()),
+      parse_hex_array<sizeof(Signature)>("signature", object.at("signature").get<std::string>()));
   if (header.block_id != read_block_id(object, "block_id")) {
     throw InputError("block_id=" + object.at("block_id").dump() + " is not the hash of header");
   }

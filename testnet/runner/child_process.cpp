@@ -11,7 +11,7 @@
 #include <fstream>
 #include <thread>
 
-#include "node/file_descriptor.h"
+#include "base/file_descriptor.h"
 #include "testnet/emulator/posix_clock.h"
 
 namespace blockrelay::testnet {

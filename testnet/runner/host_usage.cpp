@@ -8,7 +8,7 @@
 #include <sstream>
 
 #include "base/cores.h"
-#include "testnet/driver/output_file.h"
+#include "base/whole_file.h"
 
 namespace blockrelay::testnet {
 namespace {

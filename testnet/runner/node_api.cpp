@@ -14,9 +14,9 @@ constexpr std::size_t kMaxCachedIdListCount = 16;
 
 HttpRequest create_request(const ApiEndpoint& endpoint, std::string target,
                            std::function<SharedBytes()> build_body = {}) {
-  return {.port = endpoint.port,
+  return {.endpoint = endpoint,
+          .method = build_body ? "POST" : "GET",
           .target = std::move(target),
-          .headers = {{"Authorization", "Bearer " + endpoint.token}},
           .build_body = std::move(build_body)};
 }
 
@@ -100,9 +100,7 @@ void NodeApi::read_block(const ApiEndpoint& endpoint, const BlockId& block_id,
 void NodeApi::subscribe_to_events(const ApiEndpoint& endpoint, EventSubscription subscription,
                                   Cluster::Callback<Reply> handle_end) {
   HttpRequest request = create_request(endpoint, "/v1/events");
-  if (!subscription.last_event_id.empty()) {
-    request.headers.emplace_back("Last-Event-ID", subscription.last_event_id);
-  }
+  request.last_event_id = subscription.last_event_id;
   // Holds a value once the stream has begun.
   const auto parser = std::make_shared<std::optional<EventStreamParser>>();
   request.handle_data = [=](std::string_view data) {

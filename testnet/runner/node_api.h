@@ -3,16 +3,11 @@
 
 #include <mutex>
 
+#include "client/http_client.h"
 #include "testnet/driver/cluster.h"
 #include "testnet/runner/api_responses.h"
-#include "testnet/runner/http_client.h"
 
 namespace blockrelay::testnet {
-
-struct ApiEndpoint {
-  std::uint16_t port = 0;
-  std::string token;
-};
 
 /// A reply whose body is set on success.
 struct TextReply : Reply {
@@ -21,7 +16,8 @@ struct TextReply : Reply {
 
 /// Callbacks run on other threads. Event streams, bulk transfers and all other requests each have
 /// their own threads, so that nothing delays a publish call or the reading of an event. A malformed
-/// response becomes a reply with status 0.
+/// response becomes a reply with status 0. Requests have no timeout, because a paused node answers
+/// once it resumes.
 class NodeApi {
  public:
   /// workload must outlive this object.

@@ -3,12 +3,11 @@
 #include <fmt/core.h>
 
 #include <deque>
-#include <fstream>
-#include <sstream>
 
 #include "base/cores.h"
+#include "base/whole_file.h"
 #include "testnet/emulator/gateway_socket.h"
-#include "testnet/report/run_record.h"
+#include "testnet/scenario/fault_queries.h"
 
 namespace blockrelay::testnet {
 namespace {
@@ -27,9 +26,7 @@ int select_niceness_increment(std::size_t node_count) {
 
 /// Returns an empty string if the file is absent.
 std::string read_trimmed_file(const std::string& path) {
-  std::ostringstream contents;
-  contents << std::ifstream(path).rdbuf();
-  std::string text = std::move(contents).str();
+  std::string text = has_file(path) ? read_whole_file(path, SIZE_MAX) : "";
   return text.erase(text.find_last_not_of(" \r\n") + 1);
 }
 
@@ -52,7 +49,7 @@ NodeLauncher::NodeLauncher(const Plan& plan, RunOptions run_options, ProcessClus
       keygen_commands[node] = {"keygen", "--output", get_node_path(node, ".producer-key")};
     }
     if (has_planned_misbehavior(plan, node)) {
-      std::ofstream(get_node_path(node, ".action-count")) << std::string(sizeof(std::uint64_t), 0);
+      write_synced_file(get_node_path(node, ".action-count"), Bytes(sizeof(std::uint64_t)));
     }
   }
   node_ids_ = run_commands(init_commands);
@@ -107,10 +104,9 @@ std::string NodeLauncher::read_api_token(NodeIndex node) const {
 }
 
 std::uint64_t NodeLauncher::read_faulty_action_count(NodeIndex node) const {
-  std::uint64_t count = 0;
-  std::ifstream(get_node_path(node, ".action-count"))
-      .read(reinterpret_cast<char*>(&count), sizeof(count));
-  return count;
+  const std::string contents =
+      read_whole_file(get_node_path(node, ".action-count"), sizeof(std::uint64_t));
+  return WireReader(to_byte_span(contents)).read_integer<std::uint64_t>("action_count");
 }
 
 std::string NodeLauncher::read_log_tail(NodeIndex node) const {

@@ -13,7 +13,7 @@
 #include "testnet/runner/host_usage.h"
 #include "testnet/runner/node_api.h"
 #include "testnet/runner/node_launcher.h"
-#include "testnet/runner/transfer_queue.h"
+#include "testnet/runner/transfer_limiter.h"
 
 namespace blockrelay::testnet {
 namespace {
@@ -82,13 +82,13 @@ class ProcessCluster : public Cluster {
   void start_node(NodeIndex node, Task handle_start) override {
     nodes_[node].process.reset();  // Waits until the old process has released the data directory.
     nodes_[node].process = launcher_.launch_node(node, emulator_.get_gateway_port(node));
-    nodes_[node].is_alive = true;
+    nodes_[node].is_launched = true;
     schedule_start_poll(node, nodes_[node].kill_count, handle_start);
   }
 
   void kill_node(NodeIndex node) final {
     Node& state = nodes_[node];
-    if (!std::exchange(state.is_alive, false)) return;
+    if (!std::exchange(state.is_launched, false)) return;
     peak_rss_bytes_ = std::max(peak_rss_bytes_, state.process->get_peak_rss_bytes());
     killed_cpu_time_ += state.process->get_cpu_time();
     state.process->send_signal(SIGKILL);
@@ -177,7 +177,7 @@ class ProcessCluster : public Cluster {
     usage.emulator_lateness = std::move(statistics.lateness_counts);
     usage.node_cpu_time = killed_cpu_time_;
     for (const Node& node : nodes_) {
-      if (node.is_alive) usage.node_cpu_time += node.process->get_cpu_time();
+      if (node.is_launched) usage.node_cpu_time += node.process->get_cpu_time();
     }
     return usage;
   }
@@ -191,7 +191,7 @@ class ProcessCluster : public Cluster {
  private:
   struct Node {
     std::unique_ptr<ChildProcess> process;
-    bool is_alive = false;
+    bool is_launched = false;
     std::size_t kill_count = 0;
     ApiEndpoint endpoint;
   };
@@ -214,7 +214,7 @@ class ProcessCluster : public Cluster {
     if (nodes_[node].kill_count != kill_count) return;
     if (nodes_[node].process->wait_for_exit(0s)) throw_node_failure(node, "during its start");
     if (const std::optional<std::uint16_t> port = launcher_.read_api_port(node)) {
-      nodes_[node].endpoint = {*port, launcher_.read_api_token(node)};
+      nodes_[node].endpoint = {"127.0.0.1", *port, launcher_.read_api_token(node)};
       return handle_start();
     }
     schedule_start_poll(node, kill_count, handle_start);
@@ -266,7 +266,7 @@ class ProcessCluster : public Cluster {
   NodeLauncher launcher_;
   LinkEmulator emulator_;
   std::vector<Node> nodes_;
-  TransferQueue transfers_;
+  TransferLimiter transfers_;
   NodeApi api_;
   Duration killed_cpu_time_{};
   std::uint64_t peak_rss_bytes_ = 0;

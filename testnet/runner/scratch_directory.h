@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "node/file_descriptor.h"
+#include "base/file_descriptor.h"
 #include "testnet/runner/child_process.h"
 
 namespace blockrelay::testnet {

@@ -3,17 +3,14 @@
 #include <fmt/core.h>
 #include <lzma.h>
 
-#include <algorithm>
-#include <cstring>
-#include <fstream>
-
 #include "base/input_error.h"
+#include "base/whole_file.h"
 
 namespace blockrelay::testnet {
 namespace {
 
-constexpr std::array<std::uint8_t, 6> kXzMagic = {0xfd, '7', 'z', 'X', 'Z', 0};
-constexpr std::size_t kReadStepBytes = 1 << 20;
+constexpr std::string_view kXzMagic("\3757zXZ\0", 6);
+constexpr std::size_t kOutputStepBytes = 1 << 20;
 
 Bytes decompress_xz(const std::string& path, ByteSpan input, std::size_t max_bytes) {
   lzma_stream stream = LZMA_STREAM_INIT;
@@ -23,9 +20,9 @@ Bytes decompress_xz(const std::string& path, ByteSpan input, std::size_t max_byt
   stream.avail_in = input.size();
   Bytes output;
   while (result == LZMA_OK) {
-    output.resize(stream.total_out + kReadStepBytes);
+    output.resize(stream.total_out + kOutputStepBytes);
     stream.next_out = output.data() + stream.total_out;
-    stream.avail_out = kReadStepBytes;
+    stream.avail_out = kOutputStepBytes;
     result = lzma_code(&stream, LZMA_FINISH);
     check_range(path + ": decompressed_bytes", stream.total_out, 0, max_bytes);
   }
@@ -40,22 +37,10 @@ Bytes decompress_xz(const std::string& path, ByteSpan input, std::size_t max_byt
 }  // namespace
 
 Bytes read_input_file(const std::string& path, std::size_t max_bytes) {
-  std::ifstream file(path, std::ios::binary);
-  Bytes contents;
-  while (file) {
-    const std::size_t offset = contents.size();
-    contents.resize(offset + kReadStepBytes);
-    file.read(reinterpret_cast<char*>(contents.data() + offset), kReadStepBytes);
-    contents.resize(check_range(path + ": file_bytes", offset + file.gcount(), 0, max_bytes));
-  }
-  if (!file.eof()) {
-    throw InputError(fmt::format("cannot read {}: {}", quote_text(path), std::strerror(errno)));
-  }
-  if (contents.size() >= kXzMagic.size() &&
-      std::equal(kXzMagic.begin(), kXzMagic.end(), contents.begin())) {
-    return decompress_xz(path, contents, max_bytes);
-  }
-  return contents;
+  const std::string contents = read_whole_file(path, max_bytes);
+  const ByteSpan bytes = to_byte_span(contents);
+  return contents.starts_with(kXzMagic) ? decompress_xz(path, bytes, max_bytes)
+                                        : Bytes(bytes.begin(), bytes.end());
 }
 
 }  // namespace blockrelay::testnet

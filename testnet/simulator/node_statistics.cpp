@@ -2,6 +2,7 @@
 
 #include "crypto/cpu_features.h"
 #include "engine/diagnostics.h"
+#include "engine/named_counters.h"
 
 namespace blockrelay::testnet {
 
@@ -18,21 +19,14 @@ BlockTrace make_block_trace(const BlockSummary& summary) {
 void copy_node_counters(const Engine& engine, const Transport& transport,
                         NodeStatistics& statistics) {
   const PropagationCounters& propagation = engine.get_propagation_counters();
-  const FetchCounters& fetch = engine.get_fetch_counters();
   statistics.simd_kernel = get_simd_kernel_name();
   statistics.uplink_queue_time = propagation.uplink_queue_time;
   statistics.sent_symbol_count = propagation.sent_symbol_count;
   statistics.estimated_uplink_rate = transport.get_uplink_rate();
-  statistics.counters = {{"accepted_symbol_count", propagation.accepted_symbol_count},
-                         {"duplicate_symbol_count", propagation.duplicate_symbol_count},
-                         {"rejected_symbol_count", propagation.rejected_symbol_count},
-                         {"sent_symbol_count", propagation.sent_symbol_count},
-                         {"fetch_fallback_count", engine.get_counters().fetch_fallback_count},
-                         {"released_block_count", engine.get_counters().released_block_count},
-                         {"fetch_request_count", fetch.sent_request_count},
-                         {"fetch_received_bytes", fetch.received_bytes},
-                         {"fetch_duplicate_bytes", fetch.duplicate_bytes},
-                         {"fetch_timeout_count", fetch.timeout_count}};
+  for (const NamedCounter& counter :
+       list_protocol_counters(engine.get_counters(), propagation, engine.get_fetch_counters())) {
+    statistics.counters[std::string(counter.name)] = counter.value;
+  }
 }
 
 }  // namespace blockrelay::testnet

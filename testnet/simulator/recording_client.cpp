@@ -1,18 +1,9 @@
 #include "testnet/simulator/recording_client.h"
 
+#include "base/whole_file.h"
 #include "block/merkle.h"
-#include "testnet/driver/output_file.h"
 
 namespace blockrelay::testnet {
-namespace {
-
-auto make_write_callback(const Responder<Reply>& responder) {
-  return [responder](TimePoint now, const std::string& storage_error) {
-    responder.send_reply(now, {storage_error.empty() ? 200u : 507u, storage_error});
-  };
-}
-
-}  // namespace
 
 RecordingClient::RecordingClient(const Plan& plan, SimulatedCluster& cluster,
                                  const std::string& output_directory)
@@ -106,34 +97,42 @@ void RecordingClient::read_state(NodeIndex node, Callback<StateReply> callback) 
       });
 }
 
-void RecordingClient::prune_blocks(NodeIndex node, std::uint64_t below_height,
-                                   Callback<Reply> callback) {
-  const History::Request request{cluster_.get_time(), node};
+void RecordingClient::send_write_request(NodeIndex node, const StartWrite& start_write,
+                                         Callback<Reply> callback) {
   cluster_.send_request<Reply>(
       node,
       [=](TimePoint now, SimulatedNode& server, const Responder<Reply>& responder) {
-        Engine& engine = server.get_process().get_engine();
-        engine.prune_blocks(now, below_height, make_write_callback(responder));
+        start_write(server.get_process().get_engine(), now,
+                    [responder](TimePoint reply_time, const std::string& storage_error) {
+                      responder.send_reply(reply_time,
+                                           {storage_error.empty() ? 200u : 503u, storage_error});
+                    });
       },
-      [=, this](const Reply& reply) {
-        history_.write_prune(request, reply, below_height);
-        callback(reply);
-      });
+      std::move(callback));
+}
+
+void RecordingClient::prune_blocks(NodeIndex node, std::uint64_t below_height,
+                                   Callback<Reply> callback) {
+  const History::Request request{cluster_.get_time(), node};
+  const auto start_write = [=](Engine& engine, TimePoint now, WriteCallback handle_result) {
+    engine.prune_blocks(now, below_height, std::move(handle_result));
+  };
+  send_write_request(node, start_write, [=, this](const Reply& reply) {
+    history_.write_prune(request, reply, below_height);
+    callback(reply);
+  });
 }
 
 void RecordingClient::set_producers(NodeIndex node, const std::vector<Producer>& producers,
                                     Callback<Reply> callback) {
   const History::Request request{cluster_.get_time(), node};
-  cluster_.send_request<Reply>(
-      node,
-      [=](TimePoint now, SimulatedNode& server, const Responder<Reply>& responder) {
-        Engine& engine = server.get_process().get_engine();
-        engine.set_producers(now, producers, make_write_callback(responder));
-      },
-      [=, this](const Reply& reply) {
-        history_.write_producers("set_producers", request, reply, producers);
-        callback(reply);
-      });
+  const auto start_write = [=](Engine& engine, TimePoint now, WriteCallback handle_result) {
+    engine.set_producers(now, producers, std::move(handle_result));
+  };
+  send_write_request(node, start_write, [=, this](const Reply& reply) {
+    history_.write_producers("set_producers", request, reply, producers);
+    callback(reply);
+  });
 }
 
 void RecordingClient::add_transaction(NodeIndex node, const Bytes& transaction,

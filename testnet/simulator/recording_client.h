@@ -43,6 +43,11 @@ class RecordingClient {
   void remove_transaction(NodeIndex node, const Bytes& transaction, Callback<Reply> callback);
 
  private:
+  using StartWrite = std::function<void(Engine&, TimePoint now, WriteCallback)>;
+
+  /// The node replies when the write that start_write begins is durable or has failed.
+  void send_write_request(NodeIndex node, const StartWrite& start_write, Callback<Reply> callback);
+
   const Plan& plan_;
   SimulatedCluster& cluster_;
   std::string output_directory_;

@@ -5,19 +5,11 @@
 #include "block/body_builder.h"
 #include "block/transaction_list.h"
 #include "testnet/faulty/faulty_transport.h"
+#include "testnet/scenario/fault_queries.h"
 #include "testnet/simulator/identity.h"
 #include "testnet/simulator/node_statistics.h"
 
 namespace blockrelay::testnet {
-namespace {
-
-bool is_corrupting_node(const Plan& plan, NodeIndex node) {
-  return std::ranges::any_of(plan.faults, [&](const PlannedFault& fault) {
-    return fault.kind == FaultKind::kCorruptSymbols && fault.has_node(node);
-  });
-}
-
-}  // namespace
 
 SimulatedNode::SimulatedNode(Environment& environment, NodeIndex node, NodeHost& host)
     : environment_(environment),
@@ -113,7 +105,7 @@ void SimulatedNode::publish_signed_block(TimePoint now, const BlockPtr& block,
     responder.send_reply(reply_time,
                          result.storage_error.empty()
                              ? PublishReply{{result.is_new ? 201u : 200u}, signed_header}
-                             : PublishReply{{507, result.storage_error}});
+                             : PublishReply{{503, result.storage_error}});
   });
 }
 
@@ -144,7 +136,7 @@ ReadReply SimulatedNode::read_held_block(TimePoint now, const BlockId& block_id)
                                  : compute_sha256({list});
     return {{.status = 200}, SignedHeader(*block), list_sha256, list.size()};
   } catch (const StorageError& error) {
-    return {{500, error.what()}};
+    return {{503, error.what()}};
   }
 }
 
@@ -183,7 +175,7 @@ void SimulatedNode::handle_block_summary(const BlockSummary& summary) {
 void SimulatedNode::handle_ban(TimePoint, const PeerInfo& peer, std::string_view reason) {
   const NodeIndex peer_index = get_simulated_node_index(peer.node_id);
   statistics_.banned_peers.push_back(peer_index);
-  if (environment_.options.audits_nodes && !is_corrupting_node(environment_.plan, peer_index)) {
+  if (environment_.options.audits_nodes && !may_be_banned(environment_.plan, peer_index)) {
     throw std::logic_error(fmt::format("banned the correct node {}: {}", peer_index, reason));
   }
 }

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/whole_file.h"
 #include "node/data_directory.h"
-#include "node/whole_file.h"
 #include "tests/support/errors.h"
 #include "tests/support/temporary_directory.h"
 

@@ -119,3 +119,12 @@ def test_events_are_printed_as_they_occur(node):
         finally:
             follower.terminate()
     assert events == node.read_events(4)[1:]
+
+
+def test_client_commands_explain_a_failed_request(node):
+    directory = "--data-dir", node.directory
+    assert "line break" in get_error_output("events", *directory, "--last-event-id", "a\r\nb: c")
+    assert "HTTP 410" in get_error_output("events", *directory, "--last-event-id", "unknown")
+    node.stop(signal.SIGKILL)
+    error = get_error_output("status", *directory)
+    assert node.api_address in error and "refused" in error

@@ -17,6 +17,7 @@ enum class Defect {
   kDeliversBeforeParent,
   kReceivesNothing,
   kIsSlow,
+  kIsBanned,
 };
 
 /// Node n holds a block 100 ms + n * 10 ms after its publication, or after its own restart or
@@ -123,8 +124,14 @@ class FakeCluster : public Cluster {
   void count_peers(NodeIndex, Callback<std::size_t> callback) override {
     send_reply(callback, nodes_.size());
   }
-  void read_statistics(NodeIndex, Callback<NodeStatistics> callback) override {
-    send_reply(callback, {});
+  void read_statistics(NodeIndex node, Callback<NodeStatistics> callback) override {
+    NodeStatistics statistics;
+    for (NodeIndex peer = 0; peer < nodes_.size(); ++peer) {
+      if (peer != node && nodes_[peer].defect == Defect::kIsBanned) {
+        statistics.banned_peers.push_back(peer);
+      }
+    }
+    send_reply(callback, statistics);
   }
   ResourceUsage get_resource_usage() override { return {}; }
 

@@ -137,6 +137,23 @@ TEST(RunScenario, DetectsADefectiveNodeForEachPromise) {
   }
 }
 
+TEST(RunScenario, PromiseFourCoversANodeOnlyAfterItsMisbehaviorHasEnded) {
+  for (const std::string kind : {"corrupt_symbols", "withhold"}) {
+    const FakeRun ended({"fault=[{kind='" + kind + "', block=2, duration_s=1}]"},
+                        Defect::kReceivesNothing);
+    EXPECT_EQ(std::ranges::count(ended.result.violations, 4, &Violation::promise), 3) << kind;
+    const FakeRun active({"fault=[{kind='" + kind + "', block=2}]"}, Defect::kReceivesNothing);
+    EXPECT_TRUE(active.result.violations.empty()) << kind;
+  }
+}
+
+TEST(RunScenario, OnlyCorruptionJustifiesABan) {
+  const FakeRun corruption({"fault=[{kind='corrupt_symbols'}]"}, Defect::kIsBanned);
+  EXPECT_EQ(corruption.report["summary"]["correct_peer_bans"].size(), 0u);
+  const FakeRun withholding({"fault=[{kind='withhold', duration_s=1}]"}, Defect::kIsBanned);
+  EXPECT_EQ(withholding.report["summary"]["correct_peer_bans"].size(), 9u);
+}
+
 TEST(RunScenario, NodeThatNeverHoldsCountsAsInfinity) {
   const FakeRun run({}, Defect::kReceivesNothing);
   EXPECT_EQ(run.report["blocks"][0]["never_held_count"], 1);

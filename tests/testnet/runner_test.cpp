@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "testnet/runner/api_responses.h"
-#include "testnet/runner/transfer_queue.h"
+#include "testnet/runner/transfer_limiter.h"
 
 namespace blockrelay::testnet {
 namespace {
@@ -18,8 +18,8 @@ TEST(EventStreamParser, AcceptsEverySplitOfTheStream) {
   }
 }
 
-TEST(TransferQueue, PausedNodeDoesNotBlockOthers) {
-  TransferQueue queue(/*max_active_count=*/1);
+TEST(TransferLimiter, PausedNodeDoesNotBlockOthers) {
+  TransferLimiter queue(/*max_active_count=*/1);
   std::vector<NodeIndex> started_nodes;
   for (const NodeIndex node : {0, 0, 1, 2}) {
     queue.add_transfer(node, [&, node] { started_nodes.push_back(node); });

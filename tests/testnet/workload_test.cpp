@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/whole_file.h"
 #include "block/transaction_list.h"
-#include "testnet/driver/output_file.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/testnet/test_plan.h"
 

@@ -1,24 +1,12 @@
-// A blocking client of a node's HTTP API.
+// Blocking calls to the API of the node that runs in a data directory.
 #pragma once
 
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
 
-#include "node/socket_address.h"
+#include "client/http_client.h"
 
 namespace blockrelay {
-
-/// Reports a running node's bound addresses in its data directory, while this object exists.
-class AddressFile {
- public:
-  AddressFile(const std::string& data_directory, const NodeId& node_id,
-              const SocketAddress& listen_address, const SocketAddress& api_address);
-  AddressFile(const AddressFile&) = delete;
-  ~AddressFile();
-
- private:
-  std::string path_;
-};
 
 struct ApiCall {
   std::string method = "GET";
@@ -41,8 +29,7 @@ class NodeApiClient {
   nlohmann::json request_json(const ApiCall& call) const;
 
  private:
-  std::string token_;
-  SocketAddress address_;
+  ApiEndpoint endpoint_;
 };
 
 }  // namespace blockrelay

@@ -1,28 +1,28 @@
-#include "testnet/runner/transfer_queue.h"
+#include "testnet/runner/transfer_limiter.h"
 
 namespace blockrelay::testnet {
 
-void TransferQueue::add_transfer(NodeIndex node, std::function<void()> start_transfer) {
+void TransferLimiter::add_transfer(NodeIndex node, std::function<void()> start_transfer) {
   pending_transfers_.emplace_back(node, std::move(start_transfer));
   start_transfers();
 }
 
-void TransferQueue::finish_transfer(NodeIndex node) {
+void TransferLimiter::finish_transfer(NodeIndex node) {
   active_nodes_.extract(node);
   start_transfers();
 }
 
-void TransferQueue::pause_node(NodeIndex node) {
+void TransferLimiter::pause_node(NodeIndex node) {
   paused_nodes_.insert(node);
   start_transfers();
 }
 
-void TransferQueue::resume_node(NodeIndex node) {
+void TransferLimiter::resume_node(NodeIndex node) {
   paused_nodes_.erase(node);
   start_transfers();
 }
 
-void TransferQueue::start_transfers() {
+void TransferLimiter::start_transfers() {
   std::size_t active_count = 0;
   for (const NodeIndex node : active_nodes_) active_count += !paused_nodes_.contains(node);
   auto transfer = pending_transfers_.begin();

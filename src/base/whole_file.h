@@ -3,6 +3,8 @@
 
 #include <string>
 
+#include "base/bytes.h"
+
 namespace blockrelay {
 
 bool has_file(const std::string& path);
@@ -20,5 +22,8 @@ void create_durable_directory(const std::string& path);
 /// Both functions create a file of mode 0600 atomically. create_durable_file fails if path exists.
 void create_durable_file(const std::string& path, std::string_view contents);
 void replace_file(const std::string& path, std::string_view contents);
+
+/// Creates or truncates path, writes contents and calls fsync. It is not atomic.
+void write_synced_file(const std::string& path, ByteSpan contents);
 
 }  // namespace blockrelay

@@ -1,4 +1,4 @@
-#include "testnet/runner/http_client.h"
+#include "client/http_client.h"
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
@@ -7,6 +7,7 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/read.hpp>
@@ -14,16 +15,17 @@
 #include <boost/beast/http/write.hpp>
 #include <map>
 #include <mutex>
-#include <optional>
 #include <sstream>
 
-#include "base/clock.h"
+#include "base/input_error.h"
 
-namespace blockrelay::testnet {
+namespace blockrelay {
 namespace {
 
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
+using TcpAddress = asio::ip::tcp::endpoint;
+using TcpStream = boost::beast::tcp_stream;
 using TcpSocket = asio::ip::tcp::socket;
 
 /// Far below any server's idle timeout, so a reused connection is never closed under a request.
@@ -31,36 +33,47 @@ constexpr Duration kMaxIdleTime = 1s;
 /// Beast reads no more than its buffer's capacity at a time.
 constexpr std::size_t kReadBufferBytes = 64 << 10;
 
-std::string serialize_request_header(const HttpRequest& request, std::size_t body_bytes) {
+std::string serialize_request_header(const HttpRequest& request, const TcpAddress& address,
+                                     std::size_t body_bytes) {
+  if (request.last_event_id.find_first_of("\r\n") != std::string::npos) {
+    throw InputError("last_event_id=" + quote_text(request.last_event_id) + " has a line break");
+  }
   http::request<http::empty_body> header;
-  header.method(request.build_body ? http::verb::post : http::verb::get);
+  header.method_string(request.method);
   header.target(request.target);
-  header.set(http::field::host, "127.0.0.1:" + std::to_string(request.port));
-  for (const auto& [name, value] : request.headers) header.set(name, value);
+  header.set(http::field::host, (std::ostringstream() << address).str());
+  header.set(http::field::authorization, "Bearer " + request.endpoint.token);
+  if (!request.last_event_id.empty()) header.set("Last-Event-ID", request.last_event_id);
   if (request.build_body) {
     header.set(http::field::content_type, "application/octet-stream");
     header.content_length(body_bytes);
   }
-  std::ostringstream text;
-  text << header.base();
-  return text.str();
+  return (std::ostringstream() << header.base()).str();
 }
 
-/// Closes socket unless it can be reused.
-asio::awaitable<HttpResponse> read_response(TcpSocket& socket, const HttpRequest& request) {
+/// Applies the request's timeout to the next operation of stream.
+TcpStream& restart_timeout(TcpStream& stream, const HttpRequest& request) {
+  if (request.timeout) stream.expires_after(*request.timeout);
+  return stream;
+}
+
+/// Closes stream unless it can be reused.
+asio::awaitable<HttpResponse> read_response(TcpStream& stream, const HttpRequest& request) {
   boost::beast::flat_buffer buffer;
   buffer.reserve(kReadBufferBytes);
   http::response_parser<http::string_body> parser;
-  parser.body_limit(UINT32_MAX);
-  co_await http::async_read_header(socket, buffer, parser, asio::use_awaitable);
+  parser.body_limit(UINT64_MAX);
+  co_await http::async_read_header(restart_timeout(stream, request), buffer, parser,
+                                   asio::use_awaitable);
   auto& message = parser.get();
   const bool is_streaming = request.handle_data && message.result() == http::status::ok;
   while (true) {
     if (is_streaming) request.handle_data(std::exchange(message.body(), {}));
     if (parser.is_done()) break;
-    co_await http::async_read_some(socket, buffer, parser, asio::use_awaitable);
+    co_await http::async_read_some(restart_timeout(stream, request), buffer, parser,
+                                   asio::use_awaitable);
   }
-  if (!parser.keep_alive()) socket.close();
+  if (!parser.keep_alive()) stream.close();
   co_return HttpResponse{message.result_int(), std::move(message.body())};
 }
 
@@ -74,20 +87,21 @@ struct HttpClient::State {
 
   explicit State(std::size_t thread_count) : threads(thread_count) {}
 
-  /// Returns a closed socket if port has no idle connection.
-  TcpSocket take_connection(std::uint16_t port) {
+  /// Returns a closed socket if address has no idle connection.
+  TcpSocket take_connection(const TcpAddress& address) {
     const std::lock_guard lock(mutex);
-    const auto entry = idle_connections.extract(port);
+    const auto entry = idle_connections.extract(address);
     if (!entry || entry.mapped().expiry_time < std::chrono::steady_clock::now()) {
       return TcpSocket(threads);
     }
     return std::move(entry.mapped().socket);
   }
 
-  void return_connection(std::uint16_t port, TcpSocket socket) {
+  void return_connection(const TcpAddress& address, TcpSocket socket) {
     const std::lock_guard lock(mutex);
     idle_connections.insert_or_assign(
-        port, IdleConnection{std::move(socket), std::chrono::steady_clock::now() + kMaxIdleTime});
+        address,
+        IdleConnection{std::move(socket), std::chrono::steady_clock::now() + kMaxIdleTime});
   }
 
   asio::awaitable<void> run_request(HttpRequest request,
@@ -96,18 +110,19 @@ struct HttpClient::State {
     try {
       SharedBytes body;
       if (request.build_body) body = request.build_body();
-      TcpSocket socket = take_connection(request.port);
-      if (!socket.is_open()) {
-        const asio::ip::tcp::endpoint endpoint(asio::ip::address_v4::loopback(), request.port);
-        co_await socket.async_connect(endpoint, asio::use_awaitable);
-        socket.set_option(asio::ip::tcp::no_delay(true));
+      const TcpAddress address(asio::ip::make_address(request.endpoint.ip_address),
+                               request.endpoint.port);
+      const std::string header = serialize_request_header(request, address, body.bytes.size());
+      TcpStream stream(take_connection(address));
+      if (!stream.socket().is_open()) {
+        co_await restart_timeout(stream, request).async_connect(address, asio::use_awaitable);
+        stream.socket().set_option(asio::ip::tcp::no_delay(true));
       }
-      const std::string header = serialize_request_header(request, body.bytes.size());
       const std::array<asio::const_buffer, 2> buffers{
           asio::buffer(header), asio::buffer(body.bytes.data(), body.bytes.size())};
-      co_await asio::async_write(socket, buffers, asio::use_awaitable);
-      response = co_await read_response(socket, request);
-      return_connection(request.port, std::move(socket));
+      co_await asio::async_write(restart_timeout(stream, request), buffers, asio::use_awaitable);
+      response = co_await read_response(stream, request);
+      return_connection(address, stream.release_socket());
     } catch (const boost::system::system_error& error) {
       response.body = error.code().message();
     } catch (const std::exception& error) {
@@ -118,7 +133,7 @@ struct HttpClient::State {
 
   asio::thread_pool threads;
   std::mutex mutex;
-  std::map<std::uint16_t, IdleConnection> idle_connections;
+  std::map<TcpAddress, IdleConnection> idle_connections;
 };
 
 HttpClient::HttpClient(std::size_t thread_count) : state_(std::make_unique<State>(thread_count)) {}
@@ -135,4 +150,4 @@ void HttpClient::send_request(HttpRequest request,
                  asio::detached);
 }
 
-}  // namespace blockrelay::testnet
+}  // namespace blockrelay

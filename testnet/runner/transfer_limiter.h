@@ -10,9 +10,9 @@ namespace blockrelay::testnet {
 
 /// Starts transfers in order, at most max_active_count at once. Those of a paused node neither
 /// start nor count towards the limit, so they cannot block other nodes.
-class TransferQueue {
+class TransferLimiter {
  public:
-  explicit TransferQueue(std::size_t max_active_count) : max_active_count_(max_active_count) {}
+  explicit TransferLimiter(std::size_t max_active_count) : max_active_count_(max_active_count) {}
 
   /// start_transfer may run inside this call. finish_transfer must follow it, in a later call.
   void add_transfer(NodeIndex node, std::function<void()> start_transfer);

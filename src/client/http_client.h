@@ -1,17 +1,29 @@
-// An asynchronous HTTP client for the nodes' APIs on 127.0.0.1.
+// The asynchronous HTTP client of the command line and the testnet.
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 
-namespace blockrelay::testnet {
+namespace blockrelay {
+
+struct ApiEndpoint {
+  std::string ip_address;
+  std::uint16_t port = 0;
+  std::string token;
+};
 
 struct HttpRequest {
-  std::uint16_t port = 0;
+  ApiEndpoint endpoint;
+  std::string method = "GET";
   std::string target;
-  std::vector<std::pair<std::string, std::string>> headers;
-  /// Makes the request a POST.
+  /// Omitted if empty.
+  std::string last_event_id;
+  /// Limits each socket operation. Precondition if set: the client has one thread.
+  std::optional<Duration> timeout;
+  /// If not set, the request has no body.
   std::function<SharedBytes()> build_body;
   /// If set, the body of a response with status 200 is passed on as it arrives instead of being
   /// collected. The first call has no data, and directly follows the header.
@@ -24,7 +36,7 @@ struct HttpResponse {
   std::string body;
 };
 
-/// Requests have no timeout, because a paused node answers once it resumes. Connections are reused.
+/// Keeps one idle connection to each endpoint for reuse.
 /// Thread safety: any thread may send requests. Every callback runs on one of the client's threads.
 class HttpClient {
  public:
@@ -41,4 +53,4 @@ class HttpClient {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace blockrelay::testnet
+}  // namespace blockrelay

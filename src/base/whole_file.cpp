@@ -1,4 +1,4 @@
-#include "node/whole_file.h"
+#include "base/whole_file.h"
 
 #include <fcntl.h>
 
@@ -6,11 +6,18 @@
 #include <filesystem>
 #include <functional>
 
+#include "base/file_descriptor.h"
 #include "base/input_error.h"
-#include "node/file_descriptor.h"
 
 namespace blockrelay {
 namespace {
+
+void write_descriptor(int descriptor, ByteSpan contents, const std::string& description) {
+  while (!contents.empty()) {
+    contents = contents.subspan(
+        check_errno(write(descriptor, contents.data(), contents.size()), description));
+  }
+}
 
 /// Passes a complete temporary file beside path to commit_file, and removes it on failure.
 void write_through_temporary_file(
@@ -20,10 +27,7 @@ void write_through_temporary_file(
   std::string temporary_path = path + ".XXXXXX";
   const UniqueDescriptor file(check_errno(mkostemp(temporary_path.data(), O_CLOEXEC), description));
   try {
-    while (!contents.empty()) {
-      contents.remove_prefix(
-          check_errno(write(file.get(), contents.data(), contents.size()), description));
-    }
+    write_descriptor(file.get(), to_byte_span(contents), description);
     check_errno(commit_file(file.get(), temporary_path.c_str()), description);
   } catch (const std::system_error&) {
     unlink(temporary_path.c_str());
@@ -95,6 +99,14 @@ void replace_file(const std::string& path, std::string_view contents) {
   write_through_temporary_file(path, contents, [&](int, const char* temporary_path) {
     return std::rename(temporary_path, path.c_str());
   });
+}
+
+void write_synced_file(const std::string& path, ByteSpan contents) {
+  const std::string description = "cannot write " + path;
+  const UniqueDescriptor file(
+      check_errno(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666), description));
+  write_descriptor(file.get(), contents, description);
+  check_errno(fsync(file.get()), description);
 }
 
 }  // namespace blockrelay
