@@ -98,7 +98,8 @@ const std::vector<ConfigOption> kConfigOptions{
      "Limit of the upload rate in Mbit/s. The node measures its uplink in any case.",
      [](auto& config, auto name, auto value) { config.max_upload_mbps = parse_rate(name, value); }},
     {"code", OptionType::kString, "NAME", "reed-solomon",
-     "Erasure code of the blocks that this node publishes: reed-solomon or random-linear.",
+     "Erasure code of the blocks that this node publishes: reed-solomon or random-linear. "
+     "Only a random-linear node decodes random-linear streams.",
      [](auto& config, auto name, auto value) {
        config.code = parse_choice<CodeKind>(name, value, {"reed-solomon", "random-linear"});
      }},

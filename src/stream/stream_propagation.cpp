@@ -229,6 +229,9 @@ class StreamPropagation final : public Propagation {
       throw InputError("announcement of block_id=" + to_hex(header.block_id) +
                        " has an invalid signature");
     }
+    // A random linear decoder can occupy a worker for seconds, so a producer cannot impose it.
+    const CodeKind code = announcement.layout.code;
+    if (code != CodeKind::kReedSolomon && code != code_) return nullptr;
     const bool is_empty = header.header.transaction_count == 0;
     if (!is_empty && is_retained && host_.prefers_fetch(now, link_id, header.header))
       return nullptr;
