@@ -26,8 +26,9 @@ struct LogBudget {
 
 struct LogState {
   LogFormat format = LogFormat::kText;
-  std::shared_ptr<spdlog::details::thread_pool> thread_pool;
   std::shared_ptr<spdlog::logger> logger;
+  /// Joined before logger is released, because TSan cannot see the reference counts inside spdlog.
+  std::shared_ptr<spdlog::details::thread_pool> thread_pool;
   std::mutex budget_mutex;
   std::map<std::string, LogBudget> budgets;
 };

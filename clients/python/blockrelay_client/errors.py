@@ -43,7 +43,7 @@ class TemporaryApiError(ApiError, RelayUnavailableError):
 def parse_api_error(status: int, body: bytes) -> ApiError:
     try:
         error = json.loads(body)["error"]
-        code, message = error["code"], error["message"]
+        code, message = str(error["code"]), str(error["message"])
     except (ValueError, KeyError, TypeError):
         code, message = "unexpected_response", repr(body[:200])
     error_types: dict[str, type[ApiError]] = {
