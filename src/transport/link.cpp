@@ -76,10 +76,17 @@ void TransportLink::handle_frame(TimePoint now, const FrameHeader& header, ByteS
   } else if (is_fragment_type(header.type)) {
     MessageReceiver& receiver = receivers_[static_cast<std::size_t>(header.type)];
     receiver.add_fragment(header, payload);
-    while (const auto message = receiver.pop_message()) {
+    while (const auto message = pop_message(receiver)) {
       listener_.handle_message(now, link_id_, *message);
     }
   }
+}
+
+std::optional<Bytes> TransportLink::pop_message(MessageReceiver& receiver) {
+  auto message = receiver.pop_message();
+  statistics_.out_of_order_bulk_bytes =
+      receivers_[static_cast<std::size_t>(Channel::kBulk)].get_out_of_order_bytes();
+  return message;
 }
 
 void TransportLink::handle_packet_outcome(TimePoint now, const SentPacket& packet,

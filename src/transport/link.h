@@ -59,6 +59,8 @@ class TransportLink final : private OutcomeListener {
 
   void handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack);
   void handle_frame(TimePoint now, const FrameHeader& header, ByteSpan payload);
+  /// Also updates the statistics, which the listener may read.
+  std::optional<Bytes> pop_message(MessageReceiver& receiver);
   void handle_packet_outcome(TimePoint now, const SentPacket& packet,
                              const PacketOutcome& outcome) override;
   void handle_frame_outcome(TimePoint now, const SentFrame& frame, bool is_lost) override;

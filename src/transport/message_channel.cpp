@@ -67,8 +67,9 @@ void MessageReceiver::add_fragment(const FrameHeader& header, ByteSpan payload) 
   if (header.sequence_number == next_number_) {
     append_fragment(payload, header.is_message_end);
   } else if (header.sequence_number > next_number_) {
-    early_fragments_.insert(
+    const auto [entry, is_new] = early_fragments_.insert(
         {header.sequence_number, {Bytes(payload.begin(), payload.end()), header.is_message_end}});
+    if (is_new) out_of_order_bytes_ += payload.size();
   }
 }
 
@@ -76,6 +77,7 @@ std::optional<Bytes> MessageReceiver::pop_message() {
   while (!is_message_complete_) {
     const auto entry = early_fragments_.extract(next_number_);
     if (entry.empty()) return std::nullopt;
+    out_of_order_bytes_ -= entry.mapped().payload.size();
     append_fragment(entry.mapped().payload, entry.mapped().is_message_end);
   }
   is_message_complete_ = false;

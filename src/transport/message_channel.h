@@ -55,6 +55,7 @@ class MessageReceiver {
   /// InputError if the peer exceeds the fragment window or kMaxMessageBytes.
   void add_fragment(const FrameHeader& header, ByteSpan payload);
   [[nodiscard]] std::optional<Bytes> pop_message();
+  std::size_t get_out_of_order_bytes() const { return out_of_order_bytes_; }
 
  private:
   struct EarlyFragment {
@@ -68,6 +69,7 @@ class MessageReceiver {
   Bytes message_;
   bool is_message_complete_ = false;
   std::map<std::uint64_t, EarlyFragment> early_fragments_;
+  std::size_t out_of_order_bytes_ = 0;
 };
 
 }  // namespace blockrelay

@@ -56,6 +56,8 @@ struct LinkStatistics {
   std::uint64_t sent_bytes = 0;
   std::uint64_t received_bytes = 0;
   std::uint64_t lost_packet_count = 0;
+  /// The kBulk payload that has arrived but waits for the retransmission of an earlier fragment.
+  std::size_t out_of_order_bulk_bytes = 0;
 };
 
 /// The protocol's side. Spans are not retained. A callback may call send_message and the getters,
