@@ -77,16 +77,18 @@ Json report_fault(const Plan& plan, const RunRecord& record, std::size_t index) 
     if (catch_up.block_ids.empty()) continue;
     const double first_data_ms = compute_first_data_ms(record.nodes[node], catch_up, end);
     const double recovery_ms = get_elapsed_ms(end, catch_up.finish_time);
-    const double possible_bytes =
-        compute_possible_rate(plan, fault, node) * (recovery_ms - first_data_ms) / 1e3;
+    const double ideal_transfer_ms =
+        1e3 * catch_up.missing_bytes / compute_possible_rate(plan, fault, node);
     const double rate_percent =
-        possible_bytes > 0 ? round_to_thousandths(100 * catch_up.missing_bytes / possible_bytes)
-                           : NAN;
+        recovery_ms > first_data_ms
+            ? round_to_thousandths(100 * ideal_transfer_ms / (recovery_ms - first_data_ms))
+            : NAN;
     catch_ups.push_back({{"node", node},
                          {"block_count", catch_up.block_ids.size()},
                          {"missing_bytes", catch_up.missing_bytes},
                          {"first_data_ms", first_data_ms},
                          {"recovery_ms", recovery_ms},
+                         {"ideal_transfer_ms", round_to_thousandths(ideal_transfer_ms)},
                          {"catch_up_rate_percent", rate_percent}});
     recovery_time = std::max(recovery_time, catch_up.finish_time);
     max_first_data_ms = std::fmax(max_first_data_ms, first_data_ms);
