@@ -49,8 +49,9 @@ void BlockStream::add_link(TimePoint now, LinkId link_id) {
   const auto successor =
       std::ranges::find_if(state_.links, [&](const StreamLink& link) { return link.rtt > rtt; });
   if (link_id >= links_by_id_.size()) links_by_id_.resize(link_id + 1);
-  links_by_id_[link_id] =
-      &*state_.links.insert(successor, {.link_id = link_id, .rtt = rtt, .status_deadline = now});
+  links_by_id_[link_id] = &*state_.links.insert(
+      successor,
+      {.link_id = link_id, .rtt = rtt, .is_late = now > state_.start_time, .status_deadline = now});
   control_.schedule_announcement(*links_by_id_[link_id]);
   schedule_tick(now);
 }
@@ -249,7 +250,10 @@ void BlockStream::run_tick(TimePoint now) {
 void BlockStream::update_flows(TimePoint now) {
   const std::size_t queued_symbol_count = send_queue_.count_queued_symbols();
   control_.set_queued_symbol_count(queued_symbol_count);
-  const std::vector<Flow> flows = distributor_->plan_flows(now, queued_symbol_count);
+  std::vector<Flow> flows = distributor_->plan_flows(now, queued_symbol_count);
+  std::erase_if(flows, [](const Flow& flow) {
+    return flow.link->is_late && flow.link->peer_status.sequence_number == 0;
+  });
   send_queue_.set_flows(now, flows);
   if (!generator_) return;
   // The generator covers the subscriptions, but stays at most kGeneratorLead ahead of the uplink.

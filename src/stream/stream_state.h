@@ -24,6 +24,9 @@ struct StreamLink {
   TimePoint last_data_time = kDistantPast;
   /// The peer holds requested symbols and has sent none for kDataTimeout.
   bool has_timed_out = false;
+  /// The link came up after the stream began. Its peer may have the block or prefer a fetch, so it
+  /// gets no symbol before its first status.
+  bool is_late = false;
   /// The stripes that this node has offered to the peer.
   StripeMask offered = 0;
   std::vector<LinkBatch> batches;
