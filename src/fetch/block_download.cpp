@@ -7,8 +7,8 @@ namespace {
 
 /// A smaller block arrives sooner in full than after a round trip for its short IDs.
 constexpr std::size_t kMinShortIdListBytes = 128 << 10;
-/// A chunk of large transactions is divided among the peers in requests of about this size.
-constexpr std::size_t kTargetReplyBytes = 256 << 10;
+/// The time for which a peer is not asked for a block that it has announced and refused.
+constexpr Duration kRefusalBackoff = 1s;
 /// Approximates the framing of a request and its reply.
 constexpr std::size_t kRequestOverheadBytes = 64;
 
@@ -59,8 +59,20 @@ void BlockDownload::add_announcement(LinkId link_id, const ChunkAnnouncement& an
   }
 }
 
-void BlockDownload::suspend_source(LinkId link_id, TimePoint resume_time) {
-  get_source(link_id).resume_time = resume_time;
+void BlockDownload::assume_holder(LinkId link_id) {
+  if (std::ranges::any_of(sources_, [this](const auto& entry) { return is_holder(entry.first); })) {
+    get_source(link_id).is_assumed_holder = true;
+  }
+}
+
+void BlockDownload::handle_refusal(TimePoint now, LinkId link_id, const FetchRequest& request) {
+  Source& source = get_source(link_id);
+  source.is_assumed_holder = false;
+  if (request.kind != RequestKind::kPoolTransactions && !source.has_announced(request)) return;
+  mark_attempted(request);
+  if (request.kind == RequestKind::kChunkRoots || request.kind == RequestKind::kTransactions) {
+    source.resume_time = now + kRefusalBackoff;
+  }
 }
 
 void BlockDownload::update_chunk(std::size_t chunk_index) {
@@ -74,7 +86,8 @@ void BlockDownload::update_chunk(std::size_t chunk_index) {
   if (status.needs_single_source) pool_chunks_.reset(chunk_index);
 }
 
-std::optional<FetchRequest> BlockDownload::select_request(TimePoint now, LinkId link_id) {
+std::optional<FetchRequest> BlockDownload::select_request(TimePoint now, LinkId link_id,
+                                                          std::size_t target_reply_bytes) {
   const auto entry = sources_.find(link_id);
   if (entry == sources_.end() || now < entry->second.resume_time) return std::nullopt;
   Source& source = entry->second;
@@ -88,19 +101,23 @@ std::optional<FetchRequest> BlockDownload::select_request(TimePoint now, LinkId 
       assembly_.get_symbol_demand().phase == SymbolDemand::Phase::kMatching) {
     return std::nullopt;
   }
-  if (const ChunkSet chunks = requestable_chunks_ & source.verified_chunks;
+  if (const ChunkSet chunks = source.is_assumed_holder
+                                  ? requestable_chunks_
+                                  : requestable_chunks_ & source.verified_chunks;
       priority_ && chunks.any()) {
-    return build_chunk_request(choose_chunk(chunks, source), RequestKind::kTransactions);
+    return build_chunk_request(choose_chunk(chunks, source), RequestKind::kTransactions,
+                               target_reply_bytes);
   }
   if (source.is_pool_source && source.has_matched_pool && assembly_.get_statistics().matched_time &&
       requestable_chunks_.intersects(pool_chunks_)) {
     return build_chunk_request(choose_chunk(requestable_chunks_ & pool_chunks_, source),
-                               RequestKind::kPoolTransactions);
+                               RequestKind::kPoolTransactions, target_reply_bytes);
   }
   return std::nullopt;
 }
 
 std::size_t BlockDownload::choose_chunk(const ChunkSet& chunks, const Source& source) {
+  if (latest_chunk_index_ && chunks[*latest_chunk_index_]) return *latest_chunk_index_;
   ChunkSet rare_chunks = chunks;
   for (const auto& [link_id, other] : sources_) {
     if (&other != &source && !other.verified_chunks.all()) rare_chunks -= other.verified_chunks;
@@ -110,6 +127,7 @@ std::size_t BlockDownload::choose_chunk(const ChunkSet& chunks, const Source& so
   for (std::size_t skip_count = random_() % candidates.count(); skip_count > 0; --skip_count) {
     chunk_index = candidates.find_next(chunk_index);
   }
+  latest_chunk_index_ = chunk_index;
   return chunk_index;
 }
 
@@ -117,8 +135,7 @@ bool BlockDownload::can_answer_request(TimePoint now, LinkId link_id,
                                        const FetchRequest& request) const {
   const auto entry = sources_.find(link_id);
   if (!priority_ || entry == sources_.end() || now < entry->second.resume_time) return false;
-  const ChunkSet& chunks = entry->second.verified_chunks;
-  return request.kind == RequestKind::kChunkRoots ? chunks.any() : chunks[request.chunk_index];
+  return entry->second.is_assumed_holder || entry->second.has_announced(request);
 }
 
 bool BlockDownload::needs_reply(const FetchRequest& request) const {
@@ -187,7 +204,8 @@ void BlockDownload::set_claim(const FetchRequest& request, bool is_claimed) {
   update_chunk(request.chunk_index);
 }
 
-FetchRequest BlockDownload::build_chunk_request(std::size_t chunk_index, RequestKind kind) const {
+FetchRequest BlockDownload::build_chunk_request(std::size_t chunk_index, RequestKind kind,
+                                                std::size_t target_reply_bytes) const {
   FetchRequest request{.block_id = assembly_.get_header().block_id,
                        .kind = kind,
                        .chunk_index = static_cast<std::uint32_t>(chunk_index)};
@@ -200,7 +218,7 @@ FetchRequest BlockDownload::build_chunk_request(std::size_t chunk_index, Request
     request.kind = RequestKind::kShortIds;
   } else {
     const std::size_t max_count =
-        divide_rounding_up(kTargetReplyBytes * header.transaction_count, header.get_list_bytes());
+        divide_rounding_up(target_reply_bytes * header.transaction_count, header.get_list_bytes());
     std::size_t count = 0;
     visit_set_bits(status.missing & ~claims.transactions,
                    [&](std::size_t index) { request.mask[index] = count++ < max_count; });

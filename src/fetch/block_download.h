@@ -32,13 +32,17 @@ class BlockDownload {
   void add_holder(LinkId link_id);
   /// Ignores chunks that the block does not have.
   void add_announcement(LinkId link_id, const ChunkAnnouncement& announcement);
-  void suspend_source(LinkId link_id, TimePoint resume_time);
+  /// Treats the peer as a holder until its first refusal, if another peer is one.
+  void assume_holder(LinkId link_id);
+  void handle_refusal(TimePoint now, LinkId link_id, const FetchRequest& request);
   void remove_source(LinkId link_id) { sources_.erase(link_id); }
   /// Must follow every change of the chunk's ChunkStatus.
   void update_chunk(std::size_t chunk_index);
 
-  /// Returns an unclaimed request that the peer can answer.
-  std::optional<FetchRequest> select_request(TimePoint now, LinkId link_id);
+  /// Returns an unclaimed request that the peer can answer. A chunk with more missing data than
+  /// target_reply_bytes is divided.
+  std::optional<FetchRequest> select_request(TimePoint now, LinkId link_id,
+                                             std::size_t target_reply_bytes);
   bool can_answer_request(TimePoint now, LinkId link_id, const FetchRequest& request) const;
   bool needs_reply(const FetchRequest& request) const;
   std::size_t estimate_reply_bytes(const FetchRequest& request) const;
@@ -55,7 +59,13 @@ class BlockDownload {
     ChunkSet verified_chunks;
     bool is_pool_source = false;
     bool has_matched_pool = false;
+    bool is_assumed_holder = false;
     TimePoint resume_time = kDistantPast;
+
+    bool has_announced(const FetchRequest& request) const {
+      return request.kind == RequestKind::kChunkRoots ? verified_chunks.any()
+                                                      : verified_chunks[request.chunk_index];
+    }
   };
   struct ChunkClaims {
     ChunkMask transactions;
@@ -70,7 +80,8 @@ class BlockDownload {
   /// A block that only the stream supplies never allocates the per-chunk state.
   void allocate_chunk_state();
   void set_claim(const FetchRequest& request, bool is_claimed);
-  FetchRequest build_chunk_request(std::size_t chunk_index, RequestKind kind) const;
+  FetchRequest build_chunk_request(std::size_t chunk_index, RequestKind kind,
+                                   std::size_t target_reply_bytes) const;
 
   BlockAssembly& assembly_;
   std::size_t chunk_count_;
@@ -84,6 +95,8 @@ class BlockDownload {
   ChunkSet requestable_chunks_;
   /// The chunks for which a kPoolTransactions request may still help.
   ChunkSet pool_chunks_;
+  /// The chunk of the latest request, whose remainder is requested next.
+  std::optional<std::size_t> latest_chunk_index_;
 };
 
 }  // namespace blockrelay

@@ -9,8 +9,6 @@ namespace {
 
 /// The resolution of all client timeouts. The timer runs only while a block is being fetched.
 constexpr Duration kProgressCheckInterval = 20ms;
-/// The time for which a peer is not asked for a block that it has refused.
-constexpr Duration kRefusalBackoff = 1s;
 /// The number of nearest peers whose pools FetchConfig::fetches_from_pools uses.
 constexpr std::size_t kPoolSourceCount = 3;
 
@@ -34,11 +32,15 @@ void add_payload(TimePoint now, BlockAssembly& assembly, SourceId source_id,
 
 }  // namespace
 
-void FetchClient::add_peer(LinkId link_id) {
+void FetchClient::add_peer(TimePoint now, LinkId link_id) {
   pipelines_.try_emplace(link_id, transport_, link_id, next_source_id_++);
   for (auto& [block_id, block] : blocks_) {
-    if (block.download.get_priority()) send_interest(block, link_id, InterestLevel::kChunks);
+    if (!block.download.get_priority()) continue;
+    send_interest(block, link_id, InterestLevel::kChunks);
+    // Saves the round trip for the peer's held log.
+    block.download.assume_holder(link_id);
   }
+  send_requests(now);
 }
 
 void FetchClient::remove_peer(TimePoint now, LinkId link_id) {
@@ -111,7 +113,6 @@ void FetchClient::remove_block(TimePoint now, const BlockId& block_id) {
 
 void FetchClient::handle_reply_part(TimePoint now, LinkId link_id, const FetchReplyPart& part) {
   RequestPipeline& pipeline = pipelines_.at(link_id);
-  scheduler_.add_received_bytes(part.payload.size());
   if (const FetchRequest* request = pipeline.find_request(part.request_id); !request) {
     counters_.duplicate_bytes += part.payload.size();
   } else if (BlockEntry* block = find_block(request->block_id); block && !part.payload.empty()) {
@@ -148,6 +149,7 @@ void FetchClient::handle_timeout(TimePoint now) {
   check_time_ = kNoDeadline;
   scheduler_.detect_stalls(now);
   send_requests(now);
+  scheduler_.balance_requests(now);
   scheduler_.replace_slow_requests(now);
 }
 
@@ -183,22 +185,17 @@ void FetchClient::select_pool_sources(BlockEntry& block) {
 void FetchClient::handle_reply(TimePoint now, const RequestPipeline& pipeline,
                                OutstandingRequest& reply) {
   const FetchRequest& request = reply.request;
-  if (!reply.payload.empty()) scheduler_.handle_reply(now, reply);
   BlockEntry* block = find_block(request.block_id);
   if (!block || !block->download.needs_reply(request)) {
     counters_.duplicate_bytes += reply.payload.size();
     return;
   }
   BlockDownload& download = block->download;
+  if (reply.payload.empty()) return download.handle_refusal(now, pipeline.get_link_id(), request);
   download.mark_attempted(request);
-  if (!reply.payload.empty()) {
-    add_payload(now, download.get_assembly(), pipeline.get_source_id(), request,
-                std::move(reply.payload));
-    download.update_chunk(request.chunk_index);
-  } else if (request.kind == RequestKind::kChunkRoots ||
-             request.kind == RequestKind::kTransactions) {
-    download.suspend_source(pipeline.get_link_id(), now + kRefusalBackoff);
-  }
+  add_payload(now, download.get_assembly(), pipeline.get_source_id(), request,
+              std::move(reply.payload));
+  download.update_chunk(request.chunk_index);
 }
 
 void FetchClient::restore_claims(RequestPipeline& pipeline) {

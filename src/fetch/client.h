@@ -13,7 +13,7 @@ class FetchClient {
               FetchCounters& counters)
       : config_(config), host_(host), transport_(transport), counters_(counters) {}
 
-  void add_peer(LinkId link_id);
+  void add_peer(TimePoint now, LinkId link_id);
   void remove_peer(TimePoint now, LinkId link_id);
   void add_block(BlockAssembly& assembly);
   void add_holder(TimePoint now, const BlockId& block_id, LinkId link_id);
@@ -50,7 +50,7 @@ class FetchClient {
   FetchCounters& counters_;
   std::map<BlockId, BlockEntry> blocks_;
   PipelineMap pipelines_;
-  RequestScheduler scheduler_{transport_, pipelines_, counters_};
+  RequestScheduler scheduler_{pipelines_, counters_};
   SourceId next_source_id_ = 1;
   TimePoint check_time_ = kNoDeadline;
 };

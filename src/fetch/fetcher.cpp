@@ -43,7 +43,7 @@ Fetcher::Fetcher(const FetchConfig& config, FetchHost& host, Transport& transpor
 
 Fetcher::~Fetcher() = default;
 
-void Fetcher::add_peer(TimePoint, LinkId link_id) { state_->client.add_peer(link_id); }
+void Fetcher::add_peer(TimePoint now, LinkId link_id) { state_->client.add_peer(now, link_id); }
 
 void Fetcher::remove_peer(TimePoint now, LinkId link_id) {
   state_->server.remove_peer(link_id);

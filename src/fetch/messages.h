@@ -9,6 +9,8 @@ namespace blockrelay {
 
 /// Small enough to show progress on a slow link, large enough for 0.1% of framing.
 constexpr std::size_t kReplyPartBytes = 8 << 10;
+/// A server keeps at least this much ready in a link's transport queue.
+constexpr std::size_t kMinUnsentReplyBytes = 2 * kReplyPartBytes;
 /// The unanswered requests of one link. A nominal block's 586 chunks fit in one round trip.
 constexpr std::size_t kMaxOutstandingRequestCount = 1'024;
 

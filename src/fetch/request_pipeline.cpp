@@ -3,8 +3,20 @@
 namespace blockrelay {
 namespace {
 
+/// The window keeps the path busy for one round trip, and lets its rate grow. Congestion control
+/// belongs to the transport.
+constexpr double kWindowRoundTripCount = 2;
+/// Covers the server's disk, both event loops and the client's timer.
+constexpr Duration kWindowMargin = 40ms;
 /// Until a peer is measured, it is assumed to give this node this share of an uplink like its own.
-constexpr double kInitialUplinkShare = 0.25;
+constexpr double kInitialUplinkShare = 0.4;
+constexpr Duration kMinRateAveragingTime = 100ms;
+/// Bounds the bytes that count as arrived behind a lost fragment: two retransmissions may fail.
+constexpr std::size_t kMaxUndeliveredWindowCount = 2;
+/// A download ends with its slowest peer's last reply, so slow peers get small requests.
+constexpr Duration kTargetReplyTime = 40ms;
+constexpr std::size_t kMinTargetReplyBytes = 8 << 10;
+constexpr std::size_t kMaxTargetReplyBytes = 256 << 10;
 /// A peer cannot extend its timeouts without limit by delaying acknowledgements.
 constexpr Duration kMaxAssumedRtt = 1s;
 /// Added to the round trips of a request and of one retransmission; covers disk and queueing.
@@ -13,8 +25,6 @@ constexpr Duration kProgressMargin = 150ms;
 constexpr Duration kAbandonTimeout = 2s;
 /// An older measurement does not show that the peer could supply the current blocks faster.
 constexpr Duration kRateLifetime = 3s;
-/// Bounds every time that is derived from a rate, in bytes per second.
-constexpr double kMinAssumedRate = 4'000;
 
 }  // namespace
 
@@ -26,30 +36,41 @@ Duration RequestPipeline::get_min_rtt() const {
   return std::min(transport_.get_link_statistics(link_id_).min_rtt, kMaxAssumedRtt);
 }
 
-double RequestPipeline::get_window_usage() const {
-  if (requests_.empty()) return 0;
-  if (is_stalled_ || requests_.size() >= kMaxOutstandingRequestCount) return 1;
-  const double usage =
-      static_cast<double>(outstanding_bytes_) / window_.get_limit_bytes(get_min_rtt());
+bool RequestPipeline::has_window_space() const {
   // A second request, however large, prevents an idle round trip between replies.
-  return requests_.size() == 1 ? std::min(usage, 0.5) : usage;
+  return requests_.size() < 2 ||
+         (requests_.size() < kMaxOutstandingRequestCount &&
+          outstanding_bytes_ - get_undelivered_bytes() < get_window_bytes());
 }
 
-Duration RequestPipeline::estimate_reply_time(std::size_t reply_bytes) const {
-  const double rate =
-      last_reply_time_ ? window_.get_rate() : kInitialUplinkShare * transport_.get_uplink_rate();
-  return get_progress_timeout() + from_seconds(reply_bytes / std::max(rate, kMinAssumedRate));
+std::size_t RequestPipeline::get_target_reply_bytes() const {
+  return std::clamp<double>(get_rate() * to_seconds(kTargetReplyTime), kMinTargetReplyBytes,
+                            kMaxTargetReplyBytes);
+}
+
+Duration RequestPipeline::get_transfer_time(std::size_t reply_bytes) const {
+  return from_seconds(reply_bytes / get_rate());
+}
+
+TimePoint RequestPipeline::estimate_finish_time(TimePoint now) const {
+  if (requests_.empty()) return now;
+  const Duration min_rtt = get_min_rtt();
+  std::size_t arrived_bytes = requests_.front().payload.size() + get_undelivered_bytes();
+  TimePoint finish_time = now;
+  for (const OutstandingRequest& request : requests_) {
+    const std::size_t covered_bytes = std::min(arrived_bytes, request.estimated_bytes);
+    arrived_bytes -= covered_bytes;
+    finish_time = std::max(finish_time, request.send_time + min_rtt) +
+                  get_transfer_time(request.estimated_bytes - covered_bytes);
+  }
+  return finish_time;
 }
 
 void RequestPipeline::send_request(TimePoint now, OutstandingRequest request) {
-  if (requests_.empty()) {
-    progress_deadline_ = now + get_progress_timeout();
-    if (!last_reply_time_ && !is_stalled_) {
-      window_.set_rate(kInitialUplinkShare * transport_.get_uplink_rate());
-    }
-  }
+  if (requests_.empty()) progress_deadline_ = now + get_progress_timeout();
+  if (next_request_id_ == 0) rate_estimator_.assume_rate(get_rate());
   request.request.request_id = next_request_id_++;
-  request.peer_mark = window_.get_mark(now);
+  request.send_time = now;
   outstanding_bytes_ += request.estimated_bytes;
   transport_.send_message(link_id_, Channel::kControl, serialize_fetch_message(request.request));
   requests_.push_back(std::move(request));
@@ -84,7 +105,6 @@ RequestPipeline::RequestList RequestPipeline::add_reply_part(TimePoint now,
   }
   WireWriter(request.payload).write_bytes(part.payload);
   if (part.is_last) {
-    window_.update_rate(now, request.peer_mark, request.payload.size(), get_min_rtt());
     last_reply_time_ = now;
     is_stalled_ = false;
     end_oldest_request();
@@ -116,20 +136,49 @@ void RequestPipeline::release_claims() {
 
 bool RequestPipeline::check_progress(TimePoint now) {
   if (requests_.empty()) return false;
+  sample_rate(now, 0);
   const TimePoint deadline =
-      std::max(progress_deadline_, requests_.front().peer_mark.time + get_progress_timeout());
+      std::max(progress_deadline_, requests_.front().send_time + get_progress_timeout());
   if (is_stalled_ && now >= deadline + kAbandonTimeout) {
     while (!requests_.empty()) cancel_request(requests_.begin());
   }
   if (is_stalled_ || now < deadline) return false;
   is_stalled_ = true;
-  window_.set_rate(window_.get_rate() / 2);
   release_claims();
   return true;
 }
 
 double RequestPipeline::get_recent_rate(TimePoint now) const {
-  return last_reply_time_ && now - *last_reply_time_ < kRateLifetime ? window_.get_rate() : 0;
+  return last_reply_time_ && now - *last_reply_time_ < kRateLifetime ? get_rate() : 0;
+}
+
+double RequestPipeline::get_rate() const {
+  return next_request_id_ == 0 ? kInitialUplinkShare * transport_.get_uplink_rate()
+                               : rate_estimator_.get_rate();
+}
+
+std::size_t RequestPipeline::get_window_bytes() const {
+  return get_rate() *
+         (kWindowRoundTripCount * to_seconds(get_min_rtt()) + to_seconds(kWindowMargin));
+}
+
+std::size_t RequestPipeline::get_undelivered_bytes() const {
+  return std::min({transport_.get_link_statistics(link_id_).out_of_order_bulk_bytes,
+                   outstanding_bytes_, kMaxUndeliveredWindowCount * get_window_bytes()});
+}
+
+/// Counts bytes when they arrive. Their delivery is in bursts, each of which follows a loss.
+void RequestPipeline::sample_rate(TimePoint now, std::size_t delivered_bytes) {
+  const std::size_t out_of_order_bytes =
+      transport_.get_link_statistics(link_id_).out_of_order_bulk_bytes;
+  const double arrived_bytes = static_cast<double>(delivered_bytes + out_of_order_bytes) -
+                               std::exchange(sampled_out_of_order_bytes_, out_of_order_bytes);
+  const TimePoint previous_time = std::exchange(sample_time_, now);
+  if (requests_.empty()) return;
+  const TimePoint due_time = requests_.front().send_time + get_min_rtt();
+  if (now < due_time) return;
+  rate_estimator_.add_sample(arrived_bytes, now - std::max(previous_time, due_time),
+                             std::max(get_min_rtt(), kMinRateAveragingTime));
 }
 
 Duration RequestPipeline::get_progress_timeout() const {
@@ -140,9 +189,10 @@ Duration RequestPipeline::get_progress_timeout() const {
 /// Each byte extends the deadline by its duration at min_rate_, so a slow sender exhausts it.
 void RequestPipeline::record_progress(TimePoint now, std::size_t byte_count) {
   if (byte_count == 0) return;
-  window_.add_received_bytes(byte_count);
+  sample_rate(now, byte_count);
   const TimePoint latest_deadline = now + get_progress_timeout();
-  const Duration extension = from_seconds(byte_count / std::max(min_rate_, kMinAssumedRate));
+  const Duration extension =
+      from_seconds(byte_count / std::max(min_rate_, RateEstimator::kMinRate));
   progress_deadline_ =
       is_stalled_ ? latest_deadline
                   : std::min(latest_deadline, std::max(now, progress_deadline_) + extension);
@@ -150,8 +200,8 @@ void RequestPipeline::record_progress(TimePoint now, std::size_t byte_count) {
 
 void RequestPipeline::cancel_request(RequestList::iterator request) {
   outstanding_bytes_ -= request->estimated_bytes;
-  cancelled_bytes_ =
-      std::min(cancelled_bytes_, window_.get_limit_bytes(get_min_rtt())) + request->estimated_bytes;
+  request->release_claim();
+  cancelled_bytes_ = std::min(cancelled_bytes_, get_window_bytes()) + request->estimated_bytes;
   transport_.send_message(link_id_, Channel::kControl,
                           serialize_fetch_message(FetchCancellation{request->request.request_id}));
   requests_.erase(request);

@@ -4,7 +4,7 @@
 #include <list>
 
 #include "fetch/block_download.h"
-#include "fetch/request_window.h"
+#include "fetch/rate_estimator.h"
 
 namespace blockrelay {
 
@@ -16,7 +16,7 @@ struct OutstandingRequest {
   std::size_t max_payload_bytes = 0;
   /// The number of slower requests that this one replaces.
   unsigned replacement_count = 0;
-  RequestWindow::Mark node_mark, peer_mark;
+  TimePoint send_time;
   /// The received parts. After the last one, empty means that the peer supplied nothing.
   Bytes payload;
 
@@ -40,12 +40,16 @@ class RequestPipeline {
   bool is_stalled() const { return is_stalled_; }
   std::size_t get_outstanding_bytes() const { return outstanding_bytes_; }
   Duration get_min_rtt() const;
-  /// Returns the outstanding share of the window. From 1 on, the peer takes no further request.
-  double get_window_usage() const;
-  /// Returns a generous bound of the time in which this peer, if idle, supplies reply_bytes.
-  Duration estimate_reply_time(std::size_t reply_bytes) const;
+  bool has_window_space() const;
+  std::size_t get_target_reply_bytes() const;
+  /// Returns the time that reply_bytes take at this peer's rate.
+  Duration get_transfer_time(std::size_t reply_bytes) const;
+  /// Returns when the last outstanding reply is expected to be complete, at least now.
+  TimePoint estimate_finish_time(TimePoint now) const;
+  /// Returns the time for which a due reply may show no progress.
+  Duration get_progress_timeout() const;
 
-  /// Assigns the request_id and peer_mark.
+  /// Assigns the request_id and send_time.
   void send_request(TimePoint now, OutstandingRequest request);
   /// Returns the requests that part ends, in order, with their claims released. Replies are
   /// ordered, so all but the last were skipped by the peer. A refusal is a last part without
@@ -55,6 +59,8 @@ class RequestPipeline {
   const FetchRequest* find_request(std::uint64_t request_id) const;
   /// A stalled peer's oldest request only loses its claim, because its reply ends the stall.
   void cancel_requests(const std::function<bool(const OutstandingRequest&)>& is_obsolete);
+  /// Precondition: a request is outstanding.
+  void cancel_last_request() { cancel_request(std::prev(requests_.end())); }
   void release_claims();
   /// Returns true if the peer has just become stalled.
   bool check_progress(TimePoint now);
@@ -65,7 +71,11 @@ class RequestPipeline {
   double get_recent_rate(TimePoint now) const;
 
  private:
-  Duration get_progress_timeout() const;
+  double get_rate() const;
+  std::size_t get_window_bytes() const;
+  /// Returns the outstanding bytes that have arrived, but that the transport has not delivered.
+  std::size_t get_undelivered_bytes() const;
+  void sample_rate(TimePoint now, std::size_t delivered_bytes);
   void record_progress(TimePoint now, std::size_t byte_count);
   void cancel_request(RequestList::iterator request);
 
@@ -77,7 +87,9 @@ class RequestPipeline {
   std::size_t outstanding_bytes_ = 0;
   /// Replies to cancelled requests may still precede others. This many bytes count as progress.
   std::size_t cancelled_bytes_ = 0;
-  RequestWindow window_;
+  RateEstimator rate_estimator_;
+  TimePoint sample_time_;
+  std::size_t sampled_out_of_order_bytes_ = 0;
   double min_rate_ = 0;
   TimePoint progress_deadline_;
   std::optional<TimePoint> last_reply_time_;

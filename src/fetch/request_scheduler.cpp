@@ -5,8 +5,10 @@
 namespace blockrelay {
 namespace {
 
-/// After an idle period, the downlink is assumed to be this multiple of the uplink.
-constexpr double kInitialDownlinkFactor = 2;
+/// Bounds memory, and allows 2 Gbit/s at a round trip of 250 ms.
+constexpr std::size_t kMaxOutstandingBytes = 64 << 20;
+/// A smaller gain is within the error of the estimates, and does not move a request.
+constexpr Duration kMinMoveGain = 10ms;
 /// The wait before a replacement doubles this often, since copies compete for one downlink.
 constexpr unsigned kMaxReplacementBackoff = 4;
 /// A peer that is this many times slower than the fastest one is treated as stalled.
@@ -15,49 +17,68 @@ constexpr double kMaxRateRatio = 32;
 }  // namespace
 
 void RequestScheduler::add_download(BlockDownload& download) {
-  if (!has_downloads()) window_.set_rate(kInitialDownlinkFactor * transport_.get_uplink_rate());
-  remove_download(download);
-  if (download.get_priority() != FetchPriority::kCatchUp) {
-    new_downloads_.push_front(&download);
-    return;
-  }
-  const auto get_height = [](const BlockDownload* entry) { return entry->get_header().height; };
-  old_downloads_.insert(
-      std::ranges::upper_bound(old_downloads_, get_height(&download), {}, get_height), &download);
+  std::erase_if(downloads_, [&](const auto& entry) { return entry.download == &download; });
+  downloads_.insert(downloads_.begin(), {&download});
+  sort_downloads();
 }
 
 void RequestScheduler::remove_download(BlockDownload& download) {
-  std::erase(new_downloads_, &download);
-  std::erase(old_downloads_, &download);
+  std::erase_if(downloads_, [&](const auto& entry) { return entry.download == &download; });
+  sort_downloads();
+}
+
+/// Blocks of one chain that took turns would finish together, and leave the links idle meanwhile.
+void RequestScheduler::sort_downloads() {
+  std::map<BlockId, BlockId> new_parent_ids;
+  for (const auto& [download, rank] : downloads_) {
+    if (download->get_priority() == FetchPriority::kCatchUp) continue;
+    new_parent_ids[download->get_assembly().get_header().block_id] =
+        download->get_header().parent_id;
+  }
+  for (auto& [download, rank] : downloads_) {
+    const Header& header = download->get_header();
+    if (download->get_priority() == FetchPriority::kCatchUp) {
+      rank = {true, header.height};
+      continue;
+    }
+    rank = {false, 0};
+    for (auto ancestor = new_parent_ids.find(header.parent_id); ancestor != new_parent_ids.end();
+         ancestor = new_parent_ids.find(ancestor->second)) {
+      ++rank.second;
+    }
+  }
+  std::ranges::stable_sort(downloads_, {}, &RankedDownload::rank);
 }
 
 void RequestScheduler::send_requests(TimePoint now) {
   if (!has_downloads()) return;
-  std::vector<RequestPipeline*> candidates;
+  std::vector<PeerEstimate> candidates;
   std::size_t outstanding_bytes = 0;
   for (auto& [link_id, pipeline] : pipelines_) {
-    if (!pipeline.is_stalled()) {
-      candidates.push_back(&pipeline);
-      outstanding_bytes += pipeline.get_outstanding_bytes();
-    } else if (pipeline.get_requests().empty()) {
-      send_next_request(now, pipeline);
+    if (pipeline.is_stalled()) {
+      if (pipeline.get_requests().empty()) send_next_request(now, pipeline);
+      continue;
+    }
+    outstanding_bytes += pipeline.get_outstanding_bytes();
+    if (pipeline.has_window_space()) {
+      candidates.push_back(
+          {&pipeline, std::max(pipeline.estimate_finish_time(now), now + pipeline.get_min_rtt())});
     }
   }
-  const std::size_t limit_bytes = window_.get_limit_bytes(get_max_rtt());
   while (!candidates.empty()) {
-    const auto candidate =
-        std::ranges::min_element(candidates, {}, [](const RequestPipeline* peer) {
-          return std::pair(peer->get_window_usage(), peer->get_min_rtt());
-        });
-    RequestPipeline& pipeline = **candidate;
-    const std::size_t previous_bytes = pipeline.get_outstanding_bytes();
-    // An idle peer is exempt from the node's window, which slow peers could otherwise occupy.
-    if (pipeline.get_window_usage() >= 1 ||
-        (previous_bytes > 0 && outstanding_bytes >= limit_bytes)) {
-      return;
+    const auto candidate = std::ranges::min_element(candidates, {}, &PeerEstimate::finish_time);
+    RequestPipeline& pipeline = *candidate->pipeline;
+    // An idle peer is exempt from the node's limit, which slow peers could otherwise occupy.
+    const bool has_space =
+        pipeline.has_window_space() &&
+        (pipeline.get_requests().empty() || outstanding_bytes < kMaxOutstandingBytes);
+    if (!has_space || !send_next_request(now, pipeline)) {
+      candidates.erase(candidate);
+      continue;
     }
-    if (!send_next_request(now, pipeline)) candidates.erase(candidate);
-    outstanding_bytes += pipeline.get_outstanding_bytes() - previous_bytes;
+    const std::size_t reply_bytes = pipeline.get_requests().back().estimated_bytes;
+    outstanding_bytes += reply_bytes;
+    candidate->finish_time += pipeline.get_transfer_time(reply_bytes);
   }
 }
 
@@ -72,6 +93,50 @@ void RequestScheduler::detect_stalls(TimePoint now) {
   }
 }
 
+void RequestScheduler::balance_requests(TimePoint now) {
+  std::vector<PeerEstimate> peers;
+  for (auto& [link_id, pipeline] : pipelines_) {
+    if (!pipeline.is_stalled()) peers.push_back({&pipeline, pipeline.estimate_finish_time(now)});
+  }
+  while (peers.size() > 1) {
+    const auto latest = std::ranges::max_element(peers, {}, &PeerEstimate::finish_time);
+    if (!move_last_request(now, *latest, peers)) peers.erase(latest);
+  }
+}
+
+bool RequestScheduler::move_last_request(TimePoint now, PeerEstimate& source,
+                                         std::span<PeerEstimate> peers) {
+  if (source.pipeline->get_requests().empty()) return false;
+  const OutstandingRequest& last = source.pipeline->get_requests().back();
+  const TimePoint start_time =
+      source.finish_time - source.pipeline->get_transfer_time(last.estimated_bytes);
+  // An earlier reply enters the peer's transport queue before a cancellation could stop it.
+  const TimePoint cancellable_time = now + source.pipeline->get_min_rtt() +
+                                     source.pipeline->get_transfer_time(kMinUnsentReplyBytes);
+  if (!last.claimed_download || start_time < cancellable_time) return false;
+
+  PeerEstimate* target = nullptr;
+  TimePoint earliest_time = source.finish_time - kMinMoveGain;
+  for (PeerEstimate& peer : peers) {
+    const RequestPipeline& pipeline = *peer.pipeline;
+    const TimePoint finish_time = std::max(peer.finish_time, now + pipeline.get_min_rtt()) +
+                                  pipeline.get_transfer_time(last.estimated_bytes);
+    if (finish_time < earliest_time && pipeline.has_window_space() &&
+        last.claimed_download->can_answer_request(now, pipeline.get_link_id(), last.request)) {
+      target = &peer;
+      earliest_time = finish_time;
+    }
+  }
+  if (!target) return false;
+  const OutstandingRequest moved = last;
+  source.pipeline->cancel_last_request();
+  send_request(now, *target->pipeline, *moved.claimed_download, moved.request,
+               moved.replacement_count);
+  source.finish_time = start_time;
+  target->finish_time = earliest_time;
+  return true;
+}
+
 void RequestScheduler::replace_slow_requests(TimePoint now) {
   for (auto& [link_id, pipeline] : pipelines_) {
     if (pipeline.is_stalled() || !pipeline.get_requests().empty()) continue;
@@ -83,20 +148,17 @@ void RequestScheduler::replace_slow_requests(TimePoint now) {
   }
 }
 
-void RequestScheduler::handle_reply(TimePoint now, const OutstandingRequest& request) {
-  window_.update_rate(now, request.node_mark, request.payload.size(), get_max_rtt());
-}
-
 bool RequestScheduler::send_next_request(TimePoint now, RequestPipeline& pipeline) {
-  const auto try_download = [&](BlockDownload* download) {
-    const auto request = download->select_request(now, pipeline.get_link_id());
-    if (request) send_request(now, pipeline, *download, *request);
-    return request.has_value();
-  };
-  const auto served = std::ranges::find_if(new_downloads_, try_download);
-  if (served == new_downloads_.end()) return std::ranges::any_of(old_downloads_, try_download);
-  new_downloads_.splice(new_downloads_.end(), new_downloads_, served);
-  return true;
+  for (auto entry = downloads_.begin(); entry != downloads_.end(); ++entry) {
+    const auto request = entry->download->select_request(now, pipeline.get_link_id(),
+                                                         pipeline.get_target_reply_bytes());
+    if (!request) continue;
+    send_request(now, pipeline, *entry->download, *request);
+    std::rotate(entry, entry + 1,
+                std::ranges::upper_bound(downloads_, entry->rank, {}, &RankedDownload::rank));
+    return true;
+  }
+  return false;
 }
 
 void RequestScheduler::send_request(TimePoint now, RequestPipeline& pipeline,
@@ -109,8 +171,7 @@ void RequestScheduler::send_request(TimePoint now, RequestPipeline& pipeline,
                          .claimed_download = has_claim ? &download : nullptr,
                          .estimated_bytes = download.estimate_reply_bytes(request),
                          .max_payload_bytes = get_max_payload_bytes(download.get_header(), request),
-                         .replacement_count = replacement_count,
-                         .node_mark = window_.get_mark(now)});
+                         .replacement_count = replacement_count});
 }
 
 /// Prefers the end of the longest queue, whose reply is due last.
@@ -123,10 +184,10 @@ OutstandingRequest* RequestScheduler::find_slow_request(TimePoint now,
     for (OutstandingRequest& request : pipeline.get_requests()) {
       queue_bytes += request.estimated_bytes;
       if (!request.claimed_download || queue_bytes <= slowest_queue_bytes) continue;
-      const Duration max_age = (2 * pipeline.get_min_rtt() +
-                                idle_pipeline.estimate_reply_time(request.estimated_bytes)) *
+      const Duration max_age = (2 * pipeline.get_min_rtt() + idle_pipeline.get_progress_timeout() +
+                                idle_pipeline.get_transfer_time(request.estimated_bytes)) *
                                (1 << std::min(request.replacement_count, kMaxReplacementBackoff));
-      if (now - request.peer_mark.time > max_age &&
+      if (now - request.send_time > max_age &&
           request.claimed_download->can_answer_request(now, idle_pipeline.get_link_id(),
                                                        request.request)) {
         slowest = &request;
@@ -135,14 +196,6 @@ OutstandingRequest* RequestScheduler::find_slow_request(TimePoint now,
     }
   }
   return slowest;
-}
-
-Duration RequestScheduler::get_max_rtt() const {
-  Duration max_rtt{};
-  for (const auto& [link_id, pipeline] : pipelines_) {
-    max_rtt = std::max(max_rtt, pipeline.get_min_rtt());
-  }
-  return max_rtt;
 }
 
 }  // namespace blockrelay

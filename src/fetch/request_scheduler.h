@@ -7,43 +7,51 @@ namespace blockrelay {
 
 using PipelineMap = std::map<LinkId, RequestPipeline>;
 
-/// Keeps every peer's window full, within a window for the whole node, because several peers can
-/// overflow one downlink. New blocks take turns; other blocks follow in the order of their heights.
+/// Keeps every peer's window full, starting with the peer that would answer soonest. New blocks
+/// take turns, each after its ancestors; other blocks follow in the order of their heights.
 class RequestScheduler {
  public:
   /// The arguments must outlive this object.
-  RequestScheduler(const Transport& transport, PipelineMap& pipelines, FetchCounters& counters)
-      : transport_(transport), pipelines_(pipelines), counters_(counters) {}
+  RequestScheduler(PipelineMap& pipelines, FetchCounters& counters)
+      : pipelines_(pipelines), counters_(counters) {}
 
   /// Inserts download according to its current priority. It must be valid until remove_download.
   void add_download(BlockDownload& download);
   void remove_download(BlockDownload& download);
-  bool has_downloads() const { return !new_downloads_.empty() || !old_downloads_.empty(); }
+  bool has_downloads() const { return !downloads_.empty(); }
 
   void send_requests(TimePoint now);
   void detect_stalls(TimePoint now);
+  /// Moves requests that can still be cancelled to peers that would answer them sooner, so that all
+  /// peers finish together.
+  void balance_requests(TimePoint now);
   /// The endgame: gives each idle peer a copy of a request that another peer is slow to answer.
   void replace_slow_requests(TimePoint now);
 
-  void add_received_bytes(std::size_t byte_count) { window_.add_received_bytes(byte_count); }
-  void handle_reply(TimePoint now, const OutstandingRequest& request);
-
  private:
+  struct RankedDownload {
+    BlockDownload* download;
+    /// Whether the priority is kCatchUp; then the height, or else the number of new ancestors.
+    std::pair<bool, std::uint64_t> rank;
+  };
+  struct PeerEstimate {
+    RequestPipeline* pipeline;
+    TimePoint finish_time;
+  };
+
+  void sort_downloads();
   /// Returns false if the peer can answer no unclaimed request.
   bool send_next_request(TimePoint now, RequestPipeline& pipeline);
   void send_request(TimePoint now, RequestPipeline& pipeline, BlockDownload& download,
                     const FetchRequest& request, unsigned replacement_count = 0);
+  /// Returns false if no member of peers would answer the last request of source sooner.
+  bool move_last_request(TimePoint now, PeerEstimate& source, std::span<PeerEstimate> peers);
   OutstandingRequest* find_slow_request(TimePoint now, const RequestPipeline& idle_pipeline);
-  Duration get_max_rtt() const;
 
-  const Transport& transport_;
   PipelineMap& pipelines_;
   FetchCounters& counters_;
-  /// Least recently served first.
-  std::list<BlockDownload*> new_downloads_;
-  /// Lowest height first.
-  std::vector<BlockDownload*> old_downloads_;
-  RequestWindow window_;
+  /// Lowest rank first, and within a rank the least recently served.
+  std::vector<RankedDownload> downloads_;
 };
 
 }  // namespace blockrelay

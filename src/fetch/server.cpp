@@ -7,10 +7,11 @@ namespace {
 constexpr Duration kQueuePollInterval = 2ms;
 /// Bounds the copying for one link in one call to about 0.1 ms, and allows 1 Gbit/s per link.
 constexpr std::size_t kMaxBytesPerPoll = 256 << 10;
-constexpr std::size_t kMinQueuedBytes = 64 << 10;
-constexpr std::size_t kMaxQueuedBytes = 16 << 20;
-/// Unsent data covers this time beyond the round trip, for late polls and acknowledgements.
-constexpr Duration kQueueMargin = 20ms;
+/// A request can be cancelled until its reply enters the transport's queue, so that queue covers
+/// only a late poll.
+constexpr Duration kMaxUnsentTime = 10ms;
+/// Bounds the memory of a link's unacknowledged replies.
+constexpr std::size_t kMaxQueuedBytes = 8 << 20;
 /// The requests of a link whose data is loaded in advance, which hides the disk's latency.
 constexpr std::size_t kReadAheadCount = 4;
 constexpr Duration kReadRetentionTime = 2s;
@@ -81,13 +82,12 @@ void FetchServer::load_payloads(RequestQueue& queue) {
   }
 }
 
-/// Queued bytes include unacknowledged ones, which retransmissions hold for further round trips.
 std::size_t FetchServer::get_send_budget(LinkId link_id) const {
-  const Duration queue_time = 3 * transport_.get_link_statistics(link_id).min_rtt + kQueueMargin;
-  const auto limit_bytes = static_cast<std::size_t>(std::clamp<double>(
-      transport_.get_uplink_rate() * to_seconds(queue_time), kMinQueuedBytes, kMaxQueuedBytes));
-  const std::size_t queued_bytes = transport_.get_queued_bytes(link_id, Channel::kBulk);
-  return std::min(kMaxBytesPerPoll, limit_bytes - std::min(limit_bytes, queued_bytes));
+  const auto limit_bytes = std::max<std::size_t>(
+      transport_.get_uplink_rate() * to_seconds(kMaxUnsentTime), kMinUnsentReplyBytes);
+  const std::size_t unsent_bytes = transport_.get_unsent_bytes(link_id, Channel::kBulk);
+  if (transport_.get_queued_bytes(link_id, Channel::kBulk) >= kMaxQueuedBytes) return 0;
+  return std::min(kMaxBytesPerPoll, limit_bytes - std::min(limit_bytes, unsent_bytes));
 }
 
 }  // namespace blockrelay

@@ -90,6 +90,49 @@ TEST_F(FetchTransfer, CompetitorsShareThePeersAndOvertakeAnOldBlock) {
   EXPECT_TRUE(client.has_block(*blocks[0]));
 }
 
+TEST_F(FetchTransfer, FetchesAParentBeforeItsChild) {
+  const BlockPtr parent = make_random_block(random, 40'000);
+  const BlockPtr child =
+      make_test_block(make_random_transactions(random, 40'000), {.parent = parent.get()});
+  for (const BlockPtr& block : {parent, child}) {
+    network.cache_at_peers(block);
+    client.fetch_block(*block);
+  }
+  network.run_until([&] { return !client.cached_blocks.empty(); });
+  EXPECT_TRUE(client.has_block(*parent));
+  EXPECT_LT(client.fetcher.get_counters().received_bytes, 1.2 * parent->header.get_list_bytes());
+}
+
+TEST(FetchBalance, UnequalPeersFinishTogether) {
+  TestRandom random(1);
+  const BlockPtr block = make_random_block(random, 50'000);
+  // The first windows are equal, and take the slow peers over 3 s. The ideal time is 0.8 s.
+  FetchNetwork network({.uplink_mbps = {200, 5, 5, 50}});
+  network.cache_at_peers(block);
+  FetchNode& client = network.get_node(0);
+  client.fetch_block(*block);
+  EXPECT_LT(to_milliseconds(network.run_until_complete()), 1'100);
+  EXPECT_LT(client.fetcher.get_counters().duplicate_bytes, block->header.get_list_bytes() / 50);
+}
+
+TEST(FetchBalance, AsksANewPeerBeforeItAnnouncesTheBlock) {
+  TestRandom random(1);
+  const BlockPtr block = make_random_block(random, 20'000);
+  for (const bool is_holder : {false, true}) {
+    FetchNetwork network({.node_count = 3, .is_chain = true, .uplink_mbps = {20}});
+    network.get_node(1).cached_blocks[block->block_id] = block;
+    FetchNode &client = network.get_node(0), &new_peer = network.get_node(2);
+    if (is_holder) new_peer.stored_blocks[block->block_id] = block;
+    client.fetch_block(*block);
+    network.connect_nodes(0, 2);
+    network.run_until([&] { return client.assemblies.empty(); });
+    EXPECT_TRUE(client.has_block(*block));
+    EXPECT_EQ(new_peer.fetcher.get_counters().served_bytes > block->header.get_list_bytes() / 4,
+              is_holder);
+    EXPECT_EQ(client.fetcher.get_counters().timeout_count, 0);
+  }
+}
+
 TEST(FetchRelay, ForwardsChunksBeforeTheBlockIsComplete) {
   TestRandom random(1);
   const BlockPtr block = make_random_block(random, 10'000);

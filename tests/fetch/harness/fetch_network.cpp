@@ -20,17 +20,9 @@ testnet::NetworkConfig make_model_config(const FetchNetworkOptions& options) {
 
 FetchNetwork::FetchNetwork(const FetchNetworkOptions& options)
     : model_(make_model_config(options)) {
-  const auto add_link = [this](FetchNode& node, LinkId link_id) {
-    node.peers.insert(link_id);
-    node.transport->add_link(now_, link_id);
-    node.fetcher.add_peer(now_, link_id);
-  };
   for (std::size_t index = 0; index < options.node_count; ++index) {
     nodes_.emplace_back(*this, index, FetchConfig{index, options.fetches_from_pools});
-    if (index == 0) continue;
-    const std::size_t peer_index = options.is_chain ? index - 1 : 0;
-    add_link(nodes_[index], peer_index);
-    add_link(nodes_[peer_index], index);
+    if (index > 0) connect_nodes(options.is_chain ? index - 1 : 0, index);
   }
   advance_time(5s);
 }
@@ -38,6 +30,15 @@ FetchNetwork::FetchNetwork(const FetchNetworkOptions& options)
 FetchNetwork::~FetchNetwork() {
   // The destructor of an assembly submits a job to its node.
   for (FetchNode& node : nodes_) node.assemblies.clear();
+}
+
+void FetchNetwork::connect_nodes(LinkId first, LinkId second) {
+  for (const auto& [index, link_id] : {std::pair(first, second), std::pair(second, first)}) {
+    FetchNode& node = nodes_[index];
+    node.peers.insert(link_id);
+    node.transport->add_link(now_, link_id);
+    node.fetcher.add_peer(now_, link_id);
+  }
 }
 
 void FetchNetwork::cache_at_peers(const BlockPtr& block) {

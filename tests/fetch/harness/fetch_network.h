@@ -78,6 +78,7 @@ class FetchNetwork {
 
   FetchNode& get_node(std::size_t node_index) { return nodes_.at(node_index); }
   TimePoint get_time() const { return now_; }
+  void connect_nodes(LinkId first, LinkId second);
   /// Gives block to every node but node 0.
   void cache_at_peers(const BlockPtr& block);
   /// Returns the elapsed time, which is timeout if is_done never held.
