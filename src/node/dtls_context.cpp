@@ -81,6 +81,12 @@ struct DtlsCallbacks {
            CRYPTO_memcmp(cookie, expected_cookie.data(), cookie_bytes) == 0;
   }
 
+  /// Nothing else in a ServerHello shows which ClientHello it answers.
+  static int generate_session_id(SSL* ssl, unsigned char* session_id, unsigned* session_id_bytes) {
+    *session_id_bytes = SSL_get_client_random(ssl, session_id, *session_id_bytes);
+    return 1;
+  }
+
   static int select_protocol(SSL* ssl, const unsigned char** selection,
                              unsigned char* selection_bytes, const unsigned char* offer,
                              unsigned offer_bytes, void*) {
@@ -148,7 +154,9 @@ DtlsContext::DtlsContext(const NodeKey& key, std::string_view protocol_name,
                        "configure DTLS");
   SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  // A server sends a session ID, but stores no session, so none can be resumed.
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_SERVER | SSL_SESS_CACHE_NO_INTERNAL);
+  SSL_CTX_set_generate_session_id(context, DtlsCallbacks::generate_session_id);
   SSL_CTX_set_max_cert_list(context, kMaxCertificateListBytes);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(context, DtlsCallbacks::verify_certificate, nullptr);

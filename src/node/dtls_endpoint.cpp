@@ -13,11 +13,26 @@ std::vector<LogField> describe_session(const DtlsSession& session) {
           {"direction", session.is_client() ? "outbound" : "inbound"}};
 }
 
+/// Dials the peer of previous_session.
+std::unique_ptr<DtlsSession> create_client_session(const DtlsContext& context,
+                                                   const DtlsSession& previous_session) {
+  return std::make_unique<DtlsSession>(context, previous_session.get_path(),
+                                       previous_session.get_peer_node_id());
+}
+
 }  // namespace
 
 void DtlsEndpoint::dial_peer(TimePoint now, const SocketAddress& address, const NodeId& node_id) {
-  if (handshakes_.contains(address) || find_link(node_id)) return;
-  start_handshake(now, std::make_unique<DtlsSession>(context_, NetworkPath{address}, node_id));
+  if (find_link(node_id)) return;
+  if (const auto entry = handshakes_.find(address); entry != handshakes_.end()) {
+    const Handshake& handshake = entry->second;
+    if (!handshake.session->is_unanswered_dial() || now - handshake.start_time < kDialRenewalAge) {
+      return;
+    }
+    report_handshake_failure(*handshake.session);
+  }
+  start_handshake(now, std::make_unique<DtlsSession>(context_, NetworkPath{address}, node_id),
+                  /*is_outbound=*/true);
 }
 
 void DtlsEndpoint::close_link(LinkId link_id) {
@@ -28,39 +43,55 @@ void DtlsEndpoint::send_packet(LinkId link_id, ByteSpan packet) {
   if (links_[link_id].session) links_[link_id].session->send_packet(packet);
 }
 
-void DtlsEndpoint::handle_datagram(TimePoint arrival_time, const NetworkPath& path,
+void DtlsEndpoint::handle_datagram(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
                                    ByteSpan datagram) {
+  // After a pause, the socket holds flights of handshakes that the peers have abandoned.
+  if (next_deadline_ < now) handle_timeout(now);
   if (is_unknown_session_alert(datagram)) {
-    const auto link_id = find_link(path.remote_address);
-    if (!link_id || !links_[*link_id].session->has_sent_record(get_record_suffix(datagram))) return;
-    TimePoint& redial_time = links_[*link_id].redial_time;
-    redial_time = std::min(redial_time, arrival_time + kLostSessionTimeout);
-    next_deadline_ = std::min(next_deadline_, redial_time);
-    return;
+    return handle_unknown_session_alert(now, path.remote_address, get_record_suffix(datagram));
   }
-  while (const auto record = take_dtls_record(datagram)) route_record(arrival_time, path, *record);
+  while (const auto record = take_dtls_record(datagram))
+    route_record(now, arrival_time, path, *record);
 }
 
-void DtlsEndpoint::route_record(TimePoint now, const NetworkPath& path, const DtlsRecord& record) {
+void DtlsEndpoint::handle_unknown_session_alert(TimePoint now, const SocketAddress& address,
+                                                const RecordSuffix& suffix) {
+  const auto entry = handshakes_.find(address);
+  if (entry != handshakes_.end() && entry->second.session->has_sent_record(suffix)) {
+    return restart_dial(entry->second);
+  }
+  const auto link_id = find_link(address);
+  if (!link_id || !links_[*link_id].session->has_sent_record(suffix)) return;
+  TimePoint& redial_time = links_[*link_id].redial_time;
+  redial_time = std::min(redial_time, now + kLostSessionTimeout);
+  next_deadline_ = std::min(next_deadline_, redial_time);
+}
+
+void DtlsEndpoint::route_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
+                                const DtlsRecord& record) {
   if (record.client_random) return handle_client_hello(now, path, record);
   const auto link_id = find_link(path.remote_address);
   // An established server also needs encrypted handshake records: a repeated Finished message
   // shows that its last flight was lost.
-  if (link_id && record.is_encrypted) handle_link_record(now, *link_id, record.bytes);
-  if (record.content_type != DtlsContentType::kApplicationData) {
-    advance_handshake(now, path.remote_address, record);
-  } else if (!link_id && record.is_encrypted && !handshakes_.contains(path.remote_address)) {
+  if (link_id && record.is_encrypted) handle_link_record(arrival_time, *link_id, record);
+  // Application data may overtake the last flight of its handshake. A Finished message may belong
+  // to a later handshake than the link's, and an established session ignores the alert for it.
+  const bool has_session = record.content_type == DtlsContentType::kApplicationData
+                               ? link_id || handshakes_.contains(path.remote_address)
+                               : handle_handshake_record(now, path.remote_address, record);
+  if (!has_session && record.is_encrypted && record.content_type != DtlsContentType::kAlert) {
     context_.send_datagram(path, make_unknown_session_alert(record.bytes));
   }
 }
 
-void DtlsEndpoint::handle_link_record(TimePoint now, LinkId link_id, ByteSpan record) {
+void DtlsEndpoint::handle_link_record(TimePoint arrival_time, LinkId link_id,
+                                      const DtlsRecord& record) {
   Link& link = links_[link_id];
   std::array<std::uint8_t, kMaxUdpPayloadBytes> buffer;
   const ByteSpan packet = link.session->receive_record(record, buffer);
   if (!packet.empty()) {
     link.redial_time = kNoDeadline;
-    listener_.handle_packet(now, link_id, packet);
+    listener_.handle_packet(arrival_time, link_id, packet);
   } else if (link.session->get_state() == DtlsSession::State::kClosed) {
     end_link(link_id, link.session->get_close_reason());
   }
@@ -70,12 +101,12 @@ void DtlsEndpoint::handle_client_hello(TimePoint now, const NetworkPath& path,
                                        const DtlsRecord& record) {
   const SocketAddress& address = path.remote_address;
   const auto link_id = find_link(address);
-  const auto handshake = handshakes_.find(address);
-  const bool is_duplicate =
-      (link_id && links_[*link_id].session->get_client_random() == record.client_random) ||
-      (handshake != handshakes_.end() &&
-       handshake->second.session->get_client_random() == record.client_random);
-  if (is_duplicate) return;
+  if (link_id && links_[*link_id].session->get_client_random() == record.client_random) return;
+  const auto entry = handshakes_.find(address);
+  if (entry != handshakes_.end() &&
+      entry->second.session->get_client_random() == record.client_random) {
+    return;
+  }
 
   if (!listening_session_) {
     listening_session_ = std::make_unique<DtlsSession>(context_, path, std::nullopt);
@@ -83,14 +114,15 @@ void DtlsEndpoint::handle_client_hello(TimePoint now, const NetworkPath& path,
   if (!listening_session_->accept_client_hello(path, record.bytes)) return;
   auto session = std::exchange(listening_session_, nullptr);
   if (!admit_handshake(now, address)) return;
-  start_handshake(now, std::move(session));
+  start_handshake(now, std::move(session), /*is_outbound=*/false);
   advance_handshake(now, address, {});
 }
 
 bool DtlsEndpoint::admit_handshake(TimePoint now, const SocketAddress& address) {
   if (const auto entry = handshakes_.find(address); entry != handshakes_.end()) {
     Handshake& handshake = entry->second;
-    if (!handshake.session->is_client() ||
+    // An unanswered dial has sent no cookie, so the peer cannot have yielded to it.
+    if (!handshake.session->is_client() || handshake.session->is_unanswered_dial() ||
         handshake.session->get_peer_node_id() < context_.get_node_id()) {
       return true;
     }
@@ -104,33 +136,48 @@ bool DtlsEndpoint::admit_handshake(TimePoint now, const SocketAddress& address) 
          (first_entry == handshakes_.end() || first_entry->first.ip_address != address.ip_address);
 }
 
-void DtlsEndpoint::start_handshake(TimePoint now, std::unique_ptr<DtlsSession> session) {
+void DtlsEndpoint::start_handshake(TimePoint now, std::unique_ptr<DtlsSession> session,
+                                   bool is_outbound) {
   const SocketAddress address = session->get_path().remote_address;
-  handshakes_[address] = {std::move(session), now + kHandshakeTimeout};
-  next_deadline_ = kDistantPast;
+  handshakes_[address] = {std::move(session), now, is_outbound};
+  next_deadline_ = std::min(next_deadline_, now);
+}
+
+void DtlsEndpoint::restart_dial(Handshake& handshake) {
+  handshake.session = create_client_session(context_, *handshake.session);
+}
+
+bool DtlsEndpoint::handle_handshake_record(TimePoint now, const SocketAddress& address,
+                                           const DtlsRecord& record) {
+  const auto entry = handshakes_.find(address);
+  if (entry == handshakes_.end()) return false;
+  Handshake& handshake = entry->second;
+  if (!handshake.session->is_client() && record.handshake_type == DtlsHandshakeType::kServerHello) {
+    handshakes_.erase(entry);  // Both dials have yielded, so neither handshake has a client.
+    return false;
+  }
+  if (handshake.session->is_cookie_outdated(record)) restart_dial(handshake);
+  if (!handshake.session->is_record_expected(record)) return false;
+  if (handshake.session->is_client() && !std::exchange(handshake.was_answered, true)) {
+    handshake.start_time = now;
+  }
+  advance_handshake(now, address, record);
+  return true;
 }
 
 void DtlsEndpoint::advance_handshake(TimePoint now, const SocketAddress& address,
                                      const DtlsRecord& record) {
-  const auto entry = handshakes_.find(address);
-  if (entry == handshakes_.end()) return;
-  // A HelloVerifyRequest repeats its ClientHello's sequence number. Further ones would mark the
-  // numbers of the server's next flight as replayed.
-  if (record.is_hello_verify_request && entry->second.session->has_received_record()) return;
-  entry->second.session->receive_record(record.bytes);
-  if (entry->second.session->get_state() == DtlsSession::State::kHandshaking) return;
-  auto session = std::move(entry->second.session);
-  handshakes_.erase(entry);
-  if (session->get_state() == DtlsSession::State::kClosed) {
-    report_handshake_failure(*session);
-  } else {
-    add_link(now, std::move(session));
-  }
+  DtlsSession& session = *handshakes_.at(address).session;
+  session.receive_record(record);
+  if (session.get_state() == DtlsSession::State::kHandshaking) return;
+  Handshake handshake = std::move(handshakes_.extract(address).mapped());
+  if (session.get_state() == DtlsSession::State::kClosed) return report_handshake_failure(session);
+  add_link(now, std::move(handshake.session), handshake.is_outbound);
 }
 
 void DtlsEndpoint::report_handshake_failure(const DtlsSession& session) {
   std::vector<LogField> fields = describe_session(session);
-  if (!session.has_received_record()) {
+  if (session.is_unanswered_dial()) {
     write_limited_log(LogSeverity::kInfo, "peer does not answer", std::move(fields));
     return;
   }
@@ -140,17 +187,16 @@ void DtlsEndpoint::report_handshake_failure(const DtlsSession& session) {
   write_limited_log(LogSeverity::kWarning, "handshake failed", std::move(fields));
 }
 
-void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session) {
+void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session, bool is_outbound) {
   const SocketAddress address = session->get_path().remote_address;
-  const PeerInfo peer{session->get_peer_node_id(), address.ip_address, address.port,
-                      session->is_client()};
+  const PeerInfo peer{session->get_peer_node_id(), address.ip_address, address.port, is_outbound};
   if (peer.node_id == context_.get_node_id()) return session->send_close_notify();
   if (const auto link_id = find_link(peer.node_id); link_id && link_id != find_link(address)) {
     // Simultaneous dials over different addresses both complete. Each end keeps the same one.
     const Link& link = links_[*link_id];
     const bool prefers_outbound = context_.get_node_id() < peer.node_id;
     if (now - link.start_time < kSimultaneousDialInterval &&
-        link.session->is_client() == prefers_outbound && peer.is_outbound != prefers_outbound) {
+        link.session->is_client() == prefers_outbound && session->is_client() != prefers_outbound) {
       return session->send_close_notify();
     }
   }
@@ -163,7 +209,7 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session)
   std::vector<LogField> fields = describe_session(*session);
   fields.push_back({"node_id", to_hex(peer.node_id)});
   write_limited_log(LogSeverity::kInfo, "peer connected", std::move(fields));
-  *link = {std::move(session), now};
+  *link = {std::move(session), now, is_outbound};
   const LinkId link_id = link - links_.begin();
   link_ids_[address] = link_id;
   listener_.handle_link_up(link_id, peer);
@@ -192,18 +238,18 @@ void DtlsEndpoint::handle_timeout(TimePoint now) {
     }
     link.redial_time = kNoDeadline;
     if (handshakes_.contains(address)) continue;
-    start_handshake(now, std::make_unique<DtlsSession>(context_, link.session->get_path(),
-                                                       link.session->get_peer_node_id()));
+    start_handshake(now, create_client_session(context_, *link.session), link.is_outbound);
   }
   std::erase_if(handshakes_, [&](const auto& entry) {
     const Handshake& handshake = entry.second;
     DtlsSession& session = *handshake.session;
-    session.retransmit_expired_flight();
-    if (now >= handshake.expiry_time || session.get_state() == DtlsSession::State::kClosed) {
+    const TimePoint expiry_time = handshake.start_time + kHandshakeTimeout;
+    if (now < expiry_time) session.retransmit_expired_flight();
+    if (now >= expiry_time || session.get_state() == DtlsSession::State::kClosed) {
       report_handshake_failure(session);
       return true;
     }
-    deadline = std::min({deadline, handshake.expiry_time, session.get_retransmission_time(now)});
+    deadline = std::min({deadline, expiry_time, session.get_retransmission_time(now)});
     return false;
   });
   next_deadline_ = deadline;

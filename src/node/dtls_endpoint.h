@@ -9,22 +9,14 @@
 
 namespace blockrelay {
 
-/// A callback may call dial_peer, close_link and send_packet.
-class LinkListener {
- public:
-  virtual ~LinkListener() = default;
-  virtual void handle_link_up(LinkId link_id, const PeerInfo& peer) = 0;
-  /// Not called for close_link.
-  virtual void handle_link_down(LinkId link_id) = 0;
-  virtual void handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) = 0;
-};
-
 /// Routes records to sessions by remote address, and turns completed handshakes into links.
 /// - An address has at most one link and one handshake. The link survives until the handshake
 ///   completes. Rationale: a restarted peer reconnects at once, and a forged record changes
 ///   nothing.
 /// - A node ID has at most one link. A new link replaces the old one.
-/// - If both nodes dial, the one with the lower node ID stays the client.
+/// - If both nodes dial, the one with the lower node ID stays the client, unless its dial is
+///   still unanswered.
+/// - A dial starts again if the server shows that it has lost the handshake.
 /// - Application data without a session is answered with an unknown-session alert, which starts a
 ///   handshake. The alert is not authenticated, so it must quote a recently sent record, and an
 ///   authentic packet within kLostSessionTimeout cancels it.
@@ -33,7 +25,11 @@ class DtlsEndpoint {
  public:
   /// Beyond half of this count, each IP address may have only one pending handshake.
   static constexpr std::size_t kMaxInboundHandshakeCount = 256;
-  static constexpr Duration kHandshakeTimeout = 5s;
+  /// A dial has this long to be answered, and as long again to complete. OpenSSL abandons a flight
+  /// after 3.9 s, so a client gives up before its server, whose successor would have other keys.
+  static constexpr Duration kHandshakeTimeout = 3'800ms;
+  /// Dials that are at most 1 s apart therefore leave no interval without a ClientHello.
+  static constexpr Duration kDialRenewalAge = 2'500ms;
   /// Exceeds the time by which a running peer delays its acknowledgement of the quoted record.
   static constexpr Duration kLostSessionTimeout = 80ms;
   /// Two nodes' dials count as simultaneous within this interval.
@@ -43,13 +39,15 @@ class DtlsEndpoint {
   DtlsEndpoint(const DtlsContext& context, LinkListener& listener)
       : context_(context), listener_(listener) {}
 
-  /// Does nothing if address has a pending handshake or node_id has a link.
+  /// Does nothing if node_id has a link, or if address has a pending handshake other than an
+  /// unanswered dial of at least kDialRenewalAge.
   void dial_peer(TimePoint now, const SocketAddress& address, const NodeId& node_id);
   /// Notifies the peer. Like send_packet, it ignores an unused link_id.
   void close_link(LinkId link_id);
   void send_packet(LinkId link_id, ByteSpan packet);
 
-  void handle_datagram(TimePoint arrival_time, const NetworkPath& path, ByteSpan datagram);
+  void handle_datagram(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
+                       ByteSpan datagram);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
@@ -60,25 +58,36 @@ class DtlsEndpoint {
  private:
   struct Handshake {
     std::unique_ptr<DtlsSession> session;
-    TimePoint expiry_time;
+    TimePoint start_time;
+    /// A handshake that restores a lost session keeps the direction of that session's link.
+    bool is_outbound = false;
     /// The time from which this dial gives way to the peer's simultaneous dial.
     TimePoint yield_time = kNoDeadline;
+    bool was_answered = false;
   };
   struct Link {
     std::unique_ptr<DtlsSession> session;
     TimePoint start_time;
+    bool is_outbound = false;
     /// Set if an unknown-session alert has arrived since the last authentic packet.
     TimePoint redial_time = kNoDeadline;
   };
 
-  void route_record(TimePoint now, const NetworkPath& path, const DtlsRecord& record);
-  void handle_link_record(TimePoint now, LinkId link_id, ByteSpan record);
+  void handle_unknown_session_alert(TimePoint now, const SocketAddress& address,
+                                    const RecordSuffix& suffix);
+  void route_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
+                    const DtlsRecord& record);
+  void handle_link_record(TimePoint arrival_time, LinkId link_id, const DtlsRecord& record);
   void handle_client_hello(TimePoint now, const NetworkPath& path, const DtlsRecord& record);
   bool admit_handshake(TimePoint now, const SocketAddress& address);
-  void start_handshake(TimePoint now, std::unique_ptr<DtlsSession> session);
+  void start_handshake(TimePoint now, std::unique_ptr<DtlsSession> session, bool is_outbound);
+  void restart_dial(Handshake& handshake);
+  /// Returns false if no handshake expects the record.
+  bool handle_handshake_record(TimePoint now, const SocketAddress& address,
+                               const DtlsRecord& record);
   void advance_handshake(TimePoint now, const SocketAddress& address, const DtlsRecord& record);
   void report_handshake_failure(const DtlsSession& session);
-  void add_link(TimePoint now, std::unique_ptr<DtlsSession> session);
+  void add_link(TimePoint now, std::unique_ptr<DtlsSession> session, bool is_outbound);
   std::unique_ptr<DtlsSession> remove_link(LinkId link_id);
   /// Removes the link and reports its end.
   void end_link(LinkId link_id, std::string reason);

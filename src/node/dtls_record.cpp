@@ -14,9 +14,9 @@ constexpr std::array<std::uint8_t, 15> kUnknownSessionPrefix{21, 0xfe, 0xfd, 0, 
 std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
   constexpr std::size_t kEpochOffset = 3, kLengthOffset = 11, kHeaderBytes = 13;
   constexpr std::size_t kNonceAndTagBytes = 24;
-  constexpr std::uint8_t kClientHelloType = 1, kHelloVerifyRequestType = 3;
   // The random value follows the handshake header and the protocol version.
   constexpr std::size_t kRandomOffset = kHeaderBytes + 12 + 2;
+  constexpr std::size_t kSessionIdOffset = kRandomOffset + sizeof(Hash) + 1;
 
   if (datagram.size() < kHeaderBytes) return std::nullopt;
   const auto read_uint16 = [&](std::size_t offset) -> std::size_t {
@@ -32,17 +32,28 @@ std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
   DtlsRecord record{.content_type = DtlsContentType{datagram[0]},
                     .is_encrypted = epoch == 1,
                     .bytes = datagram.first(kHeaderBytes + payload_bytes)};
-  const auto has_handshake_type = [&](std::uint8_t handshake_type) {
-    return record.content_type == DtlsContentType::kHandshake && !record.is_encrypted &&
-           record.bytes[kHeaderBytes] == handshake_type;
-  };
-  record.is_hello_verify_request = has_handshake_type(kHelloVerifyRequestType);
-  if (has_handshake_type(kClientHelloType)) {
+  if (record.content_type == DtlsContentType::kHandshake && !record.is_encrypted) {
+    record.handshake_type = DtlsHandshakeType{record.bytes[kHeaderBytes]};
+  }
+  if (record.handshake_type == DtlsHandshakeType::kClientHello) {
     if (record.bytes.size() < kRandomOffset + sizeof(Hash)) return std::nullopt;
     std::copy_n(&record.bytes[kRandomOffset], sizeof(Hash), record.client_random.emplace().begin());
   }
+  if (record.handshake_type == DtlsHandshakeType::kServerHello &&
+      record.bytes.size() >= kSessionIdOffset + sizeof(Hash) &&
+      record.bytes[kSessionIdOffset - 1] == sizeof(Hash)) {
+    std::copy_n(&record.bytes[kSessionIdOffset], sizeof(Hash),
+                record.echoed_client_random.emplace().begin());
+  }
   datagram = datagram.subspan(record.bytes.size());
   return record;
+}
+
+Bytes copy_with_zero_sequence_number(const DtlsRecord& record) {
+  constexpr std::size_t kSequenceNumberOffset = 5, kSequenceNumberBytes = 6;
+  Bytes bytes(record.bytes.begin(), record.bytes.end());
+  std::fill_n(&bytes.at(kSequenceNumberOffset), kSequenceNumberBytes, 0);
+  return bytes;
 }
 
 RecordSuffix get_record_suffix(ByteSpan record) {

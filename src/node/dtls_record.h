@@ -14,12 +14,21 @@ enum class DtlsContentType : std::uint8_t {
   kApplicationData = 23,
 };
 
+enum class DtlsHandshakeType : std::uint8_t {
+  kClientHello = 1,
+  kServerHello = 2,
+  kHelloVerifyRequest = 3,
+};
+
 struct DtlsRecord {
   DtlsContentType content_type;
   bool is_encrypted = false;
-  bool is_hello_verify_request = false;
+  /// Present if the record is an unencrypted handshake message.
+  std::optional<DtlsHandshakeType> handshake_type;
   /// Present if the record is a ClientHello.
   std::optional<Hash> client_random;
+  /// The session ID of a ServerHello, if it has one.
+  std::optional<Hash> echoed_client_random;
   /// Includes the header.
   ByteSpan bytes;
 };
@@ -27,13 +36,15 @@ struct DtlsRecord {
 /// Removes the first record from datagram. Returns nothing if that record is malformed.
 std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram);
 
+Bytes copy_with_zero_sequence_number(const DtlsRecord& record);
+
 /// The end of an encrypted record's authentication tag, which a host off the path cannot know.
 using RecordSuffix = std::array<std::uint8_t, 8>;
 
 /// Precondition: record includes its header.
 RecordSuffix get_record_suffix(ByteSpan record);
 
-/// Returns the reply to application data from an address without a session: an unencrypted alert
+/// Returns the reply to an encrypted record that belongs to no session: an unencrypted alert
 /// that ends with the record's suffix. It is shorter than the record, and causes no reply itself.
 Bytes make_unknown_session_alert(ByteSpan record);
 bool is_unknown_session_alert(ByteSpan datagram);

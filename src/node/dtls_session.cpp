@@ -43,9 +43,31 @@ bool DtlsSession::accept_client_hello(const NetworkPath& path, ByteSpan record) 
   return has_cookie;
 }
 
-ByteSpan DtlsSession::receive_record(ByteSpan record, MutableByteSpan buffer) {
-  input_ = record;
-  has_received_record_ = true;
+bool DtlsSession::is_record_expected(const DtlsRecord& record) const {
+  using enum DtlsHandshakeType;
+  if (record.handshake_type == kHelloVerifyRequest) return is_unanswered_dial();
+  if (is_unanswered_dial()) return false;
+  if (record.echoed_client_random) return record.echoed_client_random == get_client_random();
+  return !is_client() || has_server_hello_ || record.handshake_type == kServerHello ||
+         (record.content_type == DtlsContentType::kAlert && !record.is_encrypted);
+}
+
+bool DtlsSession::is_cookie_outdated(const DtlsRecord& record) const {
+  return record.handshake_type == DtlsHandshakeType::kHelloVerifyRequest && cookie_suffix_ &&
+         !has_server_hello_ && cookie_suffix_ != get_record_suffix(record.bytes);
+}
+
+ByteSpan DtlsSession::receive_record(const DtlsRecord& record, MutableByteSpan buffer) {
+  Bytes renumbered_record;
+  input_ = record.bytes;
+  if (record.handshake_type == DtlsHandshakeType::kHelloVerifyRequest) {
+    cookie_suffix_ = get_record_suffix(record.bytes);
+    // The record repeats the sequence number of its ClientHello, which may be an earlier dial's.
+    // That number would mark a record of the server's next flight as replayed.
+    renumbered_record = copy_with_zero_sequence_number(record);
+    input_ = renumbered_record;
+  }
+  has_server_hello_ |= record.handshake_type == DtlsHandshakeType::kServerHello;
   const bool is_handshaking = state_ == State::kHandshaking;
   const int result = is_handshaking ? SSL_do_handshake(ssl_.get())
                                     : SSL_read(ssl_.get(), buffer.data(), buffer.size());
@@ -54,8 +76,10 @@ ByteSpan DtlsSession::receive_record(ByteSpan record, MutableByteSpan buffer) {
     handle_ssl_failure(result);
     return {};
   }
+  if (!is_handshaking) return buffer.first(result);
   state_ = State::kEstablished;
-  return is_handshaking ? ByteSpan{} : buffer.first(result);
+  sent_suffixes_ = {};
+  return {};
 }
 
 void DtlsSession::handle_ssl_failure(int result) {
@@ -79,10 +103,15 @@ void DtlsSession::send_close_notify() {
 }
 
 void DtlsSession::send_datagram(ByteSpan datagram) {
-  if (state_ == State::kEstablished) {
-    sent_suffixes_[sent_datagram_count_++ % sent_suffixes_.size()] = get_record_suffix(datagram);
-  }
   context_.send_datagram(path_, datagram);
+  while (const auto record = take_dtls_record(datagram)) {
+    const DtlsContentType quotable_type = state_ == State::kHandshaking
+                                              ? DtlsContentType::kHandshake
+                                              : DtlsContentType::kApplicationData;
+    if (!record->is_encrypted || record->content_type != quotable_type) continue;
+    sent_suffixes_[encrypted_record_count_++ % sent_suffixes_.size()] =
+        get_record_suffix(record->bytes);
+  }
 }
 
 bool DtlsSession::has_sent_record(const RecordSuffix& suffix) const {

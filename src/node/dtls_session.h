@@ -52,16 +52,23 @@ class DtlsSession {
   /// Returns true if record has the cookie of its source address; continue with receive_record({}).
   /// Otherwise replies with that cookie and keeps no state, so the session can serve any next call.
   bool accept_client_hello(const NetworkPath& path, ByteSpan record);
+  /// Returns false for a record that must belong to another handshake with the same address.
+  /// Rationale: records do not name their handshake, and OpenSSL would buffer and use this one.
+  /// Precondition: the state is kHandshaking.
+  bool is_record_expected(const DtlsRecord& record) const;
+  /// Returns whether record replaces this client's cookie, as it does after the server's restart.
+  bool is_cookie_outdated(const DtlsRecord& record) const;
   /// Advances the handshake, or decrypts record into buffer and returns the plaintext. Returns an
   /// empty span for every record that is not new, authentic application data.
-  ByteSpan receive_record(ByteSpan record, MutableByteSpan buffer = {});
+  ByteSpan receive_record(const DtlsRecord& record, MutableByteSpan buffer = {});
   /// Precondition: the state is kEstablished, and packet is not empty.
   void send_packet(ByteSpan packet);
   void send_close_notify();
-  /// Returns whether one of the latest sent records ends with suffix.
+  /// Returns whether a recently sent packet, or during the handshake a Finished message, ends with
+  /// suffix.
   bool has_sent_record(const RecordSuffix& suffix) const;
 
-  /// OpenSSL times its retransmissions with the real clock.
+  /// OpenSSL times its retransmissions with the wall clock.
   TimePoint get_retransmission_time(TimePoint now) const;
   void retransmit_expired_flight();
 
@@ -74,8 +81,7 @@ class DtlsSession {
   Hash get_client_random() const;
   /// Explains the state kClosed.
   const std::string& get_close_reason() const { return close_reason_; }
-  /// Returns whether any record has arrived.
-  bool has_received_record() const { return has_received_record_; }
+  bool is_unanswered_dial() const { return is_client() && !cookie_suffix_; }
 
  private:
   friend struct DtlsCallbacks;
@@ -92,9 +98,11 @@ class DtlsSession {
   ByteSpan input_;
   /// A ring buffer. It can be small, because a sender stops when its packets are not acknowledged.
   std::array<std::optional<RecordSuffix>, 16> sent_suffixes_;
-  std::size_t sent_datagram_count_ = 0;
+  std::size_t encrypted_record_count_ = 0;
   State state_ = State::kHandshaking;
-  bool has_received_record_ = false;
+  /// These two are a client's progress. The first is the end of its HelloVerifyRequest.
+  std::optional<RecordSuffix> cookie_suffix_;
+  bool has_server_hello_ = false;
   std::string close_reason_;
 };
 

@@ -28,8 +28,9 @@ void NetworkDriver::run_engine(Engine& engine) {
   while (!is_stop_requested_) {
     process_input();
     const TimePoint now = steady_clock::now();
-    if (engine.get_next_deadline() <= now) engine.handle_timeout(now);
+    // The endpoint is first, because an expired handshake would suppress the engine's dial.
     if (endpoint_.get_next_deadline() <= now) endpoint_.handle_timeout(now);
+    if (engine.get_next_deadline() <= now) engine.handle_timeout(now);
     send_due_packets();
     ++counters_.loop_iteration_count;
   }
@@ -53,7 +54,7 @@ void NetworkDriver::process_input() {
                                    ByteSpan datagram) {
     event_time = std::min(event_time, arrival_time);
     counters_.received_bytes += datagram.size();
-    endpoint_.handle_datagram(arrival_time, path, datagram);
+    endpoint_.handle_datagram(wakeup.time, arrival_time, path, datagram);
   };
   const bool has_unread_datagrams =
       wakeup.is_readable && socket_.receive_datagrams(handle_datagram);

@@ -23,13 +23,24 @@ class Connector {
   virtual ~Connector() = default;
 
   /// Resolves the host and starts a handshake. Failure is not reported: the caller repeats the
-  /// call, at most a few times per second, while it needs the link. A repeated call must resend an
-  /// unanswered first flight at once, and must not restart a handshake that is making progress.
-  /// The driver abandons a handshake a few seconds after the last call.
+  /// call, one to three times per second, while it needs the link. The driver then sends several
+  /// first flights per second, and does not restart a handshake that is making progress. It
+  /// abandons a handshake a few seconds after the last call.
   virtual void dial_peer(const PeerAddress& address) = 0;
 
   /// Notifies the peer and releases link_id. The driver does not report this link's end.
   virtual void close_link(LinkId link_id) = 0;
+};
+
+/// Receives the events of a driver's sessions.
+/// A callback may call dial_peer, close_link and send_packet.
+class LinkListener {
+ public:
+  virtual ~LinkListener() = default;
+  virtual void handle_link_up(LinkId link_id, const PeerInfo& peer) = 0;
+  /// Not called for close_link.
+  virtual void handle_link_down(LinkId link_id) = 0;
+  virtual void handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) = 0;
 };
 
 }  // namespace blockrelay

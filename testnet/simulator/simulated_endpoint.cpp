@@ -8,8 +8,8 @@
 namespace blockrelay::testnet {
 namespace {
 
-/// A handshake without progress for this long is abandoned.
-constexpr Duration kHandshakeTimeout = 3s;
+/// Corresponds to DtlsEndpoint::kHandshakeTimeout.
+constexpr Duration kFlightTimeout = 3'800ms;
 
 /// With P-256 certificates on both sides, the six flights total about 1,800 B.
 constexpr std::size_t get_control_record_bytes(RecordType type) {
@@ -85,18 +85,23 @@ void SimulatedEndpoint::handle_flight(const Session& session, RecordType flight)
 
   const Handshake* handshake = find_handshake(session.peer);
   if (flight == kClientHelloWithCookie) {
-    // If both sides dial, the lower node ID remains the client.
+    // If both sides dial, the lower node ID remains the client once it has an answer.
     const bool remains_client =
-        handshake && handshake->is_client() &&
+        handshake && handshake->is_client() && handshake->last_flight != kClientHello &&
         make_simulated_node_id(node_) < make_simulated_node_id(session.peer);
     if (!remains_client) advance_handshake(session, kServerHello);
     return;
   }
 
-  if (!handshake || handshake->session_id != session.session_id ||
-      static_cast<int>(flight) != static_cast<int>(handshake->last_flight) + 1) {
+  // Here, kCloseNotify stands for the unknown-session alert.
+  if (!handshake || handshake->session_id != session.session_id) {
+    if (flight == kClientFinished) send_control_record(session, kCloseNotify);
     return;
   }
+  if (flight == kCloseNotify && handshake->last_flight == kClientFinished) {
+    return advance_handshake({session.peer, network_.allocate_session_id()}, kClientHello);
+  }
+  if (static_cast<int>(flight) != static_cast<int>(handshake->last_flight) + 1) return;
   if (flight == kHelloVerifyRequest) return advance_handshake(session, kClientHelloWithCookie);
   if (flight == kServerHello) return advance_handshake(session, kClientFinished);
   if (flight == kClientFinished) send_control_record(session, kServerFinished);
@@ -104,7 +109,7 @@ void SimulatedEndpoint::handle_flight(const Session& session, RecordType flight)
 }
 
 void SimulatedEndpoint::advance_handshake(const Session& session, RecordType flight) {
-  handshakes_[session.peer] = {session.session_id, flight, now_ + kHandshakeTimeout};
+  handshakes_[session.peer] = {session.session_id, flight, now_ + kFlightTimeout};
   send_control_record(session, flight);
 }
 

@@ -9,17 +9,9 @@ namespace blockrelay::testnet {
 /// Lives as long as the node's process, so a restarted node discards records of earlier sessions.
 class SimulatedEndpoint final : public Connector {
  public:
-  class Listener {
-   public:
-    virtual ~Listener() = default;
-    virtual void handle_link_up(LinkId link_id, const PeerInfo& peer) = 0;
-    virtual void handle_link_down(LinkId link_id) = 0;
-    virtual void handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) = 0;
-  };
-
   /// now references the clock of the node's network thread.
   SimulatedEndpoint(NodeIndex node, const TimePoint& now, PacketNetwork& network,
-                    Listener& listener)
+                    LinkListener& listener)
       : node_(node), now_(now), network_(network), listener_(listener) {}
 
   void dial_peer(const PeerAddress& address) override;
@@ -55,7 +47,7 @@ class SimulatedEndpoint final : public Connector {
   NodeIndex node_;
   const TimePoint& now_;
   PacketNetwork& network_;
-  Listener& listener_;
+  LinkListener& listener_;
   /// Indexed by LinkId.
   std::vector<Session> sessions_;
   std::map<NodeIndex, Handshake> handshakes_;

@@ -23,7 +23,7 @@ struct ProcessResources {
 };
 
 /// The thread's clock advances by the cost of each event, so packets queue while it is busy.
-class SimulatedProcess final : private SimulatedEndpoint::Listener {
+class SimulatedProcess final : private LinkListener {
  public:
   using Request = std::function<void(TimePoint now)>;
 

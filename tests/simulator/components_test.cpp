@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kOneWayDelay = 50ms;
 constexpr double kAccessRate = 1e6;
 
-class RecordingNode final : public SimulatedEndpoint::Listener {
+class RecordingNode final : public LinkListener {
  public:
   RecordingNode(NodeIndex node, PacketNetwork& network) : endpoint(node, now, network, *this) {}
 

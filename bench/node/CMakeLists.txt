@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(node blockrelay_node)
