@@ -46,6 +46,13 @@ void ConfiguredPeers::defer_dial(const NodeId& node_id, TimePoint next_dial_time
   peer.next_dial_time = peer.min_dial_time = std::max(peer.min_dial_time, next_dial_time);
 }
 
+void ConfiguredPeers::set_backoff_enabled(bool is_enabled) {
+  is_backoff_enabled_ = is_enabled;
+  if (is_enabled) return;
+  for (auto& [node_id, peer] : peers_) peer.next_dial_time = peer.min_dial_time;
+  deadline_ = kDistantPast;
+}
+
 void ConfiguredPeers::dial_due_peers(TimePoint now, Connector& connector) {
   if (now < deadline_) return;
   deadline_ = kNoDeadline;
@@ -53,7 +60,9 @@ void ConfiguredPeers::dial_due_peers(TimePoint now, Connector& connector) {
     if (peer.is_connected) continue;
     if (peer.next_dial_time <= now) {
       peer.first_dial_time = std::min(peer.first_dial_time, now);
-      peer.next_dial_time = now + get_redial_interval(now - peer.first_dial_time);
+      peer.next_dial_time =
+          now + (is_backoff_enabled_ ? get_redial_interval(now - peer.first_dial_time)
+                                     : kMinRedialInterval);
       peer.min_dial_time = now + kMinRedialInterval;
       connector.dial_peer(peer.address);
     }

@@ -7,7 +7,7 @@
 
 namespace blockrelay {
 
-/// Dials each unconnected peer every 0.4 s for a minute, then less often, but never stops.
+/// Dials each unconnected peer every 0.4 s, and never stops.
 class ConfiguredPeers {
  public:
   /// Adds the peer or replaces its address. Throws InputError if there are too many.
@@ -20,6 +20,10 @@ class ConfiguredPeers {
   /// These two ignore a node that is not configured.
   void set_connected(const NodeId& node_id, bool is_connected);
   void defer_dial(const NodeId& node_id, TimePoint next_dial_time);
+
+  /// While this is enabled, the interval grows after a minute without a link. Disabling it makes
+  /// the postponed dials due.
+  void set_backoff_enabled(bool is_enabled);
 
   void dial_due_peers(TimePoint now, Connector& connector);
   TimePoint get_next_deadline() const { return deadline_; }
@@ -36,6 +40,7 @@ class ConfiguredPeers {
   };
 
   std::map<NodeId, Peer> peers_;
+  bool is_backoff_enabled_ = false;
   /// At most the earliest next_dial_time of an unconnected peer.
   TimePoint deadline_ = kDistantPast;
 };

@@ -25,6 +25,11 @@ constexpr Duration kMaxActivityPeriod = 30s;
 constexpr unsigned kMaxMissedPeriodCount = 3;
 constexpr Duration kMaxInactiveTime = 5min;
 constexpr Duration kRedialDelayAfterClose = 1min;
+/// A link that ends after this silence has timed out, and was not closed by either node.
+constexpr Duration kMinLostPeerSilence = 5s;
+/// These two bound the handshake traffic to stopped nodes, which is about 0.7 kB/s for each.
+constexpr std::size_t kMaxLostPeerCount = 4;
+constexpr Duration kLostPeerRedialPeriod = 10min;
 
 }  // namespace
 
@@ -75,6 +80,19 @@ void Discovery::record_block_activity(TimePoint now, ManagedPeer& active_peer) {
   active_peer.last_activity_time = last_activity_time_ = now;
 }
 
+void Discovery::handle_link_down(TimePoint now, const ManagedPeer& peer) {
+  schedule_update(now);
+  if (!peer.is_outbound || !peer.is_accepted()) return;
+  const TimePoint receive_time = transport_.get_link_statistics(peer.link_id).last_receive_time;
+  if (now - receive_time < kMinLostPeerSilence) return;
+  if (lost_peers_.size() == kMaxLostPeerCount) lost_peers_.erase(lost_peers_.begin());
+  lost_peers_.push_back({peer.address, now + kLostPeerRedialPeriod});
+}
+
+void Discovery::remove_lost_peer(const NodeId& node_id) {
+  std::erase_if(lost_peers_, [&](const LostPeer& peer) { return peer.address.node_id == node_id; });
+}
+
 void Discovery::handle_timeout(TimePoint now) {
   if (now < deadline_) return;
   deadline_ = now + kUpdateInterval;
@@ -87,6 +105,7 @@ void Discovery::handle_timeout(TimePoint now) {
   fill_slots(now);
   start_optional_dial(now);
   advance_dials(now);
+  dial_lost_peers(now);
 }
 
 std::size_t Discovery::get_min_random_count() const {
@@ -158,9 +177,21 @@ void Discovery::advance_dials(TimePoint now) {
     if (now < dial.next_attempt_time) continue;
     dial.next_attempt_time = now + kUpdateInterval;
     ++dial.attempt_count;
-    connector_.dial_peer(
-        {dial.address.node_id, format_ip_address(dial.address.ip_address), dial.address.port});
+    dial_address(dial.address);
   }
+}
+
+void Discovery::dial_lost_peers(TimePoint now) {
+  std::erase_if(lost_peers_, [&](const LostPeer& peer) {
+    return peer.expiry_time <= now || !dial_filter_(now, peer.address.node_id);
+  });
+  for (const LostPeer& peer : lost_peers_) {
+    if (has_inbound_slot(peer.address)) dial_address(peer.address);
+  }
+}
+
+void Discovery::dial_address(const AddressRecord& address) {
+  connector_.dial_peer({address.node_id, format_ip_address(address.ip_address), address.port});
 }
 
 void Discovery::request_addresses_from_random_peer(TimePoint now) {

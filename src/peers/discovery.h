@@ -10,7 +10,9 @@ namespace blockrelay {
 ///   a different network group. Rationale: inbound peers alone must not be able to isolate it.
 /// - Closes surplus outbound links, so that the network keeps free slots for new nodes.
 /// - Tries further nodes, and keeps the nearest in the low-latency slots.
-/// - Adds a random link from time to time, which rejoins the sides of a healed partition.
+/// - Redials the peers whose outbound links have timed out, and adds a random link from time to
+///   time. Both rejoin the sides of a healed partition. A restored link takes an inbound slot.
+///   Rationale: a peer that times out on purpose must not keep its slot while causing new dials.
 class Discovery {
  public:
   using DialFilter = std::function<bool(TimePoint now, const NodeId&)>;
@@ -24,6 +26,9 @@ class Discovery {
   bool has_inbound_slot(const AddressRecord& address) const;
   void request_addresses(LinkId link_id);
   void record_block_activity(TimePoint now, ManagedPeer& active_peer);
+  /// Call before peer leaves the table.
+  void handle_link_down(TimePoint now, const ManagedPeer& peer);
+  void remove_lost_peer(const NodeId& node_id);
   /// Brings the next deadline forward, because a link has ended or addresses have arrived.
   void schedule_update(TimePoint now) { deadline_ = std::min(deadline_, now); }
   void handle_timeout(TimePoint now);
@@ -37,12 +42,19 @@ class Discovery {
     unsigned attempt_count = 0;
   };
 
+  struct LostPeer {
+    AddressRecord address;
+    TimePoint expiry_time;
+  };
+
   std::size_t get_min_random_count() const;
   std::size_t count_links_and_dials(PeerRole role) const;
   bool start_dial(TimePoint now, PeerRole role);
   void fill_slots(TimePoint now);
   void start_optional_dial(TimePoint now);
   void advance_dials(TimePoint now);
+  void dial_lost_peers(TimePoint now);
+  void dial_address(const AddressRecord& address);
   void request_addresses_from_random_peer(TimePoint now);
   void close_inactive_peer(TimePoint now);
   void close_surplus_link(TimePoint now);
@@ -57,6 +69,8 @@ class Discovery {
   Connector& connector_;
   std::mt19937_64 random_;
   std::vector<Dial> dials_;
+  /// The oldest is first.
+  std::vector<LostPeer> lost_peers_;
   TimePoint deadline_ = kDistantPast;
   TimePoint next_address_request_time_ = kDistantPast;
   TimePoint next_trial_time_ = kDistantPast;

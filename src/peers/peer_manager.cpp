@@ -43,13 +43,19 @@ class DefaultPeerManager final : public PeerManager {
   Admission handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& info) override {
     const AddressRecord address{info.node_id, info.ip_address, info.port};
     const PeerRole role = choose_role(now, address, info.is_outbound);
-    peers_.add_peer({.link_id = link_id, .address = address, .role = role, .connect_time = now});
+    peers_.add_peer({.link_id = link_id,
+                     .address = address,
+                     .role = role,
+                     .is_outbound = info.is_outbound,
+                     .connect_time = now});
     configured_peers_.set_connected(info.node_id, true);
+    update_redial_backoff();
     if (!is_banned(now, info.node_id) && is_address_permitted(address, info.ip_address)) {
       book_.add_address(address,
                         info.is_outbound ? Evidence::kOutboundLink : Evidence::kInboundLink,
                         get_network_group(address));
     }
+    if (discovery_) discovery_->remove_lost_peer(info.node_id);
     if (role == PeerRole::kExchangeOnly) {
       refuse_link(now, link_id);
       return Admission::kExchangeOnly;
@@ -60,10 +66,11 @@ class DefaultPeerManager final : public PeerManager {
 
   void handle_link_down(TimePoint now, LinkId link_id) override {
     const NodeId node_id = peers_.get_peer(link_id).address.node_id;
+    if (discovery_) discovery_->handle_link_down(now, peers_.get_peer(link_id));
     peers_.remove_peer(link_id);
     configured_peers_.set_connected(node_id, false);
+    update_redial_backoff();
     book_.defer_dial(node_id, now + kRedialDelayAfterLinkDown);
-    if (discovery_) discovery_->schedule_update(now);
   }
 
   void handle_message(TimePoint now, LinkId link_id, ByteSpan bytes) override {
@@ -127,6 +134,7 @@ class DefaultPeerManager final : public PeerManager {
 
   bool remove_peer(TimePoint, const NodeId& node_id) override {
     book_.remove_address(node_id);
+    if (discovery_) discovery_->remove_lost_peer(node_id);
     ManagedPeer* const peer = peers_.find_peer(node_id);
     if (peer) peers_.request_disconnect(*peer, "the peer was removed");
     return configured_peers_.remove_peer(node_id) || peer != nullptr;
@@ -154,6 +162,11 @@ class DefaultPeerManager final : public PeerManager {
 
  private:
   using Evidence = AddressBook::Evidence;
+
+  /// A node that discovers its peers needs its seeds urgently only while it has no link.
+  void update_redial_backoff() {
+    configured_peers_.set_backoff_enabled(discovery_ && !peers_.empty());
+  }
 
   PeerRole choose_role(TimePoint now, const AddressRecord& address, bool is_outbound) {
     if (is_banned(now, address.node_id)) return PeerRole::kExchangeOnly;

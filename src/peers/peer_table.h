@@ -22,6 +22,7 @@ struct ManagedPeer {
   LinkId link_id = 0;
   AddressRecord address;
   PeerRole role = PeerRole::kInbound;
+  bool is_outbound = false;
   TimePoint connect_time;
   TimePoint last_activity_time = connect_time;
   /// The periods of block activity on other links since last_activity_time.

@@ -45,16 +45,24 @@ TEST(Discovery, FormsAndRepairsAPublicMeshWithNatNodes) {
       {.first_ip_address = 0x20000001, .ip_address_step = 1 << 16, .nat_nodes_per_ten = 2});
 }
 
-TEST(Discovery, RejoinsAHealedPartitionWithoutTheSeed) {
-  DiscoveryMesh mesh({.low_latency_slot_count = 0});
+void expect_rejoin(std::uint32_t node_count, Duration partition_duration, Duration timeout) {
+  DiscoveryMesh mesh({.node_count = node_count, .low_latency_slot_count = 0});
   mesh.advance_time(30s);
   mesh.kill_node(0);
   mesh.set_partition(true);
-  mesh.advance_time(120s);
+  mesh.advance_time(partition_duration);
   ASSERT_FALSE(is_mesh_connected(mesh));
   mesh.set_partition(false);
-  mesh.advance_time(60s);
+  mesh.advance_time(timeout);
   EXPECT_TRUE(is_mesh_connected(mesh));
+}
+
+TEST(Discovery, RejoinsAHealedPartitionThroughLostPeers) {
+  expect_rejoin(/*node_count=*/40, 3min, /*timeout=*/1s);
+}
+
+TEST(Discovery, RejoinsALongPartitionThroughRandomLinks) {
+  expect_rejoin(/*node_count=*/100, 11min, /*timeout=*/60s);
 }
 
 TEST(Discovery, ShortensPathsWithinARegionWithLowLatencySlots) {

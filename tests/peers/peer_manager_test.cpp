@@ -68,8 +68,38 @@ class PeerManagerTest : public testing::Test {
   std::unique_ptr<PeerManager> manager_;
 };
 
-TEST_F(PeerManagerTest, RedialsAConfiguredPeerQuicklyForAMinuteAndThenForEver) {
+TEST_F(PeerManagerTest, NeverBacksOffWithoutDiscovery) {
+  start_manager({.configured_peers = {make_address(1)}, .is_discovery_enabled = false});
+  ASSERT_TRUE(connect_peer(2));
+  advance_time(10min);
+  EXPECT_EQ(advance_time(60s), 150);
+}
+
+TEST_F(PeerManagerTest, EndsTheBackoffWithItsLastLink) {
+  start_manager({.configured_peers = {make_address(1), make_address(2)}});
+  ASSERT_TRUE(connect_peer(2));
+  advance_time(1h);
+  manager_->handle_link_down(now_, 2);
+  EXPECT_EQ(advance_time(2min), 2 * 300);
+}
+
+TEST_F(PeerManagerTest, RedialsATimedOutPeerUntilItIsRemovedOrExpires) {
+  start_manager({});
+  ASSERT_TRUE(connect_peer(3));
+  for (const LinkId index : {1, 2}) {
+    ASSERT_TRUE(connect_peer(index, "127.0.1." + std::to_string(index), /*is_outbound=*/true));
+    driver_.statistics[index].last_receive_time = now_ - 10s;
+    manager_->handle_link_down(now_, index);
+  }
+  manager_->remove_peer(now_, make_test_node_id(2));
+  EXPECT_GE(advance_time(10min), 600);
+  EXPECT_EQ(get_dialled_hosts(), std::set<std::string>{"127.0.1.1"});
+  EXPECT_LE(advance_time(60s), 3);
+}
+
+TEST_F(PeerManagerTest, RedialsASeedQuicklyForAMinuteAndThenForEver) {
   start_manager({.configured_peers = {make_address(0), make_address(1)}});
+  ASSERT_TRUE(connect_peer(2));
   EXPECT_EQ(advance_time(60s), 150);
   advance_time(2h);
   EXPECT_EQ(advance_time(60s), 6);

@@ -121,8 +121,11 @@ void DiscoveryMesh::schedule_remote_event(const Link& link, Duration delay,
 }
 
 void DiscoveryMesh::schedule_remote_close(const Link& link, Duration delay) {
-  schedule_remote_event(link, delay,
-                        [this, link] { close_link(link.remote_index, link.remote_link_id); });
+  schedule_remote_event(link, delay, [this, link, last_receive_time = get_time()] {
+    nodes_[link.remote_index].driver.statistics[link.remote_link_id].last_receive_time =
+        last_receive_time;
+    close_link(link.remote_index, link.remote_link_id);
+  });
 }
 
 void DiscoveryMesh::kill_node(std::uint32_t index) {
