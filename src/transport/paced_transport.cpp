@@ -5,13 +5,19 @@
 namespace blockrelay {
 namespace {
 
-constexpr Duration kKeepaliveInterval = 1s;
+constexpr Duration kMaxKeepaliveInterval = 1s;
 /// Bulk messages get one fifth of the packets of a contended uplink.
 constexpr unsigned kDataPacketsPerBulkPacket = 4;
 /// Lets control messages pass a congestion window that other traffic has filled.
 constexpr std::size_t kControlWindowBytes = 32 * kMaxWireBytes;
 /// Keeps repeated probes out of the pauses within one block's transfer.
 constexpr Duration kIdleTimeBeforeProbe = 1s;
+
+/// A restarted node that does not dial waits for the first keepalive of any peer, so fewer links
+/// need more keepalives each.
+Duration get_keepalive_interval(std::size_t link_count) {
+  return std::clamp<Duration>(link_count * 125ms, 500ms, kMaxKeepaliveInterval);
+}
 
 class PacedTransport final : public Transport {
  public:
@@ -23,7 +29,7 @@ class PacedTransport final : public Transport {
     now_ = now;
     if (links_.size() <= link_id) links_.resize(link_id + 1);
     links_[link_id] = std::make_unique<TransportLink>(now, link_id, uplink_, *listener_);
-    if (open_links_.none()) keepalive_deadline_ = now + kKeepaliveInterval;
+    if (open_links_.none()) keepalive_deadline_ = now + kMaxKeepaliveInterval;
     timer_deadline_ = std::min(timer_deadline_, keepalive_deadline_);
     open_links_.set(link_id);
     update_link_state(link_id);
@@ -114,7 +120,8 @@ class PacedTransport final : public Transport {
     // One timer serves all links, so an idle node wakes once per interval to send.
     const bool is_keepalive_due = keepalive_deadline_ <= now_;
     if (is_keepalive_due) {
-      keepalive_deadline_ = open_links_.any() ? now_ + kKeepaliveInterval : kNoDeadline;
+      keepalive_deadline_ =
+          open_links_.any() ? now_ + get_keepalive_interval(open_links_.count()) : kNoDeadline;
       uplink_.monitor.report_intervals(now_);
       if (now_ - uplink_.monitor.get_last_busy_time() >= kIdleTimeBeforeProbe) {
         uplink_.prober.repeat_probe_if_needed(now_, uplink_.monitor.get_last_overload_time());

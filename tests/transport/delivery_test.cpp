@@ -144,14 +144,14 @@ TEST(Delivery, DividesAFifthOfAContendedUplinkAmongBulkLinks) {
   EXPECT_NEAR(transport.get_unsent_bytes(2, Channel::kBulk), 4 * kMaxMessageBytes - 470e3, 20e3);
 }
 
-TEST(Delivery, KeepsAnIdleLinkMeasuredWithOnePacketPerSecond) {
+TEST(Delivery, KeepsASingleIdleLinkMeasuredWithTwoPacketsPerSecond) {
   StarNetwork network({.rtts = {80ms}});
   network.advance_time(5s);
   const std::uint64_t initial_count = network.get_model().get_total_counters().sent_packet_count;
   network.advance_time(30s);
-  EXPECT_EQ(network.get_model().get_total_counters().sent_packet_count - initial_count, 2 * 30);
+  EXPECT_EQ(network.get_model().get_total_counters().sent_packet_count - initial_count, 2 * 60);
   const LinkStatistics& statistics = network.get_sender().transport->get_link_statistics(0);
-  EXPECT_LE(to_seconds(network.get_time() - statistics.last_receive_time), 1);
+  EXPECT_LE(to_seconds(network.get_time() - statistics.last_receive_time), 0.5);
   EXPECT_NEAR(to_milliseconds(statistics.min_rtt), 80, 1);
   EXPECT_EQ(statistics.lost_packet_count, 0);
 }
