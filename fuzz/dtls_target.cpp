@@ -31,7 +31,8 @@ struct DtlsHost final : LinkListener {
   /// Returns false if every sent datagram has been delivered already.
   bool deliver_datagram(DtlsHost& receiver) {
     if (delivered_count == sent_datagrams.size()) return false;
-    receiver.endpoint.handle_datagram(receiver.now, {address}, sent_datagrams[delivered_count++]);
+    receiver.endpoint.handle_datagram(receiver.now, receiver.now, {address},
+                                      sent_datagrams[delivered_count++]);
     return true;
   }
 
@@ -59,7 +60,7 @@ bool run_dtls_operation(DtlsHost& target, const DtlsHost& peer, const FuzzOperat
   SocketAddress source = peer.address;
   if (code & kOtherSourceFlag) ++source.port;
   const std::size_t previous_sent_bytes = target.sent_bytes;
-  target.endpoint.handle_datagram(target.now, {source}, datagram);
+  target.endpoint.handle_datagram(target.now, target.now, {source}, datagram);
   check_property(
       source == peer.address || target.sent_bytes - previous_sent_bytes <= datagram.size(),
       "the reply to an unvalidated address is no larger than its cause");
