@@ -40,11 +40,11 @@ void AddressBook::add_address(const AddressRecord& record, Evidence evidence,
   if (entries_.size() < kMaxEntryCount) {
     entries_.push_back(new_entry);
   } else {
-    const auto victims = sample_entries(1, [&](const Entry& entry) {
+    const auto evicted_entries = sample_entries(1, [&](const Entry& entry) {
       return entry.evidence != Evidence::kOutboundLink || evidence == Evidence::kOutboundLink;
     });
-    if (victims.empty()) return;
-    *victims.front() = new_entry;
+    if (evicted_entries.empty()) return;
+    *evicted_entries.front() = new_entry;
   }
   has_changed_ = true;
 }
