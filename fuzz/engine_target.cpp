@@ -28,11 +28,23 @@ void run_engine_operation(FaultNetwork& network, const FuzzOperation& operation)
   }
 }
 
+/// Afterwards, a node with working_set_size=1 looks up every block at heights 1 and 2.
+void overflow_working_sets(FaultNetwork& network) {
+  BlockPtr tip;
+  for (int block_count = 0; block_count < 3; ++block_count) {
+    tip = make_test_block({}, {.parent = tip.get()});
+    network.correct_nodes[1].publish_block(tip);
+    check_property(network.run_until_delivered(tip), "an empty block is delivered in 3 s");
+  }
+}
+
 /// Whatever the faulty peer has sent about the seed block, the target must deliver it with the
 /// correct bytes once its correct peer has published it. A ban of the faulty peer is a rejection.
 void check_engine_input(ByteSpan input) {
-  FaultNetwork network(/*correct_node_count=*/2);
+  const bool evicts_blocks = input.size() % 2 != 0;
+  FaultNetwork network(/*correct_node_count=*/2, evicts_blocks ? 1 : kDefaultWorkingSetSize);
   network.faulty_node.exchanges_datagrams = network.faulty_node.exchanges_messages = false;
+  if (evicts_blocks) overflow_working_sets(network);
   const TimePoint end_time = network.events.get_time() + 15s;
   for (const FuzzOperation& operation : parse_operations(input)) {
     run_engine_operation(network, operation);

@@ -83,7 +83,8 @@ DiskStoreOptions get_large_store_options() {
 void start_large_store(benchmark::State& state) {
   const DiskStoreOptions options = get_large_store_options();
   for (auto _ : state) {
-    if (DiskBlockStore(options).load_state().blocks.size() != kLargeStoreBlockCount) {
+    if (DiskBlockStore(options).load_state(/*max_event_count=*/256).totals.held_count !=
+        kLargeStoreBlockCount) {
       state.SkipWithError("the block count is wrong");
     }
   }

@@ -1,5 +1,5 @@
-// /v1/blocks and /v1/prune. A block's state comes from the engine instead of the store, which is
-// briefly ahead of it: a block that is reported as delivered can always be a parent.
+// /v1/blocks and /v1/prune. The store is briefly ahead of the engine, so a block's state is that of
+// the engine's IndexView: a block that is reported as delivered can always be a parent.
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
@@ -48,21 +48,22 @@ struct HeldBlock {
 
 /// Throws HttpError unless the block is held.
 HeldBlock get_held_block(Node& node, const BlockId& block_id) {
-  std::optional<BlockState> state;
+  IndexView view;
   BlockPtr recent_block;
   bool is_catching_up = false;
   node.call_engine([&](Engine& engine, TimePoint now) {
-    if (const auto* block = engine.get_block_index().find_block(block_id)) state = block->state;
+    view = engine.get_block_index().get_view();
     recent_block = engine.find_recent_block(block_id);
-    is_catching_up = !state && engine.get_status(now).is_catching_up;
+    is_catching_up = engine.get_status(now).is_catching_up;
   });
+  const std::optional<IndexedBlock> indexed_block = node.get_store().find_block(block_id);
+  const auto state = indexed_block ? view.get_state(*indexed_block) : std::nullopt;
   if (!state) {
     const std::string message = fmt::format("block_id={} is not held", to_hex(block_id));
     if (is_catching_up) throw HttpError(503, "catching_up", message + "; the node is catching up");
     throw HttpError(404, "block_not_found", message);
   }
-  const std::optional<IndexedBlock> indexed_block = node.get_store().find_block(block_id);
-  if (!indexed_block || !indexed_block->signed_header) throw make_pruned_error(block_id);
+  if (!indexed_block->signed_header) throw make_pruned_error(block_id);
   return {*indexed_block->signed_header, *state, recent_block};
 }
 
@@ -70,9 +71,10 @@ SharedBytes read_stored_part(Node& node, const BlockId& block_id, std::size_t of
   try {
     return node.get_store().read_transaction_list(block_id, offset, kStoredPartBytes);
   } catch (const DamagedBlockError& error) {
-    get_held_block(node, block_id);  // Throws if the cause is a concurrent prune.
+    // Throws if the cause is a concurrent prune.
+    const BlockReference block = get_block_reference(get_held_block(node, block_id).signed_header);
     node.call_engine(
-        [&](Engine& engine, TimePoint now) { engine.report_damaged_block(now, block_id); });
+        [&](Engine& engine, TimePoint now) { engine.report_damaged_block(now, block); });
     throw HttpError(503, "block_damaged",
                     fmt::format("{}; the node is fetching the block again", error.what()));
   }
@@ -96,8 +98,11 @@ Block receive_unsigned_block(ApiRequest& request) {
   BlockBody body = receive_block_body(request.exchange);
   set_header_commitment(header, body);
   SignedHeader signed_header;
-  request.node.call_engine(
-      [&](Engine& engine, TimePoint) { signed_header = engine.complete_header(header); });
+  call_with_lookups(request.node.get_store(), [&](const IndexLookups& lookups) {
+    request.node.call_engine([&](Engine& engine, TimePoint) {
+      signed_header = engine.complete_header(header, lookups);
+    });
+  });
   return {std::move(signed_header), std::move(body)};
 }
 
@@ -106,18 +111,15 @@ Block receive_signed_block(ApiRequest& request) {
     throw InputError(
         "the parameters parent and extra cannot be combined with header and signature");
   }
-  Bytes serialized = parse_hex("header", request.get_parameter("header"));
-  WireWriter(serialized)
-      .write_bytes(
-          parse_hex_array<sizeof(Signature)>("signature", request.get_parameter("signature")));
-  WireReader reader(serialized);
+  const Bytes header_bytes = parse_hex("header", request.get_parameter("header"));
+  const auto signature =
+      parse_hex_array<sizeof(Signature)>("signature", request.get_parameter("signature"));
   SignedHeader signed_header;
   try {
-    signed_header = read_signed_header(reader);
-    reader.expect_end();
+    signed_header = parse_signed_header(header_bytes, signature);
   } catch (const InputError& error) {
-    throw InputError(fmt::format("header of {} bytes is malformed: {}",
-                                 serialized.size() - sizeof(Signature), error.what()));
+    throw InputError(
+        fmt::format("header of {} bytes is malformed: {}", header_bytes.size(), error.what()));
   }
   BlockBody body = receive_block_body(request.exchange);
   check_body_matches_header(body, signed_header.header);
@@ -158,18 +160,13 @@ void handle_get_block_transactions(ApiRequest& request) {
 
 void handle_list_blocks(ApiRequest& request) {
   const std::uint64_t height = parse_unsigned("height", request.get_parameter("height"));
-  std::vector<StoredBlock> held_blocks;
-  request.node.call_engine([&](Engine& engine, TimePoint) {
-    const BlockIndex& index = engine.get_block_index();
-    for (const BlockId& block_id : index.get_blocks_at_height(height)) {
-      held_blocks.push_back(*index.find_block(block_id));
-    }
-  });
+  IndexView view;
+  request.node.call_engine(
+      [&](Engine& engine, TimePoint) { view = engine.get_block_index().get_view(); });
   Json blocks = Json::array();
-  for (const StoredBlock& held_block : held_blocks) {
-    const auto block = request.node.get_store().find_block(held_block.block_id);
-    if (block && block->signed_header) {
-      blocks.push_back(make_block_object(*block->signed_header, held_block.state));
+  for (const IndexedBlock& block : request.node.get_store().find_blocks_at_height(height)) {
+    if (const auto state = view.get_state(block)) {
+      blocks.push_back(make_block_object(*block.signed_header, *state));
     }
   }
   send_json(request.exchange, {{"blocks", std::move(blocks)}});

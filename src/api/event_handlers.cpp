@@ -19,7 +19,7 @@ class EventStream {
     while (true) {
       const EventPage page = node_.get_store().read_events(cursor, from_height);
       bool has_waited = false;
-      for (; !page.events.empty() && !is_applied(page.events.back()); has_waited = true) {
+      for (; !page.events.empty() && !is_applied(page); has_waited = true) {
         if (!wait_for_events()) return;
       }
       send_events(page.events);
@@ -31,14 +31,13 @@ class EventStream {
  private:
   /// An event is durable shortly before the engine learns of it. If it were sent in that interval,
   /// the reader's next request could find the block absent or undelivered.
-  bool is_applied(const BlockEvent& event) {
-    if (event == node_.get_event_notifier().get_last_event()) return true;
-    bool is_in_index = false;
-    node_.call_engine([&](Engine& engine, TimePoint) {
-      const StoredBlock* block = engine.get_block_index().find_block(event.block_id);
-      is_in_index = block && (event.type == BlockState::kHeld || event.type == block->state);
-    });
-    return is_in_index;
+  bool is_applied(const EventPage& page) {
+    const BlockEvent& last_event = page.events.back();
+    if (last_event == node_.get_event_notifier().get_last_event()) return true;
+    IndexView view;
+    node_.call_engine(
+        [&](Engine& engine, TimePoint) { view = engine.get_block_index().get_view(); });
+    return page.next_cursor <= view.event_sequence;
   }
 
   void send_events(const std::vector<LoggedEvent>& events) {

@@ -63,7 +63,7 @@ void handle_get_status(ApiRequest& request) {
              {"held_block_count", status.held_block_count},
              {"undelivered_block_count", status.undelivered_block_count},
              {"missing_block_count", status.missing_block_count},
-             {"stored_bytes", node.get_store().get_stored_bytes()},
+             {"stored_bytes", node.get_store().get_totals().list_bytes},
              {"pool_transaction_count", node.get_pool().get_transaction_count()},
              {"pool_bytes", node.get_pool().get_used_bytes()},
              {"pool_epoch", node.get_pool_epoch()},

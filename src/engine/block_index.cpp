@@ -3,142 +3,141 @@
 #include <algorithm>
 
 namespace blockrelay {
-namespace {
 
-template <typename Key>
-std::vector<BlockId> get_mapped_ids(const std::multimap<Key, BlockId>& index, const Key& key) {
-  std::vector<BlockId> block_ids;
-  for (auto [entry, end] = index.equal_range(key); entry != end; ++entry) {
-    block_ids.push_back(entry->second);
-  }
-  return block_ids;
+std::optional<BlockState> IndexView::get_state(const StoredBlock& block) const {
+  if (block.held_sequence > event_sequence) return std::nullopt;
+  // The root gets no event, because it would follow those of its descendants.
+  if (block.block_id == root_id) return BlockState::kDelivered;
+  return block.outcome_sequence > event_sequence ? BlockState::kHeld : block.state;
 }
 
-}  // namespace
-
-BlockIndex::BlockIndex(const BlockReference& root, const StoredState& state)
-    : root_(root), tip_(root), prune_height_(state.prune_height) {
-  blocks_.reserve(state.blocks.size());
-  std::uint64_t tip_sequence = 0;
-  for (const StoredBlock& block : state.blocks) {
-    insert_block(block);
-    if (block.state != BlockState::kDelivered || block.height < tip_.height) continue;
-    if (block.height > tip_.height || block.delivery_sequence < tip_sequence) {
-      tip_ = {block.height, block.block_id};
-      tip_sequence = block.delivery_sequence;
-    }
-  }
+BlockIndex::BlockIndex(const BlockReference& root, const std::optional<StoredBlock>& root_entry,
+                       const StoredState& state, std::size_t capacity)
+    : capacity_(capacity),
+      root_(root),
+      is_root_waiting_(root_entry && root_entry->state == BlockState::kHeld),
+      totals_(state.totals),
+      prune_height_(state.prune_height),
+      are_deliveries_due_(get_waiting_count() > 0),
+      max_evicted_height_(state.latest_events.size() < totals_.event_sequence ? totals_.max_height
+                                                                              : 0),
+      held_log_(totals_.log_end, capacity) {
+  for (const BlockEvent& event : state.latest_events) apply_event(event);
+  for (const BlockReference& block : state.damaged_blocks) set_damaged(block, true);
 }
 
-const StoredBlock* BlockIndex::find_block(const BlockId& block_id) const {
-  const auto entry = blocks_.find(block_id);
-  return entry == blocks_.end() ? nullptr : &entry->second;
+bool BlockIndex::contains_block(const BlockId& block_id) const {
+  return entries_by_id_.contains(block_id) || is_damaged(block_id);
 }
 
-bool BlockIndex::is_held(const BlockId& block_id) const {
-  const StoredBlock* block = find_block(block_id);
-  return block != nullptr && block->height >= prune_height_;
+bool BlockIndex::requires_lookup(const BlockId& block_id) const {
+  return max_evicted_height_ > 0 && !contains_block(block_id);
+}
+
+bool BlockIndex::requires_lookup(const BlockReference& block) const {
+  return block.height <= max_evicted_height_ && requires_lookup(block.block_id);
+}
+
+bool BlockIndex::requires_lookup(const SignedHeader& header) const {
+  // Each child of a delivered block has an event after that delivery, and so is evicted later. The
+  // root is the exception.
+  const Entry* parent = find_entry(header.header.parent_id);
+  const bool has_all_siblings = parent != nullptr && parent->state == BlockState::kDelivered &&
+                                !are_deliveries_due_ && header.block_id != root_.block_id;
+  return !has_all_siblings && requires_lookup(get_block_reference(header));
+}
+
+std::optional<std::uint64_t> BlockIndex::find_held_height(const BlockId& block_id) const {
+  if (is_damaged(block_id)) return damaged_heights_.at(block_id);
+  const Entry* entry = find_entry(block_id);
+  if (entry == nullptr || entry->block.height < prune_height_) return std::nullopt;
+  return entry->block.height;
 }
 
 bool BlockIndex::needs_block(const BlockReference& block) const {
   if (block.height < prune_height_) return false;
-  if (const StoredBlock* stored = find_block(block.block_id)) return stored->is_damaged;
-  return block.height > root_.height;
+  return contains_block(block.block_id) ? is_damaged(block.block_id) : block.height > root_.height;
 }
 
 std::optional<std::uint64_t> BlockIndex::find_delivered_height(const BlockId& block_id) const {
   if (block_id == root_.block_id) return root_.height;
-  const StoredBlock* block = find_block(block_id);
-  if (block == nullptr || block->state != BlockState::kDelivered) return std::nullopt;
-  return block->height;
+  if (block_id == get_tip().block_id) return get_tip().height;
+  const Entry* entry = find_entry(block_id);
+  if (entry == nullptr || entry->state != BlockState::kDelivered) return std::nullopt;
+  return entry->block.height;
 }
 
-std::vector<BlockId> BlockIndex::get_blocks_at_height(std::uint64_t height) const {
-  return get_mapped_ids(blocks_by_height_, height);
-}
-
-std::vector<BlockId> BlockIndex::get_waiting_children(const BlockId& parent_id) const {
-  return get_mapped_ids(waiting_children_, parent_id);
-}
-
-std::set<BlockId> BlockIndex::get_awaited_parents() const {
-  std::set<BlockId> parent_ids;
-  for (const auto& [parent_id, block_id] : waiting_children_) parent_ids.insert(parent_id);
-  return parent_ids;
+const BlockReference& BlockIndex::get_tip() const {
+  return totals_.tip.height > root_.height ? totals_.tip : root_;
 }
 
 std::uint64_t BlockIndex::get_max_held_height() const {
-  return blocks_by_height_.empty() ? 0 : blocks_by_height_.rbegin()->first;
+  return totals_.max_height < prune_height_ ? 0 : totals_.max_height;
 }
 
-void BlockIndex::apply_event(const BlockEvent& event) {
-  if (event.type == BlockState::kHeld) {
-    insert_block({event.block_id, event.parent_id, event.height});
-    return;
-  }
-  StoredBlock& block = blocks_.at(event.block_id);
-  erase_waiting_child(block);
-  block.state = event.type;
-  if (event.type == BlockState::kDelivered && block.height > tip_.height) {
-    tip_ = {block.height, block.block_id};
-  }
+std::size_t BlockIndex::get_waiting_count() const {
+  const bool includes_root =
+      is_root_waiting_ && root_.height >= prune_height_ && totals_.waiting_count > 0;
+  return totals_.waiting_count - includes_root;
 }
 
-void BlockIndex::prune_blocks(std::uint64_t below_height) {
+void BlockIndex::apply_commit(std::span<const BlockEvent> events, const IndexTotals& totals,
+                              bool are_deliveries_due) {
+  for (const BlockEvent& event : events) {
+    apply_event(event);
+    if (event.type == BlockState::kHeld) held_log_.append_block({event.height, event.block_id});
+  }
+  // The store skips an event that it has already, and its log is the one that cursors refer to.
+  if (held_log_.get_end() != totals.log_end) held_log_ = HeldLog(totals.log_end, capacity_);
+  totals_ = totals;
+  are_deliveries_due_ = are_deliveries_due;
+}
+
+void BlockIndex::prune_blocks(std::uint64_t below_height, const IndexTotals& totals) {
   prune_height_ = std::max(prune_height_, below_height);
-  const auto end = blocks_by_height_.lower_bound(prune_height_);
-  for (auto entry = blocks_by_height_.begin(); entry != end;) {
-    StoredBlock& block = blocks_.at(entry->second);
-    erase_waiting_child(block);
-    block.is_damaged = false;
-    damaged_blocks_.erase({block.height, block.block_id});
-    entry = blocks_by_height_.erase(entry);
-  }
+  // If a failed commit has taken effect, its repetition reports the events and updates the totals.
+  if (totals.event_sequence == totals_.event_sequence) totals_ = totals;
+  std::erase_if(damaged_blocks_, [&](const auto& block) { return block.height < prune_height_; });
+  std::erase_if(damaged_heights_, [&](const auto& entry) { return entry.second < prune_height_; });
 }
 
-bool BlockIndex::set_damaged(const BlockId& block_id, bool is_damaged) {
-  if (!is_held(block_id)) return false;
-  StoredBlock& block = blocks_.at(block_id);
-  block.is_damaged = is_damaged;
-  const BlockReference reference{block.height, block_id};
-  return is_damaged ? damaged_blocks_.insert(reference).second
-                    : damaged_blocks_.erase(reference) > 0;
+bool BlockIndex::set_damaged(const BlockReference& block, bool is_damaged) {
+  if (block.height < prune_height_) return false;
+  if (is_damaged) {
+    damaged_heights_.emplace(block.block_id, block.height);
+    return damaged_blocks_.insert(block).second;
+  }
+  damaged_heights_.erase(block.block_id);
+  return damaged_blocks_.erase(block) > 0;
 }
 
 void BlockIndex::check_invariants() const {
-  std::size_t held_count = 0, waiting_count = 0, damaged_count = 0;
-  for (const auto& [block_id, block] : blocks_) {
-    if (block.state == BlockState::kDelivered && block.height > tip_.height) {
-      throw std::logic_error("delivered block_id=" + to_hex(block_id) + " is above the tip");
+  for (const auto& [block, state] : entries_) {
+    const bool is_delivered = state == BlockState::kDelivered;
+    if (block.height > (is_delivered ? get_tip().height : totals_.max_height)) {
+      throw std::logic_error("block_id=" + to_hex(block.block_id) + " is above the index totals");
     }
-    if (block.height < prune_height_) continue;
-    ++held_count;
-    waiting_count += block.state == BlockState::kHeld;
-    damaged_count += block.is_damaged;
   }
-  if (held_count != get_held_count() || waiting_count != get_waiting_count() ||
-      damaged_count != damaged_blocks_.size()) {
-    throw std::logic_error("the size of a secondary block index differs from its recount");
+  if (entries_.size() > capacity_ || entries_.size() != entries_by_id_.size() ||
+      damaged_blocks_.size() != damaged_heights_.size()) {
+    throw std::logic_error("a container of the block index has an unexpected size");
   }
 }
 
-void BlockIndex::insert_block(StoredBlock block) {
-  // An event for the root would follow those of its descendants.
-  if (block.block_id == root_.block_id) block.state = BlockState::kDelivered;
-  const bool is_pruned = block.height < prune_height_;
-  block.is_damaged &= !is_pruned;
-  blocks_.emplace(block.block_id, block);
-  if (is_pruned) return;
-  blocks_by_height_.emplace_hint(blocks_by_height_.end(), block.height, block.block_id);
-  if (block.state == BlockState::kHeld) waiting_children_.emplace(block.parent_id, block.block_id);
-  if (block.is_damaged) damaged_blocks_.insert({block.height, block.block_id});
+const BlockIndex::Entry* BlockIndex::find_entry(const BlockId& block_id) const {
+  const auto entry = entries_by_id_.find(block_id);
+  return entry == entries_by_id_.end() ? nullptr : &*entry->second;
 }
 
-void BlockIndex::erase_waiting_child(const StoredBlock& block) {
-  if (block.state != BlockState::kHeld) return;
-  auto entry = waiting_children_.lower_bound(block.parent_id);
-  while (entry->second != block.block_id) ++entry;
-  waiting_children_.erase(entry);
+void BlockIndex::apply_event(const BlockEvent& event) {
+  const auto [entry, is_new] = entries_by_id_.try_emplace(event.block_id);
+  if (!is_new) entries_.erase(entry->second);
+  entry->second =
+      entries_.insert(entries_.end(), Entry{{event.height, event.block_id}, event.type});
+  if (entries_.size() <= capacity_) return;
+  max_evicted_height_ = std::max(max_evicted_height_, entries_.front().block.height);
+  entries_by_id_.erase(entries_.front().block.block_id);
+  entries_.pop_front();
 }
 
 }  // namespace blockrelay

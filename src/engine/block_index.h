@@ -1,81 +1,101 @@
-// The in-memory copy of the durable block index.
+// The bounded working set of the durable block index.
 #pragma once
 
-#include <optional>
+#include <list>
 #include <set>
-#include <unordered_map>
 
-#include "engine/block_store.h"
+#include "engine/held_log.h"
 
 namespace blockrelay {
 
-/// Ordered by height first.
-struct BlockReference {
-  std::uint64_t height = 0;
-  BlockId block_id{};
+/// The part of the store's index that the engine has reported. The store is briefly ahead of it.
+struct IndexView {
+  std::uint64_t event_sequence = 0;
+  BlockId root_id{};
 
-  auto operator<=>(const BlockReference&) const = default;
+  /// Returns the block's state as of event_sequence, or nothing if it was not held then.
+  std::optional<BlockState> get_state(const StoredBlock& block) const;
 };
 
-inline BlockReference get_block_reference(const SignedHeader& header) {
-  return {header.header.height, header.block_id};
-}
-
-/// Changes only after the store has, so everything that it reports is durable.
-/// Complexity: O(log n) per block for n blocks.
+/// Has the totals of the store's index, the damaged blocks, and the working set: the blocks with
+/// the latest events. Changes only after the store has, so everything that it reports is durable.
+/// Eviction ignores heights, so no flood of blocks keeps those of another branch out.
+/// Complexity: O(log capacity) per block.
 class BlockIndex {
  public:
-  /// root counts as delivered: it is the checkpoint, or else the chain ID at height 0.
-  BlockIndex(const BlockReference& root, const StoredState& state);
+  /// root counts as delivered: it is the checkpoint, or else the chain ID at height 0. root_entry
+  /// is its entry in the store. Precondition: capacity >= 1.
+  BlockIndex(const BlockReference& root, const std::optional<StoredBlock>& root_entry,
+             const StoredState& state, std::size_t capacity);
+  BlockIndex(const BlockIndex&) = delete;
 
-  /// Finds pruned blocks too.
-  const StoredBlock* find_block(const BlockId& block_id) const;
-  /// Returns true for an unpruned block with a kHeld event, even while it is damaged.
-  bool is_held(const BlockId& block_id) const;
+  /// Returns true if the block is in the working set, even if pruned, or is damaged.
+  bool contains_block(const BlockId& block_id) const;
+  /// Returns true if contains_block is false and yet the store may have an unpruned entry. The more
+  /// fields are known, the rarer that is. It is false for every child of a recent delivery.
+  bool requires_lookup(const BlockId& block_id) const;
+  bool requires_lookup(const BlockReference& block) const;
+  bool requires_lookup(const SignedHeader& header) const;
+
+  // These functions treat a block that requires a lookup as unknown.
+  /// Returns the height of an unpruned block with a kHeld event, even while it is damaged.
+  std::optional<std::uint64_t> find_held_height(const BlockId& block_id) const;
+  bool is_held(const BlockId& block_id) const { return find_held_height(block_id).has_value(); }
   /// Returns true if the block is damaged, or is unknown and above the root and the pruned heights.
   bool needs_block(const BlockReference& block) const;
-  /// Returns the height of a delivered block or of the root.
+  /// Returns the height of a delivered block. The root and the tip are always known.
   std::optional<std::uint64_t> find_delivered_height(const BlockId& block_id) const;
-  std::vector<BlockId> get_blocks_at_height(std::uint64_t height) const;
-  /// Returns the unpruned children that are in state kHeld.
-  std::vector<BlockId> get_waiting_children(const BlockId& parent_id) const;
-  /// Returns the parents of all unpruned blocks that are in state kHeld.
-  std::set<BlockId> get_awaited_parents() const;
 
+  IndexView get_view() const { return {totals_.event_sequence, root_.block_id}; }
+  const HeldLog& get_held_log() const { return held_log_; }
+  std::size_t get_capacity() const { return capacity_; }
   const BlockReference& get_root() const { return root_; }
-  const BlockReference& get_tip() const { return tip_; }
+  const BlockReference& get_tip() const;
   std::uint64_t get_max_held_height() const;
   std::uint64_t get_prune_height() const { return prune_height_; }
-  std::size_t get_held_count() const { return blocks_by_height_.size(); }
-  std::size_t get_waiting_count() const { return waiting_children_.size(); }
+  std::size_t get_held_count() const { return totals_.held_count; }
+  std::size_t get_waiting_count() const;
+  /// Unlike get_waiting_count, includes the root.
+  bool has_waiting_blocks() const { return totals_.waiting_count > 0; }
+  bool is_damaged(const BlockId& block_id) const { return damaged_heights_.contains(block_id); }
   const std::set<BlockReference>& get_damaged_blocks() const { return damaged_blocks_; }
+  /// Returns true if the store may have a waiting block whose parent is delivered.
+  bool are_deliveries_due() const { return are_deliveries_due_; }
 
-  void apply_event(const BlockEvent& event);
-  void prune_blocks(std::uint64_t below_height);
-  /// Returns true if the block is held and its flag has changed.
-  bool set_damaged(const BlockId& block_id, bool is_damaged);
+  /// totals are those of the store after the change.
+  void apply_commit(std::span<const BlockEvent> events, const IndexTotals& totals,
+                    bool are_deliveries_due);
+  void prune_blocks(std::uint64_t below_height, const IndexTotals& totals);
+  /// Returns true if the flag has changed. Precondition: the store has an entry for the block.
+  bool set_damaged(const BlockReference& block, bool is_damaged);
 
-  /// Throws std::logic_error if a secondary index contradicts the blocks.
+  /// Throws std::logic_error if the working set exceeds its capacity or contradicts the totals.
   void check_invariants() const;
 
  private:
-  struct BlockIdHash {
-    std::size_t operator()(const BlockId& block_id) const {
-      return std::bit_cast<std::array<std::uint64_t, 4>>(block_id)[0];
-    }
+  struct Entry {
+    BlockReference block;
+    BlockState state = BlockState::kHeld;
   };
 
-  void insert_block(StoredBlock block);
-  void erase_waiting_child(const StoredBlock& block);
+  const Entry* find_entry(const BlockId& block_id) const;
+  void apply_event(const BlockEvent& event);
 
+  std::size_t capacity_;
   BlockReference root_;
-  BlockReference tip_;
+  /// The store counts the root as waiting.
+  bool is_root_waiting_;
+  IndexTotals totals_;
   std::uint64_t prune_height_;
-  std::unordered_map<BlockId, StoredBlock, BlockIdHash> blocks_;
-  // The secondary indexes exclude pruned blocks.
-  std::multimap<std::uint64_t, BlockId> blocks_by_height_;
-  std::multimap<BlockId, BlockId> waiting_children_;
+  bool are_deliveries_due_;
+  /// No stored block outside the working set is higher. 0 if there is none.
+  std::uint64_t max_evicted_height_;
+  /// Ordered by each block's latest event, oldest first.
+  std::list<Entry> entries_;
+  std::map<BlockId, std::list<Entry>::iterator> entries_by_id_;
   std::set<BlockReference> damaged_blocks_;
+  std::map<BlockId, std::uint64_t> damaged_heights_;
+  HeldLog held_log_;
 };
 
 }  // namespace blockrelay

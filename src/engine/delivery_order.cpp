@@ -1,41 +1,115 @@
 #include "engine/delivery_order.h"
 
 namespace blockrelay {
+namespace {
 
-std::vector<BlockEvent> plan_events(const BlockIndex& index,
-                                    std::span<const SignedHeader> saved_headers,
-                                    std::set<BlockId> parent_ids) {
-  std::vector<BlockEvent> events;
-  std::multimap<BlockId, BlockReference> saved_children;
-  for (const auto& [header, block_id, signature] : saved_headers) {
-    events.push_back({BlockState::kHeld, block_id, header.parent_id, header.height});
-    saved_children.emplace(header.parent_id, BlockReference{header.height, block_id});
-    parent_ids.insert(header.parent_id);
+/// Bounds the memory of a commit, however many blocks wait for one ancestor. A batch has at least
+/// two blocks, because the root may be among them.
+constexpr std::size_t kBatchSizePerCapacity = 4;
+
+class CommitPlanner {
+ public:
+  CommitPlanner(BlockStore& store, const CommitRequest& request)
+      : store_(store), request_(request) {}
+
+  CommitPlan create_plan() && {
+    std::vector<const CommitRequest::WrittenBlock*> new_blocks;
+    for (const CommitRequest::WrittenBlock& block : request_.blocks) {
+      const auto& [header, block_id, signature] = block.header;
+      if (block.requires_lookup && store_.find_entry(block_id)) continue;
+      new_blocks.push_back(&block);
+      plan_.held_headers.push_back(block.header);
+      plan_.events.push_back({BlockState::kHeld, block_id, header.parent_id, header.height});
+      new_children_.emplace(header.parent_id, get_block_reference(block.header));
+    }
+    if (request_.are_deliveries_due) resolve_due_blocks();
+    for (const CommitRequest::WrittenBlock* block : new_blocks) {
+      const BlockId& parent_id = block->header.header.parent_id;
+      const auto height =
+          block->parent_height ? block->parent_height : find_delivered_height(parent_id);
+      if (height) resolve_child({*height, parent_id}, get_block_reference(block->header));
+    }
+    // Breadth-first search, during which events grows.
+    for (std::size_t index = 0; index < plan_.events.size(); ++index) {
+      const BlockEvent event = plan_.events[index];
+      if (event.type == BlockState::kDelivered) resolve_children({event.height, event.block_id});
+    }
+    return std::move(plan_);
   }
 
-  std::vector<BlockReference> delivered_blocks;
-  for (const BlockId& parent_id : parent_ids) {
-    if (const auto height = index.find_delivered_height(parent_id)) {
-      delivered_blocks.push_back({*height, parent_id});
+ private:
+  std::optional<std::uint64_t> find_delivered_height(const BlockId& block_id) {
+    const std::optional<StoredBlock> block = store_.find_entry(block_id);
+    if (!block || block->state != BlockState::kDelivered) return std::nullopt;
+    return block->height;
+  }
+
+  void resolve_due_blocks() {
+    resolve_children(request_.root);
+    const std::vector<StoredBlock> blocks = store_.find_due_blocks(request_.batch_size);
+    plan_.are_deliveries_due |= blocks.size() == request_.batch_size;
+    for (const StoredBlock& block : blocks) {
+      resolve_child({find_delivered_height(block.parent_id).value(), block.parent_id},
+                    {block.height, block.block_id});
     }
   }
-  // Breadth-first search, during which delivered_blocks grows.
-  for (std::size_t parent_index = 0; parent_index < delivered_blocks.size(); ++parent_index) {
-    const BlockReference parent = delivered_blocks[parent_index];
-    const auto resolve_child = [&](const BlockReference& child) {
-      const bool is_valid = child.height == parent.height + 1;
-      events.push_back({is_valid ? BlockState::kDelivered : BlockState::kInvalid, child.block_id,
-                        parent.block_id, child.height});
-      if (is_valid) delivered_blocks.push_back(child);
-    };
-    for (const BlockId& block_id : index.get_waiting_children(parent.block_id)) {
-      resolve_child({index.find_block(block_id)->height, block_id});
+
+  void resolve_children(const BlockReference& parent) {
+    if (waiting_child_count_ >= request_.batch_size) {
+      plan_.are_deliveries_due = true;
+    } else if (request_.has_waiting_blocks) {
+      const auto children = store_.find_waiting_children(parent.block_id, request_.batch_size);
+      waiting_child_count_ += children.size();
+      plan_.are_deliveries_due |= children.size() == request_.batch_size;
+      for (const StoredBlock& child : children) {
+        resolve_child(parent, {child.height, child.block_id});
+      }
     }
-    for (auto [entry, end] = saved_children.equal_range(parent.block_id); entry != end; ++entry) {
-      resolve_child(entry->second);
+    for (auto [entry, end] = new_children_.equal_range(parent.block_id); entry != end; ++entry) {
+      resolve_child(parent, entry->second);
     }
   }
-  return events;
+
+  void resolve_child(const BlockReference& parent, const BlockReference& child) {
+    // An event for the root would follow those of its descendants.
+    if (child == request_.root || !resolved_ids_.insert(child.block_id).second) return;
+    const bool is_valid = child.height == parent.height + 1;
+    plan_.events.push_back({is_valid ? BlockState::kDelivered : BlockState::kInvalid,
+                            child.block_id, parent.block_id, child.height});
+  }
+
+  BlockStore& store_;
+  const CommitRequest& request_;
+  CommitPlan plan_;
+  std::multimap<BlockId, BlockReference> new_children_;
+  std::set<BlockId> resolved_ids_;
+  std::size_t waiting_child_count_ = 0;
+};
+
+}  // namespace
+
+CommitRequest::CommitRequest(const BlockIndex& index, std::span<const SignedHeader> written_headers)
+    : root(index.get_root()),
+      has_waiting_blocks(index.has_waiting_blocks()),
+      are_deliveries_due(index.are_deliveries_due()),
+      batch_size(kBatchSizePerCapacity * index.get_capacity()) {
+  for (const SignedHeader& header : written_headers) {
+    // Its height may have been pruned during the write.
+    if (!index.needs_block(get_block_reference(header))) continue;
+    blocks.push_back({header, index.requires_lookup(header) || index.is_damaged(header.block_id),
+                      index.find_delivered_height(header.header.parent_id)});
+  }
+}
+
+CommitPlan plan_commit(BlockStore& store, const CommitRequest& request) {
+  return CommitPlanner(store, request).create_plan();
+}
+
+bool is_plan_committed(BlockStore& store, const CommitPlan& plan) {
+  if (plan.events.empty()) return false;
+  const BlockEvent& event = plan.events.back();
+  const std::optional<StoredBlock> block = store.find_entry(event.block_id);
+  return block && block->state == event.type;
 }
 
 }  // namespace blockrelay

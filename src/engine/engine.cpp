@@ -11,10 +11,20 @@ namespace {
 constexpr Duration kMaintenanceInterval = 500ms;
 constexpr Duration kCursorSaveInterval = 30s;
 
+BlockIndex load_block_index(const EngineConfig& config, BlockStore& store,
+                            const StoredState& state) {
+  const BlockReference root = load_root(config, state);
+  const std::optional<StoredBlock> root_entry = store.find_entry(root.block_id);
+  if (root_entry) check_root_entry(root, *root_entry, state);
+  return {root, root_entry, state, config.working_set_size};
+}
+
 }  // namespace
 
 std::unique_ptr<Engine> create_engine(TimePoint now, EngineConfig config,
-                                      EngineDependencies dependencies, const StoredState& state) {
+                                      EngineDependencies dependencies) {
+  check_range("working_set_size", config.working_set_size, 1, UINT32_MAX);
+  const StoredState state = dependencies.store.load_state(config.working_set_size);
   return std::make_unique<NodeEngine>(now, config, std::move(dependencies), state);
 }
 
@@ -37,17 +47,18 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       transport_(dependencies.transport),
       get_pool_snapshot_(std::move(dependencies.get_pool_snapshot)),
       store_(dependencies.store, job_runner_),
-      index_(load_root(config, state), state),
+      index_(load_block_index(config, dependencies.store, state)),
       validator_(config.chain_id, load_producers(config, state), index_),
       cache_(job_runner_),
       saves_(index_, store_, reporter_, std::bind_front(&NodeEngine::handle_saved_block, this)),
       reader_(index_, cache_, saves_, store_, reporter_),
+      admission_queue_(reader_, std::bind_front(&NodeEngine::handle_deferred_datagram, this)),
       publisher_(config, index_, validator_, reader_, *propagation_),
       fetcher_(config.fetch, *this, transport_),
       assemblies_({*this, *propagation_, fetcher_, missing_blocks_, job_runner_, reporter_,
                    std::move(dependencies.create_assembly)}),
-      sync_server_(state, index_, reader_, transport_),
-      sync_client_(*this, index_, missing_blocks_, transport_,
+      sync_server_(index_, reader_, transport_),
+      sync_client_(*this, index_, reader_, missing_blocks_, transport_,
                    CursorTable(compute_policy_digest(), get_record(state, kCursorsRecord))),
       readiness_(now),
       last_maintenance_time_(now),
@@ -62,7 +73,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
   transport_.set_listener(*this);
   save_checkpoint();
   saves_.commit_due_deliveries();
-  if (!state.blocks.empty()) publisher_.load_latest_block(state.blocks.back().block_id);
+  if (state.latest_block_id) publisher_.load_latest_block(*state.latest_block_id);
 }
 
 void NodeEngine::handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& peer) {
@@ -94,6 +105,7 @@ void NodeEngine::handle_peer_added(TimePoint now, LinkId link_id, const PeerInfo
 void NodeEngine::handle_peer_removed(TimePoint now, LinkId link_id) {
   propagation_->remove_peer(now, link_id);
   fetcher_.remove_peer(now, link_id);
+  admission_queue_.remove_peer(link_id);
   sync_server_.remove_peer(link_id);
   sync_client_.remove_peer(link_id);
   request_sync_update(now);
@@ -179,7 +191,8 @@ void NodeEngine::update_synchronisation(TimePoint now) {
                         .peer_sync_depth = sync_client_.get_peer_sync_depth(),
                         .tip_height = index_.get_tip().height,
                         .last_fetch_time = assemblies_.get_last_fetch_time()};
-  if (const std::uint64_t missing_height = missing_blocks_.get_max_height()) {
+  const std::uint64_t missing_height = missing_blocks_.get_max_height();
+  if (missing_height > 0 || index_.are_deliveries_due()) {
     progress.target_height = std::max(missing_height, index_.get_max_held_height());
   }
   progress.are_peers_connected = !readiness_.is_catching_up() || links_.are_peers_connected();

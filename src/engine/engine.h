@@ -3,12 +3,16 @@
 
 #include "engine/block_index.h"
 #include "engine/engine_observer.h"
+#include "engine/index_lookups.h"
 #include "engine/producer_set.h"
 #include "fetch/fetcher.h"
 #include "peers/peer_manager.h"
 #include "relay/propagation.h"
 
 namespace blockrelay {
+
+/// Four times a producer's budget of concurrent blocks, in about 50 kB.
+constexpr std::size_t kDefaultWorkingSetSize = 256;
 
 struct EngineConfig {
   Hash chain_id{};
@@ -21,6 +25,9 @@ struct EngineConfig {
   std::optional<BlockReference> checkpoint;
   PeerManagerConfig peers;
   FetchConfig fetch;
+  /// The number of index entries, and of held log entries, in memory. Any value from 1 is correct;
+  /// a smaller one causes more lookups in the store.
+  std::size_t working_set_size = kDefaultWorkingSetSize;
 };
 
 /// The references must outlive the engine, and store must outlive its jobs. The driver must not
@@ -106,14 +113,16 @@ class Engine {
   /// O(1). May have expired already. Excludes the transport's deadline.
   virtual TimePoint get_next_deadline() const = 0;
 
+  // The next two functions throw LookupRequired for a block or parent outside the working set.
   /// Sets chain_id, height, producer_key and stream_key, and signs the header. Throws ConflictError
   /// if the node has no producer key or parent_id is not delivered.
-  virtual SignedHeader complete_header(Header header) const = 0;
+  virtual SignedHeader complete_header(Header header, const IndexLookups& lookups) const = 0;
   /// Starts to spread the block, saves it, and then calls callback. The header comes from
   /// complete_header or from the ledger; the caller has checked that the body matches it. Throws
   /// ConflictError if the parent is not delivered or the height is pruned, and InputError if the
   /// header fails a check or names another node's stream_key.
-  virtual void publish_block(TimePoint now, BlockPtr block, PublishCallback callback) = 0;
+  virtual void publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
+                             PublishCallback callback) = 0;
   /// Throws ConflictError if below_height exceeds the tip's height plus 1, which would stop
   /// deliveries for ever.
   virtual void prune_blocks(TimePoint now, std::uint64_t below_height, WriteCallback callback) = 0;
@@ -121,8 +130,8 @@ class Engine {
   virtual void set_producers(TimePoint now, std::vector<Producer> producers,
                              WriteCallback callback) = 0;
   virtual const std::vector<Producer>& get_producers() const = 0;
-  /// A read outside the engine has thrown DamagedBlockError. The engine fetches the block again.
-  virtual void report_damaged_block(TimePoint now, const BlockId& block_id) = 0;
+  /// A read of a held block has thrown DamagedBlockError. The engine fetches the block again.
+  virtual void report_damaged_block(TimePoint now, const BlockReference& block) = 0;
 
   /// As in PeerManager.
   virtual void add_peer(TimePoint now, const PeerAddress& address) = 0;
@@ -130,7 +139,7 @@ class Engine {
   virtual std::vector<PeerAddress> get_configured_peers() const = 0;
   virtual std::vector<PeerStatus> get_connected_peers() const = 0;
 
-  /// Looks up blocks by ID and by height. The store has their headers and contents.
+  /// Knows only the recent blocks. Read any block from the store, and its state from the IndexView.
   virtual const BlockIndex& get_block_index() const = 0;
   /// Returns a held block that is still in memory, or null.
   virtual BlockPtr find_recent_block(const BlockId& block_id) const = 0;
@@ -142,9 +151,9 @@ class Engine {
   virtual void check_invariants() const = 0;
 };
 
-/// state is the result of BlockStore::load_state. Throws InputError if config or a saved record is
-/// invalid.
+/// Reads the store on the calling thread, and may throw StorageError. Throws InputError if config
+/// or a saved record is invalid.
 std::unique_ptr<Engine> create_engine(TimePoint now, EngineConfig config,
-                                      EngineDependencies dependencies, const StoredState& state);
+                                      EngineDependencies dependencies);
 
 }  // namespace blockrelay

@@ -10,7 +10,8 @@ constexpr Duration kRetainedStreamPeriod = 1s;
 }  // namespace
 
 Admission NodeEngine::admit_header(TimePoint now, LinkId link_id, const SignedHeader& header) {
-  if (reader_.find_cached_block(header.block_id) ||
+  const std::optional<bool> is_stored = admission_queue_.find_lookup_result(header.block_id);
+  if (is_stored.value_or(false) || reader_.find_cached_block(header.block_id) ||
       !index_.needs_block(get_block_reference(header))) {
     return Admission::kComplete;
   }
@@ -25,10 +26,25 @@ Admission NodeEngine::admit_header(TimePoint now, LinkId link_id, const SignedHe
     return Admission::kRefused;
   }
   if (!check_header(now, link_id, header)) return Admission::kRefused;
+  if (!is_stored.has_value() && index_.requires_lookup(header)) {
+    return admission_queue_.has_capacity(link_id) ? Admission::kDeferred : Admission::kRefused;
+  }
   cache_.evict_grandparent(header.header);
   assemblies_.start_assembly(now, header, BlockOrigin::kPropagation);
   cached_deadline_.reset();
   return Admission::kAssembling;
+}
+
+void NodeEngine::defer_datagram(LinkId link_id, const BlockId& block_id, ByteSpan datagram) {
+  admission_queue_.add_datagram(link_id, block_id, datagram);
+}
+
+void NodeEngine::handle_deferred_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) {
+  try {
+    handle_datagram(now, link_id, datagram);
+  } catch (const InputError& error) {
+    handle_faulty_packet(now, link_id, error.what());
+  }
 }
 
 // A retained stream has only the symbols that a good pool needs. For any other pool they are wasted
@@ -57,6 +73,10 @@ const SignedHeader* NodeEngine::find_checked_header(const BlockId& block_id) {
       assembly != nullptr ? &assembly->get_header() : reader_.find_cached_block(block_id).get();
   // A cached block may precede a change of the producer set.
   return header != nullptr && !validator_.check_fields(*header) ? header : nullptr;
+}
+
+bool NodeEngine::is_block_in_progress(const BlockId& block_id) const {
+  return assemblies_.find_assembly(block_id) != nullptr || saves_.find_unsaved_block(block_id);
 }
 
 void NodeEngine::handle_holder(TimePoint now, LinkId link_id, const SignedHeader& header) {
@@ -107,7 +127,7 @@ void NodeEngine::handle_verified_block(TimePoint now, const BlockPtr& block, Blo
 void NodeEngine::handle_saved_block(TimePoint now, const BlockPtr& block, bool is_repair) {
   if (!is_repair) {
     propagation_->handle_saved_block(now, block);
-    sync_server_.announce_block(get_block_reference(*block));
+    sync_server_.send_pending_replies();
   }
   sync_client_.resolve_block(block->block_id);
   request_sync_update(now);
@@ -118,7 +138,7 @@ BlockPtr NodeEngine::find_cached_block(const BlockId& block_id) {
 }
 
 bool NodeEngine::is_block_stored(const BlockId& block_id) const {
-  return reader_.is_block_stored(block_id);
+  return reader_.may_have_block(block_id);
 }
 
 void NodeEngine::read_chunk_roots(const BlockId& block_id, ChunkRootsCallback callback) {

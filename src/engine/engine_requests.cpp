@@ -6,14 +6,16 @@
 
 namespace blockrelay {
 
-SignedHeader NodeEngine::complete_header(Header header) const {
-  return publisher_.complete_header(std::move(header));
+SignedHeader NodeEngine::complete_header(Header header, const IndexLookups& lookups) const {
+  return publisher_.complete_header(std::move(header), lookups);
 }
 
-void NodeEngine::publish_block(TimePoint now, BlockPtr block, PublishCallback callback) {
-  publisher_.check_header(*block);
+void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
+                               PublishCallback callback) {
+  publisher_.check_header(*block, lookups);
+  const bool is_held = publisher_.is_block_held(*block, lookups);
   const BlockId& block_id = block->block_id;
-  if (reader_.is_block_stored(block_id)) return callback(now, {});
+  if (is_held && !index_.is_damaged(block_id)) return callback(now, {});
   const bool is_being_saved = saves_.find_unsaved_block(block_id) != nullptr;
   // A waiting caller bounds the memory of a slow disk, but not that of a failing one.
   if (!is_being_saved && !saves_.has_capacity(block->header)) {
@@ -21,7 +23,7 @@ void NodeEngine::publish_block(TimePoint now, BlockPtr block, PublishCallback ca
     if (!error.empty()) return callback(now, {error});
   }
 
-  const bool is_new = !is_being_saved && !index_.is_held(block_id);
+  const bool is_new = !is_being_saved && !is_held;
   assemblies_.release_block(now, block_id);
   if (is_new) {
     ++reporter_.get_counters().published_block_count;
@@ -42,20 +44,22 @@ void NodeEngine::prune_blocks(TimePoint, std::uint64_t below_height, WriteCallba
     throw ConflictError(fmt::format("below_height={} exceeds tip_height={} by more than 1",
                                     below_height, tip_height));
   }
-  const StoreOperation update{
-      [below_height](BlockStore& store) { store.prune_blocks(below_height); },
-      [this, below_height, callback = std::move(callback)](TimePoint now,
-                                                           const StoreResult& result) {
-        if (result.is_success()) {
-          index_.prune_blocks(below_height);
-          sync_server_.prune_blocks(below_height);
-          sync_client_.resolve_pruned_blocks();
-          release_unneeded_assemblies(now);
-        } else {
-          reporter_.report_save_failure(now, result.error);
-        }
-        callback(now, result.error);
-      }};
+  const auto totals = std::make_shared<IndexTotals>();
+  const StoreOperation update{[below_height, totals](BlockStore& store) {
+                                store.prune_blocks(below_height);
+                                *totals = store.get_totals();
+                              },
+                              [this, below_height, totals, callback = std::move(callback)](
+                                  TimePoint now, const StoreResult& result) {
+                                if (result.is_success()) {
+                                  index_.prune_blocks(below_height, *totals);
+                                  sync_client_.resolve_pruned_blocks();
+                                  release_unneeded_assemblies(now);
+                                } else {
+                                  reporter_.report_save_failure(now, result.error);
+                                }
+                                callback(now, result.error);
+                              }};
   store_.enqueue_update([update] { return update; });
 }
 
@@ -89,8 +93,8 @@ const std::vector<Producer>& NodeEngine::get_producers() const {
   return validator_.get_producers().get_producers();
 }
 
-void NodeEngine::report_damaged_block(TimePoint now, const BlockId& block_id) {
-  reader_.report_damaged_block(now, block_id);
+void NodeEngine::report_damaged_block(TimePoint now, const BlockReference& block) {
+  reader_.report_damaged_block(now, block);
 }
 
 void NodeEngine::add_peer(TimePoint now, const PeerAddress& address) {

@@ -1,40 +1,37 @@
 #include "engine/held_log.h"
 
-#include <algorithm>
-
 namespace blockrelay {
 
-HeldLog::HeldLog(const StoredState& state) {
-  for (const StoredBlock& block : state.blocks) append_block({block.height, block.block_id});
-  prune_blocks(state.prune_height);
+LogCursor advance_log_cursor(const LogCursor& cursor, const BlockId& block_id) {
+  const auto previous_digest = std::bit_cast<std::array<std::uint8_t, 8>>(cursor.digest);
+  const Hash hash = compute_sha256({previous_digest, block_id});
+  return {cursor.entry_count + 1, WireReader(hash).read_integer<std::uint64_t>("digest")};
 }
 
 void HeldLog::append_block(const BlockReference& block) {
-  unpruned_entries_.push_back({digests_.size() - 1, block});
-  const auto previous_digest = std::bit_cast<std::array<std::uint8_t, 8>>(digests_.back());
-  const Hash hash = compute_sha256({previous_digest, block.block_id});
-  digests_.push_back(WireReader(hash).read_integer<std::uint64_t>("digest"));
+  entries_.push_back({end_.digest, block});
+  end_ = advance_log_cursor(end_, block.block_id);
+  if (entries_.size() > capacity_) entries_.pop_front();
 }
 
-void HeldLog::prune_blocks(std::uint64_t below_height) {
-  std::erase_if(unpruned_entries_,
-                [&](const Entry& entry) { return entry.block.height < below_height; });
-}
-
-LogEntriesMessage HeldLog::read_entries(const LogCursor& cursor,
-                                        std::size_t max_entry_count) const {
-  const bool is_known =
-      cursor.entry_count < digests_.size() && get_cursor(cursor.entry_count) == cursor;
-  const std::uint64_t first_index = is_known ? cursor.entry_count : 0;
-  auto entry = std::partition_point(unpruned_entries_.begin(), unpruned_entries_.end(),
-                                    [&](const Entry& other) { return other.index < first_index; });
-  LogEntriesMessage page;
-  for (; entry != unpruned_entries_.end() && page.entries.size() < max_entry_count; ++entry) {
-    page.entries.push_back(entry->block);
+std::optional<LogPage> HeldLog::read_entries(const LogCursor& cursor, std::size_t max_entry_count,
+                                             std::uint64_t prune_height) const {
+  // A cursor before the tail wraps around to a large index.
+  std::uint64_t index = cursor.entry_count - get_cursor(0).entry_count;
+  if (index > entries_.size() || get_cursor(index) != cursor) return std::nullopt;
+  LogPage page;
+  for (; index < entries_.size(); ++index) {
+    if (entries_[index].block.height < prune_height) continue;
+    if (page.entries.size() == max_entry_count) break;
+    page.entries.push_back(entries_[index].block);
   }
-  page.is_log_end = entry == unpruned_entries_.end();
-  page.cursor = page.is_log_end ? get_end() : get_cursor(entry->index);
+  page.cursor = get_cursor(index);
   return page;
+}
+
+LogCursor HeldLog::get_cursor(std::size_t index) const {
+  if (index == entries_.size()) return end_;
+  return {end_.entry_count - entries_.size() + index, entries_[index].preceding_digest};
 }
 
 }  // namespace blockrelay

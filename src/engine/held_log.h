@@ -1,36 +1,39 @@
-// This node's blocks in the order in which they became held.
+// The latest of this node's blocks, in the order in which they became held.
 #pragma once
 
-#include "engine/sync_messages.h"
+#include <deque>
+
+#include "engine/block_store.h"
 
 namespace blockrelay {
 
-/// Derived from the store's kHeld events, so it needs no storage of its own. Pruning removes
-/// entries but keeps every cursor valid.
+/// Returns the cursor after the entry for block_id, which follows cursor.
+LogCursor advance_log_cursor(const LogCursor& cursor, const BlockId& block_id);
+
+/// The tail of the store's held log, from which peers that are up to date are served.
 class HeldLog {
  public:
-  explicit HeldLog(const StoredState& state);
+  HeldLog(const LogCursor& end, std::size_t capacity) : capacity_(capacity), end_(end) {}
 
+  /// Evicts the oldest entry beyond the capacity.
   void append_block(const BlockReference& block);
-  void prune_blocks(std::uint64_t below_height);
-
-  /// Returns the unpruned entries after cursor, or after the start if cursor is not in this log.
-  LogEntriesMessage read_entries(const LogCursor& cursor, std::size_t max_entry_count) const;
-  LogCursor get_end() const { return get_cursor(digests_.size() - 1); }
+  /// As BlockStore::read_log. Returns nothing unless cursor is a position in the tail.
+  std::optional<LogPage> read_entries(const LogCursor& cursor, std::size_t max_entry_count,
+                                      std::uint64_t prune_height) const;
+  const LogCursor& get_end() const { return end_; }
 
  private:
   struct Entry {
-    std::uint64_t index = 0;
+    std::uint64_t preceding_digest = 0;
     BlockReference block;
   };
 
-  LogCursor get_cursor(std::uint64_t entry_count) const {
-    return {entry_count, digests_[entry_count]};
-  }
+  /// Returns the position before entries_[index].
+  LogCursor get_cursor(std::size_t index) const;
 
-  /// digests_[n] covers the first n entries.
-  std::vector<std::uint64_t> digests_{0};
-  std::vector<Entry> unpruned_entries_;
+  std::size_t capacity_;
+  LogCursor end_;
+  std::deque<Entry> entries_;
 };
 
 }  // namespace blockrelay

@@ -3,6 +3,7 @@
 // engine_callbacks.cpp carries a block from its header to the disk.
 #pragma once
 
+#include "engine/admission_queue.h"
 #include "engine/assembly_manager.h"
 #include "engine/link_table.h"
 #include "engine/publisher.h"
@@ -29,13 +30,14 @@ class NodeEngine final : public Engine,
   void handle_timeout(TimePoint now) override;
   TimePoint get_next_deadline() const override;
 
-  SignedHeader complete_header(Header header) const override;
-  void publish_block(TimePoint now, BlockPtr block, PublishCallback callback) override;
+  SignedHeader complete_header(Header header, const IndexLookups& lookups) const override;
+  void publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
+                     PublishCallback callback) override;
   void prune_blocks(TimePoint now, std::uint64_t below_height, WriteCallback callback) override;
   void set_producers(TimePoint now, std::vector<Producer> producers,
                      WriteCallback callback) override;
   const std::vector<Producer>& get_producers() const override;
-  void report_damaged_block(TimePoint now, const BlockId& block_id) override;
+  void report_damaged_block(TimePoint now, const BlockReference& block) override;
   void add_peer(TimePoint now, const PeerAddress& address) override;
   bool remove_peer(TimePoint now, const NodeId& node_id) override;
   std::vector<PeerAddress> get_configured_peers() const override;
@@ -76,6 +78,7 @@ class NodeEngine final : public Engine,
   void handle_peer_removed(TimePoint now, LinkId link_id) override;
   // PropagationHost and FetchHost.
   Admission admit_header(TimePoint now, LinkId link_id, const SignedHeader& header) override;
+  void defer_datagram(LinkId link_id, const BlockId& block_id, ByteSpan datagram) override;
   bool prefers_fetch(TimePoint now, LinkId link_id, const Header& header) const override;
   SymbolSink& get_symbol_sink(const BlockId& block_id) override;
   void submit_verified_block(TimePoint now, BlockPtr block) override;
@@ -92,11 +95,14 @@ class NodeEngine final : public Engine,
   void handle_stalled_block(TimePoint now, const BlockId& block_id) override;
   // SyncHost.
   const SignedHeader* find_checked_header(const BlockId& block_id) override;
+  bool is_block_in_progress(const BlockId& block_id) const override;
   bool check_header(TimePoint now, LinkId link_id, const SignedHeader& header) override;
   void handle_holder(TimePoint now, LinkId link_id, const SignedHeader& header) override;
   void handle_absent_block(const BlockId& block_id) override;
+  void handle_resolved_entries(TimePoint now) override { request_sync_update(now); }
 
   void handle_sync_message(TimePoint now, LinkId link_id, const SyncMessage& message);
+  void handle_deferred_datagram(TimePoint now, LinkId link_id, ByteSpan datagram);
   void handle_saved_block(TimePoint now, const BlockPtr& block, bool is_repair);
   /// Schedules update_synchronisation, which runs outside the components' callbacks.
   void request_sync_update(TimePoint now);
@@ -123,6 +129,7 @@ class NodeEngine final : public Engine,
   BlockCache cache_;
   SavePipeline saves_;
   BlockReader reader_;
+  AdmissionQueue admission_queue_;
   Publisher publisher_;
   MissingBlocks missing_blocks_;
   Fetcher fetcher_;

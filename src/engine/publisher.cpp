@@ -8,6 +8,12 @@ namespace {
 /// Covers reconnection after a restart. A peer that connects later fetches the block.
 constexpr Duration kLatestBlockQueryDuration = 5s;
 
+const std::optional<StoredBlock>& get_lookup(const IndexLookups& lookups, const BlockId& block_id) {
+  const auto lookup = lookups.find(block_id);
+  if (lookup == lookups.end()) throw LookupRequired(block_id);
+  return lookup->second;
+}
+
 }  // namespace
 
 Publisher::Publisher(const EngineConfig& config, const BlockIndex& index,
@@ -20,22 +26,22 @@ Publisher::Publisher(const EngineConfig& config, const BlockIndex& index,
       reader_(reader),
       propagation_(propagation) {}
 
-SignedHeader Publisher::complete_header(Header header) const {
+SignedHeader Publisher::complete_header(Header header, const IndexLookups& lookups) const {
   if (!producer_key_) {
     throw ConflictError("the node has no producer_key, so it accepts only signed headers");
   }
   header.chain_id = validator_.get_chain_id();
-  header.height = get_child_height(header.parent_id);
+  header.height = get_child_height(header.parent_id, lookups);
   header.producer_key = header.stream_key = producer_key_->get_public_key();
   return sign_header(std::move(header), *producer_key_);
 }
 
-void Publisher::check_header(const SignedHeader& signed_header) const {
+void Publisher::check_header(const SignedHeader& signed_header, const IndexLookups& lookups) const {
   const Header& header = signed_header.header;
   if (!verify_header_signature(signed_header)) {
     throw InputError(describe_refusal(signed_header, RefusalReason::kInvalidSignature));
   }
-  if (index_.is_held(signed_header.block_id)) return;
+  if (is_block_held(signed_header, lookups)) return;
   if (const auto reason = validator_.check_fields(signed_header)) {
     throw InputError(describe_refusal(signed_header, *reason));
   }
@@ -43,7 +49,7 @@ void Publisher::check_header(const SignedHeader& signed_header) const {
     throw InputError(
         fmt::format("stream_key={} is not this node's stream key", to_hex(header.stream_key)));
   }
-  const std::uint64_t expected_height = get_child_height(header.parent_id);
+  const std::uint64_t expected_height = get_child_height(header.parent_id, lookups);
   if (header.height != expected_height) {
     throw InputError(fmt::format("height={} must be {}, the parent's height plus 1", header.height,
                                  expected_height));
@@ -54,12 +60,20 @@ void Publisher::check_header(const SignedHeader& signed_header) const {
   }
 }
 
+bool Publisher::is_block_held(const SignedHeader& header, const IndexLookups& lookups) const {
+  if (!index_.requires_lookup(header)) return index_.is_held(header.block_id);
+  const std::optional<StoredBlock>& block = get_lookup(lookups, header.block_id);
+  return block && block->height >= index_.get_prune_height() &&
+         index_.get_view().get_state(*block).has_value();
+}
+
 void Publisher::stream_block(TimePoint now, const BlockPtr& block) {
   propagation_.publish_block(now, block, *find_stream_key(block->header));
 }
 
 void Publisher::load_latest_block(const BlockId& latest_block_id) {
-  reader_.read_headers({latest_block_id}, [this](TimePoint now, std::vector<SignedHeader> headers) {
+  reader_.read_headers({latest_block_id}, [this](TimePoint now, HeadersMessage result) {
+    std::vector<SignedHeader>& headers = result.headers;
     if (headers.empty() || find_stream_key(headers[0].header) == nullptr) return;
     latest_header_ = std::move(headers[0]);
     query_deadline_ = now + kLatestBlockQueryDuration;
@@ -89,12 +103,16 @@ const SigningKey* Publisher::find_stream_key(const Header& header) const {
   return nullptr;
 }
 
-std::uint64_t Publisher::get_child_height(const BlockId& parent_id) const {
-  const auto parent_height = index_.find_delivered_height(parent_id);
-  if (!parent_height) {
-    throw ConflictError(fmt::format("parent={} is not delivered", to_hex(parent_id)));
+std::uint64_t Publisher::get_child_height(const BlockId& parent_id,
+                                          const IndexLookups& lookups) const {
+  if (const auto height = index_.find_delivered_height(parent_id)) return *height + 1;
+  if (index_.requires_lookup(parent_id)) {
+    const std::optional<StoredBlock>& parent = get_lookup(lookups, parent_id);
+    if (parent && index_.get_view().get_state(*parent) == BlockState::kDelivered) {
+      return parent->height + 1;
+    }
   }
-  return *parent_height + 1;
+  throw ConflictError(fmt::format("parent={} is not delivered", to_hex(parent_id)));
 }
 
 }  // namespace blockrelay

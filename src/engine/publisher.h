@@ -13,10 +13,12 @@ class Publisher {
             BlockReader& reader, Propagation& propagation);
 
   /// As in Engine.
-  SignedHeader complete_header(Header header) const;
+  SignedHeader complete_header(Header header, const IndexLookups& lookups) const;
   /// Throws as Engine::publish_block does. A held block needs only a valid signature, so that a
   /// repeated request succeeds after the producer set has changed.
-  void check_header(const SignedHeader& header) const;
+  void check_header(const SignedHeader& header, const IndexLookups& lookups) const;
+  /// Throws LookupRequired.
+  bool is_block_held(const SignedHeader& header, const IndexLookups& lookups) const;
   /// Precondition: check_header has accepted the block, and it is not held.
   void stream_block(TimePoint now, const BlockPtr& block);
 
@@ -29,7 +31,7 @@ class Publisher {
 
  private:
   const SigningKey* find_stream_key(const Header& header) const;
-  std::uint64_t get_child_height(const BlockId& parent_id) const;
+  std::uint64_t get_child_height(const BlockId& parent_id, const IndexLookups& lookups) const;
 
   std::optional<SigningKey> producer_key_;
   std::optional<SigningKey> stream_key_;

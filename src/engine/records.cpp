@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "engine/header_validator.h"
 
 namespace blockrelay {
@@ -32,18 +34,20 @@ BlockReference load_root(const EngineConfig& config, const StoredState& state) {
   const BlockReference root = config.checkpoint.value_or(saved_root);
   if (root == saved_root) return root;
   check_range("checkpoint_height", root.height, 1, kMaxHeight);
-  for (const StoredBlock& block : state.blocks) {
-    if (block.block_id == root.block_id && block.height != root.height) {
-      throw InputError(fmt::format("checkpoint={} names a stored block of height={}",
-                                   format_checkpoint(root), block.height));
-    }
-    if (root.height <= saved_root.height && block.height > saved_root.height &&
-        block.state == BlockState::kDelivered) {
-      throw InputError(fmt::format("checkpoint={} must be above the saved checkpoint {}",
-                                   format_checkpoint(root), format_checkpoint(saved_root)));
-    }
+  if (root.height <= saved_root.height && state.totals.tip.height > saved_root.height) {
+    throw InputError(fmt::format("checkpoint={} must be above the saved checkpoint {}",
+                                 format_checkpoint(root), format_checkpoint(saved_root)));
   }
   return root;
+}
+
+void check_root_entry(const BlockReference& root, const StoredBlock& entry,
+                      const StoredState& state) {
+  const bool is_saved =
+      std::ranges::equal(serialize_checkpoint(root), get_record(state, kCheckpointRecord));
+  if (is_saved || entry.height == root.height) return;
+  throw InputError(fmt::format("checkpoint={} names a stored block of height={}",
+                               format_checkpoint(root), entry.height));
 }
 
 Bytes serialize_checkpoint(const BlockReference& checkpoint) {

@@ -17,10 +17,13 @@ ByteSpan get_record(const StoredState& state, std::string_view name);
 ProducerSet load_producers(const EngineConfig& config, const StoredState& state);
 
 /// Returns the block that counts as delivered: config.checkpoint, or else the saved checkpoint, or
-/// else the chain ID at height 0. Throws InputError if config.checkpoint contradicts a stored
-/// block, or replaces without raising a saved checkpoint above which blocks were delivered: their
-/// ancestors would be delivered after them.
+/// else the chain ID at height 0. Throws InputError if config.checkpoint replaces without raising a
+/// saved checkpoint above which blocks were delivered: their ancestors would be delivered after
+/// them.
 BlockReference load_root(const EngineConfig& config, const StoredState& state);
+/// Throws InputError if root is a new checkpoint that contradicts its index entry.
+void check_root_entry(const BlockReference& root, const StoredBlock& entry,
+                      const StoredState& state);
 Bytes serialize_checkpoint(const BlockReference& checkpoint);
 
 }  // namespace blockrelay

@@ -1,6 +1,6 @@
 #include "engine/save_pipeline.h"
 
-#include "engine/delivery_order.h"
+#include <algorithm>
 
 namespace blockrelay {
 namespace {
@@ -19,8 +19,7 @@ SavePipeline::SavePipeline(BlockIndex& index, StoreClient& store, Reporter& repo
     : index_(index), store_(store), reporter_(reporter), listener_(std::move(listener)) {}
 
 void SavePipeline::commit_due_deliveries() {
-  unexamined_parents_ = index_.get_awaited_parents();
-  if (!plan_events(index_, {}, unexamined_parents_).empty()) request_commit();
+  if (index_.are_deliveries_due()) request_commit();
 }
 
 bool SavePipeline::has_capacity(const Header& header) const {
@@ -85,8 +84,7 @@ void SavePipeline::handle_write_result(TimePoint now, const BlockId& block_id,
     save.write_error = result.error;
     reporter_.report_save_failure(now, result.error);
     run_callbacks(now, save, result.error);
-  } else if (index_.find_block(block_id) != nullptr) {
-    index_.set_damaged(block_id, false);
+  } else if (index_.contains_block(block_id)) {
     finish_save(now, block_id, /*is_repair=*/true);
   } else {
     save.stage = Stage::kWritten;
@@ -107,38 +105,44 @@ StoreOperation SavePipeline::create_commit() {
   for (const auto& [block_id, save] : saves_) {
     if (save.stage != Stage::kWritten) continue;
     block_ids.push_back(block_id);
-    // Its height may have been pruned during the write.
-    if (index_.needs_block(get_block_reference(*save.block))) headers.push_back(*save.block);
+    headers.push_back(*save.block);
   }
-  const std::vector<BlockEvent> events = plan_events(index_, headers, unexamined_parents_);
-  return {[events, headers](BlockStore& store) {
-            if (!events.empty()) store.append_events(events, headers);
-          },
-          [this, block_ids, events](TimePoint now, const StoreResult& result) {
-            handle_commit_result(now, block_ids, events, result);
-          }};
-}
-
-void SavePipeline::handle_commit_result(TimePoint now, const std::vector<BlockId>& block_ids,
-                                        std::span<const BlockEvent> events,
-                                        const StoreResult& result) {
-  commit_error_ = result.error;
-  if (!result.is_success()) {
+  auto run = [commit = commit_, block_ids,
+              request = CommitRequest(index_, headers)](BlockStore& store) {
+    if (!is_plan_committed(store, commit->plan)) *commit = {block_ids, plan_commit(store, request)};
+    const CommitPlan& plan = commit->plan;
+    if (!plan.events.empty()) store.append_events(plan.events, plan.held_headers);
+    commit->totals = store.get_totals();
+  };
+  auto complete = [this, block_ids](TimePoint now, const StoreResult& result) {
+    commit_error_ = result.error;
+    if (result.is_success()) return finish_commit(now);
     reporter_.report_save_failure(now, result.error);
     for (const BlockId& block_id : block_ids) run_callbacks(now, saves_.at(block_id), result.error);
-    return;
+  };
+  return {std::move(run), std::move(complete)};
+}
+
+void SavePipeline::finish_commit(TimePoint now) {
+  const auto [block_ids, plan, totals] = std::exchange(*commit_, {});
+  index_.apply_commit(plan.events, totals, plan.are_deliveries_due);
+  reporter_.report_events(now, plan.events);
+  for (const BlockId& block_id : block_ids) {
+    const bool is_repair =
+        std::ranges::count(plan.held_headers, block_id, &SignedHeader::block_id) == 0;
+    finish_save(now, block_id, is_repair);
   }
-  unexamined_parents_.clear();
-  for (const BlockEvent& event : events) index_.apply_event(event);
-  reporter_.report_events(now, events);
-  for (const BlockId& block_id : block_ids) finish_save(now, block_id, /*is_repair=*/false);
+  // The repetition of a failed commit omits the blocks that were written since.
+  const auto is_written = [](const auto& entry) { return entry.second.stage == Stage::kWritten; };
+  if (plan.are_deliveries_due || std::ranges::any_of(saves_, is_written)) request_commit();
 }
 
 void SavePipeline::finish_save(TimePoint now, const BlockId& block_id, bool is_repair) {
   Save save = std::move(saves_.at(block_id));
   saves_.erase(block_id);
   unsaved_bytes_ -= save.block->header.get_list_bytes();
-  if (!index_.is_held(block_id)) {
+  index_.set_damaged(get_block_reference(*save.block), false);
+  if (save.block->header.height < index_.get_prune_height()) {
     run_callbacks(now, save, "the block's height was pruned during the save");
     return;
   }

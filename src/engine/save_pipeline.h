@@ -1,7 +1,7 @@
 // Makes verified blocks durable, and only then reports them.
 #pragma once
 
-#include "engine/block_index.h"
+#include "engine/delivery_order.h"
 #include "engine/reporter.h"
 #include "engine/store_client.h"
 
@@ -14,7 +14,7 @@ class SavePipeline {
  public:
   /// storage_error is empty if the block is durable.
   using SaveCallback = std::function<void(TimePoint now, const std::string& storage_error)>;
-  /// is_repair: the block replaces damaged contents, so it has no new event.
+  /// is_repair: the block replaces stored contents, so it has no new event.
   using SavedListener = std::function<void(TimePoint now, const BlockPtr& block, bool is_repair)>;
 
   SavePipeline(BlockIndex& index, StoreClient& store, Reporter& reporter, SavedListener listener);
@@ -46,12 +46,18 @@ class SavePipeline {
     std::vector<SaveCallback> callbacks;
   };
 
+  struct Commit {
+    /// The written blocks, including those that need no event.
+    std::vector<BlockId> block_ids;
+    CommitPlan plan;
+    IndexTotals totals;
+  };
+
   void start_writes();
   void handle_write_result(TimePoint now, const BlockId& block_id, const StoreResult& result);
   void request_commit();
   StoreOperation create_commit();
-  void handle_commit_result(TimePoint now, const std::vector<BlockId>& block_ids,
-                            std::span<const BlockEvent> events, const StoreResult& result);
+  void finish_commit(TimePoint now);
   void finish_save(TimePoint now, const BlockId& block_id, bool is_repair);
   static void run_callbacks(TimePoint now, Save& save, const std::string& storage_error);
 
@@ -64,8 +70,8 @@ class SavePipeline {
   std::list<BlockId> write_queue_;
   std::size_t unsaved_bytes_ = 0;
   std::size_t running_write_count_ = 0;
-  /// The stored blocks' parents that no commit has examined yet.
-  std::set<BlockId> unexamined_parents_;
+  /// Shared with the running job. It outlives a failure, which may have taken effect.
+  std::shared_ptr<Commit> commit_ = std::make_shared<Commit>();
   bool is_commit_requested_ = false;
   std::string commit_error_;
 };

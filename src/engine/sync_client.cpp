@@ -30,13 +30,15 @@ LogCursor SyncClient::Peer::get_resolved_cursor() const {
 void SyncClient::Peer::resolve_entry(const BlockId& block_id) {
   if (const auto entry = unresolved_entries.extract(block_id)) {
     queued_requests.erase({entry.mapped().height, entry.key()});
+    pending_lookups.erase(entry.key());
   }
 }
 
-SyncClient::SyncClient(SyncHost& host, const BlockIndex& index, MissingBlocks& missing_blocks,
-                       Transport& transport, CursorTable cursors)
+SyncClient::SyncClient(SyncHost& host, const BlockIndex& index, BlockReader& reader,
+                       MissingBlocks& missing_blocks, Transport& transport, CursorTable cursors)
     : host_(host),
       index_(index),
+      reader_(reader),
       missing_blocks_(missing_blocks),
       transport_(transport),
       cursors_(std::move(cursors)) {}
@@ -68,16 +70,17 @@ void SyncClient::handle_message(TimePoint now, LinkId link_id, const LogEntriesM
     if (!index_.needs_block(block)) continue;
     const UnresolvedEntry entry{block.height, peer.page_count, peer.read_cursor};
     if (!peer.unresolved_entries.emplace(block.block_id, entry).second) continue;
-    if (const SignedHeader* header = find_checked_header(block.block_id)) {
-      add_holder(now, link_id, peer, *header);
+    if (index_.requires_lookup(block) && !is_being_obtained(block.block_id)) {
+      peer.pending_lookups.insert(block.block_id);
     } else {
-      peer.queued_requests.insert(block);
+      obtain_header(now, link_id, peer, block);
     }
   }
   ++peer.page_count;
   peer.read_cursor = message.cursor;
   peer.is_at_log_end = message.is_log_end;
   peer.sync_depth = message.sync_depth;
+  start_lookup(link_id, peer);
   send_header_request(link_id, peer);
   send_credit(link_id, peer);
 }
@@ -152,6 +155,7 @@ void SyncClient::enqueue_query(const BlockReference& block, const LinkSet& links
 
 void SyncClient::send_pending_requests() {
   for (auto& [link_id, peer] : peers_) {
+    start_lookup(link_id, peer);
     send_header_request(link_id, peer);
     send_credit(link_id, peer);
   }
@@ -188,6 +192,7 @@ std::optional<Bytes> SyncClient::poll_cursor_record() {
 void SyncClient::check_invariants() const {
   for (const auto& [link_id, peer] : peers_) {
     if (peer.credit + peer.unresolved_entries.size() > kMaxLogCredit ||
+        peer.pending_lookups.size() > peer.unresolved_entries.size() ||
         peer.queued_requests.size() >
             kMaxQueuedQueryCount + kMaxLogCredit + kMaxRequestedHeaderCount) {
       throw std::logic_error("link_id=" + std::to_string(link_id) + " exceeds its log window");
@@ -206,9 +211,58 @@ void SyncClient::subscribe_to_log(LinkId link_id, Peer& peer) {
   peer.is_at_log_end = false;
   peer.credit = kMaxLogCredit;
   peer.unresolved_entries.clear();
+  peer.pending_lookups.clear();
   peer.queued_requests.clear();
   const SubscribeLogMessage message{++peer.subscription_id, peer.read_cursor};
   transport_.send_message(link_id, Channel::kControl, serialize_sync_message(message));
+}
+
+bool SyncClient::is_being_obtained(const BlockId& block_id) const {
+  return missing_blocks_.find_block(block_id) != nullptr || host_.is_block_in_progress(block_id);
+}
+
+void SyncClient::obtain_header(TimePoint now, LinkId link_id, Peer& peer,
+                               const BlockReference& block) {
+  if (const SignedHeader* header = find_checked_header(block.block_id)) {
+    add_holder(now, link_id, peer, *header);
+  } else {
+    peer.queued_requests.insert(block);
+  }
+}
+
+void SyncClient::start_lookup(LinkId link_id, Peer& peer) {
+  if (peer.lookup_id != 0 || peer.pending_lookups.empty()) return;
+  peer.lookup_id = ++lookup_count_;
+  const std::vector<BlockId> block_ids(peer.pending_lookups.begin(), peer.pending_lookups.end());
+  auto handle_result = [this, link_id, block_ids, lookup_id = peer.lookup_id](
+                           TimePoint now, const std::optional<std::set<BlockId>>& stored_ids) {
+    const auto entry = peers_.find(link_id);
+    if (entry == peers_.end() || entry->second.lookup_id != lookup_id) return;
+    entry->second.lookup_id = 0;
+    if (stored_ids) handle_lookup_result(now, link_id, block_ids, *stored_ids);
+  };
+  reader_.find_stored_ids(block_ids, std::move(handle_result));
+}
+
+void SyncClient::handle_lookup_result(TimePoint now, LinkId link_id,
+                                      std::span<const BlockId> block_ids,
+                                      const std::set<BlockId>& stored_ids) {
+  Peer& peer = peers_.at(link_id);
+  for (const BlockId& block_id : block_ids) {
+    // A commit during the lookup has resolved its blocks' entries.
+    if (peer.pending_lookups.erase(block_id) == 0) continue;
+    const BlockReference block{peer.unresolved_entries.at(block_id).height, block_id};
+    const bool is_held = stored_ids.contains(block_id) && !is_being_obtained(block_id);
+    if (is_held || !index_.needs_block(block)) {
+      peer.resolve_entry(block_id);
+    } else {
+      obtain_header(now, link_id, peer, block);
+    }
+  }
+  start_lookup(link_id, peer);
+  send_header_request(link_id, peer);
+  send_credit(link_id, peer);
+  host_.handle_resolved_entries(now);
 }
 
 void SyncClient::handle_header(TimePoint now, LinkId link_id, const SignedHeader& header) {
@@ -249,7 +303,16 @@ void SyncClient::add_holder(TimePoint now, LinkId link_id, Peer& peer, const Sig
     peer.resolve_entry(header.block_id);
     return;
   }
+  // The lookup's result continues the entry.
+  if (peer.pending_lookups.contains(header.block_id)) return;
   const auto entry = peer.unresolved_entries.find(header.block_id);
+  // Only an entry with the true height shows that the store lacks the block.
+  const bool is_known_absent =
+      entry != peer.unresolved_entries.end() && entry->second.height == header.header.height;
+  if (!is_known_absent && index_.requires_lookup(header) && !is_being_obtained(header.block_id)) {
+    peer.resolve_entry(header.block_id);
+    return;
+  }
   if (entry != peer.unresolved_entries.end()) {
     entry->second.has_header = true;
     peer.queued_requests.erase({entry->second.height, header.block_id});

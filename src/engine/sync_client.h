@@ -1,6 +1,7 @@
 // Learns which needed blocks each peer holds.
 #pragma once
 
+#include "engine/block_reader.h"
 #include "engine/cursor_table.h"
 #include "engine/missing_blocks.h"
 
@@ -12,23 +13,28 @@ class SyncHost {
   virtual ~SyncHost() = default;
   /// Returns a header that is in memory and has passed all checks, or null.
   virtual const SignedHeader* find_checked_header(const BlockId& block_id) = 0;
+  /// Returns true if the block is being assembled or saved.
+  virtual bool is_block_in_progress(const BlockId& block_id) const = 0;
   /// Returns false if the header is refused.
   virtual bool check_header(TimePoint now, LinkId link_id, const SignedHeader& header) = 0;
   /// The peer was added to the holders of a missing block.
   virtual void handle_holder(TimePoint now, LinkId link_id, const SignedHeader& header) = 0;
   /// A peer has answered that it does not hold the block.
   virtual void handle_absent_block(const BlockId& block_id) = 0;
+  /// A lookup in the store has completed, which may have resolved a peer's last entries.
+  virtual void handle_resolved_entries(TimePoint now) = 0;
 };
 
 /// Reads each peer's held log, obtains the header of each needed entry from that peer, and adds the
 /// block to MissingBlocks. An entry is unresolved until its block is durable, refused, pruned, or
-/// absent from the peer; the peer's cursor never passes an unresolved entry.
+/// absent from the peer; the peer's cursor never passes an unresolved entry. An entry outside the
+/// working set is first looked up in the store.
 /// All limits are per peer, and nothing is shared before a header has passed its checks, so a lying
 /// peer delays only its own log. Handlers throw InputError if the peer violates the protocol.
 class SyncClient {
  public:
-  SyncClient(SyncHost& host, const BlockIndex& index, MissingBlocks& missing_blocks,
-             Transport& transport, CursorTable cursors);
+  SyncClient(SyncHost& host, const BlockIndex& index, BlockReader& reader,
+             MissingBlocks& missing_blocks, Transport& transport, CursorTable cursors);
 
   void add_peer(LinkId link_id, const NodeId& node_id);
   void remove_peer(LinkId link_id);
@@ -46,7 +52,7 @@ class SyncClient {
   void query_block(const BlockReference& block, const LinkSet& links);
   /// Queries some of the damaged blocks; repeated calls cover all of them.
   void query_damaged_blocks();
-  /// Repeats the header requests that a peer could not answer.
+  /// Repeats the header requests that a peer could not answer, and the failed lookups.
   void send_pending_requests();
 
   /// Returns true if the peer's log was read to its end, and every needed header has arrived.
@@ -80,6 +86,10 @@ class SyncClient {
     std::size_t sync_depth = 0;
     std::size_t credit = 0;
     std::map<BlockId, UnresolvedEntry> unresolved_entries;
+    /// The unresolved entries that the store may have.
+    std::set<BlockId> pending_lookups;
+    /// Identifies the running lookup, or is 0.
+    std::uint64_t lookup_id = 0;
     std::set<BlockReference> queued_requests;
     std::vector<BlockReference> sent_requests;
     /// The value of page_count when sent_requests was sent.
@@ -91,6 +101,12 @@ class SyncClient {
 
   void enqueue_query(const BlockReference& block, const LinkSet& links);
   void subscribe_to_log(LinkId link_id, Peer& peer);
+  /// Such a block is known to be needed, so it requires no lookup.
+  bool is_being_obtained(const BlockId& block_id) const;
+  void obtain_header(TimePoint now, LinkId link_id, Peer& peer, const BlockReference& block);
+  void start_lookup(LinkId link_id, Peer& peer);
+  void handle_lookup_result(TimePoint now, LinkId link_id, std::span<const BlockId> block_ids,
+                            const std::set<BlockId>& stored_ids);
   void handle_header(TimePoint now, LinkId link_id, const SignedHeader& header);
   void handle_absence(LinkId link_id, Peer& peer, const BlockId& block_id);
   const SignedHeader* find_checked_header(const BlockId& block_id);
@@ -100,11 +116,13 @@ class SyncClient {
 
   SyncHost& host_;
   const BlockIndex& index_;
+  BlockReader& reader_;
   MissingBlocks& missing_blocks_;
   Transport& transport_;
   CursorTable cursors_;
   std::map<LinkId, Peer> peers_;
   BlockReference next_damaged_block_;
+  std::uint64_t lookup_count_ = 0;
 };
 
 }  // namespace blockrelay

@@ -17,16 +17,6 @@ constexpr std::size_t kMaxQueuedSyncBytes = 64 << 10;
 /// up, so they become ready after this many one-way delays.
 constexpr std::size_t kMaxSyncDepth = 8;
 
-/// A position in a held log. The default is the start of every log.
-struct LogCursor {
-  std::uint64_t entry_count = 0;
-  /// Commits to the IDs of those entries and to their order, so a log that was wiped or restored
-  /// from a backup does not accept a cursor from its predecessor.
-  std::uint64_t digest = 0;
-
-  bool operator==(const LogCursor&) const = default;
-};
-
 /// Requests the entries after cursor, or all entries if cursor is unknown.
 struct SubscribeLogMessage {
   /// Distinguishes the replies from those to an earlier subscription.

@@ -27,11 +27,6 @@ void SyncServer::handle_message(TimePoint, LinkId link_id, const GetHeadersMessa
   send_replies(link_id, peer);
 }
 
-void SyncServer::announce_block(const BlockReference& block) {
-  log_.append_block(block);
-  send_pending_replies();
-}
-
 void SyncServer::set_sync_depth(std::size_t sync_depth) {
   if (sync_depth == sync_depth_) return;
   sync_depth_ = sync_depth;
@@ -44,40 +39,66 @@ void SyncServer::send_pending_replies() {
 }
 
 void SyncServer::send_replies(LinkId link_id, Peer& peer) {
-  const bool has_entries = peer.is_message_due || (peer.subscription && peer.credit > 0 &&
-                                                   peer.subscription->cursor != log_.get_end());
+  const bool is_behind = peer.subscription && peer.credit > 0 &&
+                         peer.subscription->cursor != index_.get_held_log().get_end();
+  const bool has_entries = (peer.is_message_due || is_behind) && !peer.is_reading_log;
   if (!has_entries && !peer.header_request) return;
   if (transport_.get_queued_bytes(link_id, Channel::kControl) >= kMaxQueuedSyncBytes) return;
-  if (has_entries) send_entries(link_id, peer);
+  if (has_entries) read_entries(link_id, peer);
   if (peer.header_request) read_headers(link_id, peer);
 }
 
-void SyncServer::send_entries(LinkId link_id, Peer& peer) {
-  LogEntriesMessage page = log_.read_entries(peer.subscription->cursor, peer.credit);
-  page.subscription_id = peer.subscription->subscription_id;
-  page.sync_depth = sync_depth_;
+SyncServer::Peer* SyncServer::find_peer(LinkId link_id, std::uint64_t connection_id) {
+  const auto entry = peers_.find(link_id);
+  if (entry == peers_.end() || entry->second.connection_id != connection_id) return nullptr;
+  return &entry->second;
+}
+
+void SyncServer::read_entries(LinkId link_id, Peer& peer) {
+  const LogCursor cursor = peer.subscription->cursor;
+  if (auto page =
+          index_.get_held_log().read_entries(cursor, peer.credit, index_.get_prune_height())) {
+    return send_entries(link_id, peer, std::move(*page));
+  }
+  peer.is_reading_log = true;
+  auto handle_page = [this, link_id, cursor, connection_id = peer.connection_id](
+                         TimePoint, std::optional<LogPage> page) {
+    Peer* subscriber = find_peer(link_id, connection_id);
+    if (subscriber == nullptr) return;
+    subscriber->is_reading_log = false;
+    if (!page) return;  // send_pending_replies repeats the read.
+    // A new subscription may have moved the cursor. Credit has not decreased.
+    if (subscriber->subscription->cursor == cursor) {
+      send_entries(link_id, *subscriber, std::move(*page));
+    }
+    send_replies(link_id, *subscriber);
+  };
+  reader_.read_log(cursor, peer.credit, std::move(handle_page));
+}
+
+void SyncServer::send_entries(LinkId link_id, Peer& peer, LogPage page) {
   peer.subscription->cursor = page.cursor;
   peer.is_message_due = false;
   peer.credit -= page.entries.size();
-  transport_.send_message(link_id, Channel::kControl, serialize_sync_message(std::move(page)));
+  LogEntriesMessage message{.subscription_id = peer.subscription->subscription_id,
+                            .cursor = page.cursor,
+                            .is_log_end = page.cursor == index_.get_held_log().get_end(),
+                            .entries = std::move(page.entries),
+                            .sync_depth = sync_depth_};
+  transport_.send_message(link_id, Channel::kControl, serialize_sync_message(std::move(message)));
 }
 
 void SyncServer::read_headers(LinkId link_id, Peer& peer) {
-  std::vector<BlockId> held_ids, absent_ids;
-  for (const BlockId& block_id : peer.header_request->block_ids) {
-    (index_.is_held(block_id) ? held_ids : absent_ids).push_back(block_id);
-  }
-  peer.header_request.reset();
   peer.is_reading_headers = true;
-  auto send_reply = [this, link_id, absent_ids, connection_id = peer.connection_id](
-                        TimePoint, std::vector<SignedHeader> headers) {
-    const auto entry = peers_.find(link_id);
-    if (entry == peers_.end() || entry->second.connection_id != connection_id) return;
-    entry->second.is_reading_headers = false;
-    transport_.send_message(link_id, Channel::kControl,
-                            serialize_sync_message(HeadersMessage{std::move(headers), absent_ids}));
+  auto send_reply = [this, link_id, connection_id = peer.connection_id](TimePoint,
+                                                                        HeadersMessage reply) {
+    Peer* requester = find_peer(link_id, connection_id);
+    if (requester == nullptr) return;
+    requester->is_reading_headers = false;
+    transport_.send_message(link_id, Channel::kControl, serialize_sync_message(std::move(reply)));
   };
-  reader_.read_headers(std::move(held_ids), std::move(send_reply));
+  reader_.read_headers(std::move(peer.header_request->block_ids), std::move(send_reply));
+  peer.header_request.reset();
 }
 
 }  // namespace blockrelay

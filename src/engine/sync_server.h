@@ -2,7 +2,6 @@
 #pragma once
 
 #include "engine/block_reader.h"
-#include "engine/held_log.h"
 #include "transport/transport.h"
 
 namespace blockrelay {
@@ -12,9 +11,8 @@ namespace blockrelay {
 /// throw InputError if the peer violates the protocol.
 class SyncServer {
  public:
-  SyncServer(const StoredState& state, const BlockIndex& index, BlockReader& reader,
-             Transport& transport)
-      : log_(state), index_(index), reader_(reader), transport_(transport) {}
+  SyncServer(const BlockIndex& index, BlockReader& reader, Transport& transport)
+      : index_(index), reader_(reader), transport_(transport) {}
 
   void add_peer(LinkId link_id);
   void remove_peer(LinkId link_id) { peers_.erase(link_id); }
@@ -23,12 +21,9 @@ class SyncServer {
   void handle_message(TimePoint now, LinkId link_id, const LogCreditMessage& message);
   void handle_message(TimePoint now, LinkId link_id, const GetHeadersMessage& message);
 
-  /// Call in the order of the durable kHeld events.
-  void announce_block(const BlockReference& block);
-  void prune_blocks(std::uint64_t below_height) { log_.prune_blocks(below_height); }
   /// Tells the subscribers if sync_depth has changed.
   void set_sync_depth(std::size_t sync_depth);
-  /// Sends what full queues have delayed.
+  /// Sends the new entries of the held log, and what full queues have delayed.
   void send_pending_replies();
 
  private:
@@ -39,15 +34,18 @@ class SyncServer {
     /// A new subscription or sync_depth causes a message even if it has no entries.
     bool is_message_due = false;
     std::size_t credit = 0;
+    bool is_reading_log = false;
     std::optional<GetHeadersMessage> header_request;
     bool is_reading_headers = false;
   };
 
   void send_replies(LinkId link_id, Peer& peer);
-  void send_entries(LinkId link_id, Peer& peer);
+  /// Returns null if the link has been removed since it had connection_id.
+  Peer* find_peer(LinkId link_id, std::uint64_t connection_id);
+  void read_entries(LinkId link_id, Peer& peer);
+  void send_entries(LinkId link_id, Peer& peer, LogPage page);
   void read_headers(LinkId link_id, Peer& peer);
 
-  HeldLog log_;
   const BlockIndex& index_;
   BlockReader& reader_;
   Transport& transport_;

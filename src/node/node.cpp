@@ -64,8 +64,7 @@ Node::Node(const NodeConfig& config, const NodeExtensions& extensions)
                                                      ? extensions.create_propagation_factory(pool_)
                                                      : create_stream_factory({.code = config.code}),
                            .create_assembly = create_block_assembly,
-                           .get_pool_snapshot = [this] { return pool_.get_snapshot(); }},
-                          store_.load_state());
+                           .get_pool_snapshot = [this] { return pool_.get_snapshot(); }});
   network_thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "network");
     driver_->run_engine(*engine_);
@@ -108,12 +107,14 @@ void Node::wait_for_write(
 
 bool Node::publish_block(const BlockPtr& block) {
   bool is_new = false;
-  wait_for_write([&](Engine& engine, TimePoint now, const WriteCallback& callback) {
-    engine.publish_block(now, block,
-                         [&is_new, callback](TimePoint time, const PublishResult& result) {
-                           is_new = result.is_new;
-                           callback(time, result.storage_error);
-                         });
+  call_with_lookups(store_, [&](const IndexLookups& lookups) {
+    wait_for_write([&](Engine& engine, TimePoint now, const WriteCallback& callback) {
+      engine.publish_block(now, block, lookups,
+                           [&is_new, callback](TimePoint time, const PublishResult& result) {
+                             is_new = result.is_new;
+                             callback(time, result.storage_error);
+                           });
+    });
   });
   return is_new;
 }
@@ -150,7 +151,7 @@ NodeReport Node::collect_report() {
   });
   report.pool_transaction_count = pool_.get_transaction_count();
   report.pool_bytes = pool_.get_used_bytes();
-  report.stored_bytes = store_.get_stored_bytes();
+  report.stored_bytes = store_.get_totals().list_bytes;
   if (struct statvfs disk; statvfs(config_.data_directory.c_str(), &disk) == 0) {
     report.disk_available_bytes = disk.f_bavail * disk.f_frsize;
   }

@@ -16,6 +16,7 @@ enum class Admission {
   kAssembling,  ///< The block is being reconstructed, since this call or an earlier one.
   kComplete,    ///< The node has verified the block already, or never needs it.
   kRefused,     ///< The header failed a check, or is delayed by its producer's budget.
+  kDeferred,    ///< The node may hold the block, which only its disk can tell; see defer_datagram.
 };
 
 /// The engine's side. No call re-enters the Propagation.
@@ -24,6 +25,9 @@ class PropagationHost {
   virtual ~PropagationHost() = default;
   /// Checks the chain, the producer, the signature and the producer's budget.
   virtual Admission admit_header(TimePoint now, LinkId link_id, const SignedHeader& header) = 0;
+  /// Passes datagram to the Propagation again once a deferred header can be admitted or refused.
+  virtual void defer_datagram(LinkId /*link_id*/, const BlockId& /*block_id*/,
+                              ByteSpan /*datagram*/) {}
   /// Returns true if the engine will fetch an admitted block, so that this peer's offer of it
   /// should be declined.
   virtual bool prefers_fetch(TimePoint /*now*/, LinkId /*link_id*/,

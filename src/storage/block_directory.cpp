@@ -41,16 +41,22 @@ void BlockDirectory::write_block(const Block& block) {
 }
 
 std::shared_ptr<const BlockFileReader> BlockDirectory::open_block(const BlockId& block_id) {
-  const std::lock_guard lock(reader_mutex_);
+  std::unique_lock lock(reader_mutex_);
   for (const auto& reader : readers_) {
     if (reader->get_signed_header().block_id == block_id) return reader;
   }
+  // A save takes the mutex too, and must not wait for this read.
+  const std::uint64_t initial_close_count = close_count_;
+  lock.unlock();
   const std::string path = get_block_path(block_id);
   auto reader = std::make_shared<const BlockFileReader>(open_existing_file(path), path);
   if (reader->get_signed_header().block_id != block_id) {
     throw DamagedBlockError(fmt::format("block file {} contains block {}", quote_text(path),
                                         to_hex(reader->get_signed_header().block_id)));
   }
+  lock.lock();
+  // The file may have been replaced or removed meanwhile.
+  if (close_count_ != initial_close_count) return reader;
   if (readers_.size() == kMaxOpenBlockCount) readers_.erase(readers_.begin());
   return readers_.emplace_back(std::move(reader));
 }
@@ -60,39 +66,44 @@ void BlockDirectory::remove_block(const BlockId& block_id) {
   close_block(block_id);
 }
 
-BlockDirectoryListing BlockDirectory::list_files() {
-  BlockDirectoryListing listing;
-  for (const std::string_view name : file_system_.list_directory(path_)) {
+std::vector<std::string> BlockDirectory::scan_files(
+    const std::function<void(const BlockId&)>& visitor) {
+  std::vector<std::string> temporary_paths;
+  file_system_.visit_directory(path_, [&](std::string_view name) {
     const std::string_view stem = name.substr(0, name.find_first_not_of("0123456789abcdef"));
     const std::string_view suffix = name.substr(stem.size());
     if (suffix == kTemporarySuffix) {
-      listing.temporary_paths.push_back(fmt::format("{}/{}", path_, name));
+      temporary_paths.push_back(fmt::format("{}/{}", path_, name));
     } else if (suffix == kBlockSuffix && stem.size() == 2 * sizeof(BlockId)) {
-      listing.block_ids.push_back(parse_hex_array<sizeof(BlockId)>("block_id", stem));
+      visitor(parse_hex_array<sizeof(BlockId)>("block_id", stem));
     }
-  }
-  std::sort(listing.block_ids.begin(), listing.block_ids.end());
-  return listing;
+  });
+  return temporary_paths;
 }
 
-std::optional<BlockId> BlockDirectory::resolve_temporary_file(
-    const std::string& path, std::span<const BlockId> sorted_held_ids) {
+bool BlockDirectory::has_block_file(const BlockId& block_id) {
+  return file_system_.open_file(get_block_path(block_id), OpenMode::kRead) != nullptr;
+}
+
+bool BlockDirectory::resolve_temporary_file(const std::string& path,
+                                            const std::function<bool(const BlockId&)>& is_held) {
   try {
     const BlockFileReader reader(open_existing_file(path), path);
     const BlockId& block_id = reader.get_signed_header().block_id;
-    if (std::ranges::binary_search(sorted_held_ids, block_id)) {
+    if (is_held(block_id)) {
+      const bool was_missing = !has_block_file(block_id);
       reader.read_list(0, kMaxListBytes);
       open_existing_file(path)->sync_data();
       file_system_.rename_file(path, get_block_path(block_id));
       // The temporary name is about to be reused.
       file_system_.sync_directory(path_);
-      return block_id;
+      return was_missing;
     }
   } catch (const DamagedBlockError&) {
     // The file is unused, or its write was interrupted.
   }
   file_system_.remove_file(path);
-  return std::nullopt;
+  return false;
 }
 
 void BlockDirectory::sync_block(const BlockId& block_id) {
@@ -134,6 +145,7 @@ std::string BlockDirectory::take_temporary_path() {
 
 void BlockDirectory::close_block(const BlockId& block_id) {
   const std::lock_guard lock(reader_mutex_);
+  ++close_count_;
   std::erase_if(readers_, [&](const auto& reader) {
     return reader->get_signed_header().block_id == block_id;
   });

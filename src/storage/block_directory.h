@@ -8,12 +8,6 @@
 
 namespace blockrelay {
 
-struct BlockDirectoryListing {
-  /// In ascending order.
-  std::vector<BlockId> block_ids;
-  std::vector<std::string> temporary_paths;
-};
-
 /// A block is written to a temporary file whose directory entry is already durable, then synced
 /// and renamed. The rename is not synced, which removes one fsync from the critical path: after a
 /// power loss the complete file has either name, and start-up repeats the rename.
@@ -30,12 +24,14 @@ class BlockDirectory {
   void remove_block(const BlockId& block_id);
 
   // Start-up only.
-  /// Ignores the files whose names this class does not generate.
-  BlockDirectoryListing list_files();
-  /// If the temporary file is a complete copy of a held block, renames it and returns the block's
-  /// ID. Otherwise removes it.
-  std::optional<BlockId> resolve_temporary_file(const std::string& path,
-                                                std::span<const BlockId> sorted_held_ids);
+  /// Calls visitor for each block file, and returns the paths of the temporary files. Ignores the
+  /// files whose names this class does not generate.
+  std::vector<std::string> scan_files(const std::function<void(const BlockId&)>& visitor);
+  bool has_block_file(const BlockId& block_id);
+  /// Renames the temporary file if it is a complete copy of a held block, and otherwise removes it.
+  /// Returns true if that block had no file.
+  bool resolve_temporary_file(const std::string& path,
+                              const std::function<bool(const BlockId&)>& is_held);
   /// Makes the contents of a file of unknown origin durable.
   void sync_block(const BlockId& block_id);
   /// Does the directory sync of the next saves in advance.
@@ -57,6 +53,7 @@ class BlockDirectory {
   std::mutex reader_mutex_;
   /// Recently opened files with their metadata, oldest first.
   std::vector<std::shared_ptr<const BlockFileReader>> readers_;
+  std::uint64_t close_count_ = 0;
 };
 
 }  // namespace blockrelay

@@ -5,6 +5,7 @@
 
 #include <fmt/core.h>
 
+#include "crypto/random.h"
 #include "storage/recovery.h"
 #include "storage/space_reserve.h"
 
@@ -16,12 +17,6 @@ std::shared_ptr<void> lock_data_directory(FileSystem& file_system, const std::st
   if (std::shared_ptr<void> lock = file_system.lock_directory(path)) return lock;
   throw StorageError(
       fmt::format("data directory {} is in use by another process", quote_text(path)));
-}
-
-std::uint64_t generate_event_epoch() {
-  std::array<std::uint8_t, sizeof(std::uint64_t)> bytes;
-  fill_random_bytes(bytes);
-  return std::bit_cast<std::uint64_t>(bytes);
 }
 
 }  // namespace
@@ -37,16 +32,22 @@ struct DiskBlockStore::State {
     if (block.header.height < prune_height) directory.remove_block(block.block_id);
   }
 
+  void set_totals(const IndexTotals& new_totals) {
+    const std::lock_guard lock(totals_mutex);
+    totals = new_totals;
+  }
+
   const std::shared_ptr<void> directory_lock;
   SpaceReserve reserve;
   BlockDirectory directory;
   std::mutex writer_mutex;
   std::optional<IndexWriter> writer;
   std::optional<IndexReader> reader;
-  /// The blocks whose files were missing at start-up, in ascending order.
-  std::vector<BlockId> missing_ids;
+  /// The blocks whose files were missing at start-up.
+  std::vector<BlockReference> missing_blocks;
   std::atomic<std::uint64_t> prune_height = 0;
-  std::atomic<std::uint64_t> stored_bytes = 0;
+  std::mutex totals_mutex;
+  IndexTotals totals;
 };
 
 DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file_system)
@@ -58,13 +59,13 @@ DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file
     state.writer.reset();
     recover_write_ahead_log(file_system, index_path);
     state.writer.emplace(index_path, file_system.get_sqlite_vfs_name(), options.chain_id,
-                         options.event_epoch ? *options.event_epoch : generate_event_epoch());
+                         options.event_epoch ? *options.event_epoch : generate_random_integer());
     file_system.sync_directory(options.data_directory);
     state.reader.emplace(index_path, file_system.get_sqlite_vfs_name());
-    state.missing_ids = recover_blocks(state.directory, *state.writer, *state.reader);
+    state.missing_blocks = recover_blocks(state.directory, *state.writer, *state.reader);
   });
   state.prune_height = state.writer->read_prune_height();
-  state.stored_bytes = state.writer->count_stored_bytes();
+  state.totals = state.writer->read_totals();
   try {
     state.reserve.allocate_space();
     state.directory.create_temporary_files();
@@ -75,12 +76,15 @@ DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file
 
 DiskBlockStore::~DiskBlockStore() = default;
 
-StoredState DiskBlockStore::load_state() {
-  StoredState stored_state = state_->reader->load_state();
-  for (StoredBlock& block : stored_state.blocks) {
-    block.is_damaged = std::ranges::binary_search(state_->missing_ids, block.block_id);
-  }
+StoredState DiskBlockStore::load_state(std::size_t max_event_count) {
+  StoredState stored_state = state_->reader->load_state(max_event_count);
+  stored_state.damaged_blocks = state_->missing_blocks;
   return stored_state;
+}
+
+IndexTotals DiskBlockStore::get_totals() {
+  const std::lock_guard lock(state_->totals_mutex);
+  return state_->totals;
 }
 
 void DiskBlockStore::write_block(const BlockPtr& block) {
@@ -93,14 +97,14 @@ void DiskBlockStore::append_events(std::span<const BlockEvent> events,
                                    std::span<const SignedHeader> held_headers) {
   const std::lock_guard lock(state_->writer_mutex);
   for (const SignedHeader& header : held_headers) state_->remove_if_pruned(header);
-  state_->stored_bytes += state_->writer->append_events(events, held_headers);
+  state_->set_totals(state_->writer->append_events(events, held_headers));
 }
 
 void DiskBlockStore::prune_blocks(std::uint64_t below_height) {
   State& state = *state_;
   const std::lock_guard lock(state.writer_mutex);
   state.reserve.run_with_reserve([&] {
-    state.stored_bytes -= state.writer->raise_prune_height(below_height);
+    state.set_totals(state.writer->raise_prune_height(below_height));
     state.prune_height = state.writer->read_prune_height();
     finish_pruning(state.directory, *state.writer);
   });
@@ -109,6 +113,24 @@ void DiskBlockStore::prune_blocks(std::uint64_t below_height) {
 void DiskBlockStore::write_record(std::string_view name, ByteSpan value) {
   const std::lock_guard lock(state_->writer_mutex);
   state_->writer->write_record(name, value);
+}
+
+std::optional<StoredBlock> DiskBlockStore::find_entry(const BlockId& block_id) {
+  return state_->reader->find_entry(block_id);
+}
+
+std::vector<StoredBlock> DiskBlockStore::find_waiting_children(const BlockId& parent_id,
+                                                               std::size_t max_count) {
+  return state_->reader->find_waiting_children(parent_id, max_count);
+}
+
+std::vector<StoredBlock> DiskBlockStore::find_due_blocks(std::size_t max_count) {
+  return state_->reader->find_due_blocks(max_count);
+}
+
+LogPage DiskBlockStore::read_log(const LogCursor& cursor, const LogCursor& end,
+                                 std::size_t max_entry_count) {
+  return state_->reader->read_log(cursor, end, max_entry_count);
 }
 
 SignedHeader DiskBlockStore::read_header(const BlockId& block_id) {
@@ -150,7 +172,5 @@ std::optional<EventCursor> DiskBlockStore::find_event_cursor(std::string_view ev
 EventPage DiskBlockStore::read_events(EventCursor cursor, std::uint64_t from_height) {
   return state_->reader->read_events(cursor, from_height);
 }
-
-std::uint64_t DiskBlockStore::get_stored_bytes() const { return state_->stored_bytes; }
 
 }  // namespace blockrelay

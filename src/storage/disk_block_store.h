@@ -26,12 +26,19 @@ class DiskBlockStore final : public BlockStore {
                           FileSystem& file_system = get_posix_file_system());
   ~DiskBlockStore() override;
 
-  StoredState load_state() override;
+  StoredState load_state(std::size_t max_event_count) override;
+  IndexTotals get_totals() override;
   void write_block(const BlockPtr& block) override;
   void append_events(std::span<const BlockEvent> events,
                      std::span<const SignedHeader> held_headers) override;
   void prune_blocks(std::uint64_t below_height) override;
   void write_record(std::string_view name, ByteSpan value) override;
+  std::optional<StoredBlock> find_entry(const BlockId& block_id) override;
+  std::vector<StoredBlock> find_waiting_children(const BlockId& parent_id,
+                                                 std::size_t max_count) override;
+  std::vector<StoredBlock> find_due_blocks(std::size_t max_count) override;
+  LogPage read_log(const LogCursor& cursor, const LogCursor& end,
+                   std::size_t max_entry_count) override;
   SignedHeader read_header(const BlockId& block_id) override;
   std::vector<Hash> read_chunk_roots(const BlockId& block_id) override;
   Bytes read_chunk(const BlockId& block_id, std::size_t chunk_index) override;
@@ -52,9 +59,6 @@ class DiskBlockStore final : public BlockStore {
   /// Examines a bounded number of events after cursor, and returns those whose height is at least
   /// from_height. No state is kept for a reader, so a slow one costs nothing.
   EventPage read_events(EventCursor cursor, std::uint64_t from_height = 0);
-
-  /// Returns the size of the unpruned blocks' transaction lists, without blocking.
-  std::uint64_t get_stored_bytes() const;
 
  private:
   struct State;

@@ -1,6 +1,8 @@
 // The file operations that storage needs, so that it also runs on a simulated disk.
 #pragma once
 
+#include <functional>
+
 #include "base/bytes.h"
 
 namespace blockrelay {
@@ -35,6 +37,8 @@ enum class OpenMode {
 /// or discards each change as a whole. Every function throws StorageError.
 class FileSystem {
  public:
+  using NameVisitor = std::function<void(std::string_view name)>;
+
   virtual ~FileSystem() = default;
 
   /// Returns null if mode is kRead and the file does not exist.
@@ -46,8 +50,8 @@ class FileSystem {
 
   /// The parent must exist. Returns false if the directory already exists.
   virtual bool create_directory(const std::string& path) = 0;
-  /// Returns the file names in any order.
-  virtual std::vector<std::string> list_directory(const std::string& path) = 0;
+  /// Calls visitor with each file name, in any order. It must not change the directory.
+  virtual void visit_directory(const std::string& path, const NameVisitor& visitor) = 0;
   virtual void sync_directory(const std::string& path) = 0;
   /// Returns an exclusive lock that lasts until it is destroyed or the process ends, or null if
   /// another lock exists.

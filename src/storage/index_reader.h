@@ -15,12 +15,15 @@ class IndexReader {
   /// Precondition: an IndexWriter has opened path.
   IndexReader(const std::string& path, const char* vfs_name);
 
-  /// Does not set is_damaged.
-  StoredState load_state();
+  /// Does not set damaged_blocks.
+  StoredState load_state(std::size_t max_event_count);
+  std::optional<StoredBlock> find_entry(const BlockId& block_id);
+  std::vector<StoredBlock> find_waiting_children(const BlockId& parent_id, std::size_t max_count);
+  std::vector<StoredBlock> find_due_blocks(std::size_t max_count);
+  LogPage read_log(const LogCursor& cursor, const LogCursor& end, std::size_t max_entry_count);
   std::optional<IndexedBlock> find_block(const BlockId& block_id);
   std::vector<IndexedBlock> find_blocks_at_height(std::uint64_t height);
-  /// Returns the IDs in ascending order.
-  std::vector<BlockId> list_unpruned_blocks();
+  bool has_unpruned_block(const BlockId& block_id);
 
   std::optional<EventCursor> find_event_cursor(std::string_view event_id);
   EventPage read_events(EventCursor cursor, std::uint64_t from_height);

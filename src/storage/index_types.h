@@ -22,8 +22,7 @@ struct EventPage {
   bool is_at_end = false;
 };
 
-struct IndexedBlock {
-  BlockState state = BlockState::kHeld;
+struct IndexedBlock : StoredBlock {
   /// Absent if the block is pruned.
   std::optional<SignedHeader> signed_header;
 };

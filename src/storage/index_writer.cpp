@@ -2,43 +2,15 @@
 
 #include <fmt/core.h>
 
+#include "storage/index_schema.h"
+
 namespace blockrelay {
 namespace {
 
-/// The format of the whole data directory, stored as the index's user_version.
-constexpr std::uint64_t kFormatVersion = 1;
-
-constexpr const char* kIndexSchema = R"sql(
-  -- Has one row from the first event on, so that a mistyped chain name can still be corrected.
-  CREATE TABLE chain (chain_id BLOB NOT NULL);
-  CREATE TABLE pruning (below_height INTEGER NOT NULL);
-  INSERT INTO pruning VALUES (0);
-
-  CREATE TABLE blocks (
-    held_sequence INTEGER PRIMARY KEY,
-    block_id BLOB NOT NULL UNIQUE,
-    parent_id BLOB NOT NULL,
-    height INTEGER NOT NULL,
-    state INTEGER NOT NULL,
-    outcome_sequence INTEGER,  -- The delivered or invalid event.
-    list_bytes INTEGER NOT NULL,
-    signed_header BLOB);       -- NULL after pruning.
-  CREATE INDEX blocks_by_height ON blocks (height) WHERE signed_header IS NOT NULL;
-  CREATE VIEW unpruned_blocks AS SELECT * FROM blocks
-    WHERE signed_header IS NOT NULL AND height >= (SELECT below_height FROM pruning);
-  CREATE VIEW newly_pruned_blocks AS SELECT * FROM blocks
-    WHERE signed_header IS NOT NULL AND height < (SELECT below_height FROM pruning);
-
-  -- AUTOINCREMENT preserves the greatest sequence in sqlite_sequence when its event is pruned.
-  CREATE TABLE events (
-    sequence INTEGER PRIMARY KEY AUTOINCREMENT,
-    type INTEGER NOT NULL,
-    held_sequence INTEGER NOT NULL);
-  -- One row for each run of the node that appended an event. Never pruned.
-  CREATE TABLE epochs (first_sequence INTEGER PRIMARY KEY, epoch INTEGER NOT NULL);
-
-  CREATE TABLE records (name TEXT PRIMARY KEY, value BLOB NOT NULL);
-)sql";
+/// Bounds the memory and the log space of one transaction of a prune to about 1 MB.
+constexpr const char* kPruningBatchView =
+    "CREATE TEMP VIEW pruning_batch AS"
+    " SELECT * FROM newly_pruned_blocks ORDER BY height, held_sequence LIMIT 2048";
 
 }  // namespace
 
@@ -56,14 +28,9 @@ IndexWriter::IndexWriter(const std::string& path, const char* vfs_name, const Ha
       "PRAGMA secure_delete = OFF; PRAGMA cache_size = -512; PRAGMA journal_size_limit = 8388608");
   // The log then starts with the database header, where recover_write_ahead_log reads it.
   database_.run_script("PRAGMA cache_spill = OFF");
-  if (format_version != 0) {
-    check_existing_index();
-    return;
-  }
-  database_.run_transaction([&] {
-    database_.run_script(kIndexSchema);
-    database_.run_script(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
-  });
+  if (format_version != 0) check_existing_index();
+  if (format_version < kFormatVersion) upgrade_index(database_, format_version);
+  database_.run_script(kPruningBatchView);
 }
 
 void IndexWriter::check_existing_index() {
@@ -83,53 +50,70 @@ void IndexWriter::check_chain_id(const Hash& stored_chain_id) const {
       quote_text(path_), to_hex(stored_chain_id), to_hex(chain_id_)));
 }
 
-std::uint64_t IndexWriter::append_events(std::span<const BlockEvent> events,
-                                         std::span<const SignedHeader> held_headers) {
-  std::uint64_t added_bytes = 0;
+IndexTotals IndexWriter::read_totals() { return read_index_totals(database_); }
+
+IndexTotals IndexWriter::append_events(std::span<const BlockEvent> events,
+                                       std::span<const SignedHeader> held_headers) {
+  IndexTotals totals;
   database_.run_transaction([&] {
     const std::uint64_t prune_height = read_prune_height();
-    const std::uint64_t first_sequence =
-        1 + database_.read_integer("SELECT seq FROM sqlite_sequence");
-    std::uint64_t sequence = first_sequence;
+    totals = read_totals();
+    const std::uint64_t first_sequence = totals.event_sequence + 1;
     auto next_header = held_headers.begin();
     for (const BlockEvent& event : events) {
-      if (event.type == BlockState::kHeld) {
-        const SignedHeader& header = *next_header++;
-        if (!insert_block(event, header, sequence)) continue;
-        if (event.height >= prune_height) added_bytes += header.header.get_list_bytes();
-      } else if (!set_block_outcome(event, sequence)) {
-        continue;
-      }
+      const bool is_unpruned = event.height >= prune_height;
+      const bool is_new = event.type == BlockState::kHeld
+                              ? insert_block(*next_header++, is_unpruned, totals)
+                              : set_block_outcome(event, is_unpruned, totals);
+      if (!is_new) continue;
       database_.run_update(
           "INSERT INTO events SELECT ?, ?, held_sequence FROM blocks WHERE block_id = ?",
-          sequence++, static_cast<std::uint64_t>(event.type), event.block_id);
+          ++totals.event_sequence, static_cast<std::uint64_t>(event.type), event.block_id);
     }
-    if (sequence == first_sequence) return;
+    if (totals.event_sequence < first_sequence) return;
+    write_index_totals(database_, totals);
     if (first_sequence == 1) database_.run_update("INSERT INTO chain VALUES (?)", chain_id_);
     database_.run_update(
         "INSERT INTO epochs SELECT ?1, ?2"
         " WHERE ?2 IS NOT (SELECT epoch FROM epochs ORDER BY first_sequence DESC LIMIT 1)",
         first_sequence, event_epoch_);
   });
-  return added_bytes;
+  return totals;
 }
 
-bool IndexWriter::insert_block(const BlockEvent& event, const SignedHeader& header,
-                               std::uint64_t sequence) {
+bool IndexWriter::insert_block(const SignedHeader& signed_header, bool is_unpruned,
+                               IndexTotals& totals) {
+  const auto& [header, block_id, signature] = signed_header;
+  const std::uint64_t sequence = totals.event_sequence + 1;
   Bytes header_bytes;
   WireWriter writer(header_bytes);
-  write_signed_header(writer, header);
-  return database_.run_update("INSERT OR IGNORE INTO blocks VALUES (?, ?, ?, ?, ?, NULL, ?, ?)",
-                              sequence, event.block_id, event.parent_id, event.height,
-                              static_cast<std::uint64_t>(event.type),
-                              header.header.get_list_bytes(), header_bytes) > 0;
+  write_signed_header(writer, signed_header);
+  const int row_count = database_.run_update(
+      "INSERT OR IGNORE INTO blocks VALUES (?, ?, ?, ?, 0, NULL, ?, ?)", sequence, block_id,
+      header.parent_id, header.height, header.get_list_bytes(), header_bytes);
+  if (row_count == 0) return false;
+  insert_log_entry(database_, sequence, block_id, totals.log_end);
+  totals.max_height = std::max(totals.max_height, header.height);
+  if (is_unpruned) {
+    ++totals.held_count;
+    ++totals.waiting_count;
+    totals.list_bytes += header.get_list_bytes();
+  }
+  return true;
 }
 
-bool IndexWriter::set_block_outcome(const BlockEvent& event, std::uint64_t sequence) {
-  return database_.run_update(
-             "UPDATE blocks SET state = ?, outcome_sequence = ?"
-             " WHERE block_id = ? AND outcome_sequence IS NULL",
-             static_cast<std::uint64_t>(event.type), sequence, event.block_id) > 0;
+bool IndexWriter::set_block_outcome(const BlockEvent& event, bool is_unpruned,
+                                    IndexTotals& totals) {
+  const int row_count = database_.run_update(
+      "UPDATE blocks SET state = ?, outcome_sequence = ?"
+      " WHERE block_id = ? AND outcome_sequence IS NULL",
+      static_cast<std::uint64_t>(event.type), totals.event_sequence + 1, event.block_id);
+  if (row_count == 0) return false;
+  totals.waiting_count -= is_unpruned;
+  if (event.type == BlockState::kDelivered && event.height > totals.tip.height) {
+    totals.tip = {event.height, event.block_id};
+  }
+  return true;
 }
 
 void IndexWriter::write_record(std::string_view name, ByteSpan value) {
@@ -141,17 +125,26 @@ std::uint64_t IndexWriter::read_prune_height() {
   return database_.read_integer("SELECT below_height FROM pruning");
 }
 
-std::uint64_t IndexWriter::raise_prune_height(std::uint64_t below_height) {
-  const std::uint64_t pruned_bytes = count_stored_bytes(below_height);
+IndexTotals IndexWriter::raise_prune_height(std::uint64_t below_height) {
+  const std::uint64_t height = clamp_to_sql_integer(below_height);
+  IndexTotals totals;
   database_.run_transaction([&] {
-    database_.run_update("UPDATE pruning SET below_height = ?1 WHERE below_height < ?1",
-                         clamp_to_sql_integer(below_height));
+    if (height > read_prune_height()) {
+      database_.run_update(
+          "UPDATE totals SET (held_count, waiting_count, list_bytes) = ("
+          " SELECT held_count - count(*), waiting_count - ifnull(sum(state = 0), 0),"
+          "  totals.list_bytes - ifnull(sum(pruned.list_bytes), 0)"
+          " FROM unpruned_blocks AS pruned WHERE height < ?)",
+          height);
+      database_.run_update("UPDATE pruning SET below_height = ?", height);
+    }
+    totals = read_totals();
   });
-  return pruned_bytes;
+  return totals;
 }
 
 std::vector<BlockId> IndexWriter::find_newly_pruned_blocks() {
-  Query query = database_.start_query("SELECT block_id FROM newly_pruned_blocks");
+  Query query = database_.start_query("SELECT block_id FROM pruning_batch");
   std::vector<BlockId> block_ids;
   while (query.read_row()) block_ids.push_back(query.get_hash(0));
   return block_ids;
@@ -160,17 +153,12 @@ std::vector<BlockId> IndexWriter::find_newly_pruned_blocks() {
 void IndexWriter::delete_pruned_rows() {
   database_.run_transaction([&] {
     database_.run_script(R"sql(
-      DELETE FROM events WHERE sequence IN (SELECT held_sequence FROM newly_pruned_blocks);
-      DELETE FROM events WHERE sequence IN (SELECT outcome_sequence FROM newly_pruned_blocks);
+      DELETE FROM events WHERE sequence IN (SELECT held_sequence FROM pruning_batch);
+      DELETE FROM events WHERE sequence IN (SELECT outcome_sequence FROM pruning_batch);
       UPDATE blocks SET signed_header = NULL
-        WHERE held_sequence IN (SELECT held_sequence FROM newly_pruned_blocks);
+        WHERE held_sequence IN (SELECT held_sequence FROM pruning_batch);
     )sql");
   });
-}
-
-std::uint64_t IndexWriter::count_stored_bytes(std::uint64_t below_height) {
-  return database_.read_integer("SELECT sum(list_bytes) FROM unpruned_blocks WHERE height < ?",
-                                clamp_to_sql_integer(below_height));
 }
 
 }  // namespace blockrelay

@@ -104,16 +104,14 @@ class PosixFileSystem final : public FileSystem {
     return false;
   }
 
-  std::vector<std::string> list_directory(const std::string& path) override {
-    std::vector<std::string> names;
+  void visit_directory(const std::string& path, const NameVisitor& visitor) override {
     try {
       for (const auto& entry : std::filesystem::directory_iterator(path)) {
-        names.push_back(entry.path().filename());
+        visitor(entry.path().filename().native());
       }
     } catch (const std::filesystem::filesystem_error& error) {
       throw_system_error("list", path, error.code().value());
     }
-    return names;
   }
 
   void sync_directory(const std::string& path) override {

@@ -7,13 +7,21 @@
 namespace blockrelay {
 namespace {
 
-/// The arguments and the result are in ascending order.
-std::vector<BlockId> subtract_block_ids(const std::vector<BlockId>& block_ids,
-                                        const std::vector<BlockId>& excluded_ids) {
-  std::vector<BlockId> difference;
-  std::set_difference(block_ids.begin(), block_ids.end(), excluded_ids.begin(), excluded_ids.end(),
-                      std::back_inserter(difference));
-  return difference;
+std::vector<BlockReference> find_missing_files(BlockDirectory& directory, IndexReader& reader,
+                                               const LogCursor& log_end) {
+  constexpr std::size_t kPageEntryCount = 512;
+  std::vector<BlockReference> missing_blocks;
+  for (LogCursor cursor; cursor != log_end;) {
+    const LogPage page = reader.read_log(cursor, log_end, kPageEntryCount);
+    for (const BlockReference& block : page.entries) {
+      if (!directory.has_block_file(block.block_id)) missing_blocks.push_back(block);
+    }
+    if (std::exchange(cursor, page.cursor) == page.cursor) {
+      throw StorageError(fmt::format("the index's held log ends at entry_count={}; {}",
+                                     cursor.entry_count, kIndexRepairAdvice));
+    }
+  }
+  return missing_blocks;
 }
 
 /// Returns the header if the file contains a valid block that is not below prune_height.
@@ -101,24 +109,35 @@ void recover_write_ahead_log(FileSystem& file_system, const std::string& index_p
 }
 
 void finish_pruning(BlockDirectory& directory, IndexWriter& writer) {
-  const std::vector<BlockId> block_ids = writer.find_newly_pruned_blocks();
-  for (const BlockId& block_id : block_ids) directory.remove_block(block_id);
-  if (!block_ids.empty()) writer.delete_pruned_rows();
+  while (true) {
+    const std::vector<BlockId> block_ids = writer.find_newly_pruned_blocks();
+    if (block_ids.empty()) return;
+    for (const BlockId& block_id : block_ids) directory.remove_block(block_id);
+    writer.delete_pruned_rows();
+  }
 }
 
-std::vector<BlockId> recover_blocks(BlockDirectory& directory, IndexWriter& writer,
-                                    IndexReader& reader) {
+std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexWriter& writer,
+                                           IndexReader& reader) {
   finish_pruning(directory, writer);
-  const std::vector<BlockId> indexed_ids = reader.list_unpruned_blocks();
-  const BlockDirectoryListing listing = directory.list_files();
-  std::vector<BlockId> missing_ids = subtract_block_ids(indexed_ids, listing.block_ids);
-  for (const std::string& path : listing.temporary_paths) {
-    if (const auto block_id = directory.resolve_temporary_file(path, indexed_ids)) {
-      std::erase(missing_ids, *block_id);
+  const IndexTotals totals = writer.read_totals();
+  const auto is_held = std::bind_front(&IndexReader::has_unpruned_block, &reader);
+  std::uint64_t held_file_count = 0;
+  std::vector<BlockId> unindexed_ids;
+  const auto temporary_paths = directory.scan_files([&](const BlockId& block_id) {
+    if (is_held(block_id)) {
+      ++held_file_count;
+    } else {
+      unindexed_ids.push_back(block_id);
     }
+  });
+  for (const std::string& path : temporary_paths) {
+    held_file_count += directory.resolve_temporary_file(path, is_held);
   }
-  adopt_block_files(directory, writer, subtract_block_ids(listing.block_ids, indexed_ids));
-  return missing_ids;
+  std::sort(unindexed_ids.begin(), unindexed_ids.end());
+  adopt_block_files(directory, writer, unindexed_ids);
+  if (held_file_count == totals.held_count) return {};
+  return find_missing_files(directory, reader, totals.log_end);
 }
 
 }  // namespace blockrelay

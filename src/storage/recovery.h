@@ -19,8 +19,9 @@ void finish_pruning(BlockDirectory& directory, IndexWriter& writer);
 
 /// Completes an interrupted prune, and completes or removes interrupted saves. Reads only the files
 /// that the index does not account for, and is itself safe to interrupt.
-/// Returns the unpruned blocks whose files are missing, in ascending order.
-std::vector<BlockId> recover_blocks(BlockDirectory& directory, IndexWriter& writer,
-                                    IndexReader& reader);
+/// Returns the unpruned blocks whose files are missing. Its memory grows only with such
+/// discrepancies.
+std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexWriter& writer,
+                                           IndexReader& reader);
 
 }  // namespace blockrelay

@@ -97,7 +97,7 @@ class StreamPropagation final : public Propagation {
     WireReader reader(datagram);
     const DatagramTag tag = read_datagram_prefix(reader);
     if (tag.type == DatagramType::kAnnouncement) {
-      handle_announcement(now, link_id, tag, reader);
+      handle_announcement(now, link_id, datagram);
     } else if (tag.type == DatagramType::kRefusal) {
       reader.expect_end();
       if (BlockStream* stream = find_own_stream(tag.handle)) stream->remove_link(now, link_id);
@@ -201,14 +201,24 @@ class StreamPropagation final : public Propagation {
     discard_old_streams(now);
   }
 
-  void handle_announcement(TimePoint now, LinkId link_id, DatagramTag tag, WireReader& reader) {
+  void handle_announcement(TimePoint now, LinkId link_id, ByteSpan datagram) {
+    WireReader reader(datagram);
+    const DatagramTag tag = read_datagram_prefix(reader);
     const StreamHandle handle = tag.handle;
     if (router_.find_stream(link_id, handle) != nullptr) return;
     const Announcement announcement = read_announcement(reader);
     reader.expect_end();
-    const Entry* entry = find_entry(announcement.signed_header.block_id);
-    if (entry == nullptr)
-      entry = join_stream(now, link_id, announcement, /*is_retained=*/tag.index != 0);
+    const SignedHeader& header = announcement.signed_header;
+    const Entry* entry = find_entry(header.block_id);
+    if (entry == nullptr) {
+      const Admission admission = host_.admit_header(now, link_id, header);
+      if (admission == Admission::kDeferred) {
+        return host_.defer_datagram(link_id, header.block_id, datagram);
+      }
+      if (admission == Admission::kAssembling) {
+        entry = join_stream(now, link_id, announcement, /*is_retained=*/tag.index != 0);
+      }
+    }
     if (entry == nullptr ||
         entry->stream->get_state().stream_id != compute_stream_id(announcement) ||
         !router_.bind_handle(link_id, handle, *entry->stream)) {
@@ -220,11 +230,10 @@ class StreamPropagation final : public Propagation {
     router_.retry_deferred_datagrams(now, link_id);
   }
 
-  /// Returns nullptr if the engine does not reconstruct the block now.
+  /// Returns nullptr if the engine prefers to fetch the admitted block.
   const Entry* join_stream(TimePoint now, LinkId link_id, const Announcement& announcement,
                            bool is_retained) {
     const SignedHeader& header = announcement.signed_header;
-    if (host_.admit_header(now, link_id, header) != Admission::kAssembling) return nullptr;
     if (!verify_announcement(announcement)) {
       throw InputError("announcement of block_id=" + to_hex(header.block_id) +
                        " has an invalid signature");

@@ -218,13 +218,11 @@ bool MemoryFileSystem::create_directory(const std::string& path) {
   return disk_->directories.insert(path).second;
 }
 
-std::vector<std::string> MemoryFileSystem::list_directory(const std::string& path) {
+void MemoryFileSystem::visit_directory(const std::string& path, const NameVisitor& visitor) {
   disk_->check_running();
-  std::vector<std::string> names;
   for (const auto& [file_path, inode] : disk_->files) {
-    if (get_parent_path(file_path) == path) names.push_back(file_path.substr(path.size() + 1));
+    if (get_parent_path(file_path) == path) visitor(file_path.substr(path.size() + 1));
   }
-  return names;
 }
 
 void MemoryFileSystem::sync_directory(const std::string& path) {

@@ -46,7 +46,7 @@ class MemoryFileSystem final : public FileSystem {
   void rename_file(const std::string& old_path, const std::string& new_path) override;
   void remove_file(const std::string& path) override;
   bool create_directory(const std::string& path) override;
-  std::vector<std::string> list_directory(const std::string& path) override;
+  void visit_directory(const std::string& path, const NameVisitor& visitor) override;
   void sync_directory(const std::string& path) override;
   std::shared_ptr<void> lock_directory(const std::string& path) override;
   const char* get_sqlite_vfs_name() override;

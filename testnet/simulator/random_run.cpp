@@ -9,9 +9,11 @@ namespace blockrelay::testnet {
 std::vector<std::string> run_random_seed(std::uint64_t seed, RunOptions options) {
   Random random(derive_seed(seed, "options"));
   options.code = random.draw_boolean(0.2) ? "random-linear" : "reed-solomon";
-  const SimulationOptions simulation{.fidelity = Fidelity::kReal,
-                                     .max_job_delay = random.draw_boolean(0.5) ? 200ms : 0ms,
-                                     .audits_nodes = true};
+  SimulationOptions simulation{.fidelity = Fidelity::kReal,
+                               .max_job_delay = random.draw_boolean(0.5) ? 200ms : 0ms,
+                               .audits_nodes = true};
+  // The chains are short, so only a tiny working set causes lookups in the store.
+  if (random.draw_boolean(0.75)) simulation.working_set_size = 1 + random.draw_index(4);
   try {
     const Scenario scenario = generate_random_scenario(seed);
     const RunResult result = simulate_scenario(scenario, options, simulation);

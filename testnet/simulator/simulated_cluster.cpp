@@ -32,18 +32,21 @@ SimulatedCluster::SimulatedCluster(const Plan& plan, const Workload& workload,
 void SimulatedCluster::audit_durability() {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     if (!nodes_[node]) continue;
-    const BlockIndex index = nodes_[node]->get_process().get_engine().get_block_index();
+    const BlockIndex& index = nodes_[node]->get_process().get_engine().get_block_index();
+    const std::uint64_t event_sequence = index.get_view().event_sequence;
+    const LogCursor log_end = index.get_held_log().get_end();
+    const std::size_t held_count = index.get_held_count();
     kill_node(node);
     BlockStore& store = hosts_[node].disk->open_store();
-    std::size_t intact_count = 0;
-    for (const StoredBlock& block : store.load_state().blocks) {
-      const StoredBlock* reported = index.find_block(block.block_id);
-      intact_count +=
-          reported && reported->state <= block.state && store.read_block(block.block_id);
+    if (store.get_totals().event_sequence < event_sequence) {
+      throw std::runtime_error(
+          fmt::format("node {} lacks event_sequence={} after a power loss", node, event_sequence));
     }
-    if (intact_count != index.get_held_count()) {
+    const LogPage page = store.read_log({}, log_end, held_count);
+    for (const BlockReference& block : page.entries) store.read_block(block.block_id);
+    if (page.entries.size() != held_count || page.cursor != log_end) {
       throw std::runtime_error(fmt::format("node {} has {} of {} held blocks after a power loss",
-                                           node, intact_count, index.get_held_count()));
+                                           node, page.entries.size(), held_count));
     }
   }
 }

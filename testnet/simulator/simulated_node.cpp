@@ -25,12 +25,14 @@ SimulatedNode::SimulatedNode(Environment& environment, NodeIndex node, NodeHost&
       process_(make_engine_config(), make_process_resources()) {}
 
 EngineConfig SimulatedNode::make_engine_config() const {
-  EngineConfig config{.chain_id = compute_chain_id(kChainName),
-                      .producers = environment_.producers,
-                      .peers = {.local_node_id = make_simulated_node_id(node_),
-                                .is_discovery_enabled = false,
-                                .random_seed = derive_seed(seed_, "peers")},
-                      .fetch = {.seed = derive_seed(seed_, "fetch")}};
+  EngineConfig config{
+      .chain_id = compute_chain_id(kChainName),
+      .producers = environment_.producers,
+      .peers = {.local_node_id = make_simulated_node_id(node_),
+                .is_discovery_enabled = false,
+                .random_seed = derive_seed(seed_, "peers")},
+      .fetch = {.seed = derive_seed(seed_, "fetch")},
+      .working_set_size = environment_.options.working_set_size.value_or(kDefaultWorkingSetSize)};
   if (environment_.plan.is_producer(node_)) config.producer_key = make_simulated_key(node_);
   for (const NodeIndex peer : environment_.plan.topology.peers[node_]) {
     config.peers.configured_peers.push_back(make_simulated_address(peer));
@@ -86,7 +88,8 @@ void SimulatedNode::publish_uploaded_block(TimePoint now, const PublishRequest& 
   BlockBody body = build_block_body(request.block->list);
   Header header{.parent_id = request.parent_id, .extra = request.extra};
   set_header_commitment(header, body);
-  const SignedHeader signed_header = engine.complete_header(std::move(header));
+  const SignedHeader signed_header = call_with_lookups(
+      store_, [&](const IndexLookups& lookups) { return engine.complete_header(header, lookups); });
   const auto block = std::make_shared<const Block>(Block{signed_header, std::move(body)});
   if (environment_.is_modelled()) {
     const ByteSpan list = block->body.get_list();
@@ -101,11 +104,14 @@ void SimulatedNode::publish_signed_block(TimePoint now, const BlockPtr& block,
                                          const Responder<PublishReply>& responder) {
   Engine& engine = process_.get_engine();
   const SignedHeader& signed_header = *block;
-  engine.publish_block(now, block, [=](TimePoint reply_time, const PublishResult& result) {
+  const auto send_reply = [=](TimePoint reply_time, const PublishResult& result) {
     responder.send_reply(reply_time,
                          result.storage_error.empty()
                              ? PublishReply{{result.is_new ? 201u : 200u}, signed_header}
                              : PublishReply{{503, result.storage_error}});
+  };
+  call_with_lookups(store_, [&](const IndexLookups& lookups) {
+    engine.publish_block(now, block, lookups, send_reply);
   });
 }
 
@@ -123,11 +129,12 @@ void SimulatedNode::read_block(const BlockId& block_id, Responder<ReadReply> res
 
 ReadReply SimulatedNode::read_held_block(TimePoint now, const BlockId& block_id) {
   const Engine& engine = process_.get_engine();
-  if (!engine.get_block_index().is_held(block_id)) {
-    if (engine.get_block_index().find_block(block_id))
-      return {{kStatusGone, "the block is pruned"}};
+  const BlockIndex& index = engine.get_block_index();
+  const std::optional<StoredBlock> entry = store_.find_entry(block_id);
+  if (!entry || !index.get_view().get_state(*entry)) {
     return {{engine.get_status(now).is_catching_up ? 503u : 404u, "the block is not held"}};
   }
+  if (entry->height < index.get_prune_height()) return {{kStatusGone, "the block is pruned"}};
   try {
     const BlockPtr block = store_.read_block(block_id);
     const ByteSpan list = block->body.get_list();
@@ -163,8 +170,16 @@ void SimulatedNode::read_statistics(Responder<NodeStatistics> responder) {
 void SimulatedNode::handle_events(TimePoint now, std::span<const BlockEvent> events) {
   event_feed_.send_new_events(now);
   if (!environment_.options.audits_nodes) return;
+  std::uint64_t sequence = store_.get_totals().event_sequence - events.size();
   for (const BlockEvent& event : events) {
     if (event.type == BlockState::kHeld) store_.read_block(event.block_id);
+    // The store skips a repeated event, so only its sequence number reveals one.
+    const StoredBlock entry = store_.find_entry(event.block_id).value();
+    if (++sequence !=
+        (event.type == BlockState::kHeld ? entry.held_sequence : entry.outcome_sequence)) {
+      throw std::logic_error(
+          fmt::format("the event with sequence={} is not the stored one", sequence));
+    }
   }
 }
 

@@ -18,6 +18,8 @@ struct SimulationOptions {
   /// Checks the engines' invariants throughout, reads each block from the store when it is
   /// reported as held, and repeats those reads after a final power loss on every node.
   bool audits_nodes = false;
+  /// Replaces the default of EngineConfig::working_set_size.
+  std::optional<std::size_t> working_set_size;
 };
 
 /// Equal arguments give equal results. Throws if the run itself or an audit fails.

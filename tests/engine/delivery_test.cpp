@@ -31,14 +31,14 @@ TEST_F(DeliveryTest, PublishStreamsBeforeTheSaveAndAnswersAfterIt) {
     EXPECT_EQ(node.store.events.size(), 2u);
     is_new_results.push_back(result.is_new);
   };
-  node.engine->publish_block(get_time(), chain[0], record_result);
-  node.engine->publish_block(get_time(), chain[0], record_result);
+  node.engine->publish_block(get_time(), chain[0], {}, record_result);
+  node.engine->publish_block(get_time(), chain[0], {}, record_result);
   EXPECT_EQ(node.streamed_ids.size(), 1u);
   EXPECT_FALSE(node.engine->get_block_index().is_held(chain[0]->block_id));
   EXPECT_FALSE(node.engine->find_recent_block(chain[0]->block_id));
 
   advance_time(2 * kJobDuration);  // One write and one commit.
-  node.engine->publish_block(get_time(), chain[0], record_result);
+  node.engine->publish_block(get_time(), chain[0], {}, record_result);
   EXPECT_EQ(is_new_results, (std::vector{true, false, false}));
   EXPECT_EQ(node.streamed_ids.size(), 1u);
   EXPECT_EQ(node.summaries.size(), 1u);
@@ -48,10 +48,10 @@ TEST_F(DeliveryTest, CompletesAHeaderOnlyOnADeliveredParent) {
   Header header = chain[1]->header;
   header.height = 0;
   header.producer_key = header.stream_key = header.chain_id = {};
-  EXPECT_THROW(node.engine->complete_header(header), ConflictError);
+  EXPECT_THROW(node.engine->complete_header(header, {}), ConflictError);
   EXPECT_THROW(publish_block(node, chain[1]), ConflictError);
   publish_block(node, chain[0]);
-  EXPECT_EQ(node.engine->complete_header(header).block_id, chain[1]->block_id);
+  EXPECT_EQ(node.engine->complete_header(header, {}).block_id, chain[1]->block_id);
 }
 
 TEST_F(DeliveryTest, LedgerSignedHeaderMustNameTheNodesStreamKey) {

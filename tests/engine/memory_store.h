@@ -3,37 +3,36 @@
 
 #include <set>
 
-#include "engine/block_store.h"
+#include "testnet/disk/memory_block_store.h"
 
 namespace blockrelay {
 
-/// A copy is a backup.
-class MemoryStore final : public BlockStore {
+class MemoryStore final : public MemoryBlockStore {
  public:
-  enum class Failure { kNone, kWrite, kBeforeCommit, kAfterCommit };
+  enum class Failure { kNone, kWrite, kBeforeCommit, kAfterCommit, kQuery };
 
-  StoredState load_state() override { return state; }
   void write_block(const BlockPtr& block) override;
   void append_events(std::span<const BlockEvent> new_events,
                      std::span<const SignedHeader> held_headers) override;
   void prune_blocks(std::uint64_t below_height) override;
   void write_record(std::string_view name, ByteSpan value) override;
-  SignedHeader read_header(const BlockId& block_id) override { return *blocks.at(block_id); }
-  std::vector<Hash> read_chunk_roots(const BlockId& block_id) override;
-  Bytes read_chunk(const BlockId& block_id, std::size_t chunk_index) override;
+  std::optional<StoredBlock> find_entry(const BlockId& block_id) override;
+  std::vector<StoredBlock> find_waiting_children(const BlockId& parent_id,
+                                                 std::size_t max_count) override;
+  std::vector<StoredBlock> find_due_blocks(std::size_t max_count) override;
+  LogPage read_log(const LogCursor& cursor, const LogCursor& end,
+                   std::size_t max_entry_count) override;
   BlockPtr read_block(const BlockId& block_id) override;
 
   Failure failure = Failure::kNone;
-  StoredState state;
-  /// Includes the events of pruned blocks.
-  std::vector<BlockEvent> events;
-  std::map<BlockId, BlockPtr> blocks;
   std::set<BlockId> damaged_ids;
+  /// Counts the reads of the index.
+  std::size_t query_count = 0;
+  std::size_t write_count = 0;
 
  private:
+  void begin_query();
   void throw_if_failing(Failure step) const;
-
-  std::map<BlockId, std::size_t> block_indexes_;
 };
 
 }  // namespace blockrelay

@@ -6,8 +6,11 @@
 namespace blockrelay {
 namespace {
 
-class SynchronisationTest : public testing::Test, public TestNetwork {
+/// The parameter is the working set's size.
+class SynchronisationTest : public testing::TestWithParam<std::size_t>, public TestNetwork {
  protected:
+  SynchronisationTest() : TestNetwork(GetParam()) {}
+
   /// Exceeds the interval at which cursors are saved.
   static constexpr Duration kCursorSaveDuration = 35s;
 
@@ -23,7 +26,11 @@ class SynchronisationTest : public testing::Test, public TestNetwork {
   const std::vector<BlockPtr> chain = make_chain(5, {}, 300);
 };
 
-TEST_F(SynchronisationTest, WipedNodeIsReadyOnlyWithEveryBranchOfALongLog) {
+INSTANTIATE_TEST_SUITE_P(WorkingSet, SynchronisationTest,
+                         testing::Values(1, kDefaultWorkingSetSize),
+                         testing::PrintToStringParamName());
+
+TEST_P(SynchronisationTest, WipedNodeIsReadyOnlyWithEveryBranchOfALongLog) {
   const auto long_chain = make_chain(2 * kMaxLogCredit + 50);
   const auto empty_blocks = make_chain(2, {}, 0);
   for (const auto* blocks : {&long_chain, &chain, &empty_blocks}) publish_blocks(producer, *blocks);
@@ -41,7 +48,7 @@ TEST_F(SynchronisationTest, WipedNodeIsReadyOnlyWithEveryBranchOfALongLog) {
   EXPECT_LE(max_pending_count, 65u);
 }
 
-TEST_F(SynchronisationTest, WipedNodeWaitsForItsWipedPeers) {
+TEST_P(SynchronisationTest, WipedNodeWaitsForItsWipedPeers) {
   // The transfer lasts longer than the timeout for peers.
   const auto large_chain = make_chain(20, {}, 2'000);
   publish_blocks(producer, large_chain);
@@ -52,7 +59,7 @@ TEST_F(SynchronisationTest, WipedNodeWaitsForItsWipedPeers) {
   EXPECT_EQ(get_status(*node).tip.height, large_chain.size());
 }
 
-TEST_F(SynchronisationTest, WaitsForAWipedPeerWhoseFirstBlockIsSlow) {
+TEST_P(SynchronisationTest, WaitsForAWipedPeerWhoseFirstBlockIsSlow) {
   publish_blocks(producer, make_chain(1, {}, 20'000));
   producer.upload_rate = 200e3;
   TestNode& node = start_new_node({&start_new_node({&producer})});
@@ -62,7 +69,7 @@ TEST_F(SynchronisationTest, WaitsForAWipedPeerWhoseFirstBlockIsSlow) {
   EXPECT_EQ(get_status(node).tip.height, 1u);
 }
 
-TEST_F(SynchronisationTest, NewNetworkIsReadyWithoutATimeout) {
+TEST_P(SynchronisationTest, NewNetworkIsReadyWithoutATimeout) {
   TestNode& first = create_node();
   TestNode& second = create_node({&first});
   TestNode& third = create_node({&second});
@@ -72,7 +79,7 @@ TEST_F(SynchronisationTest, NewNetworkIsReadyWithoutATimeout) {
   for (const TestNode* node : {&first, &second, &third}) EXPECT_TRUE(run_until_ready(*node, 1s));
 }
 
-TEST_F(SynchronisationTest, BlocksQueuedBehindOthersOnASlowLinkAreNotStalled) {
+TEST_P(SynchronisationTest, BlocksQueuedBehindOthersOnASlowLinkAreNotStalled) {
   const auto large_chain = make_chain(20, {}, 2'000);
   publish_blocks(producer, large_chain);
   producer.upload_rate = 200e3;
@@ -82,7 +89,7 @@ TEST_F(SynchronisationTest, BlocksQueuedBehindOthersOnASlowLinkAreNotStalled) {
   EXPECT_EQ(node.engine->get_counters().released_block_count, 0u);
 }
 
-TEST_F(SynchronisationTest, UnavailableBlocksDoNotStarveHigherBlocksOfTheSamePeer) {
+TEST_P(SynchronisationTest, UnavailableBlocksDoNotStarveHigherBlocksOfTheSamePeer) {
   const auto long_chain = make_chain(100);
   publish_blocks(producer, long_chain);
   for (const BlockPtr& block : long_chain) producer.store.damaged_ids.insert(block->block_id);
@@ -93,18 +100,18 @@ TEST_F(SynchronisationTest, UnavailableBlocksDoNotStarveHigherBlocksOfTheSamePee
       run_until([&] { return node.has_state(long_chain.back(), BlockState::kHeld); }, 1min));
 }
 
-TEST_F(SynchronisationTest, RepairsABlockWhoseProducerHasLeftTheSet) {
+TEST_P(SynchronisationTest, RepairsABlockWhoseProducerHasLeftTheSet) {
   publish_block(producer, chain[0]);
   TestNode& node = start_new_node({&producer});
   ASSERT_TRUE(run_until_delivered(node, chain[0]));
   node.config.producers.clear();
   start_node(node);
   node.store.damaged_ids = {chain[0]->block_id};
-  node.engine->report_damaged_block(get_time(), chain[0]->block_id);
+  node.engine->report_damaged_block(get_time(), get_block_reference(*chain[0]));
   EXPECT_TRUE(run_until([&] { return node.store.damaged_ids.empty(); }));
 }
 
-TEST_F(SynchronisationTest, CatchesUpFromAllPeers) {
+TEST_P(SynchronisationTest, CatchesUpFromAllPeers) {
   const auto large_chain = make_chain(12, {}, 2'000);
   TestNode& relay = start_new_node({&producer});
   publish_blocks(producer, large_chain);
@@ -116,7 +123,7 @@ TEST_F(SynchronisationTest, CatchesUpFromAllPeers) {
   EXPECT_NEAR(relay_share, 0.5, 0.25);
 }
 
-TEST_F(SynchronisationTest, SteadyStateCostsOneSmallMessagePerLinkAndBlock) {
+TEST_P(SynchronisationTest, SteadyStateCostsOneSmallMessagePerLinkAndBlock) {
   TestNode& node = start_new_node({&producer});
   advance_time(1s);
   node.sent_sync_message_count = node.sent_sync_bytes = 0;
@@ -129,7 +136,7 @@ TEST_F(SynchronisationTest, SteadyStateCostsOneSmallMessagePerLinkAndBlock) {
   EXPECT_EQ(node.sent_sync_bytes, 47 * chain.size());
 }
 
-TEST_F(SynchronisationTest, RestartResumesFromTheSavedCursor) {
+TEST_P(SynchronisationTest, RestartResumesFromTheSavedCursor) {
   publish_blocks(producer, chain);
   TestNode& node = create_node({&producer});
   node.config.producer_key.reset();
@@ -142,7 +149,7 @@ TEST_F(SynchronisationTest, RestartResumesFromTheSavedCursor) {
   EXPECT_LT(producer.sent_sync_bytes, sizeof(BlockId));
 }
 
-TEST_F(SynchronisationTest, CursorDoesNotPassABlockThatIsNotHeld) {
+TEST_P(SynchronisationTest, CursorDoesNotPassABlockThatIsNotHeld) {
   publish_blocks(producer, chain);
   producer.store.damaged_ids = {chain[2]->block_id};
   start_node(producer);
@@ -154,7 +161,7 @@ TEST_F(SynchronisationTest, CursorDoesNotPassABlockThatIsNotHeld) {
   EXPECT_TRUE(run_until_delivered(node, chain.back()));
 }
 
-TEST_F(SynchronisationTest, ReadsARestoredLogAgainEvenIfItsLastEntryIsUnchanged) {
+TEST_P(SynchronisationTest, ReadsARestoredLogAgainEvenIfItsLastEntryIsUnchanged) {
   const auto competitors = {make_chain(1)[0], make_chain(1)[0]};
   const MemoryStore backup = producer.store;
   TestNode& node = create_node({&producer});
@@ -170,7 +177,7 @@ TEST_F(SynchronisationTest, ReadsARestoredLogAgainEvenIfItsLastEntryIsUnchanged)
   EXPECT_EQ(get_status(producer).held_block_count, 3u);
 }
 
-TEST_F(SynchronisationTest, FetchesRefusedBlocksOnceTheProducerSetAdmitsThem) {
+TEST_P(SynchronisationTest, FetchesRefusedBlocksOnceTheProducerSetAdmitsThem) {
   publish_blocks(producer, chain);
   for (const bool is_restarted : {false, true}) {
     TestNode& node = create_node({&producer});
@@ -190,7 +197,7 @@ TEST_F(SynchronisationTest, FetchesRefusedBlocksOnceTheProducerSetAdmitsThem) {
   }
 }
 
-TEST_F(SynchronisationTest, JoinsAPrunedPeerAtACheckpoint) {
+TEST_P(SynchronisationTest, JoinsAPrunedPeerAtACheckpoint) {
   publish_blocks(producer, chain);
   producer.engine->prune_blocks(get_time(), 3, expect_success);
   TestNode& node = create_node({&producer});
@@ -203,7 +210,7 @@ TEST_F(SynchronisationTest, JoinsAPrunedPeerAtACheckpoint) {
   EXPECT_EQ(get_status(node_without_checkpoint).undelivered_block_count, 3u);
 }
 
-TEST_F(SynchronisationTest, ForgetsABlockThatItsHolderPrunesDuringTheDownload) {
+TEST_P(SynchronisationTest, ForgetsABlockThatItsHolderPrunesDuringTheDownload) {
   publish_blocks(producer, chain);
   start_node(producer);
   TestNode& node = start_new_node({&producer});
@@ -215,7 +222,7 @@ TEST_F(SynchronisationTest, ForgetsABlockThatItsHolderPrunesDuringTheDownload) {
   EXPECT_TRUE(get_status(node).is_ready());
 }
 
-TEST_F(SynchronisationTest, RepairsADamagedBlockWithoutNewEventsAndThenServesIt) {
+TEST_P(SynchronisationTest, RepairsADamagedBlockWithoutNewEventsAndThenServesIt) {
   publish_blocks(producer, chain);
   TestNode& relay = start_new_node({&producer});
   advance_time(kCursorSaveDuration);
@@ -228,7 +235,7 @@ TEST_F(SynchronisationTest, RepairsADamagedBlockWithoutNewEventsAndThenServesIt)
   EXPECT_EQ(relay.reported_events.size(), 2 * chain.size());
 }
 
-TEST_F(SynchronisationTest, RestartedProducerStreamsItsLatestBlockOnlyIfAPeerLacksIt) {
+TEST_P(SynchronisationTest, RestartedProducerStreamsItsLatestBlockOnlyIfAPeerLacksIt) {
   publish_blocks(producer, chain);
   producer.streamed_ids.clear();
   start_new_node({&producer});
@@ -239,7 +246,7 @@ TEST_F(SynchronisationTest, RestartedProducerStreamsItsLatestBlockOnlyIfAPeerLac
   }
 }
 
-TEST_F(SynchronisationTest, UnreachablePeerTimesOutAndALaterCatchUpIsReported) {
+TEST_P(SynchronisationTest, UnreachablePeerTimesOutAndALaterCatchUpIsReported) {
   publish_blocks(producer, make_chain(200));
   stop_node(producer);
   TestNode& node = start_new_node({&producer});
@@ -252,7 +259,7 @@ TEST_F(SynchronisationTest, UnreachablePeerTimesOutAndALaterCatchUpIsReported) {
   EXPECT_GE(get_status(node).tip.height, 199u);
 }
 
-TEST_F(SynchronisationTest, FalseEntriesStopNeitherProgressNorReadiness) {
+TEST_P(SynchronisationTest, FalseEntriesStopNeitherProgressNorReadiness) {
   std::vector<BlockReference> false_entries(kMaxLogCredit, {1'000'000, chain[0]->block_id});
   for (std::size_t index = 1; index < false_entries.size(); ++index) {
     false_entries[index] = {index, compute_chain_id(std::to_string(index))};
@@ -266,7 +273,7 @@ TEST_F(SynchronisationTest, FalseEntriesStopNeitherProgressNorReadiness) {
   EXPECT_TRUE(run_until_ready(node, 2s));
 }
 
-TEST_F(SynchronisationTest, WithheldBlocksStopNeitherProgressNorReadiness) {
+TEST_P(SynchronisationTest, WithheldBlocksStopNeitherProgressNorReadiness) {
   std::vector<SignedHeader> withheld_headers;
   for (const BlockPtr& block : make_chain(200)) withheld_headers.push_back(*block);
   TestNode& node = start_new_node({&start_withholding_peer(withheld_headers), &producer});
@@ -281,7 +288,7 @@ TEST_F(SynchronisationTest, WithheldBlocksStopNeitherProgressNorReadiness) {
   EXPECT_EQ(get_status(node).tip.height, chain.size() + 1);
 }
 
-TEST_F(SynchronisationTest, BansAPeerThatViolatesFlowControl) {
+TEST_P(SynchronisationTest, BansAPeerThatViolatesFlowControl) {
   const std::vector<BlockReference> entries(kMaxLogCredit, {1, chain[0]->block_id});
   const std::vector<SyncMessage> messages = {
       LogEntriesMessage{1, {}, true, entries}, LogCreditMessage{kMaxLogCredit},
@@ -297,7 +304,7 @@ TEST_F(SynchronisationTest, BansAPeerThatViolatesFlowControl) {
   }
 }
 
-TEST_F(SynchronisationTest, SendsNoEntriesIntoAFullQueue) {
+TEST_P(SynchronisationTest, SendsNoEntriesIntoAFullQueue) {
   TestNode& node = start_new_node({&producer});
   advance_time(1s);
   producer.queued_control_bytes = kMaxQueuedSyncBytes;
@@ -309,11 +316,11 @@ TEST_F(SynchronisationTest, SendsNoEntriesIntoAFullQueue) {
   EXPECT_TRUE(run_until_delivered(node, chain.back()));
 }
 
-TEST_F(SynchronisationTest, RingConvergesAfterRandomForksCrashesWipesAndSaveFailures) {
+TEST_P(SynchronisationTest, RingConvergesAfterRandomForksCrashesWipesAndSaveFailures) {
   for (const std::uint64_t seed : get_test_seeds(/*default_seed_count=*/10)) {
     SCOPED_TRACE(describe_seed(seed));
     TestRandom random(seed);
-    TestNetwork network;
+    TestNetwork network(GetParam() + seed % 3);
     std::vector nodes = {&network.start_new_node()};
     while (nodes.size() < 4) nodes.push_back(&network.start_new_node({nodes.back()}));
     nodes.push_back(&network.start_new_node({nodes.back(), nodes.front()}));
@@ -325,6 +332,7 @@ TEST_F(SynchronisationTest, RingConvergesAfterRandomForksCrashesWipesAndSaveFail
       network.publish_block(*nodes[0], blocks.back());
       network.advance_time(random() % 500 * 1ms);
       TestNode& node = *nodes[1 + random() % 4];
+      node.read_completion_delay = blocks.size() % 3 * 50ms;
       const auto fault_index = random() % 6;
       if (fault_index < 4) node.store.failure = static_cast<MemoryStore::Failure>(fault_index);
       if (fault_index == 5) node.store = {};
@@ -334,6 +342,8 @@ TEST_F(SynchronisationTest, RingConvergesAfterRandomForksCrashesWipesAndSaveFail
     network.advance_time(5s);
     for (const TestNode* node : nodes) {
       EXPECT_EQ(node->store.events.size(), nodes[0]->store.events.size());
+      EXPECT_EQ(node->engine->get_block_index().get_view().event_sequence,
+                node->store.events.size());
       EXPECT_EQ(network.get_status(*node).not_ready_reason, "");
       EXPECT_EQ(node->engine->get_counters().ban_count, 0u);
     }

@@ -15,7 +15,12 @@ class RecordingPropagation final : public Propagation {
   bool is_supplying_block(TimePoint, const BlockId&) const override { return node_.is_supplying; }
 
   void handle_message(TimePoint, LinkId, ByteSpan) override {}
-  void handle_datagram(TimePoint, LinkId, ByteSpan) override {}
+  /// Receives only the headers that announce_header has deferred.
+  void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override {
+    WireReader reader(datagram);
+    node_.deferred_admissions.push_back(
+        node_.host->admit_header(now, link_id, read_signed_header(reader)));
+  }
   void handle_datagram_loss(TimePoint, LinkId, std::uint64_t) override {}
   bool poll_datagram(TimePoint, DatagramClass, const LinkSet&, OutgoingDatagram&) override {
     return false;
@@ -50,10 +55,14 @@ class TestNetwork::Driver final : public Transport,
   Driver(TestNetwork& network, TestNode& node) : network_(network), node_(node) {}
 
   void submit_job(Job job) override {
+    // Other tasks run between the two steps, so a result can be obsolete when it arrives.
+    const Duration delay =
+        job.kind == JobKind::kReadBlock ? node_.read_completion_delay : Duration();
     network_.schedule_task(kJobDuration, [job, driver = weak_from_this()] {
-      if (driver.expired()) return;
-      job.run();
-      job.complete(driver.lock()->network_.now_);
+      if (!driver.expired()) job.run();
+    });
+    network_.schedule_task(kJobDuration + delay, [job, driver = weak_from_this()] {
+      if (!driver.expired()) job.complete(driver.lock()->network_.now_);
     });
   }
 
@@ -160,8 +169,8 @@ class TestNetwork::Driver final : public Transport,
 };
 
 bool TestNode::has_state(const BlockPtr& block, BlockState state) const {
-  const StoredBlock* stored = engine->get_block_index().find_block(block->block_id);
-  return stored != nullptr && stored->state == state;
+  const std::optional<StoredBlock> entry = store.inspect_entry(block->block_id);
+  return entry && engine->get_block_index().get_view().get_state(*entry) == state;
 }
 
 void TestNode::send_sync_message(LinkId link_id, const SyncMessage& message) {
@@ -169,12 +178,11 @@ void TestNode::send_sync_message(LinkId link_id, const SyncMessage& message) {
 }
 
 void TestNode::handle_events(TimePoint, std::span<const BlockEvent> events) {
-  for (const BlockEvent& event : events) {
-    if (std::find(store.events.rbegin(), store.events.rend(), event) == store.events.rend()) {
-      throw std::logic_error("an event of block_id=" + to_hex(event.block_id) + " is not durable");
-    }
-    reported_events.push_back(event);
+  if (events.size() > store.events.size() ||
+      !std::equal(events.rbegin(), events.rend(), store.events.rbegin())) {
+    throw std::logic_error("the reported events are not the latest ones in the store");
   }
+  reported_events.insert(reported_events.end(), events.begin(), events.end());
 }
 
 TestNetwork::~TestNetwork() {
@@ -189,7 +197,8 @@ TestNode& TestNetwork::create_node(std::initializer_list<const TestNode*> peers)
       .producers = {{make_test_key(0).get_public_key()}, {make_test_key(1).get_public_key()}},
       .producer_key = make_test_key(0),
       .peers = {.local_node_id = {node_index, 1}, .is_discovery_enabled = false},
-      .fetch = {.seed = node_index}};
+      .fetch = {.seed = node_index},
+      .working_set_size = working_set_size_};
   for (const TestNode* peer : peers) {
     node.config.peers.configured_peers.push_back({peer->get_node_id(), "127.0.0.1", 1});
   }
@@ -235,8 +244,7 @@ void TestNetwork::start_node(TestNode& node) {
   };
   node.engine = create_engine(
       now_, node.config,
-      {*driver, *driver, *driver, node.store, node, create_propagation, create_block_assembly},
-      node.store.load_state());
+      {*driver, *driver, *driver, node.store, node, create_propagation, create_block_assembly});
 }
 
 void TestNetwork::stop_node(TestNode& node) {
@@ -247,8 +255,10 @@ void TestNetwork::stop_node(TestNode& node) {
 
 PublishResult TestNetwork::publish_block(TestNode& node, const BlockPtr& block) {
   std::optional<PublishResult> result;
-  node.engine->publish_block(now_, block,
-                             [&](TimePoint, const PublishResult& value) { result = value; });
+  call_with_lookups(node.store, [&](const IndexLookups& lookups) {
+    node.engine->publish_block(now_, block, lookups,
+                               [&](TimePoint, const PublishResult& value) { result = value; });
+  });
   if (!run_until([&] { return result.has_value(); })) {
     throw std::logic_error("publish_block did not call its callback");
   }
@@ -260,10 +270,23 @@ void TestNetwork::publish_blocks(TestNode& node, std::span<const BlockPtr> block
 }
 
 void TestNetwork::receive_block(TestNode& node, const BlockPtr& block) {
+  if (announce_header(node, *block) == Admission::kDeferred)
+    advance_time(kJobDuration + node.read_completion_delay);
   if (node.host->admit_header(now_, 0, *block) == Admission::kAssembling) {
     node.host->submit_verified_block(now_, block);
   }
   advance_time(5 * kJobDuration);
+}
+
+Admission TestNetwork::announce_header(TestNode& node, const SignedHeader& header) {
+  const Admission admission = node.host->admit_header(now_, 0, header);
+  if (admission == Admission::kDeferred) {
+    Bytes datagram;
+    WireWriter writer(datagram);
+    write_signed_header(writer, header);
+    node.host->defer_datagram(0, header.block_id, datagram);
+  }
+  return admission;
 }
 
 std::vector<BlockPtr> TestNetwork::make_chain(std::size_t block_count, TestBlockOptions options,

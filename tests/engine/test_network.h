@@ -35,8 +35,11 @@ struct TestNode final : EngineObserver {
   bool is_supplying = false;
   /// Bytes per second, shared by the bulk channels of all links.
   double upload_rate = 1e9;
+  /// Between the execution of a read job and its completion.
+  Duration read_completion_delay{};
 
   std::vector<BlockId> streamed_ids;
+  std::vector<Admission> deferred_admissions;
   std::vector<BlockEvent> reported_events;
   std::vector<BlockSummary> summaries;
   std::size_t reported_refusal_count = 0;
@@ -57,6 +60,8 @@ class TestNetwork {
   static constexpr Duration kLinkDelay = 20ms;
   static constexpr Duration kJobDuration = 2ms;
 
+  explicit TestNetwork(std::size_t working_set_size = kDefaultWorkingSetSize)
+      : working_set_size_(working_set_size) {}
   ~TestNetwork();
 
   /// The node is stopped, and will dial peers.
@@ -76,6 +81,8 @@ class TestNetwork {
   void publish_blocks(TestNode& node, std::span<const BlockPtr> blocks);
   /// Passes the block in as a Propagation does, and waits for its save.
   void receive_block(TestNode& node, const BlockPtr& block);
+  /// Acts as the stream on link 0. The final result of kDeferred is added to deferred_admissions.
+  Admission announce_header(TestNode& node, const SignedHeader& header);
   /// The first block is a child of options.parent.
   std::vector<BlockPtr> make_chain(std::size_t block_count, TestBlockOptions options = {},
                                    std::size_t transaction_count = 3);
@@ -95,6 +102,7 @@ class TestNetwork {
   /// Returns false if nothing is due until deadline.
   bool run_next_task(TimePoint deadline);
 
+  std::size_t working_set_size_;
   TimePoint now_{1h};
   TestRandom random_{1};
   std::multimap<TimePoint, std::function<void()>> tasks_;

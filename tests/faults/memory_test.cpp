@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "peers/address_book.h"
 #include "tests/faults/allocation_counter.h"
 #include "tests/faults/harness/fault_network.h"
 #include "tests/faults/harness/forged_stream.h"
@@ -15,6 +16,11 @@ struct NodeMemory {
   std::int64_t idle_bytes = 0;
 };
 
+/// All have one size, so the block cache has the same size at each measurement.
+BlockPtr make_small_block(TestRandom& random, const Block* parent) {
+  return make_test_block(make_random_transactions(random, 20, 213, 213), {parent});
+}
+
 /// Sends the manifest and too few of the body's symbols.
 void abandon_block(FaultNetwork& network, TestRandom& random, const Block* parent) {
   const ForgedStream stream(*make_random_block(random, 400, {parent, kFaultyKeyIndex}));
@@ -29,13 +35,17 @@ NodeMemory measure_chain_memory(std::size_t height_count) {
   FaultNetwork network(/*correct_node_count=*/4);
   network.faulty_node.exchanges_datagrams = network.faulty_node.exchanges_messages = false;
   std::deque<FaultNode>& nodes = network.correct_nodes;
+  // Fills the address book, which would otherwise reach its limit only at height 10,000.
+  for (std::size_t index = 0; index < AddressBook::kMaxEntryCount; ++index) {
+    network.reconnect_faulty_node();
+  }
   BlockPtr tip;
   for (std::size_t index = 0; index < height_count; ++index) {
     FaultNode& producer = nodes[index % nodes.size()];
     FaultNode& peer = nodes[(index + 1) % nodes.size()];
-    if (index % 10 == 1) peer.publish_block(make_random_block(random, 20, {tip.get()}));
+    if (index % 10 == 1) peer.publish_block(make_small_block(random, tip.get()));
     if (index % 10 == 4) abandon_block(network, random, tip.get());
-    tip = make_random_block(random, 20, {tip.get()});
+    tip = make_small_block(random, tip.get());
     producer.publish_block(tip);
     network.events.advance_time(25ms);
     if (index % 10 == 7) {
@@ -56,26 +66,21 @@ NodeMemory measure_chain_memory(std::size_t height_count) {
   return memory;
 }
 
-TEST(Memory, GrowsOnlyByTheBlockIndexOverAThousandBlocks) {
-  // The block index takes 216 B and up to two hash buckets. The held log takes 56 B in vectors that
-  // may be half empty. The records of former peers are bounded, but not yet at their limits.
-  constexpr std::int64_t kMaxBytesPerBlock = 216 + 2 * 8 + 2 * 56 + 24;
+TEST(Memory, IsFlatOverAThousandBlocks) {
+  // Containers allocate in steps, such as the 512 B of a deque.
+  constexpr std::int64_t kMaxBytesPerBlock = 2;
   // The streams in progress differ by a few batches between the two measurements.
   constexpr std::int64_t kLoadToleranceBytes = 128 << 10;
 
-  const NodeMemory early = measure_chain_memory(250);
+  const NodeMemory early = measure_chain_memory(300);
   const std::int64_t initial_bytes = measure_allocated_bytes();
-  const NodeMemory late = measure_chain_memory(1'000);
+  const NodeMemory late = measure_chain_memory(1'300);
   EXPECT_EQ(measure_allocated_bytes(), initial_bytes) << "memory has outlived the nodes";
 
-  ASSERT_EQ(late.held_block_count, 1'100);
   const std::int64_t added_count = late.held_block_count - early.held_block_count;
-  const std::int64_t bytes_per_block = (late.idle_bytes - early.idle_bytes) / added_count;
-  EXPECT_GE(bytes_per_block, std::int64_t{sizeof(StoredBlock)});
-  EXPECT_LE(bytes_per_block, kMaxBytesPerBlock);
-  EXPECT_LE(late.loaded_bytes - early.loaded_bytes,
-            kMaxBytesPerBlock * added_count + kLoadToleranceBytes);
-  RecordProperty("bytes_per_block", std::to_string(bytes_per_block));
+  ASSERT_EQ(added_count, 1'100);
+  EXPECT_LE(late.idle_bytes - early.idle_bytes, kMaxBytesPerBlock * added_count);
+  EXPECT_LE(late.loaded_bytes - early.loaded_bytes, kLoadToleranceBytes);
   for (const NodeMemory& memory : {early, late}) {
     const std::string suffix = "_bytes_at_" + std::to_string(memory.held_block_count);
     RecordProperty("loaded" + suffix, std::to_string(memory.loaded_bytes));

@@ -9,7 +9,7 @@ TEST_F(Repair, RetainedStreamDoesNotPostponeTheFetchOfADamagedBlock) {
   const BlockPtr correct_block = publish_correct_block();
   ASSERT_TRUE(run_until_delivered(correct_block));
   const FaultNode& node = correct_nodes[0];
-  node.get_engine().report_damaged_block(events.get_time(), correct_block->block_id);
+  node.get_engine().report_damaged_block(events.get_time(), get_block_reference(*correct_block));
   ASSERT_EQ(node.get_status().damaged_block_count, 1);
   EXPECT_TRUE(events.run_until([&] { return node.get_status().damaged_block_count == 0; }, 3s));
 }

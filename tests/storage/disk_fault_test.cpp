@@ -42,26 +42,32 @@ class CheckedStore {
   /// Checks the store against the earlier observations, and adds the current state to them.
   void check_store() {
     if (!store) open_store();
-    const StoredState state = store->load_state();
-    ASSERT_GE(state.blocks.size(), block_count_);
+    const StoredState state = store->load_state(0);
+    ASSERT_GE(state.totals.log_end.entry_count, block_count_);
     ASSERT_GE(state.prune_height, prune_height_);
     ASSERT_TRUE(state.records.contains("producers") || !has_record_);
+    ASSERT_TRUE(state.damaged_blocks.empty());
     std::vector<BlockEvent> expected_events;
-    for (std::size_t index = 0; index < state.blocks.size(); ++index) {
+    std::vector<BlockReference> expected_log;
+    for (std::size_t index = 0; index < state.totals.log_end.entry_count; ++index) {
       const BlockPtr& block = get_chain()[index];
-      const bool is_delivered = state.blocks[index].state == BlockState::kDelivered;
-      ASSERT_EQ(state.blocks[index].block_id, block->block_id);
-      ASSERT_FALSE(state.blocks[index].is_damaged);
+      const bool is_delivered =
+          store->find_entry(block->block_id).value().state == BlockState::kDelivered;
       if (block->header.height < state.prune_height) continue;
       ASSERT_TRUE(has_intact_block(*store, block));
+      expected_log.push_back(get_block_reference(*block));
       expected_events.push_back(make_event(BlockState::kHeld, *block));
       if (is_delivered) expected_events.push_back(make_event(BlockState::kDelivered, *block));
     }
+    ASSERT_TRUE(read_whole_log(*store) == expected_log);
+    ASSERT_TRUE(store->get_totals() == state.totals);
+    ASSERT_EQ(state.totals.held_count, expected_log.size());
+    ASSERT_EQ(state.totals.waiting_count, 2 * expected_log.size() - expected_events.size());
     const std::vector<LoggedEvent> events = read_all_events(*store);
     ASSERT_TRUE(expected_events == std::vector<BlockEvent>(events.begin(), events.end()));
     for (const LoggedEvent& event : events_) ASSERT_TRUE(store->find_event_cursor(event.event_id));
     events_.insert(events_.end(), events.begin(), events.end());
-    block_count_ = state.blocks.size();
+    block_count_ = state.totals.log_end.entry_count;
     prune_height_ = state.prune_height;
     has_record_ = state.records.contains("producers");
   }
@@ -75,10 +81,12 @@ class CheckedStore {
     ASSERT_TRUE(run_workload());
     restart_host(/*loses_power=*/true);
     ASSERT_NO_FATAL_FAILURE(check_store());
-    const auto has_contents = [&](const std::string& name) {
-      return disk.open_file("/data/blocks/" + name, OpenMode::kRead)->get_size() > 0;
-    };
-    ASSERT_EQ(std::ranges::count_if(disk.list_directory("/data/blocks"), has_contents), 2);
+    std::size_t nonempty_count = 0;
+    disk.visit_directory("/data/blocks", [&](std::string_view name) {
+      nonempty_count +=
+          disk.open_file("/data/blocks/" + std::string(name), OpenMode::kRead)->get_size() > 0;
+    });
+    ASSERT_EQ(nonempty_count, 2U);
   }
 
   MemoryFileSystem disk;

@@ -24,6 +24,10 @@ class PosixStore : public testing::Test {
       save_block(*store, chain[index]);
   }
 
+  StoredBlock get_entry(std::size_t index) {
+    return store->find_entry(chain[index]->block_id).value();
+  }
+
   std::string get_block_path(const BlockPtr& block) const {
     return data_path + "/blocks/" + to_hex(block->block_id) + ".block";
   }
@@ -100,14 +104,20 @@ TEST_F(PosixStore, RestoresStateAndSkipsRepeatedEvents) {
   store->write_record("producers", Bytes{2, 0});
   store->write_record("cursors", {});
   reopen_store();
-  const StoredState state = store->load_state();
+  const StoredState state = store->load_state(/*max_event_count=*/2);
   EXPECT_EQ(read_all_events(*store).size(), 7U);
-  ASSERT_EQ(state.blocks.size(), 4U);
-  EXPECT_EQ(state.blocks[0].state, BlockState::kInvalid);
-  EXPECT_EQ(state.blocks[0].delivery_sequence, 0U);
-  EXPECT_EQ(state.blocks[1].parent_id, chain[0]->block_id);
-  EXPECT_EQ(state.blocks[2].state, BlockState::kHeld);
-  EXPECT_GT(state.blocks[1].delivery_sequence, state.blocks[3].delivery_sequence);
+  EXPECT_EQ(state.totals.event_sequence, 7U);
+  EXPECT_EQ(state.totals.held_count, 4U);
+  EXPECT_EQ(state.totals.waiting_count, 1U);
+  EXPECT_EQ(state.totals.max_height, 4U);
+  EXPECT_EQ(state.totals.tip, get_block_reference(*chain[1]));
+  EXPECT_EQ(state.latest_block_id, chain[0]->block_id);
+  EXPECT_EQ(state.latest_events, (std::vector{make_event(BlockState::kDelivered, *chain[1]),
+                                              make_event(BlockState::kInvalid, *chain[2])}));
+  EXPECT_EQ(get_entry(2).state, BlockState::kInvalid);
+  EXPECT_EQ(get_entry(1).parent_id, chain[0]->block_id);
+  EXPECT_EQ(get_entry(3).state, BlockState::kHeld);
+  EXPECT_GT(get_entry(1).outcome_sequence, get_entry(0).outcome_sequence);
   EXPECT_EQ(state.records.at("producers"), (Bytes{2, 0}));
   EXPECT_EQ(state.records.at("cursors"), Bytes{});
 }
@@ -125,9 +135,9 @@ TEST_F(PosixStore, PruningKeepsBlockIdsAndEventIds) {
   EXPECT_THROW(store->read_header(chain[0]->block_id), DamagedBlockError);
   EXPECT_TRUE(store->find_blocks_at_height(3).empty());
   EXPECT_EQ(store->find_blocks_at_height(4).size(), 1U);
-  EXPECT_EQ(store->load_state().prune_height, 4U);
-  EXPECT_EQ(store->load_state().blocks.size(), 4U);
-  EXPECT_EQ(store->get_stored_bytes(), chain[3]->body.get_list().size());
+  EXPECT_EQ(store->load_state(0).prune_height, 4U);
+  EXPECT_EQ(store->get_totals().log_end.entry_count, 4U);
+  EXPECT_EQ(store->get_totals().list_bytes, chain[3]->body.get_list().size());
   EXPECT_EQ(read_all_events(*store).size(), 2U);
   EXPECT_EQ(read_all_events(*store, store->find_event_cursor(event_id).value()).size(), 2U);
 }
@@ -165,7 +175,7 @@ TEST_F(PosixStore, RestoredDirectoryRejectsOnlyLaterEventIds) {
   save_blocks(2, 4);
   const auto events = read_all_events(*store);
   copy_while_stopped(backup_path, data_path);
-  EXPECT_EQ(store->load_state().blocks.size(), 2U);
+  EXPECT_EQ(store->get_totals().log_end.entry_count, 2U);
   EXPECT_FALSE(store->find_event_cursor(events[4].event_id));
   save_blocks(2, 4);
   EXPECT_FALSE(store->find_event_cursor(events[4].event_id));
@@ -179,11 +189,15 @@ TEST_F(PosixStore, RestoredIndexAdoptsLaterBlocks) {
   const std::string later_event_id = read_all_events(*store)[4].event_id;
   store->prune_blocks(2);
   copy_while_stopped(backup_path, index_path);
-  const StoredState state = store->load_state();
-  ASSERT_EQ(state.blocks.size(), 4U);
-  EXPECT_TRUE(state.blocks[0].is_damaged);
-  EXPECT_EQ(state.blocks[3].state, BlockState::kHeld);
-  EXPECT_EQ(state.blocks[3].height, 4U);
+  const StoredState state = store->load_state(0);
+  ASSERT_EQ(state.totals.held_count, 4U);
+  EXPECT_EQ(state.damaged_blocks, std::vector{get_block_reference(*chain[0])});
+  EXPECT_EQ(get_entry(3).state, BlockState::kHeld);
+  EXPECT_EQ(get_entry(3).height, 4U);
+  ASSERT_EQ(store->find_due_blocks(9).size(), 1U);
+  EXPECT_EQ(store->find_due_blocks(9)[0].block_id, chain[2]->block_id);
+  EXPECT_EQ(store->find_waiting_children(chain[2]->block_id, 9).at(0).block_id, chain[3]->block_id);
+  EXPECT_TRUE(store->find_waiting_children(chain[0]->block_id, 9).empty());
   EXPECT_TRUE(has_intact_block(*store, chain[3]));
   EXPECT_FALSE(store->find_event_cursor(later_event_id));
 }
@@ -228,7 +242,7 @@ TEST_F(PosixStore, DamagedIndexIsRefusedAndCanBeRebuilt) {
   fs::remove(index_path);
   flip_bit(get_block_path(chain[3]), 5'000);
   reopen_store();
-  EXPECT_EQ(store->load_state().blocks.size(), 3U);
+  EXPECT_EQ(store->get_totals().log_end.entry_count, 3U);
   EXPECT_TRUE(has_intact_block(*store, chain[2]));
   EXPECT_FALSE(fs::exists(get_block_path(chain[3])));
 }
@@ -259,8 +273,7 @@ TEST_F(PosixStore, StartUpReportsMissingFileAndKeepsUnknownFiles) {
   save_blocks(0, 2);
   fs::rename(get_block_path(chain[0]), get_block_path(chain[0]) + ".copy");
   reopen_store();
-  EXPECT_TRUE(store->load_state().blocks[0].is_damaged);
-  EXPECT_FALSE(store->load_state().blocks[1].is_damaged);
+  EXPECT_EQ(store->load_state(0).damaged_blocks, std::vector{get_block_reference(*chain[0])});
   EXPECT_TRUE(fs::exists(get_block_path(chain[0]) + ".copy"));
 }
 
@@ -269,8 +282,8 @@ TEST_F(PosixStore, RefusesAnotherChainAndANewerFormat) {
   store.reset();
   EXPECT_TRUE(
       throws_error<StorageError>([&] { store.emplace(DiskStoreOptions{data_path}); }, "chain_id="));
-  Database(index_path, "unix").run_script("PRAGMA user_version = 2");
-  EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "format_version=2"));
+  Database(index_path, "unix").run_script("PRAGMA user_version = 3");
+  EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "format_version=3"));
 }
 
 TEST_F(PosixStore, ReaderSeesOnlySavedBlocksDuringConcurrentWrites) {

@@ -45,6 +45,17 @@ inline std::vector<LoggedEvent> read_all_events(DiskBlockStore& store, EventCurs
   return events;
 }
 
+/// Returns the unpruned entries of the held log after cursor.
+inline std::vector<BlockReference> read_whole_log(BlockStore& store, LogCursor cursor = {}) {
+  std::vector<BlockReference> entries;
+  for (const LogCursor end = store.get_totals().log_end; cursor != end;) {
+    const LogPage page = store.read_log(cursor, end, /*max_entry_count=*/3);
+    entries.insert(entries.end(), page.entries.begin(), page.entries.end());
+    cursor = page.cursor;
+  }
+  return entries;
+}
+
 inline bool are_bytes_equal(ByteSpan left, ByteSpan right) {
   return std::equal(left.begin(), left.end(), right.begin(), right.end());
 }

@@ -1,2 +1,3 @@
-add_blockrelay_library(fault_harness blockrelay_engine blockrelay_stream blockrelay_test_support)
+add_blockrelay_library(fault_harness
+  blockrelay_engine blockrelay_stream blockrelay_testnet_disk blockrelay_test_support)
 target_sources(blockrelay_fault_harness PRIVATE ${PROJECT_SOURCE_DIR}/tests/engine/memory_store.cpp)

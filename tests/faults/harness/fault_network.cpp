@@ -2,9 +2,9 @@
 
 namespace blockrelay {
 
-FaultNetwork::FaultNetwork(std::size_t correct_node_count) {
+FaultNetwork::FaultNetwork(std::size_t correct_node_count, std::size_t working_set_size) {
   for (std::size_t index = 0; index < correct_node_count; ++index) {
-    correct_nodes.emplace_back(events, index + 1);
+    correct_nodes.emplace_back(events, index + 1, working_set_size);
     if (index > 0) correct_nodes[index].connect_to_node(correct_nodes[index - 1]);
   }
   if (correct_node_count > 2) correct_nodes.back().connect_to_node(correct_nodes.front());

@@ -10,7 +10,8 @@ struct FaultNetwork {
   static constexpr std::size_t kFaultyNodeDegree = 2;
 
   /// Precondition: correct_node_count >= 2.
-  explicit FaultNetwork(std::size_t correct_node_count = 5);
+  explicit FaultNetwork(std::size_t correct_node_count = 5,
+                        std::size_t working_set_size = kDefaultWorkingSetSize);
 
   /// Sends from the faulty node to both of its peers.
   void broadcast_datagrams(std::span<const Bytes> datagrams);

@@ -53,7 +53,7 @@ class FaultNode::FilteringTransport final : public testnet::TransportDecorator {
   FaultNode& node_;
 };
 
-FaultNode::FaultNode(TestEventQueue& events, std::uint8_t node_index)
+FaultNode::FaultNode(TestEventQueue& events, std::uint8_t node_index, std::size_t working_set_size)
     : events_(events),
       node_index_(node_index),
       transport_(std::make_unique<FilteringTransport>(*this)) {
@@ -64,11 +64,11 @@ FaultNode::FaultNode(TestEventQueue& events, std::uint8_t node_index)
       .producer_key = kKeys[0],
       .stream_key = kKeys[1],
       .peers = {.local_node_id = get_node_id(), .is_discovery_enabled = false},
-      .fetch = {.seed = node_index}};
+      .fetch = {.seed = node_index},
+      .working_set_size = working_set_size};
   engine_ = create_engine(events_.get_time(), config,
                           {*transport_, *this, *this, store, *this, create_stream_factory({}),
-                           create_block_assembly, [this] { return pool; }},
-                          store.load_state());
+                           create_block_assembly, [this] { return pool; }});
 }
 
 FaultNode::~FaultNode() { stop_engine(); }
@@ -92,12 +92,17 @@ void FaultNode::stop_engine() {
 }
 
 void FaultNode::publish_block(const BlockPtr& block) {
-  engine_->publish_block(events_.get_time(), block, [](TimePoint, const PublishResult&) {});
+  call_with_lookups(store, [&](const IndexLookups& lookups) {
+    engine_->publish_block(events_.get_time(), block, lookups,
+                           [](TimePoint, const PublishResult&) {});
+  });
   schedule_poll(events_.get_time());
 }
 
 bool FaultNode::has_delivered(const BlockPtr& block) const {
-  if (!engine_->get_block_index().find_delivered_height(block->block_id)) return false;
+  const std::optional<StoredBlock> entry = store.inspect_entry(block->block_id);
+  const IndexView view = engine_->get_block_index().get_view();
+  if (!entry || view.get_state(*entry) != BlockState::kDelivered) return false;
   const ByteSpan saved_list = store.blocks.at(block->block_id)->body.get_list();
   if (!std::ranges::equal(saved_list, block->body.get_list())) {
     throw std::logic_error("block_id=" + to_hex(block->block_id) + " has wrong bytes");

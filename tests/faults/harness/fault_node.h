@@ -15,7 +15,8 @@ namespace blockrelay {
 class FaultNode final : Connector, JobRunner, EngineObserver {
  public:
   /// events must not run after the node's destruction.
-  FaultNode(TestEventQueue& events, std::uint8_t node_index);
+  FaultNode(TestEventQueue& events, std::uint8_t node_index,
+            std::size_t working_set_size = kDefaultWorkingSetSize);
   ~FaultNode() override;
 
   void connect_to_node(FaultNode& peer);

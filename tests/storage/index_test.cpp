@@ -1,0 +1,111 @@
+// The held log in the index, and the migration of a data directory with format version 1.
+#include <gtest/gtest.h>
+
+#include <filesystem>
+
+#include "engine/held_log.h"
+#include "testnet/disk/memory_file_system.h"
+#include "tests/storage/store_helpers.h"
+
+namespace blockrelay {
+namespace {
+
+TEST(StoredLog, CursorsOutliveAPruneOfSeveralBatches) {
+  constexpr std::size_t kBlockCount = 4'200;
+  MemoryFileSystem disk(1);
+  DiskBlockStore store(make_store_options(), disk);
+  std::vector<SignedHeader> headers;
+  std::vector<BlockEvent> events;
+  std::vector<LogCursor> cursors(1);
+  for (SignedHeader block = *make_test_block({}); headers.size() < kBlockCount;
+       ++block.header.height) {
+    block.block_id = compute_sha256({serialize_header(block.header)});
+    headers.push_back(block);
+    events.push_back(make_event(BlockState::kHeld, block));
+    cursors.push_back(advance_log_cursor(cursors.back(), block.block_id));
+  }
+  store.append_events(events, headers);
+  const LogCursor end = cursors.back();
+  EXPECT_EQ(store.read_log(cursors[7], end, 2).cursor, cursors[9]);
+  EXPECT_EQ(store.read_log(cursors[7], cursors[8], 2).cursor, cursors[8]);
+  for (const LogCursor& unknown : {LogCursor{7, 1}, LogCursor{UINT64_MAX, 0}, cursors[9]}) {
+    EXPECT_EQ(store.read_log(unknown, cursors[8], 2).cursor, cursors[2]);
+  }
+
+  store.prune_blocks(kBlockCount);
+  EXPECT_EQ(read_whole_log(store, cursors[7]), std::vector{get_block_reference(headers.back())});
+  EXPECT_EQ(store.read_events(0).next_cursor, kBlockCount);
+  EXPECT_EQ(store.find_waiting_children(headers[0].header.parent_id, 9).size(), 1U);
+  const IndexTotals expected{.event_sequence = kBlockCount,
+                             .log_end = end,
+                             .max_height = kBlockCount,
+                             .held_count = 1,
+                             .waiting_count = 1};
+  EXPECT_EQ(store.get_totals(), expected);
+}
+
+void copy_version_1_directory(MemoryFileSystem& disk) {
+  for (const std::string directory : {"/data", "/data/blocks"}) {
+    disk.create_directory(directory);
+    for (const auto& entry : std::filesystem::directory_iterator(FORMAT_1_DIRECTORY + directory)) {
+      if (entry.is_directory()) continue;
+      Bytes contents(entry.file_size());
+      get_posix_file_system().open_file(entry.path(), OpenMode::kRead)->read_bytes(0, contents);
+      const auto file = disk.open_file(directory / entry.path().filename(), OpenMode::kReadWrite);
+      file->write_bytes(0, contents);
+      file->sync_data();
+    }
+    disk.sync_directory(directory);
+  }
+}
+
+DiskStoreOptions make_version_1_options() { return {"/data", compute_chain_id("system-test")}; }
+
+/// format-1/README.md has the origin of the expected values.
+void check_migrated_store(MemoryFileSystem& disk) {
+  DiskBlockStore store(make_version_1_options(), disk);
+  const std::vector<BlockReference> log = read_whole_log(store);
+  ASSERT_EQ(log.size(), 4U);
+  const IndexTotals expected{.event_sequence = 11,
+                             .log_end = {6, 0x44c5a6404626fdf0},
+                             .tip = log[1],
+                             .max_height = 5,
+                             .held_count = 4,
+                             .waiting_count = 1,
+                             .list_bytes = 9'767};
+  ASSERT_EQ(store.get_totals(), expected);
+  for (const BlockReference& block : log) ASSERT_TRUE(store.read_block(block.block_id));
+  const BlockId parent_id = store.read_header(log[3].block_id).header.parent_id;
+  ASSERT_EQ(store.find_waiting_children(parent_id, 9).size(), 1U);
+  ASSERT_EQ(read_all_events(store).size(), 7U);
+  ASSERT_TRUE(store.load_state(0).records.contains("producers"));
+}
+
+TEST(Migration, SurvivesAFaultAtEachOperation) {
+  MemoryFileSystem reference(0);
+  copy_version_1_directory(reference);
+  const std::uint64_t copy_count = reference.get_operation_count();
+  ASSERT_NO_FATAL_FAILURE(check_migrated_store(reference));
+  enum Fault { kPowerLoss, kProcessCrash, kIoError };
+  std::size_t failure_count = 0;
+  for (const Fault fault : {kPowerLoss, kProcessCrash, kIoError}) {
+    for (std::uint64_t index = 0; index < reference.get_operation_count() - copy_count; ++index) {
+      SCOPED_TRACE("fault " + std::to_string(fault) + ", operation " + std::to_string(index));
+      MemoryFileSystem disk(index);
+      copy_version_1_directory(disk);
+      fault == kIoError ? disk.schedule_io_error(index) : disk.schedule_crash(index);
+      try {
+        const DiskBlockStore store(make_version_1_options(), disk);
+      } catch (const StorageError&) {
+        ++failure_count;
+      }
+      fault == kPowerLoss ? disk.lose_power() : disk.crash_process();
+      disk.restart();
+      ASSERT_NO_FATAL_FAILURE(check_migrated_store(disk));
+    }
+  }
+  EXPECT_GT(failure_count, 30U);
+}
+
+}  // namespace
+}  // namespace blockrelay

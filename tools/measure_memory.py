@@ -1,0 +1,105 @@
+#!/usr/bin/env python3
+"""Relays small blocks between two nodes on loopback, and prints their resident memory. Every ten
+heights have one fork, one metrics request and one short connection from a new node ID."""
+
+import argparse
+import contextlib
+import json
+import random
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from local_node import CheckError, LocalNode, NodeLauncher, wait_until
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "clients/python"))
+
+from blockrelay_client import RelayClient, RelayError  # noqa: E402
+
+HEIGHTS_PER_ROUND = 10
+SAMPLE_COUNT = 10
+TRANSACTION_COUNT = 20
+TRANSACTION_BYTES = 213
+TIMEOUT_S = 60
+
+
+def read_anonymous_kib(node: LocalNode) -> int:
+    """Excludes mapped files, such as the program's code."""
+    status = Path(f"/proc/{node.process.pid}/status").read_text()
+    return int(re.findall(r"RssAnon:\s*(\d+)", status)[0])
+
+
+def get_peer_options(node: LocalNode) -> list[str]:
+    addresses = json.loads((node.directory / "addresses.json").read_text())
+    return ["--peer", f"{addresses['node_id']}@{addresses['listen']}"]
+
+
+class MemoryWorkload:
+    def __init__(self, launcher: NodeLauncher, cleanup: contextlib.ExitStack) -> None:
+        self._launcher = launcher
+        self._public_key = launcher.create_producer_key()
+        self.nodes: list[LocalNode] = []
+        for name in ("producer", "receiver"):
+            self.nodes.append(self._start_node(name, cleanup))
+        self._clients = [RelayClient(node.directory) for node in self.nodes]
+
+    def run_round(self) -> None:
+        producer, receiver = self._clients
+        tip_id = producer.get_status()["tip_id"]
+        self._publish_block(tip_id)
+        for _ in range(HEIGHTS_PER_ROUND):
+            tip_id = self._publish_block(tip_id)
+        wait_until(lambda: receiver.get_status()["tip_id"] == tip_id, "delivery", TIMEOUT_S)
+        for client in self._clients:
+            client.get_metrics()
+        self._connect_new_node()
+
+    def _publish_block(self, parent_id: str) -> str:
+        transactions = [random.randbytes(TRANSACTION_BYTES) for _ in range(TRANSACTION_COUNT)]
+        return self._clients[0].publish_block(parent_id, transactions)["block_id"]
+
+    def _connect_new_node(self) -> None:
+        with contextlib.ExitStack() as cleanup:
+            node = self._start_node("temporary", cleanup)
+            client = RelayClient(node.directory)
+            wait_until(lambda: client.get_status()["peer_count"] > 0, "a connection", TIMEOUT_S)
+            node.process.terminate()
+            node.process.wait(TIMEOUT_S)
+        shutil.rmtree(node.directory)
+
+    def _start_node(self, name: str, cleanup: contextlib.ExitStack) -> LocalNode:
+        self._launcher.create_node(name)
+        options = [option for peer in self.nodes for option in get_peer_options(peer)]
+        node = cleanup.enter_context(self._launcher.launch_node(name, self._public_key, *options))
+        wait_until(node.has_started, f"{name} has started", TIMEOUT_S)
+        return node
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--bin-directory", type=Path, required=True, help="contains blockrelay")
+    parser.add_argument("--height", type=int, default=5_000, help="of the last block")
+    options = parser.parse_args()
+    rounds_per_sample, remainder = divmod(options.height, SAMPLE_COUNT * HEIGHTS_PER_ROUND)
+    if rounds_per_sample < 1 or remainder:
+        step = SAMPLE_COUNT * HEIGHTS_PER_ROUND
+        parser.error(f"height={options.height} is not a positive multiple of {step}")
+    program = options.bin_directory.resolve() / "blockrelay"
+    try:
+        with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
+            workload = MemoryWorkload(NodeLauncher(program, Path(directory)), cleanup)
+            print("height producer_kib receiver_kib")
+            for sample_number in range(1, SAMPLE_COUNT + 1):
+                for _ in range(rounds_per_sample):
+                    workload.run_round()
+                height = sample_number * rounds_per_sample * HEIGHTS_PER_ROUND
+                print(height, *map(read_anonymous_kib, workload.nodes), flush=True)
+    except (CheckError, OSError, RelayError, subprocess.SubprocessError) as error:
+        sys.exit(f"error: {error}")
+
+
+if __name__ == "__main__":
+    main()
