@@ -22,6 +22,8 @@ std::vector<NamedCounter> list_protocol_counters(const EngineCounters& engine,
       {"fetch_request_count", fetch.sent_request_count, "Fetch requests sent."},
       {"fetch_timeout_count", fetch.timeout_count, "Fetch requests that timed out."},
       {"fetch_received_bytes", fetch.received_bytes, "Bytes of fetch replies received."},
+      {"fetch_duplicate_bytes", fetch.duplicate_bytes,
+       "Bytes of fetch replies whose content had already arrived."},
       {"fetch_served_bytes", fetch.served_bytes, "Bytes of fetch replies sent."},
   };
 }
