@@ -5,6 +5,7 @@
 
 #include "peers/peer_manager.h"
 #include "peers/peer_message.h"
+#include "tests/support/stub_transport.h"
 
 namespace blockrelay {
 
@@ -16,7 +17,7 @@ inline NodeId make_test_node_id(std::uint32_t index) {
   return node_id;
 }
 
-struct FakePeerDriver final : Transport, Connector {
+struct FakePeerDriver final : StubTransport, Connector {
   void dial_peer(const PeerAddress& address) override { dials.push_back(address); }
   void send_message(LinkId link_id, Channel, SharedBytes message) override {
     messages.emplace_back(link_id, parse_peer_message(message.bytes));
@@ -26,15 +27,6 @@ struct FakePeerDriver final : Transport, Connector {
   }
 
   void close_link(LinkId) override {}
-  void set_listener(TransportListener&) override {}
-  void add_link(TimePoint, LinkId) override {}
-  void remove_link(LinkId) override {}
-  std::size_t get_queued_bytes(LinkId, Channel) const override { return 0; }
-  std::size_t get_unsent_bytes(LinkId, Channel) const override { return 0; }
-  double get_uplink_rate() const override { return 0; }
-  void handle_packet(TimePoint, TimePoint, LinkId, ByteSpan) override {}
-  bool poll_packet(TimePoint, OutgoingPacket&) override { return false; }
-  TimePoint get_next_deadline() const override { return kNoDeadline; }
 
   std::vector<PeerAddress> dials;
   std::vector<std::pair<LinkId, PeerMessage>> messages;

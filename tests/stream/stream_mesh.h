@@ -8,11 +8,12 @@
 #include "pool/transaction_pool.h"
 #include "stream/datagram.h"
 #include "stream/stream_propagation.h"
+#include "tests/support/stub_transport.h"
 
 namespace blockrelay {
 
 /// Handles one block. A LinkId is the index of the peer.
-class MeshNode final : public PropagationHost, public Transport, public JobRunner {
+class MeshNode final : public PropagationHost, public StubTransport, public JobRunner {
  public:
   static constexpr Duration kRtt = 20ms;
   static constexpr std::size_t kDatagramsPerMillisecond = 1;
@@ -29,15 +30,6 @@ class MeshNode final : public PropagationHost, public Transport, public JobRunne
 
   const LinkStatistics& get_link_statistics(LinkId) const override { return statistics; }
   double get_uplink_rate() const override { return 1.2e6 * kDatagramsPerMillisecond; }
-  void set_listener(TransportListener&) override {}
-  void add_link(TimePoint, LinkId) override {}
-  void remove_link(LinkId) override {}
-  void send_message(LinkId, Channel, SharedBytes) override {}
-  std::size_t get_queued_bytes(LinkId, Channel) const override { return 0; }
-  std::size_t get_unsent_bytes(LinkId, Channel) const override { return 0; }
-  void handle_packet(TimePoint, TimePoint, LinkId, ByteSpan) override {}
-  bool poll_packet(TimePoint, OutgoingPacket&) override { return false; }
-  TimePoint get_next_deadline() const override { return kNoDeadline; }
 
   LinkStatistics statistics{.min_rtt = kRtt};
   LinkSet links;
