@@ -2,10 +2,16 @@
 
 ## Problem
 
-The components were written separately, against interfaces. This review read `src/stream`,
-`src/engine`, `src/compact` and `src/fetch` in full, independently of their writing, for anything
-that breaks promises 1 to 4 or lets a peer stop a node. The rest of the tree was only searched for
-repeated logic, unused functions and non-standard names.
+The components were written separately, against interfaces. Two passes read them independently of
+their writing, for anything that breaks promises 1 to 4 or lets a peer stop a node, and for repeated
+logic, files with two jobs, unused functions and non-standard names.
+
+| Pass | Read in full | Only searched or skimmed |
+| --- | --- | --- |
+| 1 | `src/stream`, `src/engine`, `src/compact`, `src/fetch` | Everything else |
+| 2 | The rest of `src`; `testnet`, `tools`, `clients`, `examples`, `bench` | `tests`, `fuzz` |
+
+The second pass read commit be61022, so it covers no later change by itself.
 
 ## Routes
 
@@ -15,13 +21,30 @@ and the sending half of a hop, and attributed the save to `Publisher`. It is cor
 
 ## Faults found
 
-No path to a wrong block, a lost block or a crash was found. Two faults cost time. Each regression
-test was run without its fix, and failed.
+Neither pass found a path to a wrong block, a lost block or a crash of a node. The first three faults
+cost time, and the others are in the testnet and the tools. Each regression test but the last was
+run without its fix, and failed.
 
 | Fault | Fix | Regression test |
 | --- | --- | --- |
 | Every announcement or descriptor retried the link's deferred datagrams. A repeated announcement needs only its 3 B prefix, and made the network thread hash up to 256 symbols (295 kB). | Only a new handle or a new descriptor causes a retry. | `Flood.RepeatedDatagramsDoNotReprocessDeferredSymbols` |
 | A retained stream counted as supplying its block. A damaged block, or one that a full save queue had dropped, was not fetched until the stream expired, up to 20 s after its last use. | A finished stream supplies nothing. | `Repair.RetainedStreamDoesNotPostponeTheFetchOfADamagedBlock` |
+| Any producer could make every node run the random linear decoder. | See below. | `test_producer_cannot_impose_the_slow_code` |
+| The testnet's check of promise 4 exempted a node for ever once it had corrupted data. | The exemption ends 12 s after the fault, as in `check_history.py`. Observation lasts up to 15 s by default, so the node is then always checked. | `RunScenario.PromiseFourCoversANodeOnlyAfterItsMisbehaviorHasEnded` |
+| `correct_peer_bans` excused the ban of a withholding node, whereas the simulator's audit did not. | One predicate, `may_be_banned` | `RunScenario.OnlyCorruptionJustifiesABan` |
+| Two different classes were both `testnet::TransferQueue`, in one program. That breaks the one-definition rule: the linker may use one destructor for both. No failure was observed. | The runner's is `TransferLimiter`. They share no logic. | `test_no_two_headers_define_the_same_type` |
+| `plot_reports.py` counted a block that was never published as infinitely late. | It omits such blocks, like the report's summary. | `test_plots_omit_blocks_that_were_never_published` |
+
+### The random linear code
+
+Its decoder takes 1.3 to 2.1 s of a worker at 30% misses ([erasure-code.md](erasure-code.md)), and
+jobs cannot be cancelled.
+
+| Option | Verdict |
+| --- | --- |
+| Move the code to `experiments/`. | `code = "random-linear"` is a released setting, and the end-to-end comparison of the codes needs it. |
+| Treat the announcement as malformed. | It would ban correct relays of the released version. |
+| Join such a stream only if the node's own `code` selects it. | Chosen. Other nodes refuse the stream and fetch the block, which a producer can cause anyway by sending no symbols. |
 
 ## Structure
 
@@ -33,8 +56,27 @@ test was run without its fix, and failed.
 | The node and the link emulator each handled ancillary data and socket options. | `node/control_message.h`, `node/socket.h` |
 | The system tests had two block encoders. | `block_format.py` |
 | The kernel tests had their own generator of random bytes. | `tests/support/random.h` |
+| The command line and the testnet each had an HTTP client. | `client/http_client`; the command line waits for its result. |
+| Both had a parser of server-sent events. | `base/server_sent_events` |
+| `api_client` also wrote and read `addresses.json`. | `cli/address_file` |
+| The testnet had its own functions for whole files. | `base/whole_file` |
+| The daemon and the simulator each listed the counter names. | `engine/named_counters` |
+| `pool_matcher.cpp` held the table and the scan, and two experiments repeated the scan. | The experiments replace only `match_table.cpp`. Their recorded times used an older scan, with 8,192 entries per task. |
+| `random_run.cpp` generated scenarios and ran them. | `random_scenario.cpp` |
+| `RecordingClient` had the request for a durable write twice. | `send_write_request` |
+| Three tools each started nodes. | `tools/local_node.py` |
+| Several files each converted random bytes to an integer. | `crypto/random.h` |
+| Test harnesses repeated the empty methods of `Transport`. | `tests/support/stub_transport.h` |
+| `parse_signed_header` had no caller, while its logic was repeated. | It is called. |
+| `BlockBodyBuilder::append_bytes` had no caller in the daemon. | `tests/support/body_upload.h` |
 
-An unused getter and a guard in the root `CMakeLists.txt` that skipped absent directories are deleted.
+An unused getter, a second filter of the node's own ID and a guard in the root `CMakeLists.txt` that
+skipped absent directories are deleted. The simulator now answers a storage error with 503, as the
+API does.
+
+Before and after the second pass's changes, `simulate-random --seed-count 12` wrote identical
+histories. Comparing the reports showed that the shared list had dropped the simulator's
+`fetch_duplicate_bytes`; the daemon now reports it too.
 
 ## Corrected expectations in `tests/faults`
 
@@ -65,15 +107,13 @@ The remainder converges. The index and the log do not: they take 334 B per block
 - **The index keeps pruned blocks.** That is 175 MB per year at one block per minute, even with
   pruning. The engine uses these entries to know that a pruned parent was delivered, and the store
   loads them to rebuild the held log's digests, so removing them changes the storage interface.
-- **A faulty producer chooses the erasure code.** The random linear decoder takes 1.3 to 2.1 s of a
-  worker thread at 30% misses ([erasure-code.md](erasure-code.md)), and jobs cannot be cancelled. The
-  resulting delay of other producers' blocks has not been measured.
-- **Two HTTP clients.** The command line blocks on one request; the testnet keeps thousands open.
 - **Two UDP sockets.** The emulator's socket addresses nodes by index and chooses the source
   address of each packet. Only their plumbing is shared.
 - **Percentiles.** The node has a histogram of fixed size, whereas reports need exact values.
 - **Test harnesses.** Those of `stream`, `fetch`, `engine` and `faults` each replace different
-  neighbours of the component under test.
-- **Counter names** are listed by both the daemon and the simulator, and the testnet reads and
-  writes whole files with its own functions, because it does not link `src/node`.
-- `parse_signed_header` and `BlockBodyBuilder::append_bytes` have no caller in the daemon.
+  neighbours of the component under test. Their event loops differ in when they poll a node and
+  test a condition, so sharing one would change the timing of every test.
+- **Independent copies.** `check_history.py` and the system tests repeat the block format and the
+  eligibility rules on purpose.
+- **A former corrupter is not chosen as a producer** while another node is available. Changing the
+  plan would change the scenario of existing seeds.

@@ -8,7 +8,8 @@ CPU before the first symbol or after the last costs 1 ms. So 0.01 of **ratio** (
 decoding is possible, divided by bytes missing) is worth about 1.8 ms at 5% misses.
 
 **Decision:** Reed-Solomon over GF(2^16) by additive FFT, with 4-byte cells (`src/fec/reed_solomon.h`). The
-random linear fountain stays available as `CodeKind::kRandomLinear`.
+random linear fountain stays available as `CodeKind::kRandomLinear`, but only a node that selects it
+decodes it ([design-review.md](design-review.md)).
 
 ## Method
 
