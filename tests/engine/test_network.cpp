@@ -1,6 +1,7 @@
 #include "tests/engine/test_network.h"
 
 #include "relay/message_type.h"
+#include "tests/support/stub_transport.h"
 
 namespace blockrelay {
 namespace {
@@ -47,7 +48,7 @@ bool is_sync_message(ByteSpan message) {
 }  // namespace
 
 /// Lives for one run of one node.
-class TestNetwork::Driver final : public Transport,
+class TestNetwork::Driver final : public StubTransport,
                                   public Connector,
                                   public JobRunner,
                                   public std::enable_shared_from_this<Driver> {
@@ -113,12 +114,6 @@ class TestNetwork::Driver final : public Transport,
 
   void set_listener(TransportListener& listener) override { listener_ = &listener; }
   double get_uplink_rate() const override { return node_.upload_rate; }
-  std::size_t get_unsent_bytes(LinkId, Channel) const override { return 0; }
-  void add_link(TimePoint, LinkId) override {}
-  void remove_link(LinkId) override {}
-  void handle_packet(TimePoint, TimePoint, LinkId, ByteSpan) override {}
-  bool poll_packet(TimePoint, OutgoingPacket&) override { return false; }
-  TimePoint get_next_deadline() const override { return kNoDeadline; }
 
  private:
   struct Link {
