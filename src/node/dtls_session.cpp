@@ -47,6 +47,7 @@ bool DtlsSession::is_record_expected(const DtlsRecord& record) const {
   using enum DtlsHandshakeType;
   if (record.handshake_type == kHelloVerifyRequest) return is_unanswered_dial();
   if (is_unanswered_dial()) return false;
+  if (record.is_encrypted && early_record_count_ == kMaxEarlyRecordCount) return false;
   if (record.echoed_client_random) return record.echoed_client_random == get_client_random();
   return !is_client() || has_server_hello_ || record.handshake_type == kServerHello ||
          (record.content_type == DtlsContentType::kAlert && !record.is_encrypted);
@@ -69,6 +70,7 @@ ByteSpan DtlsSession::receive_record(const DtlsRecord& record, MutableByteSpan b
   }
   has_server_hello_ |= record.handshake_type == DtlsHandshakeType::kServerHello;
   const bool is_handshaking = state_ == State::kHandshaking;
+  early_record_count_ += is_handshaking && record.is_encrypted;
   const int result = is_handshaking ? SSL_do_handshake(ssl_.get())
                                     : SSL_read(ssl_.get(), buffer.data(), buffer.size());
   input_ = {};

@@ -43,6 +43,9 @@ class DtlsSession {
  public:
   enum class State { kHandshaking, kEstablished, kClosed };
 
+  /// OpenSSL keeps up to 100 encrypted records that precede their key, each in a 16 KiB buffer.
+  static constexpr std::size_t kMaxEarlyRecordCount = 8;
+
   /// With expected_node_id, this is a client, which sends its first flight at once. Otherwise it is
   /// a server, which starts with accept_client_hello. context must outlive this object.
   DtlsSession(const DtlsContext& context, const NetworkPath& path,
@@ -54,7 +57,7 @@ class DtlsSession {
   bool accept_client_hello(const NetworkPath& path, ByteSpan record);
   /// Returns false for a record that must belong to another handshake with the same address.
   /// Rationale: records do not name their handshake, and OpenSSL would buffer and use this one.
-  /// Precondition: the state is kHandshaking.
+  /// Also applies kMaxEarlyRecordCount. Precondition: the state is kHandshaking.
   bool is_record_expected(const DtlsRecord& record) const;
   /// Returns whether record replaces this client's cookie, as it does after the server's restart.
   bool is_cookie_outdated(const DtlsRecord& record) const;
@@ -103,6 +106,7 @@ class DtlsSession {
   /// These two are a client's progress. The first is the end of its HelloVerifyRequest.
   std::optional<RecordSuffix> cookie_suffix_;
   bool has_server_hello_ = false;
+  std::size_t early_record_count_ = 0;
   std::string close_reason_;
 };
 

@@ -91,6 +91,20 @@ TEST_F(InterruptedHandshakeTest, ResumedClientIgnoresTheFlightOfItsExpiredDial) 
   EXPECT_TRUE(queue_.empty());
 }
 
+TEST_F(InterruptedHandshakeTest, ServerBuffersABoundedNumberOfEarlyRecords) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  const QueuedDatagram flight = interrupt_handshake(client, server, kClientFinishedIndex);
+  ByteSpan remainder = flight.bytes, finished_record;
+  while (const auto record = take_dtls_record(remainder)) finished_record = record->bytes;
+  for (std::size_t count = 0; count <= DtlsSession::kMaxEarlyRecordCount; ++count) {
+    server.endpoint.handle_datagram(now_, now_, {client.address}, finished_record);
+  }
+  ASSERT_EQ(queue_.size(), 1U);
+  EXPECT_TRUE(is_unknown_session_alert(queue_.front().bytes));
+  deliver_datagrams();
+  expect_one_working_link(client, server);
+}
+
 // A node without discovery refuses an outbound link to a peer that it has not configured.
 TEST_F(InterruptedHandshakeTest, RestoredInboundLinkRemainsInbound) {
   EndpointHost& server = start_host(1);
