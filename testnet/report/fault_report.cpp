@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "testnet/report/statistics.h"
 
@@ -40,19 +41,30 @@ CatchUp find_catch_up(const RunRecord& record, NodeIndex node, TimePoint end_tim
   return catch_up;
 }
 
-/// Returns the time from end_time, or NaN if the node has no trace of any block of catch_up.
-double compute_first_data_ms(const NodeRecord& node, const CatchUp& catch_up, TimePoint end_time) {
-  double first_data_ms = NAN;
-  if (!node.statistics) return first_data_ms;
+/// Returns the times of the data stages of catch_up's blocks. A restart erases the earlier ones.
+std::set<TimePoint> list_data_times(const NodeRecord& node, const CatchUp& catch_up) {
+  std::set<TimePoint> times;
+  if (!node.statistics) return times;
   for (const BlockTrace& trace : node.statistics->blocks) {
     if (std::ranges::count(catch_up.block_ids, trace.block_id) == 0) continue;
     for (const auto& [name, time] : trace.stage_times) {
-      if (time < end_time || time > catch_up.finish_time) continue;
-      if (std::ranges::count(kDataStageNames, name) == 0) continue;
-      first_data_ms = std::fmin(first_data_ms, get_elapsed_ms(end_time, time));
+      if (std::ranges::count(kDataStageNames, name) > 0) times.insert(time);
     }
   }
-  return first_data_ms;
+  return times;
+}
+
+/// Returns the start of the node's first fault that outlasts end_time, or kNoDeadline.
+TimePoint find_interruption(const Plan& plan, const RunRecord& record, NodeIndex node,
+                            TimePoint end_time) {
+  TimePoint interruption_time = kNoDeadline;
+  for (std::size_t index = 0; index < plan.faults.size(); ++index) {
+    const auto [start, end] = record.fault_intervals[index];
+    if (plan.faults[index].has_node(node) && end > end_time) {
+      interruption_time = std::min(interruption_time, start);
+    }
+  }
+  return interruption_time;
 }
 
 /// Peers that share the fault lack the same blocks, so their uplinks do not count.
@@ -66,6 +78,32 @@ double compute_possible_rate(const Plan& plan, const PlannedFault& fault, NodeIn
   return std::min(uplink_rate, network.nodes[node].downlink_rate - network.background_rate);
 }
 
+Json report_catch_up(const Plan& plan, const RunRecord& record, std::size_t fault_index,
+                     NodeIndex node, const CatchUp& catch_up) {
+  const TimePoint end = record.fault_intervals[fault_index].end;
+  const TimePoint interruption_time = find_interruption(plan, record, node, end);
+  const std::set<TimePoint> data_times = list_data_times(record.nodes[node], catch_up);
+  const auto first_data = data_times.lower_bound(end);
+  const bool has_first_data = first_data != data_times.end() &&
+                              *first_data <= std::min(catch_up.finish_time, interruption_time);
+  const double first_data_ms = has_first_data ? get_elapsed_ms(end, *first_data) : NAN;
+  const double recovery_ms = get_elapsed_ms(end, catch_up.finish_time);
+  const double ideal_transfer_ms =
+      1e3 * catch_up.missing_bytes / compute_possible_rate(plan, plan.faults[fault_index], node);
+  // missing_bytes overstates a download that began before the fault's end.
+  const bool has_rate = first_data == data_times.begin() &&
+                        catch_up.finish_time <= interruption_time && recovery_ms > first_data_ms;
+  const double rate_percent =
+      has_rate ? 100 * ideal_transfer_ms / (recovery_ms - first_data_ms) : NAN;
+  return {{"node", node},
+          {"block_count", catch_up.block_ids.size()},
+          {"missing_bytes", catch_up.missing_bytes},
+          {"first_data_ms", first_data_ms},
+          {"recovery_ms", recovery_ms},
+          {"ideal_transfer_ms", round_to_thousandths(ideal_transfer_ms)},
+          {"catch_up_rate_percent", round_to_thousandths(rate_percent)}};
+}
+
 Json report_fault(const Plan& plan, const RunRecord& record, std::size_t index) {
   const PlannedFault& fault = plan.faults[index];
   const auto [start, end] = record.fault_intervals[index];
@@ -75,24 +113,11 @@ Json report_fault(const Plan& plan, const RunRecord& record, std::size_t index) 
   for (const NodeIndex node : fault.nodes) {
     const CatchUp catch_up = find_catch_up(record, node, end);
     if (catch_up.block_ids.empty()) continue;
-    const double first_data_ms = compute_first_data_ms(record.nodes[node], catch_up, end);
-    const double recovery_ms = get_elapsed_ms(end, catch_up.finish_time);
-    const double ideal_transfer_ms =
-        1e3 * catch_up.missing_bytes / compute_possible_rate(plan, fault, node);
-    const double rate_percent =
-        recovery_ms > first_data_ms
-            ? round_to_thousandths(100 * ideal_transfer_ms / (recovery_ms - first_data_ms))
-            : NAN;
-    catch_ups.push_back({{"node", node},
-                         {"block_count", catch_up.block_ids.size()},
-                         {"missing_bytes", catch_up.missing_bytes},
-                         {"first_data_ms", first_data_ms},
-                         {"recovery_ms", recovery_ms},
-                         {"ideal_transfer_ms", round_to_thousandths(ideal_transfer_ms)},
-                         {"catch_up_rate_percent", rate_percent}});
+    const Json& entry =
+        catch_ups.emplace_back(report_catch_up(plan, record, index, node, catch_up));
     recovery_time = std::max(recovery_time, catch_up.finish_time);
-    max_first_data_ms = std::fmax(max_first_data_ms, first_data_ms);
-    min_rate_percent = std::fmin(min_rate_percent, rate_percent);
+    max_first_data_ms = std::fmax(max_first_data_ms, entry.at("first_data_ms").get<double>());
+    min_rate_percent = std::fmin(min_rate_percent, entry.at("catch_up_rate_percent").get<double>());
   }
   return {{"kind", get_fault_name(fault.kind)},
           {"nodes", fault.nodes},
