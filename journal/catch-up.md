@@ -46,7 +46,7 @@ Rejected by argument, without measurements:
 - Requesting only the manifest of a retained stream first: one more round trip for every good pool.
 - A keepalive interval of 0.5 s on all links: twice the packets of an idle node.
 
-## Remaining misses
+## Misses after those changes
 
 - One or two blocks after a restart reach 50 to 79%, and one block became up to 0.19 s slower in two of
   three seeds. These transfers last a few round trips of the farthest peer. The same holds for a
@@ -54,3 +54,55 @@ Rejected by argument, without measurements:
 - The lossy run above now takes 2.65 s instead of 3.67 s, at 63% and 48% for its two nodes. Both count
   their common peers' uplinks in full.
 - A node that does not dial and is back within about 2 s can still wait 1.08 s plus 4 round trips.
+
+## The end of a download
+
+A trace of each link's bytes showed a downlink that was full for most of a catch-up, and then a third full
+for a second. We had expected the overflow of the downlink's queue to be the cost; it is not, because a dropped
+packet never occupies the link. The cause was the request window. It measured the rate of delivered replies,
+which arrive in a burst after each retransmission, so one peer was given 11 MB while it sent 6 MB/s. Idle
+peers then took over one request per round trip.
+
+Mean rate in % of `tools/measure_catch_up.py simulate --set network.scale=16`, kills, seeds 1 to 8. Each row
+after the second removes one change.
+
+| Variant | 1 block | 3 blocks | 3 blocks, 1% loss |
+| --- | --- | --- | --- |
+| Before | 58.3 | 66.6 | 62.1 |
+| All changes | 64.4 | 79.5 | 72.2 |
+| Without moving requests to the peer that answers soonest | 60.9 | 75.2 | 70.3 |
+| Without asking a new peer before its held log arrives | 61.6 | 76.5 | 69.9 |
+| Without small requests for slow peers | 66.3 | 77.3 | 70.1 |
+| Peers still push retained streams on a new link | 61.8 | 77.6 | 69.4 |
+| A chain's blocks still take turns | 64.4 | 78.9 | 71.3 |
+| Without faster growth of a drained link's congestion window | 64.4 | 78.7 | 71.0 |
+
+Two changes were not measured alone: the rate now counts bytes on arrival, including those behind a lost
+fragment, and the server keeps 10 ms instead of three round trips of replies in the transport's queue, without
+which a request cannot be moved. The node-wide rate window never limited anything in the traces, and is now a
+constant.
+
+- The faster congestion window (at least 25% per round trip while the queueing delay is below 2 ms) was
+  dropped: one point is not worth a change to the stream's congestion control.
+- Assigning requests by expected finish time instead of the emptiest window gave 64.9, 77.9 and 72.3, which
+  is no gain. It stays because the balancing uses the same estimate.
+- Windows from 1.5 round trips plus 40 ms to 2 plus 100 ms were within two points. Assuming twice the
+  initial rate cost up to four.
+
+Tests: `UnequalPeersFinishTogether`, `AsksANewPeerBeforeItAnnouncesTheBlock`, `FetchesAParentBeforeItsChild`.
+
+## What bounds the rate
+
+Packet and record headers leave 91%. The rate's clock starts with the nearest peer's data, whereas a downlink
+of four uplinks needs about five peers, each of which joins after its own handshake. That costs 0.2 to 0.4 s,
+and under loss the last retransmission costs another round trip. A transfer that ideally takes under a second
+therefore cannot always reach 70%, and a node that waited for its far peers would report a higher rate and
+finish later. The limit that both requirements imply, 1 s plus the ideal time / 0.7, does not have that
+defect. [performance.md](../docs/performance.md#catch-up) reports both.
+
+## Fault: impossible figures in the report
+
+One report had a rate of 411%, and others a first data time of over 2 s. The report charged a whole block to
+a node that had received most of it before the fault's end, and read the first data time from traces that a
+later restart had erased. Both fields are now `null` in those cases. Test:
+`ReportHasNoRateForADownloadThatBeganBeforeTheFault`.

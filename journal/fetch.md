@@ -70,3 +70,25 @@ says whether it comes from a finished relay, and only those are refused. The two
 and 3.9 s, and `full-size.toml` recovers in 9.0 s.
 The first version also accepted a producer's old streams, which lowered the catch-up rate of its restarted
 peer to 68%. A producer's stream now counts as finished once half of its peers are complete.
+
+## Fault: peers of one holder without links between them
+
+A producer that was cut off for longer than its stream is retained is its block's only holder at the heal.
+Its peers learnt the header from its held log, but their peers did not, so no chunk could travel between them
+and the producer sent one copy to each. At 50% misses that violated promise 4, as the testnet observes it.
+A fetching node now relays the header. Simulated time from the heal until all of 60 nodes hold the block, in s,
+with uplinks of 50 Mbit/s at scale 16, seeds 1 and 2:
+
+| Change | 5% misses | 30% | 50% (one copy takes 3) |
+| --- | --- | --- | --- |
+| Before | 5.8, 5.3 | 12.1, 14.4 | 18.1, 21.5 |
+| Header relay, with the changes of [catch-up.md](catch-up.md) | 3.9, 3.5 | 8.4, 7.9 | 12.2, 11.4 |
+| Also finish every started chunk before another | 3.9, 3.5 | 7.0, 6.6 | 9.7, 9.3 |
+
+The request for the header is an empty announcement, which earlier versions ignore and never send, so the
+wire version is unchanged. Rejected by argument: a server that prefers one client, because a faulty client
+could keep that preference; and streaming the block again, which only its producer can do. Test:
+`UnconnectedPeersOfASoleHolderExchangeChunksThroughOtherNodes`.
+
+The same fetch explains why a producer that withholds for 1.5 s costs about 4.7 s: the stream never repeats
+a symbol that it has sent, so the withheld manifest is gone, and every node fetches from one holder.

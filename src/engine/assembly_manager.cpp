@@ -125,7 +125,8 @@ void AssemblyManager::poll_entry(TimePoint now, const BlockId& block_id, Entry& 
   if (now - entry.start_time < kMaxSupplyDuration &&
       dependencies_.propagation.is_supplying_block(now, block_id)) {
     entry.progress_time = now;
-  } else if (dependencies_.missing_blocks.find_block(block_id) != nullptr ||
+  } else if (entry.origin == BlockOrigin::kSynchronisation ||
+             dependencies_.missing_blocks.find_block(block_id) != nullptr ||
              now - entry.progress_time >= kCutThroughFetchDelay) {
     start_fetch(now, entry);
   }

@@ -47,6 +47,22 @@ void NodeEngine::handle_deferred_datagram(TimePoint now, LinkId link_id, ByteSpa
   }
 }
 
+// Nodes that share one holder but no link can exchange chunks only through their other peers.
+void NodeEngine::handle_relayed_header(TimePoint now, LinkId link_id, const SignedHeader& header) {
+  // The download window decides about blocks that a peer holds, and about a catch-up.
+  const bool is_left_to_window =
+      missing_blocks_.find_block(header.block_id) != nullptr ||
+      (readiness_.is_catching_up() && !missing_blocks_.get_blocks().empty());
+  if (is_left_to_window || is_block_in_progress(header.block_id) ||
+      !index_.needs_block(get_block_reference(header)) || index_.requires_lookup(header) ||
+      !saves_.has_capacity(header.header) ||
+      !assemblies_.get_budget(BlockOrigin::kSynchronisation).has_capacity(header.header) ||
+      !check_header(now, link_id, header)) {
+    return;
+  }
+  assemblies_.start_assembly(now, header, BlockOrigin::kSynchronisation);
+}
+
 // A retained stream has only the symbols that a good pool needs. For any other pool they are wasted
 // bytes that also delay the fetch (journal/catch-up.md). At height 1, no pool has been tried yet.
 bool NodeEngine::prefers_fetch(TimePoint now, LinkId link_id, const Header& header) const {
@@ -137,7 +153,7 @@ BlockPtr NodeEngine::find_cached_block(const BlockId& block_id) {
   return reader_.find_cached_block(block_id);
 }
 
-bool NodeEngine::is_block_stored(const BlockId& block_id) const {
+bool NodeEngine::may_have_block(const BlockId& block_id) const {
   return reader_.may_have_block(block_id);
 }
 

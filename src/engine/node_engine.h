@@ -84,7 +84,8 @@ class NodeEngine final : public Engine,
   void submit_verified_block(TimePoint now, BlockPtr block) override;
   void ban_peer(TimePoint now, LinkId link_id, std::string_view reason) override;
   BlockPtr find_cached_block(const BlockId& block_id) override;
-  bool is_block_stored(const BlockId& block_id) const override;
+  bool may_have_block(const BlockId& block_id) const override;
+  void handle_relayed_header(TimePoint now, LinkId link_id, const SignedHeader& header) override;
   void read_chunk_roots(const BlockId& block_id, ChunkRootsCallback callback) override;
   void read_chunk(const BlockId& block_id, std::size_t chunk_index,
                   ChunkCallback callback) override;

@@ -45,6 +45,8 @@ void ChunkAnnouncer::handle_interest(LinkId link_id, const FetchInterest& messag
         get_chunk_count(assembly.get_header().header.transaction_count));
     std::iota(indexes.begin(), indexes.end(), 0);
     send_announcement(link_id, interest, describe_assembly(assembly, std::move(indexes)));
+  } else if (message.level == InterestLevel::kChunks) {
+    enqueue_announcement(link_id, {message.block_id});
   }
   if (previous != interests.end() || interests.size() < kMaxInterestCount) {
     interests[message.block_id] = interest;
@@ -67,10 +69,15 @@ void ChunkAnnouncer::send_announcement(LinkId link_id, Interest& interest,
   if (interest.level < InterestLevel::kChunks) announcement.verified_ranges.clear();
   announcement.has_matched_pool &= !interest.has_announced_match;
   if (announcement.verified_ranges.empty() && !announcement.has_matched_pool) return;
-  // Announcements only save time, so a peer that does not acknowledge them loses some.
-  if (transport_.get_queued_bytes(link_id, Channel::kControl) > kMaxMessageBytes) return;
-  interest.has_announced_match |= announcement.has_matched_pool;
+  if (enqueue_announcement(link_id, announcement)) {
+    interest.has_announced_match |= announcement.has_matched_pool;
+  }
+}
+
+bool ChunkAnnouncer::enqueue_announcement(LinkId link_id, const ChunkAnnouncement& announcement) {
+  if (transport_.get_queued_bytes(link_id, Channel::kControl) > kMaxMessageBytes) return false;
   transport_.send_message(link_id, Channel::kControl, serialize_fetch_message(announcement));
+  return true;
 }
 
 }  // namespace blockrelay

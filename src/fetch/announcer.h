@@ -25,6 +25,8 @@ class ChunkAnnouncer {
 
   /// Sends the part of announcement that interest selects, if there is any.
   void send_announcement(LinkId link_id, Interest& interest, ChunkAnnouncement announcement);
+  /// Announcements only save time, so a peer whose queue is full loses them. Returns false then.
+  bool enqueue_announcement(LinkId link_id, const ChunkAnnouncement& announcement);
 
   FetchHost& host_;
   Transport& transport_;

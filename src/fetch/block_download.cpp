@@ -117,17 +117,17 @@ std::optional<FetchRequest> BlockDownload::select_request(TimePoint now, LinkId 
 }
 
 std::size_t BlockDownload::choose_chunk(const ChunkSet& chunks, const Source& source) {
-  if (latest_chunk_index_ && chunks[*latest_chunk_index_]) return *latest_chunk_index_;
   ChunkSet rare_chunks = chunks;
   for (const auto& [link_id, other] : sources_) {
     if (&other != &source && !other.verified_chunks.all()) rare_chunks -= other.verified_chunks;
   }
   const ChunkSet& candidates = rare_chunks.any() ? rare_chunks : chunks;
+  // Only a whole chunk can be verified and passed on.
+  if (candidates.intersects(started_chunks_)) return (candidates & started_chunks_).find_first();
   std::size_t chunk_index = candidates.find_first();
   for (std::size_t skip_count = random_() % candidates.count(); skip_count > 0; --skip_count) {
     chunk_index = candidates.find_next(chunk_index);
   }
-  latest_chunk_index_ = chunk_index;
   return chunk_index;
 }
 
@@ -186,6 +186,7 @@ void BlockDownload::allocate_chunk_state() {
   if (!claims_.empty()) return;
   claims_.resize(chunk_count_);
   requestable_chunks_.resize(chunk_count_);
+  started_chunks_.resize(chunk_count_);
   pool_chunks_.resize(chunk_count_, true);
   for (std::size_t index = 0; index < chunk_count_; ++index) update_chunk(index);
 }
@@ -198,6 +199,7 @@ void BlockDownload::set_claim(const FetchRequest& request, bool is_claimed) {
     claims.has_short_id_claim = is_claimed;
   } else if (is_claimed) {
     claims.transactions |= request.mask;
+    started_chunks_.set(request.chunk_index);
   } else {
     claims.transactions &= ~request.mask;
   }

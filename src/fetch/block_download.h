@@ -74,8 +74,9 @@ class BlockDownload {
   };
 
   Source& get_source(LinkId link_id);
-  /// Returns a random member of the non-empty chunks, if possible one that no other fetching peer
-  /// has. Rationale: nodes that share one holder must get different chunks from it to exchange.
+  /// Returns a member of the non-empty chunks, if possible one that no other fetching peer has: a
+  /// started one, or else a random one. Rationale: nodes that share one holder must get different
+  /// chunks from it to exchange.
   std::size_t choose_chunk(const ChunkSet& chunks, const Source& source);
   /// A block that only the stream supplies never allocates the per-chunk state.
   void allocate_chunk_state();
@@ -95,8 +96,8 @@ class BlockDownload {
   ChunkSet requestable_chunks_;
   /// The chunks for which a kPoolTransactions request may still help.
   ChunkSet pool_chunks_;
-  /// The chunk of the latest request, whose remainder is requested next.
-  std::optional<std::size_t> latest_chunk_index_;
+  /// The chunks of which transactions have been requested.
+  ChunkSet started_chunks_;
 };
 
 }  // namespace blockrelay

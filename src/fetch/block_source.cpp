@@ -55,7 +55,7 @@ std::optional<ReplyPayload> BlockSource::load_payload(const FetchRequest& reques
     }
     return build_chunk_payload(request, assembly.get_chunk_contents(request.chunk_index));
   }
-  if (!host_.is_block_stored(request.block_id)) return ReplyPayload();
+  if (!host_.may_have_block(request.block_id)) return ReplyPayload();
   if (!disk_read) disk_read = find_or_start_read(request);
   if (!disk_read || !disk_read->is_complete) return std::nullopt;
   if (is_for_roots) return build_chunk_roots_payload(disk_read->chunk_roots);

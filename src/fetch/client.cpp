@@ -3,6 +3,7 @@
 #include "block/merkle.h"
 #include "compact/manifest.h"
 #include "fetch/reply_payload.h"
+#include "transport/link_set.h"
 
 namespace blockrelay {
 namespace {
@@ -47,7 +48,10 @@ void FetchClient::remove_peer(TimePoint now, LinkId link_id) {
   if (auto entry = pipelines_.extract(link_id)) entry.mapped().release_claims();
   for (auto& [block_id, block] : blocks_) {
     block.download.remove_source(link_id);
-    block.interest_links.reset(link_id);
+    for (LinkSet* links :
+         {&block.interest_links, &block.header_request_links, &block.header_sent_links}) {
+      links->reset(link_id);
+    }
   }
   send_requests(now);
 }
@@ -117,6 +121,7 @@ void FetchClient::handle_reply_part(TimePoint now, LinkId link_id, const FetchRe
     counters_.duplicate_bytes += part.payload.size();
   } else if (BlockEntry* block = find_block(request->block_id); block && !part.payload.empty()) {
     block->last_progress_time = now;
+    relay_header(*block);
   }
   const bool was_stalled = pipeline.is_stalled();
   RequestPipeline::RequestList replies = pipeline.add_reply_part(now, part);
@@ -130,6 +135,10 @@ void FetchClient::handle_announcement(TimePoint now, LinkId link_id,
                                       const ChunkAnnouncement& announcement) {
   BlockEntry* block = find_block(announcement.block_id);
   if (!block) return;
+  if (announcement.requests_header()) {
+    block->header_request_links.set(link_id);
+    return;
+  }
   BlockDownload& download = block->download;
   download.add_announcement(link_id, announcement);
   // A sole holder is everybody's bottleneck, so it must not send what this peer can send.
@@ -167,6 +176,14 @@ void FetchClient::send_interest(BlockEntry& block, LinkId link_id, InterestLevel
   block.interest_links.set(link_id);
   const FetchInterest interest{block.download.get_assembly().get_header().block_id, level};
   transport_.send_message(link_id, Channel::kControl, serialize_fetch_message(interest));
+}
+
+void FetchClient::relay_header(BlockEntry& block) {
+  visit_links(block.header_request_links & ~block.header_sent_links, [&](LinkId link_id) {
+    transport_.send_message(link_id, Channel::kControl,
+                            serialize_fetch_message(block.download.get_assembly().get_header()));
+  });
+  block.header_sent_links = block.header_request_links;
 }
 
 void FetchClient::select_pool_sources(BlockEntry& block) {

@@ -33,11 +33,16 @@ class FetchClient {
     BlockDownload download;
     /// The peers to which interest has been declared.
     LinkSet interest_links;
+    /// The peers that have requested the header, and those that have been sent it.
+    LinkSet header_request_links, header_sent_links;
     TimePoint last_progress_time = kDistantPast;
   };
 
   BlockEntry* find_block(const BlockId& block_id);
   void send_interest(BlockEntry& block, LinkId link_id, InterestLevel level);
+  /// Answers the header requests once the block's data flows, so an abandoned block does not
+  /// spread.
+  void relay_header(BlockEntry& block);
   void select_pool_sources(BlockEntry& block);
   void handle_reply(TimePoint now, const RequestPipeline& pipeline, OutstandingRequest& reply);
   /// Restores the claims of a peer whose stall has ended, and cancels what others have claimed.

@@ -7,8 +7,9 @@
 namespace blockrelay {
 
 struct Fetcher::State {
-  State(const FetchConfig& config, FetchHost& host, Transport& transport)
-      : client(config, host, transport, counters),
+  State(const FetchConfig& config, FetchHost& fetch_host, Transport& transport)
+      : host(fetch_host),
+        client(config, host, transport, counters),
         server(host, transport, assemblies, counters),
         announcer(host, transport, assemblies) {}
 
@@ -30,7 +31,11 @@ struct Fetcher::State {
   void handle_message(TimePoint now, LinkId link_id, const ChunkAnnouncement& announcement) {
     client.handle_announcement(now, link_id, announcement);
   }
+  void handle_message(TimePoint now, LinkId link_id, const SignedHeader& header) {
+    host.handle_relayed_header(now, link_id, header);
+  }
 
+  FetchHost& host;
   FetchCounters counters;
   AssemblyMap assemblies;
   FetchClient client;

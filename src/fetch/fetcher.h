@@ -6,7 +6,7 @@
 
 namespace blockrelay {
 
-/// The engine's side. No call re-enters the Fetcher.
+/// The engine's side. Only handle_relayed_header may re-enter the Fetcher.
 class FetchHost {
  public:
   /// Each callback is called once, after the read call has returned. Its result is empty if the
@@ -17,11 +17,13 @@ class FetchHost {
   virtual ~FetchHost() = default;
   /// Returns a verified block that is in memory, whether saved or not, or null.
   virtual BlockPtr find_cached_block(const BlockId& block_id) = 0;
-  /// Returns whether the block's contents are on disk, which the read functions require.
-  virtual bool is_block_stored(const BlockId& block_id) const = 0;
+  /// Returns false if the block is certainly not on disk. The read functions require true.
+  virtual bool may_have_block(const BlockId& block_id) const = 0;
   virtual void read_chunk_roots(const BlockId& block_id, ChunkRootsCallback callback) = 0;
   virtual void read_chunk(const BlockId& block_id, std::size_t chunk_index,
                           ChunkCallback callback) = 0;
+  /// The peer is fetching this block, and can exchange its chunks. The header is unchecked.
+  virtual void handle_relayed_header(TimePoint now, LinkId link_id, const SignedHeader& header) = 0;
   /// Reports provable misbehaviour. The link is removed after the current call has returned.
   virtual void ban_peer(TimePoint now, LinkId link_id, std::string_view reason) = 0;
 };

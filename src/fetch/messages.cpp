@@ -13,6 +13,7 @@ enum class FetchType : std::uint8_t {
   kRefusal,
   kInterest,
   kAnnouncement,
+  kHeader,
 };
 
 constexpr std::size_t kMaxChunkCount = get_chunk_count(kMaxTransactionCount);
@@ -99,6 +100,11 @@ void write_message(WireWriter& writer, const ChunkAnnouncement& announcement) {
   }
 }
 
+void write_message(WireWriter& writer, const SignedHeader& header) {
+  write_enum(writer, FetchType::kHeader);
+  write_signed_header(writer, header);
+}
+
 FetchRequest read_request(WireReader& reader) {
   return {
       reader.read_varint("request_id"), reader.read_array<sizeof(BlockId)>("block_id"),
@@ -127,8 +133,7 @@ ChunkAnnouncement read_announcement(WireReader& reader) {
 }
 
 FetchMessage read_message(WireReader& reader) {
-  const FetchType type =
-      read_enum(reader, "message_type", FetchType::kRequest, FetchType::kAnnouncement);
+  const FetchType type = read_enum(reader, "message_type", FetchType::kRequest, FetchType::kHeader);
   switch (type) {
     case FetchType::kRequest:
       return read_request(reader);
@@ -144,9 +149,11 @@ FetchMessage read_message(WireReader& reader) {
           reader.read_array<sizeof(BlockId)>("block_id"),
           read_enum(reader, "interest_level", InterestLevel::kNone, InterestLevel::kChunks)};
     case FetchType::kAnnouncement:
+      return read_announcement(reader);
+    case FetchType::kHeader:
       break;
   }
-  return read_announcement(reader);
+  return read_signed_header(reader);
 }
 
 }  // namespace

@@ -66,10 +66,13 @@ struct ChunkAnnouncement {
   bool has_matched_pool = false;
   /// Ascending and disjoint.
   std::vector<Range> verified_ranges;
+
+  /// An announcement of nothing says that the sender does not know the block.
+  bool requests_header() const { return !has_matched_pool && verified_ranges.empty(); }
 };
 
 using FetchMessage = std::variant<FetchRequest, FetchCancellation, FetchReplyPart, FetchRefusal,
-                                  FetchInterest, ChunkAnnouncement>;
+                                  FetchInterest, ChunkAnnouncement, SignedHeader>;
 
 SharedBytes serialize_fetch_message(const FetchMessage& message);
 /// A FetchReplyPart references bytes. Throws InputError.

@@ -94,6 +94,30 @@ TEST_F(FaultyFetchPeer, ServerBoundsItsQueuesForAClientThatDoesNotRead) {
   EXPECT_THROW(send_requests(), InputError);
 }
 
+TEST_F(FaultyFetchPeer, RepeatedHeaderRequestsGetOneReply) {
+  peer.cached_blocks.clear();
+  client.fetch_block(*block);
+  std::size_t request_count = 0;
+  for (; !client.has_block(*block); ++request_count) {
+    inject_message(client, ChunkAnnouncement{block->block_id});
+    network.advance_time(5ms);
+  }
+  network.run_until_complete();
+  EXPECT_GT(request_count, 10);
+  EXPECT_EQ(peer.relayed_header_count, 1);
+  EXPECT_TRUE(peer.has_block(*block));
+}
+
+TEST_F(FaultyFetchPeer, TheHeaderOfAWithheldBlockIsNotRelayed) {
+  peer.cached_blocks.clear();
+  for (const LinkId link_id : client.peers) {
+    network.get_node(link_id).alter_data_message = [](Bytes& message) { message.clear(); };
+  }
+  client.fetch_block(*block);
+  network.advance_time(3s);
+  EXPECT_EQ(peer.relayed_header_count, 0);
+}
+
 TEST_F(FaultyFetchPeer, ArbitraryMessagesAffectOnlyTheirSender) {
   const Bytes payload = make_random_bytes(random, kReplyPartBytes);
   const BlockId& block_id = block->block_id;

@@ -122,6 +122,7 @@ TEST(FetchBalance, AsksANewPeerBeforeItAnnouncesTheBlock) {
     FetchNetwork network({.node_count = 3, .is_chain = true, .uplink_mbps = {20}});
     network.get_node(1).cached_blocks[block->block_id] = block;
     FetchNode &client = network.get_node(0), &new_peer = network.get_node(2);
+    new_peer.ban_peer(network.get_time(), 1, "leaves the new peer without another source");
     if (is_holder) new_peer.stored_blocks[block->block_id] = block;
     client.fetch_block(*block);
     network.connect_nodes(0, 2);

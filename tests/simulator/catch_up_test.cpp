@@ -27,6 +27,34 @@ TEST(CatchUp, RestartedNodeDownloadsAtTheRateOfItsLinks) {
   EXPECT_NEAR(fault.at("catch_up_rate_percent").get<double>(), 85, 15);
 }
 
+TEST(CatchUp, ReportHasNoRateForADownloadThatBeganBeforeTheFault) {
+  const Scenario scenario{
+      .network = {.node_count = 8, .scale = 16},
+      .workload = {.block_count = 2,
+                   .block_interval_s = 2,
+                   .miss_percent = {30, 30},
+                   .producer_count = 2},
+      .faults = {{.kind = FaultKind::kPartition, .offset_ms = 500, .duration_s = 1}}};
+  const RunResult result = simulate_scenario(scenario, {}, {.fidelity = Fidelity::kModelled});
+  const auto catch_up =
+      nlohmann::json::parse(result.report_json).at("faults").at(0).at("catch_ups").at(0);
+  EXPECT_GT(catch_up.at("recovery_ms").get<double>(), 0);
+  EXPECT_TRUE(catch_up.at("catch_up_rate_percent").is_null());
+}
+
+TEST(CatchUp, UnconnectedPeersOfASoleHolderExchangeChunksThroughOtherNodes) {
+  // The stream has expired at the heal, and a copy for each peer would take the producer 25 s.
+  const Scenario scenario{.network = {.node_count = 60, .uplink_mbps = {50, 50}, .scale = 16},
+                          .workload = {.block_count = 2, .miss_percent = {50, 50}},
+                          .faults = {{.kind = FaultKind::kPartition,
+                                      .node_percent = 2,
+                                      .selection = FaultSelection::kProducer,
+                                      .offset_ms = -200,
+                                      .duration_s = 30}}};
+  const RunResult result = simulate_scenario(scenario, {}, {.fidelity = Fidelity::kModelled});
+  EXPECT_EQ(nlohmann::json::parse(result.report_json).at("violations").size(), 0);
+}
+
 TEST(CatchUp, ReconnectedNodeTakesOldBlocksFromItsPool) {
   // The peers have discarded every stream by the time of the heal.
   const nlohmann::json report = simulate_catch_up(FaultKind::kPartition, 12, 50);

@@ -28,12 +28,16 @@ class FetchNode final : public FetchHost, public TransportListener, public JobRu
   void poll_output();
 
   BlockPtr find_cached_block(const BlockId& block_id) override;
-  bool is_block_stored(const BlockId& block_id) const override {
+  bool may_have_block(const BlockId& block_id) const override {
     return stored_blocks.contains(block_id);
   }
   void read_chunk_roots(const BlockId& block_id, ChunkRootsCallback callback) override;
   void read_chunk(const BlockId& block_id, std::size_t chunk_index,
                   ChunkCallback callback) override;
+  void handle_relayed_header(TimePoint, LinkId, const SignedHeader& header) override {
+    ++relayed_header_count;
+    fetch_block(header);
+  }
   void ban_peer(TimePoint now, LinkId link_id, std::string_view reason) override;
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override;
   void handle_datagram(TimePoint, LinkId, ByteSpan) override {}
@@ -48,7 +52,7 @@ class FetchNode final : public FetchHost, public TransportListener, public JobRu
   /// Applied to each message of this node that carries block data. An empty result is dropped.
   std::function<void(Bytes& message)> alter_data_message;
   std::set<LinkId> peers, banned_peers;
-  std::size_t disk_read_count = 0;
+  std::size_t disk_read_count = 0, relayed_header_count = 0;
   const std::unique_ptr<Transport> transport = create_paced_transport({});
   Fetcher fetcher;
   std::map<BlockId, std::unique_ptr<BlockAssembly>> assemblies;

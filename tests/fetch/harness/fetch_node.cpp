@@ -32,7 +32,7 @@ void FetchNode::fetch_block(const SignedHeader& header, FetchPriority priority) 
   add_block(header);
   for (const LinkId link_id : peers) {
     FetchNode& peer = network_.get_node(link_id);
-    if (peer.find_cached_block(header.block_id) || peer.is_block_stored(header.block_id)) {
+    if (peer.find_cached_block(header.block_id) || peer.may_have_block(header.block_id)) {
       fetcher.add_holder(network_.get_time(), header.block_id, link_id);
     }
   }
