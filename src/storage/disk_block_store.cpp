@@ -8,6 +8,7 @@
 #include "crypto/random.h"
 #include "storage/recovery.h"
 #include "storage/space_reserve.h"
+#include "storage/unreadable_data_error.h"
 
 namespace blockrelay {
 namespace {
@@ -30,6 +31,15 @@ struct DiskBlockStore::State {
   /// A save that runs concurrently with a prune can create a file that the prune does not see.
   void remove_if_pruned(const SignedHeader& block) {
     if (block.header.height < prune_height) directory.remove_block(block.block_id);
+  }
+
+  /// Calls a member function of the block's BlockFileReader.
+  auto read_block_file(const BlockId& block_id, auto read_function, auto... arguments) {
+    try {
+      return std::invoke(read_function, directory.open_block(block_id), arguments...);
+    } catch (const UnreadableDataError& error) {
+      throw DamagedBlockError(error.what());
+    }
   }
 
   void set_totals(const IndexTotals& new_totals) {
@@ -141,20 +151,20 @@ SignedHeader DiskBlockStore::read_header(const BlockId& block_id) {
 }
 
 std::vector<Hash> DiskBlockStore::read_chunk_roots(const BlockId& block_id) {
-  return state_->directory.open_block(block_id)->get_chunk_roots();
+  return state_->read_block_file(block_id, &BlockFileReader::get_chunk_roots);
 }
 
 Bytes DiskBlockStore::read_chunk(const BlockId& block_id, std::size_t chunk_index) {
-  return state_->directory.open_block(block_id)->read_chunk(chunk_index);
+  return state_->read_block_file(block_id, &BlockFileReader::read_chunk, chunk_index);
 }
 
 BlockPtr DiskBlockStore::read_block(const BlockId& block_id) {
-  return state_->directory.open_block(block_id)->read_block();
+  return state_->read_block_file(block_id, &BlockFileReader::read_block);
 }
 
 SharedBytes DiskBlockStore::read_transaction_list(const BlockId& block_id, std::size_t offset,
                                                   std::size_t max_bytes) {
-  return state_->directory.open_block(block_id)->read_list(offset, max_bytes);
+  return state_->read_block_file(block_id, &BlockFileReader::read_list, offset, max_bytes);
 }
 
 std::optional<IndexedBlock> DiskBlockStore::find_block(const BlockId& block_id) {

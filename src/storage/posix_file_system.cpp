@@ -9,14 +9,16 @@
 
 #include "engine/block_store.h"
 #include "storage/file_system.h"
+#include "storage/unreadable_data_error.h"
 
 namespace blockrelay {
 namespace {
 
+template <typename Error = StorageError>
 [[noreturn]] void throw_system_error(std::string_view operation, const std::string& path,
                                      int error_number) {
-  throw StorageError(fmt::format("cannot {} {}: {}", operation, quote_text(path),
-                                 std::generic_category().message(error_number)));
+  throw Error(fmt::format("cannot {} {}: {}", operation, quote_text(path),
+                          std::generic_category().message(error_number)));
 }
 
 template <typename Result>
@@ -39,6 +41,7 @@ class PosixFile final : public File {
       const ssize_t result = TEMP_FAILURE_RETRY(pread(
           descriptor_, &output[total_bytes], output.size() - total_bytes, offset + total_bytes));
       if (result == 0) break;
+      if (result < 0 && errno == EIO) throw_system_error<UnreadableDataError>("read", path_, EIO);
       total_bytes += check_errno("read", path_, result);
     }
     return total_bytes;

@@ -269,6 +269,16 @@ TEST_F(PosixStore, DamagedBlockFileIsNeverServedAndCanBeReplaced) {
   EXPECT_TRUE(has_intact_block(*store, block));
 }
 
+TEST_F(PosixStore, UnreadableBlockFileCountsAsDamaged) {
+  save_blocks(0, 1);
+  fs::remove(get_block_path(chain[0]));
+  fs::create_symlink("/proc/self/mem", get_block_path(chain[0]));  // Offset 0 fails with EIO.
+  EXPECT_TRUE(throws_error<DamagedBlockError>([&] { store->read_block(chain[0]->block_id); },
+                                              "Input/output error"));
+  store->write_block(chain[0]);
+  EXPECT_TRUE(has_intact_block(*store, chain[0]));
+}
+
 TEST_F(PosixStore, StartUpReportsMissingFileAndKeepsUnknownFiles) {
   save_blocks(0, 2);
   fs::rename(get_block_path(chain[0]), get_block_path(chain[0]) + ".copy");
