@@ -107,6 +107,7 @@ void DtlsEndpoint::handle_client_hello(TimePoint now, const NetworkPath& path,
       entry->second.session->get_client_random() == record.client_random) {
     return;
   }
+  if (std::ranges::count(admitted_client_randoms_, *record.client_random) > 0) return;
 
   if (!listening_session_) {
     listening_session_ = std::make_unique<DtlsSession>(context_, path, std::nullopt);
@@ -114,6 +115,10 @@ void DtlsEndpoint::handle_client_hello(TimePoint now, const NetworkPath& path,
   if (!listening_session_->accept_client_hello(path, record.bytes)) return;
   auto session = std::exchange(listening_session_, nullptr);
   if (!admit_handshake(now, address)) return;
+  if (admitted_client_randoms_.size() == kMaxInboundHandshakeCount) {
+    admitted_client_randoms_.pop_front();
+  }
+  admitted_client_randoms_.push_back(*record.client_random);
   start_handshake(now, std::move(session), /*is_outbound=*/false);
   advance_handshake(now, address, {});
 }

@@ -1,6 +1,7 @@
 // All DTLS sessions of one UDP socket.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "node/dtls_record.h"
@@ -25,8 +26,8 @@ class DtlsEndpoint {
  public:
   /// Beyond half of this count, each IP address may have only one pending handshake.
   static constexpr std::size_t kMaxInboundHandshakeCount = 256;
-  /// A dial has this long to be answered, and as long again to complete. OpenSSL abandons a flight
-  /// after 3.9 s, so a client gives up before its server, whose successor would have other keys.
+  /// A dial has this long to be answered, and as long again to complete, so a client expires before
+  /// its server. The value is below the 3.9 s after which OpenSSL abandons a flight.
   static constexpr Duration kHandshakeTimeout = 3'800ms;
   /// Dials that are at most 1 s apart therefore leave no interval without a ClientHello.
   static constexpr Duration kDialRenewalAge = 2'500ms;
@@ -99,6 +100,9 @@ class DtlsEndpoint {
   std::array<Link, kMaxLinkCount> links_;
   std::map<SocketAddress, LinkId> link_ids_;
   std::map<SocketAddress, Handshake> handshakes_;
+  /// Those of the latest inbound handshakes. A late duplicate must not start a second session,
+  /// which would receive the client's reply to the first.
+  std::deque<Hash> admitted_client_randoms_;
   /// Answers every ClientHello until one has a valid cookie.
   std::unique_ptr<DtlsSession> listening_session_;
   TimePoint next_deadline_ = kNoDeadline;

@@ -105,6 +105,16 @@ TEST_F(InterruptedHandshakeTest, ServerBuffersABoundedNumberOfEarlyRecords) {
   expect_one_working_link(client, server);
 }
 
+TEST_F(InterruptedHandshakeTest, ServerIgnoresTheHelloOfAnExpiredHandshake) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  const QueuedDatagram hello = interrupt_handshake(client, server, kCookieHelloIndex);
+  for (const std::size_t expected_count : {1, 0}) {
+    server.endpoint.handle_datagram(now_, now_, {client.address}, hello.bytes);
+    EXPECT_EQ(server.endpoint.get_pending_handshake_count(), expected_count);
+    now_ += DtlsEndpoint::kHandshakeTimeout;
+  }
+}
+
 // A node without discovery refuses an outbound link to a peer that it has not configured.
 TEST_F(InterruptedHandshakeTest, RestoredInboundLinkRemainsInbound) {
   EndpointHost& server = start_host(1);
