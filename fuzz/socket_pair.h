@@ -3,8 +3,8 @@
 
 #include <sys/socket.h>
 
-#include "api/http_connection.h"
-#include "base/input_error.h"
+#include "base/file_descriptor.h"
+#include "fuzz/fuzz_target.h"
 
 namespace blockrelay {
 
@@ -21,7 +21,8 @@ inline SocketPair create_socket_pair(ByteSpan input) {
   int descriptors[2];
   check_errno(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors), "socketpair");
   SocketPair sockets{UniqueDescriptor(descriptors[0]), UniqueDescriptor(descriptors[1])};
-  create_client_connection(sockets.output_socket)->write_parts({input});
+  const ssize_t sent_bytes = send(sockets.output_socket.get(), input.data(), input.size(), 0);
+  check_property(sent_bytes == std::ssize(input), "the input fits the socket's buffer");
   shutdown(sockets.output_socket.get(), SHUT_WR);
   return sockets;
 }

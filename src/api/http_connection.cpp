@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/beast/core/flat_static_buffer.hpp>
 #include <boost/beast/http/buffer_body.hpp>
 #include <boost/beast/http/parser.hpp>
@@ -31,7 +32,6 @@ std::string_view to_origin_form(std::string_view target) {
   return path_offset == target.npos ? "/" : target.substr(path_offset);
 }
 
-template <bool kIsRequest>
 class BeastConnection final : public HttpConnection {
  public:
   BeastConnection(const UniqueDescriptor& socket, std::size_t max_receive_bytes)
@@ -43,13 +43,10 @@ class BeastConnection final : public HttpConnection {
     parser_->body_limit(UINT64_MAX);
     while (!parser_->is_header_done()) advance_parser();
     const auto& message = parser_->get();
-    HttpHead head{.is_http_1_0 = message.version() == 10, .is_keep_alive = parser_->keep_alive()};
-    if constexpr (kIsRequest) {
-      head.method = message.method_string();
-      head.target = to_origin_form(message.target());
-    } else {
-      head.status = message.result_int();
-    }
+    HttpHead head{.method = message.method_string(),
+                  .target = std::string(to_origin_form(message.target())),
+                  .is_http_1_0 = message.version() == 10,
+                  .is_keep_alive = parser_->keep_alive()};
     const std::string_view encoding = get_header("Transfer-Encoding");
     if (!encoding.empty() && !equals_ignoring_case(encoding, "chunked")) {
       throw HttpError(400, "malformed_http", "Transfer-Encoding must be chunked or absent");
@@ -109,7 +106,7 @@ class BeastConnection final : public HttpConnection {
   }
 
   const std::size_t max_receive_bytes_;
-  std::optional<http::parser<kIsRequest, http::buffer_body>> parser_;
+  std::optional<http::request_parser<http::buffer_body>> parser_;
   /// Set for a body of known size, which bypasses the parser.
   std::optional<std::uint64_t> remaining_bytes_;
   boost::beast::flat_static_buffer<64 << 10> input_;
@@ -122,7 +119,8 @@ std::string_view get_http_reason_phrase(int status) {
 }
 
 bool equals_ignoring_case(std::string_view left, std::string_view right) {
-  return boost::beast::iequals(left, right);
+  // In Beast 1.81, iequals reads one byte beyond strings that differ only in case.
+  return boost::algorithm::iequals(left, right, std::locale::classic());
 }
 
 void HttpConnection::write_parts(std::initializer_list<ByteSpan> parts) {
@@ -146,12 +144,7 @@ void HttpConnection::write_parts(std::initializer_list<ByteSpan> parts) {
 
 std::unique_ptr<HttpConnection> create_server_connection(const UniqueDescriptor& socket,
                                                          std::size_t max_receive_bytes) {
-  return std::make_unique<BeastConnection<true>>(socket, max_receive_bytes);
-}
-
-std::unique_ptr<HttpConnection> create_client_connection(const UniqueDescriptor& socket,
-                                                         std::size_t max_receive_bytes) {
-  return std::make_unique<BeastConnection<false>>(socket, max_receive_bytes);
+  return std::make_unique<BeastConnection>(socket, max_receive_bytes);
 }
 
 }  // namespace blockrelay

@@ -1,4 +1,4 @@
-// HTTP/1.1 messages on a blocking socket, for both the server and the client.
+// The server's end of an HTTP/1.1 connection, on a blocking socket.
 #pragma once
 
 #include <optional>
@@ -25,21 +25,20 @@ class HttpError : public std::runtime_error {
   const char* code;
 };
 
-/// The start line and the framing of a message.
+/// The start line and the framing of a request.
 struct HttpHead {
   std::string method;
   std::string target;
-  int status = 0;
   bool is_http_1_0 = false;
   bool is_keep_alive = false;
-  /// Absent if the body is chunked, or ends with the connection.
+  /// Absent if the body is chunked.
   std::optional<std::uint64_t> body_bytes;
 };
 
 std::string_view get_http_reason_phrase(int status);
 bool equals_ignoring_case(std::string_view left, std::string_view right);
 
-/// Reads throw HttpError for a malformed message. Reads and writes throw HttpConnectionError.
+/// Reads throw HttpError for a malformed request. Reads and writes throw HttpConnectionError.
 class HttpConnection {
  public:
   /// Includes the target, which can contain a block header in hex.
@@ -48,9 +47,9 @@ class HttpConnection {
   explicit HttpConnection(const UniqueDescriptor& socket) : socket_(socket) {}
   virtual ~HttpConnection() = default;
 
-  /// Precondition: the previous message's body is complete.
+  /// Precondition: the previous request's body is complete.
   virtual HttpHead read_head() = 0;
-  /// Returns a field of the current message, or an empty view.
+  /// Returns a field of the current request, or an empty view.
   virtual std::string_view get_header(std::string_view name) const = 0;
   /// Returns the number of bytes written to output, which must not be empty, or 0 at the body's
   /// end. A body of known size goes from the socket to output without a copy.
@@ -65,11 +64,9 @@ class HttpConnection {
   const UniqueDescriptor& socket_;
 };
 
-/// A server connection reads requests, and a client connection reads responses. socket must outlive
-/// the result. max_receive_bytes limits each socket read, so that a test can split the input.
+/// socket must outlive the result. max_receive_bytes limits each socket read, so that a test can
+/// split the input.
 std::unique_ptr<HttpConnection> create_server_connection(const UniqueDescriptor& socket,
-                                                         std::size_t max_receive_bytes = SIZE_MAX);
-std::unique_ptr<HttpConnection> create_client_connection(const UniqueDescriptor& socket,
                                                          std::size_t max_receive_bytes = SIZE_MAX);
 
 }  // namespace blockrelay
