@@ -52,6 +52,37 @@ at its end.
 A wiped region that extends 8 hops from a node is indistinguishable from a new network. A wiped node
 without configured peers has no known peers, and is ready by definition.
 
+## Second pass
+
+`src/node`, the HTTP server, the event stream and the storage code's file and SQLite calls were read
+again. The sources opened were OpenSSL's `dtls1_buffer_record` and a btrfs commit on checksum errors;
+the other rules were applied without their text at hand. No further mismatch was found for UDP, `fsync`,
+`rename`, SQLite, HTTP or server-sent events.
+
+| Assumption | Fact | Fix | Test |
+| --- | --- | --- | --- |
+| Damage appears as wrong bytes | A bad sector, and any corruption on btrfs or ZFS, gives `EIO`. Such a block was never fetched again. | `EIO` in a read marks the block as damaged. Start-up still deletes nothing on `EIO`, which can be transient. | `UnreadableBlockFileCountsAsDamaged` |
+| OpenSSL ignores the records of another handshake | It cannot recognise them. | See [reconnection](reconnection.md) | `InterruptedHandshakeTest.*` |
+| A pending handshake is small | OpenSSL keeps 100 early encrypted records, each in a 16 KiB buffer: by calculation, over 400 MB for 256 handshakes. | At most 8 reach OpenSSL. | `ServerBuffersABoundedNumberOfEarlyRecords` |
+| DNS works whenever the peer is reachable | A query from during an outage blocks beyond its end, and its failure was cached for 5 s. No dial happened meanwhile. | The last result stays in use until a query succeeds. | `UsesAnExpiredAddressUntilAQuerySucceeds` |
+
+OpenSSL's retransmission timer reads the wall clock. That is accepted: if the clock is set back, the
+handshake's own monotonic timeout ends the wait after 3.8 s.
+
+### A fresh Debian 12
+
+`scripts/install-dependencies` ran in a `debootstrap --variant=minbase` tree. With the `build` group
+alone, CMake configured, every included system header was found and every library linked; the sources
+were not compiled there. With the `test` group, pytest collected every test. The packaging, monitoring,
+HTML report, CLI and documented-command tests then ran as an unprivileged user, on programs built
+outside. `systemd-analyze` accepts the unit and rates its exposure 1.6.
+
+| Fault | Fix |
+| --- | --- |
+| Chromium found no sandbox where user namespaces are unavailable, and three tests failed | `chromium-sandbox` |
+| The plot test needs Matplotlib, and is skipped without it | It moved to the `test` group |
+| The `prometheus` package enables a server on every interface | The script disables and stops it, if it has just installed it |
+
 ## Assumptions that hold
 
 | Topic | Assumption |

@@ -53,7 +53,7 @@ Rejected by argument, without measurements:
   partitioned node with a good pool (35 to 68%).
 - The lossy run above now takes 2.65 s instead of 3.67 s, at 63% and 48% for its two nodes. Both count
   their common peers' uplinks in full.
-- A node that does not dial and is back within about 2 s can still wait 1.08 s plus 4 round trips.
+- [Reconnection](reconnection.md) lists the cases in which a link returns late.
 
 ## The end of a download
 

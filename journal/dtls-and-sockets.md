@@ -42,7 +42,7 @@ keeps the old link. Anybody can forge such an alert, and a completed handshake r
 
 The 50 ms were later raised to 80 ms, because the transport delays an acknowledgement by up to 50 ms.
 What remains is the wait for the peer's next keepalive, so the worst case is 1.08 s plus 4 round trips.
-That now applies only to outages below about 2 s; see [catch-up](catch-up.md).
+[Catch-up](catch-up.md) and [reconnection](reconnection.md) have since narrowed that case.
 A restarted node that dials is back after 0.06 to 0.12 s, plus 3 round trips on a real network. An
 observer on the path can still reset a link.
 

@@ -62,7 +62,8 @@ node had delivered all 413.
 - Six restarted nodes in these runs were not yet ready when their run ended, 1.1 to 3.6 s after their last
   block. No rule limits that time.
 - Around partitions and restarts, some DTLS handshakes failed with `unexpected
-  message` or `bad signature`. The cause was not investigated; no block was missing.
+  message` or `bad signature`. No block was missing. [Reconnection](reconnection.md)
+  has the cause and the fix.
 
 ## Differences between the documents and the checker
 
