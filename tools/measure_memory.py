@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Relays small blocks between two nodes on loopback, and prints their resident memory. Every ten
-heights have one fork, one metrics request and one short connection from a new node ID."""
+"""Relays small blocks between two nodes on loopback, and prints their resident memory. Each round
+has one fork, one metrics request and one short connection from a new node ID."""
 
 import argparse
 import contextlib
@@ -19,7 +19,6 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "clients/python"))
 
 from blockrelay_client import RelayClient, RelayError  # noqa: E402
 
-HEIGHTS_PER_ROUND = 10
 SAMPLE_COUNT = 10
 TRANSACTION_COUNT = 20
 TRANSACTION_BYTES = 213
@@ -46,13 +45,18 @@ class MemoryWorkload:
             self.nodes.append(self._start_node(name, cleanup))
         self._clients = [RelayClient(node.directory) for node in self.nodes]
 
-    def run_round(self) -> None:
+    def run_round(self, height_count: int) -> None:
         producer, receiver = self._clients
         tip_id = producer.get_status()["tip_id"]
         self._publish_block(tip_id)
-        for _ in range(HEIGHTS_PER_ROUND):
+        for _ in range(height_count):
             tip_id = self._publish_block(tip_id)
-        wait_until(lambda: receiver.get_status()["tip_id"] == tip_id, "delivery", TIMEOUT_S)
+        block_count = producer.get_status()["held_block_count"]
+        wait_until(
+            lambda: receiver.get_status()["held_block_count"] == block_count,
+            f"the receiver holds {block_count} blocks",
+            TIMEOUT_S,
+        )
         for client in self._clients:
             client.get_metrics()
         self._connect_new_node()
@@ -81,21 +85,21 @@ class MemoryWorkload:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin-directory", type=Path, required=True, help="contains blockrelay")
-    parser.add_argument("--height", type=int, default=5_000, help="of the last block")
+    parser.add_argument("--heights-per-round", type=int, default=10)
+    parser.add_argument("--rounds-per-sample", type=int, default=200)
     options = parser.parse_args()
-    rounds_per_sample, remainder = divmod(options.height, SAMPLE_COUNT * HEIGHTS_PER_ROUND)
-    if rounds_per_sample < 1 or remainder:
-        step = SAMPLE_COUNT * HEIGHTS_PER_ROUND
-        parser.error(f"height={options.height} is not a positive multiple of {step}")
+    for name in ("heights_per_round", "rounds_per_sample"):
+        if (value := getattr(options, name)) < 1:
+            parser.error(f"{name}={value} is below 1")
     program = options.bin_directory.resolve() / "blockrelay"
     try:
         with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
             workload = MemoryWorkload(NodeLauncher(program, Path(directory)), cleanup)
             print("height producer_kib receiver_kib")
             for sample_number in range(1, SAMPLE_COUNT + 1):
-                for _ in range(rounds_per_sample):
-                    workload.run_round()
-                height = sample_number * rounds_per_sample * HEIGHTS_PER_ROUND
+                for _ in range(options.rounds_per_sample):
+                    workload.run_round(options.heights_per_round)
+                height = sample_number * options.rounds_per_sample * options.heights_per_round
                 print(height, *map(read_anonymous_kib, workload.nodes), flush=True)
     except (CheckError, OSError, RelayError, subprocess.SubprocessError) as error:
         sys.exit(f"error: {error}")
