@@ -36,7 +36,7 @@ class FetchNode final : public FetchHost, public TransportListener, public JobRu
                   ChunkCallback callback) override;
   void handle_relayed_header(TimePoint, LinkId, const SignedHeader& header) override {
     ++relayed_header_count;
-    fetch_block(header);
+    if (!may_have_block(header.block_id)) fetch_block(header);
   }
   void ban_peer(TimePoint now, LinkId link_id, std::string_view reason) override;
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override;
