@@ -128,3 +128,11 @@ def test_the_tip_is_the_first_delivery_at_the_greatest_height(run, tip_index, is
     tip = [parent, run.relay_block(parent), run.relay_block(parent, extra=b"x")][tip_index]
     run.add_reply("node_status", 1, tip_height=tip.height, tip_id=tip.block_id)
     assert run.find_violations() == (set() if is_correct else {("wrong-tip", 1)})
+
+
+@pytest.mark.parametrize("status", [404, 503, 410, 500])
+def test_an_absent_block_is_neither_pruned_nor_an_internal_error(run, status):
+    block = run.relay_block(nodes=[0, 1])
+    run.read_block(2, block, status)
+    run.deliver_block(block, [2])
+    assert run.find_violations() == (set() if status in (404, 503) else {("wrong-read-status", 2)})

@@ -186,3 +186,24 @@ def test_a_node_is_eligible_again_after_it_stops_corrupting(run):
     (latency,) = measure_latencies(load_history(run.finish_run()))
     assert latency.eligible_nodes == {1, 2}
     assert not latency.is_fault_free
+
+
+@pytest.mark.parametrize(
+    ("delay_ms", "is_paused", "is_late"),
+    [(2_000, False, False), (4_000, False, True), (4_000, True, False)],
+)
+def test_detects_a_missed_delivery_that_a_restart_repairs(run, delay_ms, is_paused, is_late):
+    parent = run.relay_block(nodes=[0, 1])
+    child = run.relay_block(parent, nodes=[0, 1])
+    run.add_event(2, "held", child)
+    partition = run.start_fault("partition", [2])
+    run.time_ms += 5_000
+    run.add_record("fault_end", fault=partition)
+    run.deliver_block(parent, [2])
+    fault = run.start_fault("pause", [2 if is_paused else 1])
+    run.time_ms += delay_ms
+    run.add_record("fault_end", fault=fault)
+    run.restart_node(2)
+    run.open_subscription(2, run.logs[2])
+    run.add_event(2, "delivered", child)
+    assert run.find_violations() == ({("late-delivery", 2)} if is_late else set())

@@ -5,10 +5,13 @@ import os
 import signal
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
+from local_node import CheckError
 from node_process import BIN_DIRECTORY, REPOSITORY, wait_until
+from power_loss.check import check_height_index
 
 
 def make_command(name, directory):
@@ -78,3 +81,17 @@ def test_check_detects_a_rebuilt_event_log(tmp_path):
 def test_check_fails_without_evidence(tmp_path, contents, expected_error):
     (tmp_path / "record.jsonl").write_text(contents)
     assert expected_error in run_check(tmp_path, expected_status=1)
+
+
+@pytest.mark.parametrize(
+    ("tip_id", "listed_ids", "expected_error"),
+    [("b", ["a", "b"], "the tip is"), ("a", ["a"], "height=1 lists")],
+)
+def test_check_detects_an_index_that_contradicts_the_log(tip_id, listed_ids, expected_error):
+    events = [SimpleNamespace(type="delivered", height=1, block_id=name) for name in ("a", "b")]
+    client = SimpleNamespace(
+        get_status=lambda: {"chain_id": "chain", "tip_height": 1, "tip_id": tip_id},
+        list_blocks=lambda height: [{"block_id": block_id} for block_id in listed_ids],
+    )
+    with pytest.raises(CheckError, match=expected_error):
+        check_height_index("node0", client, events)

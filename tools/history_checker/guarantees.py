@@ -35,6 +35,7 @@ GUARANTEES = (
         "promise 5", liveness.check_deadline, ExitCode.DEADLINE_MISSED, needs_complete_history=True
     ),
     Guarantee("event log", event_log.check_event_logs),
+    Guarantee("reads", blocks.check_read_errors),
     Guarantee("publish", publish.check_publications),
     Guarantee("readiness", liveness.check_readiness),
     Guarantee("tip", delivery.check_tips),

@@ -1,8 +1,9 @@
 """Checks each node alone against the record, so no peer can repair a loss, then all together."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from hashlib import sha256
-from itertools import islice
+from itertools import combinations, islice
 from pathlib import Path
 
 from blockrelay_client import Event, RelayClient, RelayError, encode_transaction_list
@@ -69,6 +70,22 @@ def _check_block(name: str, client: RelayClient, block_id: str, record: Record) 
         raise CheckError(f"{name}: block {block_id} has wrong transactions")
 
 
+def check_height_index(name: str, client: RelayClient, events: list[Event]) -> None:
+    """Compares the tip and the blocks listed at each height with events, the node's whole log."""
+    status = client.get_status()
+    deliveries = [(event.height, event.block_id) for event in events if event.type == "delivered"]
+    expected_tip = max([(0, status["chain_id"]), *deliveries], key=lambda entry: entry[0])
+    if (tip := (status["tip_height"], status["tip_id"])) != expected_tip:
+        raise CheckError(f"{name}: the tip is {tip}, expected {expected_tip}")
+    ids_by_height = defaultdict(set)
+    for event in events:
+        ids_by_height[event.height].add(event.block_id)
+    for height, expected_ids in ids_by_height.items():
+        block_ids = sorted(block["block_id"] for block in client.list_blocks(height))
+        if block_ids != sorted(expected_ids):
+            raise CheckError(f"{name}: {height=} lists {block_ids}, expected {expected_ids}")
+
+
 def _get_block_ids(events: Iterable[Event]) -> set[str]:
     return {event.block_id for event in events}
 
@@ -97,6 +114,7 @@ def _check_node(
         raise CheckError(f"{name}: block {min(absent_ids)} has no held event")
     for block_id in block_ids:
         _check_block(name, client, block_id, record)
+    check_height_index(name, client, events)
     return events
 
 
@@ -124,7 +142,7 @@ def check_nodes(cluster: Cluster, record: Record) -> None:
         return status["held_block_count"] - status["undelivered_block_count"] == len(block_ids)
 
     description = f"every node has delivered all {len(block_ids)} blocks"
-    with cluster.run_connected_nodes(record.public_key) as clients:
+    with cluster.run_connected_nodes(record.public_key, combinations(NODE_NAMES, 2)) as clients:
         cluster.wait_until(lambda: all(map(has_converged, clients.values())), description)
         for name in NODE_NAMES:
             _check_node(cluster, name, record, logs[name], block_ids)

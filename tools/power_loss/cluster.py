@@ -1,8 +1,7 @@
 """Runs the nodes on loopback."""
 
 import contextlib
-from collections.abc import Callable, Iterator
-from itertools import combinations
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from blockrelay_client import RelayClient
@@ -32,14 +31,16 @@ class Cluster(NodeLauncher):
             yield RelayClient(node.directory, timeout_s=self.timeout_s)
 
     @contextlib.contextmanager
-    def run_connected_nodes(self, public_key: str) -> Iterator[dict[str, RelayClient]]:
+    def run_connected_nodes(
+        self, public_key: str, links: Iterable[tuple[str, str]]
+    ) -> Iterator[dict[str, RelayClient]]:
         with contextlib.ExitStack() as cleanup:
             clients = {
                 name: cleanup.enter_context(self.run_node(name, public_key)) for name in NODE_NAMES
             }
-            for client, peer in combinations(clients.values(), 2):
-                status = peer.get_status()
-                client.add_peer(f"{status['node_id']}@{status['listen']}")
+            for name, peer_name in links:
+                status = clients[peer_name].get_status()
+                clients[name].add_peer(f"{status['node_id']}@{status['listen']}")
             yield clients
 
     def wait_until(self, condition: Callable[[], bool], description: str) -> None:

@@ -22,13 +22,17 @@ def main(description: str) -> None:
     parser.add_argument("--data-directory", type=Path, required=True, help="loses power")
     parser.add_argument("--record-directory", type=Path, required=True, help="keeps its power")
     parser.add_argument("--timeout-s", type=float, default=60, help="for the load and each wait")
+    parser.add_argument("--seed", type=int, default=1, help="selects the requests of the load")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # The exception stops the nodes.
     program = options.bin_directory.resolve() / "blockrelay"
     cluster = Cluster(program, options.data_directory, options.timeout_s)
-    run_command = run_load if options.command == "load" else check_nodes
     try:
-        run_command(cluster, Record(options.record_directory / "record.jsonl"))
+        record = Record(options.record_directory / "record.jsonl")
+        if options.command == "load":
+            run_load(cluster, record, options.seed)
+        else:
+            check_nodes(cluster, record)
     except (CheckError, OSError, RelayError, subprocess.CalledProcessError) as error:
         sys.exit(f"error: {error}")
     except KeyboardInterrupt:

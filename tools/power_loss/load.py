@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import asdict
+from functools import partial
 from hashlib import sha256
 
 from blockrelay_client import RelayClient, RelayError, encode_transaction_list
@@ -20,27 +21,43 @@ TRANSACTION_COUNT_WEIGHTS = (5, 20, 40, 28, 6, 1)
 MAX_TRANSACTION_BYTES = 425
 POOL_HIT_RATE = 0.95
 MAX_PUBLISH_INTERVAL_S = 0.1
+# These calls name an earlier block, whose index entry may have left the node's memory.
+OLD_PARENT_RATE = 0.1
+REPEATED_CALL_RATE = 0.05
+# Each pair builds its own branches, which the check's final phase must transfer.
+LINKS = (("node0", "node1"), ("node2", "node3"))
 # A power loss may kill the nodes just before this process. That is not a failure of the load.
 ERROR_DELAY_S = 2.0
 
 Clients = dict[str, RelayClient]
 
 
-def _publish_blocks(name: str, clients: Clients, record: Record) -> None:
+def _publish_blocks(name: str, clients: Clients, record: Record, seed: int) -> None:
     """extra is the transaction list's SHA-256, so even an unconfirmed block can be checked."""
     producer = clients[name]
+    generator = random.Random(f"{seed} {len(record.publish_counts)} {name}")
+    block_ids = [producer.get_status()["chain_id"], *record.signatures[name]]
+    first_call = None
     while True:
-        (count,) = random.choices(TRANSACTION_COUNTS, TRANSACTION_COUNT_WEIGHTS)
-        sizes = random.choices(range(1, MAX_TRANSACTION_BYTES + 1), k=count)
-        transactions = [random.randbytes(size) for size in sizes]
+        (count,) = generator.choices(TRANSACTION_COUNTS, TRANSACTION_COUNT_WEIGHTS)
+        sizes = generator.choices(range(1, MAX_TRANSACTION_BYTES + 1), k=count)
+        transactions = [generator.randbytes(size) for size in sizes]
         for client in clients.values():
-            client.add_transactions(random.sample(transactions, int(count * POOL_HIT_RATE)))
+            client.add_transactions(generator.sample(transactions, int(count * POOL_HIT_RATE)))
         extra = sha256(encode_transaction_list(transactions)).digest()
-        block = producer.publish_block(producer.get_status()["tip_id"], transactions, extra)
+        parent_id = producer.get_status()["tip_id"]
+        if generator.random() < OLD_PARENT_RATE:
+            parent_id = generator.choice(block_ids)
+        call = (parent_id, transactions, extra)
+        first_call = first_call or call
+        if generator.random() < REPEATED_CALL_RATE:
+            call = first_call
+        block = producer.publish_block(*call)
+        block_ids.append(block["block_id"])
         record.append_entry(
             "publish", node=name, block_id=block["block_id"], signature=block["signature"]
         )
-        time.sleep(random.uniform(0, MAX_PUBLISH_INTERVAL_S))
+        time.sleep(generator.uniform(0, MAX_PUBLISH_INTERVAL_S))
 
 
 def _record_events(name: str, clients: Clients, record: Record) -> None:
@@ -50,7 +67,7 @@ def _record_events(name: str, clients: Clients, record: Record) -> None:
         record.append_entry("event", node=name, event=asdict(event))
 
 
-def _run_workers(clients: Clients, record: Record, timeout_s: float) -> str:
+def _run_workers(clients: Clients, record: Record, timeout_s: float, seed: int) -> str:
     """Returns the first error."""
     errors: queue.Queue[str] = queue.Queue()
 
@@ -62,7 +79,7 @@ def _run_workers(clients: Clients, record: Record, timeout_s: float) -> str:
             errors.put(f"{name}: {error}")
 
     for name in clients:
-        for worker in (_record_events, _publish_blocks):
+        for worker in (_record_events, partial(_publish_blocks, seed=seed)):
             threading.Thread(target=run_worker, args=(worker, name), daemon=True).start()
     print(f"publishing; cut the power within {timeout_s:g} s", flush=True)
     try:
@@ -71,14 +88,14 @@ def _run_workers(clients: Clients, record: Record, timeout_s: float) -> str:
         return f"no power loss within timeout_s={timeout_s:g}"
 
 
-def run_load(cluster: Cluster, record: Record) -> None:
+def run_load(cluster: Cluster, record: Record, seed: int) -> None:
     """Never returns: the process is killed, or the load fails."""
     record.path.parent.mkdir(parents=True, exist_ok=True)
     public_key = record.public_key or cluster.create_nodes()
     record.append_entry("load_start", public_key=public_key)
     try:
-        with cluster.run_connected_nodes(public_key) as clients:
-            raise CheckError(_run_workers(clients, record, cluster.timeout_s))
+        with cluster.run_connected_nodes(public_key, LINKS) as clients:
+            raise CheckError(_run_workers(clients, record, cluster.timeout_s, seed))
     except BaseException as error:
         record.append_entry("load_end", error=repr(error))
         raise

@@ -51,3 +51,18 @@ def check_durability(history: History) -> Iterator[Violation]:
                     f"but the read at {read.start_ms:.1f} ms has status={read.status}"
                 )
                 yield Violation("lost-block", node.node, read.block_id, message)
+
+
+def check_read_errors(history: History) -> Iterator[Violation]:
+    """Covers the blocks that a node does not hold; check_durability covers the others."""
+    for node in history.node_histories:
+        for read in node.get_records(Read):
+            block = history.blocks.get(read.block_id)
+            if not block or not read.is_error or node.was_held_before(read.block_id, read.start_ms):
+                continue
+            expected_statuses = [404, 503]
+            if node.is_possibly_pruned(block.header.height, read.time_ms):
+                expected_statuses.append(410)
+            if read.status not in expected_statuses:
+                message = f"status={read.status}, expected one of {expected_statuses}"
+                yield Violation("wrong-read-status", node.node, read.block_id, message)

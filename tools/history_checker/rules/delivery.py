@@ -7,6 +7,9 @@ from ..node_history import NodeHistory
 from ..records import NodeStatus
 from ..violation import Violation
 
+# The event is committed with its last prerequisite, or directly afterwards.
+DELIVERY_TIMEOUT_MS = 3000.0
+
 
 def _check_order(history: History, node: NodeHistory) -> Iterator[Violation]:
     held_ids = set()
@@ -47,9 +50,23 @@ def _check_pending_blocks(history: History, node: NodeHistory) -> Iterator[Viola
             yield Violation("undelivered-block", node.node, block_id, message)
 
 
+def _check_delivery_times(history: History, node: NodeHistory) -> Iterator[Violation]:
+    """Finds a missed delivery that a restart or a later block repaired before the end."""
+    for (event_type, block_id), event in node.first_events.items():
+        due_ms = node.get_event_time("held", block_id)
+        if event.parent_id != history.chain_id:
+            due_ms = max(due_ms, node.get_event_time("delivered", event.parent_id))
+        deadline_ms = due_ms + DELIVERY_TIMEOUT_MS
+        is_late = event.time_ms > deadline_ms
+        if is_late and history.network.is_running(node.node, due_ms, deadline_ms):
+            message = f"{event_type} at {event.time_ms:.1f} ms, but due at {due_ms:.1f} ms"
+            yield Violation("late-delivery", node.node, block_id, message)
+
+
 def check_delivery(history: History) -> Iterator[Violation]:
     for node in history.node_histories:
         yield from _check_order(history, node)
+        yield from _check_delivery_times(history, node)
     if history.is_complete:
         subgraph = history.network.get_subgraph(history.observation_end_ms, history.end_ms)
         for node in history.latest_histories.values():
