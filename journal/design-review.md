@@ -117,4 +117,3 @@ The remainder converges. The index and the log do not: they take 334 B per block
   eligibility rules on purpose.
 - **A former corrupter is not chosen as a producer** while another node is available. Changing the
   plan would change the scenario of existing seeds.
-- **`create_client_connection`** is called only by the fuzz targets, which read responses with it.
