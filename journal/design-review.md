@@ -104,7 +104,8 @@ The remainder converges. The index and the log do not: they take 334 B per block
 
 ## Left as it is
 
-- **The index keeps pruned blocks.** That is 175 MB per year at one block per minute, even with
+- **The index keeps pruned blocks** (since [fixed](bounded-index.md)).
+  That is 175 MB per year at one block per minute, even with
   pruning. The engine uses these entries to know that a pruned parent was delivered, and the store
   loads them to rebuild the held log's digests, so removing them changes the storage interface.
 - **Two UDP sockets.** The emulator's socket addresses nodes by index and chooses the source

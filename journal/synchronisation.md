@@ -48,6 +48,7 @@ Building and destroying the index and the held log (`engine_bench`, CPU time on 
 | **Hash table**, and hinted insertion by height, three runs | 76 to 112 ms | 1.5 to 2.0 s |
 
 The cost per block still nearly doubles with ten times the blocks, presumably from cache misses.
+The [bounded index](bounded-index.md) has since replaced this table and its benchmark.
 
 ## Faults found
 
