@@ -55,6 +55,15 @@ A process that starts with a synthetic index of 200,000 pruned blocks, on a shar
 
 The migration added 21 B per block to the index.
 
+Start-up compared two sorted lists of all IDs with each other. CPU time for 100,000 unpruned blocks
+(`storage_bench`, loaded host):
+
+| Comparison of the files with the index | Memory | Time |
+| --- | --- | --- |
+| Sorted lists, as measured in [storage.md](storage.md) | Grows | 0.56 s |
+| One lookup per file, one run | Constant | 1.9 s |
+| **XOR of all IDs; lookups only if it is not zero**, three runs | Constant | 0.61 to 0.72 s |
+
 Anonymous RSS of the producer / the receiver in KiB, from `tools/measure_memory.py` on tmpfs. Each is
 one run, stopped early. A round has one fork and one new node ID.
 

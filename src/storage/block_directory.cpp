@@ -85,8 +85,8 @@ bool BlockDirectory::has_block_file(const BlockId& block_id) {
   return file_system_.open_file(get_block_path(block_id), OpenMode::kRead) != nullptr;
 }
 
-bool BlockDirectory::resolve_temporary_file(const std::string& path,
-                                            const std::function<bool(const BlockId&)>& is_held) {
+std::optional<BlockId> BlockDirectory::resolve_temporary_file(
+    const std::string& path, const std::function<bool(const BlockId&)>& is_held) {
   try {
     const BlockFileReader reader(open_existing_file(path), path);
     const BlockId& block_id = reader.get_signed_header().block_id;
@@ -97,13 +97,13 @@ bool BlockDirectory::resolve_temporary_file(const std::string& path,
       file_system_.rename_file(path, get_block_path(block_id));
       // The temporary name is about to be reused.
       file_system_.sync_directory(path_);
-      return was_missing;
+      return was_missing ? std::optional(block_id) : std::nullopt;
     }
   } catch (const DamagedBlockError&) {
     // The file is unused, or its write was interrupted.
   }
   file_system_.remove_file(path);
-  return false;
+  return std::nullopt;
 }
 
 void BlockDirectory::sync_block(const BlockId& block_id) {

@@ -29,9 +29,9 @@ class BlockDirectory {
   std::vector<std::string> scan_files(const std::function<void(const BlockId&)>& visitor);
   bool has_block_file(const BlockId& block_id);
   /// Renames the temporary file if it is a complete copy of a held block, and otherwise removes it.
-  /// Returns true if that block had no file.
-  bool resolve_temporary_file(const std::string& path,
-                              const std::function<bool(const BlockId&)>& is_held);
+  /// Returns the block's ID if it had no file.
+  std::optional<BlockId> resolve_temporary_file(const std::string& path,
+                                                const std::function<bool(const BlockId&)>& is_held);
   /// Makes the contents of a file of unknown origin durable.
   void sync_block(const BlockId& block_id);
   /// Does the directory sync of the next saves in advance.

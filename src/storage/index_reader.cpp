@@ -164,6 +164,12 @@ bool IndexReader::has_unpruned_block(const BlockId& block_id) {
   return database_.read_integer("SELECT 1 FROM unpruned_blocks WHERE block_id = ?", block_id) != 0;
 }
 
+void IndexReader::visit_unpruned_blocks(const std::function<void(const BlockId&)>& visitor) {
+  const std::lock_guard lock(mutex_);
+  Query query = database_.start_query("SELECT block_id FROM unpruned_blocks");
+  while (query.read_row()) visitor(query.get_hash(0));
+}
+
 std::optional<EventCursor> IndexReader::find_event_cursor(std::string_view event_id) {
   std::uint64_t sequence = 0;
   std::from_chars(event_id.data(), event_id.data() + event_id.size(), sequence);

@@ -24,6 +24,8 @@ class IndexReader {
   std::optional<IndexedBlock> find_block(const BlockId& block_id);
   std::vector<IndexedBlock> find_blocks_at_height(std::uint64_t height);
   bool has_unpruned_block(const BlockId& block_id);
+  /// visitor must not call this object.
+  void visit_unpruned_blocks(const std::function<void(const BlockId&)>& visitor);
 
   std::optional<EventCursor> find_event_cursor(std::string_view event_id);
   EventPage read_events(EventCursor cursor, std::uint64_t from_height);

@@ -122,18 +122,26 @@ std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexWrite
   finish_pruning(directory, writer);
   const IndexTotals totals = writer.read_totals();
   const auto is_held = std::bind_front(&IndexReader::has_unpruned_block, &reader);
+  // The XOR of the IDs in the directory and in the index. If all cancel, no file needs a lookup.
+  BlockId difference{};
+  const auto toggle_id = [&](const BlockId& block_id) {
+    std::ranges::transform(difference, block_id, difference.begin(), std::bit_xor<std::uint8_t>());
+  };
+  reader.visit_unpruned_blocks(toggle_id);
+  for (const std::string& path : directory.scan_files(toggle_id)) {
+    if (const auto block_id = directory.resolve_temporary_file(path, is_held)) toggle_id(*block_id);
+  }
+  if (difference == BlockId{}) return {};
+
   std::uint64_t held_file_count = 0;
   std::vector<BlockId> unindexed_ids;
-  const auto temporary_paths = directory.scan_files([&](const BlockId& block_id) {
+  directory.scan_files([&](const BlockId& block_id) {
     if (is_held(block_id)) {
       ++held_file_count;
     } else {
       unindexed_ids.push_back(block_id);
     }
   });
-  for (const std::string& path : temporary_paths) {
-    held_file_count += directory.resolve_temporary_file(path, is_held);
-  }
   std::sort(unindexed_ids.begin(), unindexed_ids.end());
   adopt_block_files(directory, writer, unindexed_ids);
   if (held_file_count == totals.held_count) return {};
