@@ -91,6 +91,14 @@ constant.
 
 Tests: `UnequalPeersFinishTogether`, `AsksANewPeerBeforeItAnnouncesTheBlock`, `FetchesAParentBeforeItsChild`.
 
+## A node that has kept its pool
+
+After a partition, a node needs 2.5 MB of each 32 MB block, in two round trips. The download window of
+two blocks then leaves the links idle. With 30 missed blocks at scale 1 (9 nodes, seeds 2 to 4), a window
+of six blocks for such a node lowered the recovery from 2.8, 3.4 and 5.4 s to 2.0, 2.6 and 4.1 s, and raised
+the rate from 24 to 41% to 33 to 58%. Filling the links would take about 15 blocks, or 500 MB, so we
+stopped there. At scale 16, where the smaller window already held 36 blocks, 60 blocks gave 69 and 75%.
+
 ## What bounds the rate
 
 Packet and record headers leave 91%. The rate's clock starts with the nearest peer's data, whereas a downlink

@@ -15,6 +15,8 @@ from pathlib import Path
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[1]
 BLOCK_INTERVAL_S = 2
+# The links need more than the default of 15 s for over about ten blocks.
+OBSERVATION_TIMEOUT_S = 600
 # Exit code 3 reports only a late block without a fault.
 SUCCESS_EXIT_CODES = (0, 3)
 
@@ -37,6 +39,7 @@ def run_case(arguments: argparse.Namespace, case: Case, seed: int) -> list[dict[
     with tempfile.TemporaryDirectory() as output_directory:
         command = [arguments.bin_directory / "blockrelay-testnet", arguments.mode]
         command += [PROJECT_DIRECTORY / "scenarios/catch-up.toml", "--output-dir", output_directory]
+        command += [f"--observation-timeout-s={OBSERVATION_TIMEOUT_S}"]
         command += [f"--set={setting}" for setting in settings]
         command += ["--fidelity=modelled"] if arguments.mode == "simulate" else []
         result = subprocess.run(command, capture_output=True, text=True, check=False)

@@ -10,6 +10,9 @@ constexpr std::size_t kMinWindowBlockCount = 2;
 constexpr std::size_t kMaxWindowBlockCount = 64;
 /// Three times the bandwidth-delay product of an 800 Mbit/s downlink at 250 ms.
 constexpr std::size_t kMaxWindowBytes = 72 << 20;
+/// Blocks that the pool mostly supplies put few bytes on the links, so more must be in progress.
+/// Six nominal blocks.
+constexpr std::size_t kMaxMatchedWindowBytes = 192 << 20;
 constexpr Duration kDownloadIdleTimeout = 2s;
 /// Half of a producer's budget, which one peer therefore cannot exhaust.
 constexpr std::size_t kMaxUnansweredCountPerPeer = ProducerBudget::kMaxBlockCount / 2;
@@ -18,8 +21,10 @@ constexpr Duration kStallRetryDelay = 1s;
 
 class DownloadWindow {
  public:
-  explicit DownloadWindow(const SavePipeline& saves)
-      : block_count_(saves.get_unsaved_count()), byte_count_(saves.get_unsaved_bytes()) {}
+  DownloadWindow(const SavePipeline& saves, std::size_t max_byte_count)
+      : max_byte_count_(max_byte_count),
+        block_count_(saves.get_unsaved_count()),
+        byte_count_(saves.get_unsaved_bytes()) {}
 
   void add_block(const Header& header) {
     ++block_count_;
@@ -29,7 +34,7 @@ class DownloadWindow {
   bool has_capacity(const Header& header) const {
     return block_count_ < kMinWindowBlockCount ||
            (block_count_ < kMaxWindowBlockCount &&
-            byte_count_ + header.get_list_bytes() <= kMaxWindowBytes);
+            byte_count_ + header.get_list_bytes() <= max_byte_count_);
   }
 
   /// Records a download that has received no data yet.
@@ -46,6 +51,7 @@ class DownloadWindow {
   }
 
  private:
+  std::size_t max_byte_count_;
   std::size_t block_count_;
   std::size_t byte_count_;
   std::array<std::uint32_t, kMaxLinkCount> unanswered_counts_{};
@@ -70,7 +76,8 @@ std::vector<const MissingBlock*> order_candidates(TimePoint now, const MissingBl
 
 void start_downloads(TimePoint now, const MissingBlocks& missing_blocks, const BlockIndex& index,
                      const SavePipeline& saves, AssemblyManager& assemblies) {
-  DownloadWindow window(saves);
+  DownloadWindow window(saves,
+                        assemblies.is_pool_effective() ? kMaxMatchedWindowBytes : kMaxWindowBytes);
   for (const auto& [block_id, entry] : assemblies.get_entries()) {
     const MissingBlock* missing = missing_blocks.find_block(block_id);
     if (missing == nullptr || entry.origin != BlockOrigin::kSynchronisation) continue;

@@ -7,8 +7,8 @@ namespace {
 
 /// Competing blocks overlap their fsync calls, yet reads still find a free thread.
 constexpr std::size_t kMaxRunningWriteCount = 3;
-/// Four nominal blocks. Two blocks of any size are always accepted.
-constexpr std::size_t kMaxUnsavedBytes = 128 << 20;
+/// Holds a whole download window, so that no block of a catch-up is dropped.
+constexpr std::size_t kMaxUnsavedBytes = 192 << 20;
 constexpr std::size_t kMinUnsavedCount = 2;
 constexpr std::size_t kMaxUnsavedCount = 256;
 
