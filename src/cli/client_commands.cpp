@@ -40,6 +40,18 @@ json make_event_object(const ServerSentEvent& event) {
   return object;
 }
 
+/// Warns on stderr if the node is not ready, because its tip may then be behind the network's.
+std::string request_tip_id(const NodeApiClient& client) {
+  const json status = client.request_json({.target = "/v1/status"});
+  if (status.at("ready") == false) {
+    fmt::print(stderr,
+               "blockrelay: warning: the node is not ready, so a block on its tip_height={} may "
+               "compete with an existing block; --parent selects the parent\n",
+               status.at("tip_height").dump());
+  }
+  return status.at("tip_id");
+}
+
 }  // namespace
 
 void write_standard_output(std::string_view text) { write_stream(stdout, "standard output", text); }
@@ -50,8 +62,7 @@ void run_publish_command(const ClientArguments& arguments) {
                                ? read_descriptor(STDIN_FILENO, "standard input", kMaxListBytes)
                                : read_whole_file(arguments.input_path, kMaxListBytes);
   const std::string parent_id =
-      arguments.parent_id ? normalize_id("--parent", *arguments.parent_id)
-                          : client.request_json({.target = "/v1/status"}).value("tip_id", "");
+      arguments.parent_id ? normalize_id("--parent", *arguments.parent_id) : request_tip_id(client);
   const json block = client.request_json(
       {.method = "POST", .target = "/v1/blocks?parent=" + parent_id, .body = to_byte_span(list)});
   print_result(arguments, block,

@@ -45,7 +45,12 @@ class CommandLine {
 
   CLI::App* add_node_command(const std::string& name, const std::string& description) {
     CLI::App* command = program_.add_subcommand(name, description);
-    command->add_option("--data-dir", arguments_.data_directory, "The node's data directory")
+    // CLI11 applies the environment variable to every subcommand, selected or not.
+    const auto set_directory = [this, command](const std::string& path) {
+      if (command->parsed()) arguments_.data_directory = path;
+    };
+    command
+        ->add_option_function<std::string>("--data-dir", set_directory, "The node's data directory")
         ->type_name("DIR")
         ->envname("BLOCKRELAY_DATA_DIR")
         ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; })

@@ -34,6 +34,15 @@ def test_init_keeps_existing_files(tmp_path):
     assert {path: path.read_bytes() for path in directory.iterdir()} == files
 
 
+def test_data_dir_option_overrides_the_environment(node, tmp_path, monkeypatch):
+    monkeypatch.setenv("BLOCKRELAY_DATA_DIR", str(node.directory))
+    node_id = json.loads(get_program_output("status", "--json"))["node_id"]
+    assert get_program_output("init") == node_id
+    directory = tmp_path / "second"
+    assert get_program_output("init", "--data-dir", directory) != node_id
+    assert str(directory) in get_error_output("publish", "--data-dir", directory, "-")
+
+
 def test_init_syncs_new_directories_and_needs_no_rename_flags(tmp_path):
     directory = tmp_path / "new" / "node"
     # LeakSanitizer cannot run under strace.
@@ -90,6 +99,16 @@ def test_publish_and_get_block(node, tmp_path):
     assert "absent" in get_error_output("publish", *directory, tmp_path / "absent")
     path.write_bytes(b"plain text" * 2_000_000)
     assert "transaction" in get_error_output("publish", *directory, path)
+
+
+def test_publish_on_the_tip_warns_while_the_node_is_catching_up(node, start_node):
+    assert run_program("publish", "--data-dir", node.directory, "-").stderr == b""
+    node.stop()
+    directory = "--data-dir", start_node(node).directory
+    result = run_program("publish", *directory, "-")
+    assert b"not ready" in result.stderr and b"tip_height=0" in result.stderr
+    assert re.fullmatch(b"[0-9a-f]{64}\n", result.stdout)
+    assert run_program("publish", *directory, "--parent", CHAIN_ID, "-").stderr == b""
 
 
 def test_status_and_peers(node, start_node):
