@@ -3,6 +3,7 @@ install(FILES blockrelay.service DESTINATION lib/systemd/system)
 install(FILES monitoring/alerts.yml monitoring/dashboard.json
   DESTINATION ${CMAKE_INSTALL_DATADIR}/blockrelay)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 install(FILES blockrelay.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 
 set(CPACK_GENERATOR DEB)
