@@ -7,7 +7,7 @@ namespace {
 
 /// Competing blocks overlap their fsync calls, yet reads still find a free thread.
 constexpr std::size_t kMaxRunningWriteCount = 3;
-/// Holds a whole download window, so that no block of a catch-up is dropped.
+/// A whole download window, so a catch-up drops no block. Two blocks of any size are accepted.
 constexpr std::size_t kMaxUnsavedBytes = 192 << 20;
 constexpr std::size_t kMinUnsavedCount = 2;
 constexpr std::size_t kMaxUnsavedCount = 256;
