@@ -1,5 +1,7 @@
 #include "engine/assembly_manager.h"
 
+#include <algorithm>
+
 namespace blockrelay {
 namespace {
 
@@ -15,11 +17,30 @@ constexpr Duration kCutThroughFetchDelay = 300ms;
 constexpr Duration kMaxSupplyDuration = 90s;
 /// A block this far below the newest missing one is matched only if is_pool_effective().
 constexpr std::uint64_t kCatchUpDepth = 8;
+/// Covers the full budgets of four producers.
+constexpr std::size_t kMaxRelayedIdCount = 4 * ProducerBudget::kMaxBlockCount;
 
 }  // namespace
 
 void AssemblyManager::start_assembly(TimePoint now, const SignedHeader& header,
                                      BlockOrigin origin) {
+  add_entry(now, header, origin, /*budget_origin=*/origin);
+}
+
+bool AssemblyManager::accepts_relayed_header(const SignedHeader& header) const {
+  return get_budget(BlockOrigin::kPropagation).has_capacity(header.header) &&
+         std::ranges::count(relayed_ids_, header.block_id) == 0;
+}
+
+void AssemblyManager::start_relayed_assembly(TimePoint now, const SignedHeader& header) {
+  if (relayed_ids_.size() == kMaxRelayedIdCount) relayed_ids_.pop_front();
+  relayed_ids_.push_back(header.block_id);
+  add_entry(now, header, BlockOrigin::kSynchronisation,
+            /*budget_origin=*/BlockOrigin::kPropagation);
+}
+
+void AssemblyManager::add_entry(TimePoint now, const SignedHeader& header, BlockOrigin origin,
+                                BlockOrigin budget_origin) {
   const BlockId block_id = header.block_id;
   AssemblyContext context{
       &dependencies_.job_runner,
@@ -29,8 +50,9 @@ void AssemblyManager::start_assembly(TimePoint now, const SignedHeader& header,
       }};
   if (entries_.empty()) poll_time_ = now + kSupplyPollInterval;
   auto assembly = dependencies_.create_assembly(header, std::move(context));
-  Entry& entry = entries_[block_id] = {std::move(assembly), origin, now, now};
-  budgets_[origin == BlockOrigin::kSynchronisation].add_block(header.header);
+  ProducerBudget& budget = budgets_[budget_origin == BlockOrigin::kSynchronisation];
+  Entry& entry = entries_[block_id] = {std::move(assembly), origin, &budget, now, now};
+  budget.add_block(header.header);
   dependencies_.fetcher.add_block(now, *entry.assembly);
 
   const MissingBlock* missing = dependencies_.missing_blocks.find_block(block_id);
@@ -156,8 +178,7 @@ void AssemblyManager::start_fetch(TimePoint now, Entry& entry) {
 void AssemblyManager::erase_entry(TimePoint now, const BlockId& block_id) {
   dependencies_.fetcher.remove_block(now, block_id);
   const Entry& entry = entries_.at(block_id);
-  budgets_[entry.origin == BlockOrigin::kSynchronisation].remove_block(
-      entry.assembly->get_header().header);
+  entry.budget->remove_block(entry.assembly->get_header().header);
   entries_.erase(block_id);
 }
 

@@ -1,6 +1,8 @@
 // Owns the blocks that are being reconstructed, and decides when to fetch or release each.
 #pragma once
 
+#include <deque>
+
 #include "engine/missing_blocks.h"
 #include "engine/producer_budget.h"
 #include "engine/reporter.h"
@@ -27,6 +29,7 @@ class AssemblyManager {
   struct Entry {
     std::unique_ptr<BlockAssembly> assembly;
     BlockOrigin origin;
+    ProducerBudget* budget;
     TimePoint start_time;
     /// The latest supply by the Propagation, fetched data, completed job or new holder, plus the
     /// time since then during which the block has waited behind other fetches.
@@ -54,6 +57,12 @@ class AssemblyManager {
   }
   /// Precondition: the header has passed all checks, and its block has no assembly.
   void start_assembly(TimePoint now, const SignedHeader& header, BlockOrigin origin);
+  /// No peer is known to hold the block of a relayed header, so it counts as announced, and gets
+  /// one attempt. Rationale: nodes would otherwise restart each other's fetches of a block that
+  /// cannot be completed.
+  bool accepts_relayed_header(const SignedHeader& header) const;
+  /// Has the precondition of start_assembly.
+  void start_relayed_assembly(TimePoint now, const SignedHeader& header);
   void add_holder(TimePoint now, const BlockId& block_id, LinkId link_id);
   /// Ends an assembly with a block that the Propagation has verified.
   void submit_verified_block(TimePoint now, const BlockPtr& block);
@@ -70,6 +79,8 @@ class AssemblyManager {
   bool is_pool_effective() const { return is_pool_effective_; }
 
  private:
+  void add_entry(TimePoint now, const SignedHeader& header, BlockOrigin origin,
+                 BlockOrigin budget_origin);
   void handle_update(TimePoint now, BlockId block_id, const AssemblyUpdate& update);
   void finish_assembly(TimePoint now, const AssemblyUpdate& update);
   void poll_entry(TimePoint now, const BlockId& block_id, Entry& entry);
@@ -80,6 +91,8 @@ class AssemblyManager {
   Dependencies dependencies_;
   std::map<BlockId, Entry> entries_;
   std::array<ProducerBudget, 2> budgets_;
+  /// The latest blocks of start_relayed_assembly, oldest first.
+  std::deque<BlockId> relayed_ids_;
   TimePoint poll_time_ = kNoDeadline;
   TimePoint last_poll_time_ = kDistantPast;
   TimePoint last_fetch_time_ = kDistantPast;

@@ -55,12 +55,11 @@ void NodeEngine::handle_relayed_header(TimePoint now, LinkId link_id, const Sign
       (readiness_.is_catching_up() && !missing_blocks_.get_blocks().empty());
   if (is_left_to_window || is_block_in_progress(header.block_id) ||
       !index_.needs_block(get_block_reference(header)) || index_.requires_lookup(header) ||
-      !saves_.has_capacity(header.header) ||
-      !assemblies_.get_budget(BlockOrigin::kSynchronisation).has_capacity(header.header) ||
+      !saves_.has_capacity(header.header) || !assemblies_.accepts_relayed_header(header) ||
       !check_header(now, link_id, header)) {
     return;
   }
-  assemblies_.start_assembly(now, header, BlockOrigin::kSynchronisation);
+  assemblies_.start_relayed_assembly(now, header);
 }
 
 // A retained stream has only the symbols that a good pool needs. For any other pool they are wasted
