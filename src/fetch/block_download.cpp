@@ -68,7 +68,7 @@ void BlockDownload::assume_holder(LinkId link_id) {
 void BlockDownload::handle_refusal(TimePoint now, LinkId link_id, const FetchRequest& request) {
   Source& source = get_source(link_id);
   source.is_assumed_holder = false;
-  if (request.kind != RequestKind::kPoolTransactions && !source.has_announced(request)) return;
+  if (!source.is_pool_source && !source.has_announced(request)) return;
   mark_attempted(request);
   if (request.kind == RequestKind::kChunkRoots || request.kind == RequestKind::kTransactions) {
     source.resume_time = now + kRefusalBackoff;

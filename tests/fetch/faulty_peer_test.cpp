@@ -1,6 +1,7 @@
 // All times are virtual, so the bounds do not depend on the host.
 #include <gtest/gtest.h>
 
+#include "fetch/block_download.h"
 #include "tests/fetch/harness/fetch_network.h"
 
 namespace blockrelay {
@@ -116,6 +117,23 @@ TEST_F(FaultyFetchPeer, TheHeaderOfAWithheldBlockIsNotRelayed) {
   client.fetch_block(*block);
   network.advance_time(3s);
   EXPECT_EQ(peer.relayed_header_count, 0);
+}
+
+TEST_F(FaultyFetchPeer, ShortIdsThatAPoolSourceRefusedAreNotRequestedAgain) {
+  client.pool = make_partial_pool(random, *block, 0.05);
+  BlockAssembly& assembly = client.add_block(*block);
+  BlockDownload download(assembly, /*seed=*/1);
+  download.add_pool_source(1);
+  download.add_holder(2);
+  download.start_fetch(FetchPriority::kNew);
+  download.claim_request({.kind = RequestKind::kChunkRoots});
+  const TimePoint now = network.get_time();
+  ASSERT_EQ(download.select_request(now, 2, kReplyPartBytes).value().kind, RequestKind::kShortIds);
+  for (std::uint32_t index = 0; index < block->body.chunk_roots.size(); ++index) {
+    download.handle_refusal(now, 1, {.kind = RequestKind::kShortIds, .chunk_index = index});
+  }
+  EXPECT_EQ(download.select_request(now, 2, kReplyPartBytes).value().kind,
+            RequestKind::kTransactions);
 }
 
 TEST_F(FaultyFetchPeer, ArbitraryMessagesAffectOnlyTheirSender) {
