@@ -174,6 +174,7 @@ TEST(BlockBodyBuilder, RejectsBadInputWhileHashing) {
   const auto is_rejected = [&](const Bytes& tail, const std::string& text) {
     BlockBodyBuilder builder(list.size() + 4);
     upload_bytes(builder, list);
+    EXPECT_EQ(builder.get_writable_bytes().size(), 4U);
     return throws_error<InputError>(
         [&] {
           upload_bytes(builder, tail);

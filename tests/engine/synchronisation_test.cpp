@@ -320,7 +320,8 @@ TEST_P(SynchronisationTest, RingConvergesAfterRandomForksCrashesWipesAndSaveFail
   for (const std::uint64_t seed : get_test_seeds(/*default_seed_count=*/10)) {
     SCOPED_TRACE(describe_seed(seed));
     TestRandom random(seed);
-    TestNetwork network(GetParam() + seed % 3);
+    const bool uses_lookups = GetParam() < kDefaultWorkingSetSize;
+    TestNetwork network(GetParam() + (uses_lookups ? seed % 3 : 0));
     std::vector nodes = {&network.start_new_node()};
     while (nodes.size() < 4) nodes.push_back(&network.start_new_node({nodes.back()}));
     nodes.push_back(&network.start_new_node({nodes.back(), nodes.front()}));
@@ -332,7 +333,7 @@ TEST_P(SynchronisationTest, RingConvergesAfterRandomForksCrashesWipesAndSaveFail
       network.publish_block(*nodes[0], blocks.back());
       network.advance_time(random() % 500 * 1ms);
       TestNode& node = *nodes[1 + random() % 4];
-      node.read_completion_delay = blocks.size() % 3 * 50ms;
+      if (uses_lookups) node.read_completion_delay = blocks.size() % 3 * 50ms;
       const auto fault_index = random() % 6;
       if (fault_index < 4) node.store.failure = static_cast<MemoryStore::Failure>(fault_index);
       if (fault_index == 5) node.store = {};

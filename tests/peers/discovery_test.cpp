@@ -57,6 +57,10 @@ void expect_rejoin(std::uint32_t node_count, Duration partition_duration, Durati
   EXPECT_TRUE(is_mesh_connected(mesh));
 }
 
+TEST(Discovery, RejoinsAHealedPartitionWithoutTheSeed) {
+  expect_rejoin(/*node_count=*/100, 2min, /*timeout=*/60s);
+}
+
 TEST(Discovery, RejoinsAHealedPartitionThroughLostPeers) {
   expect_rejoin(/*node_count=*/40, 3min, /*timeout=*/1s);
 }

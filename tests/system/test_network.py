@@ -41,8 +41,6 @@ def test_streamed_block_appears_in_diagnostics_metrics_and_log(start_node, code)
     [block] = diagnostics["blocks"]
     assert (block["block_id"], block["missing_transaction_count"]) == (block_id, 250)
     assert 0 < block["stage_ms"]["verified"] <= block["stage_ms"]["held"]
-    hop_delay = diagnostics["hop_delay"]
-    assert 0 < hop_delay["count"] == sum(bucket["count"] for bucket in hop_delay["buckets"])
 
     lines = receiver.send_request("GET", "/metrics").body.decode().splitlines()
     metrics = dict(line.split() for line in lines if not line.startswith("#"))
@@ -52,9 +50,19 @@ def test_streamed_block_appears_in_diagnostics_metrics_and_log(start_node, code)
     is_on_time = block["stage_ms"]["held"] <= 3000
     assert int(metrics['blockrelay_block_stage_seconds_bucket{stage="held",le="3"}']) == is_on_time
 
+    # On a slow host, the fetch may complete a block before its first symbol is generated.
+    block_ids = [block_id]
+    while diagnostics["counters"]["accepted_symbol_count"] == 0:
+        assert len(block_ids) < 20, "no block was streamed"
+        block_ids.append(producer.publish_block(transactions, block_ids[-1]))
+        receiver.wait_for_status(tip_id=block_ids[-1])
+        diagnostics = receiver.get_json("/v1/diagnostics")
+    hop_delay = diagnostics["hop_delay"]
+    assert 0 < hop_delay["count"] == sum(bucket["count"] for bucket in hop_delay["buckets"])
+
     receiver.stop()
     records = map(json.loads, receiver.read_log().splitlines())
-    assert [item["block_id"] for item in records if item["message"] == "block held"] == [block_id]
+    assert [item["block_id"] for item in records if item["message"] == "block held"] == block_ids
 
 
 @pytest.mark.parametrize(

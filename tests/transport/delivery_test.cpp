@@ -144,6 +144,19 @@ TEST(Delivery, DividesAFifthOfAContendedUplinkAmongBulkLinks) {
   EXPECT_NEAR(transport.get_unsent_bytes(2, Channel::kBulk), 4 * kMaxMessageBytes - 470e3, 20e3);
 }
 
+TEST(Delivery, SendsOnePacketPerSecondOnEachOfEightIdleLinks) {
+  StarNetwork network({.rtts = std::vector<Duration>(8, 80ms)});
+  network.advance_time(5s);
+  const LinkStatistics& statistics = network.get_peer(0).transport->get_link_statistics(0);
+  std::size_t packet_count = 0;
+  for (int step = 0; step < 300; ++step) {
+    const TimePoint previous_time = statistics.last_receive_time;
+    network.advance_time(100ms);
+    packet_count += statistics.last_receive_time != previous_time;
+  }
+  EXPECT_EQ(packet_count, 30);
+}
+
 TEST(Delivery, KeepsASingleIdleLinkMeasuredWithTwoPacketsPerSecond) {
   StarNetwork network({.rtts = {80ms}});
   network.advance_time(5s);
