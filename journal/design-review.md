@@ -118,3 +118,48 @@ The remainder converges. The index and the log do not: they take 334 B per block
   eligibility rules on purpose.
 - **A former corrupter is not chosen as a producer** while another node is available. Changing the
   plan would change the scenario of existing seeds.
+
+## Third pass: the changes since be61022
+
+A reviewer who wrote none of them read the bounded index and its migration, the fetch scheduler, the
+header relay, the handshake and redial rules and the HTTP client. Each test below failed before its fix.
+
+| Fault | Fix | Test |
+| --- | --- | --- |
+| Relayed headers used the producer's budget for held blocks. One peer with 64 headers of withheld blocks stopped the download of that producer's held blocks. | They use the budget for announced blocks. | `WithheldBlocksDoNotDelayAHeldBlockOfTheirProducer` |
+| A relayed header restarted a block that had stalled. Every restart relays the header again, so a partly available block could circulate without end. The test shows the restart; the circulation is an argument. | Each of the last 256 relayed headers gets one attempt. A holder still resumes the block. | `RepeatedHeaderDoesNotResumeAStalledBlock` |
+| With `fetches_from_pools`, a refused request for short IDs could be repeated without limit, and its claim kept the chunk from other peers. | The refusal counts as the attempt, as it did before. | `ShortIdsThatAPoolSourceRefusedAreNotRequestedAgain` |
+
+Suspected, and rejected by reading:
+
+- An obsolete lookup causes no second event, because the commit reads the store again.
+- A cursor does not pass an entry whose lookup is pending or has failed.
+- The migration is one transaction, including the version number.
+- `balance_requests` ends, because each move lowers the latest finish time that it considers.
+- The rate estimator's weight is positive, and its result has a floor.
+- An assumed holder serves only verified chunks, so the assumption cannot get it banned.
+- The DTLS session ID enables no resumption, because the server stores no session.
+
+Left as it is: the set of damaged blocks grows with the number of lost files, and a request for an
+unknown block costs the server one index lookup on a worker thread.
+
+### Changed tests
+
+No existing scenario changed. Adaptations to renamed interfaces are omitted.
+
+| Change | Judgement | Action |
+| --- | --- | --- |
+| `RingConverges...` delayed every read by up to 100 ms. | The original timing no longer ran. | The delay applies only to the small working set. |
+| `RejoinsAHealedPartitionWithoutTheSeed` (100 nodes, 2 min, 60 s) became 40 nodes, 3 min, 1 s and 100 nodes, 11 min, 60 s. | Neither implies the original. | Restored beside them; it passes. |
+| An idle link may send 2 packets per second instead of 1. | Intended for few links, but nothing checked the usual rate. | A new test requires 1 per second with 8 links. |
+| `RejectsBadInputWhileHashing` lost its oversized input, with the function that rejected it. | The product relies on the size of the writable buffer. | The test checks that size. |
+| The redial backoff test has a second link. | Same counts. A new test covers the node without a link. | None. |
+| The memory test has blocks of one size, a full address book, and heights 300 and 1,300 instead of 250 and 1,000. It allows 2 B per block instead of 368 B, and has no lower limit. | Stricter. | None. |
+| Storage tests read totals and entries instead of the list of all blocks. The "newer format" is 3. The check of `delivery_sequence` went with that field. | As strict; the fault test also checks the held log. | None. |
+| `has_delivered` of two harnesses reads the store through the engine's view. | As strict: an unreported event does not count. | None. |
+| Synchronisation tests also run with a working set of 1. | Stricter. | None. |
+| Each fuzz target declares its input count. | Existing targets keep theirs. | None. |
+| The fetch harness ignores the relayed header of a stored block. | So does the engine. | None. |
+| The receiver of `test_streamed_block_appears...` has the producer's code. | Required by the new rule; another test covers mixed codes. | None. |
+| Sanitizer runs exclude that test. | They ran no system test before. With a forced fetch it failed at the hop delay count, so a slow host could fail it in any build. | It publishes up to 20 blocks until a symbol has arrived. The exclusion stays, since no sanitizer run has checked this. |
+| The clients of the new `test_concurrency.py` pause for 4 times each action's duration. | Acceptable: 14 clients still overlap, and every result is checked. It shows nothing about progress under saturation. | None. |
