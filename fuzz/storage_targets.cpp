@@ -16,29 +16,6 @@ std::unique_ptr<File> create_block_file(FileSystem& file_system) {
   return file_system.open_file("/data/block", OpenMode::kReadWrite);
 }
 
-void check_block_file_input(ByteSpan input) {
-  MemoryFileSystem file_system(1);
-  auto file = create_block_file(file_system);
-  if (!input.empty()) file->write_bytes(0, input);
-  const ByteSpan list = get_seed_block()->body.get_list();
-  try {
-    const BlockFileReader reader(std::move(file), "block");
-    check_property(reader.get_signed_header().header == get_seed_block()->header,
-                   "the header is the written one");
-    Bytes chunks;
-    for (std::size_t index = 0; index < reader.get_chunk_roots().size(); ++index) {
-      WireWriter(chunks).write_bytes(reader.read_chunk(index));
-    }
-    check_equal_bytes(chunks, list, "read_chunk returns the written bytes");
-    check_equal_bytes(reader.read_list(0, kMaxListBytes).bytes, list,
-                      "read_list returns the written bytes");
-    check_equal_bytes(reader.read_block()->body.get_list(), list,
-                      "read_block returns the written bytes");
-  } catch (const DamagedBlockError& error) {
-    throw InputError(error.what());
-  }
-}
-
 std::vector<Bytes> make_block_file_seeds() {
   MemoryFileSystem file_system(1);
   const auto file = create_block_file(file_system);
@@ -46,6 +23,44 @@ std::vector<Bytes> make_block_file_seeds() {
   Bytes contents(file->get_size());
   file->read_bytes(0, contents);
   return {contents};
+}
+
+/// Returns true if input changes both the metadata and its checksum. libFuzzer can make them agree,
+/// because it sees the operands of comparisons. The result is another valid file, not a damaged
+/// one.
+bool has_rewritten_metadata(ByteSpan input) {
+  static const Bytes seed = make_block_file_seeds().front();
+  std::size_t end = PageBuffer::kPageBytes;
+  while (seed[end - 1] == 0) --end;
+  const std::size_t checksum_offset = end - sizeof(std::uint64_t);
+  return input.size() >= end && !std::equal(&seed[0], &seed[checksum_offset], input.begin()) &&
+         !std::equal(&seed[checksum_offset], &seed[end], &input[checksum_offset]);
+}
+
+void check_block_file_input(ByteSpan input) {
+  MemoryFileSystem file_system(1);
+  auto file = create_block_file(file_system);
+  if (!input.empty()) file->write_bytes(0, input);
+  const ByteSpan list = get_seed_block()->body.get_list();
+  try {
+    const BlockFileReader reader(std::move(file), "block");
+    const bool is_seed_header = reader.get_signed_header().header == get_seed_block()->header;
+    const bool is_rewritten = has_rewritten_metadata(input);
+    check_property(is_seed_header || is_rewritten, "the header is the written one");
+    Bytes chunks;
+    for (std::size_t index = 0; index < reader.get_chunk_roots().size(); ++index) {
+      WireWriter(chunks).write_bytes(reader.read_chunk(index));
+    }
+    if (!is_rewritten) check_equal_bytes(chunks, list, "read_chunk returns the written bytes");
+    const SharedBytes read_list = reader.read_list(0, kMaxListBytes);
+    if (!is_rewritten)
+      check_equal_bytes(read_list.bytes, list, "read_list returns the written bytes");
+    const BlockPtr block = reader.read_block();
+    if (is_seed_header)
+      check_equal_bytes(block->body.get_list(), list, "read_block returns the written bytes");
+  } catch (const DamagedBlockError& error) {
+    throw InputError(error.what());
+  }
 }
 
 Bytes reserialize_producer_record(ByteSpan input) {
