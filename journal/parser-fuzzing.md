@@ -76,3 +76,13 @@ above all for `engine` and `dtls_sequence`. OpenSSL, toml++, SQLite and liblzma 
 | `transactions_file` | 2.0 | 5,410 | 230 | 243 |
 | `transport_packet` | 2.2 | 60,637 | 193 | 241 |
 | `transport_sequence` | 2.0 | 12,690 | 1,030 | 1,258 |
+
+## A longer run
+
+All 38 targets then ran for 270 s each on 32 cores, `engine` five times: 128 million inputs, of which 75,000
+were engine sequences. Three targets stopped.
+
+| Target | Finding | Change |
+|---|---|---|
+| `scenario`, `scenario_override` | An integer key with the value 2e32 was an undefined conversion inside toml++ | The range is checked first. The scenario tests have the value, and the `asan` preset now checks such conversions |
+| `block_file` | libFuzzer changed the header and, from the comparison's operands, wrote the matching checksum | The property was wrong: such a file is valid, and the store refuses it because its block ID is not the requested one. The equalities now apply unless both the metadata and its checksum differ |

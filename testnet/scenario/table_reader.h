@@ -4,6 +4,8 @@
 #include <fmt/core.h>
 #include <toml++/toml.h>
 
+#include <cmath>
+
 #include "testnet/scenario/scenario.h"
 
 namespace blockrelay::testnet {
@@ -74,7 +76,10 @@ class TableReader {
 
   template <typename Number>
   Number convert_number(std::string_view key, const toml::node& node, Range<Number> limits) const {
-    const std::optional<Number> value = node.value<Number>();
+    // toml++ converts a float to an integer without checking its range.
+    const bool is_convertible =
+        !node.is_floating_point() || std::abs(**node.as_floating_point()) < 0x1p63;
+    const std::optional<Number> value = is_convertible ? node.value<Number>() : std::nullopt;
     if (!node.is_number() || !(value >= limits.minimum && value <= limits.maximum)) {
       reject_key(key, fmt::format("must be {} from {} to {}",
                                   std::is_integral_v<Number> ? "an integer" : "a number",

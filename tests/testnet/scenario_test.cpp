@@ -64,6 +64,7 @@ TEST(Scenario, ErrorsNameFileLineAndKey) {
       {"[network]\nnode_count = 1", "a.toml:2: network.node_count = 1 must be an integer from 2"},
       {"[network]\nnode_count = -4", "a.toml:2: network.node_count = -4 must"},
       {"[network]\nnode_count = 2.5", "a.toml:2: network.node_count = 2.5 must"},
+      {"[network]\nnode_count = 2e32", "a.toml:2: network.node_count = 2"},
       {"[network]\nscale = true", "a.toml:2: network.scale = true must"},
       {"[network]\nqueue_ms = nan", "a.toml:2: network.queue_ms = nan must"},
       {"[network]\nrtt_ms = [9, 1]", "a.toml:2: network.rtt_ms = [ 9, 1 ] must be [minimum"},
