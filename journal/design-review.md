@@ -121,7 +121,7 @@ The remainder converges. The index and the log do not: they take 334 B per block
 
 ## Third pass: the changes since be61022
 
-A reviewer who wrote none of them read the bounded index and its migration, the fetch scheduler, the
+This pass, independent of their writing, read the bounded index and its migration, the fetch scheduler, the
 header relay, the handshake and redial rules and the HTTP client. Each test below failed before its fix.
 
 | Fault | Fix | Test |
@@ -163,3 +163,21 @@ No existing scenario changed. Adaptations to renamed interfaces are omitted.
 | The receiver of `test_streamed_block_appears...` has the producer's code. | Required by the new rule; another test covers mixed codes. | None. |
 | Sanitizer runs exclude that test. | They ran no system test before. With a forced fetch it failed at the hop delay count, so a slow host could fail it in any build. | It publishes up to 20 blocks until a symbol has arrived. The exclusion stays, since no sanitizer run has checked this. |
 | The clients of the new `test_concurrency.py` pause for 4 times each action's duration. | Acceptable: 14 clients still overlap, and every result is checked. It shows nothing about progress under saturation. | None. |
+
+## Fourth pass: the remaining changes
+
+This pass read the changes to `tools` (except the history checker), `bench`, `experiments`, the match
+table, the command line and the simulator, the new fuzz targets, and the third pass's fixes. It ran
+nothing, and found no wrong result in the product.
+
+It also checked the new `block_file` property in commit b4422e4 ([parser-fuzzing.md](parser-fuzzing.md)).
+
+- **The old property was wrong, and the change hides no fault of the store.** A changed header fails
+  the comparison of block IDs. With an unchanged header and recomputed checksums, `read_chunk` returns
+  the changed bytes, but [storage.md](../docs/storage.md) promises to detect only accidental damage.
+- **That commit's property is less strict than necessary.** It exempts every file whose metadata and
+  checksum both differ, even if they disagree. A reader that accepted a checksum of 0 would pass.
+  To be as strict as before, the target must exempt only a checksum that it has verified itself.
+
+Left as it is: relayed headers of withheld blocks now share the budget of announcements, so they can
+make a node fetch that producer's next block instead of streaming it. Announcements could already do so.

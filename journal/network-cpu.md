@@ -26,9 +26,9 @@ rejected.
 
 ## Each option alone
 
-Variants ran at the same time on separate cores of a 32-core virtual machine, in two sessions of 2 and 3 runs. The second
-session kept node data on tmpfs, because the variants otherwise waited for each other's fsync. The first 64-node run of
-each session is left out: its compute threads took two to three times as long, probably for the first use of the machine's memory.
+Variants ran at the same time on separate cores of a 32-core virtual machine, in two batches of 2 and 3 runs. The second
+batch kept node data on tmpfs, because the variants otherwise waited for each other's fsync. The first 64-node run of
+each batch is left out: its compute threads took two to three times as long, probably for the first use of the machine's memory.
 Figures are thread CPU ms per node and block. "64/2" is 64 nodes on 2 cores; the scale is 16 unless stated.
 
 | Option | Run | Without | With | Decision |
