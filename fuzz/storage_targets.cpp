@@ -1,4 +1,7 @@
 // Block files, the engine's saved records and event IDs.
+#include <xxhash.h>
+
+#include "block/merkle.h"
 #include "engine/cursor_table.h"
 #include "engine/records.h"
 #include "fuzz/fuzz_target.h"
@@ -25,16 +28,26 @@ std::vector<Bytes> make_block_file_seeds() {
   return {contents};
 }
 
-/// Returns true if input changes both the metadata and its checksum. libFuzzer can make them agree,
-/// because it sees the operands of comparisons. The result is another valid file, not a damaged
-/// one.
-bool has_rewritten_metadata(ByteSpan input) {
+/// Checks the metadata checksum of a file that the reader has accepted with header, and returns
+/// whether the metadata differs from the seed's. libFuzzer sees the operands of comparisons, so it
+/// can forge a checksum. The result is another valid file, not a damaged one.
+bool has_rewritten_metadata(ByteSpan input, const SignedHeader& header) {
+  constexpr std::size_t kMagicBytes = 20, kChunkEntryBytes = 36, kSegmentBytes = 16 << 10;
+  Bytes header_bytes;
+  WireWriter writer(header_bytes);
+  write_signed_header(writer, header);
+  WireReader reader(input);
+  const ByteSpan metadata = reader.read_bytes(
+      "metadata", kMagicBytes + header_bytes.size() +
+                      kChunkEntryBytes * get_chunk_count(header.header.transaction_count) +
+                      sizeof(std::uint64_t) *
+                          divide_rounding_up(header.header.get_list_bytes(), kSegmentBytes));
+  check_property(reader.read_integer<std::uint64_t>("checksum") ==
+                     XXH3_64bits(metadata.data(), metadata.size()),
+                 "accepted metadata has its checksum");
   static const Bytes seed = make_block_file_seeds().front();
-  std::size_t end = PageBuffer::kPageBytes;
-  while (seed[end - 1] == 0) --end;
-  const std::size_t checksum_offset = end - sizeof(std::uint64_t);
-  return input.size() >= end && !std::equal(&seed[0], &seed[checksum_offset], input.begin()) &&
-         !std::equal(&seed[checksum_offset], &seed[end], &input[checksum_offset]);
+  return metadata.size() > seed.size() ||
+         !std::equal(metadata.begin(), metadata.end(), seed.begin());
 }
 
 void check_block_file_input(ByteSpan input) {
@@ -45,7 +58,7 @@ void check_block_file_input(ByteSpan input) {
   try {
     const BlockFileReader reader(std::move(file), "block");
     const bool is_seed_header = reader.get_signed_header().header == get_seed_block()->header;
-    const bool is_rewritten = has_rewritten_metadata(input);
+    const bool is_rewritten = has_rewritten_metadata(input, reader.get_signed_header());
     check_property(is_seed_header || is_rewritten, "the header is the written one");
     Bytes chunks;
     for (std::size_t index = 0; index < reader.get_chunk_roots().size(); ++index) {

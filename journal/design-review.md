@@ -178,6 +178,8 @@ It also checked the new `block_file` property in commit b4422e4 ([parser-fuzzing
 - **That commit's property is less strict than necessary.** It exempts every file whose metadata and
   checksum both differ, even if they disagree. A reader that accepted a checksum of 0 would pass.
   To be as strict as before, the target must exempt only a checksum that it has verified itself.
+  It now does.
 
 Left as it is: relayed headers of withheld blocks now share the budget of announcements, so they can
 make a node fetch that producer's next block instead of streaming it. Announcements could already do so.
+An `addresses.json` whose `api_listen` is not a string gives an error that does not name the file.

@@ -85,4 +85,4 @@ were engine sequences. Three targets stopped.
 | Target | Finding | Change |
 |---|---|---|
 | `scenario`, `scenario_override` | An integer key with the value 2e32 was an undefined conversion inside toml++ | The range is checked first. The scenario tests have the value, and the `asan` preset now checks such conversions |
-| `block_file` | libFuzzer changed the header and, from the comparison's operands, wrote the matching checksum | The property was wrong: such a file is valid, and the store refuses it because its block ID is not the requested one. The equalities now apply unless both the metadata and its checksum differ |
+| `block_file` | libFuzzer changed the header and, from the comparison's operands, wrote the matching checksum | The property was wrong: such a file is valid, and the store refuses it because its block ID is not the requested one. The target now recomputes the checksum of every accepted file, and requires the equalities whenever the metadata is unchanged |

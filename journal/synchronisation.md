@@ -40,7 +40,7 @@ divided by the scale. The time runs from the restart, so it includes connecting.
 | Downlink, 400 Mbit/s | 16, real | 13.7 s | 16.3, 16.3 s | 84% |
 | Eight uplinks of 100 Mbit/s (`downlink_factor=10`) | 1, modelled | 6.8 s | 9.3 s | 74% |
 
-Building and destroying the index and the held log (`engine_bench`, CPU time on a loaded host):
+Building and destroying the index and the held log (a benchmark that was deleted with that index; CPU time on a loaded host):
 
 | Index by block ID | 100,000 blocks | 1,000,000 blocks |
 | --- | --- | --- |
