@@ -4,7 +4,6 @@ and a fifth of the nodes, and checks that a block reaches every survivor and tha
 
 import argparse
 import contextlib
-import json
 import random
 import subprocess
 import sys
@@ -45,9 +44,8 @@ class DiscoveryCheck:
     def start_nodes(self, node_count: int) -> None:
         self._start_node()
         self._wait_for_nodes("the seed has started", Node.has_started)
-        seed = json.loads((self._nodes[0].directory / "addresses.json").read_text())
         while len(self._nodes) < node_count:
-            self._start_node("--peer", f"{seed['node_id']}@{seed['listen']}")
+            self._start_node(*self._nodes[0].get_peer_options())
         self._wait_for_nodes(f"{node_count} nodes have started", Node.has_started)
 
     def wait_for_mesh(self) -> None:

@@ -1,6 +1,7 @@
 """Creates and runs blockrelay processes on loopback, for the other tools."""
 
 import contextlib
+import json
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -32,6 +33,11 @@ class LocalNode:
         if (exit_status := self.process.poll()) is not None:
             raise CheckError(f"{self.directory.name} exited with status {exit_status}")
         return (self.directory / "addresses.json").exists()
+
+    def get_peer_options(self) -> list[str]:
+        """Returns the options with which another node dials this one, which must have started."""
+        addresses = json.loads((self.directory / "addresses.json").read_text())
+        return ["--peer", f"{addresses['node_id']}@{addresses['listen']}"]
 
 
 class NodeLauncher:

@@ -83,7 +83,8 @@ def main() -> None:
     )
     print("| --- | --- | --- | --- | --- | --- |")
     field_names = ["first_data_ms", "recovery_ms", "ideal_transfer_ms", "catch_up_rate_percent"]
-    with ThreadPoolExecutor(arguments.job_count) as executor:
+    executor = ThreadPoolExecutor(arguments.job_count)
+    try:
         futures = {
             case: [executor.submit(run_case, arguments, case, seed) for seed in seeds]
             for case in cases
@@ -92,6 +93,8 @@ def main() -> None:
             catch_ups = [entry for future in case_futures for entry in future.result()]
             cells = " | ".join(format_range(catch_ups, name) for name in field_names)
             print(f"| {case.fault_kind} | {case.missed_block_count} | {cells} |", flush=True)
+    finally:
+        executor.shutdown(cancel_futures=True)
 
 
 if __name__ == "__main__":

@@ -4,7 +4,6 @@ has one fork, one metrics request and one short connection from a new node ID.""
 
 import argparse
 import contextlib
-import json
 import random
 import re
 import shutil
@@ -29,11 +28,6 @@ def read_anonymous_kib(node: LocalNode) -> int:
     """Excludes mapped files, such as the program's code."""
     status = Path(f"/proc/{node.process.pid}/status").read_text()
     return int(re.findall(r"RssAnon:\s*(\d+)", status)[0])
-
-
-def get_peer_options(node: LocalNode) -> list[str]:
-    addresses = json.loads((node.directory / "addresses.json").read_text())
-    return ["--peer", f"{addresses['node_id']}@{addresses['listen']}"]
 
 
 class MemoryWorkload:
@@ -76,7 +70,7 @@ class MemoryWorkload:
 
     def _start_node(self, name: str, cleanup: contextlib.ExitStack) -> LocalNode:
         self._launcher.create_node(name)
-        options = [option for peer in self.nodes for option in get_peer_options(peer)]
+        options = [option for peer in self.nodes for option in peer.get_peer_options()]
         node = cleanup.enter_context(self._launcher.launch_node(name, self._public_key, *options))
         wait_until(node.has_started, f"{name} has started", TIMEOUT_S)
         return node
