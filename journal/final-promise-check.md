@@ -2,80 +2,125 @@
 
 ## Problem
 
-The earlier fault scenarios were written together with the code, and the code was fixed until they passed.
-This check uses new scenarios and seeds, written from the design and `docs/` without reading `src/`.
-[promises.md](../docs/promises.md) lists what is promised and the rule or test for each promise.
+The other fault scenarios were written together with the code, and the code was fixed until they passed.
+This check uses scenarios and seeds written from the design and `docs/`, without reading `src/` or the
+testnet's code. [promises.md](../docs/promises.md) lists what is promised and the rule or test for each
+promise. [Version 0.1.0](#the-check-of-version-010) had the first check. Since then the index became a
+[bounded working set](bounded-index.md), and catch-up, the spread from one holder and reconnection changed.
+
+## Additions for version 0.2.0
+
+| Risk | Addition |
+| --- | --- |
+| A missed lookup delays a delivery until a restart repairs it | Rule `late-delivery`; only the final state was checked before |
+| A lookup reports an absent block as pruned, or fails | Rule `wrong-read-status` |
+| The saved tip or height index contradicts the event log | The power loss check compares them |
+| The power loss load never left the working set, and its nodes never differed | Two separate pairs, old parents and repeated publish calls |
+| The code was fixed against the first seven scenarios | Seven new ones, sized so that the links can finish in time |
+
+A test makes each new rule fail. No scenario was changed after its first run.
 
 ## Results
 
-No completed process run and no power loss violated a promise. The runs used one 32-core virtual machine,
-after the fix of the fault below:
+Neither the testnet nor the checker found a violation on commit 53d297d. A separate pass over the logs found
+[a fault in the testnet](#fault-a-paused-test-node-keeps-corrupting-data). The host was one 32-core virtual machine.
 
 ```sh
 blockrelay-testnet run scenarios/promise-check/NAME.toml --output-dir DIR --keep-logs
 tools/check_history.py DIR
 ```
 
-| Scenario | Nodes | Scale | Blocks | Faults | Events | Reads | Fault-free t95, ms | Converged after, s |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| `single-holder` | 9 | 16 | 2 | 1 | 68 | 26 | 816 | 9.6 |
-| `full-size` | 12 | 1 | 5 | 7 | 242 | 106 | 796 | 7.2 |
-| `rapid-blocks` | 40 | 16 | 18 | 6 | 1,852 | 874 | No such block | 2.5 |
-| `producer-faults` | 50 | 16 | 9 | 8 | 1,036 | 473 | 557 | 1.8 |
-| `deep-fork` | 72 | 16 | 13 | 6 | 2,472 | 1,148 | 464 | 7.3 |
-| `overlapping-faults` | 100 | 16 | 8 | 8 | 1,920 | 888 | 1,448 | 2.6 |
-| `thousand-nodes` | 1,000 | 32 | 6 | 8 | 12,748 | 6,176 | 1,820 | 2.9 |
+| Scenario | New | Nodes | Scale | Blocks | Faults | Events | Reads | Worst fault-free t95, ms | Converged after, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `long-branches` | Yes | 14 | 1 | 600 of 20 kB | 6 | 28,401 | 13,204 | 241 | 1.7 |
+| `long-chain` | Yes | 16 | 1 | 705 of 30 kB | 7 | 55,960 | 25,092 | 760 | 1.2 |
+| `full-size-catch-up` | Yes | 20 | 1 | 5 | 7 | 278 | 133 | 1,680 | 2.8 |
+| `unstable-links` | Yes | 48 | 16 | 8 | 9 | 1,174 | 614 | 594 | 2.1 |
+| `isolated-holder` | Yes | 60 | 16 | 3 | 4 | 724 | 244 | 482 | 8.5 |
+| `mass-wipe` | Yes | 80 | 16 | 12 | 3 | 3,392 | 1,742 | 441 | 2.2 |
+| `thousand-restarts` | Yes | 1,000 | 32 | 5 | 7 | 12,228 | 5,556 | 1,460 | 1.5 |
+| `single-holder` | | 9 | 16 | 2 | 1 | 68 | 26 | 802 | 10.5 |
+| `full-size` | | 12 | 1 | 5 | 7 | 252 | 108 | 774 | 5.2 |
+| `rapid-blocks` | | 40 | 16 | 18 | 6 | 1,840 | 874 | No such block | 1.9 |
+| `producer-faults` | | 50 | 16 | 9 | 8 | 1,036 | 473 | 552 | 1.7 |
+| `deep-fork` | | 72 | 16 | 13 | 6 | 2,476 | 1,148 | 456 | 6.3 |
+| `overlapping-faults` | | 100 | 16 | 8 | 8 | 1,934 | 888 | 1,423 | 2.6 |
+| `thousand-nodes` | | 1,000 | 32 | 6 | 8 | 12,752 | 6,198 | 2,255 | 2.9 |
 
-Convergence counts from the last publish call or end of a fault; the limit is 15 s. The host's CPU was over
-80% busy at times in `producer-faults`, `deep-fork` and `thousand-nodes`, so these times are not
-benchmarks. The first attempt at `thousand-nodes` ended early, with no violation until then: the harness's
-requests to paused nodes exhausted its file descriptors. It was repeated after a fix to the harness alone.
+Convergence counts from the last publish call or end of a fault; the limit is 15 s. The times are not
+benchmarks: three runs shared the host, and 1% of the packets left the emulator 623 ms late in
+`thousand-nodes` and 66 ms late in `thousand-restarts`.
 
-A separate pass over the histories and node logs confirmed that:
+The separate pass, which shares no code with the checker, confirmed that:
 
-- Every node without an active fault delivered every block, parents first, including former corrupters.
-- Every ban in the logs names a node that corrupted data.
-- The scenarios did what they describe: `deep-fork` had two branches of five blocks, and 14 blocks of
-  `rapid-blocks` were published before half of the nodes had delivered the parent.
+- Every node without an active fault delivered every block, parents first. Every successful read had the
+  published bytes. The seven failed reads were on nodes that corrupted data until the end.
+- All 869 bans in the logs name a node that had been told to corrupt data.
+- No log has a DTLS failure other than a timeout, unlike in the first check.
+- `long-branches` had two branches of at least 270 blocks. In `long-chain`, nodes returned 300 to 636 blocks
+  behind, and 42 deliveries had a parent that was more than 256 deliveries old, at most 638.
+- One node alone held two blocks at the heal of `isolated-holder`, and 11 after the wipe of `mass-wipe`.
+  All 781 reads that followed a wiped node's readiness in that run succeeded.
 
-**Power loss.** Four nodes lost power three times on the same directories, the last time with the disk
-limited to 400 IOPS. Without peers, each node returned all of its confirmed blocks and events: 412 publish
-replies and 3,298 events in total. One more block had been saved without a reply. Once connected, every
-node had delivered all 413.
+`long-chain` differs from its comment: the competitors at heights 22, 23 and 341 were published just after
+the heal, when their producer had the parents and the tip was above 640, and not during the partition.
+
+**Power loss.** Four nodes lost power three times on the same directories. Version 0.1.0 wrote the first
+round, so the check also upgraded the format after a power loss. The last round had a disk limit of 400 IOPS.
+Without peers, each node returned all of its confirmed blocks and events: 2,428 publish replies and 16,466
+events in total. Tips and height listings agreed with the logs. Once connected, each node fetched 234 to 483
+blocks per round, and finally had delivered all 2,296.
+
+**Random simulations.** Seeds 940001 to 940100, half with a life cycle, passed the simulator's checks and the
+history checker. Seeds 30001 to 33000 passed the simulator's checks alone.
+
+## Fault: a paused test node keeps corrupting data
+
+One block of `unstable-links` had a t95 of 16.7 s, against 0.9 s in simulation. Four eligible nodes depended on
+one link, to node 14. That node's `corrupt_symbols` fault had begun and ended while it was paused, yet it was
+banned six times, up to 24 s after the fault's end. The four nodes got the block 0.8 to 1.2 s after another
+path had healed.
+
+Six nodes reproduce it. A `corrupt_symbols` fault between two blocks causes five bans if it lies inside a pause
+of the same node, and none otherwise. This points to the testnet's switch of a stopped process back to correct
+behaviour, and not to the relay. The history of `unstable-links` therefore calls node 14 correct when it was
+not, and `correct_peer_bans` is empty because it omits former corrupters. The only other bans more than 1 s after a
+fault's end were three in `overlapping-faults`, at the moment when paused nodes resumed.
 
 ## What the results do not show
 
-- Each scenario completed once with real processes, and promise 5 applies at most to its first block.
+- Each scenario ran once on this commit. Promise 5 applies to 42 blocks, of which only two had 32 MB at scale 1.
+- Promise 4 is checked at the end of a run, so no rule limits a delay in mid-run, such as the one above.
 - The power loss is the virtual machine's: it drops unsynced buffered writes, but keeps `O_DIRECT` writes,
   tears no 4 KiB block, and any `fsync` saves all renames. It therefore tests the index and event log more
-  than the syncs of block files, which only `tests/storage` covers. In the first two rounds no node had an
-  unrecorded event, and the nodes never differed, so convergence had nothing to transfer.
-- Pruning, checkpoints and producer rotation are in no scenario. Random simulation seeds 920001 to 920030,
-  15 of them with a life cycle, passed the checker before the last fetch and readiness changes.
+  than the syncs of block files. No power loss interrupted the upgrade itself.
+- Pruning, checkpoints and producer rotation occur only in the random simulations, on short chains.
+- At most 209 held blocks waited for delivery, so no delivery needed several transactions.
+- Six restarted nodes were not yet ready when their run ended, 0.7 to 1.5 s after their last block.
 
 ## Slow, but within the promises
 
-- In `producer-faults`, a producer withheld its block for 1.5 s, and t95 was 4.9 s. After a crash of the same
-  length it was 2.6 s.
-- In `overlapping-faults`, one node with an empty pool, which was also wiped 4.5 s after the publish call,
-  needed 15.8 s.
-- Six restarted nodes in these runs were not yet ready when their run ended, 1.1 to 3.6 s after their last
-  block. No rule limits that time.
-- Around partitions and restarts, some DTLS handshakes failed with `unexpected
-  message` or `bad signature`. No block was missing. [Reconnection](reconnection.md)
-  has the cause and the fix.
+- `single-holder` has the smallest margin: 10.5 s, against 9.6 s in version 0.1.0. One copy needs 5 s.
+- In `producer-faults`, a producer withheld its block for 1.5 s, and t95 was 4.7 s. After a crash of the same
+  length it was 2.5 s.
+- In `overlapping-faults`, the slowest eligible node needed 14.0 s.
 
-## Differences between the documents and the checker
+## The check of version 0.1.0
+
+The seven older scenarios and three power losses (412 publish replies, 3,298 events) showed no violation after
+the fix below. Some DTLS handshakes failed around partitions; [reconnection.md](reconnection.md) has the cause.
+
+### Differences between the documents and the checker
 
 | Documented | The checker did | Change |
 | --- | --- | --- |
-| A ban lasts 8 s | Exempted a node that had ever corrupted data from promises 4 and 5 | Exempt for 12 s. The testnet's own check of promise 4 still exempts it for ever |
+| A ban lasts 8 s | Exempted a node that had ever corrupted data from promises 4 and 5 | Exempt for 12 s |
 | Nodes have until the end of observation | Accepted a `held` event during the final reads | Such a block is missing. This hid 2 of 6 late nodes in `full-size.toml` |
 | A correct relay is never banned | Nothing | Rule `correct-peer-banned`, which relies on `report.json` |
 | Only a 4xx status promises no change | Assumed the same of 5xx | Both outcomes are allowed |
 | Saved blocks survive a power loss | Nothing; only simulated disks lost power | `tools/check_power_loss.py` |
 
-## Fault: a block with one holder arrived too late
+### Fault: a block with one holder arrived too late
 
 The first simulation of `overlapping-faults.toml` violated promise 4. Six of a producer's eight peers
 crashed while its block spread and restarted with empty pools; the other two withheld data. No other
@@ -90,7 +135,7 @@ same way. [fetch.md](fetch.md) has the fixes. No scenario was changed after it h
 | With random chunk choice and cancellation | 12.9 | 16.9, still a violation | Over 15.5 |
 | Also, restarted nodes join the producer's stream | 9.0 | 3.9 | 9.0 |
 
-## Wrong guesses
+### Wrong guesses
 
 - The power loss check first failed with a held block that was not delivered although its parent was.
   Start-up had completed an interrupted save, and committed `delivered` just after the API opened. No
@@ -100,10 +145,3 @@ same way. [fetch.md](fetch.md) has the fixes. No scenario was changed after it h
   26 MB. The sizes were halved so that a failure indicates a defect.
 - `full-size.toml` first had one withholding node, which in a four-node trial had no data to send. The
   second one changed the timing, and exposed the fault above.
-
-## Repetition
-
-One change followed these runs: a producer's stream counts as finished once half of its peers are complete.
-All seven process runs were repeated on it, and both the testnet and `tools/check_history.py` found no
-violation. Random seeds 10,001 to 12,100 passed too. The power losses were not repeated, because the change
-does not touch storage.
