@@ -49,7 +49,9 @@ NodeLauncher::NodeLauncher(const Plan& plan, RunOptions run_options, ProcessClus
       keygen_commands[node] = {"keygen", "--output", get_node_path(node, ".producer-key")};
     }
     if (has_planned_misbehavior(plan, node)) {
-      write_synced_file(get_node_path(node, ".action-count"), Bytes(sizeof(std::uint64_t)));
+      const std::string path = get_node_path(node, ".control");
+      write_synced_file(path, Bytes(sizeof(FaultControl)));
+      control_files_.try_emplace(node, path);
     }
   }
   node_ids_ = run_commands(init_commands);
@@ -68,8 +70,8 @@ std::unique_ptr<ChildProcess> NodeLauncher::launch_node(NodeIndex node,
     process.environment.push_back("BLOCKRELAY_TEST_PROTOCOL=" + run_options_.protocol);
   }
   if (has_planned_misbehavior(plan_, node)) {
-    process.environment.push_back("BLOCKRELAY_TEST_ACTION_COUNT_FILE=" +
-                                  get_node_path(node, ".action-count"));
+    process.environment.push_back("BLOCKRELAY_TEST_CONTROL_FILE=" +
+                                  get_node_path(node, ".control"));
   }
   const char* const program = process.environment.empty() ? "blockrelay" : "blockrelay-test-node";
   process.arguments = {options_.program_directory / program, "run", "--no-discovery"};
@@ -101,12 +103,6 @@ std::optional<std::uint16_t> NodeLauncher::read_api_port(NodeIndex node) const {
 
 std::string NodeLauncher::read_api_token(NodeIndex node) const {
   return read_trimmed_file(get_node_path(node, "/api.token"));
-}
-
-std::uint64_t NodeLauncher::read_faulty_action_count(NodeIndex node) const {
-  const std::string contents =
-      read_whole_file(get_node_path(node, ".action-count"), sizeof(std::uint64_t));
-  return WireReader(to_byte_span(contents)).read_integer<std::uint64_t>("action_count");
 }
 
 std::string NodeLauncher::read_log_tail(NodeIndex node) const {

@@ -1,6 +1,7 @@
 // Prepares the nodes' directories and command lines, as their operators would.
 #pragma once
 
+#include "testnet/driver/fault_control.h"
 #include "testnet/runner/api_responses.h"
 #include "testnet/runner/process_cluster.h"
 #include "testnet/runner/scratch_directory.h"
@@ -18,7 +19,10 @@ class NodeLauncher {
   /// Returns std::nullopt until the latest process of node has bound its ports.
   std::optional<std::uint16_t> read_api_port(NodeIndex node) const;
   std::string read_api_token(NodeIndex node) const;
-  std::uint64_t read_faulty_action_count(NodeIndex node) const;
+  /// Precondition: the plan makes node corrupt or withhold data.
+  FaultControl& get_fault_control(NodeIndex node) const {
+    return control_files_.at(node).get_control();
+  }
   /// Returns the last few lines.
   std::string read_log_tail(NodeIndex node) const;
   /// Deletes everything that `blockrelay init` did not create.
@@ -45,6 +49,7 @@ class NodeLauncher {
   std::filesystem::path log_directory_;
   std::map<NodeIndex, std::string> node_ids_;
   NodeIndexById node_indexes_;
+  std::map<NodeIndex, FaultControlFile> control_files_;
   std::map<NodeIndex, PublicKey> producer_keys_;
 };
 

@@ -112,12 +112,11 @@ class ProcessCluster : public Cluster {
   }
 
   void set_behavior(NodeIndex node, NodeBehavior behavior) override {
-    constexpr std::array kSignalsByBehavior{SIGHUP, SIGUSR1, SIGUSR2};
-    nodes_[node].process->send_signal(kSignalsByBehavior[static_cast<std::size_t>(behavior)]);
+    launcher_.get_fault_control(node).behavior = behavior;
   }
 
   std::uint64_t get_faulty_action_count(NodeIndex node) override {
-    return launcher_.read_faulty_action_count(node);
+    return launcher_.get_fault_control(node).action_count;
   }
 
   NetworkModel& get_network() override { return emulator_.get_model(); }

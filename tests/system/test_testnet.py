@@ -139,6 +139,15 @@ def test_only_corrupting_nodes_are_banned(tmp_path):
     assert summary["correct_peer_bans"] == []
 
 
+def test_corruption_that_ends_during_a_pause_does_not_continue(tmp_path):
+    tables = format_fault("pause", 75, -800, 0.6, "fastest_uplink")
+    tables += format_fault("corrupt_symbols", 75, -600, 0.2, "fastest_uplink")
+    interval = "--set=workload.block_interval_s=3"
+    output = run_testnet(tmp_path, interval, tables=tables, expected_statuses=[2])
+    assert "had no block data to send" in output
+    assert read_report(tmp_path)["summary"]["ban_count"] == 0
+
+
 def test_branches_cross_a_healed_partition(tmp_path):
     forks = "fork=[{block=1, across_partition=true}, {block=2, across_partition=true}]"
     insertions = "workload.pool_insertions_per_s=2500"
