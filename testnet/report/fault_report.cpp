@@ -41,16 +41,20 @@ CatchUp find_catch_up(const RunRecord& record, NodeIndex node, TimePoint end_tim
   return catch_up;
 }
 
-/// Returns the times of the data stages of catch_up's blocks. A restart erases the earlier ones.
+/// Returns the times of the data stages of catch_up's blocks, or none if a trace is absent. A node
+/// keeps only its latest traces, and none across a restart.
 std::set<TimePoint> list_data_times(const NodeRecord& node, const CatchUp& catch_up) {
   std::set<TimePoint> times;
   if (!node.statistics) return times;
+  std::set<BlockId> traced_ids;
   for (const BlockTrace& trace : node.statistics->blocks) {
     if (std::ranges::count(catch_up.block_ids, trace.block_id) == 0) continue;
+    traced_ids.insert(trace.block_id);
     for (const auto& [name, time] : trace.stage_times) {
       if (std::ranges::count(kDataStageNames, name) > 0) times.insert(time);
     }
   }
+  if (traced_ids.size() < catch_up.block_ids.size()) times.clear();
   return times;
 }
 

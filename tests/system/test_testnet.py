@@ -148,6 +148,16 @@ def test_corruption_that_ends_during_a_pause_does_not_continue(tmp_path):
     assert read_report(tmp_path)["summary"]["ban_count"] == 0
 
 
+def test_report_has_no_first_data_time_beyond_the_traced_blocks(tmp_path):
+    workload = "block_count=100, block_interval_s=0.02, block_bytes=64000, transaction_count=640"
+    fault = format_fault("kill", 12.5, duration_s=6)
+    run_testnet(tmp_path, f"--set=workload={{{workload}, producer_count=1}}", tables=fault)
+    (catch_up,) = read_report(tmp_path)["faults"][0]["catch_ups"]
+    # A node traces only its latest 64 blocks.
+    assert catch_up["recovery_ms"] > 0
+    assert catch_up["first_data_ms"] is None
+
+
 def test_branches_cross_a_healed_partition(tmp_path):
     forks = "fork=[{block=1, across_partition=true}, {block=2, across_partition=true}]"
     insertions = "workload.pool_insertions_per_s=2500"
