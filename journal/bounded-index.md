@@ -113,3 +113,18 @@ cached blocks. The test now fills the book first and uses blocks of one size.
   block the stream has not announced needs a lookup before its header is requested.
 - A commit updates three more B-trees. The number of syncs is unchanged; the time was not measured.
 - Damaged blocks, and files that start-up adopts, take memory in proportion to their number.
+
+## Longer process runs
+
+`tools/measure_memory.py` for 9 minutes on a 32-core host. Anonymous RSS of the producer / the receiver, in KiB:
+
+| Heights; 200 per round | 10,000 | 30,000 | 60,000 | 80,000 | 100,000 |
+| --- | --- | --- | --- | --- | --- |
+| RSS | 8,424 / 7,392 | 8,948 / 8,784 | 9,612 / 8,956 | 9,696 / 9,048 | 9,796 / 9,168 |
+
+| New node IDs; 1 height per round | 1,000 | 3,000 | 4,000 | 5,000 | 6,000 |
+| --- | --- | --- | --- | --- | --- |
+| RSS | 8,924 / 8,096 | 9,812 / 8,704 | 9,980 / 8,984 | 10,088 / 9,108 | 10,108 / 9,184 |
+
+The growth falls to 5 B per height over the last 40,000, during which 200 new node IDs also entered the
+address book. The old index would have added 30 MB.

@@ -106,7 +106,7 @@ of four uplinks needs about five peers, each of which joins after its own handsh
 and under loss the last retransmission costs another round trip. A transfer that ideally takes under a second
 therefore cannot always reach 70%, and a node that waited for its far peers would report a higher rate and
 finish later. The limit that both requirements imply, 1 s plus the ideal time / 0.7, does not have that
-defect. [performance.md](../docs/performance.md#catch-up) reports both.
+defect. [performance.md](../docs/performance.md#catch-up) therefore has the times beside the rate.
 
 ## Fault: impossible figures in the report
 
@@ -114,3 +114,18 @@ One report had a rate of 411%, and others a first data time of over 2 s. The rep
 a node that had received most of it before the fault's end, and read the first data time from traces that a
 later restart had erased. Both fields are now `null` in those cases. Test:
 `ReportHasNoRateForADownloadThatBeganBeforeTheFault`.
+
+A catch-up of 285 blocks also seemed to start after 2 to 3 s, because a node traces only its latest 64 blocks.
+Test: `test_report_has_no_first_data_time_beyond_the_traced_blocks`.
+
+## First data under overlapping faults
+
+In the 14 process runs of the [promise check](final-promise-check.md), 157 of 1,205 returning nodes had no data
+within 1 s.
+
+| Count | Circumstances | Worst, s |
+| --- | --- | --- |
+| 92 | No correct, running peer held a block that the node lacked | 6.4 |
+| 51 | 1,000 processes on one host; its CPU peaked at 71 and 93% | 3.3 |
+| 8 | The truncated traces above | Unknown |
+| 6 | One to three peers had a block; five of these cases had 1 to 4% loss | 1.35 |

@@ -87,9 +87,17 @@ behaviour, and not to the relay. The history of `unstable-links` therefore calls
 not, and `correct_peer_bans` is empty because it omits former corrupters. The only other bans more than 1 s after a
 fault's end were three in `overlapping-faults`, at the moment when paused nodes resumed.
 
+The runner selected the behaviour with three signals, and a stopped process handles pending signals in any
+order. It now writes the behaviour to memory that it shares with the node. The test
+`test_corruption_that_ends_during_a_pause_does_not_continue` failed in two of three runs without the fix.
+
+All 14 process runs and the 100 random seeds were repeated on that commit, 38fcbfd, and neither the testnet nor
+the checker found a violation. `unstable-links` had no ban outside a fault, and its worst t95 was 2.3 s. The
+power losses were not repeated, because the program `blockrelay` is byte for byte the same.
+
 ## What the results do not show
 
-- Each scenario ran once on this commit. Promise 5 applies to 42 blocks, of which only two had 32 MB at scale 1.
+- Each scenario ran twice with this `blockrelay`. Promise 5 applies to 42 blocks, of which only two had 32 MB at scale 1.
 - Promise 4 is checked at the end of a run, so no rule limits a delay in mid-run, such as the one above.
 - The power loss is the virtual machine's: it drops unsynced buffered writes, but keeps `O_DIRECT` writes,
   tears no 4 KiB block, and any `fsync` saves all renames. It therefore tests the index and event log more

@@ -5,7 +5,7 @@ seeds and the power losses ran on one virtual machine with 32 cores.
 
 That host left one question that only several machines can answer: **what is t95 for 1,000 or more real
 processes when they share neither a disk nor a core?** With 1,000 processes at scale 16, the median node
-had verified the block after 0.93 s and saved it after 2.3 s, because all nodes write to one disk. The
+had verified the block after 1.2 s and t95 was 2.2 s, because all nodes share 32 cores and one disk. The
 stand-in with real link rates needs about 100 GB of memory for 1,000 nodes.
 
 We did not run it. The testnet starts its nodes and its link emulator on one host, so it would first need
