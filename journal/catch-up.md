@@ -63,8 +63,8 @@ packet never occupies the link. The cause was the request window. It measured th
 which arrive in a burst after each retransmission, so one peer was given 11 MB while it sent 6 MB/s. Idle
 peers then took over one request per round trip.
 
-Mean rate in % of `tools/measure_catch_up.py simulate --set network.scale=16`, kills, seeds 1 to 8. Each row
-after the second removes one change.
+Mean rate in % of `tools/measure_catch_up.py simulate --set network.scale=16`, 10 nodes, kills, seeds 1 to 8.
+Each row after the second removes one change.
 
 | Variant | 1 block | 3 blocks | 3 blocks, 1% loss |
 | --- | --- | --- | --- |
@@ -94,7 +94,7 @@ Tests: `UnequalPeersFinishTogether`, `AsksANewPeerBeforeItAnnouncesTheBlock`, `F
 ## A node that has kept its pool
 
 After a partition, a node needs 2.5 MB of each 32 MB block, in two round trips. The download window of
-two blocks then leaves the links idle. With 30 missed blocks at scale 1 (9 nodes, seeds 2 to 4), a window
+two blocks then leaves the links idle. With 30 missed blocks at scale 1 (9 simulated nodes, seeds 2 to 4), a window
 of six blocks for such a node lowered the recovery from 2.8, 3.4 and 5.4 s to 2.0, 2.6 and 4.1 s, and raised
 the rate from 24 to 41% to 33 to 58%. Filling the links would take about 15 blocks, or 500 MB, so we
 stopped there. At scale 16, where the smaller window already held 36 blocks, 60 blocks gave 69 and 75%.
