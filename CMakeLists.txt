@@ -15,9 +15,6 @@ find_package(fmt REQUIRED)
 enable_testing()
 include(cmake/targets.cmake)
 
-foreach(directory
-    src/base src/crypto src/block src/fec src/pool src/compact src/transport src/relay
-    src/fetch src/stream src/peers src/engine src/storage src/node src/api src/client src/cli
-    testnet tests bench fuzz experiments packaging)
+foreach(directory src testnet tests bench fuzz experiments packaging)
   add_subdirectory(${directory})
 endforeach()

@@ -46,8 +46,8 @@ class JobAssembly final : public BlockAssembly {
   };
 
   /// These update a ChunkStatus for input that no job has processed yet.
-  void anticipate_input(const FetchedShortIds& reply);
-  void anticipate_input(const FetchedTransactions& reply);
+  void mark_input_pending(const FetchedShortIds& reply);
+  void mark_input_pending(const FetchedTransactions& reply);
   void start_step_if_needed();
   Job classify_step() const;
   void finish_step(TimePoint now, StepResult result);
@@ -127,7 +127,7 @@ void JobAssembly::add_short_ids(TimePoint, std::size_t chunk_index,
   const ChunkStatus& status = statuses_[chunk_index];
   if (status.has_short_ids || status.missing.none()) return;
   input_.short_ids.push_back({chunk_index, std::move(short_ids)});
-  anticipate_input(input_.short_ids.back());
+  mark_input_pending(input_.short_ids.back());
   start_step_if_needed();
 }
 
@@ -135,16 +135,16 @@ void JobAssembly::add_transactions(TimePoint, std::size_t chunk_index, SourceId 
                                    ChunkContents contents) {
   if ((statuses_[chunk_index].missing & contents.get_mask()).none()) return;
   input_.transactions.push_back({chunk_index, source_id, std::move(contents)});
-  anticipate_input(input_.transactions.back());
+  mark_input_pending(input_.transactions.back());
   start_step_if_needed();
 }
 
-void JobAssembly::anticipate_input(const FetchedShortIds& reply) {
+void JobAssembly::mark_input_pending(const FetchedShortIds& reply) {
   statuses_[reply.chunk_index].has_short_ids = true;
   statuses_[reply.chunk_index].missing.reset();
 }
 
-void JobAssembly::anticipate_input(const FetchedTransactions& reply) {
+void JobAssembly::mark_input_pending(const FetchedTransactions& reply) {
   statuses_[reply.chunk_index].missing &= ~reply.contents.get_mask();
 }
 
@@ -213,8 +213,8 @@ void JobAssembly::finish_step(TimePoint now, StepResult result) {
     snapshots_[chunk_index] = std::move(snapshot);
     update.changed_chunks.push_back(chunk_index);
   }
-  for (const FetchedShortIds& reply : input_.short_ids) anticipate_input(reply);
-  for (const FetchedTransactions& reply : input_.transactions) anticipate_input(reply);
+  for (const FetchedShortIds& reply : input_.short_ids) mark_input_pending(reply);
+  for (const FetchedTransactions& reply : input_.transactions) mark_input_pending(reply);
   start_step_if_needed();
 
   const AssemblyListener listener = context_.listener;  // The call may destroy this object.
@@ -234,7 +234,7 @@ void JobAssembly::record_phase_time(TimePoint now) {
 }
 
 void JobAssembly::record_result(TimePoint now, const StepResult& result) {
-  const DraftChanges& changes = result.changes;
+  const PartialBlockChanges& changes = result.changes;
   const StreamProgress& stream = result.stream;
   matched_ += changes.matched;
   statistics_.fetched_transaction_count += changes.fetched.count;

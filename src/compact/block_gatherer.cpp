@@ -26,8 +26,8 @@ constexpr std::size_t kChunksPerGatherTask = 40;
 
 }  // namespace
 
-BlockGatherer::BlockGatherer(const BlockDraft& draft, std::span<const std::uint32_t> lengths)
-    : draft_(draft),
+BlockGatherer::BlockGatherer(const PartialBlock& draft, std::span<const std::uint32_t> lengths)
+    : partial_block_(draft),
       block_(std::make_shared<Block>(Block{draft.get_header()})),
       gathered_masks_(draft.get_chunks().size()) {
   BlockBody& body = block_->body;
@@ -56,18 +56,18 @@ bool BlockGatherer::gather_transactions() {
 
 void BlockGatherer::invalidate_removed_transactions() {
   for (std::size_t index = 0; index < gathered_masks_.size(); ++index) {
-    gathered_masks_[index] &= draft_.get_chunks()[index].get_present_mask();
+    gathered_masks_[index] &= partial_block_.get_chunks()[index].get_present_mask();
   }
 }
 
 BlockPtr BlockGatherer::finish_block() {
   if (!gather_transactions()) return nullptr;
-  block_->body.chunk_roots = draft_.get_chunk_roots();
+  block_->body.chunk_roots = partial_block_.get_chunk_roots();
   return block_;
 }
 
 bool BlockGatherer::gather_chunk(std::size_t chunk_index) {
-  const ChunkDraft& chunk = draft_.get_chunks()[chunk_index];
+  const PartialChunk& chunk = partial_block_.get_chunks()[chunk_index];
   BlockBody& body = block_->body;
   ChunkMask& gathered = gathered_masks_[chunk_index];
   const ChunkMask copied = chunk.get_present_mask() & ~gathered;
@@ -92,10 +92,10 @@ bool BlockGatherer::gather_chunk(std::size_t chunk_index) {
   return gathered == chunk.get_present_mask();
 }
 
-BlockPtr gather_verified_block(const BlockDraft& draft) {
+BlockPtr gather_verified_block(const PartialBlock& draft) {
   std::vector<std::uint32_t> lengths;
   lengths.reserve(draft.get_header().header.transaction_count);
-  for (const ChunkDraft& chunk : draft.get_chunks()) {
+  for (const PartialChunk& chunk : draft.get_chunks()) {
     for (std::size_t index = 0; index < chunk.get_transaction_count(); ++index) {
       lengths.push_back(chunk.get_transaction(index).size());
     }

@@ -1,7 +1,7 @@
 // The copying of a draft's scattered transactions into one transaction list.
 #pragma once
 
-#include "compact/block_draft.h"
+#include "compact/partial_block.h"
 
 namespace blockrelay {
 
@@ -9,7 +9,7 @@ namespace blockrelay {
 class BlockGatherer {
  public:
   /// Lays out the list for transactions of the given lengths. draft must outlive this object.
-  BlockGatherer(const BlockDraft& draft, std::span<const std::uint32_t> lengths);
+  BlockGatherer(const PartialBlock& draft, std::span<const std::uint32_t> lengths);
 
   /// Writes every length prefix, and the bytes and ID of every present transaction. Returns false
   /// if a transaction's length contradicts the layout.
@@ -26,12 +26,12 @@ class BlockGatherer {
  private:
   bool gather_chunk(std::size_t chunk_index);
 
-  const BlockDraft& draft_;
+  const PartialBlock& partial_block_;
   std::shared_ptr<Block> block_;
   std::vector<ChunkMask> gathered_masks_;
 };
 
 /// Precondition: every chunk is verified, and the byte total matches the header.
-BlockPtr gather_verified_block(const BlockDraft& draft);
+BlockPtr gather_verified_block(const PartialBlock& draft);
 
 }  // namespace blockrelay

@@ -27,13 +27,13 @@ void prepare_for_symbols(Decoder& decoder, std::span<IndexedSymbol> symbols,
       std::max(min_index_limit, used_count == 0 ? 0 : symbols[used_count - 1].index + 1));
 }
 
-BodyDecoder::BodyDecoder(BlockDraft& draft, CodeKind code)
-    : draft_(draft), code_(code), gatherer_(draft, draft.get_manifest()->lengths) {}
+BodyDecoder::BodyDecoder(PartialBlock& draft, CodeKind code)
+    : partial_block_(draft), code_(code), gatherer_(draft, draft.get_manifest()->lengths) {}
 
 void BodyDecoder::update_erasures() {
   gatherer_.invalidate_removed_transactions();
   if (has_failed_) return;
-  std::vector<std::uint32_t> missing_indexes = draft_.list_missing_transactions();
+  std::vector<std::uint32_t> missing_indexes = partial_block_.list_missing_transactions();
   if (missing_indexes == erased_indexes_) return;
   decoder_.reset();
   erased_indexes_ = std::move(missing_indexes);
@@ -74,20 +74,21 @@ bool BodyDecoder::prepare_decoder() {
   if (!gatherer_.gather_transactions()) return false;
   decoder_ = create_decoder(code_, gatherer_.get_list(), erased_ranges_);
   added_symbol_count_ = 0;
-  if (symbols_.size() < required_count_) draft_.precompute_trees();
+  if (symbols_.size() < required_count_) partial_block_.precompute_trees();
   return true;
 }
 
 void BodyDecoder::recover_transactions() {
   decoder_->recover_object();
   used_symbol_count_ = added_symbol_count_;
-  if (draft_.add_decoded_transactions(gatherer_.get_body())) return;
+  if (partial_block_.add_decoded_transactions(gatherer_.get_body())) return;
 
   std::vector<std::uint32_t> candidates;
   if (++recovery_count_ < kMaxRecoveryCount) {
-    candidates = find_false_match_candidates(draft_, *gatherer_.get_body(), erased_indexes_);
+    candidates =
+        find_false_match_candidates(partial_block_, *gatherer_.get_body(), erased_indexes_);
   }
-  for (const std::uint32_t index : candidates) draft_.remove_transaction(index);
+  for (const std::uint32_t index : candidates) partial_block_.remove_transaction(index);
   has_failed_ = candidates.empty();
   decoder_.reset();
   update_erasures();

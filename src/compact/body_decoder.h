@@ -20,7 +20,7 @@ void prepare_for_symbols(Decoder& decoder, std::span<IndexedSymbol> symbols,
 class BodyDecoder {
  public:
   /// draft has a manifest, and must outlive this object.
-  BodyDecoder(BlockDraft& draft, CodeKind code);
+  BodyDecoder(PartialBlock& draft, CodeKind code);
 
   /// Must follow every change that others make to the draft.
   void update_erasures();
@@ -42,7 +42,7 @@ class BodyDecoder {
   bool prepare_decoder();
   void recover_transactions();
 
-  BlockDraft& draft_;
+  PartialBlock& partial_block_;
   CodeKind code_;
   BlockGatherer gatherer_;
   std::vector<std::uint32_t> erased_indexes_;

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "compact/chunk_draft.h"
+#include "compact/partial_chunk.h"
 #include "fec/kernel.h"
 
 namespace blockrelay {

@@ -1,7 +1,7 @@
 // The location of a false pool match from the errors that it causes, without a round trip.
 #pragma once
 
-#include "compact/block_draft.h"
+#include "compact/partial_block.h"
 
 namespace blockrelay {
 
@@ -11,6 +11,7 @@ namespace blockrelay {
 /// occupy them most exactly, or nothing if the errors do not resemble a single false match.
 /// body is the decoder's output, and decoded_indexes are the transactions that it wrote.
 std::vector<std::uint32_t> find_false_match_candidates(
-    const BlockDraft& draft, const BlockBody& body, std::span<const std::uint32_t> decoded_indexes);
+    const PartialBlock& draft, const BlockBody& body,
+    std::span<const std::uint32_t> decoded_indexes);
 
 }  // namespace blockrelay

@@ -7,9 +7,10 @@
 namespace blockrelay {
 namespace {
 
-class DraftReconstructor final : public Reconstructor {
+class PartialBlockReconstructor final : public Reconstructor {
  public:
-  explicit DraftReconstructor(const SignedHeader& signed_header) : draft_(signed_header) {}
+  explicit PartialBlockReconstructor(const SignedHeader& signed_header)
+      : partial_block_(signed_header) {}
 
   StepResult run_step(StepInput input) override;
 
@@ -18,7 +19,7 @@ class DraftReconstructor final : public Reconstructor {
   void decode_body(std::vector<IndexedSymbol> symbols, bool runs_decoder);
   void check_completion(StepResult& result);
 
-  BlockDraft draft_;
+  PartialBlock partial_block_;
   StreamProgress stream_;
   RecycledVector<std::uint8_t> manifest_bytes_;
   std::size_t manifest_symbol_count_ = 0;
@@ -26,21 +27,21 @@ class DraftReconstructor final : public Reconstructor {
   std::optional<BodyDecoder> body_decoder_;
 };
 
-StepResult DraftReconstructor::run_step(StepInput input) {
-  if (!input.chunk_roots.empty()) draft_.add_chunk_roots(std::move(input.chunk_roots));
-  for (const FetchedTransactions& reply : input.transactions) draft_.add_reply(reply);
+StepResult PartialBlockReconstructor::run_step(StepInput input) {
+  if (!input.chunk_roots.empty()) partial_block_.add_chunk_roots(std::move(input.chunk_roots));
+  for (const FetchedTransactions& reply : input.transactions) partial_block_.add_reply(reply);
   if (!input.manifest_symbols.empty()) decode_manifest(input);
-  if (!input.short_ids.empty()) draft_.add_short_ids(input.short_ids, input.pool);
+  if (!input.short_ids.empty()) partial_block_.add_short_ids(input.short_ids, input.pool);
   // The event loop may still be reading an emptied chunk, so only the next step can refill it.
-  const bool has_kept_all = draft_.verify_complete_chunks();
+  const bool has_kept_all = partial_block_.verify_complete_chunks();
   if (body_decoder_) decode_body(std::move(input.body_symbols), input.decodes_body && has_kept_all);
 
-  StepResult result{.changes = draft_.take_changes(), .stream = stream_};
+  StepResult result{.changes = partial_block_.take_changes(), .stream = stream_};
   check_completion(result);
   return result;
 }
 
-void DraftReconstructor::decode_manifest(StepInput& input) {
+void PartialBlockReconstructor::decode_manifest(StepInput& input) {
   const StreamLayout& layout = input.layout;
   if (!manifest_decoder_) {
     manifest_bytes_.resize(layout.manifest_bytes);
@@ -67,15 +68,15 @@ void DraftReconstructor::decode_manifest(StepInput& input) {
     if (compute_sha256({bytes}) != layout.manifest_hash) {
       throw InputError("the symbols contradict manifest_hash=" + to_hex(layout.manifest_hash));
     }
-    draft_.add_manifest(parse_manifest(draft_.get_header(), bytes), input.pool);
+    partial_block_.add_manifest(parse_manifest(partial_block_.get_header(), bytes), input.pool);
   } catch (const InputError&) {
     stream_.has_failed = true;
     return;
   }
-  body_decoder_.emplace(draft_, layout.code);
+  body_decoder_.emplace(partial_block_, layout.code);
 }
 
-void DraftReconstructor::decode_body(std::vector<IndexedSymbol> symbols, bool runs_decoder) {
+void PartialBlockReconstructor::decode_body(std::vector<IndexedSymbol> symbols, bool runs_decoder) {
   body_decoder_->update_erasures();
   body_decoder_->add_symbols(std::move(symbols));
   if (runs_decoder) body_decoder_->decode_symbols();
@@ -86,14 +87,14 @@ void DraftReconstructor::decode_body(std::vector<IndexedSymbol> symbols, bool ru
   stream_.used_body_symbol_count = body_decoder_->get_used_symbol_count();
 }
 
-void DraftReconstructor::check_completion(StepResult& result) {
+void PartialBlockReconstructor::check_completion(StepResult& result) {
   bool is_complete = true;
   std::size_t verified_bytes = 0;
-  for (const ChunkDraft& chunk : draft_.get_chunks()) {
+  for (const PartialChunk& chunk : partial_block_.get_chunks()) {
     is_complete &= chunk.is_verified();
     if (chunk.is_verified()) verified_bytes += chunk.get_present_bytes();
   }
-  const Header& header = draft_.get_header().header;
+  const Header& header = partial_block_.get_header().header;
   if (verified_bytes > header.transaction_bytes ||
       (is_complete && verified_bytes < header.transaction_bytes)) {
     result.invalid_reason =
@@ -104,14 +105,14 @@ void DraftReconstructor::check_completion(StepResult& result) {
                                         to_hex(header.transaction_root));
   } else if (is_complete) {
     if (body_decoder_) result.block = body_decoder_->finish_block();
-    if (!result.block) result.block = gather_verified_block(draft_);
+    if (!result.block) result.block = gather_verified_block(partial_block_);
   }
 }
 
 }  // namespace
 
 std::unique_ptr<Reconstructor> create_reconstructor(const SignedHeader& signed_header) {
-  return std::make_unique<DraftReconstructor>(signed_header);
+  return std::make_unique<PartialBlockReconstructor>(signed_header);
 }
 
 }  // namespace blockrelay

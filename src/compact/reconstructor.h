@@ -32,7 +32,7 @@ struct StreamProgress {
 };
 
 struct StepResult {
-  DraftChanges changes;
+  PartialBlockChanges changes;
   StreamProgress stream;
   BlockPtr block;
   std::string invalid_reason;

@@ -56,9 +56,10 @@ void AssemblyManager::add_entry(TimePoint now, const SignedHeader& header, Block
   dependencies_.fetcher.add_block(now, *entry.assembly);
 
   const MissingBlock* missing = dependencies_.missing_blocks.find_block(block_id);
-  for (LinkId link_id = 0; missing != nullptr && link_id < kMaxLinkCount; ++link_id) {
-    if (missing->holders[link_id]) add_holder(now, block_id, link_id);
-  }
+  if (missing == nullptr) return;
+  missing->holders.visit_indexes([&](std::size_t link_index) {
+    add_holder(now, block_id, dependencies_.missing_blocks.get_holder_id(link_index));
+  });
 }
 
 void AssemblyManager::add_holder(TimePoint now, const BlockId& block_id, LinkId link_id) {

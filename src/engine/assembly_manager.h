@@ -7,7 +7,7 @@
 #include "engine/producer_budget.h"
 #include "engine/reporter.h"
 #include "fetch/fetcher.h"
-#include "relay/propagation.h"
+#include "propagation/propagation.h"
 
 namespace blockrelay {
 

@@ -2,7 +2,7 @@
 #include "engine/download_window.h"
 #include "engine/node_engine.h"
 #include "engine/records.h"
-#include "relay/message_type.h"
+#include "propagation/message_type.h"
 
 namespace blockrelay {
 namespace {

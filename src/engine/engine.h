@@ -7,7 +7,7 @@
 #include "engine/producer_set.h"
 #include "fetch/fetcher.h"
 #include "peers/peer_manager.h"
-#include "relay/propagation.h"
+#include "propagation/propagation.h"
 
 namespace blockrelay {
 

@@ -7,6 +7,7 @@ void MissingBlocks::add_holder(const SignedHeader& header, LinkId link_id) {
   if (block == nullptr) block = &(blocks_[get_block_reference(header)] = {header});
   if (!block->holders[link_id]) block->stall_time.reset();
   block->holders.set(link_id);
+  holder_ids_[get_link_index(link_id)] = link_id;
 }
 
 void MissingBlocks::remove_holder(const BlockId& block_id, LinkId link_id) {

@@ -24,6 +24,7 @@ class MissingBlocks {
   void remove_block(const BlockId& block_id);
   void record_stall(TimePoint now, const BlockId& block_id);
 
+  LinkId get_holder_id(std::size_t link_index) const { return holder_ids_[link_index]; }
   const MissingBlock* find_block(const BlockId& block_id) const;
   const std::map<BlockReference, MissingBlock>& get_blocks() const { return blocks_; }
   /// Ignores the holders of stalled blocks, and returns 0 if no block has another holder.
@@ -32,6 +33,7 @@ class MissingBlocks {
  private:
   std::map<BlockReference, MissingBlock> blocks_;
   std::map<BlockId, MissingBlock*> blocks_by_id_;
+  std::array<LinkId, kMaxLinkCount> holder_ids_{};
 };
 
 }  // namespace blockrelay

@@ -3,7 +3,7 @@
 
 #include "engine/engine_observer.h"
 #include "fetch/fetcher.h"
-#include "relay/propagation.h"
+#include "propagation/propagation.h"
 
 namespace blockrelay {
 

@@ -1,1 +1,1 @@
-add_blockrelay_library(fetch blockrelay_relay)
+add_blockrelay_library(fetch blockrelay_propagation)

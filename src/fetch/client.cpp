@@ -3,7 +3,6 @@
 #include "block/merkle.h"
 #include "compact/manifest.h"
 #include "fetch/reply_payload.h"
-#include "transport/link_set.h"
 
 namespace blockrelay {
 namespace {
@@ -179,10 +178,11 @@ void FetchClient::send_interest(BlockEntry& block, LinkId link_id, InterestLevel
 }
 
 void FetchClient::relay_header(BlockEntry& block) {
-  visit_links(block.header_request_links & ~block.header_sent_links, [&](LinkId link_id) {
+  for (const auto& [link_id, pipeline] : pipelines_) {
+    if (!block.header_request_links[link_id] || block.header_sent_links[link_id]) continue;
     transport_.send_message(link_id, Channel::kControl,
                             serialize_fetch_message(block.download.get_assembly().get_header()));
-  });
+  }
   block.header_sent_links = block.header_request_links;
 }
 

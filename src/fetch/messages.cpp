@@ -1,6 +1,6 @@
 #include "fetch/messages.h"
 
-#include "relay/message_type.h"
+#include "propagation/message_type.h"
 
 namespace blockrelay {
 namespace {

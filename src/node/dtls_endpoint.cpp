@@ -36,11 +36,20 @@ void DtlsEndpoint::dial_peer(TimePoint now, const SocketAddress& address, const 
 }
 
 void DtlsEndpoint::close_link(LinkId link_id) {
-  if (links_[link_id].session) remove_link(link_id)->send_close_notify();
+  if (is_link_open(link_id)) remove_link(link_id)->send_close_notify();
+}
+
+void DtlsEndpoint::close_all_links() {
+  while (!link_ids_.empty()) close_link(link_ids_.begin()->second);
+}
+
+bool DtlsEndpoint::is_link_open(LinkId link_id) const {
+  const Link& link = links_[get_link_index(link_id)];
+  return link.session && link.link_id == link_id;
 }
 
 void DtlsEndpoint::send_packet(LinkId link_id, ByteSpan packet) {
-  if (links_[link_id].session) links_[link_id].session->send_packet(packet);
+  if (is_link_open(link_id)) links_[get_link_index(link_id)].session->send_packet(packet);
 }
 
 void DtlsEndpoint::handle_datagram(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
@@ -61,8 +70,8 @@ void DtlsEndpoint::handle_unknown_session_alert(TimePoint now, const SocketAddre
     return restart_dial(entry->second);
   }
   const auto link_id = find_link(address);
-  if (!link_id || !links_[*link_id].session->has_sent_record(suffix)) return;
-  TimePoint& redial_time = links_[*link_id].redial_time;
+  if (!link_id || !links_[get_link_index(*link_id)].session->has_sent_record(suffix)) return;
+  TimePoint& redial_time = links_[get_link_index(*link_id)].redial_time;
   redial_time = std::min(redial_time, now + kLostSessionTimeout);
   next_deadline_ = std::min(next_deadline_, redial_time);
 }
@@ -86,7 +95,7 @@ void DtlsEndpoint::route_record(TimePoint now, TimePoint arrival_time, const Net
 
 void DtlsEndpoint::handle_link_record(TimePoint arrival_time, LinkId link_id,
                                       const DtlsRecord& record) {
-  Link& link = links_[link_id];
+  Link& link = links_[get_link_index(link_id)];
   std::array<std::uint8_t, kMaxUdpPayloadBytes> buffer;
   const ByteSpan packet = link.session->receive_record(record, buffer);
   if (!packet.empty()) {
@@ -101,7 +110,9 @@ void DtlsEndpoint::handle_client_hello(TimePoint now, const NetworkPath& path,
                                        const DtlsRecord& record) {
   const SocketAddress& address = path.remote_address;
   const auto link_id = find_link(address);
-  if (link_id && links_[*link_id].session->get_client_random() == record.client_random) return;
+  if (link_id &&
+      links_[get_link_index(*link_id)].session->get_client_random() == record.client_random)
+    return;
   const auto entry = handshakes_.find(address);
   if (entry != handshakes_.end() &&
       entry->second.session->get_client_random() == record.client_random) {
@@ -198,7 +209,7 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session,
   if (peer.node_id == context_.get_node_id()) return session->send_close_notify();
   if (const auto link_id = find_link(peer.node_id); link_id && link_id != find_link(address)) {
     // Simultaneous dials over different addresses both complete. Each end keeps the same one.
-    const Link& link = links_[*link_id];
+    const Link& link = links_[get_link_index(*link_id)];
     const bool prefers_outbound = context_.get_node_id() < peer.node_id;
     if (now - link.start_time < kSimultaneousDialInterval &&
         link.session->is_client() == prefers_outbound && session->is_client() != prefers_outbound) {
@@ -206,7 +217,8 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session,
     }
   }
   for (const auto link_id : {find_link(peer.node_id), find_link(address)}) {
-    if (link_id && links_[*link_id].session) end_link(*link_id, "replaced by a new session");
+    if (link_id && links_[get_link_index(*link_id)].session)
+      end_link(*link_id, "replaced by a new session");
   }
 
   const auto link = std::ranges::find_if(links_, [](const Link& link) { return !link.session; });
@@ -214,15 +226,15 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session,
   std::vector<LogField> fields = describe_session(*session);
   fields.push_back({"node_id", to_hex(peer.node_id)});
   write_limited_log(LogSeverity::kInfo, "peer connected", std::move(fields));
-  *link = {std::move(session), now, is_outbound};
-  const LinkId link_id = link - links_.begin();
+  const LinkId link_id = get_next_generation(link->link_id | (link - links_.begin()));
+  *link = {std::move(session), now, is_outbound, link_id};
   link_ids_[address] = link_id;
   listener_.handle_link_up(link_id, peer);
 }
 
 std::unique_ptr<DtlsSession> DtlsEndpoint::remove_link(LinkId link_id) {
-  link_ids_.erase(links_[link_id].session->get_path().remote_address);
-  return std::move(links_[link_id].session);
+  link_ids_.erase(links_[get_link_index(link_id)].session->get_path().remote_address);
+  return std::move(links_[get_link_index(link_id)].session);
 }
 
 void DtlsEndpoint::end_link(LinkId link_id, std::string reason) {
@@ -236,7 +248,7 @@ void DtlsEndpoint::end_link(LinkId link_id, std::string reason) {
 void DtlsEndpoint::handle_timeout(TimePoint now) {
   TimePoint deadline = kNoDeadline;
   for (const auto& [address, link_id] : link_ids_) {
-    Link& link = links_[link_id];
+    Link& link = links_[get_link_index(link_id)];
     if (now < link.redial_time) {
       deadline = std::min(deadline, link.redial_time);
       continue;
@@ -267,7 +279,7 @@ std::optional<LinkId> DtlsEndpoint::find_link(const SocketAddress& address) cons
 
 std::optional<LinkId> DtlsEndpoint::find_link(const NodeId& node_id) const {
   for (const auto& [address, link_id] : link_ids_) {
-    if (links_[link_id].session->get_peer_node_id() == node_id) return link_id;
+    if (links_[get_link_index(link_id)].session->get_peer_node_id() == node_id) return link_id;
   }
   return std::nullopt;
 }

@@ -45,6 +45,7 @@ class DtlsEndpoint {
   void dial_peer(TimePoint now, const SocketAddress& address, const NodeId& node_id);
   /// Notifies the peer. Like send_packet, it ignores an unused link_id.
   void close_link(LinkId link_id);
+  void close_all_links();
   void send_packet(LinkId link_id, ByteSpan packet);
 
   void handle_datagram(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
@@ -70,6 +71,7 @@ class DtlsEndpoint {
     std::unique_ptr<DtlsSession> session;
     TimePoint start_time;
     bool is_outbound = false;
+    LinkId link_id = 0;
     /// Set if an unknown-session alert has arrived since the last authentic packet.
     TimePoint redial_time = kNoDeadline;
   };
@@ -78,6 +80,7 @@ class DtlsEndpoint {
                                     const RecordSuffix& suffix);
   void route_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
                     const DtlsRecord& record);
+  bool is_link_open(LinkId link_id) const;
   void handle_link_record(TimePoint arrival_time, LinkId link_id, const DtlsRecord& record);
   void handle_client_hello(TimePoint now, const NetworkPath& path, const DtlsRecord& record);
   bool admit_handshake(TimePoint now, const SocketAddress& address);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "pool/transaction_pool.h"
-#include "relay/propagation.h"
+#include "propagation/propagation.h"
 
 namespace blockrelay {
 

@@ -34,7 +34,7 @@ void NetworkDriver::run_engine(Engine& engine) {
     send_due_packets();
     ++counters_.loop_iteration_count;
   }
-  for (LinkId link_id = 0; link_id < LinkId{kMaxLinkCount}; ++link_id) close_link(link_id);
+  endpoint_.close_all_links();
   socket_.flush_datagrams();
 }
 

@@ -1,1 +1,1 @@
-add_blockrelay_library(stream blockrelay_relay)
+add_blockrelay_library(stream blockrelay_propagation)

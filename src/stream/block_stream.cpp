@@ -48,11 +48,11 @@ void BlockStream::add_link(TimePoint now, LinkId link_id) {
   const Duration rtt = transport_.get_link_statistics(link_id).min_rtt;
   const auto successor =
       std::ranges::find_if(state_.links, [&](const StreamLink& link) { return link.rtt > rtt; });
-  if (link_id >= links_by_id_.size()) links_by_id_.resize(link_id + 1);
-  links_by_id_[link_id] = &*state_.links.insert(
+  StreamLink& link = *state_.links.insert(
       successor,
       {.link_id = link_id, .rtt = rtt, .is_late = now > state_.start_time, .status_deadline = now});
-  control_.schedule_announcement(*links_by_id_[link_id]);
+  links_by_id_.emplace(link_id, &link);
+  control_.schedule_announcement(link);
   schedule_tick(now);
 }
 
@@ -61,7 +61,7 @@ void BlockStream::remove_link(TimePoint now, LinkId link_id) {
   if (link == nullptr) return;
   parents_.remove_link(*link);
   send_queue_.remove_link(*link);
-  links_by_id_[link_id] = nullptr;
+  links_by_id_.erase(link_id);
   state_.links.remove_if([&](const StreamLink& other) { return other.link_id == link_id; });
   schedule_tick(now);
 }
@@ -227,7 +227,7 @@ void BlockStream::handle_timeout(TimePoint now) {
 }
 
 void BlockStream::schedule_tick(TimePoint now) {
-  tick_deadline_ = std::min(tick_deadline_, now + state_.timer_stretch * kTickInterval);
+  tick_deadline_ = std::min(tick_deadline_, now + state_.timer_scale_factor * kTickInterval);
 }
 
 void BlockStream::run_tick(TimePoint now) {

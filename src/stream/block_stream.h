@@ -1,7 +1,7 @@
 // One node's participation in the stream of one block.
 #pragma once
 
-#include "relay/propagation.h"
+#include "propagation/propagation.h"
 #include "stream/batch_generator.h"
 #include "stream/control_sender.h"
 
@@ -66,7 +66,7 @@ class BlockStream {
               DistributorFactory create_distributor);
 
   StreamLink* find_link(LinkId link_id) const {
-    return link_id < links_by_id_.size() ? links_by_id_[link_id] : nullptr;
+    return links_by_id_.contains(link_id) ? links_by_id_.at(link_id) : nullptr;
   }
   void handle_status(TimePoint now, StreamLink& link, const StreamStatus& status);
   DatagramResult handle_descriptor(StreamLink& link, std::uint32_t batch_index, WireReader& reader);
@@ -86,7 +86,7 @@ class BlockStream {
   SymbolSink* sink_;
   SymbolDemand::Phase phase_ = SymbolDemand::Phase::kAwaitingManifest;
   TimePoint tick_deadline_;
-  std::vector<StreamLink*> links_by_id_;
+  LinkMap<StreamLink*> links_by_id_;
   StreamState state_;
   SendQueue send_queue_{state_};
   DemandTracker demand_;

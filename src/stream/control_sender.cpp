@@ -53,7 +53,7 @@ StreamStatus ControlSender::build_status(const StreamLink& link) const {
                       .is_complete = demand_.is_complete(),
                       .is_producer = state_.is_producer,
                       .offered = link.offered,
-                      .body_need = demand_.get_body_need(),
+                      .required_body_symbol_count = demand_.get_required_body_symbol_count(),
                       .uplink_kilobytes_per_second = to_kilobytes_per_second(state_.uplink_rate)};
   status.queue_ms = queue_ms_;
   parents_.fill_status(link, status);
@@ -76,7 +76,8 @@ bool ControlSender::schedule_changed_statuses(TimePoint now) {
     const bool has_change = status.subscriptions != sent.subscriptions ||
                             (needs_progress && status.held_counts != sent.held_counts);
     if (has_urgent_change(status, sent, state_.symbols) ||
-        (has_change && now >= link.last_status_time + state_.timer_stretch * kStatusInterval)) {
+        (has_change &&
+         now >= link.last_status_time + state_.timer_scale_factor * kStatusInterval)) {
       state_.schedule_status(now, link);
     } else {
       has_unreported_change |= has_change;

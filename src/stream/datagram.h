@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/wire.h"
-#include "relay/message_type.h"
+#include "propagation/message_type.h"
 #include "transport/transport.h"
 
 namespace blockrelay {

@@ -13,33 +13,28 @@ constexpr std::size_t kMaxRefusalCount = 64;
 
 }  // namespace
 
-void DatagramRouter::add_link(LinkId link_id) {
-  if (link_id >= peers_.size()) peers_.resize(link_id + 1);
-  peers_[link_id] = Peer{};
-}
+void DatagramRouter::add_link(LinkId link_id) { peers_.emplace(link_id); }
 
 void DatagramRouter::remove_link(LinkId link_id) {
-  peers_[link_id].reset();
+  peers_.erase(link_id);
   std::erase_if(refusals_, [&](const Refusal& refusal) { return refusal.link_id == link_id; });
 }
 
 std::vector<LinkId> DatagramRouter::list_links() const {
   std::vector<LinkId> link_ids;
-  for (std::size_t link_id = 0; link_id < peers_.size(); ++link_id) {
-    if (peers_[link_id]) link_ids.push_back(link_id);
-  }
+  peers_.visit_entries([&](LinkId link_id, const Peer&) { link_ids.push_back(link_id); });
   return link_ids;
 }
 
 BlockStream* DatagramRouter::find_stream(LinkId link_id, StreamHandle handle) const {
-  for (const Binding& binding : peers_[link_id]->bindings) {
+  for (const Binding& binding : peers_.at(link_id).bindings) {
     if (binding.handle == handle) return binding.stream;
   }
   return nullptr;
 }
 
 bool DatagramRouter::bind_handle(LinkId link_id, StreamHandle handle, BlockStream& stream) {
-  std::vector<Binding>& bindings = peers_[link_id]->bindings;
+  std::vector<Binding>& bindings = peers_.at(link_id).bindings;
   if (std::ranges::count(bindings, &stream, &Binding::stream) > 0) return false;
   bindings.push_back({handle, &stream});
   return true;
@@ -48,15 +43,13 @@ bool DatagramRouter::bind_handle(LinkId link_id, StreamHandle handle, BlockStrea
 void DatagramRouter::remove_stream(const BlockStream& stream) {
   for (const StreamLink& link : stream.get_state().links) {
     if (link.peer_status.is_complete) continue;
-    for (const Binding& binding : peers_[link.link_id]->bindings) {
+    for (const Binding& binding : peers_.at(link.link_id).bindings) {
       if (binding.stream == &stream) queue_refusal(link.link_id, binding.handle);
     }
   }
-  for (std::optional<Peer>& peer : peers_) {
-    if (!peer) continue;
-    std::erase_if(peer->bindings,
-                  [&](const Binding& binding) { return binding.stream == &stream; });
-  }
+  peers_.visit_entries([&](LinkId, Peer& peer) {
+    std::erase_if(peer.bindings, [&](const Binding& binding) { return binding.stream == &stream; });
+  });
 }
 
 bool DatagramRouter::route_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
@@ -64,14 +57,14 @@ bool DatagramRouter::route_datagram(TimePoint now, LinkId link_id, DatagramTag t
   const DatagramResult result = dispatch_datagram(now, link_id, tag, payload);
   if (result == DatagramResult::kNewDescriptor) retry_deferred_datagrams(now, link_id);
   if (result != DatagramResult::kPremature) return true;
-  std::list<DeferredDatagram>& deferred_datagrams = peers_[link_id]->deferred_datagrams;
+  std::list<DeferredDatagram>& deferred_datagrams = peers_.at(link_id).deferred_datagrams;
   if (deferred_datagrams.size() == kMaxDeferredCount) deferred_datagrams.pop_front();
   deferred_datagrams.push_back({now, tag, Bytes(payload.begin(), payload.end())});
   return false;
 }
 
 void DatagramRouter::retry_deferred_datagrams(TimePoint now, LinkId link_id) {
-  peers_[link_id]->deferred_datagrams.remove_if([&](const DeferredDatagram& datagram) {
+  peers_.at(link_id).deferred_datagrams.remove_if([&](const DeferredDatagram& datagram) {
     return dispatch_datagram(now, link_id, datagram.tag, datagram.payload) !=
            DatagramResult::kPremature;
   });
@@ -79,12 +72,11 @@ void DatagramRouter::retry_deferred_datagrams(TimePoint now, LinkId link_id) {
 
 bool DatagramRouter::expire_deferred_datagrams(TimePoint min_arrival_time) {
   bool has_deferred_datagram = false;
-  for (std::optional<Peer>& peer : peers_) {
-    if (!peer) continue;
-    peer->deferred_datagrams.remove_if(
+  peers_.visit_entries([&](LinkId, Peer& peer) {
+    peer.deferred_datagrams.remove_if(
         [&](const DeferredDatagram& datagram) { return datagram.arrival_time < min_arrival_time; });
-    has_deferred_datagram |= !peer->deferred_datagrams.empty();
-  }
+    has_deferred_datagram |= !peer.deferred_datagrams.empty();
+  });
   return has_deferred_datagram;
 }
 

@@ -6,7 +6,7 @@
 namespace blockrelay {
 
 /// Defers the datagrams that precede their announcement or descriptor, and queues the refusals of
-/// handles. Both are bounded per link. Precondition: each link_id has been added.
+/// handles. Both are bounded per link.
 class DatagramRouter {
  public:
   void add_link(LinkId link_id);
@@ -54,8 +54,7 @@ class DatagramRouter {
   BlockStream::DatagramResult dispatch_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
                                                 ByteSpan payload) const;
 
-  /// Indexed by LinkId.
-  std::vector<std::optional<Peer>> peers_;
+  LinkMap<Peer> peers_;
   std::vector<Refusal> refusals_;
 };
 

@@ -36,15 +36,16 @@ void DemandTracker::handle_new_symbol(TimePoint now, std::uint32_t stripe) {
 
 void DemandTracker::update_limits(TimePoint now) {
   update_symbol_rate(now);
-  std::vector<double> needs{static_cast<double>(get_body_need())};
+  std::vector<double> needs{static_cast<double>(get_required_body_symbol_count())};
   for (const StreamLink& link : state_.links) {
-    if (link.peer_status.sequence_number > 0) needs.push_back(link.peer_status.body_need);
+    if (link.peer_status.sequence_number > 0)
+      needs.push_back(link.peer_status.required_body_symbol_count);
   }
   const double median_need = find_median(needs);
   const double max_need = kOutlierFactor * median_need + 4 * kMaxStripeCount;
-  is_outlier_ = get_body_need() > max_need;
+  is_outlier_ = get_required_body_symbol_count() > max_need;
   state_.expected_position_count =
-      std::max(1U, count_positions(is_outlier_ ? median_need : get_body_need()));
+      std::max(1U, count_positions(is_outlier_ ? median_need : get_required_body_symbol_count()));
 
   set_own_limits(now);
   const std::uint32_t max_limit = count_positions(kOverSubscription * max_need);

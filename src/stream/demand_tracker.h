@@ -27,7 +27,9 @@ class DemandTracker {
   bool needs_manifest() const { return demand_.phase == SymbolDemand::Phase::kAwaitingManifest; }
   /// Returns the measured need if the manifest has been matched.
   std::optional<std::uint32_t> get_measured_need() const { return measured_need_; }
-  std::uint32_t get_body_need() const { return measured_need_.value_or(expected_need_); }
+  std::uint32_t get_required_body_symbol_count() const {
+    return measured_need_.value_or(expected_need_);
+  }
   /// Returns the end of the stripe's subscription, or 0 if nobody needs the stripe.
   std::uint32_t get_limit(std::uint32_t stripe) const { return limits_[stripe]; }
   TimePoint get_last_progress_time() const { return last_progress_time_; }

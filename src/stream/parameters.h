@@ -21,7 +21,7 @@ constexpr Duration kStatusCoalescingDelay = 3ms;
 /// Between statuses that only report progress.
 constexpr Duration kStatusInterval = 32ms;
 /// The position interval above which the timers are stretched.
-constexpr Duration kUnstretchedInterval = 4ms;
+constexpr Duration kUnscaledInterval = 4ms;
 constexpr std::int64_t kMaxTimerStretch = 4;
 
 // Offers.

@@ -12,7 +12,7 @@ void write_status(WireWriter& writer, const StreamStatus& status) {
   for (const StripeMask mask : {status.routed, status.offered, status.subscribed, nonempty}) {
     writer.write_integer(mask);
   }
-  writer.write_varint(status.body_need);
+  writer.write_varint(status.required_body_symbol_count);
   writer.write_varint(status.uplink_kilobytes_per_second);
   writer.write_varint(status.subscription_count);
   writer.write_varint(status.queue_ms);
@@ -40,7 +40,8 @@ StreamStatus read_status(WireReader& reader, const StreamGeometry& geometry) {
   status.offered = read_mask("offered");
   status.subscribed = read_mask("subscribed");
   const StripeMask nonempty = read_mask("nonempty");
-  status.body_need = reader.read_varint("body_need", geometry.body_row_count);
+  status.required_body_symbol_count =
+      reader.read_varint("required_body_symbol_count", geometry.body_row_count);
   status.uplink_kilobytes_per_second = reader.read_varint("uplink_rate", UINT32_MAX);
   status.subscription_count = reader.read_varint("subscription_count", UINT16_MAX);
   status.queue_ms = reader.read_varint("queue_ms", UINT16_MAX);

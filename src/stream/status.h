@@ -43,7 +43,7 @@ struct StreamStatus {
   StripeMask offered = 0;
   StripeMask subscribed = 0;
   /// The body symbols that the sender needs, or expects to need.
-  std::uint32_t body_need = 0;
+  std::uint32_t required_body_symbol_count = 0;
   std::uint32_t uplink_kilobytes_per_second = 0;
   /// The subscriptions that the sender serves on its other links.
   std::uint32_t subscription_count = 0;

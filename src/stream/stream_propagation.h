@@ -1,7 +1,7 @@
 // The rateless stream: the default Propagation.
 #pragma once
 
-#include "relay/propagation.h"
+#include "propagation/propagation.h"
 
 namespace blockrelay {
 

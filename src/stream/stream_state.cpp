@@ -17,7 +17,7 @@ StreamState::StreamState(TimePoint now, StreamHandle stream_handle,
 
 void StreamState::schedule_status(TimePoint now, StreamLink& link) {
   // One deadline for all links saves wake-ups.
-  status_deadline = std::min(status_deadline, now + timer_stretch * kStatusCoalescingDelay);
+  status_deadline = std::min(status_deadline, now + timer_scale_factor * kStatusCoalescingDelay);
   link.status_deadline = std::min(link.status_deadline, status_deadline);
 }
 
@@ -34,8 +34,8 @@ void StreamState::update_rates(double own_uplink_rate) {
       std::min(find_median(rates), 1e3 * announcement.uplink_kilobytes_per_second);
   position_interval = 1us + from_seconds(geometry.stripe_count * kSymbolWireBytes /
                                          std::max(stream_rate, kMinStreamRate));
-  timer_stretch =
-      std::clamp<std::int64_t>(position_interval / kUnstretchedInterval, 1, kMaxTimerStretch);
+  timer_scale_factor =
+      std::clamp<std::int64_t>(position_interval / kUnscaledInterval, 1, kMaxTimerStretch);
 }
 
 double StreamState::get_capacity(double rate) const {

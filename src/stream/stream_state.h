@@ -51,7 +51,7 @@ struct StreamState {
   StripeMask get_all_stripes() const { return (1U << geometry.stripe_count) - 1; }
   /// Makes a status to link due after the coalescing delay.
   void schedule_status(TimePoint now, StreamLink& link);
-  /// Sets uplink_rate, and derives position_interval and timer_stretch.
+  /// Sets uplink_rate, and derives position_interval and timer_scale_factor.
   void update_rates(double own_uplink_rate);
   /// Returns the number of subscriptions that an uplink of rate bytes per second can serve.
   double get_capacity(double rate) const;
@@ -70,7 +70,7 @@ struct StreamState {
   /// The nominal time between consecutive symbols of a stripe.
   Duration position_interval{1};
   /// The factor by which the timers of parameters.h are stretched.
-  std::int64_t timer_stretch = 1;
+  std::int64_t timer_scale_factor = 1;
   /// The number of positions that a subscription is expected to carry.
   std::uint32_t expected_position_count = 1;
   /// Per stripe, the sum of the link latencies from its root to this node.

@@ -1,6 +1,5 @@
 // Chooses each packet of a node at the moment at which the pacer can send it.
 #include "transport/link.h"
-#include "transport/link_set.h"
 
 namespace blockrelay {
 namespace {
@@ -27,8 +26,7 @@ class PacedTransport final : public Transport {
 
   void add_link(TimePoint now, LinkId link_id) override {
     now_ = now;
-    if (links_.size() <= link_id) links_.resize(link_id + 1);
-    links_[link_id] = std::make_unique<TransportLink>(now, link_id, uplink_, *listener_);
+    links_.emplace(link_id, std::make_unique<TransportLink>(now, link_id, uplink_, *listener_));
     if (open_links_.none()) keepalive_deadline_ = now + kMaxKeepaliveInterval;
     timer_deadline_ = std::min(timer_deadline_, keepalive_deadline_);
     open_links_.set(link_id);
@@ -43,24 +41,24 @@ class PacedTransport final : public Transport {
     if (datagram_.link_id == link_id) has_datagram_ = false;
     uplink_.monitor.set_responsive_link_count(responsive_links_.count());
     uplink_.prober.remove_link(link_id);
-    links_[link_id].reset();
+    links_.erase(link_id);
   }
 
   void send_message(LinkId link_id, Channel channel, SharedBytes message) override {
-    links_[link_id]->add_message(channel, std::move(message));
+    links_.at(link_id)->add_message(channel, std::move(message));
     update_link_state(link_id);
   }
 
   std::size_t get_queued_bytes(LinkId link_id, Channel channel) const override {
-    return links_[link_id]->get_sender(channel).get_queued_bytes();
+    return links_.at(link_id)->get_sender(channel).get_queued_bytes();
   }
 
   std::size_t get_unsent_bytes(LinkId link_id, Channel channel) const override {
-    return links_[link_id]->get_sender(channel).get_unsent_bytes();
+    return links_.at(link_id)->get_sender(channel).get_unsent_bytes();
   }
 
   const LinkStatistics& get_link_statistics(LinkId link_id) const override {
-    return links_[link_id]->get_statistics();
+    return links_.at(link_id)->get_statistics();
   }
 
   double get_uplink_rate() const override { return uplink_.controller.get_capacity(); }
@@ -68,7 +66,7 @@ class PacedTransport final : public Transport {
   void handle_packet(TimePoint now, TimePoint arrival_time, LinkId link_id,
                      ByteSpan packet) override {
     now_ = now;
-    links_[link_id]->handle_packet(now, arrival_time, packet);
+    links_.at(link_id)->handle_packet(now, arrival_time, packet);
     update_link_state(link_id);
   }
 
@@ -83,7 +81,7 @@ class PacedTransport final : public Transport {
       uplink_.pacer.mark_idle();
       return false;
     }
-    links_[packet.link_id]->finish_packet(now, packet);
+    links_.at(packet.link_id)->finish_packet(now, packet);
     update_link_state(packet.link_id);
     if (uplink_.monitor.needs_another_link()) ping_unused_link();
     return true;
@@ -101,11 +99,20 @@ class PacedTransport final : public Transport {
     LinkId previous_link_id = 0;
   };
 
+  LinkId find_next_link(const LinkSet& links, LinkId previous_id) const {
+    return links_.get_link_id(links.find_next_index(get_link_index(previous_id)));
+  }
+
+  void visit_links(const LinkSet& links, auto visitor) const {
+    links.visit_indexes([&](std::size_t index) { visitor(links_.get_link_id(index)); });
+  }
+
   /// Updates the link sets and the timer after any change to a link.
   void update_link_state(LinkId link_id) {
-    const TransportLink& link = *links_[link_id];
+    const TransportLink& link = *links_.at(link_id);
     if (responsive_links_[link_id] != link.is_responsive()) {
-      uplink_.monitor.set_responsive_link_count(responsive_links_.flip(link_id).count());
+      uplink_.monitor.set_responsive_link_count(
+          responsive_links_.set(link_id, link.is_responsive()).count());
     }
     writable_links_[link_id] = link.can_send_data(now_);
     due_links_[link_id] = link.is_packet_due(now_);
@@ -128,8 +135,8 @@ class PacedTransport final : public Transport {
       }
     }
     visit_links(open_links_, [&](LinkId link_id) {
-      if (is_keepalive_due) links_[link_id]->handle_keepalive_timer(now_);
-      links_[link_id]->handle_timeout(now_);
+      if (is_keepalive_due) links_.at(link_id)->handle_keepalive_timer(now_);
+      links_.at(link_id)->handle_timeout(now_);
     });
     // A separate pass, because a loss callback may update a link whose timers have not run yet.
     timer_deadline_ = keepalive_deadline_;
@@ -145,7 +152,7 @@ class PacedTransport final : public Transport {
       }
     });
     if (!nearest_id) return;
-    links_[*nearest_id]->request_ping();
+    links_.at(*nearest_id)->request_ping();
     update_link_state(*nearest_id);
   }
 
@@ -171,7 +178,7 @@ class PacedTransport final : public Transport {
   bool assemble_train_packet(OutgoingPacket& packet) {
     const auto train_packet = uplink_.prober.poll_train_packet(responsive_links_);
     if (!train_packet) return false;
-    TransportLink& link = *links_[train_packet->link_id];
+    TransportLink& link = *links_.at(links_.get_link_id(train_packet->link_index));
     if (train_packet->is_last) link.request_ping();
     link.start_packet(now_, kMaxPacketBytes, packet);
     link.append_padding(packet);
@@ -181,7 +188,7 @@ class PacedTransport final : public Transport {
   bool assemble_fragment_packet(ChannelQueue& queue, OutgoingPacket& packet) {
     if (queue.links.none()) return false;
     queue.previous_link_id = find_next_link(queue.links, queue.previous_link_id);
-    TransportLink& link = *links_[queue.previous_link_id];
+    TransportLink& link = *links_.at(queue.previous_link_id);
     link.start_packet(now_, get_frame_bytes(link.get_sender(queue.channel).peek_fragment()),
                       packet);
     link.append_fragments(queue.channel, packet);
@@ -191,7 +198,7 @@ class PacedTransport final : public Transport {
   bool assemble_datagram_packet(DatagramClass datagram_class, const LinkSet& links,
                                 OutgoingPacket& packet) {
     if (!fetch_datagram(datagram_class, links)) return false;
-    TransportLink& link = *links_[datagram_.link_id];
+    TransportLink& link = *links_.at(datagram_.link_id);
     link.start_packet(now_, get_frame_bytes(make_datagram_header(datagram_)), packet);
     has_datagram_ = !link.append_datagram(datagram_, packet);
     return true;
@@ -201,14 +208,14 @@ class PacedTransport final : public Transport {
   bool assemble_empty_packet(OutgoingPacket& packet) {
     if (due_links_.none()) return false;
     previous_due_link_id_ = find_next_link(due_links_, previous_due_link_id_);
-    links_[previous_due_link_id_]->start_packet(now_, 0, packet);
+    links_.at(previous_due_link_id_)->start_packet(now_, 0, packet);
     return true;
   }
 
   void append_urgent_datagrams(OutgoingPacket& packet) {
     const LinkSet links = LinkSet().set(packet.link_id);
     while (!has_datagram_ && fetch_datagram(DatagramClass::kUrgent, links)) {
-      has_datagram_ = !links_[packet.link_id]->append_datagram(datagram_, packet);
+      has_datagram_ = !links_.at(packet.link_id)->append_datagram(datagram_, packet);
     }
   }
 
@@ -220,7 +227,7 @@ class PacedTransport final : public Transport {
     datagram_.tail = {};
     if (!listener_->poll_datagram(now_, datagram_class, links, datagram_)) return false;
     const std::size_t datagram_bytes = make_datagram_header(datagram_).payload_bytes;
-    if (datagram_bytes > kMaxDatagramBytes || !links.test(datagram_.link_id)) {
+    if (datagram_bytes > kMaxDatagramBytes || !links[datagram_.link_id]) {
       throw std::logic_error(
           "poll_datagram returned datagram_bytes=" + std::to_string(datagram_bytes) +
           " for link_id=" + std::to_string(datagram_.link_id) +
@@ -236,7 +243,7 @@ class PacedTransport final : public Transport {
   TimePoint timer_deadline_ = kNoDeadline;
   TimePoint keepalive_deadline_ = kNoDeadline;
   bool is_waiting_for_pacer_ = false;
-  std::vector<std::unique_ptr<TransportLink>> links_;
+  LinkMap<std::unique_ptr<TransportLink>> links_;
   LinkSet open_links_;
   LinkSet responsive_links_;
   LinkSet writable_links_;

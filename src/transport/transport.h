@@ -1,19 +1,18 @@
 // The sans-I/O interface between the protocol and a node's encrypted links.
 #pragma once
 
-#include <bitset>
 #include <optional>
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "transport/link_id.h"
 
 namespace blockrelay {
 
-/// The index of an established link, below kMaxLinkCount. The driver assigns the lowest unused
-/// index, so state that outlives a link must not be keyed by it.
-using LinkId = std::uint16_t;
-constexpr std::size_t kMaxLinkCount = 128;
-using LinkSet = std::bitset<kMaxLinkCount>;
+/// The range of versions that a link can negotiate. Only links with kWireVersion carry the stream;
+/// the others exchange blocks through synchronisation and fetch.
+constexpr int kMinWireVersion = 1;
+constexpr int kWireVersion = 2;
 
 /// 1,280 B less the IPv6 (40), UDP (8) and DTLS record (37) overhead.
 constexpr std::size_t kMaxPacketBytes = 1'195;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "transport/link_set.h"
-
 namespace blockrelay {
 namespace {
 
@@ -55,15 +53,15 @@ std::optional<UplinkProber::TrainPacket> UplinkProber::poll_train_packet(
   if (!train_ && !probe_.is_complete) {
     const LinkSet candidates = responsive_links & ~probe_.measured_links;
     if (candidates.any()) {
-      previous_link_id_ = find_next_link(candidates, previous_link_id_);
+      previous_link_index_ = candidates.find_next_index(previous_link_index_);
       previous_packet_count_ = choose_train_length();
-      train_ = Train{.link_id = previous_link_id_, .packet_count = previous_packet_count_};
+      train_ = Train{.link_index = previous_link_index_, .packet_count = previous_packet_count_};
     } else if (probe_.has_unapplied_result) {
       apply_result();
     }
   }
   if (!is_sending_train()) return std::nullopt;
-  return TrainPacket{train_->link_id, ++train_->sent_count == train_->packet_count};
+  return TrainPacket{train_->link_index, ++train_->sent_count == train_->packet_count};
 }
 
 double UplinkProber::get_provisional_rate() const {
@@ -121,7 +119,7 @@ void UplinkProber::record_train_result() {
   if (is_long_enough() && estimate->relative_error > kMaxTrainError) probe_.length_factor *= 2;
   if (!is_long_enough()) return;
   insert_sorted_rate(probe_.precise_rates, estimate->rate);
-  probe_.measured_links[train_->link_id] = true;
+  probe_.measured_links[train_->link_index] = true;
 }
 
 void UplinkProber::finish_train() {
@@ -150,7 +148,7 @@ void UplinkProber::apply_result() {
 
 void UplinkProber::remove_link(LinkId link_id) {
   probe_.measured_links[link_id] = false;
-  if (train_ && train_->link_id == link_id) train_.reset();
+  if (train_ && train_->link_index == get_link_index(link_id)) train_.reset();
 }
 
 void UplinkProber::repeat_probe_if_needed(TimePoint now, TimePoint last_overload_time) {

@@ -12,7 +12,7 @@ namespace blockrelay {
 class UplinkProber {
  public:
   struct TrainPacket {
-    LinkId link_id = 0;
+    std::size_t link_index = 0;
     bool is_last = false;
   };
 
@@ -30,7 +30,7 @@ class UplinkProber {
 
  private:
   struct Train {
-    LinkId link_id = 0;
+    std::size_t link_index = 0;
     std::size_t packet_count = 0;
     std::size_t sent_count = 0;
     std::vector<std::pair<SentPacket, PacketOutcome>> outcomes;
@@ -60,7 +60,7 @@ class UplinkProber {
   RateController& controller_;
   Probe probe_;
   std::optional<Train> train_;
-  LinkId previous_link_id_ = kMaxLinkCount - 1;
+  std::size_t previous_link_index_ = kMaxLinkCount - 1;
   std::size_t previous_packet_count_ = 1;
   /// The last precise result.
   std::optional<double> probed_capacity_;

@@ -1,1 +1,1 @@
-add_blockrelay_library(baselines blockrelay_compact blockrelay_relay)
+add_blockrelay_library(baselines blockrelay_compact blockrelay_propagation)

@@ -3,7 +3,7 @@
 
 #include "base/arithmetic.h"
 #include "block/header.h"
-#include "relay/message_type.h"
+#include "propagation/message_type.h"
 #include "transport/transport.h"
 
 namespace blockrelay::testnet {

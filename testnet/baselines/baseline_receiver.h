@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "relay/propagation.h"
+#include "propagation/propagation.h"
 #include "testnet/baselines/baseline_codec.h"
 
 namespace blockrelay::testnet {

@@ -1,7 +1,7 @@
 // The two store-and-forward protocols that the testnet compares with the stream.
 #pragma once
 
-#include "relay/propagation.h"
+#include "propagation/propagation.h"
 #include "testnet/baselines/baseline_codec.h"
 
 namespace blockrelay::testnet {

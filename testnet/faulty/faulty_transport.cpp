@@ -1,7 +1,7 @@
 #include "testnet/faulty/faulty_transport.h"
 
 #include "fetch/messages.h"
-#include "relay/message_type.h"
+#include "propagation/message_type.h"
 #include "testnet/baselines/baseline_messages.h"
 #include "testnet/faulty/transport_decorator.h"
 

@@ -16,7 +16,7 @@ class ModelledReconstructor final : public Reconstructor {
   }
 
   StepResult run_step(StepInput input) override {
-    DraftChanges changes;
+    PartialBlockChanges changes;
     has_chunk_roots_ |= !input.chunk_roots.empty();
     for (const FetchedTransactions& reply : input.transactions) add_reply(reply, changes);
     if (!input.manifest_symbols.empty()) add_manifest(input.layout, changes);
@@ -48,7 +48,7 @@ class ModelledReconstructor final : public Reconstructor {
     visit_set_bits(mask, [&](std::size_t index) { total.bytes += transactions[index].size(); });
   }
 
-  void add_reply(const FetchedTransactions& reply, DraftChanges& changes) {
+  void add_reply(const FetchedTransactions& reply, PartialBlockChanges& changes) {
     Chunk& chunk = chunks_[reply.chunk_index];
     chunk.is_changed = true;
     const std::span<const ByteSpan> expected = get_chunk_transactions(reply.chunk_index);
@@ -64,7 +64,7 @@ class ModelledReconstructor final : public Reconstructor {
     }
   }
 
-  void add_manifest(const StreamLayout& layout, DraftChanges& changes) {
+  void add_manifest(const StreamLayout& layout, PartialBlockChanges& changes) {
     stream_.object = StreamObject::kBody;
     stream_.used_manifest_symbol_count = get_row_count(layout.manifest_bytes);
     has_chunk_roots_ = true;
@@ -72,7 +72,7 @@ class ModelledReconstructor final : public Reconstructor {
     for (std::size_t index = 0; index < chunks_.size(); ++index) match_chunk(index, changes);
   }
 
-  void match_chunk(std::size_t chunk_index, DraftChanges& changes) {
+  void match_chunk(std::size_t chunk_index, PartialBlockChanges& changes) {
     if (get_missing_indexes_) {
       for (const std::uint32_t index : std::exchange(get_missing_indexes_, {})()) {
         chunks_[index / kChunkTransactionCount].pool_misses.set(index % kChunkTransactionCount);
@@ -94,7 +94,7 @@ class ModelledReconstructor final : public Reconstructor {
     return ranges;
   }
 
-  void decode_body(const StepInput& input, const DraftChanges& changes) {
+  void decode_body(const StepInput& input, const PartialBlockChanges& changes) {
     if (!input.manifest_symbols.empty() || changes.fetched.count > 0) {
       stream_.required_count =
           count_required_symbols(input.layout.code, body_.get_list().size(), list_erased_ranges());
@@ -112,7 +112,7 @@ class ModelledReconstructor final : public Reconstructor {
   }
 
   /// Returns whether every chunk is verified.
-  bool report_changed_chunks(DraftChanges& changes) {
+  bool report_changed_chunks(PartialBlockChanges& changes) {
     bool is_complete = true;
     for (std::uint32_t index = 0; index < chunks_.size(); ++index) {
       Chunk& chunk = chunks_[index];

@@ -38,13 +38,14 @@ void SimulatedEndpoint::dial_peer(const PeerAddress& address) {
 }
 
 void SimulatedEndpoint::close_link(LinkId link_id) {
-  send_control_record(std::exchange(sessions_.at(link_id), {}), RecordType::kCloseNotify);
+  send_control_record(remove_link(link_id), RecordType::kCloseNotify);
 }
 
 void SimulatedEndpoint::send_packet(OutgoingPacket& packet) {
   check_range("packet_bytes", packet.head.size() + packet.tail.bytes.size(), 1, kMaxPacketBytes);
-  const Session& session = sessions_.at(packet.link_id);
-  if (session.session_id == 0) throw std::logic_error("a packet was sent on a closed link");
+  const Session& session = sessions_.at(get_link_index(packet.link_id));
+  if (session.session_id == 0 || session.link_id != packet.link_id)
+    throw std::logic_error("a packet was sent on a closed link");
   network_.send_record(now_, node_, session.peer,
                        {.session_id = session.session_id,
                         .head = {packet.head.data(), packet.head.data() + packet.head.size()},
@@ -64,14 +65,14 @@ void SimulatedEndpoint::handle_delivery(const Delivery& delivery) {
   } else if (record.type == RecordType::kCloseNotify) {
     end_link(*link_id);
   } else if (record.type == RecordType::kClientFinished) {
-    send_control_record(sessions_[*link_id], RecordType::kServerFinished);
+    send_control_record(sessions_[get_link_index(*link_id)], RecordType::kServerFinished);
   }
 }
 
 std::optional<LinkId> SimulatedEndpoint::find_link(std::uint32_t session_id) const {
   const auto session = std::ranges::find(sessions_, session_id, &Session::session_id);
   if (session == sessions_.end()) return std::nullopt;
-  return static_cast<LinkId>(session - sessions_.begin());
+  return session->link_id;
 }
 
 const SimulatedEndpoint::Handshake* SimulatedEndpoint::find_handshake(NodeIndex peer) const {
@@ -123,18 +124,27 @@ void SimulatedEndpoint::establish_link(const Session& session, bool is_outbound)
   handshakes_.erase(session.peer);
   for (std::size_t index = 0; index < sessions_.size(); ++index) {
     if (sessions_[index].session_id != 0 && sessions_[index].peer == session.peer) {
-      end_link(static_cast<LinkId>(index));
+      end_link(sessions_[index].link_id);
     }
   }
-  const LinkId link_id = find_link(0).value_or(sessions_.size());
-  if (link_id == sessions_.size()) sessions_.emplace_back();
-  sessions_[link_id] = session;
-  if (link_id == kMaxLinkCount) return close_link(link_id);
+  if (!find_link(0)) {
+    if (sessions_.size() == kMaxLinkCount)
+      return send_control_record(session, RecordType::kCloseNotify);
+    sessions_.push_back({.link_id = static_cast<LinkId>(sessions_.size())});
+  }
+  const LinkId link_id = *find_link(0);
+  sessions_[get_link_index(link_id)] = {session.peer, session.session_id, link_id};
   listener_.handle_link_up(link_id, make_simulated_peer_info(session.peer, is_outbound));
 }
 
+SimulatedEndpoint::Session SimulatedEndpoint::remove_link(LinkId link_id) {
+  Session& session = sessions_.at(get_link_index(link_id));
+  BLOCKRELAY_CHECK(session.link_id == link_id);
+  return std::exchange(session, {.link_id = get_next_generation(link_id)});
+}
+
 void SimulatedEndpoint::end_link(LinkId link_id) {
-  sessions_[link_id] = {};
+  remove_link(link_id);
   listener_.handle_link_down(link_id);
 }
 

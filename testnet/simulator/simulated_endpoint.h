@@ -26,6 +26,7 @@ class SimulatedEndpoint final : public Connector {
     NodeIndex peer = 0;
     /// 0 if the link ID is unused.
     std::uint32_t session_id = 0;
+    LinkId link_id = 0;
   };
   struct Handshake {
     std::uint32_t session_id = 0;
@@ -42,13 +43,15 @@ class SimulatedEndpoint final : public Connector {
   void advance_handshake(const Session& session, RecordType flight);
   void send_control_record(const Session& session, RecordType type);
   void establish_link(const Session& session, bool is_outbound);
+  /// Frees the link's index and returns its session.
+  Session remove_link(LinkId link_id);
   void end_link(LinkId link_id);
 
   NodeIndex node_;
   const TimePoint& now_;
   PacketNetwork& network_;
   LinkListener& listener_;
-  /// Indexed by LinkId.
+  /// Indexed by link index. An unused entry has the ID of the next link.
   std::vector<Session> sessions_;
   std::map<NodeIndex, Handshake> handshakes_;
 };

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "relay/message_type.h"
+#include "propagation/message_type.h"
 #include "testnet/faulty/transport_decorator.h"
 
 namespace blockrelay::testnet {

@@ -1,6 +1,6 @@
 #include "tests/engine/test_network.h"
 
-#include "relay/message_type.h"
+#include "propagation/message_type.h"
 #include "tests/support/stub_transport.h"
 
 namespace blockrelay {

@@ -63,7 +63,7 @@ TEST_F(FalseStatus, SubscribesToEverySymbolWithoutAnUplink) {
   expect_delivery([&](StreamStatus& status) {
     status.is_complete = false;
     status.subscribed = get_all_stripes();
-    status.body_need = geometry.body_row_count;
+    status.required_body_symbol_count = geometry.body_row_count;
     status.uplink_kilobytes_per_second = 0;
     status.subscriptions.fill({0, geometry.get_position_count()});
   });
@@ -80,7 +80,7 @@ TEST_F(FalseStatus, HasRandomFields) {
       for (auto* mask : {&status.routed, &status.offered, &status.subscribed}) {
         *mask = random() & get_all_stripes();
       }
-      status.body_need = random() % (geometry.body_row_count + 1);
+      status.required_body_symbol_count = random() % (geometry.body_row_count + 1);
       status.uplink_kilobytes_per_second = UINT32_MAX >> random() % 32;
       status.subscription_count = UINT16_MAX >> random() % 17;
       status.queue_ms = UINT16_MAX >> random() % 17;

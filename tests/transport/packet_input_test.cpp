@@ -86,7 +86,7 @@ TEST(PacketInput, SurvivesMutatedPackets) {
     for (TestEndpoint& endpoint : endpoints) {
       for (LinkId link_id = 0; link_id < 4; ++link_id)
         endpoint.transport->add_link(kStartTime, link_id);
-      endpoint.target_links.set();
+      endpoint.target_links = ~LinkSet();
     }
     for (TimePoint now = kStartTime; now < kStartTime + 10s; now += 1us * (random() % 20'000)) {
       const std::size_t index = random() % 2;

@@ -60,7 +60,9 @@ double StarNetwork::get_estimated_mbps() const {
   return nodes_.front().endpoint.transport->get_uplink_rate() / from_mbps(1);
 }
 
-LinkSet StarNetwork::get_all_links() const { return ~(~LinkSet() << options_.rtts.size()); }
+LinkSet StarNetwork::get_all_links() const {
+  return LinkSet(~(~std::bitset<kMaxLinkCount>() << options_.rtts.size()));
+}
 
 void StarNetwork::poll_endpoints() {
   for (NodeIndex index = 0; index < nodes_.size(); ++index) poll_node(index);

@@ -1,7 +1,6 @@
 #include "tests/transport_support/test_endpoint.h"
 
 #include "base/wire.h"
-#include "transport/link_set.h"
 
 namespace blockrelay {
 
@@ -31,7 +30,7 @@ bool TestEndpoint::poll_datagram(TimePoint now, DatagramClass datagram_class,
   const LinkSet links = target_links & writable_links;
   if (unsent_count == 0 || links.none()) return false;
   --unsent_count;
-  datagram.link_id = previous_link_id_ = find_next_link(links, previous_link_id_);
+  datagram.link_id = previous_link_id_ = links.find_next_index(previous_link_id_);
   datagram.tag = now.time_since_epoch().count();
   WireWriter(datagram.head).write_integer(datagram.tag);
   datagram.tail.bytes = ByteSpan(kTail).first(is_data ? kTail.size() : 100);

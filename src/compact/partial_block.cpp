@@ -1,4 +1,4 @@
-#include "compact/block_draft.h"
+#include "compact/partial_block.h"
 
 #include <numeric>
 
@@ -13,7 +13,7 @@ constexpr std::size_t kChunksPerHashTask = 16;
 
 }  // namespace
 
-BlockDraft::BlockDraft(const SignedHeader& signed_header) : signed_header_(signed_header) {
+PartialBlock::PartialBlock(const SignedHeader& signed_header) : signed_header_(signed_header) {
   const std::size_t transaction_count = signed_header.header.transaction_count;
   const std::size_t chunk_count = get_chunk_count(transaction_count);
   const auto slot_buffer =
@@ -26,7 +26,7 @@ BlockDraft::BlockDraft(const SignedHeader& signed_header) : signed_header_(signe
   is_chunk_changed_.resize(chunk_count);
 }
 
-std::vector<std::uint32_t> BlockDraft::list_missing_transactions() const {
+std::vector<std::uint32_t> PartialBlock::list_missing_transactions() const {
   std::vector<std::uint32_t> indexes;
   for (std::size_t chunk_index = 0; chunk_index < chunks_.size(); ++chunk_index) {
     visit_set_bits(chunks_[chunk_index].get_missing_mask(), [&](std::size_t index) {
@@ -36,7 +36,8 @@ std::vector<std::uint32_t> BlockDraft::list_missing_transactions() const {
   return indexes;
 }
 
-void BlockDraft::add_manifest(Manifest manifest, const std::shared_ptr<const PoolSnapshot>& pool) {
+void PartialBlock::add_manifest(Manifest manifest,
+                                const std::shared_ptr<const PoolSnapshot>& pool) {
   const auto matches = match_pool(*pool, manifest.format, manifest.short_ids, manifest.lengths);
   std::vector<std::size_t> chunk_indexes(chunks_.size());
   std::iota(chunk_indexes.begin(), chunk_indexes.end(), 0);
@@ -45,8 +46,8 @@ void BlockDraft::add_manifest(Manifest manifest, const std::shared_ptr<const Poo
   manifest_ = std::move(manifest);
 }
 
-void BlockDraft::add_short_ids(std::span<const FetchedShortIds> replies,
-                               const std::shared_ptr<const PoolSnapshot>& pool) {
+void PartialBlock::add_short_ids(std::span<const FetchedShortIds> replies,
+                                 const std::shared_ptr<const PoolSnapshot>& pool) {
   std::vector<std::size_t> chunk_indexes;
   std::vector<std::uint64_t> short_ids;
   for (const FetchedShortIds& reply : replies) {
@@ -56,7 +57,7 @@ void BlockDraft::add_short_ids(std::span<const FetchedShortIds> replies,
   add_matches(chunk_indexes, pool, match_pool(*pool, {signed_header_.block_id}, short_ids));
 }
 
-void BlockDraft::add_reply(const FetchedTransactions& reply) {
+void PartialBlock::add_reply(const FetchedTransactions& reply) {
   is_chunk_changed_[reply.chunk_index] = true;
   if (exceeds_memory_limit(reply)) {
     overflowed_chunks_.push_back(reply.chunk_index);
@@ -71,9 +72,9 @@ void BlockDraft::add_reply(const FetchedTransactions& reply) {
       chunks_[reply.chunk_index].add_reply(reply.source_id, reply.contents, matches_manifest);
 }
 
-bool BlockDraft::add_decoded_transactions(const std::shared_ptr<const BlockBody>& body) {
+bool PartialBlock::add_decoded_transactions(const std::shared_ptr<const BlockBody>& body) {
   return hash_chunks(select_unverified_chunks(/*is_complete=*/false), [&](std::size_t chunk_index) {
-    ChunkDraft& chunk = chunks_[chunk_index];
+    PartialChunk& chunk = chunks_[chunk_index];
     ChunkContents contents{body, std::vector<ByteSpan>(chunk.get_transaction_count())};
     visit_set_bits(chunk.get_missing_mask(), [&](std::size_t index) {
       contents.transactions[index] =
@@ -83,11 +84,11 @@ bool BlockDraft::add_decoded_transactions(const std::shared_ptr<const BlockBody>
   });
 }
 
-void BlockDraft::precompute_trees() {
+void PartialBlock::precompute_trees() {
   hash_chunks(select_unverified_chunks(/*is_complete=*/false), nullptr);
 }
 
-bool BlockDraft::verify_complete_chunks() {
+bool PartialBlock::verify_complete_chunks() {
   bool has_kept_all =
       chunk_roots_.empty() || hash_chunks(select_unverified_chunks(/*is_complete=*/true), nullptr);
   for (const std::size_t chunk_index : std::exchange(overflowed_chunks_, {})) {
@@ -98,14 +99,14 @@ bool BlockDraft::verify_complete_chunks() {
   return has_kept_all;
 }
 
-void BlockDraft::remove_transaction(std::size_t transaction_index) {
+void PartialBlock::remove_transaction(std::size_t transaction_index) {
   const std::size_t chunk_index = transaction_index / kChunkTransactionCount;
   chunks_[chunk_index].remove_transactions(
       ChunkMask().set(transaction_index % kChunkTransactionCount));
   is_chunk_changed_[chunk_index] = true;
 }
 
-DraftChanges BlockDraft::take_changes() {
+PartialBlockChanges PartialBlock::take_changes() {
   for (std::size_t index = 0; index < chunks_.size(); ++index) {
     if (is_chunk_changed_[index])
       changes_.chunks.emplace_back(index, chunks_[index].get_snapshot());
@@ -114,11 +115,11 @@ DraftChanges BlockDraft::take_changes() {
   return std::exchange(changes_, {});
 }
 
-void BlockDraft::add_matches(std::span<const std::size_t> chunk_indexes,
-                             const std::shared_ptr<const PoolSnapshot>& pool,
-                             std::span<const PoolMatch> matches) {
+void PartialBlock::add_matches(std::span<const std::size_t> chunk_indexes,
+                               const std::shared_ptr<const PoolSnapshot>& pool,
+                               std::span<const PoolMatch> matches) {
   struct Task {
-    ChunkDraft& chunk;
+    PartialChunk& chunk;
     std::span<const PoolMatch> matches;
     TransactionTotal added;
   };
@@ -136,21 +137,21 @@ void BlockDraft::add_matches(std::span<const std::size_t> chunk_indexes,
 
 /// Unverifiable replies may occupy twice the block's size. A reply that completes its chunk is
 /// exempt because this job verifies it, so faulty peers cannot exclude correct data.
-bool BlockDraft::exceeds_memory_limit(const FetchedTransactions& reply) const {
+bool PartialBlock::exceeds_memory_limit(const FetchedTransactions& reply) const {
   const ChunkMask missing = chunks_[reply.chunk_index].get_missing_mask();
   if (reply.contents.is_verified && !chunk_roots_.empty() &&
       (missing & ~reply.contents.get_mask()).none()) {
     return false;
   }
   std::size_t total_bytes = reply.contents.get_byte_count();
-  for (const ChunkDraft& chunk : chunks_) total_bytes += chunk.get_present_bytes();
+  for (const PartialChunk& chunk : chunks_) total_bytes += chunk.get_present_bytes();
   return total_bytes > 2 * signed_header_.header.transaction_bytes;
 }
 
-std::vector<std::size_t> BlockDraft::select_unverified_chunks(bool is_complete) const {
+std::vector<std::size_t> PartialBlock::select_unverified_chunks(bool is_complete) const {
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < chunks_.size(); ++index) {
-    const ChunkDraft& chunk = chunks_[index];
+    const PartialChunk& chunk = chunks_[index];
     if (!chunk.is_verified() && chunk.get_missing_mask().none() == is_complete) {
       indexes.push_back(index);
     }
@@ -158,10 +159,11 @@ std::vector<std::size_t> BlockDraft::select_unverified_chunks(bool is_complete) 
   return indexes;
 }
 
-bool BlockDraft::hash_chunks(std::span<const std::size_t> chunk_indexes,
-                             const std::function<void(std::size_t chunk_index)>& fill_chunk) {
+bool PartialBlock::hash_chunks(std::span<const std::size_t> chunk_indexes,
+                               const std::function<void(std::size_t chunk_index)>& fill_chunk) {
   if (chunk_indexes.empty()) return true;
-  std::vector<ChunkEvidence> evidence(divide_rounding_up(chunk_indexes.size(), kChunksPerHashTask));
+  std::vector<ChunkVerificationResult> evidence(
+      divide_rounding_up(chunk_indexes.size(), kChunksPerHashTask));
   const std::size_t list_bytes =
       signed_header_.header.get_list_bytes() * chunk_indexes.size() / chunks_.size();
   run_in_parallel(evidence.size(), list_bytes, [&](std::size_t task_index) {
@@ -179,7 +181,7 @@ bool BlockDraft::hash_chunks(std::span<const std::size_t> chunk_indexes,
     }
   });
 
-  for (const ChunkEvidence& task_evidence : evidence) {
+  for (const ChunkVerificationResult& task_evidence : evidence) {
     changes_.evidence.false_match_count += task_evidence.false_match_count;
     std::vector<SourceId>& sources = changes_.evidence.faulty_sources;
     for (const SourceId source_id : task_evidence.faulty_sources) {

@@ -7,13 +7,13 @@
 
 namespace blockrelay {
 
-/// The fixed-size part of a ChunkDraft. Its initial bytes are arbitrary.
+/// The fixed-size part of a PartialChunk. Its initial bytes are arbitrary.
 struct ChunkSlots {
   ChunkTree tree;
   std::array<ByteSpan, kChunkTransactionCount> transactions;
 };
 
-/// The state of a ChunkDraft after a job, which the event loop reads during the next job.
+/// The state of a PartialChunk after a job, which the event loop reads during the next job.
 struct ChunkSnapshot {
   ChunkStatus status;
   std::shared_ptr<const void> owner;
@@ -35,7 +35,7 @@ struct TransactionTotal {
 };
 
 /// What the verification of chunks has proved.
-struct ChunkEvidence {
+struct ChunkVerificationResult {
   std::vector<SourceId> faulty_sources;
   std::size_t false_match_count = 0;
 };
@@ -43,9 +43,9 @@ struct ChunkEvidence {
 /// References transactions where they are: in the pool, in a reply or in the decoded list.
 /// A snapshot reads the slots concurrently, so a job must not add to a chunk after removing from
 /// it.
-class ChunkDraft {
+class PartialChunk {
  public:
-  ChunkDraft(std::shared_ptr<ChunkSlots> slots, std::size_t transaction_count);
+  PartialChunk(std::shared_ptr<ChunkSlots> slots, std::size_t transaction_count);
 
   std::size_t get_transaction_count() const { return transaction_count_; }
   const ChunkMask& get_present_mask() const { return present_; }
@@ -72,7 +72,7 @@ class ChunkDraft {
   ChunkTree& get_tree();
   /// On failure, removes the decoded transactions if there are any, and otherwise all of them.
   /// Precondition: no transaction is missing, and the tree is up to date.
-  void verify_root(const Hash& expected_root, ChunkEvidence& evidence);
+  void verify_root(const Hash& expected_root, ChunkVerificationResult& evidence);
 
   /// Remembers the removed IDs, so that verify_root can identify the wrong ones later.
   void remove_transactions(ChunkMask mask);

@@ -1,8 +1,8 @@
 // All chunks of a block under reconstruction.
 #pragma once
 
-#include "compact/chunk_draft.h"
 #include "compact/manifest.h"
+#include "compact/partial_chunk.h"
 
 namespace blockrelay {
 
@@ -18,23 +18,23 @@ struct FetchedTransactions {
 };
 
 /// What has happened since the last take_changes.
-struct DraftChanges {
+struct PartialBlockChanges {
   std::vector<std::pair<std::uint32_t, ChunkSnapshot>> chunks;
   /// Set if a manifest has supplied them.
   std::vector<Hash> chunk_roots;
-  ChunkEvidence evidence;
+  ChunkVerificationResult evidence;
   TransactionTotal matched, fetched;
 };
 
 /// Collects transactions and verifies the chunks that they complete. Within one job, every addition
-/// must precede every function that can remove published transactions (see ChunkDraft).
+/// must precede every function that can remove published transactions (see PartialChunk).
 /// Thread safety: one job at a time.
-class BlockDraft {
+class PartialBlock {
  public:
-  explicit BlockDraft(const SignedHeader& signed_header);
+  explicit PartialBlock(const SignedHeader& signed_header);
 
   const SignedHeader& get_header() const { return signed_header_; }
-  std::span<const ChunkDraft> get_chunks() const { return chunks_; }
+  std::span<const PartialChunk> get_chunks() const { return chunks_; }
   const std::vector<Hash>& get_chunk_roots() const { return chunk_roots_; }
   /// Null until add_manifest.
   const Manifest* get_manifest() const { return manifest_ ? &*manifest_ : nullptr; }
@@ -57,7 +57,7 @@ class BlockDraft {
   bool verify_complete_chunks();
   void remove_transaction(std::size_t transaction_index);
 
-  DraftChanges take_changes();
+  PartialBlockChanges take_changes();
 
  private:
   /// matches covers the transactions of the distinct chunk_indexes, in that order.
@@ -72,13 +72,13 @@ class BlockDraft {
                    const std::function<void(std::size_t chunk_index)>& fill_chunk);
 
   SignedHeader signed_header_;
-  std::vector<ChunkDraft> chunks_;
+  std::vector<PartialChunk> chunks_;
   std::vector<Hash> chunk_roots_;
   std::optional<Manifest> manifest_;
   std::vector<bool> is_chunk_changed_;
   /// Chunks for which a reply was refused by exceeds_memory_limit.
   std::vector<std::size_t> overflowed_chunks_;
-  DraftChanges changes_;
+  PartialBlockChanges changes_;
 };
 
 }  // namespace blockrelay

@@ -1,4 +1,4 @@
-#include "compact/chunk_draft.h"
+#include "compact/partial_chunk.h"
 
 #include "block/merkle.h"
 
@@ -15,7 +15,7 @@ ChunkContents ChunkSnapshot::get_contents() const {
   return contents;
 }
 
-ChunkDraft::ChunkDraft(std::shared_ptr<ChunkSlots> slots, std::size_t transaction_count)
+PartialChunk::PartialChunk(std::shared_ptr<ChunkSlots> slots, std::size_t transaction_count)
     : slots_(std::move(slots)),
       owners_(slots_),
       transaction_count_(transaction_count),
@@ -23,15 +23,15 @@ ChunkDraft::ChunkDraft(std::shared_ptr<ChunkSlots> slots, std::size_t transactio
   slots_->tree.known_interior_nodes.reset();
 }
 
-ChunkSnapshot ChunkDraft::get_snapshot() const {
+ChunkSnapshot PartialChunk::get_snapshot() const {
   return {.status = {get_missing_mask(), is_verified_, has_short_ids_, needs_single_source_},
           .owner = owners_,
           .transactions = std::span(slots_->transactions).first(transaction_count_),
           .ids = slots_->tree.get_leaves().first(transaction_count_)};
 }
 
-TransactionTotal ChunkDraft::add_matches(const std::shared_ptr<const PoolSnapshot>& pool,
-                                         std::span<const PoolMatch> matches) {
+TransactionTotal PartialChunk::add_matches(const std::shared_ptr<const PoolSnapshot>& pool,
+                                           std::span<const PoolMatch> matches) {
   ChunkMask added;
   if (std::exchange(has_short_ids_, true) || needs_single_source_) return {};
   // Block order is unrelated to pool order, so each access would otherwise wait for main memory.
@@ -50,8 +50,8 @@ TransactionTotal ChunkDraft::add_matches(const std::shared_ptr<const PoolSnapsho
   return sum_transactions(added);
 }
 
-TransactionTotal ChunkDraft::add_reply(SourceId source_id, const ChunkContents& contents,
-                                       const TransactionFilter& is_plausible) {
+TransactionTotal PartialChunk::add_reply(SourceId source_id, const ChunkContents& contents,
+                                         const TransactionFilter& is_plausible) {
   if (needs_single_source_ && (!contents.is_verified || contents.get_mask() != full_mask_)) {
     return {};
   }
@@ -64,16 +64,16 @@ TransactionTotal ChunkDraft::add_reply(SourceId source_id, const ChunkContents& 
   return sum_transactions(added);
 }
 
-void ChunkDraft::add_decoded(const ChunkContents& contents) {
+void PartialChunk::add_decoded(const ChunkContents& contents) {
   decoded_ = add_contents(contents, nullptr);
 }
 
-ChunkTree& ChunkDraft::get_tree() {
+ChunkTree& PartialChunk::get_tree() {
   slots_->tree.known_leaves = present_;
   return slots_->tree;
 }
 
-void ChunkDraft::verify_root(const Hash& expected_root, ChunkEvidence& evidence) {
+void PartialChunk::verify_root(const Hash& expected_root, ChunkVerificationResult& evidence) {
   ChunkTree& tree = slots_->tree;
   is_verified_ =
       expected_root == (transaction_count_ == kChunkTransactionCount
@@ -99,7 +99,7 @@ void ChunkDraft::verify_root(const Hash& expected_root, ChunkEvidence& evidence)
   }
 }
 
-void ChunkDraft::remove_transactions(ChunkMask mask) {
+void PartialChunk::remove_transactions(ChunkMask mask) {
   visit_set_bits(mask & matched_, [&](std::size_t index) {
     removed_transactions_.push_back({std::nullopt, index, get_id(index)});
   });
@@ -118,14 +118,14 @@ void ChunkDraft::remove_transactions(ChunkMask mask) {
   slots_->tree.known_interior_nodes.reset();
 }
 
-void ChunkDraft::require_single_source() {
+void PartialChunk::require_single_source() {
   remove_transactions(full_mask_);
   owners_ = slots_;
   needs_single_source_ = true;
 }
 
-ChunkMask ChunkDraft::add_contents(const ChunkContents& contents,
-                                   const TransactionFilter& is_accepted) {
+ChunkMask PartialChunk::add_contents(const ChunkContents& contents,
+                                     const TransactionFilter& is_accepted) {
   const ChunkMask offered = contents.get_mask() & get_missing_mask();
   std::vector<ByteSpan> transactions;
   transactions.reserve(offered.count());
@@ -146,20 +146,20 @@ ChunkMask ChunkDraft::add_contents(const ChunkContents& contents,
   return added;
 }
 
-TransactionTotal ChunkDraft::sum_transactions(const ChunkMask& mask) const {
+TransactionTotal PartialChunk::sum_transactions(const ChunkMask& mask) const {
   TransactionTotal total;
   visit_set_bits(mask, [&](std::size_t index) { total += {1, get_transaction(index).size()}; });
   return total;
 }
 
-void ChunkDraft::set_slot(std::size_t index, ByteSpan transaction, const Hash& id) {
+void PartialChunk::set_slot(std::size_t index, ByteSpan transaction, const Hash& id) {
   slots_->transactions[index] = transaction;
   slots_->tree.get_leaves()[index] = id;
   present_[index] = true;
   present_bytes_ += transaction.size();
 }
 
-void ChunkDraft::retain_memory(std::shared_ptr<const void> owner) {
+void PartialChunk::retain_memory(std::shared_ptr<const void> owner) {
   using OwnerListNode = std::pair<std::shared_ptr<const void>, std::shared_ptr<const void>>;
   owners_ = std::make_shared<OwnerListNode>(std::move(owner), std::move(owners_));
 }

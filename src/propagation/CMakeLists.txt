@@ -1,0 +1,2 @@
+add_library(blockrelay_propagation INTERFACE)
+target_link_libraries(blockrelay_propagation INTERFACE blockrelay_compact blockrelay_transport)

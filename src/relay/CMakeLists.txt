@@ -1,2 +1,0 @@
-add_library(blockrelay_relay INTERFACE)
-target_link_libraries(blockrelay_relay INTERFACE blockrelay_compact blockrelay_transport)
