@@ -5,12 +5,23 @@
 
 namespace blockrelay {
 
+constexpr std::size_t kMaxInboundPeerLimit = kMaxLinkCount / 2;
+
 struct PeerManagerConfig {
   NodeId local_node_id{};
   /// Redialled for ever, and exempt from the limits below.
   std::vector<PeerAddress> configured_peers;
   /// If false, only configured peers are dialled. Inbound peers are still accepted.
   bool is_discovery_enabled = true;
+  /// Disables discovery, and refuses every peer that is not configured.
+  bool is_private = false;
+  /// The address that peers pass on instead of the one that they observe. The host must be an IP
+  /// literal, and the port must not be 0. Unused without discovery.
+  std::optional<HostPort> advertised_address;
+  /// The limit of inbound peers that are not configured, at most kMaxInboundPeerLimit. The default
+  /// is kMaxInboundPeerLimit without discovery, and else what the outbound slots leave of
+  /// max_peer_count. A larger value raises max_peer_count accordingly.
+  std::optional<std::size_t> max_inbound_peer_count;
   /// Discovery dials until the node has this many links.
   std::size_t min_peer_count = 8;
   /// With discovery, further inbound peers only receive addresses.
