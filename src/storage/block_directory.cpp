@@ -4,7 +4,7 @@
 
 #include <fmt/core.h>
 
-#include "engine/block_store.h"
+#include "index/block_store.h"
 
 namespace blockrelay {
 namespace {

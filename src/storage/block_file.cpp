@@ -6,7 +6,7 @@
 #include "base/parallel.h"
 #include "block/body_builder.h"
 #include "block/merkle.h"
-#include "engine/block_store.h"
+#include "index/block_store.h"
 
 namespace blockrelay {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <sqlite3.h>
 
-#include "engine/block_store.h"
+#include "index/block_store.h"
 
 namespace blockrelay {
 namespace {

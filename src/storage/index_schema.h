@@ -1,7 +1,7 @@
 // The schema of the SQLite index, and its migration from earlier format versions.
 #pragma once
 
-#include "engine/block_store.h"
+#include "index/block_store.h"
 #include "storage/database.h"
 
 namespace blockrelay {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "engine/block_store.h"
+#include "index/block_store.h"
 
 namespace blockrelay {
 

@@ -7,7 +7,7 @@
 
 #include <fmt/core.h>
 
-#include "engine/block_store.h"
+#include "index/block_store.h"
 #include "storage/file_system.h"
 #include "storage/unreadable_data_error.h"
 

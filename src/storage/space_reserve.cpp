@@ -1,6 +1,6 @@
 #include "storage/space_reserve.h"
 
-#include "engine/block_store.h"
+#include "index/block_store.h"
 
 namespace blockrelay {
 

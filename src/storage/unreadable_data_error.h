@@ -1,7 +1,7 @@
 // The failure of a read at the storage medium.
 #pragma once
 
-#include "engine/block_store.h"
+#include "index/block_store.h"
 
 namespace blockrelay {
 

@@ -1,7 +1,7 @@
 // A BlockStore that keeps references to the written blocks instead of files.
 #pragma once
 
-#include "engine/block_store.h"
+#include "index/block_store.h"
 
 namespace blockrelay {
 

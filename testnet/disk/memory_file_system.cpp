@@ -4,7 +4,7 @@
 
 #include <fmt/core.h>
 
-#include "engine/block_store.h"
+#include "index/block_store.h"
 #include "testnet/disk/memory_inode.h"
 #include "testnet/disk/sqlite_vfs.h"
 
