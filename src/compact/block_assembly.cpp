@@ -167,8 +167,13 @@ void JobAssembly::start_step_if_needed() {
   job.run = [step] {
     // If this is the last reference, the memory is freed here and not on the event loop.
     const std::shared_ptr<Worker> worker = std::move(step->worker);
-    if (!worker->reconstructor) worker->reconstructor = worker->factory(worker->signed_header);
-    step->result = worker->reconstructor->run_step(std::move(step->input));
+    try {
+      if (!worker->reconstructor) worker->reconstructor = worker->factory(worker->signed_header);
+      step->result = worker->reconstructor->run_step(std::move(step->input));
+    } catch (const std::bad_alloc&) {
+      worker->reconstructor.reset();
+      step->result.is_out_of_memory = true;
+    }
   };
   job.complete = [step, self = self_](TimePoint now) {
     if (*self) (*self)->finish_step(now, std::move(step->result));
@@ -199,15 +204,16 @@ Job JobAssembly::classify_step() const {
 
 void JobAssembly::finish_step(TimePoint now, StepResult result) {
   is_step_running_ = false;
-  is_finished_ = result.block || !result.invalid_reason.empty();
+  is_finished_ = result.block || !result.invalid_reason.empty() || result.is_out_of_memory;
   symbols_.handle_step_result(result.stream);
   record_result(now, result);
   if (!is_finished_) record_phase_time(now);
   if (chunk_roots_.empty()) chunk_roots_ = std::move(result.changes.chunk_roots);
 
-  AssemblyUpdate update{.faulty_sources = std::move(result.changes.evidence.faulty_sources),
+  AssemblyUpdate update{.faulty_sources = std::move(result.changes.verification.faulty_sources),
                         .block = std::move(result.block),
-                        .invalid_reason = std::move(result.invalid_reason)};
+                        .invalid_reason = std::move(result.invalid_reason),
+                        .is_out_of_memory = result.is_out_of_memory};
   for (auto& [chunk_index, snapshot] : result.changes.chunks) {
     statuses_[chunk_index] = snapshot.status;
     snapshots_[chunk_index] = std::move(snapshot);
@@ -239,7 +245,7 @@ void JobAssembly::record_result(TimePoint now, const StepResult& result) {
   matched_ += changes.matched;
   statistics_.fetched_transaction_count += changes.fetched.count;
   statistics_.fetched_bytes += changes.fetched.bytes;
-  statistics_.false_match_count += changes.evidence.false_match_count;
+  statistics_.false_match_count += changes.verification.false_match_count;
   statistics_.used_symbol_count = stream.used_manifest_symbol_count + stream.used_body_symbol_count;
   if (stream.object == StreamObject::kBody && !statistics_.matched_time) {
     statistics_.matched_time = now;

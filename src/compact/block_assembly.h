@@ -56,6 +56,9 @@ struct AssemblyUpdate {
   /// If not empty, the transactions match the header's root but make the block invalid. No update
   /// follows.
   std::string invalid_reason;
+  /// An allocation has failed. The owner must destroy the assembly, and may create another later.
+  /// No update follows.
+  bool is_out_of_memory = false;
 };
 
 /// Called only from the completion of a job, never from a call to the assembly. It may call or

@@ -26,10 +26,11 @@ constexpr std::size_t kChunksPerGatherTask = 40;
 
 }  // namespace
 
-BlockGatherer::BlockGatherer(const PartialBlock& draft, std::span<const std::uint32_t> lengths)
-    : partial_block_(draft),
-      block_(std::make_shared<Block>(Block{draft.get_header()})),
-      gathered_masks_(draft.get_chunks().size()) {
+BlockGatherer::BlockGatherer(const PartialBlock& partial_block,
+                             std::span<const std::uint32_t> lengths)
+    : partial_block_(partial_block),
+      block_(std::make_shared<Block>(Block{partial_block.get_header()})),
+      gathered_masks_(partial_block.get_chunks().size()) {
   BlockBody& body = block_->body;
   body.offsets.resize(lengths.size() + 1);
   for (std::size_t index = 0; index < lengths.size(); ++index) {
@@ -92,15 +93,15 @@ bool BlockGatherer::gather_chunk(std::size_t chunk_index) {
   return gathered == chunk.get_present_mask();
 }
 
-BlockPtr gather_verified_block(const PartialBlock& draft) {
+BlockPtr gather_verified_block(const PartialBlock& partial_block) {
   std::vector<std::uint32_t> lengths;
-  lengths.reserve(draft.get_header().header.transaction_count);
-  for (const PartialChunk& chunk : draft.get_chunks()) {
+  lengths.reserve(partial_block.get_header().header.transaction_count);
+  for (const PartialChunk& chunk : partial_block.get_chunks()) {
     for (std::size_t index = 0; index < chunk.get_transaction_count(); ++index) {
       lengths.push_back(chunk.get_transaction(index).size());
     }
   }
-  return BlockGatherer(draft, lengths).finish_block();
+  return BlockGatherer(partial_block, lengths).finish_block();
 }
 
 }  // namespace blockrelay

@@ -1,4 +1,4 @@
-// The copying of a draft's scattered transactions into one transaction list.
+// The copying of a partial block's scattered transactions into one transaction list.
 #pragma once
 
 #include "compact/partial_block.h"
@@ -8,13 +8,14 @@ namespace blockrelay {
 /// Owns the future Block. Each transaction is copied once, however often gather_transactions runs.
 class BlockGatherer {
  public:
-  /// Lays out the list for transactions of the given lengths. draft must outlive this object.
-  BlockGatherer(const PartialBlock& draft, std::span<const std::uint32_t> lengths);
+  /// Lays out the list for transactions of the given lengths. partial_block must outlive this
+  /// object.
+  BlockGatherer(const PartialBlock& partial_block, std::span<const std::uint32_t> lengths);
 
   /// Writes every length prefix, and the bytes and ID of every present transaction. Returns false
   /// if a transaction's length contradicts the layout.
   [[nodiscard]] bool gather_transactions();
-  /// Must be called between a removal from the draft and the next addition.
+  /// Must be called between a removal from the partial block and the next addition.
   void invalidate_removed_transactions();
 
   std::shared_ptr<const BlockBody> get_body() const { return {block_, &block_->body}; }
@@ -32,6 +33,6 @@ class BlockGatherer {
 };
 
 /// Precondition: every chunk is verified, and the byte total matches the header.
-BlockPtr gather_verified_block(const PartialBlock& draft);
+BlockPtr gather_verified_block(const PartialBlock& partial_block);
 
 }  // namespace blockrelay

@@ -27,8 +27,10 @@ void prepare_for_symbols(Decoder& decoder, std::span<IndexedSymbol> symbols,
       std::max(min_index_limit, used_count == 0 ? 0 : symbols[used_count - 1].index + 1));
 }
 
-BodyDecoder::BodyDecoder(PartialBlock& draft, CodeKind code)
-    : partial_block_(draft), code_(code), gatherer_(draft, draft.get_manifest()->lengths) {}
+BodyDecoder::BodyDecoder(PartialBlock& partial_block, CodeKind code)
+    : partial_block_(partial_block),
+      code_(code),
+      gatherer_(partial_block, partial_block.get_manifest()->lengths) {}
 
 void BodyDecoder::update_erasures() {
   gatherer_.invalidate_removed_transactions();

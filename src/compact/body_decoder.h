@@ -1,4 +1,4 @@
-// The recovery of a draft's missing transactions from body symbols.
+// The recovery of a partial block's missing transactions from body symbols.
 #pragma once
 
 #include "compact/block_gatherer.h"
@@ -16,18 +16,18 @@ void prepare_for_symbols(Decoder& decoder, std::span<IndexedSymbol> symbols,
                          std::size_t added_count, std::size_t min_index_limit = 0);
 
 /// Retains the symbols, because a Decoder serves only one set of erasures and must be replaced
-/// whenever the draft changes. Thread safety: one job at a time.
+/// whenever the partial block changes. Thread safety: one job at a time.
 class BodyDecoder {
  public:
-  /// draft has a manifest, and must outlive this object.
-  BodyDecoder(PartialBlock& draft, CodeKind code);
+  /// partial_block has a manifest, and must outlive this object.
+  BodyDecoder(PartialBlock& partial_block, CodeKind code);
 
-  /// Must follow every change that others make to the draft.
+  /// Must follow every change that others make to the partial block.
   void update_erasures();
   void add_symbols(std::vector<IndexedSymbol> symbols);
   /// Does all work that the symbols allow: prepares a decoder and, if they suffice, adds the
-  /// missing transactions to the draft. After a false match it removes the candidates instead, and
-  /// the next call decodes again.
+  /// missing transactions to the partial block. After a false match it removes the candidates
+  /// instead, and the next call decodes again.
   void decode_symbols();
 
   std::size_t get_required_count() const { return required_count_; }

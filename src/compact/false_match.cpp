@@ -51,16 +51,17 @@ ColumnSet find_corrupt_columns(const Manifest& manifest, const BlockBody& body,
 }  // namespace
 
 std::vector<std::uint32_t> find_false_match_candidates(
-    const PartialBlock& draft, const BlockBody& body,
+    const PartialBlock& partial_block, const BlockBody& body,
     std::span<const std::uint32_t> decoded_indexes) {
   const ColumnSet corrupt_columns =
-      find_corrupt_columns(*draft.get_manifest(), body, decoded_indexes);
+      find_corrupt_columns(*partial_block.get_manifest(), body, decoded_indexes);
   if (corrupt_columns.none()) return {};
 
   std::vector<std::uint32_t> candidates;
   std::size_t min_distance = kMaxColumnDistance;
-  for (std::size_t chunk_index = 0; chunk_index < draft.get_chunks().size(); ++chunk_index) {
-    const PartialChunk& chunk = draft.get_chunks()[chunk_index];
+  for (std::size_t chunk_index = 0; chunk_index < partial_block.get_chunks().size();
+       ++chunk_index) {
+    const PartialChunk& chunk = partial_block.get_chunks()[chunk_index];
     if (chunk.is_verified()) continue;
     visit_set_bits(chunk.get_matched_mask(), [&](std::size_t index) {
       index += chunk_index * kChunkTransactionCount;

@@ -162,11 +162,11 @@ std::vector<std::size_t> PartialBlock::select_unverified_chunks(bool is_complete
 bool PartialBlock::hash_chunks(std::span<const std::size_t> chunk_indexes,
                                const std::function<void(std::size_t chunk_index)>& fill_chunk) {
   if (chunk_indexes.empty()) return true;
-  std::vector<ChunkVerificationResult> evidence(
+  std::vector<ChunkVerificationResult> task_results(
       divide_rounding_up(chunk_indexes.size(), kChunksPerHashTask));
   const std::size_t list_bytes =
       signed_header_.header.get_list_bytes() * chunk_indexes.size() / chunks_.size();
-  run_in_parallel(evidence.size(), list_bytes, [&](std::size_t task_index) {
+  run_in_parallel(task_results.size(), list_bytes, [&](std::size_t task_index) {
     auto indexes = chunk_indexes.subspan(task_index * kChunksPerHashTask);
     indexes = indexes.first(std::min(indexes.size(), kChunksPerHashTask));
     std::vector<ChunkTree*> trees;
@@ -177,14 +177,14 @@ bool PartialBlock::hash_chunks(std::span<const std::size_t> chunk_indexes,
     update_chunk_trees(trees);
     for (const std::size_t index : indexes) {
       if (chunks_[index].get_missing_mask().any()) continue;
-      chunks_[index].verify_root(chunk_roots_[index], evidence[task_index]);
+      chunks_[index].verify_root(chunk_roots_[index], task_results[task_index]);
     }
   });
 
-  for (const ChunkVerificationResult& task_evidence : evidence) {
-    changes_.evidence.false_match_count += task_evidence.false_match_count;
-    std::vector<SourceId>& sources = changes_.evidence.faulty_sources;
-    for (const SourceId source_id : task_evidence.faulty_sources) {
+  for (const ChunkVerificationResult& task_result : task_results) {
+    changes_.verification.false_match_count += task_result.false_match_count;
+    std::vector<SourceId>& sources = changes_.verification.faulty_sources;
+    for (const SourceId source_id : task_result.faulty_sources) {
       if (std::ranges::find(sources, source_id) == sources.end()) sources.push_back(source_id);
     }
   }

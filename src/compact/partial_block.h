@@ -22,7 +22,7 @@ struct PartialBlockChanges {
   std::vector<std::pair<std::uint32_t, ChunkSnapshot>> chunks;
   /// Set if a manifest has supplied them.
   std::vector<Hash> chunk_roots;
-  ChunkVerificationResult evidence;
+  ChunkVerificationResult verification;
   TransactionTotal matched, fetched;
 };
 

@@ -73,7 +73,7 @@ ChunkTree& PartialChunk::get_tree() {
   return slots_->tree;
 }
 
-void PartialChunk::verify_root(const Hash& expected_root, ChunkVerificationResult& evidence) {
+void PartialChunk::verify_root(const Hash& expected_root, ChunkVerificationResult& verification) {
   ChunkTree& tree = slots_->tree;
   is_verified_ =
       expected_root == (transaction_count_ == kChunkTransactionCount
@@ -83,16 +83,16 @@ void PartialChunk::verify_root(const Hash& expected_root, ChunkVerificationResul
     for (const RemovedTransaction& removed : std::exchange(removed_transactions_, {})) {
       if (removed.id == get_id(removed.index)) continue;
       if (removed.source_id) {
-        evidence.faulty_sources.push_back(*removed.source_id);
+        verification.faulty_sources.push_back(*removed.source_id);
       } else {
-        ++evidence.false_match_count;
+        ++verification.false_match_count;
       }
     }
   } else if (decoded_.any()) {
     remove_transactions(decoded_);
   } else {
     if (replies_.size() == 1 && replies_[0].mask == full_mask_) {
-      evidence.faulty_sources.push_back(replies_[0].source_id);
+      verification.faulty_sources.push_back(replies_[0].source_id);
       replies_.clear();
     }
     require_single_source();

@@ -72,7 +72,7 @@ class PartialChunk {
   ChunkTree& get_tree();
   /// On failure, removes the decoded transactions if there are any, and otherwise all of them.
   /// Precondition: no transaction is missing, and the tree is up to date.
-  void verify_root(const Hash& expected_root, ChunkVerificationResult& evidence);
+  void verify_root(const Hash& expected_root, ChunkVerificationResult& verification);
 
   /// Remembers the removed IDs, so that verify_root can identify the wrong ones later.
   void remove_transactions(ChunkMask mask);

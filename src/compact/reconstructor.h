@@ -36,13 +36,15 @@ struct StepResult {
   StreamProgress stream;
   BlockPtr block;
   std::string invalid_reason;
+  bool is_out_of_memory = false;
 };
 
 /// Thread safety: one call at a time.
 class Reconstructor {
  public:
   virtual ~Reconstructor() = default;
-  /// Precondition: no earlier result had a block or an invalid_reason.
+  /// A result with a block or an invalid_reason is the last. Throws std::bad_alloc, after which
+  /// the object can only be destroyed.
   virtual StepResult run_step(StepInput input) = 0;
 };
 
