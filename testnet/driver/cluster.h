@@ -6,7 +6,7 @@
 
 namespace blockrelay::testnet {
 
-enum class NodeBehavior { kCorrect, kCorruptSymbols, kWithhold };
+enum class NodeBehavior { kCorrect, kCorruptSymbols, kWithhold, kFalseClaims, kFlood };
 
 /// Applied in the order of the fields.
 struct PoolUpdate {
@@ -63,7 +63,7 @@ class Cluster {
   virtual void pause_node(NodeIndex node) = 0;
   virtual void resume_node(NodeIndex node) = 0;
   virtual void set_behavior(NodeIndex node, NodeBehavior behavior) = 0;
-  /// Returns how often the node has altered or withheld block data, across its restarts.
+  /// Returns how often the node has violated the protocol, across its restarts.
   virtual std::uint64_t get_faulty_action_count(NodeIndex node) = 0;
   /// The driver adds and removes partitions, and reads the counters.
   virtual NetworkModel& get_network() = 0;

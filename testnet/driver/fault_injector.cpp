@@ -5,6 +5,16 @@
 #include <algorithm>
 
 namespace blockrelay::testnet {
+namespace {
+
+/// If several of these faults are active on one node, the last applies.
+constexpr std::array kBehaviorsByFaultKind{
+    std::pair(FaultKind::kWithhold, NodeBehavior::kWithhold),
+    std::pair(FaultKind::kFalseClaims, NodeBehavior::kFalseClaims),
+    std::pair(FaultKind::kFlood, NodeBehavior::kFlood),
+    std::pair(FaultKind::kCorruptSymbols, NodeBehavior::kCorruptSymbols)};
+
+}  // namespace
 
 FaultInjector::FaultInjector(RunContext& context, Listener listener)
     : context_(context),
@@ -109,7 +119,10 @@ std::uint64_t FaultInjector::count_faulty_actions(std::size_t index) {
 void FaultInjector::check_faulty_actions(std::size_t index) {
   if (is_misbehavior(context_.plan.faults[index].kind) &&
       count_faulty_actions(index) == initial_action_counts_[index]) {
-    record_ineffective_fault(index, "its nodes had no block data to send while it was active");
+    record_ineffective_fault(index,
+                             context_.plan.faults[index].kind == FaultKind::kFlood
+                                 ? "its nodes had no link while it was active"
+                                 : "its nodes had no block data to send while it was active");
   }
 }
 
@@ -136,9 +149,8 @@ void FaultInjector::reconcile_node(NodeIndex node) {
 
 void FaultInjector::reconcile_started_node(NodeIndex node) {
   NodeBehavior behavior = NodeBehavior::kCorrect;
-  if (context_.has_active_fault(node, FaultKind::kWithhold)) behavior = NodeBehavior::kWithhold;
-  if (context_.has_active_fault(node, FaultKind::kCorruptSymbols)) {
-    behavior = NodeBehavior::kCorruptSymbols;
+  for (const auto& [kind, kind_behavior] : kBehaviorsByFaultKind) {
+    if (context_.has_active_fault(node, kind)) behavior = kind_behavior;
   }
   if (std::exchange(nodes_[node].behavior, behavior) != behavior) {
     context_.cluster.set_behavior(node, behavior);

@@ -55,7 +55,8 @@ bool RunContext::has_active_fault(NodeIndex node, FaultKind kind) const {
 
 bool RunContext::has_failed(NodeIndex node) const {
   using enum FaultKind;
-  for (const FaultKind kind : {kKill, kWipe, kPause, kCorruptSymbols, kWithhold}) {
+  for (const FaultKind kind :
+       {kKill, kWipe, kPause, kCorruptSymbols, kWithhold, kFalseClaims, kFlood}) {
     if (has_active_fault(node, kind)) return true;
   }
   return false;

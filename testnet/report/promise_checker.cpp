@@ -5,7 +5,7 @@
 namespace blockrelay::testnet {
 namespace {
 
-/// A node that has stopped corrupting may remain banned for 8 s, and must then reconnect and catch
+/// A node that has stopped misbehaving may remain banned for 8 s, and must then reconnect and catch
 /// up. This is below the default observation timeout, so by default every such node is checked.
 constexpr Duration kBanRecoveryTime = 12s;
 
@@ -108,7 +108,7 @@ void PromiseChecker::check_completeness(TimePoint now) {
   std::vector<TimeInterval> intervals = record_.fault_intervals;
   for (std::size_t index = 0; index < intervals.size(); ++index) {
     TimePoint& end = intervals[index].end;
-    if (plan_.faults[index].kind == FaultKind::kCorruptSymbols && end != kNoDeadline) {
+    if (can_cause_ban(plan_.faults[index].kind) && end != kNoDeadline) {
       end += kBanRecoveryTime;
     }
   }

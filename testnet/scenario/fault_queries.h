@@ -7,20 +7,18 @@
 
 namespace blockrelay::testnet {
 
-inline bool has_planned_fault(const Plan& plan, NodeIndex node, FaultKind kind) {
+inline bool has_planned_fault(const Plan& plan, NodeIndex node, bool (*is_matching)(FaultKind)) {
   return std::ranges::any_of(plan.faults, [&](const PlannedFault& fault) {
-    return fault.kind == kind && fault.has_node(node);
+    return is_matching(fault.kind) && fault.has_node(node);
   });
 }
 
 inline bool has_planned_misbehavior(const Plan& plan, NodeIndex node) {
-  return has_planned_fault(plan, node, FaultKind::kCorruptSymbols) ||
-         has_planned_fault(plan, node, FaultKind::kWithhold);
+  return has_planned_fault(plan, node, is_misbehavior);
 }
 
-/// Only corruption proves that a peer is faulty. Withholding is indistinguishable from packet loss.
 inline bool may_be_banned(const Plan& plan, NodeIndex node) {
-  return has_planned_fault(plan, node, FaultKind::kCorruptSymbols);
+  return has_planned_fault(plan, node, can_cause_ban);
 }
 
 }  // namespace blockrelay::testnet

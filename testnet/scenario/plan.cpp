@@ -100,8 +100,8 @@ class Planner {
 
   bool overlaps_round(const PlannedFault& fault, std::size_t round) const {
     const Duration start = round_times_[fault.round_index] + fault.offset;
-    // Peers may still ban a node that has stopped corrupting.
-    const bool is_permanent = !fault.duration || fault.kind == FaultKind::kCorruptSymbols;
+    // Peers may still ban a node that has stopped misbehaving.
+    const bool is_permanent = !fault.duration || can_cause_ban(fault.kind);
     return start <= round_times_[round] + kMeasuredPeriod &&
            (is_permanent || start + *fault.duration >= round_times_[round]);
   }
@@ -216,7 +216,8 @@ class Planner {
     }
     std::erase_if(fault.nodes,
                   [&](NodeIndex node) { return is_round_producer(settings.block, node); });
-    std::size_t node_count = count_nodes(settings.node_percent);
+    std::size_t node_count =
+        settings.node_count > 0 ? settings.node_count : count_nodes(settings.node_percent);
     if (settings.selection == FaultSelection::kProducer) {
       fault.nodes.insert(fault.nodes.begin(), get_first_producer(settings.block));
       node_count = std::max<std::size_t>(node_count, 1);

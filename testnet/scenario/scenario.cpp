@@ -119,6 +119,10 @@ void read_fault(TableReader& reader, Scenario& scenario) {
   FaultSettings fault;
   reader.read_enum("kind", fault.kind, {kFaultKindNames.begin(), kFaultKindNames.end()});
   reader.read_number("node_percent", fault.node_percent, kPercentLimits);
+  reader.read_number("node_count", fault.node_count, {1, scenario.network.node_count});
+  if (reader.has_key("node_count") && reader.has_key("node_percent")) {
+    reader.reject_key("node_count", "must not be combined with node_percent");
+  }
   reader.read_enum("selection", fault.selection,
                    {"random", "producer_peers", "fastest_uplink", "producer"});
   read_block_index(reader, scenario, fault.block);

@@ -22,10 +22,19 @@ enum class RttModel { kUniform, kRegions };
 enum class TransactionSizes { kLognormal, kFixed, kPareto };
 enum class ProducerSelection { kZipf, kUniform, kSlowestUplink };
 enum class FaultSelection { kRandom, kProducerPeers, kFastestUplink, kProducer };
-enum class FaultKind { kKill, kWipe, kPause, kPartition, kCorruptSymbols, kWithhold };
+enum class FaultKind {
+  kKill,
+  kWipe,
+  kPause,
+  kPartition,
+  kCorruptSymbols,
+  kWithhold,
+  kFalseClaims,
+  kFlood
+};
 
-constexpr std::array<std::string_view, 6> kFaultKindNames = {
-    "kill", "wipe", "pause", "partition", "corrupt_symbols", "withhold"};
+constexpr std::array<std::string_view, 8> kFaultKindNames = {
+    "kill", "wipe", "pause", "partition", "corrupt_symbols", "withhold", "false_claims", "flood"};
 
 constexpr std::array<std::string_view, 3> kPartitionDirectionNames = {"both", "outbound",
                                                                       "inbound"};
@@ -40,8 +49,11 @@ constexpr std::string_view get_fault_name(FaultKind kind) {
 }
 
 /// Returns whether nodes with this fault keep running but violate the protocol.
-constexpr bool is_misbehavior(FaultKind kind) {
-  return kind == FaultKind::kCorruptSymbols || kind == FaultKind::kWithhold;
+constexpr bool is_misbehavior(FaultKind kind) { return kind >= FaultKind::kCorruptSymbols; }
+
+/// Returns whether peers can prove this fault. Withholding is indistinguishable from packet loss.
+constexpr bool can_cause_ban(FaultKind kind) {
+  return is_misbehavior(kind) && kind != FaultKind::kWithhold;
 }
 
 /// Rates are unscaled.
@@ -100,6 +112,8 @@ struct FaultSettings {
   double offset_ms = 150;
   std::optional<double> duration_s;
   PartitionDirection direction = PartitionDirection::kBoth;
+  /// If positive, replaces node_percent.
+  std::size_t node_count = 0;
   bool operator==(const FaultSettings&) const = default;
 };
 
