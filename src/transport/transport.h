@@ -20,8 +20,8 @@ constexpr std::size_t kMaxDatagramBytes = 1'168;
 /// Callers split larger payloads, which bounds the reassembly memory of a link.
 constexpr std::size_t kMaxMessageBytes = 512 << 10;
 
-/// Messages are reliable, and ordered within a channel. kControl precedes all other traffic. kBulk
-/// yields to data datagrams but keeps a share of a contended uplink; links share it equally.
+/// Messages are reliable, and ordered within a channel. Within a link's share of the uplink,
+/// kControl precedes other traffic, and kBulk yields to data datagrams but never starves.
 enum class Channel : std::uint8_t { kControl, kBulk };
 
 /// kUrgent datagrams are small, and do not wait for data datagrams or for a link's congestion
@@ -45,8 +45,15 @@ struct OutgoingPacket {
   SharedBytes tail;
 };
 
+struct LinkProperties {
+  int wire_version = kWireVersion;
+  /// Each subnet has an equal share of the uplink and of the input budget, which its links divide.
+  std::uint64_t subnet_id = 0;
+};
+
 /// The RTTs are 150 ms until the first sample. Byte counts include the IP, UDP and DTLS overhead.
 struct LinkStatistics {
+  /// Measured with the local clock alone, so a peer's false timestamps cannot reduce it.
   Duration min_rtt{};
   Duration smoothed_rtt{};
   /// Recent share of sent packets that were lost.
@@ -57,6 +64,11 @@ struct LinkStatistics {
   std::uint64_t lost_packet_count = 0;
   /// The kBulk payload that has arrived but waits for the retransmission of an earlier fragment.
   std::size_t out_of_order_bulk_bytes = 0;
+  /// Received packets that were discarded because the peer exceeded its share of the input budget.
+  std::uint64_t throttled_packet_count = 0;
+  /// The path delivers small packets but drops those of kMaxPacketBytes, in either direction. Both
+  /// ends learn it. The owner should close the link.
+  bool is_unusable = false;
 };
 
 /// The protocol's side. Spans are not retained. A callback may call send_message and the getters,
@@ -74,14 +86,17 @@ class TransportListener {
 };
 
 /// After any input to the transport or to its listener, the driver calls poll_packet until it
-/// returns false, then sets a timer for get_next_deadline(). Precondition: now never decreases.
+/// returns false, then sets a timer for get_next_deadline(). now never decreases.
 class Transport {
  public:
   virtual ~Transport() = default;
 
   // Called by the protocol. set_listener precedes add_link; other functions require an added link.
   virtual void set_listener(TransportListener& listener) = 0;
-  virtual void add_link(TimePoint now, LinkId link_id) = 0;
+  virtual void add_link(TimePoint now, LinkId link_id) { add_link(now, link_id, {}); }
+  virtual void add_link(TimePoint now, LinkId link_id, const LinkProperties&) {
+    add_link(now, link_id);
+  }
   virtual void remove_link(LinkId link_id) = 0;
   virtual void send_message(LinkId link_id, Channel channel, SharedBytes message) = 0;
   /// Returns the unsent and unacknowledged bytes, from which callers derive backpressure.
@@ -100,6 +115,9 @@ class Transport {
   /// Runs expired timers, then overwrites packet or returns false.
   virtual bool poll_packet(TimePoint now, OutgoingPacket& packet) = 0;
   virtual TimePoint get_next_deadline() const = 0;
+  /// The socket's send buffer is full. The driver keeps the packets that it has polled, and neither
+  /// calls poll_packet nor waits for get_next_deadline() until the socket has taken them.
+  virtual void handle_backpressure(TimePoint) {}
 };
 
 struct TransportConfig {

@@ -21,10 +21,24 @@ constexpr std::size_t kPacketHeaderBytes = 28;
 /// Converts Mbit/s to bytes per second, the unit of every rate below.
 constexpr double from_mbps(double mbps) { return mbps * 1e6 / 8; }
 
-struct AccessRates {
+/// One node's connection to the network.
+struct AccessLink {
   double uplink_rate = 0;
   double downlink_rate = 0;
+  /// Upper limit of the uniform extra one-way delay of the packets that the node sends.
+  Duration jitter{};
+  /// If false, a packet never overtakes an earlier one to the same destination.
+  bool jitter_reorders = true;
+  /// The uplink's token bucket: this many bytes pass at once after an idle period.
+  double burst_bytes = 0;
+  /// Endless CUBIC uploads that share the uplink's queue.
+  unsigned tcp_flow_count = 0;
+  /// The uplink serves its flows (each destination and each TCP flow) equally, instead of in order.
+  bool has_fair_queueing = false;
+  /// The node receives a packet this long after its arrival, together with all that arrived since.
+  Duration wakeup_delay{};
 };
+using AccessRates = AccessLink;
 
 struct PathProperties {
   Duration one_way_delay{};
@@ -33,7 +47,7 @@ struct PathProperties {
 
 struct NetworkConfig {
   std::uint64_t seed = 1;
-  std::vector<AccessRates> nodes;
+  std::vector<AccessLink> nodes;
   /// Called on the first packet of each ordered pair, by the thread that calls send_packet.
   std::function<PathProperties(NodeIndex source, NodeIndex destination)> get_path;
   /// The drop-tail capacity of each uplink and downlink. An empty queue accepts any packet.
