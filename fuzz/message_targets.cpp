@@ -47,12 +47,10 @@ Bytes reserialize_peer_message(ByteSpan input) {
   return serialize_peer_message(parse_peer_message(input));
 }
 
-/// The payload follows `u8 is_pool_request || u8 mask`.
+/// The payload follows `u8 mask`.
 void check_fetch_payload_input(ByteSpan input) {
   WireReader reader(input);
-  const FetchRequest request{.kind = reader.read_varint("is_pool_request", 1) == 1
-                                         ? RequestKind::kPoolTransactions
-                                         : RequestKind::kTransactions,
+  const FetchRequest request{.kind = RequestKind::kTransactions,
                              .mask = reader.read_integer<std::uint8_t>("mask")};
   const ChunkContents contents =
       parse_transaction_payload(request, copy_bytes(reader.get_remainder()));
@@ -60,8 +58,7 @@ void check_fetch_payload_input(ByteSpan input) {
   for (std::size_t index = 0; index < contents.transactions.size(); ++index) {
     present[index] = !contents.transactions[index].empty();
   }
-  check_property((present & ~request.mask).none(), "a reply has only requested transactions");
-  check_property(!contents.is_verified || present == request.mask, "a verified reply is complete");
+  check_property(present == request.mask, "a reply has exactly the requested transactions");
 }
 
 std::vector<Bytes> make_fetch_payload_seeds() {

@@ -64,7 +64,7 @@ std::vector<Bytes> make_fetch_seeds() {
            FetchReplyPart{1, chunks[1], true}, FetchReplyPart{2, chunks[0], true},
            FetchRequest{0, block_id}, FetchRequest{1, block_id, RequestKind::kShortIds, 1},
            FetchRequest{2, block_id, RequestKind::kTransactions, 0, ~ChunkMask()},
-           FetchRequest{3, block_id, RequestKind::kPoolTransactions, 1, ChunkMask(5)},
+           FetchRequest{3, block_id, RequestKind::kTransactions, 1, ChunkMask(5)},
            FetchCancellation{3}, FetchRefusal{2}}) {
     seeds.push_back(copy_bytes(serialize_fetch_message(message).bytes));
   }

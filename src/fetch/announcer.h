@@ -1,6 +1,8 @@
 // Announcements of verified chunks, which let a block pass through a node before it is complete.
 #pragma once
 
+#include <set>
+
 #include "fetch/block_source.h"
 
 namespace blockrelay {
@@ -18,20 +20,13 @@ class ChunkAnnouncer {
   void handle_assembly_update(const BlockAssembly& assembly, const AssemblyUpdate& update);
 
  private:
-  struct Interest {
-    InterestLevel level = InterestLevel::kNone;
-    bool has_announced_match = false;
-  };
-
-  /// Sends the part of announcement that interest selects, if there is any.
-  void send_announcement(LinkId link_id, Interest& interest, ChunkAnnouncement announcement);
-  /// Announcements only save time, so a peer whose queue is full loses them. Returns false then.
-  bool enqueue_announcement(LinkId link_id, const ChunkAnnouncement& announcement);
+  /// Announcements only save time, so a peer whose queue is full loses them.
+  void send_announcement(LinkId link_id, const ChunkAnnouncement& announcement);
 
   FetchHost& host_;
   Transport& transport_;
   const AssemblyMap& assemblies_;
-  std::map<LinkId, std::map<BlockId, Interest>> interests_;
+  std::map<LinkId, std::set<BlockId>> interests_;
 };
 
 }  // namespace blockrelay

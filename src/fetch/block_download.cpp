@@ -40,11 +40,6 @@ void BlockDownload::start_fetch(FetchPriority priority) {
   allocate_chunk_state();
 }
 
-void BlockDownload::add_pool_source(LinkId link_id) {
-  get_source(link_id).is_pool_source = true;
-  allocate_chunk_state();
-}
-
 void BlockDownload::add_holder(LinkId link_id) {
   Source& source = get_source(link_id);
   source.verified_chunks.set();
@@ -53,7 +48,6 @@ void BlockDownload::add_holder(LinkId link_id) {
 
 void BlockDownload::add_announcement(LinkId link_id, const ChunkAnnouncement& announcement) {
   Source& source = get_source(link_id);
-  source.has_matched_pool |= announcement.has_matched_pool;
   for (const auto& [begin, end] : announcement.verified_ranges) {
     if (end <= chunk_count_) source.verified_chunks.set(begin, end - begin, true);
   }
@@ -68,7 +62,7 @@ void BlockDownload::assume_holder(LinkId link_id) {
 void BlockDownload::handle_refusal(TimePoint now, LinkId link_id, const FetchRequest& request) {
   Source& source = get_source(link_id);
   source.is_assumed_holder = false;
-  if (!source.is_pool_source && !source.has_announced(request)) return;
+  if (!source.has_announced(request)) return;
   mark_attempted(request);
   if (request.kind == RequestKind::kChunkRoots || request.kind == RequestKind::kTransactions) {
     source.resume_time = now + kRefusalBackoff;
@@ -83,7 +77,6 @@ void BlockDownload::update_chunk(std::size_t chunk_index) {
       claims.has_short_id_claim || (status.needs_single_source && claims.transactions.any());
   requestable_chunks_[chunk_index] =
       !waits_for_claim && (status.missing & ~claims.transactions).any();
-  if (status.needs_single_source) pool_chunks_.reset(chunk_index);
 }
 
 std::optional<FetchRequest> BlockDownload::select_request(TimePoint now, LinkId link_id,
@@ -91,7 +84,7 @@ std::optional<FetchRequest> BlockDownload::select_request(TimePoint now, LinkId 
   const auto entry = sources_.find(link_id);
   if (entry == sources_.end() || now < entry->second.resume_time) return std::nullopt;
   Source& source = entry->second;
-  if (priority_ && !has_chunk_roots_claim_ && assembly_.get_chunk_roots().empty() &&
+  if (!has_chunk_roots_claim_ && assembly_.get_chunk_roots().empty() &&
       source.verified_chunks.any()) {
     return FetchRequest{.block_id = assembly_.get_header().block_id,
                         .kind = RequestKind::kChunkRoots};
@@ -101,19 +94,10 @@ std::optional<FetchRequest> BlockDownload::select_request(TimePoint now, LinkId 
       assembly_.get_symbol_demand().phase == SymbolDemand::Phase::kMatching) {
     return std::nullopt;
   }
-  if (const ChunkSet chunks = source.is_assumed_holder
-                                  ? requestable_chunks_
-                                  : requestable_chunks_ & source.verified_chunks;
-      priority_ && chunks.any()) {
-    return build_chunk_request(choose_chunk(chunks, source), RequestKind::kTransactions,
-                               target_reply_bytes);
-  }
-  if (source.is_pool_source && source.has_matched_pool && assembly_.get_statistics().matched_time &&
-      requestable_chunks_.intersects(pool_chunks_)) {
-    return build_chunk_request(choose_chunk(requestable_chunks_ & pool_chunks_, source),
-                               RequestKind::kPoolTransactions, target_reply_bytes);
-  }
-  return std::nullopt;
+  const ChunkSet chunks =
+      source.is_assumed_holder ? requestable_chunks_ : requestable_chunks_ & source.verified_chunks;
+  if (chunks.none()) return std::nullopt;
+  return build_chunk_request(choose_chunk(chunks, source), target_reply_bytes);
 }
 
 std::size_t BlockDownload::choose_chunk(const ChunkSet& chunks, const Source& source) {
@@ -171,8 +155,6 @@ void BlockDownload::mark_attempted(const FetchRequest& request) {
   allocate_chunk_state();
   if (request.kind == RequestKind::kShortIds) {
     claims_[request.chunk_index].has_attempted_short_ids = true;
-  } else if (request.kind == RequestKind::kPoolTransactions) {
-    pool_chunks_.reset(request.chunk_index);
   }
 }
 
@@ -187,7 +169,6 @@ void BlockDownload::allocate_chunk_state() {
   claims_.resize(chunk_count_);
   requestable_chunks_.resize(chunk_count_);
   started_chunks_.resize(chunk_count_);
-  pool_chunks_.resize(chunk_count_, true);
   for (std::size_t index = 0; index < chunk_count_; ++index) update_chunk(index);
 }
 
@@ -206,10 +187,10 @@ void BlockDownload::set_claim(const FetchRequest& request, bool is_claimed) {
   update_chunk(request.chunk_index);
 }
 
-FetchRequest BlockDownload::build_chunk_request(std::size_t chunk_index, RequestKind kind,
+FetchRequest BlockDownload::build_chunk_request(std::size_t chunk_index,
                                                 std::size_t target_reply_bytes) const {
   FetchRequest request{.block_id = assembly_.get_header().block_id,
-                       .kind = kind,
+                       .kind = RequestKind::kTransactions,
                        .chunk_index = static_cast<std::uint32_t>(chunk_index)};
   const ChunkStatus status = assembly_.get_chunk_status(chunk_index);
   const ChunkClaims& claims = claims_[chunk_index];

@@ -27,8 +27,6 @@ class BlockDownload {
   std::optional<LinkId> find_sole_holder() const;
 
   void start_fetch(FetchPriority priority);
-  /// Enables kPoolTransactions requests to a peer, from its announcement of a pool match on.
-  void add_pool_source(LinkId link_id);
   void add_holder(LinkId link_id);
   /// Ignores chunks that the block does not have.
   void add_announcement(LinkId link_id, const ChunkAnnouncement& announcement);
@@ -49,7 +47,7 @@ class BlockDownload {
   /// Returns false, and changes nothing, if another request has claimed any of the data.
   bool claim_request(const FetchRequest& request);
   void release_request(const FetchRequest& request);
-  /// Excludes a repetition of an optional request: one for short IDs or pool transactions.
+  /// Excludes a repetition of a request for short IDs, which are optional.
   void mark_attempted(const FetchRequest& request);
 
  private:
@@ -57,8 +55,6 @@ class BlockDownload {
 
   struct Source {
     ChunkSet verified_chunks;
-    bool is_pool_source = false;
-    bool has_matched_pool = false;
     bool is_assumed_holder = false;
     TimePoint resume_time = kDistantPast;
 
@@ -81,8 +77,7 @@ class BlockDownload {
   /// A block that only the stream supplies never allocates the per-chunk state.
   void allocate_chunk_state();
   void set_claim(const FetchRequest& request, bool is_claimed);
-  FetchRequest build_chunk_request(std::size_t chunk_index, RequestKind kind,
-                                   std::size_t target_reply_bytes) const;
+  FetchRequest build_chunk_request(std::size_t chunk_index, std::size_t target_reply_bytes) const;
 
   BlockAssembly& assembly_;
   std::size_t chunk_count_;
@@ -94,8 +89,6 @@ class BlockDownload {
   std::vector<ChunkClaims> claims_;
   /// The chunks that have missing transactions without a claim.
   ChunkSet requestable_chunks_;
-  /// The chunks for which a kPoolTransactions request may still help.
-  ChunkSet pool_chunks_;
   /// The chunks of which transactions have been requested.
   ChunkSet started_chunks_;
 };

@@ -27,7 +27,7 @@ ReplyPayload build_short_id_payload(const BlockId& block_id, const ChunkContents
 }
 
 ReplyPayload build_chunk_payload(const FetchRequest& request, const ChunkContents& chunk) {
-  if (!chunk.is_verified && request.kind != RequestKind::kPoolTransactions) return {};
+  if (!chunk.is_verified) return {};
   if (request.kind == RequestKind::kShortIds)
     return build_short_id_payload(request.block_id, chunk);
   return {chunk, request.mask};

@@ -9,8 +9,6 @@ namespace {
 
 /// The resolution of all client timeouts. The timer runs only while a block is being fetched.
 constexpr Duration kProgressCheckInterval = 20ms;
-/// The number of nearest peers whose pools FetchConfig::fetches_from_pools uses.
-constexpr std::size_t kPoolSourceCount = 3;
 
 /// Throws InputError if the payload is malformed or its chunk roots contradict the header.
 void add_payload(TimePoint now, BlockAssembly& assembly, SourceId source_id,
@@ -56,9 +54,7 @@ void FetchClient::remove_peer(TimePoint now, LinkId link_id) {
 }
 
 void FetchClient::add_block(BlockAssembly& assembly) {
-  const auto [entry, is_new] =
-      blocks_.try_emplace(assembly.get_header().block_id, BlockEntry{{assembly, config_.seed}});
-  if (is_new && config_.fetches_from_pools) select_pool_sources(entry->second);
+  blocks_.try_emplace(assembly.get_header().block_id, BlockEntry{{assembly, config_.seed}});
 }
 
 void FetchClient::add_holder(TimePoint now, const BlockId& block_id, LinkId link_id) {
@@ -184,19 +180,6 @@ void FetchClient::relay_header(BlockEntry& block) {
                             serialize_fetch_message(block.download.get_assembly().get_header()));
   }
   block.header_sent_links = block.header_request_links;
-}
-
-void FetchClient::select_pool_sources(BlockEntry& block) {
-  std::vector<std::pair<Duration, LinkId>> peers;
-  for (const auto& [link_id, pipeline] : pipelines_)
-    peers.emplace_back(pipeline.get_min_rtt(), link_id);
-  std::ranges::sort(peers);
-  peers.resize(std::min(peers.size(), kPoolSourceCount));
-  for (const auto& [rtt, link_id] : peers) {
-    block.download.add_pool_source(link_id);
-    send_interest(block, link_id, InterestLevel::kPoolMatch);
-  }
-  scheduler_.add_download(block.download);
 }
 
 void FetchClient::handle_reply(TimePoint now, const RequestPipeline& pipeline,

@@ -43,7 +43,6 @@ class FetchClient {
   /// Answers the header requests once the block's data flows, so an abandoned block does not
   /// spread.
   void relay_header(BlockEntry& block);
-  void select_pool_sources(BlockEntry& block);
   void handle_reply(TimePoint now, const RequestPipeline& pipeline, OutstandingRequest& reply);
   /// Restores the claims of a peer whose stall has ended, and cancels what others have claimed.
   void restore_claims(RequestPipeline& pipeline);

@@ -31,11 +31,6 @@ class FetchHost {
 struct FetchConfig {
   /// Must differ between nodes, so that neighbours request different chunks first.
   std::uint64_t seed = 0;
-  /// Asks the nearest peers for the transactions that the manifest shows to be missing, while the
-  /// stream runs. They answer from their pools, so the stream has to cover only shared misses. It
-  /// lowers t95 by about 100 ms with very uneven pools, so turn it on for those. It is off because
-  /// it gains nothing with even pools and adds a fifth to the bytes; see journal/scheduler.md.
-  bool fetches_from_pools = false;
 };
 
 enum class FetchPriority {

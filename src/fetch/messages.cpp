@@ -106,11 +106,10 @@ void write_message(WireWriter& writer, const SignedHeader& header) {
 }
 
 FetchRequest read_request(WireReader& reader) {
-  return {
-      reader.read_varint("request_id"), reader.read_array<sizeof(BlockId)>("block_id"),
-      read_enum(reader, "request_kind", RequestKind::kChunkRoots, RequestKind::kPoolTransactions),
-      static_cast<std::uint32_t>(reader.read_varint("chunk_index", kMaxChunkCount - 1)),
-      read_mask(reader)};
+  return {reader.read_varint("request_id"), reader.read_array<sizeof(BlockId)>("block_id"),
+          read_enum(reader, "request_kind", RequestKind::kChunkRoots, RequestKind::kTransactions),
+          static_cast<std::uint32_t>(reader.read_varint("chunk_index", kMaxChunkCount - 1)),
+          read_mask(reader)};
 }
 
 FetchReplyPart read_reply_part(WireReader& reader, bool is_last) {

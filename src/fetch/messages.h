@@ -19,8 +19,6 @@ enum class RequestKind : std::uint8_t {
   kShortIds,
   /// Every transaction of the mask, from a verified chunk.
   kTransactions,
-  /// Those transactions of the mask that the server has, verified or not.
-  kPoolTransactions,
 };
 
 struct FetchRequest {
@@ -47,8 +45,8 @@ struct FetchRefusal {
   std::uint64_t request_id = 0;
 };
 
-/// Selects the announcements that a peer receives. Each level includes those before it.
-enum class InterestLevel : std::uint8_t { kNone, kPoolMatch, kChunks };
+/// Selects the announcements that a peer receives. The value 1 is reserved, and acts as kNone.
+enum class InterestLevel : std::uint8_t { kNone = 0, kChunks = 2 };
 
 struct FetchInterest {
   BlockId block_id{};
@@ -62,7 +60,7 @@ struct ChunkAnnouncement {
   };
 
   BlockId block_id{};
-  /// The sender can answer kPoolTransactions.
+  /// Only nodes of wire version 1 set this.
   bool has_matched_pool = false;
   /// Ascending and disjoint.
   std::vector<Range> verified_ranges;

@@ -25,7 +25,6 @@ ReplyPayload::ReplyPayload(const ChunkContents& contents, const ChunkMask& mask)
     if (index >= contents.transactions.size()) return;
     const ByteSpan transaction = contents.transactions[index];
     writer.write_varint(transaction.size());
-    if (transaction.empty()) return;
     remaining_pieces_.push_back(ByteSpan(own_bytes_).subspan(piece_offset));
     remaining_pieces_.push_back(transaction);
     piece_offset = own_bytes_.size();
@@ -49,15 +48,12 @@ Bytes ReplyPayload::take_part() {
 ChunkContents parse_transaction_payload(const FetchRequest& request, Bytes payload) {
   payload.shrink_to_fit();  // The assembly retains it until the block is complete.
   const SharedBytes shared_payload = share_bytes(std::move(payload));
-  ChunkContents contents{.owner = shared_payload.owner,
-                         .is_verified = request.kind == RequestKind::kTransactions};
+  ChunkContents contents{.owner = shared_payload.owner, .is_verified = true};
   contents.transactions.reserve(kChunkTransactionCount);
   WireReader reader(shared_payload.bytes);
   visit_set_bits(request.mask, [&](std::size_t index) {
-    if (reader.is_empty() && !contents.is_verified) return;
-    const std::size_t length =
-        check_range("transaction_length", reader.read_varint("transaction_length"),
-                    contents.is_verified ? 1 : 0, kMaxTransactionBytes);
+    const std::size_t length = check_range(
+        "transaction_length", reader.read_varint("transaction_length"), 1, kMaxTransactionBytes);
     contents.transactions.resize(index);
     contents.transactions.push_back(reader.read_bytes("transaction", length));
   });

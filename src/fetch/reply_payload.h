@@ -27,7 +27,7 @@ class ReplyPayload {
   std::vector<ByteSpan> remaining_pieces_;
 };
 
-/// Parses the reply to a kTransactions or kPoolTransactions request. Throws InputError.
+/// Parses the reply to a kTransactions request. Throws InputError.
 ChunkContents parse_transaction_payload(const FetchRequest& request, Bytes payload);
 
 /// Returns the size that no reply for a valid block exceeds.

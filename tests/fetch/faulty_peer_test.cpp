@@ -119,11 +119,11 @@ TEST_F(FaultyFetchPeer, TheHeaderOfAWithheldBlockIsNotRelayed) {
   EXPECT_EQ(peer.relayed_header_count, 0);
 }
 
-TEST_F(FaultyFetchPeer, ShortIdsThatAPoolSourceRefusedAreNotRequestedAgain) {
+TEST_F(FaultyFetchPeer, ShortIdsThatAHolderRefusedAreNotRequestedAgain) {
   client.pool = make_partial_pool(random, *block, 0.05);
   BlockAssembly& assembly = client.add_block(*block);
   BlockDownload download(assembly, /*seed=*/1);
-  download.add_pool_source(1);
+  download.add_holder(1);
   download.add_holder(2);
   download.start_fetch(FetchPriority::kNew);
   download.claim_request({.kind = RequestKind::kChunkRoots});

@@ -1,20 +1,10 @@
 // All times are virtual, so the bounds do not depend on the host.
 #include <gtest/gtest.h>
 
-#include "compact/block_encoder.h"
 #include "tests/fetch/harness/fetch_network.h"
 
 namespace blockrelay {
 namespace {
-
-void stream_manifest(FetchNetwork& network, BlockAssembly& assembly, const BlockEncoder& encoder) {
-  assembly.start_stream(network.get_time(), encoder.get_layout());
-  for (std::size_t index = 0; index < get_row_count(encoder.get_layout().manifest_bytes); ++index) {
-    Bytes symbol(kSymbolBytes);
-    encoder.encode_object(StreamObject::kManifest, index, symbol);
-    assembly.add_symbol(network.get_time(), StreamObject::kManifest, index, share_bytes(symbol));
-  }
-}
 
 struct FetchTransfer : testing::Test {
   TestRandom random{1};
@@ -147,34 +137,6 @@ TEST(FetchRelay, ForwardsChunksBeforeTheBlockIsComplete) {
             block->header.get_list_bytes() / 2);
   network.run_until_complete();
   EXPECT_TRUE(network.get_node(2).has_block(*block));
-}
-
-TEST(FetchRelay, UsesThePoolsOfPeersOnlyIfConfigured) {
-  TestRandom random(1);
-  const auto transactions = make_random_transactions(random, 5'000);
-  const BlockPtr block = make_test_block(transactions);
-  const BlockEncoder encoder(block, CodeKind::kReedSolomon);
-  for (const bool fetches_from_pools : {false, true}) {
-    FetchNetwork network({.node_count = 2, .fetches_from_pools = fetches_from_pools});
-    for (const std::size_t node_index : {0, 1}) {
-      // In each group of 64, both nodes lack transaction 5, and each lacks one of its own.
-      std::vector<Bytes> known;
-      for (std::size_t index = 0; index < transactions.size(); ++index) {
-        if (index % 64 != 5 && index % 64 != node_index) known.push_back(transactions[index]);
-      }
-      FetchNode& node = network.get_node(node_index);
-      node.pool = {make_block_segment(make_test_block(known))};
-      stream_manifest(network, node.add_block(*block), encoder);
-    }
-    network.advance_time(1s);
-    FetchNode& node = network.get_node(0);
-    for (std::size_t index = 0; index < transactions.size() / kChunkTransactionCount; ++index) {
-      EXPECT_EQ(node.add_block(*block).get_chunk_status(index).missing.count(),
-                fetches_from_pools ? 4 : 8);
-    }
-    EXPECT_EQ(node.fetcher.get_counters().received_bytes > 0, fetches_from_pools);
-    EXPECT_EQ(node.fetcher.get_counters().sent_request_count, fetches_from_pools ? 20 : 0);
-  }
 }
 
 }  // namespace

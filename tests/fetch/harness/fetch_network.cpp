@@ -21,7 +21,7 @@ testnet::NetworkConfig make_model_config(const FetchNetworkOptions& options) {
 FetchNetwork::FetchNetwork(const FetchNetworkOptions& options)
     : model_(make_model_config(options)) {
   for (std::size_t index = 0; index < options.node_count; ++index) {
-    nodes_.emplace_back(*this, index, FetchConfig{index, options.fetches_from_pools});
+    nodes_.emplace_back(*this, index, FetchConfig{index});
     if (index > 0) connect_nodes(options.is_chain ? index - 1 : 0, index);
   }
   advance_time(5s);

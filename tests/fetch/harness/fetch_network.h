@@ -71,7 +71,6 @@ struct FetchNetworkOptions {
   double loss_rate = 0;
   /// Per node; the last entry repeats. Each downlink has four times the rate.
   std::vector<double> uplink_mbps{50};
-  bool fetches_from_pools = false;
 };
 
 class FetchNetwork {
