@@ -46,11 +46,13 @@ void BlockDownload::add_holder(LinkId link_id) {
   source.resume_time = kDistantPast;
 }
 
-void BlockDownload::add_announcement(LinkId link_id, const ChunkAnnouncement& announcement) {
+bool BlockDownload::add_announcement(LinkId link_id, const ChunkAnnouncement& announcement) {
   Source& source = get_source(link_id);
+  const std::size_t previous_count = source.verified_chunks.count();
   for (const auto& [begin, end] : announcement.verified_ranges) {
     if (end <= chunk_count_) source.verified_chunks.set(begin, end - begin, true);
   }
+  return source.verified_chunks.count() > previous_count;
 }
 
 void BlockDownload::assume_holder(LinkId link_id) {

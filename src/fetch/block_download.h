@@ -23,13 +23,17 @@ class BlockDownload {
   /// Absent until start_fetch.
   std::optional<FetchPriority> get_priority() const { return priority_; }
   bool is_holder(LinkId link_id) const;
+  /// Returns whether the peer has refused data that it had announced.
+  bool has_refused(LinkId link_id) const {
+    return sources_.at(link_id).resume_time != kDistantPast;
+  }
   /// Empty unless exactly one peer has the whole block.
   std::optional<LinkId> find_sole_holder() const;
 
   void start_fetch(FetchPriority priority);
   void add_holder(LinkId link_id);
-  /// Ignores chunks that the block does not have.
-  void add_announcement(LinkId link_id, const ChunkAnnouncement& announcement);
+  /// Ignores chunks that the block does not have. Returns whether any chunk is new.
+  bool add_announcement(LinkId link_id, const ChunkAnnouncement& announcement);
   /// Treats the peer as a holder until its first refusal, if another peer is one.
   void assume_holder(LinkId link_id);
   void handle_refusal(TimePoint now, LinkId link_id, const FetchRequest& request);

@@ -135,10 +135,11 @@ void FetchClient::handle_announcement(TimePoint now, LinkId link_id,
     return;
   }
   BlockDownload& download = block->download;
-  download.add_announcement(link_id, announcement);
+  if (!download.add_announcement(link_id, announcement)) return;
   // A sole holder is everybody's bottleneck, so it must not send what this peer can send.
-  if (const auto holder = download.find_sole_holder();
-      holder && *holder != link_id && !pipelines_.at(link_id).is_stalled()) {
+  if (const auto holder = download.find_sole_holder(); holder && *holder != link_id &&
+                                                       !pipelines_.at(link_id).is_stalled() &&
+                                                       !download.has_refused(link_id)) {
     pipelines_.at(*holder).cancel_requests([&](const OutstandingRequest& outstanding) {
       return outstanding.claimed_download == &download && outstanding.payload.empty() &&
              outstanding.request.kind == RequestKind::kTransactions &&

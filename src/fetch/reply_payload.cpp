@@ -46,7 +46,8 @@ Bytes ReplyPayload::take_part() {
 }
 
 ChunkContents parse_transaction_payload(const FetchRequest& request, Bytes payload) {
-  payload.shrink_to_fit();  // The assembly retains it until the block is complete.
+  // The assembly retains the payload until the block is complete.
+  if (payload.capacity() > payload.size() * 3 / 2) payload.shrink_to_fit();
   const SharedBytes shared_payload = share_bytes(std::move(payload));
   ChunkContents contents{.owner = shared_payload.owner, .is_verified = true};
   contents.transactions.reserve(kChunkTransactionCount);

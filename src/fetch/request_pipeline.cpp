@@ -21,10 +21,27 @@ constexpr std::size_t kMaxTargetReplyBytes = 256 << 10;
 constexpr Duration kMaxAssumedRtt = 1s;
 /// Added to the round trips of a request and of one retransmission; covers disk and queueing.
 constexpr Duration kProgressMargin = 150ms;
-/// A stalled peer that sends nothing for this long is assumed to have dropped its requests.
-constexpr Duration kAbandonTimeout = 2s;
+/// A stalled peer is probed after this silence. Trades 40 B per probe against the time to retry a
+/// peer that has dropped a request.
+constexpr Duration kProbeInterval = 2s;
 /// An older measurement does not show that the peer could supply the current blocks faster.
 constexpr Duration kRateLifetime = 3s;
+
+/// Returns false for a refusal, and for a reply that exceeds its limit or the free memory.
+bool append_reply_part(OutstandingRequest& request, const FetchReplyPart& part) {
+  Bytes& payload = request.payload;
+  if (part.payload.empty() || payload.size() + part.payload.size() > request.max_payload_bytes) {
+    return false;
+  }
+  try {
+    if (!part.is_last)
+      payload.reserve(std::min(request.estimated_bytes, kMaxTargetReplyBytes) * 5 / 4);
+    WireWriter(payload).write_bytes(part.payload);
+  } catch (const std::bad_alloc&) {
+    return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -37,9 +54,10 @@ Duration RequestPipeline::get_min_rtt() const {
 }
 
 bool RequestPipeline::has_window_space() const {
-  // A second request, however large, prevents an idle round trip between replies.
+  // A second request, however large, prevents an idle round trip between replies. The last
+  // entry of the server's queue is reserved for a probe.
   return requests_.size() < 2 ||
-         (requests_.size() < kMaxOutstandingRequestCount &&
+         (requests_.size() + 1 < kMaxOutstandingRequestCount &&
           outstanding_bytes_ - get_undelivered_bytes() < get_window_bytes());
 }
 
@@ -73,7 +91,8 @@ void RequestPipeline::send_request(TimePoint now, OutstandingRequest request) {
   request.send_time = now;
   outstanding_bytes_ += request.estimated_bytes;
   transport_.send_message(link_id_, Channel::kControl, serialize_fetch_message(request.request));
-  requests_.push_back(std::move(request));
+  const FetchRequest& sent = requests_.emplace_back(std::move(request)).request;
+  requests_by_id_[sent.request_id] = &sent;
 }
 
 RequestPipeline::RequestList RequestPipeline::add_reply_part(TimePoint now,
@@ -88,6 +107,7 @@ RequestPipeline::RequestList RequestPipeline::add_reply_part(TimePoint now,
   const auto end_oldest_request = [&] {
     outstanding_bytes_ -= requests_.front().estimated_bytes;
     requests_.front().release_claim();
+    requests_by_id_.erase(requests_.front().request.request_id);
     ended.splice(ended.end(), requests_, requests_.begin());
   };
   while (requests_.front().request.request_id != part.request_id) {
@@ -97,13 +117,11 @@ RequestPipeline::RequestList RequestPipeline::add_reply_part(TimePoint now,
 
   OutstandingRequest& request = requests_.front();
   record_progress(now, part.payload.size());
-  if (request.payload.size() + part.payload.size() > request.max_payload_bytes ||
-      part.payload.empty()) {
+  if (!append_reply_part(request, part)) {
     request.payload.clear();
     end_oldest_request();
     return ended;
   }
-  WireWriter(request.payload).write_bytes(part.payload);
   if (part.is_last) {
     last_reply_time_ = now;
     is_stalled_ = false;
@@ -113,11 +131,13 @@ RequestPipeline::RequestList RequestPipeline::add_reply_part(TimePoint now,
 }
 
 const FetchRequest* RequestPipeline::find_request(std::uint64_t request_id) const {
-  const auto request = std::ranges::find_if(requests_, [&](const OutstandingRequest& outstanding) {
-    return outstanding.request.request_id >= request_id;
-  });
-  const bool is_found = request != requests_.end() && request->request.request_id == request_id;
-  return is_found ? &request->request : nullptr;
+  const auto entry = requests_by_id_.find(request_id);
+  return entry == requests_by_id_.end() ? nullptr : entry->second;
+}
+
+void RequestPipeline::cancel_last_request() {
+  BLOCKRELAY_CHECK(!requests_.empty());
+  cancel_request(std::prev(requests_.end()));
 }
 
 void RequestPipeline::cancel_requests(
@@ -139,9 +159,7 @@ bool RequestPipeline::check_progress(TimePoint now) {
   sample_rate(now, 0);
   const TimePoint deadline =
       std::max(progress_deadline_, requests_.front().send_time + get_progress_timeout());
-  if (is_stalled_ && now >= deadline + kAbandonTimeout) {
-    while (!requests_.empty()) cancel_request(requests_.begin());
-  }
+  if (is_stalled_ && now >= deadline + kProbeInterval) send_probe(now);
   if (is_stalled_ || now < deadline) return false;
   is_stalled_ = true;
   release_claims();
@@ -204,7 +222,13 @@ void RequestPipeline::cancel_request(RequestList::iterator request) {
   cancelled_bytes_ = std::min(cancelled_bytes_, get_window_bytes()) + request->estimated_bytes;
   transport_.send_message(link_id_, Channel::kControl,
                           serialize_fetch_message(FetchCancellation{request->request.request_id}));
+  requests_by_id_.erase(request->request.request_id);
   requests_.erase(request);
+}
+
+void RequestPipeline::send_probe(TimePoint now) {
+  if (requests_.back().is_probe()) return;
+  send_request(now, {.request = {.kind = RequestKind::kTransactions}});
 }
 
 }  // namespace blockrelay

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "fetch/block_download.h"
 #include "fetch/rate_estimator.h"
@@ -21,10 +22,12 @@ struct OutstandingRequest {
   Bytes payload;
 
   void release_claim();
+  bool is_probe() const { return max_payload_bytes == 0; }
 };
 
 /// Sends requests, reassembles their replies, and detects a lack of progress. A stalled peer's
-/// requests hold no claims, so nothing waits for it, but its replies are still accepted.
+/// requests hold no claims, so nothing waits for it, but its replies are still accepted. No timeout
+/// cancels a request. Rationale: a peer that is slower than that timeout would never complete one.
 class RequestPipeline {
  public:
   using RequestList = std::list<OutstandingRequest>;
@@ -59,8 +62,7 @@ class RequestPipeline {
   const FetchRequest* find_request(std::uint64_t request_id) const;
   /// A stalled peer's oldest request only loses its claim, because its reply ends the stall.
   void cancel_requests(const std::function<bool(const OutstandingRequest&)>& is_obsolete);
-  /// Precondition: a request is outstanding.
-  void cancel_last_request() { cancel_request(std::prev(requests_.end())); }
+  void cancel_last_request();
   void release_claims();
   /// Returns true if the peer has just become stalled.
   bool check_progress(TimePoint now);
@@ -78,11 +80,16 @@ class RequestPipeline {
   void sample_rate(TimePoint now, std::size_t delivered_bytes);
   void record_progress(TimePoint now, std::size_t byte_count);
   void cancel_request(RequestList::iterator request);
+  /// Sends a request that every server refuses. Replies are ordered, so that refusal ends the
+  /// requests that the peer has dropped, and none that it is still answering.
+  void send_probe(TimePoint now);
 
   Transport& transport_;
   LinkId link_id_;
   SourceId source_id_;
   RequestList requests_;
+  /// Keeps the cost of a reply to an unknown request independent of the length of requests_.
+  std::map<std::uint64_t, const FetchRequest*> requests_by_id_;
   std::uint64_t next_request_id_ = 0;
   std::size_t outstanding_bytes_ = 0;
   /// Replies to cancelled requests may still precede others. This many bytes count as progress.

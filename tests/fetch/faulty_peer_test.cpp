@@ -72,6 +72,39 @@ TEST_F(FaultyFetchPeer, ASlowPeerDoesNotDetermineTheCompletionTime) {
   }
 }
 
+TEST(SlowHolder, SuppliesEveryPeerAtAnyRate) {
+  TestRandom random(1);
+  const BlockPtr block = make_test_block(make_random_transactions(random, 200, 200, 200));
+  for (const std::size_t node_count : {9, 17}) {
+    FetchNetwork network({.node_count = node_count, .uplink_mbps = {0.2, 50}});
+    network.get_node(0).cached_blocks[block->block_id] = block;
+    for (std::size_t index = 1; index < node_count; ++index)
+      network.get_node(index).fetch_block(*block);
+    network.run_until_complete();
+    for (std::size_t index = 1; index < node_count; ++index) {
+      EXPECT_TRUE(network.get_node(index).has_block(*block)) << index << " of " << node_count;
+      EXPECT_EQ(network.get_node(index).fetcher.get_counters().duplicate_bytes, 0);
+    }
+  }
+}
+
+TEST(SlowHolder, KeepsItsRequestsDespiteRepeatedFalseAnnouncements) {
+  TestRandom random(1);
+  const BlockPtr block = make_random_block(random, 1'000);
+  FetchNetwork network({.node_count = 3, .uplink_mbps = {50, 0.5, 50}});
+  network.get_node(1).cached_blocks[block->block_id] = block;
+  network.get_node(2).add_block(*block);
+  FetchNode& client = network.get_node(0);
+  client.fetch_block(*block);
+  const auto message = serialize_fetch_message(ChunkAnnouncement{block->block_id, false, {{0, 3}}});
+  for (int step = 0; step < 1'000 && !client.has_block(*block); ++step) {
+    client.fetcher.handle_message(network.get_time(), 2, message.bytes);
+    network.advance_time(10ms);
+  }
+  EXPECT_TRUE(client.has_block(*block));
+  EXPECT_LE(client.fetcher.get_counters().duplicate_bytes, 3 * kReplyPartBytes);
+}
+
 TEST_F(FaultyFetchPeer, ReassignsTheRequestsOfARemovedPeerAtOnce) {
   client.fetch_block(*block);
   network.advance_time(20ms);
@@ -148,7 +181,7 @@ TEST_F(FaultyFetchPeer, ArbitraryMessagesAffectOnlyTheirSender) {
     for (int step = 0; step < 1'000 && client.peers.contains(1); ++step) {
       const std::uint32_t number = random() % 25;
       const std::array<FetchMessage, 7> messages{
-          FetchRequest{number, block_id, RequestKind(random() % 4), number,
+          FetchRequest{number, block_id, RequestKind(random() % 3), number,
                        ChunkMask(random()) << 190},
           FetchCancellation{number},
           FetchReplyPart{number, payload, false},
