@@ -1,1 +1,1 @@
-add_blockrelay_library(engine blockrelay_propagation blockrelay_fetch blockrelay_peers)
+add_blockrelay_library(engine blockrelay_sync blockrelay_propagation blockrelay_fetch)

@@ -3,7 +3,7 @@
 
 #include "engine/block_cache.h"
 #include "engine/save_pipeline.h"
-#include "engine/sync_messages.h"
+#include "sync/sync_messages.h"
 
 namespace blockrelay {
 

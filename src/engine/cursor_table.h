@@ -1,30 +1,3 @@
-// How far this node has processed each peer's held log.
 #pragma once
 
-#include "engine/sync_messages.h"
-#include "peers/peer_address.h"
-
-namespace blockrelay {
-
-/// A cursor passes only blocks that are durable or unneeded, so losing or forgetting one costs only
-/// a longer exchange. Which blocks are unneeded depends on the producer set and the checkpoint;
-/// policy_digest identifies them, and cursors from another policy are discarded.
-class CursorTable {
- public:
-  /// Throws InputError if record is neither empty nor a result of poll_record.
-  CursorTable(const Hash& policy_digest, ByteSpan record);
-
-  LogCursor get_cursor(const NodeId& node_id) const;
-  /// Forgets the least recently changed cursor if the table is full.
-  void set_cursor(const NodeId& node_id, const LogCursor& cursor);
-  /// Returns the serialized table if it has changed since the last call.
-  std::optional<Bytes> poll_record();
-
- private:
-  Hash policy_digest_;
-  /// Least recently changed first.
-  std::vector<std::pair<NodeId, LogCursor>> cursors_;
-  bool has_changed_ = false;
-};
-
-}  // namespace blockrelay
+#include "sync/cursor_table.h"

@@ -1,7 +1,7 @@
 // Decides which events follow from newly saved blocks.
 #pragma once
 
-#include "engine/block_index.h"
+#include "index/block_index.h"
 
 namespace blockrelay {
 

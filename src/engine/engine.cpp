@@ -31,14 +31,15 @@ std::unique_ptr<Engine> create_engine(TimePoint now, EngineConfig config,
 void NodeEngine::TrackingJobRunner::submit_job(Job job) {
   job.complete = [this, complete = std::move(job.complete)](TimePoint now) {
     if (complete) complete(now);
-    deadline_.reset();
+    engine_.run_propagation_actions(now);
+    engine_.cached_deadline_.reset();
   };
   job_runner_.submit_job(std::move(job));
 }
 
 NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependencies dependencies,
                        const StoredState& state)
-    : job_runner_(dependencies.job_runner, cached_deadline_),
+    : job_runner_(dependencies.job_runner, *this),
       propagation_(dependencies.create_propagation(*this, dependencies.transport, job_runner_)),
       peer_manager_(
           create_peer_manager(config.peers, dependencies.transport, dependencies.connector)),
@@ -92,7 +93,10 @@ void NodeEngine::handle_faulty_packet(TimePoint now, LinkId link_id, std::string
 }
 
 void NodeEngine::handle_peer_added(TimePoint now, LinkId link_id, const PeerInfo& peer) {
-  propagation_->add_peer(now, link_id);
+  if (peer.wire_version == kWireVersion) {
+    stream_links_.set(link_id);
+    propagation_->add_peer(now, link_id);
+  }
   fetcher_.add_peer(now, link_id);
   sync_server_.add_peer(link_id);
   sync_client_.add_peer(link_id, peer.node_id);
@@ -103,7 +107,8 @@ void NodeEngine::handle_peer_added(TimePoint now, LinkId link_id, const PeerInfo
 }
 
 void NodeEngine::handle_peer_removed(TimePoint now, LinkId link_id) {
-  propagation_->remove_peer(now, link_id);
+  if (stream_links_[link_id]) propagation_->remove_peer(now, link_id);
+  stream_links_.reset(link_id);
   fetcher_.remove_peer(now, link_id);
   admission_queue_.remove_peer(link_id);
   sync_server_.remove_peer(link_id);
@@ -112,7 +117,9 @@ void NodeEngine::handle_peer_removed(TimePoint now, LinkId link_id) {
 }
 
 void NodeEngine::handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) {
-  if (links_.get_active_links()[link_id]) propagation_->handle_datagram(now, link_id, datagram);
+  if (stream_links_[link_id] && links_.get_active_links()[link_id])
+    propagation_->handle_datagram(now, link_id, datagram);
+  run_propagation_actions(now);
 }
 
 void NodeEngine::handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag) {
@@ -138,9 +145,29 @@ void NodeEngine::handle_message(TimePoint now, LinkId link_id, ByteSpan message)
     case MessageGroup::kFetch:
       return fetcher_.handle_message(now, link_id, message);
     case MessageGroup::kPropagation:
-      return propagation_->handle_message(now, link_id, message);
+      propagation_->handle_message(now, link_id, message);
+      return run_propagation_actions(now);
   }
   throw InputError("message_type=" + std::to_string(type) + " is in no message group");
+}
+
+void NodeEngine::run_propagation_actions(TimePoint now) {
+  while (auto action = propagation_->poll_action()) {
+    if (const auto* request = std::get_if<Propagation::AdmitHeader>(&*action)) {
+      AdmissionResult result{admit_header(now, request->link_id, request->header)};
+      if (result.admission == Admission::kDeferred) result.admission = Admission::kRefused;
+      if (result.admission == Admission::kAssembling) {
+        result.sink = &get_symbol_sink(request->header.block_id);
+        result.prefers_fetch = links_.get_links().contains(request->link_id) &&
+                               prefers_fetch(now, request->link_id, request->header.header);
+      }
+      propagation_->handle_admission(now, *request, result);
+    } else if (const auto* ban = std::get_if<Propagation::BanPeer>(&*action)) {
+      ban_peer(now, ban->link_id, ban->reason);
+    } else if (const auto* submission = std::get_if<Propagation::SubmitBlock>(&*action)) {
+      submit_verified_block(now, submission->block);
+    }
+  }
 }
 
 void NodeEngine::handle_sync_message(TimePoint now, LinkId link_id, const SyncMessage& message) {
@@ -168,6 +195,7 @@ TimePoint NodeEngine::get_next_deadline() const {
 
 void NodeEngine::handle_timeout(TimePoint now) {
   if (now >= propagation_->get_next_deadline()) propagation_->handle_timeout(now);
+  run_propagation_actions(now);
   if (cached_deadline_ && now < *cached_deadline_) return;
   if (now >= peer_manager_->get_next_deadline()) peer_manager_->handle_timeout(now);
   if (restart_if_elapsed(last_maintenance_time_, now, kMaintenanceInterval)) run_maintenance(now);

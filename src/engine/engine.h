@@ -1,11 +1,11 @@
 // The sans-I/O node, which the daemon and the simulator both drive.
 #pragma once
 
-#include "engine/block_index.h"
 #include "engine/engine_observer.h"
-#include "engine/index_lookups.h"
-#include "engine/producer_set.h"
 #include "fetch/fetcher.h"
+#include "index/block_index.h"
+#include "index/index_lookups.h"
+#include "index/producer_set.h"
 #include "peers/peer_manager.h"
 #include "propagation/propagation.h"
 
@@ -13,6 +13,9 @@ namespace blockrelay {
 
 /// Four times a producer's budget of concurrent blocks, in about 50 kB.
 constexpr std::size_t kDefaultWorkingSetSize = 256;
+/// 64 nominal blocks. A larger value tolerates deeper forks, and lets a faulty producer use more of
+/// each disk.
+constexpr std::uint64_t kDefaultMaxSideBytes = std::uint64_t{2} << 30;
 
 struct EngineConfig {
   Hash chain_id{};
@@ -23,6 +26,11 @@ struct EngineConfig {
   std::optional<SigningKey> stream_key;
   /// Saved, so that it still applies to a later start without one.
   std::optional<BlockReference> checkpoint;
+  /// If set, the blocks below finalized_height - retain_height_count are pruned.
+  std::optional<std::uint64_t> retain_height_count;
+  /// Each producer's stored side blocks may take this much, plus a quarter of its blocks on the
+  /// main chain. Its further blocks are delayed; see StorageBudget.
+  std::uint64_t max_side_bytes = kDefaultMaxSideBytes;
   PeerManagerConfig peers;
   FetchConfig fetch;
   /// The number of index entries, and of held log entries, in memory. Any value from 1 is correct;
@@ -48,9 +56,13 @@ struct EngineStatus {
   /// Empty if the node is ready.
   std::string not_ready_reason;
   bool is_catching_up = false;
-  /// The first block delivered at the greatest height; initially the checkpoint, or the chain ID
-  /// at height 0.
+  /// The first block delivered at the greatest height, among the head and its descendants if there
+  /// is a head; initially the checkpoint, or the chain ID at height 0.
   BlockReference tip;
+  std::optional<BlockReference> head;
+  std::optional<BlockReference> finalized;
+  /// False while the producer set is that of the configuration.
+  bool has_ledger_producers = false;
   std::uint64_t prune_height = 0;
   std::size_t peer_count = 0;
   std::size_t held_block_count = 0;
@@ -61,6 +73,10 @@ struct EngineStatus {
   std::size_t missing_block_count = 0;
   std::size_t unsaved_block_count = 0;
   std::size_t damaged_block_count = 0;
+  /// Blocks that peers hold and that wait because their producer exceeds max_side_bytes.
+  std::size_t delayed_block_count = 0;
+  /// The conditions that need the operator now; at most one of each kind.
+  std::vector<OperatorWarning> warnings;
 
   bool is_ready() const { return not_ready_reason.empty(); }
 };
@@ -85,6 +101,16 @@ struct PublishResult {
   std::string storage_error;
   /// False if the block was held or being saved before the call.
   bool is_new = false;
+  /// The block's state when it became held. A prune may have deleted it since.
+  BlockState state = BlockState::kDelivered;
+};
+
+/// The outcome of a decision of the ledger. A failure other than kStorageError has changed nothing.
+struct DecisionResult {
+  enum class Status { kSuccess, kConflict, kNotHeld, kPruned, kStorageError };
+
+  Status status = Status::kSuccess;
+  std::string message;
 };
 
 /// A callback runs exactly once unless the call throws or the engine is destroyed, possibly before
@@ -92,6 +118,7 @@ struct PublishResult {
 using PublishCallback = std::function<void(TimePoint now, const PublishResult& result)>;
 /// storage_error is empty if the change is durable and in effect.
 using WriteCallback = std::function<void(TimePoint now, const std::string& storage_error)>;
+using DecisionCallback = std::function<void(TimePoint now, const DecisionResult& result)>;
 
 /// Uses no socket, file, thread or clock: equal inputs produce equal outputs. It makes itself the
 /// transport's listener, so the driver passes packets to Transport::handle_packet. After any
@@ -119,13 +146,26 @@ class Engine {
   virtual SignedHeader complete_header(Header header, const IndexLookups& lookups) const = 0;
   /// Starts to spread the block, saves it, and then calls callback. The header comes from
   /// complete_header or from the ledger; the caller has checked that the body matches it. Throws
-  /// ConflictError if the parent is not delivered or the height is pruned, and InputError if the
-  /// header fails a check or names another node's stream_key.
+  /// ConflictError if the parent is not delivered, the block or its parent is rejected, or the
+  /// height is pruned or finalized, and InputError if the header fails a check. A block with
+  /// another node's stream_key spreads by synchronisation and fetch. max_side_bytes does not apply.
   virtual void publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
                              PublishCallback callback) = 0;
   /// Throws ConflictError if below_height exceeds the tip's height plus 1, which would stop
-  /// deliveries for ever.
+  /// deliveries, or the finalized height, or else the head's height plus 1. Lower blocks that are
+  /// being saved become held first. callback runs once the blocks are deleted.
   virtual void prune_blocks(TimePoint now, std::uint64_t below_height, WriteCallback callback) = 0;
+  /// Undoes an excessive prune: the blocks from below_height on are fetched and accepted again.
+  virtual void lower_prune_height(TimePoint now, std::uint64_t below_height,
+                                  DecisionCallback callback) = 0;
+  // These three are as in BlockStore. A tip that falls below the pruned heights lowers the prune
+  // height to that of its children.
+  virtual void set_head(TimePoint now, const BlockId& head_id,
+                        const std::optional<BlockId>& finalized_id, DecisionCallback callback) = 0;
+  /// callback runs once the blocks are deleted.
+  virtual void reject_block(TimePoint now, const BlockId& block_id, DecisionCallback callback) = 0;
+  virtual void undo_rejection(TimePoint now, const BlockId& block_id,
+                              DecisionCallback callback) = 0;
   /// Throws InputError.
   virtual void set_producers(TimePoint now, std::vector<Producer> producers,
                              WriteCallback callback) = 0;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "compact/block_assembly.h"
-#include "engine/block_store.h"
+#include "index/block_store.h"
 #include "peers/connector.h"
 
 namespace blockrelay {
@@ -14,16 +14,47 @@ enum class RefusalReason : std::uint8_t {
   kInvalidSignature,
   kInvalidContents,  ///< The transactions match the root, but not the header's other fields.
   kProducerBudget,   ///< The block is only delayed.
+  kFinalizedHeight,
+  kRejected,       ///< The ledger has rejected the block or an ancestor.
+  kStorageBudget,  ///< The block is only delayed.
 };
-constexpr std::size_t kRefusalReasonCount = 6;
+constexpr std::size_t kRefusalReasonCount = 9;
 
 /// Returns a metric label.
 constexpr std::string_view get_refusal_name(RefusalReason reason) {
   constexpr std::array<std::string_view, kRefusalReasonCount> kNames = {
       "wrong_chain",       "invalid_height",   "unknown_producer",
-      "invalid_signature", "invalid_contents", "producer_budget"};
+      "invalid_signature", "invalid_contents", "producer_budget",
+      "finalized_height",  "rejected",         "storage_budget"};
   return kNames[static_cast<std::size_t>(reason)];
 }
+
+/// A condition that lasts until the operator or the ledger acts.
+enum class WarningKind : std::uint8_t {
+  kNoPeers,
+  kWrongCheckpoint,
+  kExcessivePrune,
+  kChainGap,
+  kStorageFailure,
+  kStorageBudget,
+  kOutOfMemory,
+  kRevokedProducer,
+};
+constexpr std::size_t kWarningKindCount = 8;
+
+/// Returns a metric label.
+constexpr std::string_view get_warning_name(WarningKind kind) {
+  constexpr std::array<std::string_view, kWarningKindCount> kNames = {
+      "no_peers",        "wrong_checkpoint", "excessive_prune", "chain_gap",
+      "storage_failure", "storage_budget",   "out_of_memory",   "revoked_producer"};
+  return kNames[static_cast<std::size_t>(kind)];
+}
+
+struct OperatorWarning {
+  WarningKind kind{};
+  /// Names the cause and the remedy.
+  std::string message;
+};
 
 /// How the node learned of a block.
 enum class BlockOrigin : std::uint8_t { kPublished, kPropagation, kSynchronisation };
@@ -68,6 +99,8 @@ class EngineObserver {
   virtual ~EngineObserver() = default;
   /// The events are durable, and the engine's getters reflect them.
   virtual void handle_events(TimePoint /*now*/, std::span<const BlockEvent> /*events*/) {}
+  /// A prune, a new head, a rejection or its undo is durable, and the engine's getters reflect it.
+  virtual void handle_decision(TimePoint /*now*/) {}
   /// Follows the block's kHeld event.
   virtual void handle_block_summary(const BlockSummary& /*summary*/) {}
   /// At most once per second for each reason; EngineCounters counts all refusals.
@@ -80,6 +113,8 @@ class EngineObserver {
                                  std::string_view /*reason*/) {}
   /// At most once per second.
   virtual void handle_save_failure(TimePoint /*now*/, std::string_view /*message*/) {}
+  /// When the condition starts, and once per minute while it is in EngineStatus::warnings.
+  virtual void handle_warning(TimePoint /*now*/, const OperatorWarning& /*warning*/) {}
   virtual void handle_damaged_block(TimePoint /*now*/, const BlockId& /*block_id*/) {}
 };
 

@@ -3,9 +3,9 @@
 
 #include <list>
 
-#include "engine/block_index.h"
 #include "engine/engine_observer.h"
-#include "engine/producer_set.h"
+#include "index/block_index.h"
+#include "index/producer_set.h"
 
 namespace blockrelay {
 

@@ -1,7 +1,7 @@
 // The blocks that peers hold and this node needs.
 #pragma once
 
-#include "engine/block_index.h"
+#include "index/block_index.h"
 #include "transport/transport.h"
 
 namespace blockrelay {

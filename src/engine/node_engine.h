@@ -34,6 +34,19 @@ class NodeEngine final : public Engine,
   void publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
                      PublishCallback callback) override;
   void prune_blocks(TimePoint now, std::uint64_t below_height, WriteCallback callback) override;
+  void lower_prune_height(TimePoint now, std::uint64_t, DecisionCallback callback) override {
+    callback(now, {DecisionResult::Status::kConflict, "not implemented"});
+  }
+  void set_head(TimePoint now, const BlockId&, const std::optional<BlockId>&,
+                DecisionCallback callback) override {
+    callback(now, {DecisionResult::Status::kConflict, "not implemented"});
+  }
+  void reject_block(TimePoint now, const BlockId&, DecisionCallback callback) override {
+    callback(now, {DecisionResult::Status::kConflict, "not implemented"});
+  }
+  void undo_rejection(TimePoint now, const BlockId&, DecisionCallback callback) override {
+    callback(now, {DecisionResult::Status::kConflict, "not implemented"});
+  }
   void set_producers(TimePoint now, std::vector<Producer> producers,
                      WriteCallback callback) override;
   const std::vector<Producer>& get_producers() const override;
@@ -58,13 +71,13 @@ class NodeEngine final : public Engine,
   /// Invalidates the cached deadline after each completion.
   class TrackingJobRunner final : public JobRunner {
    public:
-    TrackingJobRunner(JobRunner& job_runner, CachedDeadline& deadline)
-        : job_runner_(job_runner), deadline_(deadline) {}
+    TrackingJobRunner(JobRunner& job_runner, NodeEngine& engine)
+        : job_runner_(job_runner), engine_(engine) {}
     void submit_job(Job job) override;
 
    private:
     JobRunner& job_runner_;
-    CachedDeadline& deadline_;
+    NodeEngine& engine_;
   };
 
   // TransportListener.
@@ -102,6 +115,7 @@ class NodeEngine final : public Engine,
   void handle_absent_block(const BlockId& block_id) override;
   void handle_resolved_entries(TimePoint now) override { request_sync_update(now); }
 
+  void run_propagation_actions(TimePoint now);
   void handle_sync_message(TimePoint now, LinkId link_id, const SyncMessage& message);
   void handle_deferred_datagram(TimePoint now, LinkId link_id, ByteSpan datagram);
   void handle_saved_block(TimePoint now, const BlockPtr& block, bool is_repair);
@@ -121,6 +135,7 @@ class NodeEngine final : public Engine,
   std::unique_ptr<PeerManager> peer_manager_;
   Reporter reporter_;
   LinkTable links_;
+  LinkSet stream_links_;
 
   Transport& transport_;
   std::function<PoolSnapshot()> get_pool_snapshot_;

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "engine/sync_messages.h"
+#include "sync/sync_messages.h"
 
 namespace blockrelay {
 namespace {

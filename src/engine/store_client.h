@@ -4,7 +4,7 @@
 #include <list>
 
 #include "base/jobs.h"
-#include "engine/block_store.h"
+#include "index/block_store.h"
 
 namespace blockrelay {
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "engine/block_reader.h"
-#include "engine/cursor_table.h"
 #include "engine/missing_blocks.h"
+#include "sync/cursor_table.h"
 
 namespace blockrelay {
 

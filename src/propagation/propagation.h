@@ -3,7 +3,9 @@
 // block that it fails to supply.
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <variant>
 
 #include "base/jobs.h"
 #include "block/block.h"
@@ -17,6 +19,14 @@ enum class Admission {
   kComplete,    ///< The node has verified the block already, or never needs it.
   kRefused,     ///< The header failed a check, or is delayed by its producer's budget.
   kDeferred,    ///< The node may hold the block, which only its disk can tell; see defer_datagram.
+};
+
+struct AdmissionResult {
+  Admission admission = Admission::kRefused;
+  /// Set for kAssembling, and valid until handle_verified_block or release_block.
+  SymbolSink* sink = nullptr;
+  /// The engine will fetch the block, so this peer's offer of a retained stream should be declined.
+  bool prefers_fetch = false;
 };
 
 /// The engine's side. No call re-enters the Propagation.
@@ -53,11 +63,46 @@ struct PropagationCounters {
   Duration uplink_queue_time{};
 };
 
-/// Handlers throw InputError for malformed input. Thread safety: event loop thread only.
+/// The engine drains poll_action after each call and after each completion of a job that the
+/// Propagation has submitted. Handlers throw InputError for malformed input, which bans the peer.
+/// Thread safety: event loop thread only.
 class Propagation : public TransportListener {
  public:
-  /// Called once the peer has agreed on the chain and wire version. Input from other links is not
-  /// passed on.
+  /// Requests the checks of a header and the reconstruction of its block. handle_admission answers
+  /// before any other input, unless the answer requires an index lookup or a signature check on a
+  /// worker. There is no answer if the link is removed first.
+  struct AdmitHeader {
+    LinkId link_id = 0;
+    SignedHeader header;
+    /// Opaque to the engine.
+    Bytes context;
+  };
+  /// Completes an admitted block that the Propagation has reconstructed and verified itself.
+  struct SubmitBlock {
+    BlockPtr block;
+  };
+  /// Reports provable misbehaviour.
+  struct BanPeer {
+    LinkId link_id = 0;
+    std::string reason;
+  };
+  /// The peer has supplied authenticated data of a block that is now verified.
+  struct CreditPeer {
+    LinkId link_id = 0;
+  };
+  using Action = std::variant<AdmitHeader, SubmitBlock, BanPeer, CreditPeer>;
+
+  bool has_actions() const { return !actions_.empty(); }
+  std::optional<Action> poll_action() {
+    if (actions_.empty()) return std::nullopt;
+    Action action = std::move(actions_.front());
+    actions_.pop_front();
+    return action;
+  }
+  virtual void handle_admission(TimePoint /*now*/, const AdmitHeader& /*request*/,
+                                const AdmissionResult& /*result*/) {}
+
+  /// Called for each peer whose link has kWireVersion. Input from other links is not passed on.
   virtual void add_peer(TimePoint now, LinkId link_id) = 0;
   virtual void remove_peer(TimePoint now, LinkId link_id) = 0;
 
@@ -77,10 +122,41 @@ class Propagation : public TransportListener {
   virtual void handle_timeout(TimePoint now) = 0;
   virtual TimePoint get_next_deadline() const = 0;
   virtual const PropagationCounters& get_counters() const = 0;
+
+ protected:
+  void push_action(Action action) { actions_.push_back(std::move(action)); }
+
+ private:
+  std::deque<Action> actions_;
 };
 
 /// The arguments outlive the result.
-using PropagationFactory =
-    std::function<std::unique_ptr<Propagation>(PropagationHost&, Transport&, JobRunner&)>;
+class PropagationFactory {
+ public:
+  PropagationFactory() = default;
+  template <std::invocable<Transport&, JobRunner&> Function>
+  requires(!std::same_as<Function, PropagationFactory>) PropagationFactory(Function function)
+      : create_([function](PropagationHost*, Transport& transport, JobRunner& job_runner) {
+          return function(transport, job_runner);
+        }) {}
+  template <std::invocable<PropagationHost&, Transport&, JobRunner&> Function>
+  requires(!std::same_as<Function, PropagationFactory>)
+      PropagationFactory(Function function, int = 0)
+      : create_([function](PropagationHost* host, Transport& transport, JobRunner& job_runner) {
+          return function(*host, transport, job_runner);
+        }) {}
+
+  explicit operator bool() const { return static_cast<bool>(create_); }
+  std::unique_ptr<Propagation> operator()(Transport& transport, JobRunner& job_runner) const {
+    return create_(nullptr, transport, job_runner);
+  }
+  std::unique_ptr<Propagation> operator()(PropagationHost& host, Transport& transport,
+                                          JobRunner& job_runner) const {
+    return create_(&host, transport, job_runner);
+  }
+
+ private:
+  std::function<std::unique_ptr<Propagation>(PropagationHost*, Transport&, JobRunner&)> create_;
+};
 
 }  // namespace blockrelay

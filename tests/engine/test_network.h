@@ -3,7 +3,7 @@
 #pragma once
 
 #include "engine/engine.h"
-#include "engine/sync_messages.h"
+#include "sync/sync_messages.h"
 #include "tests/engine/memory_store.h"
 #include "tests/support/blocks.h"
 

@@ -1,4 +1,4 @@
-#include "engine/block_index.h"
+#include "index/block_index.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "engine/held_log.h"
+#include "index/held_log.h"
 
 namespace blockrelay {
 

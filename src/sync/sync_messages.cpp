@@ -1,4 +1,4 @@
-#include "engine/sync_messages.h"
+#include "sync/sync_messages.h"
 
 #include "propagation/message_type.h"
 

@@ -1,4 +1,4 @@
-#include "engine/producer_set.h"
+#include "index/producer_set.h"
 
 #include <algorithm>
 

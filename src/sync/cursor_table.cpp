@@ -1,4 +1,4 @@
-#include "engine/cursor_table.h"
+#include "sync/cursor_table.h"
 
 #include "transport/transport.h"
 

@@ -1,7 +1,7 @@
 // Lets a caller on another thread read the index entries that an engine call lacks.
 #pragma once
 
-#include "engine/block_store.h"
+#include "index/block_store.h"
 
 namespace blockrelay {
 
