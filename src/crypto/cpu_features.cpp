@@ -2,23 +2,35 @@
 
 #ifdef __x86_64__
 #include <cpuid.h>
+#elif defined(__aarch64__)
+#include <sys/auxv.h>
 #endif
 
 #include <algorithm>
 #include <atomic>
 #include <cstdlib>
 
+#include <fmt/format.h>
+
 #include "base/input_error.h"
 
 namespace blockrelay {
 namespace {
 
-std::atomic<SimdLevel> scoped_simd_limit = SimdLevel::kGfni;
+#ifdef __x86_64__
+constexpr std::string_view kLevelNames[] = {"portable", "avx2", "gfni"};
+#else
+constexpr std::string_view kLevelNames[] = {"portable", "neon"};
+#endif
+
+std::atomic<SimdLevel> scoped_simd_limit = kAllSimdLevels.back();
 
 SimdLevel detect_simd_level() {
 #ifdef __x86_64__
   if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("gfni")) return SimdLevel::kGfni;
   if (__builtin_cpu_supports("avx2")) return SimdLevel::kAvx2;
+#elif defined(__aarch64__)
+  if (getauxval(AT_HWCAP) & HWCAP_ASIMD) return SimdLevel::kNeon;
 #endif
   return SimdLevel::kPortable;
 }
@@ -27,6 +39,8 @@ bool detect_sha_extensions() {
 #ifdef __x86_64__
   unsigned eax, ebx, ecx, edx;
   if (__get_cpuid_count(7, 0, &eax, &ebx, &ecx, &edx)) return ebx & bit_SHA;
+#elif defined(__aarch64__)
+  if (getauxval(AT_HWCAP) & HWCAP_SHA2) return true;
 #endif
   return false;
 }
@@ -44,8 +58,7 @@ SimdLevel get_simd_level() {
 }
 
 std::string_view get_simd_kernel_name(SimdLevel level) {
-  constexpr std::string_view kNames[] = {"portable", "avx2", "gfni"};
-  return kNames[static_cast<int>(level)];
+  return kLevelNames[static_cast<int>(level)];
 }
 
 bool has_sha_extensions() {
@@ -54,11 +67,12 @@ bool has_sha_extensions() {
 }
 
 SimdLevel parse_simd_level(std::string_view text) {
-  if (text.empty()) return SimdLevel::kGfni;
-  for (const SimdLevel level : {SimdLevel::kPortable, SimdLevel::kAvx2, SimdLevel::kGfni}) {
+  if (text.empty()) return kAllSimdLevels.back();
+  for (const SimdLevel level : kAllSimdLevels) {
     if (text == get_simd_kernel_name(level)) return level;
   }
-  throw InputError("BLOCKRELAY_SIMD=" + quote_text(text) + " is not one of gfni, avx2, portable");
+  throw InputError(fmt::format("BLOCKRELAY_SIMD={} is not one of {}", quote_text(text),
+                               fmt::join(std::rbegin(kLevelNames), std::rend(kLevelNames), ", ")));
 }
 
 ScopedSimdLimit::ScopedSimdLimit(SimdLevel limit)

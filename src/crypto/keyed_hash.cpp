@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "base/check.h"
 #include "crypto/openssl_result.h"
 
 namespace blockrelay {
@@ -30,6 +31,7 @@ void encrypt_blocks(EVP_CIPHER_CTX* context, AesBlock* blocks, std::size_t block
 }  // namespace
 
 void KeyedHasher::hash_ids(std::span<const Hash> ids, std::span<std::uint64_t> values) const {
+  BLOCKRELAY_CHECK(ids.size() == values.size());
   static const EVP_CIPHER* const cipher = EVP_CIPHER_fetch(nullptr, "AES-128-ECB", nullptr);
   const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(
       EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);

@@ -13,7 +13,7 @@ class KeyedHasher {
   explicit KeyedHasher(const Hash& key_material) : key_material_(key_material) {}
 
   /// Sets values[i] to the first 8 bytes of the MAC of ids[i], little-endian. Each call expands
-  /// the key, so pass hundreds of IDs at once. Precondition: the spans have equal sizes.
+  /// the key, so pass hundreds of IDs at once.
   void hash_ids(std::span<const Hash> ids, std::span<std::uint64_t> values) const;
 
  private:

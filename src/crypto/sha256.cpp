@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/arithmetic.h"
+#include "base/check.h"
 #include "crypto/cpu_features.h"
 #include "crypto/sha256_kernel.h"
 
@@ -24,6 +25,8 @@ const Sha256Kernel* select_sha256_kernel() {
   if (level == SimdLevel::kGfni) return &kSha256Avx512Kernel;
   if (level == SimdLevel::kAvx2)
     return has_sha_extensions() ? &kSha256ShaNiKernel : &kSha256Avx2Kernel;
+#elif defined(__aarch64__)
+  if (get_simd_level() == SimdLevel::kNeon && has_sha_extensions()) return &kSha256Armv8Kernel;
 #endif
   return nullptr;
 }
@@ -51,8 +54,9 @@ Hash hash_prefixed_message(std::uint8_t prefix, ByteSpan message) {
   }
 }
 
-/// Processes lanes in order. Precondition: block_count never increases.
+/// Processes lanes in order.
 void hash_sorted_lanes(std::uint8_t prefix, std::span<const Sha256Lane> lanes) {
+  BLOCKRELAY_DEBUG_CHECK(std::ranges::is_sorted(lanes, std::greater(), &Sha256Lane::block_count));
   const Sha256Kernel* kernel = select_sha256_kernel();
   while (kernel && lanes.size() >= kernel->lane_count) {
     const Sha256Lane* current_lanes = lanes.data();
@@ -100,6 +104,7 @@ Hash compute_sha256(std::initializer_list<ByteSpan> parts) {
 
 void compute_sha256_batch(std::uint8_t prefix, std::span<const ByteSpan> messages,
                           std::span<Hash> hashes) {
+  BLOCKRELAY_CHECK(messages.size() == hashes.size());
   for (std::size_t first = 0; first < messages.size(); first += kSortWindowSize) {
     const std::size_t count = std::min(kSortWindowSize, messages.size() - first);
     hash_window(prefix, messages.subspan(first, count), hashes.subspan(first, count));
@@ -108,6 +113,7 @@ void compute_sha256_batch(std::uint8_t prefix, std::span<const ByteSpan> message
 
 void compute_sha256_pairs(std::uint8_t prefix, std::span<const Hash> children,
                           std::span<Hash> parents) {
+  BLOCKRELAY_CHECK(children.size() == 2 * parents.size());
   std::array<Sha256Lane, kSortWindowSize> lanes;
   for (std::size_t first = 0; first < parents.size(); first += lanes.size()) {
     const std::size_t count = std::min(lanes.size(), parents.size() - first);

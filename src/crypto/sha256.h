@@ -13,12 +13,12 @@ using Hash = std::array<std::uint8_t, 32>;
 Hash compute_sha256(std::initializer_list<ByteSpan> parts);
 
 /// Sets hashes[i] to SHA-256(prefix || messages[i]), computing several hashes at once.
-/// Precondition: the spans have equal sizes, and hashes overlaps no message.
+/// hashes must overlap no message.
 void compute_sha256_batch(std::uint8_t prefix, std::span<const ByteSpan> messages,
                           std::span<Hash> hashes);
 
 /// Sets parents[i] to SHA-256(prefix || children[2i] || children[2i + 1]).
-/// Precondition: children.size() == 2 * parents.size(). Both may start at the same address.
+/// Both spans may start at the same address.
 void compute_sha256_pairs(std::uint8_t prefix, std::span<const Hash> children,
                           std::span<Hash> parents);
 

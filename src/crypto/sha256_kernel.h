@@ -19,12 +19,14 @@ struct Sha256Lane {
 struct Sha256Kernel {
   std::size_t lane_count;
   /// Reads all lane_count messages, then writes their hashes. Every lane costs as much as the
-  /// first. Precondition: no lane has a higher block_count than the first.
+  /// first. The lanes are sorted by descending block_count.
   void (*hash_lanes)(std::uint8_t prefix, const Sha256Lane* lanes);
 };
 
 #ifdef __x86_64__
 extern const Sha256Kernel kSha256Avx512Kernel, kSha256Avx2Kernel, kSha256ShaNiKernel;
+#elif defined(__aarch64__)
+extern const Sha256Kernel kSha256Armv8Kernel;
 #endif
 
 }  // namespace blockrelay

@@ -47,7 +47,7 @@ class Decoder {
   /// Ignores a duplicate or an invalid symbol_index. Does not retain symbol.
   virtual void add_symbol(std::size_t symbol_index, ByteSpan symbol) = 0;
   virtual bool can_recover() const = 0;
-  /// Writes the erased ranges and no other byte. Precondition: can_recover().
+  /// Writes the erased ranges and no other byte. Throws std::logic_error unless can_recover().
   virtual void recover_object() = 0;
 };
 

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/check.h"
+
 namespace blockrelay::fec {
 namespace {
 
@@ -67,6 +69,7 @@ const LogarithmTables& get_logarithm_tables() {
 }
 
 Element invert_element(Element element) {
+  BLOCKRELAY_CHECK(element != 0);
   const LogarithmTables& tables = get_logarithm_tables();
   return tables.powers[kFieldSize - 1 - tables.logarithms[element]];
 }

@@ -43,7 +43,6 @@ struct LogarithmTables {
 /// Builds the tables on first use.
 const LogarithmTables& get_logarithm_tables();
 
-/// Precondition: element is not 0.
 Element invert_element(Element element);
 
 }  // namespace blockrelay::fec

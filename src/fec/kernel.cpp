@@ -9,6 +9,8 @@ const Kernel& get_kernel() {
   const SimdLevel level = get_simd_level();
   if (level == SimdLevel::kGfni) return kGfniKernel;
   if (level == SimdLevel::kAvx2) return kAvx2Kernel;
+#elif defined(__aarch64__)
+  if (get_simd_level() == SimdLevel::kNeon) return kNeonKernel;
 #endif
   return kPortableKernel;
 }

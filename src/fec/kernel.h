@@ -110,6 +110,8 @@ struct Kernel {
 extern const Kernel kPortableKernel;
 #ifdef __x86_64__
 extern const Kernel kAvx2Kernel, kGfniKernel;
+#elif defined(__aarch64__)
+extern const Kernel kNeonKernel;
 #endif
 
 /// Returns the kernel for get_simd_level().

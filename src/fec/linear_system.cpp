@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/arithmetic.h"
+#include "base/check.h"
 #include "fec/kernel.h"
 
 namespace blockrelay::fec {
@@ -21,6 +22,7 @@ std::uint8_t* LinearSystem::get_row(std::size_t row) const {
 }
 
 void LinearSystem::add_equation(ByteSpan coefficients, ByteSpan value) {
+  BLOCKRELAY_CHECK(get_missing_count() > 0);
   const Kernel& kernel = get_kernel();
   const std::span<const std::size_t> pivot_columns = pivot_columns_;
   const std::size_t rank = pivot_columns.size(), row_bytes = row_bytes_;
@@ -53,6 +55,7 @@ void LinearSystem::add_equation(ByteSpan coefficients, ByteSpan value) {
 }
 
 Bytes LinearSystem::get_solution() const {
+  BLOCKRELAY_CHECK(get_missing_count() == 0);
   Bytes solution(unknown_count_ * value_bytes_);
   for (std::size_t row = 0; row < unknown_count_; ++row) {
     std::copy_n(get_row(row) + unknown_count_, value_bytes_,

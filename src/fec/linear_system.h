@@ -12,9 +12,9 @@ class LinearSystem {
 
   /// Returns the number of unknowns minus the rank.
   std::size_t get_missing_count() const { return unknown_count_ - pivot_columns_.size(); }
-  /// Ignores an equation that depends on earlier ones. Precondition: get_missing_count() is not 0.
+  /// Ignores an equation that depends on earlier ones.
   void add_equation(ByteSpan coefficients, ByteSpan value);
-  /// Returns the unknowns, concatenated. Precondition: get_missing_count() is 0.
+  /// Returns the unknowns, concatenated.
   Bytes get_solution() const;
 
  private:

@@ -59,7 +59,7 @@ class SegmentDecoder {
   /// Returns the least number of further symbols that can complete the segment.
   virtual std::size_t get_missing_count() const = 0;
   virtual void prepare_symbols(std::size_t index_limit) = 0;
-  /// Precondition: the symbol is valid and new, and get_missing_count() is not 0.
+  /// Decoder passes only valid, new symbols, and only while get_missing_count() is not 0.
   virtual void add_symbol(std::size_t symbol_index, ByteSpan symbol) = 0;
   /// output is the writable address of the first row. Call at most once.
   virtual void recover_segment(std::uint8_t* output) = 0;

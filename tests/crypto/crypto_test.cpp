@@ -144,7 +144,11 @@ TEST(CpuFeatures, ParsesLevelsAndNamesInvalidValue) {
     parse_simd_level("sse2");
     FAIL() << "expected InputError";
   } catch (const InputError& error) {
+#ifdef __x86_64__
     EXPECT_STREQ(error.what(), "BLOCKRELAY_SIMD=\"sse2\" is not one of gfni, avx2, portable");
+#else
+    EXPECT_STREQ(error.what(), "BLOCKRELAY_SIMD=\"sse2\" is not one of neon, portable");
+#endif
   }
 }
 

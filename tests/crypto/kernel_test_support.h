@@ -8,8 +8,6 @@
 
 namespace blockrelay {
 
-constexpr SimdLevel kAllSimdLevels[] = {SimdLevel::kPortable, SimdLevel::kAvx2, SimdLevel::kGfni};
-
 inline void PrintTo(SimdLevel level, std::ostream* stream) {
   *stream << get_simd_kernel_name(level);
 }

@@ -1,6 +1,6 @@
 # Fails if an object of OBJECTS that is compiled for an optional instruction set defines a weak
 # function, which the linker could choose for callers that run on any CPU.
-list(FILTER OBJECTS INCLUDE REGEX "/(x86|kernels)/[^/]+$")
+list(FILTER OBJECTS INCLUDE REGEX "/(arm|x86|kernels)/[^/]+$")
 foreach(object ${OBJECTS})
   execute_process(COMMAND ${NM} --demangle ${object}
     OUTPUT_VARIABLE symbols COMMAND_ERROR_IS_FATAL ANY)

@@ -3,7 +3,7 @@
 
 #include <utility>
 
-#include "crypto/x86/sha256_blocks.h"
+#include "crypto/sha256_blocks.h"
 
 namespace blockrelay {
 namespace {

@@ -1,7 +1,7 @@
 // SHA-256 with the SHA extensions. Interleaved messages hide the latency of the round instruction.
 #include <immintrin.h>
 
-#include "crypto/x86/sha256_blocks.h"
+#include "crypto/sha256_blocks.h"
 
 namespace blockrelay {
 namespace {
@@ -59,25 +59,13 @@ void store_hash(const State& state, std::uint8_t* hash) {
   std::memcpy(hash, halves, sizeof(halves));
 }
 
+State operator+(const State& left, const State& right) {
+  return {_mm_add_epi32(left.abef, right.abef), _mm_add_epi32(left.cdgh, right.cdgh)};
+}
+
 void hash_lanes(std::uint8_t prefix, const Sha256Lane* lanes) {
-  State states[kLaneCount];
-  for (State& state : states) state = {pack_initial_words(0), pack_initial_words(2)};
-  alignas(64) std::uint8_t scratch[kLaneCount][kSha256BlockBytes];
-  for (std::size_t block_index = 0; block_index < lanes[0].block_count; ++block_index) {
-    const std::uint8_t* blocks[kLaneCount];
-    State increments[kLaneCount];
-    for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
-      blocks[lane] = get_padded_block(prefix, lanes[lane], block_index, scratch[lane]);
-      increments[lane] = states[lane];
-    }
-    run_rounds(increments, blocks);
-    for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
-      if (block_index >= lanes[lane].block_count) continue;
-      states[lane].abef = _mm_add_epi32(states[lane].abef, increments[lane].abef);
-      states[lane].cdgh = _mm_add_epi32(states[lane].cdgh, increments[lane].cdgh);
-    }
-  }
-  for (std::size_t lane = 0; lane < kLaneCount; ++lane) store_hash(states[lane], lanes[lane].hash);
+  hash_interleaved_lanes<kLaneCount>(State{pack_initial_words(0), pack_initial_words(2)}, prefix,
+                                     lanes);
 }
 
 }  // namespace

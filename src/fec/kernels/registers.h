@@ -1,9 +1,12 @@
 // The only code that differs between instruction sets. BLOCKRELAY_REGISTER_BYTES selects AVX-512
-// with GFNI (64), AVX2 (32) or the compiler's portable vectors (16).
+// with GFNI (64), AVX2 (32) or the compiler's portable vectors (16); with BLOCKRELAY_NEON, 16
+// selects NEON.
 #pragma once
 
 #if BLOCKRELAY_REGISTER_BYTES > 16
 #include <immintrin.h>
+#elif defined(BLOCKRELAY_NEON)
+#include <arm_neon.h>
 #endif
 
 #include <cstring>
@@ -69,6 +72,36 @@ class ByteMultiplier {
   Register factor_;
 };
 
+#elif defined(BLOCKRELAY_NEON)
+
+class ByteMultiplier {
+ public:
+  explicit ByteMultiplier(std::uint8_t factor)
+      : low_table_(vld1q_u8(kByteTables.nibble_products[factor][0])),
+        high_table_(vld1q_u8(kByteTables.nibble_products[factor][1])) {}
+  Register operator*(Register bytes) const {
+    return Register(vqtbl1q_u8(low_table_, uint8x16_t(bytes) & 0x0f) ^
+                    vqtbl1q_u8(high_table_, uint8x16_t(bytes) >> 4));
+  }
+
+ private:
+  uint8x16_t low_table_, high_table_;
+};
+
+/// Reduces the high byte of each carry-less product with x^8 = 0x1b.
+inline Register multiply_registers(Register left, Register right) {
+  const auto first =
+      uint8x16_t(vmull_p8(vget_low_p8(poly8x16_t(left)), vget_low_p8(poly8x16_t(right))));
+  const auto second = uint8x16_t(vmull_high_p8(poly8x16_t(left), poly8x16_t(right)));
+  return Register(vuzp1q_u8(first, second)) ^
+         ByteMultiplier(0x1b) * Register(vuzp2q_u8(first, second));
+}
+
+inline Register multiply_words_high(Register left, Register right) {
+  return vuzp2q_u16(uint16x8_t(vmull_u16(vget_low_u16(left), vget_low_u16(right))),
+                    uint16x8_t(vmull_high_u16(left, right)));
+}
+
 #else
 
 inline Register shift_bytes_left(Register bytes) {
@@ -116,7 +149,7 @@ class ByteMultiplier {
   __m256i low_table_, high_table_;
 };
 
-#elif BLOCKRELAY_REGISTER_BYTES == 16
+#elif BLOCKRELAY_REGISTER_BYTES == 16 && !defined(BLOCKRELAY_NEON)
 
 inline Register multiply_words_high(Register left, Register right) {
   std::uint16_t products[kWordCount];
