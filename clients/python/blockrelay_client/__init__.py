@@ -5,6 +5,7 @@ from .connection import Endpoint
 from .errors import (
     ApiError,
     BlockPrunedError,
+    BlockRejectedError,
     ConflictError,
     RelayError,
     RelayUnavailableError,
@@ -13,6 +14,7 @@ from .errors import (
 )
 from .models import (
     Block,
+    ChainState,
     ConnectedPeer,
     Event,
     Peer,
@@ -28,6 +30,8 @@ __all__ = [
     "ApiError",
     "Block",
     "BlockPrunedError",
+    "BlockRejectedError",
+    "ChainState",
     "ConflictError",
     "ConnectedPeer",
     "Endpoint",

@@ -12,7 +12,17 @@ from urllib.parse import quote, urlencode
 from .connection import Endpoint, open_response, read_endpoint
 from .errors import RelayUnavailableError
 from .event_stream import parse_events
-from .models import Block, Event, Peer, PeerList, PoolAddResult, PoolRemoveResult, Producer, Status
+from .models import (
+    Block,
+    ChainState,
+    Event,
+    Peer,
+    PeerList,
+    PoolAddResult,
+    PoolRemoveResult,
+    Producer,
+    Status,
+)
 from .transactions import decode_transaction_list, encode_transaction_list
 
 # Three times the interval of the comments that an idle stream carries.
@@ -50,16 +60,52 @@ class RelayClient:
         return cast(PoolRemoveResult, self._request_json("POST", "/v1/transactions/remove", body))
 
     def publish_block(
-        self, parent_id: str, transactions: Iterable[bytes], extra: bytes = b""
+        self,
+        parent_id: str,
+        transactions: Iterable[bytes],
+        extra: bytes = b"",
+        *,
+        draft_id: str | None = None,
     ) -> Block:
-        """Returns once the node has signed and saved the block. Equal arguments give one block."""
-        return self._post_block(transactions, parent=parent_id, extra=extra.hex())
+        """Returns once the node has signed and saved the block. Equal arguments give one block.
+
+        With draft_id, the block is that whole draft followed by transactions.
+        """
+        return self._post_block(transactions, draft_id, parent=parent_id, extra=extra.hex())
 
     def publish_signed_block(
-        self, header: bytes, signature: bytes, transactions: Iterable[bytes]
+        self,
+        header: bytes,
+        signature: bytes,
+        transactions: Iterable[bytes],
+        *,
+        draft_id: str | None = None,
     ) -> Block:
-        """header must name the stream_key of the node's status."""
-        return self._post_block(transactions, header=header.hex(), signature=signature.hex())
+        """The block is streamed if header names the node's stream_key, and fetched otherwise."""
+        return self._post_block(
+            transactions, draft_id, header=header.hex(), signature=signature.hex()
+        )
+
+    def import_block(self, block: Block, transactions: Iterable[bytes]) -> Block:
+        """Saves and relays a block that get_block returned, from any node."""
+        return self._post_block(
+            transactions, None, header=block["header"], signature=block["signature"]
+        )
+
+    def create_draft(self, height: int) -> str:
+        """Returns the ID of a new, empty draft."""
+        return cast(str, self._request_json("POST", f"/v1/drafts?height={height}")["draft_id"])
+
+    def append_to_draft(
+        self, draft_id: str, first_index: int, transactions: Iterable[bytes]
+    ) -> int:
+        """first_index is the draft's transaction count before the call. Returns the new count."""
+        target = f"/v1/drafts/{quote(draft_id, safe='')}/transactions?first_index={first_index}"
+        result = self._request_json("POST", target, encode_transaction_list(transactions))
+        return cast(int, result["transaction_count"])
+
+    def delete_draft(self, draft_id: str) -> None:
+        self._request_bytes("DELETE", f"/v1/drafts/{quote(draft_id, safe='')}")
 
     def get_block(self, block_id: str) -> Block:
         return cast(Block, self._request_json("GET", f"/v1/blocks/{quote(block_id, safe='')}"))
@@ -71,10 +117,38 @@ class RelayClient:
     def list_blocks(self, height: int) -> list[Block]:
         return cast(list[Block], self._request_json("GET", f"/v1/blocks?height={height}")["blocks"])
 
+    def list_side_blocks(self) -> Generator[dict[str, Any], None, None]:
+        """Yields the stored orphans and side branches, which reject_block can delete."""
+        query = ""
+        while True:
+            page = self._request_json("GET", f"/v1/side-blocks{query}")
+            yield from page["blocks"]
+            if not page["next_cursor"]:
+                return
+            query = "?" + urlencode({"after": page["next_cursor"]})
+
+    def set_head(self, head_id: str, finalized_id: str | None = None) -> ChainState:
+        """Reports the ledger's fork choice. finalized_id never moves back."""
+        fields = {"head_id": head_id} | ({"finalized_id": finalized_id} if finalized_id else {})
+        return cast(ChainState, self._request_json("PUT", "/v1/head", json.dumps(fields).encode()))
+
+    def reject_block(self, block_id: str) -> None:
+        """Deletes a block that the ledger found invalid, and its descendants."""
+        self._request_bytes("POST", f"/v1/blocks/{quote(block_id, safe='')}/reject")
+
+    def undo_rejection(self, block_id: str) -> None:
+        """Lets the node fetch a rejected block and its descendants again."""
+        self._request_bytes("DELETE", f"/v1/blocks/{quote(block_id, safe='')}/reject")
+
     def prune_blocks(self, below_height: int) -> int:
-        """Permanently deletes the lower blocks and their events. Returns the prune height."""
+        """Deletes the lower blocks and their events. Returns the prune height."""
         body = json.dumps({"below_height": below_height}).encode()
         return cast(int, self._request_json("POST", "/v1/prune", body)["prune_height"])
+
+    def undo_prune(self, from_height: int) -> int:
+        """Lets the node fetch or import the blocks from from_height. Returns the prune height."""
+        body = json.dumps({"from_height": from_height}).encode()
+        return cast(int, self._request_json("POST", "/v1/prune/undo", body)["prune_height"])
 
     def list_peers(self) -> PeerList:
         return cast(PeerList, self._request_json("GET", "/v1/peers"))
@@ -158,7 +232,11 @@ class RelayClient:
     def _request_json(self, method: str, target: str, body: bytes | None = None) -> Any:
         return json.loads(self._request_bytes(method, target, body))
 
-    def _post_block(self, transactions: Iterable[bytes], **parameters: str) -> Block:
+    def _post_block(
+        self, transactions: Iterable[bytes], draft_id: str | None, **parameters: str
+    ) -> Block:
+        if draft_id:
+            parameters["draft"] = draft_id
         body = encode_transaction_list(transactions)
         return cast(Block, self._request_json("POST", f"/v1/blocks?{urlencode(parameters)}", body))
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import socket
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse
@@ -9,26 +10,53 @@ from pathlib import Path
 
 from .errors import RelayUnavailableError, parse_api_error
 
+UNIX_PREFIX = "unix:"
+
 
 @dataclass(frozen=True)
 class Endpoint:
-    """address is the node's api_listen, and token is the contents of its api.token."""
+    """address is HOST:PORT or unix:PATH, and token is the contents of a token file.
+
+    A node whose data directory is not directory_id refuses the request.
+    """
 
     address: str
     token: str = field(repr=False)
+    directory_id: str | None = None
 
     def __post_init__(self) -> None:
+        if self.address.startswith(UNIX_PREFIX):
+            return
         if "/" in self.address or not self.address.rpartition(":")[2].isdecimal():
-            raise ValueError(f"address={self.address!r} is not HOST:PORT")
+            raise ValueError(f"address={self.address!r} is not HOST:PORT or unix:PATH")
+
+
+class UnixConnection(HTTPConnection):
+    def __init__(self, path: str, timeout_s: float) -> None:
+        super().__init__("localhost", timeout=timeout_s)
+        self._path = path
+
+    def connect(self) -> None:
+        self.sock = socket.socket(socket.AF_UNIX)
+        self.sock.settimeout(self.timeout)
+        self.sock.connect(self._path)
+
+
+def create_connection(address: str, timeout_s: float) -> HTTPConnection:
+    if address.startswith(UNIX_PREFIX):
+        return UnixConnection(address.removeprefix(UNIX_PREFIX), timeout_s)
+    return HTTPConnection(address, timeout=timeout_s)
 
 
 def read_endpoint(data_directory: Path) -> Endpoint:
     try:
         addresses = json.loads((data_directory / "addresses.json").read_bytes())
         token = (data_directory / "api.token").read_text(encoding="utf-8-sig")
+        # A copy of a running node's directory has that node's address and token.
+        metadata = data_directory.stat()
     except FileNotFoundError as error:
         raise RelayUnavailableError(f"no node is running: {error.filename} is absent") from error
-    return Endpoint(addresses["api_listen"], token)
+    return Endpoint(addresses["api_listen"], token, f"{metadata.st_dev}:{metadata.st_ino}")
 
 
 @contextlib.contextmanager
@@ -43,8 +71,10 @@ def open_response(
 ) -> Iterator[HTTPResponse]:
     """Yields a 2xx response. Network errors, even in its body, become RelayUnavailableError."""
     headers = {"Authorization": f"Bearer {endpoint.token.strip()}", **(headers or {})}
+    if endpoint.directory_id:
+        headers = {**headers, "Blockrelay-Directory-Id": endpoint.directory_id}
     try:
-        with contextlib.closing(HTTPConnection(endpoint.address, timeout=timeout_s)) as connection:
+        with contextlib.closing(create_connection(endpoint.address, timeout_s)) as connection:
             # The node may refuse a request and close the connection before the upload has ended.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
                 connection.request(method, target, body, headers)

@@ -32,12 +32,19 @@ class BlockPrunedError(ApiError):
     """410: the node has deleted the block permanently."""
 
 
+class BlockRejectedError(ApiError):
+    """410: the ledger has rejected the block or one of its ancestors."""
+
+
 class UnknownEventIdError(ApiError):
     """410: the node was wiped or restored. Replay its log and skip the blocks already consumed."""
 
 
 class TemporaryApiError(ApiError, RelayUnavailableError):
-    """503: the node is catching up, repairing a block, overloaded or unable to save."""
+    """503: the node is catching up, repairing a block, overloaded or unable to save.
+
+    421: the data directory's node is not running, and another node has its address.
+    """
 
 
 def parse_api_error(status: int, body: bytes) -> ApiError:
@@ -49,8 +56,9 @@ def parse_api_error(status: int, body: bytes) -> ApiError:
     error_types: dict[str, type[ApiError]] = {
         "conflict": ConflictError,
         "block_pruned": BlockPrunedError,
+        "block_rejected": BlockRejectedError,
         "unknown_event_id": UnknownEventIdError,
     }
-    if status == 503:
+    if status in (421, 503):
         return TemporaryApiError(status, code, message)
     return error_types.get(code, ApiError)(status, code, message)

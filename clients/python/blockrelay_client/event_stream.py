@@ -17,6 +17,11 @@ def parse_events(lines: Iterable[bytes]) -> Iterator[Event]:
         if "data" in fields:
             data = json.loads(fields["data"])
             yield Event(
-                fields["id"], fields["event"], data["block_id"], data["parent_id"], data["height"]
+                fields["id"],
+                fields["event"],
+                data["block_id"],
+                data["parent_id"],
+                data["height"],
+                data.get("below_height", 0),
             )
         fields = {}

@@ -6,13 +6,17 @@ from typing import Literal, NotRequired, TypedDict
 
 @dataclass(frozen=True)
 class Event:
-    """An entry of the event log. type is held, delivered or invalid; id is opaque."""
+    """An entry of the event log. type is held, delivered, invalid or pruned; id is opaque.
+
+    A pruned event names no block: it replaces the unread events of the blocks below below_height.
+    """
 
     id: str
     type: str
     block_id: str
     parent_id: str
     height: int
+    below_height: int = 0
 
 
 class Block(TypedDict):
@@ -33,7 +37,16 @@ class Block(TypedDict):
     delivered: bool
 
 
-class Status(TypedDict):
+class ChainState(TypedDict):
+    head_id: str | None
+    head_height: int
+    finalized_id: str | None
+    finalized_height: int
+    tip_id: str
+    tip_height: int
+
+
+class Status(ChainState):
     node_id: str
     stream_key: str
     chain: str
@@ -43,8 +56,6 @@ class Status(TypedDict):
     ready: bool
     not_ready_reason: str | None
     peer_count: int
-    tip_height: int
-    tip_id: str
     prune_height: int
     held_block_count: int
     undelivered_block_count: int
