@@ -66,8 +66,11 @@ class Planner {
   void select_producer_candidates() {
     candidates_ = shuffle_nodes("candidates");
     std::erase_if(candidates_, [&](NodeIndex node) { return plan_.is_cold_node(node); });
-    if (scenario_.workload.producer_selection == ProducerSelection::kSlowestUplink) {
-      sort_by_uplink(candidates_);
+    const ProducerSelection selection = scenario_.workload.producer_selection;
+    if (selection >= ProducerSelection::kSlowestUplink) sort_by_uplink(candidates_);
+    if (selection == ProducerSelection::kMedianUplink) {
+      std::rotate(candidates_.begin(), candidates_.begin() + std::ssize(candidates_) / 2,
+                  candidates_.end());
     }
   }
 
@@ -137,7 +140,7 @@ class Planner {
     for (std::size_t step = 0; step < count; ++step) {
       const std::size_t rank = (plan_.blocks.size() + step) % count;
       if (!is_allowed(candidates_[rank])) continue;
-      if (selection == ProducerSelection::kSlowestUplink) return candidates_[rank];
+      if (selection >= ProducerSelection::kSlowestUplink) return candidates_[rank];
       const double weight = selection == ProducerSelection::kZipf ? 1.0 / (rank + 1) : 1.0;
       total_weight += weight;
       if (producer_random_.draw_boolean(weight / total_weight)) producer = candidates_[rank];

@@ -84,7 +84,7 @@ void read_workload(TableReader& reader, const std::string& path, WorkloadSetting
   reader.read_number("pool_insertions_per_s", workload.pool_insertions_per_s, {0, 1e6});
   reader.read_number("producer_count", workload.producer_count, {1, kMaxNodeCount});
   reader.read_enum("producer_selection", workload.producer_selection,
-                   {"zipf", "uniform", "slowest_uplink"});
+                   {"zipf", "uniform", "slowest_uplink", "median_uplink"});
 
   if (reader.has_key("block_intervals_s") &&
       workload.block_intervals_s.size() != workload.block_count - 1) {

@@ -20,7 +20,7 @@ struct Range {
 
 enum class RttModel { kUniform, kRegions };
 enum class TransactionSizes { kLognormal, kFixed, kPareto };
-enum class ProducerSelection { kZipf, kUniform, kSlowestUplink };
+enum class ProducerSelection { kZipf, kUniform, kSlowestUplink, kMedianUplink };
 enum class FaultSelection { kRandom, kProducerPeers, kFastestUplink, kProducer };
 enum class FaultKind {
   kKill,
