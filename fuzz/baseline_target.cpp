@@ -21,33 +21,33 @@ std::shared_ptr<testnet::BaselineCodec> create_baseline_codec() {
 }
 
 /// Admits only the header of get_baseline_block().
-struct BaselineHost final : PropagationHost, JobRunner {
-  Admission admit_header(TimePoint, LinkId, const SignedHeader& header) override {
+struct BaselineHost final : JobRunner {
+  Admission admit_header(const SignedHeader& header) const {
     if (header.block_id != get_baseline_block()->block_id) return Admission::kRefused;
     return is_complete ? Admission::kComplete : Admission::kAssembling;
   }
 
-  void submit_verified_block(TimePoint, BlockPtr block) override {
-    check_equal_bytes(block->body.get_list(), get_baseline_block()->body.get_list(),
-                      "a submitted block has the correct bytes");
-    is_complete = true;
-    submit_job(
-        {.run = [] {},
-         .complete = [this,
-                      block](TimePoint now) { propagation->handle_verified_block(now, block); }});
+  void apply_actions(TimePoint now) {
+    while (const std::optional<Propagation::Action> action = propagation->poll_action()) {
+      if (const auto* request = std::get_if<Propagation::AdmitHeader>(&*action)) {
+        propagation->handle_admission(now, *request, {admit_header(request->header)});
+        continue;
+      }
+      const BlockPtr block = std::get<Propagation::SubmitBlock>(*action).block;
+      check_equal_bytes(block->body.get_list(), get_baseline_block()->body.get_list(),
+                        "a submitted block has the correct bytes");
+      is_complete = true;
+      propagation->handle_verified_block(now, block);
+    }
   }
 
-  SymbolSink& get_symbol_sink(const BlockId&) override {
-    throw std::logic_error("a baseline has no symbols");
-  }
-  void ban_peer(TimePoint, LinkId, std::string_view) override {}
   void submit_job(Job job) override { jobs.push_back(std::move(job)); }
 
   bool is_complete = false;
   std::deque<Job> jobs;
   TestEndpoint endpoint;
   std::unique_ptr<Propagation> propagation = testnet::create_baseline_factory(
-      testnet::Baseline::kCompact, create_baseline_codec())(*this, *endpoint.transport, *this);
+      testnet::Baseline::kCompact, create_baseline_codec())(*endpoint.transport, *this);
 };
 
 void check_baseline_input(ByteSpan input) {
@@ -57,9 +57,11 @@ void check_baseline_input(ByteSpan input) {
   host.propagation->add_peer(now, 0);
   for (const FuzzOperation& operation : parse_operations(input)) {
     host.propagation->handle_message(now, 0, operation.payload);
+    host.apply_actions(now);
     for (; !host.jobs.empty(); host.jobs.pop_front()) {
       host.jobs.front().run();
       host.jobs.front().complete(now);
+      host.apply_actions(now);
     }
   }
   if (!host.is_complete) throw InputError("the messages do not complete the block");

@@ -10,23 +10,39 @@ constexpr Duration kFullBlockTimeout = 65s;
 }  // namespace
 
 BaselineReceiver::BaselineReceiver(PayloadKind first_payload, std::shared_ptr<BaselineCodec> codec,
-                                   PropagationHost& host, Transport& transport,
+                                   PushAction push_action, Transport& transport,
                                    JobRunner& job_runner)
     : first_payload_(first_payload),
       codec_(std::move(codec)),
-      host_(host),
+      push_action_(std::move(push_action)),
       transport_(transport),
       job_runner_(job_runner) {}
 
 void BaselineReceiver::handle_announcement(TimePoint now, LinkId link_id,
                                            const SignedHeader& header, bool is_pushing) {
-  if (!downloads_.contains(header.block_id)) {
-    if (host_.admit_header(now, link_id, header) != Admission::kAssembling) return;
-    downloads_[header.block_id] = {.header = header, .source = link_id, .progress_time = now};
-  }
-  Download& download = downloads_[header.block_id];
+  const Download initial{.header = header, .source = link_id, .progress_time = now};
+  Download& download = downloads_.try_emplace(header.block_id, initial).first->second;
+  if (!download.is_admitted)
+    return push_action_(Propagation::AdmitHeader{link_id, header, Bytes{is_pushing}});
   // A push may be queued behind other transfers, so it does not replace the one request.
-  if (is_pushing || download.stage != Stage::kAnnounced) return;
+  if (!is_pushing) request_first_payload(download, link_id);
+}
+
+void BaselineReceiver::handle_admission(const Propagation::AdmitHeader& request,
+                                        Admission admission) {
+  const auto entry = downloads_.find(request.header.block_id);
+  if (entry == downloads_.end()) return;
+  if (admission != Admission::kAssembling) return remove_block(request.header.block_id);
+  Download& download = entry->second;
+  download.is_admitted = true;
+  if (download.block)
+    return push_action_(Propagation::SubmitBlock{std::exchange(download.block, {})});
+  if (request.context == Bytes{/*is_pushing=*/false})
+    request_first_payload(download, request.link_id);
+}
+
+void BaselineReceiver::request_first_payload(Download& download, LinkId link_id) {
+  if (download.stage != Stage::kAnnounced) return;
   download.stage = Stage::kRequested;
   download.source = link_id;
   send_request(download, first_payload_);
@@ -105,16 +121,15 @@ void BaselineReceiver::start_decoding(Download& download, PayloadKind kind, Byte
   job.run = [result, decoder = download.decoder, kind, payload = std::move(payload)] {
     *result = decode_payload(*decoder, kind, payload);
   };
-  job.complete = [this, result, block_id = download.header.block_id](TimePoint now) {
+  job.complete = [this, result, block_id = download.header.block_id](TimePoint) {
     const auto entry = downloads_.find(block_id);
     if (entry == downloads_.end() || entry->second.stage != Stage::kDecoding) return;
-    finish_decoding(now, entry->second, *result);
+    finish_decoding(entry->second, *result);
   };
   job_runner_.submit_job(std::move(job));
 }
 
-void BaselineReceiver::finish_decoding(TimePoint now, Download& download,
-                                       const DecodeResult& result) {
+void BaselineReceiver::finish_decoding(Download& download, const DecodeResult& result) {
   if (!result.missing_indexes.empty()) {
     download.stage = Stage::kAwaitingTransactions;
     const std::size_t transaction_count = download.header.header.transaction_count;
@@ -122,9 +137,9 @@ void BaselineReceiver::finish_decoding(TimePoint now, Download& download,
                         encode_index_bitmap(result.missing_indexes, transaction_count));
   }
   // The engine may have released the block during a long transfer.
-  if (result.block &&
-      host_.admit_header(now, download.source, download.header) == Admission::kAssembling) {
-    return host_.submit_verified_block(now, result.block);
+  if (result.block) {
+    download.block = result.block;
+    return push_action_(Propagation::AdmitHeader{download.source, download.header});
   }
   download.stage = Stage::kFailed;
 }

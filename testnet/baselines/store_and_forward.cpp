@@ -13,11 +13,13 @@ constexpr Duration kPeerSelectionDelay = 1s;
 class StoreAndForward final : public Propagation {
  public:
   StoreAndForward(PayloadKind first_payload, const std::shared_ptr<BaselineCodec>& codec,
-                  PropagationHost& host, Transport& transport, JobRunner& job_runner)
+                  Transport& transport, JobRunner& job_runner)
       : is_compact_(first_payload == PayloadKind::kShortIds),
         transport_(transport),
         sender_(first_payload, codec, transport, job_runner),
-        receiver_(first_payload, codec, host, transport, job_runner) {}
+        receiver_(
+            first_payload, codec, [this](Action action) { push_action(std::move(action)); },
+            transport, job_runner) {}
 
   void add_peer(TimePoint now, LinkId link_id) override {
     sender_.add_peer(link_id);
@@ -44,6 +46,11 @@ class StoreAndForward final : public Propagation {
   void handle_saved_block(TimePoint, const BlockPtr& block) override {
     receiver_.remove_block(block->block_id);
     sender_.announce_block(block);
+  }
+
+  void handle_admission(TimePoint, const AdmitHeader& request,
+                        const AdmissionResult& result) override {
+    receiver_.handle_admission(request, result.admission);
   }
 
   bool is_supplying_block(TimePoint now, const BlockId& block_id) const override {
@@ -141,9 +148,8 @@ PropagationFactory create_baseline_factory(Baseline baseline,
                                            std::shared_ptr<BaselineCodec> codec) {
   const PayloadKind first_payload =
       baseline == Baseline::kCompact ? PayloadKind::kShortIds : PayloadKind::kFullBlock;
-  return [first_payload, codec = std::move(codec)](PropagationHost& host, Transport& transport,
-                                                   JobRunner& job_runner) {
-    return std::make_unique<StoreAndForward>(first_payload, codec, host, transport, job_runner);
+  return [first_payload, codec = std::move(codec)](Transport& transport, JobRunner& job_runner) {
+    return std::make_unique<StoreAndForward>(first_payload, codec, transport, job_runner);
   };
 }
 
