@@ -37,7 +37,7 @@ def draw_overrides(seed: int, max_node_count: int) -> list[str]:
         "network.uplink_mbps": draw_subrange(50, 200),
         "network.rtt_ms": draw_subrange(20, 250),
         "network.rtt_model": generator.choice(["uniform", "regions"]),
-        "network.queue_ms": draw_subrange(2, 200),
+        "network.queue_ms": round(2 * 100 ** generator.random()),
         "workload.miss_percent": draw_subrange(0, 10),
         "workload.shared_miss_fraction": round(generator.random(), 2),
         "workload.transaction_sizes": generator.choice(["lognormal", "fixed", "pareto"]),
@@ -50,9 +50,9 @@ def draw_overrides(seed: int, max_node_count: int) -> list[str]:
         "network.jitter_ms": draw_subrange(0, 50),
         "network.jitter_reorders": "false",
         "network.burst_bytes": draw_subrange(0, 256_000),
-        "network.symmetric_node_percent": generator.randint(10, 100),
-        "network.fair_queue_node_percent": generator.randint(10, 100),
-        "network.tcp_flow_count": [generator.randint(0, 1), 1],
+        "network.symmetric_percent": generator.randint(10, 100),
+        "network.fair_queueing_percent": generator.randint(10, 100),
+        "network.tcp_flow_percent": generator.randint(10, 100),
         "network.wakeup_delay_ms": draw_subrange(0, 20),
     }
     settings |= {key: value for key, value in optional_settings.items() if generator.random() < 0.3}

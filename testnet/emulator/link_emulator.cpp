@@ -217,7 +217,7 @@ LinkEmulator::LinkEmulator(const NetworkConfig& config, const EmulatorOptions& o
   while (shards_.size() < options.thread_count) {
     shards_.push_back(std::make_unique<Shard>(*this, options));
   }
-  for (const AccessRates& rates : config.nodes) {
+  for (const AccessLink& rates : config.nodes) {
     const std::size_t shard_index = routes_.size() * shards_.size() / config.nodes.size();
     routes_.push_back({shard_index, shards_[shard_index]->add_node(rates.uplink_rate)});
   }

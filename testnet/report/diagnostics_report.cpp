@@ -7,6 +7,8 @@
 namespace blockrelay::testnet {
 namespace {
 
+constexpr std::size_t kMaxNodeCountWithLinks = 1'000;
+
 /// Maps a stage name to each node's milliseconds since the publish call.
 using StageSamples = std::map<std::string, std::vector<double>>;
 
@@ -59,6 +61,30 @@ Json report_block_diagnostics(const Plan& plan, const RunRecord& record, BlockOr
           {"stream_only_count", stream_only_count},
           {"producer_stages", report_stages(producer_samples)},
           {"receiver_stages", report_stages(receiver_samples)}};
+}
+
+Json report_topology(const Plan& plan, const RunRecord& record) {
+  const NetworkConfig& network = plan.topology.network;
+  const auto to_unscaled_mbps = [&](double rate) {
+    return round_to_thousandths(rate / from_mbps(1) * plan.scenario.network.scale);
+  };
+  std::vector<double> uplinks, downlinks, estimates;
+  Json links;
+  for (NodeIndex node = 0; node < plan.get_node_count(); ++node) {
+    const auto& statistics = record.nodes[node].statistics;
+    uplinks.push_back(to_unscaled_mbps(network.nodes[node].uplink_rate));
+    downlinks.push_back(to_unscaled_mbps(network.nodes[node].downlink_rate));
+    estimates.push_back(statistics ? to_unscaled_mbps(statistics->estimated_uplink_rate) : NAN);
+    for (const NodeIndex peer : plan.topology.peers[node]) {
+      if (peer < node || plan.get_node_count() > kMaxNodeCountWithLinks) continue;
+      const Duration rtt = 2 * network.get_path(node, peer).one_way_delay;
+      links.push_back({node, peer, round_to_thousandths(to_milliseconds(rtt))});
+    }
+  }
+  return {{"uplink_mbps", uplinks},
+          {"downlink_mbps", downlinks},
+          {"estimated_uplink_mbps", estimates},
+          {"links", links}};
 }
 
 Json report_node_diagnostics(const Plan& plan, const RunRecord& record) {

@@ -10,6 +10,9 @@ namespace blockrelay::testnet {
 Json report_block_diagnostics(const Plan& plan, const RunRecord& record, BlockOrdinal block,
                               const BlockCoverage& coverage);
 
+/// Returns each node's rates, and in a small network also each link's nodes and RTT.
+Json report_topology(const Plan& plan, const RunRecord& record);
+
 /// Returns the fields of the summary.
 Json report_node_diagnostics(const Plan& plan, const RunRecord& record);
 

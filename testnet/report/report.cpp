@@ -230,6 +230,7 @@ RunResult create_report(const Plan& plan, const RunRecord& record, const RunLabe
                     {"failures", record.failures},
                     {"faults", report_faults(plan, record)},
                     {"cold_nodes", plan.cold_nodes},
+                    {"topology", report_topology(plan, record)},
                     {"blocks", blocks}};
   return {.exit_code = exit_code,
           .violations = record.violations,

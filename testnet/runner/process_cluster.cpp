@@ -30,7 +30,7 @@ constexpr Duration kMaxEmulatorInterval = 1ms;
 EmulatorOptions select_emulator_options(const Plan& plan) {
   double total_rate = 0;
   double max_rate = 0;
-  for (const AccessRates& rates : plan.topology.network.nodes) {
+  for (const AccessLink& rates : plan.topology.network.nodes) {
     total_rate += rates.uplink_rate;
     max_rate = std::max(max_rate, rates.uplink_rate);
   }

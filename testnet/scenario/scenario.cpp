@@ -22,7 +22,7 @@ void read_network(TableReader& reader, NetworkSettings& network) {
   reader.read_number("node_count", network.node_count, {2, kMaxNodeCount});
   reader.read_range("peer_count", network.peer_count, {1, kMaxNodeCount});
   reader.read_range("uplink_mbps", network.uplink_mbps, {0.01, kMaxMbps});
-  reader.read_number("downlink_factor", network.downlink_factor, {0.01, 1'000});
+  reader.read_range("downlink_factor", network.downlink_factor, {0.01, 1'000});
   reader.read_number("queue_ms", network.queue_ms, {0, kMaxDelayMs});
   reader.read_range("rtt_ms", network.rtt_ms, {0, kMaxDelayMs});
   reader.read_enum("rtt_model", network.rtt_model, {"uniform", "regions"});
@@ -30,14 +30,21 @@ void read_network(TableReader& reader, NetworkSettings& network) {
   reader.read_range("loss_percent", network.loss_percent, kPercentLimits);
   reader.read_number("loss_burst_length", network.loss_burst_length, {1, 10'000});
   reader.read_number("background_mbps", network.background_mbps, {0, kMaxMbps});
-  reader.read_number("jitter_ms", network.jitter_ms, {0, kMaxDelayMs});
+  reader.read_range("jitter_ms", network.jitter_ms, {0, kMaxDelayMs});
+  reader.read_boolean("jitter_reorders", network.jitter_reorders);
+  reader.read_range("burst_bytes", network.burst_bytes, {0, 1e9});
+  reader.read_range("wakeup_delay_ms", network.wakeup_delay_ms, {0, kMaxDelayMs});
+  reader.read_number("symmetric_percent", network.symmetric_percent, kPercentLimits);
+  reader.read_number("tcp_flow_percent", network.tcp_flow_percent, kPercentLimits);
+  reader.read_number("fair_queueing_percent", network.fair_queueing_percent, kPercentLimits);
   reader.read_number("scale", network.scale, {1, 100'000});
   reader.read_number("duplication_percent", network.duplication_percent, kPercentLimits);
 
   if (network.node_count > 2 && network.peer_count.maximum < 2) {
     reader.reject_key("peer_count", "must allow 2 peers, or the graph cannot be connected");
   }
-  const double slowest_mbps = network.uplink_mbps.minimum * std::min(1.0, network.downlink_factor);
+  const double slowest_mbps =
+      network.uplink_mbps.minimum * std::min(1.0, network.downlink_factor.minimum);
   if (network.background_mbps >= slowest_mbps) {
     reader.reject_key("background_mbps",
                       fmt::format("must be below the slowest link rate, {} Mbit/s", slowest_mbps));

@@ -61,7 +61,7 @@ struct NetworkSettings {
   std::size_t node_count = 32;
   Range<std::size_t> peer_count{8, 12};
   Range<double> uplink_mbps{50, 200};
-  double downlink_factor = 4;
+  Range<double> downlink_factor{4, 4};
   double queue_ms = 100;
   Range<double> rtt_ms{20, 250};
   RttModel rtt_model = RttModel::kUniform;
@@ -69,9 +69,16 @@ struct NetworkSettings {
   Range<double> loss_percent{0, 0};
   double loss_burst_length = 1;
   double background_mbps = 0;
-  double jitter_ms = 0;
+  Range<double> jitter_ms{0, 0};
   std::size_t scale = 1;
   double duplication_percent = 0;
+  bool jitter_reorders = true;
+  Range<double> burst_bytes{0, 0};
+  Range<double> wakeup_delay_ms{0, 0};
+  /// These three are shares of the nodes.
+  double symmetric_percent = 0;
+  double tcp_flow_percent = 0;
+  double fair_queueing_percent = 0;
   bool operator==(const NetworkSettings&) const = default;
 };
 

@@ -116,6 +116,28 @@ PathProperties compute_path(const NetworkSettings& settings, std::uint64_t seed,
           .loss_rate = random.draw_uniform(min_loss_percent, max_loss_percent) / 100};
 }
 
+/// Each property has its own random sequence, so setting one key changes no other property.
+AccessLink draw_access_link(const Scenario& scenario, NodeIndex node, double uplink_rate) {
+  const NetworkSettings& settings = scenario.network;
+  const auto draw_value = [&](std::string_view key, Range<double> range) {
+    return Random(derive_seed(scenario.seed, key, node)).draw_uniform(range.minimum, range.maximum);
+  };
+  const auto is_selected = [&](std::string_view key, double percent) {
+    return draw_value(key, {0, 100}) < percent;
+  };
+  const double downlink_factor = is_selected("symmetric", settings.symmetric_percent)
+                                     ? 1
+                                     : draw_value("downlink", settings.downlink_factor);
+  return {.uplink_rate = uplink_rate,
+          .downlink_rate = uplink_rate * downlink_factor,
+          .jitter = from_seconds(draw_value("jitter", settings.jitter_ms) / 1e3),
+          .jitter_reorders = settings.jitter_reorders,
+          .burst_bytes = draw_value("burst", settings.burst_bytes) / settings.scale,
+          .tcp_flow_count = is_selected("tcp flow", settings.tcp_flow_percent),
+          .has_fair_queueing = is_selected("fair queueing", settings.fair_queueing_percent),
+          .wakeup_delay = from_seconds(draw_value("wakeup", settings.wakeup_delay_ms) / 1e3)};
+}
+
 }  // namespace
 
 Topology generate_topology(const Scenario& scenario) {
@@ -128,16 +150,15 @@ Topology generate_topology(const Scenario& scenario) {
       .queue_capacity = from_seconds(settings.queue_ms / 1e3),
       .loss_burst_length = settings.loss_burst_length,
       .background_rate = from_mbps(settings.background_mbps) / settings.scale,
-      .jitter = from_seconds(settings.jitter_ms / 1e3),
       .duplication_rate = settings.duplication_percent / 100,
   };
   Random random(derive_seed(scenario.seed, "uplinks"));
   for (std::size_t node = 0; node < settings.node_count; ++node) {
     const auto [min_mbps, max_mbps] = settings.uplink_mbps;
     const double mbps = random.draw_uniform(min_mbps, max_mbps);
-    const double rate = from_mbps(mbps) / settings.scale;
     topology.uplink_mbps.push_back(mbps);
-    topology.network.nodes.push_back({rate, rate * settings.downlink_factor});
+    topology.network.nodes.push_back(
+        draw_access_link(scenario, node, from_mbps(mbps) / settings.scale));
   }
   return topology;
 }

@@ -18,6 +18,10 @@ class ScenarioGenerator {
     if (random_.draw_boolean(0.3)) draw_deep_fork();
     draw_forks();
     for (std::size_t count = draw_count(0, 6); count > 0; --count) draw_fault();
+    // New draws belong here, so that a seed keeps its earlier ones.
+    if (random_.draw_boolean(0.5)) draw_link_conditions();
+    if (random_.draw_boolean(0.25)) draw_fault().kind = FaultKind::kFalseClaims;
+    if (random_.draw_boolean(0.15)) draw_flood();
     return std::move(scenario_);
   }
 
@@ -48,14 +52,14 @@ class ScenarioGenerator {
     // Slow links keep even a small block in flight for several round trips.
     network.uplink_mbps.minimum = draw_log_uniform(2, 50);
     network.uplink_mbps.maximum = network.uplink_mbps.minimum * random_.draw_uniform(1, 6);
-    network.downlink_factor = random_.draw_uniform(1, 4);
+    network.downlink_factor.minimum = network.downlink_factor.maximum = random_.draw_uniform(1, 4);
     network.queue_ms = draw_log_uniform(30, 300);
     network.rtt_ms.minimum = draw_log_uniform(2, 80);
     network.rtt_ms.maximum = network.rtt_ms.minimum + random_.draw_uniform(0, 250);
     network.rtt_model = draw_enumerator(RttModel::kRegions);
     network.loss_percent.maximum = draw_optional(0.5, 8);
     network.loss_burst_length = 1 + draw_optional(0.5, 4);
-    network.jitter_ms = draw_optional(0.4, 30);
+    network.jitter_ms.minimum = network.jitter_ms.maximum = draw_optional(0.4, 30);
     network.duplication_percent = draw_optional(0.3, 10);
   }
 
@@ -108,7 +112,26 @@ class ScenarioGenerator {
     }
   }
 
-  void draw_fault() {
+  void draw_link_conditions() {
+    NetworkSettings& network = scenario_.network;
+    network.jitter_ms.minimum *= random_.draw_fraction();
+    network.jitter_reorders = random_.draw_boolean(0.5);
+    network.burst_bytes.maximum = draw_optional(0.4, 256'000);
+    network.wakeup_delay_ms.maximum = draw_optional(0.4, 20);
+    network.symmetric_percent = draw_optional(0.4, 100);
+    network.tcp_flow_percent = draw_optional(0.3, 100);
+    network.fair_queueing_percent = draw_optional(0.3, 100);
+  }
+
+  /// A flood fills its links, so its size and duration determine the seed's CPU time.
+  void draw_flood() {
+    FaultSettings& fault = draw_fault();
+    fault.kind = FaultKind::kFlood;
+    fault.node_count = draw_count(1, 2);
+    fault.duration_s = draw_log_uniform(0.2, 2);
+  }
+
+  FaultSettings& draw_fault() {
     FaultSettings fault{
         .kind = draw_enumerator(FaultKind::kWithhold),
         .node_percent = random_.draw_uniform(1, random_.draw_boolean(0.15) ? 100 : 35),
@@ -120,7 +143,7 @@ class ScenarioGenerator {
     if (fault.kind == FaultKind::kPartition) {
       fault.direction = draw_enumerator(PartitionDirection::kInbound);
     }
-    scenario_.faults.push_back(fault);
+    return scenario_.faults.emplace_back(fault);
   }
 
   Random random_;

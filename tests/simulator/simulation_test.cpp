@@ -52,7 +52,7 @@ TEST(Simulation, ReportDependsOnlyOnTheScenario) {
     };
     const std::string first_report = create_report();
     EXPECT_EQ(create_report(), first_report);
-    scenario.network.jitter_ms += 1;
+    scenario.network.jitter_ms.maximum += 1;
     EXPECT_NE(create_report(), first_report);
   }
 }
