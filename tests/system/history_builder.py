@@ -60,6 +60,7 @@ class HistoryBuilder:
         self.logs = {node: [] for node in self.nodes}
         self.subscriptions = {node: [] for node in self.nodes}
         self.prune_heights = dict.fromkeys(self.nodes, 0)
+        self.final_read_statuses = {}
         self.blocks = {}
         self.identifiers = itertools.count()
         self.add_record(
@@ -93,7 +94,8 @@ class HistoryBuilder:
         if status == 200:
             self.subscriptions[node].append(subscription)
         for event in events:
-            self.add_record("event", node=node, subscription=subscription, **event)
+            record_type = "pruned_event" if "below_height" in event else "event"
+            self.add_record(record_type, node=node, subscription=subscription, **event)
 
     def add_event(self, node, event_type, block, **fields):
         event = {"id": f"e{next(self.identifiers)}", "event": event_type}
@@ -141,6 +143,11 @@ class HistoryBuilder:
         if status == 200:
             self.prune_heights[node] = below_height
 
+    def reject_blocks(self, node, branch, status=200):
+        self.add_reply("reject", node, status, block_id=branch[0].block_id)
+        if status == 200:
+            self.final_read_statuses |= {(node, block.block_id): 410 for block in branch}
+
     def start_fault(self, kind, nodes):
         fault = next(self.identifiers)
         self.add_record("fault_start", fault=fault, kind=kind, nodes=nodes)
@@ -162,6 +169,7 @@ class HistoryBuilder:
             for event in log:
                 if event["event"] == "held":
                     status = 410 if event["height"] < self.prune_heights[node] else 200
+                    status = self.final_read_statuses.get((node, event["block_id"]), status)
                     self.read_block(node, self.blocks[event["block_id"]], status)
         self.add_record("end")
         return self.write_history()

@@ -119,7 +119,8 @@ def test_a_ready_node_has_the_blocks_of_its_reachable_peers(run, is_reachable):
     run.add_reply("readiness", 2)
     run.read_block(2, block, 404)
     run.deliver_block(block, [2])
-    assert run.find_violations() == ({("premature-readiness", 2)} if is_reachable else set())
+    rule = "premature-readiness" if is_reachable else "isolated-readiness"
+    assert run.find_violations() == {(rule, 2)}
 
 
 @pytest.mark.parametrize(("tip_index", "is_correct"), [(0, False), (1, True), (2, False)])

@@ -5,7 +5,20 @@ from dataclasses import dataclass
 from enum import IntEnum
 
 from .history import History
-from .rules import bans, blocks, delivery, event_log, harness, life_cycle, liveness, pool, publish
+from .rules import (
+    bans,
+    blocks,
+    delivery,
+    event_log,
+    harness,
+    ledger,
+    life_cycle,
+    liveness,
+    pool,
+    pruned_events,
+    publish,
+    readiness,
+)
 from .violation import Violation
 
 
@@ -37,9 +50,11 @@ GUARANTEES = (
     Guarantee("event log", event_log.check_event_logs),
     Guarantee("reads", blocks.check_read_errors),
     Guarantee("publish", publish.check_publications),
-    Guarantee("readiness", liveness.check_readiness),
+    Guarantee("readiness", readiness.check_readiness),
     Guarantee("tip", delivery.check_tips),
     Guarantee("pruning", life_cycle.check_pruning),
+    Guarantee("pruned events", pruned_events.check_pruned_events),
+    Guarantee("decisions", ledger.check_decisions),
     Guarantee("checkpoint", life_cycle.check_checkpoints),
     Guarantee("producer set", life_cycle.check_producer_sets),
     Guarantee("pool", pool.check_pools),

@@ -11,6 +11,7 @@ from typing import Any
 
 from . import records
 from .block_format import Header, find_validity_error, is_valid_signature, parse_header
+from .block_tree import BlockTree
 from .network import FAULT_KINDS, Fault, Network
 from .node_history import NodeHistory
 
@@ -42,6 +43,7 @@ class History:
         self.directory = directory
         self.chain_id = sha256(run.chain.encode()).hexdigest()
         self.network = Network(run.peers)
+        self.tree = BlockTree()
         self.publications: dict[int, Publication] = {}  # By ordinal.
         self.blocks: dict[str, Publication] = {}  # The first valid call, if any, by block ID.
         self.node_histories: list[NodeHistory] = []
@@ -65,6 +67,15 @@ class History:
     def was_delivered_before(self, node: NodeHistory, block_id: str, time_ms: float) -> bool:
         is_root = block_id in self.get_root_heights(node, time_ms)
         return is_root or node.get_event_time("delivered", block_id) <= time_ms
+
+    def was_never_delivered(self, node: NodeHistory, block_id: str, reply_ms: float) -> bool:
+        """The event may be read after a reply, so only its absence at the end is conclusive."""
+        return (
+            self.is_complete
+            and self.network.is_running(node.node, reply_ms, self.end_ms)
+            and not self.was_delivered_before(node, block_id, self.end_ms)
+            and not node.decisions.was_possibly_pruned(self.tree.get_height(block_id), self.end_ms)
+        )
 
     def add_record(self, record: records.Record) -> None:
         if isinstance(record, records.NodeRecord):
@@ -90,7 +101,7 @@ class History:
             raise ValueError(f"node={record.node} is outside [0, {self.run.node_count - 1}]")
         node = self.latest_histories.get(record.node)
         if isinstance(record, records.NodeStart) and (node is None or record.wiped):
-            node = NodeHistory(record.node, self._initial_producers)
+            node = NodeHistory(record.node, self._initial_producers, self.tree)
             self.node_histories.append(node)
             self.latest_histories[record.node] = node
         if node is None:
@@ -107,6 +118,7 @@ class History:
         if request.ordinal in self.publications:
             raise ValueError(f"ordinal={request.ordinal} has an earlier publish_request")
         header = parse_header(request.expected_header)
+        self.tree.headers[header.block_id] = header
         body = (self.directory / request.transactions_file).read_bytes()
         error = find_validity_error(header, body, self.chain_id)
         if request.signature and not is_valid_signature(header, request.signature):

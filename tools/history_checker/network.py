@@ -5,7 +5,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
 STOPPING_KINDS = frozenset({"kill", "wipe", "pause"})
-FAULT_KINDS = STOPPING_KINDS | {"corrupt_symbols", "withhold", "partition"}
+BANNABLE_KINDS = frozenset({"corrupt_symbols", "false_claims", "flood"})
+FAULT_KINDS = STOPPING_KINDS | BANNABLE_KINDS | {"withhold", "partition"}
 # A ban lasts 8 s. The remainder lets the node reconnect and catch up.
 BAN_RECOVERY_MS = 12_000.0
 
@@ -73,6 +74,15 @@ class Network:
             for fault in self.get_active_faults(start_ms, end_ms)
         )
 
+    def is_cut_off(self, node: int, peer: int, start_ms: float, end_ms: float) -> bool:
+        """Returns whether one fault keeps node from reaching peer throughout the interval."""
+        return any(
+            (fault.kind in STOPPING_KINDS and peer in fault.nodes)
+            or (fault.kind == "partition" and (node in fault.nodes) != (peer in fault.nodes))
+            for fault in self.faults.values()
+            if fault.start_ms <= start_ms and end_ms < fault.end_ms
+        )
+
     def get_restart_time(self, node: int, node_start_ms: float) -> float:
         """Returns when the restart that completed at node_start_ms began; 0 for a first start."""
         end_times = (
@@ -96,7 +106,7 @@ class Network:
         """Also omits the nodes that corrupted data recently, whose bans may outlast the fault."""
         subgraph = self.get_subgraph(start_ms, end_ms)
         for fault in self.get_active_faults(start_ms - BAN_RECOVERY_MS, end_ms):
-            if fault.kind == "corrupt_symbols":
+            if fault.kind in BANNABLE_KINDS:
                 subgraph = replace(subgraph, nodes=subgraph.nodes - fault.nodes)
         return subgraph
 

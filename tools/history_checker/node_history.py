@@ -1,24 +1,23 @@
-"""The records of one node between two wipes, and the durable state that they imply.
-
-A request takes effect at an unknown time before its reply, and an unanswered one may never take
-effect. Queries therefore distinguish the possible state from the confirmed state.
-"""
+"""The records of one node between two wipes, and the durable state that they imply."""
 
 import math
 from collections import defaultdict
 from typing import TypeVar, cast
 
 from .block_format import Header
+from .block_tree import BlockTree
+from .decisions import Decisions
 from .records import (
     Event,
     NodeRecord,
     NodeStart,
     ProducerRange,
-    Prune,
+    PrunedEvent,
     PublishReply,
     Read,
     SetProducers,
 )
+from .register import Register
 
 RecordType = TypeVar("RecordType", bound=NodeRecord)
 ProducerSet = frozenset[ProducerRange]
@@ -33,15 +32,19 @@ def is_admitted(header: Header, producers: ProducerSet) -> bool:
 
 
 class NodeHistory:
-    def __init__(self, node: int, initial_producers: ProducerSet) -> None:
+    def __init__(self, node: int, initial_producers: ProducerSet, tree: BlockTree) -> None:
         self.node = node
+        self.decisions = Decisions(tree)
+        self.producers = Register(initial_producers)
+        # The events of each subscription.
+        self.streams: dict[int, list[Event | PrunedEvent]] = {}
         # The records of each process, beginning with its NodeStart.
         self.processes: list[list[NodeRecord]] = []
         # The first observation of each (event type, block ID), in order of observation.
         self.first_events: dict[tuple[str, str], Event] = {}
         # When an event, a publish reply or a read first reported each block ID as held.
         self.held_at_ms: dict[str, float] = {}
-        self._initial_producers = initial_producers
+        self._tree = tree
         self._records: defaultdict[type, list[NodeRecord]] = defaultdict(list)
 
     def add_record(self, record: NodeRecord) -> None:
@@ -53,6 +56,12 @@ class NodeHistory:
                 self.held_at_ms.setdefault(record.block_id, record.time_ms)
         elif isinstance(record, (PublishReply, Read)) and record.is_success:
             self.held_at_ms.setdefault(record.block_id, record.time_ms)
+        elif isinstance(record, SetProducers):
+            self.producers.add_update(record, lambda _: frozenset(record.producers))
+        if isinstance(record, Event | PrunedEvent):
+            self.streams.setdefault(record.subscription, []).append(record)
+        else:
+            self.decisions.add_record(record)
         self.processes[-1].append(record)
         self._records[type(record)].append(record)
 
@@ -71,35 +80,26 @@ class NodeHistory:
         starts = (start for start in self.get_records(NodeStart) if start.time_ms <= time_ms)
         return max((start.checkpoint_height for start in starts), default=0)
 
-    def is_possibly_pruned(self, height: int, time_ms: float) -> bool:
-        return any(
-            height < prune.below_height and not prune.is_client_error and prune.start_ms <= time_ms
-            for prune in self.get_records(Prune)
-        )
+    def get_latest_start(self, time_ms: float) -> NodeStart:
+        starts = self.get_records(NodeStart)
+        return next((start for start in reversed(starts) if start.time_ms <= time_ms), starts[0])
 
-    def is_confirmed_pruned(self, height: int, time_ms: float) -> bool:
-        return any(
-            height < prune.below_height and prune.is_success and prune.time_ms < time_ms
-            for prune in self.get_records(Prune)
-        )
-
-    def get_possible_producer_sets(self, start_ms: float, end_ms: float) -> list[ProducerSet]:
-        """Returns every set that may have been in effect at some time in [start_ms, end_ms]."""
-        producer_sets = [self._initial_producers]
-        for update in self.get_records(SetProducers):
-            if update.is_success and update.time_ms < start_ms:
-                producer_sets.clear()
-            if not update.is_client_error and update.start_ms <= end_ms:
-                producer_sets.append(frozenset(update.producers))
-        return producer_sets
+    def is_confirmed_rejected(self, block_id: str, start_ms: float, end_ms: float) -> bool:
+        """The node can recognize a descendant only if it has held the blocks in between."""
+        for rejected_id in self.decisions.list_confirmed_rejections(start_ms, end_ms):
+            path = self._tree.find_path(block_id, rejected_id)
+            if path and all(self.was_held_before(path_id, start_ms) for path_id in path):
+                return True
+        return False
 
     def must_accept_block(self, header: Header, start_ms: float, end_ms: float) -> bool:
-        """True if no prune, checkpoint or producer set can exclude the block in the interval."""
+        """True if no decision, checkpoint or producer set can exclude the block meanwhile."""
         return (
-            not self.is_possibly_pruned(header.height, end_ms)
+            not self.decisions.is_possibly_excluded(header, start_ms, end_ms)
+            and header.height > max(self.decisions.get_finalized_heights(start_ms, end_ms))
             and header.height > self.get_checkpoint_height(end_ms)
             and all(
                 is_admitted(header, producers)
-                for producers in self.get_possible_producer_sets(start_ms, end_ms)
+                for producers in self.producers.get_possible_values(start_ms, end_ms)
             )
         )

@@ -57,6 +57,7 @@ class NodeStart(NodeRecord):
     wiped: bool
     checkpoint_height: int = 0
     checkpoint_id: str = ""
+    retain_height_count: int | None = None
 
 
 @dataclass(kw_only=True)
@@ -75,6 +76,13 @@ class Event(NodeRecord):
     block_id: str
     parent_id: str
     height: int
+
+
+@dataclass(kw_only=True)
+class PrunedEvent(NodeRecord):
+    subscription: int
+    id: str
+    below_height: int
 
 
 @dataclass(kw_only=True)
@@ -133,6 +141,27 @@ class Prune(Reply):
     below_height: int
 
 
+@dataclass(kw_only=True)
+class UndoPrune(Reply):
+    from_height: int
+
+
+@dataclass(kw_only=True)
+class SetHead(Reply):
+    head_id: str
+    finalized_id: str | None = None
+
+
+@dataclass(kw_only=True)
+class Reject(Reply):
+    block_id: str
+
+
+@dataclass(kw_only=True)
+class UndoReject(Reply):
+    block_id: str
+
+
 @dataclass(frozen=True)
 class ProducerRange:
     key: str
@@ -172,6 +201,10 @@ class PoolRemove(Reply):
 class NodeStatus(PoolEpochReply):
     tip_height: int = 0
     tip_id: str = ""
+    head_id: str | None = None
+    finalized_id: str | None = None
+    finalized_height: int | None = None
+    prune_height: int | None = None
 
 
 RECORD_TYPES: dict[str, type[Record]] = {
@@ -187,7 +220,12 @@ RECORD_TYPES: dict[str, type[Record]] = {
     "event": Event,
     "readiness": Readiness,
     "read": Read,
+    "pruned_event": PrunedEvent,
     "prune": Prune,
+    "undo_prune": UndoPrune,
+    "set_head": SetHead,
+    "reject": Reject,
+    "undo_reject": UndoReject,
     "set_producers": SetProducers,
     "get_producers": GetProducers,
     "pool_add": PoolAdd,

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from ..block_format import is_valid_signature
 from ..history import History, Publication
+from ..node_history import NodeHistory
 from ..records import Read
 from ..violation import Violation
 
@@ -36,13 +37,29 @@ def check_integrity(history: History) -> Iterator[Violation]:
                 yield from _check_read_contents(read, history.blocks[read.block_id])
 
 
+def _is_possibly_unrestored(node: NodeHistory, block: Publication, read: Read) -> bool:
+    """Returns whether an undone prune or rejection may follow the block's last successful read."""
+    if not node.decisions.may_need_restoration(read.block_id, read.time_ms):
+        return False
+    success_times = (
+        other.start_ms
+        for other in node.get_records(Read)
+        if other.block_id == read.block_id and other.is_success and other.time_ms < read.start_ms
+    )
+    start_ms = max(success_times, default=0)
+    return node.decisions.is_possibly_excluded(block.header, start_ms, read.time_ms)
+
+
 def check_durability(history: History) -> Iterator[Violation]:
     for node in history.node_histories:
         for read in node.get_records(Read):
             block = history.blocks.get(read.block_id)
             if read.is_success or not block:
                 continue
-            if read.status == 410 and node.is_possibly_pruned(block.header.height, read.time_ms):
+            interval = read.start_ms, read.time_ms
+            if read.status == 410 and node.decisions.is_possibly_excluded(block.header, *interval):
+                continue
+            if read.status in (404, 503) and _is_possibly_unrestored(node, block, read):
                 continue
             is_running = history.network.is_running(node.node, read.start_ms, read.time_ms)
             if (read.is_error or is_running) and node.was_held_before(read.block_id, read.start_ms):
@@ -61,7 +78,7 @@ def check_read_errors(history: History) -> Iterator[Violation]:
             if not block or not read.is_error or node.was_held_before(read.block_id, read.start_ms):
                 continue
             expected_statuses = [404, 503]
-            if node.is_possibly_pruned(block.header.height, read.time_ms):
+            if node.decisions.is_possibly_excluded(block.header, read.start_ms, read.time_ms):
                 expected_statuses.append(410)
             if read.status not in expected_statuses:
                 message = f"status={read.status}, expected one of {expected_statuses}"

@@ -31,6 +31,11 @@ class _ObservedLog:
             if event.id not in self._cursors:
                 self._events.append(event)
                 self._cursors[event.id] = len(self._events)
+        for subscribe in node.get_records(Subscribe):
+            cursor = self._cursors.get(subscribe.last_event_id, 0)
+            for item in node.streams.get(subscribe.subscription, []):
+                # A pruned event has the position of its predecessor.
+                cursor = self._cursors.setdefault(item.id, cursor)
 
     def check_events(self) -> Iterator[Violation]:
         for event in self._events:
@@ -61,7 +66,7 @@ class _ObservedLog:
 
     def _find_retained_event(self, start: int, end: int, time_ms: float) -> Event | None:
         for event in self._events[start:end]:
-            if not self._node.is_possibly_pruned(event.height, time_ms):
+            if not self._node.decisions.was_possibly_pruned(event.height, time_ms):
                 return event
         return None
 
@@ -70,7 +75,7 @@ class _ObservedLog:
         prefix = f"subscription={subscribe.subscription}"
         cursor = self._cursors[subscribe.last_event_id]
         for event in self._streams[subscribe.subscription]:
-            if self._node.is_possibly_pruned(event.height, event.time_ms):
+            if self._node.decisions.was_possibly_pruned(event.height, event.time_ms):
                 continue
             index = self._cursors[event.id] - 1
             if index < cursor:

@@ -15,7 +15,8 @@ def _check_pruned_reads(history: History, node: NodeHistory) -> Iterator[Violati
             block
             and read.status not in (0, 410)
             and read.block_id in node.held_at_ms
-            and node.is_confirmed_pruned(block.header.height, read.start_ms)
+            and block.header.height
+            < node.decisions.get_min_prune_height(read.start_ms, read.time_ms)
         ):
             message = f"the read at {read.start_ms:.1f} ms has status={read.status}, expected 410"
             yield Violation("pruned-block-status", node.node, read.block_id, message)
@@ -30,7 +31,8 @@ def _check_pruned_events(node: NodeHistory) -> Iterator[Violation]:
         if isinstance(record, Subscribe)
     }
     for event in node.get_records(Event):
-        if node.is_confirmed_pruned(event.height, request_times.get(event.subscription, 0)):
+        request_ms = request_times.get(event.subscription, 0)
+        if event.height < node.decisions.get_min_prune_height(request_ms, event.time_ms):
             message = f"subscription={event.subscription} has the pruned event id={event.id}"
             yield Violation("pruned-event", node.node, event.block_id, message)
 
@@ -57,7 +59,9 @@ def check_producer_sets(history: History) -> Iterator[Violation]:
         for block_id, held_at_ms in node.held_at_ms.items():
             if block := history.blocks.get(block_id):
                 header = block.header
-                producer_sets = node.get_possible_producer_sets(block.request.time_ms, held_at_ms)
+                producer_sets = node.producers.get_possible_values(
+                    block.request.time_ms, held_at_ms
+                )
                 if not any(is_admitted(header, producers) for producers in producer_sets):
                     message = (
                         f"held at {held_at_ms:.1f} ms, but producer_key={header.producer_key} "
@@ -65,7 +69,7 @@ def check_producer_sets(history: History) -> Iterator[Violation]:
                     )
                     yield Violation("unauthorized-producer", node.node, block_id, message)
         for reply in node.get_records(GetProducers):
-            producer_sets = node.get_possible_producer_sets(reply.start_ms, reply.time_ms)
+            producer_sets = node.producers.get_possible_values(reply.start_ms, reply.time_ms)
             if reply.is_success and frozenset(reply.producers) not in producer_sets:
                 message = f"producers={reply.producers} at {reply.time_ms:.1f} ms is not current"
                 yield Violation("wrong-producer-set", node.node, None, message)

@@ -18,13 +18,7 @@ def _check_success(history: History, call: Publication, reply: PublishReply) -> 
         message = f"signature={reply.signature} does not verify"
         yield Violation("wrong-publish-reply", reply.node, header.block_id, message)
     error = call.validity_error
-    # The parent's event may be read after the reply, so only its absence at the end is conclusive.
-    if (
-        history.is_complete
-        and history.network.is_running(reply.node, reply.time_ms, history.end_ms)
-        and not history.was_delivered_before(call.producer, header.parent_id, history.end_ms)
-        and not call.producer.is_possibly_pruned(header.height - 1, history.end_ms)
-    ):
+    if history.was_never_delivered(call.producer, header.parent_id, reply.time_ms):
         error = f"parent_id={header.parent_id} is not delivered"
     if error:
         message = f"status={reply.status} although {error}"
@@ -37,6 +31,7 @@ def _check_refusal(history: History, call: Publication, reply: PublishReply) -> 
         not call.validity_error
         and history.was_delivered_before(call.producer, call.header.parent_id, start_ms)
         and call.producer.must_accept_block(call.header, start_ms, reply.time_ms)
+        and not call.producer.decisions.may_need_restoration(call.header.parent_id, reply.time_ms)
     ):
         parent = history.blocks.get(call.header.parent_id)
         if parent is None or call.header.height == parent.header.height + 1:
@@ -48,6 +43,8 @@ def _get_success_statuses(call: Publication, call_count: int) -> tuple[int, ...]
     """call_count is the number of calls in the run that have the same block ID."""
     if call_count == 1:
         return (201,)
+    if call.producer.decisions.may_need_restoration(call.header.block_id, call.request.time_ms):
+        return (200, 201)
     held_at_ms = call.producer.held_at_ms.get(call.header.block_id, call.request.time_ms)
     return (200,) if held_at_ms < call.request.time_ms else (200, 201)
 
