@@ -4,11 +4,13 @@
 #include <fstream>
 
 #include "api/api_router.h"
+#include "daemon/config.h"
+#include "daemon/data_directory.h"
+#include "daemon/metrics.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/seeds.h"
 #include "fuzz/socket_pair.h"
-#include "node/data_directory.h"
-#include "node/node.h"
+#include "runtime/relay.h"
 #include "tests/support/blocks.h"
 #include "tests/support/temporary_directory.h"
 
@@ -44,15 +46,13 @@ struct ApiNode {
   /// Returns all that a request can change.
   auto get_state() {
     const EngineStatus status = node.get_status();
-    std::vector<Producer> producers;
-    node.call_engine([&](Engine& engine, TimePoint) { producers = engine.get_producers(); });
-    return std::tuple(status.held_block_count, status.prune_height, producers,
+    return std::tuple(status.held_block_count, status.prune_height, node.get_producers(),
                       node.get_pool().get_transaction_count());
   }
 
   TemporaryDirectory directory;
-  Node node{initialize_api_node(directory.get_path())};
-  ApiRouter router{node, kFuzzToken};
+  Relay node{initialize_api_node(directory.get_path())};
+  ApiRouter router{node, format_metrics, kFuzzToken};
 };
 
 /// Returns the reason if the request is refused.

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"
-#include "node/dtls_endpoint.h"
+#include "net/dtls_endpoint.h"
 
 namespace blockrelay {
 namespace {
@@ -44,7 +44,8 @@ struct DtlsHost final : LinkListener {
   std::size_t link_event_count = 0;
   std::string received_text;
   DtlsContext context;
-  DtlsEndpoint endpoint{context, *this};
+  Logger logger;
+  DtlsEndpoint endpoint{context, *this, logger};
 };
 
 /// Returns whether the datagram starts with a well-formed record.

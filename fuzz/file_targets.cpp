@@ -3,10 +3,10 @@
 #include <cmath>
 #include <fstream>
 
+#include "daemon/config.h"
+#include "daemon/data_directory.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/seeds.h"
-#include "node/config.h"
-#include "node/data_directory.h"
 #include "testnet/scenario/input_file.h"
 #include "tests/support/temporary_directory.h"
 

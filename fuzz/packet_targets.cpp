@@ -1,6 +1,6 @@
 // DTLS record headers and transport packets.
 #include "fuzz/fuzz_target.h"
-#include "node/dtls_record.h"
+#include "net/dtls_record.h"
 #include "tests/transport_support/test_endpoint.h"
 #include "transport/packet_format.h"
 

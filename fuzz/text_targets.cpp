@@ -1,8 +1,8 @@
 // Text from operators and API clients. No target resolves or dials an address that it parses.
 #include "api/api_request.h"
+#include "daemon/config.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/seeds.h"
-#include "node/config.h"
 #include "testnet/scenario/scenario.h"
 
 namespace blockrelay {

@@ -8,12 +8,15 @@
 
 namespace blockrelay {
 
-class Node;
+class Relay;
+struct NodeReport;
+using MetricsFormatter = std::string (*)(const NodeReport& report);
 using Json = nlohmann::json;
 using QueryParameters = std::map<std::string, std::string, std::less<>>;
 
 struct ApiRequest {
-  Node& node;
+  Relay& relay;
+  MetricsFormatter format_metrics;
   HttpExchange& exchange;
   /// The path segment that matches the route's wildcard.
   std::string_view path_parameter;

@@ -4,7 +4,7 @@
 #include <sodium/utils.h>
 
 #include "api/handlers.h"
-#include "engine/engine.h"
+#include "runtime/relay.h"
 
 namespace blockrelay {
 namespace {
@@ -50,6 +50,14 @@ std::optional<std::string_view> match_route_pattern(std::string_view pattern,
   return segment;
 }
 
+HttpError make_unavailable_error(const BlockUnavailableError& error) {
+  using enum BlockUnavailableError::Reason;
+  if (error.reason == kCatchingUp) return {503, "catching_up", error.what()};
+  if (error.reason == kPruned) return {410, "block_pruned", error.what()};
+  if (error.reason == kDamaged) return {503, "block_damaged", error.what()};
+  return {404, "block_not_found", error.what()};
+}
+
 }  // namespace
 
 void ApiRouter::handle_request(HttpExchange& exchange) {
@@ -58,6 +66,8 @@ void ApiRouter::handle_request(HttpExchange& exchange) {
     route_request(exchange);
   } catch (const ConflictError& error) {
     throw HttpError(409, "conflict", error.what());
+  } catch (const BlockUnavailableError& error) {
+    throw make_unavailable_error(error);
   } catch (const StorageError& error) {
     throw HttpError(503, "storage_failure", error.what());
   }
@@ -92,7 +102,7 @@ void ApiRouter::route_request(HttpExchange& exchange) {
     const auto path_parameter = match_route_pattern(route.pattern, path);
     if (!path_parameter) continue;
     if (route.method == (method == "HEAD" ? "GET" : method)) {
-      ApiRequest request{node_, exchange, *path_parameter,
+      ApiRequest request{relay_, format_metrics_, exchange, *path_parameter,
                          parse_query(query, route.parameter_names)};
       return route.handler(request);
     }

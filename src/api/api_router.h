@@ -1,16 +1,16 @@
 // Authenticates API requests and selects their handlers.
 #pragma once
 
+#include "api/api_request.h"
 #include "api/http_server.h"
 
 namespace blockrelay {
 
-class Node;
-
 class ApiRouter final : public HttpHandler {
  public:
-  /// node must outlive this object.
-  ApiRouter(Node& node, std::string token) : node_(node), token_(std::move(token)) {}
+  /// relay must outlive this object.
+  ApiRouter(Relay& relay, MetricsFormatter format_metrics, std::string token)
+      : relay_(relay), format_metrics_(format_metrics), token_(std::move(token)) {}
 
   void handle_request(HttpExchange& exchange) override;
   void send_error(HttpExchange& exchange, const HttpError& error) override;
@@ -19,7 +19,8 @@ class ApiRouter final : public HttpHandler {
   void check_token(HttpExchange& exchange) const;
   void route_request(HttpExchange& exchange);
 
-  Node& node_;
+  Relay& relay_;
+  MetricsFormatter format_metrics_;
   std::string token_;
 };
 

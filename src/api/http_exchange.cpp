@@ -6,7 +6,7 @@
 #include <ctime>
 
 #include "base/page_buffer.h"
-#include "node/socket.h"
+#include "net/socket.h"
 
 namespace blockrelay {
 namespace {

@@ -6,9 +6,8 @@
 
 #include <algorithm>
 
+#include "base/background_thread.h"
 #include "base/input_error.h"
-#include "node/log.h"
-#include "node/worker_pool.h"
 
 namespace blockrelay {
 namespace {
@@ -30,18 +29,20 @@ void discard_remaining_input(const UniqueDescriptor& socket) {
   }
 }
 
-HttpError to_http_error(const std::exception& exception) {
+HttpError to_http_error(const std::exception& exception, Logger& logger) {
   if (const auto* error = dynamic_cast<const HttpError*>(&exception)) return *error;
   if (dynamic_cast<const InputError*>(&exception))
     return {400, "invalid_request", exception.what()};
-  write_limited_log(LogSeverity::kError, "API request failed", {{"reason", exception.what()}});
+  logger.write_limited_log(LogSeverity::kError, "API request failed",
+                           {{"reason", exception.what()}});
   return {500, "internal_error", exception.what()};
 }
 
 }  // namespace
 
-HttpServer::HttpServer(UniqueDescriptor listener, HttpHandler& handler)
+HttpServer::HttpServer(UniqueDescriptor listener, HttpHandler& handler, Logger& logger)
     : handler_(handler),
+      logger_(logger),
       listener_(std::move(listener)),
       accept_thread_([this] { accept_connections(); }) {}
 
@@ -66,8 +67,8 @@ void HttpServer::accept_connections() {
       if (descriptor < 0 && (is_stopping_ || errno == EINTR)) continue;
       add_client(UniqueDescriptor(check_errno(descriptor, "accept")));
     } catch (const std::runtime_error& error) {
-      write_limited_log(LogSeverity::kWarning, "cannot accept API connection",
-                        {{"reason", error.what()}});
+      logger_.write_limited_log(LogSeverity::kWarning, "cannot accept API connection",
+                                {{"reason", error.what()}});
       std::this_thread::sleep_for(50ms);  // A lack of descriptors or threads would recur at once.
     }
   }
@@ -108,7 +109,8 @@ void HttpServer::serve_client(std::list<Client>::iterator client) {
     client->idle_start_time = std::chrono::steady_clock::now();
     discard_remaining_input(client->socket);
   } catch (const std::exception& error) {
-    write_limited_log(LogSeverity::kDebug, "API connection ended", {{"reason", error.what()}});
+    logger_.write_limited_log(LogSeverity::kDebug, "API connection ended",
+                              {{"reason", error.what()}});
   }
   std::unique_lock lock(mutex_);
   std::thread previous_thread = std::exchange(finished_thread_, std::move(client->thread));
@@ -128,7 +130,7 @@ bool HttpServer::serve_request(Client& client, HttpConnection& connection) {
   } catch (const HttpConnectionError&) {
     throw;
   } catch (const std::exception& exception) {
-    const HttpError error = to_http_error(exception);
+    const HttpError error = to_http_error(exception, logger_);
     if (exchange.has_begun_response()) throw;  // The client sees a truncated response.
     handler_.send_error(exchange, error);
   }

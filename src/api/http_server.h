@@ -7,7 +7,8 @@
 #include <thread>
 
 #include "api/http_exchange.h"
-#include "node/socket.h"
+#include "base/logger.h"
+#include "net/socket.h"
 
 namespace blockrelay {
 
@@ -25,8 +26,8 @@ class HttpServer {
   /// At this count, a new connection replaces the one that has waited longest for a request.
   static constexpr std::size_t kMaxConnectionCount = 256;
 
-  /// Starts to serve. handler must outlive this object.
-  HttpServer(UniqueDescriptor listener, HttpHandler& handler);
+  /// Starts to serve. handler and logger must outlive this object.
+  HttpServer(UniqueDescriptor listener, HttpHandler& handler, Logger& logger);
   /// Gives the responses in progress 2 s to finish, then waits for their handlers.
   ~HttpServer();
 
@@ -47,6 +48,7 @@ class HttpServer {
   bool serve_request(Client& client, HttpConnection& connection);
 
   HttpHandler& handler_;
+  Logger& logger_;
   UniqueDescriptor listener_;
   std::mutex mutex_;
   std::condition_variable client_removed_;

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/handlers.h"
-#include "node/node.h"
+#include "runtime/relay.h"
 
 namespace blockrelay {
 namespace {
@@ -56,12 +56,8 @@ void send_producers(HttpExchange& exchange, const std::vector<Producer>& produce
 }  // namespace
 
 void handle_list_peers(ApiRequest& request) {
-  std::vector<PeerStatus> connected_peers;
-  std::vector<PeerAddress> configured_peers;
-  request.node.call_engine([&](Engine& engine, TimePoint) {
-    connected_peers = engine.get_connected_peers();
-    configured_peers = engine.get_configured_peers();
-  });
+  const std::vector<PeerStatus> connected_peers = request.relay.get_connected_peers();
+  std::vector<PeerAddress> configured_peers = request.relay.get_configured_peers();
   const TimePoint now = std::chrono::steady_clock::now();
   Json body{{"peers", Json::array()}, {"disconnected_peers", Json::array()}};
   for (const PeerStatus& peer : connected_peers) {
@@ -79,16 +75,13 @@ void handle_list_peers(ApiRequest& request) {
 void handle_add_peer(ApiRequest& request) {
   const PeerAddress address = parse_peer_address(
       "address", get_json_string("address", read_json_member(request.exchange, "address")));
-  request.node.call_engine([&](Engine& engine, TimePoint now) { engine.add_peer(now, address); });
+  request.relay.add_peer(address);
   send_json(request.exchange, make_peer_object(address));
 }
 
 void handle_remove_peer(ApiRequest& request) {
   const NodeId node_id = parse_hex_array<32>("node_id", request.path_parameter);
-  bool is_removed = false;
-  request.node.call_engine(
-      [&](Engine& engine, TimePoint now) { is_removed = engine.remove_peer(now, node_id); });
-  if (!is_removed) {
+  if (!request.relay.remove_peer(node_id)) {
     throw HttpError(404, "peer_not_found",
                     fmt::format("node_id={} is neither configured nor connected", to_hex(node_id)));
   }
@@ -96,9 +89,7 @@ void handle_remove_peer(ApiRequest& request) {
 }
 
 void handle_get_producers(ApiRequest& request) {
-  std::vector<Producer> producers;
-  request.node.call_engine([&](Engine& engine, TimePoint) { producers = engine.get_producers(); });
-  send_producers(request.exchange, producers);
+  send_producers(request.exchange, request.relay.get_producers());
 }
 
 void handle_set_producers(ApiRequest& request) {
@@ -108,7 +99,7 @@ void handle_set_producers(ApiRequest& request) {
   for (const Json& object : objects) {
     producers.push_back(parse_producer(fmt::format("producers[{}]", producers.size()), object));
   }
-  request.node.set_producers(producers);
+  request.relay.set_producers(producers);
   send_producers(request.exchange, producers);
 }
 

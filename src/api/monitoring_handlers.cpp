@@ -3,8 +3,9 @@
 
 #include "api/handlers.h"
 #include "crypto/cpu_features.h"
-#include "node/node.h"
-#include "node/version.h"
+#include "runtime/node_report.h"
+#include "runtime/relay.h"
+#include "runtime/version.h"
 
 namespace blockrelay {
 namespace {
@@ -46,14 +47,14 @@ Json make_summary_object(const BlockSummary& summary) {
 }  // namespace
 
 void handle_get_status(ApiRequest& request) {
-  Node& node = request.node;
-  const EngineStatus status = node.get_status();
+  Relay& relay = request.relay;
+  const EngineStatus status = relay.get_status();
   send_json(request.exchange,
-            {{"node_id", to_hex(node.get_node_id())},
-             {"stream_key", to_hex(node.get_stream_key())},
-             {"chain", node.get_config().chain},
-             {"chain_id", to_hex(compute_chain_id(node.get_config().chain))},
-             {"listen", format_socket_address(node.get_listen_address())},
+            {{"node_id", to_hex(relay.get_node_id())},
+             {"stream_key", to_hex(relay.get_stream_key())},
+             {"chain", relay.get_config().chain},
+             {"chain_id", to_hex(compute_chain_id(relay.get_config().chain))},
+             {"listen", format_socket_address(relay.get_listen_address())},
              {"ready", status.is_ready()},
              {"not_ready_reason", status.is_ready() ? Json() : Json(status.not_ready_reason)},
              {"peer_count", status.peer_count},
@@ -63,15 +64,15 @@ void handle_get_status(ApiRequest& request) {
              {"held_block_count", status.held_block_count},
              {"undelivered_block_count", status.undelivered_block_count},
              {"missing_block_count", status.missing_block_count},
-             {"stored_bytes", node.get_store().get_totals().list_bytes},
-             {"pool_transaction_count", node.get_pool().get_transaction_count()},
-             {"pool_bytes", node.get_pool().get_used_bytes()},
-             {"pool_epoch", node.get_pool_epoch()},
+             {"stored_bytes", relay.get_stored_bytes()},
+             {"pool_transaction_count", relay.get_pool().get_transaction_count()},
+             {"pool_bytes", relay.get_pool().get_used_bytes()},
+             {"pool_epoch", relay.get_pool_epoch()},
              {"version", get_program_version()}});
 }
 
 void handle_get_diagnostics(ApiRequest& request) {
-  const NodeReport report = request.node.collect_report();
+  const NodeReport report = request.relay.collect_report();
   const PropagationCounters& stream = report.propagation;
   const std::uint64_t sent_symbol_count = std::max<std::uint64_t>(1, stream.sent_symbol_count);
   Json body{{"simd_kernel", get_simd_kernel_name()},
@@ -98,19 +99,20 @@ void handle_get_diagnostics(ApiRequest& request) {
 }
 
 void handle_get_liveness(ApiRequest& request) {
-  request.node.get_status();  // Proves that the network thread responds.
+  request.relay.get_status();  // Proves that the network thread responds.
   send_json(request.exchange, {{"live", true}});
 }
 
 void handle_get_readiness(ApiRequest& request) {
-  const EngineStatus status = request.node.get_status();
+  const EngineStatus status = request.relay.get_status();
   if (!status.is_ready()) throw HttpError(503, "not_ready", status.not_ready_reason);
   send_json(request.exchange, {{"ready", true}});
 }
 
 void handle_get_metrics(ApiRequest& request) {
-  request.exchange.send_response(200, "text/plain; version=0.0.4; charset=utf-8",
-                                 to_byte_span(format_metrics(request.node.collect_report())));
+  request.exchange.send_response(
+      200, "text/plain; version=0.0.4; charset=utf-8",
+      to_byte_span(request.format_metrics(request.relay.collect_report())));
 }
 
 }  // namespace blockrelay

@@ -3,18 +3,18 @@
 #include <fmt/core.h>
 
 #include "api/handlers.h"
-#include "node/node.h"
+#include "runtime/relay.h"
 
 namespace blockrelay {
 
 void handle_add_transactions(ApiRequest& request) {
   const SharedBytes list = request.exchange.read_whole_body(kMaxListBytes);
-  const PoolAddResult result = request.node.get_pool().add_transactions(list.bytes);
+  const PoolAddResult result = request.relay.get_pool().add_transactions(list.bytes);
   const std::string body = fmt::format(
       R"({{"added_count":{},"duplicate_count":{},"evicted_count":{},"pool_epoch":"{}"}})"
       "\n",
       result.added_count, result.duplicate_count, result.evicted_count,
-      request.node.get_pool_epoch());
+      request.relay.get_pool_epoch());
   request.exchange.send_response(200, "application/json", to_byte_span(body));
 }
 
@@ -24,11 +24,11 @@ void handle_remove_transactions(ApiRequest& request) {
     throw InputError(fmt::format("body_bytes={} is not a multiple of the transaction ID size, {}",
                                  ids.bytes.size(), sizeof(Hash)));
   }
-  const std::size_t removed_count = request.node.get_pool().remove_transactions(
+  const std::size_t removed_count = request.relay.get_pool().remove_transactions(
       {reinterpret_cast<const Hash*>(ids.bytes.data()), ids.bytes.size() / sizeof(Hash)});
   const std::string body = fmt::format(R"({{"removed_count":{},"pool_epoch":"{}"}})"
                                        "\n",
-                                       removed_count, request.node.get_pool_epoch());
+                                       removed_count, request.relay.get_pool_epoch());
   request.exchange.send_response(200, "application/json", to_byte_span(body));
 }
 

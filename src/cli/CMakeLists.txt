@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-add_blockrelay_library(cli blockrelay_api blockrelay_client)
+add_blockrelay_library(cli blockrelay_daemon blockrelay_client)
 target_link_libraries(blockrelay_cli PRIVATE CLI11::CLI11)
 # Optimizing argument parsing and output formatting takes longer than running them.
 target_compile_options(blockrelay_cli PRIVATE -Og)

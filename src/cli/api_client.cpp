@@ -7,8 +7,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/input_error.h"
-#include "cli/address_file.h"
-#include "node/data_directory.h"
+#include "daemon/address_file.h"
+#include "daemon/data_directory.h"
 
 namespace blockrelay {
 namespace {

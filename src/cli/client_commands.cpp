@@ -9,7 +9,7 @@
 #include "base/whole_file.h"
 #include "cli/api_client.h"
 #include "cli/text_output.h"
-#include "node/config.h"
+#include "daemon/config.h"
 
 namespace blockrelay {
 namespace {

@@ -3,9 +3,9 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/client_commands.h"
-#include "cli/run_command.h"
-#include "node/data_directory.h"
-#include "node/version.h"
+#include "daemon/daemon.h"
+#include "daemon/data_directory.h"
+#include "runtime/version.h"
 
 namespace blockrelay {
 namespace {

@@ -1,7 +1,7 @@
 // The whole blockrelay program as a function.
 #pragma once
 
-#include "node/extensions.h"
+#include "runtime/extensions.h"
 
 namespace blockrelay {
 

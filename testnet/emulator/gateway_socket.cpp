@@ -7,8 +7,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "node/control_message.h"
-#include "node/socket.h"
+#include "net/control_message.h"
+#include "net/socket.h"
 #include "testnet/emulator/posix_clock.h"
 
 namespace blockrelay::testnet {

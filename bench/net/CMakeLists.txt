@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(net blockrelay_net blockrelay_transport)

@@ -1,1 +1,0 @@
-add_blockrelay_benchmark(node blockrelay_node)

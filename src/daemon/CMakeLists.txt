@@ -1,0 +1,5 @@
+find_package(nlohmann_json REQUIRED)
+pkg_check_modules(daemon_libraries REQUIRED IMPORTED_TARGET spdlog tomlplusplus prometheus-cpp-core)
+add_blockrelay_library(daemon blockrelay_api)
+target_link_libraries(blockrelay_daemon
+  PRIVATE nlohmann_json::nlohmann_json PkgConfig::daemon_libraries)

@@ -1,0 +1,111 @@
+// The table of options, and the parsers of their values.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "daemon/config.h"
+
+namespace blockrelay {
+namespace {
+
+/// names is in the order of the enumerators.
+template <typename Enumeration>
+Enumeration parse_choice(std::string_view field_name, std::string_view text,
+                         std::initializer_list<std::string_view> names) {
+  const auto* match = std::find(names.begin(), names.end(), text);
+  if (match != names.end()) return static_cast<Enumeration>(match - names.begin());
+  std::string expectation = "one of:";
+  for (const std::string_view name : names) expectation += fmt::format(" {}", name);
+  throw_value_error(field_name, text, expectation);
+}
+
+BlockReference parse_checkpoint(std::string_view field_name, std::string_view text) {
+  const std::size_t separator = text.find(':');
+  if (separator == std::string_view::npos) throw_value_error(field_name, text, "HEIGHT:ID");
+  const std::string height_name = fmt::format("{} height", field_name);
+  const std::uint64_t height = parse_unsigned(height_name, text.substr(0, separator));
+  return {check_range(height_name, height, 1, INT64_MAX),
+          parse_hex_array<32>(fmt::format("{} ID", field_name), text.substr(separator + 1))};
+}
+
+double parse_rate(std::string_view field_name, std::string_view text) {
+  constexpr std::string_view kExpectation = "a number from 0.1 to 1000000";
+  const auto mbps = parse_number<double>(field_name, text, kExpectation);
+  if (!(mbps >= 0.1 && mbps <= 1e6)) throw_value_error(field_name, text, kExpectation);
+  return mbps;
+}
+
+using OptionType = ConfigOption::Type;
+
+const std::vector<ConfigOption> kConfigOptions{
+    {"listen", OptionType::kString, "HOST:PORT", "0.0.0.0:7340",
+     "UDP address for peers. [::]:PORT serves both IPv6 and IPv4.",
+     [](auto& config, auto name, auto value) { config.listen = parse_host_port(name, value); }},
+    {"api_listen", OptionType::kString, "HOST:PORT", "127.0.0.1:7341",
+     "TCP address of the HTTP API, which is not encrypted.",
+     [](auto& config, auto name, auto value) { config.api_listen = parse_host_port(name, value); }},
+    {"chain", OptionType::kString, "NAME", "blockrelay",
+     "Name of the chain. Nodes of different chains do not connect.",
+     [](auto& config, auto name, auto value) {
+       if (value.empty()) throw_value_error(name, value, "a name");
+       config.chain = value;
+     }},
+    {"peer", OptionType::kStringList, "NODE_ID@HOST:PORT", "", "Peers that are redialled for ever.",
+     [](auto& config, auto name, auto value) {
+       config.peers.push_back(parse_peer_address(name, value));
+     }},
+    {"no_discovery", OptionType::kBoolean, "", "false",
+     "Dial only the given peers. Inbound peers are still accepted.",
+     [](auto& config, auto name, auto value) {
+       config.is_discovery_enabled = !parse_choice<bool>(name, value, {"false", "true"});
+     }},
+    {"producer", OptionType::kStringList, "PUBLIC_KEY", "",
+     "Keys that may sign blocks at any height, until the ledger sets the producers.",
+     [](auto& config, auto name, auto value) {
+       config.producers.push_back(parse_hex_array<32>(name, value));
+     }},
+    {"producer_key", OptionType::kPath, "FILE", "",
+     "Key from `blockrelay keygen` with which this node signs the blocks that it publishes.",
+     [](auto& config, auto, auto value) { config.producer_key_path = value; }},
+    {"checkpoint", OptionType::kString, "HEIGHT:ID", "",
+     "Block that counts as delivered. Nothing at or below its height is fetched.",
+     [](auto& config, auto name, auto value) {
+       config.checkpoint = parse_checkpoint(name, value);
+     }},
+    {"max_pool_bytes", OptionType::kNumber, "BYTES", "1073741824",
+     "Size limit of the transaction pool. The oldest transactions are evicted first.",
+     [](auto& config, auto name, auto value) {
+       config.max_pool_bytes = parse_unsigned(name, value);
+     }},
+    {"max_upload_mbps", OptionType::kNumber, "RATE", "",
+     "Limit of the upload rate in Mbit/s. The node measures its uplink in any case.",
+     [](auto& config, auto name, auto value) { config.max_upload_mbps = parse_rate(name, value); }},
+    {"code", OptionType::kString, "NAME", "reed-solomon",
+     "Erasure code of the blocks that this node publishes: reed-solomon or random-linear. "
+     "Only a random-linear node decodes random-linear streams.",
+     [](auto& config, auto name, auto value) {
+       config.code = parse_choice<CodeKind>(name, value, {"reed-solomon", "random-linear"});
+     }},
+    {"log_level", OptionType::kString, "LEVEL", "info",
+     "Lowest level that is logged: debug, info, warning or error.",
+     [](auto& config, auto name, auto value) {
+       config.log_level =
+           parse_choice<LogSeverity>(name, value, {"debug", "info", "warning", "error"});
+     }},
+    {"log_format", OptionType::kString, "FORMAT", "text", "Format of the log: text or json.",
+     [](auto& config, auto name, auto value) {
+       config.log_format = parse_choice<LogFormat>(name, value, {"text", "json"});
+     }},
+};
+
+}  // namespace
+
+std::string ConfigOption::get_flag() const {
+  std::string flag = "--" + key;
+  std::replace(flag.begin(), flag.end(), '_', '-');
+  return flag;
+}
+
+const std::vector<ConfigOption>& get_config_options() { return kConfigOptions; }
+
+}  // namespace blockrelay

@@ -1,0 +1,67 @@
+#include "daemon/daemon.h"
+
+#include <malloc.h>
+
+#include <csignal>
+
+#include "api/api_router.h"
+#include "crypto/cpu_features.h"
+#include "daemon/address_file.h"
+#include "daemon/data_directory.h"
+#include "daemon/metrics.h"
+#include "runtime/relay.h"
+#include "runtime/version.h"
+
+namespace blockrelay {
+
+void run_node_until_signal(NodeConfig config, const NodeExtensions& extensions) {
+  // Every thread inherits this mask, so only sigwait receives the signals.
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGINT);
+  sigaddset(&stop_signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  // A closed log or a file size limit must fail the write instead of ending the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+
+  // By default glibc raises this threshold to 32 MiB, and each thread's arena then retains the
+  // large buffers of past blocks (journal/dtls-and-sockets.md).
+  mallopt(M_MMAP_THRESHOLD, 1 << 20);
+  // An arena keeps room for a block's symbols. Growing or trimming it takes the address space lock,
+  // for which the network thread would wait behind the workers' page faults.
+  mallopt(M_TOP_PAD, 8 << 20);
+
+  const LogWriter log_writer(config.log_format);
+  config.log_sink = log_writer.get_sink();
+  const std::string token = load_api_token(config.data_directory);
+  Relay relay(config, extensions);
+  Logger& logger = relay.get_logger();
+  UniqueDescriptor api_socket =
+      listen_on_tcp_socket("api_listen", resolve_host(config.api_listen).front());
+  const SocketAddress api_address = get_bound_address(api_socket);
+  // The file appears after the socket accepts connections, and before the first response.
+  const AddressFile address_file(config.data_directory, relay.get_node_id(),
+                                 relay.get_listen_address(), api_address);
+  ApiRouter router(relay, format_metrics, token);
+  HttpServer server(std::move(api_socket), router, logger);
+  logger.write_log(LogSeverity::kInfo, "node started",
+                   {{"version", std::string(get_program_version())},
+                    {"chain", config.chain},
+                    {"node_id", to_hex(relay.get_node_id())},
+                    {"listen", format_socket_address(relay.get_listen_address())},
+                    {"api_listen", format_socket_address(api_address)},
+                    {"tip_height", relay.get_status().tip.height},
+                    {"simd_kernel", std::string(get_simd_kernel_name())}});
+  if (get_address_scope(api_address.ip_address) != AddressScope::kLoopback) {
+    logger.write_log(LogSeverity::kWarning,
+                     "api_listen is not loopback, and the API is not encrypted");
+  }
+
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  logger.write_log(LogSeverity::kInfo, "node stopping",
+                   {{"signal", signal_number == SIGINT ? "SIGINT" : "SIGTERM"}});
+}
+
+}  // namespace blockrelay

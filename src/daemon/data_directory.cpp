@@ -1,0 +1,45 @@
+#include "daemon/data_directory.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/whole_file.h"
+#include "daemon/config.h"
+
+namespace blockrelay {
+namespace {
+
+constexpr const char* kApiTokenSuffix = "/api.token";
+
+}  // namespace
+
+std::string get_config_path(const std::string& data_directory) {
+  return data_directory + "/config.toml";
+}
+
+std::string get_addresses_path(const std::string& data_directory) {
+  return data_directory + "/addresses.json";
+}
+
+NodeId initialize_data_directory(const std::string& data_directory) {
+  const NodeId node_id = create_node_keys(data_directory);
+  const auto create_missing_file = [](const std::string& path, std::string_view contents) {
+    if (!has_file(path)) create_durable_file(path, contents);
+  };
+  create_missing_file(data_directory + kApiTokenSuffix, generate_random_hex(32));
+  create_missing_file(get_config_path(data_directory), format_default_config());
+  return node_id;
+}
+
+std::string load_api_token(const std::string& data_directory) {
+  const std::string path = get_existing_path(data_directory, kApiTokenSuffix);
+  const std::string token = read_trimmed_file(path);
+  const auto is_visible = [](char character) { return character > ' ' && character <= '~'; };
+  if (token.empty() || !std::all_of(token.begin(), token.end(), is_visible)) {
+    throw InputError(path + " must contain one word of ASCII characters");
+  }
+  return token;
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,137 @@
+#include "daemon/metrics.h"
+
+#include <prometheus/text_serializer.h>
+
+#include "crypto/cpu_features.h"
+#include "runtime/node_report.h"
+#include "runtime/version.h"
+
+namespace blockrelay {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricType;
+using MetricLabels = std::vector<ClientMetric::Label>;
+
+/// Each is a bound of DurationHistogram.
+constexpr std::array<Duration, 10> kHopDelayBounds{20us, 50us, 100us, 250us, 500us,
+                                                   1ms,  3ms,  10ms,  30ms,  100ms};
+constexpr std::array<Duration, 16> kStageBounds{
+    5ms, 10ms, 25ms, 50ms, 100ms, 200ms, 300ms, 500ms, 800ms, 1s, 1500ms, 2s, 3s, 5s, 10s, 30s};
+
+class MetricList {
+ public:
+  void add_counter(std::string_view name, std::string_view help, double value,
+                   MetricLabels labels = {}) {
+    add_metric(name, help, MetricType::Counter, std::move(labels)).counter.value = value;
+  }
+
+  void add_gauge(std::string_view name, std::string_view help, double value,
+                 MetricLabels labels = {}) {
+    add_metric(name, help, MetricType::Gauge, std::move(labels)).gauge.value = value;
+  }
+
+  void add_histogram(std::string_view name, std::string_view help, const DurationHistogram& source,
+                     std::span<const Duration> bounds, MetricLabels labels = {}) {
+    auto& histogram = add_metric(name, help, MetricType::Histogram, std::move(labels)).histogram;
+    histogram.sample_count = source.get_sample_count();
+    histogram.sample_sum = to_seconds(source.get_sum());
+    std::uint64_t cumulative_count = 0;
+    std::size_t bucket_index = 0;
+    for (const Duration bound : bounds) {
+      for (; DurationHistogram::get_upper_bound(bucket_index) <= bound; ++bucket_index) {
+        cumulative_count += source.get_bucket_count(bucket_index);
+      }
+      histogram.bucket.push_back({cumulative_count, to_seconds(bound)});
+    }
+    histogram.bucket.push_back({histogram.sample_count, std::numeric_limits<double>::infinity()});
+  }
+
+  std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  /// Precondition: the metrics of one name are added consecutively.
+  ClientMetric& add_metric(std::string_view name, std::string_view help, MetricType type,
+                           MetricLabels labels) {
+    const std::string full_name = std::string("blockrelay_").append(name);
+    if (families_.empty() || families_.back().name != full_name) {
+      families_.push_back({full_name, std::string(help), type});
+    }
+    return families_.back().metric.emplace_back(ClientMetric{std::move(labels)});
+  }
+
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_counters(MetricList& metrics, const NodeReport& report) {
+  for (const auto& [name, value, description] : list_counters(report)) {
+    const std::string stem(name.substr(0, name.rfind("_count")));
+    metrics.add_counter(stem + (stem == name ? "_total" : "s_total"), description, value);
+  }
+  for (std::uint8_t index = 0; const std::uint64_t event_count : report.engine.event_counts) {
+    metrics.add_counter("block_events_total", "Events appended to the log.", event_count,
+                        {{"type", std::string(get_event_name(BlockState{index++}))}});
+  }
+  for (std::uint8_t index = 0; const std::uint64_t refusal_count : report.engine.refusal_counts) {
+    metrics.add_counter("refused_headers_total", "Headers refused or delayed.", refusal_count,
+                        {{"reason", std::string(get_refusal_name(RefusalReason{index++}))}});
+  }
+  metrics.add_counter("uplink_queue_seconds_total", "Time that sent symbols waited for the uplink.",
+                      to_seconds(report.propagation.uplink_queue_time));
+}
+
+void add_gauges(MetricList& metrics, const NodeReport& report) {
+  const EngineStatus& status = report.status;
+  metrics.add_gauge("build_info", "Always 1.", 1,
+                    {{"version", std::string(get_program_version())},
+                     {"simd_kernel", std::string(get_simd_kernel_name())}});
+  metrics.add_gauge("ready", "1 if /readyz succeeds.", status.is_ready());
+  metrics.add_gauge("catching_up", "1 while the node is catching up.", status.is_catching_up);
+  metrics.add_gauge("peers", "Connected peers.", status.peer_count);
+  metrics.add_gauge("tip_height", "Greatest delivered height.", status.tip.height);
+  metrics.add_gauge("prune_height", "Blocks below this height are pruned.", status.prune_height);
+  metrics.add_gauge("held_blocks", "Unpruned held blocks.", status.held_block_count);
+  metrics.add_gauge("undelivered_blocks", "Held blocks whose parent is not delivered.",
+                    status.undelivered_block_count);
+  metrics.add_gauge("assembling_blocks", "Blocks being reconstructed.",
+                    status.assembling_block_count);
+  metrics.add_gauge("missing_blocks", "Blocks that a peer holds and this node needs.",
+                    status.missing_block_count);
+  metrics.add_gauge("unsaved_blocks", "Verified blocks not yet saved.", status.unsaved_block_count);
+  metrics.add_gauge("unrepaired_blocks", "Damaged blocks not yet fetched again.",
+                    status.damaged_block_count);
+  metrics.add_gauge("pool_transactions", "Transactions in the pool.",
+                    report.pool_transaction_count);
+  metrics.add_gauge("pool_bytes", "Bytes charged against max_pool_bytes.", report.pool_bytes);
+  metrics.add_gauge("stored_bytes", "Size of the unpruned blocks.", report.stored_bytes);
+  metrics.add_gauge("disk_available_bytes", "Free space for the data directory.",
+                    report.disk_available_bytes);
+  metrics.add_gauge("uplink_bytes_per_second", "Estimated uplink capacity.", report.uplink_rate);
+  for (const PeerStatus& peer : report.peers) {
+    metrics.add_gauge("peer_rtt_seconds", "Smoothed round-trip time.",
+                      to_seconds(peer.link.smoothed_rtt), {{"node_id", to_hex(peer.info.node_id)}});
+  }
+  for (const PeerStatus& peer : report.peers) {
+    metrics.add_gauge("peer_loss_ratio", "Recent share of sent packets that were lost.",
+                      peer.link.loss_rate, {{"node_id", to_hex(peer.info.node_id)}});
+  }
+}
+
+}  // namespace
+
+std::string format_metrics(const NodeReport& report) {
+  MetricList metrics;
+  add_gauges(metrics, report);
+  add_counters(metrics, report);
+  metrics.add_histogram("hop_delay_seconds",
+                        "Time from a symbol's arrival until it can be forwarded.",
+                        report.network.hop_delay, kHopDelayBounds);
+  for (const auto& [stage, histogram] : report.history.stage_times) {
+    metrics.add_histogram("block_stage_seconds",
+                          "Time from a received block's header until the block reached the stage.",
+                          histogram, kStageBounds, {{"stage", std::string(stage)}});
+  }
+  return metrics.format_text();
+}
+
+}  // namespace blockrelay

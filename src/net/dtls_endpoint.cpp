@@ -1,0 +1,288 @@
+#include "net/dtls_endpoint.h"
+
+#include <algorithm>
+
+#include "net/udp_socket.h"
+
+namespace blockrelay {
+namespace {
+
+std::vector<LogField> describe_session(const DtlsSession& session) {
+  return {{"address", format_socket_address(session.get_path().remote_address)},
+          {"direction", session.is_client() ? "outbound" : "inbound"}};
+}
+
+/// Dials the peer of previous_session.
+std::unique_ptr<DtlsSession> create_client_session(const DtlsContext& context,
+                                                   const DtlsSession& previous_session) {
+  return std::make_unique<DtlsSession>(context, previous_session.get_path(),
+                                       previous_session.get_peer_node_id());
+}
+
+}  // namespace
+
+void DtlsEndpoint::dial_peer(TimePoint now, const SocketAddress& address, const NodeId& node_id) {
+  if (find_link(node_id)) return;
+  if (const auto entry = handshakes_.find(address); entry != handshakes_.end()) {
+    const Handshake& handshake = entry->second;
+    if (!handshake.session->is_unanswered_dial() || now - handshake.start_time < kDialRenewalAge) {
+      return;
+    }
+    report_handshake_failure(*handshake.session);
+  }
+  start_handshake(now, std::make_unique<DtlsSession>(context_, NetworkPath{address}, node_id),
+                  /*is_outbound=*/true);
+}
+
+void DtlsEndpoint::close_link(LinkId link_id) {
+  if (is_link_open(link_id)) remove_link(link_id)->send_close_notify();
+}
+
+void DtlsEndpoint::close_all_links() {
+  while (!link_ids_.empty()) close_link(link_ids_.begin()->second);
+}
+
+bool DtlsEndpoint::is_link_open(LinkId link_id) const {
+  const Link& link = links_[get_link_index(link_id)];
+  return link.session && link.link_id == link_id;
+}
+
+void DtlsEndpoint::send_packet(LinkId link_id, ByteSpan packet) {
+  if (is_link_open(link_id)) links_[get_link_index(link_id)].session->send_packet(packet);
+}
+
+void DtlsEndpoint::handle_datagram(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
+                                   ByteSpan datagram) {
+  // After a pause, the socket holds flights of handshakes that the peers have abandoned.
+  if (next_deadline_ < now) handle_timeout(now);
+  if (is_unknown_session_alert(datagram)) {
+    return handle_unknown_session_alert(now, path.remote_address, get_record_suffix(datagram));
+  }
+  while (const auto record = take_dtls_record(datagram))
+    route_record(now, arrival_time, path, *record);
+}
+
+void DtlsEndpoint::handle_unknown_session_alert(TimePoint now, const SocketAddress& address,
+                                                const RecordSuffix& suffix) {
+  const auto entry = handshakes_.find(address);
+  if (entry != handshakes_.end() && entry->second.session->has_sent_record(suffix)) {
+    return restart_dial(entry->second);
+  }
+  const auto link_id = find_link(address);
+  if (!link_id || !links_[get_link_index(*link_id)].session->has_sent_record(suffix)) return;
+  TimePoint& redial_time = links_[get_link_index(*link_id)].redial_time;
+  redial_time = std::min(redial_time, now + kLostSessionTimeout);
+  next_deadline_ = std::min(next_deadline_, redial_time);
+}
+
+void DtlsEndpoint::route_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
+                                const DtlsRecord& record) {
+  if (record.client_random) return handle_client_hello(now, path, record);
+  const auto link_id = find_link(path.remote_address);
+  // An established server also needs encrypted handshake records: a repeated Finished message
+  // shows that its last flight was lost.
+  if (link_id && record.is_encrypted) handle_link_record(arrival_time, *link_id, record);
+  // Application data may overtake the last flight of its handshake. A Finished message may belong
+  // to a later handshake than the link's, and an established session ignores the alert for it.
+  const bool has_session = record.content_type == DtlsContentType::kApplicationData
+                               ? link_id || handshakes_.contains(path.remote_address)
+                               : handle_handshake_record(now, path.remote_address, record);
+  if (!has_session && record.is_encrypted && record.content_type != DtlsContentType::kAlert) {
+    context_.send_datagram(path, make_unknown_session_alert(record.bytes));
+  }
+}
+
+void DtlsEndpoint::handle_link_record(TimePoint arrival_time, LinkId link_id,
+                                      const DtlsRecord& record) {
+  Link& link = links_[get_link_index(link_id)];
+  std::array<std::uint8_t, kMaxUdpPayloadBytes> buffer;
+  const ByteSpan packet = link.session->receive_record(record, buffer);
+  if (!packet.empty()) {
+    link.redial_time = kNoDeadline;
+    listener_.handle_packet(arrival_time, link_id, packet);
+  } else if (link.session->get_state() == DtlsSession::State::kClosed) {
+    end_link(link_id, link.session->get_close_reason());
+  }
+}
+
+void DtlsEndpoint::handle_client_hello(TimePoint now, const NetworkPath& path,
+                                       const DtlsRecord& record) {
+  const SocketAddress& address = path.remote_address;
+  const auto link_id = find_link(address);
+  if (link_id &&
+      links_[get_link_index(*link_id)].session->get_client_random() == record.client_random)
+    return;
+  const auto entry = handshakes_.find(address);
+  if (entry != handshakes_.end() &&
+      entry->second.session->get_client_random() == record.client_random) {
+    return;
+  }
+  if (std::ranges::count(admitted_client_randoms_, *record.client_random) > 0) return;
+
+  if (!listening_session_) {
+    listening_session_ = std::make_unique<DtlsSession>(context_, path, std::nullopt);
+  }
+  if (!listening_session_->accept_client_hello(path, record.bytes)) return;
+  auto session = std::exchange(listening_session_, nullptr);
+  if (!admit_handshake(now, address)) return;
+  if (admitted_client_randoms_.size() == kMaxInboundHandshakeCount) {
+    admitted_client_randoms_.pop_front();
+  }
+  admitted_client_randoms_.push_back(*record.client_random);
+  start_handshake(now, std::move(session), /*is_outbound=*/false);
+  advance_handshake(now, address, {});
+}
+
+bool DtlsEndpoint::admit_handshake(TimePoint now, const SocketAddress& address) {
+  if (const auto entry = handshakes_.find(address); entry != handshakes_.end()) {
+    Handshake& handshake = entry->second;
+    // An unanswered dial has sent no cookie, so the peer cannot have yielded to it.
+    if (!handshake.session->is_client() || handshake.session->is_unanswered_dial() ||
+        handshake.session->get_peer_node_id() < context_.get_node_id()) {
+      return true;
+    }
+    // If either node dials an outdated node ID, both may consider themselves the client.
+    handshake.yield_time = std::min(handshake.yield_time, now + kSimultaneousDialInterval);
+    return now >= handshake.yield_time;
+  }
+  if (handshakes_.size() < kMaxInboundHandshakeCount / 2) return true;
+  const auto first_entry = handshakes_.lower_bound({address.ip_address, 0});
+  return handshakes_.size() < kMaxInboundHandshakeCount &&
+         (first_entry == handshakes_.end() || first_entry->first.ip_address != address.ip_address);
+}
+
+void DtlsEndpoint::start_handshake(TimePoint now, std::unique_ptr<DtlsSession> session,
+                                   bool is_outbound) {
+  const SocketAddress address = session->get_path().remote_address;
+  handshakes_[address] = {std::move(session), now, is_outbound};
+  next_deadline_ = std::min(next_deadline_, now);
+}
+
+void DtlsEndpoint::restart_dial(Handshake& handshake) {
+  handshake.session = create_client_session(context_, *handshake.session);
+}
+
+bool DtlsEndpoint::handle_handshake_record(TimePoint now, const SocketAddress& address,
+                                           const DtlsRecord& record) {
+  const auto entry = handshakes_.find(address);
+  if (entry == handshakes_.end()) return false;
+  Handshake& handshake = entry->second;
+  if (!handshake.session->is_client() && record.handshake_type == DtlsHandshakeType::kServerHello) {
+    handshakes_.erase(entry);  // Both dials have yielded, so neither handshake has a client.
+    return false;
+  }
+  if (handshake.session->is_cookie_outdated(record)) restart_dial(handshake);
+  if (!handshake.session->is_record_expected(record)) return false;
+  if (handshake.session->is_client() && !std::exchange(handshake.was_answered, true)) {
+    handshake.start_time = now;
+  }
+  advance_handshake(now, address, record);
+  return true;
+}
+
+void DtlsEndpoint::advance_handshake(TimePoint now, const SocketAddress& address,
+                                     const DtlsRecord& record) {
+  DtlsSession& session = *handshakes_.at(address).session;
+  session.receive_record(record);
+  if (session.get_state() == DtlsSession::State::kHandshaking) return;
+  Handshake handshake = std::move(handshakes_.extract(address).mapped());
+  if (session.get_state() == DtlsSession::State::kClosed) return report_handshake_failure(session);
+  add_link(now, std::move(handshake.session), handshake.is_outbound);
+}
+
+void DtlsEndpoint::report_handshake_failure(const DtlsSession& session) {
+  std::vector<LogField> fields = describe_session(session);
+  if (session.is_unanswered_dial()) {
+    logger_.write_limited_log(LogSeverity::kInfo, "peer does not answer", std::move(fields));
+    return;
+  }
+  ++failed_handshake_count_;
+  const std::string& reason = session.get_close_reason();
+  fields.push_back({"reason", reason.empty() ? "timeout" : reason});
+  logger_.write_limited_log(LogSeverity::kWarning, "handshake failed", std::move(fields));
+}
+
+void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session, bool is_outbound) {
+  const SocketAddress address = session->get_path().remote_address;
+  const PeerInfo peer{session->get_peer_node_id(), address.ip_address, address.port, is_outbound};
+  if (peer.node_id == context_.get_node_id()) return session->send_close_notify();
+  if (const auto link_id = find_link(peer.node_id); link_id && link_id != find_link(address)) {
+    // Simultaneous dials over different addresses both complete. Each end keeps the same one.
+    const Link& link = links_[get_link_index(*link_id)];
+    const bool prefers_outbound = context_.get_node_id() < peer.node_id;
+    if (now - link.start_time < kSimultaneousDialInterval &&
+        link.session->is_client() == prefers_outbound && session->is_client() != prefers_outbound) {
+      return session->send_close_notify();
+    }
+  }
+  for (const auto link_id : {find_link(peer.node_id), find_link(address)}) {
+    if (link_id && links_[get_link_index(*link_id)].session)
+      end_link(*link_id, "replaced by a new session");
+  }
+
+  const auto link = std::ranges::find_if(links_, [](const Link& link) { return !link.session; });
+  if (link == links_.end()) return session->send_close_notify();
+  std::vector<LogField> fields = describe_session(*session);
+  fields.push_back({"node_id", to_hex(peer.node_id)});
+  logger_.write_limited_log(LogSeverity::kInfo, "peer connected", std::move(fields));
+  const LinkId link_id = link->link_id | (link - links_.begin());
+  *link = {std::move(session), now, is_outbound, link_id};
+  link_ids_[address] = link_id;
+  listener_.handle_link_up(link_id, peer);
+}
+
+std::unique_ptr<DtlsSession> DtlsEndpoint::remove_link(LinkId link_id) {
+  Link& link = links_[get_link_index(link_id)];
+  link_ids_.erase(link.session->get_path().remote_address);
+  link.link_id = get_next_generation(link_id);
+  return std::move(link.session);
+}
+
+void DtlsEndpoint::end_link(LinkId link_id, std::string reason) {
+  const auto session = remove_link(link_id);
+  std::vector<LogField> fields = describe_session(*session);
+  fields.push_back({"reason", std::move(reason)});
+  logger_.write_limited_log(LogSeverity::kInfo, "peer disconnected", std::move(fields));
+  listener_.handle_link_down(link_id);
+}
+
+void DtlsEndpoint::handle_timeout(TimePoint now) {
+  TimePoint deadline = kNoDeadline;
+  for (const auto& [address, link_id] : link_ids_) {
+    Link& link = links_[get_link_index(link_id)];
+    if (now < link.redial_time) {
+      deadline = std::min(deadline, link.redial_time);
+      continue;
+    }
+    link.redial_time = kNoDeadline;
+    if (handshakes_.contains(address)) continue;
+    start_handshake(now, create_client_session(context_, *link.session), link.is_outbound);
+  }
+  std::erase_if(handshakes_, [&](const auto& entry) {
+    const Handshake& handshake = entry.second;
+    DtlsSession& session = *handshake.session;
+    const TimePoint expiry_time = handshake.start_time + kHandshakeTimeout;
+    if (now < expiry_time) session.retransmit_expired_flight();
+    if (now >= expiry_time || session.get_state() == DtlsSession::State::kClosed) {
+      report_handshake_failure(session);
+      return true;
+    }
+    deadline = std::min({deadline, expiry_time, session.get_retransmission_time(now)});
+    return false;
+  });
+  next_deadline_ = deadline;
+}
+
+std::optional<LinkId> DtlsEndpoint::find_link(const SocketAddress& address) const {
+  const auto entry = link_ids_.find(address);
+  return entry == link_ids_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+std::optional<LinkId> DtlsEndpoint::find_link(const NodeId& node_id) const {
+  for (const auto& [address, link_id] : link_ids_) {
+    if (links_[get_link_index(link_id)].session->get_peer_node_id() == node_id) return link_id;
+  }
+  return std::nullopt;
+}
+
+}  // namespace blockrelay

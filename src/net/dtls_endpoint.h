@@ -1,0 +1,117 @@
+// All DTLS sessions of one UDP socket.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/logger.h"
+#include "net/dtls_record.h"
+#include "net/dtls_session.h"
+#include "peers/connector.h"
+
+namespace blockrelay {
+
+/// Routes records to sessions by remote address, and turns completed handshakes into links.
+/// - An address has at most one link and one handshake. The link survives until the handshake
+///   completes. Rationale: a restarted peer reconnects at once, and a forged record changes
+///   nothing.
+/// - A node ID has at most one link. A new link replaces the old one.
+/// - If both nodes dial, the one with the lower node ID stays the client, unless its dial is
+///   still unanswered.
+/// - A dial starts again if the server shows that it has lost the handshake.
+/// - Application data without a session is answered with an unknown-session alert, which starts a
+///   handshake. The alert is not authenticated, so it must quote a recently sent record, and an
+///   authentic packet within kLostSessionTimeout cancels it.
+/// Thread safety: one thread.
+class DtlsEndpoint {
+ public:
+  /// Beyond half of this count, each IP address may have only one pending handshake.
+  static constexpr std::size_t kMaxInboundHandshakeCount = 256;
+  /// A dial has this long to be answered, and as long again to complete, so a client expires before
+  /// its server. The value is below the 3.9 s after which OpenSSL abandons a flight.
+  static constexpr Duration kHandshakeTimeout = 3'800ms;
+  /// Dials that are at most 1 s apart therefore leave no interval without a ClientHello.
+  static constexpr Duration kDialRenewalAge = 2'500ms;
+  /// Exceeds the time by which a running peer delays its acknowledgement of the quoted record.
+  static constexpr Duration kLostSessionTimeout = 80ms;
+  /// Two nodes' dials count as simultaneous within this interval.
+  static constexpr Duration kSimultaneousDialInterval = 1s;
+
+  /// The arguments must outlive this object.
+  DtlsEndpoint(const DtlsContext& context, LinkListener& listener, Logger& logger)
+      : context_(context), listener_(listener), logger_(logger) {}
+
+  /// Does nothing if node_id has a link, or if address has a pending handshake other than an
+  /// unanswered dial of at least kDialRenewalAge.
+  void dial_peer(TimePoint now, const SocketAddress& address, const NodeId& node_id);
+  /// Notifies the peer. Like send_packet, it ignores an unused link_id.
+  void close_link(LinkId link_id);
+  void close_all_links();
+  void send_packet(LinkId link_id, ByteSpan packet);
+
+  void handle_datagram(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
+                       ByteSpan datagram);
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const { return next_deadline_; }
+
+  std::size_t get_pending_handshake_count() const { return handshakes_.size(); }
+  /// Excludes the dials that were never answered.
+  std::uint64_t get_failed_handshake_count() const { return failed_handshake_count_; }
+
+ private:
+  struct Handshake {
+    std::unique_ptr<DtlsSession> session;
+    TimePoint start_time;
+    /// A handshake that restores a lost session keeps the direction of that session's link.
+    bool is_outbound = false;
+    /// The time from which this dial gives way to the peer's simultaneous dial.
+    TimePoint yield_time = kNoDeadline;
+    bool was_answered = false;
+  };
+  struct Link {
+    std::unique_ptr<DtlsSession> session;
+    TimePoint start_time;
+    bool is_outbound = false;
+    LinkId link_id = 0;
+    /// Set if an unknown-session alert has arrived since the last authentic packet.
+    TimePoint redial_time = kNoDeadline;
+  };
+
+  void handle_unknown_session_alert(TimePoint now, const SocketAddress& address,
+                                    const RecordSuffix& suffix);
+  void route_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
+                    const DtlsRecord& record);
+  bool is_link_open(LinkId link_id) const;
+  void handle_link_record(TimePoint arrival_time, LinkId link_id, const DtlsRecord& record);
+  void handle_client_hello(TimePoint now, const NetworkPath& path, const DtlsRecord& record);
+  bool admit_handshake(TimePoint now, const SocketAddress& address);
+  void start_handshake(TimePoint now, std::unique_ptr<DtlsSession> session, bool is_outbound);
+  void restart_dial(Handshake& handshake);
+  /// Returns false if no handshake expects the record.
+  bool handle_handshake_record(TimePoint now, const SocketAddress& address,
+                               const DtlsRecord& record);
+  void advance_handshake(TimePoint now, const SocketAddress& address, const DtlsRecord& record);
+  void report_handshake_failure(const DtlsSession& session);
+  void add_link(TimePoint now, std::unique_ptr<DtlsSession> session, bool is_outbound);
+  std::unique_ptr<DtlsSession> remove_link(LinkId link_id);
+  /// Removes the link and reports its end.
+  void end_link(LinkId link_id, std::string reason);
+  std::optional<LinkId> find_link(const SocketAddress& address) const;
+  std::optional<LinkId> find_link(const NodeId& node_id) const;
+
+  const DtlsContext& context_;
+  LinkListener& listener_;
+  Logger& logger_;
+  std::array<Link, kMaxLinkCount> links_;
+  std::map<SocketAddress, LinkId> link_ids_;
+  std::map<SocketAddress, Handshake> handshakes_;
+  /// Those of the latest inbound handshakes. A late duplicate must not start a second session,
+  /// which would receive the client's reply to the first.
+  std::deque<Hash> admitted_client_randoms_;
+  /// Answers every ClientHello until one has a valid cookie.
+  std::unique_ptr<DtlsSession> listening_session_;
+  TimePoint next_deadline_ = kNoDeadline;
+  std::uint64_t failed_handshake_count_ = 0;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,77 @@
+#include "net/dtls_record.h"
+
+#include <algorithm>
+
+namespace blockrelay {
+namespace {
+
+/// A record header of epoch 0 and length 10, followed by a close_notify warning.
+constexpr std::array<std::uint8_t, 15> kUnknownSessionPrefix{21, 0xfe, 0xfd, 0, 0,  0, 0, 0,
+                                                             0,  0,    0,    0, 10, 1, 0};
+
+}  // namespace
+
+std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
+  constexpr std::size_t kEpochOffset = 3, kLengthOffset = 11, kHeaderBytes = 13;
+  constexpr std::size_t kNonceAndTagBytes = 24;
+  // The random value follows the handshake header and the protocol version.
+  constexpr std::size_t kRandomOffset = kHeaderBytes + 12 + 2;
+  constexpr std::size_t kSessionIdOffset = kRandomOffset + sizeof(Hash) + 1;
+
+  if (datagram.size() < kHeaderBytes) return std::nullopt;
+  const auto read_uint16 = [&](std::size_t offset) -> std::size_t {
+    return datagram[offset] << 8 | datagram[offset + 1];
+  };
+  const std::size_t epoch = read_uint16(kEpochOffset);
+  const std::size_t payload_bytes = read_uint16(kLengthOffset);
+  // Without renegotiation, the last epoch is 1. No node sends a record without plaintext.
+  if (epoch > 1 || payload_bytes > datagram.size() - kHeaderBytes ||
+      payload_bytes <= epoch * kNonceAndTagBytes) {
+    return std::nullopt;
+  }
+  DtlsRecord record{.content_type = DtlsContentType{datagram[0]},
+                    .is_encrypted = epoch == 1,
+                    .bytes = datagram.first(kHeaderBytes + payload_bytes)};
+  if (record.content_type == DtlsContentType::kHandshake && !record.is_encrypted) {
+    record.handshake_type = DtlsHandshakeType{record.bytes[kHeaderBytes]};
+  }
+  if (record.handshake_type == DtlsHandshakeType::kClientHello) {
+    if (record.bytes.size() < kRandomOffset + sizeof(Hash)) return std::nullopt;
+    std::copy_n(&record.bytes[kRandomOffset], sizeof(Hash), record.client_random.emplace().begin());
+  }
+  if (record.handshake_type == DtlsHandshakeType::kServerHello &&
+      record.bytes.size() >= kSessionIdOffset + sizeof(Hash) &&
+      record.bytes[kSessionIdOffset - 1] == sizeof(Hash)) {
+    std::copy_n(&record.bytes[kSessionIdOffset], sizeof(Hash),
+                record.echoed_client_random.emplace().begin());
+  }
+  datagram = datagram.subspan(record.bytes.size());
+  return record;
+}
+
+Bytes copy_with_zero_sequence_number(const DtlsRecord& record) {
+  constexpr std::size_t kSequenceNumberOffset = 5, kSequenceNumberBytes = 6;
+  Bytes bytes(record.bytes.begin(), record.bytes.end());
+  std::fill_n(&bytes.at(kSequenceNumberOffset), kSequenceNumberBytes, 0);
+  return bytes;
+}
+
+RecordSuffix get_record_suffix(ByteSpan record) {
+  RecordSuffix suffix;
+  std::ranges::copy(record.last(suffix.size()), suffix.begin());
+  return suffix;
+}
+
+Bytes make_unknown_session_alert(ByteSpan record) {
+  Bytes alert(kUnknownSessionPrefix.size() + sizeof(RecordSuffix));
+  const auto suffix_start = std::ranges::copy(kUnknownSessionPrefix, alert.begin()).out;
+  std::ranges::copy(get_record_suffix(record), suffix_start);
+  return alert;
+}
+
+bool is_unknown_session_alert(ByteSpan datagram) {
+  return datagram.size() == kUnknownSessionPrefix.size() + sizeof(RecordSuffix) &&
+         std::ranges::equal(datagram.first(kUnknownSessionPrefix.size()), kUnknownSessionPrefix);
+}
+
+}  // namespace blockrelay

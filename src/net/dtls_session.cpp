@@ -1,0 +1,141 @@
+#include "net/dtls_session.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <sys/time.h>
+
+#include <algorithm>
+
+#include "net/udp_socket.h"
+
+namespace blockrelay {
+namespace {
+
+/// The interval is constant, so that a link returns soon after an outage. OpenSSL abandons a flight
+/// after 12 retransmissions, which bounds their cost.
+unsigned get_retransmission_interval_us(SSL*, unsigned) { return 300'000; }
+
+}  // namespace
+
+DtlsSession::DtlsSession(const DtlsContext& context, const NetworkPath& path,
+                         const std::optional<NodeId>& expected_node_id)
+    : context_(context),
+      path_(path),
+      expected_node_id_(expected_node_id),
+      peer_node_id_(expected_node_id.value_or(NodeId{})),
+      ssl_(SSL_new(context.ssl_context_.get()), SSL_free) {
+  BIO* bio = ssl_ ? BIO_new(context.bio_method_.get()) : nullptr;
+  check_openssl_result(bio != nullptr, "create a DTLS session");
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  SSL_set_mtu(ssl_.get(), kMaxUdpPayloadBytes);
+  DTLS_set_timer_cb(ssl_.get(), get_retransmission_interval_us);
+  if (is_client()) handle_ssl_failure(SSL_connect(ssl_.get()));
+}
+
+bool DtlsSession::accept_client_hello(const NetworkPath& path, ByteSpan record) {
+  path_ = path;
+  input_ = record;
+  const std::unique_ptr<BIO_ADDR, void (*)(BIO_ADDR*)> address(BIO_ADDR_new(), BIO_ADDR_free);
+  const bool has_cookie = DTLSv1_listen(ssl_.get(), address.get()) > 0;
+  ERR_clear_error();
+  return has_cookie;
+}
+
+bool DtlsSession::is_record_expected(const DtlsRecord& record) const {
+  using enum DtlsHandshakeType;
+  if (record.handshake_type == kHelloVerifyRequest) return is_unanswered_dial();
+  if (is_unanswered_dial()) return false;
+  if (record.is_encrypted && early_record_count_ == kMaxEarlyRecordCount) return false;
+  if (record.echoed_client_random) return record.echoed_client_random == get_client_random();
+  return !is_client() || has_server_hello_ || record.handshake_type == kServerHello ||
+         (record.content_type == DtlsContentType::kAlert && !record.is_encrypted);
+}
+
+bool DtlsSession::is_cookie_outdated(const DtlsRecord& record) const {
+  return record.handshake_type == DtlsHandshakeType::kHelloVerifyRequest && cookie_suffix_ &&
+         !has_server_hello_ && cookie_suffix_ != get_record_suffix(record.bytes);
+}
+
+ByteSpan DtlsSession::receive_record(const DtlsRecord& record, MutableByteSpan buffer) {
+  Bytes renumbered_record;
+  input_ = record.bytes;
+  if (record.handshake_type == DtlsHandshakeType::kHelloVerifyRequest) {
+    cookie_suffix_ = get_record_suffix(record.bytes);
+    // The record repeats the sequence number of its ClientHello, which may be an earlier dial's.
+    // That number would mark a record of the server's next flight as replayed.
+    renumbered_record = copy_with_zero_sequence_number(record);
+    input_ = renumbered_record;
+  }
+  has_server_hello_ |= record.handshake_type == DtlsHandshakeType::kServerHello;
+  const bool is_handshaking = state_ == State::kHandshaking;
+  early_record_count_ += is_handshaking && record.is_encrypted;
+  const int result = is_handshaking ? SSL_do_handshake(ssl_.get())
+                                    : SSL_read(ssl_.get(), buffer.data(), buffer.size());
+  input_ = {};
+  if (result <= 0) {
+    handle_ssl_failure(result);
+    return {};
+  }
+  if (!is_handshaking) return buffer.first(result);
+  state_ = State::kEstablished;
+  sent_suffixes_ = {};
+  return {};
+}
+
+void DtlsSession::handle_ssl_failure(int result) {
+  // A discarded record can leave an error in the queue, which SSL_get_error would report as fatal.
+  const std::string reason = take_openssl_error();
+  if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
+  state_ = State::kClosed;
+  if (close_reason_.empty()) close_reason_ = reason;
+  if (close_reason_.ends_with("no application protocol")) {
+    close_reason_ = "the peer has another chain or wire version";
+  }
+}
+
+void DtlsSession::send_packet(ByteSpan packet) {
+  if (SSL_write(ssl_.get(), packet.data(), packet.size()) <= 0) ERR_clear_error();
+}
+
+void DtlsSession::send_close_notify() {
+  SSL_shutdown(ssl_.get());
+  ERR_clear_error();
+}
+
+void DtlsSession::send_datagram(ByteSpan datagram) {
+  context_.send_datagram(path_, datagram);
+  while (const auto record = take_dtls_record(datagram)) {
+    const DtlsContentType quotable_type = state_ == State::kHandshaking
+                                              ? DtlsContentType::kHandshake
+                                              : DtlsContentType::kApplicationData;
+    if (!record->is_encrypted || record->content_type != quotable_type) continue;
+    sent_suffixes_[encrypted_record_count_++ % sent_suffixes_.size()] =
+        get_record_suffix(record->bytes);
+  }
+}
+
+bool DtlsSession::has_sent_record(const RecordSuffix& suffix) const {
+  return std::count(sent_suffixes_.begin(), sent_suffixes_.end(), suffix) > 0;
+}
+
+TimePoint DtlsSession::get_retransmission_time(TimePoint now) const {
+  timeval timeout;
+  if (DTLSv1_get_timeout(ssl_.get(), &timeout) != 1) return kNoDeadline;
+  return now + std::chrono::seconds(timeout.tv_sec) + std::chrono::microseconds(timeout.tv_usec);
+}
+
+void DtlsSession::retransmit_expired_flight() {
+  if (DTLSv1_handle_timeout(ssl_.get()) >= 0) return;
+  state_ = State::kClosed;
+  close_reason_ = take_openssl_error();
+}
+
+Hash DtlsSession::get_client_random() const {
+  Hash random{};
+  SSL_get_client_random(ssl_.get(), random.data(), random.size());
+  return random;
+}
+
+}  // namespace blockrelay

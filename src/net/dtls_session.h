@@ -1,0 +1,113 @@
+// One DTLS 1.2 association, on top of OpenSSL.
+#pragma once
+
+#include <functional>
+
+#include "base/clock.h"
+#include "net/dtls_record.h"
+#include "net/node_key.h"
+#include "net/socket_address.h"
+
+struct bio_method_st;
+
+namespace blockrelay {
+
+/// The state that all sessions of a node share. Thread safety: one thread, with its sessions.
+class DtlsContext {
+ public:
+  using DatagramSender = std::function<void(const NetworkPath& path, ByteSpan datagram)>;
+
+  /// Both ends must have the same protocol_name (ALPN), of at most 255 bytes. send_datagram
+  /// receives at most kMaxUdpPayloadBytes, and must not call back into a session.
+  DtlsContext(const NodeKey& key, std::string_view protocol_name, DatagramSender send_datagram);
+
+  const NodeId& get_node_id() const { return node_id_; }
+  void send_datagram(const NetworkPath& path, ByteSpan datagram) const {
+    send_datagram_(path, datagram);
+  }
+
+ private:
+  friend class DtlsSession;
+  friend struct DtlsCallbacks;
+
+  NodeId node_id_;
+  /// The ALPN form: protocol_name after its length.
+  Bytes protocol_list_;
+  DatagramSender send_datagram_;
+  Hash cookie_secret_;
+  std::shared_ptr<bio_method_st> bio_method_;
+  std::shared_ptr<SSL_CTX> ssl_context_;
+};
+
+class DtlsSession {
+ public:
+  enum class State { kHandshaking, kEstablished, kClosed };
+
+  /// OpenSSL keeps up to 100 encrypted records that precede their key, each in a 16 KiB buffer.
+  static constexpr std::size_t kMaxEarlyRecordCount = 8;
+
+  /// With expected_node_id, this is a client, which sends its first flight at once. Otherwise it is
+  /// a server, which starts with accept_client_hello. context must outlive this object.
+  DtlsSession(const DtlsContext& context, const NetworkPath& path,
+              const std::optional<NodeId>& expected_node_id);
+  DtlsSession(const DtlsSession&) = delete;
+
+  /// Returns true if record has the cookie of its source address; continue with receive_record({}).
+  /// Otherwise replies with that cookie and keeps no state, so the session can serve any next call.
+  bool accept_client_hello(const NetworkPath& path, ByteSpan record);
+  /// Returns false for a record that must belong to another handshake with the same address.
+  /// Rationale: records do not name their handshake, and OpenSSL would buffer and use this one.
+  /// Also applies kMaxEarlyRecordCount. Precondition: the state is kHandshaking.
+  bool is_record_expected(const DtlsRecord& record) const;
+  /// Returns whether record replaces this client's cookie, as it does after the server's restart.
+  bool is_cookie_outdated(const DtlsRecord& record) const;
+  /// Advances the handshake, or decrypts record into buffer and returns the plaintext. Returns an
+  /// empty span for every record that is not new, authentic application data.
+  ByteSpan receive_record(const DtlsRecord& record, MutableByteSpan buffer = {});
+  /// Precondition: the state is kEstablished, and packet is not empty.
+  void send_packet(ByteSpan packet);
+  void send_close_notify();
+  /// Returns whether a recently sent packet, or during the handshake a Finished message, ends with
+  /// suffix.
+  bool has_sent_record(const RecordSuffix& suffix) const;
+
+  /// OpenSSL times its retransmissions with the wall clock.
+  TimePoint get_retransmission_time(TimePoint now) const;
+  void retransmit_expired_flight();
+
+  State get_state() const { return state_; }
+  bool is_client() const { return expected_node_id_.has_value(); }
+  const NetworkPath& get_path() const { return path_; }
+  /// Authenticated once established. Until then, a client returns the expected ID.
+  const NodeId& get_peer_node_id() const { return peer_node_id_; }
+  /// Returns the ClientHello's random value, which identifies the handshake.
+  Hash get_client_random() const;
+  /// Explains the state kClosed.
+  const std::string& get_close_reason() const { return close_reason_; }
+  bool is_unanswered_dial() const { return is_client() && !cookie_suffix_; }
+
+ private:
+  friend struct DtlsCallbacks;
+
+  void send_datagram(ByteSpan datagram);
+  void handle_ssl_failure(int result);
+
+  const DtlsContext& context_;
+  NetworkPath path_;
+  std::optional<NodeId> expected_node_id_;
+  NodeId peer_node_id_;
+  std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+  /// The record that OpenSSL reads next.
+  ByteSpan input_;
+  /// A ring buffer. It can be small, because a sender stops when its packets are not acknowledged.
+  std::array<std::optional<RecordSuffix>, 16> sent_suffixes_;
+  std::size_t encrypted_record_count_ = 0;
+  State state_ = State::kHandshaking;
+  /// These two are a client's progress. The first is the end of its HelloVerifyRequest.
+  std::optional<RecordSuffix> cookie_suffix_;
+  bool has_server_hello_ = false;
+  std::size_t early_record_count_ = 0;
+  std::string close_reason_;
+};
+
+}  // namespace blockrelay

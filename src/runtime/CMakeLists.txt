@@ -1,0 +1,2 @@
+add_blockrelay_library(runtime blockrelay_net blockrelay_engine blockrelay_storage blockrelay_stream)
+target_compile_definitions(blockrelay_runtime PUBLIC BLOCKRELAY_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,82 @@
+#include "runtime/buffer_prefaulter.h"
+
+#include <condition_variable>
+
+#include "base/background_thread.h"
+#include "base/memory_reservation.h"
+#include "compact/buffer_sizes.h"
+#include "runtime/node_runtime.h"
+
+namespace blockrelay {
+namespace {
+
+/// Polling keeps pool insertions free of notifications, and skips the sizes that a filling pool
+/// has only briefly.
+constexpr Duration kPrefaultPollInterval = 250ms;
+/// The buffers of a larger block would exceed kMaxRecyclableBytes.
+constexpr std::size_t kMaxPrefaultedListBytes = 32 << 20;
+
+BlockSize estimate_block_size(const TransactionPool& pool) {
+  const std::size_t count = pool.get_transaction_count(), used_bytes = pool.get_used_bytes();
+  const std::size_t overhead_bytes = count * (kPoolEntryOverheadBytes - kLengthPrefixBytes);
+  if (used_bytes <= overhead_bytes) return {};
+  const std::size_t pool_list_bytes = used_bytes - overhead_bytes;
+  const std::size_t list_bytes = std::min(pool_list_bytes / 2, kMaxPrefaultedListBytes);
+  return {list_bytes, count * list_bytes / pool_list_bytes};
+}
+
+class BufferPrefaulter {
+ public:
+  explicit BufferPrefaulter(NodeRuntime& node) : node_(node) {}
+
+  void update_reservation() {
+    const BlockEvent event = node_.get_event_notifier().get_last_event();
+    if (event.height == 0) {
+      return grow_reservation(estimate_block_size(node_.get_pool()), /*block_count=*/1);
+    }
+    if (std::exchange(last_block_id_, event.block_id) == event.block_id) return;
+    const std::optional<IndexedBlock> block = node_.get_store().find_block(event.block_id);
+    if (!block || !block->signed_header) return;
+    const Header& header = block->signed_header->header;
+    // The engine retains this block while the next one arrives.
+    grow_reservation({header.get_list_bytes(), header.transaction_count}, /*block_count=*/2);
+  }
+
+ private:
+  /// Ignores growth by less than an eighth, so the total work is bounded.
+  void grow_reservation(BlockSize size, std::size_t block_count) {
+    if (block_count == block_count_ && size.list_bytes <= list_bytes_ + list_bytes_ / 8) return;
+    block_count_ = block_count;
+    list_bytes_ = size.list_bytes;
+    if (size.list_bytes > kMaxPrefaultedListBytes) size = {};
+    reserve_recycled_buffers(estimate_buffer_sizes(size, block_count));
+  }
+
+  NodeRuntime& node_;
+  BlockId last_block_id_{};
+  /// The arguments of the last reservation.
+  std::size_t list_bytes_ = 0, block_count_ = 1;
+};
+
+}  // namespace
+
+std::jthread start_buffer_prefaulter(NodeRuntime& node) {
+  return std::jthread([&node](const std::stop_token& stop_token) {
+    configure_background_thread("prefault");
+    BufferPrefaulter prefaulter(node);
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stop_condition;
+    while (!stop_condition.wait_for(lock, stop_token, kPrefaultPollInterval,
+                                    [&] { return stop_token.stop_requested(); })) {
+      try {
+        prefaulter.update_reservation();
+      } catch (const std::exception& error) {
+        node.get_logger().write_log(LogSeverity::kWarning, "cannot reserve block buffers",
+                                    {{"error", std::string(error.what())}});
+      }
+    }
+  });
+}
+
+}  // namespace blockrelay

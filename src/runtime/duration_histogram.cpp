@@ -1,0 +1,42 @@
+#include "runtime/duration_histogram.h"
+
+#include <algorithm>
+
+namespace blockrelay {
+namespace {
+
+constexpr auto kUpperBounds = [] {
+  constexpr std::array kMantissas{10, 12, 15, 20, 25, 30, 40, 50, 60, 80};
+  std::array<Duration, DurationHistogram::kBucketCount> bounds{};
+  std::size_t index = 0;
+  for (Duration unit = 100ns; index < bounds.size(); unit *= 10) {
+    for (const int mantissa : kMantissas) bounds[index++] = mantissa * unit;
+  }
+  return bounds;
+}();
+
+}  // namespace
+
+Duration DurationHistogram::get_upper_bound(std::size_t bucket_index) {
+  return kUpperBounds[bucket_index];
+}
+
+void DurationHistogram::add_sample(Duration sample) {
+  const auto bound = std::lower_bound(kUpperBounds.begin(), kUpperBounds.end() - 1, sample);
+  ++counts_[bound - kUpperBounds.begin()];
+  ++sample_count_;
+  sum_ += sample;
+}
+
+Duration DurationHistogram::get_quantile(double quantile) const {
+  std::uint64_t cumulative_count = 0;
+  for (std::size_t index = 0; index < kBucketCount; ++index) {
+    cumulative_count += counts_[index];
+    if (cumulative_count > 0 && cumulative_count >= quantile * sample_count_) {
+      return kUpperBounds[index];
+    }
+  }
+  return {};
+}
+
+}  // namespace blockrelay

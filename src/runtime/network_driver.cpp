@@ -1,0 +1,124 @@
+#include "runtime/network_driver.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "runtime/version.h"
+
+namespace blockrelay {
+
+using std::chrono::steady_clock;
+
+NetworkDriver::NetworkDriver(const SocketAddress& listen_address, const NodeKey& key,
+                             const Hash& chain_id, EventLoop& event_loop, Transport& transport,
+                             Logger& logger)
+    : event_loop_(event_loop),
+      transport_(transport),
+      logger_(logger),
+      socket_(listen_address, logger),
+      dtls_context_(key, fmt::format("blockrelay/{}/{}", kWireVersion, to_hex(chain_id)),
+                    [this](const NetworkPath& path, ByteSpan datagram) {
+                      counters_.sent_bytes += datagram.size();
+                      socket_.queue_datagram(path, datagram);
+                    }),
+      resolver_(std::bind_front(&EventLoop::post_task, &event_loop), logger,
+                has_ipv4_address(listen_address) ? AF_INET : AF_UNSPEC) {}
+
+void NetworkDriver::run_engine(Engine& engine) {
+  engine_ = &engine;
+  while (!is_stop_requested_) {
+    process_input();
+    const TimePoint now = steady_clock::now();
+    // The endpoint is first, because an expired handshake would suppress the engine's dial.
+    if (endpoint_.get_next_deadline() <= now) endpoint_.handle_timeout(now);
+    if (engine.get_next_deadline() <= now) engine.handle_timeout(now);
+    send_due_packets();
+    ++counters_.loop_iteration_count;
+  }
+  endpoint_.close_all_links();
+  socket_.flush_datagrams();
+}
+
+void NetworkDriver::process_input() {
+  const double uplink_rate = transport_.get_uplink_rate();
+  // The sum cannot overflow, because the engine always has a deadline.
+  const TimePoint deadline = std::min({engine_->get_next_deadline(), transport_.get_next_deadline(),
+                                       endpoint_.get_next_deadline()}) +
+                             WakeupLimiter::get_timer_slack(uplink_rate);
+  const TimePoint now = steady_clock::now();
+  const TimePoint wait_start_time = std::max(now, earliest_wakeup_time_);
+  std::this_thread::sleep_for(wait_start_time - now);
+  const EventLoop::Wakeup wakeup = event_loop_.process_events(socket_.get_descriptor(), deadline);
+
+  TimePoint event_time = deadline;
+  const auto handle_datagram = [&](TimePoint arrival_time, const NetworkPath& path,
+                                   ByteSpan datagram) {
+    event_time = std::min(event_time, arrival_time);
+    counters_.received_bytes += datagram.size();
+    endpoint_.handle_datagram(wakeup.time, arrival_time, path, datagram);
+  };
+  const bool has_unread_datagrams =
+      wakeup.is_readable && socket_.receive_datagrams(handle_datagram);
+  // The time at which a task was posted is unknown, so its wake-up gives no sample.
+  if (event_time <= wakeup.time) {
+    wakeup_limiter_.add_scheduling_delay(wakeup.time - std::max(event_time, wait_start_time));
+  }
+  if (!has_unread_datagrams) {
+    earliest_wakeup_time_ = wakeup.time + wakeup_limiter_.get_min_interval(uplink_rate);
+  }
+}
+
+void NetworkDriver::send_due_packets() {
+  const TimePoint now = steady_clock::now();
+  while (transport_.poll_packet(now, packet_)) {
+    WireWriter(packet_.head).write_bytes(packet_.tail.bytes);
+    endpoint_.send_packet(packet_.link_id, packet_.head);
+  }
+  packet_.tail = {};
+  socket_.flush_datagrams();
+}
+
+void NetworkDriver::dial_peer(const PeerAddress& address) {
+  const auto dial_ip_address = [this, address](const IpAddress& ip_address) {
+    const SocketAddress socket_address{ip_address, address.port};
+    if (socket_.can_send_to(socket_address)) {
+      return endpoint_.dial_peer(steady_clock::now(), socket_address, address.node_id);
+    }
+    logger_.write_limited_log(
+        LogSeverity::kWarning, "cannot dial peer",
+        {{"address", format_socket_address(socket_address)},
+         {"reason", "an IPv6 peer requires an IPv6 listen address, such as [::]"}});
+  };
+  resolver_.resolve_address(steady_clock::now(), {address.host, address.port}, dial_ip_address);
+}
+
+void NetworkDriver::handle_link_up(LinkId link_id, const PeerInfo& peer) {
+  engine_->handle_link_up(steady_clock::now(), link_id, peer);
+}
+
+void NetworkDriver::handle_link_down(LinkId link_id) {
+  engine_->handle_link_down(steady_clock::now(), link_id);
+}
+
+void NetworkDriver::handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) {
+  const std::uint64_t symbol_count = engine_->get_propagation_counters().accepted_symbol_count;
+  try {
+    transport_.handle_packet(steady_clock::now(), arrival_time, link_id, packet);
+  } catch (const InputError& error) {
+    engine_->handle_faulty_packet(steady_clock::now(), link_id, error.what());
+  }
+  if (engine_->get_propagation_counters().accepted_symbol_count > symbol_count) {
+    counters_.hop_delay.add_sample(steady_clock::now() - arrival_time);
+  }
+}
+
+NetworkCounters NetworkDriver::get_counters() const {
+  NetworkCounters counters = counters_;
+  counters.socket_drop_count = socket_.get_drop_count();
+  counters.send_error_count = socket_.get_send_error_count();
+  counters.failed_handshake_count = endpoint_.get_failed_handshake_count();
+  return counters;
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,56 @@
+// Connects the sans-I/O engine and transport to a UDP socket and the clock.
+#pragma once
+
+#include "engine/engine.h"
+#include "net/dtls_endpoint.h"
+#include "net/host_resolver.h"
+#include "net/udp_socket.h"
+#include "runtime/event_loop.h"
+#include "runtime/node_report.h"
+#include "runtime/wakeup_limiter.h"
+
+namespace blockrelay {
+
+/// Thread safety: event loop thread only.
+class NetworkDriver final : public Connector, private LinkListener {
+ public:
+  /// Binds the socket. The references must outlive this object.
+  NetworkDriver(const SocketAddress& listen_address, const NodeKey& key, const Hash& chain_id,
+                EventLoop& event_loop, Transport& transport, Logger& logger);
+
+  /// Runs the event loop until a task calls request_stop, then notifies every peer.
+  void run_engine(Engine& engine);
+  void request_stop() { is_stop_requested_ = true; }
+
+  void dial_peer(const PeerAddress& address) override;
+  void close_link(LinkId link_id) override { endpoint_.close_link(link_id); }
+
+  NetworkCounters get_counters() const;
+  /// Thread safety: any thread may call these two functions.
+  const NodeId& get_node_id() const { return dtls_context_.get_node_id(); }
+  SocketAddress get_listen_address() const { return socket_.get_local_address(); }
+
+ private:
+  void handle_link_up(LinkId link_id, const PeerInfo& peer) override;
+  void handle_link_down(LinkId link_id) override;
+  void handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) override;
+  /// Waits for input or a deadline, then runs the posted tasks and reads one batch of datagrams.
+  void process_input();
+  void send_due_packets();
+
+  EventLoop& event_loop_;
+  Transport& transport_;
+  Logger& logger_;
+  Engine* engine_ = nullptr;
+  BatchedUdpSocket socket_;
+  DtlsContext dtls_context_;
+  DtlsEndpoint endpoint_{dtls_context_, *this, logger_};
+  HostResolver resolver_;
+  WakeupLimiter wakeup_limiter_;
+  TimePoint earliest_wakeup_time_ = kDistantPast;
+  OutgoingPacket packet_;
+  NetworkCounters counters_;
+  bool is_stop_requested_ = false;
+};
+
+}  // namespace blockrelay

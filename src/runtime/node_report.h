@@ -1,0 +1,41 @@
+// A consistent copy of everything that a node measures.
+#pragma once
+
+#include "engine/engine.h"
+#include "engine/named_counters.h"
+#include "runtime/engine_monitor.h"
+
+namespace blockrelay {
+
+/// Totals since the node started. Bytes are UDP payloads.
+struct NetworkCounters {
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t received_bytes = 0;
+  std::uint64_t socket_drop_count = 0;
+  std::uint64_t send_error_count = 0;
+  std::uint64_t failed_handshake_count = 0;
+  std::uint64_t loop_iteration_count = 0;
+  /// From a new symbol's kernel timestamp until it is authenticated and available to subscribers.
+  DurationHistogram hop_delay;
+};
+
+struct NodeReport {
+  EngineStatus status;
+  std::vector<PeerStatus> peers;
+  EngineCounters engine;
+  PropagationCounters propagation;
+  FetchCounters fetch;
+  NetworkCounters network;
+  EngineHistory history;
+  /// Bytes per second.
+  double uplink_rate = 0;
+  std::size_t pool_transaction_count = 0;
+  std::size_t pool_bytes = 0;
+  std::uint64_t stored_bytes = 0;
+  std::uint64_t disk_available_bytes = 0;
+};
+
+/// Returns the counters that have no label.
+std::vector<NamedCounter> list_counters(const NodeReport& report);
+
+}  // namespace blockrelay

@@ -1,0 +1,59 @@
+// The parts of a running node: the engine with its socket, threads, pool and store. Programs use
+// it through Relay.
+#pragma once
+
+#include "net/socket_address.h"
+#include "runtime/extensions.h"
+#include "runtime/node_report.h"
+#include "runtime/relay_config.h"
+#include "runtime/threaded_job_runner.h"
+#include "storage/disk_block_store.h"
+
+namespace blockrelay {
+
+class NetworkDriver;
+
+/// Thread safety: any thread other than the network thread may call any function.
+class NodeRuntime {
+ public:
+  /// Opens the store, binds the socket and starts the network thread.
+  NodeRuntime(const RelayConfig& config, const NodeExtensions& extensions);
+  /// Notifies the peers, and waits for the running jobs. No call may be in progress.
+  ~NodeRuntime();
+
+  /// Runs function on the network thread, waits for it and rethrows its InputError. function must
+  /// not block.
+  void call_engine(const std::function<void(Engine& engine, TimePoint now)>& function);
+  /// Like call_engine, and then waits for the callback. Throws its error as a StorageError.
+  void wait_for_write(const std::function<void(Engine&, TimePoint, WriteCallback)>& start_write);
+  NodeReport collect_report();
+
+  const RelayConfig& get_config() const { return config_; }
+  Logger& get_logger() { return logger_; }
+  const NodeId& get_node_id() const;
+  const PublicKey& get_stream_key() const { return stream_key_.get_public_key(); }
+  SocketAddress get_listen_address() const;
+  const std::string& get_pool_epoch() const { return pool_epoch_; }
+  TransactionPool& get_pool() { return pool_; }
+  DiskBlockStore& get_store() { return store_; }
+  EventNotifier& get_event_notifier() { return event_notifier_; }
+
+ private:
+  const RelayConfig config_;
+  Logger logger_{config_.log_sink, config_.log_level};
+  const SigningKey stream_key_;
+  const std::string pool_epoch_;
+  TransactionPool pool_;
+  DiskBlockStore store_;
+  EventNotifier event_notifier_;
+  EngineMonitor monitor_{event_notifier_, logger_};
+  EventLoop event_loop_;
+  ThreadedJobRunner job_runner_{event_loop_};
+  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<NetworkDriver> driver_;
+  std::unique_ptr<Engine> engine_;
+  std::jthread buffer_prefaulter_;
+  std::thread network_thread_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,152 @@
+#include "runtime/relay.h"
+
+#include <fmt/core.h>
+
+#include "runtime/node_runtime.h"
+
+namespace blockrelay {
+namespace {
+
+/// Returns the result of function, which runs on the network thread.
+auto query_engine(NodeRuntime& runtime, const auto& function) {
+  std::decay_t<std::invoke_result_t<decltype(function), Engine&>> result{};
+  runtime.call_engine([&](Engine& engine, TimePoint) { result = std::invoke(function, engine); });
+  return result;
+}
+
+}  // namespace
+
+Relay::Relay(const RelayConfig& config) : Relay(config, {}) {}
+
+Relay::Relay(const RelayConfig& config, const NodeExtensions& extensions)
+    : runtime_(std::make_unique<NodeRuntime>(config, extensions)) {}
+
+Relay::~Relay() = default;
+
+SignedHeader Relay::complete_header(const Header& header) {
+  return call_with_lookups(runtime_->get_store(), [&](const IndexLookups& lookups) {
+    return query_engine(*runtime_,
+                        [&](Engine& engine) { return engine.complete_header(header, lookups); });
+  });
+}
+
+bool Relay::publish_block(const BlockPtr& block) {
+  bool is_new = false;
+  call_with_lookups(runtime_->get_store(), [&](const IndexLookups& lookups) {
+    runtime_->wait_for_write([&](Engine& engine, TimePoint now, const WriteCallback& callback) {
+      engine.publish_block(now, block, lookups,
+                           [&is_new, callback](TimePoint time, const PublishResult& result) {
+                             is_new = result.is_new;
+                             callback(time, result.storage_error);
+                           });
+    });
+  });
+  return is_new;
+}
+
+void Relay::prune_blocks(std::uint64_t below_height) {
+  runtime_->wait_for_write([&](Engine& engine, TimePoint now, WriteCallback callback) {
+    engine.prune_blocks(now, below_height, std::move(callback));
+  });
+}
+
+void Relay::set_producers(const std::vector<Producer>& producers) {
+  runtime_->wait_for_write([&](Engine& engine, TimePoint now, WriteCallback callback) {
+    engine.set_producers(now, producers, std::move(callback));
+  });
+}
+
+EngineStatus Relay::get_status() {
+  EngineStatus status;
+  runtime_->call_engine([&](Engine& engine, TimePoint now) { status = engine.get_status(now); });
+  return status;
+}
+
+std::vector<Producer> Relay::get_producers() {
+  return query_engine(*runtime_, &Engine::get_producers);
+}
+
+// The store is briefly ahead of the engine, so a block's state is that of the engine's IndexView.
+HeldBlock Relay::get_block(const BlockId& block_id) {
+  using enum BlockUnavailableError::Reason;
+  IndexView view;
+  BlockPtr recent_block;
+  bool is_catching_up = false;
+  runtime_->call_engine([&](Engine& engine, TimePoint now) {
+    view = engine.get_block_index().get_view();
+    recent_block = engine.find_recent_block(block_id);
+    is_catching_up = engine.get_status(now).is_catching_up;
+  });
+  const auto make_error = [&](BlockUnavailableError::Reason reason, std::string_view text) {
+    return BlockUnavailableError(reason, fmt::format("block_id={} is {}", to_hex(block_id), text));
+  };
+  const std::optional<IndexedBlock> indexed_block = runtime_->get_store().find_block(block_id);
+  const auto state = indexed_block ? view.get_state(*indexed_block) : std::nullopt;
+  if (!state && is_catching_up) throw make_error(kCatchingUp, "not held; the node is catching up");
+  if (!state) throw make_error(kNotHeld, "not held");
+  if (!indexed_block->signed_header) throw make_error(kPruned, "pruned");
+  return {*indexed_block->signed_header, *state, recent_block};
+}
+
+std::vector<HeldBlock> Relay::list_blocks(std::uint64_t height) {
+  const IndexView view =
+      query_engine(*runtime_, [](Engine& engine) { return engine.get_block_index().get_view(); });
+  std::vector<HeldBlock> blocks;
+  for (const IndexedBlock& block : runtime_->get_store().find_blocks_at_height(height)) {
+    if (const auto state = view.get_state(block)) blocks.push_back({*block.signed_header, *state});
+  }
+  return blocks;
+}
+
+SharedBytes Relay::read_transaction_list(const BlockId& block_id, std::size_t offset,
+                                         std::size_t max_bytes) {
+  try {
+    return runtime_->get_store().read_transaction_list(block_id, offset, max_bytes);
+  } catch (const DamagedBlockError& error) {
+    // Throws if the cause is a concurrent prune.
+    const BlockReference block = get_block_reference(get_block(block_id).signed_header);
+    runtime_->call_engine(
+        [&](Engine& engine, TimePoint now) { engine.report_damaged_block(now, block); });
+    throw BlockUnavailableError(
+        BlockUnavailableError::Reason::kDamaged,
+        fmt::format("{}; the node is fetching the block again", error.what()));
+  }
+}
+
+std::unique_ptr<EventReader> Relay::open_event_reader(std::string_view last_event_id,
+                                                      std::uint64_t from_height) {
+  const std::optional<EventCursor> cursor =
+      last_event_id.empty() ? 0 : runtime_->get_store().find_event_cursor(last_event_id);
+  return cursor ? std::make_unique<EventReader>(*runtime_, *cursor, from_height) : nullptr;
+}
+
+void Relay::add_peer(const PeerAddress& address) {
+  runtime_->call_engine([&](Engine& engine, TimePoint now) { engine.add_peer(now, address); });
+}
+
+bool Relay::remove_peer(const NodeId& node_id) {
+  bool is_removed = false;
+  runtime_->call_engine(
+      [&](Engine& engine, TimePoint now) { is_removed = engine.remove_peer(now, node_id); });
+  return is_removed;
+}
+
+std::vector<PeerStatus> Relay::get_connected_peers() {
+  return query_engine(*runtime_, &Engine::get_connected_peers);
+}
+
+std::vector<PeerAddress> Relay::get_configured_peers() {
+  return query_engine(*runtime_, &Engine::get_configured_peers);
+}
+
+TransactionPool& Relay::get_pool() { return runtime_->get_pool(); }
+const std::string& Relay::get_pool_epoch() const { return runtime_->get_pool_epoch(); }
+NodeReport Relay::collect_report() { return runtime_->collect_report(); }
+std::uint64_t Relay::get_stored_bytes() { return runtime_->get_store().get_totals().list_bytes; }
+const RelayConfig& Relay::get_config() const { return runtime_->get_config(); }
+Logger& Relay::get_logger() { return runtime_->get_logger(); }
+const NodeId& Relay::get_node_id() const { return runtime_->get_node_id(); }
+const PublicKey& Relay::get_stream_key() const { return runtime_->get_stream_key(); }
+SocketAddress Relay::get_listen_address() const { return runtime_->get_listen_address(); }
+
+}  // namespace blockrelay

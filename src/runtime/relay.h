@@ -1,0 +1,90 @@
+// The C++ interface of a running node.
+#pragma once
+
+#include "engine/engine.h"
+#include "net/socket_address.h"
+#include "pool/transaction_pool.h"
+#include "runtime/event_reader.h"
+#include "runtime/relay_config.h"
+
+namespace blockrelay {
+
+struct NodeExtensions;
+struct NodeReport;
+
+struct HeldBlock {
+  SignedHeader signed_header;
+  BlockState state{};
+  /// Null unless the block is still in memory.
+  BlockPtr recent_block;
+};
+
+class BlockUnavailableError : public std::runtime_error {
+ public:
+  /// kCatchingUp means not held yet. After kDamaged, the node fetches the block again.
+  enum class Reason { kNotHeld, kCatchingUp, kPruned, kDamaged };
+
+  BlockUnavailableError(Reason reason, const std::string& message)
+      : std::runtime_error(message), reason(reason) {}
+
+  Reason reason;
+};
+
+/// Invalid arguments throw InputError, a request that contradicts the node's state throws
+/// ConflictError, and a disk failure throws StorageError. Several relays may run in one process.
+/// Thread safety: any thread may call any function.
+class Relay {
+ public:
+  /// Opens the store, binds the socket and starts the threads.
+  explicit Relay(const RelayConfig& config);
+  Relay(const RelayConfig& config, const NodeExtensions& extensions);
+  /// Notifies the peers, and waits for the running jobs. No call may be in progress, and no
+  /// EventReader may remain.
+  ~Relay();
+
+  TransactionPool& get_pool();
+  /// Differs at every start, because the pool is not saved.
+  const std::string& get_pool_epoch() const;
+
+  /// Sets chain_id, height, producer_key and stream_key, and signs with the node's producer key.
+  SignedHeader complete_header(const Header& header);
+  // The next three functions return when the change is durable.
+  /// Returns false if the block was already held or being saved.
+  bool publish_block(const BlockPtr& block);
+  void prune_blocks(std::uint64_t below_height);
+  void set_producers(const std::vector<Producer>& producers);
+  std::vector<Producer> get_producers();
+
+  /// Throws BlockUnavailableError. A block that is reported as delivered can always be a parent.
+  HeldBlock get_block(const BlockId& block_id);
+  std::vector<HeldBlock> list_blocks(std::uint64_t height);
+  /// Reads up to max_bytes from offset. Throws BlockUnavailableError.
+  SharedBytes read_transaction_list(const BlockId& block_id, std::size_t offset = 0,
+                                    std::size_t max_bytes = kMaxListBytes);
+
+  /// Starts after last_event_id, or at the start of the log if that is empty. Returns null if this
+  /// node's log did not issue last_event_id.
+  std::unique_ptr<EventReader> open_event_reader(std::string_view last_event_id = {},
+                                                 std::uint64_t from_height = 0);
+
+  void add_peer(const PeerAddress& address);
+  /// Returns false if node_id is neither configured nor connected.
+  bool remove_peer(const NodeId& node_id);
+  std::vector<PeerStatus> get_connected_peers();
+  std::vector<PeerAddress> get_configured_peers();
+
+  EngineStatus get_status();
+  /// runtime/node_report.h defines the result.
+  NodeReport collect_report();
+  std::uint64_t get_stored_bytes();
+  const RelayConfig& get_config() const;
+  Logger& get_logger();
+  const NodeId& get_node_id() const;
+  const PublicKey& get_stream_key() const;
+  SocketAddress get_listen_address() const;
+
+ private:
+  std::unique_ptr<NodeRuntime> runtime_;
+};
+
+}  // namespace blockrelay

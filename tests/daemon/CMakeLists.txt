@@ -1,0 +1,1 @@
+add_blockrelay_test(daemon blockrelay_daemon blockrelay_test_support)

@@ -1,0 +1,1 @@
+add_blockrelay_test(net blockrelay_net blockrelay_test_support)

@@ -1,0 +1,159 @@
+#include "tests/net/dtls_endpoint_fixture.h"
+
+namespace blockrelay {
+namespace {
+
+TEST_F(DtlsEndpointTest, ConnectsAndCloses) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  connect_hosts(client, server);
+  EXPECT_TRUE(client.links.at(0).is_outbound);
+  EXPECT_FALSE(server.links.at(0).is_outbound);
+  client.endpoint.close_link(0);
+  deliver_datagrams();
+  EXPECT_TRUE(server.links.empty());
+}
+
+TEST_F(DtlsEndpointTest, RefusesWrongNodeIdAndWrongProtocol) {
+  EndpointHost &server = start_host(1), &client = start_host(2);
+  EndpointHost& upgraded_client = start_host(3, generate_node_key(), "test/2");
+  client.endpoint.dial_peer(now_, server.address, NodeId{1});
+  upgraded_client.dial_host(server);
+  deliver_datagrams();
+  for (const auto& [address, host] : hosts_) {
+    EXPECT_EQ(host->link_up_count, 0U);
+    EXPECT_EQ(host->endpoint.get_failed_handshake_count(), host.get() == &server ? 2U : 1U);
+  }
+}
+
+TEST_F(DtlsEndpointTest, LowerNodeIdStaysClientOfSimultaneousDials) {
+  EndpointHost &first = start_host(1), &second = start_host(2);
+  second.dial_host(first);
+  connect_hosts(first, second);
+  EXPECT_EQ(first.link_up_count + second.link_up_count, 2U);
+  EXPECT_EQ(first.links.at(0).is_outbound,
+            first.context.get_node_id() < second.context.get_node_id());
+}
+
+TEST_F(DtlsEndpointTest, ConnectsWhilePeerDialsAnOutdatedNodeId) {
+  EndpointHost *lower = &start_host(1), *higher = &start_host(2);
+  if (higher->context.get_node_id() < lower->context.get_node_id()) std::swap(lower, higher);
+  ASSERT_TRUE(run_until([&] {
+    lower->dial_host(*higher);
+    higher->endpoint.dial_peer(now_, lower->address, NodeId{});
+    return !lower->links.empty();
+  }));
+  expect_one_working_link(*lower, *higher);
+}
+
+TEST_F(DtlsEndpointTest, RestartedClientReplacesItsLinkFromAnyPort) {
+  EndpointHost& server = start_host(1);
+  const NodeKey key = generate_node_key();
+  for (const std::uint16_t port : {2, 2, 3}) connect_hosts(start_host(port, key), server);
+  EXPECT_EQ(server.link_up_count, 3U);
+}
+
+TEST_F(DtlsEndpointTest, RestartedServerIsRedialledWithoutALinkTimeout) {
+  EndpointHost& client = start_host(1);
+  const NodeKey key = generate_node_key();
+  connect_hosts(client, start_host(2, key));
+  EndpointHost& server = start_host(2, key);
+  client.endpoint.send_packet(0, Bytes{1});
+  ASSERT_TRUE(run_until([&] { return client.link_up_count == 2; }));
+  expect_one_working_link(client, server);
+}
+
+TEST_F(DtlsEndpointTest, RecoversFromTheLossOfEachFlight) {
+  constexpr int kFlightCount = 6;
+  for (int lost_index = 0; lost_index < kFlightCount; ++lost_index) {
+    SCOPED_TRACE("lost_index=" + std::to_string(lost_index));
+    EndpointHost &client = start_host(1), &server = start_host(2);
+    is_lost_ = [&, index = 0](const QueuedDatagram&) mutable { return index++ == lost_index; };
+    client.dial_host(server);
+    ASSERT_TRUE(run_until([&] { return client.endpoint.get_pending_handshake_count() == 0; }));
+    expect_one_working_link(client, server);
+  }
+}
+
+TEST_F(DtlsEndpointTest, ResumedServerConnectsWithoutRetransmission) {
+  constexpr std::size_t kSequenceNumberOffset = 10;
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  client.dial_host(server);
+  // The socket of a paused server has also queued the retransmissions of abandoned dials.
+  for (std::uint8_t sequence_number = 1; sequence_number <= 12; ++sequence_number) {
+    queue_.emplace_back(queue_.front()).bytes[kSequenceNumberOffset] = sequence_number;
+  }
+  connect_hosts(client, server);
+}
+
+TEST_F(DtlsEndpointTest, LinkIgnoresDuplicateCorruptAndTruncatedRecords) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  std::vector<QueuedDatagram> history;
+  is_lost_ = [&](const QueuedDatagram& datagram) {
+    history.push_back(datagram);
+    return false;
+  };
+  connect_hosts(client, server);
+  is_lost_ = nullptr;
+  for (const QueuedDatagram& datagram : history) {
+    queue_.push_back(datagram);
+    for (std::size_t index = 0; index < datagram.bytes.size(); ++index) {
+      queue_.emplace_back(datagram).bytes[index] ^= 1 << random_() % 8;
+      queue_.emplace_back(datagram).bytes.resize(index);
+    }
+  }
+  for (std::uint8_t content_type = 19; content_type <= 24; ++content_type) {
+    for (std::uint8_t payload_bytes = 0; payload_bytes < 40; ++payload_bytes) {
+      Bytes record{content_type, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 1, 0, 0, payload_bytes};
+      record.resize(record.size() + payload_bytes);
+      queue_.push_back({client.address, server.address, record});
+    }
+  }
+  deliver_datagrams();
+  expect_one_working_link(client, server);
+  EXPECT_EQ(client.link_up_count + server.link_up_count, 2U);
+}
+
+TEST_F(DtlsEndpointTest, UnknownSessionAlertNeedsASentRecordAndASilentPeer) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  connect_hosts(client, server);
+  client.endpoint.send_packet(0, Bytes{1});
+  const Bytes sent_record = queue_.back().bytes;
+  const auto count_handshakes_after_alert = [&](ByteSpan quoted_record, bool is_peer_silent) {
+    server.context.send_datagram({client.address}, make_unknown_session_alert(quoted_record));
+    if (!is_peer_silent) server.endpoint.send_packet(0, Bytes{2});
+    deliver_datagrams();
+    client.endpoint.handle_timeout(now_ + DtlsEndpoint::kLostSessionTimeout);
+    return client.endpoint.get_pending_handshake_count();
+  };
+  EXPECT_EQ(count_handshakes_after_alert(Bytes(sent_record.size()), /*is_peer_silent=*/true), 0U);
+  EXPECT_EQ(count_handshakes_after_alert(sent_record, /*is_peer_silent=*/false), 0U);
+  EXPECT_EQ(count_handshakes_after_alert(sent_record, /*is_peer_silent=*/true), 1U);
+}
+
+TEST_F(DtlsEndpointTest, FirstClientHelloCausesNoStateAndASmallerReply) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  client.dial_host(server);
+  server.endpoint.handle_datagram(now_, now_, {client.address}, queue_.front().bytes);
+  ASSERT_EQ(queue_.size(), 2U);
+  EXPECT_LT(queue_.back().bytes.size(), queue_.front().bytes.size());
+  EXPECT_EQ(server.endpoint.get_pending_handshake_count(), 0U);
+}
+
+TEST_F(DtlsEndpointTest, PendingHandshakesOfOneIpAddressAreBoundedAndExpire) {
+  EndpointHost& server = start_host(1);
+  const NodeKey key = generate_node_key();
+  constexpr std::size_t kMaxCookieReplyBytes = 100;
+  is_lost_ = [&](const QueuedDatagram& datagram) {
+    return datagram.source == server.address && datagram.bytes.size() > kMaxCookieReplyBytes;
+  };
+  for (std::uint16_t port = 2; port < 150; ++port) start_host(port, key).dial_host(server);
+  deliver_datagrams();
+  EXPECT_EQ(server.endpoint.get_pending_handshake_count(),
+            DtlsEndpoint::kMaxInboundHandshakeCount / 2);
+  server.endpoint.handle_timeout(now_ + DtlsEndpoint::kHandshakeTimeout);
+  EXPECT_EQ(server.endpoint.get_pending_handshake_count(), 0U);
+  EXPECT_EQ(server.endpoint.get_next_deadline(), kNoDeadline);
+}
+
+}  // namespace
+}  // namespace blockrelay

@@ -1,1 +1,0 @@
-add_blockrelay_test(node blockrelay_node blockrelay_test_support)

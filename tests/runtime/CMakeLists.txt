@@ -1,0 +1,1 @@
+add_blockrelay_test(runtime blockrelay_runtime blockrelay_test_support)

@@ -1,0 +1,112 @@
+#include "runtime/relay.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "block/body_builder.h"
+#include "runtime/key_files.h"
+#include "runtime/node_report.h"
+#include "tests/support/blocks.h"
+#include "tests/support/temporary_directory.h"
+
+namespace blockrelay {
+namespace {
+
+RelayConfig make_loopback_config(const TemporaryDirectory& directory) {
+  create_node_keys(directory.get_path());
+  RelayConfig config{.data_directory = directory.get_path(), .listen = {"127.0.0.1", 0}};
+  config.chain = kTestChainName;
+  config.producers = {make_test_key().get_public_key()};
+  config.is_discovery_enabled = false;
+  return config;
+}
+
+BlockPtr make_next_block(Relay& relay, std::span<const Bytes> transactions) {
+  const BlockReference tip = relay.get_status().tip;
+  Header header{.chain_id = compute_chain_id(kTestChainName),
+                .height = tip.height + 1,
+                .parent_id = tip.block_id,
+                .producer_key = make_test_key().get_public_key(),
+                .stream_key = relay.get_stream_key()};
+  BlockBody body = build_block_body(make_transaction_list(transactions));
+  set_header_commitment(header, body);
+  return std::make_shared<Block>(Block{sign_header(header, make_test_key()), std::move(body)});
+}
+
+bool wait_for_report(Relay& relay, const std::function<bool(const NodeReport&)>& is_expected) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + 120s;
+  while (!is_expected(relay.collect_report())) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(2ms);
+  }
+  return true;
+}
+
+TEST(RelayTest, RelaysBlocksWhileOtherThreadsUseThePoolAndTheStore) {
+  const TemporaryDirectory producer_directory, receiver_directory;
+  Relay producer(make_loopback_config(producer_directory));
+  RelayConfig receiver_config = make_loopback_config(receiver_directory);
+  receiver_config.peers = {
+      {producer.get_node_id(), "localhost", producer.get_listen_address().port}};
+  Relay receiver(receiver_config);
+  ASSERT_TRUE(
+      wait_for_report(receiver, [](const auto& report) { return report.peers.size() == 1; }));
+
+  const std::jthread client_thread([&](const std::stop_token& stop_token) {
+    for (TestRandom random(2); !stop_token.stop_requested(); std::this_thread::sleep_for(1ms)) {
+      receiver.get_pool().add_transactions(
+          make_transaction_list(make_random_transactions(random, 5)));
+      receiver.open_event_reader()->poll_events();
+    }
+  });
+  TestRandom random(1);
+  for (int block_index = 0; block_index < 4; ++block_index) {
+    const std::vector<Bytes> transactions = make_random_transactions(random, 3000);
+    receiver.get_pool().add_transactions(
+        make_transaction_list(std::span(transactions).subspan(150)));
+    const BlockPtr block = make_next_block(producer, transactions);
+    EXPECT_TRUE(producer.publish_block(block));
+    EXPECT_FALSE(producer.publish_block(block));
+    ASSERT_TRUE(wait_for_report(receiver, [&](const auto& report) {
+      return report.status.tip.block_id == block->block_id;
+    }));
+    EXPECT_TRUE(std::ranges::equal(receiver.read_transaction_list(block->block_id).bytes,
+                                   block->body.get_list()));
+  }
+  EXPECT_THROW(receiver.prune_blocks(100), ConflictError);
+}
+
+TEST(RelayTest, EachRelayOfAProcessLogsToItsOwnSink) {
+  const std::array<TemporaryDirectory, 2> directories;
+  std::array<std::atomic<int>, 2> held_line_counts{};
+  const auto make_config = [&](std::size_t index) {
+    RelayConfig config = make_loopback_config(directories[index]);
+    config.log_sink = [&, index](LogSeverity, std::string_view message, const auto&) {
+      held_line_counts[index] += message == "block held";
+    };
+    return config;
+  };
+  {
+    Relay first(make_config(0));
+    const Relay second(make_config(1));
+    first.publish_block(make_next_block(first, {}));
+  }
+  EXPECT_EQ(held_line_counts[0], 1);
+  EXPECT_EQ(held_line_counts[1], 0);
+}
+
+TEST(DurationHistogramTest, QuantileIsTheInclusiveUpperBound) {
+  DurationHistogram histogram;
+  EXPECT_EQ(histogram.get_quantile(0.5), 0s);
+  for (const Duration sample : std::array<Duration, 4>{0ns, 3s, 3s + 1ns, 24h}) {
+    histogram.add_sample(sample);
+  }
+  EXPECT_EQ(histogram.get_quantile(0.25), 1us);
+  EXPECT_EQ(histogram.get_quantile(0.5), 3s);
+  EXPECT_EQ(histogram.get_quantile(0.75), 4s);
+  EXPECT_EQ(histogram.get_quantile(1), 800s);
+}
+
+}  // namespace
+}  // namespace blockrelay

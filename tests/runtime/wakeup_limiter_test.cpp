@@ -1,0 +1,38 @@
+#include "runtime/wakeup_limiter.h"
+
+#include <gtest/gtest.h>
+
+namespace blockrelay {
+namespace {
+
+/// 4 Mbit/s and 200 Mbit/s.
+constexpr double kSlowUplinkRate = 0.5e6;
+constexpr double kFastUplinkRate = 25e6;
+
+void add_repeated_delay(WakeupLimiter& limiter, Duration delay) {
+  for (int index = 0; index < 200; ++index) limiter.add_scheduling_delay(delay);
+}
+
+TEST(WakeupLimiter, IgnoresOneStallOfAnIdleHost) {
+  WakeupLimiter limiter;
+  add_repeated_delay(limiter, 100us);
+  limiter.add_scheduling_delay(10s);
+  EXPECT_EQ(limiter.get_min_interval(kSlowUplinkRate), 0s);
+}
+
+TEST(WakeupLimiter, LimitsOnlyASlowUplinkAndOnlyDuringContention) {
+  WakeupLimiter limiter;
+  add_repeated_delay(limiter, 1s);
+  EXPECT_EQ(limiter.get_min_interval(kSlowUplinkRate), 12ms);
+  EXPECT_EQ(limiter.get_min_interval(kFastUplinkRate), 0s);
+  add_repeated_delay(limiter, 100us);
+  EXPECT_EQ(limiter.get_min_interval(kSlowUplinkRate), 0s);
+}
+
+TEST(WakeupLimiter, BoundsTheTimerSlack) {
+  EXPECT_EQ(WakeupLimiter::get_timer_slack(kSlowUplinkRate), 2ms);
+  EXPECT_LT(WakeupLimiter::get_timer_slack(kFastUplinkRate), 100us);
+}
+
+}  // namespace
+}  // namespace blockrelay
