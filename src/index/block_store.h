@@ -48,8 +48,19 @@ struct LogPage {
   LogCursor cursor;
 };
 
-/// The index entry of a block that had a kHeld event. Pruning preserves it. A block is waiting if
-/// it is unpruned and in state kHeld.
+/// Whether the store has the contents of a block that had a kHeld event.
+enum class Availability : std::uint8_t {
+  kStored,
+  /// Below the prune height.
+  kPruned,
+  /// The ledger has rejected the block or an ancestor. Takes precedence over kPruned.
+  kRejected,
+  /// Deleted by a prune or rejection that was then undone. Saving the block restores it.
+  kAbsent,
+};
+
+/// The index entry of a block that had a kHeld event. Pruning and rejection preserve it, and do not
+/// change its state. A block is waiting if it is kStored and in state kHeld.
 struct StoredBlock {
   BlockId block_id{};
   BlockId parent_id{};
@@ -59,6 +70,20 @@ struct StoredBlock {
   std::uint64_t held_sequence = 0;
   /// That of the kDelivered or kInvalid event, or 0.
   std::uint64_t outcome_sequence = 0;
+  Availability availability = Availability::kStored;
+  /// The main chain is the tip and its ancestors. Every other block is a side block: it is on
+  /// another branch, undelivered or invalid.
+  bool is_on_main_chain = false;
+};
+
+/// The blocks of one producer whose contents are on disk. Bytes are transaction list bytes.
+struct ProducerUsage {
+  std::int64_t main_block_count = 0;
+  std::int64_t main_bytes = 0;
+  std::int64_t side_block_count = 0;
+  std::int64_t side_bytes = 0;
+
+  bool operator==(const ProducerUsage&) const = default;
 };
 
 struct IndexTotals {
@@ -66,22 +91,30 @@ struct IndexTotals {
   /// The sequence number of the latest event.
   std::uint64_t event_sequence = 0;
   LogCursor log_end;
-  /// The first block delivered at the greatest height. Its height is 0 if there is none.
+  /// The first block delivered at the greatest height, among the head and its descendants if there
+  /// is a head. Never rejected. If its height does not exceed the root's, the root is the tip.
   BlockReference tip;
   std::uint64_t max_height = 0;
-  // These exclude them.
+  // These include a pruned or rejected block only until collect_garbage has deleted it.
   std::uint64_t held_count = 0;
   std::uint64_t waiting_count = 0;
   std::uint64_t list_bytes = 0;
+  // The decisions of the ledger and the operator.
+  std::uint64_t prune_height = 0;
+  /// The argument of the latest set_root.
+  BlockReference root;
+  std::optional<BlockReference> head;
+  std::optional<BlockReference> finalized;
 
   bool operator==(const IndexTotals&) const = default;
 };
 
 struct StoredState {
   IndexTotals totals;
-  /// The end of the event log, oldest first. Events of pruned blocks may be omitted.
+  /// The end of the event log, oldest first. Omits revoked kInvalid events and the events of
+  /// kRejected and kAbsent blocks, and may omit those of kPruned ones.
   std::vector<BlockEvent> latest_events;
-  /// The block with the latest kHeld event.
+  /// The block with the latest kHeld event, if it is kStored.
   std::optional<BlockId> latest_block_id;
   /// Start-up found the contents of these unpruned blocks missing, so the engine fetches them
   /// again.
@@ -104,6 +137,17 @@ class DamagedBlockError : public StorageError {
   using StorageError::StorageError;
 };
 
+/// A decision contradicts the index, and has changed nothing. The message is shown to the ledger.
+class DecisionError : public std::runtime_error {
+ public:
+  enum class Reason { kConflict, kNotHeld, kPruned };
+
+  DecisionError(Reason error_reason, const std::string& message)
+      : std::runtime_error(message), reason(error_reason) {}
+
+  Reason reason;
+};
+
 /// Every function blocks, so the engine calls it only inside a job or in create_engine. A write is
 /// durable when it returns. Every function may throw StorageError; a failed write has taken effect
 /// completely or not at all, and may be repeated. Thread safety: all functions may run
@@ -116,20 +160,51 @@ class BlockStore {
   virtual StoredState load_state(std::size_t max_event_count) = 0;
   /// Returns the totals after the latest write. Neither reads the disk nor throws.
   virtual IndexTotals get_totals() = 0;
+  /// The same for one producer, so the event loop thread may call it too.
+  virtual ProducerUsage get_producer_usage(const PublicKey& producer_key) = 0;
 
   /// Creates or replaces the block's contents. Contents without a kHeld event are not part of the
   /// state, and start-up may remove them.
   virtual void write_block(const BlockPtr& block) = 0;
   /// Appends events to the log in one transaction, skipping each one that the log already has.
   /// held_headers has the header of each kHeld event, in the same order; write_block has succeeded
-  /// for each. The engine runs one append_events, prune_blocks or write_record at a time.
+  /// for each. A kHeld event of a kAbsent block restores it: the block keeps its state, gets a new
+  /// entry in the held log but no new event, and its pruned events return with their former IDs.
+  /// A new child of a rejected block is rejected with its descendants.
   virtual void append_events(std::span<const BlockEvent> events,
                              std::span<const SignedHeader> held_headers) = 0;
-  /// Raises prune_height to below_height, and deletes the contents and events of lower blocks.
-  virtual void prune_blocks(std::uint64_t below_height) = 0;
+  /// Deletes what write_block wrote, unless the index has those contents. For a save that ends
+  /// without a kHeld event. Must not overlap another save of the same block.
+  virtual void discard_block(const BlockId& block_id) = 0;
   /// Replaces a value that only the engine interprets: the producer set, the peer cursors, the
   /// address book or the checkpoint.
   virtual void write_record(std::string_view name, ByteSpan value) = 0;
+
+  // Each decision is one transaction, deletes no file, and is idempotent. Its cost is proportional
+  // to the blocks above the fork point or below the rejected block, not to the chain's length.
+  /// Throws DecisionError unless both blocks are delivered (or the root) and not rejected, and the
+  /// previous finalized block, finalized_id and head_id are on one chain in that order. Without
+  /// finalized_id, the finalized block stays.
+  virtual void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) = 0;
+  /// Makes the block and its descendants kRejected. Their events stay until they are pruned. Throws
+  /// DecisionError for the root, the head, their ancestors, and an unknown block.
+  virtual void reject_block(const BlockId& block_id) = 0;
+  /// Makes them kAbsent, or kStored if not deleted yet, except below a descendant that was rejected
+  /// itself. Throws DecisionError if the block is unknown or its parent is rejected.
+  virtual void undo_rejection(const BlockId& block_id) = 0;
+  /// Makes the blocks below below_height kPruned. A lower value than the current one undoes a
+  /// prune: the deleted blocks from that height on become kAbsent. The caller checks the limits.
+  virtual void set_prune_height(std::uint64_t below_height) = 0;
+  /// Sets the block that counts as delivered: the checkpoint, or the chain ID at height 0. Blocks
+  /// that were invalid only because of the previous root are waiting again, and keep their kInvalid
+  /// events. The tip, the head and the finalized block are reset if they contradict root.
+  virtual void set_root(const BlockReference& root) = 0;
+  /// Deletes one batch of the contents of pruned and rejected blocks, and the events of the pruned
+  /// ones. Returns false if nothing was left. Call it until then after start-up, set_prune_height
+  /// and reject_block. A concurrent save waits for at most one small transaction.
+  virtual bool collect_garbage() = 0;
+  /// Raises the prune height to at least below_height, and collects all garbage.
+  void prune_blocks(std::uint64_t below_height);
 
   // These read only the index.
   virtual std::optional<StoredBlock> find_entry(const BlockId& block_id) = 0;
@@ -138,7 +213,9 @@ class BlockStore {
                                                          std::size_t max_count) = 0;
   /// Returns at most max_count waiting blocks whose parents are in state kDelivered.
   virtual std::vector<StoredBlock> find_due_blocks(std::size_t max_count) = 0;
-  /// Returns at most max_entry_count unpruned entries of the held log that ends at end. They follow
+  /// Returns the lowest waiting block whose height is at least min_height.
+  virtual std::optional<StoredBlock> find_lowest_waiting_block(std::uint64_t min_height) = 0;
+  /// Returns at most max_entry_count kStored entries of the held log that ends at end. They follow
   /// cursor, or the start if cursor is not in that log. It may stop early after many pruned
   /// entries.
   virtual LogPage read_log(const LogCursor& cursor, const LogCursor& end,

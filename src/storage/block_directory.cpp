@@ -92,7 +92,7 @@ std::optional<BlockId> BlockDirectory::resolve_temporary_file(
     const BlockId& block_id = reader.get_signed_header().block_id;
     if (is_held(block_id)) {
       const bool was_missing = !has_block_file(block_id);
-      reader.read_list(0, kMaxListBytes);
+      reader.verify_checksums();
       open_existing_file(path)->sync_data();
       file_system_.rename_file(path, get_block_path(block_id));
       // The temporary name is about to be reused.

@@ -164,6 +164,13 @@ SharedBytes BlockFileReader::read_list(std::size_t offset, std::size_t max_bytes
   return {buffer, read_range(offset, end, buffer->get_span())};
 }
 
+void BlockFileReader::verify_checksums() const {
+  for (std::size_t offset = 0; offset < signed_header_.header.get_list_bytes();
+       offset += kReadTaskBytes) {
+    read_list(offset, kReadTaskBytes);
+  }
+}
+
 Bytes BlockFileReader::read_chunk(std::size_t chunk_index) const {
   if (chunk_index >= chunk_roots_.size()) {
     throw InputError(fmt::format("chunk_index={} is not below chunk_count={}", chunk_index,

@@ -23,6 +23,8 @@ class BlockFileReader {
   const std::vector<Hash>& get_chunk_roots() const { return chunk_roots_; }
   /// Returns up to max_bytes of the transaction list from offset.
   SharedBytes read_list(std::size_t offset, std::size_t max_bytes) const;
+  /// Reads the whole list, in constant memory.
+  void verify_checksums() const;
   /// Throws InputError if there is no chunk with chunk_index.
   Bytes read_chunk(std::size_t chunk_index) const;
   /// Hashes every transaction, and verifies the header's commitment.

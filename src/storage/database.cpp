@@ -82,6 +82,23 @@ Database::Database(const std::string& path, const char* vfs_name)
     throw StorageError(fmt::format("index {}: {}", quote_text(path), sqlite3_errstr(result)));
   }
   sqlite3_busy_timeout(connection, kBusyTimeoutMilliseconds);
+  // Deleting the log would release its preallocated space.
+  int is_log_persistent = 1;
+  sqlite3_file_control(connection, "main", SQLITE_FCNTL_PERSIST_WAL, &is_log_persistent);
+}
+
+void Database::disable_truncation() {
+  // SQLITE_FCNTL_CHUNK_SIZE only rounds the size up, which guarantees no spare space.
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_FILE_POINTER,
+                       static_cast<void*>(&file));
+  file_methods_ = std::make_shared<sqlite3_io_methods>(*file->pMethods);
+  file_methods_->xTruncate = [](sqlite3_file*, sqlite3_int64) { return SQLITE_OK; };
+  file->pMethods = file_methods_.get();
+}
+
+void Database::set_checkpoint_threshold(int page_count) {
+  sqlite3_wal_autocheckpoint(connection_.get(), page_count);
 }
 
 void Database::run_script(const char* sql) {

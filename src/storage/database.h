@@ -7,6 +7,7 @@
 #include "crypto/sha256.h"
 
 struct sqlite3;
+struct sqlite3_io_methods;
 struct sqlite3_stmt;
 
 namespace blockrelay {
@@ -44,6 +45,12 @@ class Database {
  public:
   Database(const std::string& path, const char* vfs_name);
 
+  /// Keeps checkpoints from releasing the preallocated end of the database file. Call it only in
+  /// write-ahead log mode, because a rollback journal depends on truncation.
+  void disable_truncation();
+  /// A commit that leaves at least page_count pages in the log also runs a checkpoint.
+  void set_checkpoint_threshold(int page_count);
+
   /// Runs any number of statements without parameters.
   void run_script(const char* sql);
 
@@ -75,6 +82,7 @@ class Database {
   sqlite3_stmt* prepare_statement(const char* sql);
   int get_change_count() const;
 
+  std::shared_ptr<sqlite3_io_methods> file_methods_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
   std::unordered_map<const char*, std::shared_ptr<sqlite3_stmt>> statements_;
 };

@@ -1,7 +1,6 @@
 #include "storage/disk_block_store.h"
 
 #include <algorithm>
-#include <atomic>
 
 #include <fmt/core.h>
 
@@ -28,11 +27,6 @@ struct DiskBlockStore::State {
         reserve(file_system, path + "/reserved-space"),
         directory(file_system, path + "/blocks") {}
 
-  /// A save that runs concurrently with a prune can create a file that the prune does not see.
-  void remove_if_pruned(const SignedHeader& block) {
-    if (block.header.height < prune_height) directory.remove_block(block.block_id);
-  }
-
   /// Calls a member function of the block's BlockFileReader.
   auto read_block_file(const BlockId& block_id, auto read_function, auto... arguments) {
     try {
@@ -42,22 +36,38 @@ struct DiskBlockStore::State {
     }
   }
 
-  void set_totals(const IndexTotals& new_totals) {
-    const std::lock_guard lock(totals_mutex);
-    totals = new_totals;
+  void commit_decision(const std::function<void(IndexUpdater&)>& update) {
+    reserve.run_with_reserve(
+        [&] { writer->update_index(IndexWriter::UpdateKind::kDecision, update); });
+  }
+
+  /// For a decision after which deleted blocks can be saved again, which no removal may follow.
+  void commit_undo(const std::function<void(IndexUpdater&)>& update) {
+    const std::lock_guard lock(garbage_mutex);
+    remove_garbage_files();
+    commit_decision(update);
+  }
+
+  void remove_garbage_files() {
+    for (; !garbage_ids.empty(); garbage_ids.pop_back()) directory.remove_block(garbage_ids.back());
+  }
+
+  /// No block may take the space that decisions need on a full disk.
+  void allocate_reserves() {
+    writer->allocate_spare_space();
+    reserve.allocate_space();
   }
 
   const std::shared_ptr<void> directory_lock;
   SpaceReserve reserve;
   BlockDirectory directory;
-  std::mutex writer_mutex;
   std::optional<IndexWriter> writer;
   std::optional<IndexReader> reader;
   /// The blocks whose files were missing at start-up.
   std::vector<BlockReference> missing_blocks;
-  std::atomic<std::uint64_t> prune_height = 0;
-  std::mutex totals_mutex;
-  IndexTotals totals;
+  std::mutex garbage_mutex;
+  /// Deleted in the index, but not yet in the directory. After a crash, start-up removes them.
+  std::vector<BlockId> garbage_ids;
 };
 
 DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file_system)
@@ -67,17 +77,14 @@ DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file
   state.reserve.run_with_reserve([&] {
     state.reader.reset();
     state.writer.reset();
-    recover_write_ahead_log(file_system, index_path);
-    state.writer.emplace(index_path, file_system.get_sqlite_vfs_name(), options.chain_id,
+    state.writer.emplace(file_system, index_path, options.chain_id,
                          options.event_epoch ? *options.event_epoch : generate_random_integer());
     file_system.sync_directory(options.data_directory);
     state.reader.emplace(index_path, file_system.get_sqlite_vfs_name());
     state.missing_blocks = recover_blocks(state.directory, *state.writer, *state.reader);
   });
-  state.prune_height = state.writer->read_prune_height();
-  state.totals = state.writer->read_totals();
   try {
-    state.reserve.allocate_space();
+    state.allocate_reserves();
     state.directory.create_temporary_files();
   } catch (const StorageError&) {
     // The node must start on a full disk. write_block repeats both steps and reports the error.
@@ -92,36 +99,66 @@ StoredState DiskBlockStore::load_state(std::size_t max_event_count) {
   return stored_state;
 }
 
-IndexTotals DiskBlockStore::get_totals() {
-  const std::lock_guard lock(state_->totals_mutex);
-  return state_->totals;
+IndexTotals DiskBlockStore::get_totals() { return state_->writer->get_totals(); }
+
+ProducerUsage DiskBlockStore::get_producer_usage(const PublicKey& producer_key) {
+  return state_->writer->get_producer_usage(producer_key);
 }
 
 void DiskBlockStore::write_block(const BlockPtr& block) {
-  state_->reserve.allocate_space();
+  state_->allocate_reserves();
   state_->directory.write_block(*block);
-  state_->remove_if_pruned(*block);
 }
 
 void DiskBlockStore::append_events(std::span<const BlockEvent> events,
                                    std::span<const SignedHeader> held_headers) {
-  const std::lock_guard lock(state_->writer_mutex);
-  for (const SignedHeader& header : held_headers) state_->remove_if_pruned(header);
-  state_->set_totals(state_->writer->append_events(events, held_headers));
+  std::vector<BlockId> unused_ids;
+  state_->writer->update_index(IndexWriter::UpdateKind::kSave, [&](IndexUpdater& updater) {
+    unused_ids = updater.append_events(events, held_headers);
+  });
+  for (const BlockId& block_id : unused_ids) state_->directory.remove_block(block_id);
 }
 
-void DiskBlockStore::prune_blocks(std::uint64_t below_height) {
+void DiskBlockStore::discard_block(const BlockId& block_id) {
+  if (!state_->reader->has_contents(block_id)) state_->directory.remove_block(block_id);
+}
+
+void DiskBlockStore::set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) {
+  state_->commit_decision([&](IndexUpdater& updater) { updater.set_head(head_id, finalized_id); });
+}
+
+void DiskBlockStore::reject_block(const BlockId& block_id) {
+  state_->commit_decision([&](IndexUpdater& updater) { updater.reject_block(block_id); });
+}
+
+void DiskBlockStore::undo_rejection(const BlockId& block_id) {
+  state_->commit_undo([&](IndexUpdater& updater) { updater.undo_rejection(block_id); });
+}
+
+void DiskBlockStore::set_prune_height(std::uint64_t below_height) {
+  const auto update = [&](IndexUpdater& updater) { updater.set_prune_height(below_height); };
+  if (below_height < get_totals().prune_height) return state_->commit_undo(update);
+  state_->commit_decision(update);
+}
+
+void DiskBlockStore::set_root(const BlockReference& root) {
+  state_->commit_decision([&](IndexUpdater& updater) { updater.set_root(root); });
+}
+
+bool DiskBlockStore::collect_garbage() {
   State& state = *state_;
-  const std::lock_guard lock(state.writer_mutex);
-  state.reserve.run_with_reserve([&] {
-    state.set_totals(state.writer->raise_prune_height(below_height));
-    state.prune_height = state.writer->read_prune_height();
-    finish_pruning(state.directory, *state.writer);
-  });
+  const std::lock_guard lock(state.garbage_mutex);
+  if (state.garbage_ids.empty()) {
+    std::vector<BlockId> block_ids;
+    state.commit_decision([&](IndexUpdater& updater) { block_ids = updater.release_garbage(); });
+    if (block_ids.empty()) return false;
+    state.garbage_ids = std::move(block_ids);
+  }
+  state.remove_garbage_files();
+  return true;
 }
 
 void DiskBlockStore::write_record(std::string_view name, ByteSpan value) {
-  const std::lock_guard lock(state_->writer_mutex);
   state_->writer->write_record(name, value);
 }
 
@@ -138,6 +175,10 @@ std::vector<StoredBlock> DiskBlockStore::find_due_blocks(std::size_t max_count) 
   return state_->reader->find_due_blocks(max_count);
 }
 
+std::optional<StoredBlock> DiskBlockStore::find_lowest_waiting_block(std::uint64_t min_height) {
+  return state_->reader->find_lowest_waiting_block(min_height);
+}
+
 LogPage DiskBlockStore::read_log(const LogCursor& cursor, const LogCursor& end,
                                  std::size_t max_entry_count) {
   return state_->reader->read_log(cursor, end, max_entry_count);
@@ -147,7 +188,7 @@ SignedHeader DiskBlockStore::read_header(const BlockId& block_id) {
   std::optional<IndexedBlock> block = find_block(block_id);
   if (block && block->signed_header) return std::move(*block->signed_header);
   throw DamagedBlockError(
-      fmt::format("block {} is {}", to_hex(block_id), block ? "pruned" : "not held"));
+      fmt::format("block {} is {}", to_hex(block_id), block ? "pruned or rejected" : "not held"));
 }
 
 std::vector<Hash> DiskBlockStore::read_chunk_roots(const BlockId& block_id) {
@@ -173,6 +214,11 @@ std::optional<IndexedBlock> DiskBlockStore::find_block(const BlockId& block_id) 
 
 std::vector<IndexedBlock> DiskBlockStore::find_blocks_at_height(std::uint64_t height) {
   return state_->reader->find_blocks_at_height(height);
+}
+
+std::vector<IndexedBlock> DiskBlockStore::find_side_blocks(std::uint64_t after_held_sequence,
+                                                           std::size_t max_count) {
+  return state_->reader->find_side_blocks(after_held_sequence, max_count);
 }
 
 std::optional<EventCursor> DiskBlockStore::find_event_cursor(std::string_view event_id) {

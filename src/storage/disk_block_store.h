@@ -28,15 +28,23 @@ class DiskBlockStore final : public BlockStore {
 
   StoredState load_state(std::size_t max_event_count) override;
   IndexTotals get_totals() override;
+  ProducerUsage get_producer_usage(const PublicKey& producer_key) override;
   void write_block(const BlockPtr& block) override;
   void append_events(std::span<const BlockEvent> events,
                      std::span<const SignedHeader> held_headers) override;
-  void prune_blocks(std::uint64_t below_height) override;
+  void discard_block(const BlockId& block_id) override;
+  void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) override;
+  void reject_block(const BlockId& block_id) override;
+  void undo_rejection(const BlockId& block_id) override;
+  void set_prune_height(std::uint64_t below_height) override;
+  void set_root(const BlockReference& root) override;
+  bool collect_garbage() override;
   void write_record(std::string_view name, ByteSpan value) override;
   std::optional<StoredBlock> find_entry(const BlockId& block_id) override;
   std::vector<StoredBlock> find_waiting_children(const BlockId& parent_id,
                                                  std::size_t max_count) override;
   std::vector<StoredBlock> find_due_blocks(std::size_t max_count) override;
+  std::optional<StoredBlock> find_lowest_waiting_block(std::uint64_t min_height) override;
   LogPage read_log(const LogCursor& cursor, const LogCursor& end,
                    std::size_t max_entry_count) override;
   SignedHeader read_header(const BlockId& block_id) override;
@@ -50,8 +58,11 @@ class DiskBlockStore final : public BlockStore {
                                     std::size_t max_bytes = kMaxListBytes);
   /// Returns nothing if the block never had a kHeld event.
   std::optional<IndexedBlock> find_block(const BlockId& block_id);
-  /// Returns the unpruned blocks in the order of their kHeld events.
+  /// Returns the stored blocks in the order of their kHeld events.
   std::vector<IndexedBlock> find_blocks_at_height(std::uint64_t height);
+  /// The same for at most max_count side blocks whose kHeld events follow after_held_sequence.
+  std::vector<IndexedBlock> find_side_blocks(std::uint64_t after_held_sequence,
+                                             std::size_t max_count);
 
   /// Returns the cursor after event_id, even if that event has been pruned, or nothing if this log
   /// did not issue event_id.

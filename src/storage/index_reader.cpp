@@ -5,7 +5,7 @@
 
 #include <fmt/core.h>
 
-#include "storage/index_schema.h"
+#include "storage/index_rows.h"
 
 namespace blockrelay {
 namespace {
@@ -20,22 +20,9 @@ std::string format_event_id(std::uint64_t sequence, std::uint64_t epoch) {
   return fmt::format("{}-{:016x}", sequence, epoch);
 }
 
-BlockState get_block_state(const Query& query, int column) {
-  const std::uint64_t state = query.get_integer(column);
-  if (state > static_cast<std::uint64_t>(BlockState::kInvalid)) {
-    throw StorageError(fmt::format("the index has state={}; {}", state, kIndexRepairAdvice));
-  }
-  return static_cast<BlockState>(state);
-}
-
-/// Converts the columns of the table blocks.
+/// Converts the columns of the view block_rows.
 StoredBlock get_stored_block(const Query& query) {
-  return {.block_id = query.get_hash(1),
-          .parent_id = query.get_hash(2),
-          .height = query.get_integer(3),
-          .state = get_block_state(query, 4),
-          .held_sequence = query.get_integer(0),
-          .outcome_sequence = query.get_integer(5)};
+  return get_block_row(query).make_entry(/*prune_height=*/query.get_integer(9));
 }
 
 std::vector<StoredBlock> read_stored_blocks(Query query) {
@@ -44,17 +31,16 @@ std::vector<StoredBlock> read_stored_blocks(Query query) {
   return blocks;
 }
 
-IndexedBlock get_unpruned_block(const Query& query) {
-  const BlockId block_id = query.get_hash(1);
-  try {
-    WireReader reader(query.get_bytes(7));
-    SignedHeader signed_header = read_signed_header(reader);
-    if (signed_header.block_id != block_id) throw InputError("it has a different hash");
-    return {get_stored_block(query), std::move(signed_header)};
-  } catch (const InputError& error) {
-    throw StorageError(fmt::format("the index has a damaged header for block {} ({}); {}",
-                                   to_hex(block_id), error.what(), kIndexRepairAdvice));
-  }
+IndexedBlock get_indexed_block(const Query& query) {
+  IndexedBlock block{get_stored_block(query)};
+  if (block.availability == Availability::kStored) block.signed_header = get_signed_header(query);
+  return block;
+}
+
+std::vector<IndexedBlock> read_indexed_blocks(Query query) {
+  std::vector<IndexedBlock> blocks;
+  while (query.read_row()) blocks.push_back(get_indexed_block(query));
+  return blocks;
 }
 
 }  // namespace
@@ -67,19 +53,21 @@ IndexReader::IndexReader(const std::string& path, const char* vfs_name)
 
 StoredState IndexReader::load_state(std::size_t max_event_count) {
   const std::lock_guard lock(mutex_);
-  StoredState state{.totals = read_index_totals(database_),
-                    .prune_height = database_.read_integer("SELECT below_height FROM pruning")};
+  StoredState state{.totals = read_index_totals(database_)};
+  state.prune_height = state.totals.prune_height;
   const std::uint64_t last_sequence = state.totals.event_sequence;
   Query events = database_.start_query(
-      "SELECT type, block_id, parent_id, height FROM events JOIN blocks USING (held_sequence)"
-      " WHERE sequence > ? ORDER BY sequence",
+      "SELECT type, block_id, parent_id, height FROM events JOIN block_rows USING (held_sequence)"
+      " WHERE sequence > ? AND +sequence IN (held_sequence, outcome_sequence) AND flags & 6 = 0"
+      " ORDER BY sequence",
       last_sequence - std::min<std::uint64_t>(last_sequence, max_event_count));
   while (events.read_row()) {
     state.latest_events.push_back({get_block_state(events, 0), events.get_hash(1),
                                    events.get_hash(2), events.get_integer(3)});
   }
-  Query latest_block =
-      database_.start_query("SELECT block_id FROM blocks ORDER BY held_sequence DESC LIMIT 1");
+  Query latest_block = database_.start_query(
+      "SELECT block_id FROM stored_blocks"
+      " WHERE held_sequence = (SELECT max(held_sequence) FROM blocks)");
   if (latest_block.read_row()) state.latest_block_id = latest_block.get_hash(0);
   Query records = database_.start_query("SELECT name, value FROM records");
   while (records.read_row()) {
@@ -92,7 +80,7 @@ StoredState IndexReader::load_state(std::size_t max_event_count) {
 
 std::optional<StoredBlock> IndexReader::find_entry(const BlockId& block_id) {
   const std::lock_guard lock(mutex_);
-  Query query = database_.start_query("SELECT * FROM blocks WHERE block_id = ?", block_id);
+  Query query = database_.start_query("SELECT * FROM block_rows WHERE block_id = ?", block_id);
   if (!query.read_row()) return std::nullopt;
   return get_stored_block(query);
 }
@@ -100,21 +88,32 @@ std::optional<StoredBlock> IndexReader::find_entry(const BlockId& block_id) {
 std::vector<StoredBlock> IndexReader::find_waiting_children(const BlockId& parent_id,
                                                             std::size_t max_count) {
   const std::lock_guard lock(mutex_);
-  return read_stored_blocks(database_.start_query(
-      "SELECT * FROM blocks INDEXED BY waiting_blocks"
-      " WHERE parent_id = ? AND state = 0 AND signed_header IS NOT NULL"
-      " AND height >= (SELECT below_height FROM pruning) ORDER BY held_sequence LIMIT ?",
-      parent_id, max_count));
+  return read_stored_blocks(
+      database_.start_query("SELECT * FROM stored_blocks WHERE parent_id = ? AND state = 0"
+                            " ORDER BY held_sequence LIMIT ?",
+                            parent_id, max_count));
 }
 
 std::vector<StoredBlock> IndexReader::find_due_blocks(std::size_t max_count) {
   const std::lock_guard lock(mutex_);
-  return read_stored_blocks(
-      database_.start_query("SELECT * FROM blocks AS child INDEXED BY waiting_blocks"
-                            " WHERE state = 0 AND signed_header IS NOT NULL"
-                            " AND (SELECT state FROM blocks WHERE block_id = child.parent_id) = 1"
-                            " AND height >= (SELECT below_height FROM pruning) LIMIT ?",
-                            max_count));
+  return read_stored_blocks(database_.start_query(
+      "SELECT stored_blocks.* FROM blocks AS child INDEXED BY waiting_blocks"
+      " CROSS JOIN stored_blocks USING (held_sequence)"
+      " WHERE child.state = 0 AND child.signed_header IS NOT NULL"
+      " AND (SELECT state FROM blocks WHERE block_id = child.parent_id) = 1 LIMIT ?",
+      max_count));
+}
+
+std::optional<StoredBlock> IndexReader::find_lowest_waiting_block(std::uint64_t min_height) {
+  const std::lock_guard lock(mutex_);
+  Query query = database_.start_query(
+      "SELECT stored_blocks.* FROM blocks AS waiting INDEXED BY waiting_blocks"
+      " CROSS JOIN stored_blocks USING (held_sequence)"
+      " WHERE waiting.state = 0 AND waiting.signed_header IS NOT NULL AND waiting.height >= ?"
+      " ORDER BY waiting.height, waiting.held_sequence LIMIT 1",
+      clamp_to_sql_integer(min_height));
+  if (!query.read_row()) return std::nullopt;
+  return get_stored_block(query);
 }
 
 LogPage IndexReader::read_log(const LogCursor& cursor, const LogCursor& end,
@@ -126,13 +125,14 @@ LogPage IndexReader::read_log(const LogCursor& cursor, const LogCursor& end,
                              cursor.entry_count) != 0;
   LogPage page{.cursor = is_known ? cursor : LogCursor()};
   Query query = database_.start_query(
-      "SELECT entry_count, digest, height, block_id, height >= (SELECT below_height FROM pruning)"
-      " FROM held_log JOIN blocks USING (held_sequence)"
+      "SELECT entry_count, digest, height, block_id,"
+      " signed_header IS NOT NULL AND flags & 6 = 0 AND height >= prune_height"
+      " FROM held_log JOIN block_rows USING (held_sequence)"
       " WHERE entry_count > ? AND entry_count <= ? ORDER BY entry_count",
       page.cursor.entry_count,
       std::min(end.entry_count, page.cursor.entry_count + kMaxLogScanCount));
   while (query.read_row()) {
-    if (const bool is_unpruned = query.get_integer(4) != 0; is_unpruned) {
+    if (const bool is_stored = query.get_integer(4) != 0; is_stored) {
       if (page.entries.size() == max_entry_count) break;
       page.entries.push_back({query.get_integer(2), query.get_hash(3)});
     }
@@ -143,30 +143,36 @@ LogPage IndexReader::read_log(const LogCursor& cursor, const LogCursor& end,
 
 std::optional<IndexedBlock> IndexReader::find_block(const BlockId& block_id) {
   const std::lock_guard lock(mutex_);
-  Query query = database_.start_query(
-      "SELECT blocks.*, height < below_height FROM blocks, pruning WHERE block_id = ?", block_id);
+  Query query = database_.start_query("SELECT * FROM block_rows WHERE block_id = ?", block_id);
   if (!query.read_row()) return std::nullopt;
-  const bool is_pruned = query.get_integer(8) != 0;
-  return is_pruned ? IndexedBlock{get_stored_block(query)} : get_unpruned_block(query);
+  return get_indexed_block(query);
 }
 
 std::vector<IndexedBlock> IndexReader::find_blocks_at_height(std::uint64_t height) {
   const std::lock_guard lock(mutex_);
+  return read_indexed_blocks(database_.start_query(
+      "SELECT * FROM stored_blocks WHERE height = ? ORDER BY held_sequence", height));
+}
+
+std::vector<IndexedBlock> IndexReader::find_side_blocks(std::uint64_t after_held_sequence,
+                                                        std::size_t max_count) {
+  const std::lock_guard lock(mutex_);
+  return read_indexed_blocks(database_.start_query(
+      "SELECT stored_blocks.* FROM marks CROSS JOIN stored_blocks USING (held_sequence)"
+      " WHERE marks.held_sequence > ? AND marks.flags = 1 ORDER BY marks.held_sequence LIMIT ?",
+      clamp_to_sql_integer(after_held_sequence), max_count));
+}
+
+bool IndexReader::has_contents(const BlockId& block_id) {
+  const std::lock_guard lock(mutex_);
+  const std::optional<BlockRow> row = SqliteTables(database_).find_row(block_id);
+  return row && row->has_contents;
+}
+
+void IndexReader::visit_blocks_with_contents(const std::function<void(const BlockId&)>& visitor) {
+  const std::lock_guard lock(mutex_);
   Query query = database_.start_query(
-      "SELECT * FROM unpruned_blocks WHERE height = ? ORDER BY held_sequence", height);
-  std::vector<IndexedBlock> blocks;
-  while (query.read_row()) blocks.push_back(get_unpruned_block(query));
-  return blocks;
-}
-
-bool IndexReader::has_unpruned_block(const BlockId& block_id) {
-  const std::lock_guard lock(mutex_);
-  return database_.read_integer("SELECT 1 FROM unpruned_blocks WHERE block_id = ?", block_id) != 0;
-}
-
-void IndexReader::visit_unpruned_blocks(const std::function<void(const BlockId&)>& visitor) {
-  const std::lock_guard lock(mutex_);
-  Query query = database_.start_query("SELECT block_id FROM unpruned_blocks");
+      "SELECT block_id FROM block_rows WHERE signed_header IS NOT NULL AND flags & 4 = 0");
   while (query.read_row()) visitor(query.get_hash(0));
 }
 
@@ -187,24 +193,55 @@ std::optional<EventCursor> IndexReader::find_event_cursor(std::string_view event
 
 EventPage IndexReader::read_events(EventCursor cursor, std::uint64_t from_height) {
   const std::lock_guard lock(mutex_);
+  // While this query is open, the others read the same snapshot.
+  Query totals = database_.start_query("SELECT event_sequence FROM totals");
+  const EventCursor log_end = totals.read_row() ? totals.get_integer(0) : 0;
   Query query = database_.start_query(
-      "SELECT sequence, type, block_id, parent_id, height, (SELECT below_height FROM pruning),"
+      "SELECT sequence, type, block_id, parent_id, height,"
+      " signed_header IS NULL OR height < (SELECT below_height FROM pruning),"
       " (SELECT epoch FROM epochs WHERE first_sequence <= sequence"
       "  ORDER BY first_sequence DESC LIMIT 1)"
-      " FROM events JOIN blocks USING (held_sequence) WHERE sequence > ? ORDER BY sequence LIMIT ?",
-      cursor, kEventPageSize);
+      " FROM events JOIN blocks USING (held_sequence) WHERE sequence > ? ORDER BY sequence",
+      cursor);
+  // Sequence numbers are consecutive, so each missing one is a pruned event. A page has at most one
+  // run of them, from cursor to pruned_end.
   EventPage page{.next_cursor = cursor};
-  std::size_t row_count = 0;
-  for (; query.read_row(); ++row_count) {
-    page.next_cursor = query.get_integer(0);
+  EventCursor pruned_end = cursor;
+  for (std::size_t row_count = 0; row_count < kEventPageSize; ++row_count) {
+    const bool has_row = query.read_row();
+    const EventCursor sequence = has_row ? query.get_integer(0) : std::max(log_end, cursor) + 1;
+    const bool is_pruned = has_row && query.get_integer(5) != 0;
+    if (is_pruned || sequence > page.next_cursor + 1) {
+      if (page.next_cursor > pruned_end) break;
+      page.next_cursor = pruned_end = is_pruned ? sequence : sequence - 1;
+    }
+    if (!has_row) break;
+    page.next_cursor = sequence;
     const std::uint64_t height = query.get_integer(4);
-    if (height < std::max(from_height, query.get_integer(5))) continue;
+    if (is_pruned || height < from_height) continue;
     page.events.push_back(
         {{get_block_state(query, 1), query.get_hash(2), query.get_hash(3), height},
-         format_event_id(page.next_cursor, query.get_integer(6))});
+         format_event_id(sequence, query.get_integer(6))});
   }
-  page.is_at_end = row_count < kEventPageSize;
+  page.is_at_end = page.next_cursor >= log_end;
+  if (pruned_end > cursor) {
+    PrunedEvents pruned = describe_pruned_events(cursor, pruned_end);
+    if (pruned.below_height > from_height) page.pruned = std::move(pruned);
+  }
   return page;
+}
+
+PrunedEvents IndexReader::describe_pruned_events(EventCursor begin, EventCursor end) {
+  // After a prune is undone, a block that has not been restored is above the prune height.
+  const std::uint64_t below_height = database_.read_integer(
+      "SELECT max(below_height, ifnull((SELECT max(height) + 1 FROM (SELECT height FROM blocks"
+      " WHERE held_sequence > ? AND held_sequence <= ? ORDER BY held_sequence DESC LIMIT ?)), 0))"
+      " FROM pruning",
+      begin, end, kEventPageSize);
+  const std::uint64_t epoch = database_.read_integer(
+      "SELECT epoch FROM epochs WHERE first_sequence <= ? ORDER BY first_sequence DESC LIMIT 1",
+      end);
+  return {below_height, format_event_id(end, epoch)};
 }
 
 }  // namespace blockrelay

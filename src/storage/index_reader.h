@@ -12,7 +12,7 @@ namespace blockrelay {
 /// it. DiskBlockStore documents the functions. Thread safety: all functions may run concurrently.
 class IndexReader {
  public:
-  /// Precondition: an IndexWriter has opened path.
+  /// An IndexWriter must have opened path.
   IndexReader(const std::string& path, const char* vfs_name);
 
   /// Does not set damaged_blocks.
@@ -20,17 +20,22 @@ class IndexReader {
   std::optional<StoredBlock> find_entry(const BlockId& block_id);
   std::vector<StoredBlock> find_waiting_children(const BlockId& parent_id, std::size_t max_count);
   std::vector<StoredBlock> find_due_blocks(std::size_t max_count);
+  std::optional<StoredBlock> find_lowest_waiting_block(std::uint64_t min_height);
   LogPage read_log(const LogCursor& cursor, const LogCursor& end, std::size_t max_entry_count);
   std::optional<IndexedBlock> find_block(const BlockId& block_id);
   std::vector<IndexedBlock> find_blocks_at_height(std::uint64_t height);
-  bool has_unpruned_block(const BlockId& block_id);
-  /// visitor must not call this object.
-  void visit_unpruned_blocks(const std::function<void(const BlockId&)>& visitor);
+  std::vector<IndexedBlock> find_side_blocks(std::uint64_t after_held_sequence,
+                                             std::size_t max_count);
+  /// These include the garbage that has not been collected. visitor must not call this object.
+  bool has_contents(const BlockId& block_id);
+  void visit_blocks_with_contents(const std::function<void(const BlockId&)>& visitor);
 
   std::optional<EventCursor> find_event_cursor(std::string_view event_id);
   EventPage read_events(EventCursor cursor, std::uint64_t from_height);
 
  private:
+  PrunedEvents describe_pruned_events(EventCursor begin, EventCursor end);
+
   std::mutex mutex_;
   Database database_;
 };

@@ -2,14 +2,10 @@
 
 #include <fmt/core.h>
 
-#include "engine/held_log.h"
+#include "storage/index_rows.h"
 
 namespace blockrelay {
 namespace {
-
-// Statements name the states by these values.
-static_assert(static_cast<int>(BlockState::kHeld) == 0 &&
-              static_cast<int>(BlockState::kDelivered) == 1);
 
 constexpr const char* kVersion1Schema = R"sql(
   -- Has one row from the first event on, so that a mistyped chain name can still be corrected.
@@ -62,15 +58,49 @@ constexpr const char* kVersion2Additions = R"sql(
     count(*), ifnull(sum(state = 0), 0), ifnull(sum(list_bytes), 0) FROM unpruned_blocks;
 )sql";
 
+/// Rewrites no row of blocks either.
+constexpr const char* kVersion3Additions = R"sql(
+  ALTER TABLE totals ADD root_height;
+  ALTER TABLE totals ADD root_id;
+  ALTER TABLE totals ADD head_height;
+  ALTER TABLE totals ADD head_id;
+  ALTER TABLE totals ADD finalized_height;
+  ALTER TABLE totals ADD finalized_id;
+  CREATE INDEX blocks_by_parent ON blocks (parent_id);
+  -- The BlockMark bits of the blocks that have any. In a table of their own, a rejection or a
+  -- reorganisation writes one page for 400 blocks instead of one for 11.
+  CREATE TABLE marks (held_sequence INTEGER PRIMARY KEY, flags INTEGER NOT NULL);
+  CREATE INDEX rejected_contents ON marks (held_sequence) WHERE flags & 6 = 2;
+  WITH RECURSIVE main_chain (held_sequence, parent_id, height) AS (
+    SELECT held_sequence, parent_id, height FROM blocks WHERE block_id = (SELECT tip_id FROM totals)
+    UNION ALL SELECT blocks.held_sequence, blocks.parent_id, blocks.height
+      FROM main_chain JOIN blocks ON block_id = main_chain.parent_id)
+  INSERT INTO marks SELECT held_sequence, 1 FROM blocks
+    WHERE held_sequence NOT IN (SELECT held_sequence FROM main_chain)
+    -- The blocks that were delivered below a later checkpoint count as its ancestors.
+    AND NOT (state = 1 AND height < (SELECT ifnull(min(height), 0) - 1 FROM main_chain));
+
+  DROP VIEW unpruned_blocks;
+  DROP VIEW newly_pruned_blocks;
+  CREATE VIEW block_rows AS
+    SELECT blocks.*, ifnull(flags, 0) AS flags, (SELECT below_height FROM pruning) AS prune_height
+    FROM blocks LEFT JOIN marks USING (held_sequence);
+  -- The unary plus keeps the query planner from scanning a range of heights.
+  CREATE VIEW stored_blocks AS SELECT * FROM block_rows
+    WHERE signed_header IS NOT NULL AND flags & 6 = 0 AND +height >= prune_height;
+)sql";
+
 void upgrade_to_version_2(Database& database) {
   database.run_script(kVersion2Additions);
-  IndexTotals totals = read_index_totals(database);
+  LogCursor log_end;
   Query blocks =
       database.start_query("SELECT held_sequence, block_id FROM blocks ORDER BY held_sequence");
   while (blocks.read_row()) {
-    insert_log_entry(database, blocks.get_integer(0), blocks.get_hash(1), totals.log_end);
+    SqliteTables(database).append_log_entry(
+        {.block_id = blocks.get_hash(1), .held_sequence = blocks.get_integer(0)}, log_end);
   }
-  write_index_totals(database, totals);
+  database.run_update("UPDATE totals SET log_entry_count = ?, log_digest = ?", log_end.entry_count,
+                      log_end.digest);
 }
 
 }  // namespace
@@ -79,37 +109,9 @@ void upgrade_index(Database& database, std::uint64_t format_version) {
   database.run_transaction([&] {
     if (format_version < 1) database.run_script(kVersion1Schema);
     if (format_version < 2) upgrade_to_version_2(database);
+    if (format_version < 3) database.run_script(kVersion3Additions);
     database.run_script(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
   });
-}
-
-IndexTotals read_index_totals(Database& database) {
-  Query query = database.start_query("SELECT * FROM totals");
-  if (!query.read_row())
-    throw StorageError(fmt::format("the index has no totals; {}", kIndexRepairAdvice));
-  return {.event_sequence = query.get_integer(0),
-          .log_end = {query.get_integer(1), query.get_integer(2)},
-          .tip = {query.get_integer(3), query.get_hash(4)},
-          .max_height = query.get_integer(5),
-          .held_count = query.get_integer(6),
-          .waiting_count = query.get_integer(7),
-          .list_bytes = query.get_integer(8)};
-}
-
-void write_index_totals(Database& database, const IndexTotals& totals) {
-  database.run_update(
-      "UPDATE totals SET event_sequence = ?, log_entry_count = ?, log_digest = ?, tip_height = ?,"
-      " tip_id = ?, max_height = ?, held_count = ?, waiting_count = ?, list_bytes = ?",
-      totals.event_sequence, totals.log_end.entry_count, totals.log_end.digest, totals.tip.height,
-      totals.tip.block_id, totals.max_height, totals.held_count, totals.waiting_count,
-      totals.list_bytes);
-}
-
-void insert_log_entry(Database& database, std::uint64_t held_sequence, const BlockId& block_id,
-                      LogCursor& log_end) {
-  log_end = advance_log_cursor(log_end, block_id);
-  database.run_update("INSERT INTO held_log VALUES (?, ?, ?)", log_end.entry_count, log_end.digest,
-                      held_sequence);
 }
 
 }  // namespace blockrelay

@@ -2,21 +2,27 @@
 
 #include <fmt/core.h>
 
+#include "storage/index_rows.h"
 #include "storage/index_schema.h"
 
 namespace blockrelay {
 namespace {
 
-/// Bounds the memory and the log space of one transaction of a prune to about 1 MB.
-constexpr const char* kPruningBatchView =
-    "CREATE TEMP VIEW pruning_batch AS"
-    " SELECT * FROM newly_pruned_blocks ORDER BY height, held_sequence LIMIT 2048";
+/// A checkpoint takes two syncs. A higher threshold makes them rarer, but leaves less of the log
+/// for a transaction on a full disk.
+constexpr int kSaveCheckpointPageCount = IndexFiles::kLogBytes / IndexFiles::kPageBytes / 2;
+/// Lower, so that the updates between two blocks run the checkpoints.
+constexpr int kCheckpointPageCount = kSaveCheckpointPageCount * 3 / 4;
 
 }  // namespace
 
-IndexWriter::IndexWriter(const std::string& path, const char* vfs_name, const Hash& chain_id,
+IndexWriter::IndexWriter(FileSystem& file_system, const std::string& path, const Hash& chain_id,
                          std::uint64_t event_epoch)
-    : path_(path), chain_id_(chain_id), event_epoch_(event_epoch), database_(path, vfs_name) {
+    : path_(path),
+      chain_id_(chain_id),
+      event_epoch_(event_epoch),
+      files_(file_system, path),
+      database_(path, file_system.get_sqlite_vfs_name()) {
   const std::uint64_t format_version = database_.read_integer("PRAGMA user_version");
   if (format_version > kFormatVersion) {
     throw StorageError(
@@ -25,12 +31,29 @@ IndexWriter::IndexWriter(const std::string& path, const char* vfs_name, const Ha
   }
   database_.run_script(
       "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY;"
-      "PRAGMA secure_delete = OFF; PRAGMA cache_size = -512; PRAGMA journal_size_limit = 8388608");
-  // The log then starts with the database header, where recover_write_ahead_log reads it.
+      "PRAGMA secure_delete = OFF; PRAGMA cache_size = -512");
+  database_.disable_truncation();
+  // The log then starts with the database header, where IndexFiles reads it.
   database_.run_script("PRAGMA cache_spill = OFF");
   if (format_version != 0) check_existing_index();
   if (format_version < kFormatVersion) upgrade_index(database_, format_version);
-  database_.run_script(kPruningBatchView);
+  totals_ = read_index_totals(database_);
+  Query rows = database_.start_query(
+      "SELECT * FROM block_rows WHERE signed_header IS NOT NULL AND flags & 4 = 0");
+  while (rows.read_row()) usage_.add_block(get_block_row(rows), 1);
+  // Shrinks the log after a large transaction, such as an upgrade.
+  database_.run_script(
+      fmt::format("PRAGMA journal_size_limit = {}", IndexFiles::kLogBytes).c_str());
+}
+
+IndexWriter::~IndexWriter() {
+  try {
+    // With a limit, closing the connection would truncate the log.
+    database_.run_script("PRAGMA journal_size_limit = -1");
+    if (database_.read_integer("PRAGMA wal_checkpoint(FULL)") == 0) files_.confirm_checkpoint();
+  } catch (const std::exception&) {
+    // The commits remain in the log.
+  }
 }
 
 void IndexWriter::check_existing_index() {
@@ -50,115 +73,68 @@ void IndexWriter::check_chain_id(const Hash& stored_chain_id) const {
       quote_text(path_), to_hex(stored_chain_id), to_hex(chain_id_)));
 }
 
-IndexTotals IndexWriter::read_totals() { return read_index_totals(database_); }
+IndexTotals IndexWriter::get_totals() {
+  const std::lock_guard lock(totals_mutex_);
+  return totals_;
+}
 
-IndexTotals IndexWriter::append_events(std::span<const BlockEvent> events,
-                                       std::span<const SignedHeader> held_headers) {
-  IndexTotals totals;
-  database_.run_transaction([&] {
-    const std::uint64_t prune_height = read_prune_height();
-    totals = read_totals();
-    const std::uint64_t first_sequence = totals.event_sequence + 1;
-    auto next_header = held_headers.begin();
-    for (const BlockEvent& event : events) {
-      const bool is_unpruned = event.height >= prune_height;
-      const bool is_new = event.type == BlockState::kHeld
-                              ? insert_block(*next_header++, is_unpruned, totals)
-                              : set_block_outcome(event, is_unpruned, totals);
-      if (!is_new) continue;
-      database_.run_update(
-          "INSERT INTO events SELECT ?, ?, held_sequence FROM blocks WHERE block_id = ?",
-          ++totals.event_sequence, static_cast<std::uint64_t>(event.type), event.block_id);
+ProducerUsage IndexWriter::get_producer_usage(const PublicKey& producer_key) {
+  const std::lock_guard lock(totals_mutex_);
+  return usage_.get_usage(producer_key);
+}
+
+void IndexWriter::update_index(UpdateKind kind, const std::function<void(IndexUpdater&)>& update) {
+  const std::lock_guard transaction_lock(transaction_mutex_);
+  SqliteTables tables(database_);
+  // A failed transaction discards the cache.
+  DetachedBlockCache detached_ids = std::exchange(detached_ids_, {});
+  IndexUpdater updater(tables, totals_, detached_ids);
+  const IndexTotals& new_totals = updater.get_totals();
+  run_transaction(kind, [&] {
+    update(updater);
+    if (new_totals != totals_) write_index_totals(database_, new_totals);
+    if (new_totals.event_sequence > totals_.event_sequence) {
+      record_event_epoch(totals_.event_sequence + 1);
     }
-    if (totals.event_sequence < first_sequence) return;
-    write_index_totals(database_, totals);
-    if (first_sequence == 1) database_.run_update("INSERT INTO chain VALUES (?)", chain_id_);
-    database_.run_update(
-        "INSERT INTO epochs SELECT ?1, ?2"
-        " WHERE ?2 IS NOT (SELECT epoch FROM epochs ORDER BY first_sequence DESC LIMIT 1)",
-        first_sequence, event_epoch_);
   });
-  return totals;
-}
-
-bool IndexWriter::insert_block(const SignedHeader& signed_header, bool is_unpruned,
-                               IndexTotals& totals) {
-  const auto& [header, block_id, signature] = signed_header;
-  const std::uint64_t sequence = totals.event_sequence + 1;
-  Bytes header_bytes;
-  WireWriter writer(header_bytes);
-  write_signed_header(writer, signed_header);
-  const int row_count = database_.run_update(
-      "INSERT OR IGNORE INTO blocks VALUES (?, ?, ?, ?, 0, NULL, ?, ?)", sequence, block_id,
-      header.parent_id, header.height, header.get_list_bytes(), header_bytes);
-  if (row_count == 0) return false;
-  insert_log_entry(database_, sequence, block_id, totals.log_end);
-  totals.max_height = std::max(totals.max_height, header.height);
-  if (is_unpruned) {
-    ++totals.held_count;
-    ++totals.waiting_count;
-    totals.list_bytes += header.get_list_bytes();
-  }
-  return true;
-}
-
-bool IndexWriter::set_block_outcome(const BlockEvent& event, bool is_unpruned,
-                                    IndexTotals& totals) {
-  const int row_count = database_.run_update(
-      "UPDATE blocks SET state = ?, outcome_sequence = ?"
-      " WHERE block_id = ? AND outcome_sequence IS NULL",
-      static_cast<std::uint64_t>(event.type), totals.event_sequence + 1, event.block_id);
-  if (row_count == 0) return false;
-  totals.waiting_count -= is_unpruned;
-  if (event.type == BlockState::kDelivered && event.height > totals.tip.height) {
-    totals.tip = {event.height, event.block_id};
-  }
-  return true;
+  detached_ids_ = std::move(detached_ids);
+  const std::lock_guard totals_lock(totals_mutex_);
+  totals_ = new_totals;
+  usage_.add_table(updater.get_usage_changes());
 }
 
 void IndexWriter::write_record(std::string_view name, ByteSpan value) {
-  database_.run_transaction(
-      [&] { database_.run_update("REPLACE INTO records VALUES (?, ?)", name, value); });
+  const std::lock_guard lock(transaction_mutex_);
+  run_transaction(UpdateKind::kRecord,
+                  [&] { database_.run_update("REPLACE INTO records VALUES (?, ?)", name, value); });
 }
 
-std::uint64_t IndexWriter::read_prune_height() {
-  return database_.read_integer("SELECT below_height FROM pruning");
+void IndexWriter::allocate_spare_space() {
+  if (has_spare_space_) return;
+  const std::lock_guard lock(transaction_mutex_);
+  files_.allocate_spare_space(database_.read_integer("PRAGMA page_count"));
+  has_spare_space_ = true;
 }
 
-IndexTotals IndexWriter::raise_prune_height(std::uint64_t below_height) {
-  const std::uint64_t height = clamp_to_sql_integer(below_height);
-  IndexTotals totals;
+void IndexWriter::run_transaction(UpdateKind kind, const std::function<void()>& body) {
+  database_.set_checkpoint_threshold(kind == UpdateKind::kSave ? kSaveCheckpointPageCount
+                                                               : kCheckpointPageCount);
   database_.run_transaction([&] {
-    if (height > read_prune_height()) {
-      database_.run_update(
-          "UPDATE totals SET (held_count, waiting_count, list_bytes) = ("
-          " SELECT held_count - count(*), waiting_count - ifnull(sum(state = 0), 0),"
-          "  totals.list_bytes - ifnull(sum(pruned.list_bytes), 0)"
-          " FROM unpruned_blocks AS pruned WHERE height < ?)",
-          height);
-      database_.run_update("UPDATE pruning SET below_height = ?", height);
+    const std::uint64_t initial_page_count = database_.read_integer("PRAGMA page_count");
+    body();
+    const std::uint64_t page_count = database_.read_integer("PRAGMA page_count");
+    if (page_count > initial_page_count) {
+      files_.allocate_pages(page_count, /*may_use_spare_space=*/kind == UpdateKind::kDecision);
     }
-    totals = read_totals();
   });
-  return totals;
 }
 
-std::vector<BlockId> IndexWriter::find_newly_pruned_blocks() {
-  Query query = database_.start_query("SELECT block_id FROM pruning_batch");
-  std::vector<BlockId> block_ids;
-  while (query.read_row()) block_ids.push_back(query.get_hash(0));
-  return block_ids;
-}
-
-void IndexWriter::delete_pruned_rows() {
-  database_.run_transaction([&] {
-    database_.run_script(R"sql(
-      DELETE FROM events WHERE sequence IN (SELECT held_sequence FROM pruning_batch);
-      DELETE FROM events WHERE sequence IN (SELECT outcome_sequence FROM pruning_batch);
-      UPDATE blocks SET signed_header = NULL
-        WHERE held_sequence IN (SELECT held_sequence FROM pruning_batch);
-    )sql");
-  });
+void IndexWriter::record_event_epoch(std::uint64_t first_sequence) {
+  if (first_sequence == 1) database_.run_update("INSERT INTO chain VALUES (?)", chain_id_);
+  database_.run_update(
+      "INSERT INTO epochs SELECT ?1, ?2"
+      " WHERE ?2 IS NOT (SELECT epoch FROM epochs ORDER BY first_sequence DESC LIMIT 1)",
+      first_sequence, event_epoch_);
 }
 
 }  // namespace blockrelay

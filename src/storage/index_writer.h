@@ -1,48 +1,62 @@
 // Every update of the SQLite index.
 #pragma once
 
+#include <atomic>
+#include <mutex>
+
+#include "index/index_updater.h"
 #include "storage/database.h"
-#include "storage/index_types.h"
+#include "storage/index_files.h"
 
 namespace blockrelay {
 
-/// Each update is one durable transaction. Thread safety: one caller at a time.
+/// Each update is one durable transaction. Thread safety: all functions may run concurrently, and
+/// the get functions never wait for a transaction.
 class IndexWriter {
  public:
+  enum class UpdateKind {
+    /// A block's kHeld event waits for it, so it avoids checkpoints.
+    kSave,
+    kRecord,
+    /// May use the index's spare space, so it works on a full disk.
+    kDecision,
+  };
+
   /// Creates the index, or checks its format version, structure and chain, and upgrades it.
-  IndexWriter(const std::string& path, const char* vfs_name, const Hash& chain_id,
+  IndexWriter(FileSystem& file_system, const std::string& path, const Hash& chain_id,
               std::uint64_t event_epoch);
+  /// Every IndexReader must have been destroyed.
+  ~IndexWriter();
 
-  IndexTotals read_totals();
-  /// As BlockStore::append_events. Returns the new totals.
-  IndexTotals append_events(std::span<const BlockEvent> events,
-                            std::span<const SignedHeader> held_headers);
+  IndexTotals get_totals();
+  ProducerUsage get_producer_usage(const PublicKey& producer_key);
+  void update_index(UpdateKind kind, const std::function<void(IndexUpdater&)>& update);
   void write_record(std::string_view name, ByteSpan value);
-
-  // Pruning takes effect in raise_prune_height, which writes two pages and therefore needs almost
-  // no disk space. The caller then removes the files, and finally the rows.
-  std::uint64_t read_prune_height();
-  /// Returns the new totals.
-  IndexTotals raise_prune_height(std::uint64_t below_height);
-  /// Returns a batch of the pruned blocks that delete_pruned_rows has not processed.
-  std::vector<BlockId> find_newly_pruned_blocks();
-  /// Deletes the events and headers of that batch.
-  void delete_pruned_rows();
+  /// Takes the disk space that decisions need. Throws StorageError if the disk lacks it.
+  void allocate_spare_space();
 
   /// Throws StorageError if stored_chain_id, found in the data directory, is not this node's chain.
   void check_chain_id(const Hash& stored_chain_id) const;
 
  private:
   void check_existing_index();
-  /// Each records the next event in the block's row and in totals, except for event_sequence. It
-  /// returns false, and changes nothing, if the block already has an event of this kind.
-  bool insert_block(const SignedHeader& header, bool is_unpruned, IndexTotals& totals);
-  bool set_block_outcome(const BlockEvent& event, bool is_unpruned, IndexTotals& totals);
+  void run_transaction(UpdateKind kind, const std::function<void()>& body);
+  void record_event_epoch(std::uint64_t first_sequence);
 
   const std::string path_;
   const Hash chain_id_;
   const std::uint64_t event_epoch_;
+  std::atomic<bool> has_spare_space_ = false;
+
+  std::mutex transaction_mutex_;
+  IndexFiles files_;
   Database database_;
+  DetachedBlockCache detached_ids_;
+
+  /// A change of the following members holds both mutexes.
+  std::mutex totals_mutex_;
+  IndexTotals totals_;
+  UsageTable usage_;
 };
 
 }  // namespace blockrelay

@@ -51,6 +51,8 @@ class PosixFile final : public File {
     for (std::size_t total_bytes = 0; total_bytes < bytes.size();) {
       const ssize_t result = TEMP_FAILURE_RETRY(pwrite(
           descriptor_, &bytes[total_bytes], bytes.size() - total_bytes, offset + total_bytes));
+      // A device whose sectors exceed a page refuses the alignment.
+      if (result < 0 && errno == EINVAL && disable_direct_writes()) continue;
       total_bytes += check_errno("write", path_, result);
     }
   }
@@ -73,6 +75,11 @@ class PosixFile final : public File {
   int get_descriptor() const { return descriptor_; }
 
  private:
+  /// Returns false if they were disabled already.
+  bool disable_direct_writes() const {
+    return (fcntl(descriptor_, F_GETFL) & O_DIRECT) != 0 && fcntl(descriptor_, F_SETFL, 0) == 0;
+  }
+
   const int descriptor_;
   const std::string path_;
 };
@@ -129,7 +136,9 @@ class PosixFileSystem final : public FileSystem {
     return directory;
   }
 
-  const char* get_sqlite_vfs_name() override { return "unix"; }
+  /// This VFS locks out other processes, and so keeps the log's hash table on the heap. A write to
+  /// a mapped file would raise SIGBUS on a full copy-on-write file system.
+  const char* get_sqlite_vfs_name() override { return "unix-excl"; }
 };
 
 }  // namespace

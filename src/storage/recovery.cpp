@@ -21,6 +21,10 @@ std::vector<BlockReference> find_missing_files(BlockDirectory& directory, IndexR
                                      cursor.entry_count, kIndexRepairAdvice));
     }
   }
+  // A restored block has several entries.
+  std::ranges::sort(missing_blocks);
+  missing_blocks.erase(std::unique(missing_blocks.begin(), missing_blocks.end()),
+                       missing_blocks.end());
   return missing_blocks;
 }
 
@@ -30,8 +34,9 @@ std::optional<SignedHeader> verify_block_file(BlockDirectory& directory, const B
   try {
     const auto file = directory.open_block(block_id);
     const SignedHeader& header = file->get_signed_header();
-    if (header.header.height < prune_height || !verify_header_signature(header))
+    if (header.header.height < prune_height || !verify_header_signature(header)) {
       return std::nullopt;
+    }
     file->read_block();
     return header;
   } catch (const DamagedBlockError&) {
@@ -41,12 +46,21 @@ std::optional<SignedHeader> verify_block_file(BlockDirectory& directory, const B
 
 /// A file without an index entry comes from an interrupted save, or is newer than a restored index.
 /// In the second case the block was reported as held, so it must not be removed.
-void adopt_block_files(BlockDirectory& directory, IndexWriter& writer,
+void adopt_block_files(BlockDirectory& directory, IndexWriter& writer, IndexReader& reader,
                        std::span<const BlockId> block_ids) {
-  const std::uint64_t prune_height = writer.read_prune_height();
+  const std::uint64_t prune_height = writer.get_totals().prune_height;
   std::vector<SignedHeader> headers;
   for (const BlockId& block_id : block_ids) {
-    if (auto header = verify_block_file(directory, block_id, prune_height)) {
+    const std::optional<StoredBlock> entry = reader.find_entry(block_id);
+    std::optional<SignedHeader> header;
+    try {
+      if (!entry || entry->availability == Availability::kAbsent) {
+        header = verify_block_file(directory, block_id, prune_height);
+      }
+    } catch (const std::bad_alloc&) {
+      continue;  // The file stays for a start with more memory.
+    }
+    if (header) {
       writer.check_chain_id(header->header.chain_id);
       directory.sync_block(block_id);
       headers.push_back(std::move(*header));
@@ -61,73 +75,22 @@ void adopt_block_files(BlockDirectory& directory, IndexWriter& writer,
   for (const auto& [header, block_id, signature] : headers) {
     events.push_back({BlockState::kHeld, block_id, header.parent_id, header.height});
   }
-  writer.append_events(events, headers);
-}
-
-/// Returns the commit count (see Database::run_transaction) if a database header starts at offset.
-std::optional<std::uint32_t> read_commit_count(File& file, std::uint64_t offset) {
-  constexpr std::string_view kMagic = "SQLite format 3";
-  constexpr std::size_t kApplicationIdOffset = 68;
-  Bytes header(kApplicationIdOffset + sizeof(std::uint32_t));
-  if (file.read_bytes(offset, header) != header.size() ||
-      !std::equal(kMagic.begin(), kMagic.end(), header.begin())) {
-    return std::nullopt;
-  }
-  std::uint32_t commit_count = 0;
-  for (const std::uint8_t byte : ByteSpan(header).subspan(kApplicationIdOffset)) {
-    commit_count = commit_count << 8 | byte;
-  }
-  return commit_count;
-}
-
-void check_log_continues_index(FileSystem& file_system, const std::string& index_path, File& log) {
-  // After the headers of the log and its first frame. One sector contains all three headers.
-  constexpr std::uint64_t kFirstPageOffset = 32 + 24;
-  const std::unique_ptr<File> index = file_system.open_file(index_path, OpenMode::kRead);
-  if (!index) return;
-  const auto index_count = read_commit_count(*index, 0);
-  const auto log_count = read_commit_count(log, kFirstPageOffset);
-  if (!index_count || !log_count || static_cast<std::int32_t>(*log_count - *index_count) <= 1)
-    return;
-  throw StorageError(fmt::format(
-      "index {} ends at commit {}, but its -wal file starts at commit {}; to complete a restore, "
-      "delete the -wal file",
-      quote_text(index_path), *index_count, *log_count));
+  writer.update_index(IndexWriter::UpdateKind::kDecision,
+                      [&](IndexUpdater& updater) { updater.append_events(events, headers); });
 }
 
 }  // namespace
 
-void recover_write_ahead_log(FileSystem& file_system, const std::string& index_path) {
-  const std::unique_ptr<File> file =
-      file_system.open_file(index_path + "-wal", OpenMode::kReadWrite);
-  Bytes contents(file->get_size());
-  if (contents.empty()) return;
-  check_log_continues_index(file_system, index_path, *file);
-  file->read_bytes(0, contents);
-  file->write_bytes(0, contents);
-  file->sync_data();
-}
-
-void finish_pruning(BlockDirectory& directory, IndexWriter& writer) {
-  while (true) {
-    const std::vector<BlockId> block_ids = writer.find_newly_pruned_blocks();
-    if (block_ids.empty()) return;
-    for (const BlockId& block_id : block_ids) directory.remove_block(block_id);
-    writer.delete_pruned_rows();
-  }
-}
-
 std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexWriter& writer,
                                            IndexReader& reader) {
-  finish_pruning(directory, writer);
-  const IndexTotals totals = writer.read_totals();
-  const auto is_held = std::bind_front(&IndexReader::has_unpruned_block, &reader);
+  const IndexTotals totals = writer.get_totals();
+  const auto is_held = std::bind_front(&IndexReader::has_contents, &reader);
   // The XOR of the IDs in the directory and in the index. If all cancel, no file needs a lookup.
   BlockId difference{};
   const auto toggle_id = [&](const BlockId& block_id) {
     std::ranges::transform(difference, block_id, difference.begin(), std::bit_xor<std::uint8_t>());
   };
-  reader.visit_unpruned_blocks(toggle_id);
+  reader.visit_blocks_with_contents(toggle_id);
   for (const std::string& path : directory.scan_files(toggle_id)) {
     if (const auto block_id = directory.resolve_temporary_file(path, is_held)) toggle_id(*block_id);
   }
@@ -143,7 +106,7 @@ std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexWrite
     }
   });
   std::sort(unindexed_ids.begin(), unindexed_ids.end());
-  adopt_block_files(directory, writer, unindexed_ids);
+  adopt_block_files(directory, writer, reader, unindexed_ids);
   if (held_file_count == totals.held_count) return {};
   return find_missing_files(directory, reader, totals.log_end);
 }

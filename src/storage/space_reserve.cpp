@@ -4,8 +4,8 @@
 
 namespace blockrelay {
 
-/// Covers SQLite's shared-memory file (32 KiB), the index's growth in one checkpoint and a commit.
-constexpr std::size_t kReserveBytes = 512 << 10;
+/// Covers the rewrite of the write-ahead log at start-up, a checkpoint and a few commits.
+constexpr std::size_t kReserveBytes = 2 << 20;
 
 void SpaceReserve::allocate_space() {
   const std::lock_guard lock(mutex_);

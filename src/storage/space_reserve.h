@@ -1,4 +1,5 @@
-// Disk space that lets a node start and prune after its disk has filled.
+// Disk space that lets a node start, prune and reject after a copy-on-write file system has filled,
+// where even overwriting allocated space needs free space.
 #pragma once
 
 #include <functional>

@@ -1,56 +1,78 @@
 #include "testnet/disk/memory_block_store.h"
 
 #include "block/merkle.h"
-#include "engine/held_log.h"
 
 namespace blockrelay {
 
 StoredState MemoryBlockStore::load_state(std::size_t max_event_count) {
-  StoredState state{
-      .totals = get_totals(),
-      .latest_events = {events.end() - std::min(events.size(), max_event_count), events.end()},
-      .prune_height = prune_height_,
-      .records = records_};
-  if (!entries_.empty()) state.latest_block_id = entries_.back().block_id;
+  StoredState state{.totals = totals_, .prune_height = totals_.prune_height, .records = records_};
+  for (std::size_t index = events.size() - std::min(events.size(), max_event_count);
+       index < events.size(); ++index) {
+    const BlockRow& row = get_row(events[index].block_id);
+    const bool is_current = index + 1 == row.held_sequence || index + 1 == row.outcome_sequence;
+    if (is_current && row.has_contents && !row.is_rejected) {
+      state.latest_events.push_back(events[index]);
+    }
+  }
+  if (!rows_.empty() && is_stored(rows_.back())) state.latest_block_id = rows_.back().block_id;
   return state;
 }
 
-IndexTotals MemoryBlockStore::get_totals() {
-  IndexTotals totals{.event_sequence = events.size(), .log_end = cursors_.back(), .tip = tip_};
-  for (const StoredBlock& block : entries_) {
-    totals.max_height = std::max(totals.max_height, block.height);
-    totals.held_count += block.height >= prune_height_;
-    totals.waiting_count += is_waiting(block);
-  }
-  for (const auto& [block_id, block] : blocks) totals.list_bytes += block->header.get_list_bytes();
-  return totals;
+IndexTotals MemoryBlockStore::get_totals() { return totals_; }
+
+ProducerUsage MemoryBlockStore::get_producer_usage(const PublicKey& producer_key) {
+  return usage_.get_usage(producer_key);
 }
 
 void MemoryBlockStore::append_events(std::span<const BlockEvent> new_events,
-                                     std::span<const SignedHeader>) {
-  for (const BlockEvent& event : new_events) {
-    const auto [entry, is_new] = entry_indexes_.emplace(event.block_id, entries_.size());
-    if (is_new) {
-      entries_.push_back({event.block_id, event.parent_id, event.height});
-      cursors_.push_back(advance_log_cursor(cursors_.back(), event.block_id));
+                                     std::span<const SignedHeader> held_headers) {
+  update_index([&](IndexUpdater& updater) {
+    for (const BlockId& block_id : updater.append_events(new_events, held_headers)) {
+      blocks.erase(block_id);
     }
-    StoredBlock& block = entries_[entry->second];
-    std::uint64_t& sequence =
-        event.type == BlockState::kHeld ? block.held_sequence : block.outcome_sequence;
-    if (sequence != 0) continue;
-    events.push_back(event);
-    sequence = events.size();
-    block.state = event.type;
-    if (event.type == BlockState::kDelivered && event.height > tip_.height) {
-      tip_ = {event.height, event.block_id};
-    }
-  }
+  });
 }
 
-void MemoryBlockStore::prune_blocks(std::uint64_t below_height) {
-  prune_height_ = std::max(prune_height_, below_height);
-  std::erase_if(blocks,
-                [&](const auto& entry) { return entry.second->header.height < below_height; });
+void MemoryBlockStore::discard_block(const BlockId& block_id) {
+  const std::optional<BlockRow> row = find_row(block_id);
+  if (!row || !row->has_contents) blocks.erase(block_id);
+}
+
+void MemoryBlockStore::set_head(const BlockId& head_id,
+                                const std::optional<BlockId>& finalized_id) {
+  update_index([&](IndexUpdater& updater) { updater.set_head(head_id, finalized_id); });
+}
+
+void MemoryBlockStore::reject_block(const BlockId& block_id) {
+  update_index([&](IndexUpdater& updater) { updater.reject_block(block_id); });
+}
+
+void MemoryBlockStore::undo_rejection(const BlockId& block_id) {
+  update_index([&](IndexUpdater& updater) { updater.undo_rejection(block_id); });
+}
+
+void MemoryBlockStore::set_prune_height(std::uint64_t below_height) {
+  update_index([&](IndexUpdater& updater) { updater.set_prune_height(below_height); });
+}
+
+void MemoryBlockStore::set_root(const BlockReference& root) {
+  if (root == totals_.root) return;
+  update_index([&](IndexUpdater& updater) { updater.set_root(root); });
+}
+
+bool MemoryBlockStore::collect_garbage() {
+  if (find_garbage(totals_.prune_height, 1).empty()) return false;
+  update_index([&](IndexUpdater& updater) {
+    for (const BlockId& block_id : updater.release_garbage()) blocks.erase(block_id);
+  });
+  return true;
+}
+
+void MemoryBlockStore::update_index(const std::function<void(IndexUpdater&)>& update) {
+  IndexUpdater updater(*this, totals_, detached_ids_);
+  update(updater);
+  totals_ = updater.get_totals();
+  usage_.add_table(updater.get_usage_changes());
 }
 
 void MemoryBlockStore::write_record(std::string_view name, ByteSpan value) {
@@ -58,30 +80,42 @@ void MemoryBlockStore::write_record(std::string_view name, ByteSpan value) {
 }
 
 std::optional<StoredBlock> MemoryBlockStore::inspect_entry(const BlockId& block_id) const {
-  const auto entry = entry_indexes_.find(block_id);
-  if (entry == entry_indexes_.end()) return std::nullopt;
-  return entries_[entry->second];
+  if (!row_indexes_.contains(block_id)) return std::nullopt;
+  return get_row(block_id).make_entry(totals_.prune_height);
 }
 
 std::vector<StoredBlock> MemoryBlockStore::find_waiting_children(const BlockId& parent_id,
                                                                  std::size_t max_count) {
   std::vector<StoredBlock> children;
-  for (const StoredBlock& block : entries_) {
+  for (const BlockRow& row : find_children(parent_id)) {
     if (children.size() == max_count) break;
-    if (is_waiting(block) && block.parent_id == parent_id) children.push_back(block);
+    if (is_waiting(row)) children.push_back(row.make_entry(totals_.prune_height));
   }
   return children;
 }
 
 std::vector<StoredBlock> MemoryBlockStore::find_due_blocks(std::size_t max_count) {
   std::vector<StoredBlock> due_blocks;
-  for (const StoredBlock& block : entries_) {
+  for (const BlockRow& row : rows_) {
     if (due_blocks.size() == max_count) break;
-    if (!is_waiting(block)) continue;
-    const std::optional<StoredBlock> parent = inspect_entry(block.parent_id);
-    if (parent && parent->state == BlockState::kDelivered) due_blocks.push_back(block);
+    if (!is_waiting(row)) continue;
+    const std::optional<BlockRow> parent = find_row(row.parent_id);
+    if (parent && parent->state == BlockState::kDelivered) {
+      due_blocks.push_back(row.make_entry(totals_.prune_height));
+    }
   }
   return due_blocks;
+}
+
+std::optional<StoredBlock> MemoryBlockStore::find_lowest_waiting_block(std::uint64_t min_height) {
+  std::optional<StoredBlock> lowest_block;
+  for (const BlockRow& row : rows_) {
+    if (!is_waiting(row) || row.height < min_height) continue;
+    if (!lowest_block || row.height < lowest_block->height) {
+      lowest_block = row.make_entry(totals_.prune_height);
+    }
+  }
+  return lowest_block;
 }
 
 LogPage MemoryBlockStore::read_log(const LogCursor& cursor, const LogCursor& end,
@@ -91,10 +125,10 @@ LogPage MemoryBlockStore::read_log(const LogCursor& cursor, const LogCursor& end
   std::size_t index = is_known ? cursor.entry_count : 0;
   LogPage page;
   for (; index < end.entry_count; ++index) {
-    const StoredBlock& block = entries_[index];
-    if (block.height < prune_height_) continue;
+    const BlockRow& row = get_row(held_log_[index]);
+    if (!is_stored(row)) continue;
     if (page.entries.size() == max_entry_count) break;
-    page.entries.push_back({block.height, block.block_id});
+    page.entries.push_back(row.get_reference());
   }
   page.cursor = cursors_[index];
   return page;
@@ -122,8 +156,12 @@ BlockPtr MemoryBlockStore::read_block(const BlockId& block_id) {
   return entry->second;
 }
 
-bool MemoryBlockStore::is_waiting(const StoredBlock& block) const {
-  return block.state == BlockState::kHeld && block.height >= prune_height_;
+bool MemoryBlockStore::is_stored(const BlockRow& row) const {
+  return row.get_availability(totals_.prune_height) == Availability::kStored;
+}
+
+bool MemoryBlockStore::is_waiting(const BlockRow& row) const {
+  return row.state == BlockState::kHeld && is_stored(row);
 }
 
 }  // namespace blockrelay

@@ -1,20 +1,28 @@
 // A BlockStore that keeps references to the written blocks instead of files.
 #pragma once
 
-#include "index/block_store.h"
+#include "index/index_updater.h"
+#include "testnet/disk/memory_tables.h"
 
 namespace blockrelay {
 
 /// A copy is a backup. Queries scan the index, so it suits only short chains. Thread safety: one
 /// caller at a time.
-class MemoryBlockStore : public BlockStore {
+class MemoryBlockStore : public BlockStore, protected MemoryTables {
  public:
   StoredState load_state(std::size_t max_event_count) override;
   IndexTotals get_totals() override;
+  ProducerUsage get_producer_usage(const PublicKey& producer_key) override;
   void write_block(const BlockPtr& block) override { blocks[block->block_id] = block; }
   void append_events(std::span<const BlockEvent> new_events,
                      std::span<const SignedHeader> held_headers) override;
-  void prune_blocks(std::uint64_t below_height) override;
+  void discard_block(const BlockId& block_id) override;
+  void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) override;
+  void reject_block(const BlockId& block_id) override;
+  void undo_rejection(const BlockId& block_id) override;
+  void set_prune_height(std::uint64_t below_height) override;
+  void set_root(const BlockReference& root) override;
+  bool collect_garbage() override;
   void write_record(std::string_view name, ByteSpan value) override;
   std::optional<StoredBlock> find_entry(const BlockId& block_id) override {
     return inspect_entry(block_id);
@@ -22,6 +30,7 @@ class MemoryBlockStore : public BlockStore {
   std::vector<StoredBlock> find_waiting_children(const BlockId& parent_id,
                                                  std::size_t max_count) override;
   std::vector<StoredBlock> find_due_blocks(std::size_t max_count) override;
+  std::optional<StoredBlock> find_lowest_waiting_block(std::uint64_t min_height) override;
   LogPage read_log(const LogCursor& cursor, const LogCursor& end,
                    std::size_t max_entry_count) override;
   SignedHeader read_header(const BlockId& block_id) override;
@@ -31,20 +40,19 @@ class MemoryBlockStore : public BlockStore {
   /// As find_entry, without the effects of an override.
   std::optional<StoredBlock> inspect_entry(const BlockId& block_id) const;
 
-  /// Includes the events of pruned blocks.
-  std::vector<BlockEvent> events;
+  using MemoryTables::events;
   std::map<BlockId, BlockPtr> blocks;
 
- private:
-  bool is_waiting(const StoredBlock& block) const;
+ protected:
+  virtual void update_index(const std::function<void(IndexUpdater&)>& update);
 
-  /// In the order of the held log.
-  std::vector<StoredBlock> entries_;
-  std::map<BlockId, std::size_t> entry_indexes_;
-  /// cursors_[n] follows the first n entries.
-  std::vector<LogCursor> cursors_{LogCursor()};
-  BlockReference tip_;
-  std::uint64_t prune_height_ = 0;
+ private:
+  bool is_stored(const BlockRow& row) const;
+  bool is_waiting(const BlockRow& row) const;
+
+  IndexTotals totals_;
+  UsageTable usage_;
+  DetachedBlockCache detached_ids_;
   std::map<std::string, Bytes, std::less<>> records_;
 };
 

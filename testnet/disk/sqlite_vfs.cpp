@@ -84,6 +84,13 @@ int check_reserved_lock(sqlite3_file* /*handle*/, int* is_locked) {
   return SQLITE_OK;
 }
 
+/// Database makes every write-ahead log persistent.
+int control_vfs_file(sqlite3_file* /*handle*/, int operation, void* argument) {
+  if (operation != SQLITE_FCNTL_PERSIST_WAL) return SQLITE_NOTFOUND;
+  *static_cast<int*>(argument) = 1;
+  return SQLITE_OK;
+}
+
 constexpr sqlite3_io_methods kVfsFileMethods{
     .iVersion = 2,
     .xClose = close_vfs_file,
@@ -95,7 +102,7 @@ constexpr sqlite3_io_methods kVfsFileMethods{
     .xLock = [](sqlite3_file*, int) { return SQLITE_OK; },
     .xUnlock = [](sqlite3_file*, int) { return SQLITE_OK; },
     .xCheckReservedLock = check_reserved_lock,
-    .xFileControl = [](sqlite3_file*, int, void*) { return SQLITE_NOTFOUND; },
+    .xFileControl = control_vfs_file,
     .xSectorSize = [](sqlite3_file*) { return 512; },
     .xDeviceCharacteristics = [](sqlite3_file*) { return SQLITE_IOCAP_POWERSAFE_OVERWRITE; },
     .xShmMap = map_shared_memory,

@@ -21,20 +21,25 @@ class ModelledDisk final : public NodeDisk, private MemoryBlockStore {
   }
 
   EventPage read_events(EventCursor cursor) override {
-    EventPage page{.next_cursor = events.size(), .is_at_end = true};
-    for (std::size_t index = cursor; index < events.size(); ++index) {
-      page.events.push_back({events[index], format_event_id(index)});
+    EventPage page{.next_cursor = cursor};
+    const std::uint64_t prune_height = get_totals().prune_height;
+    for (; page.next_cursor < events.size(); ++page.next_cursor) {
+      const BlockEvent& event = events[page.next_cursor];
+      if (event.height >= prune_height && get_row(event.block_id).has_events) {
+        page.events.push_back({event, format_event_id(page.next_cursor)});
+      } else if (page.events.empty()) {
+        page.pruned = {std::max(prune_height, event.height + 1), format_event_id(page.next_cursor)};
+      } else {
+        break;
+      }
     }
+    page.is_at_end = page.next_cursor >= events.size();
     return page;
   }
 
  private:
   std::string format_event_id(std::size_t index) const {
     return fmt::format("{:x}-{}", log_id_, index);
-  }
-
-  void prune_blocks(std::uint64_t below_height) override {
-    throw StorageError(fmt::format("below_height={}: a modelled disk cannot prune", below_height));
   }
 
   std::uint64_t log_id_;

@@ -1,1 +1,1 @@
-add_blockrelay_test(engine blockrelay_testnet_disk blockrelay_test_support)
+add_blockrelay_test(engine blockrelay_engine blockrelay_testnet_disk blockrelay_test_support)

@@ -19,9 +19,9 @@ void MemoryStore::append_events(std::span<const BlockEvent> new_events,
   throw_if_failing(Failure::kAfterCommit);
 }
 
-void MemoryStore::prune_blocks(std::uint64_t below_height) {
+void MemoryStore::update_index(const std::function<void(IndexUpdater&)>& update) {
   throw_if_failing(Failure::kBeforeCommit);
-  MemoryBlockStore::prune_blocks(below_height);
+  MemoryBlockStore::update_index(update);
 }
 
 void MemoryStore::write_record(std::string_view name, ByteSpan value) {

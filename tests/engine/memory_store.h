@@ -14,7 +14,6 @@ class MemoryStore final : public MemoryBlockStore {
   void write_block(const BlockPtr& block) override;
   void append_events(std::span<const BlockEvent> new_events,
                      std::span<const SignedHeader> held_headers) override;
-  void prune_blocks(std::uint64_t below_height) override;
   void write_record(std::string_view name, ByteSpan value) override;
   std::optional<StoredBlock> find_entry(const BlockId& block_id) override;
   std::vector<StoredBlock> find_waiting_children(const BlockId& parent_id,
@@ -31,6 +30,7 @@ class MemoryStore final : public MemoryBlockStore {
   std::size_t write_count = 0;
 
  private:
+  void update_index(const std::function<void(IndexUpdater&)>& update) override;
   void begin_query();
   void throw_if_failing(Failure step) const;
 };

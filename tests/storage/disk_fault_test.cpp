@@ -42,6 +42,7 @@ class CheckedStore {
   /// Checks the store against the earlier observations, and adds the current state to them.
   void check_store() {
     if (!store) open_store();
+    store->prune_blocks(0);  // Completes an interrupted prune, as the engine does.
     const StoredState state = store->load_state(0);
     ASSERT_GE(state.totals.log_end.entry_count, block_count_);
     ASSERT_GE(state.prune_height, prune_height_);

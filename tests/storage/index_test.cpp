@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "engine/held_log.h"
+#include "index/held_log.h"
 #include "testnet/disk/memory_file_system.h"
 #include "tests/storage/store_helpers.h"
 
@@ -40,7 +40,8 @@ TEST(StoredLog, CursorsOutliveAPruneOfSeveralBatches) {
                              .log_end = end,
                              .max_height = kBlockCount,
                              .held_count = 1,
-                             .waiting_count = 1};
+                             .waiting_count = 1,
+                             .prune_height = kBlockCount};
   EXPECT_EQ(store.get_totals(), expected);
 }
 
@@ -72,7 +73,8 @@ void check_migrated_store(MemoryFileSystem& disk) {
                              .max_height = 5,
                              .held_count = 4,
                              .waiting_count = 1,
-                             .list_bytes = 9'767};
+                             .list_bytes = 9'767,
+                             .prune_height = 3};
   ASSERT_EQ(store.get_totals(), expected);
   for (const BlockReference& block : log) ASSERT_TRUE(store.read_block(block.block_id));
   const BlockId parent_id = store.read_header(log[3].block_id).header.parent_id;

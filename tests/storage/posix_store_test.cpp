@@ -212,7 +212,7 @@ TEST_F(PosixStore, RefusesARestoredIndexBesideANewerWriteAheadLog) {
   store->append_events(std::array{make_event(BlockState::kDelivered, *chain[1])}, {});
   fs::copy(index_path + "-wal", backup_path + "-wal");
   store.reset();
-  fs::copy(backup_path + "-wal", index_path + "-wal");
+  fs::copy(backup_path + "-wal", index_path + "-wal", fs::copy_options::overwrite_existing);
   EXPECT_TRUE(throws_error<StorageError>([&] { copy_while_stopped(backup_path, index_path); },
                                          "-wal file"));
 }
@@ -224,7 +224,7 @@ TEST_F(PosixStore, RefusesAWriteAheadLogWithAGapThatPassesTheIntegrityCheck) {
   save_blocks(0, 1);
   fs::copy(index_path + "-wal", backup_path + "-wal");
   store.reset();
-  fs::copy(backup_path + "-wal", index_path + "-wal");
+  fs::copy(backup_path + "-wal", index_path + "-wal", fs::copy_options::overwrite_existing);
   fs::copy(backup_path, index_path, fs::copy_options::overwrite_existing);
   for (int start_count = 0; start_count < 2; ++start_count) {
     EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "delete the -wal file"));
@@ -292,8 +292,8 @@ TEST_F(PosixStore, RefusesAnotherChainAndANewerFormat) {
   store.reset();
   EXPECT_TRUE(
       throws_error<StorageError>([&] { store.emplace(DiskStoreOptions{data_path}); }, "chain_id="));
-  Database(index_path, "unix").run_script("PRAGMA user_version = 3");
-  EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "format_version=3"));
+  Database(index_path, "unix").run_script("PRAGMA user_version = 4");
+  EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "format_version=4"));
 }
 
 TEST_F(PosixStore, ReaderSeesOnlySavedBlocksDuringConcurrentWrites) {
