@@ -104,8 +104,7 @@ Bytes reserialize_address_book(ByteSpan input) {
   AddressBook book(1);
   if (!input.empty()) book.load_entries(input);
   book.remove_address({1});
-  book.add_address({{1}, make_ipv4_address(0x7f000001), 1}, AddressBook::Evidence::kOutboundLink,
-                   0);
+  book.add_address({{1}, make_ipv4_address(0x7f000001), 1}, AddressBook::Origin::kOutboundLink, 0);
   return book.serialize_changes().value();
 }
 

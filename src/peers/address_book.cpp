@@ -3,53 +3,84 @@
 #include <algorithm>
 #include <utility>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "peers/peer_message.h"
 
 namespace blockrelay {
 namespace {
 
 constexpr std::uint8_t kAddressBookVersion = 1;
-constexpr std::ptrdiff_t kMaxEntriesPerSource = AddressBook::kMaxEntryCount / 16;
+/// Sixteen subnets can supply a quarter of the book and occupy an eighth. Lower limits would give a
+/// new node too few addresses, and would hide dense groups.
+constexpr std::ptrdiff_t kMaxEntriesPerSource = 16;
+constexpr std::ptrdiff_t kMaxEntriesPerGroup = 8;
+/// A group is dense above this multiple of the median entry count. A lower value would include
+/// more groups of independent nodes; a higher one would need more addresses to detect a party.
+constexpr std::size_t kDenseGroupFactor = 2;
 constexpr Duration kInitialDialBackoff = 10s;
 /// An address that has worked is kept for about 3 hours of failures.
 constexpr unsigned kMaxVerifiedFailureCount = 11;
 constexpr unsigned kMaxUnverifiedFailureCount = 2;
-constexpr AddressBook::Evidence kSavedEvidenceOrder[] = {AddressBook::Evidence::kOutboundLink,
-                                                         AddressBook::Evidence::kInboundLink,
-                                                         AddressBook::Evidence::kReported};
+constexpr AddressBook::Origin kSavedOriginOrder[] = {AddressBook::Origin::kOutboundLink,
+                                                     AddressBook::Origin::kInboundLink,
+                                                     AddressBook::Origin::kReported};
 
 }  // namespace
 
-void AddressBook::add_address(const AddressRecord& record, Evidence evidence,
+void AddressBook::add_address(const AddressRecord& record, Origin origin,
                               std::uint64_t source_group) {
-  const Entry new_entry{.record = record, .evidence = evidence, .source_group = source_group};
-  if (Entry* const entry = find_entry(record.node_id)) {
-    // A node may replace its own address, which is how a move becomes known.
-    if (evidence == Evidence::kReported ||
-        (record == entry->record && evidence < entry->evidence)) {
+  add_entry({.record = record,
+             .origin = origin,
+             .is_shareable = origin != Origin::kReported,
+             .source_group = source_group});
+}
+
+void AddressBook::add_entry(const Entry& new_entry) {
+  if (Entry* const entry = find_entry(new_entry.record.node_id)) {
+    // Only a node itself may replace its address, which is how a move becomes known.
+    if (new_entry.origin == Origin::kReported) return;
+    if (new_entry.record == entry->record) {
+      has_changed_ |= new_entry.origin > entry->origin;
+      if (new_entry.origin >= entry->origin) *entry = new_entry;
+      entry->is_shareable = new_entry.is_shareable;
       return;
     }
-    has_changed_ |= record != entry->record || evidence != entry->evidence;
-    *entry = new_entry;
-    return;
+    remove_address(new_entry.record.node_id);
   }
-  const auto source_count =
-      std::count_if(entries_.begin(), entries_.end(),
-                    [&](const Entry& entry) { return entry.source_group == source_group; });
-  if (source_count >= kMaxEntriesPerSource) return;
-  if (entries_.size() < kMaxEntryCount) {
+  const auto has_same_source = [&](const Entry& entry) {
+    return entry.source_group == new_entry.source_group;
+  };
+  const auto has_same_group = [&](const Entry& entry) { return entry.group == new_entry.group; };
+  const bool is_source_full =
+      std::ranges::count_if(entries_, has_same_source) >= kMaxEntriesPerSource;
+  const bool is_group_full = std::ranges::count_if(entries_, has_same_group) >= kMaxEntriesPerGroup;
+  if (!is_source_full && !is_group_full && entries_.size() < kMaxEntryCount) {
     entries_.push_back(new_entry);
   } else {
-    const auto evicted_entries = sample_entries(1, [&](const Entry& entry) {
-      return entry.evidence != Evidence::kOutboundLink || evidence == Evidence::kOutboundLink;
+    const auto evicted_entries = sample_entries(1, &Entry::group, [&](const Entry& entry) {
+      return (!is_source_full || has_same_source(entry)) &&
+             (!is_group_full || has_same_group(entry)) && entry.origin <= new_entry.origin;
     });
     if (evicted_entries.empty()) return;
     *evicted_entries.front() = new_entry;
   }
   has_changed_ = true;
+  dense_groups_.reset();
+}
+
+void AddressBook::record_dial_success(const AddressRecord& record) {
+  const Entry* const entry = find_entry(record.node_id);
+  if (entry == nullptr || entry->record != record) return;
+  add_entry({.record = record, .origin = Origin::kOutboundLink, .source_group = entry->group});
+}
+
+void AddressBook::revoke_sharing(const NodeId& node_id) {
+  if (Entry* const entry = find_entry(node_id)) entry->is_shareable = false;
 }
 
 void AddressBook::remove_address(const NodeId& node_id) {
+  dense_groups_.reset();
   has_changed_ |= std::erase_if(entries_, [&](const Entry& entry) {
                     return entry.record.node_id == node_id;
                   }) > 0;
@@ -65,7 +96,7 @@ void AddressBook::record_dial_failure(TimePoint now, const NodeId& node_id) {
   Entry* const entry = find_entry(node_id);
   if (entry == nullptr) return;
   defer_dial(node_id, now + kInitialDialBackoff * (1 << entry->failure_count));
-  const bool is_verified = entry->evidence == Evidence::kOutboundLink;
+  const bool is_verified = entry->origin == Origin::kOutboundLink;
   if (++entry->failure_count >=
       (is_verified ? kMaxVerifiedFailureCount : kMaxUnverifiedFailureCount)) {
     remove_address(node_id);
@@ -73,33 +104,53 @@ void AddressBook::record_dial_failure(TimePoint now, const NodeId& node_id) {
 }
 
 std::optional<AddressRecord> AddressBook::choose_address(TimePoint now, const Filter& filter) {
-  const auto chosen_entries = sample_entries(
-      1, [&](const Entry& entry) { return entry.next_dial_time <= now && filter(entry.record); });
+  const auto chosen_entries = sample_entries(1, &Entry::group, [&](const Entry& entry) {
+    return entry.next_dial_time <= now && filter(entry.record);
+  });
   if (chosen_entries.empty()) return std::nullopt;
   return chosen_entries.front()->record;
 }
 
 std::vector<AddressRecord> AddressBook::sample_addresses(const AddressRecord& recipient) {
   const auto is_shareable = [&](const Entry& entry) {
-    return entry.evidence != Evidence::kReported && entry.failure_count == 0 &&
+    return entry.is_shareable && entry.failure_count == 0 &&
            entry.record.node_id != recipient.node_id &&
            is_address_permitted(entry.record, recipient.ip_address);
   };
   std::vector<AddressRecord> records;
-  for (const Entry* entry : sample_entries(kMaxAddressesPerMessage, is_shareable)) {
+  for (const Entry* entry :
+       sample_entries(kMaxAddressesPerMessage, &Entry::source_group, is_shareable)) {
     records.push_back(entry->record);
   }
   return records;
+}
+
+bool AddressBook::is_dense_group(std::uint64_t group) const {
+  if (entries_.empty()) return false;
+  if (!dense_groups_) {
+    boost::unordered_flat_map<std::uint64_t, std::size_t> counts_by_group(entries_.size());
+    for (const Entry& entry : entries_) ++counts_by_group[entry.group];
+    std::vector<std::size_t> counts;
+    for (const auto& [other_group, count] : counts_by_group) counts.push_back(count);
+    const auto median = counts.begin() + (counts.size() - 1) / 2;
+    std::ranges::nth_element(counts, median);
+    dense_groups_.emplace();
+    for (const auto& [other_group, count] : counts_by_group) {
+      if (count > kDenseGroupFactor * *median) dense_groups_->push_back(other_group);
+    }
+    std::ranges::sort(*dense_groups_);
+  }
+  return std::ranges::binary_search(*dense_groups_, group);
 }
 
 std::optional<Bytes> AddressBook::serialize_changes() {
   if (!std::exchange(has_changed_, false)) return std::nullopt;
   Bytes bytes{kAddressBookVersion};
   WireWriter writer(bytes);
-  for (const Evidence evidence : kSavedEvidenceOrder) {
+  for (const Origin origin : kSavedOriginOrder) {
     std::vector<AddressRecord> records;
     for (const Entry& entry : entries_) {
-      if (entry.evidence == evidence) records.push_back(entry.record);
+      if (entry.origin == origin) records.push_back(entry.record);
     }
     write_address_records(writer, records);
   }
@@ -111,15 +162,14 @@ void AddressBook::load_entries(ByteSpan serialized_book) {
   check_range("address_book_version", reader.read_integer<std::uint8_t>("address_book_version"),
               kAddressBookVersion, kAddressBookVersion);
   std::vector<Entry> saved_entries;
-  for (const Evidence evidence : kSavedEvidenceOrder) {
+  for (const Origin origin : kSavedOriginOrder) {
     for (const AddressRecord& record : read_address_records(reader, kMaxEntryCount)) {
-      saved_entries.push_back({record, evidence});
+      saved_entries.push_back(
+          {.record = record, .origin = origin, .source_group = get_network_group(record)});
     }
   }
   reader.expect_end();
-  for (const Entry& entry : saved_entries) {
-    add_address(entry.record, entry.evidence, get_network_group(entry.record));
-  }
+  for (const Entry& entry : saved_entries) add_entry(entry);
 }
 
 AddressBook::Entry* AddressBook::find_entry(const NodeId& node_id) {
@@ -129,14 +179,27 @@ AddressBook::Entry* AddressBook::find_entry(const NodeId& node_id) {
   return nullptr;
 }
 
-std::vector<AddressBook::Entry*> AddressBook::sample_entries(
-    std::size_t max_count, const std::function<bool(const Entry&)>& filter) {
+std::vector<AddressBook::Entry*> AddressBook::sample_entries(std::size_t max_count,
+                                                             std::uint64_t Entry::*group_member,
+                                                             const EntryFilter& filter) {
+  struct GroupSample {
+    std::size_t candidate_index = 0, entry_count = 0;
+  };
+  boost::unordered_flat_map<std::uint64_t, GroupSample> groups(entries_.size());
   std::vector<Entry*> candidates;
   for (Entry& entry : entries_) {
-    if (filter(entry)) candidates.push_back(&entry);
+    if (!filter(entry)) continue;
+    GroupSample& group =
+        groups.try_emplace(entry.*group_member, GroupSample{candidates.size()}).first->second;
+    if (++group.entry_count == 1) {
+      candidates.push_back(&entry);
+    } else if (random_() % group.entry_count == 0) {
+      candidates[group.candidate_index] = &entry;
+    }
   }
   std::vector<Entry*> sample;
   std::sample(candidates.begin(), candidates.end(), std::back_inserter(sample), max_count, random_);
+  std::ranges::shuffle(sample, random_);  // A recipient may keep only a part.
   return sample;
 }
 

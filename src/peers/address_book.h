@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <random>
+#include <vector>
 
 #include "base/clock.h"
 #include "peers/address_record.h"
@@ -10,18 +11,23 @@
 namespace blockrelay {
 
 /// Holds one address per node ID. An address that was dialled successfully is displaced only by
-/// another such address, and one network group supplies only a small share of the others.
+/// another such address. Node IDs cost nothing, so limits and random choices apply to network
+/// groups: each can supply and occupy few entries, and counts once however many it has.
 class AddressBook {
  public:
   static constexpr std::size_t kMaxEntryCount = 1'024;
 
   /// How an address is known, in ascending order of trust.
-  enum class Evidence : std::uint8_t { kReported, kInboundLink, kOutboundLink };
+  enum class Origin : std::uint8_t { kReported, kInboundLink, kOutboundLink };
 
   explicit AddressBook(std::uint64_t random_seed) : random_(random_seed) {}
 
-  /// source_group is the network group of the peer that supplied the address.
-  void add_address(const AddressRecord& record, Evidence evidence, std::uint64_t source_group);
+  /// source_group is the network group of the peer that supplied the address. Any origin but
+  /// kReported requires the node's consent, because sample_addresses then returns the address.
+  void add_address(const AddressRecord& record, Origin origin, std::uint64_t source_group);
+  /// Raises a known address to kOutboundLink, without making it shareable.
+  void record_dial_success(const AddressRecord& record);
+  void revoke_sharing(const NodeId& node_id);
   void remove_address(const NodeId& node_id);
   void defer_dial(const NodeId& node_id, TimePoint next_dial_time);
   /// Backs off exponentially, and removes the address after repeated failures.
@@ -32,27 +38,39 @@ class AddressBook {
   std::optional<AddressRecord> choose_address(TimePoint now, const Filter& filter);
   /// Returns a message's worth of random addresses of nodes with which this node has had a link.
   std::vector<AddressRecord> sample_addresses(const AddressRecord& recipient);
+  /// Returns true if the group has far more node IDs than the median group, as the subnets of one
+  /// party with many identities do.
+  bool is_dense_group(std::uint64_t group) const;
   bool is_empty() const { return entries_.empty(); }
 
   /// Returns the serialized book if it has changed since the last call.
   std::optional<Bytes> serialize_changes();
-  /// Adds saved entries. Throws InputError, and changes nothing, if they are malformed.
+  /// Adds saved entries, none of them shareable. Throws InputError, and changes nothing, if they
+  /// are malformed.
   void load_entries(ByteSpan serialized_book);
 
  private:
   struct Entry {
     AddressRecord record;
-    Evidence evidence = Evidence::kReported;
+    Origin origin = Origin::kReported;
     std::uint8_t failure_count = 0;
+    bool is_shareable = false;
     std::uint64_t source_group = 0;
+    std::uint64_t group = get_network_group(record);
     TimePoint next_dial_time = kDistantPast;
   };
 
+  using EntryFilter = std::function<bool(const Entry&)>;
+
+  void add_entry(const Entry& new_entry);
   Entry* find_entry(const NodeId& node_id);
-  std::vector<Entry*> sample_entries(std::size_t max_count,
-                                     const std::function<bool(const Entry&)>& filter);
+  /// Chooses up to max_count values of group_member uniformly, and a random entry for each.
+  std::vector<Entry*> sample_entries(std::size_t max_count, std::uint64_t Entry::*group_member,
+                                     const EntryFilter& filter);
 
   std::vector<Entry> entries_;
+  /// Sorted. Computed on demand after each change of entries_.
+  mutable std::optional<std::vector<std::uint64_t>> dense_groups_;
   std::mt19937_64 random_;
   bool has_changed_ = false;
 };

@@ -1,11 +1,16 @@
 #include "peers/configured_peers.h"
 
+#include <algorithm>
+
 #include "base/input_error.h"
 
 namespace blockrelay {
 namespace {
 
 constexpr std::size_t kMaxConfiguredPeerCount = kMaxLinkCount / 2;
+/// Every address is then dialled within 3.2 s.
+constexpr std::size_t kMaxAddressCountPerPeer = 8;
+/// These three trade the time to reconnect against the handshake traffic to a stopped peer.
 constexpr Duration kMinRedialInterval = 400ms;
 constexpr Duration kMaxRedialInterval = 10s;
 constexpr Duration kFastRedialPeriod = 60s;
@@ -17,17 +22,23 @@ Duration get_redial_interval(Duration outage_duration) {
 
 }  // namespace
 
-void ConfiguredPeers::add_peer(const PeerAddress& address, bool is_connected) {
+void ConfiguredPeers::add_address(const PeerAddress& address, bool is_connected) {
   if (!contains_peer(address.node_id)) {
     check_range("configured_peer_count", peers_.size() + 1, 0, kMaxConfiguredPeerCount);
   }
-  peers_[address.node_id] = {address, is_connected};
+  Peer& peer = peers_[address.node_id];
+  if (std::ranges::count(peer.addresses, address) > 0) return;
+  check_range("peer_address_count", peer.addresses.size() + 1, 1, kMaxAddressCountPerPeer);
+  peer.addresses.push_back(address);
+  peer.is_connected = is_connected;
   deadline_ = kDistantPast;
 }
 
 std::vector<PeerAddress> ConfiguredPeers::get_addresses() const {
   std::vector<PeerAddress> addresses;
-  for (const auto& [node_id, peer] : peers_) addresses.push_back(peer.address);
+  for (const auto& [node_id, peer] : peers_) {
+    std::ranges::copy(peer.addresses, std::back_inserter(addresses));
+  }
   return addresses;
 }
 
@@ -64,7 +75,7 @@ void ConfiguredPeers::dial_due_peers(TimePoint now, Connector& connector) {
           now + (is_backoff_enabled_ ? get_redial_interval(now - peer.first_dial_time)
                                      : kMinRedialInterval);
       peer.min_dial_time = now + kMinRedialInterval;
-      connector.dial_peer(peer.address);
+      connector.dial_peer(peer.addresses[peer.dial_count++ % peer.addresses.size()]);
     }
     deadline_ = std::min(deadline_, peer.next_dial_time);
   }

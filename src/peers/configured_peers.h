@@ -7,11 +7,11 @@
 
 namespace blockrelay {
 
-/// Dials each unconnected peer every 0.4 s, and never stops.
+/// Dials each unconnected peer every 0.4 s, and never stops. Its addresses take turns.
 class ConfiguredPeers {
  public:
-  /// Adds the peer or replaces its address. Throws InputError if there are too many.
-  void add_peer(const PeerAddress& address, bool is_connected);
+  /// Adds the peer, or a further address of it. Throws InputError if there are too many of either.
+  void add_address(const PeerAddress& address, bool is_connected);
   bool remove_peer(const NodeId& node_id) { return peers_.erase(node_id) > 0; }
   bool contains_peer(const NodeId& node_id) const { return peers_.contains(node_id); }
   bool is_empty() const { return peers_.empty(); }
@@ -30,7 +30,8 @@ class ConfiguredPeers {
 
  private:
   struct Peer {
-    PeerAddress address;
+    std::vector<PeerAddress> addresses;
+    std::size_t dial_count = 0;
     bool is_connected = false;
     TimePoint next_dial_time = kDistantPast;
     /// The part of that delay that a successful connection does not cancel.

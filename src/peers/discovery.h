@@ -1,8 +1,7 @@
 // Chooses the peers that the operator has not named.
 #pragma once
 
-#include "peers/address_book.h"
-#include "peers/peer_table.h"
+#include "peers/slot_policy.h"
 
 namespace blockrelay {
 
@@ -13,19 +12,22 @@ namespace blockrelay {
 /// - Redials the peers whose outbound links have timed out, and adds a random link from time to
 ///   time. Both rejoin the sides of a healed partition. A restored link takes an inbound slot.
 ///   Rationale: a peer that times out on purpose must not keep its slot while causing new dials.
+/// - After each new inbound peer with a public address, collects the addresses of a few random
+/// nodes
+///   over short links. Rationale: a party can show each node a different one of its identities.
 class Discovery {
  public:
   using DialFilter = std::function<bool(TimePoint now, const NodeId&)>;
 
   /// Dials only the nodes that pass dial_filter. The references must outlive this object.
   Discovery(const PeerManagerConfig& config, DialFilter dial_filter, ManagedPeerTable& peers,
-            AddressBook& book, Transport& transport, Connector& connector);
+            AddressBook& book, const SlotPolicy& slots, Transport& transport, Connector& connector);
 
   /// Completes the dial of address, if there is one, and returns the role of its link.
   std::optional<PeerRole> finish_dial(const AddressRecord& address);
-  bool has_inbound_slot(const AddressRecord& address) const;
+  /// Counts the dials whose links will occupy a slot.
+  std::size_t count_slot_dials() const;
   void request_addresses(LinkId link_id);
-  void record_block_activity(TimePoint now, ManagedPeer& active_peer);
   /// Call before peer leaves the table.
   void handle_link_down(TimePoint now, const ManagedPeer& peer);
   void remove_lost_peer(const NodeId& node_id);
@@ -49,14 +51,17 @@ class Discovery {
 
   std::size_t get_min_random_count() const;
   std::size_t count_links_and_dials(PeerRole role) const;
-  bool start_dial(TimePoint now, PeerRole role);
+  enum class Urgency : std::uint8_t { kOptional, kRequired };
+  /// Only a required dial without an alternative exceeds the limit of dense groups.
+  bool start_dial(TimePoint now, PeerRole role, Urgency urgency);
   void fill_slots(TimePoint now);
   void start_optional_dial(TimePoint now);
+  void start_sampling_dial(TimePoint now);
   void advance_dials(TimePoint now);
   void dial_lost_peers(TimePoint now);
   void dial_address(const AddressRecord& address);
   void request_addresses_from_random_peer(TimePoint now);
-  void close_inactive_peer(TimePoint now);
+  void close_dense_link(TimePoint now);
   void close_surplus_link(TimePoint now);
   void close_peer(TimePoint now, ManagedPeer& peer, std::string_view reason);
   Duration randomize_interval(Duration mean_interval);
@@ -65,6 +70,7 @@ class Discovery {
   DialFilter dial_filter_;
   ManagedPeerTable& peers_;
   AddressBook& book_;
+  const SlotPolicy& slots_;
   Transport& transport_;
   Connector& connector_;
   std::mt19937_64 random_;
@@ -76,9 +82,7 @@ class Discovery {
   TimePoint next_trial_time_ = kDistantPast;
   Duration trial_interval_;
   std::optional<TimePoint> next_rotation_time_;
-  /// The latest period of block activity, which ends at a pause or after 30 s.
-  TimePoint activity_start_time_ = kDistantPast;
-  TimePoint last_activity_time_ = kDistantPast;
+  std::size_t pending_sample_count_ = 0;
   TimePoint last_close_check_time_ = kDistantPast;
 };
 

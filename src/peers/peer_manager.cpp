@@ -12,32 +12,67 @@ namespace {
 
 /// Allows several retransmissions of the refusal, after which the peer closes the link itself.
 constexpr Duration kExchangeTimeout = 2s;
+/// Leaves link indexes for the peers. Each network group gets one of these links at a time.
 constexpr std::size_t kMaxExchangeLinkCount = kMaxLinkCount / 4;
+/// Trades the time to take a freed slot against handshakes with a full node.
 constexpr Duration kRedialDelayAfterRefusal = 30s;
 /// 8,000 nodes that no longer need their common seed cost it 13 handshakes per second.
 constexpr Duration kFullSeedRedialDelay = 10min;
 /// Prevents a dial loop with a discovered peer that closes every link at once.
 constexpr Duration kRedialDelayAfterLinkDown = 1s;
+/// Trades the time to replace an unusable link against wake-ups.
+constexpr Duration kLinkCheckInterval = 1s;
+/// A path's MTU seldom changes, and discovery has other addresses.
+constexpr Duration kUnusablePathRedialDelay = 10min;
+/// Limits the replies to one peer to 1.6 kB/s.
 constexpr Duration kMinAddressReplyInterval = 1s;
 /// A peer that does not acknowledge its replies gets no more.
 constexpr std::size_t kMaxBacklogForAddressReply = 64 << 10;
+/// Trades the addresses that a crash loses against index transactions.
 constexpr Duration kAddressBookSaveInterval = 30s;
+
+/// Applies the settings that others imply.
+PeerManagerConfig normalize_config(PeerManagerConfig config) {
+  config.is_discovery_enabled &= !config.is_private;
+  if (const auto limit = config.max_inbound_peer_count) {
+    check_range("max_inbound_peer_count", *limit, 0, kMaxInboundPeerLimit);
+    config.max_peer_count =
+        std::max(config.max_peer_count, *limit + get_outbound_slot_count(config));
+  }
+  return config;
+}
+
+PeerMessage make_advertisement(const PeerManagerConfig& config) {
+  PeerMessage message{PeerMessage::Type::kAdvertisement};
+  if (const auto& address = config.advertised_address) {
+    const auto ip_address = parse_ip_address(address->host);
+    if (!ip_address || address->port == 0) {
+      throw InputError("advertised_address=" + format_host_port(address->host, address->port) +
+                       " must be an IP address with a port above 0");
+    }
+    message.records.push_back({config.local_node_id, *ip_address, address->port});
+  }
+  return message;
+}
 
 class DefaultPeerManager final : public PeerManager {
  public:
   DefaultPeerManager(const PeerManagerConfig& config, Transport& transport, Connector& connector)
-      : config_(config), transport_(transport), connector_(connector), book_(config.random_seed) {
+      : config_(normalize_config(config)),
+        transport_(transport),
+        connector_(connector),
+        book_(config.random_seed) {
     for (const PeerAddress& address : config.configured_peers) {
       // Operators give all their nodes one list of peers.
-      if (address.node_id != config.local_node_id) configured_peers_.add_peer(address, false);
+      if (address.node_id != config.local_node_id) configured_peers_.add_address(address, false);
     }
-    if (!config.is_discovery_enabled) return;
+    if (!config_.is_discovery_enabled) return;
     const auto dial_filter = [this](TimePoint now, const NodeId& node_id) {
       return node_id != config_.local_node_id && !configured_peers_.contains_peer(node_id) &&
              !bans_.is_banned(now, node_id);
     };
-    discovery_ =
-        std::make_unique<Discovery>(config_, dial_filter, peers_, book_, transport, connector);
+    discovery_ = std::make_unique<Discovery>(config_, dial_filter, peers_, book_, slots_, transport,
+                                             connector);
   }
 
   Admission handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& info) override {
@@ -50,17 +85,18 @@ class DefaultPeerManager final : public PeerManager {
                      .connect_time = now});
     configured_peers_.set_connected(info.node_id, true);
     update_redial_backoff();
-    if (!is_banned(now, info.node_id) && is_address_permitted(address, info.ip_address)) {
-      book_.add_address(address,
-                        info.is_outbound ? Evidence::kOutboundLink : Evidence::kInboundLink,
-                        get_network_group(address));
-    }
+    // The node may have been restarted without discovery.
+    book_.revoke_sharing(info.node_id);
+    if (info.is_outbound) book_.record_dial_success(address);
     if (discovery_) discovery_->remove_lost_peer(info.node_id);
     if (role == PeerRole::kExchangeOnly) {
-      refuse_link(now, link_id);
+      start_exchange(now, link_id);
       return Admission::kExchangeOnly;
     }
+    if (discovery_ && info.wire_version >= 2)
+      send_peer_message(transport_, link_id, advertisement_);
     if (discovery_ && role != PeerRole::kInbound) discovery_->request_addresses(link_id);
+    link_check_time_ = std::min(link_check_time_, now + kLinkCheckInterval);
     return Admission::kAccepted;
   }
 
@@ -71,43 +107,44 @@ class DefaultPeerManager final : public PeerManager {
     configured_peers_.set_connected(node_id, false);
     update_redial_backoff();
     book_.defer_dial(node_id, now + kRedialDelayAfterLinkDown);
+    if (transport_.get_link_statistics(link_id).is_unusable) {
+      configured_peers_.defer_dial(node_id, now + kRedialDelayAfterRefusal);
+      book_.defer_dial(node_id, now + kUnusablePathRedialDelay);
+    }
   }
 
   void handle_message(TimePoint now, LinkId link_id, ByteSpan bytes) override {
     const PeerMessage message = parse_peer_message(bytes);
     ManagedPeer& peer = peers_.get_peer(link_id);
-    if (!peer.is_accepted()) return;
-    if (message.type == PeerMessage::Type::kGetAddresses) return send_addresses(now, link_id);
-    if (std::exchange(peer.is_address_request_pending, false)) {
-      add_reported_addresses(peer.address, message.records);
-      discovery_->schedule_update(now);
-    }
-    if (message.type == PeerMessage::Type::kRefusal) {
-      const bool has_enough_peers =
-          discovery_ && peers_.count_accepted_peers() > config_.min_peer_count;
-      configured_peers_.defer_dial(
-          peer.address.node_id,
-          now + (has_enough_peers ? kFullSeedRedialDelay : kRedialDelayAfterRefusal));
-      book_.defer_dial(peer.address.node_id, now + kRedialDelayAfterRefusal);
-      peers_.request_disconnect(peer, "the peer refused the link");
+    switch (message.type) {
+      case PeerMessage::Type::kGetAddresses:
+        if (peer.is_accepted()) send_addresses(now, link_id);
+        // Wire version 1 has no advertisement, but only a node with discovery requests addresses.
+        [[fallthrough]];
+      case PeerMessage::Type::kAdvertisement:
+        return add_advertised_address(now, peer, message.records);
+      case PeerMessage::Type::kAddresses:
+      case PeerMessage::Type::kRefusal:
+        return handle_address_list(now, peer, message);
     }
   }
 
   void handle_timeout(TimePoint now) override {
     configured_peers_.dial_due_peers(now, connector_);
     if (discovery_) discovery_->handle_timeout(now);
+    if (link_check_time_ <= now) close_unusable_links(now);
     if (exchange_deadline_ <= now) close_expired_exchanges(now);
   }
 
   std::optional<DisconnectRequest> poll_disconnect() override { return peers_.poll_disconnect(); }
 
   TimePoint get_next_deadline() const override {
-    return std::min({configured_peers_.get_next_deadline(), exchange_deadline_,
+    return std::min({configured_peers_.get_next_deadline(), exchange_deadline_, link_check_time_,
                      discovery_ ? discovery_->get_next_deadline() : kNoDeadline});
   }
 
   void record_block_activity(TimePoint now, LinkId link_id) override {
-    if (discovery_) discovery_->record_block_activity(now, peers_.get_peer(link_id));
+    slots_.record_block_activity(now, peers_.get_peer(link_id));
   }
 
   void ban_peer(TimePoint now, const NodeId& node_id, Duration duration) override {
@@ -127,7 +164,8 @@ class DefaultPeerManager final : public PeerManager {
       throw InputError("node_id=" + to_hex(address.node_id) + " is this node's own ID");
     }
     ManagedPeer* const peer = peers_.find_peer(address.node_id);
-    configured_peers_.add_peer(address, peer != nullptr);
+    configured_peers_.remove_peer(address.node_id);
+    configured_peers_.add_address(address, peer != nullptr);
     bans_.remove_ban(address.node_id);
     if (peer && peer->is_accepted()) peer->role = PeerRole::kConfigured;
   }
@@ -161,7 +199,7 @@ class DefaultPeerManager final : public PeerManager {
   void load_address_book(ByteSpan serialized_book) override { book_.load_entries(serialized_book); }
 
  private:
-  using Evidence = AddressBook::Evidence;
+  using Origin = AddressBook::Origin;
 
   /// A node that discovers its peers needs its seeds urgently only while it has no link.
   void update_redial_backoff() {
@@ -171,26 +209,38 @@ class DefaultPeerManager final : public PeerManager {
   PeerRole choose_role(TimePoint now, const AddressRecord& address, bool is_outbound) {
     if (is_banned(now, address.node_id)) return PeerRole::kExchangeOnly;
     if (configured_peers_.contains_peer(address.node_id)) return PeerRole::kConfigured;
-    if (!discovery_) {
+    if (discovery_) {
+      if (const auto dialled_role = discovery_->finish_dial(address)) return *dialled_role;
+    } else if (config_.is_private || is_outbound) {
       // An outbound link belongs to a peer that was removed during the handshake.
-      const bool has_slot = peers_.count_accepted_peers() < config_.max_static_peer_count;
-      return has_slot && !is_outbound ? PeerRole::kInbound : PeerRole::kExchangeOnly;
+      return PeerRole::kExchangeOnly;
     }
-    const std::optional<PeerRole> dialled_role = discovery_->finish_dial(address);
-    if (dialled_role) return *dialled_role;
-    return discovery_->has_inbound_slot(address) ? PeerRole::kInbound : PeerRole::kExchangeOnly;
+    const std::uint64_t group = get_network_group(address);
+    if (!slots_.has_inbound_slot(group, discovery_ ? discovery_->count_slot_dials() : 0)) {
+      ManagedPeer* const evicted_peer = slots_.find_evictable_peer(now, group);
+      if (evicted_peer == nullptr) return PeerRole::kExchangeOnly;
+      peers_.request_disconnect(*evicted_peer, "evicted for a new peer");
+    }
+    return PeerRole::kInbound;
   }
 
-  void refuse_link(TimePoint now, LinkId link_id) {
+  void start_exchange(TimePoint now, LinkId link_id) {
     ManagedPeer& peer = peers_.get_peer(link_id);
-    if (peers_.count_peers(PeerRole::kExchangeOnly) > kMaxExchangeLinkCount) {
+    exchange_deadline_ = std::min(exchange_deadline_, now + kExchangeTimeout);
+    if (discovery_ && peer.is_outbound && !is_banned(now, peer.address.node_id)) {
+      return discovery_->request_addresses(link_id);
+    }
+    const auto group_count = std::count_if(peers_.begin(), peers_.end(), [&](const auto& entry) {
+      return entry.second.role == PeerRole::kExchangeOnly && entry.second.group == peer.group;
+    });
+    if (group_count > 1 || peers_.count_peers(PeerRole::kExchangeOnly) > kMaxExchangeLinkCount) {
       return peers_.request_disconnect(peer, "too many refused links");
     }
     PeerMessage message{PeerMessage::Type::kRefusal};
-    if (!is_banned(now, peer.address.node_id))
+    if (!config_.is_private && !is_banned(now, peer.address.node_id)) {
       message.records = book_.sample_addresses(peer.address);
+    }
     send_peer_message(transport_, link_id, message);
-    exchange_deadline_ = std::min(exchange_deadline_, now + kExchangeTimeout);
   }
 
   void close_expired_exchanges(TimePoint now) {
@@ -217,11 +267,55 @@ class DefaultPeerManager final : public PeerManager {
                       {PeerMessage::Type::kAddresses, book_.sample_addresses(peer.address)});
   }
 
+  /// A refused link costs its sender nothing, so that address can be dialled but is not passed on.
+  void add_advertised_address(TimePoint now, ManagedPeer& peer,
+                              std::span<const AddressRecord> records) {
+    if (std::exchange(peer.has_advertised, true) || is_banned(now, peer.address.node_id)) return;
+    const AddressRecord record = records.empty() ? peer.address : records.front();
+    if (record.node_id != peer.address.node_id ||
+        !is_address_permitted(record, peer.address.ip_address)) {
+      return;
+    }
+    const Origin origin =
+        peer.is_outbound && record == peer.address ? Origin::kOutboundLink : Origin::kInboundLink;
+    book_.add_address(record, peer.is_accepted() ? origin : Origin::kReported, peer.group);
+  }
+
+  void handle_address_list(TimePoint now, ManagedPeer& peer, const PeerMessage& message) {
+    if (std::exchange(peer.is_address_request_pending, false)) {
+      add_reported_addresses(peer.address, message.records);
+      if (peer.is_accepted()) {
+        discovery_->schedule_update(now);
+      } else {
+        peers_.request_disconnect(peer, "the address exchange is complete");
+      }
+    }
+    if (message.type == PeerMessage::Type::kRefusal && peer.is_accepted()) {
+      Duration delay = kRedialDelayAfterRefusal;
+      if (discovery_ && book_.is_empty()) delay = kRedialDelayAfterLinkDown;
+      if (discovery_ && peers_.count_accepted_peers() > config_.min_peer_count) {
+        delay = kFullSeedRedialDelay;
+      }
+      configured_peers_.defer_dial(peer.address.node_id, now + delay);
+      book_.defer_dial(peer.address.node_id, now + kRedialDelayAfterRefusal);
+      peers_.request_disconnect(peer, "the peer refused the link");
+    }
+  }
+
+  void close_unusable_links(TimePoint now) {
+    link_check_time_ = peers_.empty() ? kNoDeadline : now + kLinkCheckInterval;
+    for (auto& [link_id, peer] : peers_) {
+      if (!peer.is_accepted() || !transport_.get_link_statistics(link_id).is_unusable) continue;
+      peers_.request_disconnect(peer,
+                                "the path drops full-size packets; it needs an MTU of 1,280 B");
+    }
+  }
+
   void add_reported_addresses(const AddressRecord& source, std::span<const AddressRecord> records) {
     for (const AddressRecord& record : records) {
       if (record.node_id != config_.local_node_id &&
           is_address_permitted(record, source.ip_address)) {
-        book_.add_address(record, Evidence::kReported, get_network_group(source));
+        book_.add_address(record, Origin::kReported, get_network_group(source));
       }
     }
   }
@@ -235,10 +329,13 @@ class DefaultPeerManager final : public PeerManager {
   /// Null if discovery is disabled.
   std::unique_ptr<Discovery> discovery_;
   TimePoint exchange_deadline_ = kNoDeadline;
+  TimePoint link_check_time_ = kNoDeadline;
   TimePoint next_save_time_ = kDistantPast;
   /// Short at first, when the book grows fastest.
   Duration save_interval_ = 1s;
   AddressBook book_;
+  SlotPolicy slots_{config_, peers_, book_};
+  PeerMessage advertisement_ = make_advertisement(config_);
 };
 
 }  // namespace

@@ -11,7 +11,8 @@ struct PeerManagerConfig {
   NodeId local_node_id{};
   /// Redialled for ever, and exempt from the limits below.
   std::vector<PeerAddress> configured_peers;
-  /// If false, only configured peers are dialled. Inbound peers are still accepted.
+  /// If false, only configured peers are dialled. Inbound peers are still accepted, and do not
+  /// pass this node's address on.
   bool is_discovery_enabled = true;
   /// Disables discovery, and refuses every peer that is not configured.
   bool is_private = false;
@@ -26,8 +27,6 @@ struct PeerManagerConfig {
   std::size_t min_peer_count = 8;
   /// With discovery, further inbound peers only receive addresses.
   std::size_t max_peer_count = 12;
-  /// Replaces max_peer_count without discovery, where the operators choose the topology.
-  std::size_t max_static_peer_count = 64;
   /// Outbound links that are chosen for their RTT instead of at random (journal/discovery.md).
   std::size_t low_latency_slot_count = 2;
   std::uint64_t random_seed = 0;
@@ -44,8 +43,9 @@ struct DisconnectRequest {
 /// sets a timer for get_next_deadline(). The first deadline has already expired.
 class PeerManager {
  public:
-  /// kExchangeOnly: the node is full or the peer is banned. The link carries only kPeers messages,
-  /// the owner ignores all its other input, and poll_disconnect returns it within a few seconds.
+  /// kExchangeOnly: the peer is refused, or was dialled only for addresses. The link carries only
+  /// kPeers messages, the owner ignores all its other input, and poll_disconnect returns it within
+  /// a few seconds.
   enum class Admission : std::uint8_t { kAccepted, kExchangeOnly };
 
   virtual ~PeerManager() = default;
@@ -61,14 +61,14 @@ class PeerManager {
   [[nodiscard]] virtual std::optional<DisconnectRequest> poll_disconnect() = 0;
   virtual TimePoint get_next_deadline() const = 0;
 
-  /// Call when the peer announces a block or supplies its data. A discovered peer that does neither
-  /// for minutes, while other peers do, is replaced.
+  /// Call when the peer announces a new block with a valid header. A peer that does not, while
+  /// others do, loses its slot unless it is configured.
   virtual void record_block_activity(TimePoint now, LinkId link_id) = 0;
   /// Disconnects the node, and neither dials nor accepts it for duration, even if it is configured.
   virtual void ban_peer(TimePoint now, const NodeId& node_id, Duration duration) = 0;
   virtual bool is_banned(TimePoint now, const NodeId& node_id) const = 0;
 
-  /// Adds a configured peer or replaces its address, and ends its ban. Throws InputError for the
+  /// Adds a configured peer or replaces its addresses, and ends its ban. Throws InputError for the
   /// local node ID or if there are too many configured peers.
   virtual void add_peer(TimePoint now, const PeerAddress& address) = 0;
   /// Disconnects and forgets the node. Returns false if it was neither configured nor connected.

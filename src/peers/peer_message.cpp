@@ -5,7 +5,7 @@
 namespace blockrelay {
 namespace {
 
-constexpr auto kMaxPeerMessageType = static_cast<std::uint8_t>(PeerMessage::Type::kRefusal);
+constexpr auto kMaxPeerMessageType = static_cast<std::uint8_t>(PeerMessage::Type::kAdvertisement);
 static_assert(get_message_group(kMaxPeerMessageType) == MessageGroup::kPeers);
 
 }  // namespace

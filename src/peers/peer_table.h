@@ -29,6 +29,10 @@ struct ManagedPeer {
   unsigned missed_period_count = 0;
   TimePoint last_address_reply_time = kDistantPast;
   bool is_address_request_pending = false;
+  bool has_occupied_slot = role != PeerRole::kExchangeOnly;
+  bool has_advertised = false;
+  bool has_caused_sampling = false;
+  std::uint64_t group = get_network_group(address);
 
   bool is_accepted() const { return role < PeerRole::kExchangeOnly; }
 };

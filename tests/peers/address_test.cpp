@@ -7,7 +7,7 @@
 namespace blockrelay {
 namespace {
 
-using Evidence = AddressBook::Evidence;
+using Origin = AddressBook::Origin;
 
 AddressRecord make_public_record(std::uint32_t index) {
   return {make_test_node_id(index), make_ipv4_address(0x20000001 + (index << 16)), 7'000};
@@ -55,23 +55,45 @@ TEST(IpAddress, ClassifiesScopes) {
 TEST(AddressBook, LimitsEachSourceAndKeepsVerifiedAddresses) {
   AddressBook book(1);
   const AddressRecord verified_record = make_public_record(0);
-  book.add_address(verified_record, Evidence::kOutboundLink, 0);
+  book.add_address(verified_record, Origin::kOutboundLink, 0);
   for (std::uint32_t index = 1; index < 500; ++index) {
-    book.add_address(make_public_record(index), Evidence::kReported, 1);
+    book.add_address(make_public_record(index), Origin::kReported, 1);
   }
-  EXPECT_EQ(count_book_entries(book), 1 + 64);
+  EXPECT_EQ(count_book_entries(book), 1 + 16);
   for (std::uint32_t index = 500; index < 5'000; ++index) {
-    book.add_address(make_public_record(index), Evidence::kReported, index);
+    book.add_address(make_public_record(index), Origin::kReported, index);
   }
-  book.add_address({verified_record.node_id, verified_record.ip_address, 1}, Evidence::kReported,
-                   2);
+  book.add_address({verified_record.node_id, verified_record.ip_address, 1}, Origin::kReported, 2);
   EXPECT_EQ(count_book_entries(book), AddressBook::kMaxEntryCount);
   EXPECT_EQ(book.sample_addresses(make_public_record(1)), std::vector{verified_record});
 }
 
+TEST(AddressBook, CountsEachSubnetOnceHoweverManyIdentitiesItHas) {
+  AddressBook book(1);
+  for (std::uint32_t index = 16; index < 160; ++index) {
+    book.add_address(make_public_record(index), Origin::kInboundLink, index);
+  }
+  for (std::uint32_t index = 1'000; index < 4'000; ++index) {
+    AddressRecord record = make_public_record(index % 16);
+    record.node_id = make_test_node_id(index);
+    book.add_address(record, Origin::kOutboundLink, index % 16);
+  }
+  EXPECT_EQ(count_book_entries(book), 144 + 16 * 8);
+  const auto is_dense = [&](const AddressRecord& record) {
+    return book.is_dense_group(get_network_group(record));
+  };
+  std::size_t dense_count = 0;
+  for (int trial = 0; trial < 1'000; ++trial) {
+    dense_count +=
+        is_dense(book.choose_address({}, [](const AddressRecord&) { return true; }).value());
+  }
+  EXPECT_NEAR(dense_count, 100, 35);
+  EXPECT_LE(std::ranges::count_if(book.sample_addresses(make_public_record(200)), is_dense), 8);
+}
+
 TEST(AddressBook, BacksOffAndThenForgetsAnUnreachableAddress) {
   AddressBook book(1);
-  book.add_address(make_public_record(0), Evidence::kReported, 0);
+  book.add_address(make_public_record(0), Origin::kReported, 0);
   book.record_dial_failure(TimePoint(0s), make_test_node_id(0));
   EXPECT_EQ(count_book_entries(book, TimePoint(5s)), 0);
   EXPECT_EQ(count_book_entries(book, TimePoint(1min)), 1);
@@ -82,7 +104,7 @@ TEST(AddressBook, BacksOffAndThenForgetsAnUnreachableAddress) {
 TEST(AddressBook, RestoresASavedBookAndRejectsEveryTruncation) {
   AddressBook book(1);
   for (std::uint32_t index = 0; index < 6; ++index) {
-    book.add_address(make_public_record(index), static_cast<Evidence>(index % 3), index);
+    book.add_address(make_public_record(index), static_cast<Origin>(index % 3), index);
   }
   const Bytes saved_book = book.serialize_changes().value();
   EXPECT_FALSE(book.serialize_changes());
@@ -98,7 +120,7 @@ TEST(AddressBook, RestoresASavedBookAndRejectsEveryTruncation) {
 TEST(PeerMessage, RejectsOrRoundTripsMutatedMessages) {
   for (const std::uint64_t seed : get_test_seeds(2'000)) {
     TestRandom random(seed);
-    Bytes bytes = serialize_peer_message({static_cast<PeerMessage::Type>(random() % 3),
+    Bytes bytes = serialize_peer_message({static_cast<PeerMessage::Type>(random() % 4),
                                           std::vector(random() % 40, make_public_record(1))});
     bytes[random() % bytes.size()] = random();
     try {

@@ -82,5 +82,30 @@ TEST(Discovery, ShortensPathsWithinARegionWithLowLatencySlots) {
   EXPECT_LT(sum_path_delays(2), 0.9 * sum_path_delays(0));
 }
 
+/// Each minute, 5% of the correct nodes restart with an empty address book and get 45 s to rejoin.
+void expect_correct_majorities(MeshOptions options) {
+  options.first_ip_address = 0x20000001;
+  options.ip_address_step = 1 << 16;
+  options.sybil_subnet_count = 16;
+  DiscoveryMesh mesh(options);
+  mesh.advance_time(90s);
+  for (std::uint32_t minute = 1; minute <= 4; ++minute) {
+    for (auto index = minute; index < options.node_count; index += 30) mesh.kill_node(index);
+    mesh.advance_time(15s);
+    for (auto index = minute; index < options.node_count; index += 30) mesh.start_node(index);
+    mesh.advance_time(45s);
+    EXPECT_GE(mesh.get_correct_majority_share(), 0.99) << "minute=" << minute;
+    EXPECT_TRUE(is_mesh_connected(mesh)) << "minute=" << minute;
+  }
+}
+
+TEST(Discovery, KeepsCorrectMajoritiesAgainstManyIdentities) {
+  expect_correct_majorities({.node_count = 300});
+}
+
+TEST(Discovery, KeepsCorrectMajoritiesIfEachNodeSeesOneIdentityPerSubnet) {
+  expect_correct_majorities({.node_count = 300, .uses_one_sybil_per_subnet = true});
+}
+
 }  // namespace
 }  // namespace blockrelay

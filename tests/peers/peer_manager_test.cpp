@@ -36,6 +36,20 @@ class PeerManagerTest : public testing::Test {
     manager_->handle_message(now_, index, serialize_peer_message(message));
   }
 
+  void advertise_peers(LinkId first_index, LinkId last_index) {
+    for (LinkId index = first_index; index <= last_index; ++index) {
+      receive_message(index, {PeerMessage::Type::kAdvertisement});
+    }
+    driver_.messages.clear();
+  }
+
+  std::vector<AddressRecord> request_addresses(LinkId index) {
+    now_ += 1s;
+    driver_.messages.clear();
+    receive_message(index, {PeerMessage::Type::kGetAddresses});
+    return driver_.messages.at(0).second.records;
+  }
+
   /// Returns the number of dials.
   std::size_t advance_time(Duration duration) {
     driver_.dials.clear();
@@ -139,6 +153,7 @@ TEST_F(PeerManagerTest, NeitherDialsNorAcceptsAPeerUntilItsBanExpires) {
 TEST_F(PeerManagerTest, GivesAddressesToARefusedPeer) {
   start_manager({.configured_peers = {make_address(20)}});
   for (LinkId index = 1; index <= 8; ++index) ASSERT_TRUE(connect_peer(index));
+  advertise_peers(1, 8);
   EXPECT_FALSE(connect_peer(9));
   ASSERT_EQ(driver_.messages.size(), 1);
   EXPECT_EQ(driver_.messages[0].second.type, PeerMessage::Type::kRefusal);
@@ -194,6 +209,7 @@ TEST_F(PeerManagerTest, WithholdsPrivateAddressesFromPublicPeersAndLimitsReplies
   start_manager({});
   ASSERT_TRUE(connect_peer(1, "192.0.2.1") && connect_peer(2, "10.0.0.2") &&
               connect_peer(3, "203.0.113.1"));
+  advertise_peers(1, 3);
   for (int index = 0; index < 100; ++index) receive_message(1, {PeerMessage::Type::kGetAddresses});
   ASSERT_EQ(driver_.messages.size(), 1);
   EXPECT_EQ(driver_.messages[0].second.records, std::vector{make_record(3, "203.0.113.1")});
@@ -218,6 +234,7 @@ TEST_F(PeerManagerTest, AcceptsButNeverDialsOtherNodesWithoutDiscovery) {
 TEST_F(PeerManagerTest, KeepsDiallingSavedAddressesWhileOffline) {
   start_manager({});
   ASSERT_TRUE(connect_peer(1, "127.0.0.2"));
+  advertise_peers(1, 1);
   const Bytes saved_book = manager_->poll_address_book(now_).value();
   start_manager({});
   manager_->load_address_book(saved_book);
@@ -246,6 +263,123 @@ TEST_F(PeerManagerTest, KeepsASlowPeerAfterAPauseInBlockProduction) {
   manager_->record_block_activity(now_, 1);
   advance_time(30s);
   EXPECT_TRUE(close_requested_links().empty());
+}
+
+TEST_F(PeerManagerTest, DialsEveryAddressOfAConfiguredPeer) {
+  const NodeId node_id = make_test_node_id(1);
+  start_manager({.configured_peers = {{node_id, "127.0.0.1", 1}, {node_id, "127.0.0.2", 1}}});
+  advance_time(1s);
+  EXPECT_EQ(get_dialled_hosts(), (std::set<std::string>{"127.0.0.1", "127.0.0.2"}));
+  manager_->add_peer(now_, make_address(1));
+  EXPECT_EQ(manager_->get_configured_peers(), std::vector{make_address(1)});
+}
+
+TEST_F(PeerManagerTest, PassesOnOnlyTheAddressesOfAcceptedPeersWithDiscovery) {
+  start_manager({.configured_peers = {make_address(2)}, .max_inbound_peer_count = 3});
+  ASSERT_TRUE(connect_peer(1) && connect_peer(2, "127.0.0.2", /*is_outbound=*/true) &&
+              connect_peer(3) && connect_peer(4));
+  ASSERT_FALSE(connect_peer(5));
+  advertise_peers(4, 5);
+  EXPECT_EQ(request_addresses(1), std::vector{make_record(4, "127.0.0.1")});
+  manager_->handle_link_down(now_, 4);
+  ASSERT_TRUE(connect_peer(4));  // Restarted without discovery.
+  EXPECT_TRUE(request_addresses(1).empty());
+}
+
+TEST_F(PeerManagerTest, PassesOnNoSavedAddress) {
+  start_manager({});
+  ASSERT_TRUE(connect_peer(1));
+  advertise_peers(1, 1);
+  const Bytes book = manager_->poll_address_book(now_).value();
+  start_manager({});
+  manager_->load_address_book(book);
+  ASSERT_TRUE(connect_peer(2));
+  EXPECT_TRUE(request_addresses(2).empty());
+}
+
+TEST_F(PeerManagerTest, APrivateNodeRefusesUnknownPeersAndRevealsNoAddress) {
+  start_manager({.configured_peers = {make_address(1)}, .is_private = true});
+  ASSERT_TRUE(connect_peer(1));
+  EXPECT_TRUE(driver_.messages.empty());
+  advertise_peers(1, 1);
+  EXPECT_FALSE(connect_peer(2));
+  receive_message(2, {PeerMessage::Type::kGetAddresses});
+  ASSERT_EQ(driver_.messages.size(), 1);
+  EXPECT_TRUE(driver_.messages[0].second.records.empty());
+  EXPECT_EQ(advance_time(60s), 0);
+  EXPECT_EQ(close_requested_links(), std::vector<LinkId>{2});
+}
+
+TEST_F(PeerManagerTest, AdvertisesItsAddressOnlyInWireVersion2) {
+  EXPECT_THROW(start_manager({.advertised_address = HostPort{"localhost", 1}}), InputError);
+  start_manager({.advertised_address = HostPort{"192.0.2.9", 7'000}});
+  ASSERT_TRUE(connect_peer(1));
+  ASSERT_EQ(manager_->handle_link_up(now_, 2, {.node_id = make_test_node_id(2), .wire_version = 1}),
+            PeerManager::Admission::kAccepted);
+  ASSERT_EQ(driver_.messages.size(), 1);
+  EXPECT_EQ(driver_.messages[0].second.records, std::vector{make_record(0, "192.0.2.9")});
+}
+
+TEST_F(PeerManagerTest, AcceptsOneAdvertisementOfAPeersOwnIdAndScope) {
+  start_manager({});
+  ASSERT_TRUE(connect_peer(1, "192.0.2.1") && connect_peer(2, "192.0.2.2") &&
+              connect_peer(3, "192.0.2.3") && connect_peer(4));
+  receive_message(1, {PeerMessage::Type::kAdvertisement, {make_record(1, "203.0.113.1")}});
+  receive_message(1, {PeerMessage::Type::kAdvertisement, {make_record(1, "203.0.113.2")}});
+  receive_message(2, {PeerMessage::Type::kAdvertisement, {make_record(1, "203.0.113.3")}});
+  receive_message(3, {PeerMessage::Type::kAdvertisement, {make_record(3, "10.0.0.1")}});
+  EXPECT_EQ(request_addresses(4), std::vector{make_record(1, "203.0.113.1")});
+}
+
+TEST_F(PeerManagerTest, AppliesTheInboundLimit) {
+  for (const bool is_discovery_enabled : {false, true}) {
+    for (const std::size_t limit : {0, 2, 40}) {
+      start_manager({.configured_peers = {make_address(99)},
+                     .is_discovery_enabled = is_discovery_enabled,
+                     .max_inbound_peer_count = limit});
+      std::size_t accepted_count = 0;
+      for (LinkId index = 1; index <= 50; ++index) accepted_count += connect_peer(index);
+      EXPECT_EQ(accepted_count, limit);
+      EXPECT_TRUE(connect_peer(99));
+    }
+  }
+}
+
+TEST_F(PeerManagerTest, ANewcomerEvictsOnlyAPeerThatAnnouncesNoBlocks) {
+  for (const bool is_discovery_enabled : {false, true}) {
+    start_manager({.is_discovery_enabled = is_discovery_enabled, .max_inbound_peer_count = 3});
+    ASSERT_TRUE(connect_peer(1) && connect_peer(2) && connect_peer(3));
+    for (int block_index = 0; block_index < 2; ++block_index) {
+      advance_time(60s);
+      for (const LinkId index : {1, 3}) manager_->record_block_activity(now_, index);
+    }
+    EXPECT_TRUE(connect_peer(4));
+    EXPECT_EQ(close_requested_links(), std::vector<LinkId>{2});
+    EXPECT_FALSE(connect_peer(5));
+  }
+}
+
+TEST_F(PeerManagerTest, ThreeSubnetsCannotKeepEveryInboundSlot) {
+  for (const bool is_discovery_enabled : {false, true}) {
+    start_manager({.is_discovery_enabled = is_discovery_enabled});
+    const std::array hosts{"192.0.2.1", "198.51.100.1", "203.0.113.1"};
+    for (LinkId index = 1; index <= 70; ++index) connect_peer(index, hosts[index % 3]);
+    for (LinkId index = 71; index <= 75; ++index) {
+      EXPECT_TRUE(connect_peer(index, "3fff:" + std::to_string(index) + "::1"));
+    }
+  }
+}
+
+TEST_F(PeerManagerTest, ReplacesAnUnusableLink) {
+  start_manager({});
+  ASSERT_TRUE(connect_peer(1, "127.0.0.1") && connect_peer(2, "127.0.0.2"));
+  advertise_peers(1, 2);
+  driver_.statistics[1].is_unusable = true;
+  advance_time(2s);
+  EXPECT_EQ(close_requested_links(), std::vector<LinkId>{1});
+  manager_->handle_link_down(now_, 2);
+  advance_time(60s);
+  EXPECT_EQ(get_dialled_hosts(), std::set<std::string>{"127.0.0.2"});
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "tests/peers_support/sybil_peer_manager.h"
+
 namespace blockrelay {
 namespace {
 
@@ -13,19 +15,26 @@ Duration get_one_way_delay(std::uint32_t first, std::uint32_t second) {
   return 10ms + Duration(115ms) * std::min(offset, 6 - offset) / 3;
 }
 
+/// Numbers the party's identities consecutively.
+std::uint32_t get_sybil_number(std::uint32_t index) { return index / 10 * 3 + index % 10 - 7; }
+
 }  // namespace
 
 DiscoveryMesh::DiscoveryMesh(const MeshOptions& options)
     : options_(options), nodes_(options.node_count) {
   for (std::uint32_t index = 0; index < options.node_count; ++index) {
-    schedule_event(get_time() + index * options.start_interval,
+    // The party joins a running network.
+    schedule_event(get_time() + index * options.start_interval + (is_sybil(index) ? 60s : 0s),
                    [this, index] { start_node(index); });
   }
 }
 
 AddressRecord DiscoveryMesh::get_address(std::uint32_t index) const {
+  const std::uint32_t step_count =
+      is_sybil(index) ? options_.node_count + get_sybil_number(index) % options_.sybil_subnet_count
+                      : index;
   return {make_test_node_id(index),
-          make_ipv4_address(options_.first_ip_address + index * options_.ip_address_step),
+          make_ipv4_address(options_.first_ip_address + step_count * options_.ip_address_step),
           static_cast<std::uint16_t>(10'000 + index)};
 }
 
@@ -37,13 +46,31 @@ bool DiscoveryMesh::can_communicate(std::uint32_t first, std::uint32_t second) c
 void DiscoveryMesh::start_node(std::uint32_t index) {
   const AddressRecord seed = get_address(0);
   Node& node = nodes_[index];
-  node.manager = create_peer_manager(
-      {.local_node_id = make_test_node_id(index),
-       .configured_peers = {{seed.node_id, format_ip_address(seed.ip_address), seed.port}},
-       .low_latency_slot_count = options_.low_latency_slot_count,
-       .random_seed = options_.seed << 32 | index},
-      node.driver, node.driver);
+  node.manager = is_sybil(index)
+                     ? create_sybil_manager(index)
+                     : create_peer_manager(
+                           {.local_node_id = make_test_node_id(index),
+                            .configured_peers = {{seed.node_id, format_ip_address(seed.ip_address),
+                                                  seed.port}},
+                            .low_latency_slot_count = options_.low_latency_slot_count,
+                            .random_seed = options_.seed << 32 | index},
+                           node.driver, node.driver);
   poll_node(index);
+}
+
+std::unique_ptr<PeerManager> DiscoveryMesh::create_sybil_manager(std::uint32_t index) {
+  const std::uint32_t subnet_count = options_.sybil_subnet_count;
+  const std::uint32_t count_per_subnet = options_.node_count * 3 / 10 / subnet_count;
+  SybilPeerManager::Options options{.seed = options_.seed << 32 | index};
+  for (std::uint32_t other = 0; other < options_.node_count; ++other) {
+    if (is_sybil(other)) {
+      if (!options_.uses_one_sybil_per_subnet) options.party.push_back(get_address(other));
+    } else if (!options_.uses_one_sybil_per_subnet ||
+               other % count_per_subnet == get_sybil_number(index) / subnet_count) {
+      options.targets.push_back(get_address(other));
+    }
+  }
+  return std::make_unique<SybilPeerManager>(std::move(options), nodes_[index].driver);
 }
 
 void DiscoveryMesh::poll_node(std::uint32_t index) {
@@ -146,8 +173,9 @@ void DiscoveryMesh::set_partition(bool is_enabled) {
 
 std::vector<std::size_t> DiscoveryMesh::get_peer_counts() const {
   std::vector<std::size_t> peer_counts;
-  for (const Node& node : nodes_) {
-    if (!node.manager) continue;
+  for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
+    const Node& node = nodes_[index];
+    if (!node.manager || is_sybil(index)) continue;
     peer_counts.push_back(
         std::count_if(node.links.begin(), node.links.end(), [&](const auto& entry) {
           return entry.second.is_accepted && nodes_[entry.second.remote_index].manager;
@@ -157,13 +185,28 @@ std::vector<std::size_t> DiscoveryMesh::get_peer_counts() const {
   return peer_counts;
 }
 
+double DiscoveryMesh::get_correct_majority_share() const {
+  double majority_count = 0;
+  for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
+    if (is_sybil(index)) continue;
+    int margin = 0;
+    for (const auto& [link_id, link] : nodes_[index].links) {
+      if (link.is_accepted && nodes_[link.remote_index].manager) {
+        margin += is_sybil(link.remote_index) ? -1 : 1;
+      }
+    }
+    majority_count += margin > 0;
+  }
+  return majority_count / get_peer_counts().size();
+}
+
 std::vector<Duration> DiscoveryMesh::compute_path_delays(std::uint32_t source) const {
   std::vector<Duration> delays;
   std::vector<bool> is_visited(nodes_.size());
   for (std::multimap<Duration, std::uint32_t> frontier{{0s, source}}; !frontier.empty();) {
     const auto [delay, index] = *frontier.begin();
     frontier.erase(frontier.begin());
-    if (is_visited[index] || !nodes_[index].manager) continue;
+    if (is_visited[index] || !nodes_[index].manager || is_sybil(index)) continue;
     is_visited[index] = true;
     delays.push_back(delay);
     for (const auto& [link_id, link] : nodes_[index].links) {

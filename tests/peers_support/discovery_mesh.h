@@ -18,6 +18,11 @@ struct MeshOptions {
   std::uint32_t nat_nodes_per_ten = 0;
   Duration start_interval{};
   std::size_t low_latency_slot_count = PeerManagerConfig().low_latency_slot_count;
+  /// If positive, three of each ten nodes are identities of one party in this many /16 subnets; see
+  /// SybilPeerManager.
+  std::uint32_t sybil_subnet_count = 0;
+  /// Each correct node sees only one identity of each of those subnets, and none reports others.
+  bool uses_one_sybil_per_subnet = false;
 };
 
 /// The nodes form a ring of six regions, with RTTs from 20 to 250 ms.
@@ -27,13 +32,20 @@ class DiscoveryMesh : public TestEventQueue {
 
   /// The node's peers close their links after 10 s.
   void kill_node(std::uint32_t index);
+  /// Starts a node that is not running, with an empty address book.
+  void start_node(std::uint32_t index);
+  bool is_sybil(std::uint32_t index) const {
+    return options_.sybil_subnet_count > 0 && index % 10 >= 7;
+  }
+  /// Returns the share of the running correct nodes with more correct peers than other peers.
+  double get_correct_majority_share() const;
   /// While enabled, even and odd nodes cannot reach each other.
   void set_partition(bool is_enabled);
 
-  /// Returns each running node's number of running peers, in ascending order.
+  /// Returns each running correct node's number of running peers, in ascending order.
   std::vector<std::size_t> get_peer_counts() const;
-  /// Returns the one-way delays from source to the running nodes in ascending order, with
-  /// Duration::max() for an unreachable node.
+  /// Returns the one-way delays from source over and to the running correct nodes in ascending
+  /// order, with Duration::max() for an unreachable node.
   std::vector<Duration> compute_path_delays(std::uint32_t source) const;
   std::size_t get_handshake_count() const { return handshake_count_; }
 
@@ -55,7 +67,7 @@ class DiscoveryMesh : public TestEventQueue {
 
   AddressRecord get_address(std::uint32_t index) const;
   bool can_communicate(std::uint32_t first, std::uint32_t second) const;
-  void start_node(std::uint32_t index);
+  std::unique_ptr<PeerManager> create_sybil_manager(std::uint32_t index);
   void poll_node(std::uint32_t index);
   void connect_nodes(std::uint32_t client, std::uint32_t server);
   void close_link(std::uint32_t index, LinkId link_id);

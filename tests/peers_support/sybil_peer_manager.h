@@ -1,0 +1,59 @@
+// One identity of a party that tries to take over the links and address books of a DiscoveryMesh.
+#pragma once
+
+#include <algorithm>
+#include <random>
+
+#include "tests/peers_support/fake_peer_driver.h"
+
+namespace blockrelay {
+
+/// Dials two correct nodes per second, accepts and keeps every link, and reports only its party.
+class SybilPeerManager final : public PeerManager {
+ public:
+  struct Options {
+    std::vector<AddressRecord> party, targets;
+    std::uint64_t seed = 0;
+  };
+
+  SybilPeerManager(Options options, FakePeerDriver& driver)
+      : options_(std::move(options)), driver_(driver), random_(options_.seed) {}
+
+  Admission handle_link_up(TimePoint, LinkId link_id, const PeerInfo&) override {
+    send_peer_message(driver_, link_id, {PeerMessage::Type::kAdvertisement});
+    return Admission::kAccepted;
+  }
+  void handle_message(TimePoint, LinkId link_id, ByteSpan message) override {
+    if (parse_peer_message(message).type != PeerMessage::Type::kGetAddresses) return;
+    PeerMessage reply{PeerMessage::Type::kAddresses};
+    std::ranges::sample(options_.party, std::back_inserter(reply.records), kMaxAddressesPerMessage,
+                        random_);
+    send_peer_message(driver_, link_id, reply);
+  }
+  void handle_timeout(TimePoint now) override {
+    deadline_ = now + 500ms;
+    if (options_.targets.empty()) return;
+    driver_.dial_peer({options_.targets[random_() % options_.targets.size()].node_id});
+  }
+  TimePoint get_next_deadline() const override { return deadline_; }
+
+  void handle_link_down(TimePoint, LinkId) override {}
+  std::optional<DisconnectRequest> poll_disconnect() override { return std::nullopt; }
+  void record_block_activity(TimePoint, LinkId) override {}
+  void ban_peer(TimePoint, const NodeId&, Duration) override {}
+  bool is_banned(TimePoint, const NodeId&) const override { return false; }
+  void add_peer(TimePoint, const PeerAddress&) override {}
+  bool remove_peer(TimePoint, const NodeId&) override { return false; }
+  std::vector<PeerAddress> get_configured_peers() const override { return {}; }
+  bool has_known_peers() const override { return true; }
+  std::optional<Bytes> poll_address_book(TimePoint) override { return std::nullopt; }
+  void load_address_book(ByteSpan) override {}
+
+ private:
+  Options options_;
+  FakePeerDriver& driver_;
+  std::mt19937_64 random_;
+  TimePoint deadline_ = kDistantPast;
+};
+
+}  // namespace blockrelay
