@@ -2,6 +2,7 @@
 #include "engine/download_window.h"
 #include "engine/node_engine.h"
 #include "engine/records.h"
+#include "peers/address_record.h"
 #include "propagation/message_type.h"
 
 namespace blockrelay {
@@ -55,7 +56,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       reader_(index_, cache_, saves_, store_, reporter_),
       admission_queue_(reader_, std::bind_front(&NodeEngine::handle_deferred_datagram, this)),
       publisher_(config, index_, validator_, reader_, *propagation_),
-      fetcher_(config.fetch, *this, transport_),
+      fetcher_(config.fetch, *this, transport_, job_runner_),
       assemblies_({*this, *propagation_, fetcher_, missing_blocks_, job_runner_, reporter_,
                    std::move(dependencies.create_assembly)}),
       sync_server_(index_, reader_, transport_),
@@ -97,7 +98,7 @@ void NodeEngine::handle_peer_added(TimePoint now, LinkId link_id, const PeerInfo
     stream_links_.set(link_id);
     propagation_->add_peer(now, link_id);
   }
-  fetcher_.add_peer(now, link_id);
+  fetcher_.add_peer(now, link_id, get_network_group({peer.node_id, peer.ip_address, peer.port}));
   sync_server_.add_peer(link_id);
   sync_client_.add_peer(link_id, peer.node_id);
   readiness_.handle_link_up(now);
@@ -143,7 +144,8 @@ void NodeEngine::handle_message(TimePoint now, LinkId link_id, ByteSpan message)
     case MessageGroup::kSync:
       return handle_sync_message(now, link_id, parse_sync_message(message));
     case MessageGroup::kFetch:
-      return fetcher_.handle_message(now, link_id, message);
+      fetcher_.handle_message(now, link_id, message);
+      return run_fetch_actions(now);
     case MessageGroup::kPropagation:
       propagation_->handle_message(now, link_id, message);
       return run_propagation_actions(now);
@@ -203,6 +205,7 @@ void NodeEngine::handle_timeout(TimePoint now) {
   if (now >= sync_update_time_) update_synchronisation(now);
   assemblies_.handle_timeout(now);
   if (now >= fetcher_.get_next_deadline()) fetcher_.handle_timeout(now);
+  run_fetch_actions(now);
   cached_deadline_.reset();
 }
 

@@ -148,7 +148,7 @@ void NodeEngine::handle_saved_block(TimePoint now, const BlockPtr& block, bool i
   request_sync_update(now);
 }
 
-BlockPtr NodeEngine::find_cached_block(const BlockId& block_id) {
+BlockPtr NodeEngine::find_cached_block(const BlockId& block_id) const {
   return reader_.find_cached_block(block_id);
 }
 
@@ -156,13 +156,26 @@ bool NodeEngine::may_have_block(const BlockId& block_id) const {
   return reader_.may_have_block(block_id);
 }
 
-void NodeEngine::read_chunk_roots(const BlockId& block_id, ChunkRootsCallback callback) {
-  reader_.read_chunk_roots(block_id, std::move(callback));
-}
-
-void NodeEngine::read_chunk(const BlockId& block_id, std::size_t chunk_index,
-                            ChunkCallback callback) {
-  reader_.read_chunk(block_id, chunk_index, std::move(callback));
+void NodeEngine::run_fetch_actions(TimePoint now) {
+  while (const auto action = fetcher_.poll_action()) {
+    if (const auto* roots = std::get_if<Fetcher::ReadChunkRoots>(&*action)) {
+      reader_.read_chunk_roots(roots->block_id,
+                               [this, read = *roots](TimePoint time, std::vector<Hash> result) {
+                                 fetcher_.handle_chunk_roots_read(time, read, std::move(result));
+                                 run_fetch_actions(time);
+                               });
+    } else if (const auto* chunk = std::get_if<Fetcher::ReadChunk>(&*action)) {
+      reader_.read_chunk(chunk->block_id, chunk->chunk_index,
+                         [this, read = *chunk](TimePoint time, Bytes result) {
+                           fetcher_.handle_chunk_read(time, read, std::move(result));
+                           run_fetch_actions(time);
+                         });
+    } else if (const auto* relayed = std::get_if<Fetcher::RelayedHeader>(&*action)) {
+      handle_relayed_header(now, relayed->link_id, relayed->header);
+    } else if (const auto* ban = std::get_if<Fetcher::BanPeer>(&*action)) {
+      ban_peer(now, ban->link_id, ban->reason);
+    }
+  }
 }
 
 }  // namespace blockrelay

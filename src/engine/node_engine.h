@@ -17,7 +17,7 @@ class NodeEngine final : public Engine,
                          TransportListener,
                          PeerListener,
                          PropagationHost,
-                         FetchHost,
+                         BlockLookup,
                          AssemblyHost,
                          SyncHost {
  public:
@@ -89,19 +89,17 @@ class NodeEngine final : public Engine,
   // PeerListener.
   void handle_peer_added(TimePoint now, LinkId link_id, const PeerInfo& peer) override;
   void handle_peer_removed(TimePoint now, LinkId link_id) override;
-  // PropagationHost and FetchHost.
+  // PropagationHost and BlockLookup.
   Admission admit_header(TimePoint now, LinkId link_id, const SignedHeader& header) override;
   void defer_datagram(LinkId link_id, const BlockId& block_id, ByteSpan datagram) override;
   bool prefers_fetch(TimePoint now, LinkId link_id, const Header& header) const override;
   SymbolSink& get_symbol_sink(const BlockId& block_id) override;
   void submit_verified_block(TimePoint now, BlockPtr block) override;
   void ban_peer(TimePoint now, LinkId link_id, std::string_view reason) override;
-  BlockPtr find_cached_block(const BlockId& block_id) override;
+  BlockPtr find_cached_block(const BlockId& block_id) const override;
   bool may_have_block(const BlockId& block_id) const override;
-  void handle_relayed_header(TimePoint now, LinkId link_id, const SignedHeader& header) override;
-  void read_chunk_roots(const BlockId& block_id, ChunkRootsCallback callback) override;
-  void read_chunk(const BlockId& block_id, std::size_t chunk_index,
-                  ChunkCallback callback) override;
+  void handle_relayed_header(TimePoint now, LinkId link_id, const SignedHeader& header);
+  void run_fetch_actions(TimePoint now);
   // AssemblyHost.
   PoolSnapshot get_known_transactions(const Header& header) override;
   void handle_verified_block(TimePoint now, const BlockPtr& block, BlockSummary summary) override;

@@ -34,11 +34,12 @@ void ChunkAnnouncer::handle_interest(LinkId link_id, const FetchInterest& messag
   if (interests.size() < kMaxInterestCount) interests.insert(message.block_id);
 
   ChunkAnnouncement announcement{message.block_id};
-  if (const BlockPtr block = host_.find_cached_block(message.block_id)) {
+  if (const BlockPtr block = context_.blocks.find_cached_block(message.block_id)) {
     const auto chunk_count = static_cast<std::uint32_t>(block->body.chunk_roots.size());
     if (chunk_count == 0) return;
     announcement.verified_ranges = {{0, chunk_count}};
-  } else if (const auto entry = assemblies_.find(message.block_id); entry != assemblies_.end()) {
+  } else if (const auto entry = context_.assemblies.find(message.block_id);
+             entry != context_.assemblies.end()) {
     const BlockAssembly& assembly = *entry->second;
     std::vector<std::uint32_t> indexes(
         get_chunk_count(assembly.get_header().header.transaction_count));
@@ -60,8 +61,9 @@ void ChunkAnnouncer::handle_assembly_update(const BlockAssembly& assembly,
 }
 
 void ChunkAnnouncer::send_announcement(LinkId link_id, const ChunkAnnouncement& announcement) {
-  if (transport_.get_queued_bytes(link_id, Channel::kControl) > kMaxMessageBytes) return;
-  transport_.send_message(link_id, Channel::kControl, serialize_fetch_message(announcement));
+  if (context_.transport.get_queued_bytes(link_id, Channel::kControl) > kMaxMessageBytes) return;
+  context_.transport.send_message(link_id, Channel::kControl,
+                                  serialize_fetch_message(announcement));
 }
 
 }  // namespace blockrelay

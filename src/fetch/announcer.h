@@ -3,16 +3,16 @@
 
 #include <set>
 
-#include "fetch/block_source.h"
+#include "fetch/fetch_context.h"
+#include "fetch/messages.h"
 
 namespace blockrelay {
 
 /// Announces only to peers that have declared interest, so a streamed block costs no fetch bytes.
 class ChunkAnnouncer {
  public:
-  /// The arguments must outlive this object.
-  ChunkAnnouncer(FetchHost& host, Transport& transport, const AssemblyMap& assemblies)
-      : host_(host), transport_(transport), assemblies_(assemblies) {}
+  /// context must outlive this object.
+  explicit ChunkAnnouncer(FetchContext& context) : context_(context) {}
 
   void remove_peer(LinkId link_id) { interests_.erase(link_id); }
   /// The block may still be unknown.
@@ -23,9 +23,7 @@ class ChunkAnnouncer {
   /// Announcements only save time, so a peer whose queue is full loses them.
   void send_announcement(LinkId link_id, const ChunkAnnouncement& announcement);
 
-  FetchHost& host_;
-  Transport& transport_;
-  const AssemblyMap& assemblies_;
+  FetchContext& context_;
   std::map<LinkId, std::set<BlockId>> interests_;
 };
 

@@ -6,10 +6,9 @@
 namespace blockrelay {
 namespace {
 
-/// Bounds the delay that peers can cause to the node's own disk writes.
-constexpr std::size_t kMaxRunningReadCount = 16;
-/// A chunk from disk has no cached IDs. Hashing this much takes the event loop about 0.2 ms.
-constexpr std::size_t kMaxInlineHashBytes = 256 << 10;
+/// The fixed work of a request or a read. Trades the rate of small replies (12,000 per second and
+/// peer) against the network thread's time.
+constexpr std::size_t kFixedWorkBytes = 16 << 10;
 
 ReplyPayload build_chunk_roots_payload(std::span<const Hash> chunk_roots) {
   Bytes bytes;
@@ -17,37 +16,64 @@ ReplyPayload build_chunk_roots_payload(std::span<const Hash> chunk_roots) {
   return ReplyPayload(std::move(bytes));
 }
 
-ReplyPayload build_short_id_payload(const BlockId& block_id, const ChunkContents& chunk) {
-  std::vector<Hash> ids(chunk.ids.begin(), chunk.ids.end());
-  if (ids.empty() && chunk.get_byte_count() <= kMaxInlineHashBytes) {
-    ids.resize(chunk.transactions.size());
-    compute_transaction_ids(chunk.transactions, ids);
-  }
-  return ReplyPayload(pack_short_ids(compute_short_ids({block_id}, ids), kMaxShortIdBits));
-}
-
 ReplyPayload build_chunk_payload(const FetchRequest& request, const ChunkContents& chunk) {
   if (!chunk.is_verified) return {};
-  if (request.kind == RequestKind::kShortIds)
-    return build_short_id_payload(request.block_id, chunk);
-  return {chunk, request.mask};
+  if (request.kind == RequestKind::kTransactions) return {chunk, request.mask};
+  return ReplyPayload(
+      pack_short_ids(compute_short_ids({request.block_id}, chunk.ids), kMaxShortIdBits));
 }
 
 }  // namespace
 
-BlockSource::BlockSource(FetchHost& host, const AssemblyMap& assemblies,
-                         std::function<void(TimePoint now)> read_listener)
-    : host_(host), assemblies_(assemblies), read_listener_(std::move(read_listener)) {}
-
-std::optional<ReplyPayload> BlockSource::load_payload(const FetchRequest& request,
+std::optional<ReplyPayload> BlockSource::load_payload(TimePoint now, LinkId link_id,
+                                                      const FetchRequest& request,
                                                       std::shared_ptr<DiskRead>& disk_read) {
+  if (!budget_.may_work(now, link_id)) return std::nullopt;
+  if (!disk_read) {
+    std::optional<ReplyPayload> payload = load_from_memory(request);
+    if (!payload) disk_read = find_or_start_read(link_id, request);
+    if (payload || disk_read) {
+      budget_.charge_work(now, link_id,
+                          kFixedWorkBytes + (payload ? payload->get_copied_bytes() : 0));
+    }
+    if (!disk_read) return payload;
+  }
+  if (!disk_read->is_complete) return std::nullopt;
+  if (request.kind == RequestKind::kChunkRoots) {
+    budget_.charge_work(now, link_id, disk_read->chunk_roots.size() * sizeof(Hash));
+    return build_chunk_roots_payload(disk_read->chunk_roots);
+  }
+  const ChunkContents& chunk = disk_read->chunk;
+  if (request.kind == RequestKind::kShortIds && chunk.ids.size() < chunk.transactions.size()) {
+    if (disk_read->transaction_ids.empty()) {
+      budget_.charge_work(now, link_id, chunk.get_byte_count());
+      start_hash_job(disk_read);
+    }
+    return std::nullopt;
+  }
+  return build_chunk_payload(request, chunk);
+}
+
+void BlockSource::handle_read_result(TimePoint now, const ReadKey& key, DiskRead result) {
+  const auto entry = running_reads_.extract(key);
+  BLOCKRELAY_CHECK(!entry.empty());
+  const auto& [read, owner] = entry.mapped();
+  budget_.finish_read(
+      now, owner,
+      kFixedWorkBytes + result.chunk.get_byte_count() + result.chunk_roots.size() * sizeof(Hash));
+  *read = std::move(result);
+  read->is_complete = true;
+}
+
+std::optional<ReplyPayload> BlockSource::load_from_memory(const FetchRequest& request) const {
   const bool is_for_roots = request.kind == RequestKind::kChunkRoots;
-  if (const BlockPtr block = host_.find_cached_block(request.block_id)) {
+  if (const BlockPtr block = context_.blocks.find_cached_block(request.block_id)) {
     if (is_for_roots) return build_chunk_roots_payload(block->body.chunk_roots);
     if (request.chunk_index >= block->body.chunk_roots.size()) return ReplyPayload();
     return build_chunk_payload(request, get_block_chunk(block, request.chunk_index));
   }
-  if (const auto entry = assemblies_.find(request.block_id); entry != assemblies_.end()) {
+  if (const auto entry = context_.assemblies.find(request.block_id);
+      entry != context_.assemblies.end()) {
     const BlockAssembly& assembly = *entry->second;
     if (is_for_roots) return build_chunk_roots_payload(assembly.get_chunk_roots());
     if (request.chunk_index >= get_chunk_count(assembly.get_header().header.transaction_count)) {
@@ -55,39 +81,49 @@ std::optional<ReplyPayload> BlockSource::load_payload(const FetchRequest& reques
     }
     return build_chunk_payload(request, assembly.get_chunk_contents(request.chunk_index));
   }
-  if (!host_.may_have_block(request.block_id)) return ReplyPayload();
-  if (!disk_read) disk_read = find_or_start_read(request);
-  if (!disk_read || !disk_read->is_complete) return std::nullopt;
-  if (is_for_roots) return build_chunk_roots_payload(disk_read->chunk_roots);
-  return build_chunk_payload(request, disk_read->chunk);
+  if (!context_.blocks.may_have_block(request.block_id)) return ReplyPayload();
+  return std::nullopt;
 }
 
-std::shared_ptr<DiskRead> BlockSource::find_or_start_read(const FetchRequest& request) {
+std::shared_ptr<DiskRead> BlockSource::find_or_start_read(LinkId link_id,
+                                                          const FetchRequest& request) {
   ReadKey key{request.block_id, request.chunk_index};
   if (request.kind == RequestKind::kChunkRoots) key.second.reset();
-  std::erase_if(reads_, [](const auto& entry) { return entry.second.expired(); });
-  if (const auto entry = reads_.find(key); entry != reads_.end()) return entry->second.lock();
-  if (running_read_count_ >= kMaxRunningReadCount) return nullptr;
+  if (const auto entry = reads_.find(key); entry != reads_.end()) {
+    if (auto read = entry->second.lock()) return read;
+  }
+  const auto owner = budget_.start_read(link_id);
+  if (!owner) return nullptr;
 
+  std::erase_if(reads_, [](const auto& entry) { return entry.second.expired(); });
   auto read = std::make_shared<DiskRead>();
   reads_[key] = read;
-  ++running_read_count_;
-  const auto finish_read = [this, read](TimePoint now, DiskRead result) {
-    *read = std::move(result);
-    read->is_complete = true;
-    --running_read_count_;
-    read_listener_(now);
-  };
+  running_reads_[key] = {read, *owner};
   if (key.second) {
-    host_.read_chunk(key.first, *key.second, [finish_read](TimePoint now, Bytes chunk_list) {
-      finish_read(now, {.chunk = parse_verified_chunk(share_bytes(std::move(chunk_list)))});
-    });
+    context_.actions.emplace_back(Fetcher::ReadChunk{request.block_id, request.chunk_index});
   } else {
-    host_.read_chunk_roots(key.first, [finish_read](TimePoint now, std::vector<Hash> chunk_roots) {
-      finish_read(now, {.chunk_roots = std::move(chunk_roots)});
-    });
+    context_.actions.emplace_back(Fetcher::ReadChunkRoots{request.block_id});
   }
   return read;
+}
+
+void BlockSource::start_hash_job(const std::shared_ptr<DiskRead>& read) {
+  read->transaction_ids.resize(read->chunk.transactions.size());
+  const auto is_hashed = std::make_shared<bool>(false);
+  const auto hash_transactions = [read, is_hashed] {
+    try {
+      compute_transaction_ids(read->chunk.transactions, read->transaction_ids);
+      *is_hashed = true;
+    } catch (const std::bad_alloc&) {
+      *is_hashed = false;
+    }
+  };
+  const auto publish_ids = [read, is_hashed](TimePoint) {
+    read->chunk.ids = read->transaction_ids;
+    if (!*is_hashed) read->chunk = {};  // Its requests are refused.
+  };
+  context_.job_runner.submit_job(
+      {JobKind::kVerifyChunks, read->chunk.get_byte_count(), hash_transactions, publish_ids});
 }
 
 }  // namespace blockrelay

@@ -45,8 +45,8 @@ void FetchClient::remove_peer(TimePoint now, LinkId link_id) {
   if (auto entry = pipelines_.extract(link_id)) entry.mapped().release_claims();
   for (auto& [block_id, block] : blocks_) {
     block.download.remove_source(link_id);
-    for (LinkSet* links :
-         {&block.interest_links, &block.header_request_links, &block.header_sent_links}) {
+    for (LinkSet* links : {&block.interest_links, &block.header_request_links,
+                           &block.header_sent_links, &block.supplier_links}) {
       links->reset(link_id);
     }
   }
@@ -90,7 +90,10 @@ void FetchClient::handle_assembly_update(TimePoint now, const BlockId& block_id,
     });
     if (std::ranges::count(update.faulty_sources, pipeline.get_source_id()) > 0) {
       block->download.remove_source(link_id);
-      host_.ban_peer(now, link_id, "fetched transactions contradict block " + to_hex(block_id));
+      actions_.emplace_back(
+          Fetcher::BanPeer{link_id, "fetched transactions contradict block " + to_hex(block_id)});
+    } else if (update.block && block->supplier_links[link_id]) {
+      actions_.emplace_back(Fetcher::CreditPeer{link_id});
     }
   }
   send_requests(now);
@@ -194,6 +197,7 @@ void FetchClient::handle_reply(TimePoint now, const RequestPipeline& pipeline,
   BlockDownload& download = block->download;
   if (reply.payload.empty()) return download.handle_refusal(now, pipeline.get_link_id(), request);
   download.mark_attempted(request);
+  if (request.mask.any()) block->supplier_links.set(pipeline.get_link_id());
   add_payload(now, download.get_assembly(), pipeline.get_source_id(), request,
               std::move(reply.payload));
   download.update_chunk(request.chunk_index);

@@ -1,6 +1,7 @@
 // The requesting side of the fetch protocol.
 #pragma once
 
+#include "fetch/fetch_context.h"
 #include "fetch/request_scheduler.h"
 
 namespace blockrelay {
@@ -8,10 +9,12 @@ namespace blockrelay {
 /// Declares interest in blocks and passes replies to their assemblies. Fetcher has the contracts.
 class FetchClient {
  public:
-  /// The references must outlive this object.
-  FetchClient(const FetchConfig& config, FetchHost& host, Transport& transport,
-              FetchCounters& counters)
-      : config_(config), host_(host), transport_(transport), counters_(counters) {}
+  /// context must outlive this object.
+  FetchClient(const FetchConfig& config, FetchContext& context)
+      : config_(config),
+        actions_(context.actions),
+        transport_(context.transport),
+        counters_(context.counters) {}
 
   void add_peer(TimePoint now, LinkId link_id);
   void remove_peer(TimePoint now, LinkId link_id);
@@ -35,6 +38,8 @@ class FetchClient {
     LinkSet interest_links;
     /// The peers that have requested the header, and those that have been sent it.
     LinkSet header_request_links, header_sent_links;
+    /// The peers that have supplied transactions.
+    LinkSet supplier_links;
     TimePoint last_progress_time = kDistantPast;
   };
 
@@ -49,7 +54,7 @@ class FetchClient {
   void send_requests(TimePoint now);
 
   FetchConfig config_;
-  FetchHost& host_;
+  std::deque<Fetcher::Action>& actions_;
   Transport& transport_;
   FetchCounters& counters_;
   std::map<BlockId, BlockEntry> blocks_;

@@ -7,11 +7,8 @@
 namespace blockrelay {
 
 struct Fetcher::State {
-  State(const FetchConfig& config, FetchHost& fetch_host, Transport& transport)
-      : host(fetch_host),
-        client(config, host, transport, counters),
-        server(host, transport, assemblies, counters),
-        announcer(host, transport, assemblies) {}
+  State(const FetchConfig& config, FetchContext shared_context)
+      : context(std::move(shared_context)), client(config, context) {}
 
   void handle_message(TimePoint now, LinkId link_id, const FetchRequest& request) {
     server.handle_request(now, link_id, request);
@@ -31,24 +28,26 @@ struct Fetcher::State {
   void handle_message(TimePoint now, LinkId link_id, const ChunkAnnouncement& announcement) {
     client.handle_announcement(now, link_id, announcement);
   }
-  void handle_message(TimePoint now, LinkId link_id, const SignedHeader& header) {
-    host.handle_relayed_header(now, link_id, header);
+  void handle_message(TimePoint, LinkId link_id, const SignedHeader& header) {
+    context.actions.emplace_back(RelayedHeader{link_id, header});
   }
 
-  FetchHost& host;
-  FetchCounters counters;
-  AssemblyMap assemblies;
+  FetchContext context;
   FetchClient client;
-  FetchServer server;
-  ChunkAnnouncer announcer;
+  FetchServer server{context};
+  ChunkAnnouncer announcer{context};
 };
 
-Fetcher::Fetcher(const FetchConfig& config, FetchHost& host, Transport& transport)
-    : state_(std::make_unique<State>(config, host, transport)) {}
+Fetcher::Fetcher(const FetchConfig& config, const BlockLookup& blocks, Transport& transport,
+                 JobRunner& job_runner)
+    : state_(std::make_unique<State>(config, FetchContext{blocks, transport, job_runner})) {}
 
 Fetcher::~Fetcher() = default;
 
-void Fetcher::add_peer(TimePoint now, LinkId link_id) { state_->client.add_peer(now, link_id); }
+void Fetcher::add_peer(TimePoint now, LinkId link_id, std::uint64_t network_group) {
+  state_->server.add_peer(now, link_id, network_group);
+  state_->client.add_peer(now, link_id);
+}
 
 void Fetcher::remove_peer(TimePoint now, LinkId link_id) {
   state_->server.remove_peer(link_id);
@@ -57,7 +56,7 @@ void Fetcher::remove_peer(TimePoint now, LinkId link_id) {
 }
 
 void Fetcher::add_block(TimePoint, BlockAssembly& assembly) {
-  state_->assemblies.emplace(assembly.get_header().block_id, &assembly);
+  state_->context.assemblies.emplace(assembly.get_header().block_id, &assembly);
   state_->client.add_block(assembly);
 }
 
@@ -71,21 +70,41 @@ void Fetcher::start_fetch(TimePoint now, const BlockId& block_id, FetchPriority 
 
 void Fetcher::handle_assembly_update(TimePoint now, const BlockId& block_id,
                                      const AssemblyUpdate& update) {
-  const auto entry = state_->assemblies.find(block_id);
-  if (entry == state_->assemblies.end()) return;
+  const auto entry = state_->context.assemblies.find(block_id);
+  if (entry == state_->context.assemblies.end()) return;
   state_->announcer.handle_assembly_update(*entry->second, update);
   state_->client.handle_assembly_update(now, block_id, update);
 }
 
 void Fetcher::remove_block(TimePoint now, const BlockId& block_id) {
   state_->client.remove_block(now, block_id);
-  state_->assemblies.erase(block_id);
+  state_->context.assemblies.erase(block_id);
 }
 
 void Fetcher::handle_message(TimePoint now, LinkId link_id, ByteSpan message) {
-  state_->counters.received_bytes += message.size();
+  state_->context.counters.received_bytes += message.size();
   std::visit([&](const auto& parsed) { state_->handle_message(now, link_id, parsed); },
              parse_fetch_message(message));
+}
+
+void Fetcher::handle_chunk_roots_read(TimePoint now, const ReadChunkRoots& read,
+                                      std::vector<Hash> chunk_roots) {
+  state_->server.handle_read_result(now, {read.block_id, std::nullopt},
+                                    {.chunk_roots = std::move(chunk_roots)});
+}
+
+void Fetcher::handle_chunk_read(TimePoint now, const ReadChunk& read, Bytes chunk_list) {
+  state_->server.handle_read_result(
+      now, {read.block_id, read.chunk_index},
+      {.chunk = parse_verified_chunk(share_bytes(std::move(chunk_list)))});
+}
+
+std::optional<Fetcher::Action> Fetcher::poll_action() {
+  std::deque<Action>& actions = state_->context.actions;
+  if (actions.empty()) return std::nullopt;
+  Action action = std::move(actions.front());
+  actions.pop_front();
+  return action;
 }
 
 void Fetcher::handle_timeout(TimePoint now) {
@@ -101,6 +120,6 @@ TimePoint Fetcher::get_last_progress_time(const BlockId& block_id) const {
   return state_->client.get_last_progress_time(block_id);
 }
 
-const FetchCounters& Fetcher::get_counters() const { return state_->counters; }
+const FetchCounters& Fetcher::get_counters() const { return state_->context.counters; }
 
 }  // namespace blockrelay

@@ -1,31 +1,21 @@
 // The fetch protocol, which completes any block while trusting only its header.
 #pragma once
 
+#include <variant>
+
 #include "compact/block_assembly.h"
 #include "transport/transport.h"
 
 namespace blockrelay {
 
-/// The engine's side. Only handle_relayed_header may re-enter the Fetcher.
-class FetchHost {
+/// Read-only queries about the node's verified blocks.
+class BlockLookup {
  public:
-  /// Each callback is called once, after the read call has returned. Its result is empty if the
-  /// read failed for any reason, including an invalid chunk_index.
-  using ChunkRootsCallback = std::function<void(TimePoint now, std::vector<Hash> chunk_roots)>;
-  using ChunkCallback = std::function<void(TimePoint now, Bytes chunk_list)>;
-
-  virtual ~FetchHost() = default;
+  virtual ~BlockLookup() = default;
   /// Returns a verified block that is in memory, whether saved or not, or null.
-  virtual BlockPtr find_cached_block(const BlockId& block_id) = 0;
-  /// Returns false if the block is certainly not on disk. The read functions require true.
+  virtual BlockPtr find_cached_block(const BlockId& block_id) const = 0;
+  /// Returns false if the block is certainly not on disk.
   virtual bool may_have_block(const BlockId& block_id) const = 0;
-  virtual void read_chunk_roots(const BlockId& block_id, ChunkRootsCallback callback) = 0;
-  virtual void read_chunk(const BlockId& block_id, std::size_t chunk_index,
-                          ChunkCallback callback) = 0;
-  /// The peer is fetching this block, and can exchange its chunks. The header is unchecked.
-  virtual void handle_relayed_header(TimePoint now, LinkId link_id, const SignedHeader& header) = 0;
-  /// Reports provable misbehaviour. The link is removed after the current call has returned.
-  virtual void ban_peer(TimePoint now, LinkId link_id, std::string_view reason) = 0;
 };
 
 struct FetchConfig {
@@ -50,14 +40,43 @@ struct FetchCounters {
 };
 
 /// The client and the server; docs/protocol-fetch.md has the rules. Uses no socket, thread or
-/// clock. Calls about an unknown block do nothing. Thread safety: event loop thread only.
+/// clock. Calls about an unknown block do nothing. The owner drains poll_action after each call;
+/// the completions of its jobs cause no action and no earlier deadline. Thread safety: event loop
+/// thread only.
 class Fetcher {
  public:
-  /// host and transport must outlive this object.
-  Fetcher(const FetchConfig& config, FetchHost& host, Transport& transport);
+  /// Each read must be answered once, after poll_action has returned it.
+  struct ReadChunkRoots {
+    BlockId block_id{};
+  };
+  struct ReadChunk {
+    BlockId block_id{};
+    std::uint32_t chunk_index = 0;
+  };
+  /// The peer is fetching this block, and can exchange its chunks. The header is unchecked.
+  struct RelayedHeader {
+    LinkId link_id = 0;
+    SignedHeader header;
+  };
+  /// Reports provable misbehaviour.
+  struct BanPeer {
+    LinkId link_id = 0;
+    std::string reason;
+  };
+  /// The peer has supplied transactions of a block that is now verified.
+  struct CreditPeer {
+    LinkId link_id = 0;
+  };
+  using Action = std::variant<ReadChunkRoots, ReadChunk, RelayedHeader, BanPeer, CreditPeer>;
+
+  /// The references must outlive this object.
+  Fetcher(const FetchConfig& config, const BlockLookup& blocks, Transport& transport,
+          JobRunner& job_runner);
   ~Fetcher();
 
-  void add_peer(TimePoint now, LinkId link_id);
+  /// Peers with one network_group (see get_network_group) share a budget of CPU time and disk
+  /// reads.
+  void add_peer(TimePoint now, LinkId link_id, std::uint64_t network_group);
   /// Does not access the transport's link.
   void remove_peer(TimePoint now, LinkId link_id);
 
@@ -76,6 +95,11 @@ class Fetcher {
   /// Handles a message of MessageGroup::kFetch from an added peer. Throws InputError if it is
   /// malformed.
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message);
+  /// The result is empty if the read failed for any reason, including an invalid chunk_index.
+  void handle_chunk_roots_read(TimePoint now, const ReadChunkRoots& read,
+                               std::vector<Hash> chunk_roots);
+  void handle_chunk_read(TimePoint now, const ReadChunk& read, Bytes chunk_list);
+  [[nodiscard]] std::optional<Action> poll_action();
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 

@@ -159,6 +159,10 @@ FetchMessage read_message(WireReader& reader) {
 
 SharedBytes serialize_fetch_message(const FetchMessage& message) {
   Bytes bytes;
+  // The type and the request_id take at most 11 bytes.
+  if (const auto* part = std::get_if<FetchReplyPart>(&message)) {
+    bytes.reserve(11 + part->payload.size());
+  }
   WireWriter writer(bytes);
   std::visit([&](const auto& alternative) { write_message(writer, alternative); }, message);
   return share_bytes(std::move(bytes));

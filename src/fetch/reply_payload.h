@@ -17,6 +17,7 @@ class ReplyPayload {
   ReplyPayload& operator=(ReplyPayload&&) = default;
 
   bool is_empty() const { return remaining_pieces_.empty(); }
+  std::size_t get_copied_bytes() const { return own_bytes_.size(); }
   /// Removes and returns the next kReplyPartBytes, or the remainder.
   Bytes take_part();
 

@@ -14,27 +14,37 @@ constexpr Duration kMaxUnsentTime = 10ms;
 constexpr std::size_t kMaxQueuedBytes = 8 << 20;
 /// The requests of a link whose data is loaded in advance, which hides the disk's latency.
 constexpr std::size_t kReadAheadCount = 4;
+/// Trades one chunk's memory against reading it again for a slow client's next mask.
 constexpr Duration kReadRetentionTime = 2s;
 
 }  // namespace
 
-FetchServer::FetchServer(FetchHost& host, Transport& transport, const AssemblyMap& assemblies,
-                         FetchCounters& counters)
-    : transport_(transport),
-      counters_(counters),
-      source_(host, assemblies, [this](TimePoint now) { serve_all_queues(now); }) {}
+void FetchServer::remove_peer(LinkId link_id) {
+  queues_.erase(link_id);
+  budget_.remove_peer(link_id);
+}
 
 void FetchServer::handle_request(TimePoint now, LinkId link_id, const FetchRequest& request) {
   RequestQueue& queue = queues_[link_id];
-  check_range("outstanding_request_count", queue.size() + 1, 1, kMaxOutstandingRequestCount);
-  queue.push_back({request});
-  if (queue.size() == 1) serve_queue(now, link_id, queue);
+  check_range("outstanding_request_count", queue.requests.size() + 1, 1,
+              kMaxOutstandingRequestCount);
+  queue.requests[++request_count_].request = request;
+  queue.numbers_by_id.emplace(request.request_id, request_count_);
+  if (queue.requests.size() == 1) serve_queue(now, link_id, queue);
 }
 
 void FetchServer::handle_cancellation(LinkId link_id, const FetchCancellation& cancellation) {
-  queues_[link_id].remove_if([&](const QueuedRequest& queued) {
-    return queued.request.request_id == cancellation.request_id;
-  });
+  RequestQueue& queue = queues_[link_id];
+  const auto entry = queue.numbers_by_id.lower_bound({cancellation.request_id, 0});
+  if (entry == queue.numbers_by_id.end() || entry->first != cancellation.request_id) return;
+  queue.requests.erase(entry->second);
+  queue.numbers_by_id.erase(entry);
+}
+
+void FetchServer::handle_read_result(TimePoint now, const BlockSource::ReadKey& key,
+                                     DiskRead result) {
+  source_.handle_read_result(now, key, std::move(result));
+  serve_all_queues(now);
 }
 
 void FetchServer::handle_timeout(TimePoint now) {
@@ -47,38 +57,48 @@ void FetchServer::handle_timeout(TimePoint now) {
 
 void FetchServer::serve_all_queues(TimePoint now) {
   poll_time_ = kNoDeadline;
-  for (auto& [link_id, queue] : queues_) {
-    if (!queue.empty()) serve_queue(now, link_id, queue);
+  std::vector<std::pair<std::pair<std::uint64_t, std::uint64_t>, LinkId>> links;
+  for (const auto& [link_id, queue] : queues_) {
+    if (!queue.requests.empty()) links.emplace_back(budget_.get_service_order(link_id), link_id);
   }
+  std::ranges::sort(links);
+  for (const auto& [order, link_id] : links) serve_queue(now, link_id, queues_.at(link_id));
 }
 
 void FetchServer::serve_queue(TimePoint now, LinkId link_id, RequestQueue& queue) {
   const std::size_t budget_bytes = get_send_budget(link_id);
-  for (std::size_t sent_bytes = 0; sent_bytes < budget_bytes && !queue.empty();) {
-    load_payloads(queue);
-    auto& [request, disk_read, payload] = queue.front();
+  for (std::size_t sent_bytes = 0; sent_bytes < budget_bytes && !queue.requests.empty();) {
+    load_payloads(now, link_id, queue);
+    const auto oldest = queue.requests.begin();
+    auto& [request, disk_read, payload] = oldest->second;
     if (!payload) break;
     const Bytes part = payload->take_part();
     SharedBytes message = part.empty() ? serialize_fetch_message(FetchRefusal{request.request_id})
                                        : serialize_fetch_message(FetchReplyPart{
                                              request.request_id, part, payload->is_empty()});
     sent_bytes += message.bytes.size();
+    budget_.refund_work(link_id, part.size());
     counters_.served_bytes += message.bytes.size();
     transport_.send_message(link_id, Channel::kBulk, std::move(message));
     if (disk_read) {
       retained_read_ = disk_read;
       retention_end_time_ = now + kReadRetentionTime;
     }
-    if (payload->is_empty()) queue.pop_front();
+    if (payload->is_empty()) {
+      queue.numbers_by_id.erase({request.request_id, oldest->first});
+      queue.requests.erase(oldest);
+    }
   }
-  if (!queue.empty()) poll_time_ = std::min(poll_time_, now + kQueuePollInterval);
+  if (!queue.requests.empty()) poll_time_ = std::min(poll_time_, now + kQueuePollInterval);
 }
 
-void FetchServer::load_payloads(RequestQueue& queue) {
+void FetchServer::load_payloads(TimePoint now, LinkId link_id, RequestQueue& queue) {
   std::size_t loaded_count = 0;
-  for (QueuedRequest& queued : queue) {
+  for (auto& [number, queued] : queue.requests) {
     if (loaded_count++ == kReadAheadCount) break;
-    if (!queued.payload) queued.payload = source_.load_payload(queued.request, queued.disk_read);
+    if (!queued.payload) {
+      queued.payload = source_.load_payload(now, link_id, queued.request, queued.disk_read);
+    }
   }
 }
 

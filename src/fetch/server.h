@@ -1,7 +1,7 @@
 // The answering side of the fetch protocol.
 #pragma once
 
-#include <list>
+#include <set>
 
 #include "fetch/block_source.h"
 
@@ -11,14 +11,18 @@ namespace blockrelay {
 /// queue is full, so a peer that reads slowly occupies bounded memory, and can still cancel it.
 class FetchServer {
  public:
-  /// The arguments must outlive this object.
-  FetchServer(FetchHost& host, Transport& transport, const AssemblyMap& assemblies,
-              FetchCounters& counters);
+  /// context must outlive this object.
+  explicit FetchServer(FetchContext& context)
+      : transport_(context.transport), counters_(context.counters), source_(context, budget_) {}
 
-  void remove_peer(LinkId link_id) { queues_.erase(link_id); }
+  void add_peer(TimePoint now, LinkId link_id, std::uint64_t network_group) {
+    budget_.add_peer(now, link_id, network_group);
+  }
+  void remove_peer(LinkId link_id);
   /// Throws InputError beyond kMaxOutstandingRequestCount.
   void handle_request(TimePoint now, LinkId link_id, const FetchRequest& request);
   void handle_cancellation(LinkId link_id, const FetchCancellation& cancellation);
+  void handle_read_result(TimePoint now, const BlockSource::ReadKey& key, DiskRead result);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return std::min(poll_time_, retention_end_time_); }
 
@@ -28,16 +32,23 @@ class FetchServer {
     std::shared_ptr<DiskRead> disk_read;
     std::optional<ReplyPayload> payload;
   };
-  using RequestQueue = std::list<QueuedRequest>;
+  struct RequestQueue {
+    /// Keyed by a number that follows the order of arrival.
+    std::map<std::uint64_t, QueuedRequest> requests;
+    /// Pairs each request_id with that number, so that a cancellation takes logarithmic time.
+    std::set<std::pair<std::uint64_t, std::uint64_t>> numbers_by_id;
+  };
 
   void serve_all_queues(TimePoint now);
   void serve_queue(TimePoint now, LinkId link_id, RequestQueue& queue);
-  void load_payloads(RequestQueue& queue);
+  void load_payloads(TimePoint now, LinkId link_id, RequestQueue& queue);
   std::size_t get_send_budget(LinkId link_id) const;
 
   Transport& transport_;
   FetchCounters& counters_;
+  ServiceBudget budget_;
   BlockSource source_;
+  std::uint64_t request_count_ = 0;
   std::map<LinkId, RequestQueue> queues_;
   TimePoint poll_time_ = kNoDeadline;
   /// A large chunk is requested in several masks, which must not each read it again.

@@ -31,6 +31,7 @@ TEST_F(FaultyFetchPeer, BansExactlyThePeersThatCorruptData) {
   EXPECT_LT(to_milliseconds(network.run_until_complete()), 800);
   EXPECT_TRUE(client.has_block(*block));
   EXPECT_EQ(client.banned_peers, (std::set<LinkId>{1, 3}));
+  EXPECT_EQ(client.credited_peers, (std::set<LinkId>{2, 4}));
 }
 
 TEST_F(FaultyFetchPeer, AWithholderCostsOneTimeoutForAllBlocks) {

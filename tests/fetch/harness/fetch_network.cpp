@@ -37,7 +37,7 @@ void FetchNetwork::connect_nodes(LinkId first, LinkId second) {
     FetchNode& node = nodes_[index];
     node.peers.insert(link_id);
     node.transport->add_link(now_, link_id);
-    node.fetcher.add_peer(now_, link_id);
+    node.fetcher.add_peer(now_, link_id, /*network_group=*/link_id);
   }
 }
 

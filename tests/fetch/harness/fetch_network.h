@@ -14,7 +14,7 @@ namespace blockrelay {
 class FetchNetwork;
 
 /// Stands in for the engine. The LinkId of a peer is its node index.
-class FetchNode final : public FetchHost, public TransportListener, public JobRunner {
+class FetchNode final : public BlockLookup, public TransportListener, public JobRunner {
  public:
   FetchNode(FetchNetwork& network, LinkId node_index, const FetchConfig& config);
 
@@ -27,18 +27,11 @@ class FetchNode final : public FetchHost, public TransportListener, public JobRu
   /// Runs expired timers and sends packets. Must follow every input.
   void poll_output();
 
-  BlockPtr find_cached_block(const BlockId& block_id) override;
+  BlockPtr find_cached_block(const BlockId& block_id) const override;
   bool may_have_block(const BlockId& block_id) const override {
     return stored_blocks.contains(block_id);
   }
-  void read_chunk_roots(const BlockId& block_id, ChunkRootsCallback callback) override;
-  void read_chunk(const BlockId& block_id, std::size_t chunk_index,
-                  ChunkCallback callback) override;
-  void handle_relayed_header(TimePoint, LinkId, const SignedHeader& header) override {
-    ++relayed_header_count;
-    if (!may_have_block(header.block_id)) fetch_block(header);
-  }
-  void ban_peer(TimePoint now, LinkId link_id, std::string_view reason) override;
+  void ban_peer(TimePoint now, LinkId link_id, std::string_view reason);
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override;
   void handle_datagram(TimePoint, LinkId, ByteSpan) override {}
   void handle_datagram_loss(TimePoint, LinkId, std::uint64_t) override {}
@@ -51,13 +44,19 @@ class FetchNode final : public FetchHost, public TransportListener, public JobRu
   std::map<BlockId, BlockPtr> cached_blocks, stored_blocks;
   /// Applied to each message of this node that carries block data. An empty result is dropped.
   std::function<void(Bytes& message)> alter_data_message;
-  std::set<LinkId> peers, banned_peers;
+  std::set<LinkId> peers, banned_peers, credited_peers;
   std::size_t disk_read_count = 0, relayed_header_count = 0;
   const std::unique_ptr<Transport> transport = create_paced_transport({});
   Fetcher fetcher;
   std::map<BlockId, std::unique_ptr<BlockAssembly>> assemblies;
 
  private:
+  void run_action(const Fetcher::ReadChunkRoots& read);
+  void run_action(const Fetcher::ReadChunk& read);
+  void run_action(const Fetcher::RelayedHeader& relayed);
+  void run_action(const Fetcher::BanPeer& ban);
+  void run_action(const Fetcher::CreditPeer& credit) { credited_peers.insert(credit.link_id); }
+
   FetchNetwork& network_;
   LinkId node_index_;
   TimePoint timer_time_ = kNoDeadline;

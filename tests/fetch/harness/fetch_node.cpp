@@ -8,7 +8,7 @@ constexpr Duration kJobDuration = 1ms;
 }  // namespace
 
 FetchNode::FetchNode(FetchNetwork& network, LinkId node_index, const FetchConfig& config)
-    : fetcher(config, *this, *transport), network_(network), node_index_(node_index) {
+    : fetcher(config, *this, *transport, *this), network_(network), node_index_(node_index) {
   transport->set_listener(*this);
 }
 
@@ -48,6 +48,9 @@ bool FetchNode::has_block(const Block& block) const {
 void FetchNode::poll_output() {
   const TimePoint now = network_.get_time();
   if (fetcher.get_next_deadline() <= now) fetcher.handle_timeout(now);
+  while (const auto action = fetcher.poll_action()) {
+    std::visit([this](const auto& alternative) { run_action(alternative); }, *action);
+  }
   for (OutgoingPacket packet; transport->poll_packet(now, packet);) {
     network_.send_packet(node_index_, packet);
   }
@@ -58,19 +61,30 @@ void FetchNode::poll_output() {
   }
 }
 
-BlockPtr FetchNode::find_cached_block(const BlockId& block_id) {
+BlockPtr FetchNode::find_cached_block(const BlockId& block_id) const {
   const auto entry = cached_blocks.find(block_id);
   return entry == cached_blocks.end() ? nullptr : entry->second;
 }
 
-void FetchNode::read_chunk_roots(const BlockId& block_id, ChunkRootsCallback callback) {
-  const BlockPtr block = stored_blocks.at(block_id);
-  submit_job({JobKind::kReadBlock, 0, [] {},
-              [block, callback](TimePoint now) { callback(now, block->body.chunk_roots); }});
+void FetchNode::run_action(const Fetcher::RelayedHeader& relayed) {
+  ++relayed_header_count;
+  if (!may_have_block(relayed.header.block_id)) fetch_block(relayed.header);
 }
 
-void FetchNode::read_chunk(const BlockId& block_id, std::size_t chunk_index,
-                           ChunkCallback callback) {
+void FetchNode::run_action(const Fetcher::BanPeer& ban) {
+  ban_peer(network_.get_time(), ban.link_id, ban.reason);
+}
+
+void FetchNode::run_action(const Fetcher::ReadChunkRoots& read) {
+  const BlockPtr block = stored_blocks.at(read.block_id);
+  submit_job({JobKind::kReadBlock, 0, [] {},
+              [=, this](TimePoint now) {
+                fetcher.handle_chunk_roots_read(now, read, block->body.chunk_roots);
+              }});
+}
+
+void FetchNode::run_action(const Fetcher::ReadChunk& read) {
+  const auto& [block_id, chunk_index] = read;
   ++disk_read_count;
   const BlockBody& body = stored_blocks.at(block_id)->body;
   const auto find_chunk_start = [&](std::size_t index) {
@@ -79,7 +93,7 @@ void FetchNode::read_chunk(const BlockId& block_id, std::size_t chunk_index,
   };
   const Bytes chunk_list(find_chunk_start(chunk_index), find_chunk_start(chunk_index + 1));
   submit_job({JobKind::kReadBlock, 0, [] {},
-              [chunk_list, callback](TimePoint now) { callback(now, chunk_list); }});
+              [=, this](TimePoint now) { fetcher.handle_chunk_read(now, read, chunk_list); }});
 }
 
 void FetchNode::ban_peer(TimePoint now, LinkId link_id, std::string_view) {
