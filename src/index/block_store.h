@@ -170,7 +170,8 @@ class BlockStore {
   /// held_headers has the header of each kHeld event, in the same order; write_block has succeeded
   /// for each. A kHeld event of a kAbsent block restores it: the block keeps its state, gets a new
   /// entry in the held log but no new event, and its pruned events return with their former IDs.
-  /// A new child of a rejected block is rejected with its descendants.
+  /// A new child of a rejected block is rejected with its descendants, and a rejected block gets
+  /// no further event.
   virtual void append_events(std::span<const BlockEvent> events,
                              std::span<const SignedHeader> held_headers) = 0;
   /// Deletes what write_block wrote, unless the index has those contents. For a save that ends

@@ -67,12 +67,15 @@ void IndexUpdater::restore_block(const BlockRow& row, const SignedHeader& header
   }
   // A peer may have passed the previous entry while the block was unavailable.
   tables_.append_log_entry(row, totals_.log_end);
-  offer_tip(update_row(row, [](BlockRow& block) { block.has_contents = block.has_events = true; }));
+  offer_tip(update_row(row, [&](BlockRow& block) {
+    block.has_contents = block.has_events = true;
+    block.producer_key = header.header.producer_key;
+  }));
 }
 
 void IndexUpdater::set_outcome(const BlockEvent& event) {
   std::optional<BlockRow> row = tables_.find_row(event.block_id);
-  if (!row || row->outcome_sequence != 0 || !row->has_events) return;
+  if (!row || row->outcome_sequence != 0 || !row->has_events || row->is_rejected) return;
   row = update_row(*row, [&](BlockRow& block) {
     block.state = event.type;
     block.outcome_sequence = ++totals_.event_sequence;

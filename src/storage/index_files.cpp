@@ -71,7 +71,9 @@ IndexFiles::~IndexFiles() {
 }
 
 void IndexFiles::allocate_spare_space(std::uint64_t page_count) {
-  open_log()->allocate_space(kLogBytes);
+  const std::unique_ptr<File> log = open_log();
+  log->allocate_space(kLogBytes);
+  log->sync_data();
   extend_database(page_count);
 }
 

@@ -1,4 +1,4 @@
-// The held log in the index, and the migration of a data directory with format version 1.
+// The held log in the index, and the migration of data directories with earlier formats.
 #include <gtest/gtest.h>
 
 #include <filesystem>
@@ -45,10 +45,16 @@ TEST(StoredLog, CursorsOutliveAPruneOfSeveralBatches) {
   EXPECT_EQ(store.get_totals(), expected);
 }
 
-void copy_version_1_directory(MemoryFileSystem& disk) {
+/// Each directory's README.md has the origin of the expected values.
+struct FormatFixture {
+  const char* path;
+  std::uint64_t log_digest;
+};
+
+void copy_fixture(const FormatFixture& fixture, MemoryFileSystem& disk) {
   for (const std::string directory : {"/data", "/data/blocks"}) {
     disk.create_directory(directory);
-    for (const auto& entry : std::filesystem::directory_iterator(FORMAT_1_DIRECTORY + directory)) {
+    for (const auto& entry : std::filesystem::directory_iterator(fixture.path + directory)) {
       if (entry.is_directory()) continue;
       Bytes contents(entry.file_size());
       get_posix_file_system().open_file(entry.path(), OpenMode::kRead)->read_bytes(0, contents);
@@ -60,15 +66,14 @@ void copy_version_1_directory(MemoryFileSystem& disk) {
   }
 }
 
-DiskStoreOptions make_version_1_options() { return {"/data", compute_chain_id("system-test")}; }
+DiskStoreOptions make_fixture_options() { return {"/data", compute_chain_id("system-test")}; }
 
-/// format-1/README.md has the origin of the expected values.
-void check_migrated_store(MemoryFileSystem& disk) {
-  DiskBlockStore store(make_version_1_options(), disk);
+void check_migrated_store(const FormatFixture& fixture, MemoryFileSystem& disk) {
+  DiskBlockStore store(make_fixture_options(), disk);
   const std::vector<BlockReference> log = read_whole_log(store);
   ASSERT_EQ(log.size(), 4U);
   const IndexTotals expected{.event_sequence = 11,
-                             .log_end = {6, 0x44c5a6404626fdf0},
+                             .log_end = {6, fixture.log_digest},
                              .tip = log[1],
                              .max_height = 5,
                              .held_count = 4,
@@ -81,33 +86,44 @@ void check_migrated_store(MemoryFileSystem& disk) {
   ASSERT_EQ(store.find_waiting_children(parent_id, 9).size(), 1U);
   ASSERT_EQ(read_all_events(store).size(), 7U);
   ASSERT_TRUE(store.load_state(0).records.contains("producers"));
+  const ProducerUsage usage =
+      store.get_producer_usage(store.read_header(log[0].block_id).header.producer_key);
+  ASSERT_EQ(usage.main_block_count, 2);
+  ASSERT_EQ(usage.side_block_count, 2);
 }
 
-TEST(Migration, SurvivesAFaultAtEachOperation) {
+using Migration = testing::TestWithParam<FormatFixture>;
+
+TEST_P(Migration, SurvivesAFaultAtEachOperation) {
   MemoryFileSystem reference(0);
-  copy_version_1_directory(reference);
+  copy_fixture(GetParam(), reference);
   const std::uint64_t copy_count = reference.get_operation_count();
-  ASSERT_NO_FATAL_FAILURE(check_migrated_store(reference));
+  ASSERT_NO_FATAL_FAILURE(check_migrated_store(GetParam(), reference));
   enum Fault { kPowerLoss, kProcessCrash, kIoError };
   std::size_t failure_count = 0;
   for (const Fault fault : {kPowerLoss, kProcessCrash, kIoError}) {
     for (std::uint64_t index = 0; index < reference.get_operation_count() - copy_count; ++index) {
       SCOPED_TRACE("fault " + std::to_string(fault) + ", operation " + std::to_string(index));
       MemoryFileSystem disk(index);
-      copy_version_1_directory(disk);
+      copy_fixture(GetParam(), disk);
       fault == kIoError ? disk.schedule_io_error(index) : disk.schedule_crash(index);
       try {
-        const DiskBlockStore store(make_version_1_options(), disk);
+        const DiskBlockStore store(make_fixture_options(), disk);
       } catch (const StorageError&) {
         ++failure_count;
       }
       fault == kPowerLoss ? disk.lose_power() : disk.crash_process();
       disk.restart();
-      ASSERT_NO_FATAL_FAILURE(check_migrated_store(disk));
+      ASSERT_NO_FATAL_FAILURE(check_migrated_store(GetParam(), disk));
     }
   }
   EXPECT_GT(failure_count, 30U);
 }
+
+INSTANTIATE_TEST_SUITE_P(
+    Formats, Migration,
+    testing::Values(FormatFixture{STORAGE_TEST_DIRECTORY "/format-1", 0x44c5a6404626fdf0},
+                    FormatFixture{STORAGE_TEST_DIRECTORY "/format-2", 0x6f603f12e4c8f28b}));
 
 }  // namespace
 }  // namespace blockrelay

@@ -26,6 +26,26 @@ inline BlockEvent make_event(BlockState type, const SignedHeader& block) {
   return {type, block.block_id, block.header.parent_id, block.header.height};
 }
 
+inline BlockReference get_genesis_reference() { return {0, compute_chain_id(kTestChainName)}; }
+
+/// For tests of the index alone, which checks no signature.
+inline SignedHeader make_unsigned_header(const BlockReference& parent, std::uint8_t producer_index,
+                                         std::uint32_t transaction_count) {
+  const Header header{.chain_id = get_genesis_reference().block_id,
+                      .height = parent.height + 1,
+                      .parent_id = parent.block_id,
+                      .transaction_count = transaction_count,
+                      .transaction_bytes = transaction_count,
+                      .producer_key = {producer_index}};
+  return {header, compute_sha256({serialize_header(header)})};
+}
+
+inline void hold_block(BlockStore& store, const BlockPtr& block) {
+  store.write_block(block);
+  const SignedHeader& header = *block;
+  store.append_events(std::array{make_event(BlockState::kHeld, header)}, {&header, 1});
+}
+
 /// Writes block, and appends its kHeld and kDelivered events.
 inline void save_block(BlockStore& store, const BlockPtr& block) {
   store.write_block(block);
