@@ -1,8 +1,10 @@
 // The command line of blockrelay-testnet.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 
+#include "base/whole_file.h"
+#include "testnet/runner/host_capacity.h"
 #include "testnet/runner/process_cluster.h"
 #include "testnet/simulator/random_run.h"
 
@@ -43,14 +45,54 @@ void add_scenario_options(CLI::App& command, ScenarioArguments& arguments) {
       ->default_str(std::to_string(arguments.options.observation_timeout / 1s));
 }
 
-ExitCode run_processes(const ScenarioArguments& arguments, bool keeps_logs) {
-  RunOptions options = arguments.options;
-  options.mode = "processes";
+void add_host_options(CLI::App& command, HostOptions& options) {
+  CLI::Option* const hosts =
+      command
+          .add_option("--hosts", options.addresses,
+                      "Run on several hosts of a trusted network, each with the same command")
+          ->type_name("HOST:PORT,...")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+  hosts->needs(command
+                   .add_option("--host-index", options.host_index,
+                               "This host's index in --hosts, from 0. Host 0 writes the report")
+                   ->check(CLI::NonNegativeNumber)
+                   ->needs(hosts));
+  command
+      .add_option("--listen-host", options.listen_host,
+                  "The address to listen on, if it is not this host's name in --hosts")
+      ->needs(hosts);
+}
+
+Hash compute_run_fingerprint(const ScenarioArguments& arguments, const HostOptions& hosts,
+                             const WorkloadBlock& first_block) {
+  const RunOptions& options = arguments.options;
+  const std::string text =
+      fmt::format("{}\n{}\n{} {} {} {}", read_whole_file(arguments.scenario_path, SIZE_MAX),
+                  fmt::join(arguments.overrides, "\n"), options.protocol, options.code,
+                  options.observation_timeout.count(), fmt::join(hosts.addresses, ","));
+  return compute_sha256({to_byte_span(text), first_block.list});
+}
+
+ExitCode run_processes(const ScenarioArguments& arguments, HostOptions hosts, bool keeps_logs) {
   const Plan plan = create_plan(load_scenario(arguments.scenario_path, arguments.overrides));
   const Workload workload(plan);
+  const WorkloadBlockPtr first_block = workload.get_block(0);
+  if (!hosts.addresses.empty()) {
+    check_range("host_count", hosts.addresses.size(), 1, plan.get_node_count());
+    hosts.run_fingerprint = compute_run_fingerprint(arguments, hosts, *first_block);
+  }
+  // The hosts connect first, so that a lack of capacity ends the run on all of them at once.
+  auto mesh = std::make_unique<HostMesh>(hosts);
+  RunOptions options = arguments.options;
+  options.mode = "processes";
+  options.share = mesh->get_share();
+  std::filesystem::create_directories(options.output_directory);
+  options.prunes_blocks |= check_planned_usage(plan, *first_block, options.share,
+                                               read_host_capacity(options.output_directory));
   const auto program_directory = std::filesystem::read_symlink("/proc/self/exe").parent_path();
-  const auto cluster =
-      create_process_cluster(plan, workload, options, {program_directory, keeps_logs});
+  const auto cluster = create_process_cluster(plan, workload, options,
+                                              {program_directory, keeps_logs}, std::move(mesh));
   return run_scenario(plan, workload, *cluster, options).exit_code;
 }
 
@@ -86,7 +128,11 @@ ExitCode run_command_line(int argc, char** argv) {
   CLI::App& run = *app.add_subcommand("run", "Run a scenario on real processes");
   add_scenario_options(run, arguments);
   run.add_flag("--keep-logs", keeps_logs, "Keep the nodes' logs in logs/");
-  run.callback([&] { exit_code = run_processes(arguments, keeps_logs); });
+  run.add_flag("--prune", arguments.options.prunes_blocks,
+               "Read back and prune old blocks during the run, even if all would fit the disk");
+  HostOptions hosts;
+  add_host_options(run, hosts);
+  run.callback([&] { exit_code = run_processes(arguments, hosts, keeps_logs); });
 
   CLI::App& simulate = *app.add_subcommand("simulate", "Run a scenario in virtual time");
   add_scenario_options(simulate, arguments);

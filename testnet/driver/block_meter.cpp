@@ -9,7 +9,8 @@
 
 namespace blockrelay::testnet {
 
-void BlockMeter::start_measurement(BlockOrdinal block) {
+void BlockMeter::start_measurement(BlockOrdinal block,
+                                   std::optional<TimePoint> remote_publish_time) {
   BlockRecord& record = context_.record.blocks[block];
   if (!initial_usage_) {
     context_.record.initial_traffic = context_.cluster.get_network().get_total_counters();
@@ -18,8 +19,11 @@ void BlockMeter::start_measurement(BlockOrdinal block) {
   if (active_count_++ == 0) initial_usage_ = record.initial_usage;
   context_.wait_until(
       "a block to spread", kNoTimeout, [this, block] { return has_spread(block); },
-      [this, block] { finish_measurement(block); });
-  record.publish_time = context_.cluster.get_time();
+      [this, block] {
+        context_.gather_results(fmt::format("spread/{}", block), {},
+                                [this, block](const auto&) { finish_measurement(block); });
+      });
+  record.publish_time = remote_publish_time.value_or(context_.cluster.get_time());
 }
 
 bool BlockMeter::has_spread(BlockOrdinal block) const {
@@ -29,7 +33,7 @@ bool BlockMeter::has_spread(BlockOrdinal block) const {
 
 bool BlockMeter::is_held_by_all(BlockOrdinal block) const {
   const RunRecord& record = context_.record;
-  for (NodeIndex node = 0; node < record.nodes.size(); ++node) {
+  for (const NodeIndex node : context_.local_nodes) {
     if (!record.nodes[node].has_held(block) && !context_.has_failed(node)) return false;
   }
   return true;
@@ -37,16 +41,24 @@ bool BlockMeter::is_held_by_all(BlockOrdinal block) const {
 
 void BlockMeter::finish_measurement(BlockOrdinal block) {
   const ResourceUsage usage = context_.cluster.get_resource_usage();
-  context_.record.blocks[block].final_usage = usage;
+  BlockRecord& record = context_.record.blocks[block];
+  record.final_usage = usage;
+  ResourceUsage growth;
+  add_usage_difference(growth, record.initial_usage, usage);
+  record.host_cpu_percent = compute_host_percent(growth.host_busy_time, growth);
   if (--active_count_ == 0) {
     add_usage_difference(context_.record.measured_usage, *initial_usage_, usage);
   }
-  const std::vector<double> times =
-      compute_coverage(context_.plan, context_.record, block).eligible_held_ms;
+  const BlockCoverage coverage = compute_coverage(context_.plan, context_.record, block);
+  std::vector<double> times;
+  for (const NodeIndex node : context_.local_nodes) {
+    if (coverage.is_eligible[node]) times.push_back(coverage.held_ms[node]);
+  }
   const double t95_ms = compute_percentile(times, 95);
   context_.print_progress(fmt::format(
-      "{} is held by {} of {} eligible nodes{}", format_block_name(context_.plan.blocks[block]),
+      "{} is held by {} of {} eligible nodes{}{}", format_block_name(context_.plan.blocks[block]),
       times.size() - std::count(times.begin(), times.end(), INFINITY), times.size(),
+      context_.has_other_hosts() ? " of this host" : "",
       std::isfinite(t95_ms) ? ", t95 " + format_milliseconds(t95_ms) : " so far"));
 }
 

@@ -11,10 +11,11 @@ class BlockMeter {
  public:
   explicit BlockMeter(RunContext& context) : context_(context) {}
 
-  /// Samples the usage, then starts the block's clock by setting its publish_time.
-  void start_measurement(BlockOrdinal block);
+  /// Samples the usage, then starts the block's clock by setting its publish_time, which
+  /// is the current time unless another host has published it.
+  void start_measurement(BlockOrdinal block, std::optional<TimePoint> remote_publish_time);
   bool is_measuring() const { return active_count_ > 0; }
-  /// Returns whether every node without a fault holds block.
+  /// Returns whether every local node without a fault holds block.
   bool is_held_by_all(BlockOrdinal block) const;
 
  private:

@@ -6,6 +6,8 @@
 
 namespace blockrelay::testnet {
 
+class ResultChannel;
+
 enum class NodeBehavior { kCorrect, kCorruptSymbols, kWithhold, kFalseClaims, kFlood };
 
 /// Applied in the order of the fields.
@@ -79,12 +81,18 @@ class Cluster {
   /// Answers 200, or 404 or 503 if the block is not held.
   virtual void read_block(NodeIndex node, const BlockId& block_id,
                           Callback<ReadReply> callback) = 0;
+  /// Required only for RunOptions::prunes_blocks.
+  virtual void prune_blocks(NodeIndex, std::uint64_t /*below_height*/, Callback<Reply>) {
+    throw std::logic_error("this cluster cannot prune");
+  }
   /// Answers 200, or 503 with the reason.
   virtual void probe_readiness(NodeIndex node, Callback<Reply> callback) = 0;
   /// Answers with the number of established links, or 0 if the node is killed first.
   virtual void count_peers(NodeIndex node, Callback<std::size_t> callback) = 0;
   virtual void read_statistics(NodeIndex node, Callback<NodeStatistics> callback) = 0;
 
+  /// Required only for a run on several hosts.
+  virtual ResultChannel* get_result_channel() { return nullptr; }
   virtual ResourceUsage get_resource_usage() = 0;
   /// Called once, after run_event_loop has returned.
   virtual HostMeasurements measure_host() { return {}; }

@@ -24,7 +24,7 @@ FaultInjector::FaultInjector(RunContext& context, Listener listener)
       initial_action_counts_(context.plan.faults.size()) {}
 
 void FaultInjector::start_nodes() {
-  for (NodeIndex node = 0; node < nodes_.size(); ++node) start_node(node);
+  for (const NodeIndex node : context_.local_nodes) start_node(node);
 }
 
 Duration FaultInjector::get_lead_time(std::size_t round) const {
@@ -73,9 +73,8 @@ void FaultInjector::start_fault(std::size_t index) {
   const auto is_affected = [&](NodeIndex node) {
     return fault.kind == FaultKind::kWipe || context_.processes[node].state != NodeState::kStopped;
   };
-  if (std::none_of(fault.nodes.begin(), fault.nodes.end(), is_affected)) {
-    record_ineffective_fault(index, "it selected no running node");
-  }
+  context_.record.fault_effects[index].has_running_node =
+      std::ranges::any_of(fault.nodes, is_affected);
   const TimePoint now = context_.cluster.get_time();
   context_.last_change_time = context_.record.fault_intervals[index].start = now;
   context_.history.write_fault(now, "fault_start", index, fault);
@@ -112,15 +111,25 @@ std::uint64_t FaultInjector::count_faulty_actions(std::size_t index) {
   const PlannedFault& fault = context_.plan.faults[index];
   if (!is_misbehavior(fault.kind)) return 0;
   std::uint64_t count = 0;
-  for (const NodeIndex node : fault.nodes) count += context_.cluster.get_faulty_action_count(node);
+  for (const NodeIndex node : fault.nodes) {
+    if (context_.is_local(node)) count += context_.cluster.get_faulty_action_count(node);
+  }
   return count;
 }
 
 void FaultInjector::check_faulty_actions(std::size_t index) {
-  if (is_misbehavior(context_.plan.faults[index].kind) &&
-      count_faulty_actions(index) == initial_action_counts_[index]) {
+  context_.record.fault_effects[index].has_faulty_action =
+      count_faulty_actions(index) > initial_action_counts_[index];
+}
+
+void FaultInjector::record_ineffective_faults() {
+  for (std::size_t index = 0; index < context_.plan.faults.size(); ++index) {
+    const FaultKind kind = context_.plan.faults[index].kind;
+    const FaultEffect& effect = context_.record.fault_effects[index];
+    if (!effect.has_running_node) record_ineffective_fault(index, "it selected no running node");
+    if (!is_misbehavior(kind) || effect.has_faulty_action) continue;
     record_ineffective_fault(index,
-                             context_.plan.faults[index].kind == FaultKind::kFlood
+                             kind == FaultKind::kFlood
                                  ? "its nodes had no link while it was active"
                                  : "its nodes had no block data to send while it was active");
   }
@@ -133,6 +142,7 @@ void FaultInjector::record_ineffective_fault(std::size_t index, std::string_view
 }
 
 void FaultInjector::reconcile_node(NodeIndex node) {
+  if (!context_.is_local(node)) return;
   NodeProcess& process = context_.processes[node];
   if (context_.has_active_fault(node, FaultKind::kKill) ||
       context_.has_active_fault(node, FaultKind::kWipe)) {

@@ -27,8 +27,10 @@ class FaultInjector {
   void schedule_late_faults(std::size_t round, TimePoint publish_time);
   /// Returns whether no fault remains to be started or ended.
   bool is_finished() const;
-  /// Records a failure for each fault without an end whose nodes never misbehaved.
+  /// Records whether the nodes of each fault without an end have misbehaved.
   void check_open_faults();
+  /// Records a failure for each fault that had no effect on any host.
+  void record_ineffective_faults();
 
  private:
   struct Node {

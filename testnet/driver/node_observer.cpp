@@ -8,7 +8,6 @@ namespace blockrelay::testnet {
 namespace {
 
 constexpr Duration kReadinessProbeInterval = 50ms;
-constexpr std::string_view kFinalReadReason = "final";
 
 }  // namespace
 
@@ -39,8 +38,10 @@ void NodeObserver::handle_node_start(NodeIndex node, std::optional<TimePoint> wi
 }
 
 bool NodeObserver::has_replayed_log(NodeIndex node) const {
-  return std::all_of(subscriptions_[node].begin(), subscriptions_[node].end(),
-                     [](auto& entry) { return entry->next_index >= entry->initial_event_count; });
+  return std::all_of(subscriptions_[node].begin(), subscriptions_[node].end(), [&](auto& entry) {
+    return context_.checker.skip_pruned_events(node, entry->next_index) >=
+           entry->initial_event_count;
+  });
 }
 
 void NodeObserver::read_final_state() {
@@ -60,7 +61,7 @@ void NodeObserver::read_final_state() {
     for (NodeIndex node = 0; node < subscriptions_.size(); ++node) {
       if (!context_.is_running(node)) continue;
       ++pending_request_count_;
-      read_block(node, block, kFinalReadReason);
+      read_block(node, block, "final", [this] { --pending_request_count_; });
     }
   }
 }
@@ -83,26 +84,53 @@ void NodeObserver::subscribe_to_events(NodeIndex node, const std::string& last_e
         fmt::format("the event stream after id {} has status {}; expected {}",
                     quote_text(last_event_id), reply.status, expected_status));
   };
-  const auto handle_event = [=, this](TimePoint time, const NodeEvent& event) {
+  const auto record_event = [=, this](TimePoint time, const NodeEvent& event) {
     const std::shared_ptr subscription = weak_subscription.lock();
     if (!subscription) return;
     context_.history.write_event(time, node, id, event);
-    if (expected_status != kStatusOk) return;
-    context_.checker.check_event(time, node, subscription->next_index++, event);
-    if (event.type == "delivered") handle_delivery_(node);
+    if (expected_status == kStatusOk) check_event(time, node, *subscription, event);
+  };
+  const auto handle_event = [=, this](TimePoint time, const NodeEvent& event) {
+    if (!deferred_events_.contains(node) && !may_be_unreported(event.block_id))
+      return record_event(time, event);
+    deferred_events_[node].emplace_back(event.block_id, [=] { record_event(time, event); });
   };
   context_.cluster.subscribe_to_events(node, {last_event_id, handle_reply, handle_event});
 }
 
-void NodeObserver::read_block(NodeIndex node, BlockOrdinal block, std::string_view reason) {
+bool NodeObserver::may_be_unreported(const BlockId& block_id) const {
+  return context_.has_other_hosts() && block_id != BlockId{} &&
+         !context_.record.find_block(block_id) &&
+         context_.record.ordinals.size() < context_.plan.blocks.size();
+}
+
+void NodeObserver::check_deferred_events() {
+  for (auto& [node, events] : deferred_events_) {
+    for (; !events.empty() && !may_be_unreported(events.front().first); events.pop_front())
+      events.front().second();
+  }
+  std::erase_if(deferred_events_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+void NodeObserver::check_event(TimePoint time, NodeIndex node, Subscription& subscription,
+                               const NodeEvent& event) {
+  PromiseChecker& checker = context_.checker;
+  if (event.type == "pruned" && event.height <= checker.get_prune_height(node)) return;
+  subscription.next_index = checker.skip_pruned_events(node, subscription.next_index, event);
+  checker.check_event(time, node, subscription.next_index++, event);
+  if (event.type == "delivered") handle_delivery_(node);
+}
+
+void NodeObserver::read_block(NodeIndex node, BlockOrdinal block, std::string_view reason,
+                              const Cluster::Task& handle_completion) {
   const TimePoint request_time = context_.cluster.get_time();
   const bool was_held = context_.checker.is_saved(node, block);
   const std::size_t kill_count = context_.processes[node].kill_count;
   const auto handle_reply = [=, this](const ReadReply& reply) {
     context_.history.write_read(request_time, node, block, reason, reply);
-    if (reason == kFinalReadReason) --pending_request_count_;
     if (context_.is_cancelled(node, kill_count, reply)) return;
     context_.checker.check_read_reply(node, block, was_held, reply);
+    handle_completion();
   };
   context_.cluster.read_block(node, context_.record.blocks[block].block_id, handle_reply);
 }

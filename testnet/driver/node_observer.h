@@ -1,6 +1,8 @@
 // Follows each node's events and reads its blocks back.
 #pragma once
 
+#include <deque>
+
 #include "testnet/driver/run_context.h"
 
 namespace blockrelay::testnet {
@@ -15,6 +17,12 @@ class NodeObserver {
   void handle_node_start(NodeIndex node, std::optional<TimePoint> wipe_time);
   /// Returns whether the node has replayed every event that it reported before its restart.
   bool has_replayed_log(NodeIndex node) const;
+  /// Checks the events that were read before this host had learnt of their block's publish call.
+  void check_deferred_events();
+  /// handle_completion runs unless the node is killed first.
+  void read_block(
+      NodeIndex node, BlockOrdinal block, std::string_view reason,
+      const Cluster::Task& handle_completion = [] {});
 
   /// Reads the statistics and every block of every running node.
   void read_final_state();
@@ -32,7 +40,10 @@ class NodeObserver {
   /// A non-empty last_event_id must be that of the last known event, or precede a wipe.
   void subscribe_to_events(NodeIndex node, const std::string& last_event_id,
                            unsigned expected_status);
-  void read_block(NodeIndex node, BlockOrdinal block, std::string_view reason);
+  /// Returns whether block_id may belong to a publish call that another host has yet to report.
+  bool may_be_unreported(const BlockId& block_id) const;
+  void check_event(TimePoint time, NodeIndex node, Subscription& subscription,
+                   const NodeEvent& event);
   /// Probes until the node is ready or killed, and then reads blocks_to_read.
   void probe_readiness(NodeIndex node, std::size_t kill_count,
                        const std::vector<BlockOrdinal>& blocks_to_read);
@@ -41,6 +52,8 @@ class NodeObserver {
   std::function<void(NodeIndex)> handle_delivery_;
   /// The subscriptions to each node's latest process. Events of older ones are ignored.
   std::vector<std::vector<std::shared_ptr<Subscription>>> subscriptions_;
+  /// Each task checks one event of that block. No queue is empty.
+  std::map<NodeIndex, std::deque<std::pair<BlockId, Cluster::Task>>> deferred_events_;
   std::size_t next_subscription_id_ = 0;
   /// Counts only the requests of read_final_state.
   std::size_t pending_request_count_ = 0;

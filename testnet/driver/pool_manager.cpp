@@ -21,7 +21,7 @@ PoolManager::PoolManager(RunContext& context)
 void PoolManager::release_rounds(std::size_t round_count) {
   const BlockOrdinal block_count = context_.plan.rounds[round_count - 1].blocks.back() + 1;
   released_block_count_ = std::max(released_block_count_, block_count);
-  for (NodeIndex node = 0; node < pools_.size(); ++node) update_pool(node);
+  for (const NodeIndex node : context_.local_nodes) update_pool(node);
   std::erase_if(retained_blocks_, [&](const auto& entry) {
     return context_.record.blocks[entry.first].final_usage.has_value();
   });
@@ -29,7 +29,7 @@ void PoolManager::release_rounds(std::size_t round_count) {
 
 bool PoolManager::has_filled_round(std::size_t round) const {
   const BlockOrdinal last_block = context_.plan.rounds[round].blocks.back();
-  for (NodeIndex node = 0; node < pools_.size(); ++node) {
+  for (const NodeIndex node : context_.local_nodes) {
     const Pool& pool = pools_[node];
     if (context_.is_running(node) && pool.is_updating && pool.next_block <= last_block) {
       return false;
@@ -40,7 +40,7 @@ bool PoolManager::has_filled_round(std::size_t round) const {
 
 WorkloadBlockPtr PoolManager::prepare_publication(BlockOrdinal block) {
   BlockRecord& record = context_.record.blocks[block];
-  for (NodeIndex node = 0; node < pools_.size(); ++node) {
+  for (const NodeIndex node : context_.local_nodes) {
     const std::vector<BlockOrdinal>& blocks = pools_[node].blocks;
     if (context_.processes[node].state == NodeState::kStopped ||
         std::find(blocks.begin(), blocks.end(), block) == blocks.end()) {
@@ -120,9 +120,10 @@ void PoolManager::send_insertions(std::size_t batch_index, TimePoint time) {
       std::lround(mean_count * (batch_index + 1)) - std::lround(mean_count * batch_index);
   if (count == 0) return;
   const SharedBytes list = share_bytes(context_.workload.build_insertion_list(batch_index, count));
-  for (NodeIndex node = 0; node < pools_.size(); ++node) {
+  for (const NodeIndex node : context_.local_nodes) {
     // Independent ledgers do not send at the same instant.
-    const Duration phase = kInsertionInterval * node / std::ssize(pools_);
+    const Duration phase = kInsertionInterval * (node - context_.local_nodes.front()) /
+                           std::ssize(context_.local_nodes);
     context_.cluster.schedule_task(time + phase, [=, this] { insert_list(node, list); });
   }
 }

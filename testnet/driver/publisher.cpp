@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "testnet/hosts/time_encoding.h"
+
 namespace blockrelay::testnet {
 namespace {
 
@@ -9,11 +11,19 @@ namespace {
 /// limits. They keep a pool below a node's default capacity.
 constexpr std::size_t kMaxFilledRoundCount = 8;
 constexpr std::size_t kMaxFilledBytes = 384 << 20;
+/// Every host learns the time of a round within this time, so their faults start together.
+constexpr Duration kHostAgreementTime = 100ms;
 
 }  // namespace
 
-Publisher::Publisher(RunContext& context, PoolManager& pools, FaultInjector& faults)
-    : context_(context), pools_(pools), faults_(faults), meter_(context) {}
+Publisher::Publisher(RunContext& context, PoolManager& pools, FaultInjector& faults,
+                     NodeObserver& observer)
+    : context_(context),
+      pools_(pools),
+      faults_(faults),
+      observer_(observer),
+      meter_(context),
+      pruner_(context, observer) {}
 
 void Publisher::start_publishing(TimePoint earliest_time) { fill_pools(0, earliest_time); }
 
@@ -57,25 +67,53 @@ void Publisher::fill_pools(std::size_t round, TimePoint earliest_time) {
          count < kMaxFilledRoundCount && (count + 1) * block_bytes <= kMaxFilledBytes) {
     ++count;
   }
+  pruner_.prepare_round(round);
   pools_.release_rounds(round + count);
   context_.wait_until(
       fmt::format("the pools of block {} to be filled", round), kBulkTransferTimeout,
-      [this, round] { return pools_.has_filled_round(round); },
-      [=, this] { schedule_round(round, earliest_time); });
+      [this, round] { return pools_.has_filled_round(round) && !pruner_.is_pruning(); },
+      [=, this] { agree_on_round_time(round, earliest_time); });
 }
 
-void Publisher::schedule_round(std::size_t round, TimePoint earliest_time) {
-  TimePoint time =
-      std::max(earliest_time, context_.cluster.get_time() + faults_.get_lead_time(round));
+void Publisher::agree_on_round_time(std::size_t round, TimePoint earliest_time) {
+  TimePoint ready_time = context_.cluster.get_time() + faults_.get_lead_time(round);
+  if (context_.has_other_hosts()) ready_time += kHostAgreementTime;
+  context_.gather_results(fmt::format("filled/{}", round),
+                          serialize_time(std::max(earliest_time, ready_time)),
+                          [this, round](const std::vector<Bytes>& results) {
+                            TimePoint time = kDistantPast;
+                            for (const Bytes& result : results)
+                              time = std::max(time, parse_time(result));
+                            schedule_round(round, time);
+                          });
+}
+
+void Publisher::schedule_round(std::size_t round, TimePoint time) {
   faults_.schedule_early_faults(round, time);
   for (const BlockOrdinal block : context_.plan.rounds[round].blocks) {
-    context_.cluster.schedule_task(time, [this, block] {
-      due_blocks_.insert(block);
-      context_.wait_until(
-          "a parent block", kNoTimeout, [this, block] { return try_publish_block(block); }, [] {});
-    });
+    context_.cluster.schedule_task(time, [this, block] { handle_due_block(block); });
     time += context_.plan.rounds[round].competitor_offset;
   }
+}
+
+void Publisher::handle_due_block(BlockOrdinal block) {
+  due_blocks_.insert(block);
+  const NodeIndex producer = context_.plan.blocks[block].producer;
+  if (context_.is_local(producer)) {
+    return context_.wait_until(
+        "a parent block", kNoTimeout, [this, block] { return try_publish_block(block); }, [] {});
+  }
+  context_.cluster.get_result_channel()->receive_result(
+      context_.find_host(producer), fmt::format("published/{}", block),
+      [this, block](const Bytes& result) {
+        WireReader reader(result);
+        const TimePoint publish_time = read_time(reader);
+        context_.record.blocks[block].header =
+            parse_signed_header(reader.get_remainder(), {}).header;
+        due_blocks_.erase(block);
+        record_publication(block, publish_time);
+        schedule_next_steps(block);
+      });
 }
 
 bool Publisher::try_publish_block(BlockOrdinal block) {
@@ -114,15 +152,10 @@ void Publisher::publish_block(BlockOrdinal block, std::optional<BlockOrdinal> pa
   header.producer_key = header.stream_key = context_.cluster.get_producer_key(planned.producer);
   // Keeps the IDs of empty blocks with one parent and producer distinct.
   WireWriter(header.extra).write_integer<std::uint32_t>(block);
-  record.block_id = compute_sha256({serialize_header(header)});
-  context_.record.ordinals[record.block_id] = block;
-  context_.print_progress(fmt::format("publishing {} at node {} ({:.0f} Mbit/s)",
-                                      format_block_name(planned), planned.producer,
-                                      context_.plan.topology.uplink_mbps[planned.producer]));
-
-  PublishRequest request{pools_.prepare_publication(block), header.parent_id, header.extra};
-  meter_.start_measurement(block);
-  context_.last_change_time = record.publish_time;
+  PublishRequest request{record_publication(block, std::nullopt), header.parent_id, header.extra};
+  Bytes result = serialize_time(record.publish_time);
+  WireWriter(result).write_bytes(serialize_header(header));
+  context_.broadcast_result(fmt::format("published/{}", block), result);
   context_.history.write_publish_request(block);
   if (context_.is_running(planned.producer)) {
     const std::size_t kill_count = context_.processes[planned.producer].kill_count;
@@ -132,7 +165,29 @@ void Publisher::publish_block(BlockOrdinal block, std::optional<BlockOrdinal> pa
   } else {
     context_.history.write_publish_reply(block, {{.error = "the producer is not running"}});
   }
+  schedule_next_steps(block);
+}
 
+WorkloadBlockPtr Publisher::record_publication(BlockOrdinal block,
+                                               std::optional<TimePoint> remote_publish_time) {
+  const PlannedBlock& planned = context_.plan.blocks[block];
+  BlockRecord& record = context_.record.blocks[block];
+  record.block_id = compute_sha256({serialize_header(record.header)});
+  context_.record.ordinals[record.block_id] = block;
+  context_.print_progress(fmt::format("publishing {} at node {} ({:.0f} Mbit/s)",
+                                      format_block_name(planned), planned.producer,
+                                      context_.plan.topology.uplink_mbps[planned.producer]));
+  WorkloadBlockPtr transactions = pools_.prepare_publication(block);
+  meter_.start_measurement(block, remote_publish_time);
+  context_.last_change_time = std::max(context_.last_change_time, record.publish_time);
+  return transactions;
+}
+
+void Publisher::schedule_next_steps(BlockOrdinal block) {
+  const PlannedBlock& planned = context_.plan.blocks[block];
+  const BlockRecord& record = context_.record.blocks[block];
+  context_.cluster.schedule_task(record.publish_time,
+                                 [this] { observer_.check_deferred_events(); });
   if (planned.competitor_index > 0) return;
   faults_.schedule_late_faults(planned.index, record.publish_time);
   if (const std::size_t next_round = planned.index + 1; next_round < context_.plan.rounds.size()) {

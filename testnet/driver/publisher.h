@@ -4,6 +4,7 @@
 #include <set>
 
 #include "testnet/driver/block_meter.h"
+#include "testnet/driver/block_pruner.h"
 #include "testnet/driver/fault_injector.h"
 #include "testnet/driver/pool_manager.h"
 
@@ -13,9 +14,10 @@ namespace blockrelay::testnet {
 /// are not filled by then. A due block is published as soon as its producer is running and has
 /// delivered a block of the previous round. If that cannot happen any more, because nothing has
 /// changed for observation_timeout, it is published on the producer's latest block instead.
+/// Only the producer's host decides that. It reports the header and the time to the other hosts.
 class Publisher {
  public:
-  Publisher(RunContext& context, PoolManager& pools, FaultInjector& faults);
+  Publisher(RunContext& context, PoolManager& pools, FaultInjector& faults, NodeObserver& observer);
 
   /// The first round is due at earliest_time or later.
   void start_publishing(TimePoint earliest_time);
@@ -28,18 +30,27 @@ class Publisher {
   bool has_time_to_fill(std::size_t round) const;
   void prepare_round(std::size_t round, TimePoint earliest_time);
   void fill_pools(std::size_t round, TimePoint earliest_time);
-  void schedule_round(std::size_t round, TimePoint earliest_time);
+  /// The round is due when the last host is ready for it.
+  void agree_on_round_time(std::size_t round, TimePoint earliest_time);
+  void schedule_round(std::size_t round, TimePoint time);
+  void handle_due_block(BlockOrdinal block);
   /// Returns whether the block has been published, by this call or an earlier one.
   bool try_publish_block(BlockOrdinal block);
   std::optional<BlockOrdinal> find_delivered_block(const PlannedBlock& child,
                                                    std::size_t round) const;
   void publish_block(BlockOrdinal block, std::optional<BlockOrdinal> parent);
+  /// Starts the block's clock. Its header must be complete. Returns its transactions.
+  WorkloadBlockPtr record_publication(BlockOrdinal block,
+                                      std::optional<TimePoint> remote_publish_time);
+  void schedule_next_steps(BlockOrdinal block);
   void handle_publish_reply(BlockOrdinal block, std::size_t kill_count, const PublishReply& reply);
 
   RunContext& context_;
   PoolManager& pools_;
   FaultInjector& faults_;
+  NodeObserver& observer_;
   BlockMeter meter_;
+  BlockPruner pruner_;
   std::set<BlockOrdinal> due_blocks_;
 };
 

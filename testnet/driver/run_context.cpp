@@ -31,10 +31,18 @@ RunContext::RunContext(const Plan& plan, const Workload& workload, Cluster& clus
       workload(workload),
       cluster(cluster),
       options(options),
+      local_nodes(options.share.list_nodes(plan.get_node_count())),
       record(plan),
-      history(options.output_directory, plan, record, [&cluster] { return cluster.get_time(); }),
+      history(get_history_path(), plan, record, [&cluster] { return cluster.get_time(); }),
       checker(plan, record),
       processes(plan.get_node_count()) {}
+
+std::string RunContext::get_history_path() const {
+  if (options.output_directory.empty()) return "";
+  return has_other_hosts() ? fmt::format("{}/history-host-{}.jsonl", options.output_directory,
+                                         options.share.host_index)
+                           : options.output_directory + "/history.jsonl";
+}
 
 bool RunContext::is_cancelled(NodeIndex node, std::size_t kill_count, const Reply& reply) const {
   if (reply.status == 0 && processes[node].kill_count == kill_count) {
@@ -80,6 +88,27 @@ void RunContext::wait_until(std::string description, Duration timeout,
   const auto wait = std::make_shared<const PendingWait>(
       PendingWait{std::move(description), now, timeout, std::move(condition), std::move(task)});
   cluster.schedule_task(now, [this, wait] { poll_condition(cluster, wait); });
+}
+
+void RunContext::broadcast_result(const std::string& name, ByteSpan result) {
+  for (const HostIndex host : options.share.list_other_hosts()) {
+    cluster.get_result_channel()->send_result(host, name, result);
+  }
+}
+
+void RunContext::gather_results(const std::string& name, Bytes own_result,
+                                Cluster::Callback<std::vector<Bytes>> callback) {
+  broadcast_result(name, own_result);
+  const auto results = std::make_shared<std::vector<Bytes>>(options.share.host_count);
+  (*results)[options.share.host_index] = std::move(own_result);
+  if (!has_other_hosts()) return callback(*results);
+  const auto pending_count = std::make_shared<std::size_t>(results->size() - 1);
+  for (const HostIndex host : options.share.list_other_hosts()) {
+    cluster.get_result_channel()->receive_result(host, name, [=](const Bytes& result) {
+      (*results)[host] = result;
+      if (--*pending_count == 0) callback(*results);
+    });
+  }
 }
 
 void RunContext::print_progress(std::string_view message) const {

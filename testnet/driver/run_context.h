@@ -1,6 +1,7 @@
 // The state that the parts of the scenario driver share.
 #pragma once
 
+#include "testnet/driver/result_channel.h"
 #include "testnet/driver/run_scenario.h"
 #include "testnet/report/history.h"
 #include "testnet/report/promise_checker.h"
@@ -19,6 +20,15 @@ struct RunContext {
   RunContext(const Plan& plan, const Workload& workload, Cluster& cluster,
              const RunOptions& options);
 
+  bool has_other_hosts() const { return options.share.host_count > 1; }
+  HostIndex find_host(NodeIndex node) const {
+    return options.share.find_host(node, plan.get_node_count());
+  }
+  bool is_local(NodeIndex node) const { return find_host(node) == options.share.host_index; }
+  /// Returns the path of this host's history, or an empty string if no file is written.
+  std::string get_history_path() const;
+
+  /// The nodes of other hosts count as stopped.
   bool is_running(NodeIndex node) const { return processes[node].state == NodeState::kRunning; }
   /// Returns whether a request that was made at kill_count got no answer because its node was
   /// killed. The run fails if it got no answer for any other reason.
@@ -36,12 +46,19 @@ struct RunContext {
   /// description completes "while waiting for".
   void wait_until(std::string description, Duration timeout, std::function<bool()> condition,
                   Cluster::Task task);
+  void broadcast_result(const std::string& name, ByteSpan result);
+  /// Broadcasts own_result, and runs callback once every host has done so, with the results in the
+  /// order of the hosts. On a single host, callback runs inside this call.
+  void gather_results(const std::string& name, Bytes own_result,
+                      Cluster::Callback<std::vector<Bytes>> callback);
   void print_progress(std::string_view message) const;
 
   const Plan& plan;
   const Workload& workload;
   Cluster& cluster;
   const RunOptions& options;
+  /// The nodes that this host runs, in ascending order.
+  const std::vector<NodeIndex> local_nodes;
   RunRecord record;
   History history;
   PromiseChecker checker;

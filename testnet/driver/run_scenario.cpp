@@ -4,12 +4,15 @@
 
 #include <filesystem>
 
+#include "base/cores.h"
 #include "base/parallel.h"
 #include "base/whole_file.h"
 #include "block/body_builder.h"
 #include "testnet/driver/node_observer.h"
 #include "testnet/driver/publisher.h"
+#include "testnet/hosts/time_encoding.h"
 #include "testnet/html/html_report.h"
+#include "testnet/report/host_results.h"
 #include "testnet/report/report.h"
 
 namespace blockrelay::testnet {
@@ -28,16 +31,18 @@ void describe_block(RunContext& context, BlockOrdinal ordinal) {
   BlockRecord& record = context.record.blocks[ordinal];
   set_header_commitment(record.header, build_block_body(block->list));
   record.list_sha256 = compute_sha256({block->list});
-  const std::size_t node_count = context.plan.get_node_count();
-  record.missing_bytes.resize(node_count);
-  run_in_parallel(node_count, node_count * block->get_count(), [&](std::size_t node) {
+  record.missing_bytes.resize(context.plan.get_node_count());
+  const std::size_t node_count = context.local_nodes.size();
+  run_in_parallel(node_count, node_count * block->get_count(), [&](std::size_t local_index) {
+    const NodeIndex node = context.local_nodes[local_index];
     std::uint32_t missing_bytes = 0;
     for (const std::uint32_t index : context.workload.get_missing_indexes(*block, node)) {
       missing_bytes += block->get_transaction(index).size();
     }
     record.missing_bytes[node] = missing_bytes;
   });
-  if (const std::string& directory = context.options.output_directory; !directory.empty()) {
+  const std::string& directory = context.options.output_directory;
+  if (!directory.empty() && context.options.share.host_index == 0) {
     // Without the sync, the file's write-back could delay a node's fsync.
     write_synced_file(directory + '/' + get_transactions_path(ordinal), block->list);
   }
@@ -51,17 +56,21 @@ class ScenarioDriver {
         pools_(context),
         faults_(context, {std::bind_front(&ScenarioDriver::handle_node_start, this),
                           std::bind_front(&ScenarioDriver::handle_running_node, this)}),
-        publisher_(context, pools_, faults_),
-        observer_(context, [this](NodeIndex node) { publisher_.publish_due_blocks(node); }) {}
+        observer_(context, [this](NodeIndex node) { publisher_.publish_due_blocks(node); }),
+        publisher_(context, pools_, faults_, observer_) {}
 
   void connect_nodes() {
-    context_.print_progress(fmt::format("starting {} nodes", context_.plan.get_node_count()));
+    context_.print_progress(fmt::format("starting {} nodes", context_.local_nodes.size()));
     faults_.start_nodes();
     context_.wait_until(
         "every node to connect to its peers and become ready", kConnectionTimeout,
-        [this] { return connected_count_ == context_.plan.get_node_count(); },
-        [this] { publish_blocks(); });
+        [this] { return connected_count_ == context_.local_nodes.size(); },
+        [this] {
+          context_.gather_results("connected", {}, [this](const auto&) { publish_blocks(); });
+        });
   }
+
+  void record_ineffective_faults() { faults_.record_ineffective_faults(); }
 
  private:
   void handle_node_start(NodeIndex node, std::optional<TimePoint> wipe_time) {
@@ -97,11 +106,14 @@ class ScenarioDriver {
     publisher_.start_publishing(context_.cluster.get_time() + kIdleTimeBeforeFirstBlock);
     context_.wait_until(
         "observation to end", kNoTimeout, [this] { return is_observation_over(); },
-        [this] { end_observation(); });
+        [this] {
+          context_.gather_results("observed", Bytes{has_delivered_everywhere()},
+                                  std::bind_front(&ScenarioDriver::end_observation, this));
+        });
   }
 
   bool has_delivered_everywhere() const {
-    for (NodeIndex node = 0; node < context_.plan.get_node_count(); ++node) {
+    for (const NodeIndex node : context_.local_nodes) {
       if (context_.has_failed(node)) continue;
       if (!context_.is_running(node) || !observer_.has_replayed_log(node)) return false;
       for (BlockOrdinal block = 0; block < context_.plan.blocks.size(); ++block) {
@@ -116,13 +128,20 @@ class ScenarioDriver {
            (has_delivered_everywhere() || context_.has_observation_timed_out());
   }
 
-  void end_observation() {
+  /// delivery_flags has each host's result of has_delivered_everywhere.
+  void end_observation(const std::vector<Bytes>& delivery_flags) {
     const TimePoint now = context_.cluster.get_time();
-    context_.history.write_observation_end(!has_delivered_everywhere());
-    context_.checker.check_completeness(now);
+    context_.history.write_observation_end(std::ranges::count(delivery_flags, Bytes{false}) > 0);
     faults_.check_open_faults();
     pools_.stop_insertions();
-    context_.cluster.schedule_task(now + kDrainTime, [this] { read_blocks_back(); });
+    const auto check_completeness = [this, now](const std::vector<Bytes>& results) {
+      Bytes saved_flags;
+      for (const Bytes& result : results) WireWriter(saved_flags).write_bytes(result);
+      context_.checker.check_completeness(now, context_.local_nodes, saved_flags);
+      context_.cluster.schedule_task(now + kDrainTime, [this] { read_blocks_back(); });
+    };
+    context_.gather_results("saved", context_.checker.list_saved_flags(context_.local_nodes),
+                            check_completeness);
   }
 
   void read_blocks_back() {
@@ -132,14 +151,17 @@ class ScenarioDriver {
     context_.wait_until(
         "the blocks to be read back", kBulkTransferTimeout,
         [this] { return !observer_.has_pending_requests(); },
-        [this] { context_.cluster.stop_event_loop(); });
+        [this] {
+          context_.gather_results("read", {},
+                                  [this](const auto&) { context_.cluster.stop_event_loop(); });
+        });
   }
 
   RunContext& context_;
   PoolManager pools_;
   FaultInjector faults_;
-  Publisher publisher_;
   NodeObserver observer_;
+  Publisher publisher_;
   std::size_t connected_count_ = 0;
 };
 
@@ -151,35 +173,87 @@ std::vector<PublicKey> list_producer_keys(const Plan& plan, Cluster& cluster) {
   return keys;
 }
 
+/// Returns host 0's time, which precedes every record of every host.
+TimePoint agree_on_start_time(RunContext& context) {
+  if (context.options.share.host_index > 0)
+    return parse_time(context.cluster.get_result_channel()->wait_for_result(0, "started"));
+  const TimePoint now = context.cluster.get_time();
+  context.broadcast_result("started", serialize_time(now));
+  return now;
+}
+
+/// Sends this host's results to host 0, and returns the exit code and summary of the whole run.
+RunResult submit_host_results(RunContext& context) {
+  ResultChannel& channel = *context.cluster.get_result_channel();
+  channel.send_result(0, "record", serialize_host_record(context.record, context.local_nodes));
+  channel.send_result(0, "history",
+                      to_byte_span(read_whole_file(context.get_history_path(), SIZE_MAX)));
+  const Bytes exit_code = channel.wait_for_result(0, "exit_code");
+  const Bytes summary = channel.wait_for_result(0, "summary");
+  return {.exit_code = static_cast<ExitCode>(exit_code.at(0)),
+          .summary = std::string(summary.begin(), summary.end())};
+}
+
+void merge_host_results(RunContext& context) {
+  ResultChannel& channel = *context.cluster.get_result_channel();
+  std::vector<std::string> histories{read_whole_file(context.get_history_path(), SIZE_MAX)};
+  for (const HostIndex host : context.options.share.list_other_hosts()) {
+    const HostShare share{host, context.options.share.host_count};
+    merge_host_record(channel.wait_for_result(host, "record"),
+                      share.list_nodes(context.plan.get_node_count()), context.record);
+    const Bytes history = channel.wait_for_result(host, "history");
+    histories.emplace_back(history.begin(), history.end());
+  }
+  write_synced_file(context.options.output_directory + "/history.jsonl",
+                    to_byte_span(merge_histories({histories.begin(), histories.end()})));
+}
+
+RunResult write_report(RunContext& context, const RunLabels& labels) {
+  RunResult result = create_report(context.plan, context.record, labels);
+  if (const std::string& directory = context.options.output_directory; !directory.empty()) {
+    write_synced_file(directory + "/report.json", to_byte_span(result.report_json));
+    write_synced_file(directory + "/report.html",
+                      to_byte_span(format_html_report(result.report_json)));
+  }
+  context.broadcast_result("exit_code", Bytes{static_cast<std::uint8_t>(result.exit_code)});
+  context.broadcast_result("summary", to_byte_span(result.summary));
+  return result;
+}
+
 }  // namespace
 
 RunResult run_scenario(const Plan& plan, const Workload& workload, Cluster& cluster,
                        const RunOptions& options) {
-  const std::string report_path = options.output_directory + "/report.json";
-  const std::string page_path = options.output_directory + "/report.html";
-  const bool has_output = !options.output_directory.empty();
-  if (has_output) {
-    std::filesystem::create_directories(options.output_directory + "/blocks");
-    // An earlier run's report must not pass for the result of a run that fails.
-    std::filesystem::remove(report_path);
-    std::filesystem::remove(page_path);
+  if (const std::string& directory = options.output_directory; !directory.empty()) {
+    std::filesystem::create_directories(directory + "/blocks");
+    // An earlier run's files must not pass for the result of a run that fails.
+    for (const char* name : {"/report.json", "/report.html", "/history.jsonl"})
+      std::filesystem::remove(directory + name);
   }
   RunContext context(plan, workload, cluster, options);
   for (BlockOrdinal block = 0; block < plan.blocks.size(); ++block) describe_block(context, block);
 
   const RunLabels labels{options.mode, options.fidelity, options.protocol, options.code};
   ScenarioDriver driver(context);
-  context.record.start_time = cluster.get_time();
+  context.record.start_time = agree_on_start_time(context);
   context.history.write_run(labels, list_producer_keys(plan, cluster));
   driver.connect_nodes();
   cluster.run_event_loop();
   context.history.write_end();
   context.record.host = cluster.measure_host();
+  context.record.host.core_count = get_core_count();
 
-  RunResult result = create_report(plan, context.record, labels);
-  if (has_output) {
-    write_synced_file(report_path, to_byte_span(result.report_json));
-    write_synced_file(page_path, to_byte_span(format_html_report(result.report_json)));
+  RunResult result;
+  if (options.share.host_index == 0) {
+    if (context.has_other_hosts()) merge_host_results(context);
+    driver.record_ineffective_faults();
+    result = write_report(context, labels);
+  } else {
+    result = submit_host_results(context);
+  }
+  if (context.has_other_hosts()) {
+    cluster.get_result_channel()->close_channel();
+    std::filesystem::remove(context.get_history_path());
   }
   if (options.is_verbose) fmt::print("\n{}", result.summary);
   return result;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "testnet/driver/cluster.h"
+#include "testnet/hosts/host_share.h"
 #include "testnet/report/run_result.h"
 
 namespace blockrelay::testnet {
@@ -21,6 +22,10 @@ struct RunOptions {
   bool is_verbose = false;
   /// Observation ends at the latest this long after the last publish call, restart or heal.
   Duration observation_timeout = 15s;
+  /// Host 0 writes the files. Every host returns the same exit code and summary.
+  HostShare share;
+  /// Reads back and prunes the blocks that no node needs any more, before each round.
+  bool prunes_blocks = false;
 };
 
 /// Starts the nodes, fills pools, publishes, injects faults, reads every block back and checks the

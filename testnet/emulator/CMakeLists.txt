@@ -1,1 +1,1 @@
-add_blockrelay_library(emulator blockrelay_network)
+add_blockrelay_library(emulator blockrelay_hosts)

@@ -12,6 +12,7 @@
 
 #include "testnet/emulator/gateway_socket.h"
 #include "testnet/emulator/posix_clock.h"
+#include "testnet/hosts/time_encoding.h"
 #include "testnet/network/single_writer_counter.h"
 
 namespace blockrelay::testnet {
@@ -22,6 +23,9 @@ constexpr Duration kMaxSleepInterval = 2ms;
 constexpr Duration kBufferedTime = 100ms;
 /// The kernel charges a full packet at about twice its size.
 constexpr double kBufferOverheadFactor = 2;
+/// A packet waits for others to the same host for this fraction of its remaining delay. A longer
+/// wait gives larger batches, and leaves less time for the transfer.
+constexpr int kBatchDelayDivisor = 6;
 /// Lateness bucket i ends at 2^(i / kBucketsPerOctave) microseconds.
 constexpr std::size_t kBucketsPerOctave = 8;
 constexpr std::size_t kLatenessBucketCount = 25 * kBucketsPerOctave;
@@ -57,7 +61,8 @@ class LinkEmulator::Shard {
         min_sleep_interval_(options.min_sleep_interval),
         max_sleep_interval_(
             std::clamp(options.min_path_delay / 3, min_sleep_interval_, kMaxSleepInterval)),
-        outboxes_(options.thread_count) {}
+        outboxes_(options.thread_count),
+        remote_batches_(emulator.share_.host_count) {}
 
   /// Returns the index of the socket for one more node.
   std::size_t add_node(double uplink_rate) {
@@ -89,6 +94,11 @@ class LinkEmulator::Shard {
 
   void stop_thread() { thread_ = {}; }
 
+  void add_arrivals(std::vector<Packet>& packets) {
+    const std::lock_guard lock(mutex_);
+    std::ranges::move(packets, std::back_inserter(inbox_));
+  }
+
   void add_statistics_to(EmulatorStatistics& statistics) {
     if (const std::lock_guard lock(mutex_); error_) std::rethrow_exception(error_);
     statistics.cpu_time += read_cpu_clock(cpu_clock_);
@@ -100,12 +110,20 @@ class LinkEmulator::Shard {
   }
 
  private:
+  struct RemoteBatch {
+    Bytes bytes;
+    TimePoint first_arrival_time = kNoDeadline;
+  };
+
   void run_loop(const std::stop_token& stop_token) {
     prctl(PR_SET_NAME, "emulator");
     prctl(PR_SET_TIMERSLACK, 1UL);
     while (!stop_token.stop_requested()) {
       const TimePoint start = std::chrono::steady_clock::now();
+      if (emulator_.share_.host_count > 1)
+        clock_offset_ = emulator_.mesh_->get_clock().get_offset(start);
       apply_uplinks();
+      send_remote_batches(start);
       exchange_packets();
       const TimePoint now = std::chrono::steady_clock::now();
       apply_downlinks(now);
@@ -125,15 +143,40 @@ class LinkEmulator::Shard {
     for (Packet& packet : batch_) {
       const Transmission transmission = emulator_.model_.send_packet(
           packet.time, packet.source, packet.destination, packet.payload.size());
-      std::vector<Packet>& outbox = outboxes_[emulator_.routes_[packet.destination].shard_index];
       if (transmission.duplicate_arrival_time) {
-        outbox.emplace_back(packet).time = *transmission.duplicate_arrival_time;
+        route_packet(packet, *transmission.duplicate_arrival_time);
       }
       if (transmission.arrival_time) {
-        outbox.emplace_back(std::move(packet)).time = *transmission.arrival_time;
+        route_packet(std::move(packet), *transmission.arrival_time);
       }
     }
     batch_.clear();
+  }
+
+  void route_packet(Packet packet, TimePoint arrival_time) {
+    const Route& route = emulator_.routes_[packet.destination];
+    if (route.host == emulator_.share_.host_index) {
+      outboxes_[route.shard_index].emplace_back(std::move(packet)).time = arrival_time;
+      return;
+    }
+    RemoteBatch& batch = remote_batches_[route.host];
+    batch.first_arrival_time = std::min(batch.first_arrival_time, arrival_time);
+    WireWriter writer(batch.bytes);
+    write_time(writer, arrival_time + clock_offset_);
+    writer.write_varint(packet.source);
+    writer.write_varint(packet.destination);
+    writer.write_varint(packet.payload.size());
+    writer.write_bytes(packet.payload);
+  }
+
+  void send_remote_batches(TimePoint now) {
+    for (HostIndex host = 0; host < remote_batches_.size(); ++host) {
+      RemoteBatch& batch = remote_batches_[host];
+      if (batch.bytes.empty()) continue;
+      const Duration remaining_delay = std::exchange(batch.first_arrival_time, kNoDeadline) - now;
+      emulator_.mesh_->send_packets(host, batch.bytes, now + remaining_delay / kBatchDelayDivisor);
+      batch.bytes.clear();
+    }
   }
 
   /// No thread needs to be woken: every path's delay outlasts the sleep of both of its threads.
@@ -200,6 +243,9 @@ class LinkEmulator::Shard {
   std::vector<Packet> batch_;
   /// One per shard.
   std::vector<std::vector<Packet>> outboxes_;
+  /// One per host.
+  std::vector<RemoteBatch> remote_batches_;
+  Duration clock_offset_{};
   PacketHeap arrivals_;
   PacketHeap deliveries_;
   std::array<SingleWriterCounter, kLatenessBucketCount> lateness_counts_;
@@ -213,23 +259,51 @@ class LinkEmulator::Shard {
 };
 
 LinkEmulator::LinkEmulator(const NetworkConfig& config, const EmulatorOptions& options)
-    : model_(config), node_ports_(config.nodes.size()) {
+    : mesh_(options.mesh),
+      share_(mesh_ ? mesh_->get_share() : HostShare()),
+      model_(config),
+      node_ports_(config.nodes.size()) {
   while (shards_.size() < options.thread_count) {
     shards_.push_back(std::make_unique<Shard>(*this, options));
   }
-  for (const AccessLink& rates : config.nodes) {
-    const std::size_t shard_index = routes_.size() * shards_.size() / config.nodes.size();
-    routes_.push_back({shard_index, shards_[shard_index]->add_node(rates.uplink_rate)});
+  const std::size_t node_count = config.nodes.size();
+  for (NodeIndex node = 0; node < node_count; ++node)
+    routes_.push_back({share_.find_host(node, node_count)});
+  const std::vector<NodeIndex> local_nodes = share_.list_nodes(node_count);
+  for (const NodeIndex node : local_nodes) {
+    Route& route = routes_[node];
+    route.shard_index = (node - local_nodes.front()) * shards_.size() / local_nodes.size();
+    route.socket_index = shards_[route.shard_index]->add_node(config.nodes[node].uplink_rate);
   }
   for (const auto& shard : shards_) shard->start_thread();
+  if (mesh_) mesh_->set_packet_handler(std::bind_front(&LinkEmulator::receive_batch, this));
 }
 
 LinkEmulator::~LinkEmulator() {
+  if (mesh_) mesh_->set_packet_handler({});
   for (const auto& shard : shards_) shard->stop_thread();
 }
 
 std::uint16_t LinkEmulator::get_gateway_port(NodeIndex node) const {
   return shards_[routes_[node].shard_index]->get_port(routes_[node].socket_index);
+}
+
+void LinkEmulator::receive_batch(ByteSpan batch) {
+  const Duration clock_offset = mesh_->get_clock().get_offset();
+  std::vector<std::vector<Packet>> packets_by_shard(shards_.size());
+  for (WireReader reader(batch); !reader.is_empty();) {
+    const TimePoint time = read_time(reader) - clock_offset;
+    const NodeIndex source = reader.read_varint("source", routes_.size() - 1);
+    const NodeIndex destination = reader.read_varint("destination", routes_.size() - 1);
+    const ByteSpan payload = reader.read_bytes("payload", reader.read_varint("payload_bytes"));
+    const Route& route = routes_[destination];
+    check_range("destination_host", route.host, share_.host_index, share_.host_index);
+    packets_by_shard[route.shard_index].push_back(
+        {time, source, destination, Bytes(payload.begin(), payload.end())});
+  }
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    if (!packets_by_shard[index].empty()) shards_[index]->add_arrivals(packets_by_shard[index]);
+  }
 }
 
 NetworkModel& LinkEmulator::get_model() { return model_; }

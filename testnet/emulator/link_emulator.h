@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "testnet/network/network_model.h"
+#include "testnet/hosts/host_mesh.h"
 
 namespace blockrelay::testnet {
 
@@ -15,6 +15,8 @@ struct EmulatorOptions {
   Duration min_path_delay = 10ms;
   /// A thread wakes at most this often, so a packet is released up to this late. At most 2 ms.
   Duration min_sleep_interval = 100us;
+  /// If set, the emulator serves only this host's nodes. It must outlive the emulator.
+  HostMesh* mesh = nullptr;
 };
 
 struct EmulatorStatistics {
@@ -25,7 +27,9 @@ struct EmulatorStatistics {
 
 /// Node n binds any port of get_node_host(n), and can receive once it has sent a packet. The model
 /// is given the kernel's timestamp of each packet, so a late emulator delays only the release of a
-/// packet and never lengthens a queue. journal/link-emulator.md explains the design.
+/// packet and never lengthens a queue. The source's host applies the uplink and the path, and the
+/// destination's host the downlink, so the transfer between hosts takes place during the path's
+/// delay. journal/link-emulator.md explains the design.
 class LinkEmulator {
  public:
   /// Starts the threads.
@@ -42,10 +46,15 @@ class LinkEmulator {
   class Shard;
 
   struct Route {
+    HostIndex host = 0;
     std::size_t shard_index = 0;
     std::size_t socket_index = 0;
   };
 
+  void receive_batch(ByteSpan batch);
+
+  HostMesh* mesh_;
+  HostShare share_;
   NetworkModel model_;
   std::vector<std::atomic<std::uint16_t>> node_ports_;
   /// One element per node.

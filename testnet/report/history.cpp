@@ -23,11 +23,10 @@ std::string get_transactions_path(BlockOrdinal block) {
   return "blocks/" + std::to_string(block) + ".txs";
 }
 
-History::History(const std::string& output_directory, const Plan& plan, const RunRecord& record,
+History::History(std::string path, const Plan& plan, const RunRecord& record,
                  std::function<TimePoint()> get_time)
-    : plan_(plan), record_(record), get_time_(std::move(get_time)) {
-  if (output_directory.empty()) return;
-  path_ = output_directory + "/history.jsonl";
+    : plan_(plan), record_(record), get_time_(std::move(get_time)), path_(std::move(path)) {
+  if (path_.empty()) return;
   file_.open(path_);
   check_stream(file_, path_);
 }
@@ -102,6 +101,13 @@ void History::write_subscription(NodeIndex node, std::size_t subscription_id,
 
 void History::write_event(TimePoint time, NodeIndex node, std::size_t subscription_id,
                           const NodeEvent& event) {
+  if (event.type == "pruned") {
+    return write_line("pruned_event", time,
+                      {{"node", node},
+                       {"subscription", subscription_id},
+                       {"id", event.id},
+                       {"below_height", event.height}});
+  }
   write_line("event", time,
              {{"node", node},
               {"subscription", subscription_id},

@@ -22,8 +22,8 @@ class History {
     NodeIndex node = 0;
   };
 
-  /// Writes nothing if output_directory is empty. plan and record must outlive this object.
-  History(const std::string& output_directory, const Plan& plan, const RunRecord& record,
+  /// Writes nothing if path is empty. plan and record must outlive this object.
+  History(std::string path, const Plan& plan, const RunRecord& record,
           std::function<TimePoint()> get_time);
 
   void write_run(const RunLabels& labels, const std::vector<PublicKey>& producer_keys);

@@ -37,7 +37,7 @@ struct ReadReply : Reply {
 };
 
 struct NodeEvent {
-  /// "held", "delivered" or "invalid".
+  /// "held", "delivered", "invalid", or "pruned", whose height is its below_height.
   std::string type;
   std::string id;
   BlockId block_id{};
@@ -88,6 +88,11 @@ struct ResourceUsage {
 struct HostMeasurements {
   std::optional<std::uint64_t> peak_node_rss_bytes;
   std::optional<Duration> concurrent_save_time;
+  /// Sums over the hosts. The other fields are maximums.
+  std::size_t host_count = 1;
+  std::size_t core_count = 0;
+  /// Bounds the difference between any host's times and those of host 0.
+  Duration clock_error{};
 };
 
 }  // namespace blockrelay::testnet

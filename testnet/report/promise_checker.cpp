@@ -15,6 +15,7 @@ PromiseChecker::PromiseChecker(const Plan& plan, RunRecord& record)
     : plan_(plan),
       record_(record),
       events_(plan.get_node_count()),
+      prune_heights_(plan.get_node_count()),
       is_confirmed_(plan.blocks.size()) {}
 
 void PromiseChecker::check_event(TimePoint time, NodeIndex node, std::size_t log_index,
@@ -60,8 +61,18 @@ void PromiseChecker::check_new_event(TimePoint time, NodeIndex node, const NodeE
   }
 }
 
+std::size_t PromiseChecker::skip_pruned_events(NodeIndex node, std::size_t log_index,
+                                               const NodeEvent& next_event) const {
+  const std::vector<NodeEvent>& events = events_[node];
+  while (log_index < events.size() && events[log_index].height < prune_heights_[node] &&
+         events[log_index] != next_event)
+    ++log_index;
+  return log_index;
+}
+
 void PromiseChecker::record_wipe(TimePoint time, NodeIndex node) {
   events_[node].clear();
+  prune_heights_[node] = 0;
   record_.nodes[node].logs.back().wipe_time = time;
   record_.start_event_log(node);
   for (BlockOrdinal block = 0; block < plan_.blocks.size(); ++block) {
@@ -85,7 +96,9 @@ void PromiseChecker::check_read_reply(NodeIndex node, BlockOrdinal block, bool w
                                       const ReadReply& reply) {
   const BlockRecord& expected = record_.blocks[block];
   if (!reply.is_success()) {
-    if (!was_held) return;
+    const bool is_pruned =
+        reply.status == kStatusGone && expected.header.height < prune_heights_[node];
+    if (!was_held || is_pruned) return;
     add_violation(2, node, expected.block_id,
                   fmt::format("reading the saved block failed with status {}: {}", reply.status,
                               quote_text(reply.error)));
@@ -104,7 +117,19 @@ bool PromiseChecker::is_saved(NodeIndex node, BlockOrdinal block) const {
          (is_confirmed_[block] && plan_.blocks[block].producer == node);
 }
 
-void PromiseChecker::check_completeness(TimePoint now) {
+Bytes PromiseChecker::list_saved_flags(std::span<const NodeIndex> nodes) const {
+  Bytes flags;
+  for (const NodeIndex node : nodes) {
+    for (BlockOrdinal block = 0; block < plan_.blocks.size(); ++block)
+      flags.push_back(is_saved(node, block));
+  }
+  return flags;
+}
+
+void PromiseChecker::check_completeness(TimePoint now, std::span<const NodeIndex> nodes,
+                                        ByteSpan saved_flags) {
+  const std::size_t flag_count = plan_.get_node_count() * plan_.blocks.size();
+  check_range("saved_flag_count", saved_flags.size(), flag_count, flag_count);
   std::vector<TimeInterval> intervals = record_.fault_intervals;
   for (std::size_t index = 0; index < intervals.size(); ++index) {
     TimePoint& end = intervals[index].end;
@@ -116,9 +141,10 @@ void PromiseChecker::check_completeness(TimePoint now) {
   for (const auto& [block_id, block] : record_.ordinals) {
     std::map<NodeIndex, NodeIndex> holder_by_label;
     for (NodeIndex node = 0; node < labels.size(); ++node) {
-      if (is_saved(node, block)) holder_by_label.emplace(labels[node], node);
+      if (saved_flags[node * plan_.blocks.size() + block])
+        holder_by_label.emplace(labels[node], node);
     }
-    for (NodeIndex node = 0; node < labels.size(); ++node) {
+    for (const NodeIndex node : nodes) {
       if (labels[node] == kNoComponent || !holder_by_label.contains(labels[node])) continue;
       if (!record_.nodes[node].has_held(block)) {
         add_violation(4, node, block_id,

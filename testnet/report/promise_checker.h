@@ -16,6 +16,15 @@ class PromiseChecker {
   /// log_index is the event's position in the node's log, at most get_events(node).size(). An event
   /// at a known position is a replay, which must be identical.
   void check_event(TimePoint time, NodeIndex node, std::size_t log_index, const NodeEvent& event);
+  /// Returns the first index from log_index on whose event is next_event or cannot have been
+  /// pruned.
+  std::size_t skip_pruned_events(NodeIndex node, std::size_t log_index,
+                                 const NodeEvent& next_event = {}) const;
+  /// From now on, node may have deleted the blocks and events below below_height.
+  void record_prune(NodeIndex node, std::uint64_t below_height) {
+    prune_heights_[node] = below_height;
+  }
+  std::uint64_t get_prune_height(NodeIndex node) const { return prune_heights_[node]; }
   void record_wipe(TimePoint time, NodeIndex node);
 
   void check_publish_reply(BlockOrdinal block, const PublishReply& reply);
@@ -24,9 +33,12 @@ class PromiseChecker {
   /// Returns whether an event or a publish reply since the last wipe says that the block is saved.
   bool is_saved(NodeIndex node, BlockOrdinal block) const;
 
+  /// Returns is_saved for each block of each of nodes, as one byte each.
+  Bytes list_saved_flags(std::span<const NodeIndex> nodes) const;
   /// Checks promise 4 at the end of observation: a block that one node of a component has saved
-  /// must be held by all, and be delivered wherever its parent is.
-  void check_completeness(TimePoint now);
+  /// must be held by all, and be delivered wherever its parent is. Checks only nodes;
+  /// saved_flags covers the nodes of all hosts.
+  void check_completeness(TimePoint now, std::span<const NodeIndex> nodes, ByteSpan saved_flags);
 
   void add_violation(int promise, NodeIndex node, const BlockId& block_id, std::string message);
 
@@ -37,6 +49,7 @@ class PromiseChecker {
   const Plan& plan_;
   RunRecord& record_;
   std::vector<std::vector<NodeEvent>> events_;
+  std::vector<std::uint64_t> prune_heights_;
   /// For each block, whether its producer has confirmed it and has not been wiped since.
   std::vector<bool> is_confirmed_;
 };

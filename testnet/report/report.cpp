@@ -4,7 +4,6 @@
 
 #include <cmath>
 
-#include "base/cores.h"
 #include "testnet/report/diagnostics_report.h"
 #include "testnet/report/fault_report.h"
 #include "testnet/report/summary.h"
@@ -43,10 +42,6 @@ double compute_floor_ms(const Plan& plan, const RunRecord& record, BlockOrdinal 
   return round_to_thousandths(send_ms + compute_percentile(delays_ms, 95));
 }
 
-double compute_host_percent(Duration time, const ResourceUsage& usage) {
-  return round_to_thousandths(100 * to_seconds(time) / to_seconds(usage.host_total_time));
-}
-
 Json report_block(const Plan& plan, const RunRecord& record, BlockOrdinal ordinal) {
   const PlannedBlock& planned = plan.blocks[ordinal];
   const BlockRecord& block = record.blocks[ordinal];
@@ -76,7 +71,7 @@ Json report_block(const Plan& plan, const RunRecord& record, BlockOrdinal ordina
       {"floor_ms", compute_floor_ms(plan, record, ordinal, coverage)},
       {"cpu_ms_per_node",
        round_to_thousandths(to_milliseconds(usage.node_cpu_time) / plan.get_node_count())},
-      {"host_cpu_percent", compute_host_percent(usage.host_busy_time, usage)},
+      {"host_cpu_percent", block.host_cpu_percent},
       {"emulator_lateness_p99_ms", compute_percentile_ms(usage.emulator_lateness, 99)},
       {"socket_drop_count", usage.socket_drop_count}};
   report.update(report_block_diagnostics(plan, record, ordinal, coverage));
@@ -153,6 +148,9 @@ Json list_distortions(const Plan& plan, const Json& host) {
       lateness_ms > kMaxUndistortedLatenessMs) {
     distortions.push_back(fmt::format("1% of packets were {:.0f} ms late or more", lateness_ms));
   }
+  if (const double error_ms = host.at("clock_error_ms"); 2 * error_ms > kMaxUndistortedLatenessMs) {
+    distortions.push_back(fmt::format("two hosts' clocks may differ by {:.0f} ms", 2 * error_ms));
+  }
   // A paused node's socket overflows on any host.
   const bool has_pause = std::any_of(plan.faults.begin(), plan.faults.end(),
                                      [](auto& fault) { return fault.kind == FaultKind::kPause; });
@@ -167,7 +165,9 @@ Json report_host(const Plan& plan, const RunRecord& record, const Json& blocks) 
   const ResourceUsage& usage = record.measured_usage;
   const auto& save_time = record.host.concurrent_save_time;
   Json host{
-      {"core_count", get_core_count()},
+      {"host_count", record.host.host_count},
+      {"clock_error_ms", round_to_thousandths(to_milliseconds(record.host.clock_error))},
+      {"core_count", record.host.core_count},
       {"peak_cpu_percent",
        compute_percentile(collect_block_field(blocks, "host_cpu_percent"), 100)},
       {"emulator_cpu_percent", compute_host_percent(usage.emulator_cpu_time, usage)},

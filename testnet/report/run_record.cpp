@@ -15,7 +15,8 @@ TimePoint NodeRecord::get_held_time(BlockOrdinal block, TimePoint min_wipe_time)
 RunRecord::RunRecord(const Plan& plan)
     : blocks(plan.blocks.size()),
       nodes(plan.get_node_count()),
-      fault_intervals(plan.faults.size()) {
+      fault_intervals(plan.faults.size()),
+      fault_effects(plan.faults.size()) {
   for (NodeIndex node = 0; node < nodes.size(); ++node) start_event_log(node);
 }
 

@@ -1,6 +1,8 @@
 // Everything that the scenario driver has observed, from which the report is computed.
 #pragma once
 
+#include <cmath>
+
 #include "testnet/report/run_result.h"
 #include "testnet/scenario/eligibility.h"
 
@@ -29,6 +31,8 @@ struct BlockRecord {
   /// Sampled at the publish call, and when the block has spread or its measured period has ended.
   ResourceUsage initial_usage;
   std::optional<ResourceUsage> final_usage;
+  /// Between those samples, on the busiest host.
+  double host_cpu_percent = NAN;
 };
 
 /// What a node has reported between two wipes.
@@ -51,6 +55,12 @@ struct NodeRecord {
   TimePoint get_held_time(BlockOrdinal block, TimePoint min_wipe_time = kDistantPast) const;
 };
 
+struct FaultEffect {
+  bool has_running_node = false;
+  bool has_faulty_action = false;
+};
+
+/// On several hosts, each has only its own nodes' observations until merge_host_record.
 struct RunRecord {
   explicit RunRecord(const Plan& plan);
 
@@ -64,8 +74,9 @@ struct RunRecord {
   /// The blocks whose publish call has been made.
   std::map<BlockId, BlockOrdinal> ordinals;
   std::vector<NodeRecord> nodes;
-  /// Parallels Plan::faults.
+  /// Both parallel Plan::faults.
   std::vector<TimeInterval> fault_intervals;
+  std::vector<FaultEffect> fault_effects;
   /// Sampled at the first publish call and after observation.
   TrafficCounters initial_traffic;
   TrafficCounters final_traffic;

@@ -48,6 +48,10 @@ double compute_percentile_ms(const DurationCounts& counts, std::size_t percent) 
   return NAN;
 }
 
+double compute_host_percent(Duration time, const ResourceUsage& usage) {
+  return round_to_thousandths(100 * to_seconds(time) / to_seconds(usage.host_total_time));
+}
+
 void add_usage_difference(ResourceUsage& total, const ResourceUsage& initial,
                           const ResourceUsage& final) {
   total.node_cpu_time += final.node_cpu_time - initial.node_cpu_time;

@@ -20,6 +20,8 @@ double compute_median(std::vector<double> values);
 /// Returns the upper bound of the percentile's bucket in milliseconds, or NaN if counts is empty.
 double compute_percentile_ms(const DurationCounts& counts, std::size_t percent);
 
+/// Returns time as a percentage of usage.host_total_time.
+double compute_host_percent(Duration time, const ResourceUsage& usage);
 /// Adds the growth from initial to final to total.
 void add_usage_difference(ResourceUsage& total, const ResourceUsage& initial,
                           const ResourceUsage& final);

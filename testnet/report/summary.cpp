@@ -120,6 +120,11 @@ std::string format_host(const Json& host) {
                   format_number(host, "core_count"), format_number(host, "peak_cpu_percent"),
                   format_time(host, "emulator_lateness_p99_ms"),
                   format_time(host, "concurrent_save_ms")));
+  if (host.at("host_count") > 1) {
+    text += format_row("Clocks", fmt::format("{} hosts, each within {} of host 0",
+                                             format_number(host, "host_count"),
+                                             format_time(host, "clock_error_ms")));
+  }
   for (const Json& distortion : host.at("distortions")) {
     text +=
         format_row("Warning", "the host distorted the result: " + distortion.get<std::string>());

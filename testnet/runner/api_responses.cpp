@@ -102,11 +102,12 @@ std::vector<NodeEvent> EventStreamParser::parse_data(std::string_view data) {
   std::vector<NodeEvent> events;
   for (const ServerSentEvent& event : parser_.parse_part(data)) {
     const auto object = nlohmann::json::parse(std::string_view(event.data));
-    events.push_back({.type = event.type,
-                      .id = event.id,
-                      .block_id = read_block_id(object, "block_id"),
-                      .parent_id = read_block_id(object, "parent_id"),
-                      .height = read_unsigned(object, "height")});
+    events.push_back(
+        {.type = event.type,
+         .id = event.id,
+         .block_id = read_block_id(object, "block_id"),
+         .parent_id = read_block_id(object, "parent_id"),
+         .height = read_unsigned(object, event.type == "pruned" ? "below_height" : "height")});
   }
   return events;
 }

@@ -97,6 +97,14 @@ void NodeApi::read_block(const ApiEndpoint& endpoint, const BlockId& block_id,
       });
 }
 
+void NodeApi::prune_blocks(const ApiEndpoint& endpoint, std::uint64_t below_height,
+                           Cluster::Callback<Reply> callback) {
+  const auto build_body = [text = fmt::format(R"({{"below_height": {}}})", below_height)] {
+    return share_bytes(Bytes(text.begin(), text.end()));
+  };
+  send_in_sequence({create_request(endpoint, "/v1/prune", build_body)}, std::move(callback));
+}
+
 void NodeApi::subscribe_to_events(const ApiEndpoint& endpoint, EventSubscription subscription,
                                   Cluster::Callback<Reply> handle_end) {
   HttpRequest request = create_request(endpoint, "/v1/events");

@@ -31,6 +31,8 @@ class NodeApi {
                      Cluster::Callback<PublishReply> callback);
   void read_block(const ApiEndpoint& endpoint, const BlockId& block_id,
                   Cluster::Callback<ReadReply> callback);
+  void prune_blocks(const ApiEndpoint& endpoint, std::uint64_t below_height,
+                    Cluster::Callback<Reply> callback);
   /// handle_end runs when a stream with status 200 ends, with a reply whose status is 0.
   void subscribe_to_events(const ApiEndpoint& endpoint, EventSubscription subscription,
                            Cluster::Callback<Reply> handle_end);

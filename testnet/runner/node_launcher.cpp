@@ -42,7 +42,7 @@ NodeLauncher::NodeLauncher(const Plan& plan, RunOptions run_options, ProcessClus
   std::filesystem::create_directories(log_directory_);
   std::map<NodeIndex, Arguments> init_commands;
   std::map<NodeIndex, Arguments> keygen_commands;
-  for (NodeIndex node = 0; node < plan.get_node_count(); ++node) {
+  for (const NodeIndex node : run_options_.share.list_nodes(plan.get_node_count())) {
     std::filesystem::remove(get_log_path(node));
     init_commands[node] = {"init", "--data-dir", get_node_path(node)};
     if (plan.is_producer(node)) {
@@ -61,11 +61,34 @@ NodeLauncher::NodeLauncher(const Plan& plan, RunOptions run_options, ProcessClus
   }
 }
 
+Bytes NodeLauncher::serialize_identities() const {
+  Bytes output;
+  WireWriter writer(output);
+  for (const NodeIndex node : run_options_.share.list_nodes(plan_.get_node_count())) {
+    writer.write_bytes(parse_hex_array<sizeof(Hash)>("node_id", node_ids_.at(node)));
+    if (plan_.is_producer(node)) writer.write_bytes(producer_keys_.at(node));
+  }
+  return output;
+}
+
+void NodeLauncher::add_identities(HostIndex host, ByteSpan input) {
+  WireReader reader(input);
+  const HostShare share{host, run_options_.share.host_count};
+  for (const NodeIndex node : share.list_nodes(plan_.get_node_count())) {
+    node_ids_[node] = to_hex(reader.read_bytes("node_id", sizeof(Hash)));
+    node_indexes_[node_ids_[node]] = node;
+    if (plan_.is_producer(node))
+      producer_keys_[node] = reader.read_array<sizeof(PublicKey)>("producer_key");
+  }
+  reader.expect_end();
+}
+
 std::unique_ptr<ChildProcess> NodeLauncher::launch_node(NodeIndex node,
                                                         std::uint16_t gateway_port) const {
   ProcessOptions process{.stdout_path = get_log_path(node),
                          .stderr_path = get_log_path(node),
-                         .niceness_increment = select_niceness_increment(plan_.get_node_count())};
+                         .niceness_increment = select_niceness_increment(
+                             plan_.get_node_count() / run_options_.share.host_count)};
   if (run_options_.protocol != "rateless") {
     process.environment.push_back("BLOCKRELAY_TEST_PROTOCOL=" + run_options_.protocol);
   }

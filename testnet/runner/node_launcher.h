@@ -11,15 +11,19 @@ namespace blockrelay::testnet {
 /// A node is given only keys and peer addresses.
 class NodeLauncher {
  public:
-  /// Runs `blockrelay init` for each node and `blockrelay keygen` for each producer.
+  /// Runs `blockrelay init` for each local node, and `blockrelay keygen` if it is a producer.
   NodeLauncher(const Plan& plan, RunOptions run_options, ProcessClusterOptions options);
+
+  /// Returns the node IDs and public producer keys of the local nodes.
+  Bytes serialize_identities() const;
+  void add_identities(HostIndex host, ByteSpan input);
 
   /// The node binds ports of its own choice, and reaches its peers at gateway_port.
   std::unique_ptr<ChildProcess> launch_node(NodeIndex node, std::uint16_t gateway_port) const;
   /// Returns std::nullopt until the latest process of node has bound its ports.
   std::optional<std::uint16_t> read_api_port(NodeIndex node) const;
   std::string read_api_token(NodeIndex node) const;
-  /// Precondition: the plan makes node corrupt or withhold data.
+  /// Throws std::out_of_range unless the plan makes this local node misbehave.
   FaultControl& get_fault_control(NodeIndex node) const {
     return control_files_.at(node).get_control();
   }

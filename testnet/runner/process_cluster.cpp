@@ -10,7 +10,9 @@
 
 #include "base/cores.h"
 #include "testnet/emulator/link_emulator.h"
+#include "testnet/runner/host_capacity.h"
 #include "testnet/runner/host_usage.h"
+#include "testnet/runner/mesh_result_channel.h"
 #include "testnet/runner/node_api.h"
 #include "testnet/runner/node_launcher.h"
 #include "testnet/runner/transfer_limiter.h"
@@ -27,10 +29,11 @@ constexpr double kFullPacketBytes = 1'260;
 constexpr Duration kMinEmulatorInterval = 250us;
 constexpr Duration kMaxEmulatorInterval = 1ms;
 
-EmulatorOptions select_emulator_options(const Plan& plan) {
+EmulatorOptions select_emulator_options(const Plan& plan, HostMesh& mesh) {
   double total_rate = 0;
   double max_rate = 0;
-  for (const AccessLink& rates : plan.topology.network.nodes) {
+  for (const NodeIndex node : mesh.get_share().list_nodes(plan.get_node_count())) {
+    const auto& rates = plan.topology.network.nodes[node];
     total_rate += rates.uplink_rate;
     max_rate = std::max(max_rate, rates.uplink_rate);
   }
@@ -38,7 +41,8 @@ EmulatorOptions select_emulator_options(const Plan& plan) {
   return {.thread_count = std::min(thread_count, (get_core_count() + 1) / 2),
           .min_path_delay = from_seconds(plan.scenario.network.rtt_ms.minimum / 1e3) / 2,
           .min_sleep_interval = std::clamp(from_seconds(kFullPacketBytes / max_rate),
-                                           kMinEmulatorInterval, kMaxEmulatorInterval)};
+                                           kMinEmulatorInterval, kMaxEmulatorInterval),
+          .mesh = &mesh};
 }
 
 /// The harness keeps up to five connections per node.
@@ -52,11 +56,14 @@ void raise_descriptor_limit() {
 class ProcessCluster : public Cluster {
  public:
   ProcessCluster(const Plan& plan, const Workload& workload, const RunOptions& run_options,
-                 const ProcessClusterOptions& options)
+                 const ProcessClusterOptions& options, std::unique_ptr<HostMesh> mesh)
       : workload_(workload),
-        signals_(event_loop_, SIGINT, SIGTERM),
+        mesh_(std::move(mesh)),
+        result_channel_(
+            *mesh_, [this](Task task) { post_task(std::move(task)); }, [this] { check_failure(); }),
+        signals_(signal_loop_, SIGINT, SIGTERM),
         launcher_(plan, run_options, options),
-        emulator_(plan.topology.network, select_emulator_options(plan)),
+        emulator_(plan.topology.network, select_emulator_options(plan, *mesh_)),
         nodes_(plan.get_node_count()),
         transfers_(2 * get_core_count()),
         api_(workload, get_core_count()) {
@@ -64,19 +71,30 @@ class ProcessCluster : public Cluster {
     signals_.async_wait([](const boost::system::error_code&, int signal_number) {
       throw std::runtime_error(fmt::format("interrupted by signal {}", signal_number));
     });
+    const std::vector<HostIndex> hosts = mesh_->get_share().list_other_hosts();
+    for (const HostIndex host : hosts)
+      mesh_->send_result(host, "identities", launcher_.serialize_identities());
+    for (const HostIndex host : hosts)
+      launcher_.add_identities(host, result_channel_.wait_for_result(host, "identities"));
   }
 
   ~ProcessCluster() override { kill_all_nodes(); }
 
-  TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
+  TimePoint get_time() const override {
+    return mesh_->get_clock().to_shared_time(std::chrono::steady_clock::now());
+  }
 
   void schedule_task(TimePoint time, Task task) override {
-    const auto timer = std::make_shared<boost::asio::steady_timer>(event_loop_, time);
+    const auto timer = std::make_shared<boost::asio::steady_timer>(
+        event_loop_, time - mesh_->get_clock().get_offset());
     timer->async_wait(
         [timer, task = std::move(task)](const boost::system::error_code&) { task(); });
   }
 
-  void run_event_loop() override { event_loop_.run(); }
+  void run_event_loop() override {
+    schedule_failure_check();
+    event_loop_.run();
+  }
   void stop_event_loop() override { event_loop_.stop(); }
 
   void start_node(NodeIndex node, Task handle_start) override {
@@ -139,7 +157,7 @@ class ProcessCluster : public Cluster {
     subscription.handle_reply = bind_to_loop(node, subscription.handle_reply);
     subscription.handle_event = [this, handle_event = subscription.handle_event](
                                     TimePoint time, const NodeEvent& event) {
-      post_task([=] { handle_event(time, event); });
+      post_task(std::bind_front(handle_event, mesh_->get_clock().to_shared_time(time), event));
     };
     api_.subscribe_to_events(nodes_[node].endpoint, std::move(subscription),
                              bind_to_loop<Reply>(node, [](const Reply&) {}));
@@ -150,6 +168,10 @@ class ProcessCluster : public Cluster {
       api_.read_block(nodes_[node].endpoint, block_id, handle_reply);
     };
     queue_transfer<ReadReply>(node, send_read, callback);
+  }
+
+  void prune_blocks(NodeIndex node, std::uint64_t below_height, Callback<Reply> callback) override {
+    api_.prune_blocks(nodes_[node].endpoint, below_height, bind_to_loop(node, callback));
   }
 
   void probe_readiness(NodeIndex node, Callback<Reply> callback) override {
@@ -164,10 +186,16 @@ class ProcessCluster : public Cluster {
 
   void read_statistics(NodeIndex node, Callback<NodeStatistics> callback) override {
     get_document(node, "/v1/diagnostics", [=, this](const TextReply& reply) {
-      callback(reply.is_success() ? parse_diagnostics(reply.body, launcher_.get_node_indexes())
-                                  : NodeStatistics());
+      if (!reply.is_success()) return callback({});
+      NodeStatistics statistics = parse_diagnostics(reply.body, launcher_.get_node_indexes());
+      for (BlockTrace& trace : statistics.blocks) {
+        for (auto& [name, time] : trace.stage_times) time = mesh_->get_clock().to_shared_time(time);
+      }
+      callback(statistics);
     });
   }
+
+  ResultChannel* get_result_channel() override { return &result_channel_; }
 
   ResourceUsage get_resource_usage() override {
     ResourceUsage usage = read_host_usage();
@@ -183,8 +211,12 @@ class ProcessCluster : public Cluster {
 
   HostMeasurements measure_host() override {
     kill_all_nodes();
-    return {peak_rss_bytes_, measure_concurrent_save(launcher_.get_scratch_path(), nodes_.size(),
-                                                     workload_.get_block(0)->list)};
+    const Duration clock_error = mesh_->get_clock().get_max_error();
+    const std::size_t writer_count = mesh_->get_share().list_nodes(nodes_.size()).size();
+    return {.peak_node_rss_bytes = peak_rss_bytes_,
+            .concurrent_save_time = measure_concurrent_save(
+                launcher_.get_scratch_path(), writer_count, workload_.get_block(0)->list),
+            .clock_error = clock_error};
   }
 
  private:
@@ -196,6 +228,19 @@ class ProcessCluster : public Cluster {
   };
 
   void post_task(Task task) { boost::asio::post(event_loop_, std::move(task)); }
+
+  void check_failure() {
+    signal_loop_.poll();
+    mesh_->check_hosts();
+    check_remaining_capacity(read_host_capacity(launcher_.get_scratch_path()));
+  }
+
+  void schedule_failure_check() {
+    schedule_task(get_time() + MeshResultChannel::kFailureCheckInterval, [this] {
+      check_failure();
+      schedule_failure_check();
+    });
+  }
 
   void kill_all_nodes() {
     for (NodeIndex node = 0; node < nodes_.size(); ++node) kill_node(node);
@@ -261,6 +306,10 @@ class ProcessCluster : public Cluster {
 
   const Workload& workload_;
   boost::asio::io_context event_loop_;
+  std::unique_ptr<HostMesh> mesh_;
+  MeshResultChannel result_channel_;
+  /// Separate from event_loop_, so that a signal also ends a wait for another host.
+  boost::asio::io_context signal_loop_;
   boost::asio::signal_set signals_;
   NodeLauncher launcher_;
   LinkEmulator emulator_;
@@ -275,8 +324,9 @@ class ProcessCluster : public Cluster {
 
 std::unique_ptr<Cluster> create_process_cluster(const Plan& plan, const Workload& workload,
                                                 const RunOptions& run_options,
-                                                const ProcessClusterOptions& options) {
-  return std::make_unique<ProcessCluster>(plan, workload, run_options, options);
+                                                const ProcessClusterOptions& options,
+                                                std::unique_ptr<HostMesh> mesh) {
+  return std::make_unique<ProcessCluster>(plan, workload, run_options, options, std::move(mesh));
 }
 
 }  // namespace blockrelay::testnet

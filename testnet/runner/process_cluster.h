@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "testnet/driver/run_scenario.h"
+#include "testnet/hosts/host_mesh.h"
 
 namespace blockrelay::testnet {
 
@@ -15,10 +16,12 @@ struct ProcessClusterOptions {
 };
 
 /// The nodes' data is in a temporary directory inside the output directory. Destroying the result
-/// kills the nodes and deletes that directory, and so does a crash of this process. SIGINT and
-/// SIGTERM make run_event_loop throw. plan and workload must outlive the result.
+/// kills the nodes and deletes that directory, and so does a crash of this process. SIGINT,
+/// SIGTERM, a failed host and a lack of memory or disk space make run_event_loop throw. plan and
+/// workload must outlive the result.
 std::unique_ptr<Cluster> create_process_cluster(const Plan& plan, const Workload& workload,
                                                 const RunOptions& run_options,
-                                                const ProcessClusterOptions& options);
+                                                const ProcessClusterOptions& options,
+                                                std::unique_ptr<HostMesh> mesh);
 
 }  // namespace blockrelay::testnet

@@ -11,7 +11,8 @@ RecordingClient::RecordingClient(const Plan& plan, SimulatedCluster& cluster,
       cluster_(cluster),
       output_directory_(output_directory),
       record_(plan),
-      history_(output_directory, plan, record_, [&cluster] { return cluster.get_time(); }) {
+      history_(output_directory.empty() ? "" : output_directory + "/history.jsonl", plan, record_,
+               [&cluster] { return cluster.get_time(); }) {
   record_.start_time = cluster.get_time();
 }
 

@@ -1,0 +1,1 @@
+add_blockrelay_library(hosts blockrelay_network)
