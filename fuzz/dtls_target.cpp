@@ -17,7 +17,7 @@ constexpr unsigned kDatagramIndexShift = 2;
 struct DtlsHost final : LinkListener {
   DtlsHost(const NodeKey& key, std::uint16_t port)
       : address{make_ipv4_address(0x7f000001), port},
-        context(key, "fuzz/1", [this](const NetworkPath&, ByteSpan datagram) {
+        context(key, ProtocolOffer{}, [this](const NetworkPath&, ByteSpan datagram) {
           sent_datagrams.push_back(copy_bytes(datagram));
           sent_bytes += datagram.size();
         }) {}

@@ -24,7 +24,7 @@ TimePoint virtual_time;
 
 struct Process final : LinkListener {
   Process(const NodeKey& key, DtlsContext::DatagramSender send_datagram)
-      : context(key, "bench", std::move(send_datagram)) {}
+      : context(key, ProtocolOffer{}, std::move(send_datagram)) {}
 
   void handle_link_up(LinkId, const PeerInfo&) override {
     has_link = true;

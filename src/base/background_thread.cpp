@@ -1,9 +1,8 @@
 #include "base/background_thread.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
-
-#include <tuple>
 
 namespace blockrelay {
 
@@ -12,7 +11,8 @@ void configure_background_thread(const char* thread_name) {
   // must progress beside a busy ledger.
   constexpr int kNiceIncrement = 5;
   pthread_setname_np(pthread_self(), thread_name);
-  std::ignore = nice(kNiceIncrement);  // Linux applies it to the calling thread only.
+  // On Linux each thread has a priority, and the process ID names the main thread.
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, getpid()) + kNiceIncrement);
 }
 
 }  // namespace blockrelay

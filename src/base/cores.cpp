@@ -4,9 +4,24 @@
 
 #include <array>
 #include <cerrno>
+#include <cmath>
+#include <fstream>
 #include <system_error>
 
 namespace blockrelay {
+namespace {
+
+std::optional<double> read_cgroup_quota(const std::string& directory) {
+  double quota_us = 0, period_us = 0;
+  // A missing file leaves its values unchanged. An absent limit is "max" in version 2, and -1 in 1.
+  std::ifstream(directory + "/cpu.max") >> quota_us >> period_us;
+  std::ifstream(directory + "/cpu.cfs_quota_us") >> quota_us;
+  std::ifstream(directory + "/cpu.cfs_period_us") >> period_us;
+  if (quota_us <= 0 || period_us <= 0) return std::nullopt;
+  return quota_us / period_us;
+}
+
+}  // namespace
 
 std::vector<std::size_t> get_core_indexes() {
   // The largest value of Linux's NR_CPUS.
@@ -20,6 +35,30 @@ std::vector<std::size_t> get_core_indexes() {
     if (CPU_ISSET_S(index, sizeof mask, mask.data())) indexes.push_back(index);
   }
   return indexes;
+}
+
+std::optional<double> read_cpu_quota(const std::string& root_path) {
+  std::optional<double> min_quota;
+  std::ifstream memberships(root_path + "/proc/self/cgroup");
+  std::string hierarchy_id, controllers, path;
+  while (getline(memberships, hierarchy_id, ':') && getline(memberships, controllers, ':') &&
+         getline(memberships, path)) {
+    if (!controllers.empty() && ("," + controllers + ",").find(",cpu,") == std::string::npos)
+      continue;
+    const std::string mount_path =
+        root_path + (controllers.empty() ? "/sys/fs/cgroup" : "/sys/fs/cgroup/cpu");
+    for (path += '/'; path.find('/') != std::string::npos;) {
+      path.erase(path.rfind('/'));
+      const std::optional<double> quota = read_cgroup_quota(mount_path + path);
+      if (quota && (!min_quota || quota < min_quota)) min_quota = quota;
+    }
+  }
+  return min_quota;
+}
+
+std::size_t get_core_count() {
+  const std::size_t core_count = get_core_indexes().size();
+  return std::ceil(std::min<double>(core_count, read_cpu_quota().value_or(core_count)));
 }
 
 }  // namespace blockrelay

@@ -21,11 +21,22 @@ constexpr std::size_t kMinRecycledBytes = 128 << 10;
 /// Exceeds the number of buffers that one block uses at a time.
 constexpr std::size_t kMaxRecyclableCount = 32;
 
+/// A mapping fails unless it leaves this much below the process's memory limits. The callers that
+/// allocate large buffers can retry later, whereas a small allocation may be anywhere.
+constexpr std::size_t kMemoryHeadroomBytes = 16 << 20;
+
+/// Returns false if there was none.
+bool release_oldest_unused_mapping();
+
 /// Requests huge pages only where used_bytes fills at least 7/8 of one.
 void* map_pages(std::size_t byte_count, std::size_t used_bytes) {
-  void* address =
-      mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) throw std::bad_alloc();
+  void* address = nullptr;
+  while ((address = mmap(nullptr, byte_count + kMemoryHeadroomBytes, PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) == MAP_FAILED) {
+    if (!release_oldest_unused_mapping()) throw std::bad_alloc();
+  }
+  munmap(address, kMemoryHeadroomBytes);
+  address = static_cast<std::uint8_t*>(address) + kMemoryHeadroomBytes;
   const std::size_t huge_bytes =
       (used_bytes + kHugePageBytes / 8) / kHugePageBytes * kHugePageBytes;
   // A failure affects only speed.
@@ -66,6 +77,15 @@ class MappingCache {
       }
       retain_mapping({.address = address, .used_bytes = byte_count, .is_reserved = true});
     }
+  }
+
+  bool release_oldest_mapping() {
+    std::unique_lock lock(mutex_);
+    if (mappings_.empty()) return false;
+    const Mapping mapping = remove_mapping(0);
+    lock.unlock();
+    unmap_pages(mapping);
+    return true;
   }
 
   std::size_t get_used_bytes() {
@@ -143,6 +163,8 @@ MappingCache& get_mapping_cache() {
   static auto* const cache = new MappingCache;
   return *cache;
 }
+
+bool release_oldest_unused_mapping() { return get_mapping_cache().release_oldest_mapping(); }
 
 }  // namespace
 

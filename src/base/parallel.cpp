@@ -5,10 +5,8 @@
 #include <latch>
 #include <utility>
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-
 #include "base/cores.h"
+#include "base/worker_pool.h"
 
 namespace blockrelay {
 namespace {
@@ -49,10 +47,14 @@ void run_in_parallel(std::size_t task_count, std::size_t byte_count,
   const auto group = std::make_shared<TaskGroup>(task_count, run_task);
   const std::size_t thread_count =
       std::min({core_count, task_count, 1 + byte_count / kBytesPerThread});
-  for (std::size_t index = 1; index < thread_count; ++index) {
-    // Never destroyed: its threads would end after OpenSSL's exit handler and leak their state.
-    static auto* const pool = new boost::asio::thread_pool(core_count - 1);
-    boost::asio::post(*pool, [group] { group->run_tasks(); });
+  try {
+    for (std::size_t index = 1; index < thread_count; ++index) {
+      // Never destroyed: its threads would end after OpenSSL's exit handler and leak their state.
+      static auto* const pool = new WorkerPool("parallel", core_count - 1);
+      pool->submit_task([group] { group->run_tasks(); });
+    }
+  } catch (const std::exception&) {
+    // At a limit of threads or memory, the calling thread runs the tasks alone.
   }
   group->run_tasks();
   group->unfinished.wait();

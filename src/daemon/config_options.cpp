@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "daemon/config.h"
+#include "engine/engine.h"
 
 namespace blockrelay {
 namespace {
@@ -24,7 +25,7 @@ BlockReference parse_checkpoint(std::string_view field_name, std::string_view te
   if (separator == std::string_view::npos) throw_value_error(field_name, text, "HEIGHT:ID");
   const std::string height_name = fmt::format("{} height", field_name);
   const std::uint64_t height = parse_unsigned(height_name, text.substr(0, separator));
-  return {check_range(height_name, height, 1, INT64_MAX),
+  return {check_range(height_name, height, 0, INT64_MAX),
           parse_hex_array<32>(fmt::format("{} ID", field_name), text.substr(separator + 1))};
 }
 
@@ -33,6 +34,16 @@ double parse_rate(std::string_view field_name, std::string_view text) {
   const auto mbps = parse_number<double>(field_name, text, kExpectation);
   if (!(mbps >= 0.1 && mbps <= 1e6)) throw_value_error(field_name, text, kExpectation);
   return mbps;
+}
+
+HostPort parse_advertised_address(std::string_view field_name, std::string_view text) {
+  HostPort address = parse_host_port(field_name, text);
+  const std::optional<IpAddress> ip_address = parse_ip_address(address.host);
+  if (!ip_address || get_address_scope(*ip_address) == AddressScope::kReserved ||
+      address.port == 0) {
+    throw_value_error(field_name, text, "a unicast IP address with a port from 1 to 65535");
+  }
+  return address;
 }
 
 using OptionType = ConfigOption::Type;
@@ -44,6 +55,8 @@ const std::vector<ConfigOption> kConfigOptions{
     {"api_listen", OptionType::kString, "HOST:PORT", "127.0.0.1:7341",
      "TCP address of the HTTP API, which is not encrypted.",
      [](auto& config, auto name, auto value) { config.api_listen = parse_host_port(name, value); }},
+    {"api_socket", OptionType::kPath, "FILE", "", "Unix socket on which the API is also served.",
+     [](auto& config, auto, auto value) { config.api_socket_path = value; }},
     {"chain", OptionType::kString, "NAME", "blockrelay",
      "Name of the chain. Nodes of different chains do not connect.",
      [](auto& config, auto name, auto value) {
@@ -59,6 +72,23 @@ const std::vector<ConfigOption> kConfigOptions{
      [](auto& config, auto name, auto value) {
        config.is_discovery_enabled = !parse_choice<bool>(name, value, {"false", "true"});
      }},
+    {"private", OptionType::kBoolean, "", "false",
+     "Like no_discovery, and also refuse every peer that is not configured.",
+     [](auto& config, auto name, auto value) {
+       config.is_private = parse_choice<bool>(name, value, {"false", "true"});
+     }},
+    {"advertised_address", OptionType::kString, "IP:PORT", "",
+     "Address that peers pass on for this node, instead of the one that they observe.",
+     [](auto& config, auto name, auto value) {
+       config.advertised_address = parse_advertised_address(name, value);
+     }},
+    {"max_inbound_peer_count", OptionType::kNumber, "COUNT", "",
+     fmt::format("Limit of inbound peers that are not configured, from 0 to {}.",
+                 kMaxInboundPeerLimit),
+     [](auto& config, auto name, auto value) {
+       config.max_inbound_peer_count =
+           check_range(name, parse_unsigned(name, value), 0, kMaxInboundPeerLimit);
+     }},
     {"producer", OptionType::kStringList, "PUBLIC_KEY", "",
      "Keys that may sign blocks at any height, until the ledger sets the producers.",
      [](auto& config, auto name, auto value) {
@@ -71,6 +101,17 @@ const std::vector<ConfigOption> kConfigOptions{
      "Block that counts as delivered. Nothing at or below its height is fetched.",
      [](auto& config, auto name, auto value) {
        config.checkpoint = parse_checkpoint(name, value);
+     }},
+    {"retain_height_count", OptionType::kNumber, "COUNT", "",
+     "Prune the blocks that are more than this many heights below the ledger's finalized block.",
+     [](auto& config, auto name, auto value) {
+       config.retain_height_count = parse_unsigned(name, value);
+     }},
+    {"max_side_bytes", OptionType::kNumber, "BYTES", std::to_string(kDefaultMaxSideBytes),
+     "Disk space for each producer's orphans and side branches, in addition to a quarter of its "
+     "main chain blocks. Further blocks are delayed.",
+     [](auto& config, auto name, auto value) {
+       config.max_side_bytes = check_range(name, parse_unsigned(name, value), 0, 1ULL << 60);
      }},
     {"max_pool_bytes", OptionType::kNumber, "BYTES", "1073741824",
      "Size limit of the transaction pool. The oldest transactions are evicted first.",

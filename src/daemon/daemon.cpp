@@ -1,6 +1,8 @@
 #include "daemon/daemon.h"
 
 #include <malloc.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <csignal>
 
@@ -9,21 +11,22 @@
 #include "daemon/address_file.h"
 #include "daemon/data_directory.h"
 #include "daemon/metrics.h"
+#include "daemon/signal_monitor.h"
 #include "runtime/relay.h"
 #include "runtime/version.h"
 
 namespace blockrelay {
+namespace {
 
-void run_node_until_signal(NodeConfig config, const NodeExtensions& extensions) {
-  // Every thread inherits this mask, so only sigwait receives the signals.
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  sigaddset(&stop_signals, SIGINT);
-  sigaddset(&stop_signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+void configure_process() {
+  block_monitored_signals();
   // A closed log or a file size limit must fail the write instead of ending the process.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+  if (rlimit limit; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
 
   // By default glibc raises this threshold to 32 MiB, and each thread's arena then retains the
   // large buffers of past blocks (journal/dtls-and-sockets.md).
@@ -31,12 +34,27 @@ void run_node_until_signal(NodeConfig config, const NodeExtensions& extensions) 
   // An arena keeps room for a block's symbols. Growing or trimming it takes the address space lock,
   // for which the network thread would wait behind the workers' page faults.
   mallopt(M_TOP_PAD, 8 << 20);
+}
 
-  const LogWriter log_writer(config.log_format);
-  config.log_sink = log_writer.get_sink();
+/// Access by the group is how a ledger with another user shares a token.
+void report_exposed_secrets(const NodeConfig& config, const Logger& logger) {
+  std::vector<std::string> paths = get_secret_paths(config.data_directory);
+  if (config.producer_key_path) paths.push_back(*config.producer_key_path);
+  for (const std::string& path : paths) {
+    struct stat status {};
+    if (stat(path.c_str(), &status) < 0 || (status.st_mode & (S_IROTH | S_IWOTH)) == 0) continue;
+    logger.write_log(LogSeverity::kWarning, "secret file is accessible to all users",
+                     {{"path", path}, {"remedy", "chmod o-rw"}});
+  }
+}
+
+void run_node(const NodeConfig& config, const NodeExtensions& extensions,
+              const LogWriter& log_writer) {
+  Logger logger(config.log_sink, config.log_level);
+  SignalMonitor signal_monitor(logger, log_writer);
+  report_exposed_secrets(config, logger);
   const std::string token = load_api_token(config.data_directory);
   Relay relay(config, extensions);
-  Logger& logger = relay.get_logger();
   UniqueDescriptor api_socket =
       listen_on_tcp_socket("api_listen", resolve_host(config.api_listen).front());
   const SocketAddress api_address = get_bound_address(api_socket);
@@ -57,11 +75,17 @@ void run_node_until_signal(NodeConfig config, const NodeExtensions& extensions) 
     logger.write_log(LogSeverity::kWarning,
                      "api_listen is not loopback, and the API is not encrypted");
   }
+  signal_monitor.wait_for_stop_signal();
+}
 
-  int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
-  logger.write_log(LogSeverity::kInfo, "node stopping",
-                   {{"signal", signal_number == SIGINT ? "SIGINT" : "SIGTERM"}});
+}  // namespace
+
+void run_node_until_signal(NodeConfig config, const NodeExtensions& extensions) {
+  configure_process();
+  const LogWriter log_writer(config.log_format);
+  config.log_sink = log_writer.get_sink();
+  run_node(config, extensions, log_writer);
+  if (!log_writer.flush_lines()) std::_Exit(0);
 }
 
 }  // namespace blockrelay

@@ -52,6 +52,17 @@ LogWriter::LogWriter(LogFormat format) : state_(new State{format}) {
 
 LogWriter::~LogWriter() = default;
 
+bool LogWriter::flush_lines() const {
+  // The thread takes this request from the queue only after it has written the last line.
+  state_->logger->flush();
+  const TimePoint deadline = std::chrono::steady_clock::now() + 1s;
+  while (state_->thread_pool->queue_size() > 0) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(1ms);
+  }
+  return true;
+}
+
 LogSink LogWriter::get_sink() const {
   return [&state = *state_](LogSeverity severity, std::string_view message,
                             const std::vector<LogField>& fields) {

@@ -14,10 +14,13 @@ enum class LogFormat { kText, kJson };
 class LogWriter {
  public:
   explicit LogWriter(LogFormat format);
+  /// Waits until every line is written.
   ~LogWriter();
 
   /// The result must not be called after this object's end.
   LogSink get_sink() const;
+  /// Waits at most 1 s for the queued lines. Returns false if the reader has not taken them.
+  bool flush_lines() const;
 
  private:
   struct State;

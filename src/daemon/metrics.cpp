@@ -2,6 +2,8 @@
 
 #include <prometheus/text_serializer.h>
 
+#include <algorithm>
+
 #include "crypto/cpu_features.h"
 #include "runtime/node_report.h"
 #include "runtime/version.h"
@@ -50,14 +52,13 @@ class MetricList {
   std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
 
  private:
-  /// Precondition: the metrics of one name are added consecutively.
   ClientMetric& add_metric(std::string_view name, std::string_view help, MetricType type,
                            MetricLabels labels) {
     const std::string full_name = std::string("blockrelay_").append(name);
-    if (families_.empty() || families_.back().name != full_name) {
-      families_.push_back({full_name, std::string(help), type});
-    }
-    return families_.back().metric.emplace_back(ClientMetric{std::move(labels)});
+    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
+    if (family == families_.end())
+      family = families_.insert(family, {full_name, std::string(help), type});
+    return family->metric.emplace_back(ClientMetric{std::move(labels)});
   }
 
   std::vector<prometheus::MetricFamily> families_;
@@ -89,6 +90,16 @@ void add_gauges(MetricList& metrics, const NodeReport& report) {
   metrics.add_gauge("catching_up", "1 while the node is catching up.", status.is_catching_up);
   metrics.add_gauge("peers", "Connected peers.", status.peer_count);
   metrics.add_gauge("tip_height", "Greatest delivered height.", status.tip.height);
+  metrics.add_gauge("head_height", "Height of the ledger's head, or 0.",
+                    status.head ? status.head->height : 0);
+  metrics.add_gauge("finalized_height", "Height of the ledger's finalized block, or 0.",
+                    status.finalized ? status.finalized->height : 0);
+  for (std::uint8_t index = 0; index < kWarningKindCount; ++index) {
+    const WarningKind kind{index};
+    metrics.add_gauge("warning", "1 while the condition requires the operator or the ledger.",
+                      std::ranges::count(status.warnings, kind, &OperatorWarning::kind),
+                      {{"kind", std::string(get_warning_name(kind))}});
+  }
   metrics.add_gauge("prune_height", "Blocks below this height are pruned.", status.prune_height);
   metrics.add_gauge("held_blocks", "Unpruned held blocks.", status.held_block_count);
   metrics.add_gauge("undelivered_blocks", "Held blocks whose parent is not delivered.",
@@ -97,6 +108,8 @@ void add_gauges(MetricList& metrics, const NodeReport& report) {
                     status.assembling_block_count);
   metrics.add_gauge("missing_blocks", "Blocks that a peer holds and this node needs.",
                     status.missing_block_count);
+  metrics.add_gauge("delayed_blocks", "Blocks whose producer exceeds max_side_bytes.",
+                    status.delayed_block_count);
   metrics.add_gauge("unsaved_blocks", "Verified blocks not yet saved.", status.unsaved_block_count);
   metrics.add_gauge("unrepaired_blocks", "Damaged blocks not yet fetched again.",
                     status.damaged_block_count);
@@ -110,8 +123,6 @@ void add_gauges(MetricList& metrics, const NodeReport& report) {
   for (const PeerStatus& peer : report.peers) {
     metrics.add_gauge("peer_rtt_seconds", "Smoothed round-trip time.",
                       to_seconds(peer.link.smoothed_rtt), {{"node_id", to_hex(peer.info.node_id)}});
-  }
-  for (const PeerStatus& peer : report.peers) {
     metrics.add_gauge("peer_loss_ratio", "Recent share of sent packets that were lost.",
                       peer.link.loss_rate, {{"node_id", to_hex(peer.info.node_id)}});
   }

@@ -33,8 +33,13 @@ std::shared_ptr<X509> create_certificate(const NodeKey& key) {
   return certificate;
 }
 
-std::string quote_protocol_list(ByteSpan list) {
-  return quote_text(std::string(list.begin() + !list.empty(), list.end()));
+std::string format_protocol_name(const Hash& chain_id, int wire_version) {
+  return fmt::format("blockrelay/{}/{}", wire_version, to_hex(chain_id));
+}
+
+/// OpenSSL has checked the syntax of list.
+std::string quote_first_protocol(ByteSpan list) {
+  return quote_text(std::string(list.begin() + 1, list.begin() + 1 + list[0]));
 }
 
 }  // namespace
@@ -65,20 +70,28 @@ struct DtlsCallbacks {
 
   static long control_bio(BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH; }
 
-  static int generate_cookie(SSL* ssl, unsigned char* cookie, unsigned* cookie_bytes) {
+  static bool compute_cookie(const DtlsSession& session, const Hash& secret,
+                             unsigned char* cookie) {
     static_assert(std::has_unique_object_representations_v<SocketAddress>);
-    const DtlsSession& session = get_session(ssl);
-    const Hash& secret = session.context_.cookie_secret_;
     return HMAC(EVP_sha256(), secret.data(), secret.size(),
                 reinterpret_cast<const unsigned char*>(&session.path_.remote_address),
-                sizeof(SocketAddress), cookie, cookie_bytes) != nullptr;
+                sizeof(SocketAddress), cookie, nullptr) != nullptr;
+  }
+
+  static int generate_cookie(SSL* ssl, unsigned char* cookie, unsigned* cookie_bytes) {
+    const DtlsSession& session = get_session(ssl);
+    *cookie_bytes = sizeof(Hash);
+    return compute_cookie(session, session.context_.cookie_secrets_[0], cookie);
   }
 
   static int verify_cookie(SSL* ssl, const unsigned char* cookie, unsigned cookie_bytes) {
-    Hash expected_cookie;
-    return cookie_bytes == expected_cookie.size() &&
-           generate_cookie(ssl, expected_cookie.data(), nullptr) &&
-           CRYPTO_memcmp(cookie, expected_cookie.data(), cookie_bytes) == 0;
+    const DtlsSession& session = get_session(ssl);
+    return std::ranges::any_of(session.context_.cookie_secrets_, [&](const Hash& secret) {
+      Hash expected_cookie;
+      return cookie_bytes == expected_cookie.size() &&
+             compute_cookie(session, secret, expected_cookie.data()) &&
+             CRYPTO_memcmp(cookie, expected_cookie.data(), cookie_bytes) == 0;
+    });
   }
 
   /// Nothing else in a ServerHello shows which ClientHello it answers.
@@ -99,8 +112,21 @@ struct DtlsCallbacks {
     }
     session.close_reason_ =
         fmt::format("the peer has another chain or wire version: protocol={}, expected {}",
-                    quote_protocol_list({offer, offer_bytes}), quote_protocol_list(local_list));
+                    quote_first_protocol({offer, offer_bytes}), quote_first_protocol(local_list));
     return SSL_TLSEXT_ERR_ALERT_FATAL;
+  }
+
+  static int get_negotiated_version(SSL* ssl) {
+    const ProtocolOffer& offer = get_session(ssl).context_.offer_;
+    const unsigned char* protocol = nullptr;
+    unsigned protocol_bytes = 0;
+    SSL_get0_alpn_selected(ssl, &protocol, &protocol_bytes);
+    for (int version = offer.min_wire_version; version <= offer.max_wire_version; ++version) {
+      if (std::string(protocol, protocol + protocol_bytes) ==
+          format_protocol_name(offer.chain_id, version))
+        return version;
+    }
+    throw InputError("the peer named no supported chain and wire version");
   }
 
   /// Replaces chain verification. OpenSSL still checks that the peer has the private key.
@@ -109,10 +135,7 @@ struct DtlsCallbacks {
         static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
     DtlsSession& session = get_session(ssl);
     try {
-      const unsigned char* protocol = nullptr;
-      unsigned protocol_bytes = 0;
-      SSL_get0_alpn_selected(ssl, &protocol, &protocol_bytes);
-      if (protocol_bytes == 0) throw InputError("the peer named no chain and wire version");
+      session.wire_version_ = get_negotiated_version(ssl);
       const EVP_PKEY* key = X509_get0_pubkey(X509_STORE_CTX_get0_cert(store));
       if (key == nullptr || !is_p256_key(*key)) throw InputError("the peer's key is not P-256");
       session.peer_node_id_ = compute_node_id(*key);
@@ -121,8 +144,11 @@ struct DtlsCallbacks {
                                      to_hex(session.peer_node_id_),
                                      to_hex(*session.expected_node_id_)));
       }
-      return 1;
-    } catch (const std::runtime_error& error) {
+      if (std::ranges::count(session.duplicate_node_ids_, session.peer_node_id_) == 0) return 1;
+      session.has_duplicate_key_ = true;
+      X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REVOKED);
+      return 0;
+    } catch (const std::exception& error) {
       session.close_reason_ = error.what();
       X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REJECTED);
       return 0;
@@ -130,15 +156,19 @@ struct DtlsCallbacks {
   }
 };
 
-DtlsContext::DtlsContext(const NodeKey& key, std::string_view protocol_name,
+DtlsContext::DtlsContext(const NodeKey& key, const ProtocolOffer& offer,
                          DatagramSender send_datagram)
     : node_id_(compute_node_id(*key)),
-      protocol_list_(protocol_name.begin(), protocol_name.end()),
+      offer_(offer),
       send_datagram_(std::move(send_datagram)),
       bio_method_(BIO_meth_new(BIO_TYPE_SOURCE_SINK, "blockrelay"), BIO_meth_free),
       ssl_context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) {
-  protocol_list_.insert(protocol_list_.begin(), protocol_name.size());
-  fill_random_bytes(cookie_secret_);
+  for (int version = offer.max_wire_version; version >= offer.min_wire_version; --version) {
+    const std::string name = format_protocol_name(offer.chain_id, version);
+    protocol_list_.push_back(name.size());
+    protocol_list_.insert(protocol_list_.end(), name.begin(), name.end());
+  }
+  for (Hash& secret : cookie_secrets_) fill_random_bytes(secret);
   check_openssl_result(bio_method_ && ssl_context_, "create the DTLS context");
   BIO_meth_set_read(bio_method_.get(), DtlsCallbacks::read_record);
   BIO_meth_set_write(bio_method_.get(), DtlsCallbacks::write_datagram);
@@ -164,6 +194,11 @@ DtlsContext::DtlsContext(const NodeKey& key, std::string_view protocol_name,
   SSL_CTX_set_cookie_verify_cb(context, DtlsCallbacks::verify_cookie);
   SSL_CTX_set_alpn_protos(context, protocol_list_.data(), protocol_list_.size());
   SSL_CTX_set_alpn_select_cb(context, DtlsCallbacks::select_protocol, nullptr);
+}
+
+void DtlsContext::renew_cookie_secret() {
+  cookie_secrets_[1] = cookie_secrets_[0];
+  fill_random_bytes(cookie_secrets_[0]);
 }
 
 }  // namespace blockrelay

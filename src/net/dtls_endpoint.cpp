@@ -48,7 +48,14 @@ bool DtlsEndpoint::is_link_open(LinkId link_id) const {
 }
 
 void DtlsEndpoint::send_packet(LinkId link_id, ByteSpan packet) {
-  if (is_link_open(link_id)) links_[get_link_index(link_id)].session->send_packet(packet);
+  if (!is_link_open(link_id)) return;
+  const Link& link = links_[get_link_index(link_id)];
+  link.session->send_packet(packet);
+  check_key_use(link);
+}
+
+void DtlsEndpoint::check_key_use(const Link& link) {
+  if (link.session->get_key_use_count() >= link.renewal_use_count) next_deadline_ = kDistantPast;
 }
 
 void DtlsEndpoint::handle_datagram(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
@@ -97,7 +104,9 @@ void DtlsEndpoint::handle_link_record(TimePoint arrival_time, LinkId link_id,
   Link& link = links_[get_link_index(link_id)];
   std::array<std::uint8_t, kMaxUdpPayloadBytes> buffer;
   const ByteSpan packet = link.session->receive_record(record, buffer);
+  check_key_use(link);
   if (!packet.empty()) {
+    link.last_packet_time = arrival_time;
     link.redial_time = kNoDeadline;
     listener_.handle_packet(arrival_time, link_id, packet);
   } else if (link.session->get_state() == DtlsSession::State::kClosed) {
@@ -119,18 +128,30 @@ void DtlsEndpoint::handle_client_hello(TimePoint now, const NetworkPath& path,
   }
   if (std::ranges::count(admitted_client_randoms_, *record.client_random) > 0) return;
 
+  renew_expired_cookie_secrets(now);
   if (!listening_session_) {
     listening_session_ = std::make_unique<DtlsSession>(context_, path, std::nullopt);
   }
   if (!listening_session_->accept_client_hello(path, record.bytes)) return;
   auto session = std::exchange(listening_session_, nullptr);
   if (!admit_handshake(now, address)) return;
+  if (!handshake_budget_.try_charge_handshake(now, address.ip_address)) {
+    return logger_.write_limited_log(LogSeverity::kWarning, "handshake rate limit reached",
+                                     describe_session(*session));
+  }
   if (admitted_client_randoms_.size() == kMaxInboundHandshakeCount) {
     admitted_client_randoms_.pop_front();
   }
   admitted_client_randoms_.push_back(*record.client_random);
   start_handshake(now, std::move(session), /*is_outbound=*/false);
   advance_handshake(now, address, {});
+}
+
+void DtlsEndpoint::renew_expired_cookie_secrets(TimePoint now) {
+  if (now < cookie_renewal_time_) return;
+  context_.renew_cookie_secret();
+  if (now >= cookie_renewal_time_ + kCookieRenewalInterval) context_.renew_cookie_secret();
+  cookie_renewal_time_ = now + kCookieRenewalInterval;
 }
 
 bool DtlsEndpoint::admit_handshake(TimePoint now, const SocketAddress& address) {
@@ -146,9 +167,10 @@ bool DtlsEndpoint::admit_handshake(TimePoint now, const SocketAddress& address) 
     return now >= handshake.yield_time;
   }
   if (handshakes_.size() < kMaxInboundHandshakeCount / 2) return true;
-  const auto first_entry = handshakes_.lower_bound({address.ip_address, 0});
   return handshakes_.size() < kMaxInboundHandshakeCount &&
-         (first_entry == handshakes_.end() || first_entry->first.ip_address != address.ip_address);
+         std::ranges::none_of(handshakes_, [&](const auto& entry) {
+           return get_subnet_id(entry.first.ip_address) == get_subnet_id(address.ip_address);
+         });
 }
 
 void DtlsEndpoint::start_handshake(TimePoint now, std::unique_ptr<DtlsSession> session,
@@ -173,6 +195,11 @@ bool DtlsEndpoint::handle_handshake_record(TimePoint now, const SocketAddress& a
   }
   if (handshake.session->is_cookie_outdated(record)) restart_dial(handshake);
   if (!handshake.session->is_record_expected(record)) return false;
+  // A server with several addresses sees one source address, and would mix two handshakes.
+  if (handshake.session->is_client() && !handshake.was_answered &&
+      has_answered_dial(now, handshake.session->get_peer_node_id())) {
+    return false;
+  }
   if (handshake.session->is_client() && !std::exchange(handshake.was_answered, true)) {
     handshake.start_time = now;
   }
@@ -180,9 +207,31 @@ bool DtlsEndpoint::handle_handshake_record(TimePoint now, const SocketAddress& a
   return true;
 }
 
+bool DtlsEndpoint::has_answered_dial(TimePoint now, const NodeId& node_id) const {
+  return std::ranges::any_of(handshakes_, [&](const auto& entry) {
+    const Handshake& handshake = entry.second;
+    return handshake.was_answered && now - handshake.start_time < kSimultaneousDialInterval &&
+           handshake.session->get_peer_node_id() == node_id;
+  });
+}
+
+std::vector<NodeId> DtlsEndpoint::find_duplicate_node_ids(TimePoint now,
+                                                          const SocketAddress& new_address) const {
+  std::vector<NodeId> node_ids;
+  for (const auto& [address, link_id] : link_ids_) {
+    const Link& link = links_[get_link_index(link_id)];
+    if (address != new_address && link.address_change_count >= 2 &&
+        now - link.last_packet_time < kLiveLinkTimeout) {
+      node_ids.push_back(link.session->get_peer_node_id());
+    }
+  }
+  return node_ids;
+}
+
 void DtlsEndpoint::advance_handshake(TimePoint now, const SocketAddress& address,
                                      const DtlsRecord& record) {
   DtlsSession& session = *handshakes_.at(address).session;
+  if (!session.is_client()) session.set_duplicate_node_ids(find_duplicate_node_ids(now, address));
   session.receive_record(record);
   if (session.get_state() == DtlsSession::State::kHandshaking) return;
   Handshake handshake = std::move(handshakes_.extract(address).mapped());
@@ -197,6 +246,15 @@ void DtlsEndpoint::report_handshake_failure(const DtlsSession& session) {
     return;
   }
   ++failed_handshake_count_;
+  if (session.has_duplicate_key()) {
+    ++duplicate_key_count_;
+    fields.push_back({"node_id", to_hex(session.is_client() ? context_.get_node_id()
+                                                            : session.get_peer_node_id())});
+    fields.push_back(
+        {"remedy", "on all but one of them, delete node.key, run `blockrelay init` and restart"});
+    return logger_.write_limited_log(LogSeverity::kWarning, "several nodes use one node.key",
+                                     std::move(fields));
+  }
   const std::string& reason = session.get_close_reason();
   fields.push_back({"reason", reason.empty() ? "timeout" : reason});
   logger_.write_limited_log(LogSeverity::kWarning, "handshake failed", std::move(fields));
@@ -204,8 +262,14 @@ void DtlsEndpoint::report_handshake_failure(const DtlsSession& session) {
 
 void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session, bool is_outbound) {
   const SocketAddress address = session->get_path().remote_address;
-  const PeerInfo peer{session->get_peer_node_id(), address.ip_address, address.port, is_outbound};
+  const PeerInfo peer{session->get_peer_node_id(), address.ip_address, address.port, is_outbound,
+                      session->get_wire_version()};
   if (peer.node_id == context_.get_node_id()) return session->send_close_notify();
+  std::erase_if(handshakes_, [&](const auto& entry) {
+    const DtlsSession& dial = *entry.second.session;
+    return dial.is_unanswered_dial() && dial.get_peer_node_id() == peer.node_id;
+  });
+  int address_change_count = 0;
   if (const auto link_id = find_link(peer.node_id); link_id && link_id != find_link(address)) {
     // Simultaneous dials over different addresses both complete. Each end keeps the same one.
     const Link& link = links_[get_link_index(*link_id)];
@@ -214,6 +278,8 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session,
         link.session->is_client() == prefers_outbound && session->is_client() != prefers_outbound) {
       return session->send_close_notify();
     }
+    const bool is_recent = now - link.start_time < kAddressChangeInterval;
+    address_change_count = 1 + (is_recent ? link.address_change_count : 0);
   }
   for (const auto link_id : {find_link(peer.node_id), find_link(address)}) {
     if (link_id && links_[get_link_index(*link_id)].session)
@@ -227,6 +293,9 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session,
   logger_.write_limited_log(LogSeverity::kInfo, "peer connected", std::move(fields));
   const LinkId link_id = link->link_id | (link - links_.begin());
   *link = {std::move(session), now, is_outbound, link_id};
+  link->address_change_count = address_change_count;
+  // The end that dialled is first, so that the two ends do not both start a handshake.
+  link->renewal_use_count = max_key_use_count_ / 8 * (is_outbound ? 6 : 7);
   link_ids_[address] = link_id;
   listener_.handle_link_up(link_id, peer);
 }
@@ -246,18 +315,31 @@ void DtlsEndpoint::end_link(LinkId link_id, std::string reason) {
   listener_.handle_link_down(link_id);
 }
 
-void DtlsEndpoint::handle_timeout(TimePoint now) {
+TimePoint DtlsEndpoint::redial_due_links(TimePoint now) {
   TimePoint deadline = kNoDeadline;
-  for (const auto& [address, link_id] : link_ids_) {
-    Link& link = links_[get_link_index(link_id)];
-    if (now < link.redial_time) {
+  for (Link& link : links_) {
+    if (!link.session) continue;
+    const std::uint64_t use_count = link.session->get_key_use_count();
+    if (use_count >= max_key_use_count_) {
+      link.session->send_close_notify();
+      end_link(link.link_id, "the keys have reached their usage limit");
+      continue;
+    }
+    if (use_count >= link.renewal_use_count) {
+      link.renewal_use_count = std::min(use_count + max_key_use_count_ / 32, max_key_use_count_);
+    } else if (now < link.redial_time) {
       deadline = std::min(deadline, link.redial_time);
       continue;
     }
     link.redial_time = kNoDeadline;
-    if (handshakes_.contains(address)) continue;
+    if (handshakes_.contains(link.session->get_path().remote_address)) continue;
     start_handshake(now, create_client_session(context_, *link.session), link.is_outbound);
   }
+  return deadline;
+}
+
+void DtlsEndpoint::handle_timeout(TimePoint now) {
+  TimePoint deadline = redial_due_links(now);
   std::erase_if(handshakes_, [&](const auto& entry) {
     const Handshake& handshake = entry.second;
     DtlsSession& session = *handshake.session;

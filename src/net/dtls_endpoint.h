@@ -7,6 +7,7 @@
 #include "base/logger.h"
 #include "net/dtls_record.h"
 #include "net/dtls_session.h"
+#include "net/handshake_budget.h"
 #include "peers/connector.h"
 
 namespace blockrelay {
@@ -15,7 +16,10 @@ namespace blockrelay {
 /// - An address has at most one link and one handshake. The link survives until the handshake
 ///   completes. Rationale: a restarted peer reconnects at once, and a forged record changes
 ///   nothing.
-/// - A node ID has at most one link. A new link replaces the old one.
+/// - A node ID has at most one link. A new link replaces the old one, unless that is alive and the
+///   ID has just changed its address twice. Rationale: two nodes with one key would replace each
+///   other's links for ever.
+/// - A new handshake replaces a link before its keys reach their usage limit.
 /// - If both nodes dial, the one with the lower node ID stays the client, unless its dial is
 ///   still unanswered.
 /// - A dial starts again if the server shows that it has lost the handshake.
@@ -25,7 +29,7 @@ namespace blockrelay {
 /// Thread safety: one thread.
 class DtlsEndpoint {
  public:
-  /// Beyond half of this count, each IP address may have only one pending handshake.
+  /// Beyond half of this count, each subnet may have only one pending handshake.
   static constexpr std::size_t kMaxInboundHandshakeCount = 256;
   /// A dial has this long to be answered, and as long again to complete, so a client expires before
   /// its server. The value is below the 3.9 s after which OpenSSL abandons a flight.
@@ -37,9 +41,22 @@ class DtlsEndpoint {
   /// Two nodes' dials count as simultaneous within this interval.
   static constexpr Duration kSimultaneousDialInterval = 1s;
 
-  /// The arguments must outlive this object.
-  DtlsEndpoint(const DtlsContext& context, LinkListener& listener, Logger& logger)
-      : context_(context), listener_(listener), logger_(logger) {}
+  /// Two keepalive intervals and a round trip. A longer one delays a node that has really moved.
+  static constexpr Duration kLiveLinkTimeout = 2'500ms;
+  /// Exceeds the redial interval of a peer that has lost its link.
+  static constexpr Duration kAddressChangeInterval = 60s;
+  /// A cookie proves its address for one to two intervals.
+  static constexpr Duration kCookieRenewalInterval = 5min;
+  /// RFC 9325, section 4.4, permits 2^24.5 records for each AES-GCM key.
+  static constexpr std::uint64_t kMaxKeyUseCount = 1 << 24;
+
+  /// The references must outlive this object.
+  DtlsEndpoint(DtlsContext& context, LinkListener& listener, Logger& logger,
+               std::uint64_t max_key_use_count = kMaxKeyUseCount)
+      : context_(context),
+        listener_(listener),
+        logger_(logger),
+        max_key_use_count_(max_key_use_count) {}
 
   /// Does nothing if node_id has a link, or if address has a pending handshake other than an
   /// unanswered dial of at least kDialRenewalAge.
@@ -57,6 +74,7 @@ class DtlsEndpoint {
   std::size_t get_pending_handshake_count() const { return handshakes_.size(); }
   /// Excludes the dials that were never answered.
   std::uint64_t get_failed_handshake_count() const { return failed_handshake_count_; }
+  std::uint64_t get_duplicate_key_count() const { return duplicate_key_count_; }
 
  private:
   struct Handshake {
@@ -75,6 +93,11 @@ class DtlsEndpoint {
     LinkId link_id = 0;
     /// Set if an unknown-session alert has arrived since the last authentic packet.
     TimePoint redial_time = kNoDeadline;
+    TimePoint last_packet_time = start_time;
+    /// Consecutive replacements from another address, each within kAddressChangeInterval.
+    int address_change_count = 0;
+    /// The key use count at which the next attempt to renew the keys starts.
+    std::uint64_t renewal_use_count = 0;
   };
 
   void handle_unknown_session_alert(TimePoint now, const SocketAddress& address,
@@ -83,6 +106,14 @@ class DtlsEndpoint {
                     const DtlsRecord& record);
   bool is_link_open(LinkId link_id) const;
   void handle_link_record(TimePoint arrival_time, LinkId link_id, const DtlsRecord& record);
+  /// Schedules a timeout if the keys are due for renewal.
+  void check_key_use(const Link& link);
+  void renew_expired_cookie_secrets(TimePoint now);
+  std::vector<NodeId> find_duplicate_node_ids(TimePoint now,
+                                              const SocketAddress& new_address) const;
+  bool has_answered_dial(TimePoint now, const NodeId& node_id) const;
+  /// Starts the handshakes that restore or renew links. Returns the next deadline.
+  TimePoint redial_due_links(TimePoint now);
   void handle_client_hello(TimePoint now, const NetworkPath& path, const DtlsRecord& record);
   bool admit_handshake(TimePoint now, const SocketAddress& address);
   void start_handshake(TimePoint now, std::unique_ptr<DtlsSession> session, bool is_outbound);
@@ -99,9 +130,12 @@ class DtlsEndpoint {
   std::optional<LinkId> find_link(const SocketAddress& address) const;
   std::optional<LinkId> find_link(const NodeId& node_id) const;
 
-  const DtlsContext& context_;
+  DtlsContext& context_;
   LinkListener& listener_;
   Logger& logger_;
+  const std::uint64_t max_key_use_count_;
+  HandshakeBudget handshake_budget_;
+  TimePoint cookie_renewal_time_ = kDistantPast;
   std::array<Link, kMaxLinkCount> links_;
   std::map<SocketAddress, LinkId> link_ids_;
   std::map<SocketAddress, Handshake> handshakes_;
@@ -112,6 +146,7 @@ class DtlsEndpoint {
   std::unique_ptr<DtlsSession> listening_session_;
   TimePoint next_deadline_ = kNoDeadline;
   std::uint64_t failed_handshake_count_ = 0;
+  std::uint64_t duplicate_key_count_ = 0;
 };
 
 }  // namespace blockrelay

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace blockrelay {
 namespace {
 
@@ -58,6 +60,7 @@ Bytes copy_with_zero_sequence_number(const DtlsRecord& record) {
 
 RecordSuffix get_record_suffix(ByteSpan record) {
   RecordSuffix suffix;
+  BLOCKRELAY_DEBUG_CHECK(record.size() >= suffix.size());
   std::ranges::copy(record.last(suffix.size()), suffix.begin());
   return suffix;
 }

@@ -41,7 +41,6 @@ Bytes copy_with_zero_sequence_number(const DtlsRecord& record);
 /// The end of an encrypted record's authentication tag, which a host off the path cannot know.
 using RecordSuffix = std::array<std::uint8_t, 8>;
 
-/// Precondition: record includes its header.
 RecordSuffix get_record_suffix(ByteSpan record);
 
 /// Returns the reply to an encrypted record that belongs to no session: an unencrypted alert

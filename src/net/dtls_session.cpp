@@ -45,6 +45,7 @@ bool DtlsSession::accept_client_hello(const NetworkPath& path, ByteSpan record) 
 
 bool DtlsSession::is_record_expected(const DtlsRecord& record) const {
   using enum DtlsHandshakeType;
+  BLOCKRELAY_CHECK(state_ == State::kHandshaking);
   if (record.handshake_type == kHelloVerifyRequest) return is_unanswered_dial();
   if (is_unanswered_dial()) return false;
   if (record.is_encrypted && early_record_count_ == kMaxEarlyRecordCount) return false;
@@ -70,6 +71,7 @@ ByteSpan DtlsSession::receive_record(const DtlsRecord& record, MutableByteSpan b
   }
   has_server_hello_ |= record.handshake_type == DtlsHandshakeType::kServerHello;
   const bool is_handshaking = state_ == State::kHandshaking;
+  key_use_count_ += record.is_encrypted;
   early_record_count_ += is_handshaking && record.is_encrypted;
   const int result = is_handshaking ? SSL_do_handshake(ssl_.get())
                                     : SSL_read(ssl_.get(), buffer.data(), buffer.size());
@@ -89,6 +91,7 @@ void DtlsSession::handle_ssl_failure(int result) {
   const std::string reason = take_openssl_error();
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return;
   state_ = State::kClosed;
+  has_duplicate_key_ |= is_client() && reason.ends_with("certificate revoked");
   if (close_reason_.empty()) close_reason_ = reason;
   if (close_reason_.ends_with("no application protocol")) {
     close_reason_ = "the peer has another chain or wire version";
@@ -96,6 +99,8 @@ void DtlsSession::handle_ssl_failure(int result) {
 }
 
 void DtlsSession::send_packet(ByteSpan packet) {
+  BLOCKRELAY_DEBUG_CHECK(state_ == State::kEstablished && !packet.empty());
+  ++key_use_count_;
   if (SSL_write(ssl_.get(), packet.data(), packet.size()) <= 0) ERR_clear_error();
 }
 

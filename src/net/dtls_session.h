@@ -7,19 +7,30 @@
 #include "net/dtls_record.h"
 #include "net/node_key.h"
 #include "net/socket_address.h"
+#include "transport/transport.h"
 
 struct bio_method_st;
 
 namespace blockrelay {
+
+/// ALPN carries blockrelay/VERSION/CHAIN_ID for each version.
+struct ProtocolOffer {
+  Hash chain_id{};
+  int min_wire_version = kMinWireVersion;
+  int max_wire_version = kWireVersion;
+};
 
 /// The state that all sessions of a node share. Thread safety: one thread, with its sessions.
 class DtlsContext {
  public:
   using DatagramSender = std::function<void(const NetworkPath& path, ByteSpan datagram)>;
 
-  /// Both ends must have the same protocol_name (ALPN), of at most 255 bytes. send_datagram
-  /// receives at most kMaxUdpPayloadBytes, and must not call back into a session.
-  DtlsContext(const NodeKey& key, std::string_view protocol_name, DatagramSender send_datagram);
+  /// Both ends must have the same chain_id, and negotiate their highest common version.
+  /// send_datagram receives at most kMaxUdpPayloadBytes, and must not call back into a session.
+  DtlsContext(const NodeKey& key, const ProtocolOffer& offer, DatagramSender send_datagram);
+
+  /// A cookie is accepted until the second call after it was issued.
+  void renew_cookie_secret();
 
   const NodeId& get_node_id() const { return node_id_; }
   void send_datagram(const NetworkPath& path, ByteSpan datagram) const {
@@ -31,10 +42,12 @@ class DtlsContext {
   friend struct DtlsCallbacks;
 
   NodeId node_id_;
-  /// The ALPN form: protocol_name after its length.
+  ProtocolOffer offer_;
+  /// The ALPN form of offer_, in descending order of version.
   Bytes protocol_list_;
   DatagramSender send_datagram_;
-  Hash cookie_secret_;
+  /// The current secret, then the previous one.
+  std::array<Hash, 2> cookie_secrets_{};
   std::shared_ptr<bio_method_st> bio_method_;
   std::shared_ptr<SSL_CTX> ssl_context_;
 };
@@ -57,16 +70,19 @@ class DtlsSession {
   bool accept_client_hello(const NetworkPath& path, ByteSpan record);
   /// Returns false for a record that must belong to another handshake with the same address.
   /// Rationale: records do not name their handshake, and OpenSSL would buffer and use this one.
-  /// Also applies kMaxEarlyRecordCount. Precondition: the state is kHandshaking.
+  /// Also applies kMaxEarlyRecordCount.
   bool is_record_expected(const DtlsRecord& record) const;
   /// Returns whether record replaces this client's cookie, as it does after the server's restart.
   bool is_cookie_outdated(const DtlsRecord& record) const;
   /// Advances the handshake, or decrypts record into buffer and returns the plaintext. Returns an
   /// empty span for every record that is not new, authentic application data.
   ByteSpan receive_record(const DtlsRecord& record, MutableByteSpan buffer = {});
-  /// Precondition: the state is kEstablished, and packet is not empty.
   void send_packet(ByteSpan packet);
   void send_close_notify();
+  /// The handshake refuses a peer with one of node_ids, and tells it that its key is in use.
+  void set_duplicate_node_ids(std::vector<NodeId> node_ids) {
+    duplicate_node_ids_ = std::move(node_ids);
+  }
   /// Returns whether a recently sent packet, or during the handshake a Finished message, ends with
   /// suffix.
   bool has_sent_record(const RecordSuffix& suffix) const;
@@ -80,6 +96,12 @@ class DtlsSession {
   const NetworkPath& get_path() const { return path_; }
   /// Authenticated once established. Until then, a client returns the expected ID.
   const NodeId& get_peer_node_id() const { return peer_node_id_; }
+  /// Known once established.
+  int get_wire_version() const { return wire_version_; }
+  /// Returns the number of records that the keys have encrypted or tried to decrypt.
+  std::uint64_t get_key_use_count() const { return key_use_count_; }
+  /// Returns whether either end refused the handshake because two nodes share a key.
+  bool has_duplicate_key() const { return has_duplicate_key_; }
   /// Returns the ClientHello's random value, which identifies the handshake.
   Hash get_client_random() const;
   /// Explains the state kClosed.
@@ -107,6 +129,10 @@ class DtlsSession {
   std::optional<RecordSuffix> cookie_suffix_;
   bool has_server_hello_ = false;
   std::size_t early_record_count_ = 0;
+  int wire_version_ = 0;
+  std::uint64_t key_use_count_ = 0;
+  std::vector<NodeId> duplicate_node_ids_;
+  bool has_duplicate_key_ = false;
   std::string close_reason_;
 };
 

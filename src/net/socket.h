@@ -12,6 +12,13 @@ UniqueDescriptor bind_socket(std::string_view field_name, const SocketAddress& a
 UniqueDescriptor listen_on_tcp_socket(std::string_view field_name, const SocketAddress& address);
 SocketAddress get_bound_address(const UniqueDescriptor& socket);
 
+/// For an option that only improves speed or accuracy, and that some kernels and emulators lack.
+template <typename Value>
+bool try_set_socket_option(const UniqueDescriptor& socket, int level, int option,
+                           const Value& value) {
+  return setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
+}
+
 template <typename Value>
 void set_socket_option(const UniqueDescriptor& socket, int level, int option, const Value& value) {
   check_errno(setsockopt(socket.get(), level, option, &value, sizeof value),

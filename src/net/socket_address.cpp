@@ -6,6 +6,7 @@
 
 #include <cstring>
 
+#include "base/check.h"
 #include "base/input_error.h"
 
 namespace blockrelay {
@@ -34,6 +35,7 @@ SocketAddress from_native_address(const sockaddr& native_address) {
 
 socklen_t to_native_address(const SocketAddress& address, int family, sockaddr_storage& output) {
   if (family == AF_INET) {
+    BLOCKRELAY_DEBUG_CHECK(has_ipv4_address(address));
     sockaddr_in ipv4{.sin_family = AF_INET, .sin_port = htons(address.port)};
     std::memcpy(&ipv4.sin_addr, &address.ip_address[kMappedIpv4Offset], sizeof ipv4.sin_addr);
     std::memcpy(&output, &ipv4, sizeof ipv4);

@@ -32,7 +32,7 @@ bool has_ipv4_address(const SocketAddress& address);
 std::string format_socket_address(const SocketAddress& address);
 
 SocketAddress from_native_address(const sockaddr& native_address);
-/// Returns the size written. Precondition: family is AF_INET6, or has_ipv4_address(address).
+/// Returns the size written.
 socklen_t to_native_address(const SocketAddress& address, int family, sockaddr_storage& output);
 
 /// Returns at least one address of family, which may be AF_UNSPEC, or throws InputError. Blocks if

@@ -8,6 +8,7 @@
 #include <bit>
 #include <cstring>
 
+#include "base/check.h"
 #include "net/control_message.h"
 
 namespace blockrelay {
@@ -67,14 +68,15 @@ BatchedUdpSocket::BatchedUdpSocket(const SocketAddress& address, Logger& logger)
       socket_(bind_socket("listen", address, SOCK_DGRAM)),
       family_(has_ipv4_address(address) ? AF_INET : AF_INET6),
       receive_buffer_(kReceiveBatchCount * kReceiveSlotBytes) {
-  set_socket_option(socket_, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
-  set_socket_option(socket_, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
-  set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  set_socket_option(socket_, SOL_UDP, UDP_GRO, 1);
+  try_set_socket_option(socket_, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  try_set_socket_option(socket_, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+  try_set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  try_set_socket_option(socket_, SOL_UDP, UDP_GRO, 1);
+  has_segmentation_ = try_set_socket_option(socket_, SOL_UDP, UDP_SEGMENT, 0);
   // Datagrams fit the minimum MTU, so ICMP messages that claim a smaller one are ignored.
-  set_socket_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_OMIT);
+  try_set_socket_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_OMIT);
   if (family_ == AF_INET6) {
-    set_socket_option(socket_, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_OMIT);
+    try_set_socket_option(socket_, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_OMIT);
   }
   if (address.ip_address == IpAddress{}) {
     set_socket_option(socket_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
@@ -119,7 +121,7 @@ bool BatchedUdpSocket::receive_datagrams(const DatagramHandler& handle_datagram)
 
 BatchedUdpSocket::SegmentGroup& BatchedUdpSocket::select_group(const NetworkPath& path,
                                                                std::size_t datagram_bytes) {
-  for (std::size_t index = group_count_; index-- > 0;) {
+  for (std::size_t index = group_count_; has_segmentation_ && index-- > sent_group_count_;) {
     SegmentGroup& group = groups_[index];
     if (group.path != path) continue;
     const std::size_t segment_bytes = group.segments.front().iov_len;
@@ -135,6 +137,8 @@ BatchedUdpSocket::SegmentGroup& BatchedUdpSocket::select_group(const NetworkPath
 }
 
 void BatchedUdpSocket::queue_datagram(const NetworkPath& path, ByteSpan datagram) {
+  BLOCKRELAY_DEBUG_CHECK(!datagram.empty() && datagram.size() <= kMaxUdpPayloadBytes);
+  if (queued_count_ == kMaxQueuedCount) return report_lost_datagrams(path, 1, EAGAIN);
   std::uint8_t* slot = send_buffer_.data() + queued_count_++ * kMaxUdpPayloadBytes;
   std::memcpy(slot, datagram.data(), datagram.size());
   select_group(path, datagram.size()).segments.push_back({slot, datagram.size()});
@@ -145,7 +149,7 @@ void BatchedUdpSocket::flush_datagrams() {
   std::array<mmsghdr, kMaxQueuedCount> messages;
   std::array<sockaddr_storage, kMaxQueuedCount> destinations;
   std::array<ControlBuffer, kMaxQueuedCount> controls;
-  for (std::size_t index = 0; index < group_count_; ++index) {
+  for (std::size_t index = sent_group_count_; index < group_count_; ++index) {
     auto& [path, segments] = groups_[index];
     msghdr& message = messages[index].msg_hdr;
     message = {.msg_name = &destinations[index],
@@ -161,34 +165,40 @@ void BatchedUdpSocket::flush_datagrams() {
                              static_cast<std::uint16_t>(segments.front().iov_len));
     }
   }
-  for (std::size_t index = 0; index < group_count_;) {
+  is_blocked_ = false;
+  for (std::size_t& index = sent_group_count_; index < group_count_;) {
     const int sent_count =
         sendmmsg(socket_.get(), &messages[index], group_count_ - index, MSG_DONTWAIT);
-    if (sent_count > 0) {
-      index += sent_count;
-    } else {
-      handle_send_error(groups_[index].path, messages[index].msg_hdr, errno);
-      ++index;
-    }
+    is_blocked_ =
+        sent_count <= 0 && !handle_send_error(groups_[index], messages[index].msg_hdr, errno);
+    if (is_blocked_) return;
+    index += std::max(sent_count, 1);
   }
-  group_count_ = queued_count_ = 0;
+  group_count_ = sent_group_count_ = queued_count_ = 0;
 }
 
-void BatchedUdpSocket::handle_send_error(const NetworkPath& path, msghdr message, int error) {
-  const std::span segments(message.msg_iov, message.msg_iovlen);
+bool BatchedUdpSocket::handle_send_error(SegmentGroup& group, msghdr message, int error) {
+  if (error == EAGAIN) return false;
+  auto& [path, segments] = group;
   // UDP_SEGMENT fails with EIO on a route without checksum offload, and with EMSGSIZE (EINVAL
   // before Linux 6.14) on an interface that would have to fragment the segments.
-  if (segments.size() > 1 && (error == EIO || error == EMSGSIZE || error == EINVAL)) {
-    message.msg_controllen -= CMSG_SPACE(sizeof(std::uint16_t));  // UDP_SEGMENT is the last value.
-    message.msg_iovlen = 1;
-    for (iovec& segment : segments) {
-      message.msg_iov = &segment;
-      if (sendmsg(socket_.get(), &message, MSG_DONTWAIT) < 0)
-        handle_send_error(path, message, errno);
-    }
-    return;
+  if (segments.size() == 1 || (error != EIO && error != EMSGSIZE && error != EINVAL)) {
+    report_lost_datagrams(path, segments.size(), error);
+    return true;
   }
-  send_error_count_ += segments.size();
+  message.msg_controllen -= CMSG_SPACE(sizeof(std::uint16_t));  // UDP_SEGMENT is the last value.
+  message.msg_iovlen = 1;
+  for (; !segments.empty(); segments.erase(segments.begin())) {
+    if (sendmsg(socket_.get(), &message, MSG_DONTWAIT) >= 0) continue;
+    if (errno == EAGAIN) return false;
+    report_lost_datagrams(path, 1, errno);
+  }
+  return true;
+}
+
+void BatchedUdpSocket::report_lost_datagrams(const NetworkPath& path, std::size_t datagram_count,
+                                             int error) {
+  send_error_count_ += datagram_count;
   logger_.write_limited_log(LogSeverity::kWarning, "cannot send datagram",
                             {{"address", format_socket_address(path.remote_address)},
                              {"error", std::generic_category().message(error)}});
@@ -197,8 +207,7 @@ void BatchedUdpSocket::handle_send_error(const NetworkPath& path, msghdr message
 std::uint64_t BatchedUdpSocket::get_drop_count() const {
   std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
   socklen_t value_bytes = sizeof values;
-  check_errno(getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &value_bytes),
-              "cannot read SO_MEMINFO");
+  if (getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &value_bytes) < 0) return 0;
   return values[SK_MEMINFO_DROPS];
 }
 

@@ -31,13 +31,16 @@ class BatchedUdpSocket {
 
   /// Makes one system call, and returns whether further datagrams may be waiting.
   bool receive_datagrams(const DatagramHandler& handle_datagram);
-  /// Copies datagram, and flushes if the queue is full.
-  /// Precondition: 0 < datagram.size() <= kMaxUdpPayloadBytes, and can_send_to the remote address.
+  /// Copies datagram, and flushes if the queue becomes full. Drops it if the queue is full already.
   void queue_datagram(const NetworkPath& path, ByteSpan datagram);
-  /// Preserves the order within each path. A datagram that the kernel refuses counts as lost.
+  /// Preserves the order within each path. Datagrams for which the send buffer has no room stay
+  /// queued. One that the kernel refuses for another reason counts as lost.
   void flush_datagrams();
+  /// True if the last flush left datagrams queued. Flush again when the socket is writable.
+  bool is_blocked() const { return is_blocked_; }
 
-  /// Returns the number of packets that the kernel dropped because the receive buffer was full.
+  /// Returns the number of packets that the kernel dropped because the receive buffer was full,
+  /// or 0 if it does not report that.
   std::uint64_t get_drop_count() const;
   std::uint64_t get_send_error_count() const { return send_error_count_; }
 
@@ -53,7 +56,9 @@ class BatchedUdpSocket {
 
   SegmentGroup& select_group(const NetworkPath& path, std::size_t datagram_bytes);
   /// Sends the segments separately if the route cannot segment, and otherwise counts them as lost.
-  void handle_send_error(const NetworkPath& path, msghdr message, int error);
+  /// Returns false if the send buffer is full; the unsent segments then remain in group.
+  bool handle_send_error(SegmentGroup& group, msghdr message, int error);
+  void report_lost_datagrams(const NetworkPath& path, std::size_t datagram_count, int error);
 
   Logger& logger_;
   UniqueDescriptor socket_;
@@ -62,7 +67,10 @@ class BatchedUdpSocket {
   PageBuffer send_buffer_{kMaxQueuedCount * kMaxUdpPayloadBytes};
   std::array<SegmentGroup, kMaxQueuedCount> groups_;
   std::size_t group_count_ = 0;
+  std::size_t sent_group_count_ = 0;
   std::size_t queued_count_ = 0;
+  bool is_blocked_ = false;
+  bool has_segmentation_ = false;
   std::uint64_t send_error_count_ = 0;
 };
 

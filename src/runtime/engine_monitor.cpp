@@ -73,6 +73,12 @@ void EngineMonitor::handle_save_failure(TimePoint, std::string_view message) {
   logger_.write_limited_log(LogSeverity::kError, "cannot save", {{"reason", std::string(message)}});
 }
 
+void EngineMonitor::handle_warning(TimePoint, const OperatorWarning& warning) {
+  logger_.write_log(
+      LogSeverity::kWarning, "operator action required",
+      {{"kind", std::string(get_warning_name(warning.kind))}, {"reason", warning.message}});
+}
+
 void EngineMonitor::handle_damaged_block(TimePoint, const BlockId& block_id) {
   logger_.write_limited_log(LogSeverity::kError,
                             "stored block is damaged and will be fetched again",

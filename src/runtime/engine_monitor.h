@@ -3,9 +3,9 @@
 
 #include <deque>
 
+#include "base/duration_histogram.h"
 #include "base/logger.h"
 #include "engine/diagnostics.h"
-#include "runtime/duration_histogram.h"
 #include "runtime/event_notifier.h"
 
 namespace blockrelay {
@@ -37,6 +37,7 @@ class EngineMonitor final : public EngineObserver {
   void handle_ban(TimePoint now, const PeerInfo& peer, std::string_view reason) override;
   void handle_disconnect(TimePoint now, const PeerInfo& peer, std::string_view reason) override;
   void handle_save_failure(TimePoint now, std::string_view message) override;
+  void handle_warning(TimePoint now, const OperatorWarning& warning) override;
   void handle_damaged_block(TimePoint now, const BlockId& block_id) override;
 
  private:

@@ -16,24 +16,33 @@ void EventLoop::post_task(std::function<void()> task) {
   eventfd_write(wakeup_event_.get(), 1);
 }
 
-EventLoop::Wakeup EventLoop::process_events(int descriptor, TimePoint deadline) {
+void EventLoop::report_allocation_failure() {
+  has_allocation_failure_ = true;
+  eventfd_write(wakeup_event_.get(), 1);
+}
+
+EventLoop::Wakeup EventLoop::process_events(int descriptor, short poll_events, TimePoint deadline) {
   const TimePoint now = std::chrono::steady_clock::now();
-  const Duration remainder = std::max(deadline, now) - now;
+  const Duration remainder = due_tasks_.empty() ? std::max(deadline, now) - now : 0s;
   const timespec timeout{remainder / 1s, (remainder % 1s).count()};
-  pollfd requests[] = {{descriptor, POLLIN}, {wakeup_event_.get(), POLLIN}};
+  pollfd requests[] = {{descriptor, poll_events}, {wakeup_event_.get(), POLLIN}};
   ppoll(requests, std::size(requests), &timeout, nullptr);  // A failure leaves revents 0.
-  const Wakeup wakeup{std::chrono::steady_clock::now(), requests[0].revents != 0};
-  if (requests[1].revents != 0) run_posted_tasks();
+  const Wakeup wakeup{std::chrono::steady_clock::now(), (requests[0].revents & ~POLLOUT) != 0};
+  if (requests[1].revents != 0 && due_tasks_.empty()) take_posted_tasks();
+  while (!due_tasks_.empty()) {
+    const std::function<void()> task = std::move(due_tasks_.front());
+    due_tasks_.pop_front();
+    task();
+  }
   return wakeup;
 }
 
-void EventLoop::run_posted_tasks() {
+void EventLoop::take_posted_tasks() {
   eventfd_t wakeup_count;
   eventfd_read(wakeup_event_.get(), &wakeup_count);
-  std::unique_lock lock(mutex_);
-  const auto tasks = std::exchange(tasks_, {});
-  lock.unlock();
-  for (const auto& task : tasks) task();
+  const std::lock_guard lock(mutex_);
+  due_tasks_.swap(tasks_);
+  if (has_allocation_failure_.exchange(false)) throw std::bad_alloc();
 }
 
 }  // namespace blockrelay

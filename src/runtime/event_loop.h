@@ -1,9 +1,10 @@
 // The network thread's wait for a socket, a deadline or another thread.
 #pragma once
 
+#include <atomic>
+#include <deque>
 #include <functional>
 #include <mutex>
-#include <vector>
 
 #include "base/clock.h"
 #include "base/file_descriptor.h"
@@ -21,16 +22,21 @@ class EventLoop {
 
   /// Queues task for the loop's thread. Thread safety: any thread.
   void post_task(std::function<void()> task);
-  /// Waits with one system call until descriptor is readable, a task is posted or deadline passes.
-  /// Then runs the posted tasks in order.
-  Wakeup process_events(int descriptor, TimePoint deadline);
+  /// Makes process_events throw std::bad_alloc. Allocates nothing. Thread safety: any thread.
+  void report_allocation_failure();
+  /// Waits with one system call until descriptor has one of poll_events, a task is posted or
+  /// deadline passes. Then runs the posted tasks in order. If one throws, the others stay queued.
+  Wakeup process_events(int descriptor, short poll_events, TimePoint deadline);
 
  private:
-  void run_posted_tasks();
+  void take_posted_tasks();
 
   UniqueDescriptor wakeup_event_;
+  std::atomic<bool> has_allocation_failure_ = false;
   std::mutex mutex_;
-  std::vector<std::function<void()>> tasks_;
+  std::deque<std::function<void()>> tasks_;
+  /// Taken from tasks_ by the loop's thread.
+  std::deque<std::function<void()>> due_tasks_;
 };
 
 }  // namespace blockrelay

@@ -6,7 +6,7 @@
 
 namespace blockrelay {
 
-/// Each function is optional, and is called once while the node starts. The objects that they
+/// Each function is optional, and is called at each start of the engine. The objects that they
 /// return are used by the network thread only.
 struct NodeExtensions {
   /// Replaces the rateless stream. The pool outlives the result.

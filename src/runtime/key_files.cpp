@@ -6,12 +6,6 @@
 #include "base/whole_file.h"
 
 namespace blockrelay {
-namespace {
-
-constexpr const char* kNodeKeySuffix = "/node.key";
-constexpr const char* kStreamKeySuffix = "/stream.key";
-
-}  // namespace
 
 std::string get_existing_path(const std::string& data_directory, const char* suffix) {
   const std::string path = data_directory + suffix;

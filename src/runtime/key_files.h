@@ -6,6 +6,9 @@
 
 namespace blockrelay {
 
+constexpr const char* kNodeKeySuffix = "/node.key";
+constexpr const char* kStreamKeySuffix = "/stream.key";
+
 /// Creates the directory, node.key and stream.key, keeping existing files.
 NodeId create_node_keys(const std::string& data_directory);
 

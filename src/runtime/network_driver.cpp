@@ -1,23 +1,19 @@
 #include "runtime/network_driver.h"
 
-#include <fmt/core.h>
+#include <poll.h>
 
 #include <thread>
-
-#include "runtime/version.h"
 
 namespace blockrelay {
 
 using std::chrono::steady_clock;
 
 NetworkDriver::NetworkDriver(const SocketAddress& listen_address, const NodeKey& key,
-                             const Hash& chain_id, EventLoop& event_loop, Transport& transport,
-                             Logger& logger)
+                             const Hash& chain_id, EventLoop& event_loop, Logger& logger)
     : event_loop_(event_loop),
-      transport_(transport),
       logger_(logger),
       socket_(listen_address, logger),
-      dtls_context_(key, fmt::format("blockrelay/{}/{}", kWireVersion, to_hex(chain_id)),
+      dtls_context_(key, {.chain_id = chain_id},
                     [this](const NetworkPath& path, ByteSpan datagram) {
                       counters_.sent_bytes += datagram.size();
                       socket_.queue_datagram(path, datagram);
@@ -25,7 +21,8 @@ NetworkDriver::NetworkDriver(const SocketAddress& listen_address, const NodeKey&
       resolver_(std::bind_front(&EventLoop::post_task, &event_loop), logger,
                 has_ipv4_address(listen_address) ? AF_INET : AF_UNSPEC) {}
 
-void NetworkDriver::run_engine(Engine& engine) {
+void NetworkDriver::run_engine(Engine& engine, Transport& transport) {
+  transport_ = &transport;
   engine_ = &engine;
   while (!is_stop_requested_) {
     process_input();
@@ -36,20 +33,26 @@ void NetworkDriver::run_engine(Engine& engine) {
     send_due_packets();
     ++counters_.loop_iteration_count;
   }
+}
+
+void NetworkDriver::close_all_links() {
   endpoint_.close_all_links();
   socket_.flush_datagrams();
 }
 
 void NetworkDriver::process_input() {
-  const double uplink_rate = transport_.get_uplink_rate();
+  const double uplink_rate = transport_->get_uplink_rate();
+  const bool is_blocked = socket_.is_blocked();
+  const TimePoint transport_deadline = is_blocked ? kNoDeadline : transport_->get_next_deadline();
   // The sum cannot overflow, because the engine always has a deadline.
-  const TimePoint deadline = std::min({engine_->get_next_deadline(), transport_.get_next_deadline(),
-                                       endpoint_.get_next_deadline()}) +
-                             WakeupLimiter::get_timer_slack(uplink_rate);
+  const TimePoint deadline =
+      std::min({engine_->get_next_deadline(), transport_deadline, endpoint_.get_next_deadline()}) +
+      WakeupLimiter::get_timer_slack(uplink_rate);
   const TimePoint now = steady_clock::now();
   const TimePoint wait_start_time = std::max(now, earliest_wakeup_time_);
   std::this_thread::sleep_for(wait_start_time - now);
-  const EventLoop::Wakeup wakeup = event_loop_.process_events(socket_.get_descriptor(), deadline);
+  const EventLoop::Wakeup wakeup = event_loop_.process_events(
+      socket_.get_descriptor(), is_blocked ? POLLIN | POLLOUT : POLLIN, deadline);
 
   TimePoint event_time = deadline;
   const auto handle_datagram = [&](TimePoint arrival_time, const NetworkPath& path,
@@ -71,12 +74,15 @@ void NetworkDriver::process_input() {
 
 void NetworkDriver::send_due_packets() {
   const TimePoint now = steady_clock::now();
-  while (transport_.poll_packet(now, packet_)) {
+  if (socket_.is_blocked()) socket_.flush_datagrams();
+  if (socket_.is_blocked()) return;
+  while (!socket_.is_blocked() && transport_->poll_packet(now, packet_)) {
     WireWriter(packet_.head).write_bytes(packet_.tail.bytes);
     endpoint_.send_packet(packet_.link_id, packet_.head);
   }
   packet_.tail = {};
   socket_.flush_datagrams();
+  if (socket_.is_blocked()) transport_->handle_backpressure(now);
 }
 
 void NetworkDriver::dial_peer(const PeerAddress& address) {
@@ -104,7 +110,7 @@ void NetworkDriver::handle_link_down(LinkId link_id) {
 void NetworkDriver::handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) {
   const std::uint64_t symbol_count = engine_->get_propagation_counters().accepted_symbol_count;
   try {
-    transport_.handle_packet(steady_clock::now(), arrival_time, link_id, packet);
+    transport_->handle_packet(steady_clock::now(), arrival_time, link_id, packet);
   } catch (const InputError& error) {
     engine_->handle_faulty_packet(steady_clock::now(), link_id, error.what());
   }
@@ -118,6 +124,7 @@ NetworkCounters NetworkDriver::get_counters() const {
   counters.socket_drop_count = socket_.get_drop_count();
   counters.send_error_count = socket_.get_send_error_count();
   counters.failed_handshake_count = endpoint_.get_failed_handshake_count();
+  counters.duplicate_key_count = endpoint_.get_duplicate_key_count();
   return counters;
 }
 

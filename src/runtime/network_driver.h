@@ -16,10 +16,12 @@ class NetworkDriver final : public Connector, private LinkListener {
  public:
   /// Binds the socket. The references must outlive this object.
   NetworkDriver(const SocketAddress& listen_address, const NodeKey& key, const Hash& chain_id,
-                EventLoop& event_loop, Transport& transport, Logger& logger);
+                EventLoop& event_loop, Logger& logger);
 
-  /// Runs the event loop until a task calls request_stop, then notifies every peer.
-  void run_engine(Engine& engine);
+  /// Runs the event loop until a task calls request_stop.
+  void run_engine(Engine& engine, Transport& transport);
+  /// Notifies every peer, but not the engine.
+  void close_all_links();
   void request_stop() { is_stop_requested_ = true; }
 
   void dial_peer(const PeerAddress& address) override;
@@ -39,9 +41,9 @@ class NetworkDriver final : public Connector, private LinkListener {
   void send_due_packets();
 
   EventLoop& event_loop_;
-  Transport& transport_;
   Logger& logger_;
   Engine* engine_ = nullptr;
+  Transport* transport_ = nullptr;
   BatchedUdpSocket socket_;
   DtlsContext dtls_context_;
   DtlsEndpoint endpoint_{dtls_context_, *this, logger_};

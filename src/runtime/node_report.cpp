@@ -18,6 +18,10 @@ std::vector<NamedCounter> list_counters(const NodeReport& report) {
       {"send_error_count", network.send_error_count, "Datagrams that the kernel refused to send."},
       {"failed_handshake_count", network.failed_handshake_count,
        "DTLS handshakes that failed after the peer had answered."},
+      {"duplicate_key_handshake_count", network.duplicate_key_count,
+       "Handshakes refused because several nodes use one node.key."},
+      {"engine_restart_count", report.engine_restart_count,
+       "Restarts of the protocol after a failed allocation."},
       {"loop_iteration_count", network.loop_iteration_count, "Wake-ups of the network thread."},
   };
   std::vector<NamedCounter> counters =

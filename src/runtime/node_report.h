@@ -14,6 +14,7 @@ struct NetworkCounters {
   std::uint64_t socket_drop_count = 0;
   std::uint64_t send_error_count = 0;
   std::uint64_t failed_handshake_count = 0;
+  std::uint64_t duplicate_key_count = 0;
   std::uint64_t loop_iteration_count = 0;
   /// From a new symbol's kernel timestamp until it is authenticated and available to subscribers.
   DurationHistogram hop_delay;
@@ -27,6 +28,7 @@ struct NodeReport {
   FetchCounters fetch;
   NetworkCounters network;
   EngineHistory history;
+  std::uint64_t engine_restart_count = 0;
   /// Bytes per second.
   double uplink_rate = 0;
   std::size_t pool_transaction_count = 0;

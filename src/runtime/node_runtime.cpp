@@ -33,6 +33,11 @@ EngineConfig make_engine_config(const RelayConfig& config, const NodeId& node_id
   }
   engine_config.stream_key = stream_key;
   engine_config.checkpoint = config.checkpoint;
+  engine_config.retain_height_count = config.retain_height_count;
+  engine_config.max_side_bytes = config.max_side_bytes.value_or(kDefaultMaxSideBytes);
+  engine_config.peers.is_private = config.is_private;
+  engine_config.peers.advertised_address = config.advertised_address;
+  engine_config.peers.max_inbound_peer_count = config.max_inbound_peer_count;
   engine_config.peers.local_node_id = node_id;
   engine_config.peers.configured_peers = config.peers;
   engine_config.peers.is_discovery_enabled = config.is_discovery_enabled;
@@ -41,48 +46,97 @@ EngineConfig make_engine_config(const RelayConfig& config, const NodeId& node_id
   return engine_config;
 }
 
+std::uint64_t get_available_disk_bytes(const std::string& path) {
+  struct statvfs disk {};
+  return statvfs(path.c_str(), &disk) == 0 ? disk.f_bavail * disk.f_frsize : 0;
+}
+
 }  // namespace
 
 NodeRuntime::NodeRuntime(const RelayConfig& config, const NodeExtensions& extensions)
     : config_(config),
+      extensions_(extensions),
       stream_key_(load_stream_key(config.data_directory)),
       pool_epoch_(generate_random_hex(8)),
       pool_(config.max_pool_bytes),
       store_({.data_directory = config.data_directory, .chain_id = compute_chain_id(config.chain)}),
-      transport_(create_node_transport(config, extensions)),
       driver_(std::make_unique<NetworkDriver>(
           resolve_host(config.listen).front(), load_node_key(config.data_directory),
-          compute_chain_id(config.chain), event_loop_, *transport_, logger_)) {
+          compute_chain_id(config.chain), event_loop_, logger_)),
+      engine_config_(make_engine_config(config, get_node_id(), stream_key_)) {
   get_simd_level();  // Reports an invalid BLOCKRELAY_SIMD here instead of in a job.
-  engine_ = create_engine(std::chrono::steady_clock::now(),
-                          make_engine_config(config, get_node_id(), stream_key_),
-                          {.transport = *transport_,
-                           .connector = *driver_,
-                           .job_runner = job_runner_,
-                           .store = store_,
-                           .observer = monitor_,
-                           .create_propagation = extensions.create_propagation_factory
-                                                     ? extensions.create_propagation_factory(pool_)
-                                                     : create_stream_factory({.code = config.code}),
-                           .create_assembly = create_block_assembly,
-                           .get_pool_snapshot = [this] { return pool_.get_snapshot(); }});
+  start_engine();
   buffer_prefaulter_ = start_buffer_prefaulter(*this);
-  network_thread_ = std::thread([this] {
-    pthread_setname_np(pthread_self(), "network");
-    driver_->run_engine(*engine_);
-  });
+  network_thread_ = std::thread([this] { run_network_thread(); });
+}
+
+void NodeRuntime::start_engine() {
+  transport_ = create_node_transport(config_, extensions_);
+  engine_ =
+      create_engine(std::chrono::steady_clock::now(), engine_config_,
+                    {.transport = *transport_,
+                     .connector = *driver_,
+                     .job_runner = job_runner_,
+                     .store = store_,
+                     .observer = monitor_,
+                     .create_propagation = extensions_.create_propagation_factory
+                                               ? extensions_.create_propagation_factory(pool_)
+                                               : create_stream_factory({.code = config_.code}),
+                     .create_assembly = create_block_assembly,
+                     .get_pool_snapshot = [this] { return pool_.get_snapshot(); }});
+}
+
+void NodeRuntime::run_network_thread() {
+  pthread_setname_np(pthread_self(), "network");
+  while (true) {
+    try {
+      driver_->run_engine(*engine_, *transport_);
+      return driver_->close_all_links();
+    } catch (const std::bad_alloc&) {
+      if (!restart_engine()) return;
+    }
+  }
+}
+
+// The failed allocation may have interrupted any update of the engine's state. The store is
+// consistent at all times, so a new engine continues from it as after a crash.
+bool NodeRuntime::restart_engine() {
+  // Bounds the CPU time and the handshakes that a persistent lack of memory causes.
+  constexpr Duration kRestartDelay = 250ms;
+  ++engine_restart_count_;
+  while (!is_stopping_) {
+    job_runner_.cancel_jobs();
+    try {
+      if (const auto engine = std::move(engine_)) {
+        engine_config_.peers.configured_peers = engine->get_configured_peers();
+      }
+      transport_.reset();
+      driver_->close_all_links();
+      logger_.write_limited_log(
+          LogSeverity::kError, "out of memory; restarting the protocol",
+          {{"remedy", "raise the memory limit of the process, or lower max_pool_bytes"}});
+      std::this_thread::sleep_for(kRestartDelay);
+      start_engine();
+      event_notifier_.notify_readers(event_notifier_.get_last_event());
+      return true;
+    } catch (const std::exception&) {
+      std::this_thread::sleep_for(kRestartDelay);
+    }
+  }
+  return false;
 }
 
 NodeRuntime::~NodeRuntime() {
+  is_stopping_ = true;
   event_loop_.post_task([this] { driver_->request_stop(); });
   network_thread_.join();
   job_runner_.stop_workers();
 }
 
 void NodeRuntime::call_engine(const std::function<void(Engine&, TimePoint)>& function) {
-  const auto completion = std::make_shared<std::promise<std::exception_ptr>>();
+  auto completion = std::make_shared<std::promise<std::exception_ptr>>();
   std::future<std::exception_ptr> result = completion->get_future();
-  event_loop_.post_task([this, &function, completion] {
+  event_loop_.post_task([this, &function, completion = std::move(completion)] {
     std::exception_ptr exception;
     try {
       function(*engine_, std::chrono::steady_clock::now());
@@ -91,19 +145,21 @@ void NodeRuntime::call_engine(const std::function<void(Engine&, TimePoint)>& fun
     }
     completion->set_value(std::move(exception));
   });
-  if (const std::exception_ptr exception = result.get()) std::rethrow_exception(exception);
+  if (const std::exception_ptr exception = wait_for_result(result))
+    std::rethrow_exception(exception);
 }
 
 void NodeRuntime::wait_for_write(
     const std::function<void(Engine&, TimePoint, WriteCallback)>& start_write) {
-  const auto completion = std::make_shared<std::promise<std::string>>();
+  auto completion = std::make_shared<std::promise<std::string>>();
   std::future<std::string> result = completion->get_future();
   call_engine([&](Engine& engine, TimePoint now) {
-    start_write(engine, now, [completion](TimePoint, const std::string& storage_error) {
-      completion->set_value(storage_error);
-    });
+    start_write(engine, now,
+                [completion = std::move(completion)](TimePoint, const std::string& storage_error) {
+                  completion->set_value(storage_error);
+                });
   });
-  const std::string storage_error = result.get();
+  const std::string storage_error = wait_for_result(result);
   if (!storage_error.empty()) throw StorageError(storage_error);
 }
 
@@ -117,14 +173,15 @@ NodeReport NodeRuntime::collect_report() {
               .fetch = engine.get_fetch_counters(),
               .network = driver_->get_counters(),
               .history = monitor_.get_history(),
+              .engine_restart_count = engine_restart_count_,
               .uplink_rate = transport_->get_uplink_rate()};
   });
   report.pool_transaction_count = pool_.get_transaction_count();
   report.pool_bytes = pool_.get_used_bytes();
   report.stored_bytes = store_.get_totals().list_bytes;
-  if (struct statvfs disk; statvfs(config_.data_directory.c_str(), &disk) == 0) {
-    report.disk_available_bytes = disk.f_bavail * disk.f_frsize;
-  }
+  report.disk_available_bytes =
+      std::min(get_available_disk_bytes(config_.data_directory),
+               get_available_disk_bytes(config_.data_directory + "/blocks"));
   return report;
 }
 

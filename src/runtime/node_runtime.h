@@ -2,6 +2,9 @@
 // it through Relay.
 #pragma once
 
+#include <future>
+#include <thread>
+
 #include "net/socket_address.h"
 #include "runtime/extensions.h"
 #include "runtime/node_report.h"
@@ -12,6 +15,17 @@
 namespace blockrelay {
 
 class NetworkDriver;
+
+/// Returns the value of a promise that only the engine owns. Throws StorageError if a restart of
+/// the engine destroys the promise; the request may then have taken effect or not.
+template <typename Value>
+Value wait_for_result(std::future<Value>& result) {
+  try {
+    return result.get();
+  } catch (const std::future_error&) {
+    throw StorageError("the node ran out of memory; repeat the request");
+  }
+}
 
 /// Thread safety: any thread other than the network thread may call any function.
 class NodeRuntime {
@@ -39,7 +53,13 @@ class NodeRuntime {
   EventNotifier& get_event_notifier() { return event_notifier_; }
 
  private:
+  void start_engine();
+  void run_network_thread();
+  /// Returns false if the node stops first.
+  bool restart_engine();
+
   const RelayConfig config_;
+  const NodeExtensions extensions_;
   Logger logger_{config_.log_sink, config_.log_level};
   const SigningKey stream_key_;
   const std::string pool_epoch_;
@@ -49,9 +69,12 @@ class NodeRuntime {
   EngineMonitor monitor_{event_notifier_, logger_};
   EventLoop event_loop_;
   ThreadedJobRunner job_runner_{event_loop_};
-  std::unique_ptr<Transport> transport_;
   std::unique_ptr<NetworkDriver> driver_;
+  EngineConfig engine_config_;
+  std::unique_ptr<Transport> transport_;
   std::unique_ptr<Engine> engine_;
+  std::uint64_t engine_restart_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
   std::jthread buffer_prefaulter_;
   std::thread network_thread_;
 };

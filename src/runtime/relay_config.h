@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/logger.h"
-#include "engine/block_store.h"
 #include "fec/codec.h"
+#include "index/block_store.h"
 #include "peers/peer_address.h"
 
 namespace blockrelay {
@@ -17,7 +17,13 @@ struct RelayConfig {
   std::vector<PublicKey> producers;
   std::optional<std::string> producer_key_path;
   bool is_discovery_enabled = true;
+  bool is_private = false;
+  /// The host must be an IP literal.
+  std::optional<HostPort> advertised_address;
+  std::optional<std::size_t> max_inbound_peer_count;
   std::optional<BlockReference> checkpoint;
+  std::optional<std::uint64_t> retain_height_count;
+  std::optional<std::uint64_t> max_side_bytes;
   std::size_t max_pool_bytes = 1 << 30;
   std::optional<double> max_upload_mbps;
   CodeKind code{};

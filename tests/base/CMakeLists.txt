@@ -1,1 +1,1 @@
-add_blockrelay_test(base blockrelay_base)
+add_blockrelay_test(base blockrelay_base blockrelay_test_support)

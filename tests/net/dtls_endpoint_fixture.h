@@ -12,18 +12,20 @@
 
 namespace blockrelay {
 
+constexpr std::uint64_t kTestMaxKeyUseCount = 8'192;
+
 struct QueuedDatagram {
   SocketAddress source, destination;
   Bytes bytes;
 };
 
 struct EndpointHost final : LinkListener {
-  EndpointHost(const SocketAddress& address, const NodeKey& key, std::string_view protocol_name,
+  EndpointHost(const SocketAddress& address, const NodeKey& key, const ProtocolOffer& offer,
                std::deque<QueuedDatagram>& queue, const TimePoint& now)
       : now(now),
         address(address),
         key(key),
-        context(key, protocol_name, [address, &queue](const NetworkPath& path, ByteSpan datagram) {
+        context(key, offer, [address, &queue](const NetworkPath& path, ByteSpan datagram) {
           EXPECT_LE(datagram.size(), kMaxUdpPayloadBytes);
           queue.push_back({address, path.remote_address, {datagram.begin(), datagram.end()}});
         }) {}
@@ -45,7 +47,7 @@ struct EndpointHost final : LinkListener {
   NodeKey key;
   DtlsContext context;
   Logger logger;
-  DtlsEndpoint endpoint{context, *this, logger};
+  DtlsEndpoint endpoint{context, *this, logger, kTestMaxKeyUseCount};
   std::map<LinkId, PeerInfo> links;
   std::size_t link_up_count = 0;
   std::vector<Bytes> packets;
@@ -56,10 +58,9 @@ class DtlsEndpointTest : public testing::Test {
  protected:
   /// Replaces any host that has the same port.
   EndpointHost& start_host(std::uint16_t port, NodeKey key = generate_node_key(),
-                           std::string_view protocol_name = "test/1") {
+                           const ProtocolOffer& offer = {}) {
     const SocketAddress address{make_ipv4_address(0x7f000001), port};
-    return *(hosts_[address] =
-                 std::make_unique<EndpointHost>(address, key, protocol_name, queue_, now_));
+    return *(hosts_[address] = std::make_unique<EndpointHost>(address, key, offer, queue_, now_));
   }
 
   void deliver_datagrams() {

@@ -15,7 +15,8 @@ TEST_F(DtlsEndpointTest, ConnectsAndCloses) {
 
 TEST_F(DtlsEndpointTest, RefusesWrongNodeIdAndWrongProtocol) {
   EndpointHost &server = start_host(1), &client = start_host(2);
-  EndpointHost& upgraded_client = start_host(3, generate_node_key(), "test/2");
+  EndpointHost& upgraded_client =
+      start_host(3, generate_node_key(), {.min_wire_version = 98, .max_wire_version = 99});
   client.endpoint.dial_peer(now_, server.address, NodeId{1});
   upgraded_client.dial_host(server);
   deliver_datagrams();
@@ -23,6 +24,99 @@ TEST_F(DtlsEndpointTest, RefusesWrongNodeIdAndWrongProtocol) {
     EXPECT_EQ(host->link_up_count, 0U);
     EXPECT_EQ(host->endpoint.get_failed_handshake_count(), host.get() == &server ? 2U : 1U);
   }
+}
+
+TEST_F(DtlsEndpointTest, NegotiatesTheHighestCommonVersion) {
+  for (const auto& [client_version, server_version] : {std::pair{1, 2}, {2, 1}, {2, 2}, {3, 2}}) {
+    EndpointHost& client = start_host(1, generate_node_key(), {.max_wire_version = client_version});
+    EndpointHost& server = start_host(2, generate_node_key(), {.max_wire_version = server_version});
+    connect_hosts(client, server);
+    for (const EndpointHost* host : {&client, &server}) {
+      EXPECT_EQ(host->links.at(0).wire_version, std::min(client_version, server_version));
+    }
+  }
+}
+
+TEST_F(DtlsEndpointTest, RenewsKeysBeforeTheirUsageLimit) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  connect_hosts(client, server);
+  for (std::uint64_t index = 0; index < kTestMaxKeyUseCount; ++index) {
+    ASSERT_EQ(server.links.size(), 1U);
+    server.endpoint.send_packet(server.links.begin()->first, Bytes{1});
+    deliver_datagrams();
+  }
+  EXPECT_EQ(client.link_up_count, 2U);
+  EXPECT_TRUE(client.links.begin()->second.is_outbound);
+  client.packets.clear();
+  expect_one_working_link(client, server);
+}
+
+TEST_F(DtlsEndpointTest, ClosesALinkWhoseKeysCannotBeRenewed) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  connect_hosts(client, server);
+  for (std::uint64_t index = 0; index < kTestMaxKeyUseCount; ++index) {
+    client.endpoint.send_packet(0, Bytes{1});
+    if (client.endpoint.get_next_deadline() <= now_) client.endpoint.handle_timeout(now_);
+  }
+  EXPECT_TRUE(client.links.empty());
+}
+
+TEST_F(DtlsEndpointTest, NodesWithOneKeyStopReplacingEachOther) {
+  const NodeKey key = generate_node_key();
+  EndpointHost &server = start_host(1), &first = start_host(2, key);
+  connect_hosts(first, server);
+  for (const std::uint16_t port : {3, 2}) connect_hosts(start_host(port, key), server);
+  EndpointHost& second = start_host(3, key);
+  second.dial_host(server);
+  deliver_datagrams();
+  EXPECT_EQ(server.link_up_count, 3U);
+  EXPECT_EQ(second.link_up_count, 0U);
+  EXPECT_EQ(server.endpoint.get_duplicate_key_count(), 1U);
+  EXPECT_EQ(second.endpoint.get_duplicate_key_count(), 1U);
+  now_ += DtlsEndpoint::kLiveLinkTimeout;
+  connect_hosts(second, server);
+}
+
+TEST_F(DtlsEndpointTest, ConnectsToAServerThatAnswersOnTwoDialledAddresses) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  client.dial_host(server);
+  client.endpoint.dial_peer(now_, {make_ipv4_address(0x7f000002), 2}, server.context.get_node_id());
+  for (; !queue_.empty(); queue_.pop_front()) {
+    const auto [source, destination, bytes] = queue_.front();
+    (destination.port == 1 ? client : server)
+        .endpoint.handle_datagram(now_, now_, {source, destination.ip_address}, bytes);
+  }
+  EXPECT_EQ(client.link_up_count, 1U);
+  EXPECT_EQ(server.link_up_count, 1U);
+  EXPECT_EQ(client.endpoint.get_pending_handshake_count(), 0U);
+}
+
+TEST_F(DtlsEndpointTest, LimitsTheHandshakeRateOfOneIpAddress) {
+  EndpointHost &client = start_host(1), &server = start_host(2);
+  for (int index = 0; index <= HandshakeBudget::kHostLimit.burst_count; ++index) {
+    client.endpoint.close_all_links();
+    client.dial_host(server);
+    deliver_datagrams();
+  }
+  EXPECT_EQ(server.link_up_count, std::size_t{HandshakeBudget::kHostLimit.burst_count});
+  EXPECT_TRUE(run_until([&] { return !server.links.empty(); }));
+}
+
+TEST(HandshakeBudget, HostsAndSubnetsHaveSeparateLimits) {
+  constexpr TimePoint kNow{1h};
+  HandshakeBudget budget;
+  const auto count_admissions = [&](const std::string& prefix) {
+    int admitted_count = 0;
+    for (int index = 0; index < 250; ++index) {
+      admitted_count +=
+          budget.try_charge_handshake(kNow, *parse_ip_address(prefix + std::to_string(index)));
+    }
+    return admitted_count;
+  };
+  EXPECT_EQ(count_admissions("192.0.2."), HandshakeBudget::kSubnetLimit.burst_count);
+  EXPECT_EQ(count_admissions("2001:db8::"), HandshakeBudget::kHostLimit.burst_count);
+  EXPECT_EQ(count_admissions("2001:db8:1::"),
+            HandshakeBudget::kSubnetLimit.burst_count - HandshakeBudget::kHostLimit.burst_count);
 }
 
 TEST_F(DtlsEndpointTest, LowerNodeIdStaysClientOfSimultaneousDials) {

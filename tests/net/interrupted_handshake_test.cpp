@@ -115,6 +115,17 @@ TEST_F(InterruptedHandshakeTest, ServerIgnoresTheHelloOfAnExpiredHandshake) {
   }
 }
 
+TEST_F(InterruptedHandshakeTest, CookieExpiresAtTheSecondRenewalOfItsSecret) {
+  for (const int renewal_count : {1, 2}) {
+    EndpointHost &client = start_host(1), &server = start_host(2);
+    queue_.clear();
+    const QueuedDatagram hello = interrupt_handshake(client, server, kCookieHelloIndex);
+    now_ += renewal_count * DtlsEndpoint::kCookieRenewalInterval;
+    server.endpoint.handle_datagram(now_, now_, {client.address}, hello.bytes);
+    EXPECT_EQ(server.endpoint.get_pending_handshake_count(), renewal_count == 1 ? 1U : 0U);
+  }
+}
+
 // A node without discovery refuses an outbound link to a peer that it has not configured.
 TEST_F(InterruptedHandshakeTest, RestoredInboundLinkRemainsInbound) {
   EndpointHost& server = start_host(1);

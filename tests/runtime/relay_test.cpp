@@ -96,6 +96,23 @@ TEST(RelayTest, EachRelayOfAProcessLogsToItsOwnSink) {
   EXPECT_EQ(held_line_counts[1], 0);
 }
 
+TEST(RelayTest, ContinuesAfterAFailedAllocationOnTheNetworkThread) {
+  const TemporaryDirectory producer_directory, receiver_directory;
+  Relay producer(make_loopback_config(producer_directory));
+  RelayConfig config = make_loopback_config(receiver_directory);
+  config.log_sink = [](LogSeverity, std::string_view message, const auto&) {
+    if (message == "block held") throw std::bad_alloc();
+  };
+  Relay receiver(config);
+  receiver.add_peer({producer.get_node_id(), "127.0.0.1", producer.get_listen_address().port});
+  for (const std::uint64_t height : {1, 2}) {
+    producer.publish_block(make_next_block(producer, {}));
+    ASSERT_TRUE(wait_for_report(receiver, [&](const NodeReport& report) {
+      return report.status.tip.height == height && report.engine_restart_count == height;
+    }));
+  }
+}
+
 TEST(DurationHistogramTest, QuantileIsTheInclusiveUpperBound) {
   DurationHistogram histogram;
   EXPECT_EQ(histogram.get_quantile(0.5), 0s);

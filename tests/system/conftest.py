@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from node_process import NodeProcess, get_program_output
+from node_process import PROGRAM, NodeProcess, get_program_output
 
 
 @pytest.fixture
@@ -19,14 +19,14 @@ def start_node(tmp_path, producer_key):
     indexes = itertools.count()
     with contextlib.ExitStack() as cleanup:
 
-        def start_process(*peers, **options):
+        def start_process(*peers, launcher=(PROGRAM,), **options):
             defaults = {
                 "peer": [peer.address for peer in peers],
                 "producer": producer_key.public_key,
                 "producer_key": producer_key.path,
                 "no_discovery": True,
             }
-            process = NodeProcess(tmp_path / f"node{next(indexes)}", defaults | options)
+            process = NodeProcess(tmp_path / f"node{next(indexes)}", defaults | options, launcher)
             cleanup.callback(process.stop)
             process.start()
             return process

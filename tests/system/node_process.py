@@ -67,8 +67,12 @@ def parse_events(lines):
 
 
 class NodeProcess:
-    def __init__(self, directory, options):
-        """options maps the keys of config.toml to values; they are passed as flags."""
+    def __init__(self, directory, options, launcher=(PROGRAM,)):
+        """options maps the keys of config.toml to values; they are passed as flags.
+
+        launcher is the part of the command before `run`.
+        """
+        self.launcher = launcher
         self.directory = directory
         self.options = {"listen": "127.0.0.1:0", "api_listen": "127.0.0.1:0", "chain": CHAIN}
         self.options |= options
@@ -81,9 +85,9 @@ class NodeProcess:
     def address(self):
         return f"{self.node_id}@{self.options['listen']}"
 
-    def start(self):
+    def start(self, stderr=None):
         """A restart reuses the UDP port."""
-        command = [PROGRAM, "run", "--data-dir", self.directory]
+        command = [*self.launcher, "run", "--data-dir", self.directory]
         for key, values in self.options.items():
             flag = "--" + key.replace("_", "-")
             for value in values if isinstance(values, list) else [values]:
@@ -91,7 +95,7 @@ class NodeProcess:
         addresses_path = self.directory / "addresses.json"
         addresses_path.unlink(missing_ok=True)
         with self.log_path.open("ab") as log:
-            self.process = subprocess.Popen(command, stderr=log)
+            self.process = subprocess.Popen(command, stderr=stderr or log)
         wait_until(lambda: addresses_path.exists() or self.process.poll(), "node start")
         assert self.process.poll() is None, self.read_log()
         addresses = json.loads(addresses_path.read_text())

@@ -1,4 +1,4 @@
-#include "runtime/duration_histogram.h"
+#include "base/duration_histogram.h"
 
 #include <algorithm>
 
@@ -26,6 +26,12 @@ void DurationHistogram::add_sample(Duration sample) {
   ++counts_[bound - kUpperBounds.begin()];
   ++sample_count_;
   sum_ += sample;
+}
+
+void DurationHistogram::add_samples(const DurationHistogram& other) {
+  std::ranges::transform(counts_, other.counts_, counts_.begin(), std::plus());
+  sample_count_ += other.sample_count_;
+  sum_ += other.sum_;
 }
 
 Duration DurationHistogram::get_quantile(double quantile) const {

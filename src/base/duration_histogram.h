@@ -17,6 +17,7 @@ class DurationHistogram {
   static Duration get_upper_bound(std::size_t bucket_index);
 
   void add_sample(Duration sample);
+  void add_samples(const DurationHistogram& other);
   std::uint64_t get_bucket_count(std::size_t bucket_index) const { return counts_[bucket_index]; }
   std::uint64_t get_sample_count() const { return sample_count_; }
   Duration get_sum() const { return sum_; }

@@ -1,0 +1,39 @@
+"""Networks that also run the previous release, whose program is $BLOCKRELAY_PREVIOUS_PROGRAM."""
+
+import os
+
+import pytest
+
+from block_format import CHAIN_ID, encode_list, make_transactions
+from node_process import PROGRAM
+
+PREVIOUS_PROGRAM = os.environ.get("BLOCKRELAY_PREVIOUS_PROGRAM")
+
+pytestmark = pytest.mark.skipif(not PREVIOUS_PROGRAM, reason="BLOCKRELAY_PREVIOUS_PROGRAM is unset")
+
+
+def test_every_block_reaches_every_node_during_a_rolling_upgrade(start_node):
+    nodes = []
+    for _ in range(4):
+        nodes.append(start_node(*nodes[-1:], launcher=(PREVIOUS_PROGRAM,)))
+    lists = {}
+    tip_id = CHAIN_ID
+    # The order has each version dial the other, and relay between two nodes of the other.
+    for upgraded_index in 1, 3, 0, 2, None:
+        for node, peer_count in zip(nodes, (1, 2, 2, 1), strict=True):
+            node.wait_for_status(peer_count=peer_count)
+        for producer in nodes[0], nodes[-1]:
+            transactions = make_transactions(2000, len(lists))
+            for node in nodes[1:]:
+                node.add_transactions(transactions[100:])
+            tip_id = producer.publish_block(transactions, tip_id)
+            lists[tip_id] = encode_list(transactions)
+            for node in nodes:
+                node.wait_for_status(tip_id=tip_id)
+        if upgraded_index is not None:
+            nodes[upgraded_index].stop()
+            nodes[upgraded_index].launcher = (PROGRAM,)
+            nodes[upgraded_index].start()
+    for node in nodes:
+        assert {block_id: node.wait_for_transactions(block_id) for block_id in lists} == lists
+        assert "banned" not in node.read_log()
