@@ -1,7 +1,7 @@
 // All times are virtual, so the bounds do not depend on the host.
 #include <gtest/gtest.h>
 
-#include "fetch/block_download.h"
+#include "fetch/request_pipeline.h"
 #include "tests/fetch/harness/fetch_network.h"
 
 namespace blockrelay {
@@ -168,6 +168,27 @@ TEST_F(FaultyFetchPeer, ShortIdsThatAHolderRefusedAreNotRequestedAgain) {
   }
   EXPECT_EQ(download.select_request(now, 2, kReplyPartBytes).value().kind,
             RequestKind::kTransactions);
+}
+
+TEST_F(FaultyFetchPeer, RequestsForUnknownDataAreRefused) {
+  for (const FetchRequest& request :
+       {FetchRequest{0, BlockId{1}},
+        FetchRequest{1, block->block_id, RequestKind::kShortIds, 8'000},
+        FetchRequest{2, block->block_id, RequestKind::kTransactions, 19, ChunkMask().set(255)}}) {
+    inject_message(peer, request);
+  }
+  EXPECT_EQ(peer.fetcher.get_counters().served_bytes,
+            3 * serialize_fetch_message(FetchRefusal{}).bytes.size());
+}
+
+TEST_F(FaultyFetchPeer, AnEndlessReplyEndsAtTheSizeThatTheHeaderAllows) {
+  RequestPipeline pipeline(*client.transport, 1, 1);
+  pipeline.send_request(network.get_time(), {.max_payload_bytes = kReplyPartBytes});
+  const Bytes payload(kReplyPartBytes);
+  EXPECT_TRUE(pipeline.add_reply_part(network.get_time(), {0, payload}).empty());
+  const auto ended = pipeline.add_reply_part(network.get_time(), {0, payload});
+  ASSERT_EQ(ended.size(), 1);
+  EXPECT_TRUE(ended.front().payload.empty());
 }
 
 TEST_F(FaultyFetchPeer, ArbitraryMessagesAffectOnlyTheirSender) {
