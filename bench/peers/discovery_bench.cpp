@@ -40,5 +40,30 @@ BENCHMARK(form_mesh)
     ->ArgsProduct({{100, 1'000}, {0, 1, 2, 3}, {0}})
     ->ArgsProduct({{100}, {2}, {3, 5, 7}});
 
+void resist_many_identities(benchmark::State& state) {
+  for ([[maybe_unused]] const auto iteration : state) {
+    DiscoveryMesh mesh({.seed = static_cast<std::uint64_t>(state.range(2)),
+                        .node_count = static_cast<std::uint32_t>(state.range(0)),
+                        .first_ip_address = 0x20000001,
+                        .ip_address_step = 1 << 16,
+                        .sybil_subnet_count = 16,
+                        .uses_one_sybil_per_subnet = state.range(1) == 1});
+    mesh.advance_time(90s);
+    double min_share = 1;
+    for (std::uint32_t minute = 1; minute <= 6; ++minute) {
+      mesh.restart_nodes(minute);
+      min_share = std::min(min_share, mesh.get_correct_majority_share());
+      state.counters["unreachable_nodes"] +=
+          std::ranges::count(mesh.compute_path_delays(0), Duration::max());
+    }
+    state.counters["min_majority_share"] = min_share;
+    state.counters["final_majority_share"] = mesh.get_correct_majority_share();
+  }
+}
+BENCHMARK(resist_many_identities)
+    ->Iterations(1)
+    ->ArgNames({"nodes", "one_per_subnet", "seed"})
+    ->ArgsProduct({{1'000, 8'000}, {0, 1}, {2, 3}});
+
 }  // namespace
 }  // namespace blockrelay

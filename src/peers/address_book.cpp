@@ -32,7 +32,7 @@ void AddressBook::add_address(const AddressRecord& record, Origin origin,
                               std::uint64_t source_group) {
   add_entry({.record = record,
              .origin = origin,
-             .is_shareable = origin != Origin::kReported,
+             .audience = origin == Origin::kReported ? Audience::kNobody : Audience::kPeers,
              .source_group = source_group});
 }
 
@@ -43,7 +43,7 @@ void AddressBook::add_entry(const Entry& new_entry) {
     if (new_entry.record == entry->record) {
       has_changed_ |= new_entry.origin > entry->origin;
       if (new_entry.origin >= entry->origin) *entry = new_entry;
-      entry->is_shareable = new_entry.is_shareable;
+      entry->audience = new_entry.audience;
       return;
     }
     remove_address(new_entry.record.node_id);
@@ -75,8 +75,8 @@ void AddressBook::record_dial_success(const AddressRecord& record) {
   add_entry({.record = record, .origin = Origin::kOutboundLink, .source_group = entry->group});
 }
 
-void AddressBook::revoke_sharing(const NodeId& node_id) {
-  if (Entry* const entry = find_entry(node_id)) entry->is_shareable = false;
+void AddressBook::set_audience(const NodeId& node_id, Audience audience) {
+  if (Entry* const entry = find_entry(node_id)) entry->audience = audience;
 }
 
 void AddressBook::remove_address(const NodeId& node_id) {
@@ -111,9 +111,10 @@ std::optional<AddressRecord> AddressBook::choose_address(TimePoint now, const Fi
   return chosen_entries.front()->record;
 }
 
-std::vector<AddressRecord> AddressBook::sample_addresses(const AddressRecord& recipient) {
+std::vector<AddressRecord> AddressBook::sample_addresses(const AddressRecord& recipient,
+                                                         Audience audience) {
   const auto is_shareable = [&](const Entry& entry) {
-    return entry.is_shareable && entry.failure_count == 0 &&
+    return entry.audience >= audience && entry.failure_count == 0 &&
            entry.record.node_id != recipient.node_id &&
            is_address_permitted(entry.record, recipient.ip_address);
   };

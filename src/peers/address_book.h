@@ -20,6 +20,9 @@ class AddressBook {
   /// How an address is known, in ascending order of trust.
   enum class Origin : std::uint8_t { kReported, kInboundLink, kOutboundLink };
 
+  /// Who may learn an address. Each value includes those before it.
+  enum class Audience : std::uint8_t { kNobody, kRefusedNodes, kPeers };
+
   explicit AddressBook(std::uint64_t random_seed) : random_(random_seed) {}
 
   /// source_group is the network group of the peer that supplied the address. Any origin but
@@ -27,7 +30,7 @@ class AddressBook {
   void add_address(const AddressRecord& record, Origin origin, std::uint64_t source_group);
   /// Raises a known address to kOutboundLink, without making it shareable.
   void record_dial_success(const AddressRecord& record);
-  void revoke_sharing(const NodeId& node_id);
+  void set_audience(const NodeId& node_id, Audience audience);
   void remove_address(const NodeId& node_id);
   void defer_dial(const NodeId& node_id, TimePoint next_dial_time);
   /// Backs off exponentially, and removes the address after repeated failures.
@@ -37,7 +40,8 @@ class AddressBook {
   /// Returns a random address that passes the filter and is not deferred.
   std::optional<AddressRecord> choose_address(TimePoint now, const Filter& filter);
   /// Returns a message's worth of random addresses of nodes with which this node has had a link.
-  std::vector<AddressRecord> sample_addresses(const AddressRecord& recipient);
+  std::vector<AddressRecord> sample_addresses(const AddressRecord& recipient,
+                                              Audience audience = Audience::kPeers);
   /// Returns true if the group has far more node IDs than the median group, as the subnets of one
   /// party with many identities do.
   bool is_dense_group(std::uint64_t group) const;
@@ -54,7 +58,7 @@ class AddressBook {
     AddressRecord record;
     Origin origin = Origin::kReported;
     std::uint8_t failure_count = 0;
-    bool is_shareable = false;
+    Audience audience = Audience::kNobody;
     std::uint64_t source_group = 0;
     std::uint64_t group = get_network_group(record);
     TimePoint next_dial_time = kDistantPast;

@@ -86,7 +86,7 @@ class DefaultPeerManager final : public PeerManager {
     configured_peers_.set_connected(info.node_id, true);
     update_redial_backoff();
     // The node may have been restarted without discovery.
-    book_.revoke_sharing(info.node_id);
+    book_.set_audience(info.node_id, Audience::kNobody);
     if (info.is_outbound) book_.record_dial_success(address);
     if (discovery_) discovery_->remove_lost_peer(info.node_id);
     if (role == PeerRole::kExchangeOnly) {
@@ -199,6 +199,7 @@ class DefaultPeerManager final : public PeerManager {
   void load_address_book(ByteSpan serialized_book) override { book_.load_entries(serialized_book); }
 
  private:
+  using Audience = AddressBook::Audience;
   using Origin = AddressBook::Origin;
 
   /// A node that discovers its peers needs its seeds urgently only while it has no link.
@@ -238,7 +239,7 @@ class DefaultPeerManager final : public PeerManager {
     }
     PeerMessage message{PeerMessage::Type::kRefusal};
     if (!config_.is_private && !is_banned(now, peer.address.node_id)) {
-      message.records = book_.sample_addresses(peer.address);
+      message.records = book_.sample_addresses(peer.address, Audience::kRefusedNodes);
     }
     send_peer_message(transport_, link_id, message);
   }
@@ -267,7 +268,8 @@ class DefaultPeerManager final : public PeerManager {
                       {PeerMessage::Type::kAddresses, book_.sample_addresses(peer.address)});
   }
 
-  /// A refused link costs its sender nothing, so that address can be dialled but is not passed on.
+  /// A refused link costs its sender nothing, so its address is not gossiped. Only other refused
+  /// nodes learn it, because they need a node with free slots (journal/discovery.md).
   void add_advertised_address(TimePoint now, ManagedPeer& peer,
                               std::span<const AddressRecord> records) {
     if (std::exchange(peer.has_advertised, true) || is_banned(now, peer.address.node_id)) return;
@@ -279,6 +281,7 @@ class DefaultPeerManager final : public PeerManager {
     const Origin origin =
         peer.is_outbound && record == peer.address ? Origin::kOutboundLink : Origin::kInboundLink;
     book_.add_address(record, peer.is_accepted() ? origin : Origin::kReported, peer.group);
+    if (!peer.is_accepted()) book_.set_audience(record.node_id, Audience::kRefusedNodes);
   }
 
   void handle_address_list(TimePoint now, ManagedPeer& peer, const PeerMessage& message) {

@@ -90,10 +90,7 @@ void expect_correct_majorities(MeshOptions options) {
   DiscoveryMesh mesh(options);
   mesh.advance_time(90s);
   for (std::uint32_t minute = 1; minute <= 4; ++minute) {
-    for (auto index = minute; index < options.node_count; index += 30) mesh.kill_node(index);
-    mesh.advance_time(15s);
-    for (auto index = minute; index < options.node_count; index += 30) mesh.start_node(index);
-    mesh.advance_time(45s);
+    mesh.restart_nodes(minute);
     EXPECT_GE(mesh.get_correct_majority_share(), 0.99) << "minute=" << minute;
     EXPECT_TRUE(is_mesh_connected(mesh)) << "minute=" << minute;
   }

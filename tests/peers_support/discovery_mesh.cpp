@@ -162,6 +162,13 @@ void DiscoveryMesh::kill_node(std::uint32_t index) {
   }
 }
 
+void DiscoveryMesh::restart_nodes(std::uint32_t first_index) {
+  for (auto index = first_index; index < options_.node_count; index += 30) kill_node(index);
+  advance_time(15s);
+  for (auto index = first_index; index < options_.node_count; index += 30) start_node(index);
+  advance_time(45s);
+}
+
 void DiscoveryMesh::set_partition(bool is_enabled) {
   is_partitioned_ = is_enabled;
   for (std::uint32_t index = 0; index < nodes_.size(); ++index) {

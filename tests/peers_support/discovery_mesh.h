@@ -34,6 +34,8 @@ class DiscoveryMesh : public TestEventQueue {
   void kill_node(std::uint32_t index);
   /// Starts a node that is not running, with an empty address book.
   void start_node(std::uint32_t index);
+  /// Takes one minute: kills every 30th node from first_index on, and starts it again after 15 s.
+  void restart_nodes(std::uint32_t first_index);
   bool is_sybil(std::uint32_t index) const {
     return options_.sybil_subnet_count > 0 && index % 10 >= 7;
   }
