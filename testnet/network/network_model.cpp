@@ -4,45 +4,15 @@
 #include <bit>
 #include <stdexcept>
 
+#include "testnet/network/cubic_flow.h"
+#include "testnet/network/packet_queue.h"
 #include "testnet/network/single_writer_counter.h"
 
 namespace blockrelay::testnet {
-
-/// A FIFO queue, represented by the time that its contents need to leave. Background traffic is a
-/// fluid that enters continuously, so it slows the rate at which that backlog drains.
-class DropTailQueue {
- public:
-  /// Returns the time at which the packet's last byte leaves, or std::nullopt if the queue is full.
-  std::optional<TimePoint> add_packet(TimePoint now, std::size_t wire_bytes,
-                                      const NetworkConfig& config) {
-    const double current_rate = rate.load(std::memory_order_relaxed);
-    if (now > update_time_) {
-      const double drain_share = std::max(0.0, 1 - config.background_rate / current_rate);
-      backlog_s_ = std::max(0.0, backlog_s_ - drain_share * to_seconds(now - update_time_));
-      update_time_ = now;
-    }
-    const double serialization_s = static_cast<double>(wire_bytes) / current_rate;
-    if (backlog_s_ > 0 && backlog_s_ + serialization_s > to_seconds(config.queue_capacity)) {
-      drop_count.add_value(1);
-      return std::nullopt;
-    }
-    accepted_bytes.add_value(wire_bytes);
-    queue_time_ns.add_value(from_seconds(backlog_s_).count());
-    backlog_s_ += serialization_s;
-    return update_time_ + from_seconds(backlog_s_);
-  }
-
-  std::atomic<double> rate = 0;
-  SingleWriterCounter accepted_bytes;
-  SingleWriterCounter drop_count;
-  SingleWriterCounter queue_time_ns;
-
- private:
-  TimePoint update_time_ = kDistantPast;
-  double backlog_s_ = 0;
-};
-
 namespace {
+
+/// A TCP flow has run for this long before its node's first packet, so it has left slow start.
+constexpr Duration kTcpWarmUpTime = 3s;
 
 /// The Gilbert model: returns the loss probability that gives bursts their mean length and keeps
 /// the overall loss_rate. Bursts are never shorter than those of independent losses.
@@ -59,34 +29,72 @@ struct NetworkModel::Path {
   NodeIndex destination = 0;
   bool was_previous_lost = false;
   PathProperties properties;
+  TimePoint last_arrival_time = kDistantPast;
 };
 
 struct alignas(64) NetworkModel::Node {
   void add_counters_to(TrafficCounters& counters) const {
     counters.sent_packet_count += sent_packet_count.get_value();
     counters.sent_bytes += sent_bytes.get_value();
-    counters.delivered_bytes += downlink.accepted_bytes.get_value();
-    counters.uplink_drop_count += uplink.drop_count.get_value();
-    counters.downlink_drop_count += downlink.drop_count.get_value();
+    counters.delivered_bytes += delivered_bytes.get_value();
+    counters.uplink_drop_count += uplink_drop_count.get_value();
+    counters.downlink_drop_count += downlink_drop_count.get_value();
     counters.path_loss_count += path_loss_count.get_value();
-    counters.uplink_queue_time += Duration(uplink.queue_time_ns.get_value());
+    counters.uplink_queue_time += Duration(uplink_queue_time_ns.get_value());
+    counters.tcp_bytes += tcp_bytes.get_value();
   }
 
+  /// Offers the uplink the packets that the TCP flows have sent until now, in order of time.
+  void run_tcp_flows(TimePoint now) {
+    // Flows take turns in steps this short, which bounds the error in the order of their packets.
+    const Duration step = tcp_flows.size() > 1 ? Duration(100us) : now - tcp_time;
+    while (tcp_time < now) {
+      tcp_time = std::min(now, tcp_time + step);
+      std::uint64_t flow_id = std::uint64_t{1} << 32;  // Above every NodeIndex.
+      for (CubicFlow& flow : tcp_flows) {
+        while (const auto send_time = flow.poll_send_time(tcp_time)) {
+          const auto departure_time =
+              uplink.add_packet(*send_time, flow_id, CubicFlow::kPacketBytes);
+          flow.add_packet(departure_time);
+          if (departure_time) tcp_bytes.add_value(CubicFlow::kPacketBytes);
+        }
+        ++flow_id;
+      }
+    }
+  }
+
+  // The state of send_packet.
   Random random;
   std::vector<Path> paths;
+  std::vector<CubicFlow> tcp_flows;
+  TimePoint tcp_time;
   SingleWriterCounter sent_packet_count;
   SingleWriterCounter sent_bytes;
   SingleWriterCounter path_loss_count;
-  DropTailQueue uplink;
-  DropTailQueue downlink;
+  SingleWriterCounter uplink_drop_count;
+  SingleWriterCounter uplink_queue_time_ns;
+  SingleWriterCounter tcp_bytes;
+  PacketQueue uplink;
+
+  // The state of receive_packet.
+  PacketQueue downlink;
+  TimePoint wakeup_time = kDistantPast;
+  SingleWriterCounter delivered_bytes;
+  SingleWriterCounter downlink_drop_count;
 };
 
 NetworkModel::NetworkModel(NetworkConfig config)
     : config_(std::move(config)), nodes_(config_.nodes.size()), membership_masks_(nodes_.size()) {
   for (NodeIndex index = 0; index < nodes_.size(); ++index) {
-    nodes_[index].random = Random(derive_seed(config_.seed, "packets", index));
-    nodes_[index].uplink.rate = config_.nodes[index].uplink_rate;
-    nodes_[index].downlink.rate = config_.nodes[index].downlink_rate;
+    Node& node = nodes_[index];
+    const AccessLink& link = config_.nodes[index];
+    node.random = Random(derive_seed(config_.seed, "packets", index));
+    const Duration capacity = link.queue_capacity.value_or(config_.queue_capacity);
+    node.uplink.set_config(
+        {capacity, config_.background_rate, link.burst_bytes, link.has_fair_queueing});
+    node.uplink.set_rate(link.uplink_rate);
+    node.downlink.set_config({capacity, config_.background_rate});
+    node.downlink.set_rate(link.downlink_rate);
   }
 }
 
@@ -98,10 +106,24 @@ Transmission NetworkModel::send_packet(TimePoint now, NodeIndex source, NodeInde
   const std::size_t wire_bytes = payload_bytes + kPacketHeaderBytes;
   node.sent_packet_count.add_value(1);
   node.sent_bytes.add_value(wire_bytes);
-  const std::optional<TimePoint> departure_time = node.uplink.add_packet(now, wire_bytes, config_);
-  if (!departure_time || is_partitioned(source, destination)) return {};
+  const AccessLink& link = config_.nodes[source];
+  if (link.tcp_flow_count > 0) {
+    if (node.tcp_flows.empty()) {
+      node.tcp_time = now - kTcpWarmUpTime;
+      node.tcp_flows.assign(link.tcp_flow_count, CubicFlow(node.tcp_time, config_.tcp_rtt));
+    }
+    node.run_tcp_flows(now);
+  }
+  const auto departure_time = node.uplink.add_packet(now, destination, wire_bytes);
+  if (!departure_time) {
+    node.uplink_drop_count.add_value(1);
+    return {};
+  }
+  node.uplink_queue_time_ns.add_value(node.uplink.get_last_wait_time().count());
+  if (is_partitioned(source, destination)) return {};
 
   Path& path = get_path_state(source, destination);
+  if (wire_bytes > path.properties.mtu_bytes) return {};
   path.was_previous_lost = node.random.draw_boolean(get_loss_probability(
       path.properties.loss_rate, config_.loss_burst_length, path.was_previous_lost));
   if (path.was_previous_lost) {
@@ -109,8 +131,11 @@ Transmission NetworkModel::send_packet(TimePoint now, NodeIndex source, NodeInde
     return {};
   }
   const auto draw_arrival_time = [&] {
-    const Duration jitter = from_seconds(to_seconds(config_.jitter) * node.random.draw_fraction());
-    return *departure_time + path.properties.one_way_delay + jitter;
+    const Duration max_jitter = config_.jitter + link.jitter;
+    const Duration jitter = from_seconds(to_seconds(max_jitter) * node.random.draw_fraction());
+    const TimePoint time = *departure_time + path.properties.one_way_delay + jitter;
+    path.last_arrival_time = std::max(path.last_arrival_time, time);
+    return link.jitter_reorders ? time : path.last_arrival_time;
   };
   Transmission transmission{.arrival_time = draw_arrival_time()};
   if (node.random.draw_boolean(config_.duplication_rate)) {
@@ -123,11 +148,23 @@ std::optional<TimePoint> NetworkModel::receive_packet(TimePoint arrival_time, No
                                                       NodeIndex destination,
                                                       std::size_t payload_bytes) {
   if (is_partitioned(source, destination)) return std::nullopt;
-  return nodes_[destination].downlink.add_packet(arrival_time, payload_bytes + kPacketHeaderBytes,
-                                                 config_);
+  Node& node = nodes_[destination];
+  const std::size_t wire_bytes = payload_bytes + kPacketHeaderBytes;
+  const auto delivery_time = node.downlink.add_packet(arrival_time, source, wire_bytes);
+  if (!delivery_time) {
+    node.downlink_drop_count.add_value(1);
+    return std::nullopt;
+  }
+  node.delivered_bytes.add_value(wire_bytes);
+  if (*delivery_time > node.wakeup_time) {
+    node.wakeup_time = *delivery_time + config_.nodes[destination].wakeup_delay;
+  }
+  return node.wakeup_time;
 }
 
-void NetworkModel::set_uplink_rate(NodeIndex node, double rate) { nodes_[node].uplink.rate = rate; }
+void NetworkModel::set_uplink_rate(NodeIndex node, double rate) {
+  nodes_[node].uplink.set_rate(rate);
+}
 
 PartitionId NetworkModel::add_partition(std::span<const NodeIndex> nodes,
                                         PartitionDirection direction) {

@@ -37,12 +37,16 @@ struct AccessLink {
   bool has_fair_queueing = false;
   /// The node receives a packet this long after its arrival, together with all that arrived since.
   Duration wakeup_delay{};
+  /// Replaces NetworkConfig::queue_capacity.
+  std::optional<Duration> queue_capacity;
 };
 using AccessRates = AccessLink;
 
 struct PathProperties {
   Duration one_way_delay{};
   double loss_rate = 0;
+  /// Larger packets, including kPacketHeaderBytes, are dropped.
+  std::size_t mtu_bytes = SIZE_MAX;
 };
 
 struct NetworkConfig {
@@ -56,7 +60,9 @@ struct NetworkConfig {
   double loss_burst_length = 1;
   /// Constant traffic that shares every uplink and downlink queue.
   double background_rate = 0;
-  /// Upper limit of the uniform extra one-way delay.
+  /// The round-trip time of the TCP flows through an empty queue. Must be positive.
+  Duration tcp_rtt = 40ms;
+  /// Added to the jitter of every node.
   Duration jitter{};
   double duplication_rate = 0;
 };
@@ -82,6 +88,8 @@ struct TrafficCounters {
   std::uint64_t path_loss_count = 0;
   /// Sum over the packets that an uplink accepted of their time behind other traffic.
   Duration uplink_queue_time{};
+  /// What the TCP flows had sent through the uplink at the time of its node's last packet.
+  std::uint64_t tcp_bytes = 0;
 };
 
 /// A packet passes its source's uplink queue, a path and its destination's downlink queue. Call

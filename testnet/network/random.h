@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/check.h"
+
 namespace blockrelay::testnet {
 
 /// The SplitMix64 finalizer: a bijection in which every input bit affects every output bit.
@@ -38,8 +40,11 @@ class Random {
   double draw_uniform(double minimum, double maximum) {
     return minimum + (maximum - minimum) * draw_fraction();
   }
-  /// Returns a value in [0, count). Precondition: count > 0.
-  std::size_t draw_index(std::size_t count) { return draw_bits() % count; }
+  /// Returns a value in [0, count).
+  std::size_t draw_index(std::size_t count) {
+    BLOCKRELAY_CHECK(count > 0);
+    return draw_bits() % count;
+  }
 
   template <typename Value>
   void shuffle_values(std::vector<Value>& values) {

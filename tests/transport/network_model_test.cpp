@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kModelPayloadBytes = 1'000 - kPacketHeaderBytes;
 
 NetworkConfig create_model_config(double loss_rate = 0) {
-  return {.nodes = std::vector<AccessRates>(3, {1e6, 1e6}),
+  return {.nodes = std::vector<AccessLink>(3, {1e6, 1e6}),
           .get_path =
               [=](NodeIndex, NodeIndex) {
                 return PathProperties{10ms, loss_rate};
@@ -86,6 +86,64 @@ TEST(NetworkModel, DuplicatesHaveTheirOwnJitter) {
     total_difference += std::chrono::abs(*first - second.value());
   }
   EXPECT_NEAR(to_milliseconds(total_difference) / 1'000, 2, 0.2);
+}
+
+TEST(NetworkModel, OrderedJitterNeverReordersAndStaysWithinItsLimit) {
+  NetworkConfig config = create_model_config();
+  config.nodes[0].jitter = 20ms;
+  config.nodes[0].jitter_reorders = false;
+  NetworkModel model(config);
+  double previous_ms = 0;
+  for (int time_ms = 0; time_ms < 1'000; time_ms += 2) {
+    const double arrival_ms = send_model_packet(model, time_ms * 1ms);
+    ASSERT_GE(arrival_ms, previous_ms);
+    ASSERT_LE(arrival_ms, time_ms + 31);
+    previous_ms = arrival_ms;
+  }
+  EXPECT_GT(previous_ms, 998 + 16);
+}
+
+TEST(NetworkModel, ATokenBucketPassesItsBurstAtOnceAndRefills) {
+  NetworkConfig config = create_model_config();
+  config.nodes[0].burst_bytes = 3'000;
+  NetworkModel model(config);
+  for (const int time_ms : {0, 100}) {
+    for (const int expected_ms : {10, 10, 10, 11, 12}) {
+      EXPECT_EQ(send_model_packet(model, time_ms * 1ms), time_ms + expected_ms);
+    }
+  }
+}
+
+TEST(NetworkModel, FairQueueingLetsASparseFlowPassAFullQueue) {
+  NetworkConfig config = create_model_config();
+  config.nodes[0].has_fair_queueing = true;
+  NetworkModel model(config);
+  for (int index = 0; index < 5; ++index) send_model_packet(model, 0s);
+  EXPECT_EQ(send_model_packet(model, 0s), -1);
+  EXPECT_EQ(send_model_packet(model, 0s, 0, 2), 12);
+}
+
+TEST(NetworkModel, ALateWakeupDeliversPacketsTogether) {
+  NetworkConfig config = create_model_config();
+  config.nodes[1].wakeup_delay = 20ms;
+  NetworkModel model(config);
+  for (const auto& [time, expected_ms] : {std::pair(0ms, 21), {15ms, 21}, {25ms, 46}}) {
+    EXPECT_EQ(to_result_ms(model.receive_packet(TimePoint(time), 0, 1, kModelPayloadBytes)),
+              expected_ms);
+  }
+}
+
+TEST(NetworkModel, ACubicFlowFillsTheUplinkAndItsQueue) {
+  NetworkConfig config = create_model_config();
+  config.queue_capacity = 100ms;
+  config.nodes[0].tcp_flow_count = 1;
+  NetworkModel model(config);
+  send_model_packet(model, 0s);
+  const std::uint64_t initial_bytes = model.get_total_counters().tcp_bytes;
+  for (Duration time = 0s; time < 40s; time += 4ms) send_model_packet(model, time);
+  const TrafficCounters counters = model.get_total_counters();
+  EXPECT_NEAR(counters.tcp_bytes - initial_bytes, 0.75 * 40e6, 0.02 * 40e6);
+  EXPECT_NEAR(to_milliseconds(counters.uplink_queue_time) / 10'000, 80, 12);
 }
 
 TEST(NetworkModel, PartitionsDropOnlyTheirDirectionUntilRemoved) {
