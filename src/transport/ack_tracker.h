@@ -12,7 +12,9 @@ Duration get_gap_ack_delay(Duration min_rtt);
 
 class AckTracker {
  public:
-  explicit AckTracker(TimePoint now) : start_time_(now) {}
+  /// Timestamps count from before now, because packets can wait in the socket while the handshake
+  /// is processed. Equal arrival times would make the peer's uplink appear infinitely fast.
+  explicit AckTracker(TimePoint now) : start_time_(now - 1s) {}
 
   /// Returns false, and records nothing, for a duplicate or a packet below the receive window.
   [[nodiscard]] bool add_packet(TimePoint arrival_time, const PacketHeader& header,

@@ -29,10 +29,16 @@ class RecentMinimum {
   Duration previous_minimum_ = Duration::max();
 };
 
-/// Moving averages of the RTT and of its deviation, as in TCP, and its recent minimum.
+/// Moving averages of the RTT and of its deviation, as in TCP, and its recent minimum. The delay
+/// that a peer claims for its acknowledgement is subtracted only down to the shortest round trip
+/// that the local clock has measured.
 class RttEstimator {
  public:
-  void add_sample(TimePoint now, Duration rtt) {
+  void add_sample(TimePoint now, Duration elapsed_time, Duration claimed_ack_delay) {
+    min_elapsed_time_ = std::clamp<Duration>(elapsed_time, 1us, min_elapsed_time_);
+    const Duration claimed_rtt = elapsed_time - claimed_ack_delay;
+    has_unconfirmed_claim_ = claimed_rtt + 1ms < min_elapsed_time_ - min_elapsed_time_ / 16;
+    const Duration rtt = std::max(claimed_rtt, min_elapsed_time_);
     if (!has_sample_) {
       has_sample_ = true;
       smoothed_rtt_ = rtt;
@@ -44,6 +50,8 @@ class RttEstimator {
     smoothed_rtt_ += (rtt - smoothed_rtt_) / 8;
   }
 
+  /// Returns true if the last sample claimed a clearly lower RTT, which a ping could confirm.
+  bool has_unconfirmed_claim() const { return has_unconfirmed_claim_; }
   Duration get_min_rtt() const { return min_rtt_; }
   Duration get_smoothed_rtt() const { return smoothed_rtt_; }
   /// Returns a time that few round trips exceed, not counting the acknowledgement delay.
@@ -55,6 +63,8 @@ class RttEstimator {
   static constexpr Duration kInitialRtt = 150ms;
 
   bool has_sample_ = false;
+  bool has_unconfirmed_claim_ = false;
+  Duration min_elapsed_time_ = Duration::max();
   RecentMinimum recent_minimum_;
   Duration min_rtt_ = kInitialRtt;
   Duration smoothed_rtt_ = kInitialRtt;

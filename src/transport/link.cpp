@@ -12,6 +12,8 @@ constexpr Duration kMinTailPingDelay = 10ms;
 /// not dial, the link returns only after its answer to one of them.
 constexpr Duration kMaxRegularSilence = 1'250ms;
 constexpr Duration kFastKeepaliveInterval = 200ms;
+/// This many of a link's first keepalives become pings if that could confirm a lower RTT.
+constexpr unsigned kMaxRttPingCount = 4;
 constexpr std::array<std::uint8_t, kMaxDatagramBytes> kPaddingBytes{};
 
 std::size_t get_free_bytes(const OutgoingPacket& packet) {
@@ -28,11 +30,24 @@ void append_frame(const FrameHeader& header, ByteSpan head, SharedBytes tail,
   packet.tail = std::move(tail);
 }
 
+/// Block data is free, because the downlink bounds its cost. Short frames and the lists in control
+/// messages cause far more work per byte.
+std::size_t get_input_cost(const FrameHeader& header) {
+  constexpr std::size_t kShortFrameBytes = 512;
+  if (header.type == FrameType::kControlFragment)
+    return 1 + 2 * header.payload_bytes / kShortFrameBytes;
+  return header.payload_bytes < kShortFrameBytes ? 1 : 0;
+}
+
 }  // namespace
 
-TransportLink::TransportLink(TimePoint now, LinkId link_id, Uplink& uplink,
+TransportLink::TransportLink(TimePoint now, LinkId link_id, int wire_version, Uplink& uplink,
                              TransportListener& listener)
-    : link_id_(link_id), uplink_(uplink), listener_(listener), ack_tracker_(now) {
+    : link_id_(link_id),
+      wire_version_(wire_version),
+      uplink_(uplink),
+      listener_(listener),
+      ack_tracker_(now) {
   statistics_.last_receive_time = now;
   update_rtt_statistics();
 }
@@ -41,17 +56,29 @@ void TransportLink::add_message(Channel channel, SharedBytes message) {
   senders_[static_cast<std::size_t>(channel)].add_message(std::move(message));
 }
 
-void TransportLink::handle_packet(TimePoint now, TimePoint arrival_time, ByteSpan packet) {
-  WireReader reader(packet);
-  const PacketHeader header = read_packet_header(reader);
+void TransportLink::count_received_packet(TimePoint now, ByteSpan packet) {
   statistics_.last_receive_time = now;
   statistics_.received_bytes += packet.size() + kPacketOverheadBytes;
-  if (!ack_tracker_.add_packet(arrival_time, header, statistics_.min_rtt)) return;
+}
+
+void TransportLink::discard_packet(TimePoint now, ByteSpan packet) {
+  count_received_packet(now, packet);
+  ++statistics_.throttled_packet_count;
+}
+
+std::size_t TransportLink::handle_packet(TimePoint now, TimePoint arrival_time, ByteSpan packet) {
+  WireReader reader(packet);
+  const PacketHeader header = read_packet_header(reader);
+  count_received_packet(now, packet);
+  if (!ack_tracker_.add_packet(arrival_time, header, statistics_.min_rtt)) return 1;
   if (header.has_ack) handle_ack(now, arrival_time, read_acknowledgement(reader));
+  std::size_t cost = header.has_ack || reader.is_empty() ? 1 : 0;
   while (!reader.is_empty()) {
     const FrameHeader frame_header = read_frame_header(reader);
     handle_frame(now, frame_header, reader.read_bytes("frame_payload", frame_header.payload_bytes));
+    cost += get_input_cost(frame_header);
   }
+  return cost;
 }
 
 void TransportLink::handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack) {
@@ -73,6 +100,8 @@ void TransportLink::handle_ack(TimePoint now, TimePoint arrival_time, const Ackn
 void TransportLink::handle_frame(TimePoint now, const FrameHeader& header, ByteSpan payload) {
   if (header.type == FrameType::kDatagram) {
     listener_.handle_datagram(now, link_id_, payload);
+  } else if (header.type == FrameType::kMtuFailure) {
+    statistics_.is_unusable = true;
   } else if (is_fragment_type(header.type)) {
     MessageReceiver& receiver = receivers_[static_cast<std::size_t>(header.type)];
     receiver.add_fragment(header, payload);
@@ -89,9 +118,21 @@ std::optional<Bytes> TransportLink::pop_message(MessageReceiver& receiver) {
   return message;
 }
 
+void TransportLink::validate_mtu(TimePoint now, const SentPacket& packet, bool is_lost) {
+  if (is_lost && !is_responsive()) return mtu_validator_.handle_outage();
+  mtu_validator_.handle_outcome(now, packet, is_lost);
+  if (!mtu_validator_.has_failed() || mtu_failure_state_ != MtuFailureState::kNone) return;
+  if (wire_version_ == kMinWireVersion) {
+    statistics_.is_unusable = true;
+  } else {
+    mtu_failure_state_ = MtuFailureState::kUnsent;
+  }
+}
+
 void TransportLink::handle_packet_outcome(TimePoint now, const SentPacket& packet,
                                           const PacketOutcome& outcome) {
   uplink_.handle_outcome(link_id_, packet, outcome);
+  validate_mtu(now, packet, outcome.is_lost);
   if (packet.kind == PacketKind::kTrain) return;  // A train may overflow a queue by design.
   statistics_.lost_packet_count += outcome.is_lost;
   if (outcome.is_lost && !is_responsive()) return;  // An outage is not congestion.
@@ -114,6 +155,10 @@ void TransportLink::handle_frame_outcome(TimePoint now, const SentFrame& frame, 
   if (is_fragment_type(frame.type)) {
     senders_[static_cast<std::size_t>(frame.type)].handle_fragment_outcome(frame.identifier,
                                                                            is_lost);
+  } else if (frame.type == FrameType::kMtuFailure) {
+    // The owner closes an unusable link, so the peer must know the reason first.
+    if (is_lost) mtu_failure_state_ = MtuFailureState::kUnsent;
+    statistics_.is_unusable |= !is_lost;
   } else if (is_lost) {
     listener_.handle_datagram_loss(now, link_id_, frame.identifier);
   }
@@ -141,6 +186,10 @@ void TransportLink::request_keepalive(TimePoint now) {
 
 void TransportLink::handle_keepalive_timer(TimePoint now) {
   request_keepalive(now);
+  if (++keepalive_count_ <= kMaxRttPingCount &&
+      loss_detector_.get_rtt_estimator().has_unconfirmed_claim()) {
+    request_ping();
+  }
   loss_detector_.expire_packets(now);
   window_.expire_reduction(now);
 }
@@ -149,7 +198,7 @@ TimePoint TransportLink::get_next_deadline(TimePoint now) const {
   return std::min({loss_detector_.get_loss_deadline(), tail_ping_deadline_, ack_timeout_deadline_,
                    fast_keepalive_deadline_,
                    window_.get_release_time() <= now ? kNoDeadline : window_.get_release_time(),
-                   is_packet_due(now) ? kNoDeadline : ack_tracker_.get_ack_deadline()});
+                   is_packet_due(now) ? kNoDeadline : get_due_time()});
 }
 
 void TransportLink::start_packet(TimePoint now, std::size_t reserved_bytes,
@@ -189,13 +238,37 @@ bool TransportLink::append_datagram(OutgoingDatagram& datagram, OutgoingPacket& 
   return true;
 }
 
-void TransportLink::append_padding(OutgoingPacket& packet) {
+void TransportLink::start_due_packet(TimePoint now, OutgoingPacket& packet) {
+  if (mtu_failure_state_ == MtuFailureState::kUnsent) {
+    mtu_failure_state_ = MtuFailureState::kSent;
+    request_ping();
+    start_packet(now, kMaxPacketBytes, packet);
+    append_frame({FrameType::kMtuFailure}, {}, {}, packet);
+    loss_detector_.add_frame({FrameType::kMtuFailure});
+  } else if (mtu_validator_.get_probe_time() <= now) {
+    mtu_validator_.record_probe(now);
+    request_ping();
+    start_packet(now, kMaxPacketBytes, packet);
+    // One frame cannot fill a packet.
+    for (const std::size_t frame_count : {2, 1}) {
+      const std::size_t padding_bytes = get_free_bytes(packet) / frame_count - get_frame_bytes({});
+      append_frame({FrameType::kPadding, padding_bytes},
+                   ByteSpan(kPaddingBytes).first(padding_bytes), {}, packet);
+    }
+    request_ping();  // Its acknowledgement reveals the loss of the probe.
+  } else {
+    start_packet(now, 0, packet);
+  }
+}
+
+void TransportLink::append_train_padding(OutgoingPacket& packet) {
+  BLOCKRELAY_DEBUG_CHECK(!header_.has_ack);
   append_frame({FrameType::kPadding, kPaddingBytes.size()}, {}, {.bytes = kPaddingBytes}, packet);
   is_train_packet_ = true;
   header_.ack_policy = std::max(header_.ack_policy, AckPolicy::kDelayed);
 }
 
-void TransportLink::finish_packet(TimePoint now, OutgoingPacket& packet) {
+std::size_t TransportLink::finish_packet(TimePoint now, OutgoingPacket& packet) {
   SentPacket sent_packet{
       .send_time = now,
       .wire_bytes = static_cast<std::uint16_t>(kMaxWireBytes - get_free_bytes(packet))};
@@ -219,6 +292,7 @@ void TransportLink::finish_packet(TimePoint now, OutgoingPacket& packet) {
                               : kNoDeadline;
   }
   packet.head.front() = encode_packet_flags(header_);
+  return sent_packet.wire_bytes;
 }
 
 void TransportLink::update_rtt_statistics() {

@@ -5,6 +5,7 @@
 #include "transport/congestion_window.h"
 #include "transport/loss_detector.h"
 #include "transport/message_channel.h"
+#include "transport/mtu_validator.h"
 #include "transport/uplink.h"
 
 namespace blockrelay {
@@ -13,11 +14,15 @@ namespace blockrelay {
 /// packets before it, so data is never retransmitted on a timeout alone.
 class TransportLink final : private OutcomeListener {
  public:
-  TransportLink(TimePoint now, LinkId link_id, Uplink& uplink, TransportListener& listener);
+  TransportLink(TimePoint now, LinkId link_id, int wire_version, Uplink& uplink,
+                TransportListener& listener);
   TransportLink(const TransportLink&) = delete;
 
   void add_message(Channel channel, SharedBytes message);
-  void handle_packet(TimePoint now, TimePoint arrival_time, ByteSpan packet);
+  /// Returns the packet's cost for FairShares::charge_input.
+  std::size_t handle_packet(TimePoint now, TimePoint arrival_time, ByteSpan packet);
+  /// Only counts the packet. The peer sees a loss.
+  void discard_packet(TimePoint now, ByteSpan packet);
   void handle_timeout(TimePoint now);
   void handle_keepalive_timer(TimePoint now);
   void request_ping() { requested_policy_ = AckPolicy::kImmediate; }
@@ -29,18 +34,22 @@ class TransportLink final : private OutcomeListener {
   void append_fragments(Channel channel, OutgoingPacket& packet);
   /// Consumes the datagram, or returns false if it does not fit.
   bool append_datagram(OutgoingDatagram& datagram, OutgoingPacket& packet);
-  /// Makes the packet a part of a train. Precondition: kMaxPacketBytes were reserved.
-  void append_padding(OutgoingPacket& packet);
-  void finish_packet(TimePoint now, OutgoingPacket& packet);
+  /// Makes the packet a part of a train. start_packet must have reserved kMaxPacketBytes.
+  void append_train_padding(OutgoingPacket& packet);
+  /// Replaces start_packet if is_packet_due() and there is nothing to append.
+  void start_due_packet(TimePoint now, OutgoingPacket& packet);
+  /// Returns the packet's wire bytes.
+  std::size_t finish_packet(TimePoint now, OutgoingPacket& packet);
 
-  /// Returns true if a packet must be sent, even one without frames.
+  /// Returns true if an acknowledgement, a ping, a keepalive or an MTU probe or failure is due.
   bool is_packet_due(TimePoint now) const {
-    return requested_policy_ != AckPolicy::kNone || ack_tracker_.get_ack_deadline() <= now;
+    return requested_policy_ != AckPolicy::kNone || get_due_time() <= now ||
+           mtu_failure_state_ == MtuFailureState::kUnsent;
   }
   /// Returns false while several consecutive pings are unanswered.
   bool is_responsive() const { return timeout_count_ < kUnresponsiveTimeoutCount; }
   bool has_window_space(std::size_t extra_window_bytes = 0) const {
-    return is_responsive() &&
+    return is_responsive() && !mtu_validator_.is_failing() &&
            loss_detector_.get_in_flight_bytes() < window_.get_window_bytes() + extra_window_bytes;
   }
   bool can_send_data(TimePoint now) const {
@@ -57,6 +66,13 @@ class TransportLink final : private OutcomeListener {
   /// The fourth timeout comes 175 ms after the first, which is longer than a scheduling delay.
   static constexpr unsigned kUnresponsiveTimeoutCount = 4;
 
+  enum class MtuFailureState : std::uint8_t { kNone, kUnsent, kSent };
+
+  TimePoint get_due_time() const {
+    return std::min(ack_tracker_.get_ack_deadline(), mtu_validator_.get_probe_time());
+  }
+  void count_received_packet(TimePoint now, ByteSpan packet);
+  void validate_mtu(TimePoint now, const SentPacket& packet, bool is_lost);
   void handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack);
   void handle_frame(TimePoint now, const FrameHeader& header, ByteSpan payload);
   /// Also updates the statistics, which the listener may read.
@@ -69,6 +85,7 @@ class TransportLink final : private OutcomeListener {
   Duration get_ack_timeout() const;
 
   LinkId link_id_;
+  int wire_version_;
   Uplink& uplink_;
   TransportListener& listener_;
   LinkStatistics statistics_;
@@ -77,12 +94,15 @@ class TransportLink final : private OutcomeListener {
   /// These two describe the packet that is being assembled.
   PacketHeader header_;
   bool is_train_packet_ = false;
+  MtuFailureState mtu_failure_state_ = MtuFailureState::kNone;
   unsigned timeout_count_ = 0;
+  std::uint64_t keepalive_count_ = 0;
   TimePoint ack_timeout_deadline_ = kNoDeadline;
   TimePoint tail_ping_deadline_ = kNoDeadline;
   TimePoint fast_keepalive_deadline_ = kNoDeadline;
   AckTracker ack_tracker_;
   CongestionWindow window_;
+  MtuValidator mtu_validator_;
   LossDetector loss_detector_{*this};
   std::array<MessageSender, 2> senders_{MessageSender(Channel::kControl),
                                         MessageSender(Channel::kBulk)};

@@ -30,15 +30,18 @@ bool LossDetector::handle_ack(TimePoint now, TimePoint arrival_time, const Ackno
   check_range("ack_end_number", ack.ranges.front().end, 0, next_packet_number_);
   acknowledged_end_number_ = std::max(acknowledged_end_number_, ack.ranges.front().end);
   bool has_new_packet = false;
+  if (!ack.arrivals.empty() && ack.arrivals.back().packet_number >= first_packet_number_) {
+    // The last packet to arrive has waited least for this acknowledgement.
+    const auto& [packet_number, age] = ack.arrivals.back();
+    const Record& record = records_[packet_number - first_packet_number_];
+    if (!record.is_resolved)
+      rtt_estimator_.add_sample(now, arrival_time - record.packet.send_time, age);
+  }
   for (const PacketArrival& arrival : ack.arrivals) {
     if (arrival.packet_number < first_packet_number_) continue;
     Record& record = records_[arrival.packet_number - first_packet_number_];
     if (record.is_resolved) continue;
     const TimePoint send_time = record.packet.send_time;
-    if (!has_new_packet) {
-      rtt_estimator_.add_sample(now,
-                                std::max<Duration>(arrival_time - send_time - arrival.age, 1us));
-    }
     has_new_packet = true;
     const Duration delay = ack.timestamp - arrival.age - send_time.time_since_epoch();
     const Duration queue_delay = delay - min_one_way_delay_.add_sample(now, delay);

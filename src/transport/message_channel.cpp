@@ -22,6 +22,7 @@ void MessageSender::add_message(SharedBytes message) {
 }
 
 FrameHeader MessageSender::peek_fragment() const {
+  BLOCKRELAY_DEBUG_CHECK(has_sendable_fragment());
   const auto type = static_cast<FrameType>(channel_);
   if (!lost_numbers_.empty()) {
     const SentFragment& fragment = sent_fragments_[lost_numbers_.front() - first_number_];

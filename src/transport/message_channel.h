@@ -23,7 +23,7 @@ class MessageSender {
     return !lost_numbers_.empty() ||
            (!unsent_messages_.empty() && sent_fragments_.size() < get_fragment_window(channel_));
   }
-  /// Describes the next fragment. Precondition, also of pop_fragment: has_sendable_fragment().
+  /// Describes the next fragment, which must exist.
   FrameHeader peek_fragment() const;
   /// Returns its payload. The caller later reports the outcome exactly once.
   SharedBytes pop_fragment();

@@ -1,12 +1,14 @@
 // Chooses each packet of a node at the moment at which the pacer can send it.
+#include "transport/fair_shares.h"
 #include "transport/link.h"
 
 namespace blockrelay {
 namespace {
 
 constexpr Duration kMaxKeepaliveInterval = 1s;
-/// Bulk messages get one fifth of the packets of a contended uplink.
-constexpr unsigned kDataPacketsPerBulkPacket = 4;
+/// Bulk messages and demoted links get one fifth of the packets of a contended uplink. More would
+/// speed up a peer's catch-up during a block, and slow that block.
+constexpr unsigned kDataPacketsPerBackgroundPacket = 4;
 /// Lets control messages pass a congestion window that other traffic has filled.
 constexpr std::size_t kControlWindowBytes = 32 * kMaxWireBytes;
 /// Keeps repeated probes out of the pauses within one block's transfer.
@@ -24,9 +26,12 @@ class PacedTransport final : public Transport {
 
   void set_listener(TransportListener& listener) override { listener_ = &listener; }
 
-  void add_link(TimePoint now, LinkId link_id) override {
+  void add_link(TimePoint now, LinkId link_id, const LinkProperties& properties) override {
+    BLOCKRELAY_CHECK(listener_ != nullptr);
     now_ = now;
-    links_.emplace(link_id, std::make_unique<TransportLink>(now, link_id, uplink_, *listener_));
+    links_.emplace(link_id, std::make_unique<TransportLink>(now, link_id, properties.wire_version,
+                                                            uplink_, *listener_));
+    shares_.add_link(now, link_id, properties.subnet_id);
     if (open_links_.none()) keepalive_deadline_ = now + kMaxKeepaliveInterval;
     timer_deadline_ = std::min(timer_deadline_, keepalive_deadline_);
     open_links_.set(link_id);
@@ -35,12 +40,13 @@ class PacedTransport final : public Transport {
 
   void remove_link(LinkId link_id) override {
     for (LinkSet* links : {&open_links_, &responsive_links_, &writable_links_, &due_links_,
-                           &control_queue_.links, &bulk_queue_.links}) {
+                           &control_links_, &bulk_links_}) {
       links->reset(link_id);
     }
     if (datagram_.link_id == link_id) has_datagram_ = false;
     uplink_.monitor.set_responsive_link_count(responsive_links_.count());
     uplink_.prober.remove_link(link_id);
+    shares_.remove_link(link_id);
     links_.erase(link_id);
   }
 
@@ -66,7 +72,9 @@ class PacedTransport final : public Transport {
   void handle_packet(TimePoint now, TimePoint arrival_time, LinkId link_id,
                      ByteSpan packet) override {
     now_ = now;
-    links_.at(link_id)->handle_packet(now, arrival_time, packet);
+    TransportLink& link = *links_.at(link_id);
+    if (!shares_.admit_input(now, link_id)) return link.discard_packet(now, packet);
+    shares_.charge_input(link_id, link.handle_packet(now, arrival_time, packet));
     update_link_state(link_id);
   }
 
@@ -77,11 +85,17 @@ class PacedTransport final : public Transport {
     if (is_waiting_for_pacer_) return false;
     if (uplink_.pacer.has_stalled(now)) uplink_.monitor.record_stall();
     if (timer_deadline_ <= now) run_timers();
-    if (!assemble_packet(packet)) {
+    shares_.refill_budgets(now);
+    const std::optional<PacketClass> packet_class = assemble_packet(packet);
+    if (!packet_class) {
       uplink_.pacer.mark_idle();
       return false;
     }
-    links_.at(packet.link_id)->finish_packet(now, packet);
+    const std::size_t wire_bytes = links_.at(packet.link_id)->finish_packet(now, packet);
+    if (packet_class != PacketClass::kTrain) {
+      shares_.charge_output(now, packet.link_id, uplink_.get_transmission_time(wire_bytes),
+                            packet_class == PacketClass::kPriority);
+    }
     update_link_state(packet.link_id);
     if (uplink_.monitor.needs_another_link()) ping_unused_link();
     return true;
@@ -92,12 +106,7 @@ class PacedTransport final : public Transport {
   }
 
  private:
-  /// The links that can send a fragment of one channel, served in round-robin order.
-  struct ChannelQueue {
-    Channel channel;
-    LinkSet links;
-    LinkId previous_link_id = 0;
-  };
+  enum class PacketClass { kTrain, kPriority, kOrdinary };
 
   LinkId find_next_link(const LinkSet& links, LinkId previous_id) const {
     return links_.get_link_id(links.find_next_index(get_link_index(previous_id)));
@@ -116,9 +125,9 @@ class PacedTransport final : public Transport {
     }
     writable_links_[link_id] = link.can_send_data(now_);
     due_links_[link_id] = link.is_packet_due(now_);
-    control_queue_.links[link_id] = link.get_sender(Channel::kControl).has_sendable_fragment() &&
-                                    link.has_window_space(kControlWindowBytes);
-    bulk_queue_.links[link_id] =
+    control_links_[link_id] = link.get_sender(Channel::kControl).has_sendable_fragment() &&
+                              link.has_window_space(kControlWindowBytes);
+    bulk_links_[link_id] =
         link.get_sender(Channel::kBulk).has_sendable_fragment() && writable_links_[link_id];
     timer_deadline_ = std::min(timer_deadline_, link.get_next_deadline(now_));
   }
@@ -156,23 +165,61 @@ class PacedTransport final : public Transport {
     update_link_state(*nearest_id);
   }
 
+  std::optional<PacketClass> assemble_packet(OutgoingPacket& packet) {
+    if (uplink_.prober.is_sending_train() && assemble_train_packet(packet)) {
+      return PacketClass::kTrain;
+    }
+    const LinkSet& exhausted_links = shares_.get_exhausted_links();
+    const auto packet_class = assemble_packet_for_links(open_links_ & ~exhausted_links, packet);
+    if (packet_class || exhausted_links.none()) return packet_class;
+    return assemble_packet_for_links(exhausted_links, packet);
+  }
+
   /// Tries the sources of packets in the order of their priority.
-  bool assemble_packet(OutgoingPacket& packet) {
-    if (uplink_.prober.is_sending_train()) return assemble_train_packet(packet);
-    if (assemble_fragment_packet(control_queue_, packet) ||
-        assemble_datagram_packet(DatagramClass::kUrgent, open_links_, packet)) {
-      append_urgent_datagrams(packet);
-      return true;
+  std::optional<PacketClass> assemble_packet_for_links(const LinkSet& links,
+                                                       OutgoingPacket& packet) {
+    if (assemble_priority_packet(links & ~shares_.get_demoted_links(), packet)) {
+      return PacketClass::kPriority;
     }
-    if (assemble_empty_packet(packet) || assemble_train_packet(packet)) return true;
-    const bool is_bulk_due =
-        data_packet_count_ >= kDataPacketsPerBulkPacket && bulk_queue_.links.any();
-    if (!is_bulk_due && assemble_datagram_packet(DatagramClass::kData, writable_links_, packet)) {
+    if (assemble_train_packet(packet)) return PacketClass::kTrain;
+    const bool is_background_due = data_packet_count_ >= kDataPacketsPerBackgroundPacket;
+    if (is_background_due && assemble_background_packet(links, packet)) {
+      return PacketClass::kOrdinary;
+    }
+    if (assemble_datagram_packet(DatagramClass::kData, links & writable_links_, packet)) {
       ++data_packet_count_;
+      return PacketClass::kOrdinary;
+    }
+    if (is_background_due || !assemble_background_packet(links, packet)) return std::nullopt;
+    return PacketClass::kOrdinary;
+  }
+
+  bool assemble_priority_packet(const LinkSet& links, OutgoingPacket& packet) {
+    if (const LinkSet candidates = links & control_links_; candidates.any()) {
+      previous_control_link_id_ = find_next_link(candidates, previous_control_link_id_);
+      assemble_fragment_packet(previous_control_link_id_, Channel::kControl, packet);
+    } else if (!assemble_datagram_packet(DatagramClass::kUrgent, links, packet)) {
+      return assemble_due_packet(links & due_links_, packet);
+    }
+    if (!shares_.get_demoted_links()[packet.link_id]) append_urgent_datagrams(packet);
+    return true;
+  }
+
+  /// Serves the links that have bulk messages or are demoted, in round-robin order.
+  bool assemble_background_packet(const LinkSet& links, OutgoingPacket& packet) {
+    const LinkSet& demoted_links = shares_.get_demoted_links();
+    LinkId& link_id = previous_background_link_id_;
+    for (LinkSet candidates = links & (bulk_links_ | demoted_links); candidates.any();
+         candidates.reset(link_id)) {
+      link_id = find_next_link(candidates, link_id);
+      if (!demoted_links[link_id] || !assemble_priority_packet(LinkSet().set(link_id), packet)) {
+        if (!bulk_links_[link_id]) continue;
+        assemble_fragment_packet(link_id, Channel::kBulk, packet);
+      }
+      data_packet_count_ = 0;
       return true;
     }
-    data_packet_count_ = 0;
-    return assemble_fragment_packet(bulk_queue_, packet);
+    return false;
   }
 
   bool assemble_train_packet(OutgoingPacket& packet) {
@@ -181,18 +228,14 @@ class PacedTransport final : public Transport {
     TransportLink& link = *links_.at(links_.get_link_id(train_packet->link_index));
     if (train_packet->is_last) link.request_ping();
     link.start_packet(now_, kMaxPacketBytes, packet);
-    link.append_padding(packet);
+    link.append_train_padding(packet);
     return true;
   }
 
-  bool assemble_fragment_packet(ChannelQueue& queue, OutgoingPacket& packet) {
-    if (queue.links.none()) return false;
-    queue.previous_link_id = find_next_link(queue.links, queue.previous_link_id);
-    TransportLink& link = *links_.at(queue.previous_link_id);
-    link.start_packet(now_, get_frame_bytes(link.get_sender(queue.channel).peek_fragment()),
-                      packet);
-    link.append_fragments(queue.channel, packet);
-    return true;
+  void assemble_fragment_packet(LinkId link_id, Channel channel, OutgoingPacket& packet) {
+    TransportLink& link = *links_.at(link_id);
+    link.start_packet(now_, get_frame_bytes(link.get_sender(channel).peek_fragment()), packet);
+    link.append_fragments(channel, packet);
   }
 
   bool assemble_datagram_packet(DatagramClass datagram_class, const LinkSet& links,
@@ -204,11 +247,10 @@ class PacedTransport final : public Transport {
     return true;
   }
 
-  /// Assembles an acknowledgement, a ping or a keepalive.
-  bool assemble_empty_packet(OutgoingPacket& packet) {
-    if (due_links_.none()) return false;
-    previous_due_link_id_ = find_next_link(due_links_, previous_due_link_id_);
-    links_.at(previous_due_link_id_)->start_packet(now_, 0, packet);
+  bool assemble_due_packet(const LinkSet& links, OutgoingPacket& packet) {
+    if (links.none()) return false;
+    previous_due_link_id_ = find_next_link(links, previous_due_link_id_);
+    links_.at(previous_due_link_id_)->start_due_packet(now_, packet);
     return true;
   }
 
@@ -226,13 +268,8 @@ class PacedTransport final : public Transport {
     datagram_.head.clear();
     datagram_.tail = {};
     if (!listener_->poll_datagram(now_, datagram_class, links, datagram_)) return false;
-    const std::size_t datagram_bytes = make_datagram_header(datagram_).payload_bytes;
-    if (datagram_bytes > kMaxDatagramBytes || !links[datagram_.link_id]) {
-      throw std::logic_error(
-          "poll_datagram returned datagram_bytes=" + std::to_string(datagram_bytes) +
-          " for link_id=" + std::to_string(datagram_.link_id) +
-          ": expected at most kMaxDatagramBytes for one of writable_links");
-    }
+    BLOCKRELAY_CHECK(make_datagram_header(datagram_).payload_bytes <= kMaxDatagramBytes);
+    BLOCKRELAY_CHECK(links[datagram_.link_id]);
     has_datagram_ = true;
     return true;
   }
@@ -248,14 +285,18 @@ class PacedTransport final : public Transport {
   LinkSet responsive_links_;
   LinkSet writable_links_;
   LinkSet due_links_;
+  /// The links that can send a fragment of each channel.
+  LinkSet control_links_;
+  LinkSet bulk_links_;
   LinkId previous_due_link_id_ = 0;
-  ChannelQueue control_queue_{Channel::kControl};
-  ChannelQueue bulk_queue_{Channel::kBulk};
-  /// The data datagrams since the last bulk packet.
+  LinkId previous_control_link_id_ = 0;
+  LinkId previous_background_link_id_ = 0;
+  /// The data datagrams since the last background packet.
   std::size_t data_packet_count_ = 0;
   /// Between packets, has_datagram_ means that an urgent datagram did not fit in the last one.
   OutgoingDatagram datagram_;
   bool has_datagram_ = false;
+  FairShares shares_;
   Uplink uplink_;
 };
 

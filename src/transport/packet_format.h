@@ -47,7 +47,14 @@ struct Acknowledgement {
 };
 
 /// The fragment types have the values of their Channel.
-enum class FrameType : std::uint8_t { kControlFragment, kBulkFragment, kDatagram, kPadding };
+/// kMtuFailure has no payload, and says that its sender's full-size packets do not arrive.
+enum class FrameType : std::uint8_t {
+  kControlFragment,
+  kBulkFragment,
+  kDatagram,
+  kPadding,
+  kMtuFailure = 7
+};
 
 struct FrameHeader {
   FrameType type = FrameType::kPadding;

@@ -14,8 +14,11 @@ class Uplink {
 
   void add_packet(LinkId link_id, SentPacket& packet) {
     monitor.add_packet(link_id, packet);
-    pacer.add_packet(packet.send_time,
-                     from_seconds(packet.wire_bytes / controller.get_pacing_rate()));
+    pacer.add_packet(packet.send_time, get_transmission_time(packet.wire_bytes));
+  }
+
+  Duration get_transmission_time(std::size_t wire_bytes) const {
+    return from_seconds(static_cast<double>(wire_bytes) / controller.get_pacing_rate());
   }
 
   void handle_outcome(LinkId link_id, const SentPacket& packet, const PacketOutcome& outcome) {

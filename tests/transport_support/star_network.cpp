@@ -21,23 +21,48 @@ testnet::NetworkConfig make_network_config(const StarOptions& options) {
   testnet::NetworkConfig config{.seed = options.seed,
                                 .queue_capacity = options.queue_capacity,
                                 .loss_burst_length = options.loss_burst_length,
+                                .tcp_rtt = options.tcp_rtt,
                                 .jitter = options.jitter,
                                 .duplication_rate = options.duplication_rate};
   // The last node is the competing flow's destination.
-  config.nodes.assign(options.rtts.size() + 2, {rate, 4 * rate});
+  config.nodes.assign(options.rtts.size() + 2, {.uplink_rate = rate,
+                                                .downlink_rate = 4 * rate,
+                                                .jitter_reorders = options.jitter_reorders,
+                                                .wakeup_delay = options.peer_wakeup_delay});
+  testnet::AccessLink& sender_link = config.nodes.front();
+  sender_link.burst_bytes = options.burst_bytes;
+  sender_link.tcp_flow_count = options.tcp_flow_count;
+  sender_link.has_fair_queueing = options.has_fair_queueing;
+  sender_link.wakeup_delay = {};
   for (std::size_t index = 0; index < options.downlink_mbps.size(); ++index) {
     config.nodes[index + 1].downlink_rate = from_mbps(options.downlink_mbps[index]);
   }
   config.get_path = [options](NodeIndex source, NodeIndex destination) {
     const std::size_t peer_index = std::max(source, destination) - 1;
     if (peer_index == options.rtts.size()) return testnet::PathProperties{};
-    return testnet::PathProperties{options.rtts[peer_index] / 2, options.loss_rate};
+    return testnet::PathProperties{options.rtts[peer_index] / 2, options.loss_rate,
+                                   destination == 1 ? options.mtu_bytes : SIZE_MAX};
   };
   return config;
 }
 
 TimePoint scale_time(TimePoint time, double factor) {
   return TimePoint(std::chrono::ceil<Duration>(time.time_since_epoch() * factor));
+}
+
+/// Leaves the packet unchanged if the result would be too long.
+void alter_acknowledgement(Bytes& packet, const std::function<void(Acknowledgement&)>& alter) {
+  WireReader reader(packet);
+  const PacketHeader header = read_packet_header(reader);
+  if (!header.has_ack) return;
+  Acknowledgement ack = read_acknowledgement(reader);
+  alter(ack);
+  Bytes altered_packet;
+  WireWriter writer(altered_packet);
+  write_packet_header(writer, header);
+  write_acknowledgement(writer, ack);
+  writer.write_bytes(reader.get_remainder());
+  if (altered_packet.size() <= kMaxPacketBytes) packet = altered_packet;
 }
 
 }  // namespace
@@ -49,7 +74,10 @@ StarNetwork::StarNetwork(StarOptions options)
     Node& peer = nodes_.emplace_back(TransportConfig{});
     if (index < options_.clock_speeds.size()) peer.clock_speed = options_.clock_speeds[index];
     schedule_event(get_time() + 3 * options_.rtts[index], [this, index, &peer] {
-      get_sender().transport->add_link(get_time(), static_cast<LinkId>(index));
+      const auto& subnet_ids = options_.subnet_ids;
+      get_sender().transport->add_link(
+          get_time(), static_cast<LinkId>(index),
+          {.subnet_id = index < subnet_ids.size() ? subnet_ids[index] : 0});
       peer.endpoint.transport->add_link(scale_time(get_time(), peer.clock_speed), 0);
       poll_endpoints();
     });
@@ -108,6 +136,9 @@ void StarNetwork::send_packet(NodeIndex source, OutgoingPacket& packet) {
   packet.head.insert(packet.head.end(), packet.tail.bytes.begin(), packet.tail.bytes.end());
   if (packet.head.size() > kMaxPacketBytes)
     throw std::length_error("packet exceeds kMaxPacketBytes");
+  if (source != 0 && options_.falsify_ack) {
+    alter_acknowledgement(packet.head, std::bind_front(options_.falsify_ack, source - 1));
+  }
   const std::size_t record_bytes = packet.head.size() + kDtlsRecordBytes;
   const auto deliver_packet = [=, this, plaintext = share_bytes(packet.head)] {
     const TimePoint now = scale_time(get_time(), nodes_[destination].clock_speed);
@@ -168,6 +199,7 @@ void StarNetwork::start_transfer(const LinkSet& links, std::size_t datagram_coun
   get_sender().target_links = links;
   get_sender().unsent_data_count = datagram_count;
   poll_node(0);
+  initial_tcp_bytes_ = model_.get_node_counters(0).tcp_bytes;
 }
 
 TransferResult StarNetwork::send_burst(const LinkSet& links, Duration duration) {
@@ -182,7 +214,7 @@ TransferResult StarNetwork::send_burst(const LinkSet& links, Duration duration) 
       end_time = std::max(end_time, datagram.time - options_.rtts[index] / 2);
     }
   }
-  return summarize_transfer(end_time - start_time);
+  return summarize_transfer(end_time - start_time - options_.jitter - options_.peer_wakeup_delay);
 }
 
 TransferResult StarNetwork::send_continuously(const LinkSet& links, Duration duration) {
@@ -193,7 +225,9 @@ TransferResult StarNetwork::send_continuously(const LinkSet& links, Duration dur
 
 TransferResult StarNetwork::summarize_transfer(Duration duration) {
   const double bytes_per_mbps = from_mbps(1) * to_seconds(duration);
-  TransferResult result{.competitor_mbps = competitor_delivered_bytes_ / bytes_per_mbps};
+  const double tcp_bytes = model_.get_node_counters(0).tcp_bytes - initial_tcp_bytes_;
+  TransferResult result{.competitor_mbps =
+                            (competitor_delivered_bytes_ + tcp_bytes) / bytes_per_mbps};
   double received_count = 0;
   for (std::size_t index = 0; index < options_.rtts.size(); ++index) {
     const auto& datagrams = get_peer(index).received_datagrams;

@@ -6,6 +6,7 @@
 #include "testnet/network/network_model.h"
 #include "tests/transport_support/event_queue.h"
 #include "tests/transport_support/test_endpoint.h"
+#include "transport/packet_format.h"
 
 namespace blockrelay {
 
@@ -30,6 +31,19 @@ struct StarOptions {
   /// Upper limit of the uniform delay of each timer.
   Duration timer_lateness{};
   TransportConfig sender_config;
+  bool jitter_reorders = true;
+  /// These three describe the sender's uplink, as in testnet::AccessLink.
+  double burst_bytes = 0;
+  unsigned tcp_flow_count = 0;
+  bool has_fair_queueing = false;
+  Duration tcp_rtt = 40ms;
+  Duration peer_wakeup_delay{};
+  /// The MTU of the path from the sender to the first peer.
+  std::size_t mtu_bytes = SIZE_MAX;
+  /// The subnets of the first peers. The others are in subnet 0.
+  std::vector<std::uint64_t> subnet_ids;
+  /// Alters each acknowledgement that a peer sends.
+  std::function<void(std::size_t peer_index, Acknowledgement& ack)> falsify_ack;
 };
 
 /// Other traffic through the sender's uplink.
@@ -101,6 +115,7 @@ class StarNetwork : public TestEventQueue {
   CompetingFlow competitor_;
   double competitor_window_bytes_ = 0;
   double competitor_delivered_bytes_ = 0;
+  std::uint64_t initial_tcp_bytes_ = 0;
   TimePoint competitor_recovery_end_ = kDistantPast;
 };
 

@@ -1,0 +1,92 @@
+#include "transport/fair_shares.h"
+
+#include <algorithm>
+#include <map>
+
+namespace blockrelay {
+namespace {
+
+/// A link can save its share for this long. More lets the stream order a larger block's symbols
+/// freely; less restrains a greedy peer sooner.
+constexpr Duration kMaxOutputCredit = 4s;
+/// Less than the maximum, so that reconnecting gains little.
+constexpr Duration kInitialOutputCredit = 1s;
+/// The step in which unused shares are redistributed. A smaller one costs more passes over links.
+constexpr Duration kRedistributionStep = 10ms;
+/// The part of a share that may precede data. Flooding peers can take it from a block; a smaller
+/// part would delay the statuses and descriptors of correct peers.
+constexpr double kPriorityFraction = 0.25;
+constexpr Duration kMaxPriorityCredit = 1s;
+/// 50,000 short messages per second. A flood can cause at most twice as many; a lower limit would
+/// discard the acknowledgements of a 10 Gbit/s transfer.
+constexpr Duration kInputPeriod = 100ms;
+constexpr std::size_t kMaxInputCost = 5'000;
+
+}  // namespace
+
+void FairShares::add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id) {
+  accounts_.emplace(link_id, {.subnet_id = subnet_id, .output_time = now - kInitialOutputCredit});
+  update_shares();
+}
+
+void FairShares::remove_link(LinkId link_id) {
+  accounts_.erase(link_id);
+  exhausted_links_.reset(link_id);
+  demoted_links_.reset(link_id);
+  update_shares();
+}
+
+void FairShares::update_shares() {
+  std::map<std::uint64_t, std::size_t> link_counts;
+  accounts_.visit_entries([&](LinkId, Account& account) { ++link_counts[account.subnet_id]; });
+  accounts_.visit_entries([&](LinkId, Account& account) {
+    account.share = 1 / static_cast<double>(link_counts.size() * link_counts[account.subnet_id]);
+  });
+}
+
+void FairShares::charge_output(TimePoint now, LinkId link_id, Duration transmission_time,
+                               bool had_priority) {
+  Account& account = accounts_.at(link_id);
+  if (exhausted_links_[link_id]) {
+    // No link with credit had a packet, so every link receives the time that this one lacks.
+    const Duration credit = account.output_time - now + kRedistributionStep;
+    accounts_.visit_entries([&](LinkId, Account& other) {
+      other.output_time = std::max(other.output_time - credit, now - kMaxOutputCredit);
+    });
+    refill_budgets(now);
+  }
+  const double cost_s = to_seconds(transmission_time) / account.share;
+  account.output_time =
+      std::max(account.output_time, now - kMaxOutputCredit) + from_seconds(cost_s);
+  exhausted_links_[link_id] = account.output_time > now;
+  if (!had_priority) return;
+  account.priority_time = std::max(account.priority_time, now - kMaxPriorityCredit) +
+                          from_seconds(cost_s / kPriorityFraction);
+  demoted_links_[link_id] = account.priority_time > now;
+}
+
+void FairShares::refill_budgets(TimePoint now) {
+  (exhausted_links_ | demoted_links_).visit_indexes([&](std::size_t index) {
+    const LinkId link_id = accounts_.get_link_id(index);
+    exhausted_links_[link_id] = accounts_.at(link_id).output_time > now;
+    demoted_links_[link_id] = accounts_.at(link_id).priority_time > now;
+  });
+}
+
+bool FairShares::admit_input(TimePoint now, LinkId link_id) {
+  if (now >= input_period_end_) {
+    input_period_end_ = now + kInputPeriod;
+    total_input_cost_ = 0;
+    accounts_.visit_entries([](LinkId, Account& account) { account.input_cost = 0; });
+  }
+  if (total_input_cost_ < kMaxInputCost) return true;
+  const Account& account = accounts_.at(link_id);
+  return static_cast<double>(account.input_cost) < account.share * kMaxInputCost;
+}
+
+void FairShares::charge_input(LinkId link_id, std::size_t cost) {
+  accounts_.at(link_id).input_cost += cost;
+  total_input_cost_ += cost;
+}
+
+}  // namespace blockrelay

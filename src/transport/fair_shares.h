@@ -1,0 +1,52 @@
+// Divides the uplink and the network thread's time among subnets, and each share among its links.
+#pragma once
+
+#include "transport/transport.h"
+
+namespace blockrelay {
+
+/// A link's share is 1 / (subnet count * links in its subnet). Three budgets follow from it:
+/// - Uplink time, for packets of every kind. A link that has exhausted it sends only when no other
+///   link can, so unused shares are divided in the same proportions.
+/// - Priority: a part of that time. Beyond it the link is demoted: its control messages, urgent
+///   datagrams and acknowledgements wait like bulk messages. Rationale: a peer can provoke all
+///   three.
+/// - Input cost. It binds only while the node's total input exceeds its limit.
+/// Complexity: O(1) per packet, and O(n log n) to add or remove one of n links.
+class FairShares {
+ public:
+  void add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id);
+  void remove_link(LinkId link_id);
+
+  /// Charges a packet that occupies the uplink for transmission_time.
+  void charge_output(TimePoint now, LinkId link_id, Duration transmission_time, bool had_priority);
+  /// Removes the links whose budgets have refilled from the two sets below.
+  void refill_budgets(TimePoint now);
+  const LinkSet& get_exhausted_links() const { return exhausted_links_; }
+  const LinkSet& get_demoted_links() const { return demoted_links_; }
+
+  /// Returns false if the link's next packet must be discarded unread.
+  bool admit_input(TimePoint now, LinkId link_id);
+  /// The unit of cost is the processing of one short message.
+  void charge_input(LinkId link_id, std::size_t cost);
+
+ private:
+  struct Account {
+    std::uint64_t subnet_id = 0;
+    double share = 1;
+    /// Token buckets, each represented by the time at which it holds 0 tokens.
+    TimePoint output_time;
+    TimePoint priority_time = kDistantPast;
+    std::size_t input_cost = 0;
+  };
+
+  void update_shares();
+
+  LinkMap<Account> accounts_;
+  LinkSet exhausted_links_;
+  LinkSet demoted_links_;
+  TimePoint input_period_end_ = kDistantPast;
+  std::size_t total_input_cost_ = 0;
+};
+
+}  // namespace blockrelay

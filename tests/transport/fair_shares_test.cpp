@@ -1,0 +1,73 @@
+#include <gtest/gtest.h>
+
+#include "tests/transport_support/star_network.h"
+
+namespace blockrelay {
+namespace {
+
+/// Queues more than the uplink can send during a test, as the replies to a flood would.
+void queue_backlog(StarNetwork& network, LinkId link_id, Channel channel) {
+  const SharedBytes message = share_bytes(Bytes(kMaxMessageBytes));
+  for (int index = 0; index < 100; ++index) {
+    network.get_sender().transport->send_message(link_id, channel, message);
+  }
+  network.poll_endpoints();
+}
+
+TEST(FairShares, ControlRepliesToAThirdOfThePeersLeaveABurstMostOfTheUplink) {
+  StarNetwork network({.uplink_mbps = 20, .rtts = std::vector<Duration>(9, 2ms)});
+  network.advance_time(5s);
+  for (const LinkId link_id : {0, 1, 2}) queue_backlog(network, link_id, Channel::kControl);
+  network.advance_time(1s);
+  EXPECT_GT(network.send_burst(LinkSet(0b111'111'000), 400ms).delivered_mbps, 20 / 1.5);
+}
+
+TEST(FairShares, AFloodThatStartsWithABurstDelaysItBriefly) {
+  StarNetwork network({.uplink_mbps = 20, .rtts = std::vector<Duration>(9, 2ms)});
+  network.advance_time(5s);
+  for (const LinkId link_id : {0, 1, 2}) queue_backlog(network, link_id, Channel::kControl);
+  EXPECT_GT(network.send_burst(LinkSet(0b111'111'000), 400ms).delivered_mbps, 0.6 * 20);
+}
+
+TEST(FairShares, ControlRepliesDoNotStarveBulkMessages) {
+  StarNetwork network({.uplink_mbps = 20, .rtts = {2ms, 50ms}});
+  network.advance_time(2s);
+  queue_backlog(network, 0, Channel::kControl);
+  queue_backlog(network, 1, Channel::kBulk);
+  network.advance_time(10s);
+  const Transport& transport = *network.get_sender().transport;
+  EXPECT_GT(transport.get_link_statistics(1).sent_bytes, 0.35 * 10 * testnet::from_mbps(20));
+}
+
+TEST(FairShares, ManyLinksOfOneSubnetGetOneShare) {
+  // Subnet 2 is idle, so subnets 0 and 1 divide its share too.
+  StarNetwork network({.uplink_mbps = 10, .subnet_ids = {1, 2}});
+  const LinkSet links = network.get_all_links().reset(1);
+  network.send_continuously(links, 8s);
+  const TransferResult result = network.send_continuously(links, 4s);
+  EXPECT_NEAR(result.peer_mbps[0], 5, 0.3);
+  EXPECT_NEAR(result.peer_mbps[2], 5.0 / 8, 0.1);
+}
+
+TEST(FairShares, DiscardsOnlyTheFloodingPeersInput) {
+  StarNetwork network({.rtts = {2ms, 2ms, 2ms, 2ms}});
+  network.advance_time(2s);
+  for (int step = 0; step < 1'000; ++step) {
+    Transport& flooder = *network.get_peer(0).transport;
+    while (flooder.get_unsent_bytes(0, Channel::kControl) < 500) {
+      flooder.send_message(0, Channel::kControl, share_bytes({0}));
+    }
+    network.get_peer(1).transport->send_message(0, Channel::kControl, share_bytes({1}));
+    network.poll_endpoints();
+    network.advance_time(1ms);
+  }
+  network.advance_time(2ms);
+  const TestEndpoint& node = network.get_sender();
+  EXPECT_LT(std::ranges::count(node.received_messages, Bytes{0}), 60'000);
+  EXPECT_EQ(std::ranges::count(node.received_messages, Bytes{1}), 1'000);
+  EXPECT_GT(node.transport->get_link_statistics(0).throttled_packet_count, 0);
+  EXPECT_EQ(node.transport->get_link_statistics(1).throttled_packet_count, 0);
+}
+
+}  // namespace
+}  // namespace blockrelay
