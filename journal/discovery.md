@@ -40,3 +40,28 @@ killed, and about 30 s later every survivor had 8 to 12 peers again.
 - Judging a peer by the time since its last announcement would close good peers at the first block after a long pause in
   production. A peer must now also miss four periods of activity.
 - A peer that had reconnected during a long back-off kept the old redial time when its link ended again.
+
+## One party with many identities
+
+**Problem.** Three subnets could take every inbound slot, and sixteen could fill an address book. In the mesh test, 30% of 300
+identities lie in 16 subnets. Each dials two nodes per second and keeps every link, while 5% of the correct nodes restart
+per minute. In the second variant, only one identity per subnet dials a given node. Cells are the share of correct nodes
+with a majority of correct links, after 1 and 4 minutes of churn.
+
+| Design | All identities dial | One per subnet |
+| --- | --- | --- |
+| Version 0.2.0 | 71%, 38% | 72%, 48% |
+| Book limits and choices per subnet; dense subnets share 3 links; eviction | 89%, 100% | 74%, 74% |
+| **Also sample 8 random nodes' addresses after each new inbound peer** | 100%, 100% | 100%, 100% |
+
+In the middle row the party still reported its own addresses in both variants, which helped the defence.
+
+A limit per subnet cannot suffice, since 16 subnets fill 8 slots with one link each. Nor can every node keep more outbound than
+inbound links. What distinguishes the party is its number of identities per subnet. The wrong guess was that a node's book would
+show that number: a full node dials nobody, so it learned no addresses. Rejected by argument: accepting only a secret random
+sixteenth of all subnets, which multiplies correct nodes' handshakes by 16.
+
+Subnets of cloud providers are dense too. The limit therefore yields below 8 peers; their nodes tend to have fewer peers.
+
+**Refused nodes.** Never passing on their addresses raised the formation time of 100 nodes from 3 to 33 s, because they are the
+ones with free slots. Passing them only to other refused nodes gives 3.5 s.

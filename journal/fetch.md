@@ -42,7 +42,8 @@ loss every row is between 0.81 and 0.90. Three withholders among ten peers lower
 
 ## Fetching from pools
 
-`FetchConfig::fetches_from_pools` is off; [scheduler.md](scheduler.md) has its effect on t95.
+No option ever enabled `FetchConfig::fetches_from_pools`, and its code is now in `experiments/pool_fetch`;
+[scheduler.md](scheduler.md) has its effect on t95.
 The server announces its match first, because a request that arrived before it would
 be refused. The client accepts a pool transaction only if its length and short ID match the manifest,
 and then treats it like a match of its own, so a peer's false match is never blamed.
@@ -92,3 +93,26 @@ could keep that preference; and streaming the block again, which only its produc
 
 The same fetch explains why a producer that withholds for 1.5 s costs about 4.7 s: the stream never repeats
 a symbol that it has sent, so the withheld manifest is gone, and every node fetches from one holder.
+
+## Fault: a slow holder
+
+A stalled peer's requests were cancelled after 2 s without a reply part, on the guess that it had dropped them. Eight
+peers of a 0.2 Mbit/s node each get one 8 KiB part in 2.6 s, so every request was cancelled, for ever.
+
+| Option | Decision |
+| --- | --- |
+| A longer timeout, or smaller parts | Not built: each only moves the limit, and version 0.2.0 requires the part size |
+| Double the timeout after each cancellation | Not built: it ends, but wastes the slowest link's bytes |
+| **Never cancel; send a request that every server refuses** | Its refusal follows every reply that is still coming |
+
+With 12 wiped nodes and one holder at 0.25 Mbit/s (simulated, scale 16), no node held a block after 300 s. All now
+recover in 72 s, which is 18% of the possible rate. The search for the same kind found two more instances: repeated
+false announcements cancelled the requests to a sole holder each time, and the engine's fixed stall timeout discarded an
+assembly whose parts were further apart.
+
+## The server's budget
+
+A request for one byte, or a cancelled one, made the server read a whole chunk, and links were served in the order of
+their IDs. Limiting bytes read would also limit a correct catch-up, so the budget counts only work beyond the bytes sent.
+A subnet that reconnects for each request gets 4.4 GB in 10 s from a modelled disk that could read 42 GB. The price is that a
+catch-up with a full pool gets about two nominal blocks per second from each holder's disk, by calculation.
