@@ -14,6 +14,7 @@ Hash compute_transaction_id(ByteSpan transaction) {
 }
 
 void compute_transaction_ids(std::span<const ByteSpan> transactions, std::span<Hash> ids) {
+  BLOCKRELAY_CHECK(transactions.size() == ids.size());
   compute_sha256_batch(kLeafPrefix, transactions, ids);
 }
 
@@ -47,6 +48,7 @@ bool verify_chunk_roots(const Header& header, std::span<const Hash> chunk_roots)
 }
 
 Hash hash_chunk(ByteSpan list, std::span<const std::uint32_t> offsets, std::span<Hash> ids) {
+  BLOCKRELAY_CHECK(offsets.size() == ids.size() + 1 && ids.size() <= kChunkTransactionCount);
   std::array<ByteSpan, kChunkTransactionCount> transactions;
   for (std::size_t index = 0; index < ids.size(); ++index) {
     transactions[index] =

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "block/block.h"
 
 namespace blockrelay {
@@ -15,15 +16,15 @@ namespace blockrelay {
 /// Precedes the two children in the hash input of an interior node.
 constexpr std::uint8_t kInteriorPrefix = 1;
 
-/// Precondition: chunk_index < get_chunk_count(transaction_count).
 constexpr std::size_t get_chunk_transaction_count(std::size_t transaction_count,
                                                   std::size_t chunk_index) {
+  BLOCKRELAY_CHECK(chunk_index < get_chunk_count(transaction_count));
   return std::min(kChunkTransactionCount, transaction_count - chunk_index * kChunkTransactionCount);
 }
 
 Hash compute_transaction_id(ByteSpan transaction);
 
-/// Hashes in batches on the calling thread. Precondition: the spans have equal sizes.
+/// Hashes in batches on the calling thread.
 void compute_transaction_ids(std::span<const ByteSpan> transactions, std::span<Hash> ids);
 
 /// Returns the root above one level of the tree: a chunk root from the chunk's transaction IDs, or
@@ -38,7 +39,6 @@ std::vector<Hash> compute_chunk_roots(std::span<const Hash> transaction_ids);
 
 /// Hashes the transactions of one chunk into ids and returns the chunk root. offsets has the
 /// position in list of each transaction's length prefix, followed by the end of the chunk.
-/// Precondition: offsets.size() - 1 == ids.size() <= kChunkTransactionCount.
 Hash hash_chunk(ByteSpan list, std::span<const std::uint32_t> offsets, std::span<Hash> ids);
 
 }  // namespace blockrelay

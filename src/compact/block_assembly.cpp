@@ -1,5 +1,6 @@
 #include "compact/block_assembly.h"
 
+#include "block/merkle.h"
 #include "compact/symbol_queue.h"
 
 namespace blockrelay {
@@ -25,10 +26,10 @@ class JobAssembly final : public BlockAssembly {
   bool has_known_transactions() const override;
   std::span<const Hash> get_chunk_roots() const override { return chunk_roots_; }
   ChunkStatus get_chunk_status(std::size_t chunk_index) const override {
-    return statuses_[chunk_index];
+    return statuses_.at(chunk_index);
   }
   ChunkContents get_chunk_contents(std::size_t chunk_index) const override {
-    return snapshots_[chunk_index].get_contents();
+    return snapshots_.at(chunk_index).get_contents();
   }
 
   void add_chunk_roots(TimePoint now, std::vector<Hash> chunk_roots) override;
@@ -117,6 +118,7 @@ bool JobAssembly::has_known_transactions() const {
 }
 
 void JobAssembly::add_chunk_roots(TimePoint, std::vector<Hash> chunk_roots) {
+  BLOCKRELAY_CHECK(chunk_roots.size() == statuses_.size());
   if (!chunk_roots_.empty()) return;
   input_.chunk_roots = chunk_roots_ = std::move(chunk_roots);
   start_step_if_needed();
@@ -124,7 +126,9 @@ void JobAssembly::add_chunk_roots(TimePoint, std::vector<Hash> chunk_roots) {
 
 void JobAssembly::add_short_ids(TimePoint, std::size_t chunk_index,
                                 std::vector<std::uint64_t> short_ids) {
-  const ChunkStatus& status = statuses_[chunk_index];
+  BLOCKRELAY_CHECK(short_ids.size() ==
+                   get_chunk_transaction_count(get_header().header.transaction_count, chunk_index));
+  const ChunkStatus& status = statuses_.at(chunk_index);
   if (status.has_short_ids || status.missing.none()) return;
   input_.short_ids.push_back({chunk_index, std::move(short_ids)});
   mark_input_pending(input_.short_ids.back());
@@ -133,7 +137,7 @@ void JobAssembly::add_short_ids(TimePoint, std::size_t chunk_index,
 
 void JobAssembly::add_transactions(TimePoint, std::size_t chunk_index, SourceId source_id,
                                    ChunkContents contents) {
-  if ((statuses_[chunk_index].missing & contents.get_mask()).none()) return;
+  if ((statuses_.at(chunk_index).missing & contents.get_mask()).none()) return;
   input_.transactions.push_back({chunk_index, source_id, std::move(contents)});
   mark_input_pending(input_.transactions.back());
   start_step_if_needed();
@@ -215,8 +219,8 @@ void JobAssembly::finish_step(TimePoint now, StepResult result) {
                         .invalid_reason = std::move(result.invalid_reason),
                         .is_out_of_memory = result.is_out_of_memory};
   for (auto& [chunk_index, snapshot] : result.changes.chunks) {
-    statuses_[chunk_index] = snapshot.status;
-    snapshots_[chunk_index] = std::move(snapshot);
+    statuses_.at(chunk_index) = snapshot.status;
+    snapshots_.at(chunk_index) = std::move(snapshot);
     update.changed_chunks.push_back(chunk_index);
   }
   for (const FetchedShortIds& reply : input_.short_ids) mark_input_pending(reply);

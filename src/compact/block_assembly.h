@@ -68,7 +68,7 @@ using AssemblyListener = std::function<void(TimePoint now, const AssemblyUpdate&
 /// Only the header is trusted: no manifest, symbol or reply can make an assembly complete a wrong
 /// block, declare a valid block invalid, or prevent correct replies from completing the block.
 /// An empty block completes without input. Destruction cancels the listener and does not wait for
-/// jobs. Thread safety: event loop thread only. Precondition: each chunk_index is valid.
+/// jobs. Thread safety: event loop thread only.
 class BlockAssembly : public SymbolSink {
  public:
   virtual const SignedHeader& get_header() const = 0;
@@ -83,9 +83,9 @@ class BlockAssembly : public SymbolSink {
   virtual ChunkContents get_chunk_contents(std::size_t chunk_index) const = 0;
 
   // The add functions ignore what is already known, and update the ChunkStatus at once.
-  /// Precondition: verify_chunk_roots has accepted chunk_roots.
+  /// chunk_roots come from read_chunk_roots, which has verified them.
   virtual void add_chunk_roots(TimePoint now, std::vector<Hash> chunk_roots) = 0;
-  /// Precondition: short_ids has one entry of kMaxShortIdBits for each transaction of the chunk.
+  /// short_ids has one entry of kMaxShortIdBits for each transaction of the chunk.
   virtual void add_short_ids(TimePoint now, std::size_t chunk_index,
                              std::vector<std::uint64_t> short_ids) = 0;
   virtual void add_transactions(TimePoint now, std::size_t chunk_index, SourceId source_id,

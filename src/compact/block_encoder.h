@@ -10,7 +10,6 @@ namespace blockrelay {
 /// take milliseconds, so they belong in jobs. Thread safety: immutable.
 class BlockEncoder {
  public:
-  /// Precondition: block has at least one transaction.
   BlockEncoder(BlockPtr block, CodeKind code);
 
   const StreamLayout& get_layout() const { return layout_; }

@@ -62,6 +62,7 @@ void BlockGatherer::invalidate_removed_transactions() {
 }
 
 BlockPtr BlockGatherer::finish_block() {
+  BLOCKRELAY_CHECK(std::ranges::all_of(partial_block_.get_chunks(), &PartialChunk::is_verified));
   if (!gather_transactions()) return nullptr;
   block_->body.chunk_roots = partial_block_.get_chunk_roots();
   return block_;

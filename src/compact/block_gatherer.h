@@ -21,7 +21,7 @@ class BlockGatherer {
   std::shared_ptr<const BlockBody> get_body() const { return {block_, &block_->body}; }
   MutableByteSpan get_list() { return block_->body.buffer.get_span(); }
 
-  /// Returns null if the layout is wrong. Precondition: every chunk is verified.
+  /// Returns null if the layout is wrong.
   BlockPtr finish_block();
 
  private:
@@ -32,7 +32,6 @@ class BlockGatherer {
   std::vector<ChunkMask> gathered_masks_;
 };
 
-/// Precondition: every chunk is verified, and the byte total matches the header.
 BlockPtr gather_verified_block(const PartialBlock& partial_block);
 
 }  // namespace blockrelay

@@ -37,7 +37,6 @@ struct ChunkContents {
   std::size_t get_byte_count() const;
 };
 
-/// Precondition: the block has a chunk with chunk_index.
 ChunkContents get_block_chunk(const BlockPtr& block, std::size_t chunk_index);
 /// chunk_list is a verified chunk's part of the transaction list. Throws InputError.
 ChunkContents parse_verified_chunk(const SharedBytes& chunk_list);

@@ -13,7 +13,6 @@ struct Manifest {
   RecycledVector<std::uint32_t> lengths;
 };
 
-/// Precondition: block has at least one transaction.
 Bytes serialize_manifest(const Block& block, unsigned short_id_bits);
 
 /// Throws InputError if bytes are malformed, or contradict the header's root or byte total.

@@ -41,7 +41,7 @@ class PartialBlock {
   /// Returns the block indexes of the missing transactions, in ascending order.
   std::vector<std::uint32_t> list_missing_transactions() const;
 
-  /// Precondition: verify_chunk_roots has accepted chunk_roots.
+  /// chunk_roots come from read_chunk_roots, which has verified them.
   void add_chunk_roots(std::vector<Hash> chunk_roots) { chunk_roots_ = std::move(chunk_roots); }
   void add_manifest(Manifest manifest, const std::shared_ptr<const PoolSnapshot>& pool);
   void add_short_ids(std::span<const FetchedShortIds> replies,

@@ -74,6 +74,7 @@ ChunkTree& PartialChunk::get_tree() {
 }
 
 void PartialChunk::verify_root(const Hash& expected_root, ChunkVerificationResult& verification) {
+  BLOCKRELAY_CHECK(present_ == full_mask_);
   ChunkTree& tree = slots_->tree;
   is_verified_ =
       expected_root == (transaction_count_ == kChunkTransactionCount

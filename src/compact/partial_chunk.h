@@ -71,7 +71,7 @@ class PartialChunk {
   /// Returns the tree for update_chunk_trees.
   ChunkTree& get_tree();
   /// On failure, removes the decoded transactions if there are any, and otherwise all of them.
-  /// Precondition: no transaction is missing, and the tree is up to date.
+  /// Follows update_chunk_trees.
   void verify_root(const Hash& expected_root, ChunkVerificationResult& verification);
 
   /// Remembers the removed IDs, so that verify_root can identify the wrong ones later.

@@ -7,9 +7,11 @@ PoolArena::PoolArena(std::size_t capacity_bytes)
       boundary_buffer_((capacity_bytes / (sizeof(Hash) + 1) + 1) * sizeof(std::uint32_t)),
       boundaries_(boundary_buffer_.get_span<std::uint32_t>()) {
   boundaries_[0] = static_cast<std::uint32_t>(capacity_bytes);
+  is_live_.reserve(boundaries_.size());
 }
 
 std::uint32_t PoolArena::append_entry(const Hash& id, ByteSpan transaction) {
+  BLOCKRELAY_CHECK(get_entry_bytes(transaction) <= get_free_bytes());
   const std::uint32_t index = get_entry_count();
   boundaries_[index + 1] = boundaries_[index] - static_cast<std::uint32_t>(transaction.size());
   std::copy(transaction.begin(), transaction.end(), buffer_.data() + boundaries_[index + 1]);
@@ -26,6 +28,7 @@ void PoolArena::remove_entry(std::uint32_t index) {
 }
 
 std::uint32_t PoolArena::find_oldest_live_entry() {
+  BLOCKRELAY_CHECK(live_bytes_ > 0);
   while (!is_live_[oldest_index_]) ++oldest_index_;
   return oldest_index_;
 }

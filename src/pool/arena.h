@@ -18,11 +18,10 @@ class PoolArena : public std::enable_shared_from_this<PoolArena> {
 
   explicit PoolArena(std::size_t capacity_bytes);
 
-  /// Returns the entry's index. Precondition: get_entry_bytes(transaction) <= get_free_bytes().
+  /// Returns the entry's index.
   std::uint32_t append_entry(const Hash& id, ByteSpan transaction);
   /// Marks a live entry as removed. Its bytes remain readable.
   void remove_entry(std::uint32_t index);
-  /// Precondition: get_live_bytes() > 0.
   std::uint32_t find_oldest_live_entry();
 
   PoolSegment get_segment() const;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "block/block.h"
 
 namespace blockrelay {

@@ -93,6 +93,8 @@ class TransactionPool::State {
       remove_entry(oldest.get_id(oldest.find_oldest_live_entry()));
     }
     const std::size_t entry_bytes = PoolArena::get_entry_bytes(transaction);
+    // A failed allocation must not leave an entry that is in an arena but not in the index.
+    if (index_.size() >= index_.max_load()) index_.reserve(index_.bucket_count() + 1);
     if (arenas_.empty() || arenas_.back()->get_free_bytes() < entry_bytes) {
       replace_arenas(arenas_.size(), 0,
                      std::make_shared<PoolArena>(std::max(entry_bytes, get_arena_capacity())));
@@ -141,21 +143,21 @@ class TransactionPool::State {
   /// Copies the live entries of consecutive arenas, live_bytes in total, into one new arena.
   void merge_arenas(std::size_t first_index, std::size_t arena_count, std::size_t live_bytes) {
     auto merged = std::make_shared<PoolArena>(live_bytes);
+    std::vector<const PoolIndexEntry*> entries;
     for (const auto& arena : std::span(arenas_).subspan(first_index, arena_count)) {
       // Separate passes let the cache misses of the lookups overlap.
       std::vector<std::uint32_t> live_indexes;
       for (std::uint32_t index = 0; index < arena->get_entry_count(); ++index) {
         if (arena->is_live(index)) live_indexes.push_back(index);
       }
-      std::vector<const PoolIndexEntry*> entries;
-      entries.reserve(live_indexes.size());
       for (const std::uint32_t index : live_indexes) {
         entries.push_back(&*index_.find(make_key(arena->get_id(index))));
       }
-      for (const PoolIndexEntry* entry : entries) {
-        entry->index = merged->append_entry(entry->get_id(), arena->get_transaction(entry->index));
-        entry->arena = merged.get();
-      }
+    }
+    for (const PoolIndexEntry* entry : entries) {
+      entry->index =
+          merged->append_entry(entry->get_id(), entry->arena->get_transaction(entry->index));
+      entry->arena = merged.get();
     }
     replace_arenas(first_index, arena_count, std::move(merged));
   }
@@ -225,6 +227,7 @@ PoolAddResult TransactionPool::add_transactions(ByteSpan list) {
 
 PoolAddResult TransactionPool::add_hashed_transactions(std::span<const ByteSpan> transactions,
                                                        std::span<const Hash> ids) {
+  BLOCKRELAY_CHECK(transactions.size() == ids.size());
   return state_->add_transactions(transactions, ids);
 }
 

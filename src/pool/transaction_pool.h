@@ -32,7 +32,7 @@ class TransactionPool {
 
   /// Throws InputError, and changes nothing, if list is not a valid transaction list.
   PoolAddResult add_transactions(ByteSpan list);
-  /// Precondition: ids[i] is the ID of transactions[i], whose size is valid.
+  /// ids[i] is the ID of transactions[i], whose size is valid.
   PoolAddResult add_hashed_transactions(std::span<const ByteSpan> transactions,
                                         std::span<const Hash> ids);
   /// Returns the number of transactions removed. Ignores unknown IDs.
