@@ -34,6 +34,29 @@ groups:
           summary: "{{ $labels.instance }} delivers no blocks"
           description: "Compare the tip with other nodes, and check the producer set."
 
+      - alert: BlockrelayActionRequired
+        expr: blockrelay_warning == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.kind }}"
+          description: "`blockrelay status` gives the cause and the remedy."
+
+      - alert: BlockrelayDuplicateNodeKey
+        expr: increase(blockrelay_duplicate_key_handshakes_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} or one of its peers shares its node.key with another node"
+          description: "The log has the node ID and the remedy."
+
+      - alert: BlockrelayOutOfMemory
+        expr: increase(blockrelay_engine_restarts_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has run out of memory"
+          description: "Raise the memory limit of the process, or lower max_pool_bytes."
+
       - alert: BlockrelaySaveFailures
         expr: increase(blockrelay_save_failures_total[5m]) > 0
         labels: {severity: critical}
@@ -78,7 +101,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} holds blocks whose parent is not delivered"
-          description: "No peer supplies an ancestor. Add a peer that has it, set a checkpoint or prune the branch."
+          description: "No peer supplies an ancestor. Add a peer that has it, import the ancestor or reject the branch."
 
       - alert: BlockrelayUnknownProducer
         expr: increase(blockrelay_refused_headers_total{reason="unknown_producer"}[10m]) > 0

@@ -35,6 +35,12 @@ tests:
         values: 0+100x90
       - series: blockrelay_socket_drops_total
         values: 9+0x90
+      - series: blockrelay_warning{kind="chain_gap"}
+        values: 0+0x87 1+0x3
+      - series: blockrelay_duplicate_key_handshakes_total
+        values: 0+0x87 1+0x3
+      - series: blockrelay_engine_restarts_total
+        values: 1+0x90
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 90m
@@ -73,6 +79,12 @@ tests:
         values: 0+100x90
       - series: blockrelay_socket_drops_total
         values: 0+9x90
+      - series: blockrelay_warning{kind="chain_gap"}
+        values: 1+0x90
+      - series: blockrelay_duplicate_key_handshakes_total
+        values: 0+60x90
+      - series: blockrelay_engine_restarts_total
+        values: 0+0x80 1+0x10
       - series: blockrelay_peers{instance="second"}
         values: 3+0x90
     promql_expr_test:
@@ -93,3 +105,6 @@ tests:
           - {labels: '{alertname="BlockrelaySlowBlocks"}', value: 1}
           - {labels: '{alertname="BlockrelayPoolMisses"}', value: 1}
           - {labels: '{alertname="BlockrelaySocketDrops"}', value: 1}
+          - {labels: '{alertname="BlockrelayActionRequired"}', value: 1}
+          - {labels: '{alertname="BlockrelayDuplicateNodeKey"}', value: 1}
+          - {labels: '{alertname="BlockrelayOutOfMemory"}', value: 1}

@@ -3,9 +3,30 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 
+#include <climits>
+
 #include "tests/support/random.h"
 
 namespace blockrelay {
+namespace {
+
+/// The number of messages until sendmmsg fails with EAGAIN, which it never does on loopback.
+unsigned free_message_count = UINT_MAX;
+
+}  // namespace
+
+// NOLINTBEGIN: the linker's --wrap option defines these names.
+extern "C" int __real_sendmmsg(int descriptor, mmsghdr* messages, unsigned count, int flags);
+extern "C" int __wrap_sendmmsg(int descriptor, mmsghdr* messages, unsigned count, int flags) {
+  errno = EAGAIN;
+  if (free_message_count == 0) return -1;
+  const int sent_count =
+      __real_sendmmsg(descriptor, messages, std::min(count, free_message_count), flags);
+  free_message_count -= std::max(sent_count, 0);
+  return sent_count;
+}
+// NOLINTEND
+
 namespace {
 
 class UdpSocketTest : public testing::Test {
@@ -61,6 +82,21 @@ TEST_F(UdpSocketTest, SendErrorLosesOnlyItsDatagram) {
   sender_.flush_datagrams();
   EXPECT_EQ(sender_.get_send_error_count(), 1U);
   EXPECT_EQ(receive_datagrams(receivers_[0], 1), std::vector<Bytes>{Bytes{2}});
+}
+
+TEST_F(UdpSocketTest, FullSendBufferDelaysDatagramsWithoutLoss) {
+  const std::vector<Bytes> expected{{1}, {2, 2}, {3, 3}, {4, 4, 4}, {5}};
+  free_message_count = 1;
+  for (const Bytes& datagram : expected) {
+    sender_.queue_datagram({receivers_[0].get_local_address()}, datagram);
+    if (datagram[0] % 2 == 0) sender_.flush_datagrams();
+  }
+  EXPECT_TRUE(sender_.is_blocked());
+  free_message_count = UINT_MAX;
+  sender_.flush_datagrams();
+  EXPECT_FALSE(sender_.is_blocked());
+  ASSERT_EQ(sender_.get_send_error_count(), 0U);
+  EXPECT_EQ(receive_datagrams(receivers_[0], expected.size()), expected);
 }
 
 TEST_F(UdpSocketTest, SendsDatagramsSeparatelyIfSegmentationFails) {
