@@ -46,13 +46,13 @@ struct ApiNode {
   /// Returns all that a request can change.
   auto get_state() {
     const EngineStatus status = node.get_status();
-    return std::tuple(status.held_block_count, status.prune_height, node.get_producers(),
-                      node.get_pool().get_transaction_count());
+    return std::tuple(status.held_block_count, status.prune_height, status.head, status.finalized,
+                      node.get_producers(), node.get_pool().get_transaction_count());
   }
 
   TemporaryDirectory directory;
   Relay node{initialize_api_node(directory.get_path())};
-  ApiRouter router{node, format_metrics, kFuzzToken};
+  ApiRouter router{node, format_metrics, {.token = kFuzzToken}};
 };
 
 /// Returns the reason if the request is refused.
@@ -66,7 +66,7 @@ std::optional<std::string> serve_api_input(ApiRouter& router, ByteSpan input) {
     if (head.method == "POST" && head.target.starts_with("/v1/peers")) {
       return "the node must not dial an address from fuzz input";
     }
-    router.handle_request(exchange);
+    router.handle_request(exchange, router.authenticate_request(exchange));
   } catch (const HttpError& error) {
     check_property(error.status < 500, "no request causes a server error");
     return error.what();
@@ -118,6 +118,11 @@ std::vector<Bytes> make_api_seeds() {
        format_api_request("GET /v1/blocks?height=1"),
        format_api_request("GET /v1/blocks/" + parent_id + "/transactions"),
        format_api_request("GET /v1/events?from_height=1"),
+       format_api_request("PUT /v1/head",
+                          fmt::format(R"({{"head_id":"{0}","finalized_id":"{0}"}})", parent_id)),
+       format_api_request("POST /v1/blocks/" + parent_id + "/reject"),
+       format_api_request("GET /v1/side-blocks?after=0"),
+       format_api_request("POST /v1/prune/undo", R"({"from_height": 1})"),
        format_api_request("POST /v1/prune", R"({"below_height": 2})"),
        format_api_request("PUT /v1/producers", kProducersSeed), format_api_request("HEAD /livez")});
 }

@@ -58,15 +58,20 @@ QueryParameters parse_query(std::string_view query, std::span<const std::string_
   return parameters;
 }
 
-Json read_json_member(HttpExchange& exchange, const std::string& key) {
+Json read_json_object(HttpExchange& exchange, const std::string& required_key,
+                      std::initializer_list<std::string_view> optional_keys) {
   const SharedBytes text = exchange.read_whole_body(kMaxJsonBytes);
   try {
     Json body = Json::parse(text.bytes.data(), text.bytes.data() + text.bytes.size());
-    check_json_object("body", body, key);
-    return std::move(body[key]);
+    check_json_object("body", body, required_key, optional_keys);
+    return body;
   } catch (const Json::exception& error) {
     throw InputError("the body is not valid JSON: " + quote_text(error.what()));
   }
+}
+
+Json read_json_member(HttpExchange& exchange, const std::string& key) {
+  return std::move(read_json_object(exchange, key, {})[key]);
 }
 
 void check_json_object(std::string_view field_name, const Json& value,

@@ -29,6 +29,9 @@ struct ApiRequest {
 /// Decodes the text after the question mark. Refuses repeated and unknown names.
 QueryParameters parse_query(std::string_view query, std::span<const std::string_view> known_names);
 
+/// Reads a body that passes check_json_object.
+Json read_json_object(HttpExchange& exchange, const std::string& required_key,
+                      std::initializer_list<std::string_view> optional_keys);
 /// Reads a body that is an object with one member, and returns that member's value.
 Json read_json_member(HttpExchange& exchange, const std::string& key);
 /// Checks that value is an object that has required_key, and otherwise only optional_keys.

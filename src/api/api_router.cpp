@@ -25,7 +25,12 @@ const ApiRoute kApiRoutes[] = {
     {"GET", "/v1/blocks/*", handle_get_block},
     {"GET", "/v1/blocks/*/transactions", handle_get_block_transactions},
     {"GET", "/v1/events", handle_stream_events, {"from_height"}},
+    {"GET", "/v1/side-blocks", handle_list_side_blocks, {"after"}},
+    {"PUT", "/v1/head", handle_set_head},
+    {"POST", "/v1/blocks/*/reject", handle_reject_block},
+    {"DELETE", "/v1/blocks/*/reject", handle_undo_rejection},
     {"POST", "/v1/prune", handle_prune_blocks},
+    {"POST", "/v1/prune/undo", handle_undo_prune},
     {"GET", "/v1/status", handle_get_status},
     {"GET", "/v1/diagnostics", handle_get_diagnostics},
     {"GET", "/v1/peers", handle_list_peers},
@@ -54,14 +59,15 @@ HttpError make_unavailable_error(const BlockUnavailableError& error) {
   using enum BlockUnavailableError::Reason;
   if (error.reason == kCatchingUp) return {503, "catching_up", error.what()};
   if (error.reason == kPruned) return {410, "block_pruned", error.what()};
+  if (error.reason == kRejected) return {410, "block_rejected", error.what()};
   if (error.reason == kDamaged) return {503, "block_damaged", error.what()};
   return {404, "block_not_found", error.what()};
 }
 
 }  // namespace
 
-void ApiRouter::handle_request(HttpExchange& exchange) {
-  if (exchange.get_head().target.starts_with("/v1")) check_token(exchange);
+void ApiRouter::handle_request(HttpExchange& exchange, AccessLevel level) {
+  if (exchange.get_head().target.starts_with("/v1")) check_access(exchange, level);
   try {
     route_request(exchange);
   } catch (const ConflictError& error) {
@@ -77,19 +83,39 @@ void ApiRouter::send_error(HttpExchange& exchange, const HttpError& error) {
   send_json_error(exchange, error);
 }
 
-void ApiRouter::check_token(HttpExchange& exchange) const {
+AccessLevel ApiRouter::authenticate_request(const HttpExchange& exchange) const {
   constexpr std::string_view kScheme = "Bearer ";
-  const std::string_view credentials = exchange.get_header("Authorization");
-  const std::string_view token = credentials.substr(
-      std::min(credentials.size(), credentials.find_first_not_of(' ', kScheme.size())));
-  if (token.size() == token_.size() &&
-      equals_ignoring_case(credentials.substr(0, kScheme.size()), kScheme) &&
-      sodium_memcmp(token.data(), token_.data(), token_.size()) == 0) {
-    return;
+  const std::string_view field = exchange.get_header("Authorization");
+  if (!equals_ignoring_case(field.substr(0, kScheme.size()), kScheme)) return AccessLevel::kNone;
+  const std::string_view token =
+      field.substr(std::min(field.size(), field.find_first_not_of(' ', kScheme.size())));
+  const auto matches_token = [&](std::string_view expected) {
+    return token.size() == expected.size() &&
+           sodium_memcmp(token.data(), expected.data(), token.size()) == 0;
+  };
+  if (matches_token(credentials_.token)) return AccessLevel::kFull;
+  const std::optional<std::string>& other_token = credentials_.read_only_token;
+  return other_token && matches_token(*other_token) ? AccessLevel::kReadOnly : AccessLevel::kNone;
+}
+
+void ApiRouter::check_access(HttpExchange& exchange, AccessLevel level) const {
+  const std::string_view directory_id = exchange.get_header("Blockrelay-Directory-Id");
+  if (!directory_id.empty() && directory_id != credentials_.directory_id) {
+    throw HttpError(421, "wrong_node",
+                    "the node at this address runs in another data directory; the addresses.json "
+                    "that names it is a copy, or was left by a crash");
   }
-  exchange.add_response_header("WWW-Authenticate", "Bearer");
-  throw HttpError(401, "unauthorized",
-                  "the Authorization header must be `Bearer` and the contents of api.token");
+  if (level == AccessLevel::kNone) {
+    exchange.add_response_header("WWW-Authenticate", "Bearer");
+    throw HttpError(401, "unauthorized",
+                    "the Authorization header must be `Bearer` and the contents of api.token");
+  }
+  const std::string& method = exchange.get_head().method;
+  if (level == AccessLevel::kReadOnly && method != "GET" && method != "HEAD") {
+    throw HttpError(
+        403, "read_only_token",
+        fmt::format("method={} needs api.token; this token is read-only", quote_text(method)));
+  }
 }
 
 void ApiRouter::route_request(HttpExchange& exchange) {

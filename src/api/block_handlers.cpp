@@ -1,4 +1,4 @@
-// /v1/blocks and /v1/prune.
+// /v1/blocks and /v1/side-blocks.
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
@@ -13,8 +13,13 @@ namespace {
 
 /// Small enough that the received bytes are still in the cache when they are parsed.
 constexpr std::size_t kPublishReadBytes = 512 << 10;
-/// Bounds the memory of a block read. Damage beyond the first part truncates the response.
-constexpr std::size_t kStoredPartBytes = 64 << 20;
+/// The memory that a stalled reader of a list occupies. Each part reads the file's metadata again.
+constexpr std::size_t kListPartBytes = 512 << 10;
+/// This much of a stored list is checked before the response starts, which it delays. Later damage
+/// truncates the response instead of causing status 503.
+constexpr std::size_t kPrecheckedListBytes = 64 << 20;
+/// Limits a response to about 500 kB.
+constexpr std::size_t kSideBlockPageSize = 256;
 
 Json make_block_object(const SignedHeader& signed_header, BlockState state) {
   const Header& header = signed_header.header;
@@ -33,6 +38,14 @@ Json make_block_object(const SignedHeader& signed_header, BlockState state) {
           {"header", to_hex(serialize_header(header))},
           {"signature", to_hex(signed_header.signature)},
           {"delivered", state == BlockState::kDelivered}};
+}
+
+Json make_block_array(const std::vector<HeldBlock>& blocks) {
+  Json array = Json::array();
+  for (const HeldBlock& block : blocks) {
+    array.push_back(make_block_object(block.signed_header, block.state));
+  }
+  return array;
 }
 
 BlockBody receive_block_body(HttpExchange& exchange) {
@@ -75,15 +88,40 @@ Block receive_signed_block(ApiRequest& request) {
   return {std::move(signed_header), std::move(body)};
 }
 
+/// Reads from the node's cache of recent blocks without keeping a block in it, or else from disk.
+class ListReader {
+ public:
+  ListReader(Relay& relay, const BlockId& block_id, const BlockPtr& recent_block)
+      : relay_(relay), block_id_(block_id), recent_block_(recent_block) {}
+
+  /// The result is valid until the next call.
+  ByteSpan read_part(std::size_t offset) {
+    if (const BlockPtr block = recent_block_.lock()) {
+      const ByteSpan rest = block->body.get_list().subspan(offset);
+      copied_part_.assign(rest.data(), rest.data() + std::min(rest.size(), kListPartBytes));
+      return copied_part_;
+    }
+    stored_part_ = {};
+    stored_part_ = relay_.read_transaction_list(block_id_, offset, kListPartBytes);
+    return stored_part_.bytes;
+  }
+
+ private:
+  Relay& relay_;
+  BlockId block_id_;
+  std::weak_ptr<const Block> recent_block_;
+  Bytes copied_part_;
+  SharedBytes stored_part_;
+};
+
 }  // namespace
 
 void handle_publish_block(ApiRequest& request) {
   const bool is_signed = request.query.contains("header") || request.query.contains("signature");
   const BlockPtr block = std::make_shared<Block>(is_signed ? receive_signed_block(request)
                                                            : receive_unsigned_block(request));
-  const bool is_new = request.relay.publish_block(block);
-  const BlockState state = request.relay.get_block(block->block_id).state;
-  send_json(request.exchange, make_block_object(*block, state), is_new ? 201 : 200);
+  const PublishResult result = request.relay.publish_block(block);
+  send_json(request.exchange, make_block_object(*block, result.state), result.is_new ? 201 : 200);
 }
 
 void handle_get_block(ApiRequest& request) {
@@ -95,32 +133,32 @@ void handle_get_block(ApiRequest& request) {
 void handle_get_block_transactions(ApiRequest& request) {
   constexpr std::string_view kContentType = "application/octet-stream";
   const BlockId block_id = parse_hex_array<32>("block_id", request.path_parameter);
-  const HeldBlock block = request.relay.get_block(block_id);
-  if (block.recent_block) {
-    return request.exchange.send_response(200, kContentType, block.recent_block->body.get_list());
-  }
+  HeldBlock block = request.relay.get_block(block_id);
   const std::size_t list_bytes = block.signed_header.header.get_list_bytes();
-  for (std::size_t offset = 0; offset == 0 || offset < list_bytes; offset += kStoredPartBytes) {
-    const SharedBytes part =
-        request.relay.read_transaction_list(block_id, offset, kStoredPartBytes);
+  const std::size_t prechecked_bytes =
+      block.recent_block ? 0 : std::min(list_bytes, kPrecheckedListBytes);
+  ListReader reader(request.relay, block_id, std::exchange(block.recent_block, nullptr));
+  for (std::size_t offset = kListPartBytes; offset < prechecked_bytes; offset += kListPartBytes) {
+    reader.read_part(offset);
+  }
+  for (std::size_t offset = 0; offset == 0 || offset < list_bytes; offset += kListPartBytes) {
+    const ByteSpan part = reader.read_part(offset);
     if (offset == 0) request.exchange.begin_response(kContentType, list_bytes);
-    request.exchange.write_body(part.bytes);
+    request.exchange.write_body(part);
   }
 }
 
 void handle_list_blocks(ApiRequest& request) {
   const std::uint64_t height = parse_unsigned("height", request.get_parameter("height"));
-  Json blocks = Json::array();
-  for (const HeldBlock& block : request.relay.list_blocks(height)) {
-    blocks.push_back(make_block_object(block.signed_header, block.state));
-  }
-  send_json(request.exchange, {{"blocks", std::move(blocks)}});
+  send_json(request.exchange, {{"blocks", make_block_array(request.relay.list_blocks(height))}});
 }
 
-void handle_prune_blocks(ApiRequest& request) {
-  request.relay.prune_blocks(
-      get_json_unsigned("below_height", read_json_member(request.exchange, "below_height")));
-  send_json(request.exchange, {{"prune_height", request.relay.get_status().prune_height}});
+void handle_list_side_blocks(ApiRequest& request) {
+  const SideBlockPage page = request.relay.list_side_blocks(
+      parse_unsigned("after", request.find_parameter("after").value_or("0")), kSideBlockPageSize);
+  send_json(request.exchange,
+            {{"blocks", make_block_array(page.blocks)},
+             {"next_cursor", page.next_cursor ? Json(std::to_string(*page.next_cursor)) : Json()}});
 }
 
 }  // namespace blockrelay

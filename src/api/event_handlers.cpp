@@ -18,16 +18,24 @@ class EventStream {
   /// Returns when the client disconnects or the server stops.
   void follow_log() {
     while (true) {
-      const std::vector<LoggedEvent> events = reader_.poll_events();
-      send_events(events);
-      if (events.empty() && !wait_for_events()) return;
+      const EventBatch batch = reader_.poll_events();
+      send_events(batch);
+      if (batch.is_empty() && !wait_for_events()) return;
     }
   }
 
  private:
-  void send_events(const std::vector<LoggedEvent>& events) {
+  void send_events(const EventBatch& batch) {
     std::string text;
-    for (const LoggedEvent& event : events) {
+    if (batch.pruned) {
+      // The data of every event has a block's fields, on which clients may rely.
+      text = fmt::format(
+          "id: {0}\nevent: pruned\n"
+          R"(data: {{"below_height":{1},"block_id":"{2}","parent_id":"{2}","height":0}})"
+          "\n\n",
+          batch.pruned->event_id, batch.pruned->below_height, to_hex(BlockId{}));
+    }
+    for (const LoggedEvent& event : batch.events) {
       text += fmt::format(
           "id: {}\nevent: {}\n"
           R"(data: {{"block_id":"{}","parent_id":"{}","height":{}}})"
@@ -77,6 +85,7 @@ void handle_stream_events(ApiRequest& request) {
   const auto reader = open_reader(request, from_height);
   EventStream stream(*reader, request.exchange);
   request.exchange.add_response_header("Cache-Control", "no-store");
+  request.exchange.add_response_header("X-Accel-Buffering", "no");  // Or nginx delays the events.
   request.exchange.begin_response("text/event-stream", std::nullopt);
   if (request.exchange.get_head().method != "HEAD") stream.follow_log();
 }

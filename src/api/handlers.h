@@ -12,7 +12,16 @@ void handle_publish_block(ApiRequest& request);
 void handle_get_block(ApiRequest& request);
 void handle_get_block_transactions(ApiRequest& request);
 void handle_list_blocks(ApiRequest& request);
+void handle_list_side_blocks(ApiRequest& request);
+
+struct EngineStatus;
+/// Returns the IDs and heights of the tip, the head and the finalized block.
+Json make_chain_object(const EngineStatus& status);
+void handle_set_head(ApiRequest& request);
+void handle_reject_block(ApiRequest& request);
+void handle_undo_rejection(ApiRequest& request);
 void handle_prune_blocks(ApiRequest& request);
+void handle_undo_prune(ApiRequest& request);
 
 void handle_stream_events(ApiRequest& request);
 

@@ -1,4 +1,4 @@
-// The server's end of an HTTP/1.1 connection, on a blocking socket.
+// The server's end of an HTTP/1.1 connection: Beast's parser and serializer on a blocking socket.
 #pragma once
 
 #include <optional>
@@ -35,7 +35,6 @@ struct HttpHead {
   std::optional<std::uint64_t> body_bytes;
 };
 
-std::string_view get_http_reason_phrase(int status);
 bool equals_ignoring_case(std::string_view left, std::string_view right);
 
 /// Reads throw HttpError for a malformed request. Reads and writes throw HttpConnectionError.
@@ -47,7 +46,7 @@ class HttpConnection {
   explicit HttpConnection(const UniqueDescriptor& socket) : socket_(socket) {}
   virtual ~HttpConnection() = default;
 
-  /// Precondition: the previous request's body is complete.
+  /// Starts the next exchange. The previous request's body must be complete.
   virtual HttpHead read_head() = 0;
   /// Returns a field of the current request, or an empty view.
   virtual std::string_view get_header(std::string_view name) const = 0;
@@ -56,8 +55,15 @@ class HttpConnection {
   virtual std::size_t read_body(MutableByteSpan output) = 0;
   virtual bool is_body_complete() const = 0;
 
-  /// Writes the concatenation of parts, with one system call if they fit the socket's buffer.
-  void write_parts(std::initializer_list<ByteSpan> parts);
+  /// Writes the interim response of status 100.
+  virtual void write_continue() = 0;
+  /// Content-Length and Transfer-Encoding select the response's framing.
+  virtual void set_response_header(std::string_view name, std::string_view value) = 0;
+  virtual void set_response_status(int status) = 0;
+  virtual void write_response_head() = 0;
+  /// Also writes the head, in the same system call, unless it has been written.
+  virtual void write_response_body(ByteSpan bytes, bool is_last) = 0;
+
   const UniqueDescriptor& get_socket() const { return socket_; }
 
  private:

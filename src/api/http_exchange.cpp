@@ -42,7 +42,7 @@ std::size_t HttpExchange::accept_body(std::size_t max_bytes) {
   max_body_bytes_ = max_bytes;
   check_body_size(head_.body_bytes.value_or(0));
   if (!head_.is_http_1_0 && equals_ignoring_case(get_header("Expect"), "100-continue")) {
-    connection_.write_parts({to_byte_span("HTTP/1.1 100 Continue\r\n\r\n")});
+    connection_.write_continue();
   }
   return head_.body_bytes.value_or(max_bytes);
 }
@@ -63,39 +63,38 @@ SharedBytes HttpExchange::read_whole_body(std::size_t max_bytes) {
 }
 
 void HttpExchange::add_response_header(std::string_view name, std::string_view value) {
-  response_headers_.append(name).append(": ").append(value).append("\r\n");
+  connection_.set_response_header(name, value);
 }
 
-std::string HttpExchange::format_response_head(int status, std::string_view content_type,
-                                               std::optional<std::size_t> body_bytes) {
+void HttpExchange::prepare_response(int status, std::string_view content_type,
+                                    std::optional<std::size_t> body_bytes) {
   has_begun_response_ = true;
   is_keep_alive_ = head_.is_keep_alive && body_bytes && connection_.is_body_complete();
   is_response_chunked_ = !body_bytes && !head_.is_http_1_0 && head_.method != "HEAD";
+  connection_.set_response_status(status);
   add_response_header("Date", format_current_http_date());
   add_response_header("Content-Type", content_type);
   if (body_bytes) add_response_header("Content-Length", std::to_string(*body_bytes));
   if (is_response_chunked_) add_response_header("Transfer-Encoding", "chunked");
   add_response_header("Connection", is_keep_alive_ ? "keep-alive" : "close");
-  return fmt::format("HTTP/1.1 {} {}\r\n{}\r\n", status, get_http_reason_phrase(status),
-                     response_headers_);
 }
 
 void HttpExchange::send_response(int status, std::string_view content_type, ByteSpan body) {
-  connection_.write_parts({to_byte_span(format_response_head(status, content_type, body.size())),
-                           head_.method == "HEAD" ? ByteSpan{} : body});
+  prepare_response(status, content_type, body.size());
+  if (head_.method == "HEAD") return connection_.write_response_head();
+  connection_.write_response_body(body, /*is_last=*/true);
 }
 
 void HttpExchange::begin_response(std::string_view content_type,
                                   std::optional<std::size_t> body_bytes) {
   if (!body_bytes) set_socket_option(connection_.get_socket(), SOL_SOCKET, SO_SNDTIMEO, timeval{});
-  connection_.write_parts({to_byte_span(format_response_head(200, content_type, body_bytes))});
+  prepare_response(200, content_type, body_bytes);
+  connection_.write_response_head();
 }
 
 void HttpExchange::write_body(ByteSpan bytes) {
   if (bytes.empty() || head_.method == "HEAD") return;
-  if (!is_response_chunked_) return connection_.write_parts({bytes});
-  connection_.write_parts(
-      {to_byte_span(fmt::format("{:x}\r\n", bytes.size())), bytes, to_byte_span("\r\n")});
+  connection_.write_response_body(bytes, /*is_last=*/false);
 }
 
 HttpExchange::WaitResult HttpExchange::wait_until_readable(int descriptor, Duration timeout) const {
@@ -107,7 +106,7 @@ HttpExchange::WaitResult HttpExchange::wait_until_readable(int descriptor, Durat
 }
 
 bool HttpExchange::finish_response() {
-  if (is_response_chunked_) connection_.write_parts({to_byte_span("0\r\n\r\n")});
+  if (is_response_chunked_) connection_.write_response_body({}, /*is_last=*/true);
   return is_keep_alive_;
 }
 

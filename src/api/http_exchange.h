@@ -39,8 +39,8 @@ class HttpExchange {
   bool finish_response();
 
  private:
-  std::string format_response_head(int status, std::string_view content_type,
-                                   std::optional<std::size_t> body_bytes);
+  void prepare_response(int status, std::string_view content_type,
+                        std::optional<std::size_t> body_bytes);
   void check_body_size(std::uint64_t body_bytes) const;
 
   HttpConnection& connection_;

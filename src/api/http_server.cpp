@@ -1,21 +1,39 @@
 #include "api/http_server.h"
 
-#include <fmt/core.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
+#include <fcntl.h>
+#include <sys/resource.h>
 
-#include <algorithm>
+#include <boost/asio/basic_socket_acceptor.hpp>
+#include <boost/asio/generic/stream_protocol.hpp>
+#include <boost/asio/io_context.hpp>
+#include <thread>
 
 #include "base/background_thread.h"
 #include "base/input_error.h"
+#include "net/socket.h"
 
 namespace blockrelay {
 namespace {
 
+using StreamProtocol = boost::asio::generic::stream_protocol;
+using Acceptor = boost::asio::basic_socket_acceptor<StreamProtocol>;
+
 /// Ten block intervals, so that a ledger's connection survives between blocks.
 constexpr timeval kHttpReceiveTimeout{600};
+/// A longer timeout tolerates longer pauses of a reader, which occupies a connection meanwhile.
 constexpr timeval kHttpSendTimeout{60};
+/// Enough for the rest of the largest upload at 250 Mbit/s.
 constexpr std::chrono::seconds kLingerTimeout = 20s;
+/// Each connection costs a thread and up to 1 MiB of buffers.
+constexpr rlim_t kMaxAuthenticatedCount = 256;
+
+/// ConnectionTable allows 1.25 sockets for each authenticated connection, whose request opens one
+/// further descriptor.
+std::size_t compute_max_authenticated_count() {
+  rlimit limit{};
+  check_errno(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  return std::clamp<rlim_t>(limit.rlim_cur / 5, 4, kMaxAuthenticatedCount);
+}
 
 /// Closing a socket with unread input resets the connection, and a client that is still uploading
 /// would then never see the error response.
@@ -23,118 +41,140 @@ void discard_remaining_input(const UniqueDescriptor& socket) {
   shutdown(socket.get(), SHUT_WR);
   set_socket_option(socket, SOL_SOCKET, SO_RCVTIMEO, timeval{kLingerTimeout.count()});
   const TimePoint deadline = std::chrono::steady_clock::now() + kLingerTimeout;
-  Bytes buffer(64 << 10);
+  std::array<char, 64 << 10> buffer;
   while (std::chrono::steady_clock::now() < deadline) {
     if (recv(socket.get(), buffer.data(), buffer.size(), 0) <= 0) return;
   }
 }
 
-HttpError to_http_error(const std::exception& exception, Logger& logger) {
-  if (const auto* error = dynamic_cast<const HttpError*>(&exception)) return *error;
-  if (dynamic_cast<const InputError*>(&exception))
-    return {400, "invalid_request", exception.what()};
-  logger.write_limited_log(LogSeverity::kError, "API request failed",
-                           {{"reason", exception.what()}});
-  return {500, "internal_error", exception.what()};
-}
-
 }  // namespace
 
-HttpServer::HttpServer(UniqueDescriptor listener, HttpHandler& handler, Logger& logger)
-    : handler_(handler),
-      logger_(logger),
-      listener_(std::move(listener)),
-      accept_thread_([this] { accept_connections(); }) {}
+class HttpServer::State {
+ public:
+  State(std::span<const UniqueDescriptor* const> listeners, HttpHandler& handler, Logger& logger)
+      : handler_(handler), logger_(logger) {
+    for (const UniqueDescriptor* listener : listeners) {
+      const int descriptor = check_errno(fcntl(listener->get(), F_DUPFD_CLOEXEC, 0), "dup");
+      accept_connections(
+          acceptors_.emplace_back(io_context_, StreamProtocol(AF_UNSPEC, 0), descriptor));
+    }
+    accept_thread_ = std::thread([this] {
+      configure_background_thread("api");
+      io_context_.run();
+    });
+  }
 
-HttpServer::~HttpServer() {
-  is_stopping_ = true;
-  shutdown(listener_.get(), SHUT_RDWR);
-  accept_thread_.join();
-  std::unique_lock lock(mutex_);
-  const auto has_no_clients = [this] { return clients_.empty(); };
-  for (const Client& client : clients_) shutdown(client.socket.get(), SHUT_RD);
-  client_removed_.wait_for(lock, 2s, has_no_clients);
-  for (const Client& client : clients_) shutdown(client.socket.get(), SHUT_RDWR);
-  client_removed_.wait(lock, has_no_clients);
-  if (finished_thread_.joinable()) finished_thread_.join();
-}
+  ~State() {
+    io_context_.stop();
+    accept_thread_.join();
+    for (Acceptor& acceptor : acceptors_) shutdown(acceptor.native_handle(), SHUT_RDWR);
+    connections_.close_connections(2s);
+    if (finished_thread_.joinable()) finished_thread_.join();
+  }
 
-void HttpServer::accept_connections() {
-  configure_background_thread("api");
-  while (!is_stopping_) {
+ private:
+  void accept_connections(Acceptor& acceptor) {
+    acceptor.async_accept([this, &acceptor](const boost::system::error_code& error,
+                                            StreamProtocol::socket socket) {
+      try {
+        if (error) throw boost::system::system_error(error);
+        start_connection_thread(UniqueDescriptor(socket.release()));
+      } catch (const std::exception& exception) {
+        log_exception(LogSeverity::kWarning, "cannot accept API connection", exception);
+        std::this_thread::sleep_for(50ms);  // A lack of descriptors or memory would recur at once.
+      }
+      accept_connections(acceptor);
+    });
+  }
+
+  void start_connection_thread(UniqueDescriptor socket) {
+    set_socket_option(socket, SOL_SOCKET, SO_RCVTIMEO, kHttpReceiveTimeout);
+    set_socket_option(socket, SOL_SOCKET, SO_SNDTIMEO, kHttpSendTimeout);
+    const auto thread = std::make_shared<std::thread>();
+    const ConnectionTable::Handle handle = connections_.add_connection(std::move(socket));
     try {
-      const int descriptor = accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC);
-      if (descriptor < 0 && (is_stopping_ || errno == EINTR)) continue;
-      add_client(UniqueDescriptor(check_errno(descriptor, "accept")));
-    } catch (const std::runtime_error& error) {
-      logger_.write_limited_log(LogSeverity::kWarning, "cannot accept API connection",
-                                {{"reason", error.what()}});
-      std::this_thread::sleep_for(50ms);  // A lack of descriptors or threads would recur at once.
+      const std::lock_guard lock(thread_mutex_);
+      *thread = std::thread([this, handle, thread] {
+        serve_connection(handle);
+        retire_thread(*thread);
+        connections_.remove_connection(handle);
+      });
+    } catch (const std::exception&) {
+      connections_.remove_connection(handle);
+      throw;
     }
   }
-}
 
-void HttpServer::add_client(UniqueDescriptor socket) {
-  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_socket_option(socket, SOL_SOCKET, SO_RCVTIMEO, kHttpReceiveTimeout);
-  set_socket_option(socket, SOL_SOCKET, SO_SNDTIMEO, kHttpSendTimeout);
-  const std::lock_guard lock(mutex_);
-  if (clients_.size() >= kMaxConnectionCount && !evict_idle_client()) {
-    const auto connection = create_server_connection(socket);
-    HttpExchange exchange(*connection);
-    handler_.send_error(exchange,
-                        {503, "too_many_connections",
-                         fmt::format("all {} connections are busy", kMaxConnectionCount)});
-    return;
+  /// Each thread joins the one that finished before it, and the destructor joins the last.
+  void retire_thread(std::thread& thread) {
+    const std::lock_guard lock(thread_mutex_);
+    if (finished_thread_.joinable()) finished_thread_.join();
+    finished_thread_ = std::move(thread);
   }
-  // The client joins clients_ only once its thread has started.
-  std::list<Client> new_clients;
-  const auto client = new_clients.emplace(new_clients.end(), std::move(socket));
-  client->thread = std::thread([this, client] { serve_client(client); });
-  clients_.splice(clients_.end(), new_clients);
-}
 
-bool HttpServer::evict_idle_client() {
-  Client& client = *std::ranges::min_element(
-      clients_, {}, [](const Client& client) { return client.idle_start_time.load(); });
-  if (client.idle_start_time.exchange(kNoDeadline) == kNoDeadline) return false;
-  shutdown(client.socket.get(), SHUT_RDWR);
-  return true;
-}
-
-void HttpServer::serve_client(std::list<Client>::iterator client) {
-  try {
-    const auto connection = create_server_connection(client->socket);
-    while (!is_stopping_ && serve_request(*client, *connection)) continue;
-    client->idle_start_time = std::chrono::steady_clock::now();
-    discard_remaining_input(client->socket);
-  } catch (const std::exception& error) {
-    logger_.write_limited_log(LogSeverity::kDebug, "API connection ended",
-                              {{"reason", error.what()}});
+  void serve_connection(ConnectionTable::Handle handle) {
+    try {
+      const auto connection = create_server_connection(handle->socket);
+      while (serve_request(handle, *connection) && !io_context_.stopped()) continue;
+      discard_remaining_input(handle->socket);
+    } catch (const std::exception& exception) {
+      log_exception(LogSeverity::kDebug, "API connection ended", exception);
+    }
   }
-  std::unique_lock lock(mutex_);
-  std::thread previous_thread = std::exchange(finished_thread_, std::move(client->thread));
-  clients_.erase(client);
-  client_removed_.notify_all();
-  lock.unlock();
-  if (previous_thread.joinable()) previous_thread.join();
-}
 
-bool HttpServer::serve_request(Client& client, HttpConnection& connection) {
-  HttpExchange exchange(connection);
-  try {
-    client.idle_start_time = std::chrono::steady_clock::now();
-    exchange.read_head();
-    client.idle_start_time = kNoDeadline;
-    handler_.handle_request(exchange);
-  } catch (const HttpConnectionError&) {
-    throw;
-  } catch (const std::exception& exception) {
-    const HttpError error = to_http_error(exception, logger_);
-    if (exchange.has_begun_response()) throw;  // The client sees a truncated response.
-    handler_.send_error(exchange, error);
+  bool serve_request(ConnectionTable::Handle handle, HttpConnection& connection) {
+    HttpExchange exchange(connection);
+    try {
+      exchange.read_head();
+      const AccessLevel level = handler_.authenticate_request(exchange);
+      connections_.begin_request(handle, level);
+      handler_.handle_request(exchange, level);
+    } catch (const HttpConnectionError&) {
+      throw;
+    } catch (const std::exception& exception) {
+      const HttpError error = convert_exception(exception);
+      if (exchange.has_begun_response()) throw;  // The client sees a truncated response.
+      handler_.send_error(exchange, error);
+    }
+    connections_.end_request(handle);
+    return exchange.finish_response();
   }
-  return exchange.finish_response();
-}
+
+  HttpError convert_exception(const std::exception& exception) {
+    if (const auto* error = dynamic_cast<const HttpError*>(&exception)) return *error;
+    if (dynamic_cast<const InputError*>(&exception)) {
+      return {400, "invalid_request", exception.what()};
+    }
+    const HttpError error(500, "internal_error",
+                          dynamic_cast<const std::bad_alloc*>(&exception)
+                              ? "the node lacks the memory for this request; raise its limit"
+                              : exception.what());
+    log_exception(LogSeverity::kError, "API request failed", error);
+    return error;
+  }
+
+  void log_exception(LogSeverity severity, const char* message, const std::exception& exception) {
+    try {
+      logger_.write_limited_log(severity, message, {{"reason", exception.what()}});
+    } catch (const std::bad_alloc&) {
+      return;  // Losing the line is better than ending the process.
+    }
+  }
+
+  HttpHandler& handler_;
+  Logger& logger_;
+  ConnectionTable connections_{compute_max_authenticated_count()};
+  boost::asio::io_context io_context_;
+  std::list<Acceptor> acceptors_;
+  std::mutex thread_mutex_;
+  std::thread finished_thread_;
+  std::thread accept_thread_;
+};
+
+HttpServer::HttpServer(std::span<const UniqueDescriptor* const> listeners, HttpHandler& handler,
+                       Logger& logger)
+    : state_(std::make_unique<State>(listeners, handler, logger)) {}
+
+HttpServer::~HttpServer() = default;
 
 }  // namespace blockrelay

@@ -49,26 +49,32 @@ Json make_summary_object(const BlockSummary& summary) {
 void handle_get_status(ApiRequest& request) {
   Relay& relay = request.relay;
   const EngineStatus status = relay.get_status();
-  send_json(request.exchange,
-            {{"node_id", to_hex(relay.get_node_id())},
-             {"stream_key", to_hex(relay.get_stream_key())},
-             {"chain", relay.get_config().chain},
-             {"chain_id", to_hex(compute_chain_id(relay.get_config().chain))},
-             {"listen", format_socket_address(relay.get_listen_address())},
-             {"ready", status.is_ready()},
-             {"not_ready_reason", status.is_ready() ? Json() : Json(status.not_ready_reason)},
-             {"peer_count", status.peer_count},
-             {"tip_height", status.tip.height},
-             {"tip_id", to_hex(status.tip.block_id)},
-             {"prune_height", status.prune_height},
-             {"held_block_count", status.held_block_count},
-             {"undelivered_block_count", status.undelivered_block_count},
-             {"missing_block_count", status.missing_block_count},
-             {"stored_bytes", relay.get_stored_bytes()},
-             {"pool_transaction_count", relay.get_pool().get_transaction_count()},
-             {"pool_bytes", relay.get_pool().get_used_bytes()},
-             {"pool_epoch", relay.get_pool_epoch()},
-             {"version", get_program_version()}});
+  Json warnings = Json::array();
+  for (const OperatorWarning& warning : status.warnings) {
+    warnings.push_back({{"kind", get_warning_name(warning.kind)}, {"message", warning.message}});
+  }
+  Json body = make_chain_object(status);
+  body.update(Json{{"node_id", to_hex(relay.get_node_id())},
+                   {"stream_key", to_hex(relay.get_stream_key())},
+                   {"chain", relay.get_config().chain},
+                   {"chain_id", to_hex(compute_chain_id(relay.get_config().chain))},
+                   {"listen", format_socket_address(relay.get_listen_address())},
+                   {"ready", status.is_ready()},
+                   {"not_ready_reason", status.is_ready() ? Json() : Json(status.not_ready_reason)},
+                   {"peer_count", status.peer_count},
+                   {"warnings", std::move(warnings)},
+                   {"has_ledger_producers", status.has_ledger_producers},
+                   {"prune_height", status.prune_height},
+                   {"held_block_count", status.held_block_count},
+                   {"undelivered_block_count", status.undelivered_block_count},
+                   {"missing_block_count", status.missing_block_count},
+                   {"delayed_block_count", status.delayed_block_count},
+                   {"stored_bytes", relay.get_stored_bytes()},
+                   {"pool_transaction_count", relay.get_pool().get_transaction_count()},
+                   {"pool_bytes", relay.get_pool().get_used_bytes()},
+                   {"pool_epoch", relay.get_pool_epoch()},
+                   {"version", get_program_version()}});
+  send_json(request.exchange, body);
 }
 
 void handle_get_diagnostics(ApiRequest& request) {

@@ -1,4 +1,4 @@
-// Blocking calls to the API of the node that runs in a data directory.
+// Blocking calls to the API of a running node.
 #pragma once
 
 #include <functional>
@@ -8,6 +8,13 @@
 
 namespace blockrelay {
 
+/// Has data_directory, or both url and token_path. Those two take precedence.
+struct ApiLocation {
+  std::string data_directory;
+  std::optional<std::string> url;
+  std::optional<std::string> token_path;
+};
+
 struct ApiCall {
   std::string method = "GET";
   std::string target;
@@ -16,20 +23,22 @@ struct ApiCall {
   std::string last_event_id;
 };
 
-/// Each call uses a new connection. A failure or an error response throws std::runtime_error.
+/// A failure or an error response throws std::runtime_error.
 class NodeApiClient {
  public:
-  /// Reads the API's address and token from data_directory.
-  explicit NodeApiClient(const std::string& data_directory);
+  explicit NodeApiClient(const ApiLocation& location);
 
   /// Passes each part of the response body to handle_part as it arrives.
   void stream_response(const ApiCall& call,
-                       const std::function<void(std::string_view part)>& handle_part) const;
-  std::string request_bytes(const ApiCall& call) const;
-  nlohmann::json request_json(const ApiCall& call) const;
+                       const std::function<void(std::string_view part)>& handle_part);
+  std::string request_bytes(const ApiCall& call);
+  nlohmann::json request_json(const ApiCall& call);
+  nlohmann::json send_json(const std::string& method, const std::string& target,
+                           const nlohmann::json& body);
 
  private:
   ApiEndpoint endpoint_;
+  HttpClient client_{/*thread_count=*/1};
 };
 
 }  // namespace blockrelay

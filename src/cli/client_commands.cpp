@@ -2,12 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
-#include "base/file_descriptor.h"
 #include "base/server_sent_events.h"
 #include "base/whole_file.h"
-#include "cli/api_client.h"
+#include "cli/block_archive.h"
+#include "cli/command_output.h"
 #include "cli/text_output.h"
 #include "daemon/config.h"
 
@@ -15,13 +16,6 @@ namespace blockrelay {
 namespace {
 
 using nlohmann::json;
-
-void write_stream(std::FILE* stream, const std::string& path, std::string_view text) {
-  if (stream == nullptr || std::fwrite(text.data(), 1, text.size(), stream) != text.size() ||
-      std::fflush(stream) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot write " + path);
-  }
-}
 
 void print_result(const ClientArguments& arguments, const json& result,
                   std::string (*format_text)(const json&)) {
@@ -41,7 +35,7 @@ json make_event_object(const ServerSentEvent& event) {
 }
 
 /// Warns on stderr if the node is not ready, because its tip may then be behind the network's.
-std::string request_tip_id(const NodeApiClient& client) {
+std::string request_tip_id(NodeApiClient& client) {
   const json status = client.request_json({.target = "/v1/status"});
   if (status.at("ready") == false) {
     fmt::print(stderr,
@@ -52,12 +46,35 @@ std::string request_tip_id(const NodeApiClient& client) {
   return status.at("tip_id");
 }
 
+std::uint64_t compute_below_height(NodeApiClient& client, const ClientArguments& arguments) {
+  if (arguments.below_height) return parse_unsigned("--below-height", *arguments.below_height);
+  const std::uint64_t retained_count =
+      parse_unsigned("--retain-height-count", arguments.retain_height_count.value());
+  const json status = client.request_json({.target = "/v1/status"});
+  if (status.at("finalized_id").is_null()) {
+    throw InputError(
+        "--retain-height-count needs a finalized block; the ledger or `blockrelay set-head "
+        "--finalized` must report one");
+  }
+  const std::uint64_t finalized_height = status.at("finalized_height");
+  return finalized_height - std::min(finalized_height, retained_count);
+}
+
+/// Adds path to the message of any error.
+void read_archive(const std::string& path,
+                  const std::function<void(ArchiveReader&)>& read_entries) {
+  try {
+    ArchiveReader reader(path);
+    read_entries(reader);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(path + ": " + error.what());
+  }
+}
+
 }  // namespace
 
-void write_standard_output(std::string_view text) { write_stream(stdout, "standard output", text); }
-
 void run_publish_command(const ClientArguments& arguments) {
-  const NodeApiClient client(arguments.data_directory);
+  NodeApiClient client(arguments);
   const std::string list = arguments.input_path == "-"
                                ? read_descriptor(STDIN_FILENO, "standard input", kMaxListBytes)
                                : read_whole_file(arguments.input_path, kMaxListBytes);
@@ -65,12 +82,11 @@ void run_publish_command(const ClientArguments& arguments) {
       arguments.parent_id ? normalize_id("--parent", *arguments.parent_id) : request_tip_id(client);
   const json block = client.request_json(
       {.method = "POST", .target = "/v1/blocks?parent=" + parent_id, .body = to_byte_span(list)});
-  print_result(arguments, block,
-               [](const json& block) { return block.value("block_id", "") + "\n"; });
+  print_result(arguments, block, format_block_id_text);
 }
 
 void run_status_command(const ClientArguments& arguments) {
-  const NodeApiClient client(arguments.data_directory);
+  NodeApiClient client(arguments);
   json status = client.request_json({.target = "/v1/status"});
   if (!arguments.is_json)
     status["diagnostics"] = client.request_json({.target = "/v1/diagnostics"});
@@ -78,11 +94,10 @@ void run_status_command(const ClientArguments& arguments) {
 }
 
 void run_peers_command(const ClientArguments& arguments) {
-  const NodeApiClient client(arguments.data_directory);
+  NodeApiClient client(arguments);
   if (arguments.added_peer) {
     const PeerAddress address = parse_peer_address("--add", *arguments.added_peer);
-    const std::string body = json{{"address", format_peer_address(address)}}.dump();
-    client.request_bytes({.method = "POST", .target = "/v1/peers", .body = to_byte_span(body)});
+    client.send_json("POST", "/v1/peers", {{"address", format_peer_address(address)}});
   }
   if (arguments.removed_peer) {
     const std::string node_id = normalize_id("--remove", *arguments.removed_peer);
@@ -96,7 +111,7 @@ void run_events_command(const ClientArguments& arguments) {
                                            parse_unsigned("--from-height", arguments.from_height)),
                      .last_event_id = arguments.last_event_id};
   ServerSentEventParser parser;
-  NodeApiClient(arguments.data_directory).stream_response(call, [&](std::string_view part) {
+  NodeApiClient(arguments).stream_response(call, [&](std::string_view part) {
     for (const ServerSentEvent& event : parser.parse_part(part)) {
       const json object = make_event_object(event);
       write_standard_output(arguments.is_json ? object.dump() + "\n" : format_event_text(object));
@@ -106,17 +121,84 @@ void run_events_command(const ClientArguments& arguments) {
 }
 
 void run_get_block_command(const ClientArguments& arguments) {
-  const NodeApiClient client(arguments.data_directory);
+  NodeApiClient client(arguments);
   const std::string target = "/v1/blocks/" + normalize_id("block_id", arguments.block_id);
   const json block = client.request_json({.target = target});
-  if (const std::optional<std::string>& path = arguments.output_path) {
-    const std::string list = client.request_bytes({.target = target + "/transactions"});
-    if (path == "-") return write_standard_output(list);
-    const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path->c_str(), "wb"),
-                                                               std::fclose);
-    write_stream(file.get(), *path, list);
+  if (const auto& path = arguments.export_path ? arguments.export_path : arguments.output_path) {
+    const auto get_bytes = [&](const char* key) { return parse_hex(key, block.value(key, "")); };
+    const std::string prefix =
+        arguments.export_path ? format_archive_prefix(get_bytes("header"), get_bytes("signature"))
+                              : "";
+    // The whole list arrives first, so that a failed request leaves an existing file intact.
+    write_output_file(*path, {prefix, client.request_bytes({.target = target + "/transactions"})});
+    if (path == "-") return;
   }
   print_result(arguments, block, format_block_text);
+}
+
+void run_import_command(const ClientArguments& arguments) {
+  NodeApiClient client(arguments);
+  // A parent must precede its children, and a shell sorts paths by name. A pipe can be read only
+  // once, so it stays behind the preceding argument.
+  std::multimap<std::uint64_t, std::string> paths_by_height;
+  for (std::uint64_t height = 0; const std::string& path : arguments.archive_paths) {
+    if (path != "-" && !std::filesystem::is_other(path)) {
+      read_archive(path,
+                   [&](ArchiveReader& reader) { height = reader.read_header()->header.height; });
+    }
+    paths_by_height.emplace(height, path);
+  }
+  for (const auto& [height, path] : paths_by_height) {
+    read_archive(path, [&](ArchiveReader& reader) {
+      while (const std::optional<SignedHeader> block = reader.read_header()) {
+        const PageBuffer list = reader.read_list(block->header);
+        const std::string target =
+            fmt::format("/v1/blocks?header={}&signature={}",
+                        to_hex(serialize_header(block->header)), to_hex(block->signature));
+        print_result(arguments, client.request_json({"POST", target, list.get_span()}),
+                     format_block_id_text);
+      }
+    });
+  }
+}
+
+void run_side_blocks_command(const ClientArguments& arguments) {
+  NodeApiClient client(arguments);
+  json blocks = json::array();
+  for (json cursor = "0"; !cursor.is_null();) {
+    const json page =
+        client.request_json({.target = "/v1/side-blocks?after=" + cursor.get<std::string>()});
+    blocks.insert(blocks.end(), page.at("blocks").begin(), page.at("blocks").end());
+    cursor = page.at("next_cursor");
+  }
+  print_result(arguments, {{"blocks", std::move(blocks)}}, format_side_blocks_text);
+}
+
+void run_set_head_command(const ClientArguments& arguments) {
+  json body{{"head_id", normalize_id("head_id", arguments.block_id)}};
+  if (arguments.finalized_id) {
+    body["finalized_id"] = normalize_id("--finalized", *arguments.finalized_id);
+  }
+  print_result(arguments, NodeApiClient(arguments).send_json("PUT", "/v1/head", body),
+               format_chain_text);
+}
+
+void run_reject_command(const ClientArguments& arguments) {
+  const ApiCall call{
+      .method = arguments.is_undo ? "DELETE" : "POST",
+      .target = "/v1/blocks/" + normalize_id("block_id", arguments.block_id) + "/reject"};
+  print_result(arguments, NodeApiClient(arguments).request_json(call), format_chain_text);
+}
+
+void run_prune_command(const ClientArguments& arguments) {
+  NodeApiClient client(arguments);
+  const json result =
+      arguments.undo_height
+          ? client.send_json("POST", "/v1/prune/undo",
+                             {{"from_height", parse_unsigned("--undo", *arguments.undo_height)}})
+          : client.send_json("POST", "/v1/prune",
+                             {{"below_height", compute_below_height(client, arguments)}});
+  print_result(arguments, result, format_prune_text);
 }
 
 }  // namespace blockrelay

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/client_commands.h"
+#include "cli/command_output.h"
 #include "daemon/daemon.h"
 #include "daemon/data_directory.h"
 #include "runtime/version.h"
@@ -19,6 +20,7 @@ class CommandLine {
     add_setup_commands();
     add_run_command(extensions);
     add_client_commands();
+    add_decision_commands();
   }
 
   int run_command(int argc, char** argv) {
@@ -35,10 +37,11 @@ class CommandLine {
 
  private:
   /// Distinguishes an empty value, such as an unset shell variable, from an absent option.
-  static void add_optional_value(CLI::App* command, const std::string& flag,
-                                 const std::string& value_name, std::optional<std::string>& value,
-                                 const std::string& description) {
-    command->add_option(flag, description)
+  static CLI::Option* add_optional_value(CLI::App* command, const std::string& flag,
+                                         const std::string& value_name,
+                                         std::optional<std::string>& value,
+                                         const std::string& description) {
+    return command->add_option(flag, description)
         ->type_name(value_name)
         ->each([&value](const std::string& text) { value = text; });
   }
@@ -62,7 +65,19 @@ class CommandLine {
                                void (*run_client)(const ClientArguments&)) {
     CLI::App* command = add_node_command(name, description);
     command->add_flag("--json", arguments_.is_json, "Print JSON");
-    return command->callback([this, run_client] { run_client(arguments_); });
+    command->get_option("--data-dir")->required(false);
+    CLI::Option* token_file =
+        add_optional_value(command, "--token-file", "FILE", arguments_.token_path,
+                           "Use this token instead of DIR/api.token");
+    add_optional_value(command, "--api-url", "URL", arguments_.url,
+                       "Reach the node at http://HOST:PORT or unix:PATH instead of through DIR")
+        ->needs(token_file);
+    return command->callback([this, run_client] {
+      if (arguments_.data_directory.empty() && !arguments_.url) {
+        throw CLI::RequiredError("--data-dir or --api-url");
+      }
+      run_client(arguments_);
+    });
   }
 
   void add_setup_commands() {
@@ -128,8 +143,45 @@ class CommandLine {
     CLI::App* get_block =
         add_client_command("get-block", "Show a held block", run_get_block_command);
     get_block->add_option("ID", arguments_.block_id, "The block ID")->required();
-    add_optional_value(get_block, "--output", "FILE", arguments_.output_path,
-                       "Write the transaction list to FILE; - prints only that list");
+    CLI::Option* output =
+        add_optional_value(get_block, "--output", "FILE", arguments_.output_path,
+                           "Write the transaction list to FILE; - prints only that list");
+    add_optional_value(get_block, "--export", "FILE", arguments_.export_path,
+                       "Write the signed block to FILE for `import`; - prints only that")
+        ->excludes(output);
+
+    add_client_command("import", "Add and relay exported blocks, and print their IDs",
+                       run_import_command)
+        ->add_option("FILE", arguments_.archive_paths,
+                     "Files from get-block --export, or - for stdin")
+        ->required();
+
+    add_client_command("side-blocks", "List the held blocks outside the tip's chain",
+                       run_side_blocks_command);
+  }
+
+  void add_decision_commands() {
+    CLI::App* set_head = add_client_command(
+        "set-head", "Report the block that the ledger has chosen", run_set_head_command);
+    set_head->add_option("ID", arguments_.block_id, "The ledger's head")->required();
+    add_optional_value(set_head, "--finalized", "ID", arguments_.finalized_id,
+                       "The head or its ancestor that is final; this cannot be undone");
+
+    CLI::App* reject = add_client_command("reject", "Delete and refuse a block and its descendants",
+                                          run_reject_command);
+    reject->add_option("ID", arguments_.block_id, "The block ID")->required();
+    reject->add_flag("--undo", arguments_.is_undo, "Fetch and accept them again");
+
+    CLI::App* prune =
+        add_client_command("prune", "Delete old blocks and their events", run_prune_command)
+            ->add_option_group("Heights")
+            ->require_option(1);
+    add_optional_value(prune, "--retain-height-count", "N", arguments_.retain_height_count,
+                       "Keep N heights below the finalized block");
+    add_optional_value(prune, "--below-height", "HEIGHT", arguments_.below_height,
+                       "Delete below this height; take it from the ledger, never from the tip");
+    add_optional_value(prune, "--undo", "HEIGHT", arguments_.undo_height,
+                       "Fetch and accept the blocks from this height on again");
   }
 
   CLI::App program_{"A peer-to-peer block relay", "blockrelay"};

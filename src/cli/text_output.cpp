@@ -79,6 +79,9 @@ void append_warning_rows(std::string& text, const json& status) {
   for (const auto& [is_present, message] : warnings) {
     if (is_present) append_row(text, "Warning", "{}", message);
   }
+  for (const json& warning : status.value("warnings", json::array())) {
+    append_row(text, "Warning", "{}", get_text(warning, "message"));
+  }
 }
 
 }  // namespace
@@ -92,8 +95,8 @@ std::string format_status_text(const json& status) {
   append_row(text, "Chain", "{}", get_text(status, "chain"));
   append_row(text, "Ready", "{}",
              status.at("ready") == true ? "yes" : "no: " + get_text(status, "not_ready_reason"));
-  append_row(text, "Tip", "height {}, {}", get_text(status, "tip_height"),
-             get_text(status, "tip_id"));
+  text += format_chain_text(status);
+  if (status.at("prune_height") > 1) text += format_prune_text(status);
   append_row(text, "Blocks", "{} held, {} waiting for a parent, {} to download",
              get_text(status, "held_block_count"), get_text(status, "undelivered_block_count"),
              get_text(status, "missing_block_count"));
@@ -139,7 +142,44 @@ std::string format_block_text(const json& block) {
   return text;
 }
 
+std::string format_block_id_text(const json& block) { return get_text(block, "block_id") + "\n"; }
+
+std::string format_side_blocks_text(const json& response) {
+  constexpr std::string_view kRow = "{:<64} {:<9} {:>9} {:<8.8} {}\n";
+  if (response.at("blocks").empty()) return "No side blocks.\n";
+  std::string text = fmt::format(kRow, "BLOCK ID", "DELIVERED", "SIZE", "PRODUCER", "HEIGHT");
+  for (const json& block : response.at("blocks")) {
+    text += fmt::format(kRow, get_text(block, "block_id"), get_text(block, "delivered"),
+                        format_size(block, "transaction_bytes"), get_text(block, "producer_key"),
+                        get_text(block, "height"));
+  }
+  return text;
+}
+
+std::string format_chain_text(const json& response) {
+  std::string text;
+  const auto append_block = [&](const char* label, const char* id_key, const char* height_key) {
+    if (response.value(id_key, json()).is_null()) return;
+    append_row(text, label, "height {}, {}", get_text(response, height_key),
+               get_text(response, id_key));
+  };
+  append_block("Tip", "tip_id", "tip_height");
+  append_block("Head", "head_id", "head_height");
+  append_block("Finalized", "finalized_id", "finalized_height");
+  return text;
+}
+
+std::string format_prune_text(const json& response) {
+  std::string text;
+  append_row(text, "Pruned", "below height {}", get_text(response, "prune_height"));
+  return text;
+}
+
 std::string format_event_text(const json& event) {
+  if (event.at("event") == "pruned") {
+    return fmt::format("pruned    below_height={} id={}\n", get_text(event, "below_height"),
+                       get_text(event, "id"));
+  }
   return fmt::format("{:<9} height={} block_id={} id={}\n", get_text(event, "event"),
                      get_text(event, "height"), get_text(event, "block_id"), get_text(event, "id"));
 }

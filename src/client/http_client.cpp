@@ -2,12 +2,14 @@
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
+#include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/local/stream_protocol.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
+#include <boost/beast/core/basic_stream.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/read.hpp>
@@ -17,6 +19,7 @@
 #include <mutex>
 #include <sstream>
 
+#include "base/check.h"
 #include "base/input_error.h"
 
 namespace blockrelay {
@@ -24,25 +27,37 @@ namespace {
 
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
-using TcpAddress = asio::ip::tcp::endpoint;
-using TcpStream = boost::beast::tcp_stream;
-using TcpSocket = asio::ip::tcp::socket;
+using ServerAddress = asio::generic::stream_protocol::endpoint;
+using ClientStream = boost::beast::basic_stream<asio::generic::stream_protocol>;
+using ClientSocket = asio::generic::stream_protocol::socket;
 
 /// Far below any server's idle timeout, so a reused connection is never closed under a request.
 constexpr Duration kMaxIdleTime = 1s;
 /// Beast reads no more than its buffer's capacity at a time.
 constexpr std::size_t kReadBufferBytes = 64 << 10;
 
-std::string serialize_request_header(const HttpRequest& request, const TcpAddress& address,
-                                     std::size_t body_bytes) {
+asio::ip::tcp::endpoint get_tcp_address(const ApiEndpoint& endpoint) {
+  return {asio::ip::make_address(endpoint.ip_address), endpoint.port};
+}
+
+ServerAddress get_server_address(const ApiEndpoint& endpoint) {
+  if (endpoint.socket_path.empty()) return get_tcp_address(endpoint);
+  return asio::local::stream_protocol::endpoint(endpoint.socket_path);
+}
+
+std::string serialize_request_header(const HttpRequest& request, std::size_t body_bytes) {
   if (request.last_event_id.find_first_of("\r\n") != std::string::npos) {
     throw InputError("last_event_id=" + quote_text(request.last_event_id) + " has a line break");
   }
   http::request<http::empty_body> header;
   header.method_string(request.method);
   header.target(request.target);
-  header.set(http::field::host, (std::ostringstream() << address).str());
-  header.set(http::field::authorization, "Bearer " + request.endpoint.token);
+  const ApiEndpoint& endpoint = request.endpoint;
+  header.set(http::field::host, endpoint.socket_path.empty()
+                                    ? (std::ostringstream() << get_tcp_address(endpoint)).str()
+                                    : "localhost");
+  header.set(http::field::authorization, "Bearer " + endpoint.token);
+  if (!endpoint.directory_id.empty()) header.set("Blockrelay-Directory-Id", endpoint.directory_id);
   if (!request.last_event_id.empty()) header.set("Last-Event-ID", request.last_event_id);
   if (request.build_body) {
     header.set(http::field::content_type, "application/octet-stream");
@@ -52,13 +67,13 @@ std::string serialize_request_header(const HttpRequest& request, const TcpAddres
 }
 
 /// Applies the request's timeout to the next operation of stream.
-TcpStream& restart_timeout(TcpStream& stream, const HttpRequest& request) {
+ClientStream& restart_timeout(ClientStream& stream, const HttpRequest& request) {
   if (request.timeout) stream.expires_after(*request.timeout);
   return stream;
 }
 
 /// Closes stream unless it can be reused.
-asio::awaitable<HttpResponse> read_response(TcpStream& stream, const HttpRequest& request) {
+asio::awaitable<HttpResponse> read_response(ClientStream& stream, const HttpRequest& request) {
   boost::beast::flat_buffer buffer;
   buffer.reserve(kReadBufferBytes);
   http::response_parser<http::string_body> parser;
@@ -81,23 +96,24 @@ asio::awaitable<HttpResponse> read_response(TcpStream& stream, const HttpRequest
 
 struct HttpClient::State {
   struct IdleConnection {
-    TcpSocket socket;
+    ClientSocket socket;
     TimePoint expiry_time;
   };
 
-  explicit State(std::size_t thread_count) : threads(thread_count) {}
+  explicit State(std::size_t thread_count)
+      : is_single_threaded(thread_count == 1), threads(thread_count) {}
 
   /// Returns a closed socket if address has no idle connection.
-  TcpSocket take_connection(const TcpAddress& address) {
+  ClientSocket take_connection(const ServerAddress& address) {
     const std::lock_guard lock(mutex);
     const auto entry = idle_connections.extract(address);
     if (!entry || entry.mapped().expiry_time < std::chrono::steady_clock::now()) {
-      return TcpSocket(threads);
+      return ClientSocket(threads);
     }
     return std::move(entry.mapped().socket);
   }
 
-  void return_connection(const TcpAddress& address, TcpSocket socket) {
+  void return_connection(const ServerAddress& address, ClientSocket socket) {
     const std::lock_guard lock(mutex);
     idle_connections.insert_or_assign(
         address,
@@ -110,13 +126,14 @@ struct HttpClient::State {
     try {
       SharedBytes body;
       if (request.build_body) body = request.build_body();
-      const TcpAddress address(asio::ip::make_address(request.endpoint.ip_address),
-                               request.endpoint.port);
-      const std::string header = serialize_request_header(request, address, body.bytes.size());
-      TcpStream stream(take_connection(address));
+      const ServerAddress address = get_server_address(request.endpoint);
+      const std::string header = serialize_request_header(request, body.bytes.size());
+      ClientStream stream(take_connection(address));
       if (!stream.socket().is_open()) {
         co_await restart_timeout(stream, request).async_connect(address, asio::use_awaitable);
-        stream.socket().set_option(asio::ip::tcp::no_delay(true));
+        if (request.endpoint.socket_path.empty()) {
+          stream.socket().set_option(asio::ip::tcp::no_delay(true));
+        }
       }
       const std::array<asio::const_buffer, 2> buffers{
           asio::buffer(header), asio::buffer(body.bytes.data(), body.bytes.size())};
@@ -131,9 +148,10 @@ struct HttpClient::State {
     handle_response(response);
   }
 
+  const bool is_single_threaded;
   asio::thread_pool threads;
   std::mutex mutex;
-  std::map<TcpAddress, IdleConnection> idle_connections;
+  std::map<ServerAddress, IdleConnection> idle_connections;
 };
 
 HttpClient::HttpClient(std::size_t thread_count) : state_(std::make_unique<State>(thread_count)) {}
@@ -145,6 +163,7 @@ HttpClient::~HttpClient() {
 
 void HttpClient::send_request(HttpRequest request,
                               std::function<void(const HttpResponse&)> handle_response) {
+  BLOCKRELAY_CHECK(!request.timeout || state_->is_single_threaded);
   asio::co_spawn(state_->threads,
                  state_->run_request(std::move(request), std::move(handle_response)),
                  asio::detached);

@@ -13,6 +13,10 @@ struct ApiEndpoint {
   std::string ip_address;
   std::uint16_t port = 0;
   std::string token;
+  /// If not empty, this Unix socket replaces ip_address and port.
+  std::string socket_path;
+  /// If not empty, only the node in this data directory serves the request.
+  std::string directory_id;
 };
 
 struct HttpRequest {
@@ -21,7 +25,7 @@ struct HttpRequest {
   std::string target;
   /// Omitted if empty.
   std::string last_event_id;
-  /// Limits each socket operation. Precondition if set: the client has one thread.
+  /// Limits each socket operation. If set, the client must have one thread.
   std::optional<Duration> timeout;
   /// If not set, the request has no body.
   std::function<SharedBytes()> build_body;

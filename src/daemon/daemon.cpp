@@ -6,9 +6,8 @@
 
 #include <csignal>
 
-#include "api/api_router.h"
 #include "crypto/cpu_features.h"
-#include "daemon/address_file.h"
+#include "daemon/api_service.h"
 #include "daemon/data_directory.h"
 #include "daemon/metrics.h"
 #include "daemon/signal_monitor.h"
@@ -53,16 +52,10 @@ void run_node(const NodeConfig& config, const NodeExtensions& extensions,
   Logger logger(config.log_sink, config.log_level);
   SignalMonitor signal_monitor(logger, log_writer);
   report_exposed_secrets(config, logger);
-  const std::string token = load_api_token(config.data_directory);
+  const ApiCredentials credentials = load_api_credentials(config.data_directory);
   Relay relay(config, extensions);
-  UniqueDescriptor api_socket =
-      listen_on_tcp_socket("api_listen", resolve_host(config.api_listen).front());
-  const SocketAddress api_address = get_bound_address(api_socket);
-  // The file appears after the socket accepts connections, and before the first response.
-  const AddressFile address_file(config.data_directory, relay.get_node_id(),
-                                 relay.get_listen_address(), api_address);
-  ApiRouter router(relay, format_metrics, token);
-  HttpServer server(std::move(api_socket), router, logger);
+  const ApiService api_service(relay, config, credentials);
+  const SocketAddress api_address = api_service.get_address();
   logger.write_log(LogSeverity::kInfo, "node started",
                    {{"version", std::string(get_program_version())},
                     {"chain", config.chain},

@@ -14,6 +14,43 @@ auto query_engine(NodeRuntime& runtime, const auto& function) {
   return result;
 }
 
+/// Calls a decision function of Engine, and waits for its result.
+void apply_decision(NodeRuntime& runtime, auto function, const auto&... arguments) {
+  DecisionResult result;
+  runtime.wait_for_write([&](Engine& engine, TimePoint now, const WriteCallback& callback) {
+    (engine.*function)(now, arguments...,
+                       [&result, callback](TimePoint time, const DecisionResult& engine_result) {
+                         result = engine_result;
+                         callback(time, {});
+                       });
+  });
+  using Reason = BlockUnavailableError::Reason;
+  switch (result.status) {
+    case DecisionResult::Status::kSuccess:
+      return;
+    case DecisionResult::Status::kConflict:
+      throw ConflictError(result.message);
+    case DecisionResult::Status::kNotHeld:
+      throw BlockUnavailableError(Reason::kNotHeld, result.message);
+    case DecisionResult::Status::kPruned:
+      throw BlockUnavailableError(Reason::kPruned, result.message);
+    case DecisionResult::Status::kStorageError:
+      throw StorageError(result.message);
+  }
+}
+
+/// Omits the blocks of which the engine has not learned yet.
+std::vector<HeldBlock> to_held_blocks(NodeRuntime& runtime,
+                                      const std::vector<IndexedBlock>& blocks) {
+  const IndexView view =
+      query_engine(runtime, [](Engine& engine) { return engine.get_block_index().get_view(); });
+  std::vector<HeldBlock> result;
+  for (const IndexedBlock& block : blocks) {
+    if (const auto state = view.get_state(block)) result.push_back({*block.signed_header, *state});
+  }
+  return result;
+}
+
 }  // namespace
 
 Relay::Relay(const RelayConfig& config) : Relay(config, {}) {}
@@ -30,18 +67,35 @@ SignedHeader Relay::complete_header(const Header& header) {
   });
 }
 
-bool Relay::publish_block(const BlockPtr& block) {
-  bool is_new = false;
+PublishResult Relay::publish_block(const BlockPtr& block) {
+  PublishResult publish_result;
   call_with_lookups(runtime_->get_store(), [&](const IndexLookups& lookups) {
     runtime_->wait_for_write([&](Engine& engine, TimePoint now, const WriteCallback& callback) {
-      engine.publish_block(now, block, lookups,
-                           [&is_new, callback](TimePoint time, const PublishResult& result) {
-                             is_new = result.is_new;
-                             callback(time, result.storage_error);
-                           });
+      engine.publish_block(
+          now, block, lookups,
+          [&publish_result, callback](TimePoint time, const PublishResult& result) {
+            publish_result = result;
+            callback(time, result.storage_error);
+          });
     });
   });
-  return is_new;
+  return publish_result;
+}
+
+void Relay::set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) {
+  apply_decision(*runtime_, &Engine::set_head, head_id, finalized_id);
+}
+
+void Relay::reject_block(const BlockId& block_id) {
+  apply_decision(*runtime_, &Engine::reject_block, block_id);
+}
+
+void Relay::undo_rejection(const BlockId& block_id) {
+  apply_decision(*runtime_, &Engine::undo_rejection, block_id);
+}
+
+void Relay::undo_prune(std::uint64_t from_height) {
+  apply_decision(*runtime_, &Engine::lower_prune_height, from_height);
 }
 
 void Relay::prune_blocks(std::uint64_t below_height) {
@@ -81,7 +135,11 @@ HeldBlock Relay::get_block(const BlockId& block_id) {
     return BlockUnavailableError(reason, fmt::format("block_id={} is {}", to_hex(block_id), text));
   };
   const std::optional<IndexedBlock> indexed_block = runtime_->get_store().find_block(block_id);
-  const auto state = indexed_block ? view.get_state(*indexed_block) : std::nullopt;
+  const Availability availability =
+      indexed_block ? indexed_block->availability : Availability::kAbsent;
+  if (availability == Availability::kRejected) throw make_error(kRejected, "rejected");
+  const auto state =
+      availability != Availability::kAbsent ? view.get_state(*indexed_block) : std::nullopt;
   if (!state && is_catching_up) throw make_error(kCatchingUp, "not held; the node is catching up");
   if (!state) throw make_error(kNotHeld, "not held");
   if (!indexed_block->signed_header) throw make_error(kPruned, "pruned");
@@ -89,13 +147,16 @@ HeldBlock Relay::get_block(const BlockId& block_id) {
 }
 
 std::vector<HeldBlock> Relay::list_blocks(std::uint64_t height) {
-  const IndexView view =
-      query_engine(*runtime_, [](Engine& engine) { return engine.get_block_index().get_view(); });
-  std::vector<HeldBlock> blocks;
-  for (const IndexedBlock& block : runtime_->get_store().find_blocks_at_height(height)) {
-    if (const auto state = view.get_state(block)) blocks.push_back({*block.signed_header, *state});
-  }
-  return blocks;
+  return to_held_blocks(*runtime_, runtime_->get_store().find_blocks_at_height(height));
+}
+
+SideBlockPage Relay::list_side_blocks(std::uint64_t cursor, std::size_t max_count) {
+  check_range("max_count", max_count, 1, INT32_MAX);
+  const std::vector<IndexedBlock> blocks = runtime_->get_store().find_side_blocks(
+      check_range("cursor", cursor, 0, INT64_MAX), max_count);
+  SideBlockPage page{to_held_blocks(*runtime_, blocks)};
+  if (blocks.size() == max_count) page.next_cursor = blocks.back().held_sequence;
+  return page;
 }
 
 SharedBytes Relay::read_transaction_list(const BlockId& block_id, std::size_t offset,
@@ -115,8 +176,7 @@ SharedBytes Relay::read_transaction_list(const BlockId& block_id, std::size_t of
 
 std::unique_ptr<EventReader> Relay::open_event_reader(std::string_view last_event_id,
                                                       std::uint64_t from_height) {
-  const std::optional<EventCursor> cursor =
-      last_event_id.empty() ? 0 : runtime_->get_store().find_event_cursor(last_event_id);
+  const std::optional<EventCursor> cursor = EventReader::find_cursor(*runtime_, last_event_id);
   return cursor ? std::make_unique<EventReader>(*runtime_, *cursor, from_height) : nullptr;
 }
 

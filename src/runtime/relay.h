@@ -19,10 +19,16 @@ struct HeldBlock {
   BlockPtr recent_block;
 };
 
+struct SideBlockPage {
+  std::vector<HeldBlock> blocks;
+  /// Absent on the last page.
+  std::optional<std::uint64_t> next_cursor;
+};
+
 class BlockUnavailableError : public std::runtime_error {
  public:
   /// kCatchingUp means not held yet. After kDamaged, the node fetches the block again.
-  enum class Reason { kNotHeld, kCatchingUp, kPruned, kDamaged };
+  enum class Reason { kNotHeld, kCatchingUp, kPruned, kRejected, kDamaged };
 
   BlockUnavailableError(Reason reason, const std::string& message)
       : std::runtime_error(message), reason(reason) {}
@@ -48,16 +54,28 @@ class Relay {
 
   /// Sets chain_id, height, producer_key and stream_key, and signs with the node's producer key.
   SignedHeader complete_header(const Header& header);
-  // The next three functions return when the change is durable.
-  /// Returns false if the block was already held or being saved.
-  bool publish_block(const BlockPtr& block);
+  // Each change is durable when its function returns, and is safe to repeat.
+  /// Also imports a block that another node has published.
+  PublishResult publish_block(const BlockPtr& block);
+  /// The tip is then chosen among head_id and its descendants. Without finalized_id, the finalized
+  /// block stays.
+  void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id = {});
+  /// Deletes a block and its descendants, and refuses them from now on. This and undo_rejection
+  /// throw BlockUnavailableError for a block that was never held.
+  void reject_block(const BlockId& block_id);
+  void undo_rejection(const BlockId& block_id);
   void prune_blocks(std::uint64_t below_height);
+  /// Fetches and accepts the pruned blocks from from_height on again.
+  void undo_prune(std::uint64_t from_height);
   void set_producers(const std::vector<Producer>& producers);
   std::vector<Producer> get_producers();
 
   /// Throws BlockUnavailableError. A block that is reported as delivered can always be a parent.
   HeldBlock get_block(const BlockId& block_id);
   std::vector<HeldBlock> list_blocks(std::uint64_t height);
+  /// Lists the held blocks other than the tip and its ancestors, oldest first. The first cursor is
+  /// 0.
+  SideBlockPage list_side_blocks(std::uint64_t cursor, std::size_t max_count);
   /// Reads up to max_bytes from offset. Throws BlockUnavailableError.
   SharedBytes read_transaction_list(const BlockId& block_id, std::size_t offset = 0,
                                     std::size_t max_bytes = kMaxListBytes);

@@ -57,7 +57,7 @@ TEST(RelayTest, RelaysBlocksWhileOtherThreadsUseThePoolAndTheStore) {
     for (TestRandom random(2); !stop_token.stop_requested(); std::this_thread::sleep_for(1ms)) {
       receiver.get_pool().add_transactions(
           make_transaction_list(make_random_transactions(random, 5)));
-      receiver.open_event_reader()->poll_events();
+      receiver.open_event_reader()->poll_events().events;
     }
   });
   TestRandom random(1);

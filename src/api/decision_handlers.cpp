@@ -1,0 +1,71 @@
+// The ledger's decisions: /v1/head, /v1/blocks/ID/reject and /v1/prune.
+#include <nlohmann/json.hpp>
+
+#include "api/handlers.h"
+#include "runtime/relay.h"
+
+namespace blockrelay {
+namespace {
+
+void send_rejection(ApiRequest& request, const BlockId& block_id, bool is_rejected) {
+  const BlockReference tip = request.relay.get_status().tip;
+  send_json(request.exchange, {{"block_id", to_hex(block_id)},
+                               {"rejected", is_rejected},
+                               {"tip_id", to_hex(tip.block_id)},
+                               {"tip_height", tip.height}});
+}
+
+void send_prune_height(ApiRequest& request) {
+  send_json(request.exchange, {{"prune_height", request.relay.get_status().prune_height}});
+}
+
+}  // namespace
+
+Json make_chain_object(const EngineStatus& status) {
+  Json object;
+  const auto add_block = [&](const std::string& name, const std::optional<BlockReference>& block) {
+    object[name + "_id"] = block ? Json(to_hex(block->block_id)) : Json();
+    object[name + "_height"] = block ? block->height : 0;
+  };
+  add_block("tip", status.tip);
+  add_block("head", status.head);
+  add_block("finalized", status.finalized);
+  return object;
+}
+
+void handle_set_head(ApiRequest& request) {
+  Json body = read_json_object(request.exchange, "head_id", {"finalized_id"});
+  const auto parse_id = [&](const char* key) {
+    return parse_hex_array<32>(key, get_json_string(key, body[key]));
+  };
+  std::optional<BlockId> finalized_id;
+  if (!body["finalized_id"].is_null()) finalized_id = parse_id("finalized_id");
+  request.relay.set_head(parse_id("head_id"), finalized_id);
+  send_json(request.exchange, make_chain_object(request.relay.get_status()));
+}
+
+void handle_reject_block(ApiRequest& request) {
+  const BlockId block_id = parse_hex_array<32>("block_id", request.path_parameter);
+  request.relay.reject_block(block_id);
+  send_rejection(request, block_id, /*is_rejected=*/true);
+}
+
+void handle_undo_rejection(ApiRequest& request) {
+  const BlockId block_id = parse_hex_array<32>("block_id", request.path_parameter);
+  request.relay.undo_rejection(block_id);
+  send_rejection(request, block_id, /*is_rejected=*/false);
+}
+
+void handle_prune_blocks(ApiRequest& request) {
+  request.relay.prune_blocks(
+      get_json_unsigned("below_height", read_json_member(request.exchange, "below_height")));
+  send_prune_height(request);
+}
+
+void handle_undo_prune(ApiRequest& request) {
+  request.relay.undo_prune(
+      get_json_unsigned("from_height", read_json_member(request.exchange, "from_height")));
+  send_prune_height(request);
+}
+
+}  // namespace blockrelay

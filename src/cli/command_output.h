@@ -1,0 +1,14 @@
+// The output of commands. Failures throw a std::system_error that names the file.
+#pragma once
+
+#include <string>
+
+namespace blockrelay {
+
+/// Writes and flushes text.
+void write_standard_output(std::string_view text);
+/// Writes the concatenation of parts. The path "-" is standard output. A regular file is synced,
+/// because it may become the only copy of a block.
+void write_output_file(const std::string& path, std::initializer_list<std::string_view> parts);
+
+}  // namespace blockrelay
