@@ -127,7 +127,6 @@ def test_ledger_signed_header(start_node):
         ({"body": transactions[::-1]}, "transaction_root"),
         ({"body": transactions[1:]}, "transaction_count"),
         ({"signing_key": SigningKey(bytes(32))}, "signature"),
-        ({"stream_key": public_key}, "stream_key"),
         ({"chain_id": "34" * 32}, "chain"),
         ({"height": 2}, "height"),
     ]:

@@ -5,7 +5,7 @@ import re
 import subprocess
 import sys
 
-from node_process import REPOSITORY, TIMEOUT_S
+from node_process import PROGRAM, REPOSITORY, TIMEOUT_S
 
 # Makes every HTTP error fatal. Status 28 is the normal end of a stream with --max-time.
 CURL_WRAPPER = """
@@ -35,10 +35,14 @@ def test_api_page_publishes_a_block(node):
     assert node.get_status()["tip_height"] >= 1
 
 
-def test_operations_page_prunes_nothing_from_a_short_chain(node):
-    node.publish_chain(2)
-    assert "prune_height" in run_curl_examples(node, "operations.md")
-    assert node.get_status()["held_block_count"] == 2
+def test_prune_recipe_ignores_a_long_branch_that_the_ledger_has_not_accepted(node):
+    chain = node.publish_chain(15)
+    node.publish_chain(20, chain[-1])
+    node.send_request("PUT", "/v1/head", {"head_id": chain[-1], "finalized_id": chain[12]})
+    (recipe,) = (block for block in extract_code_blocks("operations.md", "sh") if "prune" in block)
+    recipe = re.sub(r"\d{4,}", "10", recipe)  # Retains 10 heights instead of thousands.
+    run_example(node, "bash", "-euc", f'PATH="{PROGRAM.parent}:$PATH"{CURL_WRAPPER}{recipe}')
+    assert node.get_status()["prune_height"] == 3
 
 
 def test_clients_page_publishes_and_reads_a_block(node):

@@ -5,6 +5,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from block_format import CHAIN_ID
+from ledger_requests import prune_blocks
 
 
 def list_event_keys(events):
@@ -77,3 +78,34 @@ def test_closed_streams_release_their_connections(node):
 def test_idle_stream_carries_a_comment(node):
     with node.open_response("GET", "/v1/events") as response:
         assert response.readline().startswith(b":")
+
+
+def test_resuming_reader_is_told_of_a_prune_once(node):
+    node.publish_chain(6)
+    events = node.read_events(12)
+    assert prune_blocks(node, 5).status == 200
+    pruned, *later_events = node.read_events(4, last_event_id=events[1]["id"])
+    assert (pruned["event"], pruned["below_height"]) == ("pruned", 5)
+    assert pruned["id"] not in [event["id"] for event in events]
+    assert later_events == events[8:11]
+    node.stop(signal.SIGKILL)
+    node.start()
+    for options in [
+        {"last_event_id": pruned["id"]},
+        {"last_event_id": events[7]["id"]},
+        {"last_event_id": events[1]["id"], "query": "?from_height=5"},
+        {},
+    ]:
+        assert node.read_events(4, **options) == events[8:]
+
+
+def test_pruned_event_takes_the_position_of_a_late_competitor(node):
+    block_ids = node.publish_chain(2)
+    node.publish_block([b"late competitor"])
+    node.publish_block([], block_ids[-1])
+    events = node.read_events(8)
+    assert prune_blocks(node, 2).status == 200
+    resumed_events = node.read_events(4, last_event_id=events[1]["id"])
+    assert resumed_events.pop(2)["event"] == "pruned"
+    assert resumed_events == [*events[2:4], events[6]]
+    assert node.read_events(4) == events[2:4] + events[6:]

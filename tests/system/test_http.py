@@ -185,3 +185,23 @@ def test_idle_connections_neither_exhaust_the_server_nor_delay_its_stop(node):
             connections.enter_context(connect_socket(node))
         assert node.publish_block([]) == next(events)["block_id"]
         node.stop()
+
+
+@pytest.mark.parametrize(
+    ("version", "fields"),
+    [
+        ("1.0", "Connection: keep-alive\r\nTransfer-Encoding: chunked"),
+        ("1.1", "Transfer-Encoding:\r\nTransfer-Encoding: gzip"),
+        ("1.1", "Transfer-Encoding:"),
+        ("1.1", "Host: a\r\nHost: b\r\nTransfer-Encoding: chunked"),
+    ],
+)
+def test_ambiguous_framing_is_refused_and_closes_the_connection(node, version, fields):
+    request = format_post(node, fields).replace(b"1.1", version.encode()) + b"0\r\n\r\n"
+    response = send_raw_request(node, request)
+    assert (response.status, response.headers["Connection"]) == (400, "close")
+
+
+@pytest.mark.parametrize("start", [b"\r\nGET /livez", b"GET https://localhost/livez"])
+def test_unusual_request_line_is_accepted(node, start):
+    assert send_raw_request(node, start + b" HTTP/1.1\r\nHost: localhost\r\n\r\n").status == 200

@@ -1,0 +1,539 @@
+openapi: 3.1.0
+info:
+  title: blockrelay
+  version: "1"
+  description: The HTTP API of a node. api.md explains the block format, the events and the errors.
+  license: {name: MIT, identifier: MIT}
+servers:
+  - url: http://127.0.0.1:7341
+security:
+  - token: []
+
+paths:
+  /v1/transactions:
+    post:
+      operationId: add_transactions
+      summary: Add transactions to the pool
+      requestBody: {$ref: "#/components/requestBodies/TransactionList"}
+      responses:
+        "200":
+          description: The pool has the transactions.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PoolAddResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/transactions/remove:
+    post:
+      operationId: remove_transactions
+      summary: Remove transactions from the pool
+      requestBody:
+        description: Up to 2,097,152 concatenated 32-byte transaction IDs.
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: Unknown IDs are ignored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PoolRemoveResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/blocks:
+    post:
+      operationId: publish_block
+      summary: Publish or import a block
+      description: Give parent to let the node sign. Give header and signature for a signed block.
+      parameters:
+        - {name: parent, in: query, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: extra, in: query, schema: {$ref: "#/components/schemas/Hex"}}
+        - {name: header, in: query, schema: {$ref: "#/components/schemas/Hex"}}
+        - {name: signature, in: query, schema: {$ref: "#/components/schemas/Hex"}}
+      requestBody: {$ref: "#/components/requestBodies/TransactionList"}
+      responses:
+        "201": {$ref: "#/components/responses/Block", description: The block is saved.}
+        "200": {$ref: "#/components/responses/Block", description: The node already had it.}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: list_blocks
+      summary: List the held blocks at a height
+      parameters:
+        - {name: height, in: query, required: true, schema: {$ref: "#/components/schemas/Unsigned"}}
+      responses:
+        "200":
+          description: The blocks, in the order in which they became held.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BlockList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/blocks/{block_id}:
+    parameters: [{$ref: "#/components/parameters/BlockId"}]
+    get:
+      operationId: get_block
+      summary: Read a held block's header
+      responses:
+        "200": {$ref: "#/components/responses/Block"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/blocks/{block_id}/transactions:
+    parameters: [{$ref: "#/components/parameters/BlockId"}]
+    get:
+      operationId: get_block_transactions
+      summary: Read a held block's transactions
+      responses:
+        "200":
+          description: The transaction list, exactly as published.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/side-blocks:
+    get:
+      operationId: list_side_blocks
+      summary: List the held blocks other than the tip and its ancestors
+      parameters:
+        - {name: after, in: query, description: A previous next_cursor., schema: {type: string}}
+      responses:
+        "200":
+          description: One page, oldest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BlockPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      operationId: follow_events
+      summary: Replay and follow the event log
+      parameters:
+        - {name: from_height, in: query, schema: {$ref: "#/components/schemas/Unsigned"}}
+        - {name: Last-Event-ID, in: header, schema: {type: string}}
+      responses:
+        "200":
+          description: >-
+            Endless server-sent events of the types held, delivered, invalid and pruned. The data of
+            each is an EventData.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/head:
+    put:
+      operationId: set_head
+      summary: Report the ledger's head and finalized block
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/HeadRequest"}}}
+      responses:
+        "200":
+          description: The decision is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ChainState"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/blocks/{block_id}/reject:
+    parameters: [{$ref: "#/components/parameters/BlockId"}]
+    post:
+      operationId: reject_block
+      summary: Delete and refuse a block and its descendants
+      responses:
+        "200": {$ref: "#/components/responses/Rejection"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: undo_rejection
+      summary: Fetch and accept a rejected block and its descendants again
+      responses:
+        "200": {$ref: "#/components/responses/Rejection"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/prune:
+    post:
+      operationId: prune_blocks
+      summary: Delete the blocks and events below a height
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [below_height]
+              properties: {below_height: {$ref: "#/components/schemas/Unsigned"}}
+      responses:
+        "200": {$ref: "#/components/responses/PruneHeight"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/prune/undo:
+    post:
+      operationId: undo_prune
+      summary: Fetch and accept the pruned blocks from a height on again
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [from_height]
+              properties: {from_height: {$ref: "#/components/schemas/Unsigned"}}
+      responses:
+        "200": {$ref: "#/components/responses/PruneHeight"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/peers:
+    get:
+      operationId: list_peers
+      summary: List the connected and the configured peers
+      responses:
+        "200":
+          description: The peers.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PeerList"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: add_peer
+      summary: Dial a peer until the node stops
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [address]
+              properties: {address: {type: string, description: "NODE_ID@HOST:PORT"}}
+      responses:
+        "200":
+          description: The peer is configured, and may not be connected yet.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Peer"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/peers/{node_id}:
+    parameters:
+      - {name: node_id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+    delete:
+      operationId: remove_peer
+      summary: Disconnect and forget a peer
+      responses:
+        "200":
+          description: The peer is removed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node_id]
+                properties: {node_id: {$ref: "#/components/schemas/Hash"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/producers:
+    get:
+      operationId: get_producers
+      summary: Read the producer set
+      responses:
+        "200": {$ref: "#/components/responses/ProducerSet"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: set_producers
+      summary: Replace the producer set
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ProducerSet"}}}
+      responses:
+        "200": {$ref: "#/components/responses/ProducerSet"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: get_status
+      summary: Read the node's state
+      responses:
+        "200":
+          description: The state.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/diagnostics:
+    get:
+      operationId: get_diagnostics
+      summary: Read performance details
+      responses:
+        "200":
+          description: Measurements since the node started.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Diagnostics"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /livez:
+    get:
+      operationId: check_liveness
+      summary: Check that the network thread responds
+      security: []
+      responses:
+        "200":
+          description: It responds.
+          content: {application/json: {schema: {type: object, properties: {live: {const: true}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: check_readiness
+      summary: Check that the node can deliver the current chain
+      security: []
+      responses:
+        "200":
+          description: It can. Otherwise the status is 503, and the message has the reason.
+          content: {application/json: {schema: {type: object, properties: {ready: {const: true}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: get_metrics
+      summary: Read the metrics
+      security: []
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: The contents of api.token, or for GET and HEAD those of api-read.token.
+  parameters:
+    BlockId: {name: block_id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+  requestBodies:
+    TransactionList:
+      description: For each transaction, its length as a little-endian u32 and then its bytes.
+      content: {application/octet-stream: {schema: {type: string, format: binary}}}
+  responses:
+    Block:
+      description: The block.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Block"}}}
+    Rejection:
+      description: The decision is durable.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Rejection"}}}
+    PruneHeight:
+      description: The blocks below prune_height are deleted and refused.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [prune_height]
+            properties: {prune_height: {$ref: "#/components/schemas/Unsigned"}}
+    ProducerSet:
+      description: The set in effect.
+      content: {application/json: {schema: {$ref: "#/components/schemas/ProducerSet"}}}
+    Error:
+      description: A 4xx status has changed nothing. After a 5xx status, repeat the request.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+
+  schemas:
+    Hash: {type: string, pattern: "^[0-9a-fA-F]{64}$"}
+    Hex: {type: string, pattern: "^([0-9a-fA-F]{2})*$"}
+    Unsigned: {type: integer, format: int64, minimum: 0}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties: {code: {type: string}, message: {type: string}}
+    PoolAddResult:
+      type: object
+      required: [added_count, duplicate_count, evicted_count, pool_epoch]
+      properties:
+        added_count: {$ref: "#/components/schemas/Unsigned"}
+        duplicate_count: {$ref: "#/components/schemas/Unsigned"}
+        evicted_count: {$ref: "#/components/schemas/Unsigned"}
+        pool_epoch: {type: string, description: Changes when a restart empties the pool.}
+    PoolRemoveResult:
+      type: object
+      required: [removed_count, pool_epoch]
+      properties:
+        removed_count: {$ref: "#/components/schemas/Unsigned"}
+        pool_epoch: {type: string}
+    Block:
+      type: object
+      required: [block_id, version, chain_id, height, parent_id, transaction_count,
+                 transaction_bytes, transaction_root, producer_key, stream_key, extra_length, extra,
+                 header, signature, delivered]
+      properties:
+        block_id: {$ref: "#/components/schemas/Hash"}
+        version: {type: integer}
+        chain_id: {$ref: "#/components/schemas/Hash"}
+        height: {$ref: "#/components/schemas/Unsigned"}
+        parent_id: {$ref: "#/components/schemas/Hash"}
+        transaction_count: {$ref: "#/components/schemas/Unsigned"}
+        transaction_bytes: {$ref: "#/components/schemas/Unsigned"}
+        transaction_root: {$ref: "#/components/schemas/Hash"}
+        producer_key: {$ref: "#/components/schemas/Hash"}
+        stream_key: {$ref: "#/components/schemas/Hash"}
+        extra_length: {type: integer}
+        extra: {$ref: "#/components/schemas/Hex"}
+        header: {$ref: "#/components/schemas/Hex"}
+        signature: {$ref: "#/components/schemas/Hex"}
+        delivered: {type: boolean}
+    BlockList:
+      type: object
+      required: [blocks]
+      properties:
+        blocks: {type: array, items: {$ref: "#/components/schemas/Block"}}
+    BlockPage:
+      type: object
+      required: [blocks, next_cursor]
+      properties:
+        blocks: {type: array, items: {$ref: "#/components/schemas/Block"}}
+        next_cursor: {type: [string, "null"], description: Null on the last page.}
+    EventData:
+      type: object
+      description: Only a pruned event has below_height, and its other fields are zero.
+      required: [block_id, parent_id, height]
+      properties:
+        block_id: {$ref: "#/components/schemas/Hash"}
+        parent_id: {$ref: "#/components/schemas/Hash"}
+        height: {$ref: "#/components/schemas/Unsigned"}
+        below_height: {$ref: "#/components/schemas/Unsigned"}
+    HeadRequest:
+      type: object
+      required: [head_id]
+      properties:
+        head_id: {$ref: "#/components/schemas/Hash"}
+        finalized_id: {type: [string, "null"], description: The default keeps the current one.}
+    ChainState:
+      type: object
+      required: [tip_id, tip_height, head_id, head_height, finalized_id, finalized_height]
+      properties:
+        tip_id: {$ref: "#/components/schemas/Hash"}
+        tip_height: {$ref: "#/components/schemas/Unsigned"}
+        head_id: {$ref: "#/components/schemas/Hash"}
+        head_height: {$ref: "#/components/schemas/Unsigned"}
+        finalized_id: {type: [string, "null"]}
+        finalized_height: {$ref: "#/components/schemas/Unsigned"}
+    Rejection:
+      type: object
+      required: [block_id, rejected, tip_id, tip_height]
+      properties:
+        block_id: {$ref: "#/components/schemas/Hash"}
+        rejected: {type: boolean}
+        tip_id: {$ref: "#/components/schemas/Hash"}
+        tip_height: {$ref: "#/components/schemas/Unsigned"}
+    Peer:
+      type: object
+      required: [node_id, address]
+      properties:
+        node_id: {$ref: "#/components/schemas/Hash"}
+        address: {type: string}
+    ConnectedPeer:
+      type: object
+      required: [node_id, address, direction, configured, synchronised, connected_s, silent_s,
+                 rtt_ms, min_rtt_ms, loss_percent, sent_bytes, received_bytes]
+      properties:
+        node_id: {$ref: "#/components/schemas/Hash"}
+        address: {type: string}
+        direction: {type: string, enum: [inbound, outbound]}
+        configured: {type: boolean}
+        synchronised: {type: boolean, description: The node has every header that the peer announced.}
+        connected_s: {type: number}
+        silent_s: {type: number}
+        rtt_ms: {type: number}
+        min_rtt_ms: {type: number}
+        loss_percent: {type: number}
+        sent_bytes: {$ref: "#/components/schemas/Unsigned"}
+        received_bytes: {$ref: "#/components/schemas/Unsigned"}
+    PeerList:
+      type: object
+      required: [peers, disconnected_peers]
+      properties:
+        peers: {type: array, items: {$ref: "#/components/schemas/ConnectedPeer"}}
+        disconnected_peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
+    ProducerSet:
+      type: object
+      required: [producers]
+      properties:
+        producers:
+          type: array
+          items:
+            type: object
+            description: The heights are inclusive. An absent one is unbounded.
+            required: [key]
+            properties:
+              key: {$ref: "#/components/schemas/Hash"}
+              first_height: {$ref: "#/components/schemas/Unsigned"}
+              last_height: {$ref: "#/components/schemas/Unsigned"}
+    Status:
+      type: object
+      required: [node_id, stream_key, chain, chain_id, listen, version, ready, not_ready_reason,
+                 warnings, peer_count, tip_id, tip_height, head_id, head_height, finalized_id,
+                 finalized_height, prune_height, has_ledger_producers, held_block_count,
+                 undelivered_block_count, missing_block_count, delayed_block_count, stored_bytes,
+                 pool_transaction_count, pool_bytes, pool_epoch]
+      properties:
+        node_id: {$ref: "#/components/schemas/Hash"}
+        stream_key: {$ref: "#/components/schemas/Hash"}
+        chain: {type: string}
+        chain_id: {$ref: "#/components/schemas/Hash"}
+        listen: {type: string}
+        version: {type: string}
+        ready: {type: boolean}
+        not_ready_reason: {type: [string, "null"]}
+        warnings:
+          type: array
+          description: The conditions that need the operator, each with its cause and remedy.
+          items:
+            type: object
+            required: [kind, message]
+            properties: {kind: {type: string}, message: {type: string}}
+        peer_count: {$ref: "#/components/schemas/Unsigned"}
+        tip_id: {$ref: "#/components/schemas/Hash"}
+        tip_height: {$ref: "#/components/schemas/Unsigned"}
+        head_id: {type: [string, "null"], description: Null until the ledger reports one.}
+        head_height: {$ref: "#/components/schemas/Unsigned"}
+        finalized_id: {type: [string, "null"], description: Null until the ledger reports one.}
+        finalized_height: {$ref: "#/components/schemas/Unsigned"}
+        prune_height: {$ref: "#/components/schemas/Unsigned"}
+        has_ledger_producers:
+          {type: boolean, description: False while the producer set is that of the configuration.}
+        held_block_count: {$ref: "#/components/schemas/Unsigned"}
+        undelivered_block_count:
+          {$ref: "#/components/schemas/Unsigned", description: Held and waiting for a parent.}
+        missing_block_count:
+          {$ref: "#/components/schemas/Unsigned", description: Known from peers and not yet held.}
+        delayed_block_count:
+          {$ref: "#/components/schemas/Unsigned", description: Waiting because of max_side_bytes.}
+        stored_bytes: {$ref: "#/components/schemas/Unsigned"}
+        pool_transaction_count: {$ref: "#/components/schemas/Unsigned"}
+        pool_bytes: {$ref: "#/components/schemas/Unsigned"}
+        pool_epoch: {type: string}
+    Diagnostics:
+      type: object
+      properties:
+        simd_kernel: {type: string}
+        uplink_mbps: {type: number, description: The estimated capacity.}
+        mean_uplink_queue_ms: {type: number, description: A symbol's mean wait for the uplink.}
+        socket_drop_count: {$ref: "#/components/schemas/Unsigned"}
+        disk_available_bytes: {$ref: "#/components/schemas/Unsigned"}
+        hop_delay:
+          type: object
+          description: From a symbol's kernel timestamp until it can be forwarded.
+          properties:
+            count: {$ref: "#/components/schemas/Unsigned"}
+            p50_ms: {type: number}
+            p99_ms: {type: number}
+            buckets:
+              type: array
+              description: The non-empty buckets, which are not cumulative.
+              items:
+                type: object
+                properties: {upper_bound_ms: {type: number}, count: {type: integer}}
+        counters: {type: object, additionalProperties: {type: number}}
+        refusals:
+          {type: object, additionalProperties: {type: integer}, description: Headers by reason.}
+        bans: {type: array, items: {$ref: "#/components/schemas/Hash"}}
+        blocks:
+          type: array
+          description: The last 64 held blocks.
+          items: {$ref: "#/components/schemas/BlockSummary"}
+    BlockSummary:
+      type: object
+      properties:
+        block_id: {$ref: "#/components/schemas/Hash"}
+        height: {$ref: "#/components/schemas/Unsigned"}
+        origin: {type: string, enum: [published, stream, synchronisation]}
+        transaction_count: {$ref: "#/components/schemas/Unsigned"}
+        missing_transaction_count: {$ref: "#/components/schemas/Unsigned"}
+        missing_bytes: {$ref: "#/components/schemas/Unsigned"}
+        fetched_transaction_count: {$ref: "#/components/schemas/Unsigned"}
+        fetched_bytes: {$ref: "#/components/schemas/Unsigned"}
+        used_symbol_count: {$ref: "#/components/schemas/Unsigned"}
+        false_match_count: {$ref: "#/components/schemas/Unsigned"}
+        started_at_monotonic_ms: {type: number}
+        stage_ms:
+          type: object
+          description: >-
+            Times from the header's arrival, or for a published block from the end of its hashing. A
+            stage that did not occur is absent. blockrelay_block_stage_seconds has the same stages.
+          properties:
+            first_symbol: {type: number, description: The first symbol has arrived.}
+            manifest: {type: number, description: The manifest's symbols suffice.}
+            matched: {type: number, description: The manifest is matched with the pool.}
+            last_symbol: {type: number, description: The repair symbols suffice.}
+            decoded: {type: number, description: The missing transactions are recovered.}
+            fetch_started: {type: number, description: The node has started to fetch.}
+            first_fetched: {type: number, description: The first fetched data has arrived.}
+            verified: {type: number, description: The root is checked.}
+            written: {type: number, description: The file is durable.}
+            held: {type: number, description: The event is durable.}

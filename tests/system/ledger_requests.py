@@ -1,0 +1,37 @@
+"""The requests with which a ledger reports its decisions."""
+
+from node_process import wait_until
+
+
+def set_head(node, head_id, finalized_id=None):
+    return node.send_request("PUT", "/v1/head", {"head_id": head_id, "finalized_id": finalized_id})
+
+
+def reject_block(node, block_id):
+    return node.send_request("POST", f"/v1/blocks/{block_id}/reject")
+
+
+def undo_rejection(node, block_id):
+    return node.send_request("DELETE", f"/v1/blocks/{block_id}/reject")
+
+
+def prune_blocks(node, below_height):
+    return node.send_request("POST", "/v1/prune", {"below_height": below_height})
+
+
+def read_block(node, block_id):
+    return node.send_request("GET", f"/v1/blocks/{block_id}")
+
+
+def archive_block(node, block_id):
+    """Returns the arguments of send_request that import the block."""
+    target = "/v1/blocks?header={header}&signature={signature}"
+    block = read_block(node, block_id).get_json()
+    return "POST", target.format_map(block), node.wait_for_transactions(block_id)
+
+
+def wait_for_block_files(node, expected_count):
+    def count_files():
+        return sum(path.is_file() for path in (node.directory / "blocks").rglob("*"))
+
+    wait_until(lambda: count_files() == expected_count, f"{expected_count} block files")

@@ -1,0 +1,83 @@
+"""Clients of the API cannot exhaust the node's descriptors or memory."""
+
+import contextlib
+import re
+import resource
+import socket
+from pathlib import Path
+
+import pytest
+
+from block_format import CHAIN_ID, encode_list
+from node_process import PROGRAM, TIMEOUT_S
+
+without_sanitizer = pytest.mark.skipif(
+    bool(re.search(rb"__[at]san_init", PROGRAM.read_bytes())),
+    reason="a sanitizer changes the use of memory",
+)
+
+
+def get_memory_bytes(node, field_name):
+    status = Path(f"/proc/{node.process.pid}/status").read_text()
+    return int(re.search(rf"{field_name}:\s+(\d+) kB", status)[1]) << 10
+
+
+def get_response_status(connection, token, method, target):
+    connection.request(method, target, headers={"Authorization": f"Bearer {token}"})
+    with connection.getresponse() as response:
+        response.read()
+        return response.status
+
+
+@pytest.fixture
+def limited_node(start_node):
+    return start_node(launcher=("prlimit", "--nofile=128", PROGRAM))
+
+
+@pytest.mark.parametrize("request_bytes", [b"", b"GET /v1/status HTTP/1.1\r\n\r\n"])
+def test_connections_without_a_token_harm_neither_saves_nor_the_ledger(limited_node, request_bytes):
+    node = limited_node
+    with contextlib.ExitStack() as connections, node.open_connection() as ledger:
+        assert get_response_status(ledger, node.token, "GET", "/v1/status") == 200
+        for _ in range(138):
+            connection = socket.create_connection(node.api_address.split(":"), TIMEOUT_S)
+            connections.enter_context(connection).sendall(request_bytes)
+        assert node.send_request("GET", "/livez", headers={"Authorization": ""}).status == 200
+        target = f"/v1/blocks?parent={CHAIN_ID}"
+        assert get_response_status(ledger, node.token, "POST", target) == 201
+        assert node.publish_block([b"on a new connection"])
+
+
+def test_read_only_streams_cannot_lock_the_ledger_out(limited_node):
+    node = limited_node
+    token = (node.directory / "api-read.token").read_text().strip()
+    request = "GET", "/v1/events", None, {"Authorization": f"Bearer {token}"}
+    with contextlib.ExitStack() as streams, node.follow_events() as events:
+        statuses = {streams.enter_context(node.open_response(*request)).status for _ in range(70)}
+        assert statuses == {200, 503}
+        assert node.publish_block([b"a"]) == next(events)["block_id"]
+
+
+@without_sanitizer
+def test_stalled_readers_use_little_memory(node):
+    transactions = [bytes([index]) * 4_000_000 for index in range(8)]
+    block_id = node.publish_block(transactions)
+    node.stop()
+    node.start()
+    initial_bytes = get_memory_bytes(node, "VmRSS")
+    with contextlib.ExitStack() as readers:
+        target = f"/v1/blocks/{block_id}/transactions"
+        responses = [readers.enter_context(node.open_response("GET", target)) for _ in range(32)]
+        assert get_memory_bytes(node, "VmRSS") - initial_bytes < 100 << 20
+        assert responses[0].read() == encode_list(transactions)
+
+
+@without_sanitizer
+@pytest.mark.parametrize("target", ["/v1/transactions", f"/v1/blocks?parent={CHAIN_ID}"])
+def test_upload_beyond_the_memory_limit_fails_alone(node, target):
+    parent_id = node.publish_block([b"a"])
+    limit = get_memory_bytes(node, "VmSize") + (100 << 20)
+    resource.prlimit(node.process.pid, resource.RLIMIT_AS, (limit, limit))
+    response = node.send_request("POST", target, b"", {"Content-Length": 400 << 20})
+    assert "memory" in response.get_error_message(500)
+    assert node.publish_block([b"b"], parent_id)
