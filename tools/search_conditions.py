@@ -37,7 +37,7 @@ def draw_overrides(seed: int, max_node_count: int) -> list[str]:
         "network.uplink_mbps": draw_subrange(50, 200),
         "network.rtt_ms": draw_subrange(20, 250),
         "network.rtt_model": generator.choice(["uniform", "regions"]),
-        "network.queue_ms": round(2 * 100 ** generator.random()),
+        "network.queue_ms": draw_subrange(2, 200),
         "workload.miss_percent": draw_subrange(0, 10),
         "workload.shared_miss_fraction": round(generator.random(), 2),
         "workload.transaction_sizes": generator.choice(["lognormal", "fixed", "pareto"]),

@@ -62,7 +62,7 @@ struct NetworkSettings {
   Range<std::size_t> peer_count{8, 12};
   Range<double> uplink_mbps{50, 200};
   Range<double> downlink_factor{4, 4};
-  double queue_ms = 100;
+  Range<double> queue_ms{100, 100};
   Range<double> rtt_ms{20, 250};
   RttModel rtt_model = RttModel::kUniform;
   std::size_t region_count = 6;

@@ -135,7 +135,8 @@ AccessLink draw_access_link(const Scenario& scenario, NodeIndex node, double upl
           .burst_bytes = draw_value("burst", settings.burst_bytes) / settings.scale,
           .tcp_flow_count = is_selected("tcp flow", settings.tcp_flow_percent),
           .has_fair_queueing = is_selected("fair queueing", settings.fair_queueing_percent),
-          .wakeup_delay = from_seconds(draw_value("wakeup", settings.wakeup_delay_ms) / 1e3)};
+          .wakeup_delay = from_seconds(draw_value("wakeup", settings.wakeup_delay_ms) / 1e3),
+          .queue_capacity = from_seconds(draw_value("queue", settings.queue_ms) / 1e3)};
 }
 
 }  // namespace
@@ -147,7 +148,6 @@ Topology generate_topology(const Scenario& scenario) {
   topology.network = {
       .seed = scenario.seed,
       .get_path = std::bind_front(compute_path, settings, scenario.seed),
-      .queue_capacity = from_seconds(settings.queue_ms / 1e3),
       .loss_burst_length = settings.loss_burst_length,
       .background_rate = from_mbps(settings.background_mbps) / settings.scale,
       .duplication_rate = settings.duplication_percent / 100,

@@ -53,7 +53,7 @@ class ScenarioGenerator {
     network.uplink_mbps.minimum = draw_log_uniform(2, 50);
     network.uplink_mbps.maximum = network.uplink_mbps.minimum * random_.draw_uniform(1, 6);
     network.downlink_factor.minimum = network.downlink_factor.maximum = random_.draw_uniform(1, 4);
-    network.queue_ms = draw_log_uniform(30, 300);
+    network.queue_ms.minimum = network.queue_ms.maximum = draw_log_uniform(30, 300);
     network.rtt_ms.minimum = draw_log_uniform(2, 80);
     network.rtt_ms.maximum = network.rtt_ms.minimum + random_.draw_uniform(0, 250);
     network.rtt_model = draw_enumerator(RttModel::kRegions);

@@ -57,6 +57,34 @@ TEST(Scenario, AppliesOverrides) {
   EXPECT_EQ(scenario.faults, (std::vector<FaultSettings>{{FaultKind::kPause}, {FaultKind::kWipe}}));
 }
 
+TEST(Scenario, LinkConditionsChangeNeitherGraphNorRatesNorProducers) {
+  const Plan plain = create_plan(load_scenario(SCENARIO_DIRECTORY "/targets/headline.toml"));
+  const Plan mixed = create_plan(load_scenario(SCENARIO_DIRECTORY "/targets/mixed-links.toml"));
+  EXPECT_EQ(mixed.topology.peers, plain.topology.peers);
+  EXPECT_EQ(mixed.topology.uplink_mbps, plain.topology.uplink_mbps);
+  EXPECT_EQ(mixed.blocks[1].producer, plain.blocks[1].producer);
+  const std::vector<AccessLink>& links = mixed.topology.network.nodes;
+  const auto compute_share = [&](auto predicate) {
+    return 1.0 * std::ranges::count_if(links, predicate) / links.size();
+  };
+  EXPECT_NEAR(compute_share([](auto& link) { return link.downlink_rate == link.uplink_rate; }), 0.5,
+              0.03);
+  EXPECT_NEAR(compute_share([](auto& link) { return link.jitter < 5ms; }), 0.25, 0.03);
+  EXPECT_NEAR(
+      compute_share([](auto& link) { return link.tcp_flow_count > 0 && link.has_fair_queueing; }),
+      0.0625, 0.02);
+}
+
+TEST(Scenario, SelectsAnExactNumberOfFaultyNodes) {
+  const Plan plan =
+      create_plan(load_scenario(SCENARIO_DIRECTORY "/targets/false-claims-peers.toml"));
+  EXPECT_EQ(plan.faults[0].nodes.size(), 2u);
+  EXPECT_TRUE(
+      std::ranges::includes(plan.topology.peers[plan.blocks[1].producer], plan.faults[0].nodes));
+  expect_scenario_error("[[fault]]\nnode_count = 2\nnode_percent = 5", {},
+                        "a.toml:2: fault.0.node_count = 2 must not be combined");
+}
+
 TEST(Scenario, ErrorsNameFileLineAndKey) {
   const std::pair<const char*, const char*> cases[] = {
       {"[network]\n\nnodes = 3", "a.toml:3: unknown key \"network.nodes\""},
