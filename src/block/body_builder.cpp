@@ -82,8 +82,12 @@ struct BlockBodyBuilder::State {
   }
 
   void hash_until_stopped(const std::uint32_t* offsets) {
-    for (std::size_t count; (count = wait_for_ready_count()) != kStopHashing;) {
-      hash_new_chunks(body, {offsets, count + 1});
+    try {
+      for (std::size_t count; (count = wait_for_ready_count()) != kStopHashing;) {
+        hash_new_chunks(body, {offsets, count + 1});
+      }
+    } catch (const std::bad_alloc&) {
+      has_allocation_failed = true;
     }
   }
 
@@ -99,6 +103,8 @@ struct BlockBodyBuilder::State {
   std::size_t list_bytes = 0;
   /// The number of transactions in complete chunks, or kStopHashing.
   std::size_t ready_count = 0;
+  /// Set by hash_thread, which then ends.
+  bool has_allocation_failed = false;
   std::mutex mutex;
   std::condition_variable ready_count_changed;
   std::thread hash_thread;
@@ -129,6 +135,7 @@ MutableByteSpan BlockBodyBuilder::get_writable_bytes() {
 }
 
 void BlockBodyBuilder::commit_bytes(std::size_t byte_count) {
+  BLOCKRELAY_CHECK(byte_count <= get_writable_bytes().size());
   State& state = *state_;
   state.list_bytes += byte_count;
   extend_transaction_offsets(state.get_committed_bytes(), state.body.offsets);
@@ -143,6 +150,7 @@ void BlockBodyBuilder::commit_bytes(std::size_t byte_count) {
 BlockBody BlockBodyBuilder::finish() {
   state_->populate_thread = {};
   state_->stop_hash_thread();
+  if (state_->has_allocation_failed) throw std::bad_alloc();
   BlockBody& body = state_->body;
   check_list_complete(state_->get_committed_bytes(), body.offsets);
   body.buffer.clear_page_remainder(state_->list_bytes);

@@ -38,7 +38,7 @@ BlockBody build_block_body(PageBuffer buffer, std::size_t list_bytes);
 /// Sets the header's transaction_count, transaction_bytes and transaction_root.
 void set_header_commitment(Header& header, const BlockBody& body);
 /// Throws an InputError that names the first of those three fields that contradicts body.
-/// Precondition: body.chunk_roots was computed from, or verified against, the body's bytes.
+/// Trusts body.chunk_roots, which must be computed from, or verified against, the body's bytes.
 void check_body_matches_header(const BlockBody& body, const Header& header);
 
 }  // namespace blockrelay
