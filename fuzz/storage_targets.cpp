@@ -2,13 +2,14 @@
 #include <xxhash.h>
 
 #include "block/merkle.h"
-#include "engine/cursor_table.h"
-#include "engine/records.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/seeds.h"
+#include "index/producer_set.h"
+#include "index/records.h"
 #include "peers/address_book.h"
 #include "storage/block_file.h"
 #include "storage/disk_block_store.h"
+#include "sync/cursor_table.h"
 #include "testnet/disk/memory_file_system.h"
 
 namespace blockrelay {
@@ -85,8 +86,7 @@ std::vector<Bytes> make_producer_record_seeds() {
 }
 
 Bytes reserialize_checkpoint_record(ByteSpan input) {
-  const StoredState state{.records = {{std::string(kCheckpointRecord), copy_bytes(input)}}};
-  return serialize_checkpoint(load_root({}, state));
+  return serialize_checkpoint(parse_checkpoint_record(input, {}));
 }
 
 std::vector<Bytes> make_checkpoint_record_seeds() { return {serialize_checkpoint({300, {1}})}; }

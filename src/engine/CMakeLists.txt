@@ -1,1 +1,1 @@
-add_blockrelay_library(engine blockrelay_sync blockrelay_propagation blockrelay_fetch)
+add_blockrelay_library(engine blockrelay_sync blockrelay_diagnostics)

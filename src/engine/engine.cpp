@@ -1,23 +1,24 @@
 // Construction, the routing of the driver's input, and timers.
-#include "engine/download_window.h"
 #include "engine/node_engine.h"
-#include "engine/records.h"
-#include "peers/address_record.h"
+#include "index/records.h"
 #include "propagation/message_type.h"
 
 namespace blockrelay {
 namespace {
 
-/// The period of retries and of coarse timeouts.
+/// The period of retries and of coarse timeouts. A shorter one costs idle wake-ups.
 constexpr Duration kMaintenanceInterval = 500ms;
+/// A shorter interval costs an fsync more often, and saves reading a few entries after a restart.
 constexpr Duration kCursorSaveInterval = 30s;
 
-BlockIndex load_block_index(const EngineConfig& config, BlockStore& store,
-                            const StoredState& state) {
-  const BlockReference root = load_root(config, state);
-  const std::optional<StoredBlock> root_entry = store.find_entry(root.block_id);
-  if (root_entry) check_root_entry(root, *root_entry, state);
-  return {root, root_entry, state, config.working_set_size};
+bool is_root_waiting(BlockStore& store, const StoredState& state) {
+  const std::optional<StoredBlock> entry = store.find_entry(state.totals.root.block_id);
+  return entry && entry->state == BlockState::kHeld && entry->height == state.totals.root.height;
+}
+
+ProducerSet load_producers(const EngineConfig& config, const StoredState& state) {
+  const ByteSpan record = get_record(state, kProducersRecord);
+  return record.empty() ? ProducerSet(config.producers) : ProducerSet::parse_record(record);
 }
 
 }  // namespace
@@ -25,15 +26,15 @@ BlockIndex load_block_index(const EngineConfig& config, BlockStore& store,
 std::unique_ptr<Engine> create_engine(TimePoint now, EngineConfig config,
                                       EngineDependencies dependencies) {
   check_range("working_set_size", config.working_set_size, 1, UINT32_MAX);
-  const StoredState state = dependencies.store.load_state(config.working_set_size);
+  const StoredState state = load_index_state(dependencies.store, config.chain_id, config.checkpoint,
+                                             config.working_set_size);
   return std::make_unique<NodeEngine>(now, config, std::move(dependencies), state);
 }
 
-void NodeEngine::TrackingJobRunner::submit_job(Job job) {
+void NodeEngine::DrainingJobRunner::submit_job(Job job) {
   job.complete = [this, complete = std::move(job.complete)](TimePoint now) {
     if (complete) complete(now);
-    engine_.run_propagation_actions(now);
-    engine_.cached_deadline_.reset();
+    engine_.run_actions(now);
   };
   job_runner_.submit_job(std::move(job));
 }
@@ -41,135 +42,134 @@ void NodeEngine::TrackingJobRunner::submit_job(Job job) {
 NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependencies dependencies,
                        const StoredState& state)
     : job_runner_(dependencies.job_runner, *this),
-      propagation_(dependencies.create_propagation(*this, dependencies.transport, job_runner_)),
+      propagation_(dependencies.create_propagation(dependencies.transport, job_runner_)),
       peer_manager_(
           create_peer_manager(config.peers, dependencies.transport, dependencies.connector)),
-      reporter_(dependencies.observer),
-      links_(*this, *peer_manager_, dependencies.transport, dependencies.connector, reporter_),
+      links_(*peer_manager_, dependencies.transport),
       transport_(dependencies.transport),
+      connector_(dependencies.connector),
+      create_assembly_(std::move(dependencies.create_assembly)),
       get_pool_snapshot_(std::move(dependencies.get_pool_snapshot)),
+      reporter_(dependencies.observer),
       store_(dependencies.store, job_runner_),
-      index_(load_block_index(config, dependencies.store, state)),
+      index_(state, config.working_set_size, is_root_waiting(dependencies.store, state)),
+      writer_(index_, store_),
+      reader_(index_, store_),
+      decisions_(index_, store_, writer_, state, config.retain_height_count),
       validator_(config.chain_id, load_producers(config, state), index_),
+      tracker_(index_, validator_,
+               {index_, std::bind_front(&StoreClient::get_producer_usage, &store_),
+                config.max_side_bytes}),
       cache_(job_runner_),
-      saves_(index_, store_, reporter_, std::bind_front(&NodeEngine::handle_saved_block, this)),
-      reader_(index_, cache_, saves_, store_, reporter_),
-      admission_queue_(reader_, std::bind_front(&NodeEngine::handle_deferred_datagram, this)),
       publisher_(config, index_, validator_, reader_, *propagation_),
-      fetcher_(config.fetch, *this, transport_, job_runner_),
-      assemblies_({*this, *propagation_, fetcher_, missing_blocks_, job_runner_, reporter_,
-                   std::move(dependencies.create_assembly)}),
-      sync_server_(index_, reader_, transport_),
-      sync_client_(*this, index_, reader_, missing_blocks_, transport_,
+      fetcher_(config.fetch, served_blocks_, transport_, job_runner_),
+      work_queue_(store_),
+      header_checker_(index_, work_queue_),
+      sync_server_(index_, work_queue_, transport_),
+      sync_client_(index_, std::bind_front(&BlockTracker::get_progress, &tracker_), work_queue_,
+                   transport_,
                    CursorTable(compute_policy_digest(), get_record(state, kCursorsRecord))),
       readiness_(now),
+      chain_monitor_(config.chain_id, index_,
+                     std::bind_front(&BlockTracker::get_progress, &tracker_), store_),
+      configured_producers_(config.producers),
+      has_ledger_producers_(!get_record(state, kProducersRecord).empty()),
       last_maintenance_time_(now),
       last_cursor_save_time_(now),
-      is_checkpoint_unsaved_(config.checkpoint.has_value()) {
+      last_connected_time_(now) {
   if (const ByteSpan book = get_record(state, kAddressBookRecord); !book.empty()) {
     peer_manager_->load_address_book(book);
   }
   // Nothing below throws, so no job outlives a failed construction.
   if (peer_manager_->has_known_peers()) readiness_.await_peers();
-  sync_server_.set_sync_depth(readiness_.get_sync_depth());
+  sync_server_.set_sync_depth(now, readiness_.get_sync_depth());
   transport_.set_listener(*this);
-  save_checkpoint();
-  saves_.commit_due_deliveries();
+  writer_.commit_due_deliveries();
   if (state.latest_block_id) publisher_.load_latest_block(*state.latest_block_id);
 }
 
 void NodeEngine::handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& peer) {
-  links_.add_link(now, link_id, peer);
-  cached_deadline_.reset();
+  if (const LinkTable::Link& link = links_.add_link(now, link_id, peer); link.is_accepted) {
+    if (peer.wire_version == kWireVersion) propagation_->add_peer(now, link_id);
+    fetcher_.add_peer(now, link_id, link.network_group);
+    work_queue_.add_peer(link_id, link.network_group);
+    sync_server_.add_peer(link_id, peer.wire_version);
+    sync_client_.add_peer(link_id, peer.node_id);
+    readiness_.handle_link_up(now);
+    sync_server_.set_sync_depth(now, readiness_.get_sync_depth());
+    if (const auto block = publisher_.poll_latest_block(now)) {
+      sync_client_.query_block(*block, LinkSet().set(link_id));
+    }
+  }
+  update_time_ = now;  // The PeerManager may have evicted another peer.
+  run_actions(now);
 }
 
 void NodeEngine::handle_link_down(TimePoint now, LinkId link_id) {
+  const auto link = links_.get_links().find(link_id);
+  if (link == links_.get_links().end()) return;
+  if (link->second.is_accepted) {
+    if (link->second.peer.wire_version == kWireVersion) propagation_->remove_peer(now, link_id);
+    fetcher_.remove_peer(now, link_id);
+    work_queue_.remove_peer(now, link_id);
+    header_checker_.remove_peer(link_id);
+    sync_server_.remove_peer(link_id);
+    sync_client_.remove_peer(link_id);
+    tracker_.remove_peer(link_id);
+  }
   links_.remove_link(now, link_id);
-  cached_deadline_.reset();
+  update_time_ = now;
+  run_actions(now);
+}
+
+void NodeEngine::close_link(TimePoint now, const DisconnectRequest& request) {
+  reporter_.get_observer().handle_disconnect(now, links_.get_links().at(request.link_id).peer,
+                                             request.reason);
+  handle_link_down(now, request.link_id);
+  connector_.close_link(request.link_id);
 }
 
 void NodeEngine::handle_faulty_packet(TimePoint now, LinkId link_id, std::string_view reason) {
   ban_peer(now, link_id, reason);
-  links_.close_requested_links(now);
-}
-
-void NodeEngine::handle_peer_added(TimePoint now, LinkId link_id, const PeerInfo& peer) {
-  if (peer.wire_version == kWireVersion) {
-    stream_links_.set(link_id);
-    propagation_->add_peer(now, link_id);
-  }
-  fetcher_.add_peer(now, link_id, get_network_group({peer.node_id, peer.ip_address, peer.port}));
-  sync_server_.add_peer(link_id);
-  sync_client_.add_peer(link_id, peer.node_id);
-  readiness_.handle_link_up(now);
-  if (const auto block = publisher_.poll_latest_block(now)) {
-    sync_client_.query_block(*block, LinkSet().set(link_id));
-  }
-}
-
-void NodeEngine::handle_peer_removed(TimePoint now, LinkId link_id) {
-  if (stream_links_[link_id]) propagation_->remove_peer(now, link_id);
-  stream_links_.reset(link_id);
-  fetcher_.remove_peer(now, link_id);
-  admission_queue_.remove_peer(link_id);
-  sync_server_.remove_peer(link_id);
-  sync_client_.remove_peer(link_id);
-  request_sync_update(now);
+  run_actions(now);
+  run_update(now);
 }
 
 void NodeEngine::handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) {
-  if (stream_links_[link_id] && links_.get_active_links()[link_id])
-    propagation_->handle_datagram(now, link_id, datagram);
-  run_propagation_actions(now);
+  if (!links_.get_stream_links()[link_id]) return;
+  propagation_->handle_datagram(now, link_id, datagram);
+  if (propagation_->has_actions()) run_actions(now);
 }
 
 void NodeEngine::handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag) {
-  if (links_.get_active_links()[link_id]) propagation_->handle_datagram_loss(now, link_id, tag);
+  if (!links_.get_stream_links()[link_id]) return;
+  propagation_->handle_datagram_loss(now, link_id, tag);
+  if (propagation_->has_actions()) run_actions(now);
 }
 
 bool NodeEngine::poll_datagram(TimePoint now, DatagramClass datagram_class,
                                const LinkSet& writable_links, OutgoingDatagram& datagram) {
   return propagation_->poll_datagram(now, datagram_class,
-                                     writable_links & links_.get_active_links(), datagram);
+                                     writable_links & links_.get_stream_links(), datagram);
 }
 
 void NodeEngine::handle_message(TimePoint now, LinkId link_id, ByteSpan message) {
-  cached_deadline_.reset();
   const auto type = WireReader(message).read_integer<std::uint8_t>("message_type");
   const MessageGroup group = get_message_group(type);
   if (group != MessageGroup::kPeers && !links_.get_active_links()[link_id]) return;
-  switch (group) {
-    case MessageGroup::kPeers:
-      return links_.handle_peers_message(now, link_id, message);
-    case MessageGroup::kSync:
-      return handle_sync_message(now, link_id, parse_sync_message(message));
-    case MessageGroup::kFetch:
-      fetcher_.handle_message(now, link_id, message);
-      return run_fetch_actions(now);
-    case MessageGroup::kPropagation:
-      propagation_->handle_message(now, link_id, message);
-      return run_propagation_actions(now);
+  if (group == MessageGroup::kPeers) {
+    peer_manager_->handle_message(now, link_id, message);
+    update_time_ = now;
+  } else if (group == MessageGroup::kSync) {
+    handle_sync_message(now, link_id, parse_sync_message(message));
+  } else if (group == MessageGroup::kFetch) {
+    fetcher_.handle_message(now, link_id, message);
+  } else if (group != MessageGroup::kPropagation) {
+    throw InputError("message_type=" + std::to_string(type) + " is in no message group");
+  } else if (links_.get_stream_links()[link_id]) {
+    propagation_->handle_message(now, link_id, message);
   }
-  throw InputError("message_type=" + std::to_string(type) + " is in no message group");
-}
-
-void NodeEngine::run_propagation_actions(TimePoint now) {
-  while (auto action = propagation_->poll_action()) {
-    if (const auto* request = std::get_if<Propagation::AdmitHeader>(&*action)) {
-      AdmissionResult result{admit_header(now, request->link_id, request->header)};
-      if (result.admission == Admission::kDeferred) result.admission = Admission::kRefused;
-      if (result.admission == Admission::kAssembling) {
-        result.sink = &get_symbol_sink(request->header.block_id);
-        result.prefers_fetch = links_.get_links().contains(request->link_id) &&
-                               prefers_fetch(now, request->link_id, request->header.header);
-      }
-      propagation_->handle_admission(now, *request, result);
-    } else if (const auto* ban = std::get_if<Propagation::BanPeer>(&*action)) {
-      ban_peer(now, ban->link_id, ban->reason);
-    } else if (const auto* submission = std::get_if<Propagation::SubmitBlock>(&*action)) {
-      submit_verified_block(now, submission->block);
-    }
-  }
+  run_actions(now);
 }
 
 void NodeEngine::handle_sync_message(TimePoint now, LinkId link_id, const SyncMessage& message) {
@@ -178,18 +178,23 @@ void NodeEngine::handle_sync_message(TimePoint now, LinkId link_id, const SyncMe
       sync_server_.handle_message(now, link_id, fields);
     } else {
       sync_client_.handle_message(now, link_id, fields);
-      request_sync_update(now);
+      // An update visits every record, so a peer beyond its budget waits for the next one.
+      if (work_queue_.charge_cost(now, link_id, kSignatureCheckCost)) update_time_ = now;
     }
   };
   std::visit(route_message, message);
+  // A peer that receives every block later than this node still contributes its announcements.
   const auto* page = std::get_if<LogEntriesMessage>(&message);
-  if (page != nullptr && !page->entries.empty()) peer_manager_->record_block_activity(now, link_id);
+  if (page != nullptr && !page->entries.empty() &&
+      cache_.find_block(page->entries.back().block_id)) {
+    credit_peer(now, link_id);
+  }
 }
 
 TimePoint NodeEngine::get_next_deadline() const {
   if (!cached_deadline_) {
-    cached_deadline_ = std::min({last_maintenance_time_ + kMaintenanceInterval, sync_update_time_,
-                                 links_.get_next_deadline(), assemblies_.get_next_deadline(),
+    cached_deadline_ = std::min({last_maintenance_time_ + kMaintenanceInterval, update_time_,
+                                 supply_poll_time_, work_queue_.get_next_deadline(),
                                  fetcher_.get_next_deadline(), peer_manager_->get_next_deadline()});
   }
   return std::min(*cached_deadline_, propagation_->get_next_deadline());
@@ -197,58 +202,65 @@ TimePoint NodeEngine::get_next_deadline() const {
 
 void NodeEngine::handle_timeout(TimePoint now) {
   if (now >= propagation_->get_next_deadline()) propagation_->handle_timeout(now);
-  run_propagation_actions(now);
+  if (propagation_->has_actions()) run_actions(now);
   if (cached_deadline_ && now < *cached_deadline_) return;
-  if (now >= peer_manager_->get_next_deadline()) peer_manager_->handle_timeout(now);
+  if (now >= peer_manager_->get_next_deadline()) {
+    peer_manager_->handle_timeout(now);
+    update_time_ = now;
+  }
+  work_queue_.handle_timeout(now);
   if (restart_if_elapsed(last_maintenance_time_, now, kMaintenanceInterval)) run_maintenance(now);
-  links_.close_requested_links(now);
-  if (now >= sync_update_time_) update_synchronisation(now);
-  assemblies_.handle_timeout(now);
+  if (now >= update_time_) run_update(now);
+  if (now >= supply_poll_time_) poll_supplies(now);
   if (now >= fetcher_.get_next_deadline()) fetcher_.handle_timeout(now);
-  run_fetch_actions(now);
-  cached_deadline_.reset();
+  run_actions(now);
 }
 
-void NodeEngine::request_sync_update(TimePoint now) {
-  sync_update_time_ = now;
-  cached_deadline_.reset();
-}
-
-void NodeEngine::update_synchronisation(TimePoint now) {
-  sync_update_time_ = kNoDeadline;
-  start_downloads(now, missing_blocks_, index_, saves_, assemblies_);
+void NodeEngine::run_update(TimePoint now) {
+  while (const auto request = peer_manager_->poll_disconnect()) close_link(now, *request);
+  update_time_ = kNoDeadline;
+  tracker_.start_downloads(now);
+  run_actions(now);
 
   SyncProgress progress{.are_connected_peers_synchronised = sync_client_.are_all_synchronised(),
                         .peer_sync_depth = sync_client_.get_peer_sync_depth(),
                         .tip_height = index_.get_tip().height,
-                        .last_fetch_time = assemblies_.get_last_fetch_time()};
-  const std::uint64_t missing_height = missing_blocks_.get_max_height();
-  if (missing_height > 0 || index_.are_deliveries_due()) {
-    progress.target_height = std::max(missing_height, index_.get_max_held_height());
+                        .target_height = tracker_.get_max_missing_height(),
+                        .last_fetch_time = tracker_.get_last_fetch_time()};
+  if (index_.are_deliveries_due() ||
+      (progress.target_height > 0 && index_.get_waiting_count() > 0)) {
+    progress.target_height = std::max(progress.target_height, index_.get_totals().max_height);
   }
   progress.are_peers_connected = !readiness_.is_catching_up() || links_.are_peers_connected();
   readiness_.update_state(now, progress);
-  sync_server_.set_sync_depth(readiness_.get_sync_depth());
+  sync_server_.set_sync_depth(now, readiness_.get_sync_depth());
 }
 
 void NodeEngine::run_maintenance(TimePoint now) {
-  links_.close_unresponsive_links(now);
-  save_checkpoint();
-  saves_.retry_failed_saves();
-  sync_server_.send_pending_replies();
-  sync_client_.query_damaged_blocks();
-  sync_client_.send_pending_requests();
+  while (const auto request = links_.find_unresponsive_link(now)) close_link(now, *request);
+  if (links_.get_active_links().any()) last_connected_time_ = now;
+  writer_.retry_failed_saves();
+  decisions_.run_maintenance();
+  header_checker_.retry_failed_checks(now);
+  sync_server_.send_pending_replies(now);
+  sync_client_.run_maintenance(now);
+  run_actions(now);
+  if (!readiness_.is_catching_up()) {
+    chain_monitor_.update_state(now, sync_client_.get_peer_tips(),
+                                [this] { return links_.get_chosen_links(); });
+  }
+  reporter_.report_warnings(now, list_warnings(now));
   if (auto book = peer_manager_->poll_address_book(now)) {
     save_record(kAddressBookRecord, std::move(*book));
   }
   // An index update in progress would delay the commit of a block.
-  const bool is_idle = assemblies_.get_entries().empty() && saves_.get_unsaved_count() == 0;
+  const bool is_idle = assemblies_.empty() && tracker_.get_count(BlockTracker::State::kSaving) == 0;
   if (is_idle && restart_if_elapsed(last_cursor_save_time_, now, kCursorSaveInterval)) {
     if (auto cursors = sync_client_.poll_cursor_record()) {
       save_record(kCursorsRecord, std::move(*cursors));
     }
   }
-  request_sync_update(now);
+  update_time_ = now;
 }
 
 void NodeEngine::save_record(std::string_view name, Bytes value, WriteCallback callback) {
@@ -261,16 +273,11 @@ void NodeEngine::save_record(std::string_view name, Bytes value, WriteCallback c
   store_.enqueue_update([update] { return update; });
 }
 
-void NodeEngine::save_checkpoint() {
-  if (!std::exchange(is_checkpoint_unsaved_, false)) return;
-  save_record(
-      kCheckpointRecord, serialize_checkpoint(index_.get_root()),
-      [this](TimePoint, const std::string& error) { is_checkpoint_unsaved_ = !error.empty(); });
-}
-
 Hash NodeEngine::compute_policy_digest() const {
-  return compute_sha256(
-      {validator_.get_producers().get_digest(), serialize_checkpoint(index_.get_root())});
+  Bytes decisions = serialize_checkpoint(index_.get_root());
+  if (decisions_.get_undo_count() > 0)
+    WireWriter(decisions).write_varint(decisions_.get_undo_count());
+  return compute_sha256({validator_.get_producers().get_digest(), decisions});
 }
 
 }  // namespace blockrelay

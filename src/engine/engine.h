@@ -1,9 +1,10 @@
 // The sans-I/O node, which the daemon and the simulator both drive.
 #pragma once
 
-#include "engine/engine_observer.h"
+#include "diagnostics/engine_observer.h"
 #include "fetch/fetcher.h"
 #include "index/block_index.h"
+#include "index/decision_result.h"
 #include "index/index_lookups.h"
 #include "index/producer_set.h"
 #include "peers/peer_manager.h"
@@ -90,12 +91,6 @@ struct PeerStatus {
   bool is_synchronised = false;
 };
 
-/// A well-formed request contradicts the node's state (HTTP 409).
-class ConflictError : public InputError {
- public:
-  using InputError::InputError;
-};
-
 struct PublishResult {
   /// Empty if the block is held. Otherwise the block may still spread and become held.
   std::string storage_error;
@@ -105,26 +100,16 @@ struct PublishResult {
   BlockState state = BlockState::kDelivered;
 };
 
-/// The outcome of a decision of the ledger. A failure other than kStorageError has changed nothing.
-struct DecisionResult {
-  enum class Status { kSuccess, kConflict, kNotHeld, kPruned, kStorageError };
-
-  Status status = Status::kSuccess;
-  std::string message;
-};
-
 /// A callback runs exactly once unless the call throws or the engine is destroyed, possibly before
 /// the call returns. It may call only the engine's const functions.
 using PublishCallback = std::function<void(TimePoint now, const PublishResult& result)>;
 /// storage_error is empty if the change is durable and in effect.
 using WriteCallback = std::function<void(TimePoint now, const std::string& storage_error)>;
-using DecisionCallback = std::function<void(TimePoint now, const DecisionResult& result)>;
 
 /// Uses no socket, file, thread or clock: equal inputs produce equal outputs. It makes itself the
 /// transport's listener, so the driver passes packets to Transport::handle_packet. After any
 /// packet, job completion or non-const call, the driver polls the transport and sets a timer for
-/// the earlier of the two deadlines. Thread safety: event loop thread only. Precondition: now never
-/// decreases.
+/// the earlier of the two deadlines. Thread safety: event loop thread only. now never decreases.
 class Engine {
  public:
   virtual ~Engine() = default;

@@ -2,7 +2,7 @@
 #include <fmt/core.h>
 
 #include "engine/node_engine.h"
-#include "engine/records.h"
+#include "index/records.h"
 
 namespace blockrelay {
 
@@ -12,156 +12,139 @@ SignedHeader NodeEngine::complete_header(Header header, const IndexLookups& look
 
 void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
                                PublishCallback callback) {
-  publisher_.check_header(*block, lookups);
-  const bool is_held = publisher_.is_block_held(*block, lookups);
   const BlockId& block_id = block->block_id;
-  if (is_held && !index_.is_damaged(block_id)) return callback(now, {});
-  const bool is_being_saved = saves_.find_unsaved_block(block_id) != nullptr;
+  const Presence presence = publisher_.check_header(*block, lookups);
+  if (presence == Presence::kStored) {
+    return callback(now, {.state = index_.get_stored_state(block_id, lookups)});
+  }
+  if (block->header.height < decisions_.get_pending_prune_height()) {
+    throw ConflictError(fmt::format("height={} is being pruned", block->header.height));
+  }
+  const BlockTracker::Record* record = tracker_.find_record(block_id);
+  const bool is_being_saved = record != nullptr && record->state == BlockTracker::State::kSaving;
   // A waiting caller bounds the memory of a slow disk, but not that of a failing one.
-  if (!is_being_saved && !saves_.has_capacity(block->header)) {
-    const std::string error = saves_.get_storage_error();
+  if (!is_being_saved && !tracker_.has_save_capacity(block->header)) {
+    const std::string error = writer_.get_storage_error();
     if (!error.empty()) return callback(now, {error});
   }
 
-  const bool is_new = !is_being_saved && !is_held;
-  assemblies_.release_block(now, block_id);
-  if (is_new) {
-    ++reporter_.get_counters().published_block_count;
-    publisher_.stream_block(now, block);
-  }
-  saves_.save_block(
-      block, {.header = *block, .start_time = now, .verified_time = now},
-      [is_new, callback = std::move(callback)](TimePoint save_time, const std::string& error) {
-        callback(save_time, {error, is_new});
-      });
+  const bool is_new = !is_being_saved && !index_.is_damaged(block_id);
+  pending_publishes_.emplace(block_id, PendingPublish{std::move(callback), is_new});
+  tracker_.publish_block(now, block);
+  run_actions(now);
+  if (is_new) ++reporter_.get_counters().published_block_count;
+  if (is_new && presence == Presence::kNew) publisher_.stream_block(now, block);
   cache_.add_block(block);
-  cached_deadline_.reset();
+  run_actions(now);
+}
+
+void NodeEngine::finish_publish_calls(TimePoint now, const BlockId& block_id,
+                                      PublishResult result) {
+  for (auto [entry, end] = pending_publishes_.equal_range(block_id); entry != end; ++entry) {
+    result.is_new = entry->second.is_new;
+    entry->second.callback(now, result);
+  }
+  pending_publishes_.erase(block_id);
 }
 
 void NodeEngine::prune_blocks(TimePoint, std::uint64_t below_height, WriteCallback callback) {
-  const std::uint64_t tip_height = index_.get_tip().height;
-  if (below_height > tip_height + 1) {
-    throw ConflictError(fmt::format("below_height={} exceeds tip_height={} by more than 1",
-                                    below_height, tip_height));
+  decisions_.prune_blocks(
+      below_height, [callback = std::move(callback)](TimePoint now, const DecisionResult& result) {
+        callback(now, result.message);
+      });
+}
+
+void NodeEngine::lower_prune_height(TimePoint now, std::uint64_t below_height,
+                                    DecisionCallback callback) {
+  decisions_.lower_prune_height(below_height, std::move(callback));
+  run_actions(now);
+}
+
+void NodeEngine::set_head(TimePoint, const BlockId& head_id,
+                          const std::optional<BlockId>& finalized_id, DecisionCallback callback) {
+  decisions_.set_head(head_id, finalized_id, std::move(callback));
+}
+
+void NodeEngine::reject_block(TimePoint, const BlockId& block_id, DecisionCallback callback) {
+  decisions_.reject_block(block_id, std::move(callback));
+}
+
+void NodeEngine::undo_rejection(TimePoint, const BlockId& block_id, DecisionCallback callback) {
+  decisions_.undo_rejection(block_id, std::move(callback));
+}
+
+void NodeEngine::execute_action(TimePoint now, const AppliedDecision& action) {
+  if (action.is_undo) tracker_.forget_rejections();
+  if (action.is_undo || action.is_rejection) look_up_rejected_blocks();
+  tracker_.apply_decisions();
+  sync_client_.set_policy_digest(compute_policy_digest());
+  sync_server_.send_pending_replies(now);
+  reporter_.get_observer().handle_decision(now);
+  update_time_ = now;
+}
+
+void NodeEngine::look_up_rejected_blocks() {
+  const auto block_ids = std::make_shared<std::vector<BlockId>>();
+  for (const auto& [block, record] : tracker_.get_records()) {
+    block_ids->push_back(block.block_id);
+    block_ids->push_back(record.get_header().parent_id);
   }
-  const auto totals = std::make_shared<IndexTotals>();
-  const StoreOperation update{[below_height, totals](BlockStore& store) {
-                                store.prune_blocks(below_height);
-                                *totals = store.get_totals();
-                              },
-                              [this, below_height, totals, callback = std::move(callback)](
-                                  TimePoint now, const StoreResult& result) {
-                                if (result.is_success()) {
-                                  index_.prune_blocks(below_height, *totals);
-                                  sync_client_.resolve_pruned_blocks();
-                                  release_unneeded_assemblies(now);
-                                } else {
-                                  reporter_.report_save_failure(now, result.error);
-                                }
-                                callback(now, result.error);
-                              }};
-  store_.enqueue_update([update] { return update; });
+  for (const BlockReference& block : index_.get_damaged_blocks())
+    block_ids->push_back(block.block_id);
+  const auto run = [block_ids](BlockStore& store) {
+    std::erase_if(*block_ids, [&](const BlockId& block_id) {
+      const std::optional<StoredBlock> entry = store.find_entry(block_id);
+      return !entry || entry->availability != Availability::kRejected;
+    });
+  };
+  const auto complete = [this, block_ids, generation = index_.get_lookup_generation()](
+                            TimePoint, const StoreResult& result) {
+    // After a failure, the commit of each such block rejects it.
+    if (!result.is_success() || generation != index_.get_lookup_generation()) return;
+    for (const BlockId& block_id : *block_ids) index_.clear_damage(block_id);
+    tracker_.apply_decisions(*block_ids);
+  };
+  store_.submit_operation(JobKind::kReadBlock, block_ids->size() * sizeof(StoredBlock),
+                          {run, complete});
+}
+
+void NodeEngine::execute_action(TimePoint now, const FinishedDecision& action) {
+  if (action.result.status == DecisionResult::Status::kStorageError) {
+    reporter_.report_save_failure(now, action.result.message);
+  }
+  if (action.callback) action.callback(now, action.result);
+  update_time_ = now;  // Deleted blocks have left the StorageBudget.
 }
 
 void NodeEngine::set_producers(TimePoint, std::vector<Producer> producers, WriteCallback callback) {
   const ProducerSet producer_set(std::move(producers));
   auto apply_producers = [this, producer_set, callback = std::move(callback)](
                              TimePoint now, const std::string& error) {
-    const Hash previous_digest = compute_policy_digest();
-    if (error.empty()) validator_.set_producers(producer_set);
-    if (const Hash digest = compute_policy_digest(); digest != previous_digest) {
-      sync_client_.replace_cursors(CursorTable(digest, {}));
-      release_unneeded_assemblies(now);
+    if (error.empty()) {
+      has_ledger_producers_ = true;
+      validator_.set_producers(producer_set);
+      execute_action(now, AppliedDecision());
+      run_actions(now);
     }
     callback(now, error);
   };
   save_record(kProducersRecord, producer_set.serialize_record(), std::move(apply_producers));
 }
 
-void NodeEngine::release_unneeded_assemblies(TimePoint now) {
-  const auto& entries = assemblies_.get_entries();
-  for (auto entry = entries.begin(); entry != entries.end();) {
-    const SignedHeader& header = (entry++)->second.assembly->get_header();
-    if (!index_.needs_block(get_block_reference(header)) || validator_.check_fields(header)) {
-      assemblies_.release_block(now, header.block_id);
-    }
-  }
-  request_sync_update(now);
-}
-
-const std::vector<Producer>& NodeEngine::get_producers() const {
-  return validator_.get_producers().get_producers();
-}
-
 void NodeEngine::report_damaged_block(TimePoint now, const BlockReference& block) {
-  reader_.report_damaged_block(now, block);
+  reader_.report_damaged_block(block);
+  run_actions(now);
 }
 
 void NodeEngine::add_peer(TimePoint now, const PeerAddress& address) {
   peer_manager_->add_peer(now, address);
-  links_.close_requested_links(now);
-  request_sync_update(now);
+  run_update(now);
 }
 
 bool NodeEngine::remove_peer(TimePoint now, const NodeId& node_id) {
   const bool was_known = peer_manager_->remove_peer(now, node_id);
-  links_.close_requested_links(now);
-  request_sync_update(now);
+  run_update(now);
   return was_known;
-}
-
-std::vector<PeerAddress> NodeEngine::get_configured_peers() const {
-  return peer_manager_->get_configured_peers();
-}
-
-std::vector<PeerStatus> NodeEngine::get_connected_peers() const {
-  std::vector<PeerStatus> peers;
-  for (const auto& [link_id, link] : links_.get_links()) {
-    if (!links_.get_active_links()[link_id]) continue;
-    peers.push_back({link.peer, link_id, link.connect_time, transport_.get_link_statistics(link_id),
-                     sync_client_.is_synchronised(link_id)});
-  }
-  return peers;
-}
-
-BlockPtr NodeEngine::find_recent_block(const BlockId& block_id) const {
-  return index_.is_held(block_id) ? cache_.find_block(block_id) : nullptr;
-}
-
-EngineStatus NodeEngine::get_status(TimePoint) const {
-  EngineStatus status{.is_catching_up = readiness_.is_catching_up(),
-                      .tip = index_.get_tip(),
-                      .prune_height = index_.get_prune_height(),
-                      .peer_count = links_.get_active_links().count(),
-                      .held_block_count = index_.get_held_count(),
-                      .undelivered_block_count = index_.get_waiting_count(),
-                      .assembling_block_count = assemblies_.get_entries().size(),
-                      .missing_block_count = missing_blocks_.get_blocks().size(),
-                      .unsaved_block_count = saves_.get_unsaved_count(),
-                      .damaged_block_count = index_.get_damaged_blocks().size()};
-  if (const std::string error = saves_.get_storage_error(); !error.empty()) {
-    status.not_ready_reason = "cannot save: " + error;
-  } else if (status.is_catching_up) {
-    status.not_ready_reason = readiness_.describe_state();
-  }
-  return status;
-}
-
-const PropagationCounters& NodeEngine::get_propagation_counters() const {
-  return propagation_->get_counters();
-}
-
-void NodeEngine::check_invariants() const {
-  index_.check_invariants();
-  sync_client_.check_invariants();
-  const auto expect_needed = [&](const SignedHeader& header) {
-    if (index_.needs_block(get_block_reference(header))) return;
-    throw std::logic_error("block_id=" + to_hex(header.block_id) + " is pending but not needed");
-  };
-  for (const auto& [reference, block] : missing_blocks_.get_blocks()) expect_needed(block.header);
-  for (const auto& [block_id, entry] : assemblies_.get_entries()) {
-    expect_needed(entry.assembly->get_header());
-  }
 }
 
 }  // namespace blockrelay

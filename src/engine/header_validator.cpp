@@ -3,11 +3,6 @@
 #include <fmt/core.h>
 
 namespace blockrelay {
-namespace {
-
-constexpr std::size_t kMaxInvalidBlockCount = 4'096;
-
-}  // namespace
 
 std::string describe_refusal(const SignedHeader& signed_header, RefusalReason reason) {
   const Header& header = signed_header.header;
@@ -26,6 +21,16 @@ std::string describe_refusal(const SignedHeader& signed_header, RefusalReason re
     case RefusalReason::kInvalidContents:
       return fmt::format("the transactions of block_id={} contradict its header",
                          to_hex(signed_header.block_id));
+    case RefusalReason::kFinalizedHeight:
+      return fmt::format("height={} is not above finalized_height", header.height);
+    case RefusalReason::kRejected:
+      return fmt::format("block_id={} or an ancestor is rejected", to_hex(signed_header.block_id));
+    case RefusalReason::kStorageBudget:
+      return fmt::format(
+          "block_id={} is delayed, because the side blocks of producer_key={} exceed "
+          "max_side_bytes; list them with `blockrelay side-blocks`, then reject or prune them, set "
+          "the head on their branch, or raise max_side_bytes",
+          to_hex(signed_header.block_id), to_hex(header.producer_key));
     case RefusalReason::kProducerBudget:
       break;
   }
@@ -33,34 +38,21 @@ std::string describe_refusal(const SignedHeader& signed_header, RefusalReason re
                      to_hex(header.producer_key));
 }
 
-std::optional<RefusalReason> HeaderValidator::check_fields(
-    const SignedHeader& signed_header) const {
-  const Header& header = signed_header.header;
+std::optional<RefusalReason> HeaderValidator::check_format(const Header& header) const {
   if (header.chain_id != chain_id_) return RefusalReason::kWrongChain;
   if (header.height == 0 || header.height > kMaxHeight ||
       (header.height == 1 && header.parent_id != chain_id_)) {
     return RefusalReason::kInvalidHeight;
   }
-  if (!producers_.contains_producer(header.producer_key, header.height) &&
-      !index_.is_held(signed_header.block_id)) {
+  return std::nullopt;
+}
+
+std::optional<RefusalReason> HeaderValidator::check_policy(const Header& header) const {
+  if (!producers_.contains_producer(header.producer_key, header.height)) {
     return RefusalReason::kUnknownProducer;
   }
-  if (invalid_blocks_.contains(signed_header.block_id)) return RefusalReason::kInvalidContents;
+  if (header.height <= index_.get_finalized_height()) return RefusalReason::kFinalizedHeight;
   return std::nullopt;
-}
-
-std::optional<RefusalReason> HeaderValidator::check_header(const SignedHeader& header) const {
-  if (const auto reason = check_fields(header)) return reason;
-  if (!verify_header_signature(header)) return RefusalReason::kInvalidSignature;
-  return std::nullopt;
-}
-
-void HeaderValidator::record_invalid_contents(const BlockId& block_id) {
-  if (!invalid_blocks_.insert(block_id).second) return;
-  invalid_block_queue_.push_back(block_id);
-  if (invalid_block_queue_.size() <= kMaxInvalidBlockCount) return;
-  invalid_blocks_.erase(invalid_block_queue_.front());
-  invalid_block_queue_.pop_front();
 }
 
 }  // namespace blockrelay

@@ -1,25 +1,22 @@
 // The Engine's implementation, which only connects the components that hold the policies.
-// engine.cpp routes the driver's input, engine_requests.cpp serves the ledger and the operator, and
-// engine_callbacks.cpp carries a block from its header to the disk.
+// engine.cpp routes the driver's input, engine_actions.cpp executes the components' actions,
+// engine_requests.cpp serves the ledger, and engine_status.cpp informs the operator.
 #pragma once
 
-#include "engine/admission_queue.h"
-#include "engine/assembly_manager.h"
-#include "engine/link_table.h"
+#include "diagnostics/reporter.h"
+#include "engine/block_tracker.h"
 #include "engine/publisher.h"
-#include "engine/readiness.h"
-#include "engine/sync_client.h"
-#include "engine/sync_server.h"
+#include "index/block_cache.h"
+#include "index/decision_queue.h"
+#include "peers/link_table.h"
+#include "sync/chain_monitor.h"
+#include "sync/header_checker.h"
+#include "sync/readiness.h"
+#include "sync/sync_server.h"
 
 namespace blockrelay {
 
-class NodeEngine final : public Engine,
-                         TransportListener,
-                         PeerListener,
-                         PropagationHost,
-                         BlockLookup,
-                         AssemblyHost,
-                         SyncHost {
+class NodeEngine final : public Engine, TransportListener {
  public:
   NodeEngine(TimePoint now, const EngineConfig& config, EngineDependencies dependencies,
              const StoredState& state);
@@ -34,19 +31,12 @@ class NodeEngine final : public Engine,
   void publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
                      PublishCallback callback) override;
   void prune_blocks(TimePoint now, std::uint64_t below_height, WriteCallback callback) override;
-  void lower_prune_height(TimePoint now, std::uint64_t, DecisionCallback callback) override {
-    callback(now, {DecisionResult::Status::kConflict, "not implemented"});
-  }
-  void set_head(TimePoint now, const BlockId&, const std::optional<BlockId>&,
-                DecisionCallback callback) override {
-    callback(now, {DecisionResult::Status::kConflict, "not implemented"});
-  }
-  void reject_block(TimePoint now, const BlockId&, DecisionCallback callback) override {
-    callback(now, {DecisionResult::Status::kConflict, "not implemented"});
-  }
-  void undo_rejection(TimePoint now, const BlockId&, DecisionCallback callback) override {
-    callback(now, {DecisionResult::Status::kConflict, "not implemented"});
-  }
+  void lower_prune_height(TimePoint now, std::uint64_t below_height,
+                          DecisionCallback callback) override;
+  void set_head(TimePoint now, const BlockId& head_id, const std::optional<BlockId>& finalized_id,
+                DecisionCallback callback) override;
+  void reject_block(TimePoint now, const BlockId& block_id, DecisionCallback callback) override;
+  void undo_rejection(TimePoint now, const BlockId& block_id, DecisionCallback callback) override;
   void set_producers(TimePoint now, std::vector<Producer> producers,
                      WriteCallback callback) override;
   const std::vector<Producer>& get_producers() const override;
@@ -59,19 +49,17 @@ class NodeEngine final : public Engine,
   BlockPtr find_recent_block(const BlockId& block_id) const override;
   EngineStatus get_status(TimePoint now) const override;
   const EngineCounters& get_counters() const override { return reporter_.get_counters(); }
-  const PropagationCounters& get_propagation_counters() const override;
+  const PropagationCounters& get_propagation_counters() const override {
+    return propagation_->get_counters();
+  }
   const FetchCounters& get_fetch_counters() const override { return fetcher_.get_counters(); }
   void check_invariants() const override;
 
  private:
-  /// The earliest deadline of every component but the Propagation. Datagrams rarely change it, so
-  /// it is recomputed only after other input.
-  using CachedDeadline = std::optional<TimePoint>;
-
-  /// Invalidates the cached deadline after each completion.
-  class TrackingJobRunner final : public JobRunner {
+  /// Calls run_actions after each completion.
+  class DrainingJobRunner final : public JobRunner {
    public:
-    TrackingJobRunner(JobRunner& job_runner, NodeEngine& engine)
+    DrainingJobRunner(JobRunner& job_runner, NodeEngine& engine)
         : job_runner_(job_runner), engine_(engine) {}
     void submit_job(Job job) override;
 
@@ -80,82 +68,125 @@ class NodeEngine final : public Engine,
     NodeEngine& engine_;
   };
 
+  /// The read-only view that the Fetcher serves from.
+  class ServedBlocks final : public BlockLookup {
+   public:
+    explicit ServedBlocks(const NodeEngine& engine) : engine_(engine) {}
+    BlockPtr find_cached_block(const BlockId& block_id) const override;
+    bool may_have_block(const BlockId& block_id) const override;
+
+   private:
+    const NodeEngine& engine_;
+  };
+
+  struct PendingPublish {
+    PublishCallback callback;
+    bool is_new = false;
+  };
+
   // TransportListener.
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override;
   void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override;
   void handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag) override;
   bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
                      OutgoingDatagram& datagram) override;
-  // PeerListener.
-  void handle_peer_added(TimePoint now, LinkId link_id, const PeerInfo& peer) override;
-  void handle_peer_removed(TimePoint now, LinkId link_id) override;
-  // PropagationHost and BlockLookup.
-  Admission admit_header(TimePoint now, LinkId link_id, const SignedHeader& header) override;
-  void defer_datagram(LinkId link_id, const BlockId& block_id, ByteSpan datagram) override;
-  bool prefers_fetch(TimePoint now, LinkId link_id, const Header& header) const override;
-  SymbolSink& get_symbol_sink(const BlockId& block_id) override;
-  void submit_verified_block(TimePoint now, BlockPtr block) override;
-  void ban_peer(TimePoint now, LinkId link_id, std::string_view reason) override;
-  BlockPtr find_cached_block(const BlockId& block_id) const override;
-  bool may_have_block(const BlockId& block_id) const override;
-  void handle_relayed_header(TimePoint now, LinkId link_id, const SignedHeader& header);
-  void run_fetch_actions(TimePoint now);
-  // AssemblyHost.
-  PoolSnapshot get_known_transactions(const Header& header) override;
-  void handle_verified_block(TimePoint now, const BlockPtr& block, BlockSummary summary) override;
-  void handle_invalid_block(TimePoint now, const SignedHeader& header) override;
-  void handle_stalled_block(TimePoint now, const BlockId& block_id) override;
-  // SyncHost.
-  const SignedHeader* find_checked_header(const BlockId& block_id) override;
-  bool is_block_in_progress(const BlockId& block_id) const override;
-  bool check_header(TimePoint now, LinkId link_id, const SignedHeader& header) override;
-  void handle_holder(TimePoint now, LinkId link_id, const SignedHeader& header) override;
-  void handle_absent_block(const BlockId& block_id) override;
-  void handle_resolved_entries(TimePoint now) override { request_sync_update(now); }
 
-  void run_propagation_actions(TimePoint now);
   void handle_sync_message(TimePoint now, LinkId link_id, const SyncMessage& message);
-  void handle_deferred_datagram(TimePoint now, LinkId link_id, ByteSpan datagram);
-  void handle_saved_block(TimePoint now, const BlockPtr& block, bool is_repair);
-  /// Schedules update_synchronisation, which runs outside the components' callbacks.
-  void request_sync_update(TimePoint now);
-  void update_synchronisation(TimePoint now);
+  /// Must not run inside a callback of the transport.
+  void close_link(TimePoint now, const DisconnectRequest& request);
+  /// Closes the links that the PeerManager names, starts downloads and updates the readiness.
+  void run_update(TimePoint now);
   void run_maintenance(TimePoint now);
-  void release_unneeded_assemblies(TimePoint now);
   void save_record(std::string_view name, Bytes value, WriteCallback callback = {});
-  void save_checkpoint();
   Hash compute_policy_digest() const;
+  std::vector<OperatorWarning> list_warnings(TimePoint now) const;
+
+  /// Executes actions until no component has one. Ends every input except a plain datagram.
+  void run_actions(TimePoint now);
+  /// Returns false if component has no action.
+  template <typename Component>
+  bool run_next_action(TimePoint now, Component& component);
+  void execute_action(TimePoint now, const HeaderOffer& offer);
+  void execute_action(TimePoint now, const StartAssembly& action);
+  void execute_action(TimePoint now, const AddHolder& action);
+  void execute_action(TimePoint now, const StartFetch& action);
+  void execute_action(TimePoint now, const ReleaseAssembly& action);
+  void execute_action(TimePoint now, const SaveBlock& action);
+  void execute_action(TimePoint now, const ReportDelay& action);
+  void execute_action(TimePoint now, const ResolveBlock& action);
+  void execute_action(TimePoint now, const Propagation::AdmitHeader& action);
+  void execute_action(TimePoint now, const Propagation::SubmitBlock& action);
+  void execute_action(TimePoint now, const Propagation::BanPeer& action);
+  void execute_action(TimePoint now, const Propagation::CreditPeer& action);
+  void execute_action(TimePoint now, const Fetcher::ReadChunkRoots& action);
+  void execute_action(TimePoint now, const Fetcher::ReadChunk& action);
+  void execute_action(TimePoint now, const Fetcher::RelayedHeader& action);
+  void execute_action(TimePoint now, const Fetcher::BanPeer& action);
+  void execute_action(TimePoint now, const Fetcher::CreditPeer& action);
+  void execute_action(TimePoint now, const ReceivedHeader& action);
+  void execute_action(TimePoint now, const FoundHolder& action);
+  void execute_action(TimePoint now, const LostHolder& action);
+  void execute_action(TimePoint now, const FinishedLookup& action);
+  void execute_action(TimePoint now, const CommittedEvents& action);
+  void execute_action(TimePoint now, const FinishedSave& action);
+  void execute_action(TimePoint now, const FailedSave& action);
+  void execute_action(TimePoint now, const DetectedDamage& action);
+  void execute_action(TimePoint now, const AppliedDecision& action);
+  void execute_action(TimePoint now, const FinishedDecision& action);
+
+  void answer_announcement(TimePoint now, const HeaderOffer& offer,
+                           BlockTracker::Verdict::Outcome outcome);
+  void handle_assembly_update(TimePoint now, BlockId block_id, const AssemblyUpdate& update);
+  void finish_assembly(TimePoint now, const AssemblyUpdate& update);
+  void poll_supplies(TimePoint now);
+  void finish_publish_calls(TimePoint now, const BlockId& block_id, PublishResult result);
+  void look_up_rejected_blocks();
+  void ban_peer(TimePoint now, LinkId link_id, std::string_view reason);
+  void credit_peer(TimePoint now, LinkId link_id);
 
   // The members of the datagram path are adjacent.
-  mutable CachedDeadline cached_deadline_;
-  TrackingJobRunner job_runner_;
+  /// The earliest deadline of every component but the Propagation. run_actions resets it.
+  mutable std::optional<TimePoint> cached_deadline_;
+  DrainingJobRunner job_runner_;
   std::unique_ptr<Propagation> propagation_;
   std::unique_ptr<PeerManager> peer_manager_;
-  Reporter reporter_;
   LinkTable links_;
-  LinkSet stream_links_;
 
   Transport& transport_;
+  Connector& connector_;
+  AssemblyFactory create_assembly_;
   std::function<PoolSnapshot()> get_pool_snapshot_;
+  Reporter reporter_;
   StoreClient store_;
   BlockIndex index_;
-  HeaderValidator validator_;
-  BlockCache cache_;
-  SavePipeline saves_;
+  BlockWriter writer_;
   BlockReader reader_;
-  AdmissionQueue admission_queue_;
+  DecisionQueue decisions_;
+  HeaderValidator validator_;
+  BlockTracker tracker_;
+  BlockCache cache_;
   Publisher publisher_;
-  MissingBlocks missing_blocks_;
+  ServedBlocks served_blocks_{*this};
   Fetcher fetcher_;
-  AssemblyManager assemblies_;
+  /// One for each record in State::kAssembling.
+  std::map<BlockId, std::unique_ptr<BlockAssembly>> assemblies_;
+  std::multimap<BlockId, PendingPublish> pending_publishes_;
+  PeerWorkQueue work_queue_;
+  HeaderChecker header_checker_;
   SyncServer sync_server_;
   SyncClient sync_client_;
   ReadinessTracker readiness_;
+  ChainMonitor chain_monitor_;
 
-  TimePoint sync_update_time_ = kNoDeadline;
+  std::vector<Producer> configured_producers_;
+  bool has_ledger_producers_;
+  /// The latest block whose assembly has failed to allocate memory, and when.
+  std::optional<std::pair<SignedHeader, TimePoint>> allocation_failure_;
+  TimePoint update_time_ = kNoDeadline;
+  TimePoint supply_poll_time_ = kNoDeadline;
   TimePoint last_maintenance_time_;
   TimePoint last_cursor_save_time_;
-  bool is_checkpoint_unsaved_;
+  TimePoint last_connected_time_;
 };
 
 }  // namespace blockrelay

@@ -8,12 +8,6 @@ namespace {
 /// Covers reconnection after a restart. A peer that connects later fetches the block.
 constexpr Duration kLatestBlockQueryDuration = 5s;
 
-const std::optional<StoredBlock>& get_lookup(const IndexLookups& lookups, const BlockId& block_id) {
-  const auto lookup = lookups.find(block_id);
-  if (lookup == lookups.end()) throw LookupRequired(block_id);
-  return lookup->second;
-}
-
 }  // namespace
 
 Publisher::Publisher(const EngineConfig& config, const BlockIndex& index,
@@ -36,46 +30,47 @@ SignedHeader Publisher::complete_header(Header header, const IndexLookups& looku
   return sign_header(std::move(header), *producer_key_);
 }
 
-void Publisher::check_header(const SignedHeader& signed_header, const IndexLookups& lookups) const {
+Presence Publisher::check_header(const SignedHeader& signed_header,
+                                 const IndexLookups& lookups) const {
   const Header& header = signed_header.header;
+  const Presence presence = index_.get_presence(signed_header, lookups);
+  if (presence == Presence::kUnknown) throw LookupRequired(signed_header.block_id);
   if (!verify_header_signature(signed_header)) {
     throw InputError(describe_refusal(signed_header, RefusalReason::kInvalidSignature));
   }
-  if (is_block_held(signed_header, lookups)) return;
-  if (const auto reason = validator_.check_fields(signed_header)) {
-    throw InputError(describe_refusal(signed_header, *reason));
-  }
-  if (find_stream_key(header) == nullptr) {
-    throw InputError(
-        fmt::format("stream_key={} is not this node's stream key", to_hex(header.stream_key)));
+  if (presence == Presence::kStored || presence == Presence::kLost) return presence;
+  std::optional<RefusalReason> reason = validator_.check_format(header);
+  if (!reason) reason = validator_.check_policy(header);
+  if (presence == Presence::kRejected) reason = RefusalReason::kRejected;
+  if (reason) {
+    const std::string message = describe_refusal(signed_header, *reason);
+    if (reason == RefusalReason::kRejected || reason == RefusalReason::kFinalizedHeight) {
+      throw ConflictError(message);
+    }
+    throw InputError(message);
   }
   const std::uint64_t expected_height = get_child_height(header.parent_id, lookups);
   if (header.height != expected_height) {
     throw InputError(fmt::format("height={} must be {}, the parent's height plus 1", header.height,
                                  expected_height));
   }
-  if (!index_.needs_block(get_block_reference(signed_header))) {
+  if (presence == Presence::kObsolete) {
     throw ConflictError(
         fmt::format("height={} is pruned or is not above the checkpoint", header.height));
   }
-}
-
-bool Publisher::is_block_held(const SignedHeader& header, const IndexLookups& lookups) const {
-  if (!index_.requires_lookup(header)) return index_.is_held(header.block_id);
-  const std::optional<StoredBlock>& block = get_lookup(lookups, header.block_id);
-  return block && block->height >= index_.get_prune_height() &&
-         index_.get_view().get_state(*block).has_value();
+  return presence;
 }
 
 void Publisher::stream_block(TimePoint now, const BlockPtr& block) {
-  propagation_.publish_block(now, block, *find_stream_key(block->header));
+  if (const SigningKey* key = find_stream_key(block->header)) {
+    propagation_.publish_block(now, block, *key);
+  }
 }
 
 void Publisher::load_latest_block(const BlockId& latest_block_id) {
-  reader_.read_headers({latest_block_id}, [this](TimePoint now, HeadersMessage result) {
-    std::vector<SignedHeader>& headers = result.headers;
-    if (headers.empty() || find_stream_key(headers[0].header) == nullptr) return;
-    latest_header_ = std::move(headers[0]);
+  reader_.read_header(latest_block_id, [this](TimePoint now, std::optional<SignedHeader> header) {
+    if (!header || find_stream_key(header->header) == nullptr) return;
+    latest_header_ = std::move(header);
     query_deadline_ = now + kLatestBlockQueryDuration;
   });
 }
@@ -107,7 +102,11 @@ std::uint64_t Publisher::get_child_height(const BlockId& parent_id,
                                           const IndexLookups& lookups) const {
   if (const auto height = index_.find_delivered_height(parent_id)) return *height + 1;
   if (index_.requires_lookup(parent_id)) {
-    const std::optional<StoredBlock>& parent = get_lookup(lookups, parent_id);
+    if (!lookups.contains(parent_id)) throw LookupRequired(parent_id);
+    const std::optional<StoredBlock>& parent = lookups.at(parent_id);
+    if (parent && parent->availability == Availability::kRejected) {
+      throw ConflictError(fmt::format("parent={} is rejected", to_hex(parent_id)));
+    }
     if (parent && index_.get_view().get_state(*parent) == BlockState::kDelivered) {
       return parent->height + 1;
     }

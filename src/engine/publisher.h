@@ -1,9 +1,9 @@
-// Signs, checks and streams this node's own blocks.
+// Signs, checks and streams the blocks that this node's ledger publishes or imports.
 #pragma once
 
-#include "engine/block_reader.h"
 #include "engine/engine.h"
 #include "engine/header_validator.h"
+#include "index/block_reader.h"
 
 namespace blockrelay {
 
@@ -14,13 +14,13 @@ class Publisher {
 
   /// As in Engine.
   SignedHeader complete_header(Header header, const IndexLookups& lookups) const;
-  /// Throws as Engine::publish_block does. A held block needs only a valid signature, so that a
-  /// repeated request succeeds after the producer set has changed.
-  void check_header(const SignedHeader& header, const IndexLookups& lookups) const;
-  /// Throws LookupRequired.
-  bool is_block_held(const SignedHeader& header, const IndexLookups& lookups) const;
-  /// Precondition: check_header has accepted the block, and it is not held.
+  /// Returns kNew, kLost or kStored, or throws as Engine::publish_block does. A block that the node
+  /// has held needs only a valid signature, so that a repeated request succeeds after the producer
+  /// set or the finalized height has changed.
+  Presence check_header(const SignedHeader& header, const IndexLookups& lookups) const;
+  /// Does nothing if the node lacks the block's stream key.
   void stream_block(TimePoint now, const BlockPtr& block);
+  const SigningKey* find_stream_key(const Header& header) const;
 
   /// A crash can interrupt the stream of a saved block. If this node published latest_block_id, the
   /// first call of handle_absent_block for it streams it again.
@@ -30,7 +30,6 @@ class Publisher {
   void handle_absent_block(const BlockId& block_id);
 
  private:
-  const SigningKey* find_stream_key(const Header& header) const;
   std::uint64_t get_child_height(const BlockId& parent_id, const IndexLookups& lookups) const;
 
   std::optional<SigningKey> producer_key_;

@@ -1,1 +1,1 @@
-add_blockrelay_library(index blockrelay_block)
+add_blockrelay_library(index blockrelay_pool)

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace blockrelay {
 
 std::optional<BlockState> IndexView::get_state(const StoredBlock& block) const {
@@ -11,73 +13,87 @@ std::optional<BlockState> IndexView::get_state(const StoredBlock& block) const {
   return block.outcome_sequence > event_sequence ? BlockState::kHeld : block.state;
 }
 
-BlockIndex::BlockIndex(const BlockReference& root, const std::optional<StoredBlock>& root_entry,
-                       const StoredState& state, std::size_t capacity)
+BlockIndex::BlockIndex(const StoredState& state, std::size_t capacity, bool is_root_waiting)
     : capacity_(capacity),
-      root_(root),
-      is_root_waiting_(root_entry && root_entry->state == BlockState::kHeld),
+      is_root_waiting_(is_root_waiting),
       totals_(state.totals),
-      prune_height_(state.prune_height),
       are_deliveries_due_(get_waiting_count() > 0),
       max_evicted_height_(state.latest_events.size() < totals_.event_sequence ? totals_.max_height
                                                                               : 0),
       held_log_(totals_.log_end, capacity) {
+  BLOCKRELAY_CHECK(capacity >= 1);
   for (const BlockEvent& event : state.latest_events) apply_event(event);
-  for (const BlockReference& block : state.damaged_blocks) set_damaged(block, true);
+  for (const BlockReference& block : state.damaged_blocks) mark_damaged(block);
 }
 
-bool BlockIndex::contains_block(const BlockId& block_id) const {
-  return entries_by_id_.contains(block_id) || is_damaged(block_id);
+Presence BlockIndex::get_presence(const BlockReference& block, const IndexLookups& lookups) const {
+  if (block.height < totals_.prune_height) return Presence::kObsolete;
+  if (is_damaged(block.block_id)) return Presence::kLost;
+  if (entries_by_id_.contains(block.block_id)) return Presence::kStored;
+  const auto lookup = lookups.find(block.block_id);
+  if (lookup == lookups.end() && block.height <= max_evicted_height_ && max_evicted_height_ > 0) {
+    return Presence::kUnknown;
+  }
+  const std::optional<StoredBlock> entry = lookup == lookups.end() ? std::nullopt : lookup->second;
+  const bool has_entry = entry && get_view().get_state(*entry);
+  if (has_entry && entry->availability == Availability::kRejected) return Presence::kRejected;
+  if (has_entry && entry->availability != Availability::kAbsent) return Presence::kStored;
+  if (is_height_obsolete(block.height)) return Presence::kObsolete;
+  return has_entry ? Presence::kLost : Presence::kNew;
 }
 
-bool BlockIndex::requires_lookup(const BlockId& block_id) const {
-  return max_evicted_height_ > 0 && !contains_block(block_id);
-}
-
-bool BlockIndex::requires_lookup(const BlockReference& block) const {
-  return block.height <= max_evicted_height_ && requires_lookup(block.block_id);
-}
-
-bool BlockIndex::requires_lookup(const SignedHeader& header) const {
+Presence BlockIndex::get_presence(const SignedHeader& header, const IndexLookups& lookups) const {
+  const Presence presence = get_presence(get_block_reference(header), lookups);
+  if (presence != Presence::kUnknown) return presence;
   // Each child of a delivered block has an event after that delivery, and so is evicted later. The
   // root is the exception.
   const Entry* parent = find_entry(header.header.parent_id);
   const bool has_all_siblings = parent != nullptr && parent->state == BlockState::kDelivered &&
-                                !are_deliveries_due_ && header.block_id != root_.block_id;
-  return !has_all_siblings && requires_lookup(get_block_reference(header));
+                                !are_deliveries_due_ && header.block_id != get_root().block_id;
+  if (!has_all_siblings || header.header.height <= get_finalized_height()) return presence;
+  return is_height_obsolete(header.header.height) ? Presence::kObsolete : Presence::kNew;
+}
+
+BlockState BlockIndex::get_stored_state(const BlockId& block_id,
+                                        const IndexLookups& lookups) const {
+  if (block_id == get_root().block_id) return BlockState::kDelivered;
+  if (const Entry* entry = find_entry(block_id)) return entry->state;
+  return get_view().get_state(lookups.at(block_id).value()).value();
+}
+
+std::optional<bool> BlockIndex::is_parent_rejected(const Header& header,
+                                                   const IndexLookups& lookups) const {
+  if (entries_by_id_.contains(header.parent_id) || find_delivered_height(header.parent_id) ||
+      header.height - 1 > max_evicted_height_) {
+    return false;
+  }
+  const auto lookup = lookups.find(header.parent_id);
+  if (lookup == lookups.end()) return std::nullopt;
+  return lookup->second && lookup->second->availability == Availability::kRejected;
+}
+
+bool BlockIndex::requires_lookup(const BlockId& block_id) const {
+  return max_evicted_height_ > 0 && !entries_by_id_.contains(block_id);
 }
 
 std::optional<std::uint64_t> BlockIndex::find_held_height(const BlockId& block_id) const {
   if (is_damaged(block_id)) return damaged_heights_.at(block_id);
   const Entry* entry = find_entry(block_id);
-  if (entry == nullptr || entry->block.height < prune_height_) return std::nullopt;
+  if (entry == nullptr || entry->block.height < totals_.prune_height) return std::nullopt;
   return entry->block.height;
 }
 
-bool BlockIndex::needs_block(const BlockReference& block) const {
-  if (block.height < prune_height_) return false;
-  return contains_block(block.block_id) ? is_damaged(block.block_id) : block.height > root_.height;
-}
-
 std::optional<std::uint64_t> BlockIndex::find_delivered_height(const BlockId& block_id) const {
-  if (block_id == root_.block_id) return root_.height;
+  if (block_id == get_root().block_id) return get_root().height;
   if (block_id == get_tip().block_id) return get_tip().height;
   const Entry* entry = find_entry(block_id);
   if (entry == nullptr || entry->state != BlockState::kDelivered) return std::nullopt;
   return entry->block.height;
 }
 
-const BlockReference& BlockIndex::get_tip() const {
-  return totals_.tip.height > root_.height ? totals_.tip : root_;
-}
-
-std::uint64_t BlockIndex::get_max_held_height() const {
-  return totals_.max_height < prune_height_ ? 0 : totals_.max_height;
-}
-
 std::size_t BlockIndex::get_waiting_count() const {
   const bool includes_root =
-      is_root_waiting_ && root_.height >= prune_height_ && totals_.waiting_count > 0;
+      is_root_waiting_ && get_root().height >= totals_.prune_height && totals_.waiting_count > 0;
   return totals_.waiting_count - includes_root;
 }
 
@@ -87,41 +103,60 @@ void BlockIndex::apply_commit(std::span<const BlockEvent> events, const IndexTot
     apply_event(event);
     if (event.type == BlockState::kHeld) held_log_.append_block({event.height, event.block_id});
   }
-  // The store skips an event that it has already, and its log is the one that cursors refer to.
+  // A restored block has a log entry but no event.
   if (held_log_.get_end() != totals.log_end) held_log_ = HeldLog(totals.log_end, capacity_);
   totals_ = totals;
   are_deliveries_due_ = are_deliveries_due;
 }
 
-void BlockIndex::prune_blocks(std::uint64_t below_height, const IndexTotals& totals) {
-  prune_height_ = std::max(prune_height_, below_height);
-  // If a failed commit has taken effect, its repetition reports the events and updates the totals.
-  if (totals.event_sequence == totals_.event_sequence) totals_ = totals;
-  std::erase_if(damaged_blocks_, [&](const auto& block) { return block.height < prune_height_; });
-  std::erase_if(damaged_heights_, [&](const auto& entry) { return entry.second < prune_height_; });
+void BlockIndex::apply_decision(const IndexTotals& totals) {
+  IndexTotals reported_totals = totals;
+  // If a failed commit has taken effect, its repetition reports the events.
+  if (totals.event_sequence != totals_.event_sequence) {
+    reported_totals.event_sequence = totals_.event_sequence;
+    reported_totals.log_end = totals_.log_end;
+  }
+  apply_commit({}, reported_totals, are_deliveries_due_);
+  const std::uint64_t prune_height = totals.prune_height;
+  std::erase_if(damaged_blocks_, [&](const auto& block) { return block.height < prune_height; });
+  std::erase_if(damaged_heights_, [&](const auto& entry) { return entry.second < prune_height; });
 }
 
-bool BlockIndex::set_damaged(const BlockReference& block, bool is_damaged) {
-  if (block.height < prune_height_) return false;
-  if (is_damaged) {
-    damaged_heights_.emplace(block.block_id, block.height);
-    return damaged_blocks_.insert(block).second;
+void BlockIndex::update_counts(const IndexTotals& totals) {
+  if (totals.log_end != totals_.log_end || totals.event_sequence != totals_.event_sequence) return;
+  totals_.held_count = totals.held_count;
+  totals_.waiting_count = totals.waiting_count;
+  totals_.list_bytes = totals.list_bytes;
+}
+
+void BlockIndex::invalidate_entries() {
+  clear_working_set();
+  ++lookup_generation_;
+  are_deliveries_due_ = totals_.waiting_count > 0;
+}
+
+void BlockIndex::clear_working_set() {
+  entries_.clear();
+  entries_by_id_.clear();
+  max_evicted_height_ = totals_.max_height;
+}
+
+bool BlockIndex::mark_damaged(const BlockReference& block) {
+  if (block.height < totals_.prune_height) return false;
+  damaged_heights_.emplace(block.block_id, block.height);
+  return damaged_blocks_.insert(block).second;
+}
+
+void BlockIndex::clear_damage(const BlockId& block_id) {
+  if (const auto entry = damaged_heights_.extract(block_id)) {
+    damaged_blocks_.erase({entry.mapped(), block_id});
   }
-  damaged_heights_.erase(block.block_id);
-  return damaged_blocks_.erase(block) > 0;
 }
 
 void BlockIndex::check_invariants() const {
-  for (const auto& [block, state] : entries_) {
-    const bool is_delivered = state == BlockState::kDelivered;
-    if (block.height > (is_delivered ? get_tip().height : totals_.max_height)) {
-      throw std::logic_error("block_id=" + to_hex(block.block_id) + " is above the index totals");
-    }
-  }
-  if (entries_.size() > capacity_ || entries_.size() != entries_by_id_.size() ||
-      damaged_blocks_.size() != damaged_heights_.size()) {
-    throw std::logic_error("a container of the block index has an unexpected size");
-  }
+  for (const Entry& entry : entries_) BLOCKRELAY_CHECK(entry.block.height <= totals_.max_height);
+  BLOCKRELAY_CHECK(entries_.size() <= capacity_ && entries_.size() == entries_by_id_.size());
+  BLOCKRELAY_CHECK(damaged_blocks_.size() == damaged_heights_.size());
 }
 
 const BlockIndex::Entry* BlockIndex::find_entry(const BlockId& block_id) const {

@@ -5,8 +5,12 @@
 #include <set>
 
 #include "index/held_log.h"
+#include "index/index_lookups.h"
 
 namespace blockrelay {
+
+/// No chain reaches this height, and a store may keep heights as signed integers.
+constexpr std::uint64_t kMaxHeight = INT64_MAX;
 
 /// The part of the store's index that the engine has reported. The store is briefly ahead of it.
 struct IndexView {
@@ -17,57 +21,87 @@ struct IndexView {
   std::optional<BlockState> get_state(const StoredBlock& block) const;
 };
 
+enum class Presence : std::uint8_t {
+  kUnknown,  ///< The answer requires a lookup of the block's ID.
+  kNew,      ///< The node has never held the block.
+  kLost,     ///< The contents are damaged, or their deletion was undone.
+  kStored,
+  kObsolete,  ///< The height is pruned, or is not above the root.
+  kRejected,
+};
+
+constexpr bool is_needed(Presence presence) {
+  return presence == Presence::kNew || presence == Presence::kLost;
+}
+
 /// Has the totals of the store's index, the damaged blocks, and the working set: the blocks with
 /// the latest events. Changes only after the store has, so everything that it reports is durable.
 /// Eviction ignores heights, so no flood of blocks keeps those of another branch out.
 /// Complexity: O(log capacity) per block.
 class BlockIndex {
  public:
-  /// root counts as delivered: it is the checkpoint, or else the chain ID at height 0. root_entry
-  /// is its entry in the store. Precondition: capacity >= 1.
-  BlockIndex(const BlockReference& root, const std::optional<StoredBlock>& root_entry,
-             const StoredState& state, std::size_t capacity);
+  /// state.totals.root counts as delivered. state.latest_events must have no gap, and only stored
+  /// blocks. is_root_waiting: the store has the root in state kHeld.
+  BlockIndex(const StoredState& state, std::size_t capacity, bool is_root_waiting = false);
   BlockIndex(const BlockIndex&) = delete;
 
-  /// Returns true if the block is in the working set, even if pruned, or is damaged.
-  bool contains_block(const BlockId& block_id) const;
-  /// Returns true if contains_block is false and yet the store may have an unpruned entry. The more
-  /// fields are known, the rarer that is. It is false for every child of a recent delivery.
+  /// The more fields are known, the rarer kUnknown is. It never applies to the header of a child of
+  /// a recent delivery. A lookup that precedes a commit can only cause a redundant download.
+  Presence get_presence(const BlockReference& block, const IndexLookups& lookups = {}) const;
+  Presence get_presence(const SignedHeader& header, const IndexLookups& lookups = {}) const;
+  /// The block's presence must be kStored with these lookups.
+  BlockState get_stored_state(const BlockId& block_id, const IndexLookups& lookups) const;
+  /// Returns nothing if the answer requires a lookup of header.parent_id.
+  std::optional<bool> is_parent_rejected(const Header& header,
+                                         const IndexLookups& lookups = {}) const;
+  /// Returns true if the block is outside the working set, and the store may have an entry.
   bool requires_lookup(const BlockId& block_id) const;
-  bool requires_lookup(const BlockReference& block) const;
-  bool requires_lookup(const SignedHeader& header) const;
+  bool is_height_obsolete(std::uint64_t height) const {
+    return height < totals_.prune_height || height <= totals_.root.height;
+  }
 
-  // These functions treat a block that requires a lookup as unknown.
+  // These functions know only the working set and the damaged blocks.
   /// Returns the height of an unpruned block with a kHeld event, even while it is damaged.
   std::optional<std::uint64_t> find_held_height(const BlockId& block_id) const;
   bool is_held(const BlockId& block_id) const { return find_held_height(block_id).has_value(); }
-  /// Returns true if the block is damaged, or is unknown and above the root and the pruned heights.
-  bool needs_block(const BlockReference& block) const;
   /// Returns the height of a delivered block. The root and the tip are always known.
   std::optional<std::uint64_t> find_delivered_height(const BlockId& block_id) const;
 
-  IndexView get_view() const { return {totals_.event_sequence, root_.block_id}; }
+  IndexView get_view() const { return {totals_.event_sequence, totals_.root.block_id}; }
+  const IndexTotals& get_totals() const { return totals_; }
   const HeldLog& get_held_log() const { return held_log_; }
   std::size_t get_capacity() const { return capacity_; }
-  const BlockReference& get_root() const { return root_; }
-  const BlockReference& get_tip() const;
-  std::uint64_t get_max_held_height() const;
-  std::uint64_t get_prune_height() const { return prune_height_; }
-  std::size_t get_held_count() const { return totals_.held_count; }
+  /// Changes with each decision that makes earlier lookups obsolete.
+  std::uint64_t get_lookup_generation() const { return lookup_generation_; }
+  const BlockReference& get_root() const { return totals_.root; }
+  const BlockReference& get_tip() const { return get_tip(totals_); }
+  static const BlockReference& get_tip(const IndexTotals& totals) {
+    return totals.tip.height > totals.root.height ? totals.tip : totals.root;
+  }
+  std::uint64_t get_prune_height() const { return totals_.prune_height; }
+  std::uint64_t get_finalized_height() const {
+    return totals_.finalized ? totals_.finalized->height : 0;
+  }
+  /// Unlike IndexTotals::waiting_count, excludes the root.
   std::size_t get_waiting_count() const;
-  /// Unlike get_waiting_count, includes the root.
-  bool has_waiting_blocks() const { return totals_.waiting_count > 0; }
   bool is_damaged(const BlockId& block_id) const { return damaged_heights_.contains(block_id); }
   const std::set<BlockReference>& get_damaged_blocks() const { return damaged_blocks_; }
   /// Returns true if the store may have a waiting block whose parent is delivered.
   bool are_deliveries_due() const { return are_deliveries_due_; }
 
-  /// totals are those of the store after the change.
+  // totals are those of the store after the change.
   void apply_commit(std::span<const BlockEvent> events, const IndexTotals& totals,
                     bool are_deliveries_due);
-  void prune_blocks(std::uint64_t below_height, const IndexTotals& totals);
-  /// Returns true if the flag has changed. Precondition: the store has an entry for the block.
-  bool set_damaged(const BlockReference& block, bool is_damaged);
+  void apply_decision(const IndexTotals& totals);
+  /// Takes the counts that garbage collection lowers.
+  void update_counts(const IndexTotals& totals);
+  /// Follows a rejection or an undo, either of which can change the availability of any block.
+  void invalidate_entries();
+  /// Follows a commit that has restored or rejected a block.
+  void clear_working_set();
+  /// Returns true if the damage is new. The store must have an entry for the block.
+  bool mark_damaged(const BlockReference& block);
+  void clear_damage(const BlockId& block_id);
 
   /// Throws std::logic_error if the working set exceeds its capacity or contradicts the totals.
   void check_invariants() const;
@@ -82,14 +116,12 @@ class BlockIndex {
   void apply_event(const BlockEvent& event);
 
   std::size_t capacity_;
-  BlockReference root_;
-  /// The store counts the root as waiting.
   bool is_root_waiting_;
   IndexTotals totals_;
-  std::uint64_t prune_height_;
   bool are_deliveries_due_;
   /// No stored block outside the working set is higher. 0 if there is none.
   std::uint64_t max_evicted_height_;
+  std::uint64_t lookup_generation_ = 0;
   /// Ordered by each block's latest event, oldest first.
   std::list<Entry> entries_;
   std::map<BlockId, std::list<Entry>::iterator> entries_by_id_;

@@ -18,7 +18,6 @@ enum class Admission {
   kAssembling,  ///< The block is being reconstructed, since this call or an earlier one.
   kComplete,    ///< The node has verified the block already, or never needs it.
   kRefused,     ///< The header failed a check, or is delayed by its producer's budget.
-  kDeferred,    ///< The node may hold the block, which only its disk can tell; see defer_datagram.
 };
 
 struct AdmissionResult {
@@ -27,29 +26,6 @@ struct AdmissionResult {
   SymbolSink* sink = nullptr;
   /// The engine will fetch the block, so this peer's offer of a retained stream should be declined.
   bool prefers_fetch = false;
-};
-
-/// The engine's side. No call re-enters the Propagation.
-class PropagationHost {
- public:
-  virtual ~PropagationHost() = default;
-  /// Checks the chain, the producer, the signature and the producer's budget.
-  virtual Admission admit_header(TimePoint now, LinkId link_id, const SignedHeader& header) = 0;
-  /// Passes datagram to the Propagation again once a deferred header can be admitted or refused.
-  virtual void defer_datagram(LinkId /*link_id*/, const BlockId& /*block_id*/,
-                              ByteSpan /*datagram*/) {}
-  /// Returns true if the engine will fetch an admitted block, so that this peer's offer of it
-  /// should be declined.
-  virtual bool prefers_fetch(TimePoint /*now*/, LinkId /*link_id*/,
-                             const Header& /*header*/) const {
-    return false;
-  }
-  /// The result is valid from kAssembling until handle_verified_block or release_block.
-  virtual SymbolSink& get_symbol_sink(const BlockId& block_id) = 0;
-  /// Completes an admitted block that the Propagation has reconstructed and verified itself.
-  virtual void submit_verified_block(TimePoint now, BlockPtr block) = 0;
-  /// Reports provable misbehaviour. The link is removed after the current call has returned.
-  virtual void ban_peer(TimePoint now, LinkId link_id, std::string_view reason) = 0;
 };
 
 /// Totals since the node started.
@@ -99,8 +75,8 @@ class Propagation : public TransportListener {
     actions_.pop_front();
     return action;
   }
-  virtual void handle_admission(TimePoint /*now*/, const AdmitHeader& /*request*/,
-                                const AdmissionResult& /*result*/) {}
+  virtual void handle_admission(TimePoint now, const AdmitHeader& request,
+                                const AdmissionResult& result) = 0;
 
   /// Called for each peer whose link has kWireVersion. Input from other links is not passed on.
   virtual void add_peer(TimePoint now, LinkId link_id) = 0;
@@ -131,32 +107,6 @@ class Propagation : public TransportListener {
 };
 
 /// The arguments outlive the result.
-class PropagationFactory {
- public:
-  PropagationFactory() = default;
-  template <std::invocable<Transport&, JobRunner&> Function>
-  requires(!std::same_as<Function, PropagationFactory>) PropagationFactory(Function function)
-      : create_([function](PropagationHost*, Transport& transport, JobRunner& job_runner) {
-          return function(transport, job_runner);
-        }) {}
-  template <std::invocable<PropagationHost&, Transport&, JobRunner&> Function>
-  requires(!std::same_as<Function, PropagationFactory>)
-      PropagationFactory(Function function, int = 0)
-      : create_([function](PropagationHost* host, Transport& transport, JobRunner& job_runner) {
-          return function(*host, transport, job_runner);
-        }) {}
-
-  explicit operator bool() const { return static_cast<bool>(create_); }
-  std::unique_ptr<Propagation> operator()(Transport& transport, JobRunner& job_runner) const {
-    return create_(nullptr, transport, job_runner);
-  }
-  std::unique_ptr<Propagation> operator()(PropagationHost& host, Transport& transport,
-                                          JobRunner& job_runner) const {
-    return create_(&host, transport, job_runner);
-  }
-
- private:
-  std::function<std::unique_ptr<Propagation>(PropagationHost*, Transport&, JobRunner&)> create_;
-};
+using PropagationFactory = std::function<std::unique_ptr<Propagation>(Transport&, JobRunner&)>;
 
 }  // namespace blockrelay

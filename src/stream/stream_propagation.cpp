@@ -24,11 +24,9 @@ constexpr std::size_t kNeedHistoryCount = 3;
 /// that is announced to it.
 class StreamPropagation final : public Propagation {
  public:
-  StreamPropagation(const StreamConfig& config, PropagationHost& host, Transport& transport,
-                    JobRunner& job_runner)
+  StreamPropagation(const StreamConfig& config, Transport& transport, JobRunner& job_runner)
       : code_(config.code),
         batch_cache_(config.batch_cache ? config.batch_cache : create_batch_cache()),
-        host_(host),
         transport_(transport),
         job_runner_(job_runner) {}
 
@@ -209,16 +207,27 @@ class StreamPropagation final : public Propagation {
     const Announcement announcement = read_announcement(reader);
     reader.expect_end();
     const SignedHeader& header = announcement.signed_header;
-    const Entry* entry = find_entry(header.block_id);
-    if (entry == nullptr) {
-      const Admission admission = host_.admit_header(now, link_id, header);
-      if (admission == Admission::kDeferred) {
-        return host_.defer_datagram(link_id, header.block_id, datagram);
-      }
-      if (admission == Admission::kAssembling) {
-        entry = join_stream(now, link_id, announcement, /*is_retained=*/tag.index != 0);
-      }
+    if (const Entry* entry = find_entry(header.block_id)) {
+      return bind_announcement(now, link_id, handle, announcement, entry);
     }
+    push_action(AdmitHeader{link_id, header, Bytes(datagram.begin(), datagram.end())});
+  }
+
+  void handle_admission(TimePoint now, const AdmitHeader& request,
+                        const AdmissionResult& result) override {
+    WireReader reader(request.context);
+    const DatagramTag tag = read_datagram_prefix(reader);
+    if (router_.find_stream(request.link_id, tag.handle) != nullptr) return;
+    const Announcement announcement = read_announcement(reader);
+    const Entry* entry = find_entry(request.header.block_id);
+    if (entry == nullptr && result.admission == Admission::kAssembling) {
+      entry = join_stream(now, announcement, result, /*is_retained=*/tag.index != 0);
+    }
+    bind_announcement(now, request.link_id, tag.handle, announcement, entry);
+  }
+
+  void bind_announcement(TimePoint now, LinkId link_id, StreamHandle handle,
+                         const Announcement& announcement, const Entry* entry) {
     if (entry == nullptr ||
         entry->stream->get_state().stream_id != compute_stream_id(announcement) ||
         !router_.bind_handle(link_id, handle, *entry->stream)) {
@@ -231,8 +240,8 @@ class StreamPropagation final : public Propagation {
   }
 
   /// Returns nullptr if the engine prefers to fetch the admitted block.
-  const Entry* join_stream(TimePoint now, LinkId link_id, const Announcement& announcement,
-                           bool is_retained) {
+  const Entry* join_stream(TimePoint now, const Announcement& announcement,
+                           const AdmissionResult& admission, bool is_retained) {
     const SignedHeader& header = announcement.signed_header;
     if (!verify_announcement(announcement)) {
       throw InputError("announcement of block_id=" + to_hex(header.block_id) +
@@ -242,10 +251,8 @@ class StreamPropagation final : public Propagation {
     const CodeKind code = announcement.layout.code;
     if (code != CodeKind::kReedSolomon && code != code_) return nullptr;
     const bool is_empty = header.header.transaction_count == 0;
-    if (!is_empty && is_retained && host_.prefers_fetch(now, link_id, header.header))
-      return nullptr;
-    return &add_stream(now, announcement,
-                       is_empty ? nullptr : &host_.get_symbol_sink(header.block_id));
+    if (!is_empty && is_retained && admission.prefers_fetch) return nullptr;
+    return &add_stream(now, announcement, is_empty ? nullptr : admission.sink);
   }
 
   void schedule_cleanup(TimePoint now) {
@@ -280,7 +287,6 @@ class StreamPropagation final : public Propagation {
 
   const CodeKind code_;
   const std::shared_ptr<BatchCache> batch_cache_;
-  PropagationHost& host_;
   Transport& transport_;
   JobRunner& job_runner_;
   PropagationCounters counters_;
@@ -298,9 +304,8 @@ class StreamPropagation final : public Propagation {
 std::shared_ptr<BatchCache> create_batch_cache() { return std::make_shared<BatchCache>(); }
 
 PropagationFactory create_stream_factory(StreamConfig config) {
-  return [config = std::move(config)](PropagationHost& host, Transport& transport,
-                                      JobRunner& job_runner) {
-    return std::make_unique<StreamPropagation>(config, host, transport, job_runner);
+  return [config = std::move(config)](Transport& transport, JobRunner& job_runner) {
+    return std::make_unique<StreamPropagation>(config, transport, job_runner);
   };
 }
 

@@ -7,13 +7,14 @@
 namespace blockrelay {
 
 /// A cursor passes only blocks that are durable or unneeded, so losing or forgetting one costs only
-/// a longer exchange. Which blocks are unneeded depends on the producer set and the checkpoint;
-/// policy_digest identifies them, and cursors from another policy are discarded.
+/// a longer exchange. Which blocks are unneeded depends on the producer set, the checkpoint and the
+/// undone decisions; policy_digest identifies them, and cursors from another policy are discarded.
 class CursorTable {
  public:
   /// Throws InputError if record is neither empty nor a result of poll_record.
   CursorTable(const Hash& policy_digest, ByteSpan record);
 
+  const Hash& get_policy_digest() const { return policy_digest_; }
   LogCursor get_cursor(const NodeId& node_id) const;
   /// Forgets the least recently changed cursor if the table is full.
   void set_cursor(const NodeId& node_id, const LogCursor& cursor);

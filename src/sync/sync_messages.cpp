@@ -6,6 +6,18 @@ namespace blockrelay {
 namespace {
 
 constexpr std::uint8_t kFirstSyncType = static_cast<std::uint8_t>(MessageGroup::kSync) << 4;
+/// The flags of LogEntries are is_log_end + 2 * TipEncoding. Wire version 1 has only kOmitted.
+enum class TipEncoding : std::uint8_t { kOmitted, kLastEntry, kExplicit };
+constexpr std::uint64_t kMaxLogEntriesFlags = 5;
+
+void write_block_reference(WireWriter& writer, const BlockReference& block) {
+  writer.write_varint(block.height);
+  writer.write_bytes(block.block_id);
+}
+
+BlockReference read_block_reference(WireReader& reader) {
+  return {reader.read_varint("height"), reader.read_array<sizeof(BlockId)>("block_id")};
+}
 
 void write_block_ids(WireWriter& writer, const std::vector<BlockId>& block_ids) {
   writer.write_varint(block_ids.size());
@@ -38,23 +50,30 @@ SyncMessage read_log_credit(WireReader& reader) {
 void write_fields(WireWriter& writer, const LogEntriesMessage& message) {
   writer.write_varint(message.subscription_id);
   write_log_cursor(writer, message.cursor);
-  writer.write_varint(message.is_log_end);
-  writer.write_varint(message.entries.size());
-  for (const BlockReference& entry : message.entries) {
-    writer.write_varint(entry.height);
-    writer.write_bytes(entry.block_id);
+  auto tip_encoding = message.tip ? TipEncoding::kExplicit : TipEncoding::kOmitted;
+  if (!message.entries.empty() && message.tip == message.entries.back()) {
+    tip_encoding = TipEncoding::kLastEntry;
   }
+  writer.write_varint(message.is_log_end + 2 * static_cast<std::uint64_t>(tip_encoding));
+  writer.write_varint(message.entries.size());
+  for (const BlockReference& entry : message.entries) write_block_reference(writer, entry);
   writer.write_varint(message.sync_depth);
+  if (tip_encoding == TipEncoding::kExplicit) write_block_reference(writer, *message.tip);
 }
 
 SyncMessage read_log_entries(WireReader& reader) {
-  LogEntriesMessage message{reader.read_varint("subscription_id"), read_log_cursor(reader),
-                            reader.read_varint("is_log_end", 1) == 1};
+  LogEntriesMessage message{reader.read_varint("subscription_id"), read_log_cursor(reader)};
+  const std::uint64_t flags = reader.read_varint("flags", kMaxLogEntriesFlags);
+  message.is_log_end = flags % 2 == 1;
   message.entries.resize(reader.read_varint("entry_count", kMaxLogCredit));
-  for (BlockReference& entry : message.entries) {
-    entry = {reader.read_varint("height"), reader.read_array<sizeof(BlockId)>("block_id")};
-  }
+  for (BlockReference& entry : message.entries) entry = read_block_reference(reader);
   message.sync_depth = reader.read_varint("sync_depth", kMaxSyncDepth);
+  const auto tip_encoding = static_cast<TipEncoding>(flags / 2);
+  if (tip_encoding == TipEncoding::kExplicit) message.tip = read_block_reference(reader);
+  if (tip_encoding == TipEncoding::kLastEntry) {
+    check_range("entry_count", message.entries.size(), 1, kMaxLogCredit);
+    message.tip = message.entries.back();
+  }
   return message;
 }
 

@@ -9,7 +9,7 @@ namespace blockrelay {
 
 /// A reader's credit plus its unresolved entries, which bounds the memory for one peer.
 constexpr std::size_t kMaxLogCredit = 512;
-/// Verifying the signatures of one reply occupies the event loop for less than 2 ms.
+/// Larger requests need fewer round trips, and occupy a worker for more than 2 ms of signatures.
 constexpr std::size_t kMaxRequestedHeaderCount = 32;
 /// Replies wait while a link's control channel has this much queued.
 constexpr std::size_t kMaxQueuedSyncBytes = 64 << 10;
@@ -37,6 +37,8 @@ struct LogEntriesMessage {
   std::vector<BlockReference> entries;
   /// The sender has synchronised with every node within this many hops.
   std::size_t sync_depth = kMaxSyncDepth;
+  /// The sender's tip, if it has changed since the previous message. Not in wire version 1.
+  std::optional<BlockReference> tip;
 };
 
 /// At most one is unanswered on a link.

@@ -35,7 +35,7 @@ void SimulatedCluster::audit_durability() {
     const BlockIndex& index = nodes_[node]->get_process().get_engine().get_block_index();
     const std::uint64_t event_sequence = index.get_view().event_sequence;
     const LogCursor log_end = index.get_held_log().get_end();
-    const std::size_t held_count = index.get_held_count();
+    const std::size_t held_count = index.get_totals().held_count;
     kill_node(node);
     BlockStore& store = hosts_[node].disk->open_store();
     if (store.get_totals().event_sequence < event_sequence) {

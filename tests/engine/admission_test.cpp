@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/header_validator.h"
-#include "engine/producer_budget.h"
+#include "index/producer_budget.h"
 #include "tests/engine/test_network.h"
 
 namespace blockrelay {
@@ -13,7 +13,7 @@ class AdmissionTest : public testing::Test, public TestNetwork {
   AdmissionTest() { advance_time(1s); }
 
   Admission admit_header(const SignedHeader& header) {
-    return node.host->admit_header(get_time(), 0, header);
+    return announce_header(node, header).value();
   }
 
   void expect_ban(const SignedHeader& header) {

@@ -15,12 +15,6 @@ class DeliveryTest : public testing::Test, public TestNetwork {
     return {type, block->block_id, block->header.parent_id, block->header.height};
   }
 
-  void prune_blocks(std::uint64_t below_height) {
-    node.engine->prune_blocks(get_time(), below_height,
-                              [](TimePoint, const std::string& error) { EXPECT_EQ(error, ""); });
-    advance_time(100ms);
-  }
-
   TestNode& node = start_new_node();
   const std::vector<BlockPtr> chain = make_chain(4);
 };
@@ -54,14 +48,16 @@ TEST_F(DeliveryTest, CompletesAHeaderOnlyOnADeliveredParent) {
   EXPECT_EQ(node.engine->complete_header(header, {}).block_id, chain[1]->block_id);
 }
 
-TEST_F(DeliveryTest, LedgerSignedHeaderMustNameTheNodesStreamKey) {
-  const BlockPtr block = make_chain(1, {.key_index = 1})[0];
-  EXPECT_THROW(publish_block(node, block), InputError);
+TEST_F(DeliveryTest, LedgerSignedHeaderIsStreamedOnlyWithTheNodesStreamKey) {
+  const auto blocks = make_chain(2, {.key_index = 1});
+  EXPECT_TRUE(publish_block(node, blocks[0]).is_new);
+  EXPECT_TRUE(run_until_delivered(start_new_node({&node}), blocks[0]));
   EXPECT_TRUE(node.streamed_ids.empty());
   node.config.producer_key.reset();
   node.config.stream_key = make_test_key(1);
   start_node(node);
-  EXPECT_TRUE(publish_block(node, block).is_new);
+  EXPECT_TRUE(publish_block(node, blocks[1]).is_new);
+  EXPECT_EQ(node.streamed_ids, std::vector{blocks[1]->block_id});
 }
 
 TEST_F(DeliveryTest, DeliversChildrenThatPrecedeTheirParentInOrder) {
@@ -95,7 +91,8 @@ TEST_F(DeliveryTest, ContradictoryHeightIsInvalidAndItsDescendantsStayHeld) {
 TEST_F(DeliveryTest, CompletesMissingDeliveriesAfterARestart) {
   for (const BlockPtr& block : chain) {
     node.store.write_block(block);
-    node.store.append_events(std::array{make_event(kHeld, block)}, {});
+    node.store.append_events(std::array{make_event(kHeld, block)},
+                             std::vector<SignedHeader>{*block});
   }
   start_node(node);
   EXPECT_TRUE(run_until_delivered(node, chain.back()));
@@ -123,7 +120,7 @@ TEST_F(DeliveryTest, FailingDiskKeepsAdmittingBlocksInBoundedMemory) {
   const auto long_chain = make_chain(300);
   node.store.failure = StoreFailure::kWrite;
   for (const BlockPtr& block : long_chain) {
-    ASSERT_EQ(node.host->admit_header(get_time(), 0, *block), Admission::kAssembling);
+    ASSERT_EQ(announce_header(node, *block), Admission::kAssembling);
     receive_block(node, block);
   }
   EXPECT_LT(get_status(node).unsaved_block_count, long_chain.size());
@@ -134,22 +131,36 @@ TEST_F(DeliveryTest, FailingDiskKeepsAdmittingBlocksInBoundedMemory) {
 
 TEST_F(DeliveryTest, PrunedParentCountsAsDeliveredAndIsNotAdmittedAgain) {
   publish_blocks(node, std::span(chain).first(2));
-  EXPECT_THROW(prune_blocks(4), ConflictError);
-  prune_blocks(3);
+  EXPECT_THROW(prune_blocks(node, 4), ConflictError);
+  prune_blocks(node, 3);
   start_node(node);
   EXPECT_EQ(get_status(node).held_block_count, 0u);
-  EXPECT_EQ(node.host->admit_header(get_time(), 0, *make_chain(1)[0]), Admission::kComplete);
+  EXPECT_EQ(announce_header(node, *make_chain(1)[0]), Admission::kComplete);
   EXPECT_THROW(publish_block(node, chain[1]), ConflictError);
   receive_block(node, chain[2]);
   EXPECT_TRUE(node.has_delivered(chain[2]));
 }
 
-TEST_F(DeliveryTest, BlockThatIsPrunedDuringItsWriteHasNoEvent) {
+TEST_F(DeliveryTest, BlockThatIsPrunedDuringItsWriteHasNoEventAndNoContents) {
   publish_block(node, chain[0]);
   node.engine->prune_blocks(get_time(), 2, [](TimePoint, const std::string&) {});
-  EXPECT_NE(publish_block(node, make_chain(1)[0]).storage_error, "");
-  EXPECT_EQ(node.store.events.size(), 2u);
+  EXPECT_THROW(publish_block(node, make_chain(1)[0]), ConflictError);
+  receive_block(node, make_chain(1)[0]);
+  EXPECT_EQ(node.store.write_count, 2u);
+  EXPECT_EQ(node.reported_events.size(), 2u);
   EXPECT_EQ(get_status(node).unsaved_block_count, 0u);
+  EXPECT_TRUE(node.store.blocks.empty());
+}
+
+TEST_F(DeliveryTest, PruneWaitsForAPublishThatPrecedesIt) {
+  publish_block(node, chain[0]);
+  std::optional<PublishResult> result;
+  node.engine->publish_block(get_time(), make_chain(1)[0], {},
+                             [&](TimePoint, const PublishResult& value) { result = value; });
+  prune_blocks(node, 2);
+  EXPECT_EQ(result.value().storage_error, "");
+  EXPECT_EQ(node.reported_events.size(), 4u);
+  EXPECT_TRUE(node.store.blocks.empty());
 }
 
 TEST_F(DeliveryTest, CheckpointIsSavedAndCannotBeLowered) {
@@ -159,7 +170,7 @@ TEST_F(DeliveryTest, CheckpointIsSavedAndCannotBeLowered) {
   EXPECT_TRUE(run_until_delivered(node, chain[2]));
   node.config.checkpoint.reset();
   start_node(node);
-  EXPECT_EQ(node.host->admit_header(get_time(), 0, *chain[0]), Admission::kComplete);
+  EXPECT_EQ(announce_header(node, *chain[0]), Admission::kComplete);
   node.config.checkpoint = get_block_reference(*chain[0]);
   EXPECT_THROW(start_node(node), InputError);
 }

@@ -1,8 +1,8 @@
 // Headers that a fetching peer relays, although no peer holds their blocks.
 #include <gtest/gtest.h>
 
-#include "engine/producer_budget.h"
 #include "fetch/messages.h"
+#include "index/producer_budget.h"
 #include "tests/engine/test_network.h"
 
 namespace blockrelay {

@@ -146,7 +146,7 @@ TEST_P(SynchronisationTest, RestartResumesFromTheSavedCursor) {
   start_node(node);
   EXPECT_FALSE(get_status(node).is_ready());
   EXPECT_TRUE(run_until_ready(node, 1s));
-  EXPECT_LT(producer.sent_sync_bytes, sizeof(BlockId));
+  EXPECT_LT(producer.sent_sync_bytes, 2 * sizeof(BlockId)) << "expected only the tip's ID";
 }
 
 TEST_P(SynchronisationTest, CursorDoesNotPassABlockThatIsNotHeld) {
@@ -219,7 +219,8 @@ TEST_P(SynchronisationTest, ForgetsABlockThatItsHolderPrunesDuringTheDownload) {
   advance_time(15s);
   EXPECT_EQ(get_status(node).missing_block_count, 0u);
   EXPECT_EQ(get_status(node).held_block_count, 3u);
-  EXPECT_TRUE(get_status(node).is_ready());
+  EXPECT_FALSE(get_status(node).is_catching_up);
+  EXPECT_EQ(node.warnings.at(0).kind, WarningKind::kChainGap);
 }
 
 TEST_P(SynchronisationTest, RepairsADamagedBlockWithoutNewEventsAndThenServesIt) {
@@ -252,7 +253,9 @@ TEST_P(SynchronisationTest, UnreachablePeerTimesOutAndALaterCatchUpIsReported) {
   TestNode& node = start_new_node({&producer});
   EXPECT_FALSE(run_until_ready(node, 9s));
   EXPECT_EQ(get_status(node).not_ready_reason, "catching up: connecting to peers");
-  EXPECT_TRUE(run_until_ready(node, 2s));
+  EXPECT_TRUE(run_until([&] { return !get_status(node).is_catching_up; }, 2s));
+  EXPECT_FALSE(run_until_ready(node, 2s));
+  EXPECT_EQ(node.warnings.at(0).kind, WarningKind::kNoPeers);
   start_node(producer);
   EXPECT_TRUE(run_until([&] { return get_status(node).is_catching_up; }));
   EXPECT_TRUE(run_until_ready(node));
@@ -354,9 +357,13 @@ TEST_P(SynchronisationTest, RingConvergesAfterRandomForksCrashesWipesAndSaveFail
 TEST(SyncMessages, MutatedMessageIsRejectedOrSurvivesARoundTrip) {
   const BlockPtr block = make_test_block({});
   const std::vector<SyncMessage> messages = {
-      SubscribeLogMessage{1, {300, 7}}, LogCreditMessage{256},
+      SubscribeLogMessage{1, {300, 7}},
+      LogCreditMessage{256},
       LogEntriesMessage{2, {5, 6}, true, {get_block_reference(*block)}},
-      GetHeadersMessage{{block->block_id}}, HeadersMessage{{*block}, {block->block_id}}};
+      LogEntriesMessage{2, {5, 6}, true, {{7, {1}}}, 3, {{7, {1}}}},
+      LogEntriesMessage{2, {5, 6}, false, {}, 3, {{7, {1}}}},
+      GetHeadersMessage{{block->block_id}},
+      HeadersMessage{{*block}, {block->block_id}}};
   const auto reserialize = [](ByteSpan bytes) {
     return serialize_sync_message(parse_sync_message(bytes));
   };

@@ -8,7 +8,9 @@ namespace {
 
 class RecordingPropagation final : public Propagation {
  public:
-  explicit RecordingPropagation(TestNode& node) : node_(node) {}
+  explicit RecordingPropagation(TestNode& node) : node_(node) {
+    node.push_action = [this](Action action) { push_action(std::move(action)); };
+  }
 
   void publish_block(TimePoint, BlockPtr block, const SigningKey&) override {
     node_.streamed_ids.push_back(block->block_id);
@@ -16,17 +18,15 @@ class RecordingPropagation final : public Propagation {
   bool is_supplying_block(TimePoint, const BlockId&) const override { return node_.is_supplying; }
 
   void handle_message(TimePoint, LinkId, ByteSpan) override {}
-  /// Receives only the headers that announce_header has deferred.
-  void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override {
-    WireReader reader(datagram);
-    node_.deferred_admissions.push_back(
-        node_.host->admit_header(now, link_id, read_signed_header(reader)));
+  void handle_datagram(TimePoint, LinkId, ByteSpan) override {}
+  void handle_admission(TimePoint, const AdmitHeader&, const AdmissionResult& result) override {
+    node_.deferred_admissions.push_back(result.admission);
   }
   void handle_datagram_loss(TimePoint, LinkId, std::uint64_t) override {}
   bool poll_datagram(TimePoint, DatagramClass, const LinkSet&, OutgoingDatagram&) override {
     return false;
   }
-  void add_peer(TimePoint, LinkId) override {}
+  void add_peer(TimePoint, LinkId) override { ++node_.stream_peer_count; }
   void remove_peer(TimePoint, LinkId) override {}
   void handle_demand_change(TimePoint, const BlockId&) override {}
   void handle_verified_block(TimePoint, const BlockPtr&) override {}
@@ -75,10 +75,10 @@ class TestNetwork::Driver final : public StubTransport,
 
   void close_link(LinkId link_id) override {
     const Link link = *links_.extract(link_id).mapped();
-    link.remote.links_.erase(link.remote_link_id);
     if (const auto& engine = link.remote.node_.engine) {
       engine->handle_link_down(network_.now_, link.remote_link_id);
     }
+    link.remote.links_.erase(link.remote_link_id);
   }
 
   void close_all_links() {
@@ -140,7 +140,7 @@ class TestNetwork::Driver final : public StubTransport,
   void open_link(LinkId link_id, const Link& link, bool is_outbound) {
     links_[link_id] = std::make_shared<Link>(link);
     const PeerInfo peer{link.remote.node_.get_node_id(), make_ipv4_address(0x7f000001), 1,
-                        is_outbound};
+                        is_outbound, std::min(node_.wire_version, link.remote.node_.wire_version)};
     if (node_.engine) node_.engine->handle_link_up(network_.now_, link_id, peer);
   }
 
@@ -233,13 +233,12 @@ void TestNetwork::start_node(TestNode& node) {
   const auto driver = std::make_shared<Driver>(*this, node);
   node.transport = driver;
   if (node.script) return;
-  const auto create_propagation = [&node](PropagationHost& host, Transport&, JobRunner&) {
-    node.host = &host;
+  const auto create_propagation = [&node](Transport&, JobRunner&) {
     return std::make_unique<RecordingPropagation>(node);
   };
   node.engine = create_engine(
       now_, node.config,
-      {*driver, *driver, *driver, node.store, node, create_propagation, create_block_assembly});
+      {*driver, *driver, *driver, node.store, node, create_propagation, node.create_assembly});
 }
 
 void TestNetwork::stop_node(TestNode& node) {
@@ -265,23 +264,59 @@ void TestNetwork::publish_blocks(TestNode& node, std::span<const BlockPtr> block
 }
 
 void TestNetwork::receive_block(TestNode& node, const BlockPtr& block) {
-  if (announce_header(node, *block) == Admission::kDeferred)
+  if (get_status(node).peer_count > 0 && !announce_header(node, *block)) {
     advance_time(kJobDuration + node.read_completion_delay);
-  if (node.host->admit_header(now_, 0, *block) == Admission::kAssembling) {
-    node.host->submit_verified_block(now_, block);
   }
+  node.push_action(Propagation::SubmitBlock{block});
+  node.engine->handle_timeout(now_);
   advance_time(5 * kJobDuration);
 }
 
-Admission TestNetwork::announce_header(TestNode& node, const SignedHeader& header) {
-  const Admission admission = node.host->admit_header(now_, 0, header);
-  if (admission == Admission::kDeferred) {
-    Bytes datagram;
-    WireWriter writer(datagram);
-    write_signed_header(writer, header);
-    node.host->defer_datagram(0, header.block_id, datagram);
+std::optional<Admission> TestNetwork::announce_header(TestNode& node, const SignedHeader& header) {
+  if (get_status(node).peer_count == 0) {
+    node.engine->add_peer(now_, {start_withholding_peer({}).get_node_id(), "127.0.0.1", 1});
+    advance_time(1s);
   }
+  const std::size_t previous_count = node.deferred_admissions.size();
+  node.push_action(Propagation::AdmitHeader{0, header});
+  node.engine->handle_timeout(now_);
+  if (node.deferred_admissions.size() == previous_count) return std::nullopt;
+  const Admission admission = node.deferred_admissions.back();
+  node.deferred_admissions.pop_back();
   return admission;
+}
+
+DecisionResult TestNetwork::wait_for_decision(const std::function<void(DecisionCallback)>& call) {
+  std::optional<DecisionResult> result;
+  call([&](TimePoint, const DecisionResult& value) { result = value; });
+  if (!run_until([&] { return result.has_value(); })) {
+    throw std::logic_error("a decision did not call its callback");
+  }
+  return *result;
+}
+
+DecisionResult::Status TestNetwork::set_head(TestNode& node, const BlockPtr& head,
+                                             const BlockPtr& finalized) {
+  const auto finalized_id = finalized ? std::optional(finalized->block_id) : std::nullopt;
+  const auto call =
+      std::bind_front(&Engine::set_head, node.engine.get(), now_, head->block_id, finalized_id);
+  return wait_for_decision(call).status;
+}
+
+DecisionResult::Status TestNetwork::set_rejected(TestNode& node, const BlockPtr& block,
+                                                 bool is_rejected) {
+  const auto function = is_rejected ? &Engine::reject_block : &Engine::undo_rejection;
+  return wait_for_decision(std::bind_front(function, node.engine.get(), now_, block->block_id))
+      .status;
+}
+
+void TestNetwork::prune_blocks(TestNode& node, std::uint64_t below_height) {
+  const DecisionResult result = wait_for_decision([&](const DecisionCallback& callback) {
+    node.engine->prune_blocks(
+        now_, below_height,
+        [callback](TimePoint now, const std::string& error) { callback(now, {.message = error}); });
+  });
+  if (!result.message.empty()) throw StorageError(result.message);
 }
 
 std::vector<BlockPtr> TestNetwork::make_chain(std::size_t block_count, TestBlockOptions options,

@@ -26,11 +26,16 @@ struct TestNode final : EngineObserver {
   void handle_refusal(TimePoint, const SignedHeader&, RefusalReason) override {
     ++reported_refusal_count;
   }
+  void handle_warning(TimePoint, const OperatorWarning& warning) override {
+    warnings.push_back(warning);
+  }
 
   /// Initially admits the test keys 0 and 1, and signs with key 0.
   EngineConfig config;
   MemoryStore store;
   Script script;
+  AssemblyFactory create_assembly = create_block_assembly;
+  int wire_version = kWireVersion;
   /// The result of Propagation::is_supplying_block.
   bool is_supplying = false;
   /// Bytes per second, shared by the bulk channels of all links.
@@ -42,6 +47,8 @@ struct TestNode final : EngineObserver {
   std::vector<Admission> deferred_admissions;
   std::vector<BlockEvent> reported_events;
   std::vector<BlockSummary> summaries;
+  std::vector<OperatorWarning> warnings;
+  std::size_t stream_peer_count = 0;
   std::size_t reported_refusal_count = 0;
   std::size_t sent_sync_message_count = 0;
   std::size_t sent_sync_bytes = 0;
@@ -52,7 +59,8 @@ struct TestNode final : EngineObserver {
 
   std::shared_ptr<Transport> transport;
   std::unique_ptr<Engine> engine;
-  PropagationHost* host = nullptr;
+  /// Queues an action of the node's Propagation.
+  std::function<void(Propagation::Action)> push_action;
 };
 
 class TestNetwork {
@@ -81,8 +89,16 @@ class TestNetwork {
   void publish_blocks(TestNode& node, std::span<const BlockPtr> blocks);
   /// Passes the block in as a Propagation does, and waits for its save.
   void receive_block(TestNode& node, const BlockPtr& block);
-  /// Acts as the stream on link 0. The final result of kDeferred is added to deferred_admissions.
-  Admission announce_header(TestNode& node, const SignedHeader& header);
+  /// Acts as the stream on link 0. Connects a silent peer if there is none. Returns nothing if the
+  /// answer is deferred; it is then added to deferred_admissions.
+  std::optional<Admission> announce_header(TestNode& node, const SignedHeader& header);
+  // These return when the callback has run.
+  DecisionResult wait_for_decision(const std::function<void(DecisionCallback)>& call);
+  DecisionResult::Status set_head(TestNode& node, const BlockPtr& head,
+                                  const BlockPtr& finalized = nullptr);
+  DecisionResult::Status set_rejected(TestNode& node, const BlockPtr& block,
+                                      bool is_rejected = true);
+  void prune_blocks(TestNode& node, std::uint64_t below_height);
   /// The first block is a child of options.parent.
   std::vector<BlockPtr> make_chain(std::size_t block_count, TestBlockOptions options = {},
                                    std::size_t transaction_count = 3);

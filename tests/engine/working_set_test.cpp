@@ -30,12 +30,6 @@ class WorkingSetTest : public testing::Test, public TestNetwork {
     }
   }
 
-  void prune_blocks(std::uint64_t below_height) {
-    node.engine->prune_blocks(get_time(), below_height,
-                              [](TimePoint, const std::string& error) { EXPECT_EQ(error, ""); });
-    advance_time(10ms);
-  }
-
   TestNode& peer = start_new_node();
   TestNode& node = start_new_node({&peer});
   const std::vector<BlockPtr> chain = make_chain(40);
@@ -58,12 +52,12 @@ TEST_F(WorkingSetTest, RestartedNodeAdmitsChildrenOfRecentBlocksWithoutALookup) 
   start_node(node);
   EXPECT_EQ(announce_header(node, *make_child(chain[39])), Admission::kAssembling);
   EXPECT_EQ(announce_header(node, *make_child(chain[38])), Admission::kAssembling);
-  EXPECT_EQ(announce_header(node, *chain[30]), Admission::kDeferred);
+  EXPECT_EQ(announce_header(node, *chain[30]), std::nullopt);
 }
 
 TEST_F(WorkingSetTest, AdmitsAnOldHeaderOnlyIfTheStoreLacksItsBlock) {
-  EXPECT_EQ(announce_header(node, *chain[1]), Admission::kDeferred);
-  EXPECT_EQ(announce_header(node, *make_child(chain[0])), Admission::kDeferred);
+  EXPECT_EQ(announce_header(node, *chain[1]), std::nullopt);
+  EXPECT_EQ(announce_header(node, *make_child(chain[0])), std::nullopt);
   advance_time(10ms);
   EXPECT_EQ(node.deferred_admissions, (std::vector{Admission::kComplete, Admission::kAssembling}));
 }
@@ -71,16 +65,18 @@ TEST_F(WorkingSetTest, AdmitsAnOldHeaderOnlyIfTheStoreLacksItsBlock) {
 TEST_F(WorkingSetTest, LookupsOfOneLinkAreBoundedAndEndWithIt) {
   for (int count = 0; count < 200; ++count) announce_header(node, *chain[1]);
   EXPECT_EQ(announce_header(node, *chain[1]), Admission::kRefused);
+  advance_time(20ms);
+  EXPECT_EQ(node.store.query_count, 128u);
+  EXPECT_EQ(announce_header(node, *chain[1]), std::nullopt);
   stop_node(peer);
   advance_time(10ms);
-  EXPECT_EQ(node.store.query_count, 128u);
-  EXPECT_TRUE(node.deferred_admissions.empty());
+  EXPECT_EQ(node.deferred_admissions.size(), 128u);
 }
 
 TEST_F(WorkingSetTest, FloodAtEnormousHeightsDefersOnlyTheNextBlock) {
   receive_orphans(INT64_MAX - 1);
   receive_orphans(chain.size() + 3);
-  Admission expected = Admission::kDeferred;
+  std::optional<Admission> expected;
   for (const BlockPtr& block : make_chain(6, {chain.back().get()})) {
     EXPECT_EQ(announce_header(node, *block), std::exchange(expected, Admission::kAssembling));
     receive_block(node, block);
@@ -90,7 +86,7 @@ TEST_F(WorkingSetTest, FloodAtEnormousHeightsDefersOnlyTheNextBlock) {
 }
 
 TEST_F(WorkingSetTest, PublishesAndDeliversAChildOfAnOldOrPrunedParent) {
-  prune_blocks(3);
+  prune_blocks(node, 3);
   for (const BlockPtr& block : {make_child(chain[1]), make_child(chain[5])}) {
     EXPECT_THROW(node.engine->complete_header(block->header, {}), LookupRequired);
     EXPECT_TRUE(publish_block(node, block).is_new);
@@ -140,12 +136,12 @@ TEST_F(WorkingSetTest, FalseHeightInALogDoesNotMakeAHeldBlockMissing) {
 TEST_F(WorkingSetTest, ObsoleteLookupCausesNoSecondEvent) {
   const BlockPtr block = make_child(chain[0]);
   node.read_completion_delay = 1s;
-  ASSERT_EQ(announce_header(node, *block), Admission::kDeferred);
+  ASSERT_EQ(announce_header(node, *block), std::nullopt);
   publish_block(node, block);
   publish_blocks(node, make_chain(20, {chain.back().get()}));
   ASSERT_TRUE(run_until([&] { return !node.deferred_admissions.empty(); }));
   ASSERT_EQ(node.deferred_admissions[0], Admission::kAssembling);
-  node.host->submit_verified_block(get_time(), block);
+  node.push_action(Propagation::SubmitBlock{block});
   advance_time(1s);
   EXPECT_EQ(get_status(node).unsaved_block_count, 0u);
   EXPECT_EQ(node.summaries.size(), get_status(node).held_block_count);
@@ -157,7 +153,7 @@ TEST_F(WorkingSetTest, BlockThatIsPrunedDuringItsLookupIsNotObtained) {
   publish_block(peer, block);
   announce_header(node, *block);
   advance_time(100ms);
-  prune_blocks(3);
+  prune_blocks(node, 3);
   advance_time(3s);
   EXPECT_EQ(node.deferred_admissions, std::vector{Admission::kComplete});
   EXPECT_EQ(node.store.write_count, chain.size());
@@ -179,7 +175,7 @@ TEST_F(WorkingSetTest, ReportsAFailedCommitThatTookEffectBeforeLaterBlocks) {
   const std::vector<BlockPtr> branch = make_chain(3, {chain[0].get()});
   node.store.failure = MemoryStore::Failure::kAfterCommit;
   for (const BlockPtr& block : branch) receive_block(node, block);
-  prune_blocks(3);
+  prune_blocks(node, 3);
   EXPECT_FALSE(node.has_delivered(branch[0]));
   node.store.failure = MemoryStore::Failure::kNone;
   EXPECT_TRUE(run_until_delivered(node, branch.back()));

@@ -50,6 +50,11 @@ void StreamMesh::deliver_datagram(const MeshDatagram& datagram) {
   if (!receiver.links[datagram.sender]) return;
   try {
     receiver.stream->handle_datagram(now, datagram.sender, datagram.bytes);
+    while (const auto action = receiver.stream->poll_action()) {
+      const auto& request = std::get<Propagation::AdmitHeader>(*action);
+      const Admission admission = receiver.admit_header(now, request.link_id, request.header);
+      receiver.stream->handle_admission(now, request, {admission, receiver.assembly.get()});
+    }
   } catch (const InputError& error) {
     receiver.ban_peer(now, datagram.sender, error.what());
     for (const auto& [index, peer] :

@@ -13,19 +13,13 @@
 namespace blockrelay {
 
 /// Handles one block. A LinkId is the index of the peer.
-class MeshNode final : public PropagationHost, public StubTransport, public JobRunner {
+class MeshNode final : public StubTransport, public JobRunner {
  public:
   static constexpr Duration kRtt = 20ms;
   static constexpr std::size_t kDatagramsPerMillisecond = 1;
 
-  Admission admit_header(TimePoint, LinkId, const SignedHeader& header) override;
-  SymbolSink& get_symbol_sink(const BlockId&) override { return *assembly; }
-  void submit_verified_block(TimePoint, BlockPtr verified_block) override {
-    block = verified_block;
-  }
-  void ban_peer(TimePoint, LinkId link_id, std::string_view reason) override {
-    bans[link_id] = reason;
-  }
+  Admission admit_header(TimePoint, LinkId, const SignedHeader& header);
+  void ban_peer(TimePoint, LinkId link_id, std::string_view reason) { bans[link_id] = reason; }
   void submit_job(Job job) override { jobs.push_back(std::move(job)); }
 
   const LinkStatistics& get_link_statistics(LinkId) const override { return statistics; }
@@ -38,7 +32,7 @@ class MeshNode final : public PropagationHost, public StubTransport, public JobR
   std::unique_ptr<BlockAssembly> assembly;
   BlockPtr block;
   std::map<LinkId, std::string> bans;
-  std::unique_ptr<Propagation> stream = create_stream_factory({})(*this, *this, *this);
+  std::unique_ptr<Propagation> stream = create_stream_factory({})(*this, *this);
 };
 
 struct MeshDatagram {

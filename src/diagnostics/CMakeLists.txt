@@ -1,0 +1,1 @@
+add_blockrelay_library(diagnostics blockrelay_index blockrelay_fetch blockrelay_peers)

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "sync/cursor_table.h"

@@ -1,0 +1,304 @@
+// Carries each component's actions to the others, in the order in which a block causes them.
+#include "engine/node_engine.h"
+
+namespace blockrelay {
+namespace {
+
+using AdmissionOutcome = BlockTracker::Verdict::Outcome;
+
+/// A shorter interval starts a fetch sooner after a stream has failed, and costs more wake-ups
+/// while a block is being assembled.
+constexpr Duration kSupplyPollInterval = 20ms;
+
+}  // namespace
+
+template <typename Component>
+bool NodeEngine::run_next_action(TimePoint now, Component& component) {
+  const auto action = component.poll_action();
+  if (action) std::visit([&](const auto& fields) { execute_action(now, fields); }, *action);
+  return action.has_value();
+}
+
+void NodeEngine::run_actions(TimePoint now) {
+  // The tracker comes first, so every other action sees one assembly per assembling record.
+  while (run_next_action(now, tracker_) || run_next_action(now, header_checker_) ||
+         run_next_action(now, writer_) || run_next_action(now, decisions_) ||
+         run_next_action(now, *propagation_) || run_next_action(now, sync_client_) ||
+         run_next_action(now, fetcher_) || run_next_action(now, reader_)) {
+  }
+  cached_deadline_.reset();
+}
+
+// A header arrives.
+
+void NodeEngine::execute_action(TimePoint now, const Propagation::AdmitHeader& action) {
+  execute_action(
+      now, HeaderOffer{action.link_id, action.header, HeaderSource::kPropagation, action.context});
+}
+
+// Nodes that share one holder but no link can exchange chunks only through their other peers.
+void NodeEngine::execute_action(TimePoint now, const Fetcher::RelayedHeader& action) {
+  // During a catch-up, the download window decides.
+  if (readiness_.is_catching_up() && !tracker_.get_records().empty()) return;
+  execute_action(now, HeaderOffer{action.link_id, action.header, HeaderSource::kFetchRelay});
+}
+
+void NodeEngine::execute_action(TimePoint now, const ReceivedHeader& action) {
+  execute_action(now, HeaderOffer{action.link_id, action.header, HeaderSource::kHeldLog});
+}
+
+void NodeEngine::execute_action(TimePoint now, const HeaderOffer& offer) {
+  if (!links_.is_active(offer.link_id)) return;
+  auto [outcome, refusal_reason] = tracker_.admit_header(now, offer);
+  const bool requires_lookup = outcome == AdmissionOutcome::kRequiresLookup;
+  if (requires_lookup || outcome == AdmissionOutcome::kRequiresSignature) {
+    if (header_checker_.check_offer(now, offer, requires_lookup)) return;
+    outcome = AdmissionOutcome::kRefused;
+  }
+  while (run_next_action(now, tracker_)) {
+  }
+  if (refusal_reason) {
+    reporter_.report_refusal(now, offer.header, *refusal_reason);
+    if (is_sender_faulty(*refusal_reason)) {
+      ban_peer(now, offer.link_id, describe_refusal(offer.header, *refusal_reason));
+    }
+  }
+  if (outcome == AdmissionOutcome::kTracked) credit_peer(now, offer.link_id);
+  if (offer.source == HeaderSource::kPropagation) {
+    answer_announcement(now, offer, outcome);
+  } else if (offer.source == HeaderSource::kHeldLog) {
+    sync_client_.handle_header_verdict(offer.link_id, offer.header.block_id);
+    update_time_ = now;
+  }
+}
+
+void NodeEngine::answer_announcement(TimePoint now, const HeaderOffer& offer,
+                                     AdmissionOutcome outcome) {
+  AdmissionResult result{outcome == AdmissionOutcome::kUnneeded ? Admission::kComplete
+                                                                : Admission::kRefused};
+  const auto assembly = assemblies_.find(offer.header.block_id);
+  if (outcome == AdmissionOutcome::kTracked && assembly != assemblies_.end()) {
+    const Duration link_age = now - links_.get_links().at(offer.link_id).connect_time;
+    result = {Admission::kAssembling, assembly->second.get(),
+              tracker_.prefers_fetch(offer.header.header, link_age)};
+  }
+  try {
+    propagation_->handle_admission(now, {offer.link_id, offer.header, offer.context}, result);
+  } catch (const InputError& error) {
+    ban_peer(now, offer.link_id, error.what());
+  }
+}
+
+void NodeEngine::execute_action(TimePoint now, const FoundHolder& action) {
+  tracker_.add_holder(now, action.block_id, action.link_id);
+  credit_peer(now, action.link_id);
+}
+
+void NodeEngine::execute_action(TimePoint, const LostHolder& action) {
+  tracker_.remove_holder(action.block_id, action.link_id);
+  if (action.is_absent) publisher_.handle_absent_block(action.block_id);
+}
+
+void NodeEngine::execute_action(TimePoint now, const FinishedLookup&) { update_time_ = now; }
+
+void NodeEngine::execute_action(TimePoint now, const ReportDelay& action) {
+  reporter_.report_refusal(now, action.header, RefusalReason::kStorageBudget);
+}
+
+// The block is assembled.
+
+void NodeEngine::execute_action(TimePoint now, const StartAssembly& action) {
+  const BlockId block_id = action.header.block_id;
+  const auto get_known_transactions = [this, header = action.header.header] {
+    PoolSnapshot snapshot = get_pool_snapshot_ ? get_pool_snapshot_() : PoolSnapshot();
+    cache_.append_competitors(header, snapshot);
+    return snapshot;
+  };
+  const auto handle_update = [this, block_id](TimePoint time, const AssemblyUpdate& update) {
+    handle_assembly_update(time, block_id, update);
+  };
+  cache_.evict_grandparent(action.header.header);
+  try {
+    assemblies_.emplace(
+        block_id,
+        create_assembly_(action.header, {&job_runner_, get_known_transactions, handle_update}));
+  } catch (const std::bad_alloc&) {
+    return handle_assembly_update(now, block_id, {.is_out_of_memory = true});
+  }
+  fetcher_.add_block(now, *assemblies_.at(block_id));
+  supply_poll_time_ = std::min(supply_poll_time_, now + kSupplyPollInterval);
+}
+
+void NodeEngine::execute_action(TimePoint now, const AddHolder& action) {
+  fetcher_.add_holder(now, action.block_id, action.link_id);
+  supply_poll_time_ = now;
+}
+
+void NodeEngine::poll_supplies(TimePoint now) {
+  supply_poll_time_ = assemblies_.empty() ? kNoDeadline : now + kSupplyPollInterval;
+  for (const auto& [block_id, assembly] : assemblies_) {
+    tracker_.handle_supply(now, block_id, propagation_->is_supplying_block(now, block_id),
+                           fetcher_.get_last_progress_time(block_id));
+  }
+  run_actions(now);
+}
+
+void NodeEngine::execute_action(TimePoint now, const StartFetch& action) {
+  ++reporter_.get_counters().fetch_fallback_count;
+  fetcher_.start_fetch(now, action.block_id, action.priority);
+}
+
+void NodeEngine::handle_assembly_update(TimePoint now, BlockId block_id,
+                                        const AssemblyUpdate& update) {
+  if (const BlockPtr block = update.block) {
+    propagation_->handle_verified_block(now, block);
+    return finish_assembly(now, update);
+  }
+  fetcher_.handle_assembly_update(now, block_id, update);
+  const SignedHeader& header = tracker_.find_record(block_id)->summary.header;
+  if (update.is_out_of_memory) {
+    allocation_failure_.emplace(header, now);
+    tracker_.handle_allocation_failure(now, block_id);
+  } else if (!update.invalid_reason.empty()) {
+    reporter_.report_refusal(now, header, RefusalReason::kInvalidContents);
+    tracker_.handle_invalid_block(block_id);
+  } else {
+    tracker_.handle_assembly_progress(now, block_id);
+    propagation_->handle_demand_change(now, block_id);
+  }
+}
+
+void NodeEngine::execute_action(TimePoint now, const Propagation::SubmitBlock& action) {
+  // The block may have been released during a long transfer.
+  tracker_.admit_header(now, {.header = *action.block, .is_signature_valid = true});
+  while (run_next_action(now, tracker_)) {
+  }
+  if (assemblies_.contains(action.block->block_id)) finish_assembly(now, {.block = action.block});
+}
+
+void NodeEngine::finish_assembly(TimePoint now, const AssemblyUpdate& update) {
+  const BlockId block_id = update.block->block_id;
+  tracker_.handle_verified_block(now, update.block, assemblies_.at(block_id)->get_statistics(),
+                                 fetcher_.get_last_progress_time(block_id));
+  cache_.add_block(update.block);
+  fetcher_.handle_assembly_update(now, block_id, update);
+  fetcher_.remove_block(now, block_id);
+  assemblies_.erase(block_id);
+  update_time_ = now;
+}
+
+void NodeEngine::execute_action(TimePoint now, const ReleaseAssembly& action) {
+  const BlockId& block_id = action.block.block_id;
+  propagation_->release_block(now, block_id);
+  fetcher_.remove_block(now, block_id);
+  assemblies_.erase(block_id);
+  update_time_ = now;
+  if (!action.is_stalled) return;
+  ++reporter_.get_counters().released_block_count;
+  sync_client_.query_block(action.block, action.holders);  // They may have pruned it.
+}
+
+// The block is saved.
+
+void NodeEngine::execute_action(TimePoint, const SaveBlock& action) {
+  writer_.save_block(action.block);
+}
+
+void NodeEngine::execute_action(TimePoint now, const CommittedEvents& action) {
+  reporter_.report_events(now, action.events);
+  if (action.has_rejected_blocks) decisions_.request_garbage_collection();
+}
+
+void NodeEngine::execute_action(TimePoint now, const FinishedSave& action) {
+  BlockSummary summary = tracker_.handle_finished_save(action.block->block_id);
+  if (action.outcome == FinishedSave::Outcome::kHeld) {
+    propagation_->handle_saved_block(now, action.block);
+    summary.written_time = action.written_time;
+    summary.held_time = now;
+    reporter_.get_observer().handle_block_summary(summary);
+  }
+  sync_server_.send_pending_replies(now);
+  PublishResult result{.state = action.state};
+  if (action.outcome == FinishedSave::Outcome::kDiscarded) {
+    result.storage_error = "the block was pruned or rejected while its save was failing";
+  }
+  finish_publish_calls(now, action.block->block_id, result);
+  decisions_.start_next_decision();
+}
+
+void NodeEngine::execute_action(TimePoint now, const FailedSave& action) {
+  reporter_.report_save_failure(now, action.error);
+  for (const BlockId& block_id : action.block_ids)
+    finish_publish_calls(now, block_id, {action.error});
+  decisions_.start_next_decision();
+}
+
+void NodeEngine::execute_action(TimePoint now, const ResolveBlock& action) {
+  sync_client_.resolve_block(action.block_id);
+  if (allocation_failure_ && allocation_failure_->first.block_id == action.block_id) {
+    allocation_failure_.reset();
+  }
+  update_time_ = now;
+}
+
+// The block is served.
+
+BlockPtr NodeEngine::ServedBlocks::find_cached_block(const BlockId& block_id) const {
+  const BlockTracker::Record* record = engine_.tracker_.find_record(block_id);
+  return record != nullptr && record->block ? record->block : engine_.cache_.find_block(block_id);
+}
+
+bool NodeEngine::ServedBlocks::may_have_block(const BlockId& block_id) const {
+  const BlockIndex& index = engine_.index_;
+  return !index.is_damaged(block_id) &&
+         (index.is_held(block_id) || index.requires_lookup(block_id));
+}
+
+void NodeEngine::execute_action(TimePoint, const Fetcher::ReadChunkRoots& action) {
+  reader_.read_chunk_roots(action.block_id, [this, action](TimePoint now, std::vector<Hash> roots) {
+    fetcher_.handle_chunk_roots_read(now, action, std::move(roots));
+  });
+}
+
+void NodeEngine::execute_action(TimePoint, const Fetcher::ReadChunk& action) {
+  reader_.read_chunk(action.block_id, action.chunk_index,
+                     [this, action](TimePoint now, Bytes list) {
+                       fetcher_.handle_chunk_read(now, action, std::move(list));
+                     });
+}
+
+void NodeEngine::execute_action(TimePoint now, const DetectedDamage& action) {
+  ++reporter_.get_counters().damaged_block_count;
+  reporter_.get_observer().handle_damaged_block(now, action.block_id);
+}
+
+// Peers are judged.
+
+void NodeEngine::execute_action(TimePoint now, const Propagation::BanPeer& action) {
+  ban_peer(now, action.link_id, action.reason);
+}
+
+void NodeEngine::execute_action(TimePoint now, const Fetcher::BanPeer& action) {
+  ban_peer(now, action.link_id, action.reason);
+}
+
+void NodeEngine::execute_action(TimePoint now, const Propagation::CreditPeer& action) {
+  credit_peer(now, action.link_id);
+}
+
+void NodeEngine::execute_action(TimePoint now, const Fetcher::CreditPeer& action) {
+  credit_peer(now, action.link_id);
+}
+
+void NodeEngine::ban_peer(TimePoint now, LinkId link_id, std::string_view reason) {
+  if (!links_.ban_peer(now, link_id)) return;
+  ++reporter_.get_counters().ban_count;
+  reporter_.get_observer().handle_ban(now, links_.get_links().at(link_id).peer, reason);
+  update_time_ = now;
+}
+
+void NodeEngine::credit_peer(TimePoint now, LinkId link_id) {
+  if (links_.is_active(link_id)) peer_manager_->record_block_activity(now, link_id);
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,157 @@
+#include "index/block_writer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace blockrelay {
+namespace {
+
+/// The number of writer threads. Further writes would queue there, where producers do not take
+/// turns.
+constexpr std::size_t kMaxRunningWriteCount = 3;
+/// A producer takes the last free write only for a block of at most this size, which bounds the
+/// wait of another producer to about one fsync.
+constexpr std::size_t kMaxShortWriteBytes = 1 << 20;
+
+}  // namespace
+
+void BlockWriter::save_block(const BlockPtr& block) {
+  saves_.emplace(save_count_++, Save{block});
+  start_writes();
+}
+
+void BlockWriter::commit_due_deliveries() {
+  if (index_.are_deliveries_due()) request_commit();
+}
+
+void BlockWriter::retry_failed_saves() {
+  if (!commit_error_.empty()) request_commit();
+  for (auto next = saves_.begin(); next != saves_.end();) {
+    const auto entry = next++;
+    Save& save = entry->second;
+    if (save.stage != Stage::kWriteFailed) continue;
+    save.stage = Stage::kQueued;
+    if (save.block->header.height >= index_.get_prune_height()) continue;
+    push_action(FinishedSave{save.block, FinishedSave::Outcome::kDiscarded});
+    saves_.erase(entry);
+  }
+  start_writes();
+}
+
+bool BlockWriter::has_pending_save(std::uint64_t save_count, std::uint64_t below_height) const {
+  return commit_error_.empty() && std::ranges::any_of(saves_, [&](const auto& entry) {
+           return entry.first < save_count && entry.second.write_error.empty() &&
+                  entry.second.block->header.height < below_height;
+         });
+}
+
+std::string BlockWriter::get_storage_error() const {
+  for (const auto& [save_index, save] : saves_) {
+    if (!save.write_error.empty()) return save.write_error;
+  }
+  return commit_error_;
+}
+
+void BlockWriter::start_writes() {
+  while (writing_producers_.size() < kMaxRunningWriteCount) {
+    Save* next_save = nullptr;
+    std::size_t min_write_count = kMaxRunningWriteCount;
+    for (auto& [save_index, save] : saves_) {
+      const Header& header = save.block->header;
+      const std::size_t write_count = writing_producers_.count(header.producer_key);
+      if (save.stage != Stage::kQueued || write_count >= min_write_count ||
+          (write_count + 1 == kMaxRunningWriteCount &&
+           header.get_list_bytes() > kMaxShortWriteBytes)) {
+        continue;
+      }
+      next_save = &save;
+      min_write_count = write_count;
+    }
+    if (next_save == nullptr) return;
+    start_write(*next_save);
+  }
+}
+
+void BlockWriter::start_write(Save& save) {
+  save.stage = Stage::kWriting;
+  const auto producer = writing_producers_.insert(save.block->header.producer_key);
+  const auto complete = [this, &save, producer](TimePoint now, const StoreResult& result) {
+    writing_producers_.erase(producer);
+    if (result.is_success()) {
+      save.stage = Stage::kWritten;
+      save.written_time = now;
+      request_commit();
+    } else {
+      save.stage = Stage::kWriteFailed;
+      save.write_error = result.error;
+      push_action(FailedSave{{save.block->block_id}, result.error});
+    }
+    start_writes();
+  };
+  store_.submit_operation(
+      JobKind::kWriteBlock, save.block->header.get_list_bytes(),
+      {[block = save.block](BlockStore& store) { store.write_block(block); }, complete});
+}
+
+void BlockWriter::request_commit() {
+  if (std::exchange(is_commit_requested_, true)) return;
+  store_.enqueue_update([this] { return create_commit(); });
+}
+
+StoreOperation BlockWriter::create_commit() {
+  is_commit_requested_ = false;
+  std::vector<std::uint64_t> save_indexes;
+  std::vector<SignedHeader> headers;
+  FailedSave failure;
+  for (const auto& [save_index, save] : saves_) {
+    if (save.stage != Stage::kWritten) continue;
+    save_indexes.push_back(save_index);
+    headers.push_back(*save.block);
+    failure.block_ids.push_back(save.block->block_id);
+  }
+  auto run = [commit = commit_, save_indexes,
+              request = CommitRequest(index_, headers)](BlockStore& store) {
+    // A failed commit that has added events is repeated, so that they are reported.
+    if (find_new_events(store, commit->plan, request.event_sequence).empty()) {
+      *commit = {save_indexes, plan_commit(store, request)};
+    }
+    commit->result = execute_commit(store, commit->plan, request.event_sequence);
+  };
+  auto complete = [this, failure](TimePoint, const StoreResult& result) {
+    commit_error_ = result.error;
+    if (result.is_success()) return finish_commit();
+    push_action(FailedSave{failure.block_ids, result.error});
+  };
+  return {std::move(run), std::move(complete)};
+}
+
+void BlockWriter::finish_commit() {
+  const Commit commit = std::exchange(*commit_, {});
+  const std::vector<BlockEvent>& events = commit.result.events;
+  index_.apply_commit(events, commit.result.totals, commit.plan.are_deliveries_due);
+  index_.update_counts(store_.get_totals());
+  if (commit.plan.has_rejected_blocks || events.size() != commit.plan.events.size()) {
+    index_.clear_working_set();
+  }
+  if (!events.empty()) push_action(CommittedEvents{events, commit.plan.has_rejected_blocks});
+  for (const std::uint64_t save_index : commit.save_indexes) {
+    const Save save = std::move(saves_.extract(save_index).mapped());
+    const BlockId& block_id = save.block->block_id;
+    index_.clear_damage(block_id);
+    FinishedSave result{save.block, FinishedSave::Outcome::kRestored, save.written_time};
+    for (const BlockEvent& event : events) {
+      if (event.block_id != block_id) continue;
+      result.state = event.type;
+      if (event.type == BlockState::kHeld) result.outcome = FinishedSave::Outcome::kHeld;
+    }
+    if (std::ranges::count(commit.plan.discarded_ids, block_id) > 0) {
+      result.outcome = FinishedSave::Outcome::kDiscarded;
+    }
+    push_action(std::move(result));
+  }
+  // The repetition of a failed commit omits the blocks that were written since.
+  const auto is_written = [](const auto& entry) { return entry.second.stage == Stage::kWritten; };
+  if (commit.plan.are_deliveries_due || std::ranges::any_of(saves_, is_written)) request_commit();
+}
+
+}  // namespace blockrelay

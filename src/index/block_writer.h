@@ -1,0 +1,93 @@
+// Makes verified blocks durable, and only then reports them.
+#pragma once
+
+#include "base/action_queue.h"
+#include "index/delivery_order.h"
+#include "index/store_client.h"
+
+namespace blockrelay {
+
+/// The events are durable, and the BlockIndex reflects them.
+struct CommittedEvents {
+  std::vector<BlockEvent> events;
+  /// One of the blocks descends from a rejected block, so the store has garbage.
+  bool has_rejected_blocks = false;
+};
+
+/// Follows the block's CommittedEvents.
+struct FinishedSave {
+  enum class Outcome {
+    kHeld,       ///< The block has a new kHeld event.
+    kRestored,   ///< The block has replaced damaged or deleted contents.
+    kDiscarded,  ///< The block was pruned or rejected before its commit.
+  };
+
+  BlockPtr block;
+  Outcome outcome = Outcome::kHeld;
+  TimePoint written_time;
+  /// That of the block's latest event in this commit.
+  BlockState state = BlockState::kDelivered;
+};
+
+/// The blocks stay queued.
+struct FailedSave {
+  std::vector<BlockId> block_ids;
+  std::string error;
+};
+
+/// Writes each block's contents, then commits the events of all written blocks in one transaction,
+/// then updates the index. The producer with the fewest running writes goes first, so one
+/// producer's blocks do not queue behind another's.
+class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave> {
+ public:
+  BlockWriter(BlockIndex& index, StoreClient& store) : index_(index), store_(store) {}
+
+  void save_block(const BlockPtr& block);
+  /// Commits the deliveries that the stored blocks are due, such as those of a new checkpoint.
+  void commit_due_deliveries();
+  void retry_failed_saves();
+
+  /// Returns the number of save_block calls so far.
+  std::uint64_t get_save_count() const { return save_count_; }
+  /// Returns true if one of the first save_count saves is below below_height, and has neither
+  /// finished nor failed.
+  bool has_pending_save(std::uint64_t save_count, std::uint64_t below_height) const;
+  /// Returns the error of a failed save that no retry has completed yet, or an empty string.
+  std::string get_storage_error() const;
+
+ private:
+  enum class Stage { kQueued, kWriting, kWriteFailed, kWritten };
+
+  struct Save {
+    BlockPtr block;
+    Stage stage = Stage::kQueued;
+    std::string write_error;
+    TimePoint written_time;
+  };
+
+  struct Commit {
+    /// The keys of the written blocks, including those that need no event.
+    std::vector<std::uint64_t> save_indexes;
+    CommitPlan plan;
+    CommitResult result;
+  };
+
+  void start_writes();
+  void start_write(Save& save);
+  void request_commit();
+  StoreOperation create_commit();
+  void finish_commit();
+
+  BlockIndex& index_;
+  StoreClient& store_;
+  /// Keyed by the number of earlier save_block calls.
+  std::map<std::uint64_t, Save> saves_;
+  std::uint64_t save_count_ = 0;
+  std::multiset<PublicKey> writing_producers_;
+  /// Shared with the running job. It outlives a failure, which may have taken effect.
+  std::shared_ptr<Commit> commit_ = std::make_shared<Commit>();
+  bool is_commit_requested_ = false;
+  std::string commit_error_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,215 @@
+#include "index/decision_queue.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "index/records.h"
+
+namespace blockrelay {
+namespace {
+
+/// A ledger that names its head has not accepted the blocks above it.
+std::uint64_t get_max_prune_height(const IndexTotals& totals) {
+  if (totals.finalized) return totals.finalized->height;
+  return totals.head.value_or(BlockIndex::get_tip(totals)).height + 1;
+}
+
+DecisionResult::Status get_decision_status(DecisionError::Reason reason) {
+  if (reason == DecisionError::Reason::kNotHeld) return DecisionResult::Status::kNotHeld;
+  return reason == DecisionError::Reason::kPruned ? DecisionResult::Status::kPruned
+                                                  : DecisionResult::Status::kConflict;
+}
+
+}  // namespace
+
+void DecisionQueue::Effects::record_undo(BlockStore& store) {
+  Bytes record;
+  WireWriter(record).write_varint(++undo_count);
+  store.write_record(kUndoCountRecord, record);
+}
+
+void DecisionQueue::Effects::lower_prune_height(BlockStore& store, std::uint64_t below_height) {
+  if (below_height >= store.get_totals().prune_height) return;
+  record_undo(store);
+  store.set_prune_height(below_height);
+}
+
+DecisionQueue::DecisionQueue(BlockIndex& index, StoreClient& store, const BlockWriter& writer,
+                             const StoredState& state,
+                             std::optional<std::uint64_t> retain_height_count)
+    : index_(index),
+      store_(store),
+      writer_(writer),
+      retain_height_count_(retain_height_count),
+      has_garbage_(state.totals.held_count > 0) {
+  if (WireReader reader(get_record(state, kUndoCountRecord)); !reader.is_empty()) {
+    undo_count_ = reader.read_varint("undo_count");
+  }
+}
+
+void DecisionQueue::prune_blocks(std::uint64_t below_height, DecisionCallback callback) {
+  const IndexTotals& totals = index_.get_totals();
+  if (below_height > std::max(get_max_prune_height(totals), totals.prune_height)) {
+    if (totals.finalized) {
+      throw ConflictError(fmt::format("below_height={} exceeds finalized_height={}", below_height,
+                                      totals.finalized->height));
+    }
+    throw ConflictError(fmt::format("below_height={} exceeds {}_height={} by more than 1",
+                                    below_height, totals.head ? "head" : "tip",
+                                    get_max_prune_height(totals) - 1));
+  }
+  const auto apply = [below_height](BlockStore& store, Effects&) {
+    // An earlier decision may have lowered the limit since the check.
+    const IndexTotals current_totals = store.get_totals();
+    const std::uint64_t height = std::min(below_height, get_max_prune_height(current_totals));
+    if (height > current_totals.prune_height) store.set_prune_height(height);
+  };
+  enqueue_decision({apply, std::move(callback), below_height});
+}
+
+void DecisionQueue::lower_prune_height(std::uint64_t below_height, DecisionCallback callback) {
+  if (below_height < get_retention_height()) {
+    const std::string message = fmt::format(
+        "below_height={} would be pruned again, because retain_height_count={} keeps only the "
+        "heights from {}",
+        below_height, retain_height_count_.value_or(0), get_retention_height());
+    return push_action(
+        FinishedDecision{{DecisionResult::Status::kConflict, message}, std::move(callback)});
+  }
+  const auto apply = [below_height](BlockStore& store, Effects& effects) {
+    effects.lower_prune_height(store, below_height);
+  };
+  enqueue_decision({apply, std::move(callback)});
+}
+
+void DecisionQueue::set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id,
+                             DecisionCallback callback) {
+  enqueue_decision({[=](BlockStore& store, Effects&) { store.set_head(head_id, finalized_id); },
+                    std::move(callback)});
+}
+
+void DecisionQueue::reject_block(const BlockId& block_id, DecisionCallback callback) {
+  enqueue_decision({.apply = [=](BlockStore& store, Effects&) { store.reject_block(block_id); },
+                    .callback = std::move(callback),
+                    .is_rejection = true});
+}
+
+void DecisionQueue::undo_rejection(const BlockId& block_id, DecisionCallback callback) {
+  const auto apply = [block_id](BlockStore& store, Effects& effects) {
+    const std::optional<StoredBlock> entry = store.find_entry(block_id);
+    if (entry && entry->availability == Availability::kRejected) effects.record_undo(store);
+    store.undo_rejection(block_id);
+  };
+  enqueue_decision({apply, std::move(callback)});
+}
+
+void DecisionQueue::enqueue_decision(Decision decision) {
+  decision.preceding_save_count = writer_.get_save_count();
+  decisions_.push_back(std::move(decision));
+  start_next_decision();
+}
+
+void DecisionQueue::start_next_decision() {
+  if (is_decision_running_ || decisions_.empty()) return;
+  const Decision& decision = decisions_.front();
+  if (writer_.has_pending_save(decision.preceding_save_count,
+                               decision.is_rejection ? UINT64_MAX : decision.below_height)) {
+    return;
+  }
+  is_decision_running_ = true;
+  const auto effects = std::make_shared<Effects>(Effects{undo_count_});
+  const auto run = [effects, apply = decision.apply](BlockStore& store) {
+    try {
+      apply(store, *effects);
+    } catch (const DecisionError& error) {
+      effects->result = {get_decision_status(error.reason), error.what()};
+    }
+    const IndexTotals totals = store.get_totals();
+    effects->lower_prune_height(store, BlockIndex::get_tip(totals).height + 1);
+  };
+  const auto complete = [this, effects](TimePoint, const StoreResult& result) {
+    if (!result.is_success()) {
+      effects->result = {DecisionResult::Status::kStorageError, result.error};
+    }
+    finish_decision(*effects);
+  };
+  store_.enqueue_update([=] { return StoreOperation{run, complete}; });
+}
+
+void DecisionQueue::finish_decision(const Effects& effects) {
+  Decision decision = std::move(decisions_.front());
+  decisions_.pop_front();
+  is_decision_running_ = false;
+  const bool is_success = effects.result.status == DecisionResult::Status::kSuccess;
+  // A failed write may have taken effect.
+  const bool is_rejection =
+      decision.is_rejection &&
+      (is_success || effects.result.status == DecisionResult::Status::kStorageError);
+  index_.apply_decision(store_.get_totals());
+  const bool is_undo = std::exchange(undo_count_, effects.undo_count) != effects.undo_count;
+  if (is_undo || is_rejection) index_.invalidate_entries();
+  push_action(AppliedDecision{is_rejection, is_undo});
+
+  const bool has_deleted_blocks = is_rejection || decision.below_height > 0;
+  if (is_success && has_deleted_blocks) {
+    deletion_callbacks_.push_back(std::move(decision.callback));
+  } else {
+    push_action(FinishedDecision{effects.result, std::move(decision.callback)});
+  }
+  if (has_deleted_blocks) request_garbage_collection();
+  if (is_success) apply_retention();
+  start_next_decision();
+}
+
+void DecisionQueue::run_maintenance() {
+  // A crash or a failure has separated a decision from its correction of the prune height.
+  if (decisions_.empty() && index_.get_prune_height() > index_.get_tip().height + 1) {
+    enqueue_decision({[](BlockStore&, Effects&) {}});
+  }
+  apply_retention();
+  collect_garbage();
+}
+
+std::uint64_t DecisionQueue::get_pending_prune_height() const {
+  std::uint64_t height = index_.get_prune_height();
+  for (const Decision& decision : decisions_) height = std::max(height, decision.below_height);
+  return height;
+}
+
+std::uint64_t DecisionQueue::get_retention_height() const {
+  const std::uint64_t finalized_height = index_.get_finalized_height();
+  return finalized_height - std::min(finalized_height, retain_height_count_.value_or(UINT64_MAX));
+}
+
+void DecisionQueue::apply_retention() {
+  if (get_retention_height() > get_pending_prune_height()) prune_blocks(get_retention_height(), {});
+}
+
+void DecisionQueue::request_garbage_collection() {
+  has_garbage_ = true;
+  collect_garbage();
+}
+
+void DecisionQueue::collect_garbage() {
+  if (is_collecting_ || !std::exchange(has_garbage_, false)) return;
+  is_collecting_ = true;
+  const auto has_more = std::make_shared<bool>(true);
+  const auto complete = [this, has_more](TimePoint, const StoreResult& result) {
+    is_collecting_ = false;
+    has_garbage_ |= *has_more;
+    index_.update_counts(store_.get_totals());
+    if (result.is_success() && has_garbage_) return collect_garbage();
+    DecisionResult outcome;
+    if (!result.is_success()) outcome = {DecisionResult::Status::kStorageError, result.error};
+    if (deletion_callbacks_.empty()) push_action(FinishedDecision{outcome});
+    for (DecisionCallback& callback : std::exchange(deletion_callbacks_, {})) {
+      push_action(FinishedDecision{outcome, std::move(callback)});
+    }
+  };
+  store_.submit_operation(
+      JobKind::kWriteBlock, 0,
+      {[has_more](BlockStore& store) { *has_more = store.collect_garbage(); }, complete});
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,93 @@
+// Applies the ledger's decisions to the store and the index, and deletes what they discard.
+#pragma once
+
+#include "index/block_writer.h"
+#include "index/decision_result.h"
+
+namespace blockrelay {
+
+/// The BlockIndex reflects a decision.
+struct AppliedDecision {
+  bool is_rejection = false;
+  bool is_undo = false;
+};
+
+/// Follows the AppliedDecision, if any. callback is empty for retention and garbage collection.
+struct FinishedDecision {
+  DecisionResult result;
+  DecisionCallback callback;
+};
+
+/// Decisions take effect one at a time, in the order of the calls.
+/// - A prune or a rejection waits for the saves that precede it. Rationale: a published block is
+///   already spreading, so its request must succeed.
+/// - Files are deleted afterwards, in batches outside the queue of index updates. Rationale: a long
+///   prune must delay neither a commit nor the next decision.
+/// - The prune height never exceeds the tip's height plus 1, and falls with the tip. Rationale: the
+///   node could never deliver a block again.
+class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
+ public:
+  /// Throws InputError if the undo count in state is malformed.
+  DecisionQueue(BlockIndex& index, StoreClient& store, const BlockWriter& writer,
+                const StoredState& state, std::optional<std::uint64_t> retain_height_count);
+
+  // As in Engine.
+  void prune_blocks(std::uint64_t below_height, DecisionCallback callback);
+  void lower_prune_height(std::uint64_t below_height, DecisionCallback callback);
+  void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id,
+                DecisionCallback callback);
+  void reject_block(const BlockId& block_id, DecisionCallback callback);
+  void undo_rejection(const BlockId& block_id, DecisionCallback callback);
+
+  /// Call after each FinishedSave and FailedSave.
+  void start_next_decision();
+  void request_garbage_collection();
+  /// Starts the retention prune and the garbage collection if they are due, as after a failure.
+  void run_maintenance();
+
+  /// Returns the prune height that will apply after the queued decisions.
+  std::uint64_t get_pending_prune_height() const;
+  /// An undo makes blocks needed that a peer's cursor has passed.
+  std::uint64_t get_undo_count() const { return undo_count_; }
+
+ private:
+  /// Shared with the running job.
+  struct Effects {
+    std::uint64_t undo_count = 0;
+    DecisionResult result;
+
+    /// Precedes an undo, so that a crash after the undo cannot preserve the peers' cursors.
+    void record_undo(BlockStore& store);
+    void lower_prune_height(BlockStore& store, std::uint64_t below_height);
+  };
+
+  struct Decision {
+    std::function<void(BlockStore& store, Effects& effects)> apply;
+    DecisionCallback callback;
+    /// Nonzero for a prune.
+    std::uint64_t below_height = 0;
+    bool is_rejection = false;
+    std::uint64_t preceding_save_count = 0;
+  };
+
+  void enqueue_decision(Decision decision);
+  void finish_decision(const Effects& effects);
+  std::uint64_t get_retention_height() const;
+  void apply_retention();
+  void collect_garbage();
+
+  BlockIndex& index_;
+  StoreClient& store_;
+  const BlockWriter& writer_;
+  std::optional<std::uint64_t> retain_height_count_;
+  std::uint64_t undo_count_ = 0;
+  std::list<Decision> decisions_;
+  bool is_decision_running_ = false;
+  /// The store may have garbage that no running job has seen.
+  bool has_garbage_ = false;
+  bool is_collecting_ = false;
+  /// The decisions that wait for the deletion of their blocks.
+  std::vector<DecisionCallback> deletion_callbacks_;
+};
+
+}  // namespace blockrelay

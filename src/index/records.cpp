@@ -1,0 +1,106 @@
+#include "index/records.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace blockrelay {
+namespace {
+
+bool is_root_contradicted(BlockStore& store, const BlockReference& root) {
+  const std::optional<StoredBlock> block = store.find_lowest_waiting_block(root.height + 1);
+  return block && block->height == root.height + 1 && block->parent_id != root.block_id;
+}
+
+void check_new_root(BlockStore& store, const BlockReference& root,
+                    const BlockReference& confirmed_root) {
+  check_range("checkpoint_height", root.height, 1, kMaxHeight);
+  if (root.height <= confirmed_root.height) {
+    throw InputError(fmt::format(
+        "checkpoint={} must be above the saved checkpoint {}, because blocks above that one were "
+        "delivered; if they are wrong, reject them first",
+        format_checkpoint(root), format_checkpoint(confirmed_root)));
+  }
+  if (const auto entry = store.find_entry(root.block_id); entry && entry->height != root.height) {
+    throw InputError(fmt::format("checkpoint={} names a stored block of height={}",
+                                 format_checkpoint(root), entry->height));
+  }
+}
+
+/// Returns true if the store has changed.
+bool update_root(BlockStore& store, const StoredState& state, const Hash& chain_id,
+                 const std::optional<BlockReference>& checkpoint) {
+  const BlockReference saved_root =
+      state.totals.root == BlockReference()
+          ? parse_checkpoint_record(get_record(state, kCheckpointRecord), chain_id)
+          : state.totals.root;
+  const bool is_confirmed = saved_root.height == 0 || state.totals.tip.height > saved_root.height;
+  const BlockReference confirmed_root =
+      is_confirmed
+          ? saved_root
+          : parse_checkpoint_record(get_record(state, kConfirmedCheckpointRecord), chain_id);
+  BlockReference root = checkpoint.value_or(saved_root);
+  if (!checkpoint && !is_confirmed && is_root_contradicted(store, root)) root = confirmed_root;
+  if (root == state.totals.root) return false;
+
+  if (root != saved_root && root != confirmed_root) check_new_root(store, root, confirmed_root);
+  if (confirmed_root.height > 0) {
+    store.write_record(kConfirmedCheckpointRecord, serialize_checkpoint(confirmed_root));
+  }
+  try {
+    store.set_root(root);
+  } catch (const DecisionError& error) {
+    throw InputError(error.what());
+  }
+  return true;
+}
+
+}  // namespace
+
+ByteSpan get_record(const StoredState& state, std::string_view name) {
+  const auto entry = state.records.find(name);
+  return entry == state.records.end() ? ByteSpan() : ByteSpan(entry->second);
+}
+
+Bytes serialize_checkpoint(const BlockReference& checkpoint) {
+  Bytes record;
+  WireWriter writer(record);
+  writer.write_varint(checkpoint.height);
+  writer.write_bytes(checkpoint.block_id);
+  return record;
+}
+
+BlockReference parse_checkpoint_record(ByteSpan record, const Hash& chain_id) {
+  if (record.empty()) return {0, chain_id};
+  WireReader reader(record);
+  return {reader.read_varint("checkpoint_height"),
+          reader.read_array<sizeof(BlockId)>("checkpoint_id")};
+}
+
+std::string format_checkpoint(const BlockReference& checkpoint) {
+  return fmt::format("{}:{}", checkpoint.height, to_hex(checkpoint.block_id));
+}
+
+StoredState load_index_state(BlockStore& store, const Hash& chain_id,
+                             const std::optional<BlockReference>& checkpoint,
+                             std::size_t max_event_count) {
+  StoredState state = store.load_state(max_event_count);
+  const bool has_new_root = update_root(store, state, chain_id, checkpoint);
+  state.totals = store.get_totals();
+  // The working set needs every event after its oldest one, and the store omits those of deleted
+  // blocks.
+  std::vector<BlockEvent>& events = state.latest_events;
+  auto begin = events.end();
+  for (auto sequence = state.totals.event_sequence; !has_new_root && begin != events.begin();
+       --begin, --sequence) {
+    const StoredBlock entry = store.find_entry(std::prev(begin)->block_id).value();
+    if ((entry.held_sequence != sequence && entry.outcome_sequence != sequence) ||
+        entry.availability != Availability::kStored) {
+      break;
+    }
+  }
+  events.erase(events.begin(), begin);
+  return state;
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,36 @@
+// The values that the engine keeps through BlockStore::write_record, and the state at a start.
+#pragma once
+
+#include "index/block_index.h"
+
+namespace blockrelay {
+
+constexpr std::string_view kProducersRecord = "producers";
+constexpr std::string_view kCursorsRecord = "peer_cursors";
+constexpr std::string_view kAddressBookRecord = "address_book";
+/// The root of a store from before BlockStore::set_root.
+constexpr std::string_view kCheckpointRecord = "checkpoint";
+/// The latest former root above which a block was delivered.
+constexpr std::string_view kConfirmedCheckpointRecord = "confirmed_checkpoint";
+/// The number of undone prunes and rejections.
+constexpr std::string_view kUndoCountRecord = "undo_count";
+
+/// Returns an empty span if the record is absent.
+ByteSpan get_record(const StoredState& state, std::string_view name);
+
+Bytes serialize_checkpoint(const BlockReference& checkpoint);
+/// An empty record means chain_id at height 0. Throws InputError.
+BlockReference parse_checkpoint_record(ByteSpan record, const Hash& chain_id);
+/// Returns HEIGHT:ID.
+std::string format_checkpoint(const BlockReference& checkpoint);
+
+/// Sets the store's root, and returns the state for a BlockIndex. The root is checkpoint, or else
+/// the saved root. A saved root above which nothing is delivered is unconfirmed: any checkpoint can
+/// replace it, and without one it is removed if a held block contradicts it. Throws InputError if
+/// checkpoint contradicts its index entry, or replaces a confirmed root without raising it, which
+/// would deliver blocks after their descendants.
+StoredState load_index_state(BlockStore& store, const Hash& chain_id,
+                             const std::optional<BlockReference>& checkpoint,
+                             std::size_t max_event_count);
+
+}  // namespace blockrelay

@@ -1,0 +1,83 @@
+#include "peers/link_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "peers/address_record.h"
+
+namespace blockrelay {
+namespace {
+
+/// Ten keepalive intervals. A shorter timeout replaces a crashed peer sooner, and drops a paused
+/// one.
+constexpr Duration kLinkTimeout = 10s;
+/// Far more than all components queue for a peer that acknowledges their messages.
+constexpr std::size_t kMaxQueuedControlBytes = 8 << 20;
+/// A node ID costs nothing, so a longer ban would delay only a peer whose fault has ended, and the
+/// blocks that it alone holds.
+constexpr Duration kBanDuration = 8s;
+
+}  // namespace
+
+const LinkTable::Link& LinkTable::add_link(TimePoint now, LinkId link_id, const PeerInfo& peer) {
+  const std::uint64_t network_group = get_network_group({peer.node_id, peer.ip_address, peer.port});
+  transport_.add_link(now, link_id,
+                      {.wire_version = peer.wire_version, .subnet_id = network_group});
+  const bool is_accepted =
+      peer_manager_.handle_link_up(now, link_id, peer) == PeerManager::Admission::kAccepted;
+  active_links_.set(link_id, is_accepted);
+  stream_links_.set(link_id, is_accepted && peer.wire_version == kWireVersion);
+  return links_[link_id] = {peer, network_group, now, is_accepted};
+}
+
+void LinkTable::remove_link(TimePoint now, LinkId link_id) {
+  links_.erase(link_id);
+  active_links_.reset(link_id);
+  stream_links_.reset(link_id);
+  peer_manager_.handle_link_down(now, link_id);
+  transport_.remove_link(link_id);
+}
+
+bool LinkTable::ban_peer(TimePoint now, LinkId link_id) {
+  const auto link = links_.find(link_id);
+  if (link == links_.end() || std::exchange(link->second.is_banned, true)) return false;
+  active_links_.reset(link_id);
+  stream_links_.reset(link_id);
+  peer_manager_.ban_peer(now, link->second.peer.node_id, kBanDuration);
+  return true;
+}
+
+std::optional<DisconnectRequest> LinkTable::find_unresponsive_link(TimePoint now) const {
+  for (const auto& [link_id, link] : links_) {
+    const TimePoint receive_time =
+        std::max(link.connect_time, transport_.get_link_statistics(link_id).last_receive_time);
+    if (now - receive_time >= kLinkTimeout) return {{link_id, "receive timeout"}};
+    if (transport_.get_queued_bytes(link_id, Channel::kControl) > kMaxQueuedControlBytes) {
+      return {{link_id, "send queue overflow"}};
+    }
+  }
+  return std::nullopt;
+}
+
+LinkSet LinkTable::get_chosen_links() const {
+  const std::vector<PeerAddress> addresses = peer_manager_.get_configured_peers();
+  LinkSet chosen_links;
+  for (const auto& [link_id, link] : links_) {
+    chosen_links.set(
+        link_id, link.peer.is_outbound ||
+                     std::ranges::count(addresses, link.peer.node_id, &PeerAddress::node_id) > 0);
+  }
+  return chosen_links;
+}
+
+bool LinkTable::are_peers_connected() const {
+  for (const PeerAddress& address : peer_manager_.get_configured_peers()) {
+    const auto is_peer = [&](const auto& entry) {
+      return entry.second.peer.node_id == address.node_id;
+    };
+    if (std::ranges::none_of(links_, is_peer)) return false;
+  }
+  return active_links_.any();
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,54 @@
+// The life cycle of links: admission, bans and timeouts.
+#pragma once
+
+#include <map>
+
+#include "peers/peer_manager.h"
+
+namespace blockrelay {
+
+/// Keeps the transport's and the PeerManager's links equal to its own.
+class LinkTable {
+ public:
+  struct Link {
+    PeerInfo peer;
+    /// Peers with the same value share their budgets.
+    std::uint64_t network_group = 0;
+    TimePoint connect_time;
+    bool is_accepted = false;
+    bool is_banned = false;
+  };
+
+  LinkTable(PeerManager& peer_manager, Transport& transport)
+      : peer_manager_(peer_manager), transport_(transport) {}
+
+  const Link& add_link(TimePoint now, LinkId link_id, const PeerInfo& peer);
+  void remove_link(TimePoint now, LinkId link_id);
+  /// Deactivates the link at once; the PeerManager then requests its disconnection. Returns false
+  /// if the link is unknown or banned already.
+  bool ban_peer(TimePoint now, LinkId link_id);
+  /// Returns a link whose peer has stopped sending or acknowledging.
+  std::optional<DisconnectRequest> find_unresponsive_link(TimePoint now) const;
+
+  /// Returns the accepted links that are not banned. Input from other links is ignored.
+  const LinkSet& get_active_links() const { return active_links_; }
+  bool is_active(LinkId link_id) const {
+    return active_links_[link_id] && links_.contains(link_id);
+  }
+  /// Returns the active links with kWireVersion.
+  const LinkSet& get_stream_links() const { return stream_links_; }
+  /// Returns the links of the configured and the outbound peers.
+  LinkSet get_chosen_links() const;
+  const std::map<LinkId, Link>& get_links() const { return links_; }
+  /// Returns true if at least one peer, and every configured peer, is connected.
+  bool are_peers_connected() const;
+
+ private:
+  LinkSet stream_links_;
+  LinkSet active_links_;
+  PeerManager& peer_manager_;
+  Transport& transport_;
+  std::map<LinkId, Link> links_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,19 @@
+// The view that synchronisation has of the blocks in progress.
+#pragma once
+
+#include <functional>
+
+#include "block/header.h"
+
+namespace blockrelay {
+
+/// What the node is doing to obtain a block.
+enum class BlockProgress : std::uint8_t {
+  kNone,      ///< The node has no checked header.
+  kActive,    ///< The block is queued for a download, or is being assembled or saved.
+  kBlocked,   ///< A limit delays the block, or its download has stalled.
+  kRejected,  ///< The block descends from one that the ledger has rejected.
+};
+using BlockProgressQuery = std::function<BlockProgress(const BlockId& block_id)>;
+
+}  // namespace blockrelay

@@ -1,0 +1,29 @@
+// A peer's header on its way through admission.
+#pragma once
+
+#include "index/index_lookups.h"
+#include "transport/link_id.h"
+
+namespace blockrelay {
+
+enum class HeaderSource : std::uint8_t {
+  kPropagation,  ///< The peer announces a stream.
+  kFetchRelay,   ///< The peer is fetching the block.
+  kHeldLog,      ///< The peer holds the block.
+};
+
+struct HeaderOffer {
+  LinkId link_id = 0;
+  SignedHeader header;
+  HeaderSource source = HeaderSource::kPropagation;
+  /// That of Propagation::AdmitHeader.
+  Bytes context;
+
+  // The evidence that the HeaderChecker has gathered.
+  IndexLookups lookups;
+  std::optional<bool> is_signature_valid;
+  /// The store has a waiting child by another producer. Only for kHeldLog.
+  std::optional<bool> has_foreign_child;
+};
+
+}  // namespace blockrelay

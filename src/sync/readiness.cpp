@@ -1,0 +1,75 @@
+#include "sync/readiness.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "sync/sync_messages.h"
+
+namespace blockrelay {
+namespace {
+
+/// After the last missing block, the time for an unsynchronised peer to send further headers.
+constexpr Duration kNextHeadersTimeout = 1s;
+/// For peers that are all catching up to obtain their next block, which may be large. Correct peers
+/// end that state by their own timeouts, so this one bounds only a false claim or a very slow link.
+constexpr Duration kPeerCatchUpTimeout = 60s;
+
+}  // namespace
+
+void ReadinessTracker::handle_link_up(TimePoint now) {
+  if (std::exchange(has_connected_, true)) return;
+  start_deadline_ = now + kCatchUpTimeout;
+  start_sync_depth_ = 0;
+  is_starting_ = had_known_peers_;
+}
+
+void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress) {
+  const bool has_fetched = progress.last_fetch_time > progress_.last_fetch_time;
+  if (is_awaiting_peers(now)) last_wait_time_ = now;
+  progress_ = progress;
+  const Duration idle_duration = now - std::max(progress.last_fetch_time, last_wait_time_);
+  const bool is_stalled = idle_duration >= kCatchUpTimeout;
+  const bool are_headers_complete =
+      progress.are_connected_peers_synchronised || idle_duration >= kNextHeadersTimeout;
+
+  const bool is_target_far = progress.target_height > progress.tip_height + 1;
+  if (is_target_far && has_fetched) is_behind_ = true;
+  if (is_stalled || (!is_target_far && are_headers_complete)) is_behind_ = false;
+
+  const bool has_all_blocks = progress.target_height == 0;
+  const bool has_timed_out = now >= start_deadline_;
+  const bool are_logs_read =
+      has_timed_out ? are_headers_complete
+                    : progress.are_peers_connected && progress.are_connected_peers_synchronised;
+  if (has_all_blocks && are_logs_read) {
+    start_sync_depth_ = std::max(start_sync_depth_, progress.peer_sync_depth + 1);
+  }
+  if (start_sync_depth_ >= kMaxSyncDepth || (has_timed_out && is_stalled)) is_starting_ = false;
+}
+
+bool ReadinessTracker::is_awaiting_peers(TimePoint now) const {
+  return is_starting_ && progress_.target_height == 0 &&
+         progress_.are_connected_peers_synchronised && progress_.peer_sync_depth < kMaxSyncDepth &&
+         now < std::max(start_deadline_, progress_.last_fetch_time) + kPeerCatchUpTimeout;
+}
+
+std::size_t ReadinessTracker::get_sync_depth() const {
+  if (is_behind_) return 0;
+  return is_starting_ ? start_sync_depth_ : kMaxSyncDepth;
+}
+
+std::string ReadinessTracker::describe_state() const {
+  BLOCKRELAY_CHECK(is_catching_up());
+  if (progress_.target_height > 0) {
+    return fmt::format("catching up: fetching blocks up to height={}, tip_height={}",
+                       progress_.target_height, progress_.tip_height);
+  }
+  if (!progress_.are_peers_connected) return "catching up: connecting to peers";
+  return progress_.are_connected_peers_synchronised ? "catching up: every peer is catching up too"
+                                                    : "catching up: reading the peers' held logs";
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,62 @@
+// Decides whether the node is catching up.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/clock.h"
+
+namespace blockrelay {
+
+struct SyncProgress {
+  /// At least one peer, and every configured peer, is connected.
+  bool are_peers_connected = false;
+  bool are_connected_peers_synchronised = false;
+  /// See SyncClient::get_peer_sync_depth.
+  std::size_t peer_sync_depth = 0;
+  std::uint64_t tip_height = 0;
+  /// The greatest height of the chain being fetched, or 0 if no block is missing.
+  std::uint64_t target_height = 0;
+  TimePoint last_fetch_time = kDistantPast;
+};
+
+/// A node with known peers is catching up from its start until it holds what they hold, and later
+/// while it fetches a chain more than one height beyond its tip. Only the data of blocks with valid
+/// headers extends either state, so no claim of a peer can keep a node unready.
+/// Peers that are catching up may all lack the same blocks, so the first state also lasts until one
+/// peer is ready, or until every node within kMaxSyncDepth hops is synchronised.
+class ReadinessTracker {
+ public:
+  /// For an unreachable peer, and for a block that no peer supplies.
+  static constexpr Duration kCatchUpTimeout = 10s;
+
+  explicit ReadinessTracker(TimePoint now) : start_deadline_(now + kCatchUpTimeout) {}
+
+  /// Called at the start of a node with known peers.
+  void await_peers() { is_starting_ = had_known_peers_ = true; }
+  /// The first peer starts the catch-up with a full timeout, however late it connects.
+  void handle_link_up(TimePoint now);
+  void update_state(TimePoint now, const SyncProgress& progress);
+
+  bool is_catching_up() const { return is_starting_ || is_behind_; }
+  /// See LogEntriesMessage::sync_depth.
+  std::size_t get_sync_depth() const;
+  /// Returns why the node is catching up.
+  std::string describe_state() const;
+
+ private:
+  /// Returns true while the node holds what its peers hold, and all of them are catching up.
+  bool is_awaiting_peers(TimePoint now) const;
+
+  bool had_known_peers_ = false;
+  bool is_starting_ = false;
+  bool is_behind_ = false;
+  bool has_connected_ = false;
+  std::size_t start_sync_depth_ = 0;
+  TimePoint start_deadline_;
+  /// The timeouts for headers and blocks do not run while the node awaits its peers.
+  TimePoint last_wait_time_ = kDistantPast;
+  SyncProgress progress_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,348 @@
+#include "sync/sync_client.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace blockrelay {
+namespace {
+
+/// A peer that has credit gets more only in large steps, so a block costs one message per link.
+/// Without credit it gets small ones, which cost more messages but keep a download window full.
+constexpr std::size_t kCreditStep = kMaxLogCredit / 2;
+constexpr std::size_t kExhaustedCreditStep = 16;
+/// Further queries are dropped; their callers repeat them.
+constexpr std::size_t kMaxQueuedQueryCount = 2 * kMaxLogCredit;
+/// A shorter interval obtains a block that was skipped sooner, and reads the log more often.
+constexpr Duration kLogRereadInterval = 30s;
+/// The lowest blocked entries are never skipped. They use credit, but keep their delay reported,
+/// and resume without waiting for the log to be read again.
+constexpr std::size_t kRetainedBlockedEntryCount = 16;
+
+}  // namespace
+
+LogCursor SyncClient::Peer::get_resolved_cursor() const {
+  // Cursors are not comparable, because a log restarts after a cursor that it does not know.
+  UnresolvedEntry first = skipped_entry.value_or(UnresolvedEntry{0, page_count, read_cursor});
+  for (const auto& [block_id, entry] : unresolved_entries) {
+    if (entry.page_index < first.page_index) first = entry;
+  }
+  return first.preceding_cursor;
+}
+
+void SyncClient::Peer::resolve_entry(const BlockId& block_id) {
+  if (const auto entry = unresolved_entries.extract(block_id)) {
+    queued_requests.erase({entry.mapped().height, entry.key()});
+  }
+}
+
+SyncClient::SyncClient(const BlockIndex& index, BlockProgressQuery get_progress,
+                       PeerWorkQueue& work_queue, Transport& transport, CursorTable cursors)
+    : index_(index),
+      get_progress_(std::move(get_progress)),
+      work_queue_(work_queue),
+      transport_(transport),
+      cursors_(std::move(cursors)) {}
+
+void SyncClient::add_peer(LinkId link_id, const NodeId& node_id) {
+  subscribe_to_log(link_id, peers_[link_id] = {node_id}, cursors_.get_cursor(node_id));
+}
+
+void SyncClient::remove_peer(LinkId link_id) {
+  const Peer& peer = peers_.at(link_id);
+  cursors_.set_cursor(peer.node_id, peer.get_resolved_cursor());
+  peers_.erase(link_id);
+}
+
+void SyncClient::set_policy_digest(const Hash& policy_digest) {
+  if (policy_digest == cursors_.get_policy_digest()) return;
+  cursors_ = CursorTable(policy_digest, {});
+  for (auto& [link_id, peer] : peers_) subscribe_to_log(link_id, peer, {});
+}
+
+void SyncClient::handle_message(TimePoint now, LinkId link_id, const LogEntriesMessage& message) {
+  Peer& peer = peers_.at(link_id);
+  if (message.subscription_id != peer.subscription_id) return;
+  peer.credit -= check_range("entry_count", message.entries.size(), 0, peer.credit);
+  for (const BlockReference& block : message.entries) {
+    if (index_.is_height_obsolete(block.height)) continue;
+    const UnresolvedEntry entry{block.height, peer.page_count, peer.read_cursor};
+    if (peer.unresolved_entries.emplace(block.block_id, entry).second) {
+      advance_entry(link_id, peer, block.block_id, {});
+    }
+  }
+  if (message.tip && (!peer.tip || peer.tip->block != *message.tip)) {
+    peer.tip = PeerTip{link_id, *message.tip, peer.page_count > 0};
+  }
+  ++peer.page_count;
+  peer.read_cursor = message.cursor;
+  peer.is_at_log_end = message.is_log_end;
+  peer.sync_depth = message.sync_depth;
+  if (!message.entries.empty()) start_lookup(now, link_id, peer);
+  send_requests(link_id, peer);
+}
+
+void SyncClient::handle_message(TimePoint, LinkId link_id, const HeadersMessage& message) {
+  Peer& peer = peers_.at(link_id);
+  const auto complete_request = [&](const BlockId& block_id) {
+    const auto request = std::ranges::find(peer.sent_requests, block_id, &BlockReference::block_id);
+    if (request == peer.sent_requests.end()) {
+      throw InputError("Headers names the unrequested block_id=" + to_hex(block_id));
+    }
+    peer.sent_requests.erase(request);
+  };
+  for (const SignedHeader& header : message.headers) {
+    complete_request(header.block_id);
+    ++peer.unchecked_header_count;
+    push_action(ReceivedHeader{link_id, header});
+  }
+  for (const BlockId& block_id : message.absent_ids) {
+    complete_request(block_id);
+    handle_absence(link_id, peer, block_id);
+  }
+  for (const BlockReference& block : std::exchange(peer.sent_requests, {})) {
+    const auto entry = peer.unresolved_entries.find(block.block_id);
+    if (entry == peer.unresolved_entries.end()) continue;
+    if (entry->second.stage == Stage::kTracked) push_action(LostHolder{link_id, block.block_id});
+    entry->second.stage = Stage::kUnanswered;
+  }
+  send_requests(link_id, peer);
+}
+
+void SyncClient::handle_header_verdict(LinkId link_id, const BlockId& block_id) {
+  Peer& sender = peers_.at(link_id);
+  --sender.unchecked_header_count;
+  if (is_tracked(block_id)) {
+    for (auto& [holder_id, peer] : peers_) {
+      const auto entry = peer.unresolved_entries.find(block_id);
+      if (entry == peer.unresolved_entries.end() || entry->second.stage == Stage::kTracked) {
+        continue;
+      }
+      entry->second.stage = Stage::kTracked;
+      peer.queued_requests.erase({entry->second.height, block_id});
+      push_action(FoundHolder{holder_id, block_id});
+    }
+  } else {
+    sender.resolve_entry(block_id);
+  }
+  send_requests(link_id, sender);
+}
+
+void SyncClient::resolve_block(const BlockId& block_id) {
+  for (auto& [link_id, peer] : peers_) {
+    peer.resolve_entry(block_id);
+    send_requests(link_id, peer);
+  }
+}
+
+void SyncClient::query_block(const BlockReference& block, const LinkSet& links) {
+  for (auto& [link_id, peer] : peers_) {
+    if (!links[link_id] || peer.queued_requests.size() >= kMaxQueuedQueryCount) continue;
+    peer.queued_requests.insert(block);
+    send_requests(link_id, peer);
+  }
+}
+
+void SyncClient::run_maintenance(TimePoint now) {
+  query_damaged_blocks();
+  for (auto& [link_id, peer] : peers_) {
+    skip_blocked_entries(now, link_id, peer);
+    if (peer.is_at_log_end && now >= peer.reread_time) {
+      subscribe_to_log(link_id, peer, peer.get_resolved_cursor());
+    }
+    retry_unanswered_entries(peer);
+    start_lookup(now, link_id, peer);
+    send_requests(link_id, peer);
+  }
+}
+
+bool SyncClient::is_synchronised(LinkId link_id) const {
+  const Peer& peer = peers_.at(link_id);
+  return peer.is_at_log_end && std::ranges::all_of(peer.unresolved_entries, [](const auto& entry) {
+           return entry.second.stage == Stage::kTracked;
+         });
+}
+
+bool SyncClient::are_all_synchronised() const {
+  return std::ranges::all_of(peers_,
+                             [this](const auto& entry) { return is_synchronised(entry.first); });
+}
+
+std::size_t SyncClient::get_peer_sync_depth() const {
+  std::size_t min_depth = kMaxSyncDepth;
+  for (const auto& [link_id, peer] : peers_) {
+    if (peer.sync_depth == kMaxSyncDepth) return kMaxSyncDepth;
+    min_depth = std::min(min_depth, peer.sync_depth);
+  }
+  return min_depth;
+}
+
+std::vector<PeerTip> SyncClient::get_peer_tips() const {
+  std::vector<PeerTip> tips;
+  for (const auto& [link_id, peer] : peers_) {
+    if (peer.tip && peer.sync_depth == kMaxSyncDepth) tips.push_back(*peer.tip);
+  }
+  return tips;
+}
+
+std::optional<Bytes> SyncClient::poll_cursor_record() {
+  for (const auto& [link_id, peer] : peers_) {
+    cursors_.set_cursor(peer.node_id, peer.get_resolved_cursor());
+  }
+  return cursors_.poll_record();
+}
+
+void SyncClient::check_invariants() const {
+  for (const auto& [link_id, peer] : peers_) {
+    BLOCKRELAY_CHECK(peer.credit + peer.unresolved_entries.size() <= kMaxLogCredit);
+    BLOCKRELAY_CHECK(peer.queued_requests.size() <= kMaxQueuedQueryCount + kMaxLogCredit);
+    BLOCKRELAY_CHECK(peer.unchecked_header_count <= 2 * kMaxRequestedHeaderCount);
+    for (const auto& [block_id, entry] : peer.unresolved_entries) {
+      BLOCKRELAY_CHECK(entry.stage != Stage::kTracked || is_tracked(block_id));
+    }
+  }
+}
+
+bool SyncClient::is_tracked(const BlockId& block_id) const {
+  const BlockProgress progress = get_progress_(block_id);
+  return progress == BlockProgress::kActive || progress == BlockProgress::kBlocked;
+}
+
+void SyncClient::subscribe_to_log(LinkId link_id, Peer& peer, const LogCursor& cursor) {
+  for (const auto& [block_id, entry] : std::exchange(peer.unresolved_entries, {})) {
+    if (entry.stage == Stage::kTracked) push_action(LostHolder{link_id, block_id});
+  }
+  peer.read_cursor = cursor;
+  peer.is_at_log_end = false;
+  peer.credit = kMaxLogCredit;
+  peer.skipped_entry.reset();
+  peer.reread_time = kNoDeadline;
+  peer.queued_requests.clear();
+  const SubscribeLogMessage message{++peer.subscription_id, cursor};
+  transport_.send_message(link_id, Channel::kControl, serialize_sync_message(message));
+}
+
+void SyncClient::advance_entry(LinkId link_id, Peer& peer, const BlockId& block_id,
+                               const IndexLookups& lookups) {
+  const auto entry = peer.unresolved_entries.find(block_id);
+  if (entry == peer.unresolved_entries.end() || entry->second.stage != Stage::kLookup) return;
+  const BlockReference block{entry->second.height, block_id};
+  if (is_tracked(block_id)) {
+    entry->second.stage = Stage::kTracked;
+    push_action(FoundHolder{link_id, block_id});
+  } else if (const Presence presence = index_.get_presence(block, lookups); is_needed(presence)) {
+    entry->second.stage = Stage::kRequested;
+    peer.queued_requests.insert(block);
+  } else if (presence != Presence::kUnknown) {
+    peer.unresolved_entries.erase(entry);
+  }
+}
+
+void SyncClient::start_lookup(TimePoint now, LinkId link_id, Peer& peer) {
+  if (peer.is_lookup_running) return;
+  std::vector<BlockId> block_ids;
+  for (const auto& [block_id, entry] : peer.unresolved_entries) {
+    if (entry.stage == Stage::kLookup) block_ids.push_back(block_id);
+  }
+  if (block_ids.empty()) return;
+  peer.is_lookup_running = true;
+  const auto lookups = std::make_shared<IndexLookups>();
+  const auto run = [block_ids, lookups](BlockStore& store) {
+    for (const BlockId& block_id : block_ids) add_lookup(store, block_id, *lookups);
+  };
+  const auto complete = [this, &peer, link_id, lookups,
+                         generation = index_.get_lookup_generation()](TimePoint time,
+                                                                      const StoreResult& result) {
+    peer.is_lookup_running = false;
+    if (!result.is_success()) return;
+    if (generation == index_.get_lookup_generation()) {
+      for (const auto& lookup : *lookups) advance_entry(link_id, peer, lookup.first, *lookups);
+    }
+    push_action(FinishedLookup());
+    start_lookup(time, link_id, peer);
+    send_requests(link_id, peer);
+  };
+  work_queue_.submit_operation(now, link_id, block_ids.size() * kIndexRowCost, {run, complete});
+}
+
+void SyncClient::handle_absence(LinkId link_id, Peer& peer, const BlockId& block_id) {
+  const auto entry = peer.unresolved_entries.find(block_id);
+  if (entry != peer.unresolved_entries.end() &&
+      entry->second.page_index >= peer.request_page_count) {
+    // The peer announced the block after the request, so the answer may be obsolete.
+    peer.queued_requests.insert({entry->second.height, block_id});
+    return;
+  }
+  peer.resolve_entry(block_id);
+  push_action(LostHolder{link_id, block_id, /*is_absent=*/true});
+}
+
+// Repeated calls cover all damaged blocks. The next batch starts when none of this one is making
+// progress, which bounds the tracked blocks.
+void SyncClient::query_damaged_blocks() {
+  const std::set<BlockReference>& blocks = index_.get_damaged_blocks();
+  auto block = blocks.lower_bound(next_damaged_block_);
+  std::size_t active_count = 0;
+  for (std::size_t count = 0; block != blocks.end() && count < kMaxLogCredit; ++block, ++count) {
+    if (get_progress_(block->block_id) == BlockProgress::kActive) {
+      ++active_count;
+      continue;
+    }
+    for (auto& [link_id, peer] : peers_) {
+      if (peer.queued_requests.size() < kMaxQueuedQueryCount) peer.queued_requests.insert(*block);
+    }
+  }
+  if (active_count > 0 || !std::exchange(is_damaged_batch_queried_, true)) return;
+  is_damaged_batch_queried_ = false;
+  next_damaged_block_ = block == blocks.end() ? BlockReference() : *block;
+}
+
+void SyncClient::retry_unanswered_entries(Peer& peer) {
+  auto entry = peer.unresolved_entries.lower_bound(peer.next_retry_id);
+  const auto end = peer.unresolved_entries.end();
+  for (; entry != end && peer.queued_requests.size() < kMaxRequestedHeaderCount; ++entry) {
+    if (entry->second.stage != Stage::kUnanswered) continue;
+    peer.queued_requests.insert({entry->second.height, entry->first});
+  }
+  peer.next_retry_id = entry == end ? BlockId() : entry->first;
+}
+
+void SyncClient::skip_blocked_entries(TimePoint now, LinkId link_id, Peer& peer) {
+  if (peer.credit > 0) return;
+  std::set<BlockReference> blocks;
+  for (const auto& [block_id, entry] : peer.unresolved_entries) {
+    const bool is_blocked =
+        entry.stage == Stage::kTracked && get_progress_(block_id) == BlockProgress::kBlocked;
+    if (is_blocked || entry.stage == Stage::kUnanswered) blocks.insert({entry.height, block_id});
+  }
+  while (blocks.size() > kRetainedBlockedEntryCount) {
+    const BlockId block_id = blocks.extract(std::prev(blocks.end())).value().block_id;
+    const UnresolvedEntry& entry = peer.unresolved_entries.at(block_id);
+    if (!peer.skipped_entry || entry.page_index < peer.skipped_entry->page_index) {
+      peer.skipped_entry = entry;
+    }
+    peer.reread_time = now + kLogRereadInterval;
+    peer.resolve_entry(block_id);
+    push_action(LostHolder{link_id, block_id});
+  }
+}
+
+void SyncClient::send_requests(LinkId link_id, Peer& peer) {
+  if (peer.sent_requests.empty() && !peer.queued_requests.empty() &&
+      peer.unchecked_header_count <= kMaxRequestedHeaderCount) {
+    GetHeadersMessage message;
+    while (!peer.queued_requests.empty() && message.block_ids.size() < kMaxRequestedHeaderCount) {
+      peer.sent_requests.push_back(*peer.queued_requests.begin());
+      peer.queued_requests.erase(peer.queued_requests.begin());
+      message.block_ids.push_back(peer.sent_requests.back().block_id);
+    }
+    peer.request_page_count = peer.page_count;
+    transport_.send_message(link_id, Channel::kControl, serialize_sync_message(std::move(message)));
+  }
+  const std::size_t free_count = kMaxLogCredit - peer.credit - peer.unresolved_entries.size();
+  if (free_count < (peer.credit == 0 ? kExhaustedCreditStep : kCreditStep)) return;
+  peer.credit += free_count;
+  transport_.send_message(link_id, Channel::kControl,
+                          serialize_sync_message(LogCreditMessage{free_count}));
+}
+
+}  // namespace blockrelay

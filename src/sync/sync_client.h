@@ -1,0 +1,151 @@
+// Learns which needed blocks each peer holds.
+#pragma once
+
+#include "base/action_queue.h"
+#include "sync/block_progress.h"
+#include "sync/cursor_table.h"
+#include "sync/peer_work_queue.h"
+#include "transport/transport.h"
+
+namespace blockrelay {
+
+/// The peer holds the block of this unchecked header. handle_header_verdict must answer.
+struct ReceivedHeader {
+  LinkId link_id = 0;
+  SignedHeader header;
+};
+/// The peer holds a block whose header the node has checked.
+struct FoundHolder {
+  LinkId link_id = 0;
+  BlockId block_id{};
+};
+struct LostHolder {
+  LinkId link_id = 0;
+  BlockId block_id{};
+  /// The peer has answered that it does not hold the block. Otherwise its entry was skipped.
+  bool is_absent = false;
+};
+/// A lookup has completed, which may have resolved a peer's last entries.
+struct FinishedLookup {};
+
+struct PeerTip {
+  LinkId link_id = 0;
+  BlockReference block;
+  /// The peer has reported another tip before on this link, or had none.
+  bool has_advanced = false;
+};
+
+/// Reads each peer's held log, and obtains the header of each needed entry from that peer. An entry
+/// is unresolved until its block is durable, refused, pruned, or absent from the peer, and the
+/// peer's saved cursor never passes an unresolved entry.
+/// - When entries that cannot progress have used all of a peer's credit, they are skipped, and the
+///   log is later read again from the first of them. Rationale: lost or delayed blocks must neither
+///   hide the blocks after them nor be forgotten, and memory must stay bounded.
+/// - All limits are per peer, and nothing is shared before a header has passed its checks, so a
+///   lying peer delays only its own log.
+/// Handlers throw InputError if the peer violates the protocol.
+class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, FinishedLookup> {
+ public:
+  SyncClient(const BlockIndex& index, BlockProgressQuery get_progress, PeerWorkQueue& work_queue,
+             Transport& transport, CursorTable cursors);
+
+  void add_peer(LinkId link_id, const NodeId& node_id);
+  void remove_peer(LinkId link_id);
+  /// Reads every log from its start if policy_digest has changed; see CursorTable.
+  void set_policy_digest(const Hash& policy_digest);
+
+  void handle_message(TimePoint now, LinkId link_id, const LogEntriesMessage& message);
+  void handle_message(TimePoint now, LinkId link_id, const HeadersMessage& message);
+  /// The checks of a ReceivedHeader have ended, and the BlockProgressQuery reflects their result.
+  void handle_header_verdict(LinkId link_id, const BlockId& block_id);
+  /// The block is durable, or is not needed under the current policy.
+  void resolve_block(const BlockId& block_id);
+  /// Asks the peers in links whether they hold the block, regardless of the cursors.
+  void query_block(const BlockReference& block, const LinkSet& links);
+  /// Queries damaged blocks, repeats failed lookups and unanswered requests, and skips entries.
+  void run_maintenance(TimePoint now);
+
+  /// Returns true if the peer's log was read to its end, and every needed header has arrived.
+  bool is_synchronised(LinkId link_id) const;
+  bool are_all_synchronised() const;
+  /// Returns the lowest sync_depth of the peers if all are catching up, and otherwise
+  /// kMaxSyncDepth.
+  std::size_t get_peer_sync_depth() const;
+  /// Returns the claims of the peers that are not catching up.
+  std::vector<PeerTip> get_peer_tips() const;
+  /// Returns the serialized cursors if they have changed since the last call.
+  std::optional<Bytes> poll_cursor_record();
+  /// Throws std::logic_error if a peer's state exceeds its limits.
+  void check_invariants() const;
+
+ private:
+  struct UnresolvedEntry {
+    enum class Stage {
+      kLookup,      ///< The store may have the block.
+      kRequested,   ///< The header is queued, requested or being checked.
+      kUnanswered,  ///< The peer could not read the block.
+      kTracked,     ///< The header has passed its checks.
+    };
+
+    /// As the peer has claimed.
+    std::uint64_t height = 0;
+    /// Identifies the LogEntriesMessage that contained the entry.
+    std::uint64_t page_index = 0;
+    /// The position before that message.
+    LogCursor preceding_cursor;
+    Stage stage = Stage::kLookup;
+  };
+
+  struct Peer {
+    NodeId node_id{};
+    std::uint64_t subscription_id = 0;
+    std::uint64_t page_count = 0;
+    LogCursor read_cursor;
+    bool is_at_log_end = false;
+    std::size_t sync_depth = 0;
+    std::optional<PeerTip> tip;
+    std::size_t credit = 0;
+    std::map<BlockId, UnresolvedEntry> unresolved_entries;
+    /// The first entry that was skipped, and when the log is read again from there.
+    std::optional<UnresolvedEntry> skipped_entry;
+    TimePoint reread_time = kNoDeadline;
+    bool is_lookup_running = false;
+    std::set<BlockReference> queued_requests;
+    std::vector<BlockReference> sent_requests;
+    /// The value of page_count when sent_requests was sent.
+    std::uint64_t request_page_count = 0;
+    std::size_t unchecked_header_count = 0;
+    /// The retries of kUnanswered entries continue at this ID.
+    BlockId next_retry_id{};
+
+    LogCursor get_resolved_cursor() const;
+    void resolve_entry(const BlockId& block_id);
+  };
+
+  using Stage = UnresolvedEntry::Stage;
+
+  bool is_tracked(const BlockId& block_id) const;
+  void subscribe_to_log(LinkId link_id, Peer& peer, const LogCursor& cursor);
+  /// Moves an entry on from Stage::kLookup, unless it needs a lookup that is not in lookups.
+  void advance_entry(LinkId link_id, Peer& peer, const BlockId& block_id,
+                     const IndexLookups& lookups);
+  void start_lookup(TimePoint now, LinkId link_id, Peer& peer);
+  void handle_absence(LinkId link_id, Peer& peer, const BlockId& block_id);
+  void query_damaged_blocks();
+  static void retry_unanswered_entries(Peer& peer);
+  void skip_blocked_entries(TimePoint now, LinkId link_id, Peer& peer);
+  /// Sends the next header request and new credit, if they are due.
+  void send_requests(LinkId link_id, Peer& peer);
+
+  const BlockIndex& index_;
+  BlockProgressQuery get_progress_;
+  PeerWorkQueue& work_queue_;
+  Transport& transport_;
+  CursorTable cursors_;
+  std::map<LinkId, Peer> peers_;
+  /// The start of the batch of damaged blocks that is being queried.
+  BlockReference next_damaged_block_;
+  bool is_damaged_batch_queried_ = false;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,300 @@
+// The ledger's decisions, the bound on side blocks, and the remedy for each operator warning.
+#include <gmock/gmock.h>
+
+#include "index/producer_budget.h"
+#include "tests/engine/test_network.h"
+
+namespace blockrelay {
+namespace {
+
+using DecisionStatus = DecisionResult::Status;
+
+/// The parameter is the working set's size.
+class DecisionTest : public testing::TestWithParam<std::size_t>, public TestNetwork {
+ protected:
+  /// The side blocks that one producer may store after limit_side_blocks.
+  static constexpr std::size_t kSideBlockLimit = 10;
+
+  DecisionTest() : TestNetwork(GetParam()) { spread_blocks(chain); }
+
+  void spread_blocks(const std::vector<BlockPtr>& blocks) {
+    publish_blocks(peer, blocks);
+    EXPECT_TRUE(run_until_delivered(node, blocks.back()));
+  }
+
+  void limit_side_blocks() {
+    node.config.max_side_bytes = (kSideBlockLimit + 0.5) * StorageBudget::kBlockOverheadBytes;
+    start_node(node);
+    EXPECT_TRUE(run_until_ready(node));
+  }
+
+  /// Producer 1 publishes blocks at height 1.
+  std::vector<BlockPtr> publish_side_blocks(std::size_t block_count) {
+    std::vector<BlockPtr> blocks;
+    while (blocks.size() < block_count) blocks.push_back(make_chain(1, {.key_index = 1}, 1)[0]);
+    publish_blocks(peer, blocks);
+    advance_time(3s);
+    return blocks;
+  }
+
+  static bool is_stored(const TestNode& holder, const BlockPtr& block) {
+    return holder.store.blocks.contains(block->block_id);
+  }
+
+  std::uint64_t get_refusal_count(RefusalReason reason) const {
+    return node.engine->get_counters().refusal_counts[static_cast<std::size_t>(reason)];
+  }
+
+  void expect_stall(const TestNode& stalled_node, WarningKind kind, const std::string& remedy) {
+    advance_time(5s);
+    ASSERT_EQ(stalled_node.warnings.size(), 1u);
+    EXPECT_EQ(stalled_node.warnings[0].kind, kind);
+    EXPECT_THAT(get_status(stalled_node).not_ready_reason, testing::HasSubstr(remedy));
+    EXPECT_FALSE(run_until_ready(stalled_node, 20s));
+  }
+
+  void expect_recovery(const TestNode& stalled_node, const BlockPtr& tip) {
+    EXPECT_TRUE(run_until_delivered(stalled_node, tip));
+    EXPECT_TRUE(run_until_ready(stalled_node));
+    EXPECT_TRUE(get_status(stalled_node).warnings.empty());
+  }
+
+  void TearDown() override { EXPECT_EQ(node.engine->get_counters().ban_count, 0u); }
+
+  TestNode& peer = start_new_node();
+  TestNode& node = start_new_node({&peer});
+  const std::vector<BlockPtr> chain = make_chain(5);
+};
+
+INSTANTIATE_TEST_SUITE_P(WorkingSet, DecisionTest, testing::Values(1, kDefaultWorkingSetSize),
+                         testing::PrintToStringParamName());
+
+TEST_P(DecisionTest, TipAndPruneFollowTheHeadInsteadOfALongerBranch) {
+  const auto branch = make_chain(20, {chain[2].get(), 1});
+  spread_blocks(branch);
+  EXPECT_EQ(set_head(node, chain[3]), DecisionStatus::kSuccess);
+  EXPECT_THROW(prune_blocks(node, 6), ConflictError);
+  EXPECT_EQ(set_head(node, chain[3], chain[3]), DecisionStatus::kSuccess);
+  start_node(node);
+  EXPECT_EQ(get_status(node).tip.block_id, chain[4]->block_id);
+  EXPECT_THROW(prune_blocks(node, 5), ConflictError);
+  EXPECT_EQ(set_head(node, branch.back()), DecisionStatus::kConflict);
+  EXPECT_EQ(set_head(node, chain[4], chain[1]), DecisionStatus::kConflict);
+  EXPECT_EQ(get_status(node).head, get_block_reference(*chain[3]));
+}
+
+TEST_P(DecisionTest, FinalityRefusesNewBlocksButNotRepairs) {
+  set_head(node, chain[4], chain[2]);
+  const BlockPtr competitor = make_chain(1, {chain[1].get()})[0];
+  EXPECT_THROW(publish_block(node, competitor), ConflictError);
+  publish_block(peer, competitor);
+  EXPECT_FALSE(run_until_delivered(node, competitor));
+  EXPECT_EQ(get_refusal_count(RefusalReason::kFinalizedHeight), 1u);
+  node.store.damaged_ids = {chain[0]->block_id};
+  node.engine->report_damaged_block(get_time(), get_block_reference(*chain[0]));
+  EXPECT_TRUE(run_until([&] { return get_status(node).damaged_block_count == 0; }));
+}
+
+TEST_P(DecisionTest, RetentionKeepsTheStoredBlockCountFlatAndSurvivesAFailure) {
+  node.config.retain_height_count = 3;
+  start_node(node);
+  for (const BlockPtr& block : make_chain(12, {chain.back().get()})) {
+    spread_blocks({block});
+    set_head(node, block, block);
+    node.store.failure = MemoryStore::Failure::kBeforeCommit;
+    advance_time(block->header.height % 2 * 1s);
+    node.store.failure = MemoryStore::Failure::kNone;
+    advance_time(1s);
+    EXPECT_EQ(node.store.blocks.size(), 4u);
+  }
+}
+
+TEST_P(DecisionTest, RejectedBranchIsDeletedAndNotFetchedUntilTheUndo) {
+  const auto branch = make_chain(100, {chain.back().get(), 1});
+  spread_blocks({branch.begin(), branch.begin() + 80});
+  EXPECT_EQ(set_rejected(node, branch[0]), DecisionStatus::kSuccess);
+  EXPECT_EQ(node.store.blocks.size(), chain.size());
+  EXPECT_EQ(get_status(node).held_block_count, chain.size());
+  EXPECT_THROW(publish_block(node, branch[0]), ConflictError);
+  EXPECT_THROW(publish_block(node, branch[80]), ConflictError);
+  start_node(node);
+  const std::size_t write_count = node.store.write_count;
+  publish_blocks(peer, branch);
+  advance_time(40s);
+  EXPECT_EQ(node.store.write_count, write_count);
+  EXPECT_EQ(get_status(node).tip.block_id, chain.back()->block_id);
+  EXPECT_EQ(get_status(node).not_ready_reason, "");
+
+  EXPECT_EQ(set_rejected(node, branch[0], false), DecisionStatus::kSuccess);
+  start_node(node);  // The saved cursor has passed the branch.
+  EXPECT_TRUE(run_until([&] { return get_status(node).held_block_count == 105; }));
+  EXPECT_EQ(get_status(node).tip.block_id, branch.back()->block_id);
+  EXPECT_EQ(node.reported_events.size(), 2 * 105u);
+}
+
+TEST_P(DecisionTest, RejectionEndsTheDownloadsAndRepairsOfDescendants) {
+  std::vector<SignedHeader> headers;
+  for (const BlockPtr& block : make_chain(50, {chain.back().get()})) headers.push_back(*block);
+  stop_node(peer);
+  node.engine->add_peer(get_time(),
+                        {start_withholding_peer(headers).get_node_id(), "127.0.0.1", 1});
+  node.engine->report_damaged_block(get_time(), get_block_reference(*chain[4]));
+  ASSERT_TRUE(run_until([&] { return get_status(node).missing_block_count == headers.size(); }));
+  set_rejected(node, chain[3]);
+  advance_time(10ms);
+  const EngineStatus status = get_status(node);
+  EXPECT_EQ(status.missing_block_count + status.assembling_block_count, 0u);
+  EXPECT_EQ(status.damaged_block_count, 0u);
+}
+
+TEST_P(DecisionTest, HeadAndUnknownBlocksCannotBeRejected) {
+  set_head(node, chain[3]);
+  EXPECT_EQ(set_rejected(node, chain[2]), DecisionStatus::kConflict);
+  EXPECT_EQ(set_rejected(node, make_chain(1)[0]), DecisionStatus::kNotHeld);
+  EXPECT_EQ(node.store.blocks.size(), chain.size());
+}
+
+TEST_P(DecisionTest, RejectionRepairsAPruneThatFollowedAnInvalidBranch) {
+  const auto branch = make_chain(30, {chain.back().get(), 1});
+  spread_blocks(branch);
+  prune_blocks(node, 25);
+  set_rejected(peer, branch[0]);
+  const BlockPtr next_block = make_chain(1, {chain.back().get()})[0];
+  publish_block(peer, next_block);
+  expect_stall(node, WarningKind::kExcessivePrune, "prune --undo");
+  EXPECT_EQ(set_rejected(node, branch[0]), DecisionStatus::kSuccess);
+  expect_recovery(node, next_block);
+  EXPECT_EQ(get_status(node).tip.block_id, next_block->block_id);
+
+  const std::size_t event_count = node.reported_events.size();
+  wait_for_decision(std::bind_front(&Engine::lower_prune_height, node.engine.get(), get_time(), 0));
+  EXPECT_TRUE(run_until([&] { return get_status(node).held_block_count == chain.size() + 1; }));
+  EXPECT_EQ(node.reported_events.size(), event_count);
+}
+
+TEST_P(DecisionTest, ImportFillsAGapThatThePeersHavePruned) {
+  prune_blocks(peer, 3);
+  TestNode& late_node = start_new_node({&peer});
+  expect_stall(late_node, WarningKind::kChainGap, "2:" + to_hex(chain[1]->block_id));
+  const auto later_blocks = make_chain(10, {chain.back().get()});
+  for (const BlockPtr& block : later_blocks) {
+    publish_block(peer, block);
+    EXPECT_FALSE(run_until_ready(late_node, 700ms));
+  }
+  publish_blocks(late_node, std::span(chain).first(2));
+  expect_recovery(late_node, later_blocks.back());
+}
+
+TEST_P(DecisionTest, WrongCheckpointCanBeCorrectedOrRemoved) {
+  const BlockReference wrong_id{3, make_chain(1)[0]->block_id}, wrong_height{2, chain[2]->block_id};
+  const std::optional<BlockReference> remedies[] = {get_block_reference(*chain[2]), std::nullopt,
+                                                    BlockReference{0, node.config.chain_id}};
+  for (const BlockReference& checkpoint : {wrong_id, wrong_height}) {
+    for (const auto& remedy : remedies) {
+      TestNode& late_node = create_node({&peer});
+      late_node.config.checkpoint = checkpoint;
+      start_node(late_node);
+      expect_stall(late_node, WarningKind::kWrongCheckpoint, "--checkpoint");
+      late_node.config.checkpoint = remedy;
+      start_node(late_node);
+      expect_recovery(late_node, chain.back());
+      stop_node(late_node);
+    }
+  }
+}
+
+TEST_P(DecisionTest, SideBlocksBeyondTheLimitAreDelayedUntilSpaceIsReclaimed) {
+  limit_side_blocks();
+  const auto side_blocks = publish_side_blocks(2 * kSideBlockLimit);
+  EXPECT_EQ(node.store.blocks.size(), chain.size() + kSideBlockLimit);
+  EXPECT_EQ(get_status(node).delayed_block_count, kSideBlockLimit);
+  EXPECT_EQ(node.warnings.at(0).kind, WarningKind::kStorageBudget);
+  EXPECT_EQ(get_status(node).not_ready_reason, "");
+  std::vector<BlockPtr> stored_blocks = side_blocks;
+  std::erase_if(stored_blocks, [&](const BlockPtr& block) { return !is_stored(node, block); });
+  for (const BlockPtr& block : stored_blocks) set_rejected(node, block);
+  for (const BlockPtr& block : side_blocks) EXPECT_TRUE(run_until_delivered(node, block));
+  EXPECT_TRUE(get_status(node).warnings.empty());
+}
+
+TEST_P(DecisionTest, DelayedBlocksHideNoLaterBlockAndAreNotForgotten) {
+  limit_side_blocks();
+  const auto side_blocks = publish_side_blocks(kMaxLogCredit + 50);
+  spread_blocks(make_chain(3, {chain.back().get()}));
+  advance_time(70s);
+  EXPECT_EQ(node.store.blocks.size(), chain.size() + 3 + kSideBlockLimit);
+  EXPECT_GT(get_status(node).delayed_block_count, 0u);
+  node.config.max_side_bytes = kDefaultMaxSideBytes;
+  start_node(node);
+  EXPECT_TRUE(run_until([&] { return node.store.blocks.size() == peer.store.blocks.size(); }, 20s));
+}
+
+TEST_P(DecisionTest, ProducerBeyondItsLimitCannotStopTheChain) {
+  limit_side_blocks();
+  publish_side_blocks(kSideBlockLimit);
+  spread_blocks(make_chain(1, {chain.back().get(), 1}));
+  const auto winning_blocks = make_chain(2, {chain.back().get(), 1});
+  publish_blocks(peer, winning_blocks);
+  EXPECT_FALSE(run_until_delivered(node, winning_blocks[0]));
+  // The child is held before a restart, so only the store knows its producer.
+  const BlockPtr child = make_chain(1, {winning_blocks.back().get()})[0];
+  stop_node(peer);
+  announce_header(node, *child);
+  receive_block(node, child);
+  start_node(peer);
+  start_node(node);
+  EXPECT_TRUE(run_until_delivered(node, child));
+}
+
+TEST_P(DecisionTest, CatchUpAndOccasionalForksIgnoreASmallLimit) {
+  limit_side_blocks();
+  stop_node(node);
+  const auto blocks = make_chain(120, {chain.back().get()});
+  publish_blocks(peer, blocks);
+  for (std::size_t index = 0; index < blocks.size(); index += 5) {
+    publish_blocks(peer, make_chain(1, {blocks[index].get()}));
+  }
+  start_node(node);
+  EXPECT_TRUE(run_until([&] { return node.store.blocks.size() == peer.store.blocks.size(); }));
+  EXPECT_TRUE(node.warnings.empty());
+}
+
+TEST_P(DecisionTest, OrphansLeaveTheNodeReady) {
+  SignedHeader unknown_parent = *make_chain(1)[0];
+  unknown_parent.header.height = std::uint64_t{1} << 62;
+  const auto orphans = make_chain(3, {&unknown_parent, 1});
+  for (const BlockPtr& block : orphans) receive_block(peer, block);
+  advance_time(1s);
+  ASSERT_TRUE(is_stored(node, orphans.back()));
+  EXPECT_FALSE(run_until([&] { return !get_status(node).is_ready(); }, 10s));
+  set_rejected(node, orphans[0]);
+  EXPECT_EQ(node.store.blocks.size(), chain.size());
+}
+
+TEST_P(DecisionTest, WarnsAboutARevokedKeyThatIsStillConfigured) {
+  EXPECT_FALSE(get_status(node).has_ledger_producers);
+  node.engine->set_producers(get_time(), {node.config.producers[0]},
+                             [](TimePoint, const std::string&) {});
+  advance_time(1s);
+  EXPECT_TRUE(get_status(node).has_ledger_producers);
+  EXPECT_THAT(node.warnings.at(0).message,
+              testing::HasSubstr(to_hex(node.config.producers[1].key)));
+}
+
+TEST_P(DecisionTest, FailedAllocationIsReportedAndRetried) {
+  bool has_memory = false;
+  node.create_assembly = [&](const SignedHeader& header, AssemblyContext context) {
+    if (!has_memory) throw std::bad_alloc();
+    return create_block_assembly(header, std::move(context));
+  };
+  start_node(node);
+  const BlockPtr block = make_chain(1, {chain.back().get()})[0];
+  publish_block(peer, block);
+  EXPECT_FALSE(run_until_delivered(node, block));
+  EXPECT_EQ(node.warnings.at(0).kind, WarningKind::kOutOfMemory);
+  has_memory = true;
+  expect_recovery(node, block);
+}
+
+}  // namespace
+}  // namespace blockrelay
