@@ -3,6 +3,8 @@
 #include "fetch/messages.h"
 #include "propagation/message_type.h"
 #include "testnet/baselines/baseline_messages.h"
+#include "testnet/faulty/claim_forger.h"
+#include "testnet/faulty/request_flooder.h"
 #include "testnet/faulty/transport_decorator.h"
 
 namespace blockrelay::testnet {
@@ -14,33 +16,68 @@ SharedBytes invert_last_byte(ByteSpan bytes) {
   return share_bytes(std::move(altered));
 }
 
+bool alters_block_data(NodeBehavior behavior) {
+  return behavior != NodeBehavior::kCorrect && behavior != NodeBehavior::kFlood;
+}
+
 class FaultyTransport final : public TransportDecorator {
  public:
   FaultyTransport(std::unique_ptr<Transport> inner, const std::atomic<NodeBehavior>& behavior,
                   std::atomic<std::uint64_t>& action_count)
       : TransportDecorator(std::move(inner)), behavior_(behavior), action_count_(action_count) {}
 
+  void remove_link(LinkId link_id) override {
+    flooder_.remove_link(link_id);
+    TransportDecorator::remove_link(link_id);
+  }
+
   void send_message(LinkId link_id, Channel channel, SharedBytes message) override {
     const NodeBehavior behavior = behavior_;
-    if (behavior != NodeBehavior::kCorrect &&
+    if (alters_block_data(behavior) &&
         (is_fetch_data_message(message.bytes) ||
          BaselineMessage{message.bytes.front()} == BaselineMessage::kPart)) {
       ++action_count_;
-      if (behavior == NodeBehavior::kWithhold) return;
+      if (behavior != NodeBehavior::kCorruptSymbols) return;
       message = invert_last_byte(message.bytes);
     }
+    if (!flooder_.filter_sent_message(link_id, message.bytes)) return;
     TransportDecorator::send_message(link_id, channel, std::move(message));
   }
 
+  bool poll_packet(TimePoint now, OutgoingPacket& packet) override {
+    const NodeBehavior behavior = behavior_;
+    if (behavior == NodeBehavior::kFlood) {
+      flooder_.set_target_block(forger_.get_latest_header());
+      for (auto& [link_id, request] : flooder_.poll_requests(now, *this)) {
+        ++action_count_;
+        TransportDecorator::send_message(link_id, Channel::kControl, std::move(request));
+      }
+    }
+    if (!TransportDecorator::poll_packet(now, packet)) return false;
+    if (behavior == NodeBehavior::kFalseClaims) understate_rtt(packet);
+    return true;
+  }
+
+  TimePoint get_next_deadline() const override {
+    return std::min(TransportDecorator::get_next_deadline(),
+                    behavior_ == NodeBehavior::kFlood ? flooder_.get_next_deadline() : kNoDeadline);
+  }
+
  private:
+  void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override {
+    if (!flooder_.filter_received_message(link_id, message)) return;
+    TransportDecorator::handle_message(now, link_id, message);
+  }
+
   bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
                      OutgoingDatagram& datagram) override {
     const NodeBehavior behavior = behavior_;
     while (TransportDecorator::poll_datagram(now, datagram_class, writable_links, datagram)) {
-      if (behavior == NodeBehavior::kCorrect ||
-          DatagramType{datagram.head.front()} != DatagramType::kSymbol) {
+      if (DatagramType{datagram.head.front()} != DatagramType::kSymbol) {
+        if (forger_.alter_datagram(behavior, datagram)) ++action_count_;
         return true;
       }
+      if (!alters_block_data(behavior)) return true;
       ++action_count_;
       if (behavior == NodeBehavior::kCorruptSymbols) {
         datagram.tail = invert_last_byte(datagram.tail.bytes);
@@ -51,6 +88,8 @@ class FaultyTransport final : public TransportDecorator {
     return false;
   }
 
+  ClaimForger forger_;
+  RequestFlooder flooder_;
   const std::atomic<NodeBehavior>& behavior_;
   std::atomic<std::uint64_t>& action_count_;
 };

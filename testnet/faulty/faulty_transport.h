@@ -1,4 +1,4 @@
-// The faults corrupt_symbols and withhold, for processes and for simulated nodes.
+// The faulty behaviors, for processes and for simulated nodes.
 #pragma once
 
 #include <atomic>
@@ -9,8 +9,8 @@
 namespace blockrelay::testnet {
 
 /// Depending on behavior, inverts the last byte of every symbol and of every message with block
-/// data, or discards them, and counts each in action_count. All other traffic is unchanged. The
-/// references must outlive the result.
+/// data, or discards them, applies ClaimForger and RequestFlooder, and counts each action in
+/// action_count. The references must outlive the result.
 std::unique_ptr<Transport> create_faulty_transport(std::unique_ptr<Transport> inner,
                                                    const std::atomic<NodeBehavior>& behavior,
                                                    std::atomic<std::uint64_t>& action_count);

@@ -1,0 +1,58 @@
+#include "testnet/faulty/claim_forger.h"
+
+#include "stream/status.h"
+#include "transport/packet_format.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+void alter_status(NodeBehavior behavior, const StreamGeometry& geometry, StreamStatus& status) {
+  const StripeMask all_stripes = (1U << geometry.stripe_count) - 1;
+  status.is_complete = false;
+  status.routed = status.subscribed = all_stripes;
+  status.subscriptions.fill({0, geometry.get_position_count()});
+  if (behavior != NodeBehavior::kFalseClaims) return;
+  status.held_counts.fill(geometry.get_position_count());
+  status.offered = all_stripes;
+  status.uplink_kilobytes_per_second = UINT32_MAX;
+  status.subscription_count = status.queue_ms = 0;
+}
+
+}  // namespace
+
+bool ClaimForger::alter_datagram(NodeBehavior behavior, OutgoingDatagram& datagram) {
+  WireReader reader(datagram.head);
+  const DatagramTag tag = read_datagram_prefix(reader);
+  if (tag.type == DatagramType::kAnnouncement && !geometries_.contains(tag.handle)) {
+    const Announcement announcement = read_announcement(reader);
+    geometries_[tag.handle] = compute_geometry(announcement);
+    latest_header_ = announcement.signed_header;
+  }
+  if (behavior != NodeBehavior::kFalseClaims && behavior != NodeBehavior::kFlood) return false;
+  if (tag.type != DatagramType::kStatus) return false;
+  const StreamGeometry& geometry = geometries_.at(tag.handle);
+  StreamStatus status = read_status(reader, geometry);
+  alter_status(behavior, geometry, status);
+  datagram.head.clear();
+  WireWriter writer = begin_datagram(datagram, datagram.link_id, tag);
+  write_status(writer, status);
+  return true;
+}
+
+void understate_rtt(OutgoingPacket& packet) {
+  constexpr Duration kFalseAckDelay = 1s;
+  WireReader reader(packet.head);
+  const PacketHeader header = read_packet_header(reader);
+  if (!header.has_ack) return;
+  Acknowledgement ack = read_acknowledgement(reader);
+  ack.timestamp += kFalseAckDelay;
+  for (PacketArrival& arrival : ack.arrivals) arrival.age += kFalseAckDelay;
+  Bytes head;
+  WireWriter writer(head);
+  write_packet_header(writer, header);
+  write_acknowledgement(writer, ack);
+  writer.write_bytes(reader.get_remainder());
+  if (head.size() + packet.tail.bytes.size() <= kMaxPacketBytes) packet.head = std::move(head);
+}
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,47 @@
+// The reliable messages of the fault flood.
+#pragma once
+
+#include <map>
+
+#include "block/header.h"
+#include "transport/transport.h"
+
+namespace blockrelay::testnet {
+
+/// Repeats every kind of request on every link, within the limits whose violation causes a ban.
+class RequestFlooder {
+ public:
+  void remove_link(LinkId link_id) { links_.erase(link_id); }
+  /// Later requests name this block.
+  void set_target_block(const SignedHeader& header);
+
+  /// Call for each message of the node's own engine. Returns false if it must be discarded, because
+  /// together with the flood it would exceed a limit.
+  bool filter_sent_message(LinkId link_id, ByteSpan message);
+  /// Returns false for a reply to the flood, which the node's engine does not expect.
+  bool filter_received_message(LinkId link_id, ByteSpan message);
+
+  /// Returns the requests that are due.
+  std::vector<std::pair<LinkId, SharedBytes>> poll_requests(TimePoint now,
+                                                            const Transport& transport);
+  TimePoint get_next_deadline() const { return deadline_; }
+
+ private:
+  struct Link {
+    /// The peer has sent a synchronisation message, so it accepts requests.
+    bool is_established = false;
+    bool has_engine_header_request = false;
+    bool has_flood_header_request = false;
+    std::size_t outstanding_fetch_count = 0;
+  };
+
+  std::vector<SharedBytes> make_requests(Link& link);
+
+  std::map<LinkId, Link> links_;
+  BlockId block_id_{};
+  std::size_t transaction_count_ = 1;
+  std::uint64_t request_count_ = 0;
+  TimePoint deadline_{};
+};
+
+}  // namespace blockrelay::testnet
