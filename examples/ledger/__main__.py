@@ -13,9 +13,10 @@ from pathlib import Path
 
 from blockrelay_client import RelayClient, RelayError
 
-from .consumer import consume_blocks
+from .consumer import MissingParentError, consume_blocks
+from .head import report_head
 from .producer import Schedule, produce_blocks
-from .store import MAX_TRANSACTION_BYTES, LedgerStore, MissingParentError
+from .store import MAX_TRANSACTION_BYTES, LedgerStore
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -67,6 +68,7 @@ def run_ledger(arguments: argparse.Namespace) -> None:
     LedgerStore(arguments.database)
     run_until_failure(
         lambda: consume_blocks(client, LedgerStore(arguments.database)),
+        lambda: report_head(client, LedgerStore(arguments.database), schedule.interval_s),
         lambda: produce_blocks(client, LedgerStore(arguments.database), schedule),
     )
 

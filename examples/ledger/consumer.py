@@ -1,28 +1,48 @@
 """Executes each delivered block exactly once."""
 
+import contextlib
 import logging
 import time
 from typing import NoReturn
 
 from blockrelay_client import (
     ApiError,
+    BlockPrunedError,
+    BlockRejectedError,
     Event,
     RelayClient,
     RelayUnavailableError,
     UnknownEventIdError,
 )
 
-from .store import LedgerStore
+from .store import MAX_TRANSACTION_BYTES, LedgerStore
 
 RETRY_INTERVAL_S = 0.2
 
 
+class MissingParentError(Exception):
+    """The relay has pruned or skipped a block that the ledger has not consumed."""
+
+
 def consume_block(client: RelayClient, store: LedgerStore, event: Event) -> None:
+    """Executes the first valid child of the ledger's tip, and rejects every other new block."""
     if store.has_block(event.block_id):
         store.set_event_cursor(event.id)
         return
+    # This fails for the descendants of a rejected block, so they never appear to be a gap.
+    block = client.get_block(event.block_id)
+    if event.height > 1 and not store.has_block(event.parent_id):
+        raise MissingParentError(
+            f"parent_id={event.parent_id} of the block at height={event.height} was never "
+            "consumed; the relay has pruned it or started at a checkpoint"
+        )
     transactions = client.get_block_transactions(event.block_id)
-    store.execute_block(event, transactions)
+    is_valid = all(len(transaction) <= MAX_TRANSACTION_BYTES for transaction in transactions)
+    if not is_valid or event.height <= store.get_tip_height():
+        client.reject_block(event.block_id)
+        logging.warning("rejected height=%d block_id=%s", event.height, event.block_id)
+        return
+    store.execute_block(event, block, transactions)
     logging.info("consumed height=%d transaction_count=%d", event.height, len(transactions))
 
 
@@ -32,7 +52,9 @@ def consume_blocks(client: RelayClient, store: LedgerStore) -> NoReturn:
         try:
             for event in client.follow_events(cursor):
                 if event.type == "delivered":
-                    consume_block(client, store, event)
+                    # If the chain needs a pruned block, its child raises MissingParentError.
+                    with contextlib.suppress(BlockRejectedError, BlockPrunedError):
+                        consume_block(client, store, event)
                 cursor = event.id
         except UnknownEventIdError:
             logging.warning("the relay was wiped or restored; replaying its log")

@@ -43,7 +43,8 @@ def publish_next_block(client: RelayClient, store: LedgerStore, status: Status) 
     one height, and a block that was lost with the relay's disk is published again unchanged.
     """
     height = status["tip_height"] + 1
-    if status["ready"] and store.get_tip_height() == status["tip_height"]:
+    ledger_tip_id = store.find_block_id(store.get_tip_height()) or status["chain_id"]
+    if status["ready"] and ledger_tip_id == status["tip_id"]:
         store.create_proposal(height, status["tip_id"])
     if proposal := store.find_proposal(height):
         client.publish_block(proposal.parent_id, proposal.transactions)

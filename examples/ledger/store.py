@@ -1,11 +1,12 @@
 """The ledger's durable state. Each method that writes is one SQLite transaction."""
 
+import json
 import sqlite3
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
-from blockrelay_client import Event, decode_transaction_list, encode_transaction_list
+from blockrelay_client import Block, Event, decode_transaction_list, encode_transaction_list
 
 SCHEMA = """
 PRAGMA journal_mode = WAL;
@@ -14,6 +15,8 @@ PRAGMA synchronous = FULL;
 CREATE TABLE IF NOT EXISTS executions (body BLOB PRIMARY KEY, execution_count INTEGER);
 CREATE TABLE IF NOT EXISTS blocks (block_id TEXT PRIMARY KEY, height INTEGER);
 CREATE INDEX IF NOT EXISTS blocks_by_height ON blocks (height);
+-- The executed blocks, for import into a relay that lacks them.
+CREATE TABLE IF NOT EXISTS archive (height INTEGER PRIMARY KEY, block TEXT, list BLOB);
 CREATE TABLE IF NOT EXISTS event_cursor (singleton INTEGER PRIMARY KEY, event_id TEXT);
 CREATE TABLE IF NOT EXISTS proposals (height INTEGER PRIMARY KEY, parent_id TEXT, list BLOB);
 -- pool_epoch identifies the relay pool that has the transaction. An executed transaction keeps its
@@ -32,10 +35,6 @@ class Proposal(NamedTuple):
     transactions: list[bytes]
 
 
-class MissingParentError(Exception):
-    """The relay has pruned or skipped a block that the ledger has not consumed."""
-
-
 class LedgerStore:
     """One connection, for use by one thread."""
 
@@ -48,6 +47,9 @@ class LedgerStore:
 
     def list_unmirrored_transactions(self, pool_epoch: str) -> list[bytes]:
         return self._read_pool("NOT is_executed AND pool_epoch IS NOT ?", pool_epoch)
+
+    def list_pending_transactions(self) -> list[bytes]:
+        return self._read_pool("NOT is_executed")
 
     def set_pool_epoch(self, transactions: Iterable[bytes], pool_epoch: str) -> None:
         self._write_each("UPDATE pool SET pool_epoch = ? WHERE body = ?", transactions, pool_epoch)
@@ -73,13 +75,19 @@ class LedgerStore:
     def get_tip_height(self) -> int:
         return self._database.execute("SELECT max(height) FROM blocks").fetchone()[0] or 0
 
-    def execute_block(self, event: Event, transactions: list[bytes]) -> None:
+    def find_block_id(self, height: int) -> str | None:
+        query = "SELECT block_id FROM blocks WHERE height = ?"
+        row = self._database.execute(query, (height,)).fetchone()
+        return row[0] if row else None
+
+    def find_archived_block(self, height: int) -> tuple[Block, list[bytes]] | None:
+        query = "SELECT block, list FROM archive WHERE height = ?"
+        row = self._database.execute(query, (height,)).fetchone()
+        return (json.loads(row[0]), decode_transaction_list(row[1])) if row else None
+
+    def execute_block(self, event: Event, block: Block, transactions: list[bytes]) -> None:
         """Atomically executes the transactions, records the block and advances the cursor."""
-        if event.height > 1 and not self.has_block(event.parent_id):
-            raise MissingParentError(
-                f"parent_id={event.parent_id} of the block at height={event.height} was never "
-                "consumed; the relay has pruned it or started at a checkpoint"
-            )
+        archive_row = (event.height, json.dumps(block), encode_transaction_list(transactions))
         rows = [(transaction,) for transaction in transactions]
         with self._database as database:
             database.executemany(
@@ -89,11 +97,12 @@ class LedgerStore:
             )
             database.executemany("UPDATE pool SET is_executed = 1 WHERE body = ?", rows)
             database.execute("INSERT INTO blocks VALUES (?, ?)", (event.block_id, event.height))
+            database.execute("INSERT INTO archive VALUES (?, ?, ?)", archive_row)
             database.execute(SET_CURSOR_STATEMENT, (event.id,))
 
     def create_proposal(self, height: int, parent_id: str) -> None:
         """Fixes the contents of this ledger's block at height, unless they are already fixed."""
-        encoded = encode_transaction_list(self._read_pool("NOT is_executed"))
+        encoded = encode_transaction_list(self.list_pending_transactions())
         with self._database as database:
             database.execute(
                 "INSERT OR IGNORE INTO proposals VALUES (?, ?, ?)", (height, parent_id, encoded)

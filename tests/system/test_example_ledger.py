@@ -138,3 +138,24 @@ def test_ledger_stops_instead_of_skipping_pruned_blocks(node, start_ledger, capf
     assert ledger.process.wait(TIMEOUT_S) == 1
     assert "height=2 was never consumed" in capfd.readouterr().err
     assert not ledger.list_blocks()
+
+
+def test_ledger_rejects_an_invalid_branch_and_continues(node, start_ledger):
+    invalid_id = node.publish_block([bytes(3_000)])
+    descendant_ids = node.publish_chain(5, invalid_id)
+    ledger = start_ledger(node, producer_index=0, producer_count=1)
+    wait_until(lambda: node.get_status()["finalized_height"] >= 3, "finality")
+    for block_id in (invalid_id, *descendant_ids):
+        assert node.send_request("GET", f"/v1/blocks/{block_id}").status == 410
+    assert not ledger.get_execution_counts()
+
+
+def test_ledger_imports_its_chain_into_a_wiped_relay_with_retention(start_node, start_ledger):
+    node = start_node(retain_height_count=2)
+    start_ledger(node, producer_index=9, producer_count=10)
+    head_id = node.publish_chain(8)[-1]
+    node.wait_for_status(finalized_id=head_id, prune_height=6)
+    node.stop(signal.SIGKILL)
+    wipe_storage(node)
+    node.start()
+    node.wait_for_status(finalized_id=head_id, held_block_count=3)

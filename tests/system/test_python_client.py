@@ -1,6 +1,7 @@
 """The Python client against real nodes."""
 
 import hashlib
+import shutil
 import signal
 
 import pytest
@@ -56,6 +57,38 @@ def test_ledger_signed_block(client):
     block_id = hashlib.sha256(header).digest()
     signature = key.sign(SIGNATURE_DOMAIN + block_id).signature
     assert client.publish_signed_block(header, signature, [b"body"])["block_id"] == block_id.hex()
+
+
+def test_ledger_decisions(client):
+    head = client.publish_block(CHAIN_ID, [b"valid"])
+    competitor = client.publish_block(CHAIN_ID, [b"invalid"])
+    assert_has_fields(client.set_head(head["block_id"]), relay.ChainState)
+    assert list(client.list_side_blocks()) == [competitor]
+    client.reject_block(competitor["block_id"])
+    with pytest.raises(relay.BlockRejectedError):
+        client.get_block(competitor["block_id"])
+    client.undo_rejection(competitor["block_id"])
+    assert client.import_block(competitor, [b"invalid"]) == competitor
+
+    child_id = client.publish_block(head["block_id"], [])["block_id"]
+    assert client.set_head(child_id, child_id)["finalized_height"] == 2
+    assert client.prune_blocks(2) == 2
+    assert client.undo_prune(1) == 1
+    assert client.import_block(head, [b"valid"]) == head
+
+
+def test_copied_data_directory_does_not_reach_the_original_node(node, tmp_path):
+    for name in ("addresses.json", "api.token"):
+        shutil.copy(node.directory / name, tmp_path)
+    with pytest.raises(relay.RelayUnavailableError, match="421 wrong_node"):
+        relay.RelayClient(tmp_path).publish_block(CHAIN_ID, [])
+    assert node.get_status()["tip_height"] == 0
+
+
+def test_unix_socket(start_node, tmp_path):
+    node = start_node(api_socket=tmp_path / "api.socket")
+    client = relay.RelayClient(relay.Endpoint(f"unix:{tmp_path}/api.socket", node.token))
+    assert client.get_status()["node_id"] == node.node_id
 
 
 def test_peer_requests(client, start_node):

@@ -117,7 +117,7 @@ class RelayClient:
     def list_blocks(self, height: int) -> list[Block]:
         return cast(list[Block], self._request_json("GET", f"/v1/blocks?height={height}")["blocks"])
 
-    def list_side_blocks(self) -> Generator[dict[str, Any], None, None]:
+    def list_side_blocks(self) -> Generator[Block, None, None]:
         """Yields the stored orphans and side branches, which reject_block can delete."""
         query = ""
         while True:

@@ -46,6 +46,11 @@ class ChainState(TypedDict):
     tip_height: int
 
 
+class OperatorWarning(TypedDict):
+    kind: str
+    message: str
+
+
 class Status(ChainState):
     node_id: str
     stream_key: str
@@ -55,11 +60,14 @@ class Status(ChainState):
     version: str
     ready: bool
     not_ready_reason: str | None
+    warnings: list[OperatorWarning]
+    has_ledger_producers: bool
     peer_count: int
     prune_height: int
     held_block_count: int
     undelivered_block_count: int
     missing_block_count: int
+    delayed_block_count: int
     stored_bytes: int
     pool_transaction_count: int
     pool_bytes: int
