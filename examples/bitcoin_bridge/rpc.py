@@ -1,0 +1,77 @@
+"""A client of Bitcoin's JSON-RPC interface."""
+
+import base64
+import json
+from collections.abc import Iterable, Sequence
+from http.client import HTTPConnection, HTTPException
+from pathlib import Path
+from typing import Any
+
+NOT_FOUND_CODE = -5
+DECODE_FAILED_CODE = -22
+# Validating a large block can take minutes.
+TIMEOUT_S = 600
+
+
+class RpcError(Exception):
+    """code is the node's error code, or None if the node did not answer."""
+
+    def __init__(self, message: str, code: int | None = None) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+class AuthenticationError(Exception):
+    """The node refuses the credentials."""
+
+
+class RpcClient:
+    """One connection, for use by one thread. A restart of the node makes one call fail."""
+
+    def __init__(self, address: str, cookie_path: Path) -> None:
+        self._connection = HTTPConnection(address, timeout=TIMEOUT_S)
+        self._cookie_path = cookie_path
+
+    def call_method(self, method: str, *parameters: object) -> Any:
+        reply = self._send_request({"method": method, "params": parameters})
+        if error := reply["error"]:
+            raise RpcError(f"{method}: {error['message']!r}", error["code"])
+        return reply["result"]
+
+    def call_batch(self, method: str, parameter_lists: Iterable[Sequence[object]]) -> list[Any]:
+        """Returns the results in order, with None for each call that failed."""
+        calls = [{"method": method, "params": parameters} for parameters in parameter_lists]
+        return [reply["result"] for reply in self._send_request(calls)]
+
+    def has_block(self, native_id: str) -> bool:
+        """Returns whether the node has received the block's transactions."""
+        try:
+            return bool(self.call_method("getblockheader", native_id)["nTx"])
+        except RpcError as error:
+            if error.code != NOT_FOUND_CODE:
+                raise
+            return False
+
+    def read_block(self, native_id: str) -> bytes:
+        return bytes.fromhex(self.call_method("getblock", native_id, 0))
+
+    def _read_authorization(self) -> str:
+        credentials = self._cookie_path.read_text(encoding="utf-8-sig").strip()
+        return "Basic " + base64.b64encode(credentials.encode()).decode()
+
+    def _send_request(self, request: object) -> Any:
+        try:
+            # The node writes a new cookie at each start.
+            authorization = self._read_authorization()
+            self._connection.request(
+                "POST", "/", json.dumps(request).encode(), {"Authorization": authorization}
+            )
+            response = self._connection.getresponse()
+            if response.status == 401 and authorization == self._read_authorization():
+                raise AuthenticationError(
+                    f"the node refuses the credentials in {self._cookie_path}"
+                )
+            return json.load(response)
+        except (OSError, HTTPException, json.JSONDecodeError) as error:
+            self._connection.close()
+            raise RpcError(f"the node did not answer: {error}") from error

@@ -1,0 +1,153 @@
+"""Runs examples/bitcoin_bridge between unmodified litecoind nodes that have no peers."""
+
+import contextlib
+import signal
+import time
+
+import pytest
+
+from bitcoin_bridge.native_block import join_block, split_block
+from blockrelay_client import RelayClient
+from litecoin_site import FEE, OUTPUT_SCRIPT, LitecoinSite, make_transaction
+from node_process import wait_until
+
+COINBASE_VALUE = 50 * 10**8
+OUTPUT_COUNT = 120
+
+
+@pytest.fixture
+def start_site(start_node):
+    with contextlib.ExitStack() as cleanup:
+
+        def start_processes(peer_sites, *bridge_options):
+            site = LitecoinSite(start_node(*(peer.relay for peer in peer_sites)), *bridge_options)
+            for process in (site.ledger, site.bridge):
+                process.start()
+                cleanup.callback(process.stop)
+            return site
+
+        yield start_processes
+
+
+def wait_for_head(sites, native_id):
+    for site in sites:
+        site.wait_for_head(native_id)
+
+
+def create_payments(sites):
+    """Returns independent transactions that every node accepts."""
+    native_ids = sites[0].mine_blocks(101)
+    coinbase_id = sites[0].call_method("getblock", native_ids[0])["tx"][0]
+    funding = make_transaction(coinbase_id, 0, COINBASE_VALUE, OUTPUT_COUNT)
+    funding_id = sites[0].call_method("sendrawtransaction", funding.hex(), 0)
+    wait_for_head(sites, sites[0].mine_blocks(1)[0])
+    value = (COINBASE_VALUE - FEE) // OUTPUT_COUNT
+    return [make_transaction(funding_id, index, value, 2) for index in range(OUTPUT_COUNT)]
+
+
+def test_six_unlinked_nodes_stay_on_one_chain(start_site):
+    sites = []
+    for index in range(6):
+        options = ["--publish"] if index in (0, 5) else []
+        sites.append(start_site(sites[-2:], "--finality-depth=20", *options))
+    first_miner, second_miner = sites[0], sites[5]
+    payments = create_payments(sites)
+
+    # Each pool lacks another sixth of the payments.
+    for site_index, site in enumerate(sites):
+        for index, payment in enumerate(payments):
+            if index % 6 != site_index:
+                site.call_method("sendrawtransaction", payment.hex(), 0)
+    for site in sites:
+        site.relay.wait_for_status(pool_transaction_count=100)
+    for miner, transaction_count in ((second_miner, 101), (first_miner, 21)):
+        (native_id,) = miner.mine_blocks(1)
+        wait_for_head(sites, native_id)
+        assert miner.call_method("getblockheader", native_id)["nTx"] == transaction_count
+        assert len({site.call_method("getblock", native_id, 0) for site in sites}) == 1
+    for site in sites:
+        site.relay.wait_for_status(pool_transaction_count=0)
+
+    # The second miner builds a longer branch while its bridge is down.
+    second_miner.bridge.stop()
+    stale_ids = first_miner.mine_blocks(2)
+    wait_for_head(sites[:5], stale_ids[-1])
+    branch_ids = second_miner.mine_blocks(3, script=b"\x51")
+    second_miner.bridge.start()
+    wait_for_head(sites, branch_ids[-1])
+    for site in sites[:5]:
+        assert site.call_method("getblockheader", stale_ids[0])["confirmations"] == -1
+
+    for killed_site, miner in ((sites[2], first_miner), (first_miner, second_miner)):
+        for process in (killed_site.ledger, killed_site.relay, killed_site.bridge):
+            miner.mine_blocks(1)
+            process.stop(signal.SIGKILL)
+            native_ids = miner.mine_blocks(2)
+            process.start()
+            wait_for_head(sites, native_ids[-1])
+
+    wait_for_head(sites, first_miner.mine_blocks(1)[0])
+    for site in sites:
+        assert site.call_method("getconnectioncount") == 0
+        assert site.relay.get_status()["finalized_height"] == site.call_method("getblockcount") - 20
+
+
+def test_invalid_blocks_are_rejected_and_the_valid_one_is_accepted(start_site):
+    site, miner = start_site([]), start_site([])
+    native_ids = miner.mine_blocks(2)
+    entries, child_entries = (
+        split_block(bytes.fromhex(miner.call_method("getblock", native_id, 0)))
+        for native_id in native_ids
+    )
+    client = RelayClient(site.relay.directory)
+    chain_id = client.get_status()["chain_id"]
+    for native_id, invalid_entries in (
+        (native_ids[0], []),
+        (native_ids[1], entries),
+        (native_ids[1], child_entries),
+        (native_ids[0], entries[:1]),
+        (native_ids[0], [entries[0], entries[1][:-1] + b"\1"]),
+    ):
+        block = client.publish_block(chain_id, invalid_entries, bytes.fromhex(native_id))
+        target = f"/v1/blocks/{block['block_id']}"
+        wait_until(
+            lambda target=target: site.relay.send_request("GET", target).status == 410, target
+        )
+    client.publish_block(chain_id, entries, bytes.fromhex(native_ids[0]))
+    site.wait_for_head(native_ids[0])
+
+
+def test_block_from_the_future_is_submitted_once_its_time_has_come(start_site):
+    miner = start_site([], "--publish")
+    site = start_site([miner])
+    site.wait_for_head(miner.mine_blocks(1)[0])
+    future_time = int(time.time()) + 3 * 3600
+    miner.call_method("setmocktime", future_time)
+    (native_id,) = miner.mine_blocks(1)
+    wait_until(lambda: "time-too-new" in site.ledger.log_path.read_text(), "a refused block")
+    site.call_method("setmocktime", future_time)
+    site.wait_for_head(native_id)
+
+
+def test_extension_block_travels_in_the_first_entry():
+    witness_transaction = make_transaction("11" * 32, 0, COINBASE_VALUE, 3)
+    body = witness_transaction[6:-7]
+    transactions = [witness_transaction, b"\2\0\0\0" + body + bytes(4)] * 150
+    transactions.append(b"\2\0\0\0\0\x08" + body + bytes(5))
+    prefix = bytes(80) + b"\xfd\x2d\x01"
+    block = prefix + b"".join(transactions) + b"extension"
+    assert split_block(block) == [prefix + b"extension", *transactions]
+    assert join_block(split_block(block)) == block
+
+
+def test_bridge_joins_a_running_chain_and_publishes_a_gossiped_ancestor(start_site):
+    outsider = start_site([])
+    miner = start_site([], "--base-height=2", "--publish", f"--coinbase-tag={OUTPUT_SCRIPT.hex()}")
+    site = start_site([miner], "--base-height=2")
+    native_ids = outsider.mine_blocks(3, script=b"\x51")
+    for receiver, block_count in ((site, 2), (miner, 3)):
+        wait_until(receiver.find_best_id, "litecoind's start")
+        for native_id in native_ids[:block_count]:
+            receiver.call_method("submitblock", outsider.call_method("getblock", native_id, 0))
+    site.wait_for_head(miner.mine_blocks(1)[0])
+    assert site.relay.get_status()["held_block_count"] == 2
