@@ -15,6 +15,6 @@ find_package(fmt REQUIRED)
 enable_testing()
 include(cmake/targets.cmake)
 
-foreach(directory src testnet tests bench fuzz experiments packaging)
+foreach(directory src testnet tests bench fuzz experiments examples packaging)
   add_subdirectory(${directory})
 endforeach()

@@ -6,7 +6,7 @@ function(add_blockrelay_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_library(blockrelay_${name} STATIC ${sources})
   target_include_directories(blockrelay_${name}
-    PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+    PUBLIC "$<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src;${PROJECT_SOURCE_DIR}>")
   target_link_libraries(blockrelay_${name} PUBLIC ${ARGN})
 endfunction()
 

@@ -1,20 +1,37 @@
 include(GNUInstallDirs)
+include(development.cmake)
+
+function(install_compressed_file source name destination)
+  set(output ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
+  add_custom_command(OUTPUT ${output} DEPENDS ${source}
+    COMMAND gzip --best --no-name --stdout ${source} > ${output})
+  add_custom_target(compress_${name} ALL DEPENDS ${output})
+  install(FILES ${output} DESTINATION ${destination})
+endfunction()
+
+set(share_directory ${CMAKE_INSTALL_DATADIR}/blockrelay)
 install(FILES blockrelay.service DESTINATION lib/systemd/system)
-install(FILES monitoring/alerts.yml monitoring/dashboard.json
-  DESTINATION ${CMAKE_INSTALL_DATADIR}/blockrelay)
+install(FILES monitoring/alerts.yml monitoring/dashboard.json DESTINATION ${share_directory})
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION ${share_directory}
+  PATTERN examples/CMakeLists.txt EXCLUDE PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/clients/python/blockrelay_client
+  DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
-install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
-install(FILES blockrelay.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
+install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright)
+install_compressed_file(${PROJECT_SOURCE_DIR}/CHANGELOG.md changelog ${CMAKE_INSTALL_DOCDIR})
+install_compressed_file(${CMAKE_CURRENT_SOURCE_DIR}/blockrelay.1 blockrelay.1
+  ${CMAKE_INSTALL_MANDIR}/man1)
 
 set(CPACK_GENERATOR DEB)
-set(CPACK_PACKAGE_CONTACT "blockrelay maintainers")
+set(CPACK_PACKAGE_CONTACT "The blockrelay authors <maintainers@blockrelay.invalid>"
+  CACHE STRING "The package's Maintainer field")
 set(CPACK_PACKAGE_DESCRIPTION
   "Relays large blocks between the nodes of a ledger, reconstructing each block
 from the local transaction pool and erasure-coded symbols from peers.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, python3 (>= 3.11)")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

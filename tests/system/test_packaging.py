@@ -1,5 +1,7 @@
 """Builds the Debian package and the Python client's wheel, and uses them outside the checkout."""
 
+import gzip
+import os
 import re
 import shutil
 import subprocess
@@ -10,11 +12,11 @@ import pytest
 
 import node_process
 from block_format import encode_list, make_transactions
-from node_process import BIN_DIRECTORY, REPOSITORY, get_program_output
+from node_process import BIN_DIRECTORY, REPOSITORY, TIMEOUT_S, get_program_output
 
 BUILD_DIRECTORY = BIN_DIRECTORY.resolve().parent
 UNIT_PATH = "lib/systemd/system/blockrelay.service"
-MANUAL_PATH = "share/man/man1/blockrelay.1"
+MANUAL_PATH = "share/man/man1/blockrelay.1.gz"
 
 
 def run_command(*command, cwd=None):
@@ -50,7 +52,11 @@ def test_cmake_installs_the_files_of_the_package(package_prefix, tmp_path):
     run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", tmp_path)
     assert list_files(tmp_path) == list_files(package_prefix)
     assert list_files(tmp_path / "bin") == {"blockrelay"}
-    assert list_files(tmp_path / "share/blockrelay") == {"alerts.yml", "dashboard.json"}
+    assert set(os.listdir(tmp_path / "share/blockrelay")) == {
+        "alerts.yml",
+        "dashboard.json",
+        "examples",
+    }
 
 
 def test_packaged_program_relays_a_block(package_prefix, start_node, monkeypatch):
@@ -65,8 +71,50 @@ def test_packaged_program_relays_a_block(package_prefix, start_node, monkeypatch
     assert receiver.wait_for_transactions(block_id) == encoded
 
 
+def test_package_has_no_lintian_error_and_is_hardened(package_path):
+    assert "hardening" not in run_command(
+        "lintian", "--fail-on=error", "--display-info", package_path
+    )
+
+
+def test_packaged_bridge_runs_as_documented(package_prefix, tmp_path):
+    page = (package_prefix / "share/doc/blockrelay/bridge.md").read_text()
+    script = page.partition("```sh\n")[2].partition("```")[0]
+    environment = {
+        "HOME": tmp_path,
+        "PATH": f"{package_prefix}/bin:/usr/bin:/bin",
+        "PYTHONDONTWRITEBYTECODE": "1",
+        "PYTHONPATH": f"{package_prefix}/lib/python3/dist-packages:"
+        f"{package_prefix}/share/blockrelay/examples",
+    }
+    command = ["timeout", str(TIMEOUT_S), "bash", "-ec", script]
+    output = subprocess.check_output(command, cwd=tmp_path, env=environment, text=True)
+    *_, mined_id, received_id = re.findall(r"\w{64}", output)
+    assert mined_id == received_id
+
+
+def test_embedded_ledger_builds_against_the_cmake_package(package_prefix, tmp_path):
+    run_command(
+        "cmake", "--install", BUILD_DIRECTORY, "--component=development", "--prefix", tmp_path
+    )
+    source_directory = package_prefix / "share/blockrelay/examples/embedded_ledger"
+    build_directory = tmp_path / "build"
+    run_command(
+        "cmake",
+        "-GNinja",
+        "-B",
+        build_directory,
+        f"-DCMAKE_PREFIX_PATH={tmp_path}",
+        source_directory,
+    )
+    run_command("cmake", "--build", build_directory)
+    command = (build_directory / "embedded_ledger", tmp_path / "data")
+    assert run_command(*command, "a", "b") == 'height 1: "a" "b"\n'
+    assert run_command(*command, "c") == 'height 1: "a" "b"\nheight 2: "c"\n'
+
+
 def test_manual_covers_every_command_and_option(package_prefix):
-    manual = (package_prefix / MANUAL_PATH).read_text()
+    manual = gzip.decompress((package_prefix / MANUAL_PATH).read_bytes()).decode()
     manual_words = set(re.findall(r"[\w-]+", re.sub(r"\\f[BIR]|\\", "", manual)))
     usage = get_program_output("--help")
     commands = re.findall(r"^  ([a-z-]+) ", usage.partition("Subcommands:")[2], re.MULTILINE)
