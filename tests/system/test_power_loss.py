@@ -21,14 +21,17 @@ def make_command(name, directory):
 
 
 def read_entries(directory, entry_type):
-    """Returns the entries of node0."""
+    """Returns the entries of node0 and of the ledger's node."""
+    names = ("node0", "ledger-node")
     path = directory / "record.jsonl"
     entries = map(json.loads, path.read_text().split("\n")[:-1] if path.exists() else [])
-    return [entry for entry in entries if entry["type"] == entry_type and entry["node"] == "node0"]
+    return [entry for entry in entries if entry["type"] == entry_type and entry["node"] in names]
 
 
 def run_and_kill_load(directory):
-    expected_counts = {key: len(read_entries(directory, key)) + 5 for key in ("publish", "event")}
+    expected_counts = {
+        key: len(read_entries(directory, key)) + 5 for key in ("publish", "event", "heights")
+    }
 
     def has_enough_entries():
         assert load.poll() is None
@@ -60,6 +63,13 @@ def test_check_detects_a_deleted_block_file(tmp_path):
     block_id = read_entries(tmp_path, "publish")[0]["block_id"]
     (tmp_path / f"data/node0/blocks/{block_id}.block").unlink()
     assert f"node0: block {block_id} is unreadable" in run_check(tmp_path, expected_status=1)
+
+
+def test_check_detects_lost_decisions(tmp_path):
+    run_and_kill_load(tmp_path)
+    for path in tmp_path.glob("data/ledger-node/index.sqlite*"):
+        path.unlink()
+    assert "ledger-node: head_height=0" in run_check(tmp_path, expected_status=1)
 
 
 def test_check_detects_a_rebuilt_event_log(tmp_path):

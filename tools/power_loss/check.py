@@ -11,7 +11,8 @@ from blockrelay_client.connection import open_response, read_endpoint
 from blockrelay_client.event_stream import parse_events
 from local_node import CheckError
 
-from .cluster import NODE_NAMES, Cluster
+from .cluster import LEDGER_NODE_NAME, NODE_NAMES, Cluster
+from .decisions import check_decisions
 from .record import Record
 
 # Below the 15 s between an idle stream's comments, so that a log that is too short is an error.
@@ -124,6 +125,8 @@ def check_nodes(cluster: Cluster, record: Record) -> None:
     if not record.publish_counts or not record.publish_counts[-1] or not record.events:
         raise CheckError(f"{record.path} has no event, or no publish reply from the latest load")
     print(f"confirmed publish calls in each load: {record.publish_counts}", flush=True)
+    with cluster.run_node(LEDGER_NODE_NAME, record.public_key) as ledger_client:
+        check_decisions(cluster, ledger_client, record)
     logs = {}
     for name in NODE_NAMES:
         with cluster.run_node(name, record.public_key):

@@ -8,6 +8,7 @@ from blockrelay_client import RelayClient
 from local_node import NodeLauncher, wait_until
 
 NODE_NAMES = ("node0", "node1", "node2", "node3")
+LEDGER_NODE_NAME = "ledger-node"
 
 
 class Cluster(NodeLauncher):
@@ -20,7 +21,7 @@ class Cluster(NodeLauncher):
     def create_nodes(self) -> str:
         """Returns the producer's public key. Calls no fsync: the program must do so itself."""
         self.directory.mkdir(parents=True, exist_ok=True)
-        for name in NODE_NAMES:
+        for name in (*NODE_NAMES, LEDGER_NODE_NAME):
             self.create_node(name)
         return self.create_producer_key()
 

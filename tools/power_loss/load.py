@@ -12,7 +12,8 @@ from hashlib import sha256
 from blockrelay_client import RelayClient, RelayError, encode_transaction_list
 from local_node import CheckError
 
-from .cluster import Cluster
+from .cluster import LEDGER_NODE_NAME, Cluster
+from .decisions import make_decisions
 from .record import Record
 
 # Mostly small blocks, so that a power loss is likely to interrupt a commit. The largest is 4 MB.
@@ -67,20 +68,25 @@ def _record_events(name: str, clients: Clients, record: Record) -> None:
         record.append_entry("event", node=name, event=asdict(event))
 
 
-def _run_workers(clients: Clients, record: Record, timeout_s: float, seed: int) -> str:
+def _run_workers(
+    clients: Clients, ledger_client: RelayClient, record: Record, timeout_s: float, seed: int
+) -> str:
     """Returns the first error."""
     errors: queue.Queue[str] = queue.Queue()
 
-    def run_worker(worker: Callable[[str, Clients, Record], None], name: str) -> None:
+    def run_worker(worker: Callable[[], None], name: str) -> None:
         try:
-            worker(name, clients, record)
+            worker()
         except (OSError, RelayError) as error:
             time.sleep(ERROR_DELAY_S)
             errors.put(f"{name}: {error}")
 
+    workers = [(partial(make_decisions, ledger_client, record), LEDGER_NODE_NAME)]
     for name in clients:
-        for worker in (_record_events, partial(_publish_blocks, seed=seed)):
-            threading.Thread(target=run_worker, args=(worker, name), daemon=True).start()
+        workers.append((partial(_record_events, name, clients, record), name))
+        workers.append((partial(_publish_blocks, name, clients, record, seed), name))
+    for arguments in workers:
+        threading.Thread(target=run_worker, args=arguments, daemon=True).start()
     print(f"publishing; cut the power within {timeout_s:g} s", flush=True)
     try:
         return errors.get(timeout=timeout_s)
@@ -94,8 +100,11 @@ def run_load(cluster: Cluster, record: Record, seed: int) -> None:
     public_key = record.public_key or cluster.create_nodes()
     record.append_entry("load_start", public_key=public_key)
     try:
-        with cluster.run_connected_nodes(public_key, LINKS) as clients:
-            raise CheckError(_run_workers(clients, record, cluster.timeout_s, seed))
+        with (
+            cluster.run_connected_nodes(public_key, LINKS) as clients,
+            cluster.run_node(LEDGER_NODE_NAME, public_key) as ledger_client,
+        ):
+            raise CheckError(_run_workers(clients, ledger_client, record, cluster.timeout_s, seed))
     except BaseException as error:
         record.append_entry("load_end", error=repr(error))
         raise

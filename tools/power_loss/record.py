@@ -21,6 +21,8 @@ class Record:
         self.load_error = ""  # Why the latest load ended, unless it was killed.
         self.signatures: defaultdict[str, dict[str, str]] = defaultdict(dict)  # By node, block ID.
         self.events: defaultdict[str, list[Event]] = defaultdict(list)  # By node.
+        self.heights: dict[str, int] = {}  # Of the ledger's node, by status field.
+        self.rejected_ids: list[str] = []
         self._lock = threading.Lock()
         *lines, partial_line = (path.read_bytes() if path.exists() else b"").split(b"\n")
         if partial_line:  # The writer was killed inside a write.
@@ -48,5 +50,9 @@ class Record:
                 self.publish_counts[-1] += 1
             case "event":
                 self.events[entry["node"]].append(Event(**entry["event"]))
+            case "heights":
+                self.heights |= entry["heights"]
+            case "rejection":
+                self.rejected_ids += entry["block_ids"]
             case entry_type:
                 raise ValueError(f"type={entry_type!r} is unknown")

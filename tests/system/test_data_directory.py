@@ -1,0 +1,78 @@
+"""A data directory of version 0.2.0, and a long prune."""
+
+import contextlib
+import hashlib
+import json
+import shutil
+import sqlite3
+from concurrent.futures import ThreadPoolExecutor
+
+from node_process import REPOSITORY, wait_until
+
+FORMAT_2_DIRECTORY = REPOSITORY / "tests/storage/format-2"
+
+
+def assert_contains(actual, expected):
+    """An object of a later version may have additional fields."""
+    if isinstance(expected, dict):
+        for key, value in expected.items():
+            assert_contains(actual[key], value)
+    elif isinstance(expected, list):
+        for actual_item, expected_item in zip(actual, expected, strict=True):
+            assert_contains(actual_item, expected_item)
+    else:
+        assert actual == expected
+
+
+def test_format_2_directory_keeps_every_block_event_id_and_producer(node):
+    expected = json.loads((FORMAT_2_DIRECTORY / "expected.json").read_text())
+    node.stop()
+    shutil.copytree(FORMAT_2_DIRECTORY / "data", node.directory, dirs_exist_ok=True)
+    for _ in range(2):
+        node.stop()
+        node.start()
+        assert_contains(node.get_status(), expected["status"])
+        assert_contains(node.read_events(len(expected["events"])), expected["events"])
+        for target, response in expected["responses"].items():
+            body = node.send_request("GET", target).get_json(response["status"])
+            assert_contains(body, response["body"])
+        for block_id, list_sha256 in expected["list_sha256"].items():
+            assert hashlib.sha256(node.wait_for_transactions(block_id)).hexdigest() == list_sha256
+
+    tip, competitor = node.get_json("/v1/blocks?height=4")["blocks"]
+    node.send_request("POST", f"/v1/blocks/{tip['block_id']}/reject").get_json()
+    assert node.get_status()["tip_id"] == competitor["block_id"]
+
+
+def add_prunable_blocks(directory, block_count):
+    """Adds invalid blocks at height 3 to a format 2 index. A prune reads no header or file."""
+    block_ids = [hashlib.sha256(b"%d" % index).digest() for index in range(block_count)]
+    with contextlib.closing(sqlite3.connect(directory / "index.sqlite")) as index, index:
+        index.executemany(
+            "INSERT INTO blocks VALUES (?1, ?2, ?2, 3, 2, NULL, 0, zeroblob(250))",
+            enumerate(block_ids, start=100),
+        )
+        index.execute(
+            "UPDATE totals SET event_sequence = 100 + ?1, held_count = held_count + ?1",
+            [block_count],
+        )
+        index.execute("DELETE FROM records WHERE name = 'producers'")
+    paths = [directory / f"blocks/{block_id.hex()}.block" for block_id in block_ids]
+    for path in paths:
+        path.touch()
+    return paths
+
+
+def test_block_is_saved_during_a_long_prune(node):
+    node.stop()
+    shutil.copytree(FORMAT_2_DIRECTORY / "data", node.directory, dirs_exist_ok=True)
+    paths = add_prunable_blocks(node.directory, 20_000)
+    node.start()
+    tip_id = node.get_status()["tip_id"]
+    with ThreadPoolExecutor() as executor:
+        prune = executor.submit(node.send_request, "POST", "/v1/prune", {"below_height": 4})
+        wait_until(lambda: not paths[0].exists(), "the start of the prune")
+        node.publish_block([b"new"], tip_id)
+        assert paths[-1].exists()
+        prune.result().get_json()
+    assert not any(path.exists() for path in paths)
