@@ -97,6 +97,20 @@ void replay_events(benchmark::State& state) {
   state.SetItemsProcessed(event_count);
 }
 
+/// Rejects the top of the chain and undoes that. The argument is the number of blocks.
+void reject_branch(benchmark::State& state) {
+  DiskBlockStore store(get_large_store_options());
+  const BlockId block_id =
+      store.find_blocks_at_height(kLargeStoreBlockCount + 1 - state.range(0)).at(0).block_id;
+  for (auto _ : state) {
+    store.reject_block(block_id);
+    state.PauseTiming();
+    store.undo_rejection(block_id);
+    state.ResumeTiming();
+  }
+}
+
+BENCHMARK(reject_branch)->Arg(1)->Arg(10'000)->Iterations(3)->Unit(benchmark::kMillisecond);
 BENCHMARK(save_blocks)
     ->ArgsProduct({{500, 9'375, 150'000}, {0, 1}})
     ->Iterations(16)

@@ -88,7 +88,7 @@ std::vector<BlockRow> read_block_rows(Query query) {
 }
 
 IndexTotals read_index_totals(Database& database) {
-  Query query = database.start_query("SELECT * FROM totals, pruning");
+  Query query = database.start_query("SELECT * FROM totals, decisions, pruning");
   if (!query.read_row()) {
     throw StorageError(fmt::format("the index has no totals; {}", kIndexRepairAdvice));
   }
@@ -108,16 +108,18 @@ IndexTotals read_index_totals(Database& database) {
 void write_index_totals(Database& database, const IndexTotals& totals) {
   database.run_update(
       "UPDATE totals SET event_sequence = ?, log_entry_count = ?, log_digest = ?, tip_height = ?,"
-      " tip_id = ?, max_height = ?, held_count = ?, waiting_count = ?, list_bytes = ?,"
-      " root_height = ?, root_id = ?, head_height = ?, head_id = ?, finalized_height = ?,"
-      " finalized_id = ?",
+      " tip_id = ?, max_height = ?, held_count = ?, waiting_count = ?, list_bytes = ?",
       totals.event_sequence, totals.log_end.entry_count, totals.log_end.digest, totals.tip.height,
       totals.tip.block_id, totals.max_height, totals.held_count, totals.waiting_count,
-      totals.list_bytes, totals.root.height, totals.root.block_id,
-      totals.head.value_or(BlockReference()).height, get_optional_id(totals.head),
-      totals.finalized.value_or(BlockReference()).height, get_optional_id(totals.finalized));
-  database.run_update("UPDATE pruning SET below_height = ?1 WHERE below_height != ?1",
-                      totals.prune_height);
+      totals.list_bytes);
+  // SQLite writes no page whose contents stay the same.
+  database.run_update(
+      "UPDATE decisions SET root_height = ?, root_id = ?, head_height = ?, head_id = ?,"
+      " finalized_height = ?, finalized_id = ?",
+      totals.root.height, totals.root.block_id, totals.head.value_or(BlockReference()).height,
+      get_optional_id(totals.head), totals.finalized.value_or(BlockReference()).height,
+      get_optional_id(totals.finalized));
+  database.run_update("UPDATE pruning SET below_height = ?", totals.prune_height);
 }
 
 std::optional<BlockRow> SqliteTables::find_row(const BlockId& block_id) {

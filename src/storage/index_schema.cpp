@@ -60,12 +60,9 @@ constexpr const char* kVersion2Additions = R"sql(
 
 /// Rewrites no row of blocks either.
 constexpr const char* kVersion3Additions = R"sql(
-  ALTER TABLE totals ADD root_height;
-  ALTER TABLE totals ADD root_id;
-  ALTER TABLE totals ADD head_height;
-  ALTER TABLE totals ADD head_id;
-  ALTER TABLE totals ADD finalized_height;
-  ALTER TABLE totals ADD finalized_id;
+  CREATE TABLE decisions (
+    root_height, root_id, head_height, head_id, finalized_height, finalized_id);
+  INSERT INTO decisions DEFAULT VALUES;
   CREATE INDEX blocks_by_parent ON blocks (parent_id);
   -- The BlockMark bits of the blocks that have any. In a table of their own, a rejection or a
   -- reorganisation writes one page for 400 blocks instead of one for 11.
