@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "base/whole_file.h"
 #include "daemon/config.h"
@@ -36,7 +37,12 @@ void apply_scalar(NodeConfig& config, const ConfigOption& option, const std::str
                   const toml::node& node) {
   const std::string field_name = format_location(path, node.source()) + ": " + option.key;
   const auto require_type = [&](bool has_type, std::string_view type_name) {
-    if (!has_type) throw InputError(fmt::format("{} must be {}", field_name, type_name));
+    if (!has_type) {
+      std::ostringstream actual_type;
+      actual_type << node.type();
+      throw InputError(fmt::format("{} must be {}, but has the type {}", field_name, type_name,
+                                   actual_type.str()));
+    }
   };
   std::string value;
   if (option.type == ConfigOption::Type::kBoolean) {

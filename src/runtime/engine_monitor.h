@@ -5,7 +5,7 @@
 
 #include "base/duration_histogram.h"
 #include "base/logger.h"
-#include "engine/diagnostics.h"
+#include "diagnostics/block_stages.h"
 #include "runtime/event_notifier.h"
 
 namespace blockrelay {

@@ -1,8 +1,8 @@
 // A consistent copy of everything that a node measures.
 #pragma once
 
+#include "diagnostics/named_counters.h"
 #include "engine/engine.h"
-#include "engine/named_counters.h"
 #include "runtime/engine_monitor.h"
 
 namespace blockrelay {
