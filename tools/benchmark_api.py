@@ -116,7 +116,11 @@ def start_node(program: Path, directory: Path) -> Iterator[Connection]:
 
 
 class Benchmark:
-    def __init__(self, connection: Connection, size_factor: float) -> None:
+    def __init__(
+        self, program: Path, data_directory: Path, connection: Connection, size_factor: float
+    ) -> None:
+        self.program = program
+        self.data_directory = data_directory
         self.connection = connection
         self.size_factor = size_factor
         self.generator = random.Random(1)
@@ -169,13 +173,31 @@ class Benchmark:
             self.connection.reader.readinto(output)
         check_equal("list_matches", output == expected, True)
 
+    def measure_publish(self, name: str, body: bytes) -> str:
+        request = self.build_publish_request(body)
+        start_time = time.monotonic()
+        with self.measure_operation(name, len(body) / 1e6, "MB"):
+            block_id = self.publish_block(request)
+        request = self.connection.build_request("GET", "/v1/diagnostics")
+        summary = self.connection.request_json(request)["blocks"][-1]
+        duration_s = summary["started_at_monotonic_ms"] / 1e3 - start_time
+        self.durations_s[f"{name}, until signed", len(body) / 1e6, "MB"].append(duration_s)
+        return block_id
+
     def measure_blocks(self, body: bytes, repetition_count: int) -> None:
         block_ids = []
         for _ in range(repetition_count):
-            request = self.build_publish_request(body)
-            with self.measure_operation("publish", len(body) / 1e6, "MB"):
-                block_ids.append(self.publish_block(request))
+            block_ids.append(self.measure_publish("publish", body))
             self.measure_read("read from memory", block_ids[-1], body)
+        transaction_bytes = min(len(body), 4_000_000)
+        large_body = encode_transaction_list(
+            [
+                self.generator.randbytes(transaction_bytes)
+                for _ in range(len(body) // transaction_bytes)
+            ]
+        )
+        for _ in range(repetition_count):
+            self.measure_publish("publish large transactions", large_body)
         # These also evict the large blocks from the node's memory.
         for _ in range(max(16, int(REPLAYED_BLOCK_COUNT * self.size_factor))):
             self.publish_block(self.build_publish_request(b""))
@@ -183,14 +205,14 @@ class Benchmark:
             for block_id in block_ids:
                 self.measure_read(name, block_id, body)
 
-    def measure_replay(self, data_directory: Path) -> None:
-        with contextlib.closing(Connection(data_directory)) as connection:
+    def measure_replay(self) -> None:
+        with contextlib.closing(Connection(self.data_directory)) as connection:
             request = connection.build_request("GET", "/v1/events")
             with self.measure_operation("event replay", 2 * self.block_count, "events"):
                 events = connection.send_pipelined(request, b"}\n", 2 * self.block_count)
         check_equal("delivered_count", events.count(b"event: delivered"), self.block_count)
 
-    def measure_all_operations(self, data_directory: Path, repetition_count: int) -> None:
+    def measure_all_operations(self, repetition_count: int) -> None:
         count = int(BLOCK_TRANSACTION_COUNT * self.size_factor)
         body = encode_transaction_list(make_transactions(self.generator, count))
         # One block's transactions stay in the pool throughout.
@@ -205,7 +227,7 @@ class Benchmark:
             self.measure_pool("whole block", transactions, count)
         self.measure_blocks(body, repetition_count)
         for _ in range(repetition_count):
-            self.measure_replay(data_directory)
+            self.measure_replay()
 
     def print_rows(self) -> None:
         for (name, amount, unit), durations_s in self.durations_s.items():
@@ -217,8 +239,8 @@ class Benchmark:
             )
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def run_benchmark(benchmark_type: type[Benchmark], description: str) -> None:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--bin-directory", type=Path, default=Path("build/release/bin"))
     parser.add_argument("--size-factors", type=float, nargs="+", default=[1, 10], metavar="FACTOR")
     parser.add_argument("--repetition-count", type=int, default=3)
@@ -234,10 +256,10 @@ def main() -> None:
     print("| --- | --- | --- | --- | --- | --- |")
     for size_factor in arguments.size_factors:
         with tempfile.TemporaryDirectory() as path, start_node(program, Path(path)) as connection:
-            benchmark = Benchmark(connection, size_factor)
-            benchmark.measure_all_operations(Path(path) / "node", arguments.repetition_count)
+            benchmark = benchmark_type(program, Path(path) / "node", connection, size_factor)
+            benchmark.measure_all_operations(arguments.repetition_count)
             benchmark.print_rows()
 
 
 if __name__ == "__main__":
-    main()
+    run_benchmark(Benchmark, __doc__)

@@ -4,9 +4,17 @@ import sys
 from node_process import BIN_DIRECTORY, REPOSITORY
 
 
-def test_benchmark_reports_every_operation():
-    command = [sys.executable, REPOSITORY / "tools/benchmark_api.py", "--size-factors", "0.002"]
+def list_operations(tool_name):
+    command = [sys.executable, REPOSITORY / "tools" / tool_name, "--size-factors", "0.002"]
     output = subprocess.check_output([*command, "--bin-directory", BIN_DIRECTORY], text=True)
-    operations = {line.split(" | ")[1] for line in output.splitlines()[2:]}
-    assert len(operations) == 13
+    return {line.split(" | ")[1] for line in output.splitlines()[2:]}
+
+
+def test_command_benchmark_reports_every_decision():
+    assert {"import", "reject", "prune", "prune --undo"} <= list_operations("benchmark_commands.py")
+
+
+def test_benchmark_reports_every_operation():
+    operations = list_operations("benchmark_api.py")
+    assert len(operations) == 16
     assert {"insert, sequential", "publish", "read from disk", "event replay"} <= operations

@@ -57,7 +57,8 @@ class NodeHistory:
         elif isinstance(record, (PublishReply, Read)) and record.is_success:
             self.held_at_ms.setdefault(record.block_id, record.time_ms)
         elif isinstance(record, SetProducers):
-            self.producers.add_update(record, lambda _: frozenset(record.producers))
+            producers = frozenset(record.producers)
+            self.producers.add_update(record, lambda _: producers)
         if isinstance(record, Event | PrunedEvent):
             self.streams.setdefault(record.subscription, []).append(record)
         else:

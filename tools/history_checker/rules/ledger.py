@@ -66,7 +66,11 @@ def _check_reject(history: History, node: NodeHistory, reply: Reject) -> Iterato
 def _check_prune(node: NodeHistory, reply: Prune) -> Iterator[Violation]:
     heights = node.decisions.get_finalized_heights(reply.start_ms, reply.time_ms)
     previous_height = node.decisions.get_max_prune_height(reply.start_ms, -math.inf)
-    if reply.is_success and min(heights) and reply.below_height > max(*heights, previous_height):
+    if (
+        reply.is_success
+        and 0 not in heights
+        and reply.below_height > max(*heights, previous_height)
+    ):
         reason = f"below_height={reply.below_height} exceeds finalized_height={max(heights)}"
         yield _make_status_violation(reply, None, reason)
 
