@@ -3,7 +3,7 @@
 
 #include "api/handlers.h"
 #include "base/parse_number.h"
-#include "engine/diagnostics.h"
+#include "diagnostics/block_stages.h"
 #include "runtime/relay.h"
 
 namespace blockrelay {

@@ -1,5 +1,7 @@
 """The requests with which a ledger reports its decisions."""
 
+import contextlib
+
 from node_process import wait_until
 
 
@@ -31,7 +33,11 @@ def archive_block(node, block_id):
 
 
 def wait_for_block_files(node, expected_count):
+    """Ignores the empty files that the node creates in advance."""
+
     def count_files():
-        return sum(path.is_file() for path in (node.directory / "blocks").rglob("*"))
+        paths = (node.directory / "blocks").iterdir()
+        with contextlib.suppress(FileNotFoundError):
+            return sum(path.stat().st_size > 0 for path in paths)
 
     wait_until(lambda: count_files() == expected_count, f"{expected_count} block files")

@@ -24,10 +24,18 @@ INDEX_SLACK_BYTES = 64 << 10
 MAX_WRITE_AHEAD_LOG_BYTES = 16 << 20
 
 
+def _count_block_files(relay: RecordedRelay) -> int | None:
+    """Ignores the empty files that a node creates in advance. Returns None during a deletion."""
+    try:
+        return sum(path.stat().st_size > 0 for path in (relay.directory / "blocks").iterdir())
+    except FileNotFoundError:
+        return None
+
+
 def _measure_disk_bytes(relay: RecordedRelay, block_count: int) -> int:
     """Waits until only block_count blocks remain. Omits the write-ahead log, which is reused."""
     wait_until(
-        lambda: sum(map(Path.is_file, (relay.directory / "blocks").rglob("*"))) == block_count,
+        lambda: _count_block_files(relay) == block_count,
         f"node{relay.index} had {block_count} block files",
         TIMEOUT_S,
     )
