@@ -74,10 +74,11 @@ void NodeObserver::subscribe_to_events(NodeIndex node, const std::string& last_e
       subscriptions_[node].emplace_back(std::make_shared<Subscription>(
           Subscription{id, last_event_id.empty() ? 0 : event_count, event_count}));
   const std::size_t kill_count = context_.processes[node].kill_count;
+  const History::Request request{context_.cluster.get_time(), node};
 
   const auto handle_reply = [=, this](const Reply& reply) {
     if (weak_subscription.expired()) return;
-    context_.history.write_subscription(node, id, last_event_id, reply);
+    context_.history.write_subscription(request, id, last_event_id, reply);
     if (reply.status == expected_status || context_.is_cancelled(node, kill_count, reply)) return;
     context_.checker.add_violation(
         2, node, {},

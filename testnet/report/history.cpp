@@ -47,10 +47,10 @@ void History::write_run(const RunLabels& labels, const std::vector<PublicKey>& p
               {"cold_nodes", plan_.cold_nodes}});
 }
 
-void History::write_node_start(NodeIndex node, bool was_wiped,
-                               std::optional<BlockReference> checkpoint) {
+void History::write_node_start(NodeIndex node, bool was_wiped, const NodeStartOptions& options) {
   Json fields{{"node", node}, {"wiped", was_wiped}};
-  if (checkpoint) {
+  if (options.retain_height_count) fields["retain_height_count"] = *options.retain_height_count;
+  if (const auto& checkpoint = options.checkpoint) {
     fields["checkpoint_height"] = checkpoint->height;
     fields["checkpoint_id"] = to_hex(checkpoint->block_id);
   }
@@ -92,11 +92,11 @@ void History::write_publish_reply(BlockOrdinal block, const PublishReply& reply)
   write_reply("publish_reply", plan_.blocks[block].producer, reply, std::move(fields));
 }
 
-void History::write_subscription(NodeIndex node, std::size_t subscription_id,
+void History::write_subscription(const Request& request, std::size_t subscription_id,
                                  const std::string& last_event_id, const Reply& reply) {
-  write_reply("subscribe", node, reply,
-              {{"subscription", subscription_id},
-               {"last_event_id", last_event_id.empty() ? Json() : Json(last_event_id)}});
+  write_timed_reply("subscribe", request, reply,
+                    {{"subscription", subscription_id},
+                     {"last_event_id", last_event_id.empty() ? Json() : Json(last_event_id)}});
 }
 
 void History::write_event(TimePoint time, NodeIndex node, std::size_t subscription_id,
@@ -186,13 +186,37 @@ void History::write_pool_remove(const Request& request, const Reply& reply,
 }
 
 void History::write_node_status(const Request& request, const Reply& reply,
-                                const BlockReference& tip, const std::string& pool_epoch) {
+                                const RecordedStatus& status) {
   Json fields = Json::object();
   if (reply.is_success()) {
     fields = {
-        {"tip_height", tip.height}, {"tip_id", to_hex(tip.block_id)}, {"pool_epoch", pool_epoch}};
+        {"tip_height", status.tip.height},
+        {"tip_id", to_hex(status.tip.block_id)},
+        {"head_id", status.head ? Json(to_hex(status.head->block_id)) : Json()},
+        {"finalized_id", status.finalized ? Json(to_hex(status.finalized->block_id)) : Json()},
+        {"finalized_height", status.finalized ? status.finalized->height : 0},
+        {"prune_height", status.prune_height},
+        {"pool_epoch", status.pool_epoch}};
   }
   write_timed_reply("node_status", request, reply, std::move(fields));
+}
+
+void History::write_undo_prune(const Request& request, const Reply& reply,
+                               std::uint64_t from_height) {
+  write_timed_reply("undo_prune", request, reply, {{"from_height", from_height}});
+}
+
+void History::write_set_head(const Request& request, const Reply& reply, const BlockId& head_id,
+                             const std::optional<BlockId>& finalized_id) {
+  Json fields{{"head_id", to_hex(head_id)}};
+  if (finalized_id) fields["finalized_id"] = to_hex(*finalized_id);
+  write_timed_reply("set_head", request, reply, std::move(fields));
+}
+
+void History::write_rejection(const Request& request, const Reply& reply, const BlockId& block_id,
+                              bool is_rejected) {
+  write_timed_reply(is_rejected ? "reject" : "undo_reject", request, reply,
+                    {{"block_id", to_hex(block_id)}});
 }
 
 double History::to_run_milliseconds(TimePoint time) const {

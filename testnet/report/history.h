@@ -14,6 +14,20 @@ namespace blockrelay::testnet {
 /// Returns the path of a block's transaction list, relative to the output directory.
 std::string get_transactions_path(BlockOrdinal block);
 
+struct NodeStartOptions {
+  std::optional<BlockReference> checkpoint;
+  std::optional<std::uint64_t> retain_height_count;
+};
+
+/// The recorded part of GET /v1/status.
+struct RecordedStatus {
+  BlockReference tip;
+  std::optional<BlockReference> head;
+  std::optional<BlockReference> finalized;
+  std::uint64_t prune_height = 0;
+  std::string pool_epoch;
+};
+
 /// Each method appends one line, and throws if the write fails.
 class History {
  public:
@@ -27,15 +41,14 @@ class History {
           std::function<TimePoint()> get_time);
 
   void write_run(const RunLabels& labels, const std::vector<PublicKey>& producer_keys);
-  void write_node_start(NodeIndex node, bool was_wiped,
-                        std::optional<BlockReference> checkpoint = {});
+  void write_node_start(NodeIndex node, bool was_wiped, const NodeStartOptions& options = {});
   void write_node_stop(NodeIndex node);
   void write_pool_update(NodeIndex node, const std::vector<BlockOrdinal>& added_blocks,
                          const std::vector<BlockOrdinal>& removed_blocks, const Reply& reply);
   /// signature is set if the ledger has signed the header.
   void write_publish_request(BlockOrdinal block, std::optional<Signature> signature = {});
   void write_publish_reply(BlockOrdinal block, const PublishReply& reply);
-  void write_subscription(NodeIndex node, std::size_t subscription_id,
+  void write_subscription(const Request& request, std::size_t subscription_id,
                           const std::string& last_event_id, const Reply& reply);
   void write_event(TimePoint time, NodeIndex node, std::size_t subscription_id,
                    const NodeEvent& event);
@@ -57,8 +70,12 @@ class History {
   void write_pool_add(const Request& request, const Reply& reply, const Hash& transaction_id,
                       const PoolAddResult& counts, const std::string& pool_epoch);
   void write_pool_remove(const Request& request, const Reply& reply, const Hash& transaction_id);
-  void write_node_status(const Request& request, const Reply& reply, const BlockReference& tip,
-                         const std::string& pool_epoch);
+  void write_node_status(const Request& request, const Reply& reply, const RecordedStatus& status);
+  void write_undo_prune(const Request& request, const Reply& reply, std::uint64_t from_height);
+  void write_set_head(const Request& request, const Reply& reply, const BlockId& head_id,
+                      const std::optional<BlockId>& finalized_id);
+  void write_rejection(const Request& request, const Reply& reply, const BlockId& block_id,
+                       bool is_rejected);
 
  private:
   double to_run_milliseconds(TimePoint time) const;

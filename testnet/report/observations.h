@@ -13,6 +13,7 @@ namespace blockrelay::testnet {
 constexpr std::string_view kChainName = "testnet";
 
 constexpr unsigned kStatusOk = 200;
+constexpr unsigned kStatusConflict = 409;
 constexpr unsigned kStatusGone = 410;
 
 /// The outcome of a request. The simulator uses the status that the HTTP API would.

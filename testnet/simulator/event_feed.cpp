@@ -30,6 +30,14 @@ void EventFeed::send_new_events(TimePoint now) {
   for (Subscriber& subscriber : subscribers_) {
     for (EventPage page; !page.is_at_end; subscriber.cursor = page.next_cursor) {
       page = disk_.read_events(subscriber.cursor);
+      // A replay from the start omits what has been pruned.
+      if (page.pruned && subscriber.cursor > 0) {
+        const auto& [below_height, event_id] = *page.pruned;
+        const NodeEvent event{.type = "pruned",
+                              .id = event_id + "-pruned-" + std::to_string(below_height),
+                              .height = below_height};
+        event_loop_.schedule_task(now, std::bind_front(subscriber.handle_event, now, event));
+      }
       for (const LoggedEvent& event : page.events) {
         event_loop_.schedule_task(
             now, std::bind_front(subscriber.handle_event, now, to_node_event(event)));

@@ -25,7 +25,7 @@ void RecordingClient::stop_node(NodeIndex node, FaultKind kind) {
   if (kind == FaultKind::kWipe) cluster_.wipe_node(node);
 }
 
-void RecordingClient::start_node(NodeIndex node, std::optional<BlockReference> checkpoint,
+void RecordingClient::start_node(NodeIndex node, const NodeStartOptions& options,
                                  Cluster::Task handle_start) {
   bool was_wiped = false;
   if (const auto entry = fault_indexes_.extract(node)) {
@@ -34,15 +34,16 @@ void RecordingClient::start_node(NodeIndex node, std::optional<BlockReference> c
     was_wiped = fault.kind == FaultKind::kWipe;
   }
   cluster_.start_node(node, [=, this] {
-    history_.write_node_start(node, was_wiped, checkpoint);
+    history_.write_node_start(node, was_wiped, options);
     handle_start();
   });
 }
 
 void RecordingClient::subscribe_to_events(NodeIndex node, const EventSubscription& subscription) {
   const std::size_t id = next_subscription_id_++;
+  const History::Request request{cluster_.get_time(), node};
   const auto handle_reply = [=, this](const Reply& reply) {
-    history_.write_subscription(node, id, subscription.last_event_id, reply);
+    history_.write_subscription(request, id, subscription.last_event_id, reply);
     subscription.handle_reply(reply);
   };
   const auto handle_event = [=, this](TimePoint time, const NodeEvent& event) {
@@ -92,48 +93,113 @@ void RecordingClient::read_state(NodeIndex node, Callback<StateReply> callback) 
             {{kStatusOk}, engine.get_status(now), engine.get_producers(), server.get_pool_epoch()});
       },
       [=, this](const StateReply& reply) {
-        history_.write_node_status(request, reply, reply.engine.tip, reply.pool_epoch);
+        const EngineStatus& status = reply.engine;
+        history_.write_node_status(
+            request, reply,
+            {status.tip, status.head, status.finalized, status.prune_height, reply.pool_epoch});
         history_.write_producers("get_producers", request, reply, reply.producers);
         callback(reply);
       });
 }
 
+void RecordingClient::WriteResponder::operator()(TimePoint now,
+                                                 const std::string& storage_error) const {
+  responder.send_reply(now, {storage_error.empty() ? kStatusOk : 503, storage_error});
+}
+
+void RecordingClient::WriteResponder::operator()(TimePoint now,
+                                                 const DecisionResult& result) const {
+  constexpr std::array kStatuses{kStatusOk, kStatusConflict, 404u, kStatusGone, 503u};
+  responder.send_reply(now,
+                       {kStatuses.at(static_cast<std::size_t>(result.status)), result.message});
+}
+
 void RecordingClient::send_write_request(NodeIndex node, const StartWrite& start_write,
+                                         const RecordReply& record_reply,
                                          Callback<Reply> callback) {
+  const History::Request request{cluster_.get_time(), node};
+  ++pending_write_count_;
   cluster_.send_request<Reply>(
       node,
       [=](TimePoint now, SimulatedNode& server, const Responder<Reply>& responder) {
-        start_write(server.get_process().get_engine(), now,
-                    [responder](TimePoint reply_time, const std::string& storage_error) {
-                      responder.send_reply(reply_time,
-                                           {storage_error.empty() ? 200u : 503u, storage_error});
-                    });
+        try {
+          start_write(server.get_process().get_engine(), now, {responder});
+        } catch (const ConflictError& error) {
+          responder.send_reply(now, {kStatusConflict, error.what()});
+        }
       },
-      std::move(callback));
+      [=, this](const Reply& reply) {
+        --pending_write_count_;
+        record_reply(request, reply);
+        callback(reply);
+      });
 }
 
 void RecordingClient::prune_blocks(NodeIndex node, std::uint64_t below_height,
                                    Callback<Reply> callback) {
-  const History::Request request{cluster_.get_time(), node};
-  const auto start_write = [=](Engine& engine, TimePoint now, WriteCallback handle_result) {
-    engine.prune_blocks(now, below_height, std::move(handle_result));
-  };
-  send_write_request(node, start_write, [=, this](const Reply& reply) {
-    history_.write_prune(request, reply, below_height);
-    callback(reply);
-  });
+  send_write_request(
+      node,
+      [=](Engine& engine, TimePoint now, const WriteResponder& responder) {
+        engine.prune_blocks(now, below_height, responder);
+      },
+      [=, this](const History::Request& request, const Reply& reply) {
+        history_.write_prune(request, reply, below_height);
+      },
+      std::move(callback));
+}
+
+void RecordingClient::undo_prune(NodeIndex node, std::uint64_t from_height,
+                                 Callback<Reply> callback) {
+  send_write_request(
+      node,
+      [=](Engine& engine, TimePoint now, const WriteResponder& responder) {
+        engine.lower_prune_height(now, from_height, responder);
+      },
+      [=, this](const History::Request& request, const Reply& reply) {
+        history_.write_undo_prune(request, reply, from_height);
+      },
+      std::move(callback));
+}
+
+void RecordingClient::set_head(NodeIndex node, const BlockId& head_id,
+                               const std::optional<BlockId>& finalized_id,
+                               Callback<Reply> callback) {
+  send_write_request(
+      node,
+      [=](Engine& engine, TimePoint now, const WriteResponder& responder) {
+        engine.set_head(now, head_id, finalized_id, responder);
+      },
+      [=, this](const History::Request& request, const Reply& reply) {
+        history_.write_set_head(request, reply, head_id, finalized_id);
+      },
+      std::move(callback));
+}
+
+void RecordingClient::set_rejected(NodeIndex node, const BlockId& block_id, bool is_rejected,
+                                   Callback<Reply> callback) {
+  send_write_request(
+      node,
+      [=](Engine& engine, TimePoint now, const WriteResponder& responder) {
+        if (is_rejected) return engine.reject_block(now, block_id, responder);
+        engine.undo_rejection(now, block_id, responder);
+      },
+      [=, this](const History::Request& request, const Reply& reply) {
+        history_.write_rejection(request, reply, block_id, is_rejected);
+      },
+      std::move(callback));
 }
 
 void RecordingClient::set_producers(NodeIndex node, const std::vector<Producer>& producers,
                                     Callback<Reply> callback) {
-  const History::Request request{cluster_.get_time(), node};
-  const auto start_write = [=](Engine& engine, TimePoint now, WriteCallback handle_result) {
-    engine.set_producers(now, producers, std::move(handle_result));
-  };
-  send_write_request(node, start_write, [=, this](const Reply& reply) {
-    history_.write_producers("set_producers", request, reply, producers);
-    callback(reply);
-  });
+  send_write_request(
+      node,
+      [=](Engine& engine, TimePoint now, const WriteResponder& responder) {
+        engine.set_producers(now, producers, responder);
+      },
+      [=, this](const History::Request& request, const Reply& reply) {
+        history_.write_producers("set_producers", request, reply, producers);
+      },
+      std::move(callback));
 }
 
 void RecordingClient::add_transaction(NodeIndex node, const Bytes& transaction,

@@ -131,10 +131,12 @@ ReadReply SimulatedNode::read_held_block(TimePoint now, const BlockId& block_id)
   const Engine& engine = process_.get_engine();
   const BlockIndex& index = engine.get_block_index();
   const std::optional<StoredBlock> entry = store_.find_entry(block_id);
-  if (!entry || !index.get_view().get_state(*entry)) {
+  const Availability availability = entry ? entry->availability : Availability::kAbsent;
+  if (availability == Availability::kRejected) return {{kStatusGone, "the block is rejected"}};
+  if (availability == Availability::kAbsent || !index.get_view().get_state(*entry)) {
     return {{engine.get_status(now).is_catching_up ? 503u : 404u, "the block is not held"}};
   }
-  if (entry->height < index.get_prune_height()) return {{kStatusGone, "the block is pruned"}};
+  if (availability == Availability::kPruned) return {{kStatusGone, "the block is pruned"}};
   try {
     const BlockPtr block = store_.read_block(block_id);
     const ByteSpan list = block->body.get_list();

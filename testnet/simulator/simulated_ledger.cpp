@@ -1,0 +1,209 @@
+#include "testnet/simulator/simulated_ledger.h"
+
+#include <fmt/core.h>
+
+#include "block/body_builder.h"
+#include "testnet/simulator/identity.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+constexpr Duration kLifeCycleTimeout = 15s;
+/// Few enough that random requests add duplicates and remove absent transactions.
+constexpr std::size_t kProbeTransactionCount = 2;
+
+SigningKey make_ledger_key(std::uint64_t height) {
+  return make_simulated_key(kMaxNodeCount + (height >= kRotationHeight));
+}
+
+std::vector<Producer> list_ledger_producers(bool is_rotated) {
+  if (!is_rotated) return {{make_ledger_key(1).get_public_key()}};
+  return {
+      {.key = make_ledger_key(1).get_public_key(), .last_height = kRotationHeight - 1},
+      {.key = make_ledger_key(kRotationHeight).get_public_key(), .first_height = kRotationHeight}};
+}
+
+}  // namespace
+
+SimulatedLedger::SimulatedLedger(const Plan& plan, const SimulationOptions& options,
+                                 const std::string& output_directory)
+    : plan_(plan),
+      workload_(plan),
+      random(derive_seed(plan.scenario.seed, "life cycle")),
+      nodes(plan.get_node_count()),
+      cluster(plan, workload_, {}, options),
+      client(plan, cluster, output_directory) {
+  BLOCKRELAY_CHECK(options.fidelity == Fidelity::kReal);
+  cluster.set_config_override([this](NodeIndex node, EngineConfig& config) {
+    config.producers = list_ledger_producers(/*is_rotated=*/false);
+    config.producer_key.reset();
+    config.stream_key = make_simulated_key(node);
+    config.checkpoint = nodes[node].options.checkpoint;
+    config.retain_height_count = nodes[node].options.retain_height_count;
+  });
+  client.get_history().write_run({.mode = "simulation", .protocol = "rateless"},
+                                 {make_ledger_key(1).get_public_key()});
+  for (NodeIndex node = 0; node < nodes.size(); ++node) start_node(node);
+}
+
+void SimulatedLedger::advance_random_time(Duration max_duration) {
+  cluster.advance_time(from_seconds(random.draw_uniform(0, to_seconds(max_duration))));
+}
+
+void SimulatedLedger::wait_until(std::string_view description,
+                                 const std::function<bool()>& condition) {
+  for (const TimePoint deadline = cluster.get_time() + kLifeCycleTimeout; !condition();) {
+    if (cluster.get_time() >= deadline) {
+      throw std::runtime_error(fmt::format("life cycle: timeout at height={} waiting for {}",
+                                           chain.size() - 1, description));
+    }
+    cluster.advance_time(5ms);
+  }
+}
+
+void SimulatedLedger::require_condition(bool condition, NodeIndex node, std::string_view problem) {
+  if (!condition) throw std::runtime_error(fmt::format("life cycle: node {} {}", node, problem));
+}
+
+void SimulatedLedger::start_node(NodeIndex node) {
+  bool is_subscribed = false;
+  const auto handle_reply = [&](const Reply& reply) {
+    require_condition(reply.is_success(), node, "cannot resume its event log");
+    is_subscribed = true;
+  };
+  client.start_node(node, nodes[node].options, [&] {
+    const std::vector<NodeEvent>& events = nodes[node].events;
+    client.subscribe_to_events(node, {events.empty() ? "" : events.back().id, handle_reply,
+                                      std::bind_front(&SimulatedLedger::check_event, this, node)});
+  });
+  wait_until("a subscription", [&] { return is_subscribed; });
+  check_state(node);
+}
+
+void SimulatedLedger::restart_node(NodeIndex node) {
+  client.stop_node(node, FaultKind::kKill);
+  start_node(node);
+  read_blocks(node, "restart");
+  probe_pool(node);
+}
+
+EngineStatus SimulatedLedger::check_state(NodeIndex node) {
+  const LedgerNodeRecord record = nodes[node];
+  std::optional<StateReply> state;
+  client.read_state(node, [&](const StateReply& reply) { state = reply; });
+  wait_until("a node's state", [&] { return state.has_value(); });
+  require_condition(state->engine.tip.height >= record.delivered_height, node, "lost its tip");
+  require_condition(state->engine.prune_height >= record.confirmed_prune_height, node,
+                    "lost its prune height");
+  require_condition(
+      record.has_pending_decision || (state->engine.head == record.confirmed_head &&
+                                      state->engine.finalized == record.confirmed_finalized),
+      node, "lost its head or its finalized block");
+  require_condition(!record.is_rotation_confirmed ||
+                        state->producers == list_ledger_producers(/*is_rotated=*/true),
+                    node, "lost its producer set");
+  if (std::exchange(nodes[node].pool_epoch, state->pool_epoch) != state->pool_epoch) {
+    cluster.update_pool(node, {.added_blocks = pooled_blocks_}, {});
+  }
+  return state->engine;
+}
+
+void SimulatedLedger::read_blocks(NodeIndex node, const std::string& reason) {
+  const std::size_t block_count = chain.size() - 1;
+  std::size_t reply_count = 0;
+  for (BlockOrdinal ordinal = 0; ordinal < block_count; ++ordinal) {
+    client.read_block(node, ordinal, reason, [&](const Reply&) { ++reply_count; });
+  }
+  wait_until("the blocks to be read", [&] { return reply_count == block_count; });
+}
+
+void SimulatedLedger::probe_pool(NodeIndex node) {
+  for (std::size_t count = random.draw_index(8); count > 0; --count) {
+    const std::string text = fmt::format("probe {}", random.draw_index(kProbeTransactionCount));
+    const Bytes transaction(text.begin(), text.end());
+    bool has_reply = false;
+    const auto handle_reply = [&](const Reply&) { has_reply = true; };
+    if (random.draw_boolean(0.3)) {
+      client.remove_transaction(node, transaction, handle_reply);
+    } else {
+      client.add_transaction(node, transaction, handle_reply);
+    }
+    wait_until("a pool reply", [&] { return has_reply; });
+  }
+}
+
+void SimulatedLedger::rotate_producers(NodeIndex node) {
+  LedgerNodeRecord& record = nodes[node];
+  if (record.is_rotation_confirmed || record.is_rotation_pending) return;
+  record.is_rotation_requested = record.is_rotation_pending = true;
+  const auto handle_reply = [&record](const Reply& reply) {
+    record.is_rotation_pending = false;
+    record.is_rotation_confirmed = reply.is_success();
+  };
+  client.set_producers(node, list_ledger_producers(/*is_rotated=*/true), handle_reply);
+}
+
+unsigned SimulatedLedger::read_block(NodeIndex node, const Block& block) {
+  const BlockOrdinal ordinal =
+      std::ranges::find(published_ids_, block.block_id) - published_ids_.begin();
+  std::optional<unsigned> status;
+  client.read_block(node, ordinal, "probe", [&](const Reply& reply) { status = reply.status; });
+  wait_until("a block to be read", [&] { return status.has_value(); });
+  return *status;
+}
+
+void SimulatedLedger::check_event(NodeIndex node, TimePoint, const NodeEvent& event) {
+  LedgerNodeRecord& record = nodes[node];
+  record.events.push_back(event);
+  const BlockReference root = record.options.checkpoint.value_or(BlockReference{0, chain.front()});
+  const auto header = headers_.find(event.block_id);
+  bool is_expected = header != headers_.end() && event.height == header->second.height &&
+                     event.parent_id == header->second.parent_id;
+  if (event.type == "held") {
+    is_expected &= record.held_ids.insert(event.block_id).second && event.height > root.height &&
+                   (event.height < kRotationHeight || record.is_rotation_requested);
+  } else {
+    is_expected &=
+        event.type == "delivered" && record.held_ids.contains(event.block_id) &&
+        record.delivered_ids.insert(event.block_id).second &&
+        (event.parent_id == root.block_id || record.delivered_ids.contains(event.parent_id));
+    if (event.height < chain.size() && chain[event.height] == event.block_id)
+      record.delivered_height = event.height;
+  }
+  require_condition(is_expected, node,
+                    fmt::format("reported {} at height={}", event.type, event.height));
+}
+
+BlockPtr SimulatedLedger::create_block(const BlockReference& parent, NodeIndex stream_node) {
+  const std::vector added_blocks{workload_.get_block(published_ids_.size())};
+  const PoolUpdate update{.removed_blocks = std::exchange(pooled_blocks_, added_blocks),
+                          .added_blocks = added_blocks};
+  for (NodeIndex node = 0; node < nodes.size(); ++node) cluster.update_pool(node, update, {});
+
+  const SigningKey key = make_ledger_key(parent.height + 1);
+  Header header{.chain_id = chain.front(),
+                .height = parent.height + 1,
+                .parent_id = parent.block_id,
+                .producer_key = key.get_public_key(),
+                .stream_key = make_simulated_key(stream_node).get_public_key()};
+  BlockBody body = build_block_body(added_blocks.front()->list);
+  set_header_commitment(header, body);
+  const auto block = std::make_shared<Block>(Block{sign_header(header, key), std::move(body)});
+  headers_[block->block_id] = header;
+  return block;
+}
+
+void SimulatedLedger::publish_block(const BlockPtr& block) {
+  const LedgerNodeRecord& record = nodes[get_next_producer()];
+  wait_until("the producer to deliver the parent", [&] {
+    return block->header.height == 1 || record.delivered_ids.contains(block->header.parent_id);
+  });
+  const NodeIndex node = get_next_producer();
+  std::optional<Reply> result;
+  client.publish_block(published_ids_.size(), block, [&](const Reply& reply) { result = reply; });
+  published_ids_.push_back(block->block_id);
+  wait_until("the publish reply", [&] { return result.has_value(); });
+  require_condition(result->is_success(), node, "refused a block: " + result->error);
+}
+
+}  // namespace blockrelay::testnet

@@ -1,0 +1,82 @@
+// A ledger that drives simulated nodes, and checks their answers against its own record.
+#pragma once
+
+#include "testnet/simulator/recording_client.h"
+
+namespace blockrelay::testnet {
+
+/// The first height of the ledger's second producer key.
+constexpr std::uint64_t kRotationHeight = 5;
+
+/// What the ledger knows of a node since its last wipe.
+struct LedgerNodeRecord {
+  NodeStartOptions options;
+  std::set<BlockId> held_ids;
+  std::set<BlockId> delivered_ids;
+  /// A lower bound of the tip's height.
+  std::uint64_t delivered_height = 0;
+  std::uint64_t confirmed_prune_height = 0;
+  std::optional<BlockReference> confirmed_head;
+  std::optional<BlockReference> confirmed_finalized;
+  /// A decision without a reply may have taken effect or not.
+  bool has_pending_decision = false;
+  bool is_rotation_requested = false;
+  bool is_rotation_pending = false;
+  bool is_rotation_confirmed = false;
+  std::vector<NodeEvent> events;
+  std::string pool_epoch;
+};
+
+/// Methods advance virtual time until they are done, and throw std::runtime_error if a node fails a
+/// check or a timeout passes.
+class SimulatedLedger {
+ public:
+  /// Starts the nodes. plan must outlive this object; its blocks are published in order.
+  SimulatedLedger(const Plan& plan, const SimulationOptions& options,
+                  const std::string& output_directory);
+
+  static void require_condition(bool condition, NodeIndex node, std::string_view problem);
+  void wait_until(std::string_view description, const std::function<bool()>& condition);
+  void advance_random_time(Duration max_duration);
+
+  void start_node(NodeIndex node);
+  /// Cuts the node's power, and checks what has survived.
+  void restart_node(NodeIndex node);
+  /// Also fills the pool again if pool_epoch shows that the node has lost it.
+  EngineStatus check_state(NodeIndex node);
+  /// Returns the HTTP status.
+  unsigned read_block(NodeIndex node, const Block& block);
+  void read_blocks(NodeIndex node, const std::string& reason);
+  void probe_pool(NodeIndex node);
+  /// Does not wait for the reply.
+  void rotate_producers(NodeIndex node);
+
+  /// Returns the node of the next publish_block call.
+  NodeIndex get_next_producer() const { return plan_.blocks.at(published_ids_.size()).producer; }
+  /// Fills the pools for the plan's next block, and signs it with the stream key of stream_node.
+  BlockPtr create_block(const BlockReference& parent, NodeIndex stream_node);
+  /// Waits until the next producer has delivered the parent, and until it has saved block.
+  void publish_block(const BlockPtr& block);
+  BlockReference get_tip() const { return {chain.size() - 1, chain.back()}; }
+
+ private:
+  void check_event(NodeIndex node, TimePoint, const NodeEvent& event);
+
+  const Plan& plan_;
+  Workload workload_;
+  /// Indexed by BlockOrdinal. An import repeats an ID.
+  std::vector<BlockId> published_ids_;
+  std::map<BlockId, Header> headers_;
+  /// The blocks whose transactions are in the ledger's pool.
+  std::vector<WorkloadBlockPtr> pooled_blocks_;
+
+ public:
+  Random random;
+  std::vector<LedgerNodeRecord> nodes;
+  /// The blocks that the ledger has accepted, indexed by height.
+  std::vector<BlockId> chain{compute_chain_id(kChainName)};
+  SimulatedCluster cluster;
+  RecordingClient client;
+};
+
+}  // namespace blockrelay::testnet
