@@ -4,8 +4,8 @@
 #include <fstream>
 #include <nlohmann/json_fwd.hpp>
 
-#include "engine/block_index.h"
-#include "engine/producer_set.h"
+#include "index/block_index.h"
+#include "index/producer_set.h"
 #include "pool/transaction_pool.h"
 #include "testnet/report/run_record.h"
 

@@ -1,6 +1,6 @@
 #include "testnet/simulator/event_feed.h"
 
-#include "engine/diagnostics.h"
+#include "diagnostics/block_stages.h"
 
 namespace blockrelay::testnet {
 namespace {

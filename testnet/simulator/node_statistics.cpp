@@ -1,8 +1,8 @@
 #include "testnet/simulator/node_statistics.h"
 
 #include "crypto/cpu_features.h"
-#include "engine/diagnostics.h"
-#include "engine/named_counters.h"
+#include "diagnostics/block_stages.h"
+#include "diagnostics/named_counters.h"
 
 namespace blockrelay::testnet {
 
