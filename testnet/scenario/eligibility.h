@@ -12,9 +12,8 @@ struct TimeInterval {
 
   /// Returns whether the interval has started and not ended.
   bool is_open() const { return start != kNoDeadline && end == kNoDeadline; }
-  bool overlaps(const TimeInterval& other) const {
-    return start <= other.end && end >= other.start;
-  }
+  /// Excludes this interval's end, at which a fault is no longer active.
+  bool overlaps(const TimeInterval& other) const { return start <= other.end && end > other.start; }
 };
 
 /// The label of a node that is faulty, killed or paused.

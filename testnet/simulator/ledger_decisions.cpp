@@ -55,6 +55,8 @@ class DecisionSimulator {
                     result->error, expected_status));
     nodes_[node].has_pending_decision = false;
     apply_to_record();
+    // In the history, a request at the time of this reply would count as concurrent with it.
+    ledger_.cluster.advance_time(10us);
     if (random_.draw_boolean(0.04)) ledger_.restart_node(node);
   }
 

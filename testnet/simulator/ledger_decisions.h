@@ -6,7 +6,7 @@
 namespace blockrelay::testnet {
 
 /// simulate_decisions uses at most this many of the plan's blocks.
-constexpr std::size_t kMaxDecisionPublishCount = 16;
+constexpr std::size_t kMaxDecisionPublishCount = 14;
 
 /// Undoes a prune, and then in a random order fails over, reorganises, rejects a branch, and undoes
 /// a rejection with an import. Between these it finalizes, with retention on some nodes. A power

@@ -109,7 +109,7 @@ EngineStatus SimulatedLedger::check_state(NodeIndex node) {
 }
 
 void SimulatedLedger::read_blocks(NodeIndex node, const std::string& reason) {
-  const std::size_t block_count = chain.size() - 1;
+  const std::size_t block_count = published_ids_.size();
   std::size_t reply_count = 0;
   for (BlockOrdinal ordinal = 0; ordinal < block_count; ++ordinal) {
     client.read_block(node, ordinal, reason, [&](const Reply&) { ++reply_count; });
@@ -186,6 +186,8 @@ BlockPtr SimulatedLedger::create_block(const BlockReference& parent, NodeIndex s
                 .parent_id = parent.block_id,
                 .producer_key = key.get_public_key(),
                 .stream_key = make_simulated_key(stream_node).get_public_key()};
+  // Keeps the IDs of empty siblings distinct.
+  WireWriter(header.extra).write_varint(published_ids_.size());
   BlockBody body = build_block_body(added_blocks.front()->list);
   set_header_commitment(header, body);
   const auto block = std::make_shared<Block>(Block{sign_header(header, key), std::move(body)});
