@@ -138,7 +138,7 @@ bool register_experiments() {
       {"ordered_100", {.jitter = 100ms, .jitter_reorders = false}},
       {"symmetric", {.downlink_mbps = {60, 100, 50, 80, 140, 70, 200, 90, 110, 55}}},
       {"token_bucket", {.queue_capacity = 50ms, .burst_bytes = 256e3}},
-      {"policer", {.queue_capacity = 0ms, .burst_bytes = 256e3}},
+      {"policer", {.burst_bytes = 256e3, .has_policer = true}},
       {"late_wakeups", {.peer_wakeup_delay = 20ms}},
       {"fair_queueing", {.has_fair_queueing = true}},
       {"tcp", {.tcp_flow_count = 1}},

@@ -2,10 +2,47 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
+#include <optional>
 
 #include "base/clock.h"
 
 namespace blockrelay {
+
+/// The mean of the first kSampleCount samples, and then their exponential moving average.
+template <unsigned kSampleCount>
+class RunningMean {
+ public:
+  void add_sample(double sample) {
+    count_ = std::min(count_ + 1, kSampleCount);
+    value_ += (sample - value_) / count_;
+  }
+  unsigned get_count() const { return count_; }
+  /// Returns 0 before the first sample.
+  double get_value() const { return value_; }
+
+ private:
+  unsigned count_ = 0;
+  double value_ = 0;
+};
+
+/// The range of a link's one-way delay, from packets that are too far apart to delay each other.
+class JitterEstimator {
+ public:
+  void add_sample(Duration one_way_delay) {
+    if (previous_delay_) {
+      difference_s_.add_sample(
+          std::min(std::abs(to_seconds(one_way_delay - *previous_delay_)), 1.0));
+    }
+    previous_delay_ = one_way_delay;
+  }
+  /// Two uniform values differ by a third of their range on average.
+  Duration get_range() const { return from_seconds(3 * difference_s_.get_value()); }
+
+ private:
+  std::optional<Duration> previous_delay_;
+  RunningMean<16> difference_s_;
+};
 
 /// The minimum of the samples of the last 5 to 10 s, so it follows route changes and clock drift.
 class RecentMinimum {
@@ -18,8 +55,9 @@ class RecentMinimum {
       current_minimum_ = sample;
     }
     current_minimum_ = std::min(current_minimum_, sample);
-    return std::min(current_minimum_, previous_minimum_);
+    return get_value();
   }
+  Duration get_value() const { return std::min(current_minimum_, previous_minimum_); }
 
  private:
   static constexpr Duration kPeriod = 5s;
@@ -39,30 +77,35 @@ class RttEstimator {
     const Duration claimed_rtt = elapsed_time - claimed_ack_delay;
     has_unconfirmed_claim_ = claimed_rtt + 1ms < min_elapsed_time_ - min_elapsed_time_ / 16;
     const Duration rtt = std::max(claimed_rtt, min_elapsed_time_);
-    if (!has_sample_) {
-      has_sample_ = true;
+    sample_count_ = std::min(sample_count_ + 1, 8);
+    if (sample_count_ == 1) {
       smoothed_rtt_ = rtt;
       deviation_ = rtt / 8;
     }
     latest_rtt_ = rtt;
     min_rtt_ = recent_minimum_.add_sample(now, rtt);
-    deviation_ += (std::chrono::abs(rtt - smoothed_rtt_) - deviation_) / 8;
+    deviation_ += (std::chrono::abs(rtt - smoothed_rtt_) - deviation_) / std::max(sample_count_, 4);
     smoothed_rtt_ += (rtt - smoothed_rtt_) / 8;
   }
+
+  /// Takes a round trip through a queue that is about to vanish. It counts until the next sample.
+  void add_transient_sample(Duration rtt) { latest_rtt_ = rtt; }
 
   /// Returns true if the last sample claimed a clearly lower RTT, which a ping could confirm.
   bool has_unconfirmed_claim() const { return has_unconfirmed_claim_; }
   Duration get_min_rtt() const { return min_rtt_; }
   Duration get_smoothed_rtt() const { return smoothed_rtt_; }
   /// Returns a time that few round trips exceed, not counting the acknowledgement delay.
-  Duration get_rtt_bound() const {
-    return std::max(smoothed_rtt_, latest_rtt_) + std::max<Duration>(4 * deviation_, 1ms);
+  Duration get_rtt_bound(Duration min_margin = {}) const {
+    return std::max(smoothed_rtt_, latest_rtt_) +
+           std::max<Duration>({4 * deviation_, 1ms, min_margin});
   }
 
  private:
   static constexpr Duration kInitialRtt = 150ms;
 
-  bool has_sample_ = false;
+  /// Saturates. The first samples weigh more, because the initial deviation is a guess.
+  int sample_count_ = 0;
   bool has_unconfirmed_claim_ = false;
   Duration min_elapsed_time_ = Duration::max();
   RecentMinimum recent_minimum_;

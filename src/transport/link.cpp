@@ -30,6 +30,13 @@ void append_frame(const FrameHeader& header, ByteSpan head, SharedBytes tail,
   packet.tail = std::move(tail);
 }
 
+/// The packet must have only its header. One frame cannot fill it.
+void fill_with_padding(OutgoingPacket& packet) {
+  const std::size_t extra_bytes = get_free_bytes(packet) - 2 * get_frame_bytes({}) - kPaddingBytes.size();
+  append_frame({FrameType::kPadding, extra_bytes}, ByteSpan(kPaddingBytes).first(extra_bytes), {}, packet);
+  append_frame({FrameType::kPadding, kPaddingBytes.size()}, {}, {.bytes = kPaddingBytes}, packet);
+}
+
 /// Block data is free, because the downlink bounds its cost. Short frames and the lists in control
 /// messages cause far more work per byte.
 std::size_t get_input_cost(const FrameHeader& header) {
@@ -131,11 +138,15 @@ void TransportLink::validate_mtu(TimePoint now, const SentPacket& packet, bool i
 
 void TransportLink::handle_packet_outcome(TimePoint now, const SentPacket& packet,
                                           const PacketOutcome& outcome) {
-  uplink_.handle_outcome(link_id_, packet, outcome);
   validate_mtu(now, packet, outcome.is_lost);
-  if (packet.kind == PacketKind::kTrain) return;  // A train may overflow a queue by design.
+  // A train may overflow a queue by design.
+  if (packet.kind == PacketKind::kTrain) return uplink_.prober.handle_outcome(packet, outcome);
   statistics_.lost_packet_count += outcome.is_lost;
   if (outcome.is_lost && !is_responsive()) return;  // An outage is not congestion.
+  uplink_.handle_outcome(link_id_, packet, outcome);
+  if (outcome.delay && !uplink_.monitor.get_burst_start_time()) {
+    jitter_.add_sample(outcome.delay->one_way_delay);
+  }
   if (packet.kind == PacketKind::kRegular) {
     CongestionWindow::Feedback feedback{
         .send_time = packet.send_time,
@@ -144,7 +155,7 @@ void TransportLink::handle_packet_outcome(TimePoint now, const SentPacket& packe
         .loss_rate = statistics_.loss_rate};
     if (outcome.delay) {
       feedback.path_queue_delay =
-          outcome.delay->queue_delay - uplink_.monitor.get_queue_delay(packet);
+          outcome.delay->queue_delay - std::max(uplink_.monitor.get_common_delay(packet), jitter_.get_range());
     }
     window_.handle_feedback(now, feedback);
   }
@@ -249,12 +260,7 @@ void TransportLink::start_due_packet(TimePoint now, OutgoingPacket& packet) {
     mtu_validator_.record_probe(now);
     request_ping();
     start_packet(now, kMaxPacketBytes, packet);
-    // One frame cannot fill a packet.
-    for (const std::size_t frame_count : {2, 1}) {
-      const std::size_t padding_bytes = get_free_bytes(packet) / frame_count - get_frame_bytes({});
-      append_frame({FrameType::kPadding, padding_bytes},
-                   ByteSpan(kPaddingBytes).first(padding_bytes), {}, packet);
-    }
+    fill_with_padding(packet);
     request_ping();  // Its acknowledgement reveals the loss of the probe.
   } else {
     start_packet(now, 0, packet);
@@ -263,7 +269,7 @@ void TransportLink::start_due_packet(TimePoint now, OutgoingPacket& packet) {
 
 void TransportLink::append_train_padding(OutgoingPacket& packet) {
   BLOCKRELAY_DEBUG_CHECK(!header_.has_ack);
-  append_frame({FrameType::kPadding, kPaddingBytes.size()}, {}, {.bytes = kPaddingBytes}, packet);
+  fill_with_padding(packet);
   is_train_packet_ = true;
   header_.ack_policy = std::max(header_.ack_policy, AckPolicy::kDelayed);
 }

@@ -102,6 +102,7 @@ class TransportLink final : private OutcomeListener {
   TimePoint fast_keepalive_deadline_ = kNoDeadline;
   AckTracker ack_tracker_;
   CongestionWindow window_;
+  JitterEstimator jitter_;
   MtuValidator mtu_validator_;
   LossDetector loss_detector_{*this};
   std::array<MessageSender, 2> senders_{MessageSender(Channel::kControl),

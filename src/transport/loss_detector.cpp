@@ -7,6 +7,10 @@ namespace {
 
 /// Exceeds the keepalive interval plus any usable RTT.
 constexpr Duration kPacketExpiryTime = 4s;
+/// Waiting for reordered packets avoids needless repairs, and delays the others. Only a burst shows
+/// reordering, so it is remembered for several block intervals.
+constexpr Duration kMaxReorderingTime = 200ms;
+constexpr int kReorderingDecayCallCount = 256;
 
 }  // namespace
 
@@ -30,14 +34,21 @@ bool LossDetector::handle_ack(TimePoint now, TimePoint arrival_time, const Ackno
   check_range("ack_end_number", ack.ranges.front().end, 0, next_packet_number_);
   acknowledged_end_number_ = std::max(acknowledged_end_number_, ack.ranges.front().end);
   bool has_new_packet = false;
+  bool has_late_packet = false;
   if (!ack.arrivals.empty() && ack.arrivals.back().packet_number >= first_packet_number_) {
     // The last packet to arrive has waited least for this acknowledgement.
     const auto& [packet_number, age] = ack.arrivals.back();
     const Record& record = records_[packet_number - first_packet_number_];
-    if (!record.is_resolved)
-      rtt_estimator_.add_sample(now, arrival_time - record.packet.send_time, age);
+    const Duration elapsed_time = arrival_time - record.packet.send_time;
+    if (record.packet.kind == PacketKind::kTrain) {
+      rtt_estimator_.add_transient_sample(elapsed_time - age);
+    } else if (!record.is_resolved) {
+      rtt_estimator_.add_sample(now, elapsed_time, age);
+    }
   }
   for (const PacketArrival& arrival : ack.arrivals) {
+    // An arrival is reported only once, so this packet was wrongly declared lost.
+    has_late_packet |= arrival.packet_number < first_packet_number_;
     if (arrival.packet_number < first_packet_number_) continue;
     Record& record = records_[arrival.packet_number - first_packet_number_];
     if (record.is_resolved) continue;
@@ -45,7 +56,12 @@ bool LossDetector::handle_ack(TimePoint now, TimePoint arrival_time, const Ackno
     has_new_packet = true;
     const Duration delay = ack.timestamp - arrival.age - send_time.time_since_epoch();
     const Duration queue_delay = delay - min_one_way_delay_.add_sample(now, delay);
+    measure_reordering(arrival.packet_number, delay);
     resolve_record(now, record, {.delay = DelaySample{delay, queue_delay}});
+  }
+  if (has_late_packet) {
+    reordering_time_ =
+        std::min(reordering_time_ + rtt_estimator_.get_min_rtt() / 4, kMaxReorderingTime);
   }
   for (const PacketRange& range : ack.ranges) {
     if (range.end <= first_packet_number_) break;
@@ -61,9 +77,19 @@ bool LossDetector::handle_ack(TimePoint now, TimePoint arrival_time, const Ackno
   return has_new_packet;
 }
 
+void LossDetector::measure_reordering(std::uint64_t packet_number, Duration one_way_delay) {
+  if (packet_number >= largest_arrival_number_) {
+    largest_arrival_number_ = packet_number;
+    largest_arrival_delay_ = one_way_delay;
+  } else {
+    reordering_time_ =
+        std::clamp(one_way_delay - largest_arrival_delay_, reordering_time_, kMaxReorderingTime);
+  }
+}
+
 void LossDetector::detect_losses(TimePoint now) {
-  const Duration loss_delay =
-      rtt_estimator_.get_rtt_bound() + get_gap_ack_delay(rtt_estimator_.get_min_rtt());
+  const Duration loss_delay = rtt_estimator_.get_rtt_bound(reordering_time_) +
+                              get_gap_ack_delay(rtt_estimator_.get_min_rtt());
   trim_history(now, acknowledged_end_number_, now - loss_delay);
   loss_deadline_ = first_packet_number_ < acknowledged_end_number_
                        ? records_.front().packet.send_time + loss_delay
@@ -71,6 +97,7 @@ void LossDetector::detect_losses(TimePoint now) {
 }
 
 void LossDetector::expire_packets(TimePoint now) {
+  reordering_time_ -= reordering_time_ / kReorderingDecayCallCount;
   trim_history(now, next_packet_number_, now - kPacketExpiryTime);
 }
 

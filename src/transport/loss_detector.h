@@ -58,6 +58,7 @@ class LossDetector {
     bool is_resolved = false;
   };
 
+  void measure_reordering(std::uint64_t packet_number, Duration one_way_delay);
   void resolve_record(TimePoint now, Record& record, const PacketOutcome& outcome);
   /// Declares the packets below end_number that were sent by max_send_time lost, and removes the
   /// resolved prefix of the history.
@@ -74,6 +75,10 @@ class LossDetector {
   std::uint16_t pending_frame_count_ = 0;
   std::size_t in_flight_bytes_ = 0;
   TimePoint loss_deadline_ = kNoDeadline;
+  std::uint64_t largest_arrival_number_ = 0;
+  Duration largest_arrival_delay_{};
+  /// The most that a packet's delay has recently exceeded that of a packet that overtook it.
+  Duration reordering_time_{};
   RttEstimator rtt_estimator_;
   RecentMinimum min_one_way_delay_;
 };

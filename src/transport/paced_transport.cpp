@@ -11,8 +11,9 @@ constexpr Duration kMaxKeepaliveInterval = 1s;
 constexpr unsigned kDataPacketsPerBackgroundPacket = 4;
 /// Lets control messages pass a congestion window that other traffic has filled.
 constexpr std::size_t kControlWindowBytes = 32 * kMaxWireBytes;
-/// Keeps repeated probes out of the pauses within one block's transfer.
-constexpr Duration kIdleTimeBeforeProbe = 1s;
+/// A repeated probe waits until a burst has ended or is this old, so that it delays no ordinary
+/// block. It waits as long after a stall of the process, which would distort it.
+constexpr Duration kProbeDelay = 1s;
 
 /// A restarted node that does not dial waits for the first keepalive of any peer, so fewer links
 /// need more keepalives each.
@@ -67,7 +68,7 @@ class PacedTransport final : public Transport {
     return links_.at(link_id)->get_statistics();
   }
 
-  double get_uplink_rate() const override { return uplink_.controller.get_capacity(); }
+  double get_uplink_rate() const override { return uplink_.controller.get_available_rate(); }
 
   void handle_packet(TimePoint now, TimePoint arrival_time, LinkId link_id,
                      ByteSpan packet) override {
@@ -80,10 +81,12 @@ class PacedTransport final : public Transport {
 
   bool poll_packet(TimePoint now, OutgoingPacket& packet) override {
     now_ = now;
-    is_waiting_for_pacer_ =
-        now < uplink_.pacer.get_release_time() && !uplink_.prober.is_sending_train();
+    is_waiting_for_pacer_ = now < uplink_.get_release_time();
     if (is_waiting_for_pacer_) return false;
-    if (uplink_.pacer.has_stalled(now)) uplink_.monitor.record_stall();
+    if (uplink_.pacer.has_stalled(now) && !uplink_.prober.is_sending_train()) {
+      uplink_.monitor.record_stall();
+      last_stall_time_ = now;
+    }
     if (timer_deadline_ <= now) run_timers();
     shares_.refill_budgets(now);
     const std::optional<PacketClass> packet_class = assemble_packet(packet);
@@ -102,8 +105,11 @@ class PacedTransport final : public Transport {
   }
 
   TimePoint get_next_deadline() const override {
-    return is_waiting_for_pacer_ ? uplink_.pacer.get_release_time() : timer_deadline_;
+    return is_waiting_for_pacer_ ? uplink_.get_release_time() : timer_deadline_;
   }
+
+  // The uplink stays busy meanwhile, so the wait is no stall and there is no time to make up for.
+  void handle_backpressure(TimePoint) override { uplink_.pacer.mark_idle(); }
 
  private:
   enum class PacketClass { kTrain, kPriority, kOrdinary };
@@ -139,8 +145,10 @@ class PacedTransport final : public Transport {
       keepalive_deadline_ =
           open_links_.any() ? now_ + get_keepalive_interval(open_links_.count()) : kNoDeadline;
       uplink_.monitor.report_intervals(now_);
-      if (now_ - uplink_.monitor.get_last_busy_time() >= kIdleTimeBeforeProbe) {
-        uplink_.prober.repeat_probe_if_needed(now_, uplink_.monitor.get_last_overload_time());
+      uplink_.prober.expire_train(now_);
+      const TimePoint burst_start_time = uplink_.monitor.get_burst_start_time().value_or(kDistantPast);
+      if (now_ - std::max(burst_start_time, last_stall_time_) >= kProbeDelay) {
+        uplink_.prober.repeat_probe_if_needed(now_);
       }
     }
     visit_links(open_links_, [&](LinkId link_id) {
@@ -223,7 +231,7 @@ class PacedTransport final : public Transport {
   }
 
   bool assemble_train_packet(OutgoingPacket& packet) {
-    const auto train_packet = uplink_.prober.poll_train_packet(responsive_links_);
+    const auto train_packet = uplink_.prober.poll_train_packet(now_, responsive_links_);
     if (!train_packet) return false;
     TransportLink& link = *links_.at(links_.get_link_id(train_packet->link_index));
     if (train_packet->is_last) link.request_ping();
@@ -279,6 +287,7 @@ class PacedTransport final : public Transport {
   /// At most the earliest deadline of any link.
   TimePoint timer_deadline_ = kNoDeadline;
   TimePoint keepalive_deadline_ = kNoDeadline;
+  TimePoint last_stall_time_ = kDistantPast;
   bool is_waiting_for_pacer_ = false;
   LinkMap<std::unique_ptr<TransportLink>> links_;
   LinkSet open_links_;

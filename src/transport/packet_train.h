@@ -2,29 +2,30 @@
 #pragma once
 
 #include <optional>
-#include <vector>
+#include <span>
 
 namespace blockrelay {
 
 struct TrainPoint {
-  /// The wire bytes of the train up to and including this packet.
+  /// The wire bytes of the train, on all of its links, up to this packet.
   double offset_bytes = 0;
-  /// From the start of the train until the packet's arrival, less the link's minimum delay.
+  /// By the receiver's clock.
   double arrival_s = 0;
 };
 
-struct TrainEstimate {
-  /// Bytes per second.
-  double rate = 0;
-  /// The expected relative error that the scatter of the arrival times causes.
-  double relative_error = 0;
-  /// A stall has delayed the train or a part of it, so rate is only a lower bound.
-  bool was_delayed = false;
+struct TrainFit {
+  /// Noise can make it 0 or negative.
+  double seconds_per_byte = 0;
+  /// The length of the fitted part.
+  double span_bytes = 0;
+  /// The mean distance of the points from the line.
+  double residual_s = 0;
 };
 
-/// Fits the line that lies below all points and is closest to them. Rationale: jitter, batching and
-/// stalls only ever delay a packet, which biases a least-squares fit but not the lower envelope.
-/// Returns std::nullopt for fewer than two points. Precondition: the offsets are distinct.
-std::optional<TrainEstimate> estimate_train_rate(std::vector<TrainPoint> points);
+/// Fits the line that lies below one link's points and is closest to them. Rationale: jitter,
+/// batching and stalls only ever delay a packet. The first quarter of the points and of the time is
+/// omitted, because a token bucket passes the start of a train at once.
+/// Returns std::nullopt for fewer than two points. The offsets must increase.
+std::optional<TrainFit> fit_train(std::span<const TrainPoint> points);
 
 }  // namespace blockrelay

@@ -1,6 +1,8 @@
 #include "transport/rate_controller.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace blockrelay {
 namespace {
@@ -10,169 +12,176 @@ constexpr double kMinUplinkRate = 31'250;
 constexpr double kInitialUplinkRate = 1.25e6;
 constexpr double kMaxUplinkRate = 2.5e9;
 
-/// A rate sample spans at least one whole interval.
-constexpr std::size_t kMinReportCount = 3;
-constexpr std::size_t kMaxReportCount = kIntervalsPerRateSample + 1;
+/// The share of the capacity that the node keeps against flows that fill the queue. They get the
+/// rest, less what their own back-off leaves unused.
+constexpr double kFairShare = 0.47;
+/// A larger excess finds free capacity sooner, and overshoots it with a longer queue.
 constexpr double kMinExcessShare = 0.015;
 constexpr double kMaxExcessShare = 0.25;
-/// The limits of the period over which a higher capacity is measured.
-constexpr Duration kMinProofDuration = 35ms;
-constexpr Duration kMaxProofDuration = 1s;
-/// Smaller differences between rates, and smaller loss rates, are treated as noise.
-constexpr double kNoiseShare = 0.1;
-/// Any loss behind a queue this long is attributed to its overflow.
-constexpr Duration kLongQueueDelay = 30ms;
-/// The capacity falls after this many congested samples, which a process stall does not produce.
-constexpr std::size_t kLowSampleLimit = 6;
+/// Delays that differ by less are treated as equal.
+constexpr Duration kTimestampError = 200us;
+/// Rates that differ by less are treated as equal.
+constexpr double kRateTolerance = 0.1;
+/// Until a burst is this old, only a gross overload slows it, because an underestimate costs a
+/// block more than a queue or some lost symbols. Other flows suffer for at most as long.
+constexpr Duration kBlockBurstTime = 1s;
 
+/// Faster draining shortens the queue sooner, and risks an idle uplink afterwards.
 constexpr Duration kMinDrainTime = 150ms;
 constexpr double kMinDrainGain = 0.6;
 constexpr double kMaxDrainGain = 0.97;
-constexpr Duration kTargetDecayTime = 1s;
-constexpr double kMinTargetShare = 0.7;
+/// A queue that does not drain belongs to another flow. A shorter time yields to it sooner, and
+/// loses more rate to noise.
+constexpr Duration kYieldTime = 500ms;
+/// The time constant with which the lowest rate returns to the fair share.
+constexpr Duration kFairShareRecoveryTime = 10s;
+
+/// A queue belongs to a competing flow if it should have drained twice, plus this margin.
+constexpr double kDrainMarginSeconds = 0.03;
+/// Each sample without a queue keeps this much of that evidence, since TCP's back-off causes some.
+constexpr double kDrainDecayFactor = 0.9;
+/// Outlasts CUBIC's cycle. After the other flow has ended, it leaves half of the uplink unused.
+constexpr Duration kCompetitionTime = 20s;
+
+bool is_pacer_limited(const UplinkSample& sample) {
+  return sample.pacer_utilization >= 1 - kRateTolerance;
+}
+
+/// The sample's bytes left the queue in the time of their sending plus the growth of the queue.
+double compute_delivery_rate(const UplinkSample& sample, bool is_overloaded) {
+  const Duration delivery_time =
+      std::max(sample.duration + sample.queue_growth, sample.duration / 2);
+  return sample.send_rate * (is_overloaded ? 1 - sample.loss.share : 1) *
+         to_seconds(sample.duration) / to_seconds(delivery_time);
+}
 
 }  // namespace
 
 RateController::RateController(std::optional<double> max_rate)
     : max_rate_(max_rate.value_or(kMaxUplinkRate)) {
-  reset_capacity(kInitialUplinkRate);
-}
-
-void RateController::reset_capacity(double capacity) {
-  set_capacity(capacity);
-  probed_capacity_ = capacity_;
-  reset_excess();
-  handle_report_gap();
-}
-
-void RateController::handle_report_gap() {
-  reports_.clear();
-  reset_low_samples();
-  reference_report_.reset();
-  end_congestion();
-}
-
-void RateController::handle_report(TimePoint now, const IntervalReport& report) {
-  const bool had_queue = !reports_.empty() && has_queue(reports_.back());
-  if (reports_.size() == kMaxReportCount) reports_.erase(reports_.begin());
-  reports_.push_back(report);
-  const std::optional<RateSample> sample = measure_rates();
-  if (!has_queue(report)) {
-    if (sample) handle_uncongested_sample(*sample);
-    end_congestion();
-  } else if (had_queue && sample) {
-    handle_congested_sample(now, *sample);
-    reference_report_.reset();
-    reset_excess();
-  }
-}
-
-bool RateController::has_queue(const IntervalReport& report) const {
-  // The minimum delay comes from small packets, so a full packet's transmission time on the uplink
-  // and on the downlink appears as queueing delay.
-  return report.queue_delay > 2ms + from_seconds(2 * kMaxWireBytes / capacity_);
-}
-
-std::optional<RateController::RateSample> RateController::measure_rates() const {
-  if (reports_.size() < kMinReportCount) return std::nullopt;
-  const IntervalReport& first = reports_.front();
-  const IntervalReport& last = reports_.back();
-  const Duration send_duration = last.send_time - first.send_time;
-  const Duration departure_duration =
-      std::max<Duration>(last.departure_time - first.departure_time, 1us);
-  double min_pacing_rate = max_rate_;
-  for (const IntervalReport& report : reports_) {
-    min_pacing_rate = std::min(min_pacing_rate, report.pacing_rate);
-  }
-  const auto sent_bytes = static_cast<double>(last.uplink_offset - first.uplink_offset);
-  const double send_rate = sent_bytes / to_seconds(send_duration);
-  // Packets that a stall has delayed arrive in a burst, which is no evidence of capacity.
-  const double max_departure_rate = std::max(send_rate, capacity_);
-  return RateSample{
-      .send_rate = send_rate,
-      .departure_rate = std::min(sent_bytes / to_seconds(departure_duration), max_departure_rate),
-      .interval_duration = send_duration / (std::ssize(reports_) - 1),
-      .is_pacer_limited = send_rate >= (1 - kNoiseShare) * min_pacing_rate};
-}
-
-void RateController::handle_uncongested_sample(const RateSample& sample) {
-  const IntervalReport& report = reports_.back();
-  const bool has_loss = std::max(report.lost_share, report.recent_loss_rate) > kNoiseShare;
-  if (has_loss && capacity_ > probed_capacity_) {
-    // A bottleneck without a queue shows that the increases were wrong only by dropping packets.
-    set_capacity(std::max(probed_capacity_, capacity_ * kMaxDrainGain));
-    reset_excess();
-  }
-  if (!reference_report_ || !sample.is_pacer_limited || has_loss ||
-      report.pacing_rate > reference_report_->pacing_rate * (1 + kMinExcessShare)) {
-    reference_report_ = report;
-    return;
-  }
-  // A lower bound whatever the noise, since these bytes left the uplink within this time.
-  const Duration duration = report.departure_time - reference_report_->send_time;
-  if (duration < kMinProofDuration) return;
-  const double proven_rate =
-      static_cast<double>(report.uplink_offset - reference_report_->uplink_offset) /
-      to_seconds(duration);
-  if (duration > kMaxProofDuration) reference_report_ = report;
-  if (proven_rate < capacity_) return;
-  set_capacity(proven_rate);
-  if (capacity_ >= excess_base_rate_ * (1 + excess_share_ / 2)) {
-    excess_share_ = std::min(2 * excess_share_, kMaxExcessShare);
-    excess_base_rate_ = capacity_;
-  }
-}
-
-void RateController::handle_congested_sample(TimePoint now, const RateSample& sample) {
-  const IntervalReport& report = reports_.back();
-  const bool may_overflow = report.lost_share > kNoiseShare || report.queue_delay > kLongQueueDelay;
-  const double delivery_rate = sample.departure_rate * (may_overflow ? 1 - report.lost_share : 1);
-  const bool is_overloaded =
-      has_queue(reports_.front()) && delivery_rate < (1 - kNoiseShare) * sample.send_rate;
-  // Delays that rise and fall while the pacer is not the limit are noise or other traffic.
-  const bool is_queue_growing = std::is_sorted(
-      reports_.begin(), reports_.end(),
-      [](const auto& left, const auto& right) { return left.queue_delay < right.queue_delay; });
-  const bool is_overload_certain =
-      is_overloaded && (is_queue_growing || report.lost_share > kNoiseShare);
-  if (!is_overload_certain && !sample.is_pacer_limited) return;
-
-  if (!congestion_ || is_overloaded || delivery_rate > congestion_->measured_rate) {
-    congestion_ = {.measured_rate = delivery_rate, .target_rate = delivery_rate};
-  }
-  double& target_rate = congestion_->target_rate;
-  const double weight = to_seconds(sample.interval_duration) / to_seconds(kTargetDecayTime);
-  target_rate = std::max({target_rate + weight * std::min(delivery_rate - target_rate, 0.0),
-                          delivery_rate, kMinTargetShare * congestion_->measured_rate});
-
-  max_low_rate_ = std::max(max_low_rate_, target_rate);
-  if (++low_sample_count_ == kLowSampleLimit || target_rate > capacity_)
-    set_capacity(max_low_rate_);
-
-  // Draining faster than the feedback arrives would leave the uplink idle afterwards.
-  const Duration drain_time = std::max(kMinDrainTime, 2 * (now - report.send_time));
-  const double gain = 1 - to_seconds(report.queue_delay) / to_seconds(drain_time);
-  pacing_rate_ = clamp_rate(target_rate * std::clamp(gain, kMinDrainGain, kMaxDrainGain));
+  BLOCKRELAY_CHECK(max_rate_ > 0);
+  set_capacity(kInitialUplinkRate);
 }
 
 void RateController::set_capacity(double capacity) {
+  const bool has_changed = std::abs(capacity_ / clamp_rate(capacity) - 1) > kRateTolerance;
   capacity_ = clamp_rate(capacity);
-  reset_low_samples();
+  if (has_changed || !burst_.has_sample) finish_burst();
+  confirm_capacity();
 }
 
-void RateController::reset_low_samples() {
-  low_sample_count_ = 0;
-  max_low_rate_ = 0;
+void RateController::confirm_capacity() {
+  probed_capacity_ = capacity_;
+  burst_.rate_at_probe = burst_.available_rate;
+  needs_probe_ = false;
 }
 
-void RateController::reset_excess() {
-  excess_share_ = kMinExcessShare;
-  excess_base_rate_ = capacity_;
+void RateController::finish_burst() {
+  burst_ = {.available_rate = capacity_,
+            .pacing_rate = clamp_rate(capacity_ * (1 + kMinExcessShare)),
+            .min_rate = kFairShare * capacity_,
+            .rate_at_probe = capacity_,
+            .excess_share = kMinExcessShare,
+            .drain_base_rate = capacity_};
 }
 
-void RateController::end_congestion() {
-  congestion_.reset();
-  pacing_rate_ = clamp_rate(capacity_ * (1 + excess_share_));
+void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
+  if (!std::exchange(burst_.has_sample, true))
+    burst_.excess_start_time = sample.end_time - sample.duration;
+  // The minimum delay comes from small packets, so a full packet's transmission time on the uplink
+  // and on the downlink appears as queueing delay.
+  const Duration margin = kTimestampError + from_seconds(2 * kMaxWireBytes / capacity_);
+  const Duration tolerance = sample.noise + margin;
+  // A queue must empty completely, or its remainder would become part of the minimum delay.
+  const bool is_draining = burst_.pacing_rate < burst_.available_rate && sample.queue_growth < 0s;
+  const bool has_queue =
+      sample.queue_delay > (is_draining ? sample.noise / 2 + margin / 4 : tolerance);
+  const bool is_overloaded =
+      sample.loss.is_overflow ||
+      (has_queue && sample.queue_growth > tolerance + kRateTolerance * sample.duration);
+  const bool is_competing = now < burst_.competition_end_time;
+  if (is_overloaded || (has_queue && is_pacer_limited(sample))) {
+    if (sample.burst_age < kBlockBurstTime &&
+        compute_delivery_rate(sample, is_overloaded) > burst_.min_rate / 2) {
+      needs_probe_ |= is_overloaded;
+      burst_.pacing_rate = clamp_rate(burst_.available_rate * (is_overloaded ? 1 : kMaxDrainGain));
+      burst_.excess_start_time.reset();
+      return;
+    }
+    reduce_rate(now, sample, is_overloaded);
+    detect_competition(now, sample);
+  } else if (!has_queue && !is_competing) {
+    raise_rate(now, sample, margin);
+  }
+  if (is_competing) burst_.pacing_rate = burst_.available_rate = clamp_rate(burst_.min_rate);
+  if (!has_queue) {
+    burst_.expected_drain_s *= kDrainDecayFactor;
+    burst_.drain_base_rate =
+        std::lerp(burst_.available_rate, burst_.drain_base_rate, kDrainDecayFactor);
+  }
+  const double recovery_share =
+      to_seconds(sample.interval_duration) / to_seconds(kFairShareRecoveryTime);
+  burst_.min_rate = std::min(burst_.min_rate * (1 + recovery_share), kFairShare * capacity_);
+  needs_probe_ |= burst_.available_rate < (1 - kRateTolerance) * burst_.rate_at_probe ||
+                  capacity_ > (1 + 2 * kMinExcessShare) * probed_capacity_;
+}
+
+void RateController::reduce_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded) {
+  const double delivery_rate = std::min(capacity_, compute_delivery_rate(sample, is_overloaded));
+  const bool was_share_sent = sample.send_rate < (1 + kRateTolerance) * burst_.min_rate;
+  if (is_overloaded &&
+      ((was_share_sent && sample.loss.is_overflow) || delivery_rate < burst_.min_rate / 2)) {
+    burst_.min_rate = std::min(burst_.min_rate, clamp_rate((1 - kRateTolerance) * delivery_rate));
+  }
+  double& rate = burst_.available_rate;
+  const double weight =
+      is_overloaded || delivery_rate > rate
+          ? 1
+          : std::min(to_seconds(sample.interval_duration) / to_seconds(kYieldTime), 1.0);
+  rate = clamp_rate(std::max(std::lerp(rate, delivery_rate, weight), burst_.min_rate));
+
+  // Draining faster than the feedback arrives would leave the uplink idle afterwards.
+  const Duration drain_time = std::max(kMinDrainTime, 2 * (now - sample.end_time));
+  const double gain = 1 - to_seconds(sample.queue_delay) / to_seconds(drain_time);
+  burst_.pacing_rate =
+      clamp_rate(std::max(rate * std::clamp(gain, kMinDrainGain, kMaxDrainGain), burst_.min_rate));
+  burst_.excess_share = kMinExcessShare;
+  burst_.excess_start_time.reset();
+}
+
+void RateController::detect_competition(TimePoint now, const UplinkSample& sample) {
+  if (sample.queue_growth > kRateTolerance * sample.duration) {
+    burst_.drain_base_rate = burst_.available_rate;
+  }
+  burst_.queue_growth_s.add_sample(to_seconds(sample.queue_growth));
+  burst_.expected_drain_s += std::max(1 - sample.send_rate / burst_.drain_base_rate, 0.0) *
+                             to_seconds(sample.interval_duration);
+  if (now < burst_.competition_end_time ||
+      (burst_.queue_growth_s.get_value() >= 0 &&
+       burst_.expected_drain_s > 2 * to_seconds(sample.queue_delay) + kDrainMarginSeconds)) {
+    burst_.competition_end_time = now + kCompetitionTime;
+  }
+}
+
+void RateController::raise_rate(TimePoint now, const UplinkSample& sample, Duration margin) {
+  std::optional<TimePoint>& start_time = burst_.excess_start_time;
+  // A short queue drops the excess instead of delaying it.
+  if (burst_.pacing_rate > capacity_ && sample.loss.share > burst_.excess_share / 2) {
+    burst_.excess_share = kMinExcessShare;
+    start_time.reset();
+  }
+  if (!start_time) start_time = now;
+  if (!is_pacer_limited(sample)) start_time = std::max(*start_time, sample.end_time);
+  // An excess that the uplink did not deliver would have formed a visible queue by now.
+  if ((sample.end_time - *start_time - sample.duration) * burst_.excess_share >
+      sample.noise + 2 * margin) {
+    burst_.available_rate = std::clamp(sample.send_rate, burst_.available_rate,
+                                       std::max(burst_.available_rate, burst_.pacing_rate));
+    capacity_ = std::max(capacity_, burst_.available_rate);
+    burst_.excess_share = std::min(2 * burst_.excess_share, kMaxExcessShare);
+    start_time = now;
+  }
+  burst_.pacing_rate = clamp_rate(burst_.available_rate * (1 + burst_.excess_share));
 }
 
 double RateController::clamp_rate(double rate) const {

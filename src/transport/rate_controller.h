@@ -1,90 +1,96 @@
-// Node-wide congestion control: the uplink's capacity and the pacing rate, in wire bytes per
-// second.
+// Node-wide congestion control. Rates are wire bytes per second.
 #pragma once
 
+#include "transport/delay_estimator.h"
 #include "transport/sent_packet.h"
 
 namespace blockrelay {
 
-constexpr std::size_t kIntervalsPerRateSample = 3;
+/// With this many links, one peer's false feedback changes no node-wide decision.
+constexpr std::size_t kQuorumLinkCount = 3;
+/// Exceeds any usable RTT plus its queues. A longer time would merge more bursts into one.
+constexpr Duration kFeedbackTimeout = 1s;
 
-/// The feedback for the packets that the node sent, on all links, in one measurement interval.
-struct IntervalReport {
-  /// These three describe the packet with the least queueing delay.
-  TimePoint send_time;
-  TimePoint departure_time;
-  std::uint64_t uplink_offset = 0;
-  /// The queueing delay that all links have in common.
-  Duration queue_delay = Duration::max();
-  double pacing_rate = 0;
-  /// Covers the preceding intervals, since most losses of this one have not been detected yet.
-  double lost_share = 0;
-  /// A moving average over a longer time.
-  double recent_loss_rate = 0;
-
-  bool has_delay_sample() const { return uplink_offset != 0; }
+struct UplinkLoss {
+  /// The share of lost packets beyond what random loss could explain.
+  double share = 0;
+  /// Most links have lost so many packets that the uplink must have dropped them.
+  bool is_overflow = false;
 };
 
-/// - Without a queue, it paces slightly above the capacity. The excess doubles each time the uplink
-///   delivers it.
-/// - With a queue, it paces below the measured delivery rate, in proportion to the queue. The
-///   reduction is bounded, so a competing flow that keeps the queue full gets a share but not all.
-/// - Only a persistent queue lowers the probed capacity: not loss alone, or a lack of data.
+/// The feedback for the packets that the node sent on all links during duration, up to end_time.
+/// Consecutive samples overlap, and their ends are interval_duration apart.
+struct UplinkSample {
+  TimePoint end_time;
+  Duration duration{};
+  Duration interval_duration{};
+  Duration burst_age{};
+  double send_rate = 0;
+  /// send_rate relative to the pacing rate.
+  double pacer_utilization = 0;
+  /// The queue that has persisted near end_time, and the change of the queue during the sample.
+  Duration queue_delay{};
+  Duration queue_growth{};
+  /// Either of those can reach this value without any queue.
+  Duration noise{};
+  UplinkLoss loss;
+};
+
+/// Keeps three rates, each with its own evidence and lifetime:
+/// - The capacity is the uplink's own rate. Only a probe lowers it, so other traffic, jitter and
+///   congested peers cannot.
+/// - The available rate is what the uplink delivers to this node now. A queue sets it to the
+///   delivery rate, but not below a fair share of the capacity unless even that is not delivered.
+///   Without a queue it grows. Each burst starts at the capacity, so no block slows the next.
+/// - The pacing rate is below the available rate while a queue drains, and otherwise above it.
+/// A queue that does not drain is being refilled by a flow that takes whatever the node leaves. The
+/// node then keeps to its fair share. Rationale: TCP needs seconds without loss to claim the rest.
 class RateController {
  public:
   explicit RateController(std::optional<double> max_rate);
 
-  /// Replaces the capacity with the result of a probe.
-  void reset_capacity(double capacity);
-  /// Takes the reports of consecutive intervals.
-  void handle_report(TimePoint now, const IntervalReport& report);
-  /// Call instead of handle_report for an interval without a usable measurement.
-  void handle_report_gap();
+  /// Each takes the result of a probe.
+  void set_capacity(double capacity);
+  void confirm_capacity();
+  void handle_sample(TimePoint now, const UplinkSample& sample);
+  void finish_burst();
+  void request_probe() { needs_probe_ = true; }
 
-  bool has_queue(const IntervalReport& report) const;
+  /// Returns true if traffic has contradicted the last probe.
+  bool needs_probe() const { return needs_probe_; }
   /// Returns the permitted rate that is closest to rate.
   double clamp_rate(double rate) const;
   double get_capacity() const { return capacity_; }
-  double get_pacing_rate() const { return pacing_rate_; }
+  double get_available_rate() const { return burst_.available_rate; }
+  double get_pacing_rate() const { return burst_.pacing_rate; }
 
  private:
-  struct RateSample {
-    double send_rate = 0;
-    /// The rate at which the sent bytes left the queue, or were dropped by it.
-    double departure_rate = 0;
-    Duration interval_duration{};
-    bool is_pacer_limited = false;
+  struct Burst {
+    double available_rate = 0;
+    double pacing_rate = 0;
+    double min_rate = 0;
+    /// The available rate at the end of the last probe, or at the start of the burst.
+    double rate_at_probe = 0;
+    /// The share by which the pacing rate exceeds the available rate, and since when it has.
+    double excess_share = 0;
+    std::optional<TimePoint> excess_start_time;
+    /// The available rate when the present queue formed, and what should have drained since.
+    double drain_base_rate = 0;
+    double expected_drain_s = 0;
+    RunningMean<8> queue_growth_s;
+    TimePoint competition_end_time = kDistantPast;
+    bool has_sample = false;
   };
 
-  /// The state of one period with a standing queue.
-  struct Congestion {
-    double measured_rate = 0;
-    /// Decays from measured_rate while the queue persists.
-    double target_rate = 0;
-  };
-
-  std::optional<RateSample> measure_rates() const;
-  void handle_uncongested_sample(const RateSample& sample);
-  void handle_congested_sample(TimePoint now, const RateSample& sample);
-  void set_capacity(double capacity);
-  void reset_low_samples();
-  void reset_excess();
-  void end_congestion();
+  void reduce_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded);
+  void detect_competition(TimePoint now, const UplinkSample& sample);
+  void raise_rate(TimePoint now, const UplinkSample& sample, Duration margin);
 
   double max_rate_;
-  double probed_capacity_ = 0;
   double capacity_ = 0;
-  double pacing_rate_ = 0;
-  /// The share by which the pacing rate exceeds the capacity, and the capacity when it was chosen.
-  double excess_share_ = 0;
-  double excess_base_rate_ = 0;
-  /// The start of the current period at one pacing rate without a queue.
-  std::optional<IntervalReport> reference_report_;
-  std::optional<Congestion> congestion_;
-  /// The congested samples since the capacity was last confirmed.
-  std::size_t low_sample_count_ = 0;
-  double max_low_rate_ = 0;
-  std::vector<IntervalReport> reports_;
+  double probed_capacity_ = 0;
+  bool needs_probe_ = false;
+  Burst burst_;
 };
 
 }  // namespace blockrelay

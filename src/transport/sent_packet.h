@@ -14,10 +14,8 @@ enum class PacketKind : std::uint8_t { kAckOnly, kKeepalive, kRegular, kTrain };
 
 struct SentPacket {
   TimePoint send_time;
-  /// The wire bytes that the node had sent on all links, including this packet.
-  std::uint64_t uplink_offset = 0;
-  /// The UplinkMonitor's measurement interval.
-  std::uint32_t interval_number = 0;
+  /// Identifies a kTrain packet to the UplinkProber, and any other's interval to the UplinkMonitor.
+  std::uint32_t measurement_number = 0;
   std::uint16_t wire_bytes = 0;
   PacketKind kind = PacketKind::kAckOnly;
 

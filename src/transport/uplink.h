@@ -14,7 +14,16 @@ class Uplink {
 
   void add_packet(LinkId link_id, SentPacket& packet) {
     monitor.add_packet(link_id, packet);
+    if (packet.kind == PacketKind::kTrain) {
+      prober.add_packet(packet);
+      if (pacer.get_release_time() > packet.send_time + kMaxWaitAfterTrain) return;
+    }
     pacer.add_packet(packet.send_time, get_transmission_time(packet.wire_bytes));
+  }
+
+  /// Returns the earliest time of the next packet.
+  TimePoint get_release_time() const {
+    return prober.is_sending_train() ? prober.get_release_time() : pacer.get_release_time();
   }
 
   Duration get_transmission_time(std::size_t wire_bytes) const {
@@ -22,8 +31,7 @@ class Uplink {
   }
 
   void handle_outcome(LinkId link_id, const SentPacket& packet, const PacketOutcome& outcome) {
-    if (packet.kind == PacketKind::kTrain) return prober.handle_outcome(packet, outcome);
-    if (packet.kind == PacketKind::kRegular) monitor.handle_outcome(link_id, packet, outcome);
+    monitor.handle_outcome(link_id, packet, outcome);
     loss_countdown_ = outcome.is_lost ? kLossHistoryPackets : std::max(loss_countdown_ - 1, 0);
   }
 
@@ -36,6 +44,8 @@ class Uplink {
   UplinkProber prober{controller};
 
  private:
+  /// An ordinary queue has sent or dropped a train by then, whatever the estimate says.
+  static constexpr Duration kMaxWaitAfterTrain = 100ms;
   /// Twice the mean distance between bursts of 10 packets at 1% loss.
   static constexpr int kLossHistoryPackets = 2'000;
 

@@ -1,170 +1,278 @@
 #include "transport/uplink_prober.h"
 
-#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "transport/order_statistics.h"
 
 namespace blockrelay {
 namespace {
 
-/// Several times the period at which routers and network cards release batches of packets.
-constexpr Duration kTrainDuration = 6ms;
-/// Fits in a router's queue.
-constexpr Duration kMaxTrainDuration = 50ms;
-/// The first train's length, and the largest ratio of consecutive lengths.
-constexpr std::size_t kTrainGrowthFactor = 8;
-constexpr std::size_t kMinTrainPacketCount = 16;
-/// Fits in a receive buffer of the default size. Only scattered arrivals lead to twice as many.
-constexpr std::size_t kMaxTrainPacketCount = 128;
-constexpr double kMaxTrainError = 0.03;
-constexpr std::size_t kMinPrecisePointCount = 5;
+/// More links per train tolerate slower downlinks, but leave fewer points for each link's fit.
+constexpr std::size_t kMaxTrainLinkCount = 8;
+constexpr std::size_t kMinPacketsPerLink = 8;
+/// A probe over fewer links is repeated when their number has grown by half.
+constexpr std::size_t kSufficientLinkCount = 5;
+/// 1.3 MB. Longer trains would exhaust larger token buckets, and overflow a peer's socket buffer.
+constexpr std::size_t kMaxTrainLength = 1'024;
+/// More losses at the end of a train mean that it has overflowed a queue.
+constexpr std::size_t kMaxRandomTailLossCount = 32;
+/// The fitted part of a train outlasts the batches of network cards. It grows with the noise up to
+/// the maximum, which delays the node's other packets by as much.
+constexpr double kMinFitSeconds = 0.003;
+constexpr double kMaxFitSeconds = 0.06;
+/// Late wake-ups can distort all fits alike, so agreement alone does not prove a short train right.
+constexpr double kMinFitResidualRatio = 6;
+/// A train that costs little lasts longer, so that it uses more links and exhausts a token bucket.
+constexpr std::size_t kMaxCheapTrainLength = 256;
+constexpr double kCheapFitSeconds = 0.02;
+/// Interrupt coalescing can give this many seconds of packets one timestamp.
+constexpr double kTimestampResolutionSeconds = 200e-6;
 
-constexpr std::size_t kMaxTrainsPerProbe = 10;
-/// A probe ends with the minimum number of precise results if the two highest agree.
-constexpr std::size_t kMinPreciseRateCount = 3;
-constexpr std::size_t kMaxPreciseRateCount = 6;
-constexpr double kAgreementRatio = 1.07;
-
-constexpr Duration kMinProbeInterval = 2s;
+/// n fits agree if their median relative deviation is below n times this. A larger value ends the
+/// probe sooner, but more often because a few noisy fits coincide.
+constexpr double kMaxDeviationPerFit = 0.004;
+/// A refill train counts whole packets, so its results are coarser.
+constexpr double kMaxRefillDeviation = 0.12;
+/// A refill rate above this share of agreeing fits is attributed to other traffic, not to a
+/// policer.
+constexpr double kMaxPolicedShare = 0.25;
+constexpr Duration kMinRefillPause = 1ms;
+constexpr Duration kMaxRefillPause = 80ms;
+/// These bound the cost of a probe whose fits never agree.
+constexpr std::size_t kMaxTrainsPerLength = 8;
+constexpr std::size_t kMaxPacketsPerProbe = 5 * kMaxTrainLength;
+/// A less precise probe is repeated, and a larger change of the result restarts the back-off.
+constexpr double kMaxProbeError = 0.15;
+constexpr Duration kMinProbeInterval = 1s;
 constexpr Duration kMaxProbeInterval = 256s;
-/// The back-off restarts if no probe was needed for this long after it had expired.
-constexpr Duration kProbeBackoffResetTime = 120s;
 
-std::size_t get_train_length(double rate, std::size_t length_factor) {
-  const auto count_packets = [&](Duration duration) {
-    return static_cast<std::size_t>(rate * to_seconds(duration) / kMaxWireBytes);
-  };
-  const std::size_t usual_count =
-      std::clamp(count_packets(kTrainDuration), kMinTrainPacketCount, kMaxTrainPacketCount);
-  return std::min({usual_count * length_factor, 2 * kMaxTrainPacketCount,
-                   std::max(count_packets(kMaxTrainDuration), kTrainGrowthFactor)});
-}
+struct Estimate {
+  double median = 0;
+  /// The median of the absolute deviations.
+  double deviation = 0;
+};
 
-bool are_rates_similar(double first, double second) {
-  return std::max(first, second) <= kAgreementRatio * std::min(first, second);
-}
-
-void insert_sorted_rate(std::vector<double>& rates, double rate) {
-  rates.insert(std::upper_bound(rates.begin(), rates.end(), rate), rate);
+Estimate summarize_values(std::vector<double> values) {
+  const double median = select_lower_median(values);
+  for (double& value : values) value = std::abs(value - median);
+  return {median, select_value(values, values.size() / 2)};
 }
 
 }  // namespace
 
 std::optional<UplinkProber::TrainPacket> UplinkProber::poll_train_packet(
-    const LinkSet& responsive_links) {
-  if (!train_ && !probe_.is_complete) {
-    const LinkSet candidates = responsive_links & ~probe_.measured_links;
-    if (candidates.any()) {
-      previous_link_index_ = candidates.find_next_index(previous_link_index_);
-      previous_packet_count_ = choose_train_length();
-      train_ = Train{.link_index = previous_link_index_, .packet_count = previous_packet_count_};
-    } else if (probe_.has_unapplied_result) {
-      apply_result();
-    }
+    TimePoint now, const LinkSet& responsive_links) {
+  if (!is_probing_ && samples_.available_link_count < kSufficientLinkCount &&
+      2 * responsive_links.count() >= 3 * samples_.available_link_count) {
+    start_probe();
   }
+  if (is_probing_ && !train_ && responsive_links.any()) start_train(now, responsive_links);
   if (!is_sending_train()) return std::nullopt;
-  return TrainPacket{train_->link_index, ++train_->sent_count == train_->packet_count};
+  const std::size_t index = train_->sent_count++;
+  if (index == train_length_) train_->pause = now - train_->start_time;
+  const std::size_t link_count = train_->link_indexes.size();
+  return TrainPacket{train_->link_indexes[index % link_count],
+                     index + link_count >= train_->packets.size()};
 }
 
-double UplinkProber::get_provisional_rate() const {
-  if (!probe_.all_rates.empty()) return probe_.all_rates[probe_.all_rates.size() / 2];
-  return probe_.max_delayed_rate > 0 ? probe_.max_delayed_rate : controller_.get_capacity();
+void UplinkProber::start_probe() {
+  is_probing_ = true;
+  needs_refill_train_ = false;
+  sent_packet_count_ = 0;
+  samples_ = {};
 }
 
-std::size_t UplinkProber::choose_train_length() const {
-  const double rate = controller_.clamp_rate(get_provisional_rate());
-  return std::min(get_train_length(rate, probe_.length_factor),
-                  previous_packet_count_ * kTrainGrowthFactor);
+void UplinkProber::start_train(TimePoint now, const LinkSet& responsive_links) {
+  if (samples_.train_count == 0) samples_.available_link_count = responsive_links.count();
+  train_ =
+      Train{.start_time = now, .pause = refill_pause_, .first_packet_number = next_packet_number_};
+  if (needs_refill_train_)
+    train_length_ = std::min(train_length_, 2 * std::max(*queue_packet_count_, kMinPacketsPerLink));
+  train_->packets.resize(train_length_ * (needs_refill_train_ ? 2 : 1));
+  sent_packet_count_ += train_length_;
+  const std::size_t link_count =
+      std::clamp<std::size_t>(queue_packet_count_.value_or(train_length_) / kMinPacketsPerLink, 1,
+                              std::min(responsive_links.count(), kMaxTrainLinkCount));
+  while (train_->link_indexes.size() < link_count) {
+    previous_link_index_ = responsive_links.find_next_index(previous_link_index_);
+    train_->link_indexes.push_back(previous_link_index_);
+  }
 }
 
 void UplinkProber::handle_outcome(const SentPacket& packet, const PacketOutcome& outcome) {
-  train_->outcomes.emplace_back(packet, outcome);
-  if (train_->outcomes.size() == train_->packet_count) finish_train();
+  if (!train_) return;
+  const std::uint32_t index = packet.measurement_number - train_->first_packet_number;
+  if (index >= train_->packets.size()) return;  // It belongs to an earlier train.
+  PacketResult& result = train_->packets[index];
+  result.is_delivered = !outcome.is_lost;
+  if (outcome.delay) {
+    result.arrival_time = packet.send_time.time_since_epoch() + outcome.delay->one_way_delay;
+  }
+  if (++train_->outcome_count == train_->packets.size()) finish_train();
 }
 
-std::vector<TrainPoint> UplinkProber::get_train_points() const {
-  TimePoint start_time = kNoDeadline;
-  std::uint64_t start_offset = UINT64_MAX;
-  Duration min_delay = Duration::max();
-  for (const auto& [packet, outcome] : train_->outcomes) {
-    start_time = std::min(start_time, packet.send_time);
-    start_offset = std::min(start_offset, packet.uplink_offset - packet.wire_bytes);
-    if (!outcome.delay) continue;
-    min_delay = std::min(min_delay, outcome.delay->one_way_delay - outcome.delay->queue_delay);
+// A full queue still accepts an occasional packet, whose offset would include the dropped ones.
+// This finds the prefix in which deliveries most outweigh losses. Random loss hardly shortens it.
+std::size_t UplinkProber::count_accepted_packets(std::size_t first_index) const {
+  const std::vector<PacketResult>& packets = train_->packets;
+  const std::size_t link_count = train_->link_indexes.size();
+  std::bitset<kMaxTrainLinkCount> answering_links;
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    if (packets[index].is_delivered) answering_links.set(index % link_count);
   }
-  std::vector<TrainPoint> points;
-  for (const auto& [packet, outcome] : train_->outcomes) {
-    if (!outcome.delay) continue;
-    const Duration queue_delay = outcome.delay->one_way_delay - min_delay;
-    points.push_back({static_cast<double>(packet.uplink_offset - start_offset),
-                      to_seconds(packet.send_time - start_time + queue_delay)});
+  std::size_t best_count = 0;
+  int score = 0;
+  int best_score = 0;
+  for (std::size_t index = first_index; index < first_index + train_length_; ++index) {
+    if (answering_links[index % link_count]) score += packets[index].is_delivered ? 2 : -3;
+    if (score < best_score) continue;
+    best_score = score;
+    best_count = index + 1 - first_index;
   }
-  return points;
+  return best_count;
 }
 
-void UplinkProber::record_train_result() {
-  const std::vector<TrainPoint> points = get_train_points();
-  const std::optional<TrainEstimate> estimate = estimate_train_rate(points);
-  if (!estimate) return;
-  probe_.has_unapplied_result = true;
-  if (estimate->was_delayed) {
-    probe_.max_delayed_rate = std::max(probe_.max_delayed_rate, estimate->rate);
-    return;
+void UplinkProber::add_refill_sample(std::size_t queue_packet_count) {
+  const auto packet_count = static_cast<double>(count_accepted_packets(train_length_));
+  const double refilled_share = packet_count / static_cast<double>(queue_packet_count);
+  // A queue that has emptied gives only a lower bound, so the next pause aims at half of it.
+  if (packet_count >= 4 && refilled_share > 0.15 && refilled_share < 0.8) {
+    samples_.refill_rates.push_back(packet_count * kMaxWireBytes / to_seconds(train_->pause));
   }
-  insert_sorted_rate(probe_.all_rates, estimate->rate);
-  if (points.size() < kMinPrecisePointCount) return;
+  const double factor = refilled_share < 0.8 ? 0.5 / std::max(refilled_share, 0.15) : 0.25;
+  refill_pause_ = std::clamp(from_seconds(factor * to_seconds(train_->pause)), kMinRefillPause,
+                             kMaxRefillPause);
+}
 
-  const auto is_long_enough = [&] {
-    return 3 * train_->packet_count >=
-           2 * get_train_length(controller_.clamp_rate(estimate->rate), probe_.length_factor);
-  };
-  if (is_long_enough() && estimate->relative_error > kMaxTrainError) probe_.length_factor *= 2;
-  if (!is_long_enough()) return;
-  insert_sorted_rate(probe_.precise_rates, estimate->rate);
-  probe_.measured_links[train_->link_index] = true;
+void UplinkProber::add_samples() {
+  const std::size_t packet_count = count_accepted_packets(0);
+  const auto previous_count =
+      static_cast<double>(std::exchange(queue_packet_count_, {}).value_or(0));
+  may_have_policer_ =
+      packet_count > kMinPacketsPerLink &&
+      std::abs(previous_count / static_cast<double>(packet_count) - 1) < kMaxRefillDeviation;
+  if (packet_count > 0 &&
+      train_length_ - packet_count > std::min(train_length_ / 4, kMaxRandomTailLossCount)) {
+    queue_packet_count_ = packet_count;
+    if (train_->sent_count > train_length_) add_refill_sample(packet_count);
+  }
+  ++samples_.train_count;
+  const std::size_t link_count = train_->link_indexes.size();
+  for (std::size_t first_index = 0; first_index < link_count; ++first_index) {
+    std::vector<TrainPoint> points;
+    for (std::size_t index = first_index; index < packet_count; index += link_count) {
+      if (const auto& time = train_->packets[index].arrival_time) {
+        points.push_back({static_cast<double>(index * kMaxWireBytes), to_seconds(*time)});
+      }
+    }
+    if (const std::optional<TrainFit> fit = fit_train(points)) {
+      samples_.seconds_per_byte.push_back(fit->seconds_per_byte);
+      samples_.span_bytes.push_back(fit->span_bytes);
+      samples_.residuals_s.push_back(fit->residual_s);
+      samples_.links.set(static_cast<LinkId>(train_->link_indexes[first_index]));
+    }
+  }
 }
 
 void UplinkProber::finish_train() {
-  record_train_result();
+  add_samples();
   train_.reset();
+  const bool is_out_of_packets = sent_packet_count_ >= kMaxPacketsPerProbe;
+  const bool is_last_train = is_out_of_packets || samples_.train_count >= kMaxTrainsPerLength;
+  if (samples_.seconds_per_byte.empty()) {
+    is_probing_ = !is_last_train;
+    return;
+  }
+  const double span_bytes = select_lower_median(samples_.span_bytes);
+  const Estimate fit = summarize_values(samples_.seconds_per_byte);
+  const double fit_s = std::max(fit.median * span_bytes, kTimestampResolutionSeconds);
+  const double rate = span_bytes / fit_s;
+  const double deviation = fit.deviation * rate;
+  const auto fit_count = static_cast<double>(samples_.seconds_per_byte.size());
+  // Above the upload limit, the exact rate does not matter.
+  const bool exceeds_limit =
+      span_bytes / std::max(fit_s, kMinFitSeconds) > 2 * controller_.clamp_rate(rate);
+  const bool do_fits_agree = exceeds_limit || deviation < kMaxDeviationPerFit * fit_count;
+  const bool is_confirmed = do_fits_agree && samples_.train_count > 1;
+  if (!result_error_) {
+    // Noise can make a short train appear arbitrarily slow, which would delay acknowledgements.
+    const double provisional_rate = span_bytes / std::max(fit_s, kMinFitSeconds);
+    const bool may_fall = do_fits_agree && fit_count > 1;
+    controller_.set_capacity(
+        std::max(provisional_rate, may_fall ? 0 : controller_.get_capacity() / 2));
+  }
 
-  const std::vector<double>& rates = probe_.precise_rates;
-  probe_.is_complete =
-      ++probe_.train_count == kMaxTrainsPerProbe || rates.size() == kMaxPreciseRateCount ||
-      (rates.size() >= kMinPreciseRateCount && are_rates_similar(rates.back(), rates.end()[-2]));
-  const bool is_first_probe = last_repeat_time_ == kDistantPast;
-  if (probe_.has_unapplied_result && (probe_.is_complete || is_first_probe)) apply_result();
+  // Behind a policer the fits agree, on the rate of the local network or of the peers' downlinks.
+  needs_refill_train_ =
+      queue_packet_count_ && !exceeds_limit &&
+      (!do_fits_agree ||
+       (may_have_policer_ && fit_s < kCheapFitSeconds &&
+        (samples_.refill_rates.empty() || samples_.refill_rates.back() < kMaxPolicedShare * rate)));
+  if (needs_refill_train_ && !samples_.refill_rates.empty()) {
+    const Estimate refill = summarize_values(samples_.refill_rates);
+    if (!result_error_) controller_.set_capacity(refill.median);
+    if (samples_.refill_rates.size() >= kQuorumLinkCount &&
+        refill.deviation < kMaxRefillDeviation * refill.median) {
+      return finish_probe(refill.median, refill.deviation / refill.median);
+    }
+  }
+
+  // Fits that are mostly noise overstate the train's duration.
+  const bool can_grow = !queue_packet_count_ && !is_out_of_packets && !exceeds_limit &&
+                        train_length_ < kMaxTrainLength &&
+                        (fit_s < kMaxFitSeconds || deviation > kMaxProbeError);
+  const double min_fit_s =
+      std::max(train_length_ < kMaxCheapTrainLength ? kCheapFitSeconds : kMinFitSeconds,
+               kMinFitResidualRatio * select_lower_median(samples_.residuals_s));
+  if (can_grow && (fit_s < min_fit_s || !do_fits_agree)) {
+    train_length_ =
+        std::min(train_length_ * (fit_s < kMinFitSeconds || deviation > 2 * kMaxProbeError ? 4 : 2),
+                 kMaxTrainLength);
+    samples_ = {};
+  } else if (is_last_train || (is_confirmed && !needs_refill_train_ &&
+                               samples_.links.count() >=
+                                   std::min(samples_.available_link_count, kQuorumLinkCount))) {
+    // A stall affects all links of a train alike, so only trains count as independent samples.
+    const double error = deviation / std::sqrt(static_cast<double>(samples_.train_count));
+    // Other traffic hides a policer, so a short fit may lower an earlier result but not raise it.
+    const bool is_too_short = queue_packet_count_ && fit_s < kMinFitSeconds && result_error_;
+    finish_probe(is_too_short ? std::min(rate, controller_.get_capacity()) : rate, error);
+  }
 }
 
-void UplinkProber::apply_result() {
-  probe_.has_unapplied_result = false;
-  const std::vector<double>& rates = probe_.precise_rates;
-  if (!rates.empty()) {
-    controller_.reset_capacity(rates.size() >= kMinPreciseRateCount ? rates.end()[-2]
-                                                                    : rates.back());
-    probed_capacity_ = controller_.get_capacity();
-  } else if (!probed_capacity_) {
-    controller_.reset_capacity(get_provisional_rate());
+void UplinkProber::finish_probe(double rate, double relative_error) {
+  is_probing_ = false;
+  const double change = std::abs(controller_.get_capacity() / controller_.clamp_rate(rate) - 1);
+  // A noisy result replaces a better one only if it contradicts it.
+  if (result_error_ && relative_error > *result_error_ && change < 4 * relative_error) {
+    return controller_.confirm_capacity();
   }
+  if (change > kMaxProbeError && relative_error < kMaxProbeError / 4) repeat_interval_ = {};
+  result_error_ = relative_error;
+  controller_.set_capacity(rate);
 }
 
 void UplinkProber::remove_link(LinkId link_id) {
-  probe_.measured_links[link_id] = false;
-  if (train_ && train_->link_index == get_link_index(link_id)) train_.reset();
+  if (train_ && std::ranges::count(train_->link_indexes, get_link_index(link_id)) > 0) {
+    finish_train();
+  }
 }
 
-void UplinkProber::repeat_probe_if_needed(TimePoint now, TimePoint last_overload_time) {
-  const Duration time_since_backoff = now - last_repeat_time_ - repeat_interval_;
-  if (train_ || probe_.train_count == 0 || time_since_backoff < 0s) return;
-  const bool was_precise =
-      probed_capacity_ && (!probe_.is_complete || probe_.precise_rates.size() > 1);
-  if (was_precise && last_overload_time <= last_repeat_time_ &&
-      are_rates_similar(*probed_capacity_, controller_.get_capacity())) {
-    return;
-  }
-  probe_ = {};
+void UplinkProber::expire_train(TimePoint now) {
+  if (train_ && !is_sending_train() && now - train_->start_time > 2 * kFeedbackTimeout)
+    finish_train();
+}
+
+void UplinkProber::repeat_probe_if_needed(TimePoint now) {
+  const Duration elapsed_time = now - last_repeat_time_;
+  if (is_probing_ || elapsed_time < repeat_interval_) return;
+  if (result_error_.value_or(1) < kMaxProbeError && !controller_.needs_probe()) return;
+  if (elapsed_time > 2 * kMaxProbeInterval) repeat_interval_ = {};
+  repeat_interval_ = std::clamp(4 * repeat_interval_, kMinProbeInterval, kMaxProbeInterval);
   last_repeat_time_ = now;
-  repeat_interval_ = time_since_backoff > kProbeBackoffResetTime
-                         ? kMinProbeInterval
-                         : std::min(2 * repeat_interval_, kMaxProbeInterval);
+  train_length_ = std::min(train_length_, kMaxCheapTrainLength);
+  start_probe();
 }
 
 }  // namespace blockrelay

@@ -127,6 +127,32 @@ TEST(CongestionControl, SharesTheUplinkWithAnAimdFlow) {
   EXPECT_GT(result.delivered_mbps, 5);
 }
 
+TEST(CongestionControl, SharesALongTransferWithCubic) {
+  for (const Duration queue_capacity : {20ms, 200ms}) {
+    StarNetwork network({.uplink_mbps = 50, .queue_capacity = queue_capacity, .tcp_flow_count = 1});
+    network.advance_time(4s);
+    const TransferResult result = measure_steady_transfer(network, LinkSet().set(0), 30s);
+    EXPECT_NEAR(result.competitor_mbps / 50, 0.5, 0.15);
+    EXPECT_GT(result.delivered_mbps / 50, 0.35);
+    EXPECT_LT(result.lost_share, 0.03);
+  }
+}
+
+TEST(CongestionControl, KeepsTheEstimateThroughBurstsUnderJitterOrCompetition) {
+  for (StarOptions options : {StarOptions{.jitter = 100ms},
+                              {.jitter = 100ms, .jitter_reorders = false},
+                              {.loss_rate = 0.01, .jitter = 20ms, .jitter_reorders = false},
+                              {.tcp_flow_count = 1}}) {
+    options.uplink_mbps = 30;
+    StarNetwork network(options);
+    for (int index = 0; index < 6; ++index) {
+      network.advance_time(10s);
+      EXPECT_NEAR(network.get_estimated_mbps(), 30, 0.25 * 30) << "index=" << index;
+      network.send_burst(network.get_all_links(), index == 2 ? 2500ms : 500ms);
+    }
+  }
+}
+
 TEST(CongestionControl, KeepsTheEstimateWhileTheSenderLacksCpuTime) {
   for (const std::uint64_t seed : get_test_seeds(5)) {
     StarNetwork network({.seed = seed, .uplink_mbps = 100, .jitter = 5ms});

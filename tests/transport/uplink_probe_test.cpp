@@ -94,14 +94,30 @@ TEST(UplinkProbe, KeepsTheEstimateWhileTheNetworkStallsMostOfTheTime) {
   }
 }
 
-TEST(PacketTrain, DoesNotTrustTheSpacingOfADelayedTrain) {
-  std::vector<TrainPoint> points;
-  for (int index = 1; index <= 20; ++index)
-    points.push_back({1'000.0 * index, 0.05 + 1e-6 * index});
-  const std::optional<TrainEstimate> estimate = estimate_train_rate(points);
-  ASSERT_TRUE(estimate);
-  EXPECT_TRUE(estimate->was_delayed);
-  EXPECT_NEAR(estimate->rate, 20'000 / 0.05, 1'000);
+TEST(UplinkProbe, MeasuresTheRateOfATokenBucket) {
+  for (const bool has_policer : {false, true}) {
+    for (const double uplink_mbps : {12, 50, 200}) {
+      StarNetwork network(
+          {.uplink_mbps = uplink_mbps, .burst_bytes = 256e3, .has_policer = has_policer});
+      network.advance_time(4s);
+      EXPECT_NEAR(network.get_estimated_mbps(), uplink_mbps, 0.05 * uplink_mbps)
+          << "has_policer=" << has_policer;
+    }
+  }
+}
+
+TEST(UplinkProbe, ToleratesPeersThatWakeLate) {
+  expect_probed_rates({.peer_wakeup_delay = 20ms}, 0.25);
+}
+
+TEST(UplinkProbe, ToleratesJitterThatKeepsPacketsInOrder) {
+  expect_probed_rates({.jitter = 20ms, .jitter_reorders = false}, 0.25);
+}
+
+TEST(UplinkProbe, MeasuresAnUplinkThatIsFasterThanEveryPeersDownlink) {
+  StarNetwork network({.uplink_mbps = 200, .downlink_mbps = std::vector<double>(10, 50)});
+  network.advance_time(3s);
+  EXPECT_NEAR(network.get_estimated_mbps(), 200, 10);
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ testnet::NetworkConfig make_network_config(const StarOptions& options) {
   sender_link.burst_bytes = options.burst_bytes;
   sender_link.tcp_flow_count = options.tcp_flow_count;
   sender_link.has_fair_queueing = options.has_fair_queueing;
+  if (options.has_policer) sender_link.queue_capacity = 0ms;
   sender_link.wakeup_delay = {};
   for (std::size_t index = 0; index < options.downlink_mbps.size(); ++index) {
     config.nodes[index + 1].downlink_rate = from_mbps(options.downlink_mbps[index]);

@@ -36,6 +36,8 @@ struct StarOptions {
   double burst_bytes = 0;
   unsigned tcp_flow_count = 0;
   bool has_fair_queueing = false;
+  /// The sender's uplink drops what exceeds its token bucket.
+  bool has_policer = false;
   Duration tcp_rtt = 40ms;
   Duration peer_wakeup_delay{};
   /// The MTU of the path from the sender to the first peer.

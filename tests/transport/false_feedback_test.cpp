@@ -1,0 +1,111 @@
+#include <gtest/gtest.h>
+
+#include "tests/transport_support/star_network.h"
+
+namespace blockrelay {
+namespace {
+
+using Falsifier = void (*)(Acknowledgement&);
+
+void freeze_timestamps(Acknowledgement& ack) {
+  ack.timestamp = {};
+  for (PacketArrival& arrival : ack.arrivals) arrival.age = {};
+}
+
+void overstate_ack_delay(Acknowledgement& ack) {
+  ack.timestamp += 1s;
+  for (PacketArrival& arrival : ack.arrivals) arrival.age += 1s;
+}
+
+void scatter_timestamps(Acknowledgement& ack) {
+  ack.timestamp += 1us * (testnet::mix_bits(ack.ranges.front().end) >> 15);
+}
+
+void omit_arrivals(Acknowledgement& ack) { ack.arrivals.clear(); }
+
+void deny_all_but_the_last_packet(Acknowledgement& ack) {
+  ack.ranges = {{ack.ranges.front().end - 1, ack.ranges.front().end}};
+  ack.arrivals.clear();
+}
+
+void deny_losses(Acknowledgement& ack) {
+  ack.ranges = {{ack.ranges.back().begin, ack.ranges.front().end}};
+}
+
+/// Peer 0 is the nearest one, so its feedback arrives first.
+StarOptions make_liar_options(Falsifier falsifier, std::size_t peer_count) {
+  StarOptions options{.uplink_mbps = 20, .rtts = std::vector<Duration>(peer_count, 60ms)};
+  options.rtts.front() = 20ms;
+  options.falsify_ack = [=](std::size_t peer_index, Acknowledgement& ack) {
+    if (peer_index == 0) falsifier(ack);
+  };
+  return options;
+}
+
+class FalseFeedback : public testing::TestWithParam<Falsifier> {};
+
+TEST_P(FalseFeedback, ChangesNeitherTheEstimateNorTheOtherLinksRate) {
+  for (const std::size_t peer_count : {4, 10}) {
+    SCOPED_TRACE("peer_count=" + std::to_string(peer_count));
+    StarNetwork network(make_liar_options(GetParam(), peer_count));
+    network.advance_time(5s);
+    EXPECT_NEAR(network.get_estimated_mbps(), 20, 1);
+    network.send_continuously(network.get_all_links(), 4s);
+    EXPECT_NEAR(network.get_estimated_mbps(), 20, 2);
+    EXPECT_GT(network.send_continuously(network.get_all_links().reset(0), 2s).delivered_mbps, 18);
+  }
+}
+
+TEST_P(FalseFeedback, DoesNotHideASlowerUplink) {
+  StarNetwork network(make_liar_options(GetParam(), 4));
+  network.send_continuously(network.get_all_links(), 3s);
+  network.get_model().set_uplink_rate(0, testnet::from_mbps(8));
+  network.advance_time(5s);
+  EXPECT_NEAR(network.get_estimated_mbps(), 8, 1);
+}
+
+TEST_P(FalseFeedback, DoesNotLowerTheRtt) {
+  StarNetwork network(make_liar_options(GetParam(), 4));
+  network.send_continuously(network.get_all_links(), 1s);
+  EXPECT_GE(to_milliseconds(network.get_sender().transport->get_link_statistics(0).min_rtt), 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FalseFeedback,
+                         testing::Values(freeze_timestamps, overstate_ack_delay, scatter_timestamps,
+                                         omit_arrivals, deny_all_but_the_last_packet, deny_losses));
+
+/// Passes a packet to the sender as if peer 0 had sent it.
+void inject_packet(StarNetwork& network, const PacketHeader& header,
+                   std::optional<FrameHeader> frame = {}) {
+  Bytes packet;
+  WireWriter writer(packet);
+  write_packet_header(writer, header);
+  if (frame) write_frame_header(writer, *frame);
+  network.get_sender().transport->handle_packet(network.get_time(), network.get_time(), 0, packet);
+  network.poll_endpoints();
+}
+
+TEST(FalseHeader, PingsWithScatteredNumbersTakeLittleOfTheUplink) {
+  StarNetwork network({.uplink_mbps = 10});
+  network.advance_time(2s);
+  network.send_continuously(network.get_all_links().reset(0), 0s);
+  network.get_model().add_partition(std::array{testnet::NodeIndex{1}});
+  const LinkStatistics& statistics = network.get_sender().transport->get_link_statistics(0);
+  const std::uint64_t initial_bytes = statistics.sent_bytes;
+  for (std::uint64_t index = 0; index < 20'000; ++index) {
+    inject_packet(network, {1'000'000 + 2 * index, AckPolicy::kImmediate});
+    network.advance_time(50us);
+  }
+  EXPECT_LT(statistics.sent_bytes - initial_bytes, 0.25 * testnet::from_mbps(10));
+}
+
+TEST(FalseHeader, AnMtuFailureAffectsOnlyItsOwnLink) {
+  StarNetwork network({.uplink_mbps = 10});
+  network.advance_time(1s);
+  inject_packet(network, {1'000'000}, FrameHeader{FrameType::kMtuFailure});
+  EXPECT_TRUE(network.get_sender().transport->get_link_statistics(0).is_unusable);
+  EXPECT_FALSE(network.get_sender().transport->get_link_statistics(1).is_unusable);
+}
+
+}  // namespace
+}  // namespace blockrelay
