@@ -11,10 +11,11 @@ namespace {
 
 void check_stream_geometry(const Announcement& announcement) {
   const StreamGeometry geometry = compute_geometry(announcement);
-  const std::uint64_t symbol_count =
-      std::uint64_t{geometry.get_position_count()} * geometry.stripe_count;
+  const std::uint64_t symbol_count = std::uint64_t{geometry.get_batch_count()} * kBatchSymbolCount;
   check_property(symbol_count < 1U << 24, "every symbol number fits in a DatagramTag");
-  check_property(symbol_count >= geometry.manifest_symbol_count, "a stream covers its manifest");
+  check_property(geometry.round_counts.manifest * geometry.get_round_symbol_count() >=
+                     geometry.row_counts.manifest,
+                 "a stream covers its manifest");
 }
 
 /// Descriptors and symbols are parsed only within a stream, which the target `engine` covers.

@@ -27,11 +27,13 @@ std::vector<Bytes> make_stream_seeds() {
                           .subscribed = 2,
                           .held_counts = {4},
                           .subscriptions = {Subscription{}, Subscription{0, 8, 2}}})};
-  for (const Bytes& datagram : stream.make_rounds(0, 1)) {
-    WireReader reader(datagram);
-    if (read_datagram_prefix(reader).index <
-        geometry.manifest_symbol_count + geometry.body_row_count) {
-      datagrams.push_back(datagram);
+  for (const StreamObject object : kStreamObjects) {
+    const std::uint32_t round = geometry.get_first_round(object);
+    const std::uint32_t end_number =
+        round * geometry.get_round_symbol_count() + geometry.row_counts[object];
+    for (const Bytes& datagram : stream.make_rounds(round, round + 1)) {
+      WireReader reader(datagram);
+      if (read_datagram_prefix(reader).index < end_number) datagrams.push_back(datagram);
     }
   }
   OutgoingDatagram refusal;

@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
-#include "stream/parameters.h"
-
 namespace blockrelay {
 namespace {
 
-constexpr std::string_view kAnnouncementDomain = "blockrelay/stream/v1";
+constexpr std::string_view kAnnouncementDomain = "blockrelay/stream/v2";
 
 void write_stream_layout(WireWriter& writer, const Announcement& announcement) {
   writer.write_varint(static_cast<std::uint8_t>(announcement.layout.code));
@@ -35,18 +33,23 @@ Hash compute_stream_id(const Announcement& announcement) {
 StreamGeometry compute_geometry(const Announcement& announcement) {
   if (announcement.layout.manifest_bytes == 0) return {.stripe_count = 1};
   const std::size_t list_bytes = announcement.signed_header.header.get_list_bytes();
+  const StreamLayout& layout = announcement.layout;
   StreamGeometry geometry;
-  geometry.manifest_row_count = get_row_count(announcement.layout.manifest_bytes);
-  geometry.stripe_count = std::min(geometry.manifest_row_count, kMaxStripeCount);
-  geometry.manifest_symbol_count =
-      geometry.manifest_row_count * (100 + kManifestRedundancyPercent) / 100 + 1;
-  geometry.body_row_count = get_row_count(list_bytes);
-  // Enough for an empty pool although some stripes lag, where the code has that many symbols.
-  const std::size_t body_symbol_count =
-      std::min<std::size_t>(geometry.body_row_count * 3 / 2 + 2 * geometry.get_round_symbol_count(),
-                            get_max_symbol_count(announcement.layout.code, list_bytes));
-  geometry.round_count =
-      (geometry.manifest_symbol_count + body_symbol_count) / geometry.get_round_symbol_count();
+  ObjectCounts& rows = geometry.row_counts;
+  rows.manifest = get_row_count(layout.manifest_bytes);
+  rows.body = get_row_count(list_bytes);
+  // One stripe for each symbol that a node needs if its pool lacks an eighth of the block.
+  geometry.stripe_count = std::min(rows.manifest + rows.body / 8, kMaxStripeCount);
+  const std::size_t round_size = geometry.get_round_symbol_count();
+  const auto count_rounds = [&](std::size_t symbol_count, std::size_t object_bytes) {
+    return std::min(symbol_count + 2 * round_size,
+                    get_max_symbol_count(layout.code, object_bytes)) /
+           round_size;
+  };
+  // A quarter of the stripes can supply the manifest, and two thirds the body of an empty pool.
+  geometry.round_counts.manifest =
+      count_rounds(std::size_t{rows.manifest} * 4, layout.manifest_bytes);
+  geometry.round_counts.body = count_rounds(std::size_t{rows.body} * 3 / 2, list_bytes);
   return geometry;
 }
 

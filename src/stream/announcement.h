@@ -1,41 +1,9 @@
-// The signed parameters of a block's stream, and the numbering of its symbols.
+// The signed parameters of a block's stream.
 #pragma once
 
-#include "compact/stream_layout.h"
+#include "stream/geometry.h"
 
 namespace blockrelay {
-
-constexpr std::uint32_t kMaxStripeCount = 16;
-constexpr std::uint32_t kBatchSymbolCount = 16;
-
-/// A symbol's stripe, and its position within that stripe.
-struct SymbolAddress {
-  std::uint32_t stripe, position;
-};
-
-/// Symbol number n has stripe n % stripe_count and position n / stripe_count. The first
-/// manifest_symbol_count numbers encode the manifest and the others the body. A batch is
-/// kBatchSymbolCount consecutive positions of one stripe, and a round is one batch of each stripe.
-struct StreamGeometry {
-  std::uint32_t stripe_count = 0;
-  std::uint32_t manifest_row_count = 0;
-  std::uint32_t manifest_symbol_count = 0;
-  std::uint32_t body_row_count = 0;
-  std::uint32_t round_count = 0;
-
-  std::uint32_t get_batch_count() const { return round_count * stripe_count; }
-  std::uint32_t get_position_count() const { return round_count * kBatchSymbolCount; }
-  std::uint32_t get_round_symbol_count() const { return stripe_count * kBatchSymbolCount; }
-  std::uint32_t get_symbol_number(SymbolAddress address) const {
-    return address.position * stripe_count + address.stripe;
-  }
-  SymbolAddress get_address(std::uint32_t symbol_number) const {
-    return {symbol_number % stripe_count, symbol_number / stripe_count};
-  }
-  std::uint32_t get_batch_index(SymbolAddress address) const {
-    return address.position / kBatchSymbolCount * stripe_count + address.stripe;
-  }
-};
 
 /// A block without transactions has manifest_bytes = 0 and no symbols.
 struct Announcement {

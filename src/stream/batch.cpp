@@ -5,7 +5,7 @@
 namespace blockrelay {
 namespace {
 
-constexpr std::string_view kBatchDomain = "blockrelay/batch/v1";
+constexpr std::string_view kBatchDomain = "blockrelay/batch/v2";
 /// The block's Merkle tree uses the prefixes 0 and 1.
 constexpr std::array<std::uint8_t, 1> kSymbolHashPrefix{2}, kBatchHashPrefix{3}, kPairHashPrefix{4};
 /// Exceeds the number of rounds that are in transit at once for a few competing blocks.
@@ -13,23 +13,28 @@ constexpr std::size_t kMaxVerifiedSignatureCount = 64;
 
 using ShortHash = std::array<std::uint8_t, kSymbolHashBytes>;
 
-ShortHash compute_short_hash(std::initializer_list<ByteSpan> parts) {
+/// The stream ID is a salt: it covers the block, so a collision cannot be computed in advance.
+ShortHash compute_short_hash(ByteSpan prefix, const Hash& stream_id, ByteSpan first,
+                             ByteSpan second = {}) {
   ShortHash hash;
-  std::copy_n(compute_sha256(parts).begin(), hash.size(), hash.begin());
+  std::copy_n(compute_sha256({prefix, stream_id, first, second}).begin(), hash.size(),
+              hash.begin());
   return hash;
 }
 
-ShortHash hash_batch(const Descriptor& descriptor) {
-  return compute_short_hash({kBatchHashPrefix, ByteSpan(descriptor).first(kBatchHashBytes)});
+ShortHash hash_batch(const Hash& stream_id, const Descriptor& descriptor) {
+  return compute_short_hash(kBatchHashPrefix, stream_id,
+                            ByteSpan(descriptor).first(kBatchHashBytes));
 }
 
-ShortHash compute_round_root(std::uint32_t stripe, const Descriptor& descriptor) {
-  ShortHash hash = hash_batch(descriptor);
+ShortHash compute_round_root(const Hash& stream_id, std::uint32_t stripe,
+                             const Descriptor& descriptor) {
+  ShortHash hash = hash_batch(stream_id, descriptor);
   for (std::size_t level = 0; level < kProofLength; ++level) {
     const ByteSpan sibling(&descriptor[kBatchHashBytes + level * kSymbolHashBytes],
                            kSymbolHashBytes);
-    hash = stripe >> level & 1 ? compute_short_hash({kPairHashPrefix, sibling, hash})
-                               : compute_short_hash({kPairHashPrefix, hash, sibling});
+    hash = stripe >> level & 1 ? compute_short_hash(kPairHashPrefix, stream_id, sibling, hash)
+                               : compute_short_hash(kPairHashPrefix, stream_id, hash, sibling);
   }
   return hash;
 }
@@ -48,9 +53,14 @@ Bytes build_round_message(const Hash& stream_id, std::uint32_t round, const Shor
 std::vector<std::shared_ptr<Batch>> Batch::sign_round(const SigningKey& stream_key,
                                                       const Hash& stream_id, std::uint32_t round,
                                                       ByteSpan symbols) {
+  constexpr std::size_t kSaltedBytes = sizeof(Hash) + kSymbolBytes;
+  Bytes salted_symbols(symbols.size() / kSymbolBytes * kSaltedBytes);
   std::vector<ByteSpan> rows;
-  for (std::size_t offset = 0; offset < symbols.size(); offset += kSymbolBytes) {
-    rows.push_back(symbols.subspan(offset, kSymbolBytes));
+  for (std::size_t index = 0; index < symbols.size() / kSymbolBytes; ++index) {
+    std::uint8_t* row = &salted_symbols[index * kSaltedBytes];
+    std::copy_n(&symbols[index * kSymbolBytes], kSymbolBytes,
+                std::ranges::copy(stream_id, row).out);
+    rows.emplace_back(row, kSaltedBytes);
   }
   std::vector<Hash> hashes(rows.size());
   compute_sha256_batch(kSymbolHashPrefix[0], rows, hashes);
@@ -64,13 +74,13 @@ std::vector<std::shared_ptr<Batch>> Batch::sign_round(const SigningKey& stream_k
       const std::size_t index = slot * batches.size() + stripe;
       std::copy_n(hashes[index].begin(), kSymbolHashBytes,
                   &batch.descriptor_[slot * kSymbolHashBytes]);
-      std::copy_n(rows[index].begin(), kSymbolBytes, batch.symbols_[slot].begin());
+      std::copy_n(&symbols[index * kSymbolBytes], kSymbolBytes, batch.symbols_[slot].begin());
     }
     batch.stored_mask_ = UINT16_MAX;
-    tree[kMaxStripeCount + stripe] = hash_batch(batch.descriptor_);
+    tree[kMaxStripeCount + stripe] = hash_batch(stream_id, batch.descriptor_);
   }
   for (std::size_t node = kMaxStripeCount - 1; node > 0; --node) {
-    tree[node] = compute_short_hash({kPairHashPrefix, tree[2 * node], tree[2 * node + 1]});
+    tree[node] = compute_short_hash(kPairHashPrefix, stream_id, tree[2 * node], tree[2 * node + 1]);
   }
   const Signature signature =
       stream_key.sign_message(kBatchDomain, build_round_message(stream_id, round, tree[1]));
@@ -84,12 +94,12 @@ std::vector<std::shared_ptr<Batch>> Batch::sign_round(const SigningKey& stream_k
   return batches;
 }
 
-bool Batch::authenticate_symbol(std::uint32_t slot, ByteSpan symbol) {
+bool Batch::authenticate_symbol(const Hash& stream_id, std::uint32_t slot, ByteSpan symbol) {
   auto& stored_symbol = symbols_[slot];
   if (stored_mask_ >> slot & 1) {
     return std::equal(stored_symbol.begin(), stored_symbol.end(), symbol.data());
   }
-  const Hash hash = compute_sha256({kSymbolHashPrefix, symbol});
+  const ShortHash hash = compute_short_hash(kSymbolHashPrefix, stream_id, symbol);
   if (std::memcmp(hash.data(), &descriptor_[slot * kSymbolHashBytes], kSymbolHashBytes) != 0) {
     return false;
   }
@@ -111,7 +121,8 @@ std::shared_ptr<Batch> BatchCache::verify_descriptor(const PublicKey& stream_key
   if (batch && batch->get_descriptor() == descriptor) return batch;
 
   std::pair signed_message{
-      Signature{}, build_round_message(stream_id, round, compute_round_root(stripe, descriptor))};
+      Signature{},
+      build_round_message(stream_id, round, compute_round_root(stream_id, stripe, descriptor))};
   auto& [signature, message] = signed_message;
   std::copy_n(&descriptor[kSignatureOffset], signature.size(), signature.begin());
   if (std::ranges::find(verified_signatures_, signed_message) == verified_signatures_.end()) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "base/check.h"
 #include "stream/announcement.h"
 
 namespace blockrelay {
@@ -29,9 +30,12 @@ class Batch {
 
   const Descriptor& get_descriptor() const { return descriptor_; }
   /// Stores symbol and returns true if it matches the descriptor.
-  [[nodiscard]] bool authenticate_symbol(std::uint32_t slot, ByteSpan symbol);
-  /// Precondition: the slot's symbol is stored.
-  ByteSpan get_symbol(std::uint32_t slot) const { return symbols_[slot]; }
+  [[nodiscard]] bool authenticate_symbol(const Hash& stream_id, std::uint32_t slot,
+                                         ByteSpan symbol);
+  ByteSpan get_symbol(std::uint32_t slot) const {
+    BLOCKRELAY_DEBUG_CHECK(stored_mask_ >> slot & 1);
+    return symbols_[slot];
+  }
 
  private:
   Descriptor descriptor_;
@@ -42,7 +46,7 @@ class Batch {
 /// Verifies descriptors, and returns the same Batch for equal arguments while it is in use.
 class BatchCache {
  public:
-  /// Returns nullptr if the signature is invalid. Precondition: stream_id determines stream_key.
+  /// Returns nullptr if the signature is invalid. stream_id covers stream_key.
   std::shared_ptr<Batch> verify_descriptor(const PublicKey& stream_key, const Hash& stream_id,
                                            std::uint32_t round, std::uint32_t stripe,
                                            const Descriptor& descriptor);

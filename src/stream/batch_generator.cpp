@@ -9,24 +9,15 @@ namespace blockrelay {
 /// Immutable, so jobs may share it.
 struct BatchGenerator::Inputs {
   std::shared_ptr<const BlockEncoder> encoder;
+  StreamObject object;
   StreamGeometry geometry;
   Hash stream_id;
   SigningKey stream_key;
 
-  /// Returns the symbols with the numbers [begin, end).
+  /// Returns the symbols with the indexes [begin, end).
   PageBuffer encode_range(std::size_t begin, std::size_t end) const {
     PageBuffer symbols = PageBuffer::allocate_recycled((end - begin) * kSymbolBytes);
-    const std::size_t body_begin =
-        std::clamp<std::size_t>(geometry.manifest_symbol_count, begin, end);
-    const std::size_t manifest_bytes = (body_begin - begin) * kSymbolBytes;
-    if (begin < body_begin) {
-      encoder->encode_object(StreamObject::kManifest, begin,
-                             symbols.get_span().first(manifest_bytes));
-    }
-    if (body_begin < end) {
-      encoder->encode_object(StreamObject::kBody, body_begin - geometry.manifest_symbol_count,
-                             symbols.get_span().subspan(manifest_bytes));
-    }
+    encoder->encode_object(object, begin, symbols.get_span());
     return symbols;
   }
 
@@ -46,32 +37,28 @@ struct BatchGenerator::Inputs {
 };
 
 BatchGenerator::BatchGenerator(JobRunner& job_runner, std::shared_ptr<const BlockEncoder> encoder,
-                               const Announcement& announcement, const SigningKey& stream_key,
-                               BatchHandler handle_batches)
+                               StreamObject object, const Announcement& announcement,
+                               const SigningKey& stream_key, BatchHandler handle_batches)
     : job_runner_(job_runner),
-      inputs_(std::make_shared<Inputs>(Inputs{std::move(encoder), compute_geometry(announcement),
+      inputs_(std::make_shared<Inputs>(Inputs{std::move(encoder), object,
+                                              compute_geometry(announcement),
                                               compute_stream_id(announcement), stream_key})),
       handle_batches_(std::make_shared<BatchHandler>(std::move(handle_batches))) {}
 
 void BatchGenerator::request_positions(std::uint32_t position_count) {
-  requested_round_count_ =
-      std::clamp<std::uint32_t>(divide_rounding_up(position_count, kBatchSymbolCount),
-                                requested_round_count_, inputs_->geometry.round_count);
+  requested_round_count_ = std::clamp<std::uint32_t>(
+      divide_rounding_up(position_count, kBatchSymbolCount), requested_round_count_,
+      inputs_->geometry.round_counts[inputs_->object]);
   if (!is_generating_ && generated_round_count_ < requested_round_count_) encode_rounds();
 }
 
 void BatchGenerator::encode_rounds() {
   const StreamGeometry& geometry = inputs_->geometry;
   const std::uint32_t round_size = geometry.get_round_symbol_count();
-  // The manifest's rounds leave while the body is encoded. Each pass over the body reads the whole
-  // block, so it at least doubles the number of rounds.
-  const std::uint32_t manifest_round_count = geometry.manifest_symbol_count / round_size;
-  const bool is_manifest = generated_round_count_ < manifest_round_count;
-  const std::uint32_t end_round =
-      is_manifest
-          ? manifest_round_count
-          : std::clamp(2 * generated_round_count_, requested_round_count_, geometry.round_count);
-  const std::size_t row_count = is_manifest ? geometry.manifest_row_count : geometry.body_row_count;
+  // Each pass reads the whole object, so it at least doubles the number of rounds.
+  const std::uint32_t end_round = std::clamp(2 * generated_round_count_, requested_round_count_,
+                                             geometry.round_counts[inputs_->object]);
+  const std::size_t row_count = geometry.row_counts[inputs_->object];
   const auto symbols = std::make_shared<PageBuffer>();
   is_generating_ = true;
   job_runner_.submit_job(
@@ -87,7 +74,9 @@ void BatchGenerator::encode_rounds() {
 
 void BatchGenerator::sign_rounds(std::shared_ptr<const PageBuffer> symbols,
                                  std::uint32_t end_round) {
-  const std::uint32_t first_batch_index = generated_round_count_ * inputs_->geometry.stripe_count;
+  const std::uint32_t first_batch_index =
+      (inputs_->geometry.get_first_round(inputs_->object) + generated_round_count_) *
+      inputs_->geometry.stripe_count;
   const auto batches = std::make_shared<std::vector<std::shared_ptr<Batch>>>();
   job_runner_.submit_job({.kind = JobKind::kSignBatches,
                           .byte_count = symbols->size(),

@@ -7,8 +7,8 @@
 
 namespace blockrelay {
 
-/// Encodes and signs further rounds on demand, in jobs, one range at a time. Destroying it cancels
-/// the remaining callbacks.
+/// Encodes and signs further rounds of one object on demand, in jobs, one range at a time.
+/// Destroying it cancels the remaining callbacks.
 class BatchGenerator {
  public:
   /// Receives consecutive batches in ascending order.
@@ -16,8 +16,8 @@ class BatchGenerator {
                                           std::span<const std::shared_ptr<Batch>> batches)>;
 
   BatchGenerator(JobRunner& job_runner, std::shared_ptr<const BlockEncoder> encoder,
-                 const Announcement& announcement, const SigningKey& stream_key,
-                 BatchHandler handle_batches);
+                 StreamObject object, const Announcement& announcement,
+                 const SigningKey& stream_key, BatchHandler handle_batches);
 
   /// Makes sure that at least the positions below position_count are or will be generated.
   void request_positions(std::uint32_t position_count);

@@ -18,10 +18,11 @@ BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink
     : transport_(options.transport),
       batch_cache_(options.batch_cache),
       counters_(options.counters),
+      peer_history_(options.peer_history),
       sink_(sink),
       tick_deadline_(now + kTickInterval),
       state_(now, options.handle, options.announcement),
-      demand_(state_, options.expected_need_fraction),
+      demand_(state_, options.previous_need_fraction),
       distributor_(create_distributor(state_)) {
   if (sink_ == nullptr) {
     demand_.clear_demand();
@@ -39,8 +40,10 @@ BlockStream::BlockStream(TimePoint now, const Options& options, JobRunner& job_r
                          std::shared_ptr<const BlockEncoder> encoder, const SigningKey& stream_key)
     : BlockStream(now, options, nullptr, create_producer_distributor) {
   state_.is_producer = true;
-  generator_.emplace(job_runner, std::move(encoder), options.announcement, stream_key,
-                     std::bind_front(&BlockStream::add_generated_batches, this));
+  for (const StreamObject object : kStreamObjects) {
+    generators_.try_emplace(object, job_runner, encoder, object, options.announcement, stream_key,
+                            std::bind_front(&BlockStream::add_generated_batches, this));
+  }
   update_flows(now);
 }
 
@@ -48,9 +51,12 @@ void BlockStream::add_link(TimePoint now, LinkId link_id) {
   const Duration rtt = transport_.get_link_statistics(link_id).min_rtt;
   const auto successor =
       std::ranges::find_if(state_.links, [&](const StreamLink& link) { return link.rtt > rtt; });
-  StreamLink& link = *state_.links.insert(
-      successor,
-      {.link_id = link_id, .rtt = rtt, .is_late = now > state_.start_time, .status_deadline = now});
+  StreamLink& link =
+      *state_.links.insert(successor, {.link_id = link_id,
+                                       .rtt = rtt,
+                                       .has_timed_out = peer_history_.is_suspect(link_id),
+                                       .is_late = now > state_.start_time,
+                                       .status_deadline = now});
   links_by_id_.emplace(link_id, &link);
   control_.schedule_announcement(link);
   schedule_tick(now);
@@ -80,8 +86,11 @@ BlockStream::DatagramResult BlockStream::handle_datagram(TimePoint now, LinkId l
 
 void BlockStream::handle_status(TimePoint now, StreamLink& link, const StreamStatus& status) {
   if (status.sequence_number <= link.peer_status.sequence_number) return;
+  const std::uint32_t previous_retry_count = link.peer_status.retry_count;
   link.peer_status = status;
-  parents_.handle_offers(now, link, status.offered);
+  link.peer_status.retry_count = std::max(status.retry_count, previous_retry_count);
+  if (status.retry_count > previous_retry_count) send_queue_.handle_retry(now, link);
+  parents_.handle_offers(now, link);
   update_flows(now);
   schedule_tick(now);
 }
@@ -122,32 +131,39 @@ BlockStream::DatagramResult BlockStream::handle_symbol(TimePoint now, StreamLink
   const ByteSpan symbol = reader.read_bytes("symbol", kSymbolBytes);
   reader.expect_end();
   const SymbolAddress address = state_.geometry.get_address(number);
-  check_range("position + 1", address.position + 1, 1, state_.geometry.get_position_count());
+  check_range("symbol_number + 1", number + 1, 1, state_.geometry.get_symbol_count());
   const std::uint32_t batch_index = state_.geometry.get_batch_index(address);
   const std::uint32_t slot = address.position % kBatchSymbolCount;
   Batch* batch = state_.symbols.find_batch(batch_index);
   if (batch == nullptr) return DatagramResult::kPremature;
   LinkBatch& link_batch = link.get_batch(batch_index);
-  if (!batch->authenticate_symbol(slot, symbol)) {
+  if (!batch->authenticate_symbol(state_.stream_id, slot, symbol)) {
     if (link_batch.peer_descriptor == PeerDescriptor::kUnknown) return DatagramResult::kPremature;
     ++counters_.rejected_symbol_count;
     if (link_batch.peer_descriptor == PeerDescriptor::kConflicting) return DatagramResult::kHandled;
     throw InputError(fmt::format("symbol_number={} contradicts its sender's descriptor", number));
   }
 
+  // A peer cannot appear active by repeating a symbol, or by returning one that it was sent.
+  if ((link_batch.transferred_mask >> slot & 1) == 0) {
+    link.last_data_time = now;
+    link.has_timed_out = false;
+  }
   link_batch.transferred_mask |= 1U << slot;
-  link.last_data_time = now;
-  link.has_timed_out = false;
+  const std::uint32_t stripe = get_stripe(address.substream);
+  const bool is_first = !has_stripe(state_.symbols.get_nonempty_stripes(), stripe);
   const bool is_duplicate = state_.symbols.has_symbol(address);
   if (!is_duplicate) state_.symbols.mark_held(now, address);
   send_queue_.update_symbol(address);
   ++(is_duplicate ? counters_.duplicate_symbol_count : counters_.accepted_symbol_count);
   if (is_duplicate) return DatagramResult::kHandled;
 
-  demand_.handle_new_symbol(now, address.stripe);
-  if (state_.symbols.get_held_count(address.stripe) == 1) {
-    state_.path_latencies[address.stripe] = decode_path_latency(path_code, link.rtt);
-    parents_.handle_offers(now, link, 1U << address.stripe);  // A symbol implies an offer.
+  ++link.delivered_symbol_count;
+  state_.last_symbol_times[stripe] = now;
+  demand_.handle_new_symbol(now);
+  if (is_first) {
+    state_.path_latencies[stripe] = decode_path_latency(path_code, link.rtt);
+    parents_.handle_first_symbol(now, link, stripe);
     update_flows(now);
   }
   pass_to_sink(now, address);
@@ -157,25 +173,19 @@ BlockStream::DatagramResult BlockStream::handle_symbol(TimePoint now, StreamLink
 
 void BlockStream::pass_to_sink(TimePoint now, SymbolAddress address) {
   if (sink_ == nullptr) return;
-  const std::uint32_t number = state_.geometry.get_symbol_number(address);
-  const std::uint32_t manifest_count = state_.geometry.manifest_symbol_count;
-  const bool is_manifest = number < manifest_count;
-  sink_->add_symbol(now, is_manifest ? StreamObject::kManifest : StreamObject::kBody,
-                    is_manifest ? number : number - manifest_count,
+  sink_->add_symbol(now, get_object(address.substream), state_.geometry.get_symbol_index(address),
                     state_.symbols.share_symbol(address));
   handle_demand_change(now);
 }
 
 void BlockStream::add_generated_batches(TimePoint now, std::uint32_t batch_index,
                                         std::span<const std::shared_ptr<Batch>> batches) {
-  const std::uint32_t stripe_count = state_.geometry.stripe_count;
   for (const std::shared_ptr<Batch>& batch : batches) {
     state_.symbols.add_batch(batch_index, batch);
-    const SymbolAddress first{batch_index % stripe_count,
-                              batch_index / stripe_count * kBatchSymbolCount};
+    const SymbolAddress first = state_.geometry.get_batch_address(batch_index);
     for (std::uint32_t slot = 0; slot < kBatchSymbolCount; ++slot) {
       // A restarted producer may have received its own symbols from its peers.
-      const SymbolAddress address{first.stripe, first.position + slot};
+      const SymbolAddress address{first.substream, first.position + slot};
       if (!state_.symbols.has_symbol(address)) state_.symbols.mark_held(now, address);
     }
     send_queue_.update_symbol(first);
@@ -195,10 +205,7 @@ void BlockStream::handle_loss(TimePoint now, LinkId link_id, DatagramTag tag) {
   } else if (tag.type == DatagramType::kDescriptor) {
     send_queue_.handle_descriptor_loss(*link, tag.index);
   } else {
-    const SymbolAddress address = state_.geometry.get_address(tag.index);
-    link->get_batch(state_.geometry.get_batch_index(address)).transferred_mask &=
-        ~(1U << (address.position % kBatchSymbolCount));
-    send_queue_.update_symbol(address);
+    send_queue_.handle_symbol_loss(*link, state_.geometry.get_address(tag.index));
   }
 }
 
@@ -234,6 +241,9 @@ void BlockStream::run_tick(TimePoint now) {
   for (StreamLink& link : state_.links) {
     link.rtt = transport_.get_link_statistics(link.link_id).min_rtt;
   }
+  if (!std::ranges::is_sorted(state_.links, {}, &StreamLink::rtt)) {
+    state_.links.sort([](const auto& first, const auto& second) { return first.rtt < second.rtt; });
+  }
   state_.update_rates(transport_.get_uplink_rate());
   demand_.update_limits(now);
   parents_.handle_tick(now);
@@ -255,14 +265,19 @@ void BlockStream::update_flows(TimePoint now) {
     return flow.link->is_late && flow.link->peer_status.sequence_number == 0;
   });
   send_queue_.set_flows(now, flows);
-  if (!generator_) return;
-  // The generator covers the subscriptions, but stays at most kGeneratorLead ahead of the uplink.
-  std::uint32_t position_count = state_.expected_position_count;
-  for (const Flow& flow : flows) position_count = std::max(position_count, flow.positions.end);
-  const double sendable_count =
-      state_.uplink_rate / kSymbolWireBytes * to_seconds(now - state_.start_time + kGeneratorLead);
-  generator_->request_positions(
-      std::min<double>(position_count, 1 + sendable_count / state_.geometry.stripe_count));
+  // A generator covers the subscriptions, but stays at most kGeneratorLead ahead of the uplink.
+  for (auto& [object, generator] : generators_) {
+    std::uint32_t position_count = state_.expected_position_counts[object];
+    for (const Flow& flow : flows) {
+      if (get_object(flow.substream) != object) continue;
+      position_count = std::max(position_count,
+                                std::min(flow.positions.end, state_.max_position_counts[object]));
+    }
+    const double sendable_count = state_.uplink_rate / kSymbolWireBytes *
+                                  to_seconds(now - state_.start_time + kGeneratorLead);
+    generator.request_positions(
+        std::min<double>(position_count, 1 + sendable_count / state_.geometry.stripe_count));
+  }
 }
 
 bool BlockStream::poll_data(TimePoint now, const LinkSet& writable_links,
@@ -275,8 +290,8 @@ bool BlockStream::poll_data(TimePoint now, const LinkSet& writable_links,
 }
 
 std::size_t BlockStream::get_retained_bytes() const {
-  const std::size_t encoder_row_count = generator_ ? state_.geometry.body_row_count : 0;
-  return (state_.symbols.get_total_count() + encoder_row_count) * kSymbolBytes;
+  const std::size_t encoder_row_count = state_.is_producer ? state_.geometry.row_counts.body : 0;
+  return (state_.symbols.get_object_counts().get_sum() + encoder_row_count) * kSymbolBytes;
 }
 
 }  // namespace blockrelay

@@ -4,6 +4,7 @@
 #include "propagation/propagation.h"
 #include "stream/batch_generator.h"
 #include "stream/control_sender.h"
+#include "stream/peer_history.h"
 
 namespace blockrelay {
 
@@ -18,8 +19,9 @@ class BlockStream {
     const Transport& transport;
     BatchCache& batch_cache;
     PropagationCounters& counters;
-    /// The share of the body's rows that this node expects to need.
-    double expected_need_fraction;
+    const PeerHistory& peer_history;
+    /// The share of the body's rows that this node needed for earlier blocks.
+    std::optional<double> previous_need_fraction;
   };
 
   enum class DatagramResult {
@@ -83,6 +85,7 @@ class BlockStream {
   const Transport& transport_;
   BatchCache& batch_cache_;
   PropagationCounters& counters_;
+  const PeerHistory& peer_history_;
   SymbolSink* sink_;
   SymbolDemand::Phase phase_ = SymbolDemand::Phase::kAwaitingManifest;
   TimePoint tick_deadline_;
@@ -93,7 +96,8 @@ class BlockStream {
   ParentSelector parents_{state_, demand_};
   std::unique_ptr<Distributor> distributor_;
   ControlSender control_{state_, demand_, parents_, *distributor_};
-  std::optional<BatchGenerator> generator_;
+  /// Only the producer has any.
+  std::map<StreamObject, BatchGenerator> generators_;
 };
 
 }  // namespace blockrelay

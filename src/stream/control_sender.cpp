@@ -12,12 +12,13 @@ namespace {
 /// receives status.
 bool has_urgent_change(const StreamStatus& status, const StreamStatus& sent_status,
                        const SymbolStore& symbols) {
-  bool is_urgent =
-      status.subscribed != sent_status.subscribed || status.is_complete != sent_status.is_complete;
-  visit_stripes(status.subscribed, [&](std::uint32_t stripe) {
-    const std::int64_t frontier = symbols.get_frontier(stripe);
-    const std::int64_t remaining_count = status.subscriptions[stripe].end - frontier;
-    const std::int64_t reported_count = sent_status.subscriptions[stripe].end - frontier;
+  bool is_urgent = status.subscribed != sent_status.subscribed ||
+                   status.is_complete != sent_status.is_complete ||
+                   (sent_status.routed & ~status.routed) != 0;
+  visit_substreams(status.subscribed, [&](std::uint32_t substream) {
+    const std::int64_t frontier = symbols.get_frontier(substream);
+    const std::int64_t remaining_count = status.subscriptions[substream].end - frontier;
+    const std::int64_t reported_count = sent_status.subscriptions[substream].end - frontier;
     is_urgent |= remaining_count > 0 && 3 * reported_count < 2 * remaining_count;
   });
   return is_urgent;
@@ -58,10 +59,11 @@ StreamStatus ControlSender::build_status(const StreamLink& link) const {
   status.queue_ms = queue_ms_;
   parents_.fill_status(link, status);
   for (const StreamLink& other : state_.links) {
-    if (&other != &link) status.subscription_count += std::popcount(other.peer_status.subscribed);
+    if (&other == &link || state_.is_excessive_subscriber(other)) continue;
+    status.subscription_count += std::popcount(other.peer_status.subscribed);
   }
-  visit_stripes(distributor_.get_advertised_stripes(link), [&](std::uint32_t stripe) {
-    status.held_counts[stripe] = state_.symbols.get_held_count(stripe);
+  visit_substreams(distributor_.get_advertised_stripes(link), [&](std::uint32_t substream) {
+    status.held_counts[substream] = state_.symbols.get_held_count(substream);
   });
   return status;
 }

@@ -37,6 +37,9 @@ bool DatagramRouter::bind_handle(LinkId link_id, StreamHandle handle, BlockStrea
   std::vector<Binding>& bindings = peers_.at(link_id).bindings;
   if (std::ranges::count(bindings, &stream, &Binding::stream) > 0) return false;
   bindings.push_back({handle, &stream});
+  std::erase_if(refusals_, [&](const Refusal& refusal) {
+    return refusal.link_id == link_id && refusal.handle == handle;
+  });
   return true;
 }
 

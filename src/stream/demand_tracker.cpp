@@ -9,15 +9,11 @@ namespace blockrelay {
 
 using Phase = SymbolDemand::Phase;
 
-DemandTracker::DemandTracker(StreamState& state, double expected_need_fraction)
+DemandTracker::DemandTracker(StreamState& state, std::optional<double> previous_need_fraction)
     : state_(state),
-      expected_need_(std::min<double>(
-          state.geometry.body_row_count,
-          expected_need_fraction * state.geometry.body_row_count + kMaxStripeCount)),
+      previous_need_fraction_(previous_need_fraction),
       last_progress_time_(state.start_time),
-      rate_sample_time_(state.start_time) {
-  last_symbol_times_.fill(kDistantPast);
-}
+      rate_sample_time_(state.start_time) {}
 
 void DemandTracker::set_demand(TimePoint now, const SymbolDemand& demand) {
   match_deadline_ = demand.phase == Phase::kMatching
@@ -26,57 +22,105 @@ void DemandTracker::set_demand(TimePoint now, const SymbolDemand& demand) {
   demand_ = demand;
   if (demand.phase == Phase::kAwaitingBody || demand.phase == Phase::kDecoding) {
     measured_need_ =
-        std::min<std::size_t>(demand.required_body_count, state_.geometry.body_row_count);
+        std::min<std::size_t>(demand.required_body_count, state_.geometry.row_counts.body);
   }
 }
 
-void DemandTracker::handle_new_symbol(TimePoint now, std::uint32_t stripe) {
-  last_symbol_times_[stripe] = last_progress_time_ = now;
+void DemandTracker::clear_demand() {
+  // The match alone has completed the block.
+  if (demand_.phase == Phase::kMatching) measured_need_ = 0;
+  demand_.phase = Phase::kDecoding;
 }
 
 void DemandTracker::update_limits(TimePoint now) {
   update_symbol_rate(now);
-  std::vector<double> needs{static_cast<double>(get_required_body_symbol_count())};
-  for (const StreamLink& link : state_.links) {
-    if (link.peer_status.sequence_number > 0)
-      needs.push_back(link.peer_status.required_body_symbol_count);
-  }
-  const double median_need = find_median(needs);
-  const double max_need = kOutlierFactor * median_need + 4 * kMaxStripeCount;
-  is_outlier_ = get_required_body_symbol_count() > max_need;
-  state_.expected_position_count =
-      std::max(1U, count_positions(is_outlier_ ? median_need : get_required_body_symbol_count()));
-
+  update_expected_counts();
   set_own_limits(now);
-  const std::uint32_t max_limit = count_positions(kOverSubscription * max_need);
+  // While the node itself is receiving, a claim must not displace the symbols that it needs.
+  ObjectCounts max_counts = state_.max_position_counts;
+  if (!is_complete()) {
+    max_counts.manifest = std::min<double>(
+        max_counts.manifest, kOverSubscription * state_.expected_position_counts.manifest);
+  }
   for (const StreamLink& link : state_.links) {
-    visit_stripes(link.peer_status.subscribed, [&](std::uint32_t stripe) {
-      const std::uint32_t end = std::min(link.peer_status.subscriptions[stripe].end, max_limit);
-      limits_[stripe] = std::max(limits_[stripe], end);
+    if (!is_complete() && state_.is_excessive_subscriber(link)) continue;
+    visit_substreams(link.peer_status.subscribed, [&](std::uint32_t substream) {
+      const std::uint32_t end = std::min(link.peer_status.subscriptions[substream].end,
+                                         max_counts[get_object(substream)]);
+      limits_[substream] = std::max(limits_[substream], end);
     });
   }
 }
 
+void DemandTracker::update_expected_counts() {
+  const ObjectCounts& rows = state_.geometry.row_counts;
+  // Without a history, any miss rate is possible.
+  const double need_fraction = kNeedEstimateFactor * previous_need_fraction_.value_or(1);
+  expected_need_ = std::min<double>(rows.body, need_fraction * rows.body + kMaxStripeCount);
+
+  std::vector<double> needs{static_cast<double>(get_required_body_symbol_count())};
+  for (const StreamLink& link : state_.links) {
+    if (link.peer_status.sequence_number == 0) continue;
+    needs.push_back(link.peer_status.required_body_symbol_count);
+  }
+  const double median_need = find_median(needs);
+  const double max_need = kOutlierFactor * median_need + 4 * kMaxStripeCount;
+  is_outlier_ = get_required_body_symbol_count() > max_need;
+  state_.expected_position_counts = {
+      std::max(1U, count_positions(StreamObject::kManifest, kManifestRedundancy * rows.manifest)),
+      count_positions(StreamObject::kBody, is_outlier_ || state_.is_producer
+                                               ? median_need
+                                               : get_required_body_symbol_count())};
+  state_.max_position_counts = {state_.geometry.get_position_count(StreamObject::kManifest),
+                                count_positions(StreamObject::kBody, kOverSubscription * max_need)};
+}
+
 void DemandTracker::set_own_limits(TimePoint now) {
   if (is_complete() || now > match_deadline_) return limits_.fill(0);
-  if (demand_.phase != Phase::kAwaitingBody || is_outlier_) {
-    return limits_.fill(state_.expected_position_count);
-  }
   // Relative to the latest progress, so that a pause of all stripes multiplies no limit by 16.
-  const TimePoint active_since = std::min(now, last_progress_time_) - kDataTimeout;
-  const auto active_count = std::count_if(last_symbol_times_.begin(), last_symbol_times_.end(),
-                                          [&](TimePoint time) { return time > active_since; });
-  const auto share = static_cast<std::uint32_t>(
-      std::ceil(kOverSubscription * get_deficit() / std::max<double>(1, active_count)));
-  for (std::uint32_t stripe = 0; stripe < state_.geometry.stripe_count; ++stripe) {
-    const std::uint32_t begin = std::max(state_.symbols.get_frontier(stripe), count_positions(0));
-    limits_[stripe] = std::min(begin + share, state_.geometry.get_position_count());
+  const StripeMask active = state_.find_stripes_active_since(last_progress_time_ - kDataTimeout);
+  if (demand_.phase == Phase::kAwaitingBody && !is_outlier_) {
+    return spread_deficit(StreamObject::kBody, kOverSubscription * get_deficit(), active);
   }
+  const StreamGeometry& geometry = state_.geometry;
+  StripeMask expected = active;
+  visit_stripes(geometry.get_all_stripes(), [&](std::uint32_t stripe) {
+    if (last_progress_time_ < state_.first_symbol_deadlines[stripe]) expected |= 1U << stripe;
+  });
+  // The manifest's limits remain after it is decoded, for the peers that subscribe later.
+  for (const StreamObject object : kStreamObjects) {
+    if (object == StreamObject::kManifest && !needs_manifest()) continue;
+    set_equal_limits(object, state_.expected_position_counts[object] * geometry.stripe_count,
+                     expected);
+  }
+}
+
+void DemandTracker::spread_deficit(StreamObject object, double symbol_count, StripeMask active) {
+  const std::uint32_t share = std::ceil(symbol_count / std::max(1, std::popcount(active)));
+  visit_stripes(state_.geometry.get_all_stripes(), [&](std::uint32_t stripe) {
+    const std::uint32_t substream = get_substream(object, stripe);
+    limits_[substream] = std::min(state_.symbols.get_frontier(substream) + share,
+                                  state_.geometry.get_position_count(object));
+  });
+}
+
+void DemandTracker::set_equal_limits(StreamObject object, double symbol_count, StripeMask active) {
+  const StripeMask all_stripes = state_.geometry.get_all_stripes();
+  visit_stripes(all_stripes & ~active, [&](std::uint32_t stripe) {
+    symbol_count -= state_.symbols.get_held_count(get_substream(object, stripe));
+  });
+  const double limit =
+      std::max<double>(std::ceil(symbol_count / std::max(1, std::popcount(active))),
+                       state_.expected_position_counts[object]);
+  visit_stripes(all_stripes, [&](std::uint32_t stripe) {
+    limits_[get_substream(object, stripe)] =
+        std::min<double>(limit, state_.max_position_counts[object]);
+  });
 }
 
 void DemandTracker::update_symbol_rate(TimePoint now) {
   const double time_constant = to_seconds(kProgressTimeout);
-  const std::uint32_t count = state_.symbols.get_total_count();
+  const std::uint32_t count = state_.symbols.get_object_counts().get_sum();
   symbol_rate_ = symbol_rate_ * std::exp(-to_seconds(now - rate_sample_time_) / time_constant) +
                  (count - rate_sample_count_) / time_constant;
   rate_sample_time_ = now;
@@ -89,8 +133,8 @@ bool DemandTracker::is_completion_expected(TimePoint now) const {
   if (is_outlier_ && measured_need_) return false;
   if (now < state_.start_time + kStartupTimeout) return true;
   // Body symbols do not reduce the manifest's deficit.
-  const double body_share =
-      state_.symbols.get_body_count() / (state_.symbols.get_total_count() + 1.0);
+  const ObjectCounts& held_counts = state_.symbols.get_object_counts();
+  const double body_share = held_counts.body / (held_counts.get_sum() + 1.0);
   const double useful_rate = symbol_rate_ * (needs_manifest() ? 1 - body_share : 1);
   return now < last_progress_time_ + kProgressTimeout &&
          (get_deficit() < useful_rate * to_seconds(kMaxRemainingTime) ||
@@ -98,20 +142,16 @@ bool DemandTracker::is_completion_expected(TimePoint now) const {
 }
 
 std::uint32_t DemandTracker::get_deficit() const {
-  const SymbolStore& symbols = state_.symbols;
+  const ObjectCounts& held_counts = state_.symbols.get_object_counts();
   const std::size_t required_count =
-      needs_manifest() ? state_.geometry.manifest_row_count : demand_.required_body_count;
-  const std::size_t held_count = needs_manifest()
-                                     ? symbols.get_total_count() - symbols.get_body_count()
-                                     : symbols.get_body_count();
+      needs_manifest() ? state_.geometry.row_counts.manifest : demand_.required_body_count;
+  const std::size_t held_count = needs_manifest() ? held_counts.manifest : held_counts.body;
   return required_count > held_count ? required_count - held_count : 1;
 }
 
-std::uint32_t DemandTracker::count_positions(double body_count) const {
-  const StreamGeometry& geometry = state_.geometry;
-  return std::min<double>(
-      std::ceil((geometry.manifest_symbol_count + body_count) / geometry.stripe_count),
-      geometry.get_position_count());
+std::uint32_t DemandTracker::count_positions(StreamObject object, double symbol_count) const {
+  return std::min<double>(std::ceil(symbol_count / state_.geometry.stripe_count),
+                          state_.geometry.get_position_count(object));
 }
 
 }  // namespace blockrelay

@@ -6,32 +6,36 @@
 
 namespace blockrelay {
 
-/// - Until the manifest is matched, the need is an estimate, spread evenly over the stripes.
-/// - Afterwards the deficit is spread over the stripes that are delivering. Rationale: any symbols
-///   decode, so a late or stalled stripe only raises the limits of the others.
-/// - A limit covers the subscribers' limits, except those of outliers. Rationale: one empty pool
-///   must not pull the whole block through every node upstream; the fetch serves it.
+/// - Until the manifest is matched, the body's need is an estimate, spread evenly over the stripes.
+/// - A known deficit is spread over the stripes that are delivering. Rationale: any symbols of an
+///   object decode, so a late or withheld stripe only raises the limits of the others.
+/// - A limit covers the subscribers' limits, except those of outliers. Rationale: one empty pool or
+///   false claim must not pull the whole block through every node upstream.
 class DemandTracker {
  public:
-  /// expected_need_fraction is the estimated share of the body's rows. state must outlive this.
-  DemandTracker(StreamState& state, double expected_need_fraction);
+  /// previous_need_fraction is the share of the body's rows that earlier blocks required, if there
+  /// were any. state must outlive this object.
+  DemandTracker(StreamState& state, std::optional<double> previous_need_fraction);
 
   void set_demand(TimePoint now, const SymbolDemand& demand);
   /// The node has the block, or needs no symbols for it. It still relays.
-  void clear_demand() { demand_.phase = SymbolDemand::Phase::kDecoding; }
-  void handle_new_symbol(TimePoint now, std::uint32_t stripe);
+  void clear_demand();
+  void handle_new_symbol(TimePoint now) { last_progress_time_ = now; }
   /// Recomputes the limits and the progress rate.
   void update_limits(TimePoint now);
 
   bool is_complete() const { return demand_.phase >= SymbolDemand::Phase::kDecoding; }
   bool needs_manifest() const { return demand_.phase == SymbolDemand::Phase::kAwaitingManifest; }
+  bool needs_symbols() const {
+    return needs_manifest() || demand_.phase == SymbolDemand::Phase::kAwaitingBody;
+  }
   /// Returns the measured need if the manifest has been matched.
   std::optional<std::uint32_t> get_measured_need() const { return measured_need_; }
   std::uint32_t get_required_body_symbol_count() const {
     return measured_need_.value_or(expected_need_);
   }
-  /// Returns the end of the stripe's subscription, or 0 if nobody needs the stripe.
-  std::uint32_t get_limit(std::uint32_t stripe) const { return limits_[stripe]; }
+  /// Returns the end of the substream's subscription, or 0 if nobody needs it.
+  std::uint32_t get_limit(std::uint32_t substream) const { return limits_[substream]; }
   TimePoint get_last_progress_time() const { return last_progress_time_; }
   /// Returns false if the stream has failed, has stalled or is too slow for this node's deficit.
   bool is_completion_expected(TimePoint now) const;
@@ -39,14 +43,21 @@ class DemandTracker {
  private:
   /// Returns the number of symbols that the current phase still requires.
   std::uint32_t get_deficit() const;
-  /// Returns the positions per stripe that carry the manifest and body_count body symbols.
-  std::uint32_t count_positions(double body_count) const;
+  /// Returns the positions per stripe that carry symbol_count symbols of object.
+  std::uint32_t count_positions(StreamObject object, double symbol_count) const;
+  void update_expected_counts();
   void set_own_limits(TimePoint now);
+  /// Requests symbol_count further symbols of object from the stripes of active, and as many
+  /// positions of the others.
+  void spread_deficit(StreamObject object, double symbol_count, StripeMask active);
+  /// Gives all stripes one limit, at which those of active bring object to symbol_count symbols.
+  void set_equal_limits(StreamObject object, double symbol_count, StripeMask active);
   void update_symbol_rate(TimePoint now);
 
   StreamState& state_;
   SymbolDemand demand_;
-  std::uint32_t expected_need_;
+  const std::optional<double> previous_need_fraction_;
+  std::uint32_t expected_need_ = 0;
   std::optional<std::uint32_t> measured_need_;
   bool is_outlier_ = false;
   TimePoint last_progress_time_;
@@ -55,8 +66,7 @@ class DemandTracker {
   double symbol_rate_ = 0;
   TimePoint rate_sample_time_;
   std::uint32_t rate_sample_count_ = 0;
-  std::array<std::uint32_t, kMaxStripeCount> limits_{};
-  std::array<TimePoint, kMaxStripeCount> last_symbol_times_;
+  std::array<std::uint32_t, kSubstreamCount> limits_{};
 };
 
 }  // namespace blockrelay

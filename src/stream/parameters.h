@@ -8,12 +8,10 @@
 
 namespace blockrelay {
 
-/// The manifest decodes although two of 16 stripes are missing. Part of the wire protocol.
-constexpr std::uint32_t kManifestRedundancyPercent = 22;
 /// A symbol with its framing and its DTLS, UDP and IP headers.
 constexpr double kSymbolWireBytes = 1'232;
 
-// Timers. Slow links stretch all three by a factor of up to kMaxTimerStretch, because statuses
+// Timers. Slow links stretch all three by a factor of up to kMaxTimerScaleFactor, because statuses
 // would otherwise outnumber symbols.
 constexpr Duration kTickInterval = 8ms;
 /// Changes within this delay share one status.
@@ -22,7 +20,7 @@ constexpr Duration kStatusCoalescingDelay = 3ms;
 constexpr Duration kStatusInterval = 32ms;
 /// The position interval above which the timers are stretched.
 constexpr Duration kUnscaledInterval = 4ms;
-constexpr std::int64_t kMaxTimerStretch = 4;
+constexpr std::int64_t kMaxTimerScaleFactor = 4;
 
 // Offers.
 /// The multiple of its uplink that a node commits to subscriptions, which do not all overlap.
@@ -43,7 +41,16 @@ constexpr double kPathWeight = 4;
 constexpr double kLinkRankWeight = 0.6;
 constexpr Duration kPushPenalty = 250ms;
 
-// Subscription limits.
+/// A peer that subscribes to more stripes than this has all of its flows delayed by the penalty.
+/// Lower values protect other subscribers from a greedy one, and slow a node that has few parents.
+constexpr int kFairStripeCount = 11;
+constexpr Duration kExcessPenalty = 1s;
+
+// Subscription limits. Higher values cost surplus symbols; lower values cost round trips.
+/// The manifest symbols that a node requests at first, as a multiple of the manifest's rows.
+constexpr double kManifestRedundancy = 1.2;
+/// From the announcement until the other stripes are extended to replace one that has not begun.
+constexpr Duration kFirstSymbolTimeout = 250ms;
 /// Requested symbols over missing symbols.
 constexpr double kOverSubscription = 1.2;
 /// Until the manifest is matched, a node expects this multiple of its need for earlier blocks.
@@ -54,6 +61,9 @@ constexpr Duration kMatchTimeout = 60ms;
 constexpr double kOutlierFactor = 2.5;
 
 // Parent switching.
+/// The stripes that a peer gets before it has delivered a symbol. Higher values save a round trip
+/// when one peer has many stripes first, and let a false offer delay more of them.
+constexpr std::uint32_t kUnearnedStripeCount = 2;
 constexpr Duration kDataTimeout = 150ms;
 /// Added to the round trip that a new parent has for its first symbol.
 constexpr Duration kSwitchGrace = 20ms;

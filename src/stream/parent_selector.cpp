@@ -6,117 +6,175 @@
 
 namespace blockrelay {
 
-void ParentSelector::handle_offers(TimePoint now, StreamLink& link, StripeMask offered) {
+void ParentSelector::handle_offers(TimePoint now, StreamLink& link) {
   if (demand_.is_complete() || link.has_timed_out) return;
-  visit_stripes(offered & ~routed_, [&](std::uint32_t stripe) { set_parent(now, stripe, link); });
+  const StripeMask candidates =
+      link.peer_status.offered & (~routed_ | overdue_) & ~link.parent_stripes;
+  if (candidates == 0) return;
+  // The first stripe differs among links, so that false offers do not all delay the same stripes.
+  const std::uint32_t stripe_count = state_.geometry.stripe_count;
+  for (std::uint32_t step = 0; step < stripe_count && has_earned_another_stripe(link); ++step) {
+    const std::uint32_t stripe = (link.rtt / 1us + step) % stripe_count;
+    if (has_stripe(candidates, stripe)) set_parent(now, stripe, link);
+  }
+}
+
+void ParentSelector::handle_first_symbol(TimePoint now, StreamLink& link, std::uint32_t stripe) {
+  if (!demand_.is_complete() && has_stripe((~routed_ | overdue_) & ~link.parent_stripes, stripe)) {
+    set_parent(now, stripe, link);
+  }
+  overdue_ &= ~(1U << stripe);
 }
 
 void ParentSelector::handle_tick(TimePoint now) {
-  visit_stripes(routed_, [&](std::uint32_t stripe) {
-    Route& route = routes_[stripe];
-    StreamLink& parent = *route.parent;
-    if (now > route.data_deadline && now - parent.last_data_time > kDataTimeout &&
-        get_lead(parent, stripe) > 0) {
+  visit_stripes(routed_, [&](std::uint32_t stripe) { check_route(now, stripe); });
+  if (demand_.is_complete()) return;
+  for (StreamLink& link : state_.links) handle_offers(now, link);
+  while (overdue_ != 0 && switch_best_stripe(now, overdue_)) {
+  }
+  switch_best_stripe(now, state_.geometry.get_all_stripes());
+  if (demand_.needs_symbols() && retry_count_ < StreamStatus::kMaxRetryCount &&
+      now > state_.start_time + kStartupTimeout &&
+      now > std::max(retry_time_, demand_.get_last_progress_time()) + kProgressTimeout) {
+    request_retry(now);
+  }
+}
+
+void ParentSelector::check_route(TimePoint now, std::uint32_t stripe) {
+  Route& route = routes_[stripe];
+  StreamLink& parent = *route.parent;
+  if (now > route.data_deadline) {
+    if (now - parent.last_data_time > kDataTimeout && get_lead(parent, stripe) > 0) {
       parent.has_timed_out = true;
     }
-    if (now < route.handover_deadline) return;
-    route.handover_deadline = kNoDeadline;
-    while (route.handover_begin < route.handover_end &&
-           state_.symbols.has_symbol({stripe, route.handover_begin})) {
-      ++route.handover_begin;
+    if (parent.has_timed_out && !has_stripe(state_.symbols.get_nonempty_stripes(), stripe)) {
+      overdue_ |= 1U << stripe;
     }
-    if (route.handover_begin == route.handover_end) return;
-    reset_subscription(stripe, 0);
-    state_.schedule_status(now, parent);
+  }
+  if (now < route.handover_deadline) return;
+  route.handover_deadline = kNoDeadline;
+  visit_substreams(1U << stripe, [&](std::uint32_t substream) {
+    const Request& request = requests_[substream];
+    for (auto position = request.handover_begin; position < request.handover_end; ++position) {
+      if (state_.symbols.has_symbol({substream, position})) continue;
+      reset_subscription(substream, 0);
+      return state_.schedule_status(now, parent);
+    }
   });
-  if (!demand_.is_complete()) switch_best_stripe(now);
+}
+
+void ParentSelector::request_retry(TimePoint now) {
+  ++retry_count_;
+  retry_time_ = now;
+  visit_substreams(routed_, [&](std::uint32_t substream) {
+    reset_subscription(substream, 0);
+    state_.schedule_status(now, *routes_[get_stripe(substream)].parent);
+  });
 }
 
 void ParentSelector::remove_link(const StreamLink& link) {
-  visit_stripes(routed_, [&](std::uint32_t stripe) {
-    if (routes_[stripe].parent != &link) return;
-    routes_[stripe] = {};
-    routed_ &= ~(1U << stripe);
-  });
+  visit_stripes(link.parent_stripes, [&](std::uint32_t stripe) { routes_[stripe] = {}; });
+  routed_ &= ~link.parent_stripes;
+  overdue_ &= routed_;
 }
 
 void ParentSelector::fill_status(const StreamLink& link, StreamStatus& status) const {
-  status.routed = demand_.is_complete() ? state_.get_all_stripes() : routed_;
-  visit_stripes(routed_, [&](std::uint32_t stripe) {
-    const Route& route = routes_[stripe];
-    if (route.parent != &link || demand_.get_limit(stripe) <= route.subscription.begin) return;
-    status.subscribed |= 1U << stripe;
-    status.subscriptions[stripe] = route.subscription;
-    status.subscriptions[stripe].end = demand_.get_limit(stripe);
+  status.routed = demand_.is_complete() ? state_.geometry.get_all_stripes() : routed_ & ~overdue_;
+  status.retry_count = retry_count_;
+  visit_substreams(link.parent_stripes, [&](std::uint32_t substream) {
+    const Subscription& subscription = requests_[substream].subscription;
+    if (demand_.get_limit(substream) <= subscription.begin) return;
+    status.subscribed |= 1U << get_stripe(substream);
+    status.subscriptions[substream] = subscription;
+    status.subscriptions[substream].end = demand_.get_limit(substream);
   });
 }
 
 void ParentSelector::set_parent(TimePoint now, std::uint32_t stripe, StreamLink& link) {
   Route& route = routes_[stripe];
-  std::uint32_t in_flight_count = 0;
+  route.handover_deadline = kNoDeadline;
+  visit_substreams(1U << stripe, [&](std::uint32_t substream) {
+    const std::uint32_t in_flight_count =
+        route.parent != nullptr ? estimate_in_flight_count(now, substream) : 0;
+    if (in_flight_count > 0) route.handover_deadline = now + route.parent->rtt + kSwitchGrace;
+    Request& request = requests_[substream];
+    request.handover_begin = state_.symbols.get_frontier(substream);
+    request.handover_end = request.handover_begin + in_flight_count;
+    reset_subscription(substream, in_flight_count);
+  });
   if (route.parent != nullptr) {
+    route.parent->parent_stripes &= ~(1U << stripe);
     state_.schedule_status(now, *route.parent);
-    in_flight_count = estimate_in_flight_count(now, stripe);
   }
-  route.handover_deadline =
-      in_flight_count > 0 ? now + route.parent->rtt + kSwitchGrace : kNoDeadline;
-  route.handover_begin = state_.symbols.get_frontier(stripe);
-  route.handover_end = route.handover_begin + in_flight_count;
-  reset_subscription(stripe, in_flight_count);
   route.parent = &link;
   route.data_deadline = now + link.rtt + kSwitchGrace;
+  link.parent_stripes |= 1U << stripe;
   routed_ |= 1U << stripe;
+  overdue_ &= ~(1U << stripe);
   state_.schedule_status(now, link);
 }
 
-void ParentSelector::reset_subscription(std::uint32_t stripe, std::uint32_t in_flight_count) {
+void ParentSelector::reset_subscription(std::uint32_t substream, std::uint32_t in_flight_count) {
   const SymbolStore& symbols = state_.symbols;
-  const std::uint32_t frontier = symbols.get_frontier(stripe);
-  const std::uint32_t skip_end =
-      std::min(frontier + in_flight_count, state_.geometry.get_position_count());
+  const std::uint32_t frontier = symbols.get_frontier(substream);
+  const std::uint32_t skip_end = frontier + in_flight_count;
   const auto is_skipped = [&](std::uint32_t position) {
-    return position < frontier ? symbols.has_symbol({stripe, position}) : position < skip_end;
+    return position < frontier ? symbols.has_symbol({substream, position}) : position < skip_end;
   };
   // Later body symbols replace a few old gaps more cheaply than the duplicates beyond the window.
-  const bool can_abandon_gaps =
-      !demand_.needs_manifest() && frontier - symbols.get_held_count(stripe) < frontier / 4;
+  const bool can_abandon_gaps = get_object(substream) == StreamObject::kBody &&
+                                frontier - symbols.get_held_count(substream) < frontier / 4;
   Subscription subscription;
   if (can_abandon_gaps && skip_end > Subscription::kSkipWindow) {
     subscription.begin = skip_end - Subscription::kSkipWindow;
   }
   while (is_skipped(subscription.begin)) ++subscription.begin;
-  for (std::uint32_t offset = 0; offset < Subscription::kSkipWindow; ++offset) {
+  for (std::uint32_t offset = 0;
+       offset < Subscription::kSkipWindow && subscription.begin + offset < skip_end; ++offset) {
     subscription.skip_mask |= std::uint64_t{is_skipped(subscription.begin + offset)} << offset;
   }
-  routes_[stripe].subscription = subscription;
+  requests_[substream].subscription = subscription;
 }
 
 // The previous parent keeps sending for one round trip, presumably as much as in the last one.
-std::uint32_t ParentSelector::estimate_in_flight_count(TimePoint now, std::uint32_t stripe) const {
+std::uint32_t ParentSelector::estimate_in_flight_count(TimePoint now,
+                                                       std::uint32_t substream) const {
   const SymbolStore& symbols = state_.symbols;
-  const Duration rtt = routes_[stripe].parent->rtt;
+  const Duration rtt = routes_[get_stripe(substream)].parent->rtt;
   const Duration window = std::max<Duration>(kSwitchGrace, 3 * state_.position_interval);
+  const std::uint32_t frontier = symbols.get_frontier(substream);
   std::uint32_t recent_count = 0;
-  for (std::uint32_t position = symbols.get_frontier(stripe); position-- > 0;) {
-    if (!symbols.has_symbol({stripe, position})) continue;
-    if (symbols.get_arrival_time({stripe, position}) < now - window) break;
+  for (std::uint32_t position = frontier; position-- > 0;) {
+    if (!symbols.has_symbol({substream, position})) continue;
+    if (symbols.get_arrival_time({substream, position}) < now - window) break;
     ++recent_count;
   }
-  return recent_count * rtt / window;
+  return std::min<std::int64_t>(recent_count * rtt / window,
+                                std::max(demand_.get_limit(substream), frontier) - frontier);
 }
 
 std::uint32_t ParentSelector::get_lead(const StreamLink& link, std::uint32_t stripe) const {
-  const std::uint32_t peer_count =
-      std::min(link.peer_status.held_counts[stripe], demand_.get_limit(stripe));
-  return peer_count - std::min(peer_count, state_.symbols.get_held_count(stripe));
+  std::uint32_t lead = 0;
+  for (const StreamObject object : kStreamObjects) {
+    const std::uint32_t substream = get_substream(object, stripe);
+    const std::uint32_t peer_count =
+        std::min(link.peer_status.held_counts[substream], demand_.get_limit(substream));
+    lead += peer_count - std::min(peer_count, state_.symbols.get_held_count(substream));
+  }
+  return lead;
+}
+
+bool ParentSelector::has_earned_another_stripe(const StreamLink& link) const {
+  const std::uint32_t symbols_per_stripe =
+      1 + state_.expected_position_counts.get_sum() / (2 * kMaxStripeCount);
+  return static_cast<std::uint32_t>(std::popcount(link.parent_stripes)) <
+         kUnearnedStripeCount + link.delivered_symbol_count / symbols_per_stripe;
 }
 
 Duration ParentSelector::get_switch_cost(const StreamLink& link) const {
-  const auto own_count = std::count_if(routes_.begin(), routes_.end(),
-                                       [&](const Route& route) { return route.parent == &link; });
   // The addition counts twice, because the peer's other neighbours act on the same status.
   const double utilization =
-      static_cast<double>(link.peer_status.subscription_count + own_count + 2) /
+      (link.peer_status.subscription_count + std::popcount(link.parent_stripes) + 2.0) /
       state_.get_capacity(1e3 * link.peer_status.uplink_kilobytes_per_second);
   const double overload = std::clamp(utilization - kOfferBudget, 0.0, 1.0);
   return kSwitchMargin + (link.has_timed_out ? kTimeoutPenalty : 0ms) +
@@ -126,33 +184,39 @@ Duration ParentSelector::get_switch_cost(const StreamLink& link) const {
 }
 
 // The time since the node's latest symbol adds to every lead, so a stalled node accepts any cost.
-void ParentSelector::switch_best_stripe(TimePoint now) {
+bool ParentSelector::switch_best_stripe(TimePoint now, StripeMask candidates) {
   const Duration idle_time = now - demand_.get_last_progress_time();
+  const StripeMask arriving =
+      state_.find_stripes_active_since(now - kSwitchGrace - state_.position_interval);
   Duration best_gain{};
   StreamLink* best_link = nullptr;
   std::uint32_t best_stripe = 0;
   for (StreamLink& link : state_.links) {
+    if (!has_earned_another_stripe(link)) continue;
     const Duration cost = get_switch_cost(link);
-    for (std::uint32_t stripe = 0; stripe < state_.geometry.stripe_count; ++stripe) {
+    const StripeMask excluded =
+        link.parent_stripes | (link.delivered_symbol_count == 0 ? arriving : 0);
+    visit_stripes(candidates & ~excluded, [&](std::uint32_t stripe) {
       const Route& route = routes_[stripe];
       const std::uint32_t lead = get_lead(link, stripe);
-      if (lead == 0 || route.parent == &link) continue;
+      if (lead == 0) return;
       // The claims of a peer that has timed out count for nothing, however large they are.
       Duration gain = (link.has_timed_out ? 0 : lead) * state_.position_interval + idle_time - cost;
       if (route.parent == nullptr) {
         gain += kSwitchMargin;
       } else if (now < route.data_deadline) {
-        continue;
-      } else if (route.parent->has_timed_out) {
+        return;
+      } else if (route.parent->has_timed_out || has_stripe(overdue_, stripe)) {
         gain += kTimeoutPenalty;
       }
-      if (gain <= best_gain) continue;
+      if (gain <= best_gain) return;
       best_gain = gain;
       best_link = &link;
       best_stripe = stripe;
-    }
+    });
   }
   if (best_link != nullptr) set_parent(now, best_stripe, *best_link);
+  return best_link != nullptr;
 }
 
 }  // namespace blockrelay

@@ -16,12 +16,13 @@ class ProducerDistributor final : public Distributor {
     update_confirmations(now);
     // All failures are recorded first, so that no stalled stripe moves to another one's root.
     for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
-      std::optional<LinkId>& root = stripes_[index].latest_root;
-      if (root && is_stalled(now, index)) ++stall_counts_[*std::exchange(root, std::nullopt)];
+      if (!is_stalled(now, index)) continue;
+      const std::optional<LinkId> root = std::exchange(stripes_[index].latest_root, std::nullopt);
+      for (StreamLink& link : state_.links) link.stall_count += link.link_id == root;
     }
     for (std::uint32_t stripe = 0; stripe < stripes_.size(); ++stripe) {
       if ((count_roots(stripe) == 0 || is_stalled(now, stripe)) && add_root(now, stripe)) {
-        queued_symbol_count += state_.expected_position_count;
+        queued_symbol_count += state_.expected_position_counts.get_sum();
       }
     }
     use_idle_uplink(now, queued_symbol_count);
@@ -29,13 +30,14 @@ class ProducerDistributor final : public Distributor {
     std::vector<Flow> flows;
     for (StreamLink& link : state_.links) {
       const StreamStatus& status = link.peer_status;
-      visit_stripes(link.offered & (status.subscribed | ~status.routed), [&](std::uint32_t stripe) {
-        const Subscription positions = has_stripe(status.subscribed, stripe)
-                                           ? status.subscriptions[stripe]
-                                           : Subscription{.end = state_.expected_position_count};
-        // The offset makes a later root share the uplink instead of taking it until it catches up.
-        flows.push_back({&link, stripe, positions, stripes_[stripe].rank_offsets[link.link_id]});
-      });
+      visit_substreams(
+          link.offered & (status.subscribed | ~status.routed), [&](std::uint32_t substream) {
+            // The offset makes a later root share the uplink instead of taking it until it catches
+            // up.
+            flows.push_back({&link, substream, state_.get_requested_positions(link, substream),
+                             link.retry_rank_offset +
+                                 stripes_[get_stripe(substream)].rank_offsets[link.link_id]});
+          });
     }
     return flows;
   }
@@ -44,7 +46,8 @@ class ProducerDistributor final : public Distributor {
 
  private:
   struct Stripe {
-    /// The largest held count among the peers that are not roots of the stripe.
+    /// The lower median of the held counts of the peers that are not roots of the stripe, which a
+    /// minority cannot raise.
     std::uint32_t confirmed_count = 0;
     TimePoint stall_deadline;
     /// Empty once this root has been charged with a stall.
@@ -62,15 +65,33 @@ class ProducerDistributor final : public Distributor {
     return kStallTimeout + std::min<Duration>(2 * state_.links.back().rtt, 1s);
   }
 
+  /// Returns true if the peer claims to have relayed symbols, and none that do not exist.
+  bool has_plausible_report(const StreamLink& link) const {
+    bool has_relayed_symbol = false, is_possible = true;
+    visit_substreams(state_.geometry.get_all_stripes() & ~link.offered, [&](std::uint32_t substream) {
+      const std::uint32_t held_count = link.peer_status.held_counts[substream];
+      has_relayed_symbol |= held_count > 0;
+      is_possible &= held_count <= state_.symbols.get_held_count(substream);
+    });
+    return has_relayed_symbol && is_possible;
+  }
+
   void update_confirmations(TimePoint now) {
+    std::vector<const StreamLink*> reporters;
+    for (const StreamLink& link : state_.links) {
+      if (has_plausible_report(link)) reporters.push_back(&link);
+    }
     std::vector<std::uint32_t> counts;
     for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
       Stripe& stripe = stripes_[index];
-      for (const StreamLink& link : state_.links) {
-        const std::uint32_t held_count = link.peer_status.held_counts[index];
-        if (has_stripe(link.offered, index) || held_count <= stripe.confirmed_count) continue;
-        stripe.confirmed_count = held_count;
-        stripe.stall_deadline = now + kStallTimeout;
+      std::vector<double> negated_counts;
+      for (const StreamLink* link : reporters) {
+        if (has_stripe(link->offered, index)) continue;
+        negated_counts.push_back(-1.0 * link->peer_status.get_stripe_held_count(index));
+      }
+      const std::uint32_t held_count = negated_counts.empty() ? 0 : -find_median(negated_counts);
+      if (held_count > std::exchange(stripe.confirmed_count, held_count)) {
+        stripe.stall_deadline = std::max(stripe.stall_deadline, now + kStallTimeout);
       }
       counts.push_back(stripe.confirmed_count);
     }
@@ -96,7 +117,8 @@ class ProducerDistributor final : public Distributor {
       if (link.peer_status.is_complete || has_stripe(link.offered, stripe)) continue;
       const bool is_silent = link.peer_status.sequence_number == 0 &&
                              now > state_.start_time + link.rtt + kDataTimeout;
-      const std::tuple cost{is_silent, stall_counts_[link.link_id], std::popcount(link.offered)};
+      const std::tuple cost{is_silent, link.stall_count + link.has_timed_out,
+                            std::popcount(link.offered)};
       if (root != nullptr && cost >= root_cost) continue;
       root = &link;
       root_cost = cost;
@@ -113,17 +135,19 @@ class ProducerDistributor final : public Distributor {
   /// Adds roots, least confirmed stripe first, until the uplink has work until the next tick.
   void use_idle_uplink(TimePoint now, std::size_t queued_symbol_count) {
     // While the encoder is behind, the uplink is only briefly idle.
-    if (state_.symbols.get_frontier(0) < state_.expected_position_count) return;
+    if (state_.symbols.get_frontier(get_substream(StreamObject::kBody, 0)) <
+        state_.expected_position_counts.body)
+      return;
     const double tick_symbol_count =
         state_.uplink_rate * to_seconds(kTickInterval) / kSymbolWireBytes;
-    StripeMask candidates = state_.get_all_stripes();
+    StripeMask candidates = state_.geometry.get_all_stripes();
     while (candidates != 0 && static_cast<double>(queued_symbol_count) < tick_symbol_count) {
       std::tuple<std::size_t, std::uint32_t, std::uint32_t> best{SIZE_MAX, 0, 0};
       visit_stripes(candidates, [&](std::uint32_t stripe) {
         best = std::min(best, {count_roots(stripe), stripes_[stripe].confirmed_count, stripe});
       });
       if (add_root(now, std::get<2>(best))) {
-        queued_symbol_count += state_.expected_position_count;
+        queued_symbol_count += state_.expected_position_counts.get_sum();
       } else {
         candidates &= ~(1U << std::get<2>(best));
       }
@@ -132,7 +156,6 @@ class ProducerDistributor final : public Distributor {
 
   StreamState& state_;
   std::vector<Stripe> stripes_;
-  std::map<LinkId, int> stall_counts_;
   /// The confirmed count that a quarter of the stripes have reached.
   std::uint32_t reference_count_ = 0;
 };

@@ -16,28 +16,28 @@ class RelayDistributor final : public Distributor {
     const bool can_flood = kOfferBudget * state_.get_capacity(state_.uplink_rate) >=
                            static_cast<double>(state_.geometry.stripe_count * state_.links.size());
     std::vector<Flow> flows;
-    flows.reserve(4 * kMaxStripeCount);
+    flows.reserve(4 * kSubstreamCount);
     for (StreamLink& link : state_.links) {
-      const StreamStatus& status = link.peer_status;
-      visit_stripes(status.subscribed, [&](std::uint32_t stripe) {
-        flows.push_back(
-            {&link, stripe, status.subscriptions[stripe], get_rank_offset(link, stripe)});
-      });
+      const auto add_flows = [&](std::uint32_t stripe, Duration penalty) {
+        visit_substreams(1U << stripe, [&](std::uint32_t substream) {
+          flows.push_back({&link, substream, state_.get_requested_positions(link, substream),
+                           get_rank_offset(link, stripe) + penalty});
+        });
+      };
+      const Duration penalty = state_.is_excessive_subscriber(link) ? kExcessPenalty : 0ms;
+      visit_stripes(link.peer_status.subscribed,
+                    [&](std::uint32_t stripe) { add_flows(stripe, penalty); });
       visit_stripes(get_unanswered_offers(link), [&](std::uint32_t stripe) {
         const bool is_near =
             link.rtt / 2 < kPushLatency || state_.path_latencies[stripe] < kPushPathLatency;
-        if (!can_flood && !(is_near && has_stripe(rare, stripe))) return;
-        flows.push_back({&link,
-                         stripe,
-                         {.end = state_.expected_position_count},
-                         get_rank_offset(link, stripe) + kPushPenalty});
+        if (can_flood || (is_near && has_stripe(rare, stripe))) add_flows(stripe, kPushPenalty);
       });
     }
     return flows;
   }
 
   StripeMask get_advertised_stripes(const StreamLink& /*link*/) const override {
-    return state_.get_all_stripes();
+    return state_.geometry.get_all_stripes();
   }
 
  private:
@@ -46,7 +46,8 @@ class RelayDistributor final : public Distributor {
   }
 
   Duration get_rank_offset(const StreamLink& link, std::uint32_t stripe) const {
-    return from_seconds(kPathWeight * to_seconds(state_.path_latencies[stripe]) +
+    return link.retry_rank_offset +
+           from_seconds(kPathWeight * to_seconds(state_.path_latencies[stripe]) +
                         kLinkRankWeight * to_seconds(link.rtt));
   }
 
@@ -60,7 +61,9 @@ class RelayDistributor final : public Distributor {
     StripeMask offered = 0;
     double budget = kOfferBudget * state_.get_capacity(state_.uplink_rate);
     for (StreamLink& link : state_.links) {
-      budget -= std::popcount(link.peer_status.subscribed) +
+      // A subscription uses no uplink until its stripe arrives.
+      const StripeMask served = link.peer_status.subscribed & state_.symbols.get_nonempty_stripes();
+      budget -= (state_.is_excessive_subscriber(link) ? 0 : std::popcount(served)) +
                 kOfferWeight * std::popcount<StripeMask>(get_unanswered_offers(link) & ~rare) +
                 kRareOfferWeight * std::popcount<StripeMask>(get_unanswered_offers(link) & rare);
       offered |= link.offered;
@@ -83,7 +86,7 @@ class RelayDistributor final : public Distributor {
   }
 
   StripeMask find_rare_stripes() const {
-    StripeMask rare = state_.get_all_stripes();
+    StripeMask rare = state_.geometry.get_all_stripes();
     std::array<std::uint32_t, kMaxStripeCount> peer_counts{};
     for (const StreamLink& link : state_.links) {
       const StripeMask routed_elsewhere = link.peer_status.routed & ~link.peer_status.subscribed;

@@ -7,23 +7,23 @@
 namespace blockrelay {
 
 void SendQueue::set_flows(TimePoint now, std::span<const Flow> flows) {
-  std::array<std::uint16_t, kMaxStripeCount + 1> offsets{};
-  for (const Flow& flow : flows) ++offsets[flow.stripe + 1];
+  std::array<std::uint16_t, kSubstreamCount + 1> offsets{};
+  for (const Flow& flow : flows) ++offsets[flow.substream + 1];
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
   auto cursors = offsets;
   std::vector<Entry> entries(flows.size());
   for (const Flow& flow : flows) {
-    const auto end = entries_.begin() + stripe_offsets_[flow.stripe + 1];
-    const auto previous = std::find_if(entries_.begin() + stripe_offsets_[flow.stripe], end,
+    const auto end = entries_.begin() + offsets_[flow.substream + 1];
+    const auto previous = std::find_if(entries_.begin() + offsets_[flow.substream], end,
                                        [&](const Entry& entry) { return entry.link == flow.link; });
     const bool is_unchanged = previous != end && previous->positions == flow.positions;
-    entries[cursors[flow.stripe]++] = {
+    entries[cursors[flow.substream]++] = {
         flow, flow.link->link_id,
         is_unchanged ? previous->next_position : find_next_position(flow, flow.positions.begin),
         previous != end ? previous->start_time : now};
   }
   entries_ = std::move(entries);
-  stripe_offsets_ = offsets;
+  offsets_ = offsets;
   has_ready_entry_ = true;
 }
 
@@ -36,13 +36,31 @@ void SendQueue::remove_link(const StreamLink& link) {
 }
 
 void SendQueue::update_symbol(SymbolAddress address) {
-  for (std::size_t index = stripe_offsets_[address.stripe];
-       index < stripe_offsets_[address.stripe + 1]; ++index) {
+  for (std::size_t index = offsets_[address.substream]; index < offsets_[address.substream + 1];
+       ++index) {
     Entry& entry = entries_[index];
     if (address.position > entry.next_position) continue;
     entry.next_position = find_next_position(entry, address.position);
     has_ready_entry_ |= entry.next_position != kNoPosition;
   }
+}
+
+void SendQueue::handle_retry(TimePoint now, StreamLink& link) {
+  if (now < link.last_send_time + 2 * link.rtt) return;
+  for (LinkBatch& batch : link.batches) batch = {.peer_descriptor = batch.peer_descriptor};
+  link.retry_rank_offset = now - state_.start_time;
+  // The next set_flows finds these entries changed.
+  for (Entry& entry : entries_) {
+    if (entry.link != &link) continue;
+    entry.positions = {};
+    entry.next_position = kNoPosition;
+  }
+}
+
+void SendQueue::handle_symbol_loss(StreamLink& link, SymbolAddress address) {
+  link.get_batch(state_.geometry.get_batch_index(address)).transferred_mask &=
+      ~(1U << (address.position % kBatchSymbolCount));
+  update_symbol(address);
 }
 
 void SendQueue::handle_descriptor_loss(StreamLink& link, std::uint32_t batch_index) {
@@ -68,14 +86,18 @@ std::optional<SendQueue::SentDatagram> SendQueue::poll_datagram(TimePoint now,
   for (Entry& entry : entries_) {
     if (entry.next_position == kNoPosition) continue;
     has_ready_entry_ = true;
-    const Duration rank = entry.next_position * state_.position_interval + entry.rank_offset;
+    const std::uint32_t preceding_count = get_object(entry.substream) == StreamObject::kBody
+                                              ? state_.expected_position_counts.manifest
+                                              : 0;
+    const Duration rank =
+        (preceding_count + entry.next_position) * state_.position_interval + entry.rank_offset;
     if (rank >= best_rank || !writable_links[entry.link_id]) continue;
     best = &entry;
     best_rank = rank;
   }
   if (best == nullptr) return std::nullopt;
 
-  const SymbolAddress address{best->stripe, best->next_position};
+  const SymbolAddress address{best->substream, best->next_position};
   const std::uint32_t batch_index = state_.geometry.get_batch_index(address);
   LinkBatch& batch = best->link->get_batch(batch_index);
   if (!batch.is_descriptor_sent) {
@@ -86,9 +108,12 @@ std::optional<SendQueue::SentDatagram> SendQueue::poll_datagram(TimePoint now,
       datagram, best->link_id,
       {state_.handle, state_.geometry.get_symbol_number(address), DatagramType::kSymbol});
   datagram.head.push_back(
-      state_.is_producer ? 0 : encode_path_latency(state_.path_latencies[address.stripe]));
+      state_.is_producer
+          ? 0
+          : encode_path_latency(state_.path_latencies[get_stripe(address.substream)]));
   datagram.tail = state_.symbols.share_symbol(address);
   batch.transferred_mask |= 1U << (address.position % kBatchSymbolCount);
+  best->link->last_send_time = now;
   best->next_position = find_next_position(*best, address.position + 1);
   return SentDatagram{true,
                       now - std::max(best->start_time, state_.symbols.get_arrival_time(address))};
@@ -98,16 +123,17 @@ std::size_t SendQueue::count_queued_symbols() const {
   std::size_t symbol_count = 0;
   for (const Entry& entry : entries_) {
     if (entry.next_position == kNoPosition) continue;
-    symbol_count += std::min(entry.positions.end, state_.symbols.get_frontier(entry.stripe)) -
+    symbol_count += std::min(entry.positions.end, state_.symbols.get_frontier(entry.substream)) -
                     entry.next_position;
   }
   return symbol_count;
 }
 
 std::uint32_t SendQueue::find_next_position(const Flow& flow, std::uint32_t first_position) const {
-  const std::uint32_t end = std::min(flow.positions.end, state_.symbols.get_frontier(flow.stripe));
+  const std::uint32_t end =
+      std::min(flow.positions.end, state_.symbols.get_frontier(flow.substream));
   for (std::uint32_t position = std::max(first_position, flow.positions.begin); position < end;) {
-    const std::uint32_t batch_index = state_.geometry.get_batch_index({flow.stripe, position});
+    const std::uint32_t batch_index = state_.geometry.get_batch_index({flow.substream, position});
     const std::uint32_t slot = position % kBatchSymbolCount;
     std::uint32_t unsent_mask = state_.symbols.get_held_mask(batch_index);
     if (unsent_mask != 0) unsent_mask &= ~flow.link->get_batch(batch_index).transferred_mask;

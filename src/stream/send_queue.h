@@ -5,17 +5,17 @@
 
 namespace blockrelay {
 
-/// One stripe on its way to one peer.
+/// One substream on its way to one peer.
 struct Flow {
   StreamLink* link;
-  std::uint32_t stripe;
+  std::uint32_t substream;
   Subscription positions;
   /// Added to a symbol's nominal time within the stripe. The lowest sum is sent first.
   Duration rank_offset;
 };
 
 /// Holds no data: the choice is made when the pacer can send, from the latest statuses. A symbol
-/// crosses a link once unless it is lost, and always after its descriptor.
+/// crosses a link once unless it is lost or requested again, and always after its descriptor.
 /// Complexity: O(flows) per symbol.
 class SendQueue {
  public:
@@ -26,6 +26,10 @@ class SendQueue {
   void remove_link(const StreamLink& link);
   /// Call when a symbol becomes held, or when a link's transferred bit for it changes.
   void update_symbol(SymbolAddress address);
+  /// Makes every symbol and descriptor eligible for the link again, unless some are still in
+  /// flight.
+  void handle_retry(TimePoint now, StreamLink& link);
+  void handle_symbol_loss(StreamLink& link, SymbolAddress address);
   void handle_descriptor_loss(StreamLink& link, std::uint32_t batch_index);
 
   struct SentDatagram {
@@ -53,9 +57,9 @@ class SendQueue {
   StreamState& state_;
   /// False only if no entry has a next position.
   bool has_ready_entry_ = false;
-  /// Sorted by stripe; those of stripe s are [stripe_offsets_[s], stripe_offsets_[s + 1]).
+  /// Sorted by substream; those of substream s are [offsets_[s], offsets_[s + 1]).
   std::vector<Entry> entries_;
-  std::array<std::uint16_t, kMaxStripeCount + 1> stripe_offsets_{};
+  std::array<std::uint16_t, kSubstreamCount + 1> offsets_{};
   std::vector<std::pair<StreamLink*, std::uint32_t>> lost_descriptors_;
 };
 

@@ -5,7 +5,7 @@ namespace blockrelay {
 void write_status(WireWriter& writer, const StreamStatus& status) {
   StripeMask nonempty = 0;
   for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
-    if (status.held_counts[stripe] > 0) nonempty |= 1U << stripe;
+    if (status.get_stripe_held_count(stripe) > 0) nonempty |= 1U << stripe;
   }
   writer.write_varint(status.sequence_number);
   writer.write_varint(status.is_complete | status.is_producer << 1);
@@ -16,21 +16,27 @@ void write_status(WireWriter& writer, const StreamStatus& status) {
   writer.write_varint(status.uplink_kilobytes_per_second);
   writer.write_varint(status.subscription_count);
   writer.write_varint(status.queue_ms);
-  visit_stripes(nonempty,
-                [&](std::uint32_t stripe) { writer.write_varint(status.held_counts[stripe]); });
-  visit_stripes(status.subscribed, [&](std::uint32_t stripe) {
-    writer.write_varint(status.subscriptions[stripe].begin);
-    writer.write_varint(status.subscriptions[stripe].end);
-    writer.write_varint(status.subscriptions[stripe].skip_mask);
+  writer.write_varint(status.retry_count);
+  visit_substreams(nonempty, [&](std::uint32_t substream) {
+    writer.write_varint(status.held_counts[substream]);
+  });
+  visit_substreams(status.subscribed, [&](std::uint32_t substream) {
+    const Subscription& subscription = status.subscriptions[substream];
+    writer.write_varint(subscription.end);
+    if (subscription.end == 0) return;
+    writer.write_varint(subscription.begin);
+    writer.write_varint(subscription.skip_mask);
   });
 }
 
 StreamStatus read_status(WireReader& reader, const StreamGeometry& geometry) {
   const auto read_mask = [&](std::string_view field_name) -> StripeMask {
     return check_range(field_name, reader.read_integer<StripeMask>(field_name), 0,
-                       (1U << geometry.stripe_count) - 1);
+                       geometry.get_all_stripes());
   };
-  const std::uint32_t position_count = geometry.get_position_count();
+  const auto read_position = [&](std::string_view field_name, std::uint32_t substream) {
+    return reader.read_varint(field_name, geometry.get_position_count(get_object(substream)));
+  };
   StreamStatus status;
   status.sequence_number = reader.read_varint("sequence_number", UINT32_MAX);
   const std::uint64_t flags = reader.read_varint("flags", 3);
@@ -41,17 +47,19 @@ StreamStatus read_status(WireReader& reader, const StreamGeometry& geometry) {
   status.subscribed = read_mask("subscribed");
   const StripeMask nonempty = read_mask("nonempty");
   status.required_body_symbol_count =
-      reader.read_varint("required_body_symbol_count", geometry.body_row_count);
+      reader.read_varint("required_body_symbol_count", geometry.row_counts.body);
   status.uplink_kilobytes_per_second = reader.read_varint("uplink_rate", UINT32_MAX);
   status.subscription_count = reader.read_varint("subscription_count", UINT16_MAX);
   status.queue_ms = reader.read_varint("queue_ms", UINT16_MAX);
-  visit_stripes(nonempty, [&](std::uint32_t stripe) {
-    status.held_counts[stripe] = reader.read_varint("held_count", position_count);
+  status.retry_count = reader.read_varint("retry_count", StreamStatus::kMaxRetryCount);
+  visit_substreams(nonempty, [&](std::uint32_t substream) {
+    status.held_counts[substream] = read_position("held_count", substream);
   });
-  visit_stripes(status.subscribed, [&](std::uint32_t stripe) {
-    Subscription& subscription = status.subscriptions[stripe];
-    subscription.begin = reader.read_varint("subscription_begin", position_count);
-    subscription.end = reader.read_varint("subscription_end", position_count);
+  visit_substreams(status.subscribed, [&](std::uint32_t substream) {
+    Subscription& subscription = status.subscriptions[substream];
+    subscription.end = read_position("subscription_end", substream);
+    if (subscription.end == 0) return;
+    subscription.begin = read_position("subscription_begin", substream);
     subscription.skip_mask = reader.read_varint("skip_mask");
   });
   return status;

@@ -5,17 +5,7 @@
 
 namespace blockrelay {
 
-/// One bit per stripe.
-using StripeMask = std::uint16_t;
-
-constexpr bool has_stripe(StripeMask mask, std::uint32_t stripe) { return mask >> stripe & 1; }
-
-template <typename Visitor>
-void visit_stripes(StripeMask mask, Visitor visit_stripe) {
-  for (; mask != 0; mask &= mask - 1) visit_stripe(std::uint32_t(std::countr_zero(mask)));
-}
-
-/// The positions [begin, end) of one stripe, without begin + i for each bit i of skip_mask.
+/// The positions [begin, end) of one substream, without begin + i for each bit i of skip_mask.
 struct Subscription {
   static constexpr std::uint32_t kSkipWindow = 64;
 
@@ -33,6 +23,9 @@ struct Subscription {
 /// The sender's whole state for one stream and link. It replaces any status with a lower sequence
 /// number, so loss, duplication and reordering need no special handling. No field is trusted.
 struct StreamStatus {
+  /// Bounds how often a peer can have a stream's symbols repeated.
+  static constexpr std::uint32_t kMaxRetryCount = 24;
+
   std::uint32_t sequence_number = 0;
   /// The sender requires no more symbols for itself.
   bool is_complete = false;
@@ -49,10 +42,15 @@ struct StreamStatus {
   std::uint32_t subscription_count = 0;
   /// The time that the sender's uplink needs for the symbols that are ready to leave.
   std::uint32_t queue_ms = 0;
-  std::array<std::uint32_t, kMaxStripeCount> held_counts{};
+  /// An increase asks for the subscribed symbols again, although they have been sent.
+  std::uint32_t retry_count = 0;
+  std::array<std::uint32_t, kSubstreamCount> held_counts{};
   /// Empty for the stripes that are not subscribed.
-  std::array<Subscription, kMaxStripeCount> subscriptions{};
+  std::array<Subscription, kSubstreamCount> subscriptions{};
 
+  std::uint32_t get_stripe_held_count(std::uint32_t stripe) const {
+    return held_counts[stripe] + held_counts[get_substream(StreamObject::kBody, stripe)];
+  }
   bool operator==(const StreamStatus&) const = default;
 };
 

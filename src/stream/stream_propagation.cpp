@@ -5,16 +5,11 @@
 
 #include "stream/datagram_router.h"
 #include "stream/parameters.h"
+#include "stream/stream_table.h"
 
 namespace blockrelay {
 namespace {
 
-/// A finished stream serves late peers and healed partitions within these limits. The durations
-/// count from its last use. Until kMinRetention it is exempt from the byte limit.
-constexpr Duration kMaxRetention = 20s;
-constexpr Duration kMinRetention = 2s;
-constexpr std::size_t kMaxRetainedStreamCount = 32;
-constexpr std::size_t kMaxRetainedBytes = 12 << 20;
 /// Also the minimum lifetime of a deferred datagram.
 constexpr Duration kCleanupInterval = 1s;
 /// The need estimate is the largest need among this many blocks.
@@ -32,7 +27,8 @@ class StreamPropagation final : public Propagation {
 
   void add_peer(TimePoint now, LinkId link_id) override {
     router_.add_link(link_id);
-    for (Entry& entry : entries_) {
+    peer_history_.add_link(link_id);
+    for (StreamEntry& entry : streams_.get_entries()) {
       // Announcing a stalled stream would restart it on the nodes that have released it, for ever.
       if (!entry.finish_time && !entry.stream->get_demand().is_completion_expected(now)) continue;
       entry.stream->add_link(now, link_id);
@@ -41,7 +37,8 @@ class StreamPropagation final : public Propagation {
 
   void remove_peer(TimePoint now, LinkId link_id) override {
     router_.remove_link(link_id);
-    for (Entry& entry : entries_) entry.stream->remove_link(now, link_id);
+    peer_history_.remove_link(link_id);
+    for (StreamEntry& entry : streams_.get_entries()) entry.stream->remove_link(now, link_id);
   }
 
   void publish_block(TimePoint now, BlockPtr block, const SigningKey& stream_key) override {
@@ -57,31 +54,45 @@ class StreamPropagation final : public Propagation {
              }});
   }
 
+  void handle_admission(TimePoint now, const AdmitHeader& request,
+                        const AdmissionResult& result) override {
+    WireReader reader(request.context);
+    const DatagramTag tag = read_datagram_prefix(reader);
+    if (router_.find_stream(request.link_id, tag.handle) != nullptr) return;
+    const Announcement announcement = read_announcement(reader);
+    if (result.admission == Admission::kAssembling &&
+        !streams_.find_entry(request.header.block_id)) {
+      join_stream(now, announcement, result, /*is_retained=*/tag.index != 0);
+    }
+    bind_announced_handle(now, request.link_id, tag.handle, announcement);
+  }
+
   void handle_demand_change(TimePoint now, const BlockId& block_id) override {
-    if (const Entry* entry = find_entry(block_id)) entry->stream->handle_demand_change(now);
+    if (const StreamEntry* entry = streams_.find_entry(block_id))
+      entry->stream->handle_demand_change(now);
   }
 
   void handle_verified_block(TimePoint now, const BlockPtr& block) override {
-    const Entry* entry = find_entry(block->block_id);
+    StreamEntry* entry = streams_.find_entry(block->block_id);
     if (entry == nullptr) return;
     BlockStream& stream = *entry->stream;
+    stream.detach_sink(now);
     if (const auto need = stream.get_demand().get_measured_need()) {
-      need_fractions_.push_back(1.0 * *need / stream.get_state().geometry.body_row_count);
+      need_fractions_.push_back(1.0 * *need / stream.get_state().geometry.row_counts.body);
       if (need_fractions_.size() > kNeedHistoryCount) need_fractions_.pop_front();
     }
-    stream.detach_sink(now);
-    entries_[entry - entries_.data()].finish_time = now;
+    entry->finish_time = now;
     discard_old_streams(now);
   }
 
   void handle_saved_block(TimePoint /*now*/, const BlockPtr& /*block*/) override {}
 
   void release_block(TimePoint /*now*/, const BlockId& block_id) override {
-    if (const Entry* entry = find_entry(block_id)) discard_stream(entry - entries_.data());
+    if (const StreamEntry* entry = streams_.find_entry(block_id)) discard_stream(*entry);
   }
 
   bool is_supplying_block(TimePoint now, const BlockId& block_id) const override {
-    const Entry* entry = find_entry(block_id);
+    const StreamEntry* entry = streams_.find_entry(block_id);
     // A finished stream has no sink, so it cannot supply a block that is needed a second time.
     return entry != nullptr && !entry->finish_time &&
            entry->stream->get_demand().is_completion_expected(now);
@@ -98,7 +109,7 @@ class StreamPropagation final : public Propagation {
       handle_announcement(now, link_id, datagram);
     } else if (tag.type == DatagramType::kRefusal) {
       reader.expect_end();
-      if (BlockStream* stream = find_own_stream(tag.handle)) stream->remove_link(now, link_id);
+      if (BlockStream* stream = streams_.find_stream(tag.handle)) stream->remove_link(now, link_id);
     } else if (!router_.route_datagram(now, link_id, tag, reader.get_remainder())) {
       schedule_cleanup(now);
     }
@@ -106,39 +117,36 @@ class StreamPropagation final : public Propagation {
 
   void handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag_bits) override {
     const auto tag = std::bit_cast<DatagramTag>(tag_bits);
-    if (tag.type == DatagramType::kRefusal) return router_.queue_refusal(link_id, tag.handle);
-    if (BlockStream* stream = find_own_stream(tag.handle)) stream->handle_loss(now, link_id, tag);
+    if (tag.type == DatagramType::kRefusal) {
+      // The node may have joined the stream since.
+      if (!router_.find_stream(link_id, tag.handle)) router_.queue_refusal(link_id, tag.handle);
+    } else if (BlockStream* stream = streams_.find_stream(tag.handle)) {
+      stream->handle_loss(now, link_id, tag);
+    }
   }
 
   bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
                      OutgoingDatagram& datagram) override {
-    if (datagram_class == DatagramClass::kUrgent) {
-      return poll_control(now, writable_links, datagram);
-    }
-    // Round-robin, so that competing blocks share the uplink equally.
-    for (std::size_t attempt = 0; attempt < entries_.size(); ++attempt) {
-      if (++poll_index_ >= entries_.size()) poll_index_ = 0;
-      Entry& entry = entries_[poll_index_];
-      if (!entry.stream->poll_data(now, writable_links, datagram)) continue;
-      entry.last_send_time = now;
-      return true;
-    }
-    return false;
+    return streams_.poll_datagram(now, datagram_class, writable_links, datagram) ||
+           (datagram_class == DatagramClass::kUrgent &&
+            router_.poll_refusal(writable_links, datagram));
   }
 
   void handle_timeout(TimePoint now) override {
-    for (Entry& entry : entries_) entry.stream->handle_timeout(now);
+    for (StreamEntry& entry : streams_.get_entries()) entry.stream->handle_timeout(now);
     if (now < cleanup_deadline_) return;
+    record_finished_streams(now);
     discard_old_streams(now);
     cleanup_deadline_ = kNoDeadline;
-    if (router_.expire_deferred_datagrams(now - kCleanupInterval) || !entries_.empty()) {
+    if (router_.expire_deferred_datagrams(now - kCleanupInterval) ||
+        !streams_.get_entries().empty()) {
       schedule_cleanup(now);
     }
   }
 
   TimePoint get_next_deadline() const override {
     TimePoint deadline = cleanup_deadline_;
-    for (const Entry& entry : entries_) {
+    for (const StreamEntry& entry : streams_.get_entries()) {
       deadline = std::min(deadline, entry.stream->get_next_deadline());
     }
     return deadline;
@@ -147,41 +155,19 @@ class StreamPropagation final : public Propagation {
   const PropagationCounters& get_counters() const override { return counters_; }
 
  private:
-  struct Entry {
-    std::unique_ptr<BlockStream> stream;
-    /// When the node came to have the block.
-    std::optional<TimePoint> finish_time;
-    TimePoint last_send_time = kDistantPast;
-  };
-
-  const Entry* find_entry(const BlockId& block_id) const {
-    for (const Entry& entry : entries_) {
-      if (entry.stream->get_state().announcement.signed_header.block_id == block_id) return &entry;
-    }
-    return nullptr;
-  }
-
-  BlockStream* find_own_stream(StreamHandle handle) const {
-    for (const Entry& entry : entries_) {
-      if (entry.stream->get_state().handle == handle) return entry.stream.get();
-    }
-    return nullptr;
-  }
-
   /// role_arguments select the BlockStream constructor.
   template <typename... Arguments>
-  Entry& add_stream(TimePoint now, const Announcement& announcement,
-                    Arguments&&... role_arguments) {
-    // Without a history, any miss rate is possible.
-    const double need_fraction =
-        need_fractions_.empty() ? 1 : kNeedEstimateFactor * std::ranges::max(need_fractions_);
-    const BlockStream::Options options{next_handle_++, announcement, transport_,
-                                       *batch_cache_,  counters_,    need_fraction};
+  StreamEntry& add_stream(TimePoint now, const Announcement& announcement,
+                          Arguments&&... role_arguments) {
+    std::optional<double> need_fraction;
+    if (!need_fractions_.empty()) need_fraction = std::ranges::max(need_fractions_);
+    const BlockStream::Options options{next_handle_++, announcement,  transport_,   *batch_cache_,
+                                       counters_,      peer_history_, need_fraction};
     auto stream =
         std::make_unique<BlockStream>(now, options, std::forward<Arguments>(role_arguments)...);
     for (const LinkId link_id : router_.list_links()) stream->add_link(now, link_id);
     schedule_cleanup(now);
-    return entries_.emplace_back(Entry{std::move(stream)});
+    return streams_.add_stream(std::move(stream));
   }
 
   /// encoder is null for a block without transactions.
@@ -192,9 +178,9 @@ class StreamPropagation final : public Propagation {
     Announcement announcement{header, encoder ? encoder->get_layout() : StreamLayout{},
                               to_kilobytes_per_second(transport_.get_uplink_rate())};
     sign_announcement(announcement, stream_key);
-    Entry& entry = encoder
-                       ? add_stream(now, announcement, job_runner_, std::move(encoder), stream_key)
-                       : add_stream(now, announcement, nullptr);
+    StreamEntry& entry =
+        encoder ? add_stream(now, announcement, job_runner_, std::move(encoder), stream_key)
+                : add_stream(now, announcement, nullptr);
     entry.finish_time = now;
     discard_old_streams(now);
   }
@@ -207,27 +193,16 @@ class StreamPropagation final : public Propagation {
     const Announcement announcement = read_announcement(reader);
     reader.expect_end();
     const SignedHeader& header = announcement.signed_header;
-    if (const Entry* entry = find_entry(header.block_id)) {
-      return bind_announcement(now, link_id, handle, announcement, entry);
+    if (streams_.find_entry(header.block_id) == nullptr) {
+      return push_action(AdmitHeader{link_id, header, Bytes(datagram.begin(), datagram.end())});
     }
-    push_action(AdmitHeader{link_id, header, Bytes(datagram.begin(), datagram.end())});
+    bind_announced_handle(now, link_id, handle, announcement);
   }
 
-  void handle_admission(TimePoint now, const AdmitHeader& request,
-                        const AdmissionResult& result) override {
-    WireReader reader(request.context);
-    const DatagramTag tag = read_datagram_prefix(reader);
-    if (router_.find_stream(request.link_id, tag.handle) != nullptr) return;
-    const Announcement announcement = read_announcement(reader);
-    const Entry* entry = find_entry(request.header.block_id);
-    if (entry == nullptr && result.admission == Admission::kAssembling) {
-      entry = join_stream(now, announcement, result, /*is_retained=*/tag.index != 0);
-    }
-    bind_announcement(now, request.link_id, tag.handle, announcement, entry);
-  }
-
-  void bind_announcement(TimePoint now, LinkId link_id, StreamHandle handle,
-                         const Announcement& announcement, const Entry* entry) {
+  /// Refuses the handle unless the node takes part in the announced stream.
+  void bind_announced_handle(TimePoint now, LinkId link_id, StreamHandle handle,
+                             const Announcement& announcement) {
+    const StreamEntry* entry = streams_.find_entry(announcement.signed_header.block_id);
     if (entry == nullptr ||
         entry->stream->get_state().stream_id != compute_stream_id(announcement) ||
         !router_.bind_handle(link_id, handle, *entry->stream)) {
@@ -239,9 +214,9 @@ class StreamPropagation final : public Propagation {
     router_.retry_deferred_datagrams(now, link_id);
   }
 
-  /// Returns nullptr if the engine prefers to fetch the admitted block.
-  const Entry* join_stream(TimePoint now, const Announcement& announcement,
-                           const AdmissionResult& admission, bool is_retained) {
+  /// Does nothing if the admitted block is better fetched.
+  void join_stream(TimePoint now, const Announcement& announcement, const AdmissionResult& result,
+                   bool is_retained) {
     const SignedHeader& header = announcement.signed_header;
     if (!verify_announcement(announcement)) {
       throw InputError("announcement of block_id=" + to_hex(header.block_id) +
@@ -249,40 +224,35 @@ class StreamPropagation final : public Propagation {
     }
     // A random linear decoder can occupy a worker for seconds, so a producer cannot impose it.
     const CodeKind code = announcement.layout.code;
-    if (code != CodeKind::kReedSolomon && code != code_) return nullptr;
+    if (code != CodeKind::kReedSolomon && code != code_) return;
     const bool is_empty = header.header.transaction_count == 0;
-    if (!is_empty && is_retained && admission.prefers_fetch) return nullptr;
-    return &add_stream(now, announcement, is_empty ? nullptr : admission.sink);
+    if (!is_empty && is_retained && result.prefers_fetch) return;
+    add_stream(now, announcement, is_empty ? nullptr : result.sink);
   }
 
   void schedule_cleanup(TimePoint now) {
     cleanup_deadline_ = std::min(cleanup_deadline_, now + kCleanupInterval);
   }
 
-  bool poll_control(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram) {
-    for (Entry& entry : entries_) {
-      if (entry.stream->poll_control(now, writable_links, datagram)) return true;
-    }
-    return router_.poll_refusal(writable_links, datagram);
-  }
-
-  void discard_old_streams(TimePoint now) {
-    std::size_t retained_count = 0, retained_bytes = 0;
-    for (std::size_t index = entries_.size(); index-- > 0;) {
-      const Entry& entry = entries_[index];
-      if (!entry.finish_time) continue;
-      retained_bytes += entry.stream->get_retained_bytes();
-      const Duration idle_time = now - std::max(*entry.finish_time, entry.last_send_time);
-      if (++retained_count > kMaxRetainedStreamCount || idle_time > kMaxRetention ||
-          (idle_time > kMinRetention && retained_bytes > kMaxRetainedBytes)) {
-        discard_stream(index);
+  void record_finished_streams(TimePoint now) {
+    for (StreamEntry& entry : streams_.get_entries()) {
+      if (!entry.finish_time || now < *entry.finish_time + kCleanupInterval ||
+          std::exchange(entry.is_recorded, true)) {
+        continue;
+      }
+      for (const LinkId link_id : peer_history_.record_stream(entry.stream->get_state())) {
+        push_action(CreditPeer{link_id});
       }
     }
   }
 
-  void discard_stream(std::size_t index) {
-    router_.remove_stream(*entries_[index].stream);
-    entries_.erase(entries_.begin() + static_cast<std::ptrdiff_t>(index));
+  void discard_old_streams(TimePoint now) {
+    while (const StreamEntry* entry = streams_.find_expired_entry(now)) discard_stream(*entry);
+  }
+
+  void discard_stream(const StreamEntry& entry) {
+    router_.remove_stream(*entry.stream);
+    streams_.remove_entry(entry);
   }
 
   const CodeKind code_;
@@ -290,9 +260,8 @@ class StreamPropagation final : public Propagation {
   Transport& transport_;
   JobRunner& job_runner_;
   PropagationCounters counters_;
-  /// Oldest first.
-  std::vector<Entry> entries_;
-  std::size_t poll_index_ = 0;
+  PeerHistory peer_history_;
+  StreamTable streams_;
   StreamHandle next_handle_ = 0;
   DatagramRouter router_;
   std::deque<double> need_fractions_;

@@ -13,7 +13,32 @@ StreamState::StreamState(TimePoint now, StreamHandle stream_handle,
       start_time(now),
       symbols(geometry),
       announcement(stream_announcement),
-      stream_id(compute_stream_id(stream_announcement)) {}
+      stream_id(compute_stream_id(stream_announcement)) {
+  last_symbol_times.fill(kDistantPast);
+  first_symbol_deadlines.fill(now + kFirstSymbolTimeout);
+}
+
+StripeMask StreamState::find_stripes_active_since(TimePoint time) const {
+  StripeMask active = 0;
+  for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
+    if (last_symbol_times[stripe] > time) active |= 1U << stripe;
+  }
+  return active;
+}
+
+bool StreamState::is_excessive_subscriber(const StreamLink& link) const {
+  // A node with two links is the only parent of its subscriber.
+  return links.size() > 2 && std::popcount(link.peer_status.subscribed) > kFairStripeCount;
+}
+
+Subscription StreamState::get_requested_positions(const StreamLink& link,
+                                                  std::uint32_t substream) const {
+  const StreamStatus& status = link.peer_status;
+  if (status.sequence_number > 0 && has_stripe(status.subscribed, get_stripe(substream))) {
+    return status.subscriptions[substream];
+  }
+  return {.end = expected_position_counts[get_object(substream)]};
+}
 
 void StreamState::schedule_status(TimePoint now, StreamLink& link) {
   // One deadline for all links saves wake-ups.
@@ -35,12 +60,12 @@ void StreamState::update_rates(double own_uplink_rate) {
   position_interval = 1us + from_seconds(geometry.stripe_count * kSymbolWireBytes /
                                          std::max(stream_rate, kMinStreamRate));
   timer_scale_factor =
-      std::clamp<std::int64_t>(position_interval / kUnscaledInterval, 1, kMaxTimerStretch);
+      std::clamp<std::int64_t>(position_interval / kUnscaledInterval, 1, kMaxTimerScaleFactor);
 }
 
 double StreamState::get_capacity(double rate) const {
-  const Duration interval =
-      std::max<Duration>(position_interval, kMinStreamDuration / expected_position_count);
+  const Duration interval = std::max<Duration>(
+      position_interval, kMinStreamDuration / expected_position_counts.get_sum());
   return std::max(1.0, rate * to_seconds(interval) / kSymbolWireBytes);
 }
 

@@ -22,8 +22,19 @@ struct StreamLink {
   LinkId link_id = 0;
   Duration rtt{};
   TimePoint last_data_time = kDistantPast;
-  /// The peer holds requested symbols and has sent none for kDataTimeout.
+  /// The peer holds requested symbols and has sent none for kDataTimeout, in this stream or in a
+  /// recent one.
   bool has_timed_out = false;
+  /// The new authenticated symbols that the peer has supplied.
+  std::uint32_t delivered_symbol_count = 0;
+  /// At the producer: the stripes that did not spread from this root.
+  int stall_count = 0;
+  /// When a symbol last left for the peer.
+  TimePoint last_send_time = kDistantPast;
+  /// Ranks repeated symbols behind the other peers' first copies.
+  Duration retry_rank_offset{};
+  /// The stripes that this node pulls from the peer.
+  StripeMask parent_stripes = 0;
   /// The link came up after the stream began. Its peer may have the block or prefer a fetch, so it
   /// gets no symbol before its first status.
   bool is_late = false;
@@ -38,7 +49,7 @@ struct StreamLink {
   StreamStatus peer_status;
   StreamStatus sent_status;
 
-  /// Precondition: the SymbolStore has this batch, which bounds the allocation.
+  /// Call only for a batch of the SymbolStore, which bounds the allocation.
   LinkBatch& get_batch(std::uint32_t batch_index) {
     if (batch_index >= batches.size()) batches.resize(batch_index + 1);
     return batches[batch_index];
@@ -48,7 +59,12 @@ struct StreamLink {
 struct StreamState {
   StreamState(TimePoint now, StreamHandle stream_handle, const Announcement& stream_announcement);
 
-  StripeMask get_all_stripes() const { return (1U << geometry.stripe_count) - 1; }
+  /// Returns the stripes of which a new symbol has arrived after time.
+  StripeMask find_stripes_active_since(TimePoint time) const;
+  /// Returns true if the peer's subscriptions should get only the uplink that others leave idle.
+  bool is_excessive_subscriber(const StreamLink& link) const;
+  /// Returns the positions that the peer has requested, or presumably will.
+  Subscription get_requested_positions(const StreamLink& link, std::uint32_t substream) const;
   /// Makes a status to link due after the coalescing delay.
   void schedule_status(TimePoint now, StreamLink& link);
   /// Sets uplink_rate, and derives position_interval and timer_scale_factor.
@@ -72,7 +88,13 @@ struct StreamState {
   /// The factor by which the timers of parameters.h are stretched.
   std::int64_t timer_scale_factor = 1;
   /// The number of positions that a subscription is expected to carry.
-  std::uint32_t expected_position_count = 1;
+  ObjectCounts expected_position_counts{1, 0};
+  /// The highest limits that a subscriber can make this node request or generate.
+  ObjectCounts max_position_counts;
+  /// Per stripe, when its latest new symbol arrived.
+  std::array<TimePoint, kMaxStripeCount> last_symbol_times;
+  /// Per stripe, the time after which the node plans without it if it has not begun.
+  std::array<TimePoint, kMaxStripeCount> first_symbol_deadlines;
   /// Per stripe, the sum of the link latencies from its root to this node.
   std::array<Duration, kMaxStripeCount> path_latencies{};
   const Announcement announcement;

@@ -1,6 +1,7 @@
 // The authenticated symbols that a node holds of one stream.
 #pragma once
 
+#include "base/check.h"
 #include "base/clock.h"
 #include "stream/batch.h"
 #include "stream/status.h"
@@ -14,7 +15,9 @@ class SymbolStore {
 
   /// Returns nullptr if the batch's descriptor is unknown.
   Batch* find_batch(std::uint32_t batch_index) const {
-    return batch_index < batches_.size() ? batches_[batch_index].get() : nullptr;
+    return batch_index < batches_.size() && batches_[batch_index]
+               ? batches_[batch_index]->batch.get()
+               : nullptr;
   }
   void add_batch(std::uint32_t batch_index, std::shared_ptr<Batch> batch);
 
@@ -27,32 +30,35 @@ class SymbolStore {
                (address.position % kBatchSymbolCount) &
            1;
   }
-  /// Precondition: the symbol is stored in its Batch and is not held yet.
+  /// The symbol must be stored in its Batch.
   void mark_held(TimePoint now, SymbolAddress address);
-  /// Precondition of both: has_symbol(address).
   SharedBytes share_symbol(SymbolAddress address) const;
   TimePoint get_arrival_time(SymbolAddress address) const {
-    return arrival_times_[geometry_.get_batch_index(address)][address.position % kBatchSymbolCount];
+    BLOCKRELAY_DEBUG_CHECK(has_symbol(address));
+    return batches_[geometry_.get_batch_index(address)]
+        ->arrival_times[address.position % kBatchSymbolCount];
   }
 
   StripeMask get_nonempty_stripes() const { return nonempty_stripes_; }
-  std::uint32_t get_total_count() const { return total_count_; }
-  std::uint32_t get_body_count() const { return body_count_; }
-  std::uint32_t get_held_count(std::uint32_t stripe) const { return held_counts_[stripe]; }
-  /// Returns the position after the stripe's last held symbol.
-  std::uint32_t get_frontier(std::uint32_t stripe) const { return frontiers_[stripe]; }
+  const ObjectCounts& get_object_counts() const { return object_counts_; }
+  std::uint32_t get_held_count(std::uint32_t substream) const { return held_counts_[substream]; }
+  /// Returns the position after the substream's last held symbol.
+  std::uint32_t get_frontier(std::uint32_t substream) const { return frontiers_[substream]; }
 
  private:
+  struct StoredBatch {
+    std::shared_ptr<Batch> batch;
+    std::array<TimePoint, kBatchSymbolCount> arrival_times;
+  };
+
   StreamGeometry geometry_;
   // Indexed by batch. Separate vectors keep the masks, which the scheduler scans, contiguous.
   std::vector<std::uint16_t> held_masks_;
-  std::vector<std::shared_ptr<Batch>> batches_;
-  std::vector<std::array<TimePoint, kBatchSymbolCount>> arrival_times_;
+  std::vector<std::unique_ptr<StoredBatch>> batches_;
   StripeMask nonempty_stripes_ = 0;
-  std::uint32_t total_count_ = 0;
-  std::uint32_t body_count_ = 0;
-  std::array<std::uint32_t, kMaxStripeCount> held_counts_{};
-  std::array<std::uint32_t, kMaxStripeCount> frontiers_{};
+  ObjectCounts object_counts_;
+  std::array<std::uint32_t, kSubstreamCount> held_counts_{};
+  std::array<std::uint32_t, kSubstreamCount> frontiers_{};
 };
 
 }  // namespace blockrelay

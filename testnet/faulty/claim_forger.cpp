@@ -7,12 +7,16 @@ namespace blockrelay::testnet {
 namespace {
 
 void alter_status(NodeBehavior behavior, const StreamGeometry& geometry, StreamStatus& status) {
-  const StripeMask all_stripes = (1U << geometry.stripe_count) - 1;
+  const StripeMask all_stripes = geometry.get_all_stripes();
   status.is_complete = false;
   status.routed = status.subscribed = all_stripes;
-  status.subscriptions.fill({0, geometry.get_position_count()});
+  visit_substreams(all_stripes, [&](std::uint32_t substream) {
+    const std::uint32_t position_count = geometry.get_position_count(get_object(substream));
+    status.subscriptions[substream] = {0, position_count};
+    if (behavior == NodeBehavior::kFalseClaims) status.held_counts[substream] = position_count;
+  });
+  status.retry_count = std::min(status.sequence_number, StreamStatus::kMaxRetryCount);
   if (behavior != NodeBehavior::kFalseClaims) return;
-  status.held_counts.fill(geometry.get_position_count());
   status.offered = all_stripes;
   status.uplink_kilobytes_per_second = UINT32_MAX;
   status.subscription_count = status.queue_ms = 0;

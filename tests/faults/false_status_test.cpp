@@ -38,7 +38,10 @@ struct FalseStatus : FaultTest {
     for (const FaultNode& node : correct_nodes) EXPECT_TRUE(node.bans.empty());
   }
 
-  StripeMask get_all_stripes() const { return (1U << geometry.stripe_count) - 1; }
+  StripeMask get_all_stripes() const { return geometry.get_all_stripes(); }
+  std::uint32_t get_position_count(std::uint32_t substream) const {
+    return geometry.get_position_count(get_object(substream));
+  }
 
   StreamGeometry geometry;
 };
@@ -48,7 +51,9 @@ TEST_F(FalseStatus, ClaimsEverySymbolAndAnUnlimitedUplink) {
     status.routed = status.offered = get_all_stripes();
     status.uplink_kilobytes_per_second = UINT32_MAX;
     status.subscription_count = status.queue_ms = 0;
-    status.held_counts.fill(geometry.get_position_count());
+    visit_substreams(get_all_stripes(), [&](std::uint32_t substream) {
+      status.held_counts[substream] = get_position_count(substream);
+    });
   });
 }
 
@@ -63,15 +68,18 @@ TEST_F(FalseStatus, SubscribesToEverySymbolWithoutAnUplink) {
   expect_delivery([&](StreamStatus& status) {
     status.is_complete = false;
     status.subscribed = get_all_stripes();
-    status.required_body_symbol_count = geometry.body_row_count;
+    status.required_body_symbol_count = geometry.row_counts.body;
     status.uplink_kilobytes_per_second = 0;
-    status.subscriptions.fill({0, geometry.get_position_count()});
+    status.retry_count = std::min(status.sequence_number, StreamStatus::kMaxRetryCount);
+    visit_substreams(get_all_stripes(), [&](std::uint32_t substream) {
+      status.subscriptions[substream] = {0, get_position_count(substream)};
+    });
   });
 }
 
 TEST_F(FalseStatus, HasRandomFields) {
-  const auto draw_position = [&]() -> std::uint32_t {
-    return random() % (geometry.get_position_count() + 1);
+  const auto draw_position = [&](std::uint32_t substream) -> std::uint32_t {
+    return random() % (get_position_count(substream) + 1);
   };
   for (int block_index = 0; block_index < 10; ++block_index) {
     expect_delivery([&](StreamStatus& status) {
@@ -80,14 +88,16 @@ TEST_F(FalseStatus, HasRandomFields) {
       for (auto* mask : {&status.routed, &status.offered, &status.subscribed}) {
         *mask = random() & get_all_stripes();
       }
-      status.required_body_symbol_count = random() % (geometry.body_row_count + 1);
+      status.required_body_symbol_count = random() % (geometry.row_counts.body + 1);
       status.uplink_kilobytes_per_second = UINT32_MAX >> random() % 32;
       status.subscription_count = UINT16_MAX >> random() % 17;
       status.queue_ms = UINT16_MAX >> random() % 17;
-      std::ranges::generate(status.held_counts, draw_position);
-      for (auto& subscription : status.subscriptions) {
-        subscription = {draw_position(), draw_position(), random()};
-      }
+      status.retry_count = random() % (StreamStatus::kMaxRetryCount + 1);
+      visit_substreams(get_all_stripes(), [&](std::uint32_t substream) {
+        status.held_counts[substream] = draw_position(substream);
+        status.subscriptions[substream] = {draw_position(substream), draw_position(substream),
+                                           random()};
+      });
     });
   }
 }

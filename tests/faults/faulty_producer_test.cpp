@@ -145,7 +145,9 @@ TEST_F(FaultyProducer, ForcesAShortIdCollisionForEveryMiss) {
 TEST_F(FaultyProducer, ForcesCollisionsAndSignsTooFewSymbolsToRepairThem) {
   const ForgedStream stream = force_collisions();
   broadcast_datagrams(std::array{stream.make_announcement()});
-  expect_delivery_by_fetch(stream.make_rounds(0, 1));
+  broadcast_datagrams(stream.make_rounds(0, 1));
+  const std::uint32_t body_round = stream.get_geometry().get_first_round(StreamObject::kBody);
+  expect_delivery_by_fetch(stream.make_rounds(body_round, body_round + 1));
   EXPECT_EQ(correct_nodes[0].false_match_count, transactions.size() / kMissInterval);
 }
 
@@ -161,7 +163,7 @@ TEST_F(FaultyProducer, GivesEveryTransactionOfALengthTheSameShortId) {
 
 TEST_F(FaultyProducer, SignsOnlyTheHighestSymbolIndexes) {
   const ForgedStream stream(*block);
-  const std::uint32_t round_count = stream.get_geometry().round_count;
+  const std::uint32_t round_count = stream.get_geometry().round_counts.get_sum();
   broadcast_datagrams(std::array{stream.make_announcement()});
   expect_delivery_by_fetch(stream.make_rounds(round_count - 1, round_count));
 }
@@ -171,18 +173,18 @@ TEST_F(FaultyProducer, HighestSymbolIndexesDecodeOnceTheManifestIsKnown) {
   const ForgedStream stream(*block);
   const StreamGeometry& geometry = stream.get_geometry();
   const std::uint32_t begin_round =
-      geometry.round_count -
-      divide_rounding_up(geometry.body_row_count, geometry.get_round_symbol_count());
-  ASSERT_GT(begin_round, 1);
+      geometry.round_counts.get_sum() -
+      divide_rounding_up(geometry.row_counts.body, geometry.get_round_symbol_count());
+  ASSERT_GT(begin_round, geometry.round_counts.manifest);
   broadcast_datagrams(std::array{stream.make_announcement()});
-  broadcast_datagrams(stream.make_rounds(begin_round, geometry.round_count));
+  broadcast_datagrams(stream.make_rounds(begin_round, geometry.round_counts.get_sum()));
   broadcast_datagrams(stream.make_rounds(0, 1));
   EXPECT_TRUE(run_until_delivered(block));
 }
 
 TEST_F(FaultyProducer, IsBannedForASymbolIndexBeyondTheStream) {
   const ForgedStream stream(*block);
-  const std::uint32_t round_count = stream.get_geometry().round_count;
+  const std::uint32_t round_count = stream.get_geometry().round_counts.get_sum();
   broadcast_datagrams(std::array{stream.make_announcement()});
   broadcast_datagrams(stream.make_rounds(round_count, round_count + 1));
   EXPECT_TRUE(run_until_delivered(publish_correct_block()));

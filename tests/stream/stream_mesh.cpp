@@ -2,16 +2,26 @@
 
 namespace blockrelay {
 
-Admission MeshNode::admit_header(TimePoint, LinkId, const SignedHeader& header) {
-  if (block) return Admission::kComplete;
-  if (assembly) return Admission::kAssembling;
+void MeshNode::handle_actions(TimePoint now) {
+  while (const auto action = stream->poll_action()) {
+    if (const auto* request = std::get_if<Propagation::AdmitHeader>(&*action)) {
+      stream->handle_admission(now, *request, admit_header(request->header));
+    } else {
+      credited_links.set(std::get<Propagation::CreditPeer>(*action).link_id);
+    }
+  }
+}
+
+AdmissionResult MeshNode::admit_header(const SignedHeader& header) {
+  if (block) return {Admission::kComplete};
+  if (assembly) return {Admission::kAssembling, assembly.get()};
   const auto handle_update = [this, header](TimePoint now, const AssemblyUpdate& update) {
     stream->handle_demand_change(now, header.block_id);
     if (update.block) stream->handle_verified_block(now, block = update.block);
   };
   assembly =
       create_block_assembly(header, {this, [this] { return pool.get_snapshot(); }, handle_update});
-  return Admission::kAssembling;
+  return {Admission::kAssembling, assembly.get()};
 }
 
 void StreamMesh::connect_nodes(LinkId first, LinkId second) {
@@ -50,13 +60,9 @@ void StreamMesh::deliver_datagram(const MeshDatagram& datagram) {
   if (!receiver.links[datagram.sender]) return;
   try {
     receiver.stream->handle_datagram(now, datagram.sender, datagram.bytes);
-    while (const auto action = receiver.stream->poll_action()) {
-      const auto& request = std::get<Propagation::AdmitHeader>(*action);
-      const Admission admission = receiver.admit_header(now, request.link_id, request.header);
-      receiver.stream->handle_admission(now, request, {admission, receiver.assembly.get()});
-    }
+    receiver.handle_actions(now);
   } catch (const InputError& error) {
-    receiver.ban_peer(now, datagram.sender, error.what());
+    receiver.bans[datagram.sender] = error.what();
     for (const auto& [index, peer] :
          {std::pair{datagram.sender, datagram.receiver}, {datagram.receiver, datagram.sender}}) {
       nodes[index].links.reset(peer);
@@ -72,6 +78,7 @@ void StreamMesh::run_node(LinkId index) {
     if (job.complete) job.complete(now);
   }
   if (now >= node.stream->get_next_deadline()) node.stream->handle_timeout(now);
+  node.handle_actions(now);
   while (send_datagram(index, DatagramClass::kUrgent)) {
   }
   for (std::size_t count = 0; count < MeshNode::kDatagramsPerMillisecond; ++count) {

@@ -18,8 +18,9 @@ class MeshNode final : public StubTransport, public JobRunner {
   static constexpr Duration kRtt = 20ms;
   static constexpr std::size_t kDatagramsPerMillisecond = 1;
 
-  Admission admit_header(TimePoint, LinkId, const SignedHeader& header);
-  void ban_peer(TimePoint, LinkId link_id, std::string_view reason) { bans[link_id] = reason; }
+  /// Does what the engine does for the stream's actions.
+  void handle_actions(TimePoint now);
+  AdmissionResult admit_header(const SignedHeader& header);
   void submit_job(Job job) override { jobs.push_back(std::move(job)); }
 
   const LinkStatistics& get_link_statistics(LinkId) const override { return statistics; }
@@ -27,6 +28,7 @@ class MeshNode final : public StubTransport, public JobRunner {
 
   LinkStatistics statistics{.min_rtt = kRtt};
   LinkSet links;
+  LinkSet credited_links;
   TransactionPool pool{1 << 30};
   std::deque<Job> jobs;
   std::unique_ptr<BlockAssembly> assembly;

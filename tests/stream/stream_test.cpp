@@ -209,7 +209,9 @@ TEST_F(Stream, CompletesDespitePeersThatClaimEverySymbolAndSendNone) {
       status.offered = (1U << geometry.stripe_count) - 1;
       status.uplink_kilobytes_per_second = UINT32_MAX;
       status.subscription_count = 0;
-      std::fill_n(status.held_counts.begin(), geometry.stripe_count, geometry.get_position_count());
+      visit_substreams(status.offered, [&](std::uint32_t substream) {
+        status.held_counts[substream] = geometry.get_position_count(get_object(substream));
+      });
       datagram.bytes.resize(prefix_bytes);
       WireWriter writer(datagram.bytes);
       write_status(writer, status);
@@ -314,6 +316,62 @@ TEST_F(Stream, StopsClaimingABlockOnceSymbolsCease) {
   EXPECT_TRUE(mesh->run_until(is_supplying));
   EXPECT_TRUE(mesh->run_until(std::not_fn(is_supplying), 1s));
   EXPECT_EQ(mesh->nodes[1].block, nullptr);
+}
+
+TEST_F(Stream, RepeatsSymbolsWhoseLossWasNotReported) {
+  create_mesh(4);
+  for (const LinkId index : {0, 1, 2}) mesh->connect_nodes(index, index + 1);
+  mesh->reports_losses = false;
+  const TimePoint outage_end = mesh->now + 1'500ms;
+  mesh->filter = [&](MeshDatagram& datagram) { return !is_symbol(datagram) || mesh->now > outage_end; };
+  publish_block();
+  expect_block_at({1, 2, 3});
+}
+
+TEST_F(Stream, CompletesFromHalfOfTheStripes) {
+  create_mesh(3);
+  for (const LinkId index : {0, 1}) mesh->connect_nodes(index, index + 1);
+  mesh->reports_losses = false;
+  mesh->filter = [](MeshDatagram& datagram) { return !is_symbol(datagram) || datagram.tag.index % 2 == 0; };
+  publish_block();
+  expect_block_at({1, 2});
+}
+
+TEST_F(Stream, BlocksOfOneProducerDoNotEvictTheStreamOfAnother) {
+  create_mesh(2);
+  mesh->connect_all_nodes();
+  publish_block();
+  mesh->run_until([] { return false; }, 50ms);
+  ASSERT_EQ(mesh->nodes[1].block, nullptr);
+  for (std::uint8_t index = 0; index < 40; ++index) {
+    mesh->nodes[kProducer].stream->publish_block(
+        mesh->now, make_test_block({}, {.key_index = 1, .extra = {index}}), make_test_key(1));
+  }
+  expect_block_at({1});
+}
+
+TEST_F(Stream, DoesNotRepeatALostRefusalOfAStreamThatItHasJoined) {
+  create_mesh(2);
+  mesh->connect_all_nodes();
+  publish_block();
+  mesh->run_until([] { return false; }, 30ms);
+  mesh->nodes[1].stream->handle_datagram_loss(
+      mesh->now, kProducer, std::bit_cast<std::uint64_t>(DatagramTag{0, 0, DatagramType::kRefusal}));
+  expect_block_at({1});
+  EXPECT_TRUE(mesh->run_until([&] { return mesh->nodes[1].credited_links[kProducer]; }));
+}
+
+TEST_F(Stream, EqualSymbolsOfDifferentStreamsHaveDifferentHashes) {
+  const Bytes symbols(kBatchSymbolCount * kSymbolBytes, 7);
+  const Hash stream_id{1}, other_stream_id{2};
+  Batch batch(Batch::sign_round(make_test_key(), stream_id, 0, symbols)[0]->get_descriptor());
+  EXPECT_FALSE(batch.authenticate_symbol(other_stream_id, 0, {symbols.data(), kSymbolBytes}));
+  EXPECT_TRUE(batch.authenticate_symbol(stream_id, 0, {symbols.data(), kSymbolBytes}));
+}
+
+TEST_F(Stream, FewLargeTransactionsUseEveryStripe) {
+  announcement = {{{.transaction_count = 8, .transaction_bytes = 32'000'000}}, {.manifest_bytes = 100}};
+  EXPECT_EQ(compute_geometry(announcement).stripe_count, kMaxStripeCount);
 }
 
 TEST_F(Stream, RejectsSignedParametersOutsideTheirLimits) {

@@ -64,8 +64,8 @@ std::vector<Bytes> ForgedStream::make_rounds(std::uint32_t begin_round,
       append_datagram(DatagramType::kDescriptor, round * stripe_count + stripe,
                       batch.get_descriptor());
       for (std::uint32_t slot = 0; slot < kBatchSymbolCount; ++slot) {
-        const SymbolAddress address{stripe, round * kBatchSymbolCount + slot};
-        append_datagram(DatagramType::kSymbol, geometry_.get_symbol_number(address),
+        append_datagram(DatagramType::kSymbol,
+                        (round * kBatchSymbolCount + slot) * stripe_count + stripe,
                         batch.get_symbol(slot));
       }
     }
@@ -74,7 +74,7 @@ std::vector<Bytes> ForgedStream::make_rounds(std::uint32_t begin_round,
 }
 
 std::vector<Bytes> ForgedStream::make_all_datagrams() const {
-  std::vector<Bytes> datagrams = make_rounds(0, geometry_.round_count);
+  std::vector<Bytes> datagrams = make_rounds(0, geometry_.round_counts.get_sum());
   datagrams.insert(datagrams.begin(), make_announcement());
   return datagrams;
 }
@@ -82,7 +82,8 @@ std::vector<Bytes> ForgedStream::make_all_datagrams() const {
 Bytes ForgedStream::encode_rounds(std::uint32_t round_count) const {
   Bytes symbols(kSymbolBytes * round_count * geometry_.get_round_symbol_count());
   const std::size_t body_offset =
-      std::min(symbols.size(), geometry_.manifest_symbol_count * kSymbolBytes);
+      std::min(symbols.size(),
+               kSymbolBytes * geometry_.round_counts.manifest * geometry_.get_round_symbol_count());
   const CodeKind code = announcement_.layout.code;
   encode_symbols(code, manifest_, 0, MutableByteSpan(symbols).first(body_offset));
   if (body_offset < symbols.size()) {

@@ -1,0 +1,29 @@
+// What a node remembers of its peers' deliveries from one block to the next.
+#pragma once
+
+#include "stream/stream_state.h"
+
+namespace blockrelay {
+
+/// A peer is suspect after it has failed to deliver symbols that it claimed, or to relay a stripe
+/// of which it was the root. It is then the last choice as a parent or root, until it has delivered
+/// symbols or kSuspectStreamCount streams have passed. It is still served, and never banned.
+class PeerHistory {
+ public:
+  /// Higher values expose fewer blocks to a faulty peer, and leave a repaired one unused for
+  /// longer.
+  static constexpr int kSuspectStreamCount = 16;
+
+  void add_link(LinkId link_id) { remaining_counts_.emplace(link_id); }
+  void remove_link(LinkId link_id) { remaining_counts_.erase(link_id); }
+  bool is_suspect(LinkId link_id) const { return remaining_counts_.at(link_id) > 0; }
+
+  /// Call once per stream, when its transfers have ended. Returns the peers that have delivered.
+  std::vector<LinkId> record_stream(const StreamState& state);
+
+ private:
+  /// The number of further streams for which each peer is suspect.
+  LinkMap<int> remaining_counts_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,76 @@
+#include "stream/send_queue.h"
+
+#include "tests/stream/policy_fixture.h"
+
+namespace blockrelay {
+namespace {
+
+struct SendQueueTest : PolicyFixture {
+  /// A link and a position. A descriptor has the position -1.
+  using Transfers = std::vector<std::pair<LinkId, int>>;
+
+  Transfers drain_queue(LinkSet writable_links = ~LinkSet()) {
+    Transfers transfers;
+    for (OutgoingDatagram datagram; queue.poll_datagram(now, writable_links, datagram);
+         datagram = {}) {
+      const auto tag = std::bit_cast<DatagramTag>(datagram.tag);
+      const int position = state.geometry.get_address(tag.index).position;
+      transfers.emplace_back(datagram.link_id, tag.type == DatagramType::kSymbol ? position : -1);
+    }
+    return transfers;
+  }
+
+  void set_flows(const std::vector<Flow>& flows) { queue.set_flows(now, flows); }
+
+  SendQueue queue{state};
+};
+
+TEST_F(SendQueueTest, SendsEachRequestedSymbolOnceAfterItsDescriptor) {
+  store_symbols(0, 0, 20);
+  set_flows({{&get_link(0), 0, {13, 18, /*skip_mask=*/2}}});
+  EXPECT_EQ(drain_queue(), (Transfers{{0, -1}, {0, 13}, {0, 15}, {0, -1}, {0, 16}, {0, 17}}));
+  set_flows({{&get_link(0), 0, {13, 30}}});
+  EXPECT_EQ(drain_queue(), (Transfers{{0, 14}, {0, 18}, {0, 19}}));
+  store_symbols(0, 25, 26);
+  queue.update_symbol({0, 25});
+  EXPECT_EQ(drain_queue(), (Transfers{{0, 25}}));
+}
+
+TEST_F(SendQueueTest, ServesTheLowestRankAmongTheWritableLinks) {
+  store_symbols(0, 0, 1);
+  set_flows({{&get_link(0), 0, {0, 1}, 2s},
+             {&get_link(1), 0, {0, 1}, 1s},
+             {&get_link(2), 0, {0, 1}, 0s}});
+  EXPECT_EQ(drain_queue(~LinkSet().set(2)), (Transfers{{1, -1}, {1, 0}, {0, -1}, {0, 0}}));
+  EXPECT_EQ(queue.count_queued_symbols(), 1U);
+  queue.remove_link(get_link(2));
+  EXPECT_EQ(drain_queue(), Transfers{});
+}
+
+TEST_F(SendQueueTest, RepeatsLostDatagrams) {
+  store_symbols(0, 0, 3);
+  set_flows({{&get_link(0), 0, {0, 3}}});
+  drain_queue();
+  queue.handle_symbol_loss(get_link(0), {0, 1});
+  queue.handle_descriptor_loss(get_link(0), 0);
+  EXPECT_EQ(drain_queue(), (Transfers{{0, -1}, {0, 1}}));
+}
+
+TEST_F(SendQueueTest, IgnoresARetryWhileSymbolsAreInFlight) {
+  store_symbols(0, 0, 2);
+  const auto retry = [&] {
+    queue.handle_retry(now, get_link(0));
+    set_flows({{&get_link(0), 0, {0, 2}}});
+    return drain_queue();
+  };
+  const Transfers expected{{0, -1}, {0, 0}, {0, 1}};
+  EXPECT_EQ(retry(), expected);
+  now += kRtt;
+  EXPECT_EQ(retry(), Transfers{});
+  now += kRtt;
+  EXPECT_EQ(retry(), expected);
+  EXPECT_EQ(get_link(0).retry_rank_offset, 2 * kRtt);
+}
+
+}  // namespace
+}  // namespace blockrelay
