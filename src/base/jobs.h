@@ -19,6 +19,7 @@ enum class JobKind {
   kRecoverBlock,    ///< Transaction list bytes. Includes verification of the recovered chunks.
   kVerifyChunks,    ///< Chunk bytes.
   kServeChunks,     ///< Reply bytes, built from memory.
+  kComposeBlock,    ///< The result of get_composition_bytes.
   kWriteBlock,      ///< File bytes.
   kReadBlock,       ///< Bytes read.
   kUpdateIndex,     ///< 0. One durable index transaction.

@@ -83,6 +83,8 @@ struct EngineCounters {
   /// Indexed by RefusalReason.
   std::array<std::uint64_t, kRefusalReasonCount> refusal_counts{};
   std::uint64_t published_block_count = 0;
+  /// Blocks that were composed from drafts and a delta.
+  std::uint64_t composed_block_count = 0;
   /// Blocks for which the fetch protocol was started.
   std::uint64_t fetch_fallback_count = 0;
   /// Reconstructions that were discarded for lack of progress.
@@ -101,6 +103,8 @@ class EngineObserver {
   virtual void handle_events(TimePoint /*now*/, std::span<const BlockEvent> /*events*/) {}
   /// A prune, a new head, a rejection or its undo is durable, and the engine's getters reflect it.
   virtual void handle_decision(TimePoint /*now*/) {}
+  /// This node is about to stream a part or a delta of its own drafts.
+  virtual void handle_draft_object(const BlockPtr& /*object*/) {}
   /// Follows the block's kHeld event.
   virtual void handle_block_summary(const BlockSummary& /*summary*/) {}
   /// At most once per second for each reason; EngineCounters counts all refusals.

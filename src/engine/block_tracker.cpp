@@ -285,6 +285,26 @@ void BlockTracker::handle_verified_block(TimePoint now, const BlockPtr& block,
   if (record.holders.empty()) erase_record(record);
 }
 
+TrackerOutcome BlockTracker::submit_block(TimePoint now, const BlockPtr& block,
+                                          const IndexLookups& lookups, BlockSummary summary) {
+  const HeaderOffer offer{.header = *block, .lookups = lookups, .is_signature_valid = true};
+  const Record* known_record = find_record(block->block_id);
+  if (known_record != nullptr && known_record->state == State::kSaving) {
+    return TrackerOutcome::kUnneeded;
+  }
+  std::optional<Verdict> verdict = known_record == nullptr ? check_new_block(offer) : std::nullopt;
+  if (!verdict) verdict = check_budgets(offer, known_record);
+  if (verdict) return verdict->outcome;
+  if (!has_save_capacity(block->header)) return TrackerOutcome::kRefused;
+  Record& record = add_record(*block);
+  BLOCKRELAY_CHECK(record.state != State::kAssembling);
+  summary.header = *block;
+  summary.origin = BlockOrigin::kPropagation;
+  record.summary = std::move(summary);
+  start_save(now, record, block);
+  return TrackerOutcome::kTracked;
+}
+
 void BlockTracker::publish_block(TimePoint now, const BlockPtr& block) {
   Record& record = add_record(*block);
   if (record.state == State::kSaving) return;

@@ -53,7 +53,7 @@ struct ResolveBlock {
 ///   assembling  record         Verification: saving, or missing if too much is unsaved.
 ///                              A stall or a failed allocation: missing, behind all other blocks.
 ///                              Invalid contents: rejected.
-///   saving      record         The commit: held. A published block starts here.
+///   saving      record         The commit: held. A published or composed block starts here.
 ///   held        BlockIndex     The delivery of its parent: delivered or invalid; see plan_commit.
 ///   delivered   BlockIndex     Damage, or the undo of its deletion: lookup.
 ///   rejected    BlockIndex if it was held, else RecentIds. An undo: lookup.
@@ -139,6 +139,10 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   void handle_invalid_block(const BlockId& block_id);
   void handle_allocation_failure(TimePoint now, const BlockId& block_id);
 
+  /// Admits a verified block that has a valid signature and is not assembling, under the checks of
+  /// admit_header, and saves it. summary has its start_time and assembly.
+  Verdict::Outcome submit_block(TimePoint now, const BlockPtr& block, const IndexLookups& lookups,
+                                BlockSummary summary);
   /// The index must need the block. Does nothing if it is being saved.
   void publish_block(TimePoint now, const BlockPtr& block);
   /// Requires a saving block. Returns the times up to its verification.

@@ -26,6 +26,9 @@ ProducerSet load_producers(const EngineConfig& config, const StoredState& state)
 std::unique_ptr<Engine> create_engine(TimePoint now, EngineConfig config,
                                       EngineDependencies dependencies) {
   check_range("working_set_size", config.working_set_size, 1, UINT32_MAX);
+  if (!dependencies.get_pool_snapshot) {
+    dependencies.get_pool_snapshot = [] { return PoolSnapshot(); };
+  }
   const StoredState state = load_index_state(dependencies.store, config.chain_id, config.checkpoint,
                                              config.working_set_size);
   return std::make_unique<NodeEngine>(now, config, std::move(dependencies), state);
@@ -63,6 +66,12 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       cache_(job_runner_),
       publisher_(config, index_, validator_, reader_, *propagation_),
       fetcher_(config.fetch, served_blocks_, transport_, job_runner_),
+      draft_table_(index_, store_, job_runner_, config.max_draft_bytes,
+                   /*is_modelled=*/dependencies.find_modelled_block != nullptr),
+      draft_sender_(draft_table_, job_runner_),
+      draft_receiver_({config.chain_id, validator_.get_producers(), index_, draft_table_,
+                       *propagation_, job_runner_, create_assembly_, get_pool_snapshot_,
+                       dependencies.find_modelled_block}),
       work_queue_(store_),
       header_checker_(index_, work_queue_),
       sync_server_(index_, work_queue_, transport_),
@@ -74,6 +83,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
                      std::bind_front(&BlockTracker::get_progress, &tracker_), store_),
       configured_producers_(config.producers),
       has_ledger_producers_(!get_record(state, kProducersRecord).empty()),
+      random_seed_(config.peers.random_seed),
       last_maintenance_time_(now),
       last_cursor_save_time_(now),
       last_connected_time_(now) {
@@ -193,9 +203,10 @@ void NodeEngine::handle_sync_message(TimePoint now, LinkId link_id, const SyncMe
 
 TimePoint NodeEngine::get_next_deadline() const {
   if (!cached_deadline_) {
-    cached_deadline_ = std::min({last_maintenance_time_ + kMaintenanceInterval, update_time_,
-                                 supply_poll_time_, work_queue_.get_next_deadline(),
-                                 fetcher_.get_next_deadline(), peer_manager_->get_next_deadline()});
+    cached_deadline_ =
+        std::min({last_maintenance_time_ + kMaintenanceInterval, update_time_, supply_poll_time_,
+                  work_queue_.get_next_deadline(), draft_sender_.get_next_deadline(),
+                  fetcher_.get_next_deadline(), peer_manager_->get_next_deadline()});
   }
   return std::min(*cached_deadline_, propagation_->get_next_deadline());
 }
@@ -209,6 +220,7 @@ void NodeEngine::handle_timeout(TimePoint now) {
     update_time_ = now;
   }
   work_queue_.handle_timeout(now);
+  draft_sender_.handle_timeout(now);
   if (restart_if_elapsed(last_maintenance_time_, now, kMaintenanceInterval)) run_maintenance(now);
   if (now >= update_time_) run_update(now);
   if (now >= supply_poll_time_) poll_supplies(now);
@@ -239,6 +251,9 @@ void NodeEngine::run_update(TimePoint now) {
 void NodeEngine::run_maintenance(TimePoint now) {
   while (const auto request = links_.find_unresponsive_link(now)) close_link(now, *request);
   if (links_.get_active_links().any()) last_connected_time_ = now;
+  draft_sender_.expire_drafts(now);
+  draft_table_.expire_drafts(now);
+  draft_receiver_.run_maintenance(now);
   writer_.retry_failed_saves();
   decisions_.run_maintenance();
   header_checker_.retry_failed_checks(now);

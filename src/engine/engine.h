@@ -2,6 +2,8 @@
 #pragma once
 
 #include "diagnostics/engine_observer.h"
+#include "draft/composition.h"
+#include "draft/draft_object.h"
 #include "fetch/fetcher.h"
 #include "index/block_index.h"
 #include "index/decision_result.h"
@@ -32,6 +34,8 @@ struct EngineConfig {
   /// Each producer's stored side blocks may take this much, plus a quarter of its blocks on the
   /// main chain. Its further blocks are delayed; see StorageBudget.
   std::uint64_t max_side_bytes = kDefaultMaxSideBytes;
+  /// The memory for drafts, of which each producer may use half. 0 disables them.
+  std::uint64_t max_draft_bytes = kDefaultMaxDraftBytes;
   PeerManagerConfig peers;
   FetchConfig fetch;
   /// The number of index entries, and of held log entries, in memory. Any value from 1 is correct;
@@ -51,6 +55,9 @@ struct EngineDependencies {
   AssemblyFactory create_assembly;
   /// Optional. Called on the event loop thread.
   std::function<PoolSnapshot()> get_pool_snapshot;
+  /// Only for a simulation whose nodes share one copy of each block. If set, it supplies the block
+  /// of each complete delta, and drafts are neither copied nor hashed.
+  std::function<BlockPtr(const BlockId& block_id)> find_modelled_block;
 };
 
 struct EngineStatus {
@@ -76,6 +83,9 @@ struct EngineStatus {
   std::size_t damaged_block_count = 0;
   /// Blocks that peers hold and that wait because their producer exceeds max_side_bytes.
   std::size_t delayed_block_count = 0;
+  /// The drafts that this node has spread or received, and the memory that they are charged.
+  std::size_t draft_count = 0;
+  std::uint64_t draft_bytes = 0;
   /// The conditions that need the operator now; at most one of each kind.
   std::vector<OperatorWarning> warnings;
 
@@ -157,6 +167,20 @@ class Engine {
   virtual const std::vector<Producer>& get_producers() const = 0;
   /// A read of a held block has thrown DamagedBlockError. The engine fetches the block again.
   virtual void report_damaged_block(TimePoint now, const BlockReference& block) = 0;
+
+  // Drafts are kept in memory. publish_block uses them for whichever transactions they contain.
+  // These functions throw UnknownDraftError, ConflictError at a limit of this node, and InputError.
+  /// Without authorization, the node's producer key signs. height must be from the tip's to 16
+  /// more.
+  virtual DraftId create_draft(TimePoint now, std::uint64_t height,
+                               const std::optional<DraftAuthorization>& authorization) = 0;
+  /// Returns the draft's transaction count. Throws ConflictError unless first_index is the previous
+  /// count, or the draft has these transactions there already.
+  virtual std::size_t append_to_draft(TimePoint now, const DraftId& draft_id,
+                                      std::size_t first_index, BodyPtr body) = 0;
+  virtual void delete_draft(TimePoint now, const DraftId& draft_id) = 0;
+  /// Returns a snapshot for concatenate_body, which any thread may use.
+  virtual TransactionSequence get_draft(const DraftId& draft_id) const = 0;
 
   /// As in PeerManager.
   virtual void add_peer(TimePoint now, const PeerAddress& address) = 0;

@@ -24,7 +24,8 @@ void NodeEngine::run_actions(TimePoint now) {
   while (run_next_action(now, tracker_) || run_next_action(now, header_checker_) ||
          run_next_action(now, writer_) || run_next_action(now, decisions_) ||
          run_next_action(now, *propagation_) || run_next_action(now, sync_client_) ||
-         run_next_action(now, fetcher_) || run_next_action(now, reader_)) {
+         run_next_action(now, fetcher_) || run_next_action(now, reader_) ||
+         run_next_action(now, draft_sender_) || run_next_action(now, draft_receiver_)) {
   }
   cached_deadline_.reset();
 }
@@ -32,6 +33,7 @@ void NodeEngine::run_actions(TimePoint now) {
 // A header arrives.
 
 void NodeEngine::execute_action(TimePoint now, const Propagation::AdmitHeader& action) {
+  if (is_draft_object(action.header.header)) return admit_draft_object(now, action);
   execute_action(
       now, HeaderOffer{action.link_id, action.header, HeaderSource::kPropagation, action.context});
 }
@@ -110,7 +112,8 @@ void NodeEngine::execute_action(TimePoint now, const ReportDelay& action) {
 void NodeEngine::execute_action(TimePoint now, const StartAssembly& action) {
   const BlockId block_id = action.header.block_id;
   const auto get_known_transactions = [this, header = action.header.header] {
-    PoolSnapshot snapshot = get_pool_snapshot_ ? get_pool_snapshot_() : PoolSnapshot();
+    PoolSnapshot snapshot = get_pool_snapshot_();
+    draft_receiver_.append_segments(header, snapshot);
     cache_.append_competitors(header, snapshot);
     return snapshot;
   };
@@ -137,8 +140,9 @@ void NodeEngine::execute_action(TimePoint now, const AddHolder& action) {
 void NodeEngine::poll_supplies(TimePoint now) {
   supply_poll_time_ = assemblies_.empty() ? kNoDeadline : now + kSupplyPollInterval;
   for (const auto& [block_id, assembly] : assemblies_) {
-    tracker_.handle_supply(now, block_id, propagation_->is_supplying_block(now, block_id),
-                           fetcher_.get_last_progress_time(block_id));
+    const bool is_supplying = propagation_->is_supplying_block(now, block_id) ||
+                              draft_receiver_.is_supplying_block(now, assembly->get_header());
+    tracker_.handle_supply(now, block_id, is_supplying, fetcher_.get_last_progress_time(block_id));
   }
   run_actions(now);
 }
@@ -166,14 +170,6 @@ void NodeEngine::handle_assembly_update(TimePoint now, BlockId block_id,
     tracker_.handle_assembly_progress(now, block_id);
     propagation_->handle_demand_change(now, block_id);
   }
-}
-
-void NodeEngine::execute_action(TimePoint now, const Propagation::SubmitBlock& action) {
-  // The block may have been released during a long transfer.
-  tracker_.admit_header(now, {.header = *action.block, .is_signature_valid = true});
-  while (run_next_action(now, tracker_)) {
-  }
-  if (assemblies_.contains(action.block->block_id)) finish_assembly(now, {.block = action.block});
 }
 
 void NodeEngine::finish_assembly(TimePoint now, const AssemblyUpdate& update) {
@@ -235,6 +231,7 @@ void NodeEngine::execute_action(TimePoint now, const FailedSave& action) {
 
 void NodeEngine::execute_action(TimePoint now, const ResolveBlock& action) {
   sync_client_.resolve_block(action.block_id);
+  draft_receiver_.resolve_block(action.block_id);
   if (allocation_failure_ && allocation_failure_->first.block_id == action.block_id) {
     allocation_failure_.reset();
   }

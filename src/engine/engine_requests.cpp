@@ -33,7 +33,10 @@ void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups
   tracker_.publish_block(now, block);
   run_actions(now);
   if (is_new) ++reporter_.get_counters().published_block_count;
-  if (is_new && presence == Presence::kNew) publisher_.stream_block(now, block);
+  const SigningKey* stream_key = publisher_.find_stream_key(block->header.stream_key);
+  if (is_new && presence == Presence::kNew && stream_key != nullptr) {
+    draft_sender_.stream_block(block, *stream_key, links_.get_median_connect_time());
+  }
   cache_.add_block(block);
   run_actions(now);
 }

@@ -80,6 +80,8 @@ EngineStatus NodeEngine::get_status(TimePoint now) const {
                       .unsaved_block_count = tracker_.get_count(State::kSaving),
                       .damaged_block_count = index_.get_damaged_blocks().size(),
                       .delayed_block_count = tracker_.get_count(State::kDelayed),
+                      .draft_count = draft_table_.get_draft_count(),
+                      .draft_bytes = draft_table_.get_total_bytes(),
                       .warnings = list_warnings(now)};
   for (const auto& [block, record] : tracker_.get_records()) {
     status.missing_block_count += !record.holders.empty();

@@ -1,9 +1,12 @@
 // The Engine's implementation, which only connects the components that hold the policies.
 // engine.cpp routes the driver's input, engine_actions.cpp executes the components' actions,
-// engine_requests.cpp serves the ledger, and engine_status.cpp informs the operator.
+// engine_requests.cpp and engine_drafts.cpp serve the ledger, and engine_status.cpp informs the
+// operator.
 #pragma once
 
 #include "diagnostics/reporter.h"
+#include "draft/draft_receiver.h"
+#include "draft/draft_sender.h"
 #include "engine/block_tracker.h"
 #include "engine/publisher.h"
 #include "index/block_cache.h"
@@ -41,6 +44,14 @@ class NodeEngine final : public Engine, TransportListener {
                      WriteCallback callback) override;
   const std::vector<Producer>& get_producers() const override;
   void report_damaged_block(TimePoint now, const BlockReference& block) override;
+  DraftId create_draft(TimePoint now, std::uint64_t height,
+                       const std::optional<DraftAuthorization>& authorization) override;
+  std::size_t append_to_draft(TimePoint now, const DraftId& draft_id, std::size_t first_index,
+                              BodyPtr body) override;
+  void delete_draft(TimePoint now, const DraftId& draft_id) override;
+  TransactionSequence get_draft(const DraftId& draft_id) const override {
+    return draft_sender_.get_draft(draft_id);
+  }
   void add_peer(TimePoint now, const PeerAddress& address) override;
   bool remove_peer(TimePoint now, const NodeId& node_id) override;
   std::vector<PeerAddress> get_configured_peers() const override;
@@ -133,7 +144,12 @@ class NodeEngine final : public Engine, TransportListener {
   void execute_action(TimePoint now, const DetectedDamage& action);
   void execute_action(TimePoint now, const AppliedDecision& action);
   void execute_action(TimePoint now, const FinishedDecision& action);
+  void execute_action(TimePoint now, const StartStream& action);
+  void execute_action(TimePoint now, const ComposedBlock& action);
 
+  void admit_draft_object(TimePoint now, const Propagation::AdmitHeader& request);
+  /// Takes a block that was verified outside its assembly, if it has one.
+  void submit_block(TimePoint now, const ComposedBlock& submission, const IndexLookups& lookups);
   void answer_announcement(TimePoint now, const HeaderOffer& offer,
                            BlockTracker::Verdict::Outcome outcome);
   void handle_assembly_update(TimePoint now, BlockId block_id, const AssemblyUpdate& update);
@@ -171,6 +187,9 @@ class NodeEngine final : public Engine, TransportListener {
   /// One for each record in State::kAssembling.
   std::map<BlockId, std::unique_ptr<BlockAssembly>> assemblies_;
   std::multimap<BlockId, PendingPublish> pending_publishes_;
+  DraftTable draft_table_;
+  DraftSender draft_sender_;
+  DraftReceiver draft_receiver_;
   PeerWorkQueue work_queue_;
   HeaderChecker header_checker_;
   SyncServer sync_server_;
@@ -180,6 +199,8 @@ class NodeEngine final : public Engine, TransportListener {
 
   std::vector<Producer> configured_producers_;
   bool has_ledger_producers_;
+  std::uint64_t random_seed_;
+  std::uint64_t created_draft_count_ = 0;
   /// The latest block whose assembly has failed to allocate memory, and when.
   std::optional<std::pair<SignedHeader, TimePoint>> allocation_failure_;
   TimePoint update_time_ = kNoDeadline;

@@ -61,15 +61,29 @@ Presence Publisher::check_header(const SignedHeader& signed_header,
   return presence;
 }
 
-void Publisher::stream_block(TimePoint now, const BlockPtr& block) {
-  if (const SigningKey* key = find_stream_key(block->header)) {
-    propagation_.publish_block(now, block, *key);
+DraftOrigin Publisher::make_draft_origin(
+    std::uint64_t height, const std::optional<DraftAuthorization>& authorization) const {
+  const std::optional<SigningKey>& key = authorization ? stream_key_ : producer_key_;
+  if (!key) throw ConflictError("the node has no producer_key, so a draft needs a signature");
+  const Hash& chain_id = validator_.get_chain_id();
+  const DraftOrigin origin{height,
+                           authorization
+                               ? *authorization
+                               : authorize_draft(*key, chain_id, height, key->get_public_key()),
+                           key->get_public_key()};
+  const SignedHeader header{{.height = height, .producer_key = origin.authorization.producer_key}};
+  if (const auto reason = validator_.check_policy(header.header)) {
+    throw InputError(describe_refusal(header, *reason));
   }
+  if (origin.verify_authorization(chain_id)) return origin;
+  throw InputError(fmt::format("signature={} does not authorize stream_key={} at height={}",
+                               to_hex(origin.authorization.signature), to_hex(origin.stream_key),
+                               height));
 }
 
 void Publisher::load_latest_block(const BlockId& latest_block_id) {
   reader_.read_header(latest_block_id, [this](TimePoint now, std::optional<SignedHeader> header) {
-    if (!header || find_stream_key(header->header) == nullptr) return;
+    if (!header || find_stream_key(header->header.stream_key) == nullptr) return;
     latest_header_ = std::move(header);
     query_deadline_ = now + kLatestBlockQueryDuration;
   });
@@ -85,15 +99,15 @@ void Publisher::handle_absent_block(const BlockId& block_id) {
   if (!latest_header_ || latest_header_->block_id != block_id) return;
   reader_.read_block(*latest_header_, [this](TimePoint now, const BlockPtr& block) {
     if (!block) return;
-    stream_block(now, block);
+    propagation_.publish_block(now, block, *find_stream_key(block->header.stream_key));
     propagation_.handle_saved_block(now, block);
   });
   latest_header_.reset();
 }
 
-const SigningKey* Publisher::find_stream_key(const Header& header) const {
+const SigningKey* Publisher::find_stream_key(const PublicKey& public_key) const {
   for (const std::optional<SigningKey>* key : {&producer_key_, &stream_key_}) {
-    if (*key && (*key)->get_public_key() == header.stream_key) return &**key;
+    if (*key && (*key)->get_public_key() == public_key) return &**key;
   }
   return nullptr;
 }

@@ -18,9 +18,11 @@ class Publisher {
   /// has held needs only a valid signature, so that a repeated request succeeds after the producer
   /// set or the finalized height has changed.
   Presence check_header(const SignedHeader& header, const IndexLookups& lookups) const;
-  /// Does nothing if the node lacks the block's stream key.
-  void stream_block(TimePoint now, const BlockPtr& block);
-  const SigningKey* find_stream_key(const Header& header) const;
+  /// Throws as Engine::create_draft does. Leaves the nonce empty.
+  DraftOrigin make_draft_origin(std::uint64_t height,
+                                const std::optional<DraftAuthorization>& authorization) const;
+  /// Returns null if this node lacks the key.
+  const SigningKey* find_stream_key(const PublicKey& public_key) const;
 
   /// A crash can interrupt the stream of a saved block. If this node published latest_block_id, the
   /// first call of handle_absent_block for it streams it again.

@@ -70,6 +70,15 @@ LinkSet LinkTable::get_chosen_links() const {
   return chosen_links;
 }
 
+TimePoint LinkTable::get_median_connect_time() const {
+  std::vector<TimePoint> times;
+  for (const auto& [link_id, link] : links_) {
+    if (stream_links_[link_id]) times.push_back(link.connect_time);
+  }
+  std::ranges::sort(times);
+  return times.empty() ? kNoDeadline : times[times.size() / 2];
+}
+
 bool LinkTable::are_peers_connected() const {
   for (const PeerAddress& address : peer_manager_.get_configured_peers()) {
     const auto is_peer = [&](const auto& entry) {

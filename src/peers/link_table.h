@@ -39,6 +39,8 @@ class LinkTable {
   const LinkSet& get_stream_links() const { return stream_links_; }
   /// Returns the links of the configured and the outbound peers.
   LinkSet get_chosen_links() const;
+  /// More than half of the stream links have been up since this time. kNoDeadline if there is none.
+  TimePoint get_median_connect_time() const;
   const std::map<LinkId, Link>& get_links() const { return links_; }
   /// Returns true if at least one peer, and every configured peer, is connected.
   bool are_peers_connected() const;

@@ -14,6 +14,14 @@
 
 namespace blockrelay {
 
+/// Marks the header of a draft's part. It is the hash of no known chain name.
+constexpr Hash kDraftPartChainId{1};
+
+/// Such a stream must not delay any other.
+inline bool is_background_stream(const Header& header) {
+  return header.chain_id == kDraftPartChainId;
+}
+
 enum class Admission {
   kAssembling,  ///< The block is being reconstructed, since this call or an earlier one.
   kComplete,    ///< The node has verified the block already, or never needs it.

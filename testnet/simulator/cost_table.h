@@ -56,6 +56,8 @@ constexpr JobCost get_job_cost(JobKind kind) {
       return {.serial_ms_per_mb = 1.1};
     case JobKind::kServeChunks:
       return {.serial_ms_per_mb = 0.2};
+    case JobKind::kComposeBlock:
+      return {.serial_ms_per_mb = 0.05, .parallel_ms_per_mb = 0.3};
     case JobKind::kWriteBlock:
       return {.serial_ms_per_mb = 0.02, .disk_fixed_ms = 2.8, .disk_ms_per_mb = 0.57};
     case JobKind::kReadBlock:

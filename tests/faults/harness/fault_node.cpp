@@ -66,8 +66,13 @@ FaultNode::FaultNode(TestEventQueue& events, std::uint8_t node_index, std::size_
       .peers = {.local_node_id = get_node_id(), .is_discovery_enabled = false},
       .fetch = {.seed = node_index},
       .working_set_size = working_set_size};
+  const auto create_propagation = [this](Transport& transport, JobRunner& job_runner) {
+    std::unique_ptr<Propagation> propagation = create_stream_factory({})(transport, job_runner);
+    propagation_ = propagation.get();
+    return propagation;
+  };
   engine_ = create_engine(events_.get_time(), config,
-                          {*transport_, *this, *this, store, *this, create_stream_factory({}),
+                          {*transport_, *this, *this, store, *this, create_propagation,
                            create_block_assembly, [this] { return pool; }});
 }
 
@@ -96,6 +101,11 @@ void FaultNode::publish_block(const BlockPtr& block) {
     engine_->publish_block(events_.get_time(), block, lookups,
                            [](TimePoint, const PublishResult&) {});
   });
+  schedule_poll(events_.get_time());
+}
+
+void FaultNode::stream_object(const BlockPtr& object, const SigningKey& stream_key) {
+  propagation_->publish_block(events_.get_time(), object, stream_key);
   schedule_poll(events_.get_time());
 }
 

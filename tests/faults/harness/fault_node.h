@@ -30,6 +30,8 @@ class FaultNode final : Connector, JobRunner, EngineObserver {
 
   /// Does not check that the block's body matches its header.
   void publish_block(const BlockPtr& block);
+  /// Passes any object to the stream, bypassing the engine.
+  void stream_object(const BlockPtr& object, const SigningKey& stream_key);
   /// Throws std::logic_error if the node has saved other bytes than those of block.
   bool has_delivered(const BlockPtr& block) const;
   Engine& get_engine() const { return *engine_; }
@@ -88,6 +90,7 @@ class FaultNode final : Connector, JobRunner, EngineObserver {
   TimePoint poll_time_ = kNoDeadline;
   TimePoint upload_end_time_;
   std::unique_ptr<FilteringTransport> transport_;
+  Propagation* propagation_ = nullptr;
   std::unique_ptr<Engine> engine_;
 };
 

@@ -1,0 +1,1 @@
+add_blockrelay_library(draft blockrelay_index blockrelay_propagation)

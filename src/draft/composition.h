@@ -1,0 +1,79 @@
+// Builds a block's body from transactions that are hashed already.
+#pragma once
+
+#include <functional>
+
+#include "block/block.h"
+
+namespace blockrelay {
+
+using BodyPtr = std::shared_ptr<const BlockBody>;
+
+inline BodyPtr share_body(const BlockPtr& block) { return {block, &block->body}; }
+
+/// Consecutive transactions of a TransactionSequence.
+struct TransactionRun {
+  std::uint32_t first_index = 0;
+  std::uint32_t count = 0;
+
+  bool operator==(const TransactionRun&) const = default;
+};
+
+/// Extends the last run if it ends at index, and otherwise starts one.
+void append_to_runs(std::vector<TransactionRun>& runs, std::size_t index);
+
+/// The concatenation of several bodies. A copy shares them, so a job can take one.
+class TransactionSequence {
+ public:
+  /// Receives the transactions [begin, end) of body.
+  using SliceVisitor =
+      std::function<void(const BlockBody& body, std::size_t begin, std::size_t end)>;
+
+  void append_body(BodyPtr body);
+  /// Appends the bodies of other that start below transaction_count.
+  void append_sequence(const TransactionSequence& other, std::size_t transaction_count);
+
+  std::size_t get_transaction_count() const { return first_indexes_.back(); }
+  std::size_t get_list_bytes() const { return list_offsets_.back(); }
+  /// Returns the position of a transaction, or of the end, in the concatenated lists.
+  std::size_t get_list_offset(std::size_t index) const;
+  const std::vector<BodyPtr>& get_bodies() const { return bodies_; }
+  TransactionRun get_whole_run() const;
+  /// Throws InputError if run exceeds the sequence.
+  void visit_run(const TransactionRun& run, const SliceVisitor& visitor) const;
+  /// Returns true if the transactions from first_index on start with ids.
+  bool has_ids_at(std::size_t first_index, std::span<const Hash> ids) const;
+
+  /// The roots of the first complete chunks. A body that starts with them is not hashed there
+  /// again.
+  const std::vector<Hash>& get_chunk_roots() const { return chunk_roots_; }
+  void hash_complete_chunks();
+  /// prefix must be a prefix of this sequence.
+  void adopt_chunk_roots(const TransactionSequence& prefix) { chunk_roots_ = prefix.chunk_roots_; }
+
+ private:
+  std::size_t find_body_index(std::size_t index) const;
+
+  std::vector<BodyPtr> bodies_;
+  // Each has one entry per body, followed by the total.
+  std::vector<std::size_t> first_indexes_{0};
+  std::vector<std::size_t> list_offsets_{0};
+  std::vector<Hash> chunk_roots_;
+};
+
+/// Concatenates the runs of sequence, on several cores if they are large. The chunk roots derive
+/// from IDs that this node computed from the bytes. Throws InputError if a run exceeds sequence, or
+/// the result exceeds max_list_bytes or a limit of a block.
+BlockBody compose_body(const TransactionSequence& sequence, std::span<const TransactionRun> runs,
+                       std::size_t max_list_bytes = kMaxListBytes);
+/// Returns all of draft followed by remainder. Throws InputError as compose_body does.
+BlockBody concatenate_body(TransactionSequence draft, BlockBody remainder);
+
+/// Returns the byte_count of a JobKind::kComposeBlock whose result has unhashed_count transactions
+/// outside the known chunk roots, in run_count runs.
+constexpr std::size_t get_composition_bytes(std::size_t list_bytes, std::size_t unhashed_count,
+                                            std::size_t run_count = 1) {
+  return list_bytes + 256 * unhashed_count + 1'024 * run_count;
+}
+
+}  // namespace blockrelay

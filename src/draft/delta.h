@@ -1,0 +1,39 @@
+// A block expressed by its difference from drafts. The delta's transactions are the block's
+// remainder, which no draft contains, then the packed runs, and last the descriptor.
+#pragma once
+
+#include "draft/composition.h"
+#include "draft/draft_object.h"
+
+namespace blockrelay {
+
+/// Per node that drafts, and therefore per delta.
+constexpr std::size_t kMaxDraftCount = 8;
+
+/// The first transaction_count transactions of a draft, which are a whole number of parts.
+struct DraftPrefix {
+  DraftId draft_id{};
+  std::size_t transaction_count = 0;
+};
+
+/// The runs index the concatenation of the prefixes and the remainder.
+struct DeltaDescriptor {
+  SignedHeader header;
+  std::vector<DraftPrefix> prefixes;
+  std::size_t remainder_count = 0;
+  /// A run of one transaction has one word, and a longer one has two.
+  std::size_t run_word_count = 0;
+};
+
+/// drafts is the concatenation of prefixes. Returns nothing if the drafts supply so little of the
+/// block that its own stream is the better choice.
+std::optional<BlockBody> encode_delta(const BlockPtr& block, std::vector<DraftPrefix> prefixes,
+                                      const TransactionSequence& drafts);
+
+// These throw InputError if the delta is malformed.
+DeltaDescriptor parse_delta_descriptor(const BlockBody& delta);
+/// drafts is the concatenation of the descriptor's prefixes. Also throws InputError unless the
+/// result matches its header's commitment and signature.
+BlockPtr decode_delta(const BodyPtr& delta, TransactionSequence drafts);
+
+}  // namespace blockrelay

@@ -1,0 +1,59 @@
+// The headers of the objects that drafts stream: parts and deltas. Each has the form of a block, so
+// the Propagation and the BlockAssembly handle it as one. docs/protocol-drafts.md has the formats.
+#pragma once
+
+#include <optional>
+
+#include "block/header.h"
+
+namespace blockrelay {
+
+using DraftId = Hash;
+
+/// A larger limit lets more producers draft large blocks at once, and gives faulty ones more
+/// memory. Half of it fits the largest block.
+constexpr std::uint64_t kDefaultMaxDraftBytes = std::uint64_t{1'280} << 20;
+
+/// The draft does not exist, or has expired (HTTP 404).
+class UnknownDraftError : public InputError {
+ public:
+  using InputError::InputError;
+};
+
+/// Lets a stream key draft for a producer at one height.
+struct DraftAuthorization {
+  PublicKey producer_key{};
+  Signature signature{};
+};
+
+DraftAuthorization authorize_draft(const SigningKey& producer_key, const Hash& chain_id,
+                                   std::uint64_t height, const PublicKey& stream_key);
+
+/// The fields that all objects of one draft share.
+struct DraftOrigin {
+  std::uint64_t height = 0;
+  DraftAuthorization authorization;
+  PublicKey stream_key{};
+  Hash nonce{};
+
+  DraftId compute_draft_id() const;
+  [[nodiscard]] bool verify_authorization(const Hash& chain_id) const;
+};
+
+struct DraftObject {
+  DraftOrigin origin;
+  /// The position of a part in its draft. A part without transactions abandons the draft.
+  std::size_t first_index = 0;
+  /// Set for a delta: the block that it completes.
+  std::optional<BlockId> block_id;
+};
+
+bool is_draft_object(const Header& header);
+/// header has the commitment of the object's transactions. key is origin.stream_key.
+SignedHeader sign_draft_object(Header header, const DraftObject& object, const SigningKey& key);
+/// Throws InputError.
+DraftObject parse_draft_object(const Header& header);
+/// Checks the stream key's signature and the producer's authorization.
+[[nodiscard]] bool verify_draft_object(const SignedHeader& header, const Hash& chain_id);
+
+}  // namespace blockrelay

@@ -1,0 +1,230 @@
+#include "draft/draft_sender.h"
+
+#include <fmt/core.h>
+
+#include "block/body_builder.h"
+#include "index/decision_result.h"
+
+namespace blockrelay {
+namespace {
+
+/// A shorter interval leaves fewer transactions for the delta, and costs every node more pool
+/// matches.
+constexpr Duration kMinPartInterval = 400ms;
+/// Parts do not all take equally long, so the sender keeps this far inside the receivers' limits.
+constexpr Duration kPartRateMargin = 2s;
+/// Comparing IDs takes about as long as a JobKind::kBuildManifest of their size, and searching for
+/// them this many times as long (journal/drafts.md).
+constexpr std::size_t kSearchCostFactor = 20;
+
+std::uint64_t get_sequence_bytes(const TransactionSequence& sequence) {
+  const std::uint64_t overhead_bytes = DraftTable::get_part_bytes(0, 0);
+  return DraftTable::get_part_bytes(sequence.get_transaction_count(), sequence.get_list_bytes()) +
+         sequence.get_bodies().size() * overhead_bytes - overhead_bytes;
+}
+
+BlockPtr make_draft_object(BlockBody body, const DraftObject& object, const SigningKey& key) {
+  Header header;
+  set_header_commitment(header, body);
+  return std::make_shared<Block>(
+      Block{sign_draft_object(std::move(header), object, key), std::move(body)});
+}
+
+}  // namespace
+
+DraftId DraftSender::create_draft(TimePoint now, const DraftOrigin& origin, const SigningKey& key) {
+  if (table_.get_producer_limit() == 0) throw ConflictError("max_draft_bytes=0 disables drafts");
+  expire_drafts(now);
+  // A used draft is kept only so that its publish request can be repeated.
+  std::erase_if(drafts_, [&](const auto& entry) {
+    return entry.second.is_used && entry.second.is_suspended &&
+           entry.second.origin.height < origin.height;
+  });
+  if (drafts_.size() >= kMaxDraftCount) {
+    throw ConflictError(fmt::format("draft_count={} is the limit; delete a draft", drafts_.size()));
+  }
+  return drafts_.emplace(origin.compute_draft_id(), Draft{origin, &key, now}).first->first;
+}
+
+std::size_t DraftSender::append_to_draft(TimePoint now, const DraftId& draft_id,
+                                         std::size_t first_index, BodyPtr body) {
+  const std::size_t count = find_draft(draft_id).parts.get_transaction_count() +
+                            find_draft(draft_id).pending.get_transaction_count();
+  if (first_index != count) {
+    if (get_draft(draft_id).has_ids_at(first_index, body->transaction_ids)) return count;
+    throw ConflictError(fmt::format(
+        "first_index={} is not the draft's transaction_count={}, and the request repeats no append",
+        first_index, count));
+  }
+  Draft& draft = drafts_.at(draft_id);
+  const std::size_t new_count = check_range(
+      "transaction_count", count + body->get_transaction_count(), 0, kMaxTransactionCount);
+  const std::size_t list_bytes =
+      draft.parts.get_list_bytes() + draft.pending.get_list_bytes() + body->get_list().size();
+  check_range("transaction_bytes", list_bytes - kLengthPrefixBytes * new_count, 0, kMaxBlockBytes);
+  std::uint64_t total_bytes =
+      DraftTable::get_part_bytes(body->get_transaction_count(), body->get_list().size());
+  for (const auto& [other_id, other] : drafts_) {
+    total_bytes += get_sequence_bytes(other.parts) + get_sequence_bytes(other.pending);
+  }
+  if (total_bytes > table_.get_producer_limit()) {
+    throw ConflictError(
+        fmt::format("this node's drafts would take {} bytes, more than half of max_draft_bytes={}",
+                    total_bytes, 2 * table_.get_producer_limit()));
+  }
+  draft.append_time = now;
+  draft.pending.append_body(std::move(body));
+  handle_timeout(now);
+  return new_count;
+}
+
+void DraftSender::delete_draft(TimePoint now, const DraftId& draft_id) {
+  const Draft& draft = find_draft(draft_id);
+  // The delta of a used draft may still be on its way.
+  if (draft.first_part_time && !draft.is_used &&
+      table_.reserve_part(now, draft.origin, DraftTable::get_part_bytes(0, 0))) {
+    push_action(StartStream{make_draft_object({}, {draft.origin}, *draft.key), draft.key});
+    table_.erase_draft(draft_id);
+  }
+  drafts_.erase(draft_id);
+}
+
+TransactionSequence DraftSender::get_draft(const DraftId& draft_id) const {
+  const Draft& draft = find_draft(draft_id);
+  TransactionSequence sequence = draft.parts;
+  sequence.append_sequence(draft.pending, kMaxTransactionCount);
+  if (const auto* spread_parts = table_.find_sequence(draft_id))
+    sequence.adopt_chunk_roots(*spread_parts);
+  return sequence;
+}
+
+void DraftSender::stream_block(const BlockPtr& block, const SigningKey& stream_key,
+                               TimePoint connect_time) {
+  std::vector<DraftPrefix> prefixes;
+  bool is_extension = false;
+  for (const auto& [draft_id, draft] : drafts_) {
+    const TransactionSequence* sequence = table_.find_sequence(draft_id);
+    const std::size_t count = sequence != nullptr ? sequence->get_transaction_count() : 0;
+    if (count == 0 || draft.key != &stream_key || draft.first_part_time < connect_time ||
+        draft.origin.authorization.producer_key != block->header.producer_key) {
+      continue;
+    }
+    // A draft that is most of the block, and probably its start, spares the search in the others.
+    const std::span<const Hash> ids = block->body.transaction_ids;
+    is_extension = count <= ids.size() && 2 * count > ids.size() &&
+                   sequence->has_ids_at(count - 1, ids.subspan(count - 1, 1));
+    if (is_extension) prefixes.clear();
+    prefixes.push_back({draft_id, count});
+    if (is_extension) break;
+  }
+  if (prefixes.empty()) return push_action(StartStream{block, &stream_key});
+
+  const auto object = std::make_shared<BlockPtr>(block);
+  auto run = [object, prefixes, stream_key, origin = drafts_.at(prefixes[0].draft_id).origin,
+              drafts = table_.concatenate_prefixes(prefixes).value()] {
+    try {
+      if (std::optional<BlockBody> delta = encode_delta(*object, prefixes, drafts)) {
+        *object =
+            make_draft_object(std::move(*delta), {origin, 0, (*object)->block_id}, stream_key);
+      }
+    } catch (const std::bad_alloc&) {
+      // The block is streamed without its drafts.
+    }
+  };
+  auto complete = [this, object, prefixes, key = &stream_key,
+                   block_height = block->header.height](TimePoint) {
+    for (const DraftPrefix& prefix : prefixes) {
+      const auto draft = drafts_.find(prefix.draft_id);
+      if (draft == drafts_.end() || !is_draft_object((*object)->header)) continue;
+      draft->second.is_used = true;
+      draft->second.is_suspended |= draft->second.origin.height <= block_height;
+    }
+    push_action(StartStream{*object, key});
+  };
+  const std::size_t id_bytes = block->header.transaction_count * sizeof(Hash);
+  job_runner_.submit_job({JobKind::kBuildManifest,
+                          is_extension ? id_bytes : kSearchCostFactor * id_bytes, std::move(run),
+                          std::move(complete)});
+}
+
+void DraftSender::handle_timeout(TimePoint now) {
+  for (auto& [draft_id, draft] : drafts_) {
+    if (now >= get_next_part_time(draft)) build_part(now, draft_id, draft);
+  }
+}
+
+TimePoint DraftSender::get_next_deadline() const {
+  TimePoint deadline = kNoDeadline;
+  for (const auto& [draft_id, draft] : drafts_)
+    deadline = std::min(deadline, get_next_part_time(draft));
+  return deadline;
+}
+
+void DraftSender::expire_drafts(TimePoint now) {
+  std::erase_if(drafts_, [&](const auto& entry) {
+    const Draft& draft = entry.second;
+    return now - draft.append_time >= kDraftLifetime ||
+           !table_.is_height_current(draft.origin.height);
+  });
+}
+
+const DraftSender::Draft& DraftSender::find_draft(const DraftId& draft_id) const {
+  const auto entry = drafts_.find(draft_id);
+  if (entry != drafts_.end()) return entry->second;
+  throw UnknownDraftError(fmt::format("draft_id={} is unknown or has expired", to_hex(draft_id)));
+}
+
+TimePoint DraftSender::get_next_part_time(const Draft& draft) const {
+  const TransactionSequence& pending = draft.pending;
+  if (draft.is_building || draft.is_suspended || pending.get_bodies().empty()) return kNoDeadline;
+  const std::uint64_t part_bytes =
+      DraftTable::get_part_bytes(pending.get_transaction_count(), pending.get_list_bytes());
+  return std::max(draft.last_part_time + kMinPartInterval,
+                  table_.get_next_part_time(draft.origin.authorization.producer_key, part_bytes) +
+                      kPartRateMargin);
+}
+
+void DraftSender::build_part(TimePoint now, const DraftId& draft_id, Draft& draft) {
+  const TransactionSequence& pending = draft.pending;
+  draft.is_suspended = !table_.reserve_part(
+      now, draft.origin,
+      DraftTable::get_part_bytes(pending.get_transaction_count(), pending.get_list_bytes()));
+  if (draft.is_suspended) return;
+  draft.is_building = true;
+  draft.last_part_time = now;
+  const auto part = std::make_shared<BlockPtr>();
+  auto run = [part, pending, key = *draft.key,
+              object = DraftObject{draft.origin, draft.parts.get_transaction_count()}] {
+    try {
+      *part = make_draft_object(concatenate_body(pending, {}), object, key);
+    } catch (const std::bad_alloc&) {
+      // The transactions stay pending.
+    }
+  };
+  auto complete = [this, part, draft_id, append_count = pending.get_bodies().size()](
+                      TimePoint time) { send_part(time, draft_id, *part, append_count); };
+  job_runner_.submit_job(
+      {JobKind::kComposeBlock,
+       get_composition_bytes(pending.get_list_bytes(), pending.get_transaction_count()),
+       std::move(run), std::move(complete)});
+}
+
+void DraftSender::send_part(TimePoint now, const DraftId& draft_id, const BlockPtr& part,
+                            std::size_t append_count) {
+  const auto entry = drafts_.find(draft_id);
+  if (entry == drafts_.end()) return;
+  Draft& draft = entry->second;
+  draft.is_building = false;
+  draft.is_suspended |= !part;
+  if (draft.is_suspended) return;
+  table_.add_part(draft_id, draft.parts.get_transaction_count(), part);
+  draft.parts.append_body(share_body(part));
+  const TransactionSequence appends = std::exchange(draft.pending, {});
+  for (const BodyPtr& body : std::span(appends.get_bodies()).subspan(append_count)) {
+    draft.pending.append_body(body);
+  }
+  if (!draft.first_part_time) draft.first_part_time = now;
+  push_action(StartStream{part, draft.key});
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,66 @@
+// Spreads this node's drafts, and the blocks that use them.
+#pragma once
+
+#include "base/action_queue.h"
+#include "draft/draft_table.h"
+
+namespace blockrelay {
+
+/// Pass a block, a part or a delta to Propagation::publish_block.
+struct StartStream {
+  BlockPtr object;
+  const SigningKey* stream_key = nullptr;
+};
+
+/// Appends are collected into parts, so that the cost for the network does not depend on how often
+/// the ledger appends. Transactions that are in no part yet when the block is published travel in
+/// its delta.
+class DraftSender : public ActionQueue<StartStream> {
+ public:
+  DraftSender(DraftTable& table, JobRunner& job_runner) : table_(table), job_runner_(job_runner) {}
+
+  // As in Engine. The caller has checked origin. key is its stream key, and outlives this object.
+  DraftId create_draft(TimePoint now, const DraftOrigin& origin, const SigningKey& key);
+  std::size_t append_to_draft(TimePoint now, const DraftId& draft_id, std::size_t first_index,
+                              BodyPtr body);
+  void delete_draft(TimePoint now, const DraftId& draft_id);
+  TransactionSequence get_draft(const DraftId& draft_id) const;
+
+  /// Streams the block's delta if the drafts supply enough of it, and otherwise the block. Ignores
+  /// the drafts whose first part precedes connect_time, because most peers lack that part.
+  void stream_block(const BlockPtr& block, const SigningKey& stream_key, TimePoint connect_time);
+
+  /// Sends the parts that are due.
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+  void expire_drafts(TimePoint now);
+
+ private:
+  struct Draft {
+    DraftOrigin origin;
+    const SigningKey* key = nullptr;
+    TimePoint append_time;
+    /// The parts so far, followed by the appends in pending.
+    TransactionSequence parts;
+    TransactionSequence pending;
+    std::optional<TimePoint> first_part_time;
+    TimePoint last_part_time = kDistantPast;
+    /// A job is building a part.
+    bool is_building = false;
+    /// A block has used the draft, or a limit has refused a part, so no further part is useful.
+    bool is_suspended = false;
+    bool is_used = false;
+  };
+
+  const Draft& find_draft(const DraftId& draft_id) const;
+  TimePoint get_next_part_time(const Draft& draft) const;
+  void build_part(TimePoint now, const DraftId& draft_id, Draft& draft);
+  void send_part(TimePoint now, const DraftId& draft_id, const BlockPtr& part,
+                 std::size_t append_count);
+
+  DraftTable& table_;
+  JobRunner& job_runner_;
+  std::map<DraftId, Draft> drafts_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,102 @@
+// The drafts that a node has received or spread, and their limits.
+#pragma once
+
+#include <map>
+
+#include "base/jobs.h"
+#include "draft/delta.h"
+#include "index/block_index.h"
+#include "index/store_client.h"
+#include "pool/pool_snapshot.h"
+
+namespace blockrelay {
+
+/// Twice the block interval. A longer lifetime tolerates a longer pause of a builder, and keeps the
+/// memory of a crashed one.
+constexpr Duration kDraftLifetime = 120s;
+/// A draft's height may exceed the tip's by this much. A larger value tolerates more lag between
+/// nodes, and keeps an authorization usable for longer.
+constexpr std::uint64_t kMaxDraftHeightLead = 16;
+
+/// Every node applies the same rules to a producer's parts, its own included, so a producer knows
+/// which of its parts the other nodes have kept.
+/// - A producer's drafts may take half of max_bytes, and its parts may add as much per minute.
+/// - Beyond that share, its least recently extended other draft is evicted. Beyond max_bytes, that
+///   of the producer with the most bytes is, unless that is the sender. Rationale: faulty producers
+///   can displace only drafts that are larger than their own.
+/// - A draft ends kDraftLifetime after its last part, or once the tip is above its height.
+/// Each part's chunks are hashed in a job as soon as the preceding parts are there.
+class DraftTable {
+ public:
+  /// is_modelled skips the hashing; see EngineDependencies::find_modelled_block.
+  DraftTable(const BlockIndex& index, StoreClient& store, JobRunner& job_runner,
+             std::uint64_t max_bytes, bool is_modelled = false)
+      : index_(index),
+        store_(store),
+        job_runner_(job_runner),
+        max_bytes_(max_bytes),
+        is_modelled_(is_modelled) {}
+
+  /// Returns the memory that one part is charged.
+  static std::uint64_t get_part_bytes(std::size_t transaction_count, std::size_t list_bytes);
+  std::uint64_t get_producer_limit() const { return max_bytes_ / 2; }
+  bool is_height_current(std::uint64_t height) const;
+  /// Returns the earliest time at which reserve_part accepts a part of part_bytes from the
+  /// producer.
+  TimePoint get_next_part_time(const PublicKey& producer_key, std::uint64_t part_bytes) const;
+
+  /// Charges a part before its transfer. Returns false if it exceeds a limit.
+  [[nodiscard]] bool reserve_part(TimePoint now, const DraftOrigin& origin,
+                                  std::uint64_t part_bytes);
+  /// Does nothing if the draft has ended, or has a part at first_index.
+  void add_part(const DraftId& draft_id, std::size_t first_index, BlockPtr part);
+  void erase_draft(const DraftId& draft_id);
+  void expire_drafts(TimePoint now);
+
+  /// Returns the parts up to the first gap, or null for an unknown draft.
+  const TransactionSequence* find_sequence(const DraftId& draft_id) const;
+  /// Returns nothing if a part is missing.
+  std::optional<TransactionSequence> concatenate_prefixes(
+      std::span<const DraftPrefix> prefixes) const;
+  /// Appends the parts of the producer's drafts from height on, except those of excluded_id.
+  void append_segments(const PublicKey& producer_key, std::uint64_t height, PoolSnapshot& snapshot,
+                       const DraftId& excluded_id = {}) const;
+  std::size_t get_draft_count() const { return drafts_.size(); }
+  std::uint64_t get_total_bytes() const { return total_bytes_; }
+
+ private:
+  struct Draft {
+    PublicKey producer_key{};
+    std::uint64_t height = 0;
+    std::uint64_t byte_count = 0;
+    TimePoint update_time;
+    /// By first_index.
+    std::map<std::size_t, BlockPtr> parts;
+    TransactionSequence sequence;
+    /// The bodies of sequence that prepare_parts has taken.
+    std::size_t prepared_body_count = 0;
+    bool is_preparing = false;
+  };
+
+  struct ProducerState {
+    std::uint64_t byte_count = 0;
+    /// The producer's token bucket is full at this time.
+    TimePoint refill_time = kDistantPast;
+  };
+
+  Duration get_refill_duration(std::uint64_t part_bytes) const;
+  /// Returns false if the producer has no draft other than excluded_id.
+  bool evict_draft(const PublicKey& producer_key, const DraftId& excluded_id);
+  void prepare_parts(const std::shared_ptr<Draft>& draft);
+
+  const BlockIndex& index_;
+  StoreClient& store_;
+  JobRunner& job_runner_;
+  std::uint64_t max_bytes_;
+  bool is_modelled_;
+  std::uint64_t total_bytes_ = 0;
+  std::map<DraftId, std::shared_ptr<Draft>> drafts_;
+  std::map<PublicKey, ProducerState> producers_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,88 @@
+// Connects the drafts to the ledger, the Propagation and the BlockTracker.
+#include <fmt/core.h>
+
+#include "engine/node_engine.h"
+
+namespace blockrelay {
+
+DraftId NodeEngine::create_draft(TimePoint now, std::uint64_t height,
+                                 const std::optional<DraftAuthorization>& authorization) {
+  const std::uint64_t tip_height = index_.get_tip().height;
+  if (height == 0 || !draft_table_.is_height_current(height)) {
+    throw ConflictError(fmt::format("height={} is not within {} heights from tip_height={}", height,
+                                    kMaxDraftHeightLead, tip_height));
+  }
+  DraftOrigin origin = publisher_.make_draft_origin(height, authorization);
+  const std::array<std::uint64_t, 3> nonce_input = {
+      random_seed_, static_cast<std::uint64_t>(now.time_since_epoch().count()),
+      ++created_draft_count_};
+  origin.nonce =
+      compute_sha256({std::bit_cast<std::array<std::uint8_t, sizeof(nonce_input)>>(nonce_input)});
+  return draft_sender_.create_draft(now, origin, *publisher_.find_stream_key(origin.stream_key));
+}
+
+std::size_t NodeEngine::append_to_draft(TimePoint now, const DraftId& draft_id,
+                                        std::size_t first_index, BodyPtr body) {
+  cached_deadline_.reset();
+  return draft_sender_.append_to_draft(now, draft_id, first_index, std::move(body));
+}
+
+void NodeEngine::delete_draft(TimePoint now, const DraftId& draft_id) {
+  draft_sender_.delete_draft(now, draft_id);
+  run_actions(now);
+}
+
+void NodeEngine::execute_action(TimePoint now, const StartStream& action) {
+  if (is_draft_object(action.object->header))
+    reporter_.get_observer().handle_draft_object(action.object);
+  propagation_->publish_block(now, action.object, *action.stream_key);
+}
+
+void NodeEngine::admit_draft_object(TimePoint now, const Propagation::AdmitHeader& request) {
+  if (!links_.is_active(request.link_id)) return;
+  try {
+    const bool is_within_budget =
+        work_queue_.charge_cost(now, request.link_id, 2 * kSignatureCheckCost);
+    propagation_->handle_admission(
+        now, request,
+        is_within_budget ? draft_receiver_.admit_object(now, request.header) : AdmissionResult());
+  } catch (const InputError& error) {
+    ban_peer(now, request.link_id, error.what());
+  }
+}
+
+void NodeEngine::execute_action(TimePoint now, const ComposedBlock& action) {
+  ++reporter_.get_counters().composed_block_count;
+  submit_block(now, action, {});
+}
+
+void NodeEngine::execute_action(TimePoint now, const Propagation::SubmitBlock& action) {
+  if (assemblies_.contains(action.block->block_id)) {
+    return finish_assembly(now, {.block = action.block});
+  }
+  submit_block(now, {action.block, now}, {});
+}
+
+void NodeEngine::submit_block(TimePoint now, const ComposedBlock& submission,
+                              const IndexLookups& lookups) {
+  const BlockPtr& block = submission.block;
+  if (assemblies_.contains(block->block_id)) {
+    return handle_assembly_update(now, block->block_id, {.block = block});
+  }
+  const auto outcome = tracker_.submit_block(
+      now, block, lookups,
+      {.start_time = submission.start_time, .assembly = submission.statistics});
+  if (outcome == BlockTracker::Verdict::Outcome::kTracked) cache_.add_block(block);
+  if (outcome != BlockTracker::Verdict::Outcome::kRequiresLookup) return;
+  const auto results = std::make_shared<IndexLookups>();
+  const auto run = [block, results](BlockStore& store) {
+    for (const BlockId& id : {block->block_id, block->header.parent_id})
+      add_lookup(store, id, *results);
+  };
+  const auto complete = [this, submission, results](TimePoint time, const StoreResult& result) {
+    if (result.is_success()) submit_block(time, submission, *results);
+  };
+  store_.submit_operation(JobKind::kReadBlock, sizeof(StoredBlock), {run, complete});
+}
+
+}  // namespace blockrelay

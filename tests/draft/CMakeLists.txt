@@ -1,0 +1,1 @@
+add_blockrelay_test(draft blockrelay_draft blockrelay_testnet_disk blockrelay_test_support)

@@ -1,0 +1,75 @@
+// The limits of the memory and the bandwidth that drafts take.
+#include "draft/draft_table.h"
+
+#include <gtest/gtest.h>
+
+#include "testnet/disk/memory_block_store.h"
+
+namespace blockrelay {
+namespace {
+
+struct DraftTableTest : testing::Test, JobRunner {
+  static constexpr std::uint64_t kPartBytes = 1 << 20;
+  static constexpr int kMaxPartCount = 100;
+
+  void submit_job(Job job) override { job.run(); }
+
+  static DraftOrigin make_origin(std::uint8_t producer, std::uint8_t nonce = 0) {
+    return {.height = 1, .authorization = {{producer}}, .nonce = {nonce}};
+  }
+
+  /// Returns the number of accepted parts.
+  int reserve_parts(const DraftOrigin& origin, int part_count,
+                    std::uint64_t part_bytes = kPartBytes) {
+    int accepted_count = 0;
+    while (part_count-- > 0) accepted_count += table.reserve_part(now, origin, part_bytes);
+    EXPECT_LE(table.get_total_bytes(), kMaxPartCount * kPartBytes);
+    return accepted_count;
+  }
+
+  TimePoint now{1h};
+  BlockIndex index{{}, 1};
+  MemoryBlockStore store;
+  StoreClient client{store, *this};
+  DraftTable table{index, client, *this, kMaxPartCount* kPartBytes};
+};
+
+TEST_F(DraftTableTest, EndlessDraftsGetHalfOfTheMemoryOncePerMinute) {
+  int accepted_count = 0;
+  for (std::uint8_t second = 0; second <= 180; ++second, now += 1s) {
+    accepted_count += reserve_parts(make_origin(1, second), 2 * kMaxPartCount);
+    EXPECT_LE(table.get_total_bytes(), kMaxPartCount / 2 * kPartBytes);
+  }
+  EXPECT_NEAR(accepted_count, 4 * kMaxPartCount / 2, 1);
+}
+
+TEST_F(DraftTableTest, TinyPartsAreLimitedByTheirCount) {
+  EXPECT_EQ(reserve_parts(make_origin(1), 5'000, 1), 600);
+}
+
+TEST_F(DraftTableTest, FaultyProducersDisplaceNoSmallerDraft) {
+  const DraftOrigin correct_origin = make_origin(0);
+  for (int round = 0; round < 10; ++round, now += 10s) {
+    for (const std::uint8_t producer : {1, 2, 3})
+      reserve_parts(make_origin(producer), kMaxPartCount);
+    ASSERT_EQ(table.find_sequence(correct_origin.compute_draft_id()) != nullptr, round > 0);
+    ASSERT_EQ(reserve_parts(correct_origin, 1), 1);
+  }
+}
+
+TEST_F(DraftTableTest, DraftEndsAfterItsLifetimeOrBelowTheTip) {
+  reserve_parts(make_origin(1), 1);
+  table.expire_drafts(now += kDraftLifetime);
+  EXPECT_EQ(table.get_total_bytes(), 0u);
+  reserve_parts(make_origin(1), 1);
+  for (const std::uint64_t tip_height : {1, 2}) {
+    EXPECT_EQ(table.get_draft_count(), 1u);
+    index.apply_decision({.tip = {tip_height}});
+    table.expire_drafts(now);
+  }
+  EXPECT_EQ(table.get_draft_count(), 0u);
+  EXPECT_EQ(reserve_parts(make_origin(1), 1), 0);
+}
+
+}  // namespace
+}  // namespace blockrelay
