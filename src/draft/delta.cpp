@@ -1,6 +1,7 @@
 #include "draft/delta.h"
 
 #include <bit>
+#include <numeric>
 
 #include "block/body_builder.h"
 #include "block/transaction_list.h"
@@ -13,42 +14,69 @@ namespace {
 /// smaller drafts, for less gain at the same risk that a node lacks a part and must fetch.
 constexpr std::size_t kMinDraftShareDivisor = 4;
 
-/// Finds the index of a transaction ID in a sequence, by linear probing.
+constexpr std::uint32_t kNotInDraft = UINT32_MAX;
+
+/// Finds the indexes of transaction IDs in a sequence, by linear probing. It compares salted hashes
+/// of 39 bits beyond those that select the slot, so that a search touches one cache line. A false
+/// match, at most once in 200,000 blocks of the largest size, only makes the receivers fetch.
 class SequenceIndex {
  public:
   /// The authors of the transactions must not know salt.
   SequenceIndex(const TransactionSequence& sequence, const Hash& salt)
       : slots_(std::bit_ceil(2 * sequence.get_transaction_count() + 2)),
-        multiplier_(WireReader(salt).read_integer<std::uint64_t>("salt") | 1) {
-    ids_.reserve(sequence.get_transaction_count());
+        slot_shift_(std::countl_zero(slots_.size() - 1)),
+        multipliers_(std::bit_cast<IdWords>(salt)) {
+    std::uint64_t count = 0;
     for (const BodyPtr& body : sequence.get_bodies()) {
-      for (const Hash& id : body->transaction_ids) {
-        ids_.push_back(id);
-        slots_[find_slot(id)] = static_cast<std::uint32_t>(ids_.size());
-      }
+      visit_slots(body->transaction_ids,
+                  [&](std::uint64_t& slot, std::uint64_t tag) { slot = tag | ++count; });
     }
   }
 
-  /// Prefers expected_index among equal IDs.
-  std::optional<std::size_t> find_index(const Hash& id, std::size_t expected_index) const {
-    if (expected_index < ids_.size() && ids_[expected_index] == id) return expected_index;
-    const std::uint32_t value = slots_[find_slot(id)];
-    return value == 0 ? std::nullopt : std::optional<std::size_t>(value - 1);
+  /// Returns an index or kNotInDraft for each ID.
+  std::vector<std::uint32_t> find_indexes(std::span<const Hash> ids) {
+    std::vector<std::uint32_t> indexes;
+    indexes.reserve(ids.size());
+    visit_slots(ids, [&](std::uint64_t slot, std::uint64_t) {
+      indexes.push_back(static_cast<std::uint32_t>(slot & kIndexMask) - 1);
+    });
+    return indexes;
   }
 
  private:
-  std::size_t find_slot(const Hash& id) const {
-    std::size_t slot = WireReader(id).read_integer<std::uint64_t>("id") * multiplier_ >>
-                       std::countl_zero(slots_.size() - 1);
-    while (slots_[slot] != 0 && ids_[slots_[slot] - 1] != id)
-      slot = (slot + 1) & (slots_.size() - 1);
-    return slot;
+  using IdWords = std::array<std::uint64_t, 4>;
+
+  static constexpr std::uint64_t kIndexMask = 2 * kMaxDraftCount * kMaxTransactionCount - 1;
+  /// Enough slots are prefetched together to hide the latency of memory.
+  static constexpr std::size_t kPrefetchCount = 32;
+
+  /// Calls visitor with the tag of each ID, and the slot that has the tag or else is free for it.
+  void visit_slots(std::span<const Hash> ids, const auto& visitor) {
+    std::array<std::uint64_t, kPrefetchCount> hashes;
+    while (!ids.empty()) {
+      const std::size_t count = std::min(ids.size(), hashes.size());
+      for (std::size_t index = 0; index < count; ++index) {
+        const auto words = std::bit_cast<IdWords>(ids[index]);
+        hashes[index] =
+            std::inner_product(words.begin(), words.end(), multipliers_.begin(), std::uint64_t{0});
+        __builtin_prefetch(&slots_[hashes[index] >> slot_shift_]);
+      }
+      for (const std::uint64_t hash : std::span(hashes).first(count)) {
+        const std::uint64_t tag = std::rotr(hash, slot_shift_) & ~kIndexMask;
+        std::size_t slot = hash >> slot_shift_;
+        while (slots_[slot] != 0 && (slots_[slot] & ~kIndexMask) != tag) {
+          slot = (slot + 1) & (slots_.size() - 1);
+        }
+        visitor(slots_[slot], tag);
+      }
+      ids = ids.subspan(count);
+    }
   }
 
-  RecycledVector<Hash> ids_;
-  /// An index plus 1, or 0.
-  std::vector<std::uint32_t> slots_;
-  std::uint64_t multiplier_;
+  /// A tag and an index plus 1, or 0.
+  RecycledVector<std::uint64_t> slots_;
+  int slot_shift_;
+  IdWords multipliers_;
 };
 
 /// A word is an index and one flag bit, or a count.
@@ -83,19 +111,18 @@ std::optional<BlockBody> encode_delta(const BlockPtr& block, std::vector<DraftPr
   const std::size_t draft_count = drafts.get_transaction_count();
   DeltaDescriptor descriptor{*block, std::move(prefixes)};
   std::vector<TransactionRun> runs, delta_runs;
-  std::optional<SequenceIndex> sequence_index;
-  if (draft_count <= ids.size() && drafts.has_ids_at(0, ids.first(draft_count))) {
+  const bool is_extension =
+      draft_count <= ids.size() && drafts.has_ids_at(0, ids.first(draft_count));
+  std::vector<std::uint32_t> draft_indexes;
+  if (is_extension) {
     runs.push_back(drafts.get_whole_run());
   } else {
-    sequence_index.emplace(drafts, block->block_id);
+    draft_indexes = SequenceIndex(drafts, block->block_id).find_indexes(ids);
   }
-  std::size_t drafted_bytes = body.get_list().size(), expected_index = 0;
-  for (std::size_t index = sequence_index ? 0 : draft_count; index < ids.size(); ++index) {
-    if (const auto draft_index = sequence_index
-                                     ? sequence_index->find_index(ids[index], expected_index)
-                                     : std::nullopt) {
-      append_to_runs(runs, *draft_index);
-      expected_index = *draft_index + 1;
+  std::size_t drafted_bytes = body.get_list().size();
+  for (std::size_t index = is_extension ? draft_count : 0; index < ids.size(); ++index) {
+    if (!is_extension && draft_indexes[index] != kNotInDraft) {
+      append_to_runs(runs, draft_indexes[index]);
     } else {
       append_to_runs(runs, draft_count + descriptor.remainder_count++);
       append_to_runs(delta_runs, index);

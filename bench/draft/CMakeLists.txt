@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(draft blockrelay_draft blockrelay_test_support)
