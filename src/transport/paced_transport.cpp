@@ -95,7 +95,8 @@ class PacedTransport final : public Transport {
       return false;
     }
     const std::size_t wire_bytes = links_.at(packet.link_id)->finish_packet(now, packet);
-    if (packet_class != PacketClass::kTrain) {
+    packet.is_probe = packet_class == PacketClass::kTrain;
+    if (!packet.is_probe) {
       shares_.charge_output(now, packet.link_id, uplink_.get_transmission_time(wire_bytes),
                             packet_class == PacketClass::kPriority);
     }

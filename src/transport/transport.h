@@ -43,6 +43,9 @@ struct OutgoingPacket {
   LinkId link_id = 0;
   Bytes head;
   SharedBytes tail;
+  /// The packet measures the uplink together with those of other links, so the driver must send it
+  /// in the order of poll_packet instead of grouping it by destination.
+  bool is_probe = false;
 };
 
 struct LinkProperties {

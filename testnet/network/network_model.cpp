@@ -131,8 +131,7 @@ Transmission NetworkModel::send_packet(TimePoint now, NodeIndex source, NodeInde
     return {};
   }
   const auto draw_arrival_time = [&] {
-    const Duration max_jitter = config_.jitter + link.jitter;
-    const Duration jitter = from_seconds(to_seconds(max_jitter) * node.random.draw_fraction());
+    const Duration jitter = from_seconds(to_seconds(link.jitter) * node.random.draw_fraction());
     const TimePoint time = *departure_time + path.properties.one_way_delay + jitter;
     path.last_arrival_time = std::max(path.last_arrival_time, time);
     return link.jitter_reorders ? time : path.last_arrival_time;

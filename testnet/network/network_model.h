@@ -40,7 +40,6 @@ struct AccessLink {
   /// Replaces NetworkConfig::queue_capacity.
   std::optional<Duration> queue_capacity;
 };
-using AccessRates = AccessLink;
 
 struct PathProperties {
   Duration one_way_delay{};
@@ -62,8 +61,6 @@ struct NetworkConfig {
   double background_rate = 0;
   /// The round-trip time of the TCP flows through an empty queue. Must be positive.
   Duration tcp_rtt = 40ms;
-  /// Added to the jitter of every node.
-  Duration jitter{};
   double duplication_rate = 0;
 };
 

@@ -22,11 +22,11 @@ testnet::NetworkConfig make_network_config(const StarOptions& options) {
                                 .queue_capacity = options.queue_capacity,
                                 .loss_burst_length = options.loss_burst_length,
                                 .tcp_rtt = options.tcp_rtt,
-                                .jitter = options.jitter,
                                 .duplication_rate = options.duplication_rate};
   // The last node is the competing flow's destination.
   config.nodes.assign(options.rtts.size() + 2, {.uplink_rate = rate,
                                                 .downlink_rate = 4 * rate,
+                                                .jitter = options.jitter,
                                                 .jitter_reorders = options.jitter_reorders,
                                                 .wakeup_delay = options.peer_wakeup_delay});
   testnet::AccessLink& sender_link = config.nodes.front();
