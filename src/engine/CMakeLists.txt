@@ -1,1 +1,1 @@
-add_blockrelay_library(engine blockrelay_sync blockrelay_draft blockrelay_diagnostics)
+add_blockrelay_library(engine blockrelay_sync blockrelay_draft)

@@ -2,12 +2,12 @@
 #pragma once
 
 #include "base/action_queue.h"
-#include "engine/header_validator.h"
 #include "fetch/fetcher.h"
 #include "index/producer_budget.h"
 #include "index/recent_ids.h"
 #include "sync/block_progress.h"
 #include "sync/header_offer.h"
+#include "sync/header_validator.h"
 
 namespace blockrelay {
 

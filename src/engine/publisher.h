@@ -2,8 +2,8 @@
 #pragma once
 
 #include "engine/engine.h"
-#include "engine/header_validator.h"
 #include "index/block_reader.h"
+#include "sync/header_validator.h"
 
 namespace blockrelay {
 

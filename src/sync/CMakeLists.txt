@@ -1,1 +1,1 @@
-add_blockrelay_library(sync blockrelay_index blockrelay_peers blockrelay_transport)
+add_blockrelay_library(sync blockrelay_diagnostics)

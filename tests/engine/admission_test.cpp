@@ -1,8 +1,8 @@
 // Header admission, producer budgets, the decision to fetch, and link timeouts.
 #include <gtest/gtest.h>
 
-#include "engine/header_validator.h"
 #include "index/producer_budget.h"
+#include "sync/header_validator.h"
 #include "tests/engine/test_network.h"
 
 namespace blockrelay {

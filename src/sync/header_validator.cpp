@@ -1,4 +1,4 @@
-#include "engine/header_validator.h"
+#include "sync/header_validator.h"
 
 #include <fmt/core.h>
 
