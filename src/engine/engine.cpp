@@ -87,6 +87,11 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       last_maintenance_time_(now),
       last_cursor_save_time_(now),
       last_connected_time_(now) {
+  propagation_->set_producer_context(
+      {config.peers.local_node_id, config.producer_key, [this] { return index_.get_tip().height; },
+       [this](const PublicKey& key, std::uint64_t height) {
+         return validator_.get_producers().contains_producer(key, height);
+       }});
   if (const ByteSpan book = get_record(state, kAddressBookRecord); !book.empty()) {
     peer_manager_->load_address_book(book);
   }

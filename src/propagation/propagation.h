@@ -36,6 +36,15 @@ struct AdmissionResult {
   bool prefers_fetch = false;
 };
 
+/// What a Propagation needs to prepare routes for the likely producers. The functions only read.
+struct ProducerContext {
+  /// Differs among nodes.
+  Hash seed{};
+  std::optional<SigningKey> producer_key;
+  std::function<std::uint64_t()> get_tip_height;
+  std::function<bool(const PublicKey& key, std::uint64_t height)> is_producer;
+};
+
 /// Totals since the node started.
 struct PropagationCounters {
   /// New authenticated symbols. The driver samples the hop delay when a packet raises this count.
@@ -86,6 +95,8 @@ class Propagation : public TransportListener {
   virtual void handle_admission(TimePoint now, const AdmitHeader& request,
                                 const AdmissionResult& result) = 0;
 
+  /// Called once, before add_peer.
+  virtual void set_producer_context(ProducerContext /*context*/) {}
   /// Called for each peer whose link has kWireVersion. Input from other links is not passed on.
   virtual void add_peer(TimePoint now, LinkId link_id) = 0;
   virtual void remove_peer(TimePoint now, LinkId link_id) = 0;
