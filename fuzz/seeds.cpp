@@ -1,9 +1,9 @@
 #include "fuzz/seeds.h"
 
-#include "engine/sync_messages.h"
 #include "fetch/reply_payload.h"
 #include "fuzz/fuzz_target.h"
 #include "peers/peer_message.h"
+#include "sync/sync_messages.h"
 #include "tests/faults/harness/forged_stream.h"
 
 namespace blockrelay {

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "base/file_descriptor.h"
-#include "engine/block_store.h"
+#include "index/block_store.h"
 
 namespace blockrelay {
 

@@ -1,7 +1,7 @@
-#include "engine/producer_budget.h"
-#include "engine/sync_messages.h"
 #include "fetch/messages.h"
+#include "index/producer_budget.h"
 #include "peers/peer_message.h"
+#include "sync/sync_messages.h"
 #include "tests/faults/allocation_counter.h"
 #include "tests/faults/fault_test.h"
 

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "index/block_index.h"

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "diagnostics/block_stages.h"

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "diagnostics/engine_observer.h"

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "index/held_log.h"

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "diagnostics/named_counters.h"

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "index/producer_budget.h"

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "sync/sync_messages.h"
