@@ -79,6 +79,7 @@ void NetworkDriver::send_due_packets() {
   while (!socket_.is_blocked() && transport_->poll_packet(now, packet_)) {
     WireWriter(packet_.head).write_bytes(packet_.tail.bytes);
     endpoint_.send_packet(packet_.link_id, packet_.head);
+    if (packet_.is_probe) socket_.flush_datagrams();
   }
   packet_.tail = {};
   socket_.flush_datagrams();
