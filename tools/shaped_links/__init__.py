@@ -1,0 +1,1 @@
+"""The parts of measure_shaped_links.py."""
