@@ -41,6 +41,10 @@ paths:
       parameters:
         - {name: parent, in: query, schema: {$ref: "#/components/schemas/Hash"}}
         - {name: extra, in: query, schema: {$ref: "#/components/schemas/Hex"}}
+        - name: draft
+          in: query
+          description: The block is this whole draft followed by the body.
+          schema: {$ref: "#/components/schemas/Hash"}
         - {name: header, in: query, schema: {$ref: "#/components/schemas/Hex"}}
         - {name: signature, in: query, schema: {$ref: "#/components/schemas/Hex"}}
       requestBody: {$ref: "#/components/requestBodies/TransactionList"}
@@ -100,6 +104,49 @@ paths:
             Endless server-sent events of the types held, delivered, invalid and pruned. The data of
             each is an EventData.
           content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/drafts:
+    post:
+      operationId: create_draft
+      summary: Start to spread a block that is still being built
+      description: A ledger that signs its own headers gives producer_key and signature.
+      parameters:
+        - {name: height, in: query, required: true, schema: {$ref: "#/components/schemas/Unsigned"}}
+        - {name: producer_key, in: query, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: signature, in: query, schema: {$ref: "#/components/schemas/Hex"}}
+      responses:
+        "201": {$ref: "#/components/responses/Draft"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/drafts/{draft_id}:
+    parameters: [{$ref: "#/components/parameters/DraftId"}]
+    delete:
+      operationId: delete_draft
+      summary: Abandon a draft
+      responses:
+        "200": {$ref: "#/components/responses/Draft"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/drafts/{draft_id}/transactions:
+    parameters: [{$ref: "#/components/parameters/DraftId"}]
+    post:
+      operationId: append_to_draft
+      summary: Append transactions to a draft, and spread them
+      parameters:
+        - name: first_index
+          in: query
+          required: true
+          description: The draft's transaction count before this request.
+          schema: {$ref: "#/components/schemas/Unsigned"}
+      requestBody: {$ref: "#/components/requestBodies/TransactionList"}
+      responses:
+        "200":
+          description: The draft has the transactions.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [transaction_count]
+                properties: {transaction_count: {$ref: "#/components/schemas/Unsigned"}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/head:
@@ -274,6 +321,7 @@ components:
       description: The contents of api.token, or for GET and HEAD those of api-read.token.
   parameters:
     BlockId: {name: block_id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+    DraftId: {name: draft_id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
   requestBodies:
     TransactionList:
       description: For each transaction, its length as a little-endian u32 and then its bytes.
@@ -282,6 +330,14 @@ components:
     Block:
       description: The block.
       content: {application/json: {schema: {$ref: "#/components/schemas/Block"}}}
+    Draft:
+      description: The draft.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [draft_id]
+            properties: {draft_id: {$ref: "#/components/schemas/Hash"}}
     Rejection:
       description: The decision is durable.
       content: {application/json: {schema: {$ref: "#/components/schemas/Rejection"}}}
@@ -440,7 +496,7 @@ components:
                  warnings, peer_count, tip_id, tip_height, head_id, head_height, finalized_id,
                  finalized_height, prune_height, has_ledger_producers, held_block_count,
                  undelivered_block_count, missing_block_count, delayed_block_count, stored_bytes,
-                 pool_transaction_count, pool_bytes, pool_epoch]
+                 draft_count, draft_bytes, pool_transaction_count, pool_bytes, pool_epoch]
       properties:
         node_id: {$ref: "#/components/schemas/Hash"}
         stream_key: {$ref: "#/components/schemas/Hash"}
@@ -474,6 +530,8 @@ components:
           {$ref: "#/components/schemas/Unsigned", description: Known from peers and not yet held.}
         delayed_block_count:
           {$ref: "#/components/schemas/Unsigned", description: Waiting because of max_side_bytes.}
+        draft_count: {$ref: "#/components/schemas/Unsigned"}
+        draft_bytes: {$ref: "#/components/schemas/Unsigned"}
         stored_bytes: {$ref: "#/components/schemas/Unsigned"}
         pool_transaction_count: {$ref: "#/components/schemas/Unsigned"}
         pool_bytes: {$ref: "#/components/schemas/Unsigned"}

@@ -47,7 +47,8 @@ struct ApiNode {
   auto get_state() {
     const EngineStatus status = node.get_status();
     return std::tuple(status.held_block_count, status.prune_height, status.head, status.finalized,
-                      node.get_producers(), node.get_pool().get_transaction_count());
+                      status.draft_count, node.get_producers(),
+                      node.get_pool().get_transaction_count());
   }
 
   TemporaryDirectory directory;
@@ -121,6 +122,7 @@ std::vector<Bytes> make_api_seeds() {
        format_api_request("PUT /v1/head",
                           fmt::format(R"({{"head_id":"{0}","finalized_id":"{0}"}})", parent_id)),
        format_api_request("POST /v1/blocks/" + parent_id + "/reject"),
+       format_api_request("POST /v1/drafts?height=2"),
        format_api_request("GET /v1/side-blocks?after=0"),
        format_api_request("POST /v1/prune/undo", R"({"from_height": 1})"),
        format_api_request("POST /v1/prune", R"({"below_height": 2})"),

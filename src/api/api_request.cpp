@@ -5,10 +5,13 @@
 #include <nlohmann/json.hpp>
 
 #include "base/input_error.h"
+#include "block/body_builder.h"
 
 namespace blockrelay {
 namespace {
 
+/// Small enough that the received bytes are still in the cache when they are parsed.
+constexpr std::size_t kPublishReadBytes = 512 << 10;
 /// Suffices for the largest producer set.
 constexpr std::size_t kMaxJsonBytes = 12 << 20;
 
@@ -56,6 +59,17 @@ QueryParameters parse_query(std::string_view query, std::span<const std::string_
     }
   }
   return parameters;
+}
+
+BlockBody receive_block_body(HttpExchange& exchange) {
+  BlockBodyBuilder builder(exchange.accept_body(kMaxListBytes));
+  while (true) {
+    const MutableByteSpan output = builder.get_writable_bytes();
+    const std::size_t byte_count =
+        exchange.read_body(output.first(std::min(output.size(), kPublishReadBytes)));
+    if (byte_count == 0) return builder.finish();
+    builder.commit_bytes(byte_count);
+  }
 }
 
 Json read_json_object(HttpExchange& exchange, const std::string& required_key,

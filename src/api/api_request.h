@@ -1,4 +1,4 @@
-// The parameters and the JSON body of an API request. Malformed input throws InputError.
+// The parameters and the body of an API request. Malformed input throws InputError.
 #pragma once
 
 #include <map>
@@ -9,6 +9,7 @@
 namespace blockrelay {
 
 class Relay;
+struct BlockBody;
 struct NodeReport;
 using MetricsFormatter = std::string (*)(const NodeReport& report);
 using Json = nlohmann::json;
@@ -28,6 +29,9 @@ struct ApiRequest {
 
 /// Decodes the text after the question mark. Refuses repeated and unknown names.
 QueryParameters parse_query(std::string_view query, std::span<const std::string_view> known_names);
+
+/// Reads a transaction list, and hashes it meanwhile.
+BlockBody receive_block_body(HttpExchange& exchange);
 
 /// Reads a body that passes check_json_object.
 Json read_json_object(HttpExchange& exchange, const std::string& required_key,

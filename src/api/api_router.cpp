@@ -20,7 +20,13 @@ struct ApiRoute {
 const ApiRoute kApiRoutes[] = {
     {"POST", "/v1/transactions", handle_add_transactions},
     {"POST", "/v1/transactions/remove", handle_remove_transactions},
-    {"POST", "/v1/blocks", handle_publish_block, {"parent", "extra", "header", "signature"}},
+    {"POST",
+     "/v1/blocks",
+     handle_publish_block,
+     {"parent", "extra", "header", "signature", "draft"}},
+    {"POST", "/v1/drafts", handle_create_draft, {"height", "producer_key", "signature"}},
+    {"POST", "/v1/drafts/*/transactions", handle_append_to_draft, {"first_index"}},
+    {"DELETE", "/v1/drafts/*", handle_delete_draft},
     {"GET", "/v1/blocks", handle_list_blocks, {"height"}},
     {"GET", "/v1/blocks/*", handle_get_block},
     {"GET", "/v1/blocks/*/transactions", handle_get_block_transactions},
@@ -72,6 +78,8 @@ void ApiRouter::handle_request(HttpExchange& exchange, AccessLevel level) {
     route_request(exchange);
   } catch (const ConflictError& error) {
     throw HttpError(409, "conflict", error.what());
+  } catch (const UnknownDraftError& error) {
+    throw HttpError(404, "draft_not_found", error.what());
   } catch (const BlockUnavailableError& error) {
     throw make_unavailable_error(error);
   } catch (const StorageError& error) {

@@ -11,8 +11,6 @@
 namespace blockrelay {
 namespace {
 
-/// Small enough that the received bytes are still in the cache when they are parsed.
-constexpr std::size_t kPublishReadBytes = 512 << 10;
 /// The memory that a stalled reader of a list occupies. Each part reads the file's metadata again.
 constexpr std::size_t kListPartBytes = 512 << 10;
 /// This much of a stored list is checked before the response starts, which it delays. Later damage
@@ -48,22 +46,18 @@ Json make_block_array(const std::vector<HeldBlock>& blocks) {
   return array;
 }
 
-BlockBody receive_block_body(HttpExchange& exchange) {
-  BlockBodyBuilder builder(exchange.accept_body(kMaxListBytes));
-  while (true) {
-    const MutableByteSpan output = builder.get_writable_bytes();
-    const std::size_t byte_count =
-        exchange.read_body(output.first(std::min(output.size(), kPublishReadBytes)));
-    if (byte_count == 0) return builder.finish();
-    builder.commit_bytes(byte_count);
-  }
+BlockBody receive_published_body(ApiRequest& request) {
+  const auto draft_id = request.find_parameter("draft");
+  if (!draft_id) return receive_block_body(request.exchange);
+  TransactionSequence draft = request.relay.get_draft(parse_hex_array<32>("draft", *draft_id));
+  return concatenate_body(std::move(draft), receive_block_body(request.exchange));
 }
 
 Block receive_unsigned_block(ApiRequest& request) {
   Header header{.parent_id = parse_hex_array<32>("parent", request.get_parameter("parent")),
                 .extra = parse_hex("extra", request.find_parameter("extra").value_or(""))};
   check_range("extra_length", header.extra.size(), 0, kMaxExtraBytes);
-  BlockBody body = receive_block_body(request.exchange);
+  BlockBody body = receive_published_body(request);
   set_header_commitment(header, body);
   return {request.relay.complete_header(header), std::move(body)};
 }
@@ -83,7 +77,7 @@ Block receive_signed_block(ApiRequest& request) {
     throw InputError(
         fmt::format("header of {} bytes is malformed: {}", header_bytes.size(), error.what()));
   }
-  BlockBody body = receive_block_body(request.exchange);
+  BlockBody body = receive_published_body(request);
   check_body_matches_header(body, signed_header.header);
   return {std::move(signed_header), std::move(body)};
 }

@@ -23,6 +23,10 @@ void handle_undo_rejection(ApiRequest& request);
 void handle_prune_blocks(ApiRequest& request);
 void handle_undo_prune(ApiRequest& request);
 
+void handle_create_draft(ApiRequest& request);
+void handle_append_to_draft(ApiRequest& request);
+void handle_delete_draft(ApiRequest& request);
+
 void handle_stream_events(ApiRequest& request);
 
 void handle_list_peers(ApiRequest& request);

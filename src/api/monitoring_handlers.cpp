@@ -69,6 +69,8 @@ void handle_get_status(ApiRequest& request) {
                    {"undelivered_block_count", status.undelivered_block_count},
                    {"missing_block_count", status.missing_block_count},
                    {"delayed_block_count", status.delayed_block_count},
+                   {"draft_count", status.draft_count},
+                   {"draft_bytes", status.draft_bytes},
                    {"stored_bytes", relay.get_stored_bytes()},
                    {"pool_transaction_count", relay.get_pool().get_transaction_count()},
                    {"pool_bytes", relay.get_pool().get_used_bytes()},

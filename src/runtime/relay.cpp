@@ -120,6 +120,33 @@ std::vector<Producer> Relay::get_producers() {
   return query_engine(*runtime_, &Engine::get_producers);
 }
 
+DraftId Relay::create_draft(std::uint64_t height,
+                            const std::optional<DraftAuthorization>& authorization) {
+  DraftId draft_id{};
+  runtime_->call_engine([&](Engine& engine, TimePoint now) {
+    draft_id = engine.create_draft(now, height, authorization);
+  });
+  return draft_id;
+}
+
+std::size_t Relay::append_to_draft(const DraftId& draft_id, std::size_t first_index,
+                                   BlockBody body) {
+  const BodyPtr shared_body = std::make_shared<BlockBody>(std::move(body));
+  std::size_t transaction_count = 0;
+  runtime_->call_engine([&](Engine& engine, TimePoint now) {
+    transaction_count = engine.append_to_draft(now, draft_id, first_index, shared_body);
+  });
+  return transaction_count;
+}
+
+void Relay::delete_draft(const DraftId& draft_id) {
+  runtime_->call_engine([&](Engine& engine, TimePoint now) { engine.delete_draft(now, draft_id); });
+}
+
+TransactionSequence Relay::get_draft(const DraftId& draft_id) {
+  return query_engine(*runtime_, [&](Engine& engine) { return engine.get_draft(draft_id); });
+}
+
 // The store is briefly ahead of the engine, so a block's state is that of the engine's IndexView.
 HeldBlock Relay::get_block(const BlockId& block_id) {
   using enum BlockUnavailableError::Reason;

@@ -70,6 +70,16 @@ class Relay {
   void set_producers(const std::vector<Producer>& producers);
   std::vector<Producer> get_producers();
 
+  // Drafts are kept only in memory. An unknown or expired draft_id throws UnknownDraftError.
+  /// Without authorization, the node's producer key signs.
+  DraftId create_draft(std::uint64_t height,
+                       const std::optional<DraftAuthorization>& authorization = {});
+  /// first_index is the draft's transaction count before the call. Returns the count after it.
+  std::size_t append_to_draft(const DraftId& draft_id, std::size_t first_index, BlockBody body);
+  void delete_draft(const DraftId& draft_id);
+  /// Returns the draft's transactions, for concatenate_body.
+  TransactionSequence get_draft(const DraftId& draft_id);
+
   /// Throws BlockUnavailableError. A block that is reported as delivered can always be a parent.
   HeldBlock get_block(const BlockId& block_id);
   std::vector<HeldBlock> list_blocks(std::uint64_t height);

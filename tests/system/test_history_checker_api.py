@@ -137,3 +137,30 @@ def test_an_absent_block_is_neither_pruned_nor_an_internal_error(run, status):
     run.read_block(2, block, status)
     run.deliver_block(block, [2])
     assert run.find_violations() == (set() if status in (404, 503) else {("wrong-read-status", 2)})
+
+
+@pytest.mark.parametrize(
+    ("ending", "first_index", "transaction_count", "is_correct"),
+    [
+        (None, 2, 4, True),
+        (None, 0, 2, True),
+        (None, 0, 4, False),
+        (None, 3, 5, False),
+        ("delete", 2, 4, False),
+        ("restart", 2, 4, False),
+    ],
+)
+def test_an_append_extends_a_live_draft_once(
+    run, ending, first_index, transaction_count, is_correct
+):
+    run.add_reply("draft_create", 0, 201, draft_id="d")
+    fields = {"draft_id": "d", "appended_count": 2}
+    run.add_reply("draft_append", 0, first_index=0, transaction_count=2, **fields)
+    if ending == "delete":
+        run.add_reply("draft_delete", 0, draft_id="d")
+    elif ending == "restart":
+        run.restart_node(0)
+    run.add_reply(
+        "draft_append", 0, first_index=first_index, transaction_count=transaction_count, **fields
+    )
+    assert run.find_violations() == (set() if is_correct else {("wrong-draft-reply", 0)})

@@ -83,6 +83,9 @@ def test_every_documented_response_matches_a_real_one(start_node):
     call_operation("POST /v1/transactions/remove", body=bytes(32))
     for _ in range(2):
         fork = call_operation("POST /v1/blocks", body=body, parent=CHAIN_ID, extra="ab")
+    draft_id = call_operation("POST /v1/drafts", height=2)["draft_id"]
+    call_operation("POST /v1/drafts/{draft_id}/transactions", draft_id, body, first_index=0)
+    call_operation("DELETE /v1/drafts/{draft_id}", draft_id)
     call_operation("GET /v1/blocks", height=1)
     call_operation("POST /v1/peers", body={"address": f"{'12' * 32}@{peer.options['listen']}"})
     call_operation("PUT /v1/producers", body=node.get_json("/v1/producers"))

@@ -207,6 +207,24 @@ class NodeStatus(PoolEpochReply):
     prune_height: int | None = None
 
 
+@dataclass(kw_only=True)
+class DraftCreate(Reply):
+    draft_id: str = ""
+
+
+@dataclass(kw_only=True)
+class DraftAppend(Reply):
+    draft_id: str
+    first_index: int
+    appended_count: int
+    transaction_count: int = 0
+
+
+@dataclass(kw_only=True)
+class DraftDelete(Reply):
+    draft_id: str
+
+
 RECORD_TYPES: dict[str, type[Record]] = {
     "run": Run,
     "fault_start": FaultStart,
@@ -230,6 +248,9 @@ RECORD_TYPES: dict[str, type[Record]] = {
     "get_producers": GetProducers,
     "pool_add": PoolAdd,
     "pool_remove": PoolRemove,
+    "draft_create": DraftCreate,
+    "draft_append": DraftAppend,
+    "draft_delete": DraftDelete,
     "node_status": NodeStatus,
 }
 
