@@ -14,6 +14,13 @@ constexpr MessageGroup get_message_group(std::uint8_t first_byte) {
 }
 
 /// All datagrams belong to the stream. A kSymbol datagram ends with the symbol's bytes.
-enum class DatagramType : std::uint8_t { kAnnouncement, kStatus, kDescriptor, kSymbol, kRefusal };
+enum class DatagramType : std::uint8_t {
+  kAnnouncement,
+  kStatus,
+  kDescriptor,
+  kSymbol,
+  kRefusal,
+  kSample
+};
 
 }  // namespace blockrelay
