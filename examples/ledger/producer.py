@@ -13,6 +13,7 @@ from blockrelay_client import (
     compute_transaction_id,
 )
 
+from .draft import DraftSender
 from .store import LedgerStore
 
 
@@ -24,8 +25,8 @@ class Schedule:
     producer_count: int
     interval_s: float
 
-    def is_own_height(self, height: int) -> bool:
-        return (height - 1) % self.producer_count == self.producer_index
+    def get_next_own_height(self, tip_height: int) -> int:
+        return tip_height + 1 + (self.producer_index - tip_height) % self.producer_count
 
 
 def mirror_pool(client: RelayClient, store: LedgerStore, pool_epoch: str) -> None:
@@ -51,12 +52,16 @@ def publish_next_block(client: RelayClient, store: LedgerStore, status: Status) 
 
 
 def produce_blocks(client: RelayClient, store: LedgerStore, schedule: Schedule) -> NoReturn:
+    drafts = DraftSender(client)
     while True:
         try:
             status = client.get_status()
             mirror_pool(client, store, status["pool_epoch"])
-            if schedule.is_own_height(status["tip_height"] + 1):
+            height = schedule.get_next_own_height(status["tip_height"])
+            if height == status["tip_height"] + 1:
                 publish_next_block(client, store, status)
+            else:
+                drafts.update_draft(height, store.list_pending_transactions())
         except (RelayUnavailableError, ConflictError) as error:
             logging.warning("retrying after an error: %s", error)
         time.sleep(schedule.interval_s)

@@ -159,3 +159,14 @@ def test_ledger_imports_its_chain_into_a_wiped_relay_with_retention(start_node, 
     wipe_storage(node)
     node.start()
     node.wait_for_status(finalized_id=head_id, held_block_count=3)
+
+
+def test_ledger_spreads_a_draft_before_its_turn(node, start_node, start_ledger):
+    peer = start_node(node)
+    node.wait_for_status(peer_count=1)
+    ledger = start_ledger(node, producer_index=1, producer_count=2)
+    ledger.submit_transactions([b"first", b"second"])
+    peer.wait_for_status(draft_count=1, tip_height=0)
+    peer.publish_block([])
+    peer.wait_for_status(tip_height=2)
+    assert peer.wait_for_transactions(peer.get_status()["tip_id"]) == b"\5\0\0\0first\6\0\0\0second"

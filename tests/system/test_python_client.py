@@ -77,6 +77,23 @@ def test_ledger_decisions(client):
     assert client.import_block(head, [b"valid"]) == head
 
 
+def test_draft_requests(client):
+    draft_id = client.create_draft(1)
+    assert client.append_to_draft(draft_id, 0, [b"a", b"b"]) == 2
+    block = client.publish_block(CHAIN_ID, [b"c"], draft_id=draft_id)
+    assert client.get_block_transactions(block["block_id"]) == [b"a", b"b", b"c"]
+
+    key = SigningKey.generate()
+    producer_key = bytes(key.verify_key).hex()
+    client.set_producers([{"key": producer_key}])
+    message = CHAIN_ID + (2).to_bytes(8, "little").hex() + client.get_status()["stream_key"]
+    signature = key.sign(b"blockrelay/draft/v1" + bytes.fromhex(message)).signature
+    draft_id = client.create_signed_draft(2, producer_key, signature)
+    client.delete_draft(draft_id)
+    with pytest.raises(relay.ApiError, match="404 draft_not_found"):
+        client.append_to_draft(draft_id, 0, [b"d"])
+
+
 def test_copied_data_directory_does_not_reach_the_original_node(node, tmp_path):
     for name in ("addresses.json", "api.token"):
         shutil.copy(node.directory / name, tmp_path)

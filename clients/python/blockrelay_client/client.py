@@ -94,7 +94,11 @@ class RelayClient:
 
     def create_draft(self, height: int) -> str:
         """Returns the ID of a new, empty draft."""
-        return cast(str, self._request_json("POST", f"/v1/drafts?height={height}")["draft_id"])
+        return self._post_draft(height=height)
+
+    def create_signed_draft(self, height: int, producer_key: str, signature: bytes) -> str:
+        """signature authorizes the node's stream_key for height."""
+        return self._post_draft(height=height, producer_key=producer_key, signature=signature.hex())
 
     def append_to_draft(
         self, draft_id: str, first_index: int, transactions: Iterable[bytes]
@@ -239,6 +243,11 @@ class RelayClient:
             parameters["draft"] = draft_id
         body = encode_transaction_list(transactions)
         return cast(Block, self._request_json("POST", f"/v1/blocks?{urlencode(parameters)}", body))
+
+    def _post_draft(self, **parameters: str | int) -> str:
+        return cast(
+            str, self._request_json("POST", f"/v1/drafts?{urlencode(parameters)}")["draft_id"]
+        )
 
     def _probe_health(self, target: str) -> bool:
         try:

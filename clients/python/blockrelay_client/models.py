@@ -68,6 +68,8 @@ class Status(ChainState):
     undelivered_block_count: int
     missing_block_count: int
     delayed_block_count: int
+    draft_count: int
+    draft_bytes: int
     stored_bytes: int
     pool_transaction_count: int
     pool_bytes: int
