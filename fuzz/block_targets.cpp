@@ -61,7 +61,8 @@ std::vector<Bytes> make_incremental_list_seeds() {
 
 void check_manifest_input(ByteSpan input) {
   const Block& block = *get_seed_block();
-  const auto [format, chunk_roots, short_ids, lengths] = parse_manifest(block, input);
+  const auto [format, chunk_roots, short_ids, lengths, check_elements] =
+      parse_manifest(block, input);
   check_property(chunk_roots == block.body.chunk_roots, "chunk_roots match the header");
   check_property(
       short_ids.size() == block.header.transaction_count && lengths.size() == short_ids.size(),
@@ -72,7 +73,9 @@ void check_manifest_input(ByteSpan input) {
 }
 
 std::vector<Bytes> make_manifest_seeds() {
-  return {serialize_manifest(*get_seed_block(), kMinShortIdBits + 1),
+  return {serialize_manifest(*get_seed_block(),
+                             ShortIdFormat{get_seed_block()->block_id, 16, /*is_checked=*/true}),
+          serialize_manifest(*get_seed_block(), kMinShortIdBits + 1),
           serialize_manifest(*get_seed_block(), kMaxShortIdBits)};
 }
 

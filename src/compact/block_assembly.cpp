@@ -1,6 +1,7 @@
 #include "compact/block_assembly.h"
 
 #include "block/merkle.h"
+#include "compact/id_sample.h"
 #include "compact/symbol_queue.h"
 
 namespace blockrelay {
@@ -19,6 +20,7 @@ class JobAssembly final : public BlockAssembly {
   }
   void add_symbol(TimePoint now, StreamObject object, std::size_t symbol_index,
                   const SharedBytes& symbol) override;
+  void add_sample(TimePoint now, ByteSpan sample) override;
   SymbolDemand get_symbol_demand() const override;
 
   const SignedHeader& get_header() const override { return worker_->signed_header; }
@@ -66,6 +68,7 @@ class JobAssembly final : public BlockAssembly {
   std::vector<ChunkStatus> statuses_;
   AssemblyStatistics statistics_;
   TransactionTotal matched_;
+  bool has_sample_ = false;
   bool is_step_running_ = false;
   bool is_finished_ = false;
 };
@@ -100,6 +103,15 @@ void JobAssembly::add_symbol(TimePoint now, StreamObject object, std::size_t sym
   if (!statistics_.first_symbol_time) statistics_.first_symbol_time = now;
   symbols_.add_symbol(object, {symbol_index, symbol});
   record_phase_time(now);
+  start_step_if_needed();
+}
+
+void JobAssembly::add_sample(TimePoint, ByteSpan sample) {
+  if (sample.size() != kSampledIdCount * kSampledIdBytes || std::exchange(has_sample_, true) ||
+      symbols_.get_demand().phase != SymbolDemand::Phase::kAwaitingManifest) {
+    return;
+  }
+  input_.id_sample.assign(sample.begin(), sample.end());
   start_step_if_needed();
 }
 
@@ -154,10 +166,10 @@ void JobAssembly::mark_input_pending(const FetchedTransactions& reply) {
 
 void JobAssembly::start_step_if_needed() {
   if (is_step_running_ || is_finished_) return;
-  const bool has_fetched_input =
-      !input_.short_ids.empty() || !input_.transactions.empty() || input_.chunk_roots.size() > 1;
-  if (!symbols_.fill_step_input(input_) && !has_fetched_input && !statuses_.empty()) return;
-  if (!input_.manifest_symbols.empty() || !input_.short_ids.empty()) {
+  const bool has_other_input = !input_.id_sample.empty() || !input_.short_ids.empty() ||
+                               !input_.transactions.empty() || input_.chunk_roots.size() > 1;
+  if (!symbols_.fill_step_input(input_) && !has_other_input && !statuses_.empty()) return;
+  if (!input_.manifest_symbols.empty() || !input_.short_ids.empty() || !input_.id_sample.empty()) {
     input_.pool = std::make_shared<PoolSnapshot>(context_.get_known_transactions());
   }
 
@@ -188,7 +200,11 @@ void JobAssembly::start_step_if_needed() {
 
 Job JobAssembly::classify_step() const {
   const std::size_t list_bytes = get_header().header.get_list_bytes();
-  if (!input_.manifest_symbols.empty()) return {JobKind::kMatchPool, list_bytes};
+  const std::size_t pool_bytes =
+      input_.pool ? count_entries(*input_.pool) * sizeof(std::uint64_t) : 0;
+  if (!input_.manifest_symbols.empty()) return {JobKind::kMatchPool, list_bytes + pool_bytes};
+  // Such a step does what the match has left, for which that job has already accounted.
+  if (!input_.check_symbols.empty()) return {JobKind::kMatchPool, list_bytes / 16};
   if (input_.decodes_body) {
     if (!symbols_.is_decoder_prepared()) return {JobKind::kPrepareDecoder, list_bytes};
     if (symbols_.get_demand().phase == SymbolDemand::Phase::kDecoding) {
@@ -197,8 +213,10 @@ Job JobAssembly::classify_step() const {
     return {JobKind::kPrepareDecoder, input_.body_symbols.size() * kSymbolBytes};
   }
   if (!input_.short_ids.empty()) {
-    return {JobKind::kMatchPool, list_bytes * input_.short_ids.size() / statuses_.size()};
+    return {JobKind::kMatchPool,
+            list_bytes * input_.short_ids.size() / statuses_.size() + pool_bytes};
   }
+  if (!input_.id_sample.empty()) return {JobKind::kMatchPool, pool_bytes / 2};
   Job job{JobKind::kVerifyChunks};
   for (const FetchedTransactions& reply : input_.transactions) {
     job.byte_count += reply.contents.get_byte_count();
@@ -215,6 +233,7 @@ void JobAssembly::finish_step(TimePoint now, StepResult result) {
   if (chunk_roots_.empty()) chunk_roots_ = std::move(result.changes.chunk_roots);
 
   AssemblyUpdate update{.faulty_sources = std::move(result.changes.verification.faulty_sources),
+                        .partial_list = std::move(result.partial_list),
                         .block = std::move(result.block),
                         .invalid_reason = std::move(result.invalid_reason),
                         .is_out_of_memory = result.is_out_of_memory};

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/jobs.h"
+#include "block/partial_list.h"
 #include "compact/chunk_contents.h"
 #include "compact/symbol_sink.h"
 #include "pool/pool_snapshot.h"
@@ -51,6 +52,8 @@ struct AssemblyUpdate {
   std::vector<std::uint32_t> changed_chunks;
   /// Sources that declared data as verified although it contradicts the header.
   std::vector<SourceId> faulty_sources;
+  /// Set at most once, when the known transactions are at their offsets.
+  std::shared_ptr<const PartialList> partial_list;
   /// The verified block. No update follows.
   BlockPtr block;
   /// If not empty, the transactions match the header's root but make the block invalid. No update

@@ -1,18 +1,54 @@
 #include "compact/block_encoder.h"
 
-#include "compact/manifest.h"
+#include "compact/id_sample.h"
 
 namespace blockrelay {
 
-BlockEncoder::BlockEncoder(BlockPtr block, CodeKind code)
+BlockEncoder::BlockEncoder(BlockPtr block, CodeKind code, std::size_t pool_transaction_count)
     : block_(std::move(block)),
-      manifest_(serialize_manifest(*block_, choose_short_id_bits(block_->body))),
-      layout_{code, static_cast<std::uint32_t>(manifest_.size()), compute_sha256({manifest_})} {}
+      format_(choose_short_id_format(*block_, pool_transaction_count)),
+      layout_{code} {
+  if (format_.is_checked) check_matrix_ = build_check_matrix(*block_);
+  build_manifest();
+}
+
+BlockEncoder::BlockEncoder(BlockPtr block, const StreamLayout& layout)
+    : BlockEncoder(std::move(block), layout.code) {
+  while (layout_ != layout && layout_.manifest_bytes <= layout.manifest_bytes &&
+         format_.bit_count < kMaxShortIdBits) {
+    ++format_.bit_count;
+    build_manifest();
+  }
+}
+
+void BlockEncoder::build_manifest() {
+  manifest_ = serialize_manifest(*block_, format_, check_matrix_ ? &*check_matrix_ : nullptr);
+  layout_.manifest_bytes = manifest_.size();
+  layout_.manifest_hash = compute_sha256({manifest_});
+}
+
+Bytes BlockEncoder::get_sample() const { return build_id_sample(block_->body); }
 
 void BlockEncoder::encode_object(StreamObject object, std::size_t first_index,
                                  MutableByteSpan symbols) const {
   const ByteSpan bytes = object == StreamObject::kManifest ? manifest_ : block_->body.get_list();
   encode_symbols(layout_.code, bytes, first_index, symbols);
+  if (object == StreamObject::kBody && check_matrix_) encode_check_symbols(first_index, symbols);
+}
+
+void BlockEncoder::encode_check_symbols(std::size_t first_index, MutableByteSpan symbols) const {
+  const CheckGeometry& geometry = check_matrix_->get_geometry();
+  std::vector<std::size_t> indexes;
+  for (std::size_t offset = 0; offset < symbols.size() / kSymbolBytes; ++offset) {
+    if (geometry.is_check_symbol(first_index + offset)) indexes.push_back(first_index + offset);
+  }
+  if (indexes.empty()) return;
+  Bytes elements(indexes.size() * kSymbolBytes);
+  check_matrix_->encode_elements(geometry.get_first_element(indexes[0]), elements);
+  for (std::size_t position = 0; position < indexes.size(); ++position) {
+    std::copy_n(&elements[position * kSymbolBytes], kSymbolBytes,
+                &symbols[(indexes[position] - first_index) * kSymbolBytes]);
+  }
 }
 
 }  // namespace blockrelay

@@ -1,7 +1,9 @@
 // The producer's side of a compact block.
 #pragma once
 
-#include "block/block.h"
+#include <optional>
+
+#include "compact/manifest.h"
 #include "compact/stream_layout.h"
 
 namespace blockrelay {
@@ -10,14 +12,25 @@ namespace blockrelay {
 /// take milliseconds, so they belong in jobs. Thread safety: immutable.
 class BlockEncoder {
  public:
-  BlockEncoder(BlockPtr block, CodeKind code);
+  /// The size of the producer's pool selects the width of the short IDs.
+  BlockEncoder(BlockPtr block, CodeKind code, std::size_t pool_transaction_count = 0);
+  /// For a holder of the block. get_layout() equals layout if a correct producer announced it.
+  BlockEncoder(BlockPtr block, const StreamLayout& layout);
 
   const StreamLayout& get_layout() const { return layout_; }
+  const ShortIdFormat& get_format() const { return format_; }
+  /// Returns the argument of SymbolSink::add_sample.
+  Bytes get_sample() const;
   /// symbols.size() is a multiple of kSymbolBytes.
   void encode_object(StreamObject object, std::size_t first_index, MutableByteSpan symbols) const;
 
  private:
+  void build_manifest();
+  void encode_check_symbols(std::size_t first_index, MutableByteSpan symbols) const;
+
   BlockPtr block_;
+  ShortIdFormat format_;
+  std::optional<CheckMatrix> check_matrix_;
   Bytes manifest_;
   StreamLayout layout_;
 };

@@ -28,7 +28,7 @@ constexpr std::size_t kChunksPerGatherTask = 40;
 
 BlockGatherer::BlockGatherer(const PartialBlock& partial_block,
                              std::span<const std::uint32_t> lengths)
-    : partial_block_(partial_block),
+    : partial_block_(&partial_block),
       block_(std::make_shared<Block>(Block{partial_block.get_header()})),
       gathered_masks_(partial_block.get_chunks().size()) {
   BlockBody& body = block_->body;
@@ -52,24 +52,25 @@ bool BlockGatherer::gather_transactions() {
   };
   run_in_parallel(divide_rounding_up(chunk_count, kChunksPerGatherTask), body.buffer.size(),
                   gather_chunks);
+  has_length_prefixes_ = true;
   return matches_layout;
 }
 
 void BlockGatherer::invalidate_removed_transactions() {
   for (std::size_t index = 0; index < gathered_masks_.size(); ++index) {
-    gathered_masks_[index] &= partial_block_.get_chunks()[index].get_present_mask();
+    gathered_masks_[index] &= partial_block_->get_chunks()[index].get_present_mask();
   }
 }
 
 BlockPtr BlockGatherer::finish_block() {
-  BLOCKRELAY_CHECK(std::ranges::all_of(partial_block_.get_chunks(), &PartialChunk::is_verified));
+  BLOCKRELAY_CHECK(std::ranges::all_of(partial_block_->get_chunks(), &PartialChunk::is_verified));
   if (!gather_transactions()) return nullptr;
-  block_->body.chunk_roots = partial_block_.get_chunk_roots();
+  block_->body.chunk_roots = partial_block_->get_chunk_roots();
   return block_;
 }
 
 bool BlockGatherer::gather_chunk(std::size_t chunk_index) {
-  const PartialChunk& chunk = partial_block_.get_chunks()[chunk_index];
+  const PartialChunk& chunk = partial_block_->get_chunks()[chunk_index];
   BlockBody& body = block_->body;
   ChunkMask& gathered = gathered_masks_[chunk_index];
   const ChunkMask copied = chunk.get_present_mask() & ~gathered;
@@ -81,7 +82,7 @@ bool BlockGatherer::gather_chunk(std::size_t chunk_index) {
     const std::size_t block_index = chunk_index * kChunkTransactionCount + index;
     const std::uint32_t length = body.get_transaction(block_index).size();
     std::uint8_t* output = body.buffer.data() + body.offsets[block_index];
-    std::memcpy(output, &length, kLengthPrefixBytes);
+    if (!has_length_prefixes_) std::memcpy(output, &length, kLengthPrefixBytes);
     output += kLengthPrefixBytes;
 
     const ByteSpan transaction = chunk.get_transaction(index);

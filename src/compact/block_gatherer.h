@@ -27,9 +27,10 @@ class BlockGatherer {
  private:
   bool gather_chunk(std::size_t chunk_index);
 
-  const PartialBlock& partial_block_;
+  const PartialBlock* partial_block_;
   std::shared_ptr<Block> block_;
   std::vector<ChunkMask> gathered_masks_;
+  bool has_length_prefixes_ = false;
 };
 
 BlockPtr gather_verified_block(const PartialBlock& partial_block);

@@ -34,10 +34,14 @@ BodyDecoder::BodyDecoder(PartialBlock& partial_block, CodeKind code)
 
 void BodyDecoder::update_erasures() {
   gatherer_.invalidate_removed_transactions();
-  if (has_failed_) return;
+  if (has_failed_ && !is_list_shared_) return;
   std::vector<std::uint32_t> missing_indexes = partial_block_.list_missing_transactions();
   if (missing_indexes == erased_indexes_) return;
   decoder_.reset();
+  if (is_list_shared_ && !std::ranges::includes(erased_indexes_, missing_indexes)) {
+    gatherer_ = BlockGatherer(partial_block_, partial_block_.get_manifest()->lengths);
+    is_list_shared_ = false;
+  }
   erased_indexes_ = std::move(missing_indexes);
   erased_ranges_.clear();
   const auto body = gatherer_.get_body();
@@ -45,6 +49,14 @@ void BodyDecoder::update_erasures() {
     erased_ranges_.push_back({body->offsets[index] + kLengthPrefixBytes, body->offsets[index + 1]});
   }
   required_count_ = count_required_symbols(code_, body->get_list().size(), erased_ranges_);
+}
+
+std::shared_ptr<const PartialList> BodyDecoder::share_partial_list() {
+  const auto body = gatherer_.get_body();
+  is_list_shared_ = is_partial_list_useful(required_count_, body->get_list().size()) &&
+                    gatherer_.gather_transactions();
+  if (!is_list_shared_) return nullptr;
+  return std::make_shared<PartialList>(PartialList{{body, body->get_list()}, erased_ranges_});
 }
 
 void BodyDecoder::add_symbols(std::vector<IndexedSymbol> symbols) {
@@ -88,7 +100,7 @@ void BodyDecoder::recover_transactions() {
   std::vector<std::uint32_t> candidates;
   if (++recovery_count_ < kMaxRecoveryCount) {
     candidates =
-        find_false_match_candidates(partial_block_, *gatherer_.get_body(), erased_indexes_);
+        find_false_match_candidates(partial_block_, *gatherer_.get_body(), code_, erased_indexes_);
   }
   for (const std::uint32_t index : candidates) partial_block_.remove_transaction(index);
   has_failed_ = candidates.empty();

@@ -1,19 +1,20 @@
 // The recovery of a partial block's missing transactions from body symbols.
 #pragma once
 
+#include "block/partial_list.h"
 #include "compact/block_gatherer.h"
 
 namespace blockrelay {
-
-struct IndexedSymbol {
-  std::size_t index;
-  SharedBytes symbol;
-};
 
 /// Sorts symbols by index, and prepares decoder, which has added_count symbols, for as many of them
 /// as it requires. Otherwise add_symbol would repeat the preparation at each power of two.
 void prepare_for_symbols(Decoder& decoder, std::span<IndexedSymbol> symbols,
                          std::size_t added_count, std::size_t min_index_limit = 0);
+
+/// With more misses, the fetch may complete the block, and an early write would gain little.
+constexpr bool is_partial_list_useful(std::size_t required_count, std::size_t list_bytes) {
+  return required_count > 0 && 3 * required_count <= 2 * get_row_count(list_bytes);
+}
 
 /// Retains the symbols, because a Decoder serves only one set of erasures and must be replaced
 /// whenever the partial block changes. Thread safety: one job at a time.
@@ -24,6 +25,8 @@ class BodyDecoder {
 
   /// Must follow every change that others make to the partial block.
   void update_erasures();
+  /// Copies the present transactions into the list. Returns null if nothing or most is missing.
+  std::shared_ptr<const PartialList> share_partial_list();
   void add_symbols(std::vector<IndexedSymbol> symbols);
   /// Does all work that the symbols allow: prepares a decoder and, if they suffice, adds the
   /// missing transactions to the partial block. After a false match it removes the candidates
@@ -54,6 +57,7 @@ class BodyDecoder {
   std::size_t required_count_ = 0;
   std::size_t used_symbol_count_ = 0;
   std::size_t recovery_count_ = 0;
+  bool is_list_shared_ = false;
   bool has_failed_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "compact/false_match.h"
 
+#include <numeric>
+
 #include "block/merkle.h"
 
 namespace blockrelay {
@@ -12,21 +14,11 @@ constexpr std::size_t kMaxColumnDistance = 2;
 /// Each candidate is one more erasure in its columns; beyond this count, a fetch is faster.
 constexpr std::size_t kMaxCandidateCount = 256;
 
-using ColumnSet = std::bitset<kSymbolBytes / kErrorColumnBytes>;
-
-/// Returns the columns, of kColumnBytes each, that a transaction occupies.
-template <std::size_t kColumnBytes>
-std::bitset<kSymbolBytes / kColumnBytes> get_occupied_columns(const BlockBody& body,
-                                                              std::size_t index) {
-  constexpr std::size_t kCount = kSymbolBytes / kColumnBytes;
-  const std::size_t begin = (body.offsets[index] + kLengthPrefixBytes) / kColumnBytes;
-  const std::size_t end = divide_rounding_up(body.offsets[index + 1], kColumnBytes);
-  const auto columns = std::bitset<kCount>().set() >> (kCount - std::min(kCount, end - begin));
-  return columns << (begin % kCount) | columns >> (kCount - begin % kCount);
-}
-
-ColumnSet find_corrupt_columns(const Manifest& manifest, const BlockBody& body,
-                               std::span<const std::uint32_t> decoded_indexes) {
+/// List offsets that are equal modulo period_bytes belong to one codeword. Returns for each column
+/// the number of corrupt columns before it, followed by their total.
+std::vector<std::size_t> count_corrupt_columns(const Manifest& manifest, const BlockBody& body,
+                                               std::size_t period_bytes,
+                                               std::span<const std::uint32_t> decoded_indexes) {
   std::vector<ByteSpan> transactions;
   for (const std::uint32_t index : decoded_indexes) {
     transactions.push_back(body.get_transaction(index));
@@ -35,27 +27,49 @@ ColumnSet find_corrupt_columns(const Manifest& manifest, const BlockBody& body,
   compute_transaction_ids(transactions, ids);
   const std::vector<std::uint64_t> short_ids = compute_short_ids(manifest.format, ids);
 
-  std::bitset<kSymbolBytes> correct_bytes, suspect_bytes;
+  enum class ByteState : std::uint8_t { kUnknown, kSuspect, kCorrect };
+  std::vector<ByteState> states(period_bytes);
   auto short_id = short_ids.begin();
   for (const std::uint32_t index : decoded_indexes) {
-    const bool is_correct = *short_id++ == manifest.short_ids[index];
-    (is_correct ? correct_bytes : suspect_bytes) |= get_occupied_columns<1>(body, index);
+    const auto state =
+        *short_id++ == manifest.short_ids[index] ? ByteState::kCorrect : ByteState::kSuspect;
+    std::size_t offset = (body.offsets[index] + kLengthPrefixBytes) % period_bytes;
+    for (auto count = std::min(period_bytes, body.get_transaction(index).size()); count > 0;
+         --count) {
+      states[offset] = std::max(states[offset], state);
+      if (++offset == period_bytes) offset = 0;
+    }
   }
-  ColumnSet columns;
-  for (std::size_t offset = 0; offset < kSymbolBytes; ++offset) {
-    if (suspect_bytes[offset] && !correct_bytes[offset]) columns.set(offset / kErrorColumnBytes);
+  std::vector<std::size_t> counts(period_bytes / kErrorColumnBytes + 1);
+  for (std::size_t offset = 0; offset < period_bytes; ++offset) {
+    if (states[offset] == ByteState::kSuspect) counts[offset / kErrorColumnBytes + 1] = 1;
   }
-  return columns;
+  std::partial_sum(counts.begin(), counts.end(), counts.begin());
+  return counts;
+}
+
+/// Returns the number of columns that are either corrupt or occupied by the transaction, not both.
+std::size_t get_column_distance(std::span<const std::size_t> corrupt_counts, const BlockBody& body,
+                                std::size_t index) {
+  const std::size_t column_count = corrupt_counts.size() - 1;
+  const std::size_t begin = (body.offsets[index] + kLengthPrefixBytes) / kErrorColumnBytes;
+  const std::size_t end = std::min(begin + column_count,
+                                   divide_rounding_up(body.offsets[index + 1], kErrorColumnBytes));
+  const auto count_before = [&](std::size_t column) {
+    return column / column_count * corrupt_counts.back() + corrupt_counts[column % column_count];
+  };
+  return corrupt_counts.back() + end - begin - 2 * (count_before(end) - count_before(begin));
 }
 
 }  // namespace
 
 std::vector<std::uint32_t> find_false_match_candidates(
-    const PartialBlock& partial_block, const BlockBody& body,
+    const PartialBlock& partial_block, const BlockBody& body, CodeKind code,
     std::span<const std::uint32_t> decoded_indexes) {
-  const ColumnSet corrupt_columns =
-      find_corrupt_columns(*partial_block.get_manifest(), body, decoded_indexes);
-  if (corrupt_columns.none()) return {};
+  const std::vector<std::size_t> corrupt_counts = count_corrupt_columns(
+      *partial_block.get_manifest(), body,
+      get_segment_count(code, body.get_list().size()) * kSymbolBytes, decoded_indexes);
+  if (corrupt_counts.back() == 0) return {};
 
   std::vector<std::uint32_t> candidates;
   std::size_t min_distance = kMaxColumnDistance;
@@ -65,8 +79,7 @@ std::vector<std::uint32_t> find_false_match_candidates(
     if (chunk.is_verified()) continue;
     visit_set_bits(chunk.get_matched_mask(), [&](std::size_t index) {
       index += chunk_index * kChunkTransactionCount;
-      const std::size_t distance =
-          (get_occupied_columns<kErrorColumnBytes>(body, index) ^ corrupt_columns).count();
+      const std::size_t distance = get_column_distance(corrupt_counts, body, index);
       if (distance > min_distance) return;
       if (distance < std::exchange(min_distance, distance)) candidates.clear();
       candidates.push_back(index);

@@ -15,6 +15,9 @@ constexpr std::size_t kLengthFrameCount = 2;
 constexpr std::size_t kMaxExcessBytes = 4;
 static_assert(kMaxTransactionBytes >> (7 * kMaxExcessBytes) == 0);
 
+/// Added to short_id_bits.
+constexpr unsigned kCheckedFormatFlag = 0x80;
+
 /// A multiple of 8, so that the packed IDs of a task end on a byte boundary.
 constexpr std::size_t kShortIdsPerTask = 8'192;
 
@@ -59,9 +62,21 @@ RecycledVector<std::uint32_t> decompress_lengths(const Header& header, ByteSpan 
   return lengths;
 }
 
+std::size_t get_check_element_bytes(const Header& header, const ShortIdFormat& format) {
+  if (!format.is_checked) return 0;
+  return CheckGeometry(header).column_count * CheckGeometry::kManifestRowCount * sizeof(CheckValue);
+}
+
 }  // namespace
 
-Bytes serialize_manifest(const Block& block, unsigned short_id_bits) {
+CheckMatrix build_check_matrix(const Block& block) {
+  return {CheckGeometry(block.header),
+          compute_check_values(block.block_id, block.body.transaction_ids)};
+}
+
+Bytes serialize_manifest(const Block& block, const ShortIdFormat& format,
+                         const CheckMatrix* check_matrix) {
+  BLOCKRELAY_CHECK(block.body.get_transaction_count() > 0);
   const BlockBody& body = block.body;
   std::vector<Bytes> sections(divide_rounding_up(body.get_transaction_count(), kShortIdsPerTask) +
                               kLengthFrameCount);
@@ -74,17 +89,26 @@ Bytes serialize_manifest(const Block& block, unsigned short_id_bits) {
     auto ids = std::span(body.transaction_ids)
                    .subspan((task_index - kLengthFrameCount) * kShortIdsPerTask);
     ids = ids.first(std::min(ids.size(), kShortIdsPerTask));
-    sections[task_index] =
-        pack_short_ids(compute_short_ids({block.block_id, short_id_bits}, ids), short_id_bits);
+    sections[task_index] = pack_short_ids(compute_short_ids(format, ids), format.bit_count);
   });
   std::rotate(sections.begin(), sections.begin() + kLengthFrameCount, sections.end());
+  if (format.is_checked) {
+    Bytes& elements =
+        *sections.emplace(sections.begin(), get_check_element_bytes(block.header, format));
+    if (check_matrix) {
+      check_matrix->encode_elements(0, elements);
+    } else {
+      build_check_matrix(block).encode_elements(0, elements);
+    }
+  }
 
   std::size_t manifest_bytes = 1 + sizeof(Hash) * body.chunk_roots.size();
   for (const Bytes& section : sections) manifest_bytes += section.size();
   Bytes manifest;
   manifest.reserve(manifest_bytes);
   WireWriter writer(manifest);
-  writer.write_integer<std::uint8_t>(short_id_bits);
+  writer.write_integer<std::uint8_t>(format.bit_count |
+                                     (format.is_checked ? kCheckedFormatFlag : 0));
   for (const Hash& chunk_root : body.chunk_roots) writer.write_bytes(chunk_root);
   for (const Bytes& section : sections) writer.write_bytes(section);
   return manifest;
@@ -94,10 +118,15 @@ Manifest parse_manifest(const SignedHeader& signed_header, ByteSpan bytes) {
   const Header& header = signed_header.header;
   WireReader reader(bytes);
   Manifest manifest{.format = {signed_header.block_id}};
-  manifest.format.bit_count =
-      check_range("short_id_bits", reader.read_integer<std::uint8_t>("short_id_bits"),
-                  kMinShortIdBits, kMaxShortIdBits);
+  const auto format_byte = reader.read_integer<std::uint8_t>("short_id_bits");
+  manifest.format.is_checked = (format_byte & kCheckedFormatFlag) != 0;
+  manifest.format.bit_count = check_range(
+      "short_id_bits", format_byte & ~kCheckedFormatFlag,
+      manifest.format.is_checked ? kMinCheckedShortIdBits : kMinShortIdBits, kMaxShortIdBits);
   manifest.chunk_roots = read_chunk_roots(reader, header);
+  WireWriter(manifest.check_elements)
+      .write_bytes(
+          reader.read_bytes("check_elements", get_check_element_bytes(header, manifest.format)));
   manifest.short_ids.resize(header.transaction_count);
   read_short_ids_into(reader, manifest.format.bit_count, manifest.short_ids);
   manifest.lengths = decompress_lengths(header, reader.get_remainder());

@@ -36,14 +36,16 @@ std::vector<std::uint32_t> PartialBlock::list_missing_transactions() const {
   return indexes;
 }
 
-void PartialBlock::add_manifest(Manifest manifest,
-                                const std::shared_ptr<const PoolSnapshot>& pool) {
-  const auto matches = match_pool(*pool, manifest.format, manifest.short_ids, manifest.lengths);
+void PartialBlock::add_manifest(Manifest manifest) {
+  changes_.chunk_roots = chunk_roots_ = manifest.chunk_roots;
+  manifest_ = std::move(manifest);
+}
+
+void PartialBlock::add_block_matches(const std::shared_ptr<const PoolSnapshot>& pool,
+                                     std::span<const PoolMatch> matches) {
   std::vector<std::size_t> chunk_indexes(chunks_.size());
   std::iota(chunk_indexes.begin(), chunk_indexes.end(), 0);
   add_matches(chunk_indexes, pool, matches);
-  changes_.chunk_roots = chunk_roots_ = manifest.chunk_roots;
-  manifest_ = std::move(manifest);
 }
 
 void PartialBlock::add_short_ids(std::span<const FetchedShortIds> replies,
@@ -54,7 +56,7 @@ void PartialBlock::add_short_ids(std::span<const FetchedShortIds> replies,
     chunk_indexes.push_back(reply.chunk_index);
     short_ids.insert(short_ids.end(), reply.short_ids.begin(), reply.short_ids.end());
   }
-  add_matches(chunk_indexes, pool, match_pool(*pool, {signed_header_.block_id}, short_ids));
+  add_matches(chunk_indexes, pool, match_pool(*pool, {signed_header_.block_id}, short_ids).matches);
 }
 
 void PartialBlock::add_reply(const FetchedTransactions& reply) {

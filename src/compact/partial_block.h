@@ -43,7 +43,10 @@ class PartialBlock {
 
   /// chunk_roots come from read_chunk_roots, which has verified them.
   void add_chunk_roots(std::vector<Hash> chunk_roots) { chunk_roots_ = std::move(chunk_roots); }
-  void add_manifest(Manifest manifest, const std::shared_ptr<const PoolSnapshot>& pool);
+  void add_manifest(Manifest manifest);
+  /// matches has one entry for each transaction of the block.
+  void add_block_matches(const std::shared_ptr<const PoolSnapshot>& pool,
+                         std::span<const PoolMatch> matches);
   void add_short_ids(std::span<const FetchedShortIds> replies,
                      const std::shared_ptr<const PoolSnapshot>& pool);
   void add_reply(const FetchedTransactions& reply);

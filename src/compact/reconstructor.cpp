@@ -3,9 +3,25 @@
 #include <fmt/core.h>
 
 #include "block/merkle.h"
+#include "compact/id_sample.h"
+#include "compact/match_checker.h"
 
 namespace blockrelay {
 namespace {
+
+/// Returns a lower bound, which lacks the false matches.
+std::size_t count_symbols_for_absent(CodeKind code, const Manifest& manifest,
+                                     std::span<const PoolMatch> matches) {
+  std::vector<ByteRange> ranges;
+  std::size_t offset = 0;
+  for (std::size_t index = 0; index < matches.size(); ++index) {
+    offset += kLengthPrefixBytes + manifest.lengths[index];
+    if (matches[index].segment_index == PoolMatch::kAbsent) {
+      ranges.push_back({offset - manifest.lengths[index], offset});
+    }
+  }
+  return count_required_symbols(code, offset, ranges);
+}
 
 class PartialBlockReconstructor final : public Reconstructor {
  public:
@@ -16,7 +32,8 @@ class PartialBlockReconstructor final : public Reconstructor {
 
  private:
   void decode_manifest(StepInput& input);
-  void decode_body(std::vector<IndexedSymbol> symbols, bool runs_decoder);
+  void check_matches(const StepInput& input);
+  void decode_body(StepInput& input, bool has_kept_all, StepResult& result);
   void check_completion(StepResult& result);
 
   PartialBlock partial_block_;
@@ -24,19 +41,30 @@ class PartialBlockReconstructor final : public Reconstructor {
   RecycledVector<std::uint8_t> manifest_bytes_;
   std::size_t manifest_symbol_count_ = 0;
   std::unique_ptr<Decoder> manifest_decoder_;
+  /// These two exist from a checked manifest until its matches are added.
+  std::optional<MatchChecker> checker_;
+  std::shared_ptr<const PoolSnapshot> checked_pool_;
+  std::size_t unreported_false_match_count_ = 0;
   std::optional<BodyDecoder> body_decoder_;
 };
 
 StepResult PartialBlockReconstructor::run_step(StepInput input) {
+  if (!input.id_sample.empty()) {
+    stream_.sampled_miss_fraction = estimate_miss_fraction(*input.pool, input.id_sample);
+  }
   if (!input.chunk_roots.empty()) partial_block_.add_chunk_roots(std::move(input.chunk_roots));
   for (const FetchedTransactions& reply : input.transactions) partial_block_.add_reply(reply);
   if (!input.manifest_symbols.empty()) decode_manifest(input);
+  if (checker_) check_matches(input);
   if (!input.short_ids.empty()) partial_block_.add_short_ids(input.short_ids, input.pool);
   // The event loop may still be reading an emptied chunk, so only the next step can refill it.
   const bool has_kept_all = partial_block_.verify_complete_chunks();
-  if (body_decoder_) decode_body(std::move(input.body_symbols), input.decodes_body && has_kept_all);
+  StepResult result;
+  if (stream_.object == StreamObject::kBody && !checker_) decode_body(input, has_kept_all, result);
 
-  StepResult result{.changes = partial_block_.take_changes(), .stream = stream_};
+  result.changes = partial_block_.take_changes();
+  result.changes.verification.false_match_count += std::exchange(unreported_false_match_count_, 0);
+  result.stream = stream_;
   check_completion(result);
   return result;
 }
@@ -68,19 +96,46 @@ void PartialBlockReconstructor::decode_manifest(StepInput& input) {
     if (compute_sha256({bytes}) != layout.manifest_hash) {
       throw InputError("the symbols contradict manifest_hash=" + to_hex(layout.manifest_hash));
     }
-    partial_block_.add_manifest(parse_manifest(partial_block_.get_header(), bytes), input.pool);
+    partial_block_.add_manifest(parse_manifest(partial_block_.get_header(), bytes));
   } catch (const InputError&) {
     stream_.has_failed = true;
     return;
   }
-  body_decoder_.emplace(partial_block_, layout.code);
+  stream_.object = StreamObject::kBody;
+  const Manifest& manifest = *partial_block_.get_manifest();
+  MatchCandidates candidates =
+      match_pool(*input.pool, manifest.format, manifest.short_ids, manifest.lengths);
+  if (!manifest.format.is_checked) {
+    return partial_block_.add_block_matches(input.pool, candidates.matches);
+  }
+  stream_.has_check_symbols = true;
+  checked_pool_ = input.pool;
+  checker_.emplace(partial_block_.get_header(), std::move(candidates), manifest.check_elements);
 }
 
-void PartialBlockReconstructor::decode_body(std::vector<IndexedSymbol> symbols, bool runs_decoder) {
+void PartialBlockReconstructor::check_matches(const StepInput& input) {
+  const bool is_first_check = stream_.missing_check_count == 0;
+  if (!is_first_check && input.check_symbols.empty()) return;
+  stream_.missing_check_count = checker_->add_symbols(input.check_symbols);
+  if (stream_.missing_check_count == 0) {
+    partial_block_.add_block_matches(std::exchange(checked_pool_, nullptr),
+                                     checker_->get_matches());
+    unreported_false_match_count_ = checker_->count_false_matches();
+    checker_.reset();
+  } else if (is_first_check) {
+    stream_.required_count = count_symbols_for_absent(
+        input.layout.code, *partial_block_.get_manifest(), checker_->get_matches());
+  }
+}
+
+void PartialBlockReconstructor::decode_body(StepInput& input, bool has_kept_all,
+                                            StepResult& result) {
+  const bool is_first_call = !body_decoder_;
+  if (is_first_call) body_decoder_.emplace(partial_block_, input.layout.code);
   body_decoder_->update_erasures();
-  body_decoder_->add_symbols(std::move(symbols));
-  if (runs_decoder) body_decoder_->decode_symbols();
-  stream_.object = StreamObject::kBody;
+  if (is_first_call) result.partial_list = body_decoder_->share_partial_list();
+  body_decoder_->add_symbols(std::move(input.body_symbols));
+  if (input.decodes_body && has_kept_all) body_decoder_->decode_symbols();
   stream_.required_count = body_decoder_->get_required_count();
   stream_.is_decoder_prepared = body_decoder_->is_prepared();
   stream_.has_failed = body_decoder_->has_failed();

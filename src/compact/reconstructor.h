@@ -11,13 +11,14 @@ struct StepInput {
   StreamLayout layout;
   std::vector<IndexedSymbol> manifest_symbols;
   /// Only after a step has reported the manifest.
-  std::vector<IndexedSymbol> body_symbols;
+  std::vector<IndexedSymbol> body_symbols, check_symbols;
+  Bytes id_sample;
   /// Allows the step to prepare and run the body's decoder.
   bool decodes_body = false;
   std::vector<Hash> chunk_roots;
   std::vector<FetchedShortIds> short_ids;
   std::vector<FetchedTransactions> transactions;
-  /// Set if there are manifest symbols or short IDs.
+  /// Set if there are manifest symbols, short IDs or an ID sample.
   std::shared_ptr<const PoolSnapshot> pool;
 };
 
@@ -25,6 +26,13 @@ struct StreamProgress {
   /// The object that is being decoded, and the total number of symbols that it requires.
   StreamObject object = StreamObject::kManifest;
   std::size_t required_count = 0;
+  /// The manifest is checked, so some body indexes are check symbols, which required_count
+  /// excludes.
+  bool has_check_symbols = false;
+  /// While this is not 0, the matches wait for at least so many further check symbols, the body
+  /// cannot be decoded, and required_count is an estimate.
+  std::size_t missing_check_count = 0;
+  std::optional<double> sampled_miss_fraction;
   bool is_decoder_prepared = false;
   bool has_failed = false;
   std::size_t used_manifest_symbol_count = 0;
@@ -34,6 +42,7 @@ struct StreamProgress {
 struct StepResult {
   PartialBlockChanges changes;
   StreamProgress stream;
+  std::shared_ptr<const PartialList> partial_list;
   BlockPtr block;
   std::string invalid_reason;
   bool is_out_of_memory = false;

@@ -12,6 +12,13 @@ namespace {
 constexpr double kAssumedMissRate = 0.05;
 constexpr double kMinAssumedPoolCount = 600'000;
 constexpr double kMaxFalseMatchProbability = 0.005;
+/// Trades one bit of each checked short ID against 16 bits for each ambiguous match.
+constexpr double kMaxAmbiguousShare = 0.03;
+/// A smaller block would save only a few symbols through check values.
+constexpr std::size_t kMinCheckedTransactionCount = 4'096;
+/// In mean list bytes per transaction. Below this range, check symbols would displace too much of
+/// the body; above it, the manifest is a small share of the stream.
+constexpr std::size_t kMinCheckedEntryBytes = 64, kMaxCheckedEntryBytes = 1'024;
 /// Lengths that share a bucket count as equal, which can only widen the IDs.
 constexpr std::size_t kLengthBucketCount = 4'096;
 
@@ -19,29 +26,61 @@ constexpr std::uint64_t truncate_to_bits(std::uint64_t value, unsigned bit_count
   return value & ((std::uint64_t{1} << bit_count) - 1);
 }
 
+double get_assumed_pool_count(const BlockBody& body, std::size_t pool_transaction_count) {
+  return std::max(
+      {kMinAssumedPoolCount, 2.0 * body.get_transaction_count(), 1.0 * pool_transaction_count});
+}
+
+unsigned round_up_width(double value_count, unsigned min_bit_count) {
+  return static_cast<unsigned>(
+      std::clamp<double>(std::ceil(std::log2(value_count)), min_bit_count, kMaxShortIdBits));
+}
+
 }  // namespace
 
-unsigned choose_short_id_bits(const BlockBody& body) {
+double get_equal_length_probability(const BlockBody& body) {
   const std::size_t count = body.get_transaction_count();
   std::array<std::uint32_t, kLengthBucketCount> histogram{};
   for (std::size_t index = 0; index < count; ++index) {
     ++histogram[body.get_transaction(index).size() % kLengthBucketCount];
   }
-  // The expected number of the block's transactions that have the length of one pool entry.
-  double equal_length_count = 0;
+  double probability = 0;
   for (const double frequency : histogram) {
-    if (frequency > 0) equal_length_count += frequency * frequency / count;
+    if (frequency > 0) probability += frequency * frequency / count / count;
   }
-  const double pair_count =
-      std::max(kMinAssumedPoolCount, 2.0 * count) * equal_length_count * kAssumedMissRate;
-  return static_cast<unsigned>(
-      std::clamp<double>(std::ceil(std::log2(pair_count / kMaxFalseMatchProbability)),
-                         kMinShortIdBits, kMaxShortIdBits));
+  return probability;
+}
+
+unsigned choose_short_id_bits(const BlockBody& body, std::size_t pool_transaction_count) {
+  const double pair_count = get_assumed_pool_count(body, pool_transaction_count) *
+                            get_equal_length_probability(body) * body.get_transaction_count() *
+                            kAssumedMissRate;
+  return round_up_width(pair_count / kMaxFalseMatchProbability, kMinShortIdBits);
+}
+
+ShortIdFormat choose_short_id_format(const Block& block, std::size_t pool_transaction_count) {
+  const BlockBody& body = block.body;
+  const std::size_t count = body.get_transaction_count(), list_bytes = body.get_list().size();
+  if (count < kMinCheckedTransactionCount || list_bytes < kMinCheckedEntryBytes * count ||
+      list_bytes > kMaxCheckedEntryBytes * count) {
+    return {block.block_id, choose_short_id_bits(body, pool_transaction_count)};
+  }
+  const double equal_length_count =
+      get_assumed_pool_count(body, pool_transaction_count) * get_equal_length_probability(body);
+  return {block.block_id,
+          round_up_width(equal_length_count / kMaxAmbiguousShare, kMinCheckedShortIdBits),
+          /*is_checked=*/true};
 }
 
 std::vector<std::uint64_t> compute_short_ids(const ShortIdFormat& format,
                                              std::span<const Hash> transaction_ids) {
   std::vector<std::uint64_t> short_ids(transaction_ids.size());
+  if (format.is_checked) {
+    std::ranges::transform(transaction_ids, short_ids.begin(), [&](const Hash& id) {
+      return compute_checked_short_id(format, get_id_prefix(id));
+    });
+    return short_ids;
+  }
   KeyedHasher(format.block_id).hash_ids(transaction_ids, short_ids);
   for (std::uint64_t& short_id : short_ids) short_id = truncate_to_bits(short_id, format.bit_count);
   return short_ids;

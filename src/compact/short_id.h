@@ -1,11 +1,12 @@
 // Short IDs: truncated keyed hashes of transaction IDs.
 #pragma once
 
-#include "block/block.h"
+#include "pool/pool_snapshot.h"
 
 namespace blockrelay {
 
 constexpr unsigned kMinShortIdBits = 24;
+constexpr unsigned kMinCheckedShortIdBits = 12;
 constexpr unsigned kMaxShortIdBits = 48;
 
 /// The short IDs of one block. The block ID commits to the transactions, so nobody can prepare a
@@ -13,11 +14,26 @@ constexpr unsigned kMaxShortIdBits = 48;
 struct ShortIdFormat {
   BlockId block_id{};
   unsigned bit_count = kMaxShortIdBits;
+  /// Check values (check_code.h) cover the whole ID, so the short ID hashes only its first 8 bytes.
+  bool is_checked = false;
 };
 
 /// Returns the lowest width at which a node with a large pool has a false match in body with a
 /// probability below 0.5%. A match needs an equal length too, so diverse lengths save bits.
-unsigned choose_short_id_bits(const BlockBody& body);
+unsigned choose_short_id_bits(const BlockBody& body, std::size_t pool_transaction_count = 0);
+/// Returns the format that takes the fewest bytes for pools like the producer's, which has
+/// pool_transaction_count entries.
+ShortIdFormat choose_short_id_format(const Block& block, std::size_t pool_transaction_count = 0);
+/// Returns the probability that two random transactions of body have the same length.
+double get_equal_length_probability(const BlockBody& body);
+
+/// Multiply-shift hashing, with bytes 16 to 23 of the block ID as the odd multiplier.
+inline std::uint64_t compute_checked_short_id(const ShortIdFormat& format,
+                                              std::uint64_t id_prefix) {
+  std::uint64_t multiplier = 0;
+  std::memcpy(&multiplier, &format.block_id[16], sizeof(multiplier));
+  return id_prefix * (multiplier | 1) >> (64 - format.bit_count);
+}
 
 std::vector<std::uint64_t> compute_short_ids(const ShortIdFormat& format,
                                              std::span<const Hash> transaction_ids);

@@ -9,6 +9,11 @@ namespace blockrelay {
 /// The two erasure-coded objects of a block. The body is the transaction list.
 enum class StreamObject : std::uint8_t { kManifest, kBody };
 
+struct IndexedSymbol {
+  std::size_t index;
+  SharedBytes symbol;
+};
+
 struct StreamLayout {
   CodeKind code = CodeKind::kReedSolomon;
   std::uint32_t manifest_bytes = 0;

@@ -16,7 +16,7 @@ constexpr std::size_t kMaxPreparationCount = 2;
 }  // namespace
 
 SymbolQueue::SymbolQueue(const Header& header)
-    : body_{.row_count = get_row_count(header.get_list_bytes())} {}
+    : check_geometry_(header), body_{.row_count = get_row_count(header.get_list_bytes())} {}
 
 void SymbolQueue::start_stream(const StreamLayout& layout) {
   layout_ = layout;
@@ -28,6 +28,11 @@ void SymbolQueue::add_symbol(StreamObject object, IndexedSymbol symbol) {
   const std::size_t max_count = 2 * queue.row_count + kSymbolCountMargin;
   if (progress_.has_failed || object < progress_.object || queue.received_count >= max_count ||
       symbol.index >= kMaxIndexFactor * max_count) {
+    return;
+  }
+  if (progress_.has_check_symbols && check_geometry_.is_check_symbol(symbol.index)) {
+    ++checks_.received_count;
+    if (progress_.missing_check_count > 0) checks_.symbols.push_back(std::move(symbol));
     return;
   }
   ++queue.received_count;
@@ -46,6 +51,11 @@ bool SymbolQueue::fill_step_input(StepInput& input) {
     input.manifest_symbols = std::exchange(manifest_.symbols, {});
     return !input.manifest_symbols.empty();
   }
+  if (progress_.missing_check_count > 0) {
+    if (checks_.symbols.size() < progress_.missing_check_count) return false;
+    input.check_symbols = std::exchange(checks_.symbols, {});
+    return true;
+  }
   // Fetched transactions change the erasures, and more of them are probably in flight.
   if (phase == SymbolDemand::Phase::kAwaitingBody && input.transactions.empty()) {
     if (progress_.is_decoder_prepared) {
@@ -61,8 +71,18 @@ bool SymbolQueue::fill_step_input(StepInput& input) {
 }
 
 void SymbolQueue::handle_step_result(const StreamProgress& progress) {
+  if (progress.has_check_symbols && !progress_.has_check_symbols) separate_check_symbols();
   progress_ = progress;
   if (progress.object == StreamObject::kBody) manifest_.symbols.clear();
+}
+
+void SymbolQueue::separate_check_symbols() {
+  const auto is_check_symbol = [this](const IndexedSymbol& symbol) {
+    return check_geometry_.is_check_symbol(symbol.index);
+  };
+  std::ranges::copy_if(body_.symbols, std::back_inserter(checks_.symbols), is_check_symbol);
+  checks_.received_count = std::erase_if(body_.symbols, is_check_symbol);
+  body_.received_count -= checks_.received_count;
 }
 
 SymbolDemand SymbolQueue::get_demand() const {
@@ -70,12 +90,24 @@ SymbolDemand SymbolQueue::get_demand() const {
   if (progress_.has_failed) return {Phase::kFailed};
   const std::size_t required_count = progress_.required_count;
   if (progress_.object == StreamObject::kBody) {
-    return {body_.received_count < required_count ? Phase::kAwaitingBody : Phase::kDecoding,
-            required_count};
+    std::size_t missing_count = required_count - std::min(required_count, body_.received_count);
+    std::size_t used_count = required_count - missing_count + checks_.received_count;
+    if (progress_.has_check_symbols) {
+      const std::size_t stride = check_geometry_.symbol_stride;
+      missing_count += missing_count / stride;
+      if (checks_.symbols.size() < progress_.missing_check_count) {
+        used_count = body_.received_count + checks_.received_count;
+        missing_count = std::max(missing_count,
+                                 (progress_.missing_check_count - checks_.symbols.size()) * stride);
+      }
+    }
+    return {missing_count > 0 ? Phase::kAwaitingBody : Phase::kDecoding, used_count + missing_count,
+            progress_.sampled_miss_fraction};
   }
   const bool has_manifest_symbols =
       manifest_.received_count >= std::max({std::size_t{1}, manifest_.row_count, required_count});
-  return {has_manifest_symbols ? Phase::kMatching : Phase::kAwaitingManifest};
+  return {has_manifest_symbols ? Phase::kMatching : Phase::kAwaitingManifest, 0,
+          progress_.sampled_miss_fraction};
 }
 
 /// Preparation costs most of the decoding, and is wasted if a fetch supplies the transactions.

@@ -25,10 +25,13 @@ class SymbolQueue {
     std::vector<IndexedSymbol> symbols;
   };
 
+  void separate_check_symbols();
   bool should_prepare_decoder() const;
 
   StreamLayout layout_;
-  ObjectQueue manifest_, body_;
+  CheckGeometry check_geometry_;
+  /// Check symbols are in body_ until the manifest shows that the block has any.
+  ObjectQueue manifest_, body_, checks_;
   StreamProgress progress_;
   std::size_t preparation_count_ = 0;
 };

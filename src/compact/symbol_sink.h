@@ -1,6 +1,8 @@
 // The stream's view of a block that is being reconstructed.
 #pragma once
 
+#include <optional>
+
 #include "base/clock.h"
 #include "compact/stream_layout.h"
 
@@ -18,6 +20,8 @@ struct SymbolDemand {
   /// The total number of distinct body symbols, including those added. Valid from kAwaitingBody
   /// on. It can rise (redundant symbols) and fall (fetched transactions).
   std::size_t required_body_count = 0;
+  /// The share of the body that the pool lacks, as estimated by the job of add_sample.
+  std::optional<double> sampled_miss_fraction;
 };
 
 /// Every call returns in microseconds; computation runs in jobs. Thread safety: event loop only.
@@ -26,6 +30,8 @@ class SymbolSink {
   virtual ~SymbolSink() = default;
   /// Precedes add_symbol. Called at most once.
   virtual void start_stream(TimePoint now, const StreamLayout& layout) = 0;
+  /// sample is an authenticated BlockEncoder::get_sample. A malformed or late one is ignored.
+  virtual void add_sample(TimePoint /*now*/, ByteSpan /*sample*/) {}
   /// symbol is authenticated and is not a duplicate. Body symbols may precede the manifest.
   virtual void add_symbol(TimePoint now, StreamObject object, std::size_t symbol_index,
                           const SharedBytes& symbol) = 0;

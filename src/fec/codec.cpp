@@ -97,6 +97,10 @@ class SegmentedDecoder final : public Decoder {
 
 }  // namespace
 
+std::size_t get_segment_count(CodeKind code, std::size_t object_bytes) {
+  return get_layout(code, object_bytes).get_segment_count();
+}
+
 std::size_t get_max_symbol_count(CodeKind code, std::size_t object_bytes) {
   const std::size_t segment_count = get_layout(code, object_bytes).get_segment_count();
   return std::min<std::size_t>(segment_count * get_segment_code(code).max_symbol_count, INT32_MAX);

@@ -20,6 +20,9 @@ constexpr std::size_t get_row_count(std::size_t object_bytes) {
   return divide_rounding_up(object_bytes, kSymbolBytes);
 }
 
+/// Rows whose indexes are equal modulo this count are coded together, independently of the others.
+std::size_t get_segment_count(CodeKind code, std::size_t object_bytes);
+
 /// Returns the number of valid symbol indexes, which is at least 32,768.
 std::size_t get_max_symbol_count(CodeKind code, std::size_t object_bytes);
 

@@ -5,6 +5,7 @@ namespace blockrelay {
 PoolArena::PoolArena(std::size_t capacity_bytes)
     : buffer_(capacity_bytes),
       boundary_buffer_((capacity_bytes / (sizeof(Hash) + 1) + 1) * sizeof(std::uint32_t)),
+      prefix_buffer_(2 * boundary_buffer_.size()),
       boundaries_(boundary_buffer_.get_span<std::uint32_t>()) {
   boundaries_[0] = static_cast<std::uint32_t>(capacity_bytes);
   is_live_.reserve(boundaries_.size());
@@ -16,6 +17,7 @@ std::uint32_t PoolArena::append_entry(const Hash& id, ByteSpan transaction) {
   boundaries_[index + 1] = boundaries_[index] - static_cast<std::uint32_t>(transaction.size());
   std::copy(transaction.begin(), transaction.end(), buffer_.data() + boundaries_[index + 1]);
   buffer_.get_span<Hash>()[index] = id;
+  prefix_buffer_.get_span<std::uint64_t>()[index] = get_id_prefix(id);
   is_live_.push_back(true);
   live_bytes_ += get_entry_bytes(transaction);
   entry_count_.store(index + 1, std::memory_order_release);
@@ -37,7 +39,8 @@ PoolSegment PoolArena::get_segment() const {
   return {.owner = shared_from_this(),
           .ids = buffer_.get_span<Hash>().first(get_entry_count()),
           .boundaries = boundaries_.data(),
-          .data = buffer_.data()};
+          .data = buffer_.data(),
+          .id_prefixes = prefix_buffer_.get_span<std::uint64_t>().data()};
 }
 
 }  // namespace blockrelay

@@ -45,7 +45,7 @@ class PoolArena : public std::enable_shared_from_this<PoolArena> {
  private:
   PageBuffer buffer_;
   /// Sized for one-byte transactions; only the used part becomes resident.
-  PageBuffer boundary_buffer_;
+  PageBuffer boundary_buffer_, prefix_buffer_;
   std::span<std::uint32_t> boundaries_;
   std::atomic<std::uint32_t> entry_count_ = 0;
   std::vector<bool> is_live_;

@@ -2,11 +2,19 @@
 #pragma once
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/check.h"
 #include "block/block.h"
 
 namespace blockrelay {
+
+/// Returns the first 8 bytes of id as a little-endian integer.
+inline std::uint64_t get_id_prefix(const Hash& id) {
+  std::uint64_t prefix = 0;
+  std::memcpy(&prefix, id.data(), sizeof(prefix));
+  return prefix;
+}
 
 /// A run of transactions whose IDs are contiguous. It remains valid and unchanged while a copy of
 /// it exists, and any thread may read it without a lock.
@@ -18,6 +26,12 @@ struct PoolSegment {
   const std::uint32_t* boundaries = nullptr;
   const std::uint8_t* data = nullptr;
   std::size_t prefix_bytes = 0;
+  /// Null, or get_id_prefix of each ID, so that a scan reads a quarter of the memory.
+  const std::uint64_t* id_prefixes = nullptr;
+
+  std::uint64_t get_entry_prefix(std::size_t index) const {
+    return id_prefixes ? id_prefixes[index] : get_id_prefix(ids[index]);
+  }
 
   /// Returns the transaction whose ID is ids[index], without accessing its bytes.
   ByteSpan get_transaction(std::size_t index) const {
@@ -29,6 +43,12 @@ struct PoolSegment {
 /// Contains every transaction that was in the pool when the snapshot was taken. It may also contain
 /// removed and evicted transactions, and therefore the same ID more than once.
 using PoolSnapshot = std::vector<PoolSegment>;
+
+inline std::size_t count_entries(const PoolSnapshot& pool) {
+  std::size_t entry_count = 0;
+  for (const PoolSegment& segment : pool) entry_count += segment.ids.size();
+  return entry_count;
+}
 
 /// Presents a block's transactions as a segment, so that its competitors can be matched against it.
 inline PoolSegment make_block_segment(const BlockPtr& block) {

@@ -68,9 +68,7 @@ class TransactionPool::State {
   /// Multiply-shift hashing with a secret multiplier, because anyone can choose transactions whose
   /// IDs share a prefix.
   PoolIndexKey make_key(const Hash& id) const {
-    std::uint64_t prefix = 0;
-    std::memcpy(&prefix, id.data(), sizeof(prefix));
-    return {id, static_cast<std::uint32_t>(prefix * hash_multiplier_ >> 32)};
+    return {id, static_cast<std::uint32_t>(get_id_prefix(id) * hash_multiplier_ >> 32)};
   }
 
   std::size_t get_used_bytes() const {

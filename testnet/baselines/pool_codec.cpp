@@ -16,7 +16,7 @@ class PoolDecoder final : public BaselineDecoder {
     WireReader reader(payload);
     const std::vector<std::uint64_t> short_ids =
         read_short_ids(reader, header_.header.transaction_count, kMaxShortIdBits);
-    matches_ = match_pool(pool_, {.block_id = header_.block_id}, short_ids);
+    matches_ = match_pool(pool_, {.block_id = header_.block_id}, short_ids).matches;
     std::vector<std::uint32_t> missing_indexes;
     for (std::uint32_t index = 0; index < matches_.size(); ++index) {
       if (!matches_[index].is_found()) missing_indexes.push_back(index);

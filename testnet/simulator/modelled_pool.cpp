@@ -1,6 +1,7 @@
+#include <map>
 #include <numeric>
-#include <set>
 
+#include "block/transaction_list.h"
 #include "compact/short_id.h"
 #include "testnet/simulator/modelled_reconstructor.h"
 #include "testnet/simulator/node_pool.h"
@@ -28,16 +29,24 @@ class ModelledPool final : public NodePool, private BaselineCodec {
       : workload_(workload), node_(node), catalog_(catalog) {}
 
   void apply_update(const PoolUpdate& update) override {
-    for (const WorkloadBlockPtr& block : update.removed_blocks) ordinals_.erase(block->ordinal);
-    for (const WorkloadBlockPtr& block : update.added_blocks) ordinals_.insert(block->ordinal);
-    has_unrelated_transactions_ |= !update.unrelated_list.bytes.empty();
+    for (const WorkloadBlockPtr& block : update.removed_blocks) entry_counts_.erase(block->ordinal);
+    for (const WorkloadBlockPtr& block : update.added_blocks) {
+      entry_counts_[block->ordinal] = block->get_count();
+    }
+    unrelated_count_ += parse_transaction_list(update.unrelated_list.bytes).size();
   }
 
-  /// The model reads no snapshot, but the fetch depends on whether it is empty.
+  /// Has only the size of the real pool, plus its misses.
   PoolSnapshot get_snapshot() const override {
-    static constexpr std::array<Hash, 1> kPlaceholderIds{};
-    if (ordinals_.empty() && !has_unrelated_transactions_) return {};
-    return {{.ids = kPlaceholderIds}};
+    static const PageBuffer placeholder_ids(sizeof(Hash) << 18);
+    std::size_t entry_count = unrelated_count_;
+    for (const auto& [ordinal, count] : entry_counts_) entry_count += count;
+    PoolSnapshot snapshot;
+    for (const auto ids = placeholder_ids.get_span<const Hash>(); entry_count > 0;) {
+      snapshot.push_back({.ids = ids.first(std::min(entry_count, ids.size()))});
+      entry_count -= snapshot.back().ids.size();
+    }
+    return snapshot;
   }
 
   std::unique_ptr<BlockAssembly> create_assembly(const SignedHeader& header,
@@ -79,7 +88,7 @@ class ModelledPool final : public NodePool, private BaselineCodec {
 
   GetMissingIndexes bind_missing_indexes(const CatalogEntry& entry) const {
     return [this, &block = *entry.workload_block] {
-      if (ordinals_.contains(block.ordinal)) return workload_.get_missing_indexes(block, node_);
+      if (entry_counts_.contains(block.ordinal)) return workload_.get_missing_indexes(block, node_);
       std::vector<std::uint32_t> indexes(block.get_count());
       std::iota(indexes.begin(), indexes.end(), 0);
       return indexes;
@@ -90,8 +99,8 @@ class ModelledPool final : public NodePool, private BaselineCodec {
   NodeIndex node_;
   BlockCatalog& catalog_;
   /// The blocks for which the pool has been filled.
-  std::set<BlockOrdinal> ordinals_;
-  bool has_unrelated_transactions_ = false;
+  std::map<BlockOrdinal, std::size_t> entry_counts_;
+  std::size_t unrelated_count_ = 0;
 };
 
 }  // namespace

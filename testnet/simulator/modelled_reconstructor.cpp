@@ -1,5 +1,8 @@
 #include "testnet/simulator/modelled_reconstructor.h"
 
+#include "compact/id_sample.h"
+#include "testnet/simulator/modelled_match_checker.h"
+
 namespace blockrelay::testnet {
 namespace {
 
@@ -19,13 +22,28 @@ class ModelledReconstructor final : public Reconstructor {
     PartialBlockChanges changes;
     has_chunk_roots_ |= !input.chunk_roots.empty();
     for (const FetchedTransactions& reply : input.transactions) add_reply(reply, changes);
-    if (!input.manifest_symbols.empty()) add_manifest(input.layout, changes);
+    if (!input.manifest_symbols.empty()) add_manifest(input, changes);
+    if (!input.id_sample.empty()) add_sample(input.id_sample);
+    const bool had_matches = has_matches_;
+    if (stream_.object == StreamObject::kBody && !has_matches_) check_matches(input, changes);
     for (const FetchedShortIds& reply : input.short_ids) match_chunk(reply.chunk_index, changes);
-    if (stream_.object == StreamObject::kBody) decode_body(input, changes);
+    std::shared_ptr<const PartialList> partial_list;
+    if (has_matches_ && (!had_matches || changes.fetched.count > 0)) {
+      std::vector<ByteRange> ranges = list_erased_ranges();
+      stream_.required_count =
+          count_required_symbols(input.layout.code, body_.get_list().size(), ranges);
+      stream_.is_decoder_prepared = false;
+      if (!had_matches && is_partial_list_useful(stream_.required_count, body_.get_list().size())) {
+        partial_list = std::make_shared<PartialList>(
+            PartialList{{entry_.block, body_.get_list()}, std::move(ranges)});
+      }
+    }
+    if (has_matches_) decode_body(input);
 
     const bool is_complete = report_changed_chunks(changes);
     return {.changes = std::move(changes),
             .stream = stream_,
+            .partial_list = std::move(partial_list),
             .block = is_complete ? entry_.block : nullptr};
   }
 
@@ -64,20 +82,56 @@ class ModelledReconstructor final : public Reconstructor {
     }
   }
 
-  void add_manifest(const StreamLayout& layout, PartialBlockChanges& changes) {
+  void add_manifest(const StepInput& input, PartialBlockChanges& changes) {
     stream_.object = StreamObject::kBody;
-    stream_.used_manifest_symbol_count = get_row_count(layout.manifest_bytes);
+    stream_.used_manifest_symbol_count = get_row_count(input.layout.manifest_bytes);
     has_chunk_roots_ = true;
     changes.chunk_roots = body_.chunk_roots;
-    for (std::size_t index = 0; index < chunks_.size(); ++index) match_chunk(index, changes);
+    // The producer's pool is assumed to have the size of this node's.
+    const std::size_t pool_entry_count = count_entries(*input.pool);
+    const ShortIdFormat format = choose_short_id_format(*entry_.block, pool_entry_count);
+    stream_.has_check_symbols = format.is_checked;
+    if (format.is_checked)
+      checker_.emplace(*entry_.block, format, pool_entry_count, load_pool_misses());
   }
 
-  void match_chunk(std::size_t chunk_index, PartialBlockChanges& changes) {
+  void add_sample(ByteSpan sample) {
+    std::vector<Hash> missing_ids;
+    for (const std::uint32_t index : load_pool_misses()) {
+      missing_ids.push_back(body_.transaction_ids[index]);
+    }
+    stream_.sampled_miss_fraction =
+        static_cast<double>(count_known_sampled_ids({{.ids = missing_ids}}, sample)) /
+        kSampledIdCount;
+  }
+
+  void check_matches(const StepInput& input, PartialBlockChanges& changes) {
+    if (checker_) stream_.missing_check_count = checker_->add_symbols(input.check_symbols);
+    has_matches_ = stream_.missing_check_count == 0;
+    if (has_matches_) {
+      for (std::size_t index = 0; index < chunks_.size(); ++index) match_chunk(index, changes);
+    } else if (!input.manifest_symbols.empty()) {
+      std::vector<ByteRange> ranges;
+      for (const std::uint32_t index : load_pool_misses()) {
+        ranges.push_back({body_.offsets[index] + kLengthPrefixBytes, body_.offsets[index + 1]});
+      }
+      stream_.required_count =
+          count_required_symbols(input.layout.code, body_.get_list().size(), ranges);
+    }
+  }
+
+  std::span<const std::uint32_t> load_pool_misses() {
     if (get_missing_indexes_) {
-      for (const std::uint32_t index : std::exchange(get_missing_indexes_, {})()) {
+      missing_indexes_ = std::exchange(get_missing_indexes_, {})();
+      for (const std::uint32_t index : missing_indexes_) {
         chunks_[index / kChunkTransactionCount].pool_misses.set(index % kChunkTransactionCount);
       }
     }
+    return missing_indexes_;
+  }
+
+  void match_chunk(std::size_t chunk_index, PartialBlockChanges& changes) {
+    load_pool_misses();
     Chunk& chunk = chunks_[chunk_index];
     chunk.is_changed = chunk.status.has_short_ids = true;
     add_transactions(chunk_index, chunk.status.missing & ~chunk.pool_misses, changes.matched);
@@ -94,12 +148,7 @@ class ModelledReconstructor final : public Reconstructor {
     return ranges;
   }
 
-  void decode_body(const StepInput& input, const PartialBlockChanges& changes) {
-    if (!input.manifest_symbols.empty() || changes.fetched.count > 0) {
-      stream_.required_count =
-          count_required_symbols(input.layout.code, body_.get_list().size(), list_erased_ranges());
-      stream_.is_decoder_prepared = false;
-    }
+  void decode_body(const StepInput& input) {
     body_symbol_count_ += input.body_symbols.size();
     if (!input.decodes_body) return;
     stream_.is_decoder_prepared = true;
@@ -134,6 +183,9 @@ class ModelledReconstructor final : public Reconstructor {
   /// Empty once pool_misses is set.
   GetMissingIndexes get_missing_indexes_;
   std::vector<Chunk> chunks_;
+  std::vector<std::uint32_t> missing_indexes_;
+  std::optional<ModelledMatchChecker> checker_;
+  bool has_matches_ = false;
   bool has_chunk_roots_ = false;
   StreamProgress stream_;
   std::size_t body_symbol_count_ = 0;

@@ -51,6 +51,20 @@ TEST(FalseMatch, IsLocatedWithoutAFetch) {
   }
 }
 
+TEST(FalseMatch, IsLocatedInABlockOfSeveralSegmentsWithoutChangingThePartialList) {
+  TestRandom random(1);
+  auto transactions = make_random_transactions(random, 40'000, 500, 1'500);
+  const BlockPtr block = make_test_block(transactions);
+  Bytes& decoy = transactions[0];
+  decoy = make_random_bytes(random, decoy.size());
+  AssemblyHarness harness(block, make_partial_pool(random, *block, 0.05, {&decoy, 1}));
+  harness.send_manifest(forge_manifest(*block, transactions));
+  harness.satisfy_demand();
+  ASSERT_TRUE(harness.has_source_block() && harness.result.partial_list);
+  EXPECT_TRUE(std::ranges::equal(
+      harness.result.partial_list->list.bytes.subspan(kLengthPrefixBytes, decoy.size()), decoy));
+}
+
 TEST(FalseMatch, SeveralRealCollisionsCostOneChunkEach) {
   TestRandom random(1);
   const BlockPtr block = make_test_block(make_random_transactions(random, 40'000, 32, 32));

@@ -83,6 +83,22 @@ TEST(BlockAssembly, CombinesTooFewSymbolsWithAPartialFetch) {
   EXPECT_LT(statistics.fetched_bytes, statistics.missing_bytes / 2);
 }
 
+TEST(BlockAssembly, SharesTheKnownBytesOfItsListBeforeAnyBodySymbol) {
+  TestRandom random(1);
+  const BlockPtr block = make_random_block(random, 2'000);
+  AssemblyHarness harness(block, make_partial_pool(random, *block, 0.05));
+  harness.send_manifest();
+  ASSERT_TRUE(harness.result.partial_list);
+  const auto& [list, missing_ranges] = *harness.result.partial_list;
+  Bytes saved(list.bytes.begin(), list.bytes.end());
+  harness.satisfy_demand();
+  ASSERT_EQ(harness.result.block->body.get_list().data(), list.bytes.data());
+  for (const auto [begin, end] : missing_ranges) {
+    std::ranges::copy(list.bytes.subspan(begin, end - begin), &saved[begin]);
+  }
+  EXPECT_TRUE(std::ranges::equal(saved, block->body.get_list()));
+}
+
 TEST(BlockAssembly, ReusesTheTransactionsOfACompetitor) {
   TestRandom random(1);
   auto transactions = make_random_transactions(random, 1'000);

@@ -61,7 +61,7 @@ TEST(PoolMatcher, MatchesRepeatedShortIdsAndIgnoresRepeatedPoolEntries) {
   const ShortIdFormat format{block->block_id};
   const auto short_ids = compute_short_ids(format, block->body.transaction_ids);
 
-  const auto matches = match_pool(pool, format, short_ids);
+  const auto matches = match_pool(pool, format, short_ids).matches;
   for (std::size_t index = 0; index < 3; ++index) {
     ASSERT_TRUE(matches[index].is_found());
     EXPECT_EQ(matches[index].get_id(pool), block->body.transaction_ids[index]);
@@ -69,8 +69,8 @@ TEST(PoolMatcher, MatchesRepeatedShortIdsAndIgnoresRepeatedPoolEntries) {
   EXPECT_FALSE(matches[3].is_found());
 
   const std::vector<std::uint32_t> lengths{1, 3, 1, 1};
-  EXPECT_TRUE(match_pool(pool, format, short_ids, lengths)[2].is_found());
-  EXPECT_FALSE(match_pool(pool, format, short_ids, lengths)[1].is_found());
+  EXPECT_TRUE(match_pool(pool, format, short_ids, lengths).matches[2].is_found());
+  EXPECT_FALSE(match_pool(pool, format, short_ids, lengths).matches[1].is_found());
 }
 
 TEST(PoolMatcher, ReportsCollidingPoolEntriesAsAmbiguous) {
@@ -79,7 +79,7 @@ TEST(PoolMatcher, ReportsCollidingPoolEntriesAsAmbiguous) {
   const PoolSnapshot pool{make_block_segment(block)};
   const ShortIdFormat format{block->block_id, kMinShortIdBits};
   const auto short_ids = compute_short_ids(format, block->body.transaction_ids);
-  const auto matches = match_pool(pool, format, short_ids);
+  const auto matches = match_pool(pool, format, short_ids).matches;
   std::size_t ambiguous_count = 0;
   for (std::size_t index = 0; index < matches.size(); ++index) {
     if (matches[index].is_found()) {

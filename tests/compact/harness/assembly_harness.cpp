@@ -24,6 +24,7 @@ AssemblyHarness::AssemblyHarness(BlockPtr block, PoolSnapshot pool, CodeKind cod
     : source_block(std::move(block)), code(code), streamed_list(source_block->body.get_list()) {
   const auto record_update = [this](TimePoint, AssemblyUpdate update) {
     std::ranges::copy(result.faulty_sources, std::back_inserter(update.faulty_sources));
+    if (result.partial_list) update.partial_list = result.partial_list;
     result = std::move(update);
   };
   assembly = create_block_assembly(*source_block, {this, [pool] { return pool; }, record_update});

@@ -1,0 +1,16 @@
+// A transaction list whose known bytes can be saved while the others are still in transit.
+#pragma once
+
+#include "fec/codec.h"
+
+namespace blockrelay {
+
+/// It is part of the verified block if, and only if, that block's list has the same address.
+struct PartialList {
+  /// Only the bytes outside missing_ranges are immutable and may be read.
+  SharedBytes list;
+  /// Sorted and disjoint.
+  std::vector<ByteRange> missing_ranges;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,54 @@
+#include "compact/id_sample.h"
+
+#include <cmath>
+
+#include "compact/short_id.h"
+
+namespace blockrelay {
+namespace {
+
+constexpr std::uint64_t kSampledValueCount = 1 << 8 * kSampledIdBytes;
+
+}  // namespace
+
+Bytes build_id_sample(const BlockBody& body) {
+  BLOCKRELAY_CHECK(body.get_transaction_count() > 0);
+  Bytes sample;
+  for (std::size_t index = 0; index < kSampledIdCount; ++index) {
+    const std::size_t offset = (2 * index + 1) * body.get_list().size() / (2 * kSampledIdCount);
+    const Hash& id = body.transaction_ids[std::ranges::upper_bound(body.offsets, offset) -
+                                          body.offsets.begin() - 1];
+    WireWriter(sample).write_bytes(ByteSpan(id).first(kSampledIdBytes));
+  }
+  return sample;
+}
+
+std::size_t count_known_sampled_ids(const PoolSnapshot& pool, ByteSpan sample) {
+  WireReader reader(sample);
+  auto values = read_short_ids(reader, sample.size() / kSampledIdBytes, 8 * kSampledIdBytes);
+  const std::size_t sampled_count = values.size();
+  std::ranges::sort(values);
+  std::array<bool, 32 << 10> filter{};  // Fits the L1 cache, and excludes 99% of a pool.
+  for (const std::uint64_t value : values) filter[value % filter.size()] = true;
+  for (const PoolSegment& segment : pool) {
+    for (std::size_t index = 0; index < segment.ids.size(); ++index) {
+      const std::uint64_t prefix = segment.get_entry_prefix(index);
+      if (!filter[prefix % filter.size()]) [[likely]]
+        continue;
+      const auto [begin, end] =
+          std::equal_range(values.begin(), values.end(), prefix % kSampledValueCount);
+      values.erase(begin, end);
+    }
+  }
+  return sampled_count - values.size();
+}
+
+double estimate_miss_fraction(const PoolSnapshot& pool, ByteSpan sample) {
+  const std::size_t sampled_count = sample.size() / kSampledIdBytes;
+  const double unknown_count = sampled_count - count_known_sampled_ids(pool, sample);
+  // A miss goes unnoticed if an unrelated entry has its prefix.
+  const double detection_probability = std::exp(-1.0 * count_entries(pool) / kSampledValueCount);
+  return std::min(1.0, unknown_count / sampled_count / detection_probability);
+}
+
+}  // namespace blockrelay
