@@ -20,35 +20,59 @@ std::unique_ptr<File> create_block_file(FileSystem& file_system) {
   return file_system.open_file("/data/block", OpenMode::kReadWrite);
 }
 
-std::vector<Bytes> make_block_file_seeds() {
+Bytes make_block_file(bool has_extents) {
   MemoryFileSystem file_system(1);
   const auto file = create_block_file(file_system);
-  write_block_file(*file, *get_seed_block());
+  const Block& block = *get_seed_block();
+  if (ExtentFileWriter writer; has_extents) {
+    writer.append_bytes(*file, std::array{block.body.get_list().subspan(2, 3)});
+    writer.finish_file(*file, block, std::array{ListExtent{2, 0, 3}});
+  } else {
+    write_block_file(*file, block);
+  }
   Bytes contents(file->get_size());
   file->read_bytes(0, contents);
-  return {contents};
+  return contents;
 }
 
-/// Checks the metadata checksum of a file that the reader has accepted with header, and returns
-/// whether the metadata differs from the seed's. libFuzzer sees the operands of comparisons, so it
-/// can forge a checksum. The result is another valid file, not a damaged one.
-bool has_rewritten_metadata(ByteSpan input, const SignedHeader& header) {
+std::vector<Bytes> make_block_file_seeds() {
+  return {make_block_file(/*has_extents=*/false), make_block_file(/*has_extents=*/true)};
+}
+
+/// Returns the metadata of a file that the reader has accepted with header, and checks its
+/// checksum.
+Bytes extract_metadata(ByteSpan input, const SignedHeader& header) {
   constexpr std::size_t kMagicBytes = 20, kChunkEntryBytes = 36, kSegmentBytes = 16 << 10;
   Bytes header_bytes;
   WireWriter writer(header_bytes);
   write_signed_header(writer, header);
   WireReader reader(input);
-  const ByteSpan metadata = reader.read_bytes(
-      "metadata", kMagicBytes + header_bytes.size() +
-                      kChunkEntryBytes * get_chunk_count(header.header.transaction_count) +
-                      sizeof(std::uint64_t) *
-                          divide_rounding_up(header.header.get_list_bytes(), kSegmentBytes));
+  reader.read_bytes("header", kMagicBytes + header_bytes.size());
+  const bool has_extents = input[kMagicBytes - 2] == '2';
+  const std::size_t data_bytes = has_extents ? reader.read_integer<std::uint32_t>("data_bytes")
+                                             : header.header.get_list_bytes();
+  const std::size_t extent_count =
+      has_extents ? reader.read_integer<std::uint32_t>("extent_count") : 0;
+  Bytes metadata = copy_bytes(input.first(input.size() - reader.get_remainder().size()));
+  if (has_extents) reader.read_bytes("data", PageBuffer::kPageBytes + data_bytes - metadata.size());
+  WireWriter(metadata).write_bytes(reader.read_bytes(
+      "tables",
+      kChunkEntryBytes * get_chunk_count(header.header.transaction_count) +
+          sizeof(std::uint64_t) * (extent_count + divide_rounding_up(data_bytes, kSegmentBytes))));
   check_property(reader.read_integer<std::uint64_t>("checksum") ==
                      XXH3_64bits(metadata.data(), metadata.size()),
                  "accepted metadata has its checksum");
-  static const Bytes seed = make_block_file_seeds().front();
-  return metadata.size() > seed.size() ||
-         !std::equal(metadata.begin(), metadata.end(), seed.begin());
+  return metadata;
+}
+
+/// libFuzzer sees the operands of comparisons, so it can forge a checksum. The result is another
+/// valid file, not a damaged one.
+bool has_rewritten_metadata(ByteSpan input, const SignedHeader& header) {
+  static const std::vector<Bytes> seeds = make_block_file_seeds();
+  const Bytes metadata = extract_metadata(input, header);
+  return std::ranges::none_of(seeds, [&](const Bytes& seed) {
+    return extract_metadata(seed, *get_seed_block()) == metadata;
+  });
 }
 
 void check_block_file_input(ByteSpan input) {

@@ -23,12 +23,49 @@ void save_blocks(benchmark::State& state) {
   }
 }
 
-/// Times read, which returns a byte count, on a 32 MB block in the page cache.
+/// Times the work after a block's last symbol, and reports the early write as early_ms. The
+/// arguments are the transaction count and the percentage of misses.
+void save_after_early_write(benchmark::State& state) {
+  const TemporaryDirectory directory;
+  DiskBlockStore store(make_store_options(directory.get_path()));
+  const auto block = std::const_pointer_cast<Block>(make_chain(1, state.range(0))[0]);
+  TestRandom random(1);
+  const KnownParts known = select_known_parts(random, *block, static_cast<int>(state.range(1)));
+  SignedHeader& header = *block;
+  std::chrono::duration<double, std::milli> early_duration{};
+  std::clock_t early_cpu_time = 0;
+  for (auto _ : state) {
+    state.PauseTiming();
+    ++header.header.height;
+    header = sign_header(header.header, make_test_key());
+    const auto start_time = std::chrono::steady_clock::now();
+    early_cpu_time -= std::clock();
+    const auto early_write = store.begin_early_write();
+    early_write->append_bytes(known.parts);
+    early_cpu_time += std::clock();
+    early_duration += std::chrono::steady_clock::now() - start_time;
+    state.ResumeTiming();
+    store.finish_early_write(block, *early_write, known.extents);
+    store.append_events(std::array{make_event(BlockState::kHeld, header)}, {&header, 1});
+  }
+  state.counters["early_ms"] = {early_duration.count(), benchmark::Counter::kAvgIterations};
+  state.counters["early_cpu_ms"] = {1e3 * static_cast<double>(early_cpu_time) / CLOCKS_PER_SEC,
+                                    benchmark::Counter::kAvgIterations};
+}
+
+/// Times read, which returns a byte count, on a 32 MB block in the page cache. If the argument is
+/// 1, the block had an early write with 5% misses.
 void run_reads(benchmark::State& state, const auto& read) {
   const TemporaryDirectory directory;
   DiskBlockStore store(make_store_options(directory.get_path()));
   static const BlockPtr block = make_chain(1, 150'000)[0];
   save_block(store, block);
+  if (TestRandom random(1); state.range(0)) {
+    const KnownParts known = select_known_parts(random, *block, 5);
+    const auto early_write = store.begin_early_write();
+    early_write->append_bytes(known.parts);
+    store.finish_early_write(block, *early_write, known.extents);
+  }
   if (!has_intact_block(store, block)) state.SkipWithError("the stored block differs");
   std::size_t byte_count = 0;
   for (auto _ : state) byte_count += read(store, *block);
@@ -111,14 +148,26 @@ void reject_branch(benchmark::State& state) {
 }
 
 BENCHMARK(reject_branch)->Arg(1)->Arg(10'000)->Iterations(3)->Unit(benchmark::kMillisecond);
-BENCHMARK(save_blocks)
-    ->ArgsProduct({{500, 9'375, 150'000}, {0, 1}})
+BENCHMARK(save_after_early_write)
+    ->ArgsProduct({{9'375, 150'000, 600'000}, {5}})
+    ->Args({23'400, 47})
     ->Iterations(16)
     ->MeasureProcessCPUTime()
     ->Unit(benchmark::kMillisecond);
-BENCHMARK(read_transaction_list)->MeasureProcessCPUTime()->Unit(benchmark::kMillisecond);
-BENCHMARK(read_and_hash_block)->MeasureProcessCPUTime()->Unit(benchmark::kMillisecond);
-BENCHMARK(read_random_chunk)->Unit(benchmark::kMicrosecond);
+BENCHMARK(save_blocks)
+    ->ArgsProduct({{500, 9'375, 23'400, 150'000, 600'000}, {0, 1}})
+    ->Iterations(16)
+    ->MeasureProcessCPUTime()
+    ->Unit(benchmark::kMillisecond);
+BENCHMARK(read_transaction_list)
+    ->DenseRange(0, 1)
+    ->MeasureProcessCPUTime()
+    ->Unit(benchmark::kMillisecond);
+BENCHMARK(read_and_hash_block)
+    ->DenseRange(0, 1)
+    ->MeasureProcessCPUTime()
+    ->Unit(benchmark::kMillisecond);
+BENCHMARK(read_random_chunk)->DenseRange(0, 1)->Unit(benchmark::kMicrosecond);
 BENCHMARK(start_large_store)->Unit(benchmark::kMillisecond);
 BENCHMARK(replay_events)->Unit(benchmark::kMillisecond);
 

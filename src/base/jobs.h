@@ -21,6 +21,7 @@ enum class JobKind {
   kServeChunks,     ///< Reply bytes, built from memory.
   kComposeBlock,    ///< The result of get_composition_bytes.
   kWriteBlock,      ///< File bytes.
+  kWriteExtents,    ///< Bytes appended to an early write, before or during the save.
   kReadBlock,       ///< Bytes read.
   kUpdateIndex,     ///< 0. One durable index transaction.
 };

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "block/block.h"
+#include "index/early_write.h"
 
 namespace blockrelay {
 
@@ -166,6 +167,14 @@ class BlockStore {
   /// Creates or replaces the block's contents. Contents without a kHeld event are not part of the
   /// state, and start-up may remove them.
   virtual void write_block(const BlockPtr& block) = 0;
+  /// Does not block. The result may outlive the store, but must not be called then.
+  virtual std::shared_ptr<EarlyWrite> begin_early_write() = 0;
+  /// Like write_block, but adopts early_write's bytes for extents, as far as they are appended.
+  /// extents are disjoint and sorted by list_offset, and their bytes must equal the list's.
+  virtual void finish_early_write(const BlockPtr& block, EarlyWrite& early_write,
+                                  std::span<const ListExtent> extents) = 0;
+  /// Deletes the bytes of each EarlyWrite that was destroyed without being adopted.
+  virtual void remove_abandoned_writes() = 0;
   /// Appends events to the log in one transaction, skipping each one that the log already has.
   /// held_headers has the header of each kHeld event, in the same order; write_block has succeeded
   /// for each. A kHeld event of a kAbsent block restores it: the block keeps its state, gets a new

@@ -12,8 +12,47 @@ constexpr std::size_t kMaxRunningWriteCount = 3;
 /// A producer takes the last free write only for a block of at most this size, which bounds the
 /// wait of another producer to about one fsync.
 constexpr std::size_t kMaxShortWriteBytes = 1 << 20;
+/// For fewer known bytes, the additional sync costs a shared disk more than the save gains.
+constexpr std::size_t kMinEarlyWriteBytes = 2 << 20;
 
 }  // namespace
+
+void BlockWriter::write_partial_list(const BlockId& block_id,
+                                     const std::shared_ptr<const PartialList>& list) {
+  std::vector<ByteSpan> parts;
+  std::vector<ListExtent> extents;
+  std::size_t known_bytes = 0;
+  const auto add_known_range = [&](std::size_t begin, std::size_t end) {
+    if (begin == end) return;
+    parts.push_back(list->list.bytes.subspan(begin, end - begin));
+    extents.push_back({begin, known_bytes, end - begin});
+    known_bytes += end - begin;
+  };
+  std::size_t offset = 0;
+  for (const auto& range : list->missing_ranges) {
+    // The length prefix between two missing transactions is smaller than its table entry.
+    if (range.begin > offset + kLengthPrefixBytes) add_known_range(offset, range.begin);
+    offset = range.end;
+  }
+  add_known_range(offset, list->list.bytes.size());
+  if (known_bytes < kMinEarlyWriteBytes) return;
+  const EarlyDataPtr data = early_writes_.create_data(/*is_background=*/false);
+  early_writes_.append_bytes(*data, list, parts);
+  early_offers_[block_id] = {data, std::move(extents), list};
+}
+
+void BlockWriter::offer_early_data(const BlockId& block_id, EarlyDataPtr data,
+                                   std::vector<ListExtent> extents) {
+  early_offers_[block_id] = {std::move(data), std::move(extents)};
+}
+
+EarlyBytes BlockWriter::take_early_bytes(const Block& block) {
+  const auto entry = early_offers_.extract(block.block_id);
+  if (entry.empty()) return {};
+  auto& [data, extents, partial_list] = entry.mapped();
+  if (partial_list && partial_list->list.bytes.data() != block.body.get_list().data()) return {};
+  return early_writes_.take_bytes(*data, std::move(extents), block.header.get_list_bytes());
+}
 
 void BlockWriter::save_block(const BlockPtr& block) {
   saves_.emplace(save_count_++, Save{block});
@@ -25,6 +64,7 @@ void BlockWriter::commit_due_deliveries() {
 }
 
 void BlockWriter::retry_failed_saves() {
+  early_writes_.remove_unused_data();
   if (!commit_error_.empty()) request_commit();
   for (auto next = saves_.begin(); next != saves_.end();) {
     const auto entry = next++;
@@ -84,10 +124,20 @@ void BlockWriter::start_write(Save& save) {
     } else {
       save.stage = Stage::kWriteFailed;
       save.write_error = result.error;
+      early_writes_.abandon_all_data();  // The retry may need their space.
       push_action(FailedSave{{save.block->block_id}, result.error});
     }
     start_writes();
   };
+  if (EarlyBytes bytes = take_early_bytes(*save.block); bytes.early_write) {
+    const std::size_t remaining_bytes = save.block->header.get_list_bytes() - bytes.byte_count +
+                                        kExtentTableBytes * bytes.extents.size();
+    auto run = [block = save.block, bytes = std::move(bytes)](BlockStore& store) {
+      store.finish_early_write(block, *bytes.early_write, bytes.extents);
+    };
+    return store_.submit_operation(JobKind::kWriteExtents, remaining_bytes,
+                                   {std::move(run), complete});
+  }
   store_.submit_operation(
       JobKind::kWriteBlock, save.block->header.get_list_bytes(),
       {[block = save.block](BlockStore& store) { store.write_block(block); }, complete});

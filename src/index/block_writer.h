@@ -2,8 +2,9 @@
 #pragma once
 
 #include "base/action_queue.h"
+#include "block/partial_list.h"
 #include "index/delivery_order.h"
-#include "index/store_client.h"
+#include "index/early_write_queue.h"
 
 namespace blockrelay {
 
@@ -42,9 +43,19 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
  public:
   BlockWriter(BlockIndex& index, StoreClient& store) : index_(index), store_(store) {}
 
+  /// Starts writing the known bytes of a block that is being assembled.
+  void write_partial_list(const BlockId& block_id, const std::shared_ptr<const PartialList>& list);
+  /// Lets the block's save adopt data, as in EarlyWriteQueue::take_bytes.
+  void offer_early_data(const BlockId& block_id, EarlyDataPtr data,
+                        std::vector<ListExtent> extents);
+  /// Undoes both, for a block that will not be saved.
+  void release_early_data(const BlockId& block_id) { early_offers_.erase(block_id); }
+  EarlyWriteQueue& get_early_writes() { return early_writes_; }
+
   void save_block(const BlockPtr& block);
   /// Commits the deliveries that the stored blocks are due, such as those of a new checkpoint.
   void commit_due_deliveries();
+  /// Call periodically. Also deletes the early writes that nothing refers to.
   void retry_failed_saves();
 
   /// Returns the number of save_block calls so far.
@@ -65,6 +76,13 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
     TimePoint written_time;
   };
 
+  struct EarlyOffer {
+    EarlyDataPtr data;
+    std::vector<ListExtent> extents;
+    /// If set, the extents are valid only for a block in this list's buffer.
+    std::shared_ptr<const PartialList> partial_list;
+  };
+
   struct Commit {
     /// The keys of the written blocks, including those that need no event.
     std::vector<std::uint64_t> save_indexes;
@@ -74,12 +92,15 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
 
   void start_writes();
   void start_write(Save& save);
+  EarlyBytes take_early_bytes(const Block& block);
   void request_commit();
   StoreOperation create_commit();
   void finish_commit();
 
   BlockIndex& index_;
   StoreClient& store_;
+  EarlyWriteQueue early_writes_{store_};
+  std::map<BlockId, EarlyOffer> early_offers_;
   /// Keyed by the number of earlier save_block calls.
   std::map<std::uint64_t, Save> saves_;
   std::uint64_t save_count_ = 0;

@@ -32,7 +32,8 @@ class StoreClient {
   void submit_operation(JobKind kind, std::size_t byte_count, StoreOperation operation);
   /// Index updates run one at a time, in the order of the calls.
   void enqueue_update(UpdateFactory create_update);
-  /// These two do not block.
+  /// These do not block.
+  std::shared_ptr<EarlyWrite> begin_early_write() { return store_.begin_early_write(); }
   IndexTotals get_totals() const { return store_.get_totals(); }
   ProducerUsage get_producer_usage(const PublicKey& producer_key) const {
     return store_.get_producer_usage(producer_key);

@@ -24,20 +24,95 @@ BlockDirectory::BlockDirectory(FileSystem& file_system, std::string path)
   if (!file_system_.create_directory(path_)) file_system_.sync_directory(path_);
 }
 
+class BlockDirectory::EarlyFile final : public EarlyWrite,
+                                        public std::enable_shared_from_this<EarlyFile> {
+ public:
+  EarlyFile(BlockDirectory& directory, std::function<void()> prepare_append)
+      : directory_(directory), prepare_append_(std::move(prepare_append)) {}
+
+  void append_bytes(std::span<const ByteSpan> parts) override {
+    const std::lock_guard lock(mutex_);
+    // An exception leaves writer_ empty: after a failed sync, the next one may falsely succeed.
+    std::optional<ExtentFileWriter> writer = std::exchange(writer_, std::nullopt);
+    if (!writer) return;
+    prepare_append_();
+    if (path_.empty()) {
+      path_ = directory_.take_temporary_path();
+      const std::lock_guard temporary_lock(directory_.temporary_mutex_);
+      directory_.early_files_.emplace(path_, weak_from_this());
+    }
+    try {
+      const auto file = directory_.file_system_.open_file(path_, OpenMode::kDirectWrite);
+      writer->append_bytes(*file, parts);
+      file->sync_data();
+    } catch (...) {
+      directory_.file_system_.remove_file(path_);
+      throw;
+    }
+    writer_ = std::move(writer);
+  }
+
+  /// Returns false if there is no file to adopt.
+  bool finish_file(const Block& block, std::span<const ListExtent> extents) {
+    const std::lock_guard lock(mutex_);
+    std::optional<ExtentFileWriter> writer = std::exchange(writer_, std::nullopt);
+    if (!writer || path_.empty()) return false;
+    directory_.complete_file(path_, block.block_id,
+                             [&](File& file) { writer->finish_file(file, block, extents); });
+    const std::lock_guard temporary_lock(directory_.temporary_mutex_);
+    directory_.early_files_.erase(path_);
+    return true;
+  }
+
+ private:
+  BlockDirectory& directory_;
+  const std::function<void()> prepare_append_;
+  std::mutex mutex_;
+  std::string path_;
+  std::optional<ExtentFileWriter> writer_{std::in_place};
+};
+
 void BlockDirectory::write_block(const Block& block) {
-  const std::string temporary_path = take_temporary_path();
+  complete_file(take_temporary_path(), block.block_id,
+                [&](File& file) { write_block_file(file, block); });
+}
+
+std::shared_ptr<EarlyWrite> BlockDirectory::begin_early_write(
+    std::function<void()> prepare_append) {
+  return std::make_shared<EarlyFile>(*this, std::move(prepare_append));
+}
+
+void BlockDirectory::finish_early_write(const Block& block, EarlyWrite& early_write,
+                                        std::span<const ListExtent> extents) {
+  if (!dynamic_cast<EarlyFile&>(early_write).finish_file(block, extents)) write_block(block);
+}
+
+void BlockDirectory::remove_abandoned_writes() {
+  std::unique_lock lock(temporary_mutex_);
+  // A save must not wait for the removal of a large file.
+  for (const auto& [path, file] : std::map(early_files_)) {
+    if (!file.expired()) continue;
+    lock.unlock();
+    file_system_.remove_file(path);
+    lock.lock();
+    early_files_.erase(path);
+  }
+}
+
+void BlockDirectory::complete_file(const std::string& temporary_path, const BlockId& block_id,
+                                   const std::function<void(File&)>& write_contents) {
   try {
     const std::unique_ptr<File> file =
         file_system_.open_file(temporary_path, OpenMode::kDirectWrite);
-    write_block_file(*file, block);
+    write_contents(*file);
     file->sync_data();
-    file_system_.rename_file(temporary_path, get_block_path(block.block_id));
-  } catch (const StorageError&) {
+    file_system_.rename_file(temporary_path, get_block_path(block_id));
+  } catch (...) {
     // A retry must not reuse the file: after a failed sync, the next one may falsely succeed.
     file_system_.remove_file(temporary_path);
     throw;
   }
-  close_block(block.block_id);
+  close_block(block_id);
 }
 
 std::shared_ptr<const BlockFileReader> BlockDirectory::open_block(const BlockId& block_id) {

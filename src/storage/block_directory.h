@@ -1,6 +1,7 @@
 // The directory of block files.
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -18,6 +19,12 @@ class BlockDirectory {
 
   /// Creates or replaces the block's file.
   void write_block(const Block& block);
+  // As in BlockStore. Each append first calls prepare_append, which may throw.
+  std::shared_ptr<EarlyWrite> begin_early_write(std::function<void()> prepare_append);
+  void finish_early_write(const Block& block, EarlyWrite& early_write,
+                          std::span<const ListExtent> extents);
+  void remove_abandoned_writes();
+
   /// Throws DamagedBlockError if the file is missing or belongs to another block.
   std::shared_ptr<const BlockFileReader> open_block(const BlockId& block_id);
   /// Not durable: start-up removes the file again if a power loss restores it.
@@ -38,6 +45,11 @@ class BlockDirectory {
   void create_temporary_files();
 
  private:
+  class EarlyFile;
+
+  /// Writes, syncs and renames the temporary file, or else removes it.
+  void complete_file(const std::string& temporary_path, const BlockId& block_id,
+                     const std::function<void(File&)>& write_contents);
   std::string get_block_path(const BlockId& block_id) const;
   std::unique_ptr<File> open_existing_file(const std::string& path);
   std::string take_temporary_path();
@@ -49,6 +61,8 @@ class BlockDirectory {
   std::mutex temporary_mutex_;
   std::vector<std::string> temporary_paths_;
   std::uint64_t temporary_file_count_ = 0;
+  /// The paths of the early writes that no block has adopted.
+  std::map<std::string, std::weak_ptr<EarlyFile>> early_files_;
 
   std::mutex reader_mutex_;
   /// Recently opened files with their metadata, oldest first.

@@ -1,16 +1,37 @@
-// The format of a block file: metadata, then the transaction list, each padded to a page boundary.
-//
-// The metadata is a magic string, the signed header, each chunk's root and end offset, a checksum
-// for each 16 KiB of the list, and a checksum of all of these.
+// Writes and reads block files. block_file_format.h describes them.
 #pragma once
 
 #include "block/block.h"
+#include "index/early_write.h"
 #include "storage/file_system.h"
 
 namespace blockrelay {
 
 /// Writes directly from the block's buffer, with the alignment that OpenMode::kDirectWrite needs.
 void write_block_file(File& file, const Block& block);
+
+/// Writes a file in steps. It copies the bytes to an aligned buffer, because a direct write of the
+/// list would include the ranges that a decoder is changing, which breaks btrfs's checksums. The
+/// first page stays empty until the end, so recovery never parses unverified data as metadata.
+/// After an exception, only destruction is allowed. Thread safety: one caller at a time.
+class ExtentFileWriter {
+ public:
+  void append_bytes(File& file, std::span<const ByteSpan> parts);
+  /// Appends the parts of the list that extents do not cover, and the metadata.
+  void finish_file(File& file, const Block& block, std::span<const ListExtent> extents);
+
+ private:
+  void begin_staging(File& file);
+  void stage_bytes(File& file, ByteSpan bytes);
+  void write_staged_segments(File& file);
+
+  std::size_t written_bytes_ = 0;
+  std::vector<std::uint64_t> checksums_;
+  /// The data after written_bytes_ is here between calls, and in buffer_ during one.
+  Bytes partial_segment_;
+  PageBuffer buffer_;
+  std::size_t staged_bytes_ = 0;
+};
 
 /// Every function, including the constructor, throws DamagedBlockError instead of returning bytes
 /// that fail a check. Thread safety: that of the file's read_bytes.
@@ -32,10 +53,15 @@ class BlockFileReader {
 
  private:
   void read_metadata();
-  /// Returns the size of the checksum segments that overlap [begin, end) of the list.
+  void read_extent_table(WireReader& reader, std::size_t extent_count);
+  /// Returns the size of the checksum segments that overlap [begin, end) of the data.
   std::size_t get_covering_bytes(std::size_t begin, std::size_t end) const;
   /// Reads and checks those segments into output, and returns the part that is [begin, end).
   ByteSpan read_range(std::size_t begin, std::size_t end, MutableByteSpan output) const;
+  /// Fills output with the list's bytes from list_offset, in a file with extents.
+  void read_extents(std::size_t list_offset, MutableByteSpan output) const;
+  /// Returns the extents of [begin, end), clipped to it and sorted by data_offset.
+  std::vector<ListExtent> find_extents(std::size_t begin, std::size_t end) const;
   /// Calls read, and converts its InputError or StorageError to a DamagedBlockError.
   template <typename Function>
   auto report_as_damage(Function read) const;
@@ -46,7 +72,11 @@ class BlockFileReader {
   std::vector<Hash> chunk_roots_;
   std::vector<std::uint32_t> chunk_offsets_{0};
   std::vector<std::uint64_t> checksums_;
-  std::size_t list_offset_ = 0;
+  std::size_t data_offset_ = 0;
+  std::size_t data_bytes_ = 0;
+  /// Each extent's list offset and data offset, followed by the list's size. Empty for a contiguous
+  /// file.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> extents_;
 };
 
 }  // namespace blockrelay

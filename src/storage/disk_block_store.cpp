@@ -106,9 +106,23 @@ ProducerUsage DiskBlockStore::get_producer_usage(const PublicKey& producer_key) 
 }
 
 void DiskBlockStore::write_block(const BlockPtr& block) {
+  // This may be the retry of a save that failed before it adopted its early write.
+  remove_abandoned_writes();
   state_->allocate_reserves();
   state_->directory.write_block(*block);
 }
+
+std::shared_ptr<EarlyWrite> DiskBlockStore::begin_early_write() {
+  return state_->directory.begin_early_write([this] { state_->allocate_reserves(); });
+}
+
+void DiskBlockStore::finish_early_write(const BlockPtr& block, EarlyWrite& early_write,
+                                        std::span<const ListExtent> extents) {
+  state_->allocate_reserves();
+  state_->directory.finish_early_write(*block, early_write, extents);
+}
+
+void DiskBlockStore::remove_abandoned_writes() { state_->directory.remove_abandoned_writes(); }
 
 void DiskBlockStore::append_events(std::span<const BlockEvent> events,
                                    std::span<const SignedHeader> held_headers) {

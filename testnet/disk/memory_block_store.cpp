@@ -24,6 +24,19 @@ ProducerUsage MemoryBlockStore::get_producer_usage(const PublicKey& producer_key
   return usage_.get_usage(producer_key);
 }
 
+std::shared_ptr<EarlyWrite> MemoryBlockStore::begin_early_write() {
+  /// The store keeps a reference to the complete block, so it needs no bytes in advance.
+  struct EmptyEarlyWrite final : EarlyWrite {
+    void append_bytes(std::span<const ByteSpan>) override {}
+  };
+  return std::make_shared<EmptyEarlyWrite>();
+}
+
+void MemoryBlockStore::finish_early_write(const BlockPtr& block, EarlyWrite&,
+                                          std::span<const ListExtent>) {
+  write_block(block);
+}
+
 void MemoryBlockStore::append_events(std::span<const BlockEvent> new_events,
                                      std::span<const SignedHeader> held_headers) {
   update_index([&](IndexUpdater& updater) {

@@ -14,6 +14,10 @@ class MemoryBlockStore : public BlockStore, protected MemoryTables {
   IndexTotals get_totals() override;
   ProducerUsage get_producer_usage(const PublicKey& producer_key) override;
   void write_block(const BlockPtr& block) override { blocks[block->block_id] = block; }
+  std::shared_ptr<EarlyWrite> begin_early_write() override;
+  void finish_early_write(const BlockPtr& block, EarlyWrite& early_write,
+                          std::span<const ListExtent> extents) override;
+  void remove_abandoned_writes() override {}
   void append_events(std::span<const BlockEvent> new_events,
                      std::span<const SignedHeader> held_headers) override;
   void discard_block(const BlockId& block_id) override;

@@ -48,7 +48,10 @@ void SimulatedJobRunner::complete_elapsed_jobs() {
 
 void SimulatedJobRunner::run_pending_writes() {
   for (const auto& [end_time, job] : jobs_) {
-    if (job.kind == JobKind::kWriteBlock || job.kind == JobKind::kUpdateIndex) job.run();
+    if (job.kind == JobKind::kWriteBlock || job.kind == JobKind::kWriteExtents ||
+        job.kind == JobKind::kUpdateIndex) {
+      job.run();
+    }
   }
 }
 

@@ -40,6 +40,34 @@ inline SignedHeader make_unsigned_header(const BlockReference& parent, std::uint
   return {header, compute_sha256({serialize_header(header)})};
 }
 
+/// The arguments of EarlyWrite::append_bytes and BlockStore::finish_early_write.
+struct KnownParts {
+  std::vector<ByteSpan> parts;
+  std::vector<ListExtent> extents;
+};
+
+inline KnownParts select_known_parts(TestRandom& random, const Block& block, int miss_percent,
+                                     bool is_shuffled = false) {
+  KnownParts known;
+  std::vector<ListExtent>& extents = known.extents;
+  const auto& offsets = block.body.offsets;
+  bool continues_extent = false;
+  for (std::size_t index = 0; index + 1 < offsets.size(); ++index) {
+    const bool is_known = static_cast<int>(random() % 100) >= miss_percent;
+    if (is_known && !continues_extent) extents.push_back({offsets[index]});
+    if (is_known) extents.back().byte_count += offsets[index + 1] - offsets[index];
+    continues_extent = is_known && !is_shuffled;
+  }
+  if (is_shuffled) std::ranges::shuffle(extents, random);
+  std::size_t data_bytes = 0;
+  for (ListExtent& extent : extents) {
+    extent.data_offset = std::exchange(data_bytes, data_bytes + extent.byte_count);
+    known.parts.push_back(block.body.get_list().subspan(extent.list_offset, extent.byte_count));
+  }
+  std::ranges::sort(extents, {}, &ListExtent::list_offset);
+  return known;
+}
+
 inline void hold_block(BlockStore& store, const BlockPtr& block) {
   store.write_block(block);
   const SignedHeader& header = *block;

@@ -1,0 +1,150 @@
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "base/check.h"
+#include "base/parallel.h"
+#include "index/block_store.h"
+#include "storage/block_file.h"
+#include "storage/block_file_format.h"
+
+namespace blockrelay {
+namespace {
+
+/// A larger buffer needs fewer writes, but leaves the cache before its checksums are computed.
+constexpr std::size_t kStagingBytes = 1 << 20;
+
+Bytes serialize_file_header(std::string_view magic, const Block& block) {
+  Bytes metadata(magic.begin(), magic.end());
+  WireWriter writer(metadata);
+  write_signed_header(writer, block);
+  return metadata;
+}
+
+void append_checksums(std::vector<std::uint64_t>& checksums, ByteSpan data) {
+  for (std::size_t index = 0; index < get_segment_count(data.size()); ++index) {
+    checksums.push_back(compute_checksum(get_part(data, index, kChecksumSegmentBytes)));
+  }
+}
+
+void append_tables(Bytes& metadata, const BlockBody& body,
+                   std::span<const std::uint64_t> checksums) {
+  WireWriter writer(metadata);
+  for (std::size_t index = 0; index < body.chunk_roots.size(); ++index) {
+    writer.write_bytes(body.chunk_roots[index]);
+    writer.write_integer(
+        body.offsets[std::min((index + 1) * kChunkTransactionCount, body.get_transaction_count())]);
+  }
+  for (const std::uint64_t checksum : checksums) writer.write_integer(checksum);
+  writer.write_integer(compute_checksum(metadata));
+}
+
+void write_first_pages(File& file, ByteSpan bytes) {
+  const PageBuffer buffer = PageBuffer::allocate_recycled(bytes.size());
+  std::ranges::copy(bytes, buffer.data());
+  file.write_bytes(0, {buffer.data(), round_up_to_page(bytes.size())});
+}
+
+}  // namespace
+
+std::uint64_t compute_checksum(ByteSpan bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+void write_block_file(File& file, const Block& block) {
+  Bytes metadata = serialize_file_header(kContiguousFileMagic, block);
+  const ByteSpan list = block.body.get_list();
+  const std::size_t list_offset =
+      round_up_to_page(metadata.size() + get_table_bytes(block.header, list.size()));
+  std::vector<std::uint64_t> checksums;
+  // For a large block, another thread computes the checksums during the write.
+  run_in_parallel(2, list.size(), [&](std::size_t task_index) {
+    if (task_index == 0) {
+      file.write_bytes(list_offset, {list.data(), round_up_to_page(list.size())});
+    } else {
+      append_checksums(checksums, list);
+    }
+  });
+  append_tables(metadata, block.body, checksums);
+  write_first_pages(file, metadata);
+}
+
+void ExtentFileWriter::append_bytes(File& file, std::span<const ByteSpan> parts) {
+  begin_staging(file);
+  for (const ByteSpan part : parts) stage_bytes(file, part);
+  const std::size_t complete_bytes = staged_bytes_ - staged_bytes_ % kChecksumSegmentBytes;
+  partial_segment_.assign(buffer_.data() + complete_bytes, buffer_.data() + staged_bytes_);
+  staged_bytes_ = complete_bytes;
+  write_staged_segments(file);
+  buffer_ = PageBuffer();
+}
+
+void ExtentFileWriter::finish_file(File& file, const Block& block,
+                                   std::span<const ListExtent> extents) {
+  begin_staging(file);
+  const ByteSpan list = block.body.get_list();
+  const std::size_t early_bytes = written_bytes_ + staged_bytes_;
+  std::vector<std::array<std::uint32_t, 2>> table;
+  table.reserve(2 * extents.size() + 1);
+  std::size_t list_offset = 0;
+  const auto add_extent = [&](std::uint32_t byte_count, std::uint32_t data_offset) {
+    if (byte_count > 0) table.push_back({byte_count, data_offset});
+    list_offset += byte_count;
+  };
+  const auto append_list_until = [&](std::size_t end) {
+    BLOCKRELAY_CHECK(list_offset <= end && end <= list.size());
+    const ByteSpan part = list.subspan(list_offset, end - list_offset);
+    add_extent(part.size(), written_bytes_ + staged_bytes_);
+    stage_bytes(file, part);
+  };
+  for (const ListExtent& extent : extents) {
+    if (extent.data_offset >= early_bytes) continue;
+    append_list_until(extent.list_offset);
+    add_extent(std::min(extent.byte_count, early_bytes - extent.data_offset), extent.data_offset);
+  }
+  append_list_until(list.size());
+  const std::size_t data_bytes = written_bytes_ + staged_bytes_;
+  BLOCKRELAY_CHECK(data_bytes <= UINT32_MAX);
+
+  Bytes metadata = serialize_file_header(kExtentFileMagic, block);
+  WireWriter writer(metadata);
+  writer.write_integer(static_cast<std::uint32_t>(data_bytes));
+  writer.write_integer(static_cast<std::uint32_t>(table.size()));
+  const std::size_t header_bytes = metadata.size();
+  static_assert(std::endian::native == std::endian::little);
+  writer.write_bytes(
+      {reinterpret_cast<const std::uint8_t*>(table.data()), std::span(table).size_bytes()});
+  append_checksums(checksums_, {buffer_.data(), staged_bytes_});
+  append_tables(metadata, block.body, checksums_);
+  stage_bytes(file, ByteSpan(metadata).subspan(header_bytes));
+  buffer_.clear_page_remainder(staged_bytes_);
+  file.write_bytes(PageBuffer::kPageBytes + written_bytes_,
+                   {buffer_.data(), round_up_to_page(staged_bytes_)});
+  write_first_pages(file, ByteSpan(metadata).first(header_bytes));
+}
+
+void ExtentFileWriter::begin_staging(File& file) {
+  if (written_bytes_ > 0 && file.get_size() != PageBuffer::kPageBytes + written_bytes_) {
+    throw StorageError("another program has changed the file of an early write");
+  }
+  buffer_ = PageBuffer::allocate_recycled(kStagingBytes);
+  stage_bytes(file, std::exchange(partial_segment_, {}));
+}
+
+void ExtentFileWriter::stage_bytes(File& file, ByteSpan bytes) {
+  while (!bytes.empty()) {
+    const std::size_t byte_count = std::min(bytes.size(), kStagingBytes - staged_bytes_);
+    std::copy_n(bytes.begin(), byte_count, buffer_.data() + staged_bytes_);
+    staged_bytes_ += byte_count;
+    bytes = bytes.subspan(byte_count);
+    if (staged_bytes_ == kStagingBytes) write_staged_segments(file);
+  }
+}
+
+void ExtentFileWriter::write_staged_segments(File& file) {
+  const ByteSpan segments(buffer_.data(), std::exchange(staged_bytes_, 0));
+  append_checksums(checksums_, segments);
+  file.write_bytes(PageBuffer::kPageBytes + written_bytes_, segments);
+  written_bytes_ += segments.size();
+}
+
+}  // namespace blockrelay
