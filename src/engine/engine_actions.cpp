@@ -158,6 +158,7 @@ void NodeEngine::handle_assembly_update(TimePoint now, BlockId block_id,
     propagation_->handle_verified_block(now, block);
     return finish_assembly(now, update);
   }
+  if (update.partial_list) writer_.write_partial_list(block_id, update.partial_list);
   fetcher_.handle_assembly_update(now, block_id, update);
   const SignedHeader& header = tracker_.find_record(block_id)->summary.header;
   if (update.is_out_of_memory) {
@@ -186,6 +187,7 @@ void NodeEngine::finish_assembly(TimePoint now, const AssemblyUpdate& update) {
 void NodeEngine::execute_action(TimePoint now, const ReleaseAssembly& action) {
   const BlockId& block_id = action.block.block_id;
   propagation_->release_block(now, block_id);
+  writer_.release_early_data(block_id);
   fetcher_.remove_block(now, block_id);
   assemblies_.erase(block_id);
   update_time_ = now;

@@ -9,28 +9,47 @@ from dataclasses import asdict
 from functools import partial
 from hashlib import sha256
 
-from blockrelay_client import RelayClient, RelayError, encode_transaction_list
+from blockrelay_client import ApiError, RelayClient, RelayError, encode_transaction_list
 from local_node import CheckError
 
 from .cluster import LEDGER_NODE_NAME, Cluster
 from .decisions import make_decisions
 from .record import Record
 
-# Mostly small blocks, so that a power loss is likely to interrupt a commit. The largest is 4 MB.
+# Mostly small blocks, so that a power loss is likely to interrupt a commit. The largest is 4 MB,
+# and its receiver writes the known transactions early.
 TRANSACTION_COUNTS = (0, 1, 20, 300, 3_000, 20_000)
-TRANSACTION_COUNT_WEIGHTS = (5, 20, 40, 28, 6, 1)
+TRANSACTION_COUNT_WEIGHTS = (5, 20, 40, 26, 6, 3)
 MAX_TRANSACTION_BYTES = 425
 POOL_HIT_RATE = 0.95
 MAX_PUBLISH_INTERVAL_S = 0.1
 # These calls name an earlier block, whose index entry may have left the node's memory.
 OLD_PARENT_RATE = 0.1
 REPEATED_CALL_RATE = 0.05
+DRAFT_RATE = 0.5
+MIN_DRAFT_TRANSACTION_COUNT = 3_000
+# Lets the peer receive and write the draft.
+DRAFT_LEAD_S = 0.5
 # Each pair builds its own branches, which the check's final phase must transfer.
 LINKS = (("node0", "node1"), ("node2", "node3"))
 # A power loss may kill the nodes just before this process. That is not a failure of the load.
 ERROR_DELAY_S = 2.0
 
+# Pauses the other producers, whose blocks would make a draft expire.
+_DRAFT_LOCK = threading.Lock()
+
 Clients = dict[str, RelayClient]
+
+
+def _spread_draft(producer: RelayClient, transactions: list[bytes]) -> None:
+    """The draft is a hint, which an older program, a limit or a new tip may refuse."""
+    try:
+        draft_id = producer.create_draft(producer.get_status()["tip_height"] + 1)
+        producer.append_to_draft(draft_id, 0, transactions[: len(transactions) * 9 // 10])
+        time.sleep(DRAFT_LEAD_S)
+    except ApiError as error:
+        if error.status not in (404, 409):
+            raise
 
 
 def _publish_blocks(name: str, clients: Clients, record: Record, seed: int) -> None:
@@ -46,6 +65,10 @@ def _publish_blocks(name: str, clients: Clients, record: Record, seed: int) -> N
         for client in clients.values():
             client.add_transactions(generator.sample(transactions, int(count * POOL_HIT_RATE)))
         extra = sha256(encode_transaction_list(transactions)).digest()
+        has_draft = count >= MIN_DRAFT_TRANSACTION_COUNT and generator.random() < DRAFT_RATE
+        with _DRAFT_LOCK:
+            if has_draft:
+                _spread_draft(producer, transactions)
         parent_id = producer.get_status()["tip_id"]
         if generator.random() < OLD_PARENT_RATE:
             parent_id = generator.choice(block_ids)
