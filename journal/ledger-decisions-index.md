@@ -42,8 +42,13 @@ block until the ledger prunes or rejects it, and both requests reach every block
 ## Deletion and its undo
 
 Version 0.2.0 held the writer's lock for a whole prune. Now a decision only records a height or
-marks, and a batch commits the deletion of 64 blocks and then removes their files without the lock.
+marks, and a batch commits the deletion of 32 blocks and then removes their files without the lock.
 The opposite order frees space sooner, but after a crash an undo would revive rows without files.
+
+Setting a pruned row's header to NULL freed nothing, in version 0.2.0 too: the pages stayed 28% full,
+and an ascending key never returns to them. With 100 of 3,100 blocks retained, the table takes 343
+bytes per block after `UPDATE` or `REPLACE`, 114 after `DELETE` and `INSERT` (chosen), and 87 if the
+headers are kept elsewhere, which would add a page to each commit.
 
 A restored block cannot get new events: its `delivered` would follow those of its descendants. Its
 row still has the sequence numbers of its events, so they are inserted again. Since sequence numbers

@@ -11,7 +11,7 @@ namespace {
 
 /// A larger batch needs fewer syncs for a prune, but a save may wait for one batch's transaction,
 /// and on a full disk that transaction must fit the preallocated write-ahead log.
-constexpr std::size_t kGarbageBatchSize = 64;
+constexpr std::size_t kGarbageBatchSize = 32;
 /// Trades memory against the number of ignored branches that can grow without a traversal.
 constexpr std::size_t kMaxDetachedBlockCount = 1'024;
 

@@ -172,8 +172,12 @@ void SqliteTables::update_row(const BlockRow& previous_row, const BlockRow& row)
   if (previous_row.has_events && !row.has_events) {
     database_.run_update("DELETE FROM events WHERE sequence IN (?, ?)", row.held_sequence,
                          row.outcome_sequence);
-    database_.run_update("UPDATE blocks SET signed_header = NULL WHERE held_sequence = ?",
-                         row.held_sequence);
+    // SQLite merges underfull pages only after a deletion, so an update would free no space.
+    database_.run_update("DELETE FROM blocks WHERE held_sequence = ?", row.held_sequence);
+    database_.run_update("INSERT INTO blocks VALUES (?, ?, ?, ?, ?, nullif(?, 0), ?, NULL)",
+                         row.held_sequence, row.block_id, row.parent_id, row.height,
+                         static_cast<std::uint64_t>(row.state), row.outcome_sequence,
+                         row.list_bytes);
   }
   const std::uint64_t flags = get_mark_flags(row);
   if (flags == get_mark_flags(previous_row)) return;

@@ -114,6 +114,17 @@ TEST_F(Decisions, SaveSucceedsBetweenTheBatchesOfAPrune) {
   EXPECT_TRUE(has_intact_block(*store, block));
 }
 
+TEST_F(Decisions, IndexReusesTheSpaceOfPrunedHeaders) {
+  const auto extend_and_prune = [&](std::size_t round_count) {
+    for (std::size_t round = 0; round < round_count; ++round) {
+      store->prune_blocks(append_branch(store->get_totals().tip, 100).back().header.height);
+    }
+    return disk.get_used_bytes();
+  };
+  const std::uint64_t initial_bytes = extend_and_prune(5);
+  EXPECT_LT((extend_and_prune(30) - initial_bytes) / 3'000, 300U);
+}
+
 TEST_F(Decisions, OrphanAtAnyHeightIsListedAndReclaimed) {
   const SignedHeader parent = make_unsigned_header({1ULL << 62, {1}}, 0, 0);
   const BlockPtr orphan = make_test_block(std::vector<Bytes>{Bytes(96, 1)}, {.parent = &parent});
