@@ -1,6 +1,9 @@
 // The store on the file system of TMPDIR.
 #include <benchmark/benchmark.h>
 
+#include <chrono>
+#include <ctime>
+
 #include "tests/storage/store_helpers.h"
 #include "tests/support/temporary_directory.h"
 

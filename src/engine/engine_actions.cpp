@@ -158,7 +158,6 @@ void NodeEngine::handle_assembly_update(TimePoint now, BlockId block_id,
     propagation_->handle_verified_block(now, block);
     return finish_assembly(now, update);
   }
-  if (update.partial_list) writer_.write_partial_list(block_id, update.partial_list);
   fetcher_.handle_assembly_update(now, block_id, update);
   const SignedHeader& header = tracker_.find_record(block_id)->summary.header;
   if (update.is_out_of_memory) {

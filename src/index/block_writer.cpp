@@ -17,27 +17,27 @@ constexpr std::size_t kMinEarlyWriteBytes = 2 << 20;
 
 }  // namespace
 
-void BlockWriter::write_partial_list(const BlockId& block_id,
-                                     const std::shared_ptr<const PartialList>& list) {
+void BlockWriter::write_partial_list(const BlockId& block_id, const SharedBytes& list,
+                                     std::span<const ByteRange> missing_ranges) {
   std::vector<ByteSpan> parts;
   std::vector<ListExtent> extents;
   std::size_t known_bytes = 0;
   const auto add_known_range = [&](std::size_t begin, std::size_t end) {
     if (begin == end) return;
-    parts.push_back(list->list.bytes.subspan(begin, end - begin));
+    parts.push_back(list.bytes.subspan(begin, end - begin));
     extents.push_back({begin, known_bytes, end - begin});
     known_bytes += end - begin;
   };
   std::size_t offset = 0;
-  for (const auto& range : list->missing_ranges) {
+  for (const auto& range : missing_ranges) {
     // The length prefix between two missing transactions is smaller than its table entry.
     if (range.begin > offset + kLengthPrefixBytes) add_known_range(offset, range.begin);
     offset = range.end;
   }
-  add_known_range(offset, list->list.bytes.size());
+  add_known_range(offset, list.bytes.size());
   if (known_bytes < kMinEarlyWriteBytes) return;
   const EarlyDataPtr data = early_writes_.create_data(/*is_background=*/false);
-  early_writes_.append_bytes(*data, list, parts);
+  early_writes_.append_bytes(*data, list.owner, parts);
   early_offers_[block_id] = {data, std::move(extents), list};
 }
 
@@ -50,7 +50,7 @@ EarlyBytes BlockWriter::take_early_bytes(const Block& block) {
   const auto entry = early_offers_.extract(block.block_id);
   if (entry.empty()) return {};
   auto& [data, extents, partial_list] = entry.mapped();
-  if (partial_list && partial_list->list.bytes.data() != block.body.get_list().data()) return {};
+  if (partial_list.owner && partial_list.bytes.data() != block.body.get_list().data()) return {};
   return early_writes_.take_bytes(*data, std::move(extents), block.header.get_list_bytes());
 }
 

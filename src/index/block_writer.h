@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/action_queue.h"
-#include "block/partial_list.h"
+#include "fec/codec.h"
 #include "index/delivery_order.h"
 #include "index/early_write_queue.h"
 
@@ -43,8 +43,10 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
  public:
   BlockWriter(BlockIndex& index, StoreClient& store) : index_(index), store_(store) {}
 
-  /// Starts writing the known bytes of a block that is being assembled.
-  void write_partial_list(const BlockId& block_id, const std::shared_ptr<const PartialList>& list);
+  /// Starts writing the known bytes of a block that is being assembled: those of list outside the
+  /// sorted missing_ranges. They must not change.
+  void write_partial_list(const BlockId& block_id, const SharedBytes& list,
+                          std::span<const ByteRange> missing_ranges);
   /// Lets the block's save adopt data, as in EarlyWriteQueue::take_bytes.
   void offer_early_data(const BlockId& block_id, EarlyDataPtr data,
                         std::vector<ListExtent> extents);
@@ -80,7 +82,7 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
     EarlyDataPtr data;
     std::vector<ListExtent> extents;
     /// If set, the extents are valid only for a block in this list's buffer.
-    std::shared_ptr<const PartialList> partial_list;
+    SharedBytes partial_list;
   };
 
   struct Commit {

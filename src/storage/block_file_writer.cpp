@@ -12,8 +12,8 @@
 namespace blockrelay {
 namespace {
 
-/// A larger buffer needs fewer writes, but leaves the cache before its checksums are computed.
-constexpr std::size_t kStagingBytes = 1 << 20;
+/// Trades memory against the number of writes. The misses of a nominal block take one.
+constexpr std::size_t kStagingBytes = 2 << 20;
 
 Bytes serialize_file_header(std::string_view magic, const Block& block) {
   Bytes metadata(magic.begin(), magic.end());

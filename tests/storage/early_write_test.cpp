@@ -143,6 +143,7 @@ TEST(EarlyWriteFault, HeldBlockSurvivesAFaultAtEachOperationAndAPowerLoss) {
     disk.lose_power();
     store.reset();
     disk.restart();
+    disk.schedule_io_error(UINT32_MAX);  // Replaces an error that the save did not reach.
     store.emplace(make_store_options(), disk);
     if (is_confirmed || store->find_entry(block->block_id)) {
       ASSERT_TRUE(has_intact_block(*store, block));
