@@ -57,6 +57,12 @@ TARGETS = {
     "token-bucket": Target("1.15 x reference", seed_count=10, reference=[]),
     "tcp": Target("2.2 x reference", seed_count=10, reference=[]),
     "mixed-links": Target(seed_count=10),
+    "draft": Target("median 350"),
+    "draft-440-mb": Target("median 1000"),
+    "draft-reordered": Target("median 500"),
+    "draft-private": Target("median 450"),
+    "draft-unused": Target("1.05 x reference", reference=["workload.block_count=1"]),
+    "draft-eight-producers": Target("1.05 x reference", reference=["workload.block_count=1"]),
 }
 COLUMNS = [
     "Scenario",
@@ -69,6 +75,7 @@ COLUMNS = [
     "Worst t95 / floor",
     "t95 / reference: median, worst",
     "Bytes / required",
+    "MB per node before the call",
     "CPU, ms",
     "Goal",
 ]
@@ -102,7 +109,7 @@ def plan_reference(run: Run, reference: list[str], runs: list[Run]) -> Run:
 
 def format_row(name: str, runs: list[Run], references: dict[Run, Run]) -> list[str]:
     def compute_summary_median(key: str) -> float:
-        return float(statistics.median(report["summary"][key] or math.nan for report in reports))
+        return float(statistics.median(report["summary"].get(key) or 0 for report in reports))
 
     reports = [run.report for run in runs if run.report]
     blocks = [block for run in runs for block in run.list_blocks()]
@@ -128,6 +135,7 @@ def format_row(name: str, runs: list[Run], references: dict[Run, Run]) -> list[s
         if reference_ratios
         else "",
         f"{compute_summary_median('wire_bytes_ratio'):.2f}",
+        f"{compute_summary_median('bytes_per_node_before_publish') / 1e6:.1f}",
         f"{compute_summary_median('cpu_ms_per_node_and_block'):.0f}",
         TARGETS.get(name, Target()).goal,
     ]

@@ -24,6 +24,22 @@ struct PublishRequest {
   WorkloadBlockPtr block;
   BlockId parent_id{};
   Bytes extra;
+  /// If not empty, this draft has the first block->drafted_count transactions.
+  std::string draft_id;
+
+  ByteSpan get_uploaded_list() const {
+    return ByteSpan(block->list)
+        .subspan(draft_id.empty() ? 0 : block->offsets[block->drafted_count]);
+  }
+};
+
+struct DraftAppend {
+  std::string draft_id;
+  /// The draft's current transaction count.
+  std::size_t first_index = 0;
+  WorkloadBlockPtr block;
+  /// The appended transactions of block. References it.
+  std::span<const std::uint32_t> indexes;
 };
 
 struct EventSubscription {
@@ -76,6 +92,16 @@ class Cluster {
   virtual void update_pool(NodeIndex node, PoolUpdate update, Callback<Reply> callback) = 0;
   virtual void publish_block(NodeIndex node, PublishRequest request,
                              Callback<PublishReply> callback) = 0;
+  // These three are required only for draft_lead_s.
+  virtual void create_draft(NodeIndex, std::uint64_t /*height*/, Callback<DraftReply>) {
+    throw_unsupported_request();
+  }
+  virtual void append_to_draft(NodeIndex, DraftAppend, Callback<Reply>) {
+    throw_unsupported_request();
+  }
+  virtual void delete_draft(NodeIndex, const std::string& /*draft_id*/, Callback<Reply>) {
+    throw_unsupported_request();
+  }
   /// Replays the node's event log and then follows it. A node may have several subscriptions.
   virtual void subscribe_to_events(NodeIndex node, EventSubscription subscription) = 0;
   /// Answers 200, or 404 or 503 if the block is not held.
@@ -83,7 +109,7 @@ class Cluster {
                           Callback<ReadReply> callback) = 0;
   /// Required only for RunOptions::prunes_blocks.
   virtual void prune_blocks(NodeIndex, std::uint64_t /*below_height*/, Callback<Reply>) {
-    throw std::logic_error("this cluster cannot prune");
+    throw_unsupported_request();
   }
   /// Answers 200, or 503 with the reason.
   virtual void probe_readiness(NodeIndex node, Callback<Reply> callback) = 0;
@@ -96,6 +122,11 @@ class Cluster {
   virtual ResourceUsage get_resource_usage() = 0;
   /// Called once, after run_event_loop has returned.
   virtual HostMeasurements measure_host() { return {}; }
+
+ private:
+  static void throw_unsupported_request() {
+    throw std::logic_error("this cluster does not support the request");
+  }
 };
 
 }  // namespace blockrelay::testnet

@@ -47,7 +47,7 @@ WorkloadBlockPtr PoolManager::prepare_publication(BlockOrdinal block) {
       record.missing_bytes[node] = record.header.transaction_bytes;
     }
   }
-  return retain_block(block);
+  return retain_block(block).front();
 }
 
 void PoolManager::handle_node_start(NodeIndex node) {
@@ -85,9 +85,11 @@ void PoolManager::send_update(NodeIndex node, const std::vector<BlockOrdinal>& a
   PoolUpdate update;
   if (!std::exchange(pools_[node].has_unrelated_list, true))
     update.unrelated_list = unrelated_list_;
-  for (const BlockOrdinal block : added_blocks) update.added_blocks.push_back(retain_block(block));
+  for (const BlockOrdinal block : added_blocks) {
+    std::ranges::copy(retain_block(block), std::back_inserter(update.added_blocks));
+  }
   for (const BlockOrdinal block : removed_blocks) {
-    update.removed_blocks.push_back(retain_block(block));
+    std::ranges::copy(retain_block(block), std::back_inserter(update.removed_blocks));
     std::erase(pools_[node].blocks, block);
   }
   pools_[node].is_updating = true;
@@ -143,8 +145,14 @@ void PoolManager::insert_list(NodeIndex node, const SharedBytes& list) {
                                });
 }
 
-WorkloadBlockPtr PoolManager::retain_block(BlockOrdinal block) {
-  return retained_blocks_[block] = context_.workload.get_block(block);
+const std::vector<WorkloadBlockPtr>& PoolManager::retain_block(BlockOrdinal block) {
+  const Plan& plan = context_.plan;
+  const PlannedBlock& planned = plan.blocks[block];
+  std::vector blocks{context_.workload.get_block(block)};
+  if (planned.competitor_index == 0 && !plan.rounds[planned.index].unused_draft_producers.empty()) {
+    blocks.push_back(context_.workload.get_block(plan.get_unused_block(planned.index)));
+  }
+  return retained_blocks_[block] = std::move(blocks);
 }
 
 bool PoolManager::check_reply(NodeIndex node, std::size_t kill_count, const Reply& reply) const {

@@ -37,7 +37,9 @@ class PoolManager {
     std::vector<BlockOrdinal> blocks;
   };
 
-  WorkloadBlockPtr retain_block(BlockOrdinal block);
+  /// Returns the block, followed by the unused block that enters and leaves the pools with it, if
+  /// any.
+  const std::vector<WorkloadBlockPtr>& retain_block(BlockOrdinal block);
   void send_update(NodeIndex node, const std::vector<BlockOrdinal>& added_blocks,
                    const std::vector<BlockOrdinal>& removed_blocks);
   /// Returns false if the reply belongs to a killed process. The run fails if it is an error.
@@ -49,7 +51,7 @@ class PoolManager {
   std::vector<Pool> pools_;
   SharedBytes unrelated_list_;
   /// Keeps the workload from generating a block once per node.
-  std::map<BlockOrdinal, WorkloadBlockPtr> retained_blocks_;
+  std::map<BlockOrdinal, std::vector<WorkloadBlockPtr>> retained_blocks_;
   BlockOrdinal released_block_count_ = 0;
   bool is_inserting_ = false;
   /// One request at a time, because each one to a paused node would hold a connection.

@@ -23,7 +23,8 @@ Publisher::Publisher(RunContext& context, PoolManager& pools, FaultInjector& fau
       faults_(faults),
       observer_(observer),
       meter_(context),
-      pruner_(context, observer) {}
+      pruner_(context, observer),
+      drafts_(context) {}
 
 void Publisher::start_publishing(TimePoint earliest_time) { fill_pools(0, earliest_time); }
 
@@ -76,7 +77,8 @@ void Publisher::fill_pools(std::size_t round, TimePoint earliest_time) {
 }
 
 void Publisher::agree_on_round_time(std::size_t round, TimePoint earliest_time) {
-  TimePoint ready_time = context_.cluster.get_time() + faults_.get_lead_time(round);
+  TimePoint ready_time = context_.cluster.get_time() +
+                         std::max(faults_.get_lead_time(round), drafts_.get_lead_time(round));
   if (context_.has_other_hosts()) ready_time += kHostAgreementTime;
   context_.gather_results(fmt::format("filled/{}", round),
                           serialize_time(std::max(earliest_time, ready_time)),
@@ -90,6 +92,7 @@ void Publisher::agree_on_round_time(std::size_t round, TimePoint earliest_time) 
 
 void Publisher::schedule_round(std::size_t round, TimePoint time) {
   faults_.schedule_early_faults(round, time);
+  drafts_.start_drafts(round, time);
   for (const BlockOrdinal block : context_.plan.rounds[round].blocks) {
     context_.cluster.schedule_task(time, [this, block] { handle_due_block(block); });
     time += context_.plan.rounds[round].competitor_offset;
@@ -152,7 +155,7 @@ void Publisher::publish_block(BlockOrdinal block, std::optional<BlockOrdinal> pa
   header.producer_key = header.stream_key = context_.cluster.get_producer_key(planned.producer);
   // Keeps the IDs of empty blocks with one parent and producer distinct.
   WireWriter(header.extra).write_integer<std::uint32_t>(block);
-  PublishRequest request{record_publication(block, std::nullopt), header.parent_id, header.extra};
+  PublishRequest request = record_publication(block, std::nullopt);
   Bytes result = serialize_time(record.publish_time);
   WireWriter(result).write_bytes(serialize_header(header));
   context_.broadcast_result(fmt::format("published/{}", block), result);
@@ -168,8 +171,8 @@ void Publisher::publish_block(BlockOrdinal block, std::optional<BlockOrdinal> pa
   schedule_next_steps(block);
 }
 
-WorkloadBlockPtr Publisher::record_publication(BlockOrdinal block,
-                                               std::optional<TimePoint> remote_publish_time) {
+PublishRequest Publisher::record_publication(BlockOrdinal block,
+                                             std::optional<TimePoint> remote_publish_time) {
   const PlannedBlock& planned = context_.plan.blocks[block];
   BlockRecord& record = context_.record.blocks[block];
   record.block_id = compute_sha256({serialize_header(record.header)});
@@ -177,10 +180,11 @@ WorkloadBlockPtr Publisher::record_publication(BlockOrdinal block,
   context_.print_progress(fmt::format("publishing {} at node {} ({:.0f} Mbit/s)",
                                       format_block_name(planned), planned.producer,
                                       context_.plan.topology.uplink_mbps[planned.producer]));
-  WorkloadBlockPtr transactions = pools_.prepare_publication(block);
+  PublishRequest request{pools_.prepare_publication(block), record.header.parent_id,
+                         record.header.extra, drafts_.finish_draft(block)};
   meter_.start_measurement(block, remote_publish_time);
   context_.last_change_time = std::max(context_.last_change_time, record.publish_time);
-  return transactions;
+  return request;
 }
 
 void Publisher::schedule_next_steps(BlockOrdinal block) {

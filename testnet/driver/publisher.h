@@ -5,6 +5,7 @@
 
 #include "testnet/driver/block_meter.h"
 #include "testnet/driver/block_pruner.h"
+#include "testnet/driver/draft_driver.h"
 #include "testnet/driver/fault_injector.h"
 #include "testnet/driver/pool_manager.h"
 
@@ -39,9 +40,9 @@ class Publisher {
   std::optional<BlockOrdinal> find_delivered_block(const PlannedBlock& child,
                                                    std::size_t round) const;
   void publish_block(BlockOrdinal block, std::optional<BlockOrdinal> parent);
-  /// Starts the block's clock. Its header must be complete. Returns its transactions.
-  WorkloadBlockPtr record_publication(BlockOrdinal block,
-                                      std::optional<TimePoint> remote_publish_time);
+  /// Starts the block's clock. Its header must be complete. Returns its request.
+  PublishRequest record_publication(BlockOrdinal block,
+                                    std::optional<TimePoint> remote_publish_time);
   void schedule_next_steps(BlockOrdinal block);
   void handle_publish_reply(BlockOrdinal block, std::size_t kill_count, const PublishReply& reply);
 
@@ -51,6 +52,7 @@ class Publisher {
   NodeObserver& observer_;
   BlockMeter meter_;
   BlockPruner pruner_;
+  DraftDriver drafts_;
   std::set<BlockOrdinal> due_blocks_;
 };
 

@@ -63,6 +63,8 @@ void visit_host_fields(Record& record, std::span<const NodeIndex> nodes, const a
     for (const NodeIndex node : nodes) visit(block.missing_bytes[node], replace_value);
     visit(block.reply_time, keep_minimum);
     visit(block.is_published, keep_maximum);
+    visit(block.drafted_transaction_count, add_count);
+    visit(block.sent_bytes_before_publish, add_count);
     visit(block.initial_usage, add_usage);
     visit(block.final_usage, add_usage);
     visit(block.host_cpu_percent, keep_maximum);

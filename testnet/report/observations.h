@@ -13,6 +13,7 @@ namespace blockrelay::testnet {
 constexpr std::string_view kChainName = "testnet";
 
 constexpr unsigned kStatusOk = 200;
+constexpr unsigned kStatusNotFound = 404;
 constexpr unsigned kStatusConflict = 409;
 constexpr unsigned kStatusGone = 410;
 
@@ -28,6 +29,10 @@ struct Reply {
 struct PublishReply : Reply {
   /// Present on success.
   std::optional<SignedHeader> header;
+};
+
+struct DraftReply : Reply {
+  std::string draft_id;
 };
 
 struct ReadReply : Reply {

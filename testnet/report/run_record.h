@@ -26,6 +26,10 @@ struct BlockRecord {
   std::vector<std::uint32_t> missing_bytes;
   TimePoint publish_time = kNoDeadline;
   TimePoint reply_time = kNoDeadline;
+  /// What the producer had accepted for the block's draft at the publish call.
+  std::uint64_t drafted_transaction_count = 0;
+  /// By all nodes, since the round's drafts started.
+  std::uint64_t sent_bytes_before_publish = 0;
   /// The publish call succeeded, or some node has reported the block as held.
   bool is_published = false;
   /// Sampled at the publish call, and when the block has spread or its measured period has ended.

@@ -92,6 +92,15 @@ std::string format_figures(const Json& summary, const Json& traffic) {
                                         summary.at("correct_peer_bans").size()));
 }
 
+std::string format_drafts(const Json& report) {
+  if (std::isnan(report.at("draft_lead_s").get<double>())) return "";
+  return format_row(
+      "Drafts",
+      fmt::format("until {} s before each publish call; a node had sent {} MB by that call",
+                  format_number(report, "draft_lead_s", 2),
+                  format_number(report.at("summary"), "bytes_per_node_before_publish", 2, 1e6)));
+}
+
 std::string format_recovery(const Json& fault) {
   std::string text = "recovery " + format_time(fault, "recovery_ms");
   if (const double percent = fault.at("catch_up_rate_percent"); std::isfinite(percent)) {
@@ -166,7 +175,7 @@ std::string format_summary(const Json& report) {
                      format_number(report, "node_count"), format_number(report, "scale"),
                      report.at("seed").get<std::uint64_t>()) +
          format_blocks(blocks) + format_figures(report.at("summary"), report.at("traffic")) +
-         format_row("Producer", format_stages(blocks, "producer_stages")) +
+         format_drafts(report) + format_row("Producer", format_stages(blocks, "producer_stages")) +
          format_row("Receivers", format_stages(blocks, "receiver_stages")) +
          format_faults(report.at("faults")) +
          (report.at("mode") == "processes" ? format_host(report.at("host")) : "") +

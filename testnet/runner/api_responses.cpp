@@ -59,6 +59,10 @@ std::size_t parse_peer_count(std::string_view json) {
   return read_unsigned(nlohmann::json::parse(json), "peer_count");
 }
 
+std::string parse_draft_reply(std::string_view json) {
+  return nlohmann::json::parse(json).at("draft_id");
+}
+
 SignedHeader parse_block_object(std::string_view json) {
   const auto object = nlohmann::json::parse(json);
   SignedHeader header = parse_signed_header(

@@ -48,10 +48,7 @@ NodeApi::NodeApi(const Workload& workload, std::size_t bulk_thread_count)
 
 void NodeApi::get_text(const ApiEndpoint& endpoint, std::string target,
                        Cluster::Callback<TextReply> callback) {
-  control_client_.send_request(create_request(endpoint, std::move(target)),
-                               [=](const HttpResponse& response) {
-                                 callback({create_reply(response), response.body});
-                               });
+  send_control_request(create_request(endpoint, std::move(target)), std::move(callback));
 }
 
 void NodeApi::update_pool(const ApiEndpoint& endpoint, NodeIndex node, const PoolUpdate& update,
@@ -74,12 +71,37 @@ void NodeApi::update_pool(const ApiEndpoint& endpoint, NodeIndex node, const Poo
 
 void NodeApi::publish_block(const ApiEndpoint& endpoint, const PublishRequest& request,
                             Cluster::Callback<PublishReply> callback) {
-  const std::string target = fmt::format("/v1/blocks?parent={}&extra={}", to_hex(request.parent_id),
-                                         to_hex(request.extra));
-  const SharedBytes body{request.block, request.block->list};
+  std::string target = fmt::format("/v1/blocks?parent={}&extra={}", to_hex(request.parent_id),
+                                   to_hex(request.extra));
+  if (!request.draft_id.empty()) target += "&draft=" + request.draft_id;
+  const SharedBytes body{request.block, request.get_uploaded_list()};
   control_client_.send_request(
       create_request(endpoint, target, [body] { return body; }),
       [=](const HttpResponse& response) { callback(create_block_reply<PublishReply>(response)); });
+}
+
+void NodeApi::create_draft(const ApiEndpoint& endpoint, std::uint64_t height,
+                           Cluster::Callback<TextReply> callback) {
+  send_control_request(create_request(endpoint, fmt::format("/v1/drafts?height={}", height),
+                                      [] { return SharedBytes(); }),
+                       std::move(callback));
+}
+
+void NodeApi::append_to_draft(const ApiEndpoint& endpoint, const DraftAppend& append,
+                              Cluster::Callback<Reply> callback) {
+  const std::string target =
+      fmt::format("/v1/drafts/{}/transactions?first_index={}", append.draft_id, append.first_index);
+  const auto build_body = [append] {
+    return share_bytes(append.block->build_list(append.indexes));
+  };
+  send_control_request(create_request(endpoint, target, build_body), std::move(callback));
+}
+
+void NodeApi::delete_draft(const ApiEndpoint& endpoint, const std::string& draft_id,
+                           Cluster::Callback<Reply> callback) {
+  send_control_request(
+      {.endpoint = endpoint, .method = "DELETE", .target = "/v1/drafts/" + draft_id},
+      std::move(callback));
 }
 
 void NodeApi::read_block(const ApiEndpoint& endpoint, const BlockId& block_id,
@@ -124,6 +146,12 @@ void NodeApi::subscribe_to_events(const ApiEndpoint& endpoint, EventSubscription
   event_client_.send_request(std::move(request), [=](const HttpResponse& response) {
     if (!parser->has_value()) return subscription.handle_reply(create_reply(response));
     handle_end({.error = "the event stream ended: " + response.body});
+  });
+}
+
+void NodeApi::send_control_request(HttpRequest request, Cluster::Callback<TextReply> callback) {
+  control_client_.send_request(std::move(request), [=](const HttpResponse& response) {
+    callback({create_reply(response), response.body});
   });
 }
 

@@ -29,6 +29,12 @@ class NodeApi {
                    Cluster::Callback<Reply> callback);
   void publish_block(const ApiEndpoint& endpoint, const PublishRequest& request,
                      Cluster::Callback<PublishReply> callback);
+  void create_draft(const ApiEndpoint& endpoint, std::uint64_t height,
+                    Cluster::Callback<TextReply> callback);
+  void append_to_draft(const ApiEndpoint& endpoint, const DraftAppend& append,
+                       Cluster::Callback<Reply> callback);
+  void delete_draft(const ApiEndpoint& endpoint, const std::string& draft_id,
+                    Cluster::Callback<Reply> callback);
   void read_block(const ApiEndpoint& endpoint, const BlockId& block_id,
                   Cluster::Callback<ReadReply> callback);
   void prune_blocks(const ApiEndpoint& endpoint, std::uint64_t below_height,
@@ -38,6 +44,7 @@ class NodeApi {
                            Cluster::Callback<Reply> handle_end);
 
  private:
+  void send_control_request(HttpRequest request, Cluster::Callback<TextReply> callback);
   /// Sends requests one after another, and stops at the first failure.
   void send_in_sequence(std::vector<HttpRequest> requests, Cluster::Callback<Reply> callback);
   SharedBytes get_transaction_ids(const WorkloadBlock& block);

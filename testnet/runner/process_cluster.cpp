@@ -153,6 +153,22 @@ class ProcessCluster : public Cluster {
     api_.publish_block(nodes_[node].endpoint, request, bind_to_loop(node, callback));
   }
 
+  void create_draft(NodeIndex node, std::uint64_t height, Callback<DraftReply> callback) override {
+    api_.create_draft(
+        nodes_[node].endpoint, height, bind_to_loop<TextReply>(node, [=](const TextReply& reply) {
+          callback({Reply(reply), reply.is_success() ? parse_draft_reply(reply.body) : ""});
+        }));
+  }
+
+  void append_to_draft(NodeIndex node, DraftAppend append, Callback<Reply> callback) override {
+    api_.append_to_draft(nodes_[node].endpoint, append, bind_to_loop(node, callback));
+  }
+
+  void delete_draft(NodeIndex node, const std::string& draft_id,
+                    Callback<Reply> callback) override {
+    api_.delete_draft(nodes_[node].endpoint, draft_id, bind_to_loop(node, callback));
+  }
+
   void subscribe_to_events(NodeIndex node, EventSubscription subscription) override {
     subscription.handle_reply = bind_to_loop(node, subscription.handle_reply);
     subscription.handle_event = [this, handle_event = subscription.handle_event](

@@ -33,6 +33,7 @@ class Planner {
       if (forks_[round].across_partition) plan_faults(round, FaultKind::kPartition);
       while (plan_.rounds[round].blocks.size() < forks_[round].competitor_count) add_block(round);
       plan_faults(round, std::nullopt);
+      if (scenario_.workload.draft_lead_s) plan_drafts(round);
     }
     return std::move(plan_);
   }
@@ -241,6 +242,23 @@ class Planner {
     }
   }
 
+  void plan_drafts(std::size_t round_index) {
+    const WorkloadSettings& workload = scenario_.workload;
+    PlannedRound& round = plan_.rounds[round_index];
+    const double interval_s =
+        round_index == 0 ? workload.block_interval_s : to_seconds(round.interval);
+    if (interval_s > *workload.draft_lead_s)
+      round.drafted_fraction = 1 - *workload.draft_lead_s / interval_s;
+    std::size_t producer_count = round.blocks.size();
+    for (const NodeIndex node : candidates_) {
+      const bool has_unused_draft = is_round_producer(round_index, node)
+                                        ? workload.draft_use == DraftUse::kUnused
+                                        : producer_count++ < workload.drafting_producer_count;
+      if (has_unused_draft) round.unused_draft_producers.push_back(node);
+    }
+    check_range("drafting_producer_count", workload.drafting_producer_count, 1, candidates_.size());
+  }
+
   const Scenario& scenario_;
   Plan plan_;
   Random producer_random_;
@@ -263,7 +281,10 @@ bool Plan::is_cold_node(NodeIndex node) const {
 
 bool Plan::is_producer(NodeIndex node) const {
   return std::any_of(blocks.begin(), blocks.end(),
-                     [&](const PlannedBlock& block) { return block.producer == node; });
+                     [&](const PlannedBlock& block) { return block.producer == node; }) ||
+         std::ranges::any_of(rounds, [&](const PlannedRound& round) {
+           return std::ranges::count(round.unused_draft_producers, node) > 0;
+         });
 }
 
 Plan create_plan(const Scenario& scenario) { return Planner(scenario).build_plan(); }

@@ -26,6 +26,11 @@ struct PlannedRound {
   Duration competitor_offset{};
   /// The share of transactions that all blocks of the round contain.
   double overlap_fraction = 1;
+  /// The share of each block that its producer appends to a draft.
+  double drafted_fraction = 0;
+  /// These producers draft transactions that no block contains. The workload has them as the block
+  /// Plan::get_unused_block.
+  std::vector<NodeIndex> unused_draft_producers;
 };
 
 struct PlannedFault {
@@ -54,7 +59,8 @@ struct Plan {
 
   std::size_t get_node_count() const { return topology.get_node_count(); }
   bool is_cold_node(NodeIndex node) const;
-  /// Returns whether node publishes any block, and so needs a producer key.
+  BlockOrdinal get_unused_block(std::size_t round) const { return blocks.size() + round; }
+  /// Returns whether node publishes or drafts any block, and so needs a producer key.
   bool is_producer(NodeIndex node) const;
 };
 

@@ -74,6 +74,21 @@ void read_transactions_path(TableReader& reader, const std::string& scenario_pat
   if (!std::filesystem::exists(path)) reader.reject_key("transactions_file", "does not exist");
 }
 
+void read_draft_settings(TableReader& reader, WorkloadSettings& workload) {
+  double lead_s = 0;
+  reader.read_number("draft_lead_s", lead_s, {0, kMaxSeconds});
+  reader.read_enum("draft_use", workload.draft_use, {"prefix", "reordered", "unused"});
+  reader.read_number("drafting_producer_count", workload.drafting_producer_count,
+                     {1, kMaxNodeCount});
+  if (reader.has_key("draft_lead_s")) {
+    workload.draft_lead_s = lead_s;
+    if (lead_s >= workload.block_interval_s)
+      reader.reject_key("draft_lead_s", "must be below block_interval_s");
+  } else if (reader.has_key("draft_use") || reader.has_key("drafting_producer_count")) {
+    reader.reject_key("draft_lead_s", "is required by draft_use and drafting_producer_count");
+  }
+}
+
 void read_workload(TableReader& reader, const std::string& path, WorkloadSettings& workload) {
   reader.read_number("block_count", workload.block_count, {1, kMaxBlockCount});
   reader.read_number("block_interval_s", workload.block_interval_s, {0, kMaxSeconds});
@@ -98,6 +113,7 @@ void read_workload(TableReader& reader, const std::string& path, WorkloadSetting
     reader.reject_key("block_intervals_s", fmt::format("must have block_count - 1 = {} elements",
                                                        workload.block_count - 1));
   }
+  read_draft_settings(reader, workload);
   check_block_size(reader, workload);
 }
 

@@ -21,6 +21,7 @@ struct Range {
 enum class RttModel { kUniform, kRegions };
 enum class TransactionSizes { kLognormal, kFixed, kPareto };
 enum class ProducerSelection { kZipf, kUniform, kSlowestUplink, kMedianUplink };
+enum class DraftUse { kPrefix, kReordered, kUnused };
 enum class FaultSelection { kRandom, kProducerPeers, kFastestUplink, kProducer };
 enum class FaultKind {
   kKill,
@@ -99,6 +100,10 @@ struct WorkloadSettings {
   double pool_insertions_per_s = 0;
   std::size_t producer_count = 8;
   ProducerSelection producer_selection = ProducerSelection::kZipf;
+  /// If absent, nobody drafts.
+  std::optional<double> draft_lead_s;
+  DraftUse draft_use = DraftUse::kPrefix;
+  std::size_t drafting_producer_count = 1;
   bool operator==(const WorkloadSettings&) const = default;
 };
 

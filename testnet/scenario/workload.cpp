@@ -15,6 +15,7 @@ namespace {
 
 constexpr double kLognormalSigma = 0.6;
 constexpr double kParetoAlpha = 1.2;
+constexpr double kRecentMissRate = 0.5;
 /// The size of unrelated transactions in a scenario whose blocks are empty.
 constexpr std::size_t kDefaultTransactionBytes = 213;
 /// This bit of a key is set if every block of the round contains the transaction.
@@ -104,14 +105,20 @@ class MissFilter {
         miss_rate > shared_rate ? (miss_rate - shared_rate) / (1 - shared_rate) : 0;
     rates_.fill({plan.is_cold_node(node) ? 1 : shared_rate, independent_rate});
 
+    if (ordinal >= plan.blocks.size()) return;
+    is_producer_ = plan.blocks[ordinal].producer == node;
     const Rates producer_rates{.shared = shared_rate * settings.private_fraction};
-    if (plan.blocks[ordinal].producer == node) rates_.fill(producer_rates);
+    if (is_producer_) rates_.fill(producer_rates);
     for (const BlockOrdinal competitor : plan.rounds[plan.blocks[ordinal].index].blocks) {
       if (plan.blocks[competitor].producer == node) rates_[kCommonKeyBit] = producer_rates;
     }
   }
 
-  bool is_missing(std::uint64_t key) const {
+  bool is_missing(const WorkloadBlock& block, std::size_t index) const {
+    const std::uint64_t key = block.keys[index];
+    if (!block.is_recent.empty() && block.is_recent[index] && !is_producer_ &&
+        to_fraction(key) < kRecentMissRate)
+      return true;
     const Rates& rates = rates_[key & kCommonKeyBit];
     return to_fraction(key) < rates.shared ||
            to_fraction(mix_bits(key ^ node_seed_)) < rates.independent;
@@ -124,13 +131,21 @@ class MissFilter {
   };
 
   std::uint64_t node_seed_;
+  bool is_producer_ = false;
   /// Indexed by a key's kCommonKeyBit.
   std::array<Rates, 2> rates_;
 };
 
 }  // namespace
 
-Workload::Workload(const Plan& plan) : plan_(plan), cached_blocks_(plan.blocks.size()) {
+Bytes IndexedTransactions::build_list(std::span<const std::uint32_t> indexes) const {
+  Bytes output;
+  for (const std::uint32_t index : indexes) WireWriter(output).write_bytes(get_entry(index));
+  return output;
+}
+
+Workload::Workload(const Plan& plan)
+    : plan_(plan), cached_blocks_(plan.blocks.size() + plan.rounds.size()) {
   const WorkloadSettings& settings = plan.scenario.workload;
   const std::size_t scale = plan.scenario.network.scale;
   if (settings.transactions_file.empty()) {
@@ -154,7 +169,9 @@ WorkloadBlockPtr Workload::get_block(BlockOrdinal ordinal) const {
 }
 
 WorkloadBlock Workload::generate_block(BlockOrdinal ordinal) const {
-  const PlannedBlock& planned = plan_.blocks[ordinal];
+  const bool is_unused = ordinal >= plan_.blocks.size();
+  const PlannedBlock planned =
+      is_unused ? PlannedBlock{ordinal - plan_.blocks.size()} : plan_.blocks[ordinal];
   const PlannedRound& round = plan_.rounds[planned.index];
   const std::uint64_t round_seed = derive_seed(plan_.scenario.seed, "round", planned.index);
   Random random(round_seed);
@@ -173,7 +190,7 @@ WorkloadBlock Workload::generate_block(BlockOrdinal ordinal) const {
                      sizeof(std::uint64_t));
   for (const std::uint32_t slot : slots) {
     const std::uint64_t slot_bits = mix_bits(round_seed ^ slot);
-    const bool is_common = to_fraction(slot_bits) < round.overlap_fraction;
+    const bool is_common = !is_unused && to_fraction(slot_bits) < round.overlap_fraction;
     // The first block has mask 0, so it contains the file's transactions unchanged.
     const std::uint64_t mask = mix_bits(is_common ? round.blocks.front() : ordinal);
     block.keys.push_back((mix_bits(slot_bits ^ mask) & ~kCommonKeyBit) | is_common);
@@ -184,7 +201,24 @@ WorkloadBlock Workload::generate_block(BlockOrdinal ordinal) const {
     }
     block.offsets.push_back(block.list.size());
   }
+  if (plan_.scenario.workload.draft_lead_s) select_drafted_transactions(block, round);
   return block;
+}
+
+void Workload::select_drafted_transactions(WorkloadBlock& block, const PlannedRound& round) const {
+  const DraftUse use = plan_.scenario.workload.draft_use;
+  // A block without a draft has the usual misses, so that its time compares with the usual one.
+  if (use == DraftUse::kUnused && block.ordinal < plan_.blocks.size()) return;
+  block.selection_order.resize(block.get_count());
+  std::iota(block.selection_order.begin(), block.selection_order.end(), 0);
+  if (use == DraftUse::kReordered) {
+    Random(derive_seed(plan_.scenario.seed, "draft order", block.ordinal))
+        .shuffle_values(block.selection_order);
+  }
+  block.drafted_count = std::lround(round.drafted_fraction * block.get_count());
+  block.is_recent.resize(block.get_count());
+  for (const std::uint32_t index : std::span(block.selection_order).subspan(block.drafted_count))
+    block.is_recent[index] = true;
 }
 
 std::vector<std::uint32_t> Workload::get_missing_indexes(const WorkloadBlock& block,
@@ -192,7 +226,7 @@ std::vector<std::uint32_t> Workload::get_missing_indexes(const WorkloadBlock& bl
   const MissFilter filter(plan_, block.ordinal, node);
   std::vector<std::uint32_t> indexes;
   for (std::uint32_t index = 0; index < block.keys.size(); ++index) {
-    if (filter.is_missing(block.keys[index])) indexes.push_back(index);
+    if (filter.is_missing(block, index)) indexes.push_back(index);
   }
   return indexes;
 }
@@ -202,7 +236,7 @@ Bytes Workload::build_pool_list(const WorkloadBlock& block, NodeIndex node) cons
   std::vector<ByteSpan> entries;
   entries.reserve(block.get_count());
   for (std::size_t index = 0; index < block.get_count(); ++index) {
-    if (!filter.is_missing(block.keys[index])) entries.push_back(block.get_entry(index));
+    if (!filter.is_missing(block, index)) entries.push_back(block.get_entry(index));
   }
   Random(derive_seed(plan_.scenario.seed, "pool order", block.ordinal * kMaxNodeCount + node))
       .shuffle_values(entries);

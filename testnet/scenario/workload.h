@@ -23,6 +23,7 @@ struct IndexedTransactions {
   ByteSpan get_transaction(std::size_t index) const {
     return get_entry(index).subspan(sizeof(std::uint32_t));
   }
+  Bytes build_list(std::span<const std::uint32_t> indexes) const;
 };
 
 struct WorkloadBlock : IndexedTransactions {
@@ -30,6 +31,12 @@ struct WorkloadBlock : IndexedTransactions {
   /// One random value per transaction, from which its misses follow. A transaction has the same
   /// key in every competitor that contains it.
   std::vector<std::uint64_t> keys;
+  /// With draft_lead_s, all indexes in the order in which the producer selects them. It appends the
+  /// first drafted_count to its draft.
+  std::vector<std::uint32_t> selection_order;
+  std::size_t drafted_count = 0;
+  /// Marks the other transactions, of which other pools lack half. May be empty.
+  std::vector<bool> is_recent;
 };
 
 using WorkloadBlockPtr = std::shared_ptr<const WorkloadBlock>;
@@ -56,6 +63,7 @@ class Workload {
 
  private:
   WorkloadBlock generate_block(BlockOrdinal ordinal) const;
+  void select_drafted_transactions(WorkloadBlock& block, const PlannedRound& round) const;
   Bytes build_random_list(std::uint64_t seed, std::size_t transaction_count) const;
 
   const Plan& plan_;
