@@ -57,6 +57,7 @@ TARGETS = {
     "token-bucket": Target("1.15 x reference", seed_count=10, reference=[]),
     "tcp": Target("2.2 x reference", seed_count=10, reference=[]),
     "mixed-links": Target(seed_count=10),
+    "node-cost": Target("with --mode run: CPU 80, hop delay 1", seed_count=3),
     "draft": Target("median 350"),
     "draft-440-mb": Target("median 1000"),
     "draft-reordered": Target("median 500"),
@@ -77,6 +78,8 @@ COLUMNS = [
     "Bytes / required",
     "MB per node before the call",
     "CPU, ms",
+    "Hop delay p99, ms",
+    "Peak RSS, MB",
     "Goal",
 ]
 
@@ -108,8 +111,9 @@ def plan_reference(run: Run, reference: list[str], runs: list[Run]) -> Run:
 
 
 def format_row(name: str, runs: list[Run], references: dict[Run, Run]) -> list[str]:
-    def compute_summary_median(key: str) -> float:
-        return float(statistics.median(report["summary"].get(key) or 0 for report in reports))
+    def format_summary_median(key: str, precision: int, unit: float = 1) -> str:
+        values = [report["summary"].get(key) for report in reports]
+        return "" if None in values else f"{statistics.median(values) / unit:.{precision}f}"
 
     reports = [run.report for run in runs if run.report]
     blocks = [block for run in runs for block in run.list_blocks()]
@@ -134,9 +138,11 @@ def format_row(name: str, runs: list[Run], references: dict[Run, Run]) -> list[s
         f"{statistics.median(reference_ratios):.2f}, {max(reference_ratios):.2f}"
         if reference_ratios
         else "",
-        f"{compute_summary_median('wire_bytes_ratio'):.2f}",
-        f"{compute_summary_median('bytes_per_node_before_publish') / 1e6:.1f}",
-        f"{compute_summary_median('cpu_ms_per_node_and_block'):.0f}",
+        format_summary_median("wire_bytes_ratio", 2),
+        format_summary_median("bytes_per_node_before_publish", 1, 1e6),
+        format_summary_median("cpu_ms_per_node_and_block", 0),
+        format_summary_median("hop_delay_p99_ms", 2),
+        format_summary_median("peak_node_rss_bytes", 0, 1e6),
         TARGETS.get(name, Target()).goal,
     ]
 
