@@ -52,7 +52,7 @@ Duration measure_clock_offset() {
 }
 
 void append_segments(mmsghdr& message, Duration clock_offset,
-                     std::span<std::atomic<std::uint16_t>> node_ports,
+                     std::span<std::atomic<std::uint16_t>> node_ports, PayloadPool::Cache& payloads,
                      std::vector<Packet>& packets) {
   msghdr& header = message.msg_hdr;
   const auto& source_address = *static_cast<const sockaddr_in*>(header.msg_name);
@@ -74,7 +74,7 @@ void append_segments(mmsghdr& message, Duration clock_offset,
   do {
     const std::size_t size =
         segment_bytes == 0 ? data.size() : std::min(segment_bytes, data.size());
-    packets.push_back({time, source, destination, Bytes(data.data(), data.data() + size)});
+    packets.push_back({time, source, destination, payloads.copy_payload(data.first(size))});
     data = data.subspan(size);
   } while (!data.empty());
 }
@@ -87,9 +87,10 @@ std::size_t count_segments(std::span<const Packet> packets) {
       std::min({packets.size(), kMaxSegmentCount, kMaxSegmentedBytes / first.payload.size()});
   std::size_t count = 1;
   while (count < max_count && packets[count].source == first.source &&
-         packets[count].destination == first.destination &&
-         packets[count].payload.size() == first.payload.size()) {
-    ++count;
+         packets[count].destination == first.destination && !packets[count].payload.empty() &&
+         packets[count].payload.size() <= first.payload.size()) {
+    // Only the last segment may be shorter.
+    if (packets[count++].payload.size() < first.payload.size()) break;
   }
   return count;
 }
@@ -135,7 +136,7 @@ std::size_t GatewaySocket::get_receive_buffer_bytes() const {
 }
 
 void GatewaySocket::receive_packets(std::span<std::atomic<std::uint16_t>> node_ports,
-                                    std::vector<Packet>& packets) {
+                                    PayloadPool::Cache& payloads, std::vector<Packet>& packets) {
   thread_local Bytes buffer(kBatchSize * kMaxReceivedBytes);
   std::array<MessageStorage, kBatchSize> storage;
   std::array<iovec, kBatchSize> vectors;
@@ -150,7 +151,7 @@ void GatewaySocket::receive_packets(std::span<std::atomic<std::uint16_t>> node_p
     count = recvmmsg(socket_.get(), messages.data(), kBatchSize, MSG_DONTWAIT, nullptr);
     if (count < 0 && errno == EAGAIN) return;
     for (mmsghdr& message : std::span(messages).first(check_errno(count, "recvmmsg"))) {
-      append_segments(message, clock_offset, node_ports, packets);
+      append_segments(message, clock_offset, node_ports, payloads, packets);
     }
   }
 }

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/file_descriptor.h"
+#include "testnet/emulator/payload_pool.h"
 #include "testnet/network/network_model.h"
 
 namespace blockrelay::testnet {
@@ -35,7 +36,7 @@ class GatewaySocket {
   /// Appends the pending packets, each with the time at which its source sent it. node_ports has
   /// one element per node, and receives each source's port. Ignores packets from or to other hosts.
   void receive_packets(std::span<std::atomic<std::uint16_t>> node_ports,
-                       std::vector<Packet>& packets);
+                       PayloadPool::Cache& payloads, std::vector<Packet>& packets);
   /// Adjacent packets of one size and path share one pass through the kernel. Drops packets to a
   /// node whose port is still 0.
   void send_packets(std::span<const std::atomic<std::uint16_t>> node_ports,

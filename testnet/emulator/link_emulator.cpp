@@ -58,6 +58,7 @@ class LinkEmulator::Shard {
  public:
   Shard(LinkEmulator& emulator, const EmulatorOptions& options)
       : emulator_(emulator),
+        payloads_(emulator.payload_pool_),
         min_sleep_interval_(options.min_sleep_interval),
         max_sleep_interval_(
             std::clamp(options.min_path_delay / 3, min_sleep_interval_, kMaxSleepInterval)),
@@ -138,13 +139,15 @@ class LinkEmulator::Shard {
     if (poll(poll_entries_.data(), poll_entries_.size(), /*timeout=*/0) <= 0) return;
     for (std::size_t index = 0; index < sockets_.size(); ++index) {
       if (poll_entries_[index].revents == 0) continue;
-      sockets_[index].receive_packets(emulator_.node_ports_, batch_);
+      sockets_[index].receive_packets(emulator_.node_ports_, payloads_, batch_);
     }
     for (Packet& packet : batch_) {
       const Transmission transmission = emulator_.model_.send_packet(
           packet.time, packet.source, packet.destination, packet.payload.size());
       if (transmission.duplicate_arrival_time) {
-        route_packet(packet, *transmission.duplicate_arrival_time);
+        route_packet(
+            {{}, packet.source, packet.destination, payloads_.copy_payload(packet.payload)},
+            *transmission.duplicate_arrival_time);
       }
       if (transmission.arrival_time) {
         route_packet(std::move(packet), *transmission.arrival_time);
@@ -167,6 +170,7 @@ class LinkEmulator::Shard {
     writer.write_varint(packet.destination);
     writer.write_varint(packet.payload.size());
     writer.write_bytes(packet.payload);
+    payloads_.release_payload(std::move(packet.payload));
   }
 
   void send_remote_batches(TimePoint now) {
@@ -219,7 +223,10 @@ class LinkEmulator::Shard {
       });
       sockets_[index].send_packets(emulator_.node_ports_, packets);
       const TimePoint release_time = std::chrono::steady_clock::now();
-      for (const Packet& packet : packets) record_lateness(release_time - packet.time);
+      for (Packet& packet : packets) {
+        record_lateness(release_time - packet.time);
+        payloads_.release_payload(std::move(packet.payload));
+      }
       packets.clear();
     }
   }
@@ -231,6 +238,7 @@ class LinkEmulator::Shard {
   }
 
   LinkEmulator& emulator_;
+  PayloadPool::Cache payloads_;
   Duration min_sleep_interval_;
   Duration max_sleep_interval_;
   /// These three are parallel.
@@ -261,6 +269,7 @@ class LinkEmulator::Shard {
 LinkEmulator::LinkEmulator(const NetworkConfig& config, const EmulatorOptions& options)
     : mesh_(options.mesh),
       share_(mesh_ ? mesh_->get_share() : HostShare()),
+      payload_pool_(options.initial_buffer_bytes),
       model_(config),
       node_ports_(config.nodes.size()) {
   while (shards_.size() < options.thread_count) {
@@ -291,6 +300,7 @@ std::uint16_t LinkEmulator::get_gateway_port(NodeIndex node) const {
 void LinkEmulator::receive_batch(ByteSpan batch) {
   const Duration clock_offset = mesh_->get_clock().get_offset();
   std::vector<std::vector<Packet>> packets_by_shard(shards_.size());
+  PayloadPool::Cache payloads(payload_pool_);
   for (WireReader reader(batch); !reader.is_empty();) {
     const TimePoint time = read_time(reader) - clock_offset;
     const NodeIndex source = reader.read_varint("source", routes_.size() - 1);
@@ -299,7 +309,7 @@ void LinkEmulator::receive_batch(ByteSpan batch) {
     const Route& route = routes_[destination];
     check_range("destination_host", route.host, share_.host_index, share_.host_index);
     packets_by_shard[route.shard_index].push_back(
-        {time, source, destination, Bytes(payload.begin(), payload.end())});
+        {time, source, destination, payloads.copy_payload(payload)});
   }
   for (std::size_t index = 0; index < shards_.size(); ++index) {
     if (!packets_by_shard[index].empty()) shards_[index]->add_arrivals(packets_by_shard[index]);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "testnet/emulator/payload_pool.h"
 #include "testnet/hosts/host_mesh.h"
 
 namespace blockrelay::testnet {
@@ -17,6 +18,8 @@ struct EmulatorOptions {
   Duration min_sleep_interval = 100us;
   /// If set, the emulator serves only this host's nodes. It must outlive the emulator.
   HostMesh* mesh = nullptr;
+  /// Memory for packets in flight that is made resident at the start.
+  std::size_t initial_buffer_bytes = 0;
 };
 
 struct EmulatorStatistics {
@@ -55,6 +58,7 @@ class LinkEmulator {
 
   HostMesh* mesh_;
   HostShare share_;
+  PayloadPool payload_pool_;
   NetworkModel model_;
   std::vector<std::atomic<std::uint16_t>> node_ports_;
   /// One element per node.

@@ -28,6 +28,11 @@ constexpr double kUplinkRatePerEmulatorThread = 75e6;
 constexpr double kFullPacketBytes = 1'260;
 constexpr Duration kMinEmulatorInterval = 250us;
 constexpr Duration kMaxEmulatorInterval = 1ms;
+/// Applies if the uplinks together exceed what all cores could emulate. It saves wake-ups
+/// of the nodes, and adds half of its length to every hop.
+constexpr Duration kOverloadedEmulatorInterval = 2ms;
+/// Buffers for longer one-way delays are allocated on demand.
+constexpr Duration kMaxBufferedDelay = 150ms;
 
 EmulatorOptions select_emulator_options(const Plan& plan, HostMesh& mesh) {
   double total_rate = 0;
@@ -37,12 +42,21 @@ EmulatorOptions select_emulator_options(const Plan& plan, HostMesh& mesh) {
     total_rate += rates.uplink_rate;
     max_rate = std::max(max_rate, rates.uplink_rate);
   }
-  const std::size_t thread_count = 1 + total_rate / kUplinkRatePerEmulatorThread;
-  return {.thread_count = std::min(thread_count, (get_core_count() + 1) / 2),
-          .min_path_delay = from_seconds(plan.scenario.network.rtt_ms.minimum / 1e3) / 2,
-          .min_sleep_interval = std::clamp(from_seconds(kFullPacketBytes / max_rate),
-                                           kMinEmulatorInterval, kMaxEmulatorInterval),
-          .mesh = &mesh};
+  const std::size_t required_thread_count = 1 + total_rate / kUplinkRatePerEmulatorThread;
+  const std::size_t thread_count = std::min(required_thread_count, (get_core_count() + 1) / 2);
+  const Duration packet_time = from_seconds(kFullPacketBytes / max_rate);
+  const Range<double> rtt_ms = plan.scenario.network.rtt_ms;
+  const double in_flight_bytes =
+      std::min(total_rate, 2 * kUplinkRatePerEmulatorThread * thread_count) *
+      std::min(rtt_ms.maximum / 2e3, to_seconds(kMaxBufferedDelay));
+  return {.thread_count = thread_count,
+          .min_path_delay = from_seconds(rtt_ms.minimum / 1e3) / 2,
+          .min_sleep_interval =
+              required_thread_count > get_core_count()
+                  ? kOverloadedEmulatorInterval
+                  : std::clamp(packet_time, kMinEmulatorInterval, kMaxEmulatorInterval),
+          .mesh = &mesh,
+          .initial_buffer_bytes = static_cast<std::size_t>(in_flight_bytes)};
 }
 
 /// The harness keeps up to five connections per node.
