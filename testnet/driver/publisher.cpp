@@ -161,10 +161,7 @@ void Publisher::publish_block(BlockOrdinal block, std::optional<BlockOrdinal> pa
   context_.broadcast_result(fmt::format("published/{}", block), result);
   context_.history.write_publish_request(block);
   if (context_.is_running(planned.producer)) {
-    const std::size_t kill_count = context_.processes[planned.producer].kill_count;
-    context_.cluster.publish_block(
-        planned.producer, std::move(request),
-        [=, this](const PublishReply& reply) { handle_publish_reply(block, kill_count, reply); });
+    send_publish_request(block, request);
   } else {
     context_.history.write_publish_reply(block, {{.error = "the producer is not running"}});
   }
@@ -197,6 +194,18 @@ void Publisher::schedule_next_steps(BlockOrdinal block) {
   if (const std::size_t next_round = planned.index + 1; next_round < context_.plan.rounds.size()) {
     prepare_round(next_round, record.publish_time + context_.plan.rounds[next_round].interval);
   }
+}
+
+void Publisher::send_publish_request(BlockOrdinal block, const PublishRequest& request) {
+  const NodeIndex producer = context_.plan.blocks[block].producer;
+  const std::size_t kill_count = context_.processes[producer].kill_count;
+  context_.cluster.publish_block(producer, request, [=, this](const PublishReply& reply) {
+    const bool has_draft_expired = reply.status == kStatusNotFound && !request.draft_id.empty();
+    if (!has_draft_expired) return handle_publish_reply(block, kill_count, reply);
+    if (context_.processes[producer].kill_count != kill_count)
+      return handle_publish_reply(block, kill_count, {});
+    send_publish_request(block, {request.block, request.parent_id, request.extra});
+  });
 }
 
 void Publisher::handle_publish_reply(BlockOrdinal block, std::size_t kill_count,

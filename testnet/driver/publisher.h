@@ -44,6 +44,8 @@ class Publisher {
   PublishRequest record_publication(BlockOrdinal block,
                                     std::optional<TimePoint> remote_publish_time);
   void schedule_next_steps(BlockOrdinal block);
+  /// Sends the whole list if the draft has expired. The clock keeps running.
+  void send_publish_request(BlockOrdinal block, const PublishRequest& request);
   void handle_publish_reply(BlockOrdinal block, std::size_t kill_count, const PublishReply& reply);
 
   RunContext& context_;

@@ -225,8 +225,8 @@ std::vector<std::uint32_t> Workload::get_missing_indexes(const WorkloadBlock& bl
                                                          NodeIndex node) const {
   const MissFilter filter(plan_, block.ordinal, node);
   std::vector<std::uint32_t> indexes;
-  for (std::uint32_t index = 0; index < block.keys.size(); ++index) {
-    if (filter.is_missing(block, index)) indexes.push_back(index);
+  for (std::uint32_t index = 0; index < block.get_count(); ++index) {
+    if (index >= block.keys.size() || filter.is_missing(block, index)) indexes.push_back(index);
   }
   return indexes;
 }

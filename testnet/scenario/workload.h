@@ -51,7 +51,7 @@ class Workload {
   WorkloadBlockPtr get_block(BlockOrdinal ordinal) const;
 
   /// Returns, in ascending order, the transactions that node's filled pool lacks. Costs one integer
-  /// hash per transaction.
+  /// hash per transaction. A transaction without a key is in no pool.
   std::vector<std::uint32_t> get_missing_indexes(const WorkloadBlock& block, NodeIndex node) const;
   /// Returns all other transactions as a list, in an order that is random for each node.
   Bytes build_pool_list(const WorkloadBlock& block, NodeIndex node) const;

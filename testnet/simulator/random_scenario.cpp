@@ -22,6 +22,7 @@ class ScenarioGenerator {
     if (random_.draw_boolean(0.5)) draw_link_conditions();
     if (random_.draw_boolean(0.25)) draw_fault().kind = FaultKind::kFalseClaims;
     if (random_.draw_boolean(0.15)) draw_flood();
+    if (random_.draw_boolean(0.4)) draw_drafts();
     return std::move(scenario_);
   }
 
@@ -121,6 +122,15 @@ class ScenarioGenerator {
     network.symmetric_percent = draw_optional(0.4, 100);
     network.tcp_flow_percent = draw_optional(0.3, 100);
     network.fair_queueing_percent = draw_optional(0.3, 100);
+  }
+
+  void draw_drafts() {
+    WorkloadSettings& workload = scenario_.workload;
+    workload.block_interval_s = 2;
+    workload.draft_lead_s = draw_log_uniform(0.005, 1);
+    workload.draft_use =
+        random_.draw_boolean(0.4) ? DraftUse::kPrefix : draw_enumerator(DraftUse::kUnused);
+    workload.drafting_producer_count = draw_count(1, 3);
   }
 
   /// A flood fills its links, so its size and duration determine the seed's CPU time.

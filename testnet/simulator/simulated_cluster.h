@@ -60,6 +60,16 @@ class SimulatedCluster final : public Cluster {
                      Callback<PublishReply> callback) override {
     nodes_[node]->publish_block(std::move(request), {event_loop_, std::move(callback)});
   }
+  void create_draft(NodeIndex node, std::uint64_t height, Callback<DraftReply> callback) override {
+    nodes_[node]->create_draft(height, {event_loop_, std::move(callback)});
+  }
+  void append_to_draft(NodeIndex node, DraftAppend append, Callback<Reply> callback) override {
+    nodes_[node]->append_to_draft(std::move(append), {event_loop_, std::move(callback)});
+  }
+  void delete_draft(NodeIndex node, const std::string& draft_id,
+                    Callback<Reply> callback) override {
+    nodes_[node]->delete_draft(draft_id, {event_loop_, std::move(callback)});
+  }
   void subscribe_to_events(NodeIndex node, EventSubscription subscription) override {
     nodes_[node]->subscribe_to_events(std::move(subscription));
   }

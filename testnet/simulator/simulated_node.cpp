@@ -10,6 +10,13 @@
 #include "testnet/simulator/node_statistics.h"
 
 namespace blockrelay::testnet {
+namespace {
+
+DraftId parse_simulated_draft_id(std::string_view text) {
+  return parse_hex_array<sizeof(DraftId)>("draft_id", text);
+}
+
+}  // namespace
 
 SimulatedNode::SimulatedNode(Environment& environment, NodeIndex node, NodeHost& host)
     : environment_(environment),
@@ -43,6 +50,12 @@ EngineConfig SimulatedNode::make_engine_config() const {
 
 ProcessResources SimulatedNode::make_process_resources() {
   const std::optional<Baseline>& baseline = environment_.baseline;
+  decltype(ProcessResources::find_modelled_block) find_modelled_block;
+  if (environment_.is_modelled()) {
+    find_modelled_block = [this](const BlockId& block_id) {
+      return environment_.catalog.at(block_id).block;
+    };
+  }
   return {.node = node_,
           .event_loop = environment_.event_loop,
           .network = environment_.network,
@@ -55,7 +68,8 @@ ProcessResources SimulatedNode::make_process_resources() {
               baseline ? create_baseline_factory(*baseline, pool_->create_baseline_codec())
                        : create_stream_factory(environment_.stream),
           .max_job_delay = environment_.options.max_job_delay,
-          .seed = derive_seed(seed_, "jobs")};
+          .seed = derive_seed(seed_, "jobs"),
+          .find_modelled_block = std::move(find_modelled_block)};
 }
 
 void SimulatedNode::lose_power() {
@@ -70,34 +84,105 @@ void SimulatedNode::update_pool(PoolUpdate update, Responder<Reply> responder) {
 }
 
 void SimulatedNode::publish_block(PublishRequest request, Responder<PublishReply> responder) {
-  Job upload{.kind = JobKind::kHashBlock, .byte_count = request.block->list.size()};
+  Job upload{.kind = JobKind::kHashBlock, .byte_count = request.get_uploaded_list().size()};
   upload.complete = [this, request = std::move(request), responder](TimePoint now) {
-    try {
-      publish_uploaded_block(now, request, responder);
-    } catch (const ConflictError& error) {
-      responder.send_reply(now, {{409, error.what()}});
-    }
+    if (!request.draft_id.empty()) return compose_uploaded_block(now, request, responder);
+    publish_uploaded_block(now, request, build_block_body(request.block->list), responder);
   };
   process_.post_request(
       [this, upload](TimePoint) { process_.get_job_runner().submit_job(upload); });
 }
 
-void SimulatedNode::publish_uploaded_block(TimePoint now, const PublishRequest& request,
+void SimulatedNode::compose_uploaded_block(TimePoint now, const PublishRequest& request,
                                            const Responder<PublishReply>& responder) {
+  TransactionSequence draft;
+  try {
+    draft = process_.get_engine().get_draft(parse_simulated_draft_id(request.draft_id));
+  } catch (const UnknownDraftError& error) {
+    return responder.send_reply(now, {{kStatusNotFound, error.what()}});
+  }
+  const std::size_t unhashed_count =
+      request.block->get_count() - draft.get_chunk_roots().size() * kChunkTransactionCount;
+  Job job{.kind = JobKind::kComposeBlock,
+          .byte_count = get_composition_bytes(request.block->list.size(), unhashed_count)};
+  job.complete = [=, this](TimePoint time) {
+    publish_uploaded_block(time, request,
+                           concatenate_body(draft, build_block_body(request.get_uploaded_list())),
+                           responder);
+  };
+  process_.get_job_runner().submit_job(std::move(job));
+}
+
+void SimulatedNode::publish_uploaded_block(TimePoint now, const PublishRequest& request,
+                                           BlockBody body,
+                                           const Responder<PublishReply>& responder) try {
   Engine& engine = process_.get_engine();
-  BlockBody body = build_block_body(request.block->list);
   Header header{.parent_id = request.parent_id, .extra = request.extra};
   set_header_commitment(header, body);
   const SignedHeader signed_header = call_with_lookups(
       store_, [&](const IndexLookups& lookups) { return engine.complete_header(header, lookups); });
   const auto block = std::make_shared<const Block>(Block{signed_header, std::move(body)});
   if (environment_.is_modelled()) {
-    const ByteSpan list = block->body.get_list();
-    environment_.catalog.emplace(
-        block->block_id,
-        CatalogEntry{block, request.block, parse_transaction_list(list), compute_sha256({list})});
+    if (environment_.plan.scenario.workload.draft_lead_s)
+      draft_model_.add_transactions(request.block, block->body);
+    add_to_catalog(block, request.block);
   }
   publish_signed_block(now, block, responder);
+} catch (const ConflictError& error) {
+  responder.send_reply(now, {{kStatusConflict, error.what()}});
+}
+
+void SimulatedNode::add_to_catalog(const BlockPtr& block, WorkloadBlockPtr workload_block) {
+  const ByteSpan list = block->body.get_list();
+  environment_.catalog.emplace(
+      block->block_id, CatalogEntry{block, std::move(workload_block), parse_transaction_list(list),
+                                    compute_sha256({list})});
+}
+
+void SimulatedNode::handle_draft_object(const BlockPtr& object) {
+  if (environment_.is_modelled())
+    add_to_catalog(object, draft_model_.describe_object(object->body));
+}
+
+void SimulatedNode::create_draft(std::uint64_t height, Responder<DraftReply> responder) {
+  post_draft_request(
+      [=](TimePoint now, Engine& engine) { return engine.create_draft(now, height, std::nullopt); },
+      std::move(responder));
+}
+
+void SimulatedNode::append_to_draft(DraftAppend append, Responder<DraftReply> responder) {
+  const auto call_engine = [this, append = std::move(append)](TimePoint now, Engine& engine) {
+    const auto body = std::make_shared<const BlockBody>(
+        build_block_body(append.block->build_list(append.indexes)));
+    if (environment_.is_modelled())
+      draft_model_.add_transactions(append.block, *body, append.indexes);
+    const DraftId id = parse_simulated_draft_id(append.draft_id);
+    engine.append_to_draft(now, id, append.first_index, body);
+    return id;
+  };
+  post_draft_request(call_engine, std::move(responder));
+}
+
+void SimulatedNode::delete_draft(const std::string& draft_id, Responder<DraftReply> responder) {
+  const auto call_engine = [id = parse_simulated_draft_id(draft_id)](TimePoint now,
+                                                                     Engine& engine) {
+    engine.delete_draft(now, id);
+    return id;
+  };
+  post_draft_request(call_engine, std::move(responder));
+}
+
+void SimulatedNode::post_draft_request(std::function<DraftId(TimePoint, Engine&)> call_engine,
+                                       Responder<DraftReply> responder) {
+  process_.post_request([=, this](TimePoint now) {
+    try {
+      responder.send_reply(now, {{kStatusOk}, to_hex(call_engine(now, process_.get_engine()))});
+    } catch (const UnknownDraftError& error) {
+      responder.send_reply(now, {{kStatusNotFound, error.what()}});
+    } catch (const ConflictError& error) {
+      responder.send_reply(now, {{kStatusConflict, error.what()}});
+    }
+  });
 }
 
 void SimulatedNode::publish_signed_block(TimePoint now, const BlockPtr& block,

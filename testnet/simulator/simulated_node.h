@@ -1,6 +1,7 @@
 // A running simulated node, as the scenario driver sees it.
 #pragma once
 
+#include "testnet/simulator/draft_model.h"
 #include "testnet/simulator/environment.h"
 #include "testnet/simulator/event_feed.h"
 #include "testnet/simulator/simulated_process.h"
@@ -28,6 +29,9 @@ class SimulatedNode final : private EngineObserver {
 
   void update_pool(PoolUpdate update, Responder<Reply> responder);
   void publish_block(PublishRequest request, Responder<PublishReply> responder);
+  void create_draft(std::uint64_t height, Responder<DraftReply> responder);
+  void append_to_draft(DraftAppend append, Responder<DraftReply> responder);
+  void delete_draft(const std::string& draft_id, Responder<DraftReply> responder);
   void subscribe_to_events(EventSubscription subscription);
   void read_block(const BlockId& block_id, Responder<ReadReply> responder);
   void probe_readiness(Responder<Reply> responder);
@@ -39,13 +43,20 @@ class SimulatedNode final : private EngineObserver {
 
  private:
   void handle_events(TimePoint now, std::span<const BlockEvent> events) override;
+  void handle_draft_object(const BlockPtr& object) override;
   void handle_block_summary(const BlockSummary& summary) override;
   void handle_ban(TimePoint now, const PeerInfo& peer, std::string_view reason) override;
 
   EngineConfig make_engine_config() const;
   ProcessResources make_process_resources();
-  /// Throws InputError if the engine refuses the block.
-  void publish_uploaded_block(TimePoint now, const PublishRequest& request,
+  void add_to_catalog(const BlockPtr& block, WorkloadBlockPtr workload_block);
+  /// call_engine returns the draft's ID.
+  void post_draft_request(std::function<DraftId(TimePoint, Engine&)> call_engine,
+                          Responder<DraftReply> responder);
+  /// Concatenates the request's draft and its uploaded list, and publishes the result.
+  void compose_uploaded_block(TimePoint now, const PublishRequest& request,
+                              const Responder<PublishReply>& responder);
+  void publish_uploaded_block(TimePoint now, const PublishRequest& request, BlockBody body,
                               const Responder<PublishReply>& responder);
   ReadReply read_held_block(TimePoint now, const BlockId& block_id);
 
@@ -58,6 +69,7 @@ class SimulatedNode final : private EngineObserver {
   std::atomic<NodeBehavior> behavior_ = NodeBehavior::kCorrect;
   EventFeed event_feed_;
   NodeStatistics statistics_;
+  DraftModel draft_model_;
   SimulatedProcess process_;
 };
 

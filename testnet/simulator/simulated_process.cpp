@@ -50,6 +50,7 @@ SimulatedProcess::SimulatedProcess(EngineConfig config, ProcessResources resourc
       .create_propagation = std::move(resources.create_propagation),
       .create_assembly = std::bind_front(&NodePool::create_assembly, &resources.pool),
       .get_pool_snapshot = std::bind_front(&NodePool::get_snapshot, &resources.pool)};
+  dependencies.find_modelled_block = std::move(resources.find_modelled_block);
   engine_ = create_engine(now_, std::move(config), std::move(dependencies));
   event_loop_.wake_node(node_, now_);
 }

@@ -20,6 +20,7 @@ struct ProcessResources {
   PropagationFactory create_propagation;
   Duration max_job_delay{};
   std::uint64_t seed = 0;
+  decltype(EngineDependencies::find_modelled_block) find_modelled_block;
 };
 
 /// The thread's clock advances by the cost of each event, so packets queue while it is busy.

@@ -72,6 +72,24 @@ TEST(Simulation, ModelledFidelityMatchesRealFidelity) {
   }
 }
 
+TEST(Simulation, NodesComposeADraftedBlockAtBothFidelities) {
+  for (const DraftUse use : {DraftUse::kPrefix, DraftUse::kReordered, DraftUse::kUnused}) {
+    const Scenario scenario{
+        .network = {.node_count = 12, .scale = 32},
+        .workload = {
+            .block_count = 1, .draft_lead_s = 0.5, .draft_use = use, .drafting_producer_count = 2}};
+    std::vector<double> early_bytes;
+    for (const Fidelity fidelity : {Fidelity::kReal, Fidelity::kModelled}) {
+      const nlohmann::json report = simulate_valid_run(scenario, fidelity);
+      const bool is_used = use != DraftUse::kUnused;
+      EXPECT_EQ(report["blocks"][0]["drafted_transaction_count"] > 0, is_used);
+      EXPECT_EQ(get_node_counter(report, "composed_block_count"), is_used ? 11 : 0);
+      early_bytes.push_back(get_summary_value(report, "bytes_per_node_before_publish"));
+    }
+    EXPECT_NEAR(early_bytes[1] / early_bytes[0], 1, 0.1);
+  }
+}
+
 TEST(Simulation, ModelledNodesRecoverFromEveryFault) {
   using enum FaultKind;
   Scenario scenario = make_small_scenario();

@@ -163,5 +163,21 @@ TEST(Workload, ReadsPlainAndCompressedFilesAndRejectsTruncatedOnes) {
   }
 }
 
+TEST(Workload, OtherPoolsLackHalfOfTheTransactionsAfterTheDraft) {
+  for (const std::string use : {"prefix", "reordered"}) {
+    const Plan plan = create_test_plan({"network.scale=10", "workload.miss_percent=0",
+                                        "workload.draft_lead_s=1", "workload.draft_use=" + use});
+    const Workload workload(plan);
+    const WorkloadBlockPtr block = workload.get_block(0);
+    EXPECT_EQ(block->drafted_count, 12'000u);
+    EXPECT_EQ(std::ranges::is_sorted(block->selection_order), use == "prefix");
+    EXPECT_TRUE(workload.get_missing_indexes(*block, plan.blocks[0].producer).empty());
+    const auto indexes = workload.get_missing_indexes(*block, plan.blocks[0].producer ^ 1);
+    EXPECT_NEAR(indexes.size(), 1'500, 150);
+    EXPECT_TRUE(
+        std::ranges::all_of(indexes, [&](std::size_t index) { return block->is_recent[index]; }));
+  }
+}
+
 }  // namespace
 }  // namespace blockrelay::testnet
