@@ -19,6 +19,9 @@ namespace {
 constexpr std::size_t kMinBackgroundHashBytes = 1 << 20;
 /// run_in_parallel sizes its thread count for memory-bound work, and hashing is this much slower.
 constexpr std::size_t kHashCostFactor = 8;
+/// A larger chunk is divided among threads, and hashed before it is complete. Its tree is then
+/// computed twice, which costs about 2% at this size.
+constexpr std::size_t kHashTaskBytes = 1 << 20;
 /// The IDs are reallocated only if the mean transaction is shorter than this.
 constexpr std::size_t kReservedListBytesPerId = 160;
 /// One huge page. Each step delays the mmap calls of other threads.
@@ -26,24 +29,49 @@ constexpr std::size_t kPopulateStepBytes = 2 << 20;
 constexpr std::size_t kMinPopulatedListBytes = 4 * kPopulateStepBytes;
 constexpr std::size_t kStopHashing = SIZE_MAX;
 
-/// Hashes the chunks that offsets covers and body.chunk_roots does not. Does not use body.offsets,
-/// which the builder's caller extends concurrently.
-void hash_new_chunks(BlockBody& body, std::span<const std::uint32_t> offsets) {
+/// Divides the transactions from first_index on into tasks, each within one chunk. Returns the
+/// first index of each task, followed by the transaction count.
+std::vector<std::size_t> plan_hash_tasks(std::span<const std::uint32_t> offsets,
+                                         std::size_t first_index) {
   const std::size_t transaction_count = offsets.size() - 1;
-  const std::size_t first_chunk_index = body.chunk_roots.size();
-  const std::size_t byte_count = offsets.back() - offsets[body.transaction_ids.size()];
+  std::vector<std::size_t> boundaries{first_index};
+  for (std::size_t index = first_index; index < transaction_count; boundaries.push_back(index)) {
+    const std::size_t chunk_end = std::min(
+        transaction_count, index - index % kChunkTransactionCount + kChunkTransactionCount);
+    index =
+        std::lower_bound(&offsets[index], &offsets[chunk_end], offsets[index] + kHashTaskBytes) -
+        offsets.data();
+  }
+  return boundaries;
+}
+
+/// Hashes the transactions that offsets covers and body.transaction_ids does not, and sets the
+/// roots of their chunks. Does not use body.offsets, which the builder's caller extends
+/// concurrently.
+void hash_new_transactions(BlockBody& body, std::span<const std::uint32_t> offsets) {
+  const std::size_t transaction_count = offsets.size() - 1;
+  const std::vector<std::size_t> boundaries = plan_hash_tasks(offsets, body.transaction_ids.size());
   body.transaction_ids.resize(transaction_count);
   body.chunk_roots.resize(get_chunk_count(transaction_count));
-  const auto run_task = [&](std::size_t task_index) {
-    const std::size_t chunk_index = first_chunk_index + task_index;
+  const std::span<Hash> ids = body.transaction_ids;
+  std::vector<Hash> task_roots(boundaries.size() - 1);
+  const std::size_t byte_count = offsets.back() - offsets[boundaries.front()];
+  run_in_parallel(task_roots.size(), kHashCostFactor * byte_count, [&](std::size_t task_index) {
+    const std::size_t first_index = boundaries[task_index];
+    const std::size_t count = boundaries[task_index + 1] - first_index;
+    task_roots[task_index] =
+        hash_chunk(body.buffer.get_span(), offsets.subspan(first_index, count + 1),
+                   ids.subspan(first_index, count));
+  });
+  for (std::size_t task_index = 0; task_index < task_roots.size(); ++task_index) {
+    const std::size_t chunk_index = boundaries[task_index] / kChunkTransactionCount;
     const std::size_t first_index = chunk_index * kChunkTransactionCount;
     const std::size_t count = get_chunk_transaction_count(transaction_count, chunk_index);
-    body.chunk_roots[chunk_index] =
-        hash_chunk(body.buffer.get_span(), offsets.subspan(first_index, count + 1),
-                   std::span(body.transaction_ids).subspan(first_index, count));
-  };
-  run_in_parallel(body.chunk_roots.size() - first_chunk_index, kHashCostFactor * byte_count,
-                  run_task);
+    if (boundaries[task_index + 1] < first_index + count) continue;
+    body.chunk_roots[chunk_index] = boundaries[task_index] == first_index
+                                        ? task_roots[task_index]
+                                        : compute_merkle_root(ids.subspan(first_index, count));
+  }
 }
 
 /// Takes the page faults of buffer from its end, while the upload fills it from its start.
@@ -84,7 +112,7 @@ struct BlockBodyBuilder::State {
   void hash_until_stopped(const std::uint32_t* offsets) {
     try {
       for (std::size_t count; (count = wait_for_ready_count()) != kStopHashing;) {
-        hash_new_chunks(body, {offsets, count + 1});
+        hash_new_transactions(body, {offsets, count + 1});
       }
     } catch (const std::bad_alloc&) {
       has_allocation_failed = true;
@@ -101,7 +129,7 @@ struct BlockBodyBuilder::State {
 
   BlockBody body;
   std::size_t list_bytes = 0;
-  /// The number of transactions in complete chunks, or kStopHashing.
+  /// The number of transactions that hash_thread may hash, or kStopHashing.
   std::size_t ready_count = 0;
   /// Set by hash_thread, which then ends.
   bool has_allocation_failed = false;
@@ -141,7 +169,11 @@ void BlockBodyBuilder::commit_bytes(std::size_t byte_count) {
   extend_transaction_offsets(state.get_committed_bytes(), state.body.offsets);
   if (state.list_bytes < kMinBackgroundHashBytes) return;
   const std::size_t transaction_count = state.body.get_transaction_count();
-  state.set_ready_count(transaction_count - transaction_count % kChunkTransactionCount);
+  const std::size_t ready_count =
+      std::max(state.ready_count, transaction_count - transaction_count % kChunkTransactionCount);
+  const bool has_full_task =
+      state.body.offsets.back() - state.body.offsets[ready_count] >= kHashTaskBytes;
+  state.set_ready_count(has_full_task ? transaction_count : ready_count);
   if (!state.hash_thread.joinable()) {
     state.hash_thread = std::thread(&State::hash_until_stopped, &state, state.body.offsets.data());
   }
@@ -154,7 +186,7 @@ BlockBody BlockBodyBuilder::finish() {
   BlockBody& body = state_->body;
   check_list_complete(state_->get_committed_bytes(), body.offsets);
   body.buffer.clear_page_remainder(state_->list_bytes);
-  hash_new_chunks(body, body.offsets);
+  hash_new_transactions(body, body.offsets);
   return std::move(body);
 }
 
@@ -167,7 +199,7 @@ BlockBody build_block_body(ByteSpan list) {
 BlockBody build_block_body(PageBuffer buffer, std::size_t list_bytes) {
   BlockBody body{.buffer = std::move(buffer)};
   body.offsets = parse_transaction_offsets(body.buffer.get_span().first(list_bytes));
-  hash_new_chunks(body, body.offsets);
+  hash_new_transactions(body, body.offsets);
   return body;
 }
 

@@ -7,7 +7,7 @@ namespace blockrelay {
 
 /// Parses and hashes a transaction list while it arrives. The caller alternates between writing to
 /// the start of get_writable_bytes() and calling commit_bytes, then calls finish once. Meanwhile,
-/// other threads hash the complete chunks of a large list.
+/// other threads hash the complete transactions of a large list.
 /// After an exception, only destruction is valid. Thread safety: one caller at a time.
 class BlockBodyBuilder {
  public:

@@ -168,6 +168,25 @@ TEST(BlockBodyBuilder, ResultDoesNotDependOnHowTheListIsSplit) {
   }
 }
 
+TEST(BlockBodyBuilder, DividesChunksOfLargeTransactions) {
+  TestRandom random(1);
+  auto transactions = make_random_transactions(random, 600);
+  for (const std::size_t index : {0, 1, 100, 255, 256, 510, 598}) {
+    transactions[index].resize(1'100'000);
+  }
+  std::vector<Hash> ids(transactions.size());
+  std::ranges::transform(transactions, ids.begin(), compute_transaction_id);
+  const Bytes list = make_transaction_list(transactions);
+  BlockBodyBuilder builder(list.size());
+  for (std::size_t offset = 0; offset < list.size(); offset += 10'000) {
+    upload_bytes(builder, ByteSpan(list).subspan(offset, std::min(10'000UL, list.size() - offset)));
+  }
+  for (const BlockBody& body : {builder.finish(), build_block_body(list)}) {
+    EXPECT_TRUE(std::ranges::equal(body.transaction_ids, ids));
+    EXPECT_EQ(body.chunk_roots, compute_chunk_roots(ids));
+  }
+}
+
 TEST(BlockBodyBuilder, RejectsBadInputWhileHashing) {
   TestRandom random(1);
   const Bytes list = make_transaction_list(make_random_transactions(random, 10'000));
