@@ -6,9 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/server_sent_events.h"
-#include "base/whole_file.h"
 #include "cli/block_archive.h"
-#include "cli/command_output.h"
+#include "cli/command_files.h"
 #include "cli/text_output.h"
 #include "daemon/config.h"
 
@@ -60,6 +59,21 @@ std::uint64_t compute_below_height(NodeApiClient& client, const ClientArguments&
   return finalized_height - std::min(finalized_height, retained_count);
 }
 
+PageBuffer request_transaction_list(NodeApiClient& client, const json& block) {
+  const Header header{.transaction_count = block.at("transaction_count"),
+                      .transaction_bytes = block.at("transaction_bytes")};
+  PageBuffer list(header.get_list_bytes());
+  std::size_t offset = 0;
+  const ApiCall call{.target = "/v1/blocks/" + block.value("block_id", "") + "/transactions"};
+  client.stream_response(call, [&](std::string_view part) {
+    check_range("response_bytes", offset + part.size(), 0, list.size());
+    std::copy_n(to_byte_span(part).data(), part.size(), list.data() + offset);
+    offset += part.size();
+  });
+  check_range("response_bytes", offset, list.size(), list.size());
+  return list;
+}
+
 /// Adds path to the message of any error.
 void read_archive(const std::string& path,
                   const std::function<void(ArchiveReader&)>& read_entries) {
@@ -75,13 +89,11 @@ void read_archive(const std::string& path,
 
 void run_publish_command(const ClientArguments& arguments) {
   NodeApiClient client(arguments);
-  const std::string list = arguments.input_path == "-"
-                               ? read_descriptor(STDIN_FILENO, "standard input", kMaxListBytes)
-                               : read_whole_file(arguments.input_path, kMaxListBytes);
+  const SharedBytes list = read_input_file(arguments.input_path, kMaxListBytes);
   const std::string parent_id =
       arguments.parent_id ? normalize_id("--parent", *arguments.parent_id) : request_tip_id(client);
   const json block = client.request_json(
-      {.method = "POST", .target = "/v1/blocks?parent=" + parent_id, .body = to_byte_span(list)});
+      {.method = "POST", .target = "/v1/blocks?parent=" + parent_id, .body = list.bytes});
   print_result(arguments, block, format_block_id_text);
 }
 
@@ -130,7 +142,8 @@ void run_get_block_command(const ClientArguments& arguments) {
         arguments.export_path ? format_archive_prefix(get_bytes("header"), get_bytes("signature"))
                               : "";
     // The whole list arrives first, so that a failed request leaves an existing file intact.
-    write_output_file(*path, {prefix, client.request_bytes({.target = target + "/transactions"})});
+    const PageBuffer list = request_transaction_list(client, block);
+    write_output_file(*path, {to_byte_span(prefix), list.get_span()});
     if (path == "-") return;
   }
   print_result(arguments, block, format_block_text);

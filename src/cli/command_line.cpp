@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/client_commands.h"
-#include "cli/command_output.h"
+#include "cli/command_files.h"
 #include "daemon/daemon.h"
 #include "daemon/data_directory.h"
 #include "runtime/version.h"

@@ -72,6 +72,11 @@ ClientStream& restart_timeout(ClientStream& stream, const HttpRequest& request) 
   return stream;
 }
 
+/// A completion condition. Asio's default limits each system call to 64 KiB.
+std::size_t get_max_write_bytes(const boost::system::error_code& error, std::size_t) {
+  return error ? 0 : SIZE_MAX;
+}
+
 /// Closes stream unless it can be reused.
 asio::awaitable<HttpResponse> read_response(ClientStream& stream, const HttpRequest& request) {
   boost::beast::flat_buffer buffer;
@@ -137,7 +142,8 @@ struct HttpClient::State {
       }
       const std::array<asio::const_buffer, 2> buffers{
           asio::buffer(header), asio::buffer(body.bytes.data(), body.bytes.size())};
-      co_await asio::async_write(restart_timeout(stream, request), buffers, asio::use_awaitable);
+      co_await asio::async_write(restart_timeout(stream, request), buffers, get_max_write_bytes,
+                                 asio::use_awaitable);
       response = co_await read_response(stream, request);
       return_connection(address, stream.release_socket());
     } catch (const boost::system::system_error& error) {

@@ -1,0 +1,53 @@
+#include "cli/command_files.h"
+
+#include <fcntl.h>
+
+#include <cstdio>
+#include <memory>
+
+#include "base/file_descriptor.h"
+#include "base/input_error.h"
+#include "base/page_buffer.h"
+
+namespace blockrelay {
+namespace {
+
+void write_stream(std::FILE* stream, const std::string& path, ByteSpan bytes) {
+  if (stream == nullptr ||
+      (!bytes.empty() && std::fwrite(bytes.data(), bytes.size(), 1, stream) != 1) ||
+      std::fflush(stream) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path);
+  }
+}
+
+}  // namespace
+
+SharedBytes read_input_file(const std::string& path, std::size_t max_bytes) {
+  const std::string name = path == "-" ? "standard input" : path;
+  const std::string description = "cannot read " + name;
+  const UniqueDescriptor file(check_errno(
+      path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC), description));
+  // Unlike a growing string, this is never copied, and only its written pages become resident.
+  const auto buffer = std::make_shared<PageBuffer>(max_bytes + 1);
+  std::size_t offset = 0;
+  while (const auto byte_count = check_errno(
+             read(file.get(), buffer->data() + offset, buffer->size() - offset), description)) {
+    offset = check_range(name + ": size", offset + byte_count, 0, max_bytes);
+  }
+  return {buffer, buffer->get_span().first(offset)};
+}
+
+void write_standard_output(std::string_view text) {
+  write_stream(stdout, "standard output", to_byte_span(text));
+}
+
+void write_output_file(const std::string& path, std::initializer_list<ByteSpan> parts) {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
+      path == "-" ? nullptr : std::fopen(path.c_str(), "wb"), std::fclose);
+  std::FILE* stream = path == "-" ? stdout : file.get();
+  for (const ByteSpan part : parts) write_stream(stream, path, part);
+  // A pipe or a terminal cannot be synced.
+  if (fsync(fileno(stream)) < 0 && errno != EINVAL) check_errno(-1, "cannot sync " + path);
+}
+
+}  // namespace blockrelay
