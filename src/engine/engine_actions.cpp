@@ -168,6 +168,9 @@ void NodeEngine::handle_assembly_update(TimePoint now, BlockId block_id,
     tracker_.handle_invalid_block(block_id);
   } else {
     tracker_.handle_assembly_progress(now, block_id);
+    if (const auto& partial = update.partial_list; partial && !is_draft_object(header.header)) {
+      writer_.write_partial_list(block_id, partial->list, partial->missing_ranges);
+    }
     propagation_->handle_demand_change(now, block_id);
   }
 }

@@ -61,7 +61,7 @@ constexpr JobCost get_job_cost(JobKind kind) {
     case JobKind::kWriteBlock:
       return {.serial_ms_per_mb = 0.02, .disk_fixed_ms = 2.8, .disk_ms_per_mb = 0.57};
     case JobKind::kWriteExtents:  // The serial part copies the bytes and computes their checksums.
-      return {.serial_ms_per_mb = 0.25, .disk_fixed_ms = 2.8, .disk_ms_per_mb = 0.57};
+      return {.serial_ms_per_mb = 0.45, .disk_fixed_ms = 2.8, .disk_ms_per_mb = 0.57};
     case JobKind::kReadBlock:
       return {.serial_ms_per_mb = 1.1, .disk_fixed_ms = 0.1, .disk_ms_per_mb = 0.28};
     case JobKind::kUpdateIndex:

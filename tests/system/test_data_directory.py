@@ -1,12 +1,14 @@
-"""A data directory of version 0.2.0, and a long prune."""
+"""A data directory of version 0.2.0, a long prune, and an early write."""
 
 import contextlib
 import hashlib
 import json
 import shutil
+import signal
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 
+from block_format import encode_list, make_transactions
 from node_process import REPOSITORY, wait_until
 
 FORMAT_2_DIRECTORY = REPOSITORY / "tests/storage/format-2"
@@ -76,3 +78,30 @@ def test_block_is_saved_during_a_long_prune(node):
         assert paths[-1].exists()
         prune.result().get_json()
     assert not any(path.exists() for path in paths)
+
+
+def test_block_with_an_early_write_is_served_after_a_restart(start_node):
+    producer = start_node()
+    receiver = start_node(producer)
+    receiver.wait_for_status(peer_count=1, ready=True)
+    pooled_transactions = make_transactions(15_000)
+    receiver.add_transactions(pooled_transactions)
+    lists = {}
+
+    def publish_streamed_block():
+        """A block on a new link may be fetched instead, and then has no early write."""
+        transactions = list(pooled_transactions)
+        transactions[::20] = make_transactions(750, seed=len(lists) + 1)
+        block_id = producer.publish_block(transactions, producer.get_status()["tip_id"])
+        lists[block_id] = encode_list(transactions)
+        receiver.wait_for_transactions(block_id)
+        contents = (receiver.directory / f"blocks/{block_id}.block").read_bytes()
+        return contents.startswith(b"blockrelay/block/v2")
+
+    wait_until(publish_streamed_block, "a block file with extents")
+    producer.stop()
+    receiver.stop(signal.SIGKILL)
+    receiver.start()
+    for node in (receiver, start_node(receiver)):
+        for block_id, transaction_list in lists.items():
+            assert node.wait_for_transactions(block_id) == transaction_list
