@@ -20,7 +20,6 @@ struct DraftWorkload {
       draft.append_body(share_body(
           make_test_block(std::span(transactions).subspan(index * part_size, part_size))));
     }
-    draft.hash_complete_chunks();
     if (state.range(1) != 0) std::ranges::shuffle(transactions, random);
     block = make_test_block(transactions);
   }
@@ -45,6 +44,21 @@ void measure_decode_delta(benchmark::State& state) {
   while (state.KeepRunning()) benchmark::DoNotOptimize(decode_delta(delta, workload.draft));
 }
 
+void measure_decode_prepared_delta(benchmark::State& state) {
+  DraftWorkload workload(state);
+  const BodyPtr delta = workload.encode_block();
+  BlockPtr block;
+  while (state.KeepRunning()) {
+    state.PauseTiming();
+    block.reset();
+    const auto prepared = std::make_shared<PreparedBody>();
+    prepared->extend_body(workload.draft);
+    workload.draft.set_prepared_body(prepared, workload.draft.get_transaction_count());
+    state.ResumeTiming();
+    block = decode_delta(delta, workload.draft);
+  }
+}
+
 void add_draft_arguments(benchmark::internal::Benchmark* definition) {
   definition->ArgsProduct({{150'000, 2'060'000}, {0, 1}})->Iterations(10);
   definition->UseRealTime()->MeasureProcessCPUTime()->Unit(benchmark::kMillisecond);
@@ -52,6 +66,7 @@ void add_draft_arguments(benchmark::internal::Benchmark* definition) {
 
 BENCHMARK(measure_encode_delta)->Apply(add_draft_arguments);
 BENCHMARK(measure_decode_delta)->Apply(add_draft_arguments);
+BENCHMARK(measure_decode_prepared_delta)->Apply(add_draft_arguments);
 
 }  // namespace
 }  // namespace blockrelay

@@ -20,13 +20,13 @@ struct CopiedSlice {
 };
 
 struct CopyTask {
+  std::size_t first_index = 0;
   std::size_t list_offset = 0;
   std::vector<CopiedSlice> slices;
 };
 
-void run_copy_task(const CopyTask& task, std::size_t first_index, std::size_t known_root_count,
-                   BlockBody& body) {
-  std::size_t index = first_index, offset = task.list_offset;
+void run_copy_task(const CopyTask& task, BlockBody& body) {
+  std::size_t index = task.first_index, offset = task.list_offset;
   for (const auto& [source, begin, end] : task.slices) {
     const std::size_t source_offset = source->offsets[begin];
     const std::size_t byte_count = source->offsets[end] - source_offset;
@@ -38,12 +38,52 @@ void run_copy_task(const CopyTask& task, std::size_t first_index, std::size_t kn
     }
     offset += byte_count;
   }
-  for (std::size_t chunk_index = std::max(first_index / kChunkTransactionCount, known_root_count);
+  for (std::size_t chunk_index = task.first_index / kChunkTransactionCount;
        chunk_index < get_chunk_count(index); ++chunk_index) {
     body.chunk_roots[chunk_index] =
         compute_merkle_root({&body.transaction_ids[chunk_index * kChunkTransactionCount],
                              get_chunk_transaction_count(index, chunk_index)});
   }
+}
+
+/// body has the first transactions of runs already. Its offsets tell how many.
+void extend_by_runs(BlockBody& body, const TransactionSequence& sequence,
+                    std::span<const TransactionRun> runs, std::size_t max_list_bytes) {
+  std::vector<CopyTask> tasks;
+  std::size_t transaction_count = body.get_transaction_count(), list_bytes = body.offsets.back();
+  // The first task also hashes the last chunk of a body that was truncated.
+  tasks.push_back({transaction_count, list_bytes});
+  std::size_t skipped_count = transaction_count;
+  const TransactionSequence::SliceVisitor add_slice = [&](const BlockBody& source,
+                                                          std::size_t begin, std::size_t end) {
+    const std::size_t known_count = std::min(skipped_count, end - begin);
+    skipped_count -= known_count;
+    for (begin += known_count; begin < end;) {
+      const std::size_t used_count = transaction_count % kCopyTaskTransactionCount;
+      if (used_count == 0) tasks.push_back({transaction_count, list_bytes});
+      const std::size_t count = std::min(end - begin, kCopyTaskTransactionCount - used_count);
+      tasks.back().slices.push_back({&source, begin, begin + count});
+      list_bytes += source.offsets[begin + count] - source.offsets[begin];
+      transaction_count += count;
+      begin += count;
+    }
+    check_range("transaction_count", transaction_count, 0, kMaxTransactionCount);
+  };
+  for (const TransactionRun& run : runs) sequence.visit_run(run, add_slice);
+  check_range("transaction_bytes", list_bytes - kLengthPrefixBytes * transaction_count, 0,
+              kMaxBlockBytes);
+  check_range("list_bytes", list_bytes, 0, max_list_bytes);
+
+  if (body.buffer.size() == 0) {
+    body.buffer = PageBuffer::allocate_recycled(list_bytes);
+  } else {
+    body.buffer.clear_page_remainder(list_bytes);
+  }
+  body.offsets.resize(transaction_count + 1);
+  body.transaction_ids.resize(transaction_count);
+  body.chunk_roots.resize(get_chunk_count(transaction_count));
+  run_in_parallel(tasks.size(), list_bytes - tasks[0].list_offset,
+                  [&](std::size_t task_index) { run_copy_task(tasks[task_index], body); });
 }
 
 }  // namespace
@@ -65,8 +105,7 @@ void TransactionSequence::append_body(BodyPtr body) {
 void TransactionSequence::append_sequence(const TransactionSequence& other,
                                           std::size_t transaction_count) {
   if (bodies_.empty()) {
-    chunk_roots_ = other.chunk_roots_;
-    chunk_roots_.resize(std::min(chunk_roots_.size(), transaction_count / kChunkTransactionCount));
+    set_prepared_body(other.prepared_body_, std::min(other.prepared_count_, transaction_count));
   }
   for (std::size_t index = 0; index < other.bodies_.size(); ++index) {
     if (other.first_indexes_[index] < transaction_count) append_body(other.bodies_[index]);
@@ -114,56 +153,56 @@ bool TransactionSequence::has_ids_at(std::size_t first_index, std::span<const Ha
   return are_equal;
 }
 
-void TransactionSequence::hash_complete_chunks() {
-  std::array<Hash, kChunkTransactionCount> ids;
-  while (chunk_roots_.size() < get_transaction_count() / ids.size()) {
-    Hash* output = ids.data();
-    visit_run(
-        {static_cast<std::uint32_t>(chunk_roots_.size() * ids.size()), kChunkTransactionCount},
-        [&](const BlockBody& body, std::size_t begin, std::size_t end) {
-          output = std::copy_n(&body.transaction_ids[begin], end - begin, output);
-        });
-    chunk_roots_.push_back(compute_merkle_root(ids));
+void TransactionSequence::set_prepared_body(std::shared_ptr<PreparedBody> prepared,
+                                            std::size_t transaction_count) {
+  prepared_body_ = std::move(prepared);
+  prepared_count_ = transaction_count;
+}
+
+void PreparedBody::extend_body(const TransactionSequence& sequence) {
+  const std::lock_guard lock(mutex_);
+  if (!body_) return;
+  try {
+    // Only the written pages become resident.
+    if (body_->buffer.size() == 0) body_->buffer = PageBuffer(kMaxListBytes);
+    const TransactionRun run = sequence.get_whole_run();
+    // The block's remainder must fit without a reallocation.
+    if (body_->transaction_ids.capacity() < run.count + run.count / 8) {
+      body_->transaction_ids.reserve(std::size_t{2} * run.count);
+      body_->offsets.reserve(std::size_t{2} * run.count + 1);
+    }
+    extend_by_runs(*body_, sequence, {&run, 1}, kMaxListBytes);
+  } catch (const std::exception&) {
+    body_.reset();  // The memory is exhausted, or the draft exceeds the limits of a block.
   }
+}
+
+std::optional<BlockBody> PreparedBody::take_body() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(body_, std::nullopt);
 }
 
 BlockBody compose_body(const TransactionSequence& sequence, std::span<const TransactionRun> runs,
                        std::size_t max_list_bytes) {
-  std::vector<CopyTask> tasks;
-  std::size_t transaction_count = 0, list_bytes = 0;
-  const TransactionSequence::SliceVisitor add_slice = [&](const BlockBody& source,
-                                                          std::size_t begin, std::size_t end) {
-    while (begin < end) {
-      const std::size_t used_count = transaction_count % kCopyTaskTransactionCount;
-      if (used_count == 0) tasks.push_back({list_bytes});
-      const std::size_t count = std::min(end - begin, kCopyTaskTransactionCount - used_count);
-      tasks.back().slices.push_back({&source, begin, begin + count});
-      list_bytes += source.offsets[begin + count] - source.offsets[begin];
-      transaction_count += count;
-      begin += count;
-    }
-    check_range("transaction_count", transaction_count, 0, kMaxTransactionCount);
-  };
-  for (const TransactionRun& run : runs) sequence.visit_run(run, add_slice);
-  check_range("transaction_bytes", list_bytes - kLengthPrefixBytes * transaction_count, 0,
-              kMaxBlockBytes);
-  check_range("list_bytes", list_bytes, 0, max_list_bytes);
-
-  BlockBody body{.buffer = PageBuffer::allocate_recycled(list_bytes)};
-  body.offsets.resize(transaction_count + 1);
-  body.transaction_ids.resize(transaction_count);
-  if (!runs.empty() && runs[0].first_index == 0) {
-    body.chunk_roots = sequence.get_chunk_roots();
-    body.chunk_roots.resize(
-        std::min(body.chunk_roots.size(), runs[0].count / kChunkTransactionCount));
+  BlockBody body;
+  const std::size_t prefix_count =
+      runs.empty() || runs[0].first_index != 0
+          ? 0
+          : std::min<std::size_t>(runs[0].count, sequence.get_prepared_count());
+  // A shorter prefix would leave most of the prepared pages resident and unused.
+  if (2 * prefix_count > sequence.get_prepared_count()) {
+    body = sequence.get_prepared_body()->take_body().value_or(BlockBody());
+    body.offsets.resize(std::min(body.offsets.size(), prefix_count + 1));
   }
-  const std::size_t known_root_count = body.chunk_roots.size();
-  body.chunk_roots.resize(get_chunk_count(transaction_count));
-  run_in_parallel(tasks.size(), list_bytes, [&](std::size_t task_index) {
-    run_copy_task(tasks[task_index], task_index * kCopyTaskTransactionCount, known_root_count,
-                  body);
-  });
+  extend_by_runs(body, sequence, runs, max_list_bytes);
   return body;
+}
+
+std::size_t get_extension_bytes(const TransactionSequence& draft, std::size_t list_bytes,
+                                std::size_t transaction_count) {
+  const std::size_t count = std::min(draft.get_prepared_count(), transaction_count);
+  return get_composition_bytes(list_bytes - std::min(list_bytes, draft.get_list_offset(count)),
+                               transaction_count - count);
 }
 
 BlockBody concatenate_body(TransactionSequence draft, BlockBody remainder) {

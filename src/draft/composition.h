@@ -2,6 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
+#include <optional>
 
 #include "block/block.h"
 
@@ -21,6 +23,8 @@ struct TransactionRun {
 
 /// Extends the last run if it ends at index, and otherwise starts one.
 void append_to_runs(std::vector<TransactionRun>& runs, std::size_t index);
+
+class PreparedBody;
 
 /// The concatenation of several bodies. A copy shares them, so a job can take one.
 class TransactionSequence {
@@ -44,12 +48,11 @@ class TransactionSequence {
   /// Returns true if the transactions from first_index on start with ids.
   bool has_ids_at(std::size_t first_index, std::span<const Hash> ids) const;
 
-  /// The roots of the first complete chunks. A body that starts with them is not hashed there
-  /// again.
-  const std::vector<Hash>& get_chunk_roots() const { return chunk_roots_; }
-  void hash_complete_chunks();
-  /// prefix must be a prefix of this sequence.
-  void adopt_chunk_roots(const TransactionSequence& prefix) { chunk_roots_ = prefix.chunk_roots_; }
+  /// Lets compose_body start from prepared, which has or will have the first transaction_count
+  /// transactions of this sequence.
+  void set_prepared_body(std::shared_ptr<PreparedBody> prepared, std::size_t transaction_count);
+  const std::shared_ptr<PreparedBody>& get_prepared_body() const { return prepared_body_; }
+  std::size_t get_prepared_count() const { return prepared_count_; }
 
  private:
   std::size_t find_body_index(std::size_t index) const;
@@ -58,7 +61,22 @@ class TransactionSequence {
   // Each has one entry per body, followed by the total.
   std::vector<std::size_t> first_indexes_{0};
   std::vector<std::size_t> list_offsets_{0};
-  std::vector<Hash> chunk_roots_;
+  std::shared_ptr<PreparedBody> prepared_body_;
+  std::size_t prepared_count_ = 0;
+};
+
+/// A contiguous, hashed copy of the start of a growing sequence. The first block that extends the
+/// sequence takes it, and then copies and hashes only its own end. Thread safety: any thread.
+class PreparedBody {
+ public:
+  /// Appends the transactions of sequence that are new. Does nothing after take_body or a failed
+  /// allocation.
+  void extend_body(const TransactionSequence& sequence);
+  std::optional<BlockBody> take_body();
+
+ private:
+  std::mutex mutex_;
+  std::optional<BlockBody> body_ = BlockBody();
 };
 
 /// Concatenates the runs of sequence, on several cores if they are large. The chunk roots derive
@@ -69,11 +87,14 @@ BlockBody compose_body(const TransactionSequence& sequence, std::span<const Tran
 /// Returns all of draft followed by remainder. Throws InputError as compose_body does.
 BlockBody concatenate_body(TransactionSequence draft, BlockBody remainder);
 
-/// Returns the byte_count of a JobKind::kComposeBlock whose result has unhashed_count transactions
-/// outside the known chunk roots, in run_count runs.
-constexpr std::size_t get_composition_bytes(std::size_t list_bytes, std::size_t unhashed_count,
+/// Returns the byte_count of a JobKind::kComposeBlock that copies and hashes this much. Hashing an
+/// ID and finding a run each take as long as copying about 100 bytes (journal/drafts.md).
+constexpr std::size_t get_composition_bytes(std::size_t list_bytes, std::size_t transaction_count,
                                             std::size_t run_count = 1) {
-  return list_bytes + 256 * unhashed_count + 1'024 * run_count;
+  return list_bytes + 100 * (transaction_count + run_count);
 }
+/// The same for a block with these totals that starts with all of draft.
+std::size_t get_extension_bytes(const TransactionSequence& draft, std::size_t list_bytes,
+                                std::size_t transaction_count);
 
 }  // namespace blockrelay

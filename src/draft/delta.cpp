@@ -102,6 +102,19 @@ std::vector<TransactionRun> decode_run_words(std::span<const std::uint64_t> word
   return runs;
 }
 
+std::vector<TransactionRun> read_delta_runs(const BlockBody& delta,
+                                            const DeltaDescriptor& descriptor,
+                                            std::size_t draft_count) {
+  Bytes packed_runs;
+  for (auto index = descriptor.remainder_count; index + 1 < delta.get_transaction_count();
+       ++index) {
+    WireWriter(packed_runs).write_bytes(delta.get_transaction(index));
+  }
+  WireReader reader(packed_runs);
+  const unsigned bit_count = get_run_word_bits(draft_count + descriptor.remainder_count);
+  return decode_run_words(read_short_ids(reader, descriptor.run_word_count, bit_count));
+}
+
 }  // namespace
 
 std::optional<BlockBody> encode_delta(const BlockPtr& block, std::vector<DraftPrefix> prefixes,
@@ -187,20 +200,32 @@ BlockPtr decode_delta(const BodyPtr& delta, TransactionSequence drafts) {
   if (!verify_header_signature(descriptor.header)) {
     throw InputError("signature=" + to_hex(descriptor.header.signature) + " is invalid");
   }
-  Bytes packed_runs;
-  for (auto index = descriptor.remainder_count; index + 1 < delta->get_transaction_count();
-       ++index) {
-    WireWriter(packed_runs).write_bytes(delta->get_transaction(index));
-  }
-  WireReader reader(packed_runs);
-  const unsigned bit_count =
-      get_run_word_bits(drafts.get_transaction_count() + descriptor.remainder_count);
-  const auto runs = decode_run_words(read_short_ids(reader, descriptor.run_word_count, bit_count));
+  const auto runs = read_delta_runs(*delta, descriptor, drafts.get_transaction_count());
   drafts.append_body(delta);
   const Header& header = descriptor.header.header;
   BlockBody body = compose_body(drafts, runs, header.get_list_bytes());
   check_body_matches_header(body, header);
   return std::make_shared<Block>(Block{descriptor.header, std::move(body)});
+}
+
+std::vector<ListExtent> list_draft_extents(const BlockBody& delta,
+                                           const TransactionSequence& drafts,
+                                           const BlockBody& body) {
+  const DeltaDescriptor descriptor = parse_delta_descriptor(delta);
+  const std::size_t draft_end =
+      descriptor.prefixes.empty() ? 0 : descriptor.prefixes[0].transaction_count;
+  std::vector<ListExtent> extents;
+  std::size_t index = 0;
+  for (const TransactionRun& run :
+       read_delta_runs(delta, descriptor, drafts.get_transaction_count())) {
+    if (run.first_index < draft_end && run.count > 0) {
+      const std::size_t count = std::min<std::size_t>(run.count, draft_end - run.first_index);
+      extents.push_back({body.offsets[index], drafts.get_list_offset(run.first_index),
+                         body.offsets[index + count] - body.offsets[index]});
+    }
+    index += run.count;
+  }
+  return extents;
 }
 
 }  // namespace blockrelay

@@ -4,6 +4,7 @@
 
 #include "draft/composition.h"
 #include "draft/draft_object.h"
+#include "index/early_write.h"
 
 namespace blockrelay {
 
@@ -35,5 +36,9 @@ DeltaDescriptor parse_delta_descriptor(const BlockBody& delta);
 /// drafts is the concatenation of the descriptor's prefixes. Also throws InputError unless the
 /// result matches its header's commitment and signature.
 BlockPtr decode_delta(const BodyPtr& delta, TransactionSequence drafts);
+/// Returns where the list of the delta's first draft occurs in body, the result of decode_delta.
+std::vector<ListExtent> list_draft_extents(const BlockBody& delta,
+                                           const TransactionSequence& drafts,
+                                           const BlockBody& body);
 
 }  // namespace blockrelay

@@ -83,7 +83,8 @@ void DraftReceiver::handle_update(TimePoint now, BlockId object_id, const Assemb
   dependencies_.propagation.handle_verified_block(now, object);
   transfer.statistics = std::exchange(transfer.assembly, nullptr)->get_statistics();
   if (!transfer.object.block_id) {
-    dependencies_.table.add_part(transfer.draft_id, transfer.object.first_index, object);
+    dependencies_.table.add_part(transfer.draft_id, transfer.object.first_index, object,
+                                 /*is_received=*/true);
   } else {
     try {
       transfer.descriptor = parse_delta_descriptor(object->body);
@@ -121,9 +122,19 @@ void DraftReceiver::start_composition(const BlockId& object_id, Transfer& transf
   if (dependencies_.find_modelled_block) {
     result->block = dependencies_.find_modelled_block(descriptor.header.block_id);
   }
+  if (!descriptor.prefixes.empty()) {
+    result->early_data = dependencies_.table.find_early_data(descriptor.prefixes[0].draft_id);
+  }
+  const std::size_t byte_count =
+      descriptor.run_word_count <= 2
+          ? get_extension_bytes(drafts, header.get_list_bytes(), header.transaction_count)
+          : get_composition_bytes(header.get_list_bytes(), header.transaction_count,
+                                  descriptor.run_word_count);
   auto run = [result, delta = share_body(transfer.delta), drafts = std::move(drafts)] {
     try {
       if (!result->block) result->block = decode_delta(delta, drafts);
+      if (result->early_data)
+        result->extents = list_draft_extents(*delta, drafts, result->block->body);
     } catch (const InputError&) {
       // The delta is false, which says nothing about the block.
     } catch (const std::bad_alloc&) {
@@ -136,10 +147,6 @@ void DraftReceiver::start_composition(const BlockId& object_id, Transfer& transf
     if (result->block) push_action(std::move(*result));
     start_compositions();
   };
-  const bool is_extension = descriptor.run_word_count <= 2;
-  const std::size_t byte_count = get_composition_bytes(
-      header.get_list_bytes(), is_extension ? descriptor.remainder_count : header.transaction_count,
-      descriptor.run_word_count);
   dependencies_.job_runner.submit_job(
       {JobKind::kComposeBlock, byte_count, std::move(run), std::move(complete)});
 }

@@ -17,6 +17,9 @@ struct ComposedBlock {
   TimePoint start_time;
   /// Those of its delta.
   AssemblyStatistics statistics;
+  /// If set, these parts of the block are on disk already.
+  EarlyDataPtr early_data;
+  std::vector<ListExtent> extents;
 };
 
 /// A draft is only a hint. Nothing here is fetched, retried or reported: if a part or a delta is

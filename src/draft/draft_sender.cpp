@@ -15,7 +15,7 @@ constexpr Duration kMinPartInterval = 400ms;
 constexpr Duration kPartRateMargin = 2s;
 /// Comparing IDs takes about as long as a JobKind::kBuildManifest of their size, and searching for
 /// them this many times as long (journal/drafts.md).
-constexpr std::size_t kSearchCostFactor = 20;
+constexpr std::size_t kSearchCostFactor = 30;
 
 std::uint64_t get_sequence_bytes(const TransactionSequence& sequence) {
   const std::uint64_t overhead_bytes = DraftTable::get_part_bytes(0, 0);
@@ -93,8 +93,10 @@ TransactionSequence DraftSender::get_draft(const DraftId& draft_id) const {
   const Draft& draft = find_draft(draft_id);
   TransactionSequence sequence = draft.parts;
   sequence.append_sequence(draft.pending, kMaxTransactionCount);
-  if (const auto* spread_parts = table_.find_sequence(draft_id))
-    sequence.adopt_chunk_roots(*spread_parts);
+  if (const auto* spread_parts = table_.find_sequence(draft_id)) {
+    sequence.set_prepared_body(spread_parts->get_prepared_body(),
+                               spread_parts->get_prepared_count());
+  }
   return sequence;
 }
 
@@ -217,7 +219,7 @@ void DraftSender::send_part(TimePoint now, const DraftId& draft_id, const BlockP
   draft.is_building = false;
   draft.is_suspended |= !part;
   if (draft.is_suspended) return;
-  table_.add_part(draft_id, draft.parts.get_transaction_count(), part);
+  table_.add_part(draft_id, draft.parts.get_transaction_count(), part, /*is_received=*/false);
   draft.parts.append_body(share_body(part));
   const TransactionSequence appends = std::exchange(draft.pending, {});
   for (const BodyPtr& body : std::span(appends.get_bodies()).subspan(append_count)) {

@@ -12,6 +12,11 @@ constexpr Duration kDraftRefillPeriod = 60s;
 constexpr Duration kMinPartRefillDuration = 100ms;
 /// A mapping's last page, the header and the containers.
 constexpr std::uint64_t kPartOverheadBytes = 8 << 10;
+/// A smaller draft is composed and saved in about a millisecond anyway.
+constexpr std::size_t kMinPreparedBytes = 1 << 20;
+/// Each PreparedBody reserves the address space of the largest block, so this limits their number:
+/// 20 by default.
+constexpr std::uint64_t kMinPreparedCharge = 32 << 20;
 
 }  // namespace
 
@@ -74,37 +79,54 @@ bool DraftTable::evict_draft(const PublicKey& producer_key, const DraftId& exclu
   return oldest.has_value();
 }
 
-void DraftTable::add_part(const DraftId& draft_id, std::size_t first_index, BlockPtr part) {
+void DraftTable::add_part(const DraftId& draft_id, std::size_t first_index, BlockPtr part,
+                          bool is_received) {
   const auto entry = drafts_.find(draft_id);
   if (entry == drafts_.end()) return;
   if (part->header.transaction_count == 0) return erase_draft(draft_id);
   Draft& draft = *entry->second;
   draft.parts.emplace(first_index, std::move(part));
+  std::size_t written_count = draft.early_data ? draft.sequence.get_bodies().size() : 0;
   while (draft.parts.contains(draft.sequence.get_transaction_count())) {
     draft.sequence.append_body(share_body(draft.parts.at(draft.sequence.get_transaction_count())));
+  }
+  if (draft.sequence.get_list_bytes() < kMinPreparedBytes) return;
+  if (is_received && !draft.early_data)
+    draft.early_data = early_writes_.create_data(/*is_background=*/true);
+  while (is_received && written_count < draft.sequence.get_bodies().size()) {
+    const BodyPtr& body = draft.sequence.get_bodies()[written_count++];
+    const ByteSpan list = body->get_list();
+    early_writes_.append_bytes(*draft.early_data, body, {&list, 1});
   }
   prepare_parts(entry->second);
 }
 
 void DraftTable::prepare_parts(const std::shared_ptr<Draft>& draft) {
-  const std::vector<BodyPtr>& bodies = draft->sequence.get_bodies();
-  if (draft->is_preparing || draft->prepared_body_count == bodies.size()) return;
+  const TransactionSequence& sequence = draft->sequence;
+  const std::size_t count = sequence.get_transaction_count();
+  const std::uint64_t added_bytes =
+      std::max(kMinPreparedCharge, get_part_bytes(count, sequence.get_list_bytes())) -
+      draft->prepared_bytes;
+  if (draft->is_preparing || sequence.get_prepared_count() == count ||
+      prepared_bytes_ + added_bytes > get_producer_limit()) {
+    return;
+  }
   draft->is_preparing = true;
-  draft->prepared_body_count = bodies.size();
-  const auto sequence = std::make_shared<TransactionSequence>(draft->sequence);
-  const auto complete = [this, sequence, weak_draft = std::weak_ptr(draft)](TimePoint) {
+  draft->prepared_bytes += added_bytes;
+  prepared_bytes_ += added_bytes;
+  auto run = [sequence, body = draft->prepared_body, is_modelled = is_modelled_] {
+    if (!is_modelled) body->extend_body(sequence);
+  };
+  auto complete = [this, count, weak_draft = std::weak_ptr(draft)](TimePoint) {
     const std::shared_ptr<Draft> current_draft = weak_draft.lock();
     if (!current_draft) return;
     current_draft->is_preparing = false;
-    current_draft->sequence.adopt_chunk_roots(*sequence);
+    current_draft->sequence.set_prepared_body(current_draft->prepared_body, count);
     prepare_parts(current_draft);
   };
-  const auto run = [sequence, is_modelled = is_modelled_] {
-    if (!is_modelled) sequence->hash_complete_chunks();
-  };
   job_runner_.submit_job({JobKind::kComposeBlock,
-                          get_composition_bytes(0, bodies.back()->get_transaction_count()), run,
-                          complete});
+                          get_extension_bytes(sequence, sequence.get_list_bytes(), count),
+                          std::move(run), std::move(complete)});
 }
 
 void DraftTable::erase_draft(const DraftId& draft_id) {
@@ -113,6 +135,7 @@ void DraftTable::erase_draft(const DraftId& draft_id) {
   std::shared_ptr<Draft>& draft = entry.mapped();
   producers_.at(draft->producer_key).byte_count -= draft->byte_count;
   total_bytes_ -= draft->byte_count;
+  prepared_bytes_ -= draft->prepared_bytes;
   // Unmapping the parts takes milliseconds.
   job_runner_.submit_job({JobKind::kServeChunks, 0,
                           [erased = std::make_shared<Draft>(std::move(*draft))] { *erased = {}; }});
@@ -133,6 +156,11 @@ void DraftTable::expire_drafts(TimePoint now) {
 const TransactionSequence* DraftTable::find_sequence(const DraftId& draft_id) const {
   const auto entry = drafts_.find(draft_id);
   return entry == drafts_.end() ? nullptr : &entry->second->sequence;
+}
+
+EarlyDataPtr DraftTable::find_early_data(const DraftId& draft_id) const {
+  const auto entry = drafts_.find(draft_id);
+  return entry == drafts_.end() ? nullptr : entry->second->early_data;
 }
 
 std::optional<TransactionSequence> DraftTable::concatenate_prefixes(

@@ -6,7 +6,7 @@
 #include "base/jobs.h"
 #include "draft/delta.h"
 #include "index/block_index.h"
-#include "index/store_client.h"
+#include "index/early_write_queue.h"
 #include "pool/pool_snapshot.h"
 
 namespace blockrelay {
@@ -25,14 +25,15 @@ constexpr std::uint64_t kMaxDraftHeightLead = 16;
 ///   of the producer with the most bytes is, unless that is the sender. Rationale: faulty producers
 ///   can displace only drafts that are larger than their own.
 /// - A draft ends kDraftLifetime after its last part, or once the tip is above its height.
-/// Each part's chunks are hashed in a job as soon as the preceding parts are there.
+/// As soon as the preceding parts are there, a part is added to its draft's PreparedBody, and a
+/// received one is written to disk. The prepared copies may take another half of max_bytes.
 class DraftTable {
  public:
-  /// is_modelled skips the hashing; see EngineDependencies::find_modelled_block.
-  DraftTable(const BlockIndex& index, StoreClient& store, JobRunner& job_runner,
+  /// is_modelled skips the copying and hashing; see EngineDependencies::find_modelled_block.
+  DraftTable(const BlockIndex& index, EarlyWriteQueue& early_writes, JobRunner& job_runner,
              std::uint64_t max_bytes, bool is_modelled = false)
       : index_(index),
-        store_(store),
+        early_writes_(early_writes),
         job_runner_(job_runner),
         max_bytes_(max_bytes),
         is_modelled_(is_modelled) {}
@@ -49,12 +50,14 @@ class DraftTable {
   [[nodiscard]] bool reserve_part(TimePoint now, const DraftOrigin& origin,
                                   std::uint64_t part_bytes);
   /// Does nothing if the draft has ended, or has a part at first_index.
-  void add_part(const DraftId& draft_id, std::size_t first_index, BlockPtr part);
+  void add_part(const DraftId& draft_id, std::size_t first_index, BlockPtr part, bool is_received);
   void erase_draft(const DraftId& draft_id);
   void expire_drafts(TimePoint now);
 
   /// Returns the parts up to the first gap, or null for an unknown draft.
   const TransactionSequence* find_sequence(const DraftId& draft_id) const;
+  /// Returns the written parts of a received draft, or null.
+  EarlyDataPtr find_early_data(const DraftId& draft_id) const;
   /// Returns nothing if a part is missing.
   std::optional<TransactionSequence> concatenate_prefixes(
       std::span<const DraftPrefix> prefixes) const;
@@ -73,8 +76,10 @@ class DraftTable {
     /// By first_index.
     std::map<std::size_t, BlockPtr> parts;
     TransactionSequence sequence;
-    /// The bodies of sequence that prepare_parts has taken.
-    std::size_t prepared_body_count = 0;
+    /// Has the lists of sequence, or is null.
+    EarlyDataPtr early_data;
+    std::shared_ptr<PreparedBody> prepared_body = std::make_shared<PreparedBody>();
+    std::uint64_t prepared_bytes = 0;
     bool is_preparing = false;
   };
 
@@ -90,11 +95,12 @@ class DraftTable {
   void prepare_parts(const std::shared_ptr<Draft>& draft);
 
   const BlockIndex& index_;
-  StoreClient& store_;
+  EarlyWriteQueue& early_writes_;
   JobRunner& job_runner_;
   std::uint64_t max_bytes_;
   bool is_modelled_;
   std::uint64_t total_bytes_ = 0;
+  std::uint64_t prepared_bytes_ = 0;
   std::map<DraftId, std::shared_ptr<Draft>> drafts_;
   std::map<PublicKey, ProducerState> producers_;
 };

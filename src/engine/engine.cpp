@@ -66,7 +66,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       cache_(job_runner_),
       publisher_(config, index_, validator_, reader_, *propagation_),
       fetcher_(config.fetch, served_blocks_, transport_, job_runner_),
-      draft_table_(index_, store_, job_runner_, config.max_draft_bytes,
+      draft_table_(index_, writer_.get_early_writes(), job_runner_, config.max_draft_bytes,
                    /*is_modelled=*/dependencies.find_modelled_block != nullptr),
       draft_sender_(draft_table_, job_runner_),
       draft_receiver_({config.chain_id, validator_.get_producers(), index_, draft_table_,

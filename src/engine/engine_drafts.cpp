@@ -53,7 +53,13 @@ void NodeEngine::admit_draft_object(TimePoint now, const Propagation::AdmitHeade
 
 void NodeEngine::execute_action(TimePoint now, const ComposedBlock& action) {
   ++reporter_.get_counters().composed_block_count;
+  const BlockId& block_id = action.block->block_id;
   submit_block(now, action, {});
+  // The tracker's SaveBlock is executed next.
+  const BlockTracker::Record* record = tracker_.find_record(block_id);
+  if (action.early_data && record != nullptr && record->block == action.block) {
+    writer_.offer_early_data(block_id, action.early_data, action.extents);
+  }
 }
 
 void NodeEngine::execute_action(TimePoint now, const Propagation::SubmitBlock& action) {

@@ -57,7 +57,7 @@ constexpr JobCost get_job_cost(JobKind kind) {
     case JobKind::kServeChunks:
       return {.serial_ms_per_mb = 0.2};
     case JobKind::kComposeBlock:
-      return {.serial_ms_per_mb = 0.05, .parallel_ms_per_mb = 0.3};
+      return {.serial_ms_per_mb = 0.15, .parallel_ms_per_mb = 0.35};
     case JobKind::kWriteBlock:
       return {.serial_ms_per_mb = 0.02, .disk_fixed_ms = 2.8, .disk_ms_per_mb = 0.57};
     case JobKind::kWriteExtents:  // The serial part copies the bytes and computes their checksums.

@@ -11,14 +11,16 @@
 namespace blockrelay {
 namespace {
 
-/// Splits transactions into bodies of random sizes, and hashes the chunks of a random prefix.
+/// Splits transactions into bodies of random sizes, and prepares a random prefix.
 TransactionSequence make_sequence(TestRandom& random, std::span<const Bytes> transactions) {
   TransactionSequence sequence;
+  const auto prepared = std::make_shared<PreparedBody>();
   while (!transactions.empty()) {
     const std::size_t count = 1 + random() % transactions.size();
     sequence.append_body(share_body(make_test_block(transactions.first(count))));
     transactions = transactions.subspan(count);
-    if (random() % 2 == 0) sequence.hash_complete_chunks();
+    if (random() % 2 == 0) prepared->extend_body(sequence);
+    if (random() % 2 == 0) sequence.set_prepared_body(prepared, sequence.get_transaction_count());
   }
   return sequence;
 }
@@ -35,6 +37,7 @@ TEST(Delta, RestoresABlockAfterAnyEditOfItsDraft) {
     std::vector<Bytes> transactions =
         make_random_transactions(random, 100 + random() % 9'000, 1, 40);
     const TransactionSequence draft = make_sequence(random, transactions);
+    const Bytes draft_list = make_transaction_list(transactions);
     if (seed & 1)
       std::shuffle(transactions.begin() + random() % transactions.size(), transactions.end(),
                    random);
@@ -46,7 +49,16 @@ TEST(Delta, RestoresABlockAfterAnyEditOfItsDraft) {
       transactions.insert(transactions.end(), {transactions[0], make_random_bytes(random, 9)});
     const BlockPtr block = make_test_block(transactions);
 
-    const BlockPtr result = decode_delta(make_delta(block, draft), draft);
+    const BodyPtr delta = make_delta(block, draft);
+    const BlockPtr result = decode_delta(delta, draft);
+    std::size_t extent_bytes = 0;
+    for (const ListExtent& extent : list_draft_extents(*delta, draft, result->body)) {
+      ASSERT_TRUE(
+          std::ranges::equal(block->body.get_list().subspan(extent.list_offset, extent.byte_count),
+                             ByteSpan(draft_list).subspan(extent.data_offset, extent.byte_count)));
+      extent_bytes += extent.byte_count;
+    }
+    EXPECT_GT(extent_bytes + 11 * 44, block->body.get_list().size());
     EXPECT_EQ(result->block_id, block->block_id);
     EXPECT_TRUE(std::ranges::equal(result->body.get_list(), block->body.get_list()));
     EXPECT_EQ(result->body.offsets, block->body.offsets);

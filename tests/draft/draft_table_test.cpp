@@ -31,7 +31,8 @@ struct DraftTableTest : testing::Test, JobRunner {
   BlockIndex index{{}, 1};
   MemoryBlockStore store;
   StoreClient client{store, *this};
-  DraftTable table{index, client, *this, kMaxPartCount* kPartBytes};
+  EarlyWriteQueue early_writes{client};
+  DraftTable table{index, early_writes, *this, kMaxPartCount* kPartBytes};
 };
 
 TEST_F(DraftTableTest, EndlessDraftsGetHalfOfTheMemoryOncePerMinute) {

@@ -109,6 +109,18 @@ TEST_F(Drafts, ServeReorderedAndCompetingBlocks) {
   EXPECT_EQ(count_compositions(), 8u);
 }
 
+TEST_F(Drafts, LargeDraftIsPreparedForOneBlockAndStillServesItsCompetitor) {
+  transactions = make_random_transactions(random, 400, 4'000, 5'000);
+  const DraftId draft_id = create_draft();
+  spread_range(draft_id, 0, 400);
+  EXPECT_EQ(engine.get_draft(draft_id).get_prepared_count(), 400u);
+  for (int count = 0; count < 2; ++count) {
+    transactions.back() = make_random_bytes(random, 100);
+    publish_and_measure(receiver);
+  }
+  EXPECT_EQ(count_compositions(), 8u);
+}
+
 TEST_F(Drafts, BlockWaitsForAPartThatIsStillArriving) {
   append_range(create_draft(), 0, 2'000);
   events.advance_time(10ms);
