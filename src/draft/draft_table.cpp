@@ -86,15 +86,14 @@ void DraftTable::add_part(const DraftId& draft_id, std::size_t first_index, Bloc
   if (part->header.transaction_count == 0) return erase_draft(draft_id);
   Draft& draft = *entry->second;
   draft.parts.emplace(first_index, std::move(part));
-  std::size_t written_count = draft.early_data ? draft.sequence.get_bodies().size() : 0;
   while (draft.parts.contains(draft.sequence.get_transaction_count())) {
     draft.sequence.append_body(share_body(draft.parts.at(draft.sequence.get_transaction_count())));
   }
   if (draft.sequence.get_list_bytes() < kMinPreparedBytes) return;
   if (is_received && !draft.early_data)
     draft.early_data = early_writes_.create_data(/*is_background=*/true);
-  while (is_received && written_count < draft.sequence.get_bodies().size()) {
-    const BodyPtr& body = draft.sequence.get_bodies()[written_count++];
+  while (is_received && draft.written_count < draft.sequence.get_bodies().size()) {
+    const BodyPtr& body = draft.sequence.get_bodies()[draft.written_count++];
     const ByteSpan list = body->get_list();
     early_writes_.append_bytes(*draft.early_data, body, {&list, 1});
   }

@@ -76,8 +76,9 @@ class DraftTable {
     /// By first_index.
     std::map<std::size_t, BlockPtr> parts;
     TransactionSequence sequence;
-    /// Has the lists of sequence, or is null.
+    /// Has the lists of the first written_count bodies of sequence.
     EarlyDataPtr early_data;
+    std::size_t written_count = 0;
     std::shared_ptr<PreparedBody> prepared_body = std::make_shared<PreparedBody>();
     std::uint64_t prepared_bytes = 0;
     bool is_preparing = false;

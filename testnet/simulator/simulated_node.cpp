@@ -101,10 +101,9 @@ void SimulatedNode::compose_uploaded_block(TimePoint now, const PublishRequest& 
   } catch (const UnknownDraftError& error) {
     return responder.send_reply(now, {{kStatusNotFound, error.what()}});
   }
-  const std::size_t unhashed_count =
-      request.block->get_count() - draft.get_chunk_roots().size() * kChunkTransactionCount;
   Job job{.kind = JobKind::kComposeBlock,
-          .byte_count = get_composition_bytes(request.block->list.size(), unhashed_count)};
+          .byte_count =
+              get_extension_bytes(draft, request.block->list.size(), request.block->get_count())};
   job.complete = [=, this](TimePoint time) {
     publish_uploaded_block(time, request,
                            concatenate_body(draft, build_block_body(request.get_uploaded_list())),
