@@ -23,9 +23,11 @@ block_intervals_s = [180, 5, 5, 5, 5, 5, 5, 5]
 producer_selection = "uniform"
 )";
 
-void relay_blocks(benchmark::State& state) {
-  const Plan plan = create_plan(parse_scenario(kDiscoveryScenario, "kDiscoveryScenario",
-                                               {"seed=" + std::to_string(state.range(1))}));
+/// state.range(0) is the value of slot_count.
+void measure_relay(benchmark::State& state, std::size_t PeerManagerConfig::*slot_count,
+                   std::vector<std::string> settings) {
+  settings.push_back("seed=" + std::to_string(state.range(1)));
+  const Plan plan = create_plan(parse_scenario(kDiscoveryScenario, "kDiscoveryScenario", settings));
   const Workload workload(plan);
   const RunOptions options{.mode = "simulation", .fidelity = "modelled"};
   for ([[maybe_unused]] const auto iteration : state) {
@@ -33,7 +35,7 @@ void relay_blocks(benchmark::State& state) {
     cluster.set_config_override([&](NodeIndex, EngineConfig& config) {
       config.peers.configured_peers = {make_simulated_address(0)};
       config.peers.is_discovery_enabled = true;
-      config.peers.low_latency_slot_count = state.range(0);
+      config.peers.*slot_count = state.range(0);
     });
     const RunResult result = run_scenario(plan, workload, cluster, options);
     if (result.exit_code != ExitCode::kSuccess) return state.SkipWithError(result.summary.c_str());
@@ -45,6 +47,21 @@ void relay_blocks(benchmark::State& state) {
       }
     }
   }
+}
+
+void relay_from_one_producer(benchmark::State& state) {
+  measure_relay(
+      state, &PeerManagerConfig::producer_slot_count,
+      {"network.node_count=300", "network.rtt_model=\"uniform\"", "workload.producer_count=1",
+       "workload.block_intervals_s=[300,60,60,60,60,5,5,5]"});
+}
+BENCHMARK(relay_from_one_producer)
+    ->Iterations(1)
+    ->ArgNames({"producer_slots", "seed"})
+    ->ArgsProduct({{0, 6}, {1, 2, 3, 4}});
+
+void relay_blocks(benchmark::State& state) {
+  measure_relay(state, &PeerManagerConfig::low_latency_slot_count, {});
 }
 BENCHMARK(relay_blocks)
     ->Iterations(1)

@@ -36,6 +36,7 @@ void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups
   const SigningKey* stream_key = publisher_.find_stream_key(block->header.stream_key);
   if (is_new && presence == Presence::kNew && stream_key != nullptr) {
     draft_sender_.stream_block(block, *stream_key, links_.get_median_connect_time());
+    peer_manager_->record_local_block(now);
   }
   cache_.add_block(block);
   run_actions(now);

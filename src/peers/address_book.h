@@ -45,6 +45,7 @@ class AddressBook {
   /// Returns true if the group has far more node IDs than the median group, as the subnets of one
   /// party with many identities do.
   bool is_dense_group(std::uint64_t group) const;
+  std::size_t get_entry_count() const { return entries_.size(); }
   bool is_empty() const { return entries_.empty(); }
 
   /// Returns the serialized book if it has changed since the last call.

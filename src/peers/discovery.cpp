@@ -74,6 +74,11 @@ void Discovery::handle_link_down(TimePoint now, const ManagedPeer& peer) {
   lost_peers_.push_back({peer.address, now + kLostPeerRedialPeriod});
 }
 
+void Discovery::restart_trials() {
+  next_trial_time_ = kDistantPast;
+  trial_interval_ = kInitialTrialInterval;
+}
+
 void Discovery::remove_lost_peer(const NodeId& node_id) {
   std::erase_if(lost_peers_, [&](const LostPeer& peer) { return peer.address.node_id == node_id; });
 }

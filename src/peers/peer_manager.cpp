@@ -31,6 +31,11 @@ constexpr std::size_t kMaxBacklogForAddressReply = 64 << 10;
 /// Trades the addresses that a crash loses against index transactions.
 constexpr Duration kAddressBookSaveInterval = 30s;
 
+/// Producers use other nodes' inbound slots. These two trade a producer's latency against the share
+/// of slots that all recent producers take: at one block per minute, at most a fifth.
+constexpr Duration kProducerSlotDuration = 30min;
+constexpr std::size_t kMinEntryCountForProducerSlots = 128;
+
 /// Applies the settings that others imply.
 PeerManagerConfig normalize_config(PeerManagerConfig config) {
   config.is_discovery_enabled &= !config.is_private;
@@ -130,6 +135,11 @@ class DefaultPeerManager final : public PeerManager {
   }
 
   void handle_timeout(TimePoint now) override {
+    if (producer_end_time_ <= now) {
+      producer_end_time_ = kNoDeadline;
+      config_.low_latency_slot_count -= config_.producer_slot_count;
+      config_.max_peer_count -= config_.producer_slot_count;
+    }
     configured_peers_.dial_due_peers(now, connector_);
     if (discovery_) discovery_->handle_timeout(now);
     if (link_check_time_ <= now) close_unusable_links(now);
@@ -145,6 +155,14 @@ class DefaultPeerManager final : public PeerManager {
 
   void record_block_activity(TimePoint now, LinkId link_id) override {
     slots_.record_block_activity(now, peers_.get_peer(link_id));
+  }
+
+  void record_local_block(TimePoint now) override {
+    if (!discovery_ || book_.get_entry_count() < kMinEntryCountForProducerSlots) return;
+    if (std::exchange(producer_end_time_, now + kProducerSlotDuration) != kNoDeadline) return;
+    config_.low_latency_slot_count += config_.producer_slot_count;
+    config_.max_peer_count += config_.producer_slot_count;
+    discovery_->restart_trials();
   }
 
   void ban_peer(TimePoint now, const NodeId& node_id, Duration duration) override {
@@ -333,6 +351,7 @@ class DefaultPeerManager final : public PeerManager {
   std::unique_ptr<Discovery> discovery_;
   TimePoint exchange_deadline_ = kNoDeadline;
   TimePoint link_check_time_ = kNoDeadline;
+  TimePoint producer_end_time_ = kNoDeadline;
   TimePoint next_save_time_ = kDistantPast;
   /// Short at first, when the book grows fastest.
   Duration save_interval_ = 1s;

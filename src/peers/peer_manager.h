@@ -29,6 +29,8 @@ struct PeerManagerConfig {
   std::size_t max_peer_count = 12;
   /// Outbound links that are chosen for their RTT instead of at random (journal/discovery.md).
   std::size_t low_latency_slot_count = 2;
+  /// Further such links, beyond max_peer_count, of a recent producer in a large network.
+  std::size_t producer_slot_count = 6;
   std::uint64_t random_seed = 0;
 };
 
@@ -64,6 +66,8 @@ class PeerManager {
   /// Call when the peer announces a new block with a valid header. A peer that does not, while
   /// others do, loses its slot unless it is configured.
   virtual void record_block_activity(TimePoint now, LinkId link_id) = 0;
+  /// Call when this node streams a block of its own.
+  virtual void record_local_block(TimePoint now) = 0;
   /// Disconnects the node, and neither dials nor accepts it for duration, even if it is configured.
   virtual void ban_peer(TimePoint now, const NodeId& node_id, Duration duration) = 0;
   virtual bool is_banned(TimePoint now, const NodeId& node_id) const = 0;

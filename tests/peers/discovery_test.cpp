@@ -82,6 +82,18 @@ TEST(Discovery, ShortensPathsWithinARegionWithLowLatencySlots) {
   EXPECT_LT(sum_path_delays(2), 0.9 * sum_path_delays(0));
 }
 
+TEST(Discovery, GivesARecentProducerMoreNearPeers) {
+  constexpr std::uint32_t kProducer = 7;
+  DiscoveryMesh mesh({.node_count = 200});
+  mesh.advance_time(4min);
+  const std::size_t near_peer_count = mesh.count_peers(kProducer, 100ms);
+  mesh.record_local_block(kProducer);
+  mesh.advance_time(3min);
+  EXPECT_GE(mesh.count_peers(kProducer, 100ms), near_peer_count + 3);
+  mesh.advance_time(28min);
+  EXPECT_LE(mesh.count_peers(kProducer, 1s), 12);
+}
+
 /// Each minute, 5% of the correct nodes restart with an empty address book and get 45 s to rejoin.
 void expect_correct_majorities(MeshOptions options) {
   options.first_ip_address = 0x20000001;

@@ -192,6 +192,13 @@ std::vector<std::size_t> DiscoveryMesh::get_peer_counts() const {
   return peer_counts;
 }
 
+std::size_t DiscoveryMesh::count_peers(std::uint32_t index, Duration max_rtt) const {
+  return std::ranges::count_if(nodes_[index].links, [&](const auto& entry) {
+    return entry.second.is_accepted &&
+           2 * get_one_way_delay(index, entry.second.remote_index) <= max_rtt;
+  });
+}
+
 double DiscoveryMesh::get_correct_majority_share() const {
   double majority_count = 0;
   for (std::uint32_t index = 0; index < nodes_.size(); ++index) {

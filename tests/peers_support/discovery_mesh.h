@@ -36,6 +36,10 @@ class DiscoveryMesh : public TestEventQueue {
   void start_node(std::uint32_t index);
   /// Takes one minute: kills every 30th node from first_index on, and starts it again after 15 s.
   void restart_nodes(std::uint32_t first_index);
+  void record_local_block(std::uint32_t index) {
+    nodes_[index].manager->record_local_block(get_time());
+  }
+  std::size_t count_peers(std::uint32_t index, Duration max_rtt) const;
   bool is_sybil(std::uint32_t index) const {
     return options_.sybil_subnet_count > 0 && index % 10 >= 7;
   }

@@ -40,6 +40,7 @@ class SybilPeerManager final : public PeerManager {
   void handle_link_down(TimePoint, LinkId) override {}
   std::optional<DisconnectRequest> poll_disconnect() override { return std::nullopt; }
   void record_block_activity(TimePoint, LinkId) override {}
+  void record_local_block(TimePoint) override {}
   void ban_peer(TimePoint, const NodeId&, Duration) override {}
   bool is_banned(TimePoint, const NodeId&) const override { return false; }
   void add_peer(TimePoint, const PeerAddress&) override {}
