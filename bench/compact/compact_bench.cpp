@@ -25,14 +25,20 @@ const BlockPtr& get_nominal_block() {
   return block;
 }
 
-/// Sets a counter to the lowest CPU time, over all threads, that run_stage has taken so far.
+/// Sets counters to the lowest wall time, and CPU time over all threads, that run_stage has taken
+/// so far.
 void measure_stage(benchmark::State& state, const std::string& name,
                    const std::function<void()>& run_stage) {
   const std::clock_t start_time = std::clock();
+  const auto wall_start_time = std::chrono::steady_clock::now();
   run_stage();
-  const double milliseconds = 1e3 * (std::clock() - start_time) / CLOCKS_PER_SEC;
-  double& lowest = state.counters.try_emplace(name + "_ms", milliseconds).first->second.value;
-  lowest = std::min(lowest, milliseconds);
+  for (const auto& [suffix, milliseconds] :
+       {std::pair("_ms", 1e3 * (std::clock() - start_time) / CLOCKS_PER_SEC),
+        std::pair("_wall_ms",
+                  to_milliseconds(std::chrono::steady_clock::now() - wall_start_time))}) {
+    double& lowest = state.counters.try_emplace(name + suffix, milliseconds).first->second.value;
+    lowest = std::min(lowest, milliseconds);
+  }
 }
 
 /// Measures the jobs that symbols cause. Like a stream, it omits every fourth index.
@@ -75,19 +81,24 @@ BENCHMARK(measure_short_id_width)->Iterations(20)->Unit(benchmark::kMillisecond)
 void measure_stream_stages(benchmark::State& state) {
   TestRandom random(1);
   const BlockPtr& block = get_nominal_block();
-  const BlockEncoder encoder(block, CodeKind::kReedSolomon);
-  const PoolSnapshot pool =
+  PoolSnapshot pool =
       make_partial_pool(random, *block, state.range(0) / 100.0, make_lognormal_transactions(2));
+  for (int seed = 3; seed < 2 + state.range(1); ++seed) {
+    std::ranges::copy(make_partial_pool(random, *block, 1, make_lognormal_transactions(seed)),
+                      std::back_inserter(pool));
+  }
+  const BlockEncoder encoder(block, CodeKind::kReedSolomon, count_entries(pool));
   for (auto _ : state) {
     AssemblyHarness harness(block, pool);
     harness.assembly->start_stream(harness.now, encoder.get_layout());
     measure_symbols(state, "match", harness, encoder, StreamObject::kManifest, 0,
                     get_row_count(encoder.get_layout().manifest_bytes));
-    if (const std::size_t count = harness.assembly->get_symbol_demand().required_body_count) {
+    if (std::size_t count = harness.assembly->get_symbol_demand().required_body_count) {
+      count += 64;  // The demand can rise.
       measure_stage(state, "prepare", [&] { harness.run_jobs(); });
-      measure_symbols(state, "add_symbols", harness, encoder, StreamObject::kBody, 0, count - 128);
+      measure_symbols(state, "add_symbols", harness, encoder, StreamObject::kBody, 0, count - 192);
       measure_symbols(state, "after_last_symbol", harness, encoder, StreamObject::kBody,
-                      count - 128, count);
+                      count - 192, count);
     }
     if (!harness.has_source_block()) state.SkipWithError("the reconstructed block is wrong");
     measure_stage(state, "release", [&] {
@@ -97,10 +108,9 @@ void measure_stream_stages(benchmark::State& state) {
   }
 }
 BENCHMARK(measure_stream_stages)
-    ->ArgName("miss_percent")
-    ->Arg(0)
-    ->Arg(5)
-    ->Arg(30)
+    ->ArgNames({"miss_percent", "unrelated_factor"})
+    ->ArgsProduct({{0, 5, 30}, {1}})
+    ->Args({5, 10})
     ->Iterations(7)
     ->Unit(benchmark::kMillisecond);
 

@@ -65,25 +65,32 @@ void PartialBlock::add_reply(const FetchedTransactions& reply) {
     overflowed_chunks_.push_back(reply.chunk_index);
     return;
   }
-  const auto matches_manifest = [&](std::size_t index, ByteSpan transaction, const Hash& id) {
-    index += reply.chunk_index * kChunkTransactionCount;
-    return manifest_ && manifest_->lengths[index] == transaction.size() &&
-           manifest_->short_ids[index] == compute_short_ids(manifest_->format, {&id, 1})[0];
-  };
-  changes_.fetched +=
-      chunks_[reply.chunk_index].add_reply(reply.source_id, reply.contents, matches_manifest);
+  changes_.fetched += chunks_[reply.chunk_index].add_reply(reply.source_id, reply.contents);
 }
 
 bool PartialBlock::add_decoded_transactions(const std::shared_ptr<const BlockBody>& body) {
-  return hash_chunks(select_unverified_chunks(/*is_complete=*/false), [&](std::size_t chunk_index) {
-    PartialChunk& chunk = chunks_[chunk_index];
-    ChunkContents contents{body, std::vector<ByteSpan>(chunk.get_transaction_count())};
-    visit_set_bits(chunk.get_missing_mask(), [&](std::size_t index) {
-      contents.transactions[index] =
-          body->get_transaction(chunk_index * kChunkTransactionCount + index);
+  return hash_chunks(select_unverified_chunks(/*is_complete=*/false), body);
+}
+
+/// The misses of one chunk alone would not fill the lanes of the hash kernel.
+void PartialBlock::fill_chunks(std::span<const std::size_t> chunk_indexes,
+                               const std::shared_ptr<const BlockBody>& decoded_body) {
+  std::vector<ByteSpan> transactions;
+  for (const std::size_t chunk_index : chunk_indexes) {
+    visit_set_bits(chunks_[chunk_index].get_missing_mask(), [&](std::size_t index) {
+      transactions.push_back(
+          decoded_body->get_transaction(chunk_index * kChunkTransactionCount + index));
     });
-    chunk.add_decoded(contents);
-  });
+  }
+  std::vector<Hash> ids(transactions.size());
+  compute_transaction_ids(transactions, ids);
+  std::size_t offset = 0;
+  for (const std::size_t chunk_index : chunk_indexes) {
+    const std::size_t count = chunks_[chunk_index].get_missing_mask().count();
+    chunks_[chunk_index].add_decoded(decoded_body, std::span(transactions).subspan(offset, count),
+                                     std::span(ids).subspan(offset, count));
+    offset += count;
+  }
 }
 
 void PartialBlock::precompute_trees() {
@@ -162,7 +169,7 @@ std::vector<std::size_t> PartialBlock::select_unverified_chunks(bool is_complete
 }
 
 bool PartialBlock::hash_chunks(std::span<const std::size_t> chunk_indexes,
-                               const std::function<void(std::size_t chunk_index)>& fill_chunk) {
+                               const std::shared_ptr<const BlockBody>& decoded_body) {
   if (chunk_indexes.empty()) return true;
   std::vector<ChunkVerificationResult> task_results(
       divide_rounding_up(chunk_indexes.size(), kChunksPerHashTask));
@@ -171,9 +178,9 @@ bool PartialBlock::hash_chunks(std::span<const std::size_t> chunk_indexes,
   run_in_parallel(task_results.size(), list_bytes, [&](std::size_t task_index) {
     auto indexes = chunk_indexes.subspan(task_index * kChunksPerHashTask);
     indexes = indexes.first(std::min(indexes.size(), kChunksPerHashTask));
+    if (decoded_body) fill_chunks(indexes, decoded_body);
     std::vector<ChunkTree*> trees;
     for (const std::size_t index : indexes) {
-      if (fill_chunk) fill_chunk(index);
       trees.push_back(&chunks_[index].get_tree());
     }
     update_chunk_trees(trees);

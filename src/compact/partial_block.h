@@ -69,10 +69,12 @@ class PartialBlock {
                    std::span<const PoolMatch> matches);
   bool exceeds_memory_limit(const FetchedTransactions& reply) const;
   std::vector<std::size_t> select_unverified_chunks(bool is_complete) const;
-  /// In parallel: calls fill_chunk if it is set, updates the trees and verifies complete chunks.
-  /// Returns whether all of chunk_indexes are verified.
+  /// In parallel: fills the chunks from decoded_body if it is set, updates the trees and verifies
+  /// complete chunks. Returns whether all of chunk_indexes are verified.
   bool hash_chunks(std::span<const std::size_t> chunk_indexes,
-                   const std::function<void(std::size_t chunk_index)>& fill_chunk);
+                   const std::shared_ptr<const BlockBody>& decoded_body);
+  void fill_chunks(std::span<const std::size_t> chunk_indexes,
+                   const std::shared_ptr<const BlockBody>& decoded_body);
 
   SignedHeader signed_header_;
   std::vector<PartialChunk> chunks_;

@@ -50,22 +50,17 @@ TransactionTotal PartialChunk::add_matches(const std::shared_ptr<const PoolSnaps
   return sum_transactions(added);
 }
 
-TransactionTotal PartialChunk::add_reply(SourceId source_id, const ChunkContents& contents,
-                                         const TransactionFilter& is_plausible) {
-  if (needs_single_source_ && (!contents.is_verified || contents.get_mask() != full_mask_)) {
-    return {};
-  }
-  const ChunkMask added = add_contents(contents, contents.is_verified ? nullptr : is_plausible);
-  if (!contents.is_verified) {
-    matched_ |= added;
-  } else if (added.any()) {
-    replies_.push_back({source_id, added});
-  }
+TransactionTotal PartialChunk::add_reply(SourceId source_id, const ChunkContents& contents) {
+  if (needs_single_source_ && contents.get_mask() != full_mask_) return {};
+  const ChunkMask added = add_contents(contents);
+  if (added.any()) replies_.push_back({source_id, added});
   return sum_transactions(added);
 }
 
-void PartialChunk::add_decoded(const ChunkContents& contents) {
-  decoded_ = add_contents(contents, nullptr);
+void PartialChunk::add_decoded(std::shared_ptr<const void> owner,
+                               std::span<const ByteSpan> transactions, std::span<const Hash> ids) {
+  decoded_ = get_missing_mask();
+  set_slots(decoded_, std::move(owner), transactions, ids);
 }
 
 ChunkTree& PartialChunk::get_tree() {
@@ -125,8 +120,7 @@ void PartialChunk::require_single_source() {
   needs_single_source_ = true;
 }
 
-ChunkMask PartialChunk::add_contents(const ChunkContents& contents,
-                                     const TransactionFilter& is_accepted) {
+ChunkMask PartialChunk::add_contents(const ChunkContents& contents) {
   const ChunkMask offered = contents.get_mask() & get_missing_mask();
   std::vector<ByteSpan> transactions;
   transactions.reserve(offered.count());
@@ -134,17 +128,18 @@ ChunkMask PartialChunk::add_contents(const ChunkContents& contents,
                  [&](std::size_t index) { transactions.push_back(contents.transactions[index]); });
   std::array<Hash, kChunkTransactionCount> ids;
   compute_transaction_ids(transactions, std::span(ids).first(transactions.size()));
+  set_slots(offered, contents.owner, transactions, ids);
+  return offered;
+}
 
-  ChunkMask added;
-  const Hash* next_id = ids.data();
-  visit_set_bits(offered, [&](std::size_t index) {
-    const Hash& id = *next_id++;
-    if (is_accepted && !is_accepted(index, contents.transactions[index], id)) return;
-    set_slot(index, contents.transactions[index], id);
-    added[index] = true;
+void PartialChunk::set_slots(const ChunkMask& mask, std::shared_ptr<const void> owner,
+                             std::span<const ByteSpan> transactions, std::span<const Hash> ids) {
+  std::size_t position = 0;
+  visit_set_bits(mask, [&](std::size_t index) {
+    set_slot(index, transactions[position], ids[position]);
+    ++position;
   });
-  if (added.any()) retain_memory(contents.owner);
-  return added;
+  if (mask.any()) retain_memory(std::move(owner));
 }
 
 TransactionTotal PartialChunk::sum_transactions(const ChunkMask& mask) const {

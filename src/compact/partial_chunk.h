@@ -50,7 +50,7 @@ class PartialChunk {
   std::size_t get_transaction_count() const { return transaction_count_; }
   const ChunkMask& get_present_mask() const { return present_; }
   ChunkMask get_missing_mask() const { return full_mask_ & ~present_; }
-  /// Returns the transactions that are present because of a short ID, here or at a peer.
+  /// Returns the transactions that are present because of a short ID.
   const ChunkMask& get_matched_mask() const { return matched_; }
   ByteSpan get_transaction(std::size_t index) const { return slots_->transactions[index]; }
   const Hash& get_id(std::size_t index) const { return slots_->tree.get_leaves()[index]; }
@@ -62,11 +62,10 @@ class PartialChunk {
   /// matches has one entry for each transaction.
   TransactionTotal add_matches(const std::shared_ptr<const PoolSnapshot>& pool,
                                std::span<const PoolMatch> matches);
-  /// is_plausible filters the transactions of unverified contents.
-  using TransactionFilter = std::function<bool(std::size_t index, ByteSpan, const Hash& id)>;
-  TransactionTotal add_reply(SourceId source_id, const ChunkContents& contents,
-                             const TransactionFilter& is_plausible);
-  void add_decoded(const ChunkContents& contents);
+  TransactionTotal add_reply(SourceId source_id, const ChunkContents& contents);
+  /// transactions and ids have one entry for each missing transaction.
+  void add_decoded(std::shared_ptr<const void> owner, std::span<const ByteSpan> transactions,
+                   std::span<const Hash> ids);
 
   /// Returns the tree for update_chunk_trees.
   ChunkTree& get_tree();
@@ -92,8 +91,10 @@ class PartialChunk {
     Hash id;
   };
 
-  ChunkMask add_contents(const ChunkContents& contents, const TransactionFilter& is_accepted);
+  ChunkMask add_contents(const ChunkContents& contents);
   TransactionTotal sum_transactions(const ChunkMask& mask) const;
+  void set_slots(const ChunkMask& mask, std::shared_ptr<const void> owner,
+                 std::span<const ByteSpan> transactions, std::span<const Hash> ids);
   void set_slot(std::size_t index, ByteSpan transaction, const Hash& id);
   void retain_memory(std::shared_ptr<const void> owner);
 
@@ -103,7 +104,6 @@ class PartialChunk {
   std::size_t transaction_count_;
   std::size_t present_bytes_ = 0;
   ChunkMask full_mask_, present_, matched_, decoded_;
-  /// The replies that were declared as verified.
   std::vector<Reply> replies_;
   std::vector<RemovedTransaction> removed_transactions_;
   bool is_verified_ = false;

@@ -78,7 +78,7 @@ class TransactionPool::State {
   /// Arenas grow with the pool, so that a small pool stays small.
   std::size_t get_arena_capacity() const {
     return std::bit_floor(
-        std::clamp(std::min(live_bytes_ / 4, max_bytes_ / 64), kMinArenaBytes, kMaxArenaBytes));
+        std::clamp(std::min(live_bytes_ / 8, max_bytes_ / 64), kMinArenaBytes, kMaxArenaBytes));
   }
 
   /// Returns the number of evictions.

@@ -77,7 +77,7 @@ class ModelledReconstructor final : public Reconstructor {
     });
     if (is_correct) {
       add_transactions(reply.chunk_index, mask, changes.fetched);
-    } else if (reply.contents.is_verified) {
+    } else {
       changes.verification.faulty_sources.push_back(reply.source_id);
     }
   }

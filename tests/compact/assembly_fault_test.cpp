@@ -184,19 +184,6 @@ TEST_F(AssemblyFault, AnEmptyBlockWithAWrongRootIsInvalid) {
   EXPECT_TRUE(harness.result.invalid_reason.starts_with("transaction_root="));
 }
 
-TEST_F(AssemblyFault, DropsAWrongPoolReplyWithoutBlame) {
-  AssemblyHarness harness(block, {});
-  harness.send_manifest();
-  ChunkContents contents = get_block_chunk(alter_transaction(3), 0);
-  contents.is_verified = false;
-  harness.assembly->add_transactions(harness.now, 0, 7, contents);
-  harness.run_jobs();
-  EXPECT_EQ(harness.assembly->get_chunk_status(0).missing, ChunkMask().set(3));
-  harness.satisfy_demand();
-  EXPECT_TRUE(harness.has_source_block());
-  EXPECT_TRUE(harness.result.faulty_sources.empty());
-}
-
 TEST_F(AssemblyFault, AnyOrderOfCorrectAndWrongInputEndsWithTheCorrectBlock) {
   constexpr SourceId kFaultySource = 7;
   const BlockPtr other_block = make_random_block(random, transactions.size());
@@ -219,7 +206,6 @@ TEST_F(AssemblyFault, AnyOrderOfCorrectAndWrongInputEndsWithTheCorrectBlock) {
         continue;
       }
       if (random() % 2) contents.transactions.resize(random() % contents.transactions.size());
-      contents.is_verified = random() % 4 > 0;
       harness.assembly->add_transactions(harness.now, chunk_index, is_faulty ? kFaultySource : 1,
                                          contents);
       if (random() % 2) harness.run_jobs();
