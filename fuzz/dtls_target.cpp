@@ -45,7 +45,10 @@ struct DtlsHost final : LinkListener {
   std::string received_text;
   DtlsContext context;
   Logger logger;
-  DtlsEndpoint endpoint{context, *this, logger};
+  DtlsEndpoint endpoint{context, *this, logger, [this](const auto& run, const auto& complete) {
+                          run();
+                          complete(now);
+                        }};
 };
 
 /// Returns whether the datagram starts with a well-formed record.

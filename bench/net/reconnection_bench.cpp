@@ -50,7 +50,10 @@ struct Process final : LinkListener {
 
   DtlsContext context;
   Logger logger;
-  DtlsEndpoint endpoint{context, *this, logger};
+  DtlsEndpoint endpoint{context, *this, logger, [](const auto& run, const auto& complete) {
+                          run();
+                          complete(std::chrono::steady_clock::now());
+                        }};
   bool has_link = false, is_paused = false;
   TimePoint next_send_time, receive_time, packet_arrival_time;
   std::vector<std::pair<TimePoint, Bytes>> socket_queue;

@@ -1,13 +1,15 @@
-// Preallocation for PageBuffer::allocate_recycled and RecycledVector.
+// Takes page faults in advance. The functions throw std::bad_alloc. Thread safety: any thread.
 #pragma once
 
 #include <span>
 
 namespace blockrelay {
 
-/// Ensures that a recycled buffer exists, in use or not, for each of buffer_sizes, and makes the
-/// new ones resident. First releases the buffers of earlier calls that were never used.
-/// Throws std::bad_alloc. Thread safety: any thread.
+/// Ensures that PageBuffer::allocate_recycled has resident memory, in use or not, for all of
+/// buffer_sizes at once. First releases the large buffers of earlier calls that were never used.
 void reserve_recycled_buffers(std::span<const std::size_t> buffer_sizes);
+
+/// Ensures that the heap has byte_count of free, resident memory, if its trim threshold permits.
+void reserve_heap_memory(std::size_t byte_count);
 
 }  // namespace blockrelay

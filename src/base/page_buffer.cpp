@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "base/memory_reservation.h"
+#include "base/page_arena.h"
 
 namespace blockrelay {
 namespace {
@@ -18,6 +19,8 @@ namespace {
 constexpr std::size_t kHugePageBytes = 2 << 20;
 /// glibc reuses smaller allocations without a system call.
 constexpr std::size_t kMinRecycledBytes = 128 << 10;
+/// A larger buffer would fragment the PageArena, and has a mapping of its own.
+constexpr std::size_t kMaxArenaBufferBytes = PageArena::kCapacityBytes / 4;
 /// Exceeds the number of buffers that one block uses at a time.
 constexpr std::size_t kMaxRecyclableCount = 32;
 
@@ -68,7 +71,7 @@ class MappingCache {
     while (const std::optional<Mapping> mapping = remove_reserved_mapping()) unmap_pages(*mapping);
     std::array<std::size_t, kSizeClassCount> required_counts{};
     for (const std::size_t byte_count : sizes) {
-      if (byte_count < kMinRecycledBytes) continue;
+      if (byte_count <= kMaxArenaBufferBytes) continue;
       const std::size_t size_class = get_size_class(byte_count);
       if (++required_counts[size_class] <= mapping_counts_[size_class]) continue;
       void* address = create_mapping(byte_count);
@@ -86,6 +89,13 @@ class MappingCache {
     lock.unlock();
     unmap_pages(mapping);
     return true;
+  }
+
+  std::size_t get_mapped_bytes() {
+    const std::lock_guard lock(mutex_);
+    std::size_t mapped_bytes = 0;
+    for (const Mapping& mapping : mappings_) mapped_bytes += std::bit_ceil(mapping.used_bytes);
+    return mapped_bytes;
   }
 
   std::size_t get_used_bytes() {
@@ -166,6 +176,24 @@ MappingCache& get_mapping_cache() {
 
 bool release_oldest_unused_mapping() { return get_mapping_cache().release_oldest_mapping(); }
 
+PageArena& get_page_arena() {
+  static auto* const arena =
+      new PageArena(map_pages(PageArena::kCapacityBytes, PageArena::kCapacityBytes));
+  return *arena;
+}
+
+void* take_pages(std::size_t byte_count) {
+  void* address =
+      byte_count <= kMaxArenaBufferBytes ? get_page_arena().allocate_range(byte_count) : nullptr;
+  return address != nullptr ? address : get_mapping_cache().take_mapping(byte_count);
+}
+
+void release_pages(void* address, std::size_t byte_count) {
+  if (byte_count <= kMaxArenaBufferBytes && get_page_arena().release_range(address, byte_count))
+    return;
+  get_mapping_cache().release_mapping(address, byte_count);
+}
+
 }  // namespace
 
 PageBuffer::PageBuffer(std::size_t byte_count) {
@@ -176,8 +204,7 @@ PageBuffer::PageBuffer(std::size_t byte_count) {
 PageBuffer PageBuffer::allocate_recycled(std::size_t byte_count) {
   PageBuffer buffer;
   if (byte_count == 0) return buffer;
-  buffer.bytes_ = {static_cast<std::uint8_t*>(get_mapping_cache().take_mapping(byte_count)),
-                   byte_count};
+  buffer.bytes_ = {static_cast<std::uint8_t*>(take_pages(byte_count)), byte_count};
   buffer.is_recycled_ = true;
   buffer.clear_page_remainder(byte_count);
   return buffer;
@@ -185,7 +212,7 @@ PageBuffer PageBuffer::allocate_recycled(std::size_t byte_count) {
 
 PageBuffer::~PageBuffer() {
   if (is_recycled_) {
-    get_mapping_cache().release_mapping(data(), size());
+    release_pages(data(), size());
   } else if (!bytes_.empty()) {
     munmap(data(), size());
   }
@@ -198,17 +225,32 @@ void PageBuffer::clear_page_remainder(std::size_t offset) const {
 std::size_t get_recyclable_bytes() { return get_mapping_cache().get_used_bytes(); }
 
 void reserve_recycled_buffers(std::span<const std::size_t> buffer_sizes) {
+  std::size_t arena_bytes = 0;
+  for (const std::size_t byte_count : buffer_sizes) {
+    if (byte_count <= kMaxArenaBufferBytes) arena_bytes += byte_count;
+  }
+  get_page_arena().populate_pages(arena_bytes);
   get_mapping_cache().reserve_mappings(buffer_sizes);
+}
+
+void reserve_heap_memory(std::size_t byte_count) {
+  constexpr std::size_t kChunkBytes = 16 << 10;
+  std::vector<Bytes> chunks(byte_count / kChunkBytes);
+  for (Bytes& chunk : chunks) chunk.resize(kChunkBytes);
+}
+
+std::size_t get_unused_mapped_bytes() {
+  return get_page_arena().get_free_bytes() + get_mapping_cache().get_mapped_bytes();
 }
 
 void* allocate_recycled_memory(std::size_t byte_count) {
   if (byte_count < kMinRecycledBytes) return operator new(byte_count);
-  return get_mapping_cache().take_mapping(byte_count);
+  return take_pages(byte_count);
 }
 
 void release_recycled_memory(void* address, std::size_t byte_count) noexcept {
   if (byte_count < kMinRecycledBytes) return operator delete(address);
-  get_mapping_cache().release_mapping(address, byte_count);
+  release_pages(address, byte_count);
 }
 
 }  // namespace blockrelay

@@ -44,10 +44,12 @@ class PageBuffer {
   bool is_recycled_ = false;
 };
 
-/// The limit of get_recyclable_bytes(): the buffers that one 32 MB block needs.
+/// The limit of get_recyclable_bytes(): the transaction lists of two 32 MB blocks.
 constexpr std::size_t kMaxRecyclableBytes = 80 << 20;
-/// Returns the size of the unused buffers that the process retains for reuse.
+/// Returns the size of the unused buffers that the process retains outside its PageArena.
 std::size_t get_recyclable_bytes();
+/// Returns the address space that is retained for reuse, resident or not.
+std::size_t get_unused_mapped_bytes();
 
 /// Small sizes use the heap. Both calls must have the same byte_count. Thread safety: any thread.
 void* allocate_recycled_memory(std::size_t byte_count);

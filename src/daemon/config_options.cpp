@@ -118,6 +118,12 @@ const std::vector<ConfigOption> kConfigOptions{
      [](auto& config, auto name, auto value) {
        config.max_pool_bytes = parse_unsigned(name, value);
      }},
+    {"max_draft_bytes", OptionType::kNumber, "BYTES",
+     std::to_string(EngineConfig().max_draft_bytes),
+     "Memory for the drafts of all producers, of which each may use half. 0 disables drafts.",
+     [](auto& config, auto name, auto value) {
+       config.max_draft_bytes = parse_unsigned(name, value);
+     }},
     {"max_upload_mbps", OptionType::kNumber, "RATE", "",
      "Limit of the upload rate in Mbit/s. The node measures its uplink in any case.",
      [](auto& config, auto name, auto value) { config.max_upload_mbps = parse_rate(name, value); }},

@@ -33,6 +33,9 @@ void configure_process() {
   // An arena keeps room for a block's symbols. Growing or trimming it takes the address space lock,
   // for which the network thread would wait behind the workers' page faults.
   mallopt(M_TOP_PAD, 8 << 20);
+  // Any thread can then reuse the pages that an earlier block or the prefaulter has touched.
+  mallopt(M_ARENA_MAX, 1);
+  mallopt(M_TRIM_THRESHOLD, 24 << 20);
 }
 
 /// Access by the group is how a ledger with another user shares a token.

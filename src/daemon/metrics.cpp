@@ -116,6 +116,8 @@ void add_gauges(MetricList& metrics, const NodeReport& report) {
   metrics.add_gauge("pool_transactions", "Transactions in the pool.",
                     report.pool_transaction_count);
   metrics.add_gauge("pool_bytes", "Bytes charged against max_pool_bytes.", report.pool_bytes);
+  metrics.add_gauge("drafts", "Drafts in memory.", status.draft_count);
+  metrics.add_gauge("draft_bytes", "Bytes charged against max_draft_bytes.", status.draft_bytes);
   metrics.add_gauge("stored_bytes", "Size of the unpruned blocks.", report.stored_bytes);
   metrics.add_gauge("disk_available_bytes", "Free space for the data directory.",
                     report.disk_available_bytes);

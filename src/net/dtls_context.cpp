@@ -80,12 +80,14 @@ struct DtlsCallbacks {
 
   static int generate_cookie(SSL* ssl, unsigned char* cookie, unsigned* cookie_bytes) {
     const DtlsSession& session = get_session(ssl);
+    const std::lock_guard lock(session.context_.cookie_mutex_);
     *cookie_bytes = sizeof(Hash);
     return compute_cookie(session, session.context_.cookie_secrets_[0], cookie);
   }
 
   static int verify_cookie(SSL* ssl, const unsigned char* cookie, unsigned cookie_bytes) {
     const DtlsSession& session = get_session(ssl);
+    const std::lock_guard lock(session.context_.cookie_mutex_);
     return std::ranges::any_of(session.context_.cookie_secrets_, [&](const Hash& secret) {
       Hash expected_cookie;
       return cookie_bytes == expected_cookie.size() &&
@@ -197,6 +199,7 @@ DtlsContext::DtlsContext(const NodeKey& key, const ProtocolOffer& offer,
 }
 
 void DtlsContext::renew_cookie_secret() {
+  const std::lock_guard lock(cookie_mutex_);
   cookie_secrets_[1] = cookie_secrets_[0];
   fill_random_bytes(cookie_secrets_[0]);
 }

@@ -72,7 +72,8 @@ void DtlsEndpoint::handle_datagram(TimePoint now, TimePoint arrival_time, const 
 void DtlsEndpoint::handle_unknown_session_alert(TimePoint now, const SocketAddress& address,
                                                 const RecordSuffix& suffix) {
   const auto entry = handshakes_.find(address);
-  if (entry != handshakes_.end() && entry->second.session->has_sent_record(suffix)) {
+  if (entry != handshakes_.end() && entry->second.running_step.expired() &&
+      entry->second.session->has_sent_record(suffix)) {
     return restart_dial(entry->second);
   }
   const auto link_id = find_link(address);
@@ -84,8 +85,19 @@ void DtlsEndpoint::handle_unknown_session_alert(TimePoint now, const SocketAddre
 
 void DtlsEndpoint::route_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
                                 const DtlsRecord& record) {
-  if (record.client_random) return handle_client_hello(now, path, record);
   const auto link_id = find_link(path.remote_address);
+  if (const auto entry = handshakes_.find(path.remote_address); entry != handshakes_.end()) {
+    if (const auto step = entry->second.running_step.lock()) {
+      if (step->waiting_records.size() < kMaxWaitingRecordCount) {
+        step->waiting_records.emplace_back(arrival_time, path,
+                                           Bytes(record.bytes.begin(), record.bytes.end()));
+      }
+      // The link ignores the later repetition of a record of its own.
+      if (link_id && record.is_encrypted) handle_link_record(arrival_time, *link_id, record);
+      return;
+    }
+  }
+  if (record.client_random) return handle_client_hello(now, path, record);
   // An established server also needs encrypted handshake records: a repeated Finished message
   // shows that its last flight was lost.
   if (link_id && record.is_encrypted) handle_link_record(arrival_time, *link_id, record);
@@ -232,11 +244,37 @@ void DtlsEndpoint::advance_handshake(TimePoint now, const SocketAddress& address
                                      const DtlsRecord& record) {
   DtlsSession& session = *handshakes_.at(address).session;
   if (!session.is_client()) session.set_duplicate_node_ids(find_duplicate_node_ids(now, address));
-  session.receive_record(record);
-  if (session.get_state() == DtlsSession::State::kHandshaking) return;
-  Handshake handshake = std::move(handshakes_.extract(address).mapped());
-  if (session.get_state() == DtlsSession::State::kClosed) return report_handshake_failure(session);
-  add_link(now, std::move(handshake.session), handshake.is_outbound);
+  if (record.handshake_type == DtlsHandshakeType::kHelloVerifyRequest) {
+    return complete_handshake_step(now, address,
+                                   {.flight = session.compute_handshake_step(record)});
+  }
+  const auto step = std::make_shared<HandshakeStep>();
+  step->record.assign(record.bytes.begin(), record.bytes.end());
+  handshakes_.at(address).running_step = step;
+  execute_step_(
+      [&session, step] {
+        ByteSpan bytes = step->record;
+        step->flight =
+            session.compute_handshake_step(take_dtls_record(bytes).value_or(DtlsRecord{}));
+      },
+      [this, address, step](TimePoint time) { complete_handshake_step(time, address, *step); });
+}
+
+void DtlsEndpoint::complete_handshake_step(TimePoint now, const SocketAddress& address,
+                                           const HandshakeStep& step) {
+  handshakes_.at(address).running_step.reset();
+  DtlsSession& session = *handshakes_.at(address).session;
+  for (const Bytes& datagram : step.flight) context_.send_datagram(session.get_path(), datagram);
+  next_deadline_ = std::min(next_deadline_, now);
+  if (session.get_state() == DtlsSession::State::kClosed) {
+    report_handshake_failure(*handshakes_.extract(address).mapped().session);
+  } else if (session.get_state() == DtlsSession::State::kEstablished) {
+    Handshake handshake = std::move(handshakes_.extract(address).mapped());
+    add_link(now, std::move(handshake.session), handshake.is_outbound);
+  }
+  for (const auto& [arrival_time, path, bytes] : step.waiting_records) {
+    handle_datagram(now, arrival_time, path, bytes);
+  }
 }
 
 void DtlsEndpoint::report_handshake_failure(const DtlsSession& session) {
@@ -296,13 +334,13 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session,
   link->address_change_count = address_change_count;
   // The end that dialled is first, so that the two ends do not both start a handshake.
   link->renewal_use_count = max_key_use_count_ / 8 * (is_outbound ? 6 : 7);
-  link_ids_[address] = link_id;
+  link_ids_.emplace_back(address, link_id);
   listener_.handle_link_up(link_id, peer);
 }
 
 std::unique_ptr<DtlsSession> DtlsEndpoint::remove_link(LinkId link_id) {
   Link& link = links_[get_link_index(link_id)];
-  link_ids_.erase(link.session->get_path().remote_address);
+  std::erase(link_ids_, std::pair(link.session->get_path().remote_address, link_id));
   link.link_id = get_next_generation(link_id);
   return std::move(link.session);
 }
@@ -343,9 +381,10 @@ void DtlsEndpoint::handle_timeout(TimePoint now) {
   std::erase_if(handshakes_, [&](const auto& entry) {
     const Handshake& handshake = entry.second;
     DtlsSession& session = *handshake.session;
+    if (!handshake.running_step.expired()) return false;
     const TimePoint expiry_time = handshake.start_time + kHandshakeTimeout;
     if (now < expiry_time) session.retransmit_expired_flight();
-    if (now >= expiry_time || session.get_state() == DtlsSession::State::kClosed) {
+    if (now >= expiry_time || session.get_state() != DtlsSession::State::kHandshaking) {
       report_handshake_failure(session);
       return true;
     }
@@ -356,8 +395,10 @@ void DtlsEndpoint::handle_timeout(TimePoint now) {
 }
 
 std::optional<LinkId> DtlsEndpoint::find_link(const SocketAddress& address) const {
-  const auto entry = link_ids_.find(address);
-  return entry == link_ids_.end() ? std::nullopt : std::optional(entry->second);
+  for (const auto& [link_address, link_id] : link_ids_) {
+    if (link_address == address) return link_id;
+  }
+  return std::nullopt;
 }
 
 std::optional<LinkId> DtlsEndpoint::find_link(const NodeId& node_id) const {

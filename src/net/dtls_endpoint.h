@@ -50,12 +50,18 @@ class DtlsEndpoint {
   /// RFC 9325, section 4.4, permits 2^24.5 records for each AES-GCM key.
   static constexpr std::uint64_t kMaxKeyUseCount = 1 << 24;
 
+  /// Calls run on any thread, and then complete on the endpoint's thread. Neither may run after the
+  /// endpoint's end.
+  using HandshakeExecutor =
+      std::function<void(std::function<void()> run, std::function<void(TimePoint now)> complete)>;
+
   /// The references must outlive this object.
   DtlsEndpoint(DtlsContext& context, LinkListener& listener, Logger& logger,
-               std::uint64_t max_key_use_count = kMaxKeyUseCount)
+               HandshakeExecutor execute_step, std::uint64_t max_key_use_count = kMaxKeyUseCount)
       : context_(context),
         listener_(listener),
         logger_(logger),
+        execute_step_(std::move(execute_step)),
         max_key_use_count_(max_key_use_count) {}
 
   /// Does nothing if node_id has a link, or if address has a pending handshake other than an
@@ -77,6 +83,15 @@ class DtlsEndpoint {
   std::uint64_t get_duplicate_key_count() const { return duplicate_key_count_; }
 
  private:
+  /// Exceeds a flight and the first packets that follow it.
+  static constexpr std::size_t kMaxWaitingRecordCount = 32;
+
+  struct HandshakeStep {
+    Bytes record;
+    std::vector<Bytes> flight;
+    /// Those that have arrived from the same address during the step.
+    std::vector<std::tuple<TimePoint, NetworkPath, Bytes>> waiting_records;
+  };
   struct Handshake {
     std::unique_ptr<DtlsSession> session;
     TimePoint start_time;
@@ -85,6 +100,8 @@ class DtlsEndpoint {
     /// The time from which this dial gives way to the peer's simultaneous dial.
     TimePoint yield_time = kNoDeadline;
     bool was_answered = false;
+    /// Until this expires, the executor uses session.
+    std::weak_ptr<HandshakeStep> running_step;
   };
   struct Link {
     std::unique_ptr<DtlsSession> session;
@@ -122,6 +139,8 @@ class DtlsEndpoint {
   bool handle_handshake_record(TimePoint now, const SocketAddress& address,
                                const DtlsRecord& record);
   void advance_handshake(TimePoint now, const SocketAddress& address, const DtlsRecord& record);
+  void complete_handshake_step(TimePoint now, const SocketAddress& address,
+                               const HandshakeStep& step);
   void report_handshake_failure(const DtlsSession& session);
   void add_link(TimePoint now, std::unique_ptr<DtlsSession> session, bool is_outbound);
   std::unique_ptr<DtlsSession> remove_link(LinkId link_id);
@@ -133,11 +152,13 @@ class DtlsEndpoint {
   DtlsContext& context_;
   LinkListener& listener_;
   Logger& logger_;
+  HandshakeExecutor execute_step_;
   const std::uint64_t max_key_use_count_;
   HandshakeBudget handshake_budget_;
   TimePoint cookie_renewal_time_ = kDistantPast;
   std::array<Link, kMaxLinkCount> links_;
-  std::map<SocketAddress, LinkId> link_ids_;
+  /// A linear search of a dozen entries touches fewer cache lines than a tree.
+  std::vector<std::pair<SocketAddress, LinkId>> link_ids_;
   std::map<SocketAddress, Handshake> handshakes_;
   /// Those of the latest inbound handshakes. A late duplicate must not start a second session,
   /// which would receive the client's reply to the first.

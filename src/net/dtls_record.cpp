@@ -15,7 +15,7 @@ constexpr std::array<std::uint8_t, 15> kUnknownSessionPrefix{21, 0xfe, 0xfd, 0, 
 
 std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
   constexpr std::size_t kEpochOffset = 3, kLengthOffset = 11, kHeaderBytes = 13;
-  constexpr std::size_t kNonceAndTagBytes = 24;
+  constexpr std::array<std::size_t, 3> kCipherOverheadByEpoch{0, 24, 16};
   // The random value follows the handshake header and the protocol version.
   constexpr std::size_t kRandomOffset = kHeaderBytes + 12 + 2;
   constexpr std::size_t kSessionIdOffset = kRandomOffset + sizeof(Hash) + 1;
@@ -26,14 +26,18 @@ std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
   };
   const std::size_t epoch = read_uint16(kEpochOffset);
   const std::size_t payload_bytes = read_uint16(kLengthOffset);
-  // Without renegotiation, the last epoch is 1. No node sends a record without plaintext.
-  if (epoch > 1 || payload_bytes > datagram.size() - kHeaderBytes ||
-      payload_bytes <= epoch * kNonceAndTagBytes) {
+  // Without renegotiation, libssl's last epoch is 1. No node sends a record without plaintext.
+  if (epoch >= kCipherOverheadByEpoch.size() || payload_bytes > datagram.size() - kHeaderBytes ||
+      payload_bytes <= kCipherOverheadByEpoch[epoch]) {
     return std::nullopt;
   }
   DtlsRecord record{.content_type = DtlsContentType{datagram[0]},
-                    .is_encrypted = epoch == 1,
+                    .is_encrypted = epoch > 0,
+                    .has_exported_key = epoch == 2,
                     .bytes = datagram.first(kHeaderBytes + payload_bytes)};
+  if (record.has_exported_key && record.content_type != DtlsContentType::kApplicationData) {
+    return std::nullopt;
+  }
   if (record.content_type == DtlsContentType::kHandshake && !record.is_encrypted) {
     record.handshake_type = DtlsHandshakeType{record.bytes[kHeaderBytes]};
   }

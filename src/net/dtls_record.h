@@ -23,6 +23,8 @@ enum class DtlsHandshakeType : std::uint8_t {
 struct DtlsRecord {
   DtlsContentType content_type;
   bool is_encrypted = false;
+  /// The record has epoch 2, which belongs to the PacketCipher.
+  bool has_exported_key = false;
   /// Present if the record is an unencrypted handshake message.
   std::optional<DtlsHandshakeType> handshake_type;
   /// Present if the record is a ClientHello.

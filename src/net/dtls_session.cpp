@@ -22,7 +22,6 @@ DtlsSession::DtlsSession(const DtlsContext& context, const NetworkPath& path,
     : context_(context),
       path_(path),
       expected_node_id_(expected_node_id),
-      peer_node_id_(expected_node_id.value_or(NodeId{})),
       ssl_(SSL_new(context.ssl_context_.get()), SSL_free) {
   BIO* bio = ssl_ ? BIO_new(context.bio_method_.get()) : nullptr;
   check_openssl_result(bio != nullptr, "create a DTLS session");
@@ -59,7 +58,9 @@ bool DtlsSession::is_cookie_outdated(const DtlsRecord& record) const {
          !has_server_hello_ && cookie_suffix_ != get_record_suffix(record.bytes);
 }
 
-ByteSpan DtlsSession::receive_record(const DtlsRecord& record, MutableByteSpan buffer) {
+std::vector<Bytes> DtlsSession::compute_handshake_step(const DtlsRecord& record) {
+  BLOCKRELAY_CHECK(state_ == State::kHandshaking);
+  flight_.emplace();
   Bytes renumbered_record;
   input_ = record.bytes;
   if (record.handshake_type == DtlsHandshakeType::kHelloVerifyRequest) {
@@ -70,20 +71,47 @@ ByteSpan DtlsSession::receive_record(const DtlsRecord& record, MutableByteSpan b
     input_ = renumbered_record;
   }
   has_server_hello_ |= record.handshake_type == DtlsHandshakeType::kServerHello;
-  const bool is_handshaking = state_ == State::kHandshaking;
-  key_use_count_ += record.is_encrypted;
-  early_record_count_ += is_handshaking && record.is_encrypted;
-  const int result = is_handshaking ? SSL_do_handshake(ssl_.get())
-                                    : SSL_read(ssl_.get(), buffer.data(), buffer.size());
+  early_record_count_ += record.is_encrypted;
+  const int result = SSL_do_handshake(ssl_.get());
   input_ = {};
   if (result <= 0) {
     handle_ssl_failure(result);
-    return {};
+  } else {
+    state_ = State::kEstablished;
+    sent_suffixes_ = {};
+    if (wire_version_ >= 2) export_packet_keys();
   }
-  if (!is_handshaking) return buffer.first(result);
-  state_ = State::kEstablished;
-  sent_suffixes_ = {};
-  return {};
+  return *std::exchange(flight_, std::nullopt);
+}
+
+void DtlsSession::export_packet_keys() {
+  constexpr std::string_view kLabel = "EXPERIMENTAL blockrelay packet keys";
+  std::array<PacketCipher::Key, 2> keys;  // The server's, then the client's.
+  try {
+    check_openssl_result(
+        SSL_export_keying_material(ssl_.get(), reinterpret_cast<std::uint8_t*>(&keys), sizeof keys,
+                                   kLabel.data(), kLabel.size(), nullptr, 0, 0) == 1,
+        "export the packet keys");
+    packet_cipher_.emplace(keys[is_client()], keys[!is_client()]);
+  } catch (const std::exception& error) {
+    state_ = State::kClosed;
+    close_reason_ = error.what();
+  }
+  OPENSSL_cleanse(&keys, sizeof keys);
+}
+
+ByteSpan DtlsSession::receive_record(const DtlsRecord& record, MutableByteSpan buffer) {
+  ++key_use_count_;
+  if (record.has_exported_key) {
+    return packet_cipher_
+               ? packet_cipher_->decrypt_record(record.bytes, buffer.first(kMaxPacketBytes))
+               : ByteSpan();
+  }
+  input_ = record.bytes;
+  const int result = SSL_read(ssl_.get(), buffer.data(), buffer.size());
+  input_ = {};
+  if (result <= 0) handle_ssl_failure(result);
+  return buffer.first(std::max(result, 0));
 }
 
 void DtlsSession::handle_ssl_failure(int result) {
@@ -101,6 +129,10 @@ void DtlsSession::handle_ssl_failure(int result) {
 void DtlsSession::send_packet(ByteSpan packet) {
   BLOCKRELAY_DEBUG_CHECK(state_ == State::kEstablished && !packet.empty());
   ++key_use_count_;
+  if (packet_cipher_) {
+    std::array<std::uint8_t, kMaxUdpPayloadBytes> buffer;
+    return send_datagram(packet_cipher_->encrypt_packet(packet, buffer));
+  }
   if (SSL_write(ssl_.get(), packet.data(), packet.size()) <= 0) ERR_clear_error();
 }
 
@@ -110,7 +142,11 @@ void DtlsSession::send_close_notify() {
 }
 
 void DtlsSession::send_datagram(ByteSpan datagram) {
-  context_.send_datagram(path_, datagram);
+  if (flight_) {
+    flight_->emplace_back(datagram.begin(), datagram.end());
+  } else {
+    context_.send_datagram(path_, datagram);
+  }
   while (const auto record = take_dtls_record(datagram)) {
     const DtlsContentType quotable_type = state_ == State::kHandshaking
                                               ? DtlsContentType::kHandshake

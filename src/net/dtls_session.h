@@ -2,10 +2,12 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 
 #include "base/clock.h"
 #include "net/dtls_record.h"
 #include "net/node_key.h"
+#include "net/packet_cipher.h"
 #include "net/socket_address.h"
 #include "transport/transport.h"
 
@@ -20,7 +22,8 @@ struct ProtocolOffer {
   int max_wire_version = kWireVersion;
 };
 
-/// The state that all sessions of a node share. Thread safety: one thread, with its sessions.
+/// The state that all sessions of a node share. Thread safety: one thread, with its sessions,
+/// except for DtlsSession::compute_handshake_step.
 class DtlsContext {
  public:
   using DatagramSender = std::function<void(const NetworkPath& path, ByteSpan datagram)>;
@@ -46,6 +49,7 @@ class DtlsContext {
   /// The ALPN form of offer_, in descending order of version.
   Bytes protocol_list_;
   DatagramSender send_datagram_;
+  mutable std::mutex cookie_mutex_;
   /// The current secret, then the previous one.
   std::array<Hash, 2> cookie_secrets_{};
   std::shared_ptr<bio_method_st> bio_method_;
@@ -65,7 +69,7 @@ class DtlsSession {
               const std::optional<NodeId>& expected_node_id);
   DtlsSession(const DtlsSession&) = delete;
 
-  /// Returns true if record has the cookie of its source address; continue with receive_record({}).
+  /// Returns true if record has the cookie of its source address; continue with an empty step.
   /// Otherwise replies with that cookie and keeps no state, so the session can serve any next call.
   bool accept_client_hello(const NetworkPath& path, ByteSpan record);
   /// Returns false for a record that must belong to another handshake with the same address.
@@ -74,9 +78,14 @@ class DtlsSession {
   bool is_record_expected(const DtlsRecord& record) const;
   /// Returns whether record replaces this client's cookie, as it does after the server's restart.
   bool is_cookie_outdated(const DtlsRecord& record) const;
-  /// Advances the handshake, or decrypts record into buffer and returns the plaintext. Returns an
-  /// empty span for every record that is not new, authentic application data.
-  ByteSpan receive_record(const DtlsRecord& record, MutableByteSpan buffer = {});
+  /// Advances the handshake. Unlike all other functions, it may run on another thread, during which
+  /// only is_client, get_path, get_peer_node_id and is_unanswered_dial may be called on a client.
+  /// A HelloVerifyRequest, which is cheap, changes the last of these. Returns the datagrams to
+  /// send.
+  std::vector<Bytes> compute_handshake_step(const DtlsRecord& record);
+  /// Decrypts record into buffer and returns the plaintext. Returns an empty span for every record
+  /// that is not new, authentic application data.
+  ByteSpan receive_record(const DtlsRecord& record, MutableByteSpan buffer);
   void send_packet(ByteSpan packet);
   void send_close_notify();
   /// The handshake refuses a peer with one of node_ids, and tells it that its key is in use.
@@ -95,7 +104,9 @@ class DtlsSession {
   bool is_client() const { return expected_node_id_.has_value(); }
   const NetworkPath& get_path() const { return path_; }
   /// Authenticated once established. Until then, a client returns the expected ID.
-  const NodeId& get_peer_node_id() const { return peer_node_id_; }
+  const NodeId& get_peer_node_id() const {
+    return is_client() ? *expected_node_id_ : peer_node_id_;
+  }
   /// Known once established.
   int get_wire_version() const { return wire_version_; }
   /// Returns the number of records that the keys have encrypted or tried to decrypt.
@@ -112,15 +123,20 @@ class DtlsSession {
   friend struct DtlsCallbacks;
 
   void send_datagram(ByteSpan datagram);
+  void export_packet_keys();
   void handle_ssl_failure(int result);
 
   const DtlsContext& context_;
   NetworkPath path_;
   std::optional<NodeId> expected_node_id_;
-  NodeId peer_node_id_;
+  NodeId peer_node_id_{};
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   /// The record that OpenSSL reads next.
   ByteSpan input_;
+  /// Collects the output of compute_handshake_step.
+  std::optional<std::vector<Bytes>> flight_;
+  /// Replaces libssl for application data from wire version 2 on.
+  std::optional<PacketCipher> packet_cipher_;
   /// A ring buffer. It can be small, because a sender stops when its packets are not acknowledged.
   std::array<std::optional<RecordSuffix>, 16> sent_suffixes_;
   std::size_t encrypted_record_count_ = 0;

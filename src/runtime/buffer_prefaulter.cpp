@@ -15,6 +15,10 @@ namespace {
 constexpr Duration kPrefaultPollInterval = 250ms;
 /// The buffers of a larger block would exceed kMaxRecyclableBytes.
 constexpr std::size_t kMaxPrefaultedListBytes = 32 << 20;
+/// Trades idle memory against page faults during a block with many misses.
+constexpr std::size_t kMaxExpectedSymbolBytes = 4 << 20;
+/// A node still forwards a block after it holds it, and page faults would compete with that.
+constexpr Duration kForwardingDuration = 3s;
 
 BlockSize estimate_block_size(const TransactionPool& pool) {
   const std::size_t count = pool.get_transaction_count(), used_bytes = pool.get_used_bytes();
@@ -34,7 +38,12 @@ class BufferPrefaulter {
     if (event.height == 0) {
       return grow_reservation(estimate_block_size(node_.get_pool()), /*block_count=*/1);
     }
-    if (std::exchange(last_block_id_, event.block_id) == event.block_id) return;
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (std::exchange(last_block_id_, event.block_id) != event.block_id) {
+      update_time_ = std::min(update_time_, now + kForwardingDuration);
+    }
+    if (now < update_time_) return;
+    update_time_ = kNoDeadline;
     const std::optional<IndexedBlock> block = node_.get_store().find_block(event.block_id);
     if (!block || !block->signed_header) return;
     const Header& header = block->signed_header->header;
@@ -49,11 +58,17 @@ class BufferPrefaulter {
     block_count_ = block_count;
     list_bytes_ = size.list_bytes;
     if (size.list_bytes > kMaxPrefaultedListBytes) size = {};
-    reserve_recycled_buffers(estimate_buffer_sizes(size, block_count));
+    std::vector<std::size_t> buffer_sizes = estimate_buffer_sizes(size, block_count);
+    // Room for the decoder at a high miss rate, and in the heap for the stream's symbols.
+    const std::size_t symbol_bytes = std::min(size.list_bytes, kMaxExpectedSymbolBytes);
+    buffer_sizes.push_back(2 * symbol_bytes);
+    reserve_recycled_buffers(buffer_sizes);
+    reserve_heap_memory(symbol_bytes * 3 / 2);
   }
 
   NodeRuntime& node_;
   BlockId last_block_id_{};
+  TimePoint update_time_ = kNoDeadline;
   /// The arguments of the last reservation.
   std::size_t list_bytes_ = 0, block_count_ = 1;
 };

@@ -2,8 +2,6 @@
 
 #include <poll.h>
 
-#include <thread>
-
 namespace blockrelay {
 
 using std::chrono::steady_clock;
@@ -25,13 +23,16 @@ void NetworkDriver::run_engine(Engine& engine, Transport& transport) {
   transport_ = &transport;
   engine_ = &engine;
   while (!is_stop_requested_) {
+    const std::uint64_t previous_bytes = counters_.sent_bytes + counters_.received_bytes;
     process_input();
-    const TimePoint now = steady_clock::now();
     // The endpoint is first, because an expired handshake would suppress the engine's dial.
-    if (endpoint_.get_next_deadline() <= now) endpoint_.handle_timeout(now);
-    if (engine.get_next_deadline() <= now) engine.handle_timeout(now);
+    if (endpoint_.get_next_deadline() <= now_) endpoint_.handle_timeout(now_);
+    if (engine.get_next_deadline() <= now_) engine.handle_timeout(now_);
     send_due_packets();
     ++counters_.loop_iteration_count;
+    if (counters_.sent_bytes + counters_.received_bytes > previous_bytes) {
+      batch_time_ = wakeup_limiter_.add_traffic(wakeup_time_, transport.get_uplink_rate());
+    }
   }
 }
 
@@ -41,35 +42,59 @@ void NetworkDriver::close_all_links() {
 }
 
 void NetworkDriver::process_input() {
-  const double uplink_rate = transport_->get_uplink_rate();
+  const TimePoint wait_start_time = steady_clock::now();
+  const bool is_batching = wait_start_time < batch_time_;
   const bool is_blocked = socket_.is_blocked();
-  const TimePoint transport_deadline = is_blocked ? kNoDeadline : transport_->get_next_deadline();
-  // The sum cannot overflow, because the engine always has a deadline.
-  const TimePoint deadline =
-      std::min({engine_->get_next_deadline(), transport_deadline, endpoint_.get_next_deadline()}) +
-      WakeupLimiter::get_timer_slack(uplink_rate);
-  const TimePoint now = steady_clock::now();
-  const TimePoint wait_start_time = std::max(now, earliest_wakeup_time_);
-  std::this_thread::sleep_for(wait_start_time - now);
-  const EventLoop::Wakeup wakeup = event_loop_.process_events(
-      socket_.get_descriptor(), is_blocked ? POLLIN | POLLOUT : POLLIN, deadline);
-
-  TimePoint event_time = deadline;
-  const auto handle_datagram = [&](TimePoint arrival_time, const NetworkPath& path,
-                                   ByteSpan datagram) {
-    event_time = std::min(event_time, arrival_time);
-    counters_.received_bytes += datagram.size();
-    endpoint_.handle_datagram(wakeup.time, arrival_time, path, datagram);
-  };
-  const bool has_unread_datagrams =
-      wakeup.is_readable && socket_.receive_datagrams(handle_datagram);
+  TimePoint deadline = batch_time_;
+  if (!is_batching) {
+    // The sum cannot overflow, because the engine always has a deadline.
+    deadline = std::min({engine_->get_next_deadline(), endpoint_.get_next_deadline(),
+                         is_blocked ? kNoDeadline : transport_->get_next_deadline()}) +
+               WakeupLimiter::get_timer_slack(transport_->get_uplink_rate());
+  }
+  const EventLoop::Wakeup wakeup =
+      event_loop_.process_events(is_batching ? -1 : socket_.get_descriptor(),
+                                 is_blocked ? POLLIN | POLLOUT : POLLIN, deadline);
+  wakeup_time_ = wakeup.time;
+  now_ = steady_clock::now();
+  const TimePoint event_time =
+      std::min(deadline, wakeup.is_readable ? receive_datagrams() : kNoDeadline);
+  if (is_batching) receive_datagrams();
   // The time at which a task was posted is unknown, so its wake-up gives no sample.
   if (event_time <= wakeup.time) {
     wakeup_limiter_.add_scheduling_delay(wakeup.time - std::max(event_time, wait_start_time));
   }
-  if (!has_unread_datagrams) {
-    earliest_wakeup_time_ = wakeup.time + wakeup_limiter_.get_min_interval(uplink_rate);
+}
+
+TimePoint NetworkDriver::receive_datagrams() {
+  // Timers that ran before a backlog was read would mistake it for loss. The limit keeps a
+  // flood from stopping the timers and the sender.
+  constexpr int kMaxBatchCount = 16;
+  TimePoint first_arrival_time = kNoDeadline;
+  const BatchedUdpSocket::DatagramHandler handle_datagram =
+      [&](TimePoint arrival_time, const NetworkPath& path, ByteSpan datagram) {
+        first_arrival_time = std::min(first_arrival_time, arrival_time);
+        now_ = std::max(now_, arrival_time);
+        counters_.received_bytes += datagram.size();
+        endpoint_.handle_datagram(now_, arrival_time, path, datagram);
+      };
+  for (int index = 0; index < kMaxBatchCount; ++index) {
+    if (!socket_.receive_datagrams(handle_datagram)) break;
   }
+  now_ = steady_clock::now();
+  return first_arrival_time;
+}
+
+void NetworkDriver::execute_handshake_step(std::function<void()> run,
+                                           std::function<void(TimePoint)> complete) {
+  handshake_pool_.submit_task([this, run = std::move(run), complete = std::move(complete)] {
+    try {
+      run();
+      event_loop_.post_task([this, complete] { complete(now_ = steady_clock::now()); });
+    } catch (const std::bad_alloc&) {
+      event_loop_.report_allocation_failure();
+    }
+  });
 }
 
 void NetworkDriver::send_due_packets() {
@@ -101,22 +126,22 @@ void NetworkDriver::dial_peer(const PeerAddress& address) {
 }
 
 void NetworkDriver::handle_link_up(LinkId link_id, const PeerInfo& peer) {
-  engine_->handle_link_up(steady_clock::now(), link_id, peer);
+  engine_->handle_link_up(now_, link_id, peer);
 }
 
-void NetworkDriver::handle_link_down(LinkId link_id) {
-  engine_->handle_link_down(steady_clock::now(), link_id);
-}
+void NetworkDriver::handle_link_down(LinkId link_id) { engine_->handle_link_down(now_, link_id); }
 
 void NetworkDriver::handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) {
-  const std::uint64_t symbol_count = engine_->get_propagation_counters().accepted_symbol_count;
+  const PropagationCounters& counters = engine_->get_propagation_counters();
+  const std::uint64_t symbol_count = counters.accepted_symbol_count;
   try {
-    transport_->handle_packet(steady_clock::now(), arrival_time, link_id, packet);
+    transport_->handle_packet(now_, arrival_time, link_id, packet);
   } catch (const InputError& error) {
-    engine_->handle_faulty_packet(steady_clock::now(), link_id, error.what());
+    engine_->handle_faulty_packet(now_, link_id, error.what());
   }
-  if (engine_->get_propagation_counters().accepted_symbol_count > symbol_count) {
-    counters_.hop_delay.add_sample(steady_clock::now() - arrival_time);
+  if (counters.accepted_symbol_count > symbol_count) {
+    now_ = steady_clock::now();
+    counters_.hop_delay.add_sample(now_ - arrival_time);
   }
 }
 

@@ -1,6 +1,7 @@
 // Connects the sans-I/O engine and transport to a UDP socket and the clock.
 #pragma once
 
+#include "base/worker_pool.h"
 #include "engine/engine.h"
 #include "net/dtls_endpoint.h"
 #include "net/host_resolver.h"
@@ -36,8 +37,11 @@ class NetworkDriver final : public Connector, private LinkListener {
   void handle_link_up(LinkId link_id, const PeerInfo& peer) override;
   void handle_link_down(LinkId link_id) override;
   void handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) override;
-  /// Waits for input or a deadline, then runs the posted tasks and reads one batch of datagrams.
+  void execute_handshake_step(std::function<void()> run, std::function<void(TimePoint)> complete);
+  /// Waits for input or a deadline, then runs the posted tasks and reads the socket.
   void process_input();
+  /// Returns the first arrival time, or kNoDeadline.
+  TimePoint receive_datagrams();
   void send_due_packets();
 
   EventLoop& event_loop_;
@@ -46,10 +50,17 @@ class NetworkDriver final : public Connector, private LinkListener {
   Transport* transport_ = nullptr;
   BatchedUdpSocket socket_;
   DtlsContext dtls_context_;
-  DtlsEndpoint endpoint_{dtls_context_, *this, logger_};
+  DtlsEndpoint endpoint_{dtls_context_, *this, logger_,
+                         std::bind_front(&NetworkDriver::execute_handshake_step, this)};
+  /// One thread, so that handshakes from any number of hosts take at most one core.
+  WorkerPool handshake_pool_{"handshake", 1};
   HostResolver resolver_;
   WakeupLimiter wakeup_limiter_;
-  TimePoint earliest_wakeup_time_ = kDistantPast;
+  TimePoint wakeup_time_;
+  /// The latest reading of the clock, which packets share.
+  TimePoint now_;
+  /// Until this time, only a posted task wakes the thread.
+  TimePoint batch_time_ = kDistantPast;
   OutgoingPacket packet_;
   NetworkCounters counters_;
   bool is_stop_requested_ = false;

@@ -24,6 +24,7 @@ struct RelayConfig {
   std::optional<BlockReference> checkpoint;
   std::optional<std::uint64_t> retain_height_count;
   std::optional<std::uint64_t> max_side_bytes;
+  std::optional<std::size_t> max_draft_bytes;
   std::size_t max_pool_bytes = 1 << 30;
   std::optional<double> max_upload_mbps;
   CodeKind code{};

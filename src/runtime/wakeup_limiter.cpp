@@ -1,6 +1,7 @@
 #include "runtime/wakeup_limiter.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "net/udp_socket.h"
 
@@ -17,9 +18,10 @@ constexpr Duration kMaxDelaySample = 4ms;
 /// An idle virtual machine wakes a thread within this time.
 constexpr Duration kIdleSchedulingDelay = 150us;
 constexpr int kIntervalFactor = 8;
-/// A shorter sleep often ends before the next packet, and then adds a wake-up.
+/// A shorter interval adds hop delay and saves no measurable CPU time.
 constexpr Duration kMinWakeupInterval = 1ms;
-constexpr double kMaxIntervalPacketCount = 12;
+/// Bounds the bursts that batches cause on the uplink.
+constexpr double kMaxIntervalPacketCount = 48;
 constexpr Duration kMaxWakeupInterval = 12ms;
 
 Duration get_transmission_time(double packet_count, double uplink_rate) {
@@ -41,6 +43,12 @@ Duration WakeupLimiter::get_min_interval(double uplink_rate) const {
       std::min({kIntervalFactor * (mean_delay_ - kIdleSchedulingDelay), kMaxWakeupInterval,
                 get_transmission_time(kMaxIntervalPacketCount, uplink_rate)});
   return interval < kMinWakeupInterval ? Duration::zero() : interval;
+}
+
+TimePoint WakeupLimiter::add_traffic(TimePoint wakeup_time, double uplink_rate) {
+  const Duration interval = get_min_interval(uplink_rate);
+  const bool is_dense = wakeup_time - std::exchange(last_traffic_time_, wakeup_time) < 2 * interval;
+  return is_dense ? wakeup_time + interval : kDistantPast;
 }
 
 }  // namespace blockrelay

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/memory_reservation.h"
+#include "tests/support/random.h"
 
 namespace blockrelay {
 namespace {
@@ -24,12 +25,28 @@ TEST(PageBuffer, ZeroInitializedContainersHaveNoStaleBytes) {
 }
 
 TEST(PageBuffer, ReservationCountsBuffersInUseAndReplacesTheEarlierOne) {
-  const std::size_t buffer_bytes = 200'000, initial_bytes = get_recyclable_bytes();
+  const std::size_t buffer_bytes = 13'000'000, initial_bytes = get_recyclable_bytes();
   const PageBuffer buffer_in_use = PageBuffer::allocate_recycled(buffer_bytes);
   reserve_recycled_buffers(std::vector(3, buffer_bytes));
   EXPECT_EQ(get_recyclable_bytes(), initial_bytes + 2 * buffer_bytes);
   reserve_recycled_buffers({});
   EXPECT_EQ(get_recyclable_bytes(), initial_bytes);
+}
+
+TEST(PageBuffer, LiveBuffersNeverOverlapAndReleasedRangesMerge) {
+  const std::uint8_t* first_address = PageBuffer::allocate_recycled(1).data();
+  TestRandom random(1);
+  std::vector<PageBuffer> buffers(30);
+  for (int index = 0; index < 2000; ++index) {
+    PageBuffer buffer = PageBuffer::allocate_recycled(1 + random() % 4'000'000);
+    for (const PageBuffer& other : buffers) {
+      ASSERT_TRUE(other.data() + other.size() <= buffer.data() ||
+                  buffer.data() + buffer.size() <= other.data());
+    }
+    buffers[random() % buffers.size()] = std::move(buffer);
+  }
+  buffers.clear();
+  EXPECT_EQ(PageBuffer::allocate_recycled(10'000'000).data(), first_address);
 }
 
 TEST(PageBuffer, RetainedMemoryIsBounded) {

@@ -59,13 +59,8 @@ int __wrap_munmap(void* address, std::size_t byte_count) {
 namespace blockrelay {
 
 std::int64_t measure_allocated_bytes() {
-  // Releasing these buffers displaces every mapping that is retained for reuse.
-  constexpr std::size_t kBufferCount = 256;
-  for (PageBuffer& buffer : std::vector<PageBuffer>(kBufferCount)) {
-    buffer = PageBuffer::allocate_recycled(1);
-  }
-  check_range("recyclable_bytes", get_recyclable_bytes(), 0, kBufferCount);
-  return static_cast<std::int64_t>(allocated_bytes);
+  const std::size_t unused_bytes = get_unused_mapped_bytes();
+  return static_cast<std::int64_t>(allocated_bytes - unused_bytes);
 }
 
 std::int64_t stop_and_measure_memory(FaultNode& node) {

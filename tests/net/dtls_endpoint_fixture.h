@@ -30,6 +30,15 @@ struct EndpointHost final : LinkListener {
           queue.push_back({address, path.remote_address, {datagram.begin(), datagram.end()}});
         }) {}
 
+  void execute_step(const std::function<void()>& run,
+                    const std::function<void(TimePoint)>& complete) {
+    const auto step = [this, run, complete] {
+      run();
+      complete(now);
+    };
+    if (!deferred_steps) return step();
+    deferred_steps->push_back(step);
+  }
   void dial_host(const EndpointHost& peer) {
     endpoint.dial_peer(now, peer.address, peer.context.get_node_id());
   }
@@ -47,10 +56,13 @@ struct EndpointHost final : LinkListener {
   NodeKey key;
   DtlsContext context;
   Logger logger;
-  DtlsEndpoint endpoint{context, *this, logger, kTestMaxKeyUseCount};
+  DtlsEndpoint endpoint{context, *this, logger, std::bind_front(&EndpointHost::execute_step, this),
+                        kTestMaxKeyUseCount};
   std::map<LinkId, PeerInfo> links;
   std::size_t link_up_count = 0;
   std::vector<Bytes> packets;
+  /// If present, receives the handshake steps instead of running them.
+  std::optional<std::deque<std::function<void()>>> deferred_steps;
 };
 
 /// Connects endpoints through a queue in memory.

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "tests/net/dtls_endpoint_fixture.h"
 
 namespace blockrelay {
@@ -34,6 +36,51 @@ TEST_F(DtlsEndpointTest, NegotiatesTheHighestCommonVersion) {
     for (const EndpointHost* host : {&client, &server}) {
       EXPECT_EQ(host->links.at(0).wire_version, std::min(client_version, server_version));
     }
+  }
+}
+
+TEST_F(DtlsEndpointTest, SlowHandshakeDelaysNoLinkAndLosesNoRecord) {
+  EndpointHost &host = start_host(1), &old_peer = start_host(2), &new_peer = start_host(3);
+  connect_hosts(old_peer, host);
+  auto& steps = host.deferred_steps.emplace();
+  host.dial_host(new_peer);
+  for (deliver_datagrams(); !steps.empty(); deliver_datagrams()) {
+    expect_one_working_link(old_peer, host);
+    new_peer.endpoint.send_packet(0, Bytes{1});
+    deliver_datagrams();
+    steps.front()();
+    steps.pop_front();
+  }
+  EXPECT_EQ(host.links.size(), 2U);
+  EXPECT_EQ(host.packets, std::vector(2, Bytes{1}));  // During ChangeCipherSpec and Finished.
+}
+
+TEST(PacketCipher, AcceptsEachAuthenticRecordOnceWithinItsWindow) {
+  constexpr std::size_t kWindowSize = PacketCipher::kReplayWindowSize;
+  const PacketCipher::Key first_key{{1}}, second_key{{2}};
+  PacketCipher sender(first_key, second_key), receiver(second_key, first_key);
+  Bytes buffer(100);
+  std::vector<Bytes> records;
+  while (records.size() < 3 * kWindowSize) {
+    const ByteSpan record = sender.encrypt_packet(Bytes(16), buffer);
+    records.emplace_back(record.begin(), record.end());
+  }
+  EXPECT_FALSE(std::equal(&records[0][13], &records[0][29], &records[1][13])) << "repeated nonce";
+  EXPECT_TRUE(sender.decrypt_record(records[0], buffer).empty());
+  for (std::size_t offset = 0; offset < records[0].size(); ++offset) {
+    Bytes corrupt_record = records[0];
+    corrupt_record[offset] ^= 1;
+    EXPECT_TRUE(receiver.decrypt_record(corrupt_record, buffer).empty());
+  }
+  TestRandom random(1);
+  std::set<std::size_t> accepted_indexes;
+  for (std::size_t end = 1; end <= records.size(); ++end) {
+    const std::size_t index = random() % end;
+    const bool is_in_window =
+        accepted_indexes.empty() || index + kWindowSize > *accepted_indexes.rbegin();
+    const bool is_expected = is_in_window && accepted_indexes.insert(index).second;
+    ASSERT_EQ(receiver.decrypt_record(records[index], buffer).size(), is_expected ? 16U : 0U)
+        << index;
   }
 }
 

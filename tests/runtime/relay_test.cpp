@@ -66,8 +66,8 @@ TEST(RelayTest, RelaysBlocksWhileOtherThreadsUseThePoolAndTheStore) {
     receiver.get_pool().add_transactions(
         make_transaction_list(std::span(transactions).subspan(150)));
     const BlockPtr block = make_next_block(producer, transactions);
-    EXPECT_TRUE(producer.publish_block(block));
-    EXPECT_FALSE(producer.publish_block(block));
+    EXPECT_TRUE(producer.publish_block(block).is_new);
+    EXPECT_FALSE(producer.publish_block(block).is_new);
     ASSERT_TRUE(wait_for_report(receiver, [&](const auto& report) {
       return report.status.tip.block_id == block->block_id;
     }));
