@@ -92,3 +92,16 @@ finds no violation in this history.
 The first proposal was to observe for longer, which would have changed the test instead of the system.
 Bans grew fourfold with each repeat. That costs an attacker nothing, because a node ID is free, and it
 delays only a repaired node. Every ban now lasts 8 s, and the harness is unchanged.
+
+### The ledger's decisions in the life cycle
+
+Head, finality, rejection, import and retention follow the earlier eight blocks, and new faults and link
+conditions are drawn after all earlier values, so a seed keeps its graph and its transactions. The first 600
+seeds, with the independent checker on every history, found four faults of the harness and none of the node:
+
+| Symptom | Cause |
+| --- | --- |
+| The checker missed final reads. | The ledger read one block per height, and so skipped side branches. |
+| The checker called a 409 wrong. | In virtual time a request could have the time of the previous reply, and counted as concurrent with it. |
+| Report and checker disagreed about eligibility. | A fault ended at the instant of a publish call. The report now counts its nodes, which is the stricter reading. |
+| Seed 160: a node kept the abandoned branch as its tip. | Two empty siblings of one producer were the same block. |
