@@ -96,7 +96,7 @@ class Cluster {
   virtual void create_draft(NodeIndex, std::uint64_t /*height*/, Callback<DraftReply>) {
     throw_unsupported_request();
   }
-  virtual void append_to_draft(NodeIndex, DraftAppend, Callback<Reply>) {
+  virtual void append_to_draft(NodeIndex, DraftAppend, Callback<DraftReply>) {
     throw_unsupported_request();
   }
   virtual void delete_draft(NodeIndex, const std::string& /*draft_id*/, Callback<Reply>) {

@@ -21,7 +21,9 @@ void DraftDriver::start_drafts(std::size_t round, TimePoint publish_time) {
   if (!plan.scenario.workload.draft_lead_s) return;
   for (const DraftPtr& draft : std::exchange(unused_drafts_, {})) {
     if (!is_producer_alive(*draft) || draft->has_request) continue;
-    context_.cluster.delete_draft(draft->producer, draft->draft_id, [](const Reply&) {});
+    context_.cluster.delete_draft(draft->producer, draft->draft_id, [=, this](const Reply& reply) {
+      context_.history.write_draft_request("draft_delete", draft->producer, draft->draft_id, reply);
+    });
   }
   initial_sent_bytes_[round] = context_.cluster.get_network().get_total_counters().sent_bytes;
   for (const NodeIndex producer : plan.rounds[round].unused_draft_producers) {
@@ -64,6 +66,7 @@ DraftDriver::DraftPtr DraftDriver::start_draft(std::size_t round, NodeIndex prod
       Draft{producer, context_.processes[producer].kill_count, context_.workload.get_block(block)});
   context_.cluster.create_draft(producer, round + 1, [=, this](const DraftReply& reply) {
     draft->draft_id = reply.draft_id;
+    context_.history.write_draft_request("draft_create", producer, reply.draft_id, reply);
     handle_reply(draft, reply);
   });
   const Duration duration = std::max(Duration{}, end_time - context_.cluster.get_time());
@@ -90,7 +93,9 @@ void DraftDriver::send_due_part(const DraftPtr& draft) {
                            draft->due_parts.front()};
   draft->due_parts.pop_front();
   draft->has_request = true;
-  context_.cluster.append_to_draft(draft->producer, append, [=, this](const Reply& reply) {
+  context_.cluster.append_to_draft(draft->producer, append, [=, this](const DraftReply& reply) {
+    context_.history.write_draft_append(draft->producer, append.draft_id, append.first_index,
+                                        append.indexes.size(), reply);
     if (reply.is_success()) draft->transaction_count += append.indexes.size();
     handle_reply(draft, reply);
   });
@@ -103,7 +108,10 @@ bool DraftDriver::is_producer_alive(const Draft& draft) const {
 void DraftDriver::handle_reply(const DraftPtr& draft, const Reply& reply) {
   if (draft->is_finished || !is_producer_alive(*draft)) return;
   // A draft may expire, or end with the first block at its height.
-  if (reply.status == kStatusNotFound || reply.status == kStatusConflict) return;
+  if (reply.status == kStatusNotFound || reply.status == kStatusConflict) {
+    return context_.print_progress(fmt::format("the draft of node {} has ended: {}",
+                                               draft->producer, quote_text(reply.error)));
+  }
   if (!reply.is_success()) {
     throw std::runtime_error(fmt::format("node {} refused a draft with status {}: {}",
                                          draft->producer, reply.status, quote_text(reply.error)));

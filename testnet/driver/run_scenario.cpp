@@ -31,7 +31,6 @@ void describe_block(RunContext& context, BlockOrdinal ordinal) {
   BlockRecord& record = context.record.blocks[ordinal];
   set_header_commitment(record.header, build_block_body(block->list));
   record.list_sha256 = compute_sha256({block->list});
-  record.missing_bytes.resize(context.plan.get_node_count());
   const std::size_t node_count = context.local_nodes.size();
   run_in_parallel(node_count, node_count * block->get_count(), [&](std::size_t local_index) {
     const NodeIndex node = context.local_nodes[local_index];

@@ -142,6 +142,20 @@ void History::write_read(TimePoint request_time, NodeIndex node, BlockOrdinal bl
   write_timed_reply("read", {request_time, node}, reply, std::move(fields));
 }
 
+void History::write_draft_request(std::string_view type, NodeIndex node,
+                                  const std::string& draft_id, const Reply& reply) {
+  write_reply(type, node, reply, {{"draft_id", draft_id}});
+}
+
+void History::write_draft_append(NodeIndex node, const std::string& draft_id,
+                                 std::size_t first_index, std::size_t appended_count,
+                                 const DraftReply& reply) {
+  Json fields{
+      {"draft_id", draft_id}, {"first_index", first_index}, {"appended_count", appended_count}};
+  if (reply.is_success()) fields["transaction_count"] = reply.transaction_count;
+  write_reply("draft_append", node, reply, std::move(fields));
+}
+
 void History::write_observation_end(bool has_timed_out) {
   write_line("observation_end", get_time_(), {{"timed_out", has_timed_out}});
 }

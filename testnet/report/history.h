@@ -58,6 +58,11 @@ class History {
   void write_readiness(TimePoint request_time, NodeIndex node, const Reply& reply);
   void write_read(TimePoint request_time, NodeIndex node, BlockOrdinal block,
                   std::string_view reason, const ReadReply& reply);
+  /// type is "draft_create" or "draft_delete".
+  void write_draft_request(std::string_view type, NodeIndex node, const std::string& draft_id,
+                           const Reply& reply);
+  void write_draft_append(NodeIndex node, const std::string& draft_id, std::size_t first_index,
+                          std::size_t appended_count, const DraftReply& reply);
   void write_observation_end(bool has_timed_out);
   /// Also flushes the file.
   void write_end();

@@ -32,7 +32,10 @@ struct PublishReply : Reply {
 };
 
 struct DraftReply : Reply {
+  /// Set by a creation.
   std::string draft_id;
+  /// Set by an append.
+  std::size_t transaction_count = 0;
 };
 
 struct ReadReply : Reply {

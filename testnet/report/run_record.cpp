@@ -18,6 +18,7 @@ RunRecord::RunRecord(const Plan& plan)
       fault_intervals(plan.faults.size()),
       fault_effects(plan.faults.size()) {
   for (NodeIndex node = 0; node < nodes.size(); ++node) start_event_log(node);
+  for (BlockRecord& block : blocks) block.missing_bytes.resize(nodes.size());
 }
 
 void RunRecord::start_event_log(NodeIndex node) {

@@ -59,8 +59,11 @@ std::size_t parse_peer_count(std::string_view json) {
   return read_unsigned(nlohmann::json::parse(json), "peer_count");
 }
 
-std::string parse_draft_reply(std::string_view json) {
-  return nlohmann::json::parse(json).at("draft_id");
+DraftReply parse_draft_reply(const Reply& reply, std::string_view json) {
+  if (!reply.is_success()) return {reply};
+  const auto object = nlohmann::json::parse(json);
+  return {reply, object.value("draft_id", ""),
+          object.contains("transaction_count") ? read_unsigned(object, "transaction_count") : 0};
 }
 
 SignedHeader parse_block_object(std::string_view json) {

@@ -88,7 +88,7 @@ void NodeApi::create_draft(const ApiEndpoint& endpoint, std::uint64_t height,
 }
 
 void NodeApi::append_to_draft(const ApiEndpoint& endpoint, const DraftAppend& append,
-                              Cluster::Callback<Reply> callback) {
+                              Cluster::Callback<TextReply> callback) {
   const std::string target =
       fmt::format("/v1/drafts/{}/transactions?first_index={}", append.draft_id, append.first_index);
   const auto build_body = [append] {

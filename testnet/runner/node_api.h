@@ -32,7 +32,7 @@ class NodeApi {
   void create_draft(const ApiEndpoint& endpoint, std::uint64_t height,
                     Cluster::Callback<TextReply> callback);
   void append_to_draft(const ApiEndpoint& endpoint, const DraftAppend& append,
-                       Cluster::Callback<Reply> callback);
+                       Cluster::Callback<TextReply> callback);
   void delete_draft(const ApiEndpoint& endpoint, const std::string& draft_id,
                     Cluster::Callback<Reply> callback);
   void read_block(const ApiEndpoint& endpoint, const BlockId& block_id,

@@ -168,14 +168,11 @@ class ProcessCluster : public Cluster {
   }
 
   void create_draft(NodeIndex node, std::uint64_t height, Callback<DraftReply> callback) override {
-    api_.create_draft(
-        nodes_[node].endpoint, height, bind_to_loop<TextReply>(node, [=](const TextReply& reply) {
-          callback({Reply(reply), reply.is_success() ? parse_draft_reply(reply.body) : ""});
-        }));
+    api_.create_draft(nodes_[node].endpoint, height, bind_draft_callback(node, callback));
   }
 
-  void append_to_draft(NodeIndex node, DraftAppend append, Callback<Reply> callback) override {
-    api_.append_to_draft(nodes_[node].endpoint, append, bind_to_loop(node, callback));
+  void append_to_draft(NodeIndex node, DraftAppend append, Callback<DraftReply> callback) override {
+    api_.append_to_draft(nodes_[node].endpoint, append, bind_draft_callback(node, callback));
   }
 
   void delete_draft(NodeIndex node, const std::string& draft_id,
@@ -323,6 +320,11 @@ class ProcessCluster : public Cluster {
       if (nodes_[node].kill_count == kill_count) return send_request(handle_reply);
       handle_reply(Result{Reply{.error = "the node was killed"}});
     });
+  }
+
+  Callback<TextReply> bind_draft_callback(NodeIndex node, const Callback<DraftReply>& callback) {
+    return bind_to_loop<TextReply>(
+        node, [=](const TextReply& reply) { callback(parse_draft_reply(reply, reply.body)); });
   }
 
   /// The run fails if the node answers with an error.

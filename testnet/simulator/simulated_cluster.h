@@ -63,7 +63,7 @@ class SimulatedCluster final : public Cluster {
   void create_draft(NodeIndex node, std::uint64_t height, Callback<DraftReply> callback) override {
     nodes_[node]->create_draft(height, {event_loop_, std::move(callback)});
   }
-  void append_to_draft(NodeIndex node, DraftAppend append, Callback<Reply> callback) override {
+  void append_to_draft(NodeIndex node, DraftAppend append, Callback<DraftReply> callback) override {
     nodes_[node]->append_to_draft(std::move(append), {event_loop_, std::move(callback)});
   }
   void delete_draft(NodeIndex node, const std::string& draft_id,

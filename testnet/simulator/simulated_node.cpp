@@ -145,7 +145,9 @@ void SimulatedNode::handle_draft_object(const BlockPtr& object) {
 
 void SimulatedNode::create_draft(std::uint64_t height, Responder<DraftReply> responder) {
   post_draft_request(
-      [=](TimePoint now, Engine& engine) { return engine.create_draft(now, height, std::nullopt); },
+      [=](TimePoint now, Engine& engine) {
+        return DraftReply{{201}, to_hex(engine.create_draft(now, height, std::nullopt))};
+      },
       std::move(responder));
 }
 
@@ -156,8 +158,7 @@ void SimulatedNode::append_to_draft(DraftAppend append, Responder<DraftReply> re
     if (environment_.is_modelled())
       draft_model_.add_transactions(append.block, *body, append.indexes);
     const DraftId id = parse_simulated_draft_id(append.draft_id);
-    engine.append_to_draft(now, id, append.first_index, body);
-    return id;
+    return DraftReply{{kStatusOk}, "", engine.append_to_draft(now, id, append.first_index, body)};
   };
   post_draft_request(call_engine, std::move(responder));
 }
@@ -166,16 +167,16 @@ void SimulatedNode::delete_draft(const std::string& draft_id, Responder<DraftRep
   const auto call_engine = [id = parse_simulated_draft_id(draft_id)](TimePoint now,
                                                                      Engine& engine) {
     engine.delete_draft(now, id);
-    return id;
+    return DraftReply{{kStatusOk}};
   };
   post_draft_request(call_engine, std::move(responder));
 }
 
-void SimulatedNode::post_draft_request(std::function<DraftId(TimePoint, Engine&)> call_engine,
+void SimulatedNode::post_draft_request(std::function<DraftReply(TimePoint, Engine&)> call_engine,
                                        Responder<DraftReply> responder) {
   process_.post_request([=, this](TimePoint now) {
     try {
-      responder.send_reply(now, {{kStatusOk}, to_hex(call_engine(now, process_.get_engine()))});
+      responder.send_reply(now, call_engine(now, process_.get_engine()));
     } catch (const UnknownDraftError& error) {
       responder.send_reply(now, {{kStatusNotFound, error.what()}});
     } catch (const ConflictError& error) {

@@ -50,8 +50,7 @@ class SimulatedNode final : private EngineObserver {
   EngineConfig make_engine_config() const;
   ProcessResources make_process_resources();
   void add_to_catalog(const BlockPtr& block, WorkloadBlockPtr workload_block);
-  /// call_engine returns the draft's ID.
-  void post_draft_request(std::function<DraftId(TimePoint, Engine&)> call_engine,
+  void post_draft_request(std::function<DraftReply(TimePoint, Engine&)> call_engine,
                           Responder<DraftReply> responder);
   /// Concatenates the request's draft and its uploaded list, and publishes the result.
   void compose_uploaded_block(TimePoint now, const PublishRequest& request,

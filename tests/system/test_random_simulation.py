@@ -7,10 +7,11 @@ import pytest
 
 from history_checker.command_line import main
 from history_checker.records import RECORD_TYPES
-from node_process import BIN_DIRECTORY
+from node_process import BIN_DIRECTORY, REPOSITORY
 
 # Even seeds include a life cycle.
 SEEDS = (2, 4, 6)
+DRAFT_RECORD_TYPES = {"draft_create", "draft_append", "draft_delete"}
 # Status 3 only means that a random network was too slow for promise 5.
 SAFE_EXIT_STATUSES = (0, 3)
 
@@ -35,10 +36,20 @@ def test_history_has_no_violation(output_directory, seed, subdirectory):
     assert main([str(output_directory / f"seed-{seed}" / subdirectory)]) in SAFE_EXIT_STATUSES
 
 
+def test_drafts_are_recorded_and_checked(tmp_path):
+    command = [BIN_DIRECTORY / "blockrelay-testnet", "simulate", "--output-dir", tmp_path]
+    command += [REPOSITORY / "scenarios/default.toml", "--set=network={node_count=6,scale=32}"]
+    command += ["--set=workload={block_count=2,draft_lead_s=0.5,drafting_producer_count=2}"]
+    subprocess.run(command, check=True, timeout=600)
+    assert {record["type"] for record in read_records(tmp_path)} >= DRAFT_RECORD_TYPES
+    assert main([str(tmp_path)]) == 0
+
+
 def test_life_cycles_contain_every_operation(output_directory):
     directories = output_directory.glob("seed-*/life-cycle")
     records = [record for directory in directories for record in read_records(directory)]
-    assert set(RECORD_TYPES) - {record["type"] for record in records} == {"readiness"}
+    absent_types = set(RECORD_TYPES) - {record["type"] for record in records}
+    assert absent_types == {"readiness", *DRAFT_RECORD_TYPES}
     assert any("checkpoint_id" in record for record in records)
     assert all(record["signature"] for record in records if record["type"] == "publish_request")
     outcomes = {(record["type"], record.get("status")) for record in records}
