@@ -3,6 +3,7 @@
 #include "fuzz/fuzz_target.h"
 #include "fuzz/seeds.h"
 #include "peers/peer_message.h"
+#include "stream/tree_message.h"
 #include "sync/sync_messages.h"
 #include "tests/faults/harness/forged_stream.h"
 
@@ -34,6 +35,15 @@ Bytes reserialize_datagram(ByteSpan input) {
   }
   check_property(datagram.head.size() <= kMaxDatagramBytes, "a parsed datagram can be forwarded");
   return datagram.head;
+}
+
+Bytes reserialize_tree_message(ByteSpan input) {
+  return serialize_tree_message(parse_tree_message(input));
+}
+
+std::vector<Bytes> make_tree_seeds() {
+  return {serialize_tree_message(
+      {6'250, 12'500, {{.slot = 1, .beacon = TreeBeacon{7}, .changed = 5}, {.slot = 2}}})};
 }
 
 Bytes reserialize_sync_message(ByteSpan input) {
@@ -72,6 +82,7 @@ std::vector<Bytes> make_fetch_payload_seeds() {
 
 std::vector<FuzzTarget> get_message_targets() {
   return {{"stream_datagram", check_round_trip<reserialize_datagram>, make_stream_seeds},
+          {"tree_message", check_round_trip<reserialize_tree_message>, make_tree_seeds},
           {"sync_message", check_round_trip<reserialize_sync_message>, make_sync_seeds},
           {"fetch_message", check_round_trip<reserialize_fetch_message>, make_fetch_seeds},
           {"fetch_payload", check_fetch_payload_input, make_fetch_payload_seeds},

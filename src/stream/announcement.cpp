@@ -18,6 +18,8 @@ Bytes build_announcement_message(const Announcement& announcement) {
   WireWriter writer(message);
   writer.write_bytes(compute_stream_id(announcement));
   writer.write_integer(announcement.uplink_kilobytes_per_second);
+  writer.write_bytes(announcement.sample_hash);
+  writer.write_varint(announcement.uses_standing_trees);
   return message;
 }
 
@@ -67,6 +69,8 @@ void write_announcement(WireWriter& writer, const Announcement& announcement) {
   write_signed_header(writer, announcement.signed_header);
   write_stream_layout(writer, announcement);
   writer.write_varint(announcement.uplink_kilobytes_per_second);
+  writer.write_bytes(announcement.sample_hash);
+  writer.write_varint(announcement.uses_standing_trees);
   writer.write_bytes(announcement.signature);
 }
 
@@ -82,6 +86,9 @@ Announcement read_announcement(WireReader& reader) {
                   is_empty ? 0 : get_max_manifest_bytes(transaction_count));
   layout.manifest_hash = reader.read_array<sizeof(Hash)>("manifest_hash");
   announcement.uplink_kilobytes_per_second = reader.read_varint("uplink_rate", UINT32_MAX);
+  announcement.sample_hash = reader.read_array<sizeof(Hash)>("sample_hash");
+  announcement.uses_standing_trees = reader.read_varint(
+      "uses_standing_trees", compute_geometry(announcement).stripe_count == kMaxStripeCount);
   announcement.signature = reader.read_array<sizeof(Signature)>("stream_signature");
   return announcement;
 }

@@ -11,7 +11,11 @@ struct Announcement {
   StreamLayout layout;
   /// The producer's uplink in kB/s, which bounds the rate of the stream.
   std::uint32_t uplink_kilobytes_per_second = 0;
-  /// By the header's stream_key, over the stream ID and the uplink rate.
+  /// The SHA-256 of the sample datagram's payload, or zero if the stream has none.
+  Hash sample_hash{};
+  /// The stream starts with the subscriptions of the producer's standing trees.
+  bool uses_standing_trees = false;
+  /// By the header's stream_key, over the stream ID and the fields above that the ID omits.
   Signature signature{};
 };
 

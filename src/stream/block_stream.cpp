@@ -24,6 +24,7 @@ BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink
       state_(now, options.handle, options.announcement),
       demand_(state_, options.previous_need_fraction),
       distributor_(create_distributor(state_)) {
+  state_.announcement_latency = options.announcement_latency;
   if (sink_ == nullptr) {
     demand_.clear_demand();
   } else {
@@ -40,6 +41,8 @@ BlockStream::BlockStream(TimePoint now, const Options& options, JobRunner& job_r
                          std::shared_ptr<const BlockEncoder> encoder, const SigningKey& stream_key)
     : BlockStream(now, options, nullptr, create_producer_distributor) {
   state_.is_producer = true;
+  if (options.announcement.sample_hash != Hash{})
+    state_.sample = share_bytes(encoder->get_sample());
   for (const StreamObject object : kStreamObjects) {
     generators_.try_emplace(object, job_runner, encoder, object, options.announcement, stream_key,
                             std::bind_front(&BlockStream::add_generated_batches, this));
@@ -47,7 +50,7 @@ BlockStream::BlockStream(TimePoint now, const Options& options, JobRunner& job_r
   update_flows(now);
 }
 
-void BlockStream::add_link(TimePoint now, LinkId link_id) {
+void BlockStream::add_link(TimePoint now, LinkId link_id, const StandingLink& standing) {
   const Duration rtt = transport_.get_link_statistics(link_id).min_rtt;
   const auto successor =
       std::ranges::find_if(state_.links, [&](const StreamLink& link) { return link.rtt > rtt; });
@@ -58,6 +61,12 @@ void BlockStream::add_link(TimePoint now, LinkId link_id) {
                                        .is_late = now > state_.start_time,
                                        .status_deadline = now});
   links_by_id_.emplace(link_id, &link);
+  link.offered = link.peer_status.subscribed = standing.child_stripes;
+  link.peer_status.routed = standing.peer_routed;
+  visit_stripes(standing.parent_stripes, [&](std::uint32_t stripe) {
+    parents_.set_standing_parent(
+        now, stripe, link, standing.paths[stripe].latency_ms * 1ms - state_.announcement_latency);
+  });
   control_.schedule_announcement(link);
   schedule_tick(now);
 }
@@ -76,12 +85,27 @@ BlockStream::DatagramResult BlockStream::handle_datagram(TimePoint now, LinkId l
                                                          DatagramTag tag, ByteSpan payload) {
   StreamLink* link = find_link(link_id);
   if (link == nullptr) return DatagramResult::kHandled;
+  if (tag.type == DatagramType::kSample) {
+    handle_sample(now, *link, payload);
+    return DatagramResult::kHandled;
+  }
   WireReader reader(payload);
   if (tag.type == DatagramType::kSymbol) return handle_symbol(now, *link, tag.index, reader);
   if (tag.type == DatagramType::kDescriptor) return handle_descriptor(*link, tag.index, reader);
   handle_status(now, *link, read_status(reader, state_.geometry));
   reader.expect_end();
   return DatagramResult::kHandled;
+}
+
+void BlockStream::handle_sample(TimePoint now, StreamLink& link, ByteSpan sample) {
+  link.is_sample_pending = false;
+  // The stream ID omits sample_hash, so a correct relay may have been announced another one.
+  if (!state_.sample.bytes.empty() || sample.size() > kSymbolBytes ||
+      compute_sha256({sample}) != state_.announcement.sample_hash)
+    return;
+  state_.sample = share_bytes(Bytes(sample.begin(), sample.end()));
+  control_.schedule_samples();
+  if (sink_ != nullptr) sink_->add_sample(now, sample);
 }
 
 void BlockStream::handle_status(TimePoint now, StreamLink& link, const StreamStatus& status) {
@@ -91,7 +115,7 @@ void BlockStream::handle_status(TimePoint now, StreamLink& link, const StreamSta
   link.peer_status.retry_count = std::max(status.retry_count, previous_retry_count);
   if (status.retry_count > previous_retry_count) send_queue_.handle_retry(now, link);
   parents_.handle_offers(now, link);
-  update_flows(now);
+  plan_deadline_ = now;
   schedule_tick(now);
 }
 
@@ -164,7 +188,7 @@ BlockStream::DatagramResult BlockStream::handle_symbol(TimePoint now, StreamLink
   if (is_first) {
     state_.path_latencies[stripe] = decode_path_latency(path_code, link.rtt);
     parents_.handle_first_symbol(now, link, stripe);
-    update_flows(now);
+    plan_deadline_ = now;
   }
   pass_to_sink(now, address);
   schedule_tick(now);
@@ -200,6 +224,9 @@ void BlockStream::handle_loss(TimePoint now, LinkId link_id, DatagramTag tag) {
   if (link == nullptr) return;
   if (tag.type == DatagramType::kAnnouncement) {
     control_.schedule_announcement(*link);
+  } else if (tag.type == DatagramType::kSample) {
+    link->is_sample_pending = !link->peer_status.is_complete;
+    control_.schedule_samples();
   } else if (tag.type == DatagramType::kStatus) {
     state_.schedule_status(now, *link);
   } else if (tag.type == DatagramType::kDescriptor) {
@@ -216,7 +243,14 @@ void BlockStream::handle_demand_change(TimePoint now) {
   if (std::exchange(phase_, demand.phase) != demand.phase) handle_phase_change(now);
 }
 
-void BlockStream::detach_sink(TimePoint now) {
+void BlockStream::handle_verified_block(TimePoint now, const BlockPtr& block,
+                                        JobRunner& job_runner) {
+  regenerator_.emplace(state_, batch_cache_, job_runner, block,
+                       [this](TimePoint time, std::uint32_t batch_index) {
+                         send_queue_.update_symbol(state_.geometry.get_batch_address(batch_index));
+                         plan_deadline_ = time;
+                         schedule_tick(time);
+                       });
   sink_ = nullptr;
   demand_.clear_demand();
   handle_phase_change(now);
@@ -230,6 +264,7 @@ void BlockStream::handle_phase_change(TimePoint now) {
 
 void BlockStream::handle_timeout(TimePoint now) {
   if (now >= tick_deadline_) run_tick(now);
+  if (now >= plan_deadline_) update_flows(now);
   control_.handle_timeout(now);
 }
 
@@ -238,6 +273,10 @@ void BlockStream::schedule_tick(TimePoint now) {
 }
 
 void BlockStream::run_tick(TimePoint now) {
+  if (now > tick_deadline_ + kOverloadLateness) {
+    state_.overload_end_time =
+        std::min(now + kOverloadDuration, state_.start_time + kMaxOverloadedStreamDuration);
+  }
   for (StreamLink& link : state_.links) {
     link.rtt = transport_.get_link_statistics(link.link_id).min_rtt;
   }
@@ -247,17 +286,20 @@ void BlockStream::run_tick(TimePoint now) {
   state_.update_rates(transport_.get_uplink_rate());
   demand_.update_limits(now);
   parents_.handle_tick(now);
+  if (demand_.is_complete() && state_.are_most_peers_complete())
+    stale_time_ = std::min(stale_time_, now + kStaleDelay);
   update_flows(now);
   const bool has_unreported_change = control_.schedule_changed_statuses(now);
-  const bool is_producing =
-      state_.is_producer && std::ranges::any_of(state_.links, [](const StreamLink& link) {
-        return !link.peer_status.is_complete;
-      });
+  const bool is_producing = state_.is_producer && !is_stale(now) &&
+                            std::ranges::any_of(state_.links, [](const StreamLink& link) {
+                              return !link.peer_status.is_complete;
+                            });
   tick_deadline_ = kNoDeadline;
   if (has_unreported_change || is_producing || !demand_.is_complete()) schedule_tick(now);
 }
 
 void BlockStream::update_flows(TimePoint now) {
+  plan_deadline_ = regenerator_ ? regenerator_->serve_subscribers(now) : kNoDeadline;
   const std::size_t queued_symbol_count = send_queue_.count_queued_symbols();
   control_.set_queued_symbol_count(queued_symbol_count);
   std::vector<Flow> flows = distributor_->plan_flows(now, queued_symbol_count);

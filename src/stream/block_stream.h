@@ -4,7 +4,8 @@
 #include "propagation/propagation.h"
 #include "stream/batch_generator.h"
 #include "stream/control_sender.h"
-#include "stream/peer_history.h"
+#include "stream/standing_trees.h"
+#include "stream/symbol_regenerator.h"
 
 namespace blockrelay {
 
@@ -22,6 +23,7 @@ class BlockStream {
     const PeerHistory& peer_history;
     /// The share of the body's rows that this node needed for earlier blocks.
     std::optional<double> previous_need_fraction;
+    Duration announcement_latency;
   };
 
   enum class DatagramResult {
@@ -38,16 +40,16 @@ class BlockStream {
   BlockStream(const BlockStream&) = delete;
   BlockStream& operator=(const BlockStream&) = delete;
 
-  void add_link(TimePoint now, LinkId link_id);
+  void add_link(TimePoint now, LinkId link_id, const StandingLink& standing = {});
   void remove_link(TimePoint now, LinkId link_id);
 
-  /// Handles a status, a descriptor or a symbol. payload follows the datagram's prefix.
+  /// Handles a status, a sample, a descriptor or a symbol. payload follows the datagram's prefix.
   [[nodiscard]] DatagramResult handle_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
                                                ByteSpan payload);
   void handle_loss(TimePoint now, LinkId link_id, DatagramTag tag);
   void handle_demand_change(TimePoint now);
-  /// The sink no longer exists. The stream keeps relaying.
-  void detach_sink(TimePoint now);
+  /// The sink is no longer used. The stream keeps relaying, and can regenerate symbols from block.
+  void handle_verified_block(TimePoint now, const BlockPtr& block, JobRunner& job_runner);
   void handle_timeout(TimePoint now);
 
   bool poll_control(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram) {
@@ -55,9 +57,13 @@ class BlockStream {
   }
   bool poll_data(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram);
 
-  TimePoint get_next_deadline() const { return std::min(tick_deadline_, state_.status_deadline); }
+  TimePoint get_next_deadline() const {
+    return std::min({plan_deadline_, tick_deadline_, state_.status_deadline});
+  }
   const StreamState& get_state() const { return state_; }
   const DemandTracker& get_demand() const { return demand_; }
+  /// Returns true once this node and most of its peers have been complete for kStaleDelay.
+  bool is_stale(TimePoint now) const { return now >= stale_time_; }
   /// Returns the memory that discarding the stream would release.
   std::size_t get_retained_bytes() const;
 
@@ -70,6 +76,7 @@ class BlockStream {
   StreamLink* find_link(LinkId link_id) const {
     return links_by_id_.contains(link_id) ? links_by_id_.at(link_id) : nullptr;
   }
+  void handle_sample(TimePoint now, StreamLink& link, ByteSpan sample);
   void handle_status(TimePoint now, StreamLink& link, const StreamStatus& status);
   DatagramResult handle_descriptor(StreamLink& link, std::uint32_t batch_index, WireReader& reader);
   DatagramResult handle_symbol(TimePoint now, StreamLink& link, std::uint32_t number,
@@ -88,7 +95,10 @@ class BlockStream {
   const PeerHistory& peer_history_;
   SymbolSink* sink_;
   SymbolDemand::Phase phase_ = SymbolDemand::Phase::kAwaitingManifest;
+  TimePoint stale_time_ = kNoDeadline;
   TimePoint tick_deadline_;
+  /// Input sets it to the current time, so the flows are planned once per event loop iteration.
+  TimePoint plan_deadline_ = kNoDeadline;
   LinkMap<StreamLink*> links_by_id_;
   StreamState state_;
   SendQueue send_queue_{state_};
@@ -98,6 +108,7 @@ class BlockStream {
   ControlSender control_{state_, demand_, parents_, *distributor_};
   /// Only the producer has any.
   std::map<StreamObject, BatchGenerator> generators_;
+  std::optional<SymbolRegenerator> regenerator_;
 };
 
 }  // namespace blockrelay

@@ -24,13 +24,6 @@ bool has_urgent_change(const StreamStatus& status, const StreamStatus& sent_stat
   return is_urgent;
 }
 
-/// Returns true for a producer that most of its peers still depend on.
-bool is_producing(const StreamState& state) {
-  return state.is_producer && 2 * std::ranges::count_if(state.links, [](const StreamLink& link) {
-                                return link.peer_status.is_complete;
-                              }) < std::ssize(state.links);
-}
-
 }  // namespace
 
 void ControlSender::schedule_announcement(StreamLink& link) {
@@ -96,10 +89,14 @@ bool ControlSender::poll_datagram(TimePoint now, const LinkSet& writable_links,
     has_due_datagram_ = true;
     if (!writable_links[link.link_id]) continue;
     const bool is_announcement = std::exchange(link.is_announcement_pending, false);
-    const bool is_retained = is_announcement && demand_.is_complete() && !is_producing(state_);
+    const bool is_retained = is_announcement && demand_.is_complete() &&
+                             (!state_.is_producer || state_.are_most_peers_complete());
+    const std::uint32_t index =
+        is_announcement ? AnnouncementIndex{is_retained, state_.announcement_latency}.encode_index()
+                        : 0;
     WireWriter writer =
         begin_datagram(datagram, link.link_id,
-                       {state_.handle, is_retained,
+                       {state_.handle, index,
                         is_announcement ? DatagramType::kAnnouncement : DatagramType::kStatus});
     if (is_announcement) {
       write_announcement(writer, state_.announcement);
@@ -109,6 +106,20 @@ bool ControlSender::poll_datagram(TimePoint now, const LinkSet& writable_links,
     link.status_deadline = kNoDeadline;
     link.last_status_time = now;
     write_status(writer, link.sent_status);
+    return true;
+  }
+  return poll_sample(writable_links, datagram);
+}
+
+bool ControlSender::poll_sample(const LinkSet& writable_links, OutgoingDatagram& datagram) {
+  if (state_.sample.bytes.empty()) return false;
+  for (StreamLink& link : state_.links) {
+    if (!link.is_sample_pending) continue;
+    has_due_datagram_ = true;
+    if (!writable_links[link.link_id]) continue;
+    link.is_sample_pending = false;
+    begin_datagram(datagram, link.link_id, {state_.handle, 0, DatagramType::kSample});
+    datagram.tail = state_.sample;
     return true;
   }
   return false;

@@ -15,6 +15,8 @@ class ControlSender {
       : state_(state), demand_(demand), parents_(parents), distributor_(distributor) {}
 
   void schedule_announcement(StreamLink& link);
+  /// Call when the sample arrives, or becomes pending on a link.
+  void schedule_samples() { has_due_datagram_ = true; }
   /// Schedules the statuses that are due. Returns true if a change remains unreported.
   bool schedule_changed_statuses(TimePoint now);
   /// Sets the queue_ms of later statuses.
@@ -23,9 +25,10 @@ class ControlSender {
   bool poll_datagram(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram);
 
  private:
+  bool poll_sample(const LinkSet& writable_links, OutgoingDatagram& datagram);
   StreamStatus build_status(const StreamLink& link) const;
 
-  /// False only if no announcement and no status is due.
+  /// False only if no datagram is due.
   bool has_due_datagram_ = false;
   std::uint32_t queue_ms_ = 0;
   StreamState& state_;

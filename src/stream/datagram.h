@@ -12,9 +12,24 @@ using StreamHandle = std::uint32_t;
 
 struct DatagramTag {
   StreamHandle handle;
-  /// The batch index of a descriptor or the number of a symbol; otherwise 0.
+  /// The batch index of a descriptor or the number of a symbol, or an AnnouncementIndex.
   std::uint32_t index : 24;
   DatagramType type : 8;
+};
+
+/// The unsigned part of an announcement, which each sender sets.
+struct AnnouncementIndex {
+  /// The sender has finished, and keeps the stream only for late peers.
+  bool is_retained = false;
+  /// The sum of the link latencies from the producer to the sender.
+  Duration latency{};
+
+  static AnnouncementIndex decode_index(std::uint32_t index) {
+    return {index % 2 != 0, index / 2 * 1ms};
+  }
+  std::uint32_t encode_index() const {
+    return std::min<Duration>(latency, 8s) / 1ms * 2 + is_retained;
+  }
 };
 
 /// Sets the link, the tag and the prefix, and returns a writer for the rest of the head.
@@ -31,7 +46,7 @@ inline WireWriter begin_datagram(OutgoingDatagram& datagram, LinkId link_id, Dat
 inline DatagramTag read_datagram_prefix(WireReader& reader) {
   DatagramTag tag{};
   tag.type = static_cast<DatagramType>(
-      reader.read_varint("datagram_type", static_cast<std::uint8_t>(DatagramType::kRefusal)));
+      reader.read_varint("datagram_type", static_cast<std::uint8_t>(DatagramType::kSample)));
   tag.handle = reader.read_varint("stream_handle", UINT32_MAX);
   tag.index = reader.read_varint("index", (1U << 24) - 1);
   return tag;

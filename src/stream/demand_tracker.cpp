@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "compact/id_sample.h"
 #include "stream/parameters.h"
 
 namespace blockrelay {
@@ -52,11 +53,32 @@ void DemandTracker::update_limits(TimePoint now) {
   }
 }
 
+double DemandTracker::estimate_need_fraction() const {
+  if (!demand_.sampled_miss_fraction) {
+    // Without a history or a sample, any miss rate is possible.
+    return previous_need_fraction_.value_or(
+        state_.announcement.sample_hash == Hash{} ? 1 : kNominalNeedFraction);
+  }
+  // The prior is more precise than the sample, unless the sample contradicts it.
+  const double sampled = *demand_.sampled_miss_fraction;
+  const double prior = previous_need_fraction_.value_or(kNominalNeedFraction);
+  const auto get_error = [](double fraction) { return std::sqrt(fraction / kSampledIdCount); };
+  return std::abs(sampled - prior) <= 3 * get_error(prior) ? prior : sampled + get_error(sampled);
+}
+
 void DemandTracker::update_expected_counts() {
   const ObjectCounts& rows = state_.geometry.row_counts;
-  // Without a history, any miss rate is possible.
-  const double need_fraction = kNeedEstimateFactor * previous_need_fraction_.value_or(1);
-  expected_need_ = std::min<double>(rows.body, need_fraction * rows.body + kMaxStripeCount);
+  const double need_fraction = estimate_need_fraction();
+  // With few transactions, the count of missing ones varies widely among nodes and blocks.
+  const double transaction_count =
+      std::max(1U, state_.announcement.signed_header.header.transaction_count);
+  const double deviation =
+      (1 + std::sqrt(need_fraction * transaction_count)) * rows.body / transaction_count;
+  const double min_need = state_.geometry.stripe_count * to_seconds(kMinBodyDuration) /
+                          to_seconds(state_.position_interval);
+  expected_need_ = std::min<double>(
+      rows.body, std::max(min_need, kNeedEstimateFactor * need_fraction * rows.body + deviation +
+                                        kMaxStripeCount));
 
   std::vector<double> needs{static_cast<double>(get_required_body_symbol_count())};
   for (const StreamLink& link : state_.links) {
@@ -64,10 +86,12 @@ void DemandTracker::update_expected_counts() {
     needs.push_back(link.peer_status.required_body_symbol_count);
   }
   const double median_need = find_median(needs);
-  const double max_need = kOutlierFactor * median_need + 4 * kMaxStripeCount;
+  const double max_need = kOutlierFactor * median_need + 2 * deviation + 4 * kMaxStripeCount;
   is_outlier_ = get_required_body_symbol_count() > max_need;
+  const double redundancy =
+      state_.announcement.uses_standing_trees ? kStandingManifestRedundancy : kManifestRedundancy;
   state_.expected_position_counts = {
-      std::max(1U, count_positions(StreamObject::kManifest, kManifestRedundancy * rows.manifest)),
+      std::max(1U, count_positions(StreamObject::kManifest, redundancy * rows.manifest)),
       count_positions(StreamObject::kBody, is_outlier_ || state_.is_producer
                                                ? median_need
                                                : get_required_body_symbol_count())};
@@ -85,7 +109,8 @@ void DemandTracker::set_own_limits(TimePoint now) {
   const StreamGeometry& geometry = state_.geometry;
   StripeMask expected = active;
   visit_stripes(geometry.get_all_stripes(), [&](std::uint32_t stripe) {
-    if (last_progress_time_ < state_.first_symbol_deadlines[stripe]) expected |= 1U << stripe;
+    if (last_progress_time_ < state_.first_symbol_deadlines[stripe] + kExtensionDelay)
+      expected |= 1U << stripe;
   });
   // The manifest's limits remain after it is decoded, for the peers that subscribe later.
   for (const StreamObject object : kStreamObjects) {
@@ -132,6 +157,8 @@ bool DemandTracker::is_completion_expected(TimePoint now) const {
   if (demand_.phase == Phase::kMatching || demand_.phase == Phase::kDecoding) return true;
   if (is_outlier_ && measured_need_) return false;
   if (now < state_.start_time + kStartupTimeout) return true;
+  if (now < std::min(state_.overload_end_time, last_progress_time_ + kOverloadDuration))
+    return true;
   // Body symbols do not reduce the manifest's deficit.
   const ObjectCounts& held_counts = state_.symbols.get_object_counts();
   const double body_share = held_counts.body / (held_counts.get_sum() + 1.0);

@@ -45,6 +45,7 @@ class DemandTracker {
   std::uint32_t get_deficit() const;
   /// Returns the positions per stripe that carry symbol_count symbols of object.
   std::uint32_t count_positions(StreamObject object, double symbol_count) const;
+  double estimate_need_fraction() const;
   void update_expected_counts();
   void set_own_limits(TimePoint now);
   /// Requests symbol_count further symbols of object from the stripes of active, and as many

@@ -40,6 +40,12 @@ constexpr Duration kMinStreamDuration = 60ms;
 constexpr double kPathWeight = 4;
 constexpr double kLinkRankWeight = 0.6;
 constexpr Duration kPushPenalty = 250ms;
+/// From the completion of most peers until a stream yields to newer ones. Lower values starve the
+/// last peers of a fork; higher values let requests for an old block slow a new one.
+constexpr Duration kStaleDelay = 1s;
+/// A flow keeps the uplink for this long. Longer runs share system calls and wake-ups among more
+/// packets, and delay the other flows.
+constexpr Duration kRunDuration = 400us;
 
 /// A peer that subscribes to more stripes than this has all of its flows delayed by the penalty.
 /// Lower values protect other subscribers from a greedy one, and slow a node that has few parents.
@@ -49,12 +55,21 @@ constexpr Duration kExcessPenalty = 1s;
 // Subscription limits. Higher values cost surplus symbols; lower values cost round trips.
 /// The manifest symbols that a node requests at first, as a multiple of the manifest's rows.
 constexpr double kManifestRedundancy = 1.2;
+constexpr double kStandingManifestRedundancy = 1.05;
+/// From a stripe's deadline until it is given up, in which another parent may supply it.
+constexpr Duration kExtensionDelay = 40ms;
 /// From the announcement until the other stripes are extended to replace one that has not begun.
 constexpr Duration kFirstSymbolTimeout = 250ms;
 /// Requested symbols over missing symbols.
 constexpr double kOverSubscription = 1.2;
 /// Until the manifest is matched, a node expects this multiple of its need for earlier blocks.
-constexpr double kNeedEstimateFactor = 1.5;
+constexpr double kNeedEstimateFactor = 1.3;
+/// The need that a node assumes while it awaits a sample, and a producer without a history.
+constexpr double kNominalNeedFraction = 0.055;
+/// A node requests at least the body symbols that the stream carries in this time.
+constexpr Duration kMinBodyDuration = 20ms;
+/// A smaller body has no sample, which would cost more time on each hop than it saves.
+constexpr std::uint32_t kMinSampledRowCount = 1'024;
 /// A node whose CPU takes longer to match the manifest stops requesting symbols meanwhile.
 constexpr Duration kMatchTimeout = 60ms;
 /// A need above this multiple of the neighbourhood's median is left to the fetch.
@@ -74,15 +89,62 @@ constexpr double kSwitchRttWeight = 0.6;
 constexpr double kSwitchQueueWeight = 2;
 constexpr Duration kTimeoutPenalty = 200ms;
 
+// Standing trees.
+/// Shorter rounds and more moves converge sooner, but cost idle traffic and overshoot.
+constexpr Duration kTreeRoundInterval = 80ms;
+constexpr std::uint32_t kTreeMovePercent = 12;
+/// From a node's first link until its first round, in which the roots need measured links.
+constexpr Duration kTreeStartDelay = 800ms;
+/// Younger trees are slower than offers.
+constexpr Duration kMinTreeAge = 1500ms;
+/// The sustained traffic is at most this share of the uplink, and of 50 Mbit/s. A node may save up
+/// for the period, and spend its savings at the burst share.
+constexpr double kTreeUplinkShare = 0.0065;
+constexpr double kTreeReferenceUplinkRate = 6.25e6;
+constexpr Duration kTreeBudgetPeriod = 30s;
+constexpr double kTreeBurstShare = 0.15;
+/// The price of a parent whose uplink is just fully used. Higher values trade path latency for
+/// shorter queues.
+constexpr double kTreePriceMs = 25;
+constexpr double kMaxTreePriceMs = 200;
+/// The gain that a move requires, and its increase with each move. Lower values give slightly
+/// better trees after more rounds.
+constexpr double kTreeHysteresisMs = 15;
+constexpr double kTreeDampingMs = 2;
+/// More stripes from one parent shorten paths, and make that parent's failure cost more.
+constexpr int kMaxStandingStripeCount = 8;
+/// The link latency that one more stripe at a root of mean uplink is worth.
+constexpr double kRootStripeCostMs = 66;
+/// Bounds the stripes that a peer of the producer wins by overstating its uplink.
+constexpr double kMaxRootRelativeUplink = 1.5;
+/// A standing stripe may be this late. Lower values repair faults sooner and cause duplicates.
+constexpr Duration kOverdueMargin = 40ms;
+/// Replaces kPathWeight, because the trees have balanced the load already.
+constexpr double kStandingPathWeight = 1;
+/// A stream that a typical uplink sends in less time is faster when it is flooded.
+constexpr Duration kMinStandingDuration = 50ms;
+
 // Producer.
 /// A stripe gets another root if it stops spreading for this long while others spread.
 constexpr Duration kStallTimeout = 150ms;
 /// Symbols are generated this long before the uplink can send them.
 constexpr Duration kGeneratorLead = 300ms;
 
+// Regeneration.
+/// How long a holder lets a subscriber wait for its parents. Lower values cost needless encoding.
+constexpr Duration kRegenerationDelay = 30ms;
+/// The encoding passes that subscribers can cause per stream.
+constexpr int kMaxRegenerationCount = 4;
+
 // Fallback to the fetch, which starts only if a peer holds the block.
 constexpr Duration kStartupTimeout = 400ms;
 constexpr Duration kProgressTimeout = 200ms;
+/// A node whose timer is this late is short of CPU time, which a fetch or a retry would only add
+/// to. For kOverloadDuration it then requires only that symbols keep arriving.
+constexpr Duration kOverloadLateness = 25ms;
+constexpr Duration kOverloadDuration = 750ms;
+/// Bounds how long a slow stream can postpone an overloaded node's fetch.
+constexpr Duration kMaxOverloadedStreamDuration = 8s;
 constexpr Duration kMaxRemainingTime = 500ms;
 /// A stream that arrives at this share of the node's uplink rate is long rather than slow.
 constexpr double kMinRateShare = 0.2;

@@ -6,6 +6,15 @@
 
 namespace blockrelay {
 
+void ParentSelector::set_standing_parent(TimePoint now, std::uint32_t stripe, StreamLink& link,
+                                         Duration delay) {
+  set_parent(now, stripe, link);
+  standing_ |= 1U << stripe;
+  routes_[stripe].data_deadline = state_.first_symbol_deadlines[stripe] =
+      now + std::clamp<Duration>(delay, 0ms, kFirstSymbolTimeout) + kOverdueMargin +
+      3 * state_.position_interval;
+}
+
 void ParentSelector::handle_offers(TimePoint now, StreamLink& link) {
   if (demand_.is_complete() || link.has_timed_out) return;
   const StripeMask candidates =
@@ -34,7 +43,7 @@ void ParentSelector::handle_tick(TimePoint now) {
   }
   switch_best_stripe(now, state_.geometry.get_all_stripes());
   if (demand_.needs_symbols() && retry_count_ < StreamStatus::kMaxRetryCount &&
-      now > state_.start_time + kStartupTimeout &&
+      now > std::max(state_.start_time + kStartupTimeout, state_.overload_end_time) &&
       now > std::max(retry_time_, demand_.get_last_progress_time()) + kProgressTimeout) {
     request_retry(now);
   }
@@ -47,7 +56,10 @@ void ParentSelector::check_route(TimePoint now, std::uint32_t stripe) {
     if (now - parent.last_data_time > kDataTimeout && get_lead(parent, stripe) > 0) {
       parent.has_timed_out = true;
     }
-    if (parent.has_timed_out && !has_stripe(state_.symbols.get_nonempty_stripes(), stripe)) {
+    const bool is_standing = has_stripe(standing_, stripe);
+    if ((parent.has_timed_out || is_standing) &&
+        !has_stripe(state_.symbols.get_nonempty_stripes(), stripe)) {
+      parent.was_overdue |= is_standing;
       overdue_ |= 1U << stripe;
     }
   }
@@ -110,6 +122,7 @@ void ParentSelector::set_parent(TimePoint now, std::uint32_t stripe, StreamLink&
   route.data_deadline = now + link.rtt + kSwitchGrace;
   link.parent_stripes |= 1U << stripe;
   routed_ |= 1U << stripe;
+  standing_ &= ~(1U << stripe);
   overdue_ &= ~(1U << stripe);
   state_.schedule_status(now, link);
 }
@@ -167,8 +180,10 @@ std::uint32_t ParentSelector::get_lead(const StreamLink& link, std::uint32_t str
 bool ParentSelector::has_earned_another_stripe(const StreamLink& link) const {
   const std::uint32_t symbols_per_stripe =
       1 + state_.expected_position_counts.get_sum() / (2 * kMaxStripeCount);
-  return static_cast<std::uint32_t>(std::popcount(link.parent_stripes)) <
-         kUnearnedStripeCount + link.delivered_symbol_count / symbols_per_stripe;
+  // A peer is not charged for stripes that it lacks itself, and a stalled node tries further ones.
+  const StripeMask charged = link.parent_stripes & ~(link.has_timed_out ? 0 : overdue_);
+  return static_cast<std::uint32_t>(std::popcount(charged)) <
+         kUnearnedStripeCount + retry_count_ + link.delivered_symbol_count / symbols_per_stripe;
 }
 
 Duration ParentSelector::get_switch_cost(const StreamLink& link) const {

@@ -5,7 +5,9 @@
 
 namespace blockrelay {
 
-/// - The first peer to offer or send a stripe becomes its parent. Rationale: a parent holds symbols
+/// - A standing parent keeps its stripe unless the first symbol is overdue.
+/// - Otherwise the first peer to offer or send a stripe becomes its parent. Rationale: a parent
+/// holds symbols
 ///   before its children, so the initial trees have no cycle.
 /// - A stripe moves to a peer whose lead outweighs that peer's load and RTT. This one rule repairs
 ///   overload, withholding, crashes and cycles.
@@ -18,6 +20,8 @@ class ParentSelector {
   ParentSelector(StreamState& state, const DemandTracker& demand)
       : state_(state), demand_(demand) {}
 
+  /// delay is the expected time until the stripe's first symbol.
+  void set_standing_parent(TimePoint now, std::uint32_t stripe, StreamLink& link, Duration delay);
   void handle_offers(TimePoint now, StreamLink& link);
   /// Call for the first symbol of a stripe, which implies an offer.
   void handle_first_symbol(TimePoint now, StreamLink& link, std::uint32_t stripe);
@@ -60,6 +64,8 @@ class ParentSelector {
   StripeMask routed_ = 0;
   /// Routed stripes whose parent has missed its deadline. They accept offers again.
   StripeMask overdue_ = 0;
+  /// The stripes that still have their standing parent.
+  StripeMask standing_ = 0;
   std::array<Route, kMaxStripeCount> routes_;
   std::array<Request, kSubstreamCount> requests_;
   std::uint32_t retry_count_ = 0;

@@ -13,6 +13,8 @@ class ProducerDistributor final : public Distributor {
       : state_(state), stripes_(state.geometry.stripe_count) {}
 
   std::vector<Flow> plan_flows(TimePoint now, std::size_t queued_symbol_count) override {
+    if (state_.links.empty()) return {};
+    if (!std::exchange(has_started_, true)) adopt_standing_roots(now);
     update_confirmations(now);
     // All failures are recorded first, so that no stalled stripe moves to another one's root.
     for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
@@ -55,6 +57,15 @@ class ProducerDistributor final : public Distributor {
     std::map<LinkId, Duration> rank_offsets;
   };
 
+  void adopt_standing_roots(TimePoint now) {
+    for (const StreamLink& link : state_.links) {
+      visit_stripes(link.offered, [&](std::uint32_t stripe) {
+        stripes_[stripe].latest_root = link.link_id;
+        stripes_[stripe].stall_deadline = now + get_confirmation_timeout();
+      });
+    }
+  }
+
   std::size_t count_roots(std::uint32_t stripe) const {
     return std::ranges::count_if(
         state_.links, [&](const StreamLink& link) { return has_stripe(link.offered, stripe); });
@@ -68,11 +79,12 @@ class ProducerDistributor final : public Distributor {
   /// Returns true if the peer claims to have relayed symbols, and none that do not exist.
   bool has_plausible_report(const StreamLink& link) const {
     bool has_relayed_symbol = false, is_possible = true;
-    visit_substreams(state_.geometry.get_all_stripes() & ~link.offered, [&](std::uint32_t substream) {
-      const std::uint32_t held_count = link.peer_status.held_counts[substream];
-      has_relayed_symbol |= held_count > 0;
-      is_possible &= held_count <= state_.symbols.get_held_count(substream);
-    });
+    visit_substreams(state_.geometry.get_all_stripes() & ~link.offered,
+                     [&](std::uint32_t substream) {
+                       const std::uint32_t held_count = link.peer_status.held_counts[substream];
+                       has_relayed_symbol |= held_count > 0;
+                       is_possible &= held_count <= state_.symbols.get_held_count(substream);
+                     });
     return has_relayed_symbol && is_possible;
   }
 
@@ -156,6 +168,7 @@ class ProducerDistributor final : public Distributor {
 
   StreamState& state_;
   std::vector<Stripe> stripes_;
+  bool has_started_ = false;
   /// The confirmed count that a quarter of the stripes have reached.
   std::uint32_t reference_count_ = 0;
 };

@@ -46,8 +46,10 @@ class RelayDistributor final : public Distributor {
   }
 
   Duration get_rank_offset(const StreamLink& link, std::uint32_t stripe) const {
+    const double path_weight =
+        state_.announcement.uses_standing_trees ? kStandingPathWeight : kPathWeight;
     return link.retry_rank_offset +
-           from_seconds(kPathWeight * to_seconds(state_.path_latencies[stripe]) +
+           from_seconds(path_weight * to_seconds(state_.path_latencies[stripe]) +
                         kLinkRankWeight * to_seconds(link.rtt));
   }
 

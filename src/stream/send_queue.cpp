@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include "stream/parameters.h"
+
 namespace blockrelay {
 
 void SendQueue::set_flows(TimePoint now, std::span<const Flow> flows) {
@@ -25,6 +27,7 @@ void SendQueue::set_flows(TimePoint now, std::span<const Flow> flows) {
   entries_ = std::move(entries);
   offsets_ = offsets;
   has_ready_entry_ = true;
+  remaining_run_count_ = 0;
 }
 
 void SendQueue::remove_link(const StreamLink& link) {
@@ -79,22 +82,7 @@ std::optional<SendQueue::SentDatagram> SendQueue::poll_datagram(TimePoint now,
     lost_descriptors_.erase(loss);
     return SentDatagram{};
   }
-  if (!std::exchange(has_ready_entry_, false)) return std::nullopt;
-
-  Entry* best = nullptr;
-  Duration best_rank = Duration::max();
-  for (Entry& entry : entries_) {
-    if (entry.next_position == kNoPosition) continue;
-    has_ready_entry_ = true;
-    const std::uint32_t preceding_count = get_object(entry.substream) == StreamObject::kBody
-                                              ? state_.expected_position_counts.manifest
-                                              : 0;
-    const Duration rank =
-        (preceding_count + entry.next_position) * state_.position_interval + entry.rank_offset;
-    if (rank >= best_rank || !writable_links[entry.link_id]) continue;
-    best = &entry;
-    best_rank = rank;
-  }
+  Entry* best = select_entry(writable_links);
   if (best == nullptr) return std::nullopt;
 
   const SymbolAddress address{best->substream, best->next_position};
@@ -117,6 +105,35 @@ std::optional<SendQueue::SentDatagram> SendQueue::poll_datagram(TimePoint now,
   best->next_position = find_next_position(*best, address.position + 1);
   return SentDatagram{true,
                       now - std::max(best->start_time, state_.symbols.get_arrival_time(address))};
+}
+
+SendQueue::Entry* SendQueue::select_entry(const LinkSet& writable_links) {
+  if (remaining_run_count_ > 0) {
+    --remaining_run_count_;
+    Entry& entry = entries_[run_index_];
+    if (entry.next_position != kNoPosition && writable_links[entry.link_id]) return &entry;
+  }
+  if (!std::exchange(has_ready_entry_, false)) return nullptr;
+
+  Entry* best = nullptr;
+  Duration best_rank = Duration::max();
+  for (Entry& entry : entries_) {
+    if (entry.next_position == kNoPosition) continue;
+    has_ready_entry_ = true;
+    const std::uint32_t preceding_count = get_object(entry.substream) == StreamObject::kBody
+                                              ? state_.expected_position_counts.manifest
+                                              : 0;
+    const Duration rank =
+        (preceding_count + entry.next_position) * state_.position_interval + entry.rank_offset;
+    if (rank >= best_rank || !writable_links[entry.link_id]) continue;
+    best = &entry;
+    best_rank = rank;
+  }
+  if (best == nullptr) return nullptr;
+  run_index_ = best - entries_.data();
+  remaining_run_count_ = std::min<double>(
+      state_.uplink_rate * to_seconds(kRunDuration) / kSymbolWireBytes, kBatchSymbolCount);
+  return best;
 }
 
 std::size_t SendQueue::count_queued_symbols() const {

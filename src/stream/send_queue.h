@@ -16,7 +16,7 @@ struct Flow {
 
 /// Holds no data: the choice is made when the pacer can send, from the latest statuses. A symbol
 /// crosses a link once unless it is lost or requested again, and always after its descriptor.
-/// Complexity: O(flows) per symbol.
+/// Complexity: O(flows) per run of symbols.
 class SendQueue {
  public:
   explicit SendQueue(StreamState& state) : state_(state) {}
@@ -51,6 +51,8 @@ class SendQueue {
     TimePoint start_time;
   };
 
+  /// Returns nullptr if no writable link has a symbol to send.
+  Entry* select_entry(const LinkSet& writable_links);
   std::uint32_t find_next_position(const Flow& flow, std::uint32_t first_position) const;
   void write_descriptor(StreamLink& link, std::uint32_t batch_index, OutgoingDatagram& datagram);
 
@@ -60,6 +62,9 @@ class SendQueue {
   /// Sorted by substream; those of substream s are [offsets_[s], offsets_[s + 1]).
   std::vector<Entry> entries_;
   std::array<std::uint16_t, kSubstreamCount + 1> offsets_{};
+  /// The entry that has the uplink, and the further datagrams that it may send.
+  std::size_t run_index_ = 0;
+  int remaining_run_count_ = 0;
   std::vector<std::pair<StreamLink*, std::uint32_t>> lost_descriptors_;
 };
 

@@ -25,9 +25,14 @@ class StreamPropagation final : public Propagation {
         transport_(transport),
         job_runner_(job_runner) {}
 
+  void set_producer_context(ProducerContext context) override {
+    trees_.set_context(std::move(context));
+  }
+
   void add_peer(TimePoint now, LinkId link_id) override {
     router_.add_link(link_id);
     peer_history_.add_link(link_id);
+    trees_.add_link(now, link_id);
     for (StreamEntry& entry : streams_.get_entries()) {
       // Announcing a stalled stream would restart it on the nodes that have released it, for ever.
       if (!entry.finish_time && !entry.stream->get_demand().is_completion_expected(now)) continue;
@@ -38,6 +43,7 @@ class StreamPropagation final : public Propagation {
   void remove_peer(TimePoint now, LinkId link_id) override {
     router_.remove_link(link_id);
     peer_history_.remove_link(link_id);
+    trees_.remove_link(now, link_id);
     for (StreamEntry& entry : streams_.get_entries()) entry.stream->remove_link(now, link_id);
   }
 
@@ -62,7 +68,9 @@ class StreamPropagation final : public Propagation {
     const Announcement announcement = read_announcement(reader);
     if (result.admission == Admission::kAssembling &&
         !streams_.find_entry(request.header.block_id)) {
-      join_stream(now, announcement, result, /*is_retained=*/tag.index != 0);
+      AnnouncementIndex index = AnnouncementIndex::decode_index(tag.index);
+      index.latency += transport_.get_link_statistics(request.link_id).min_rtt / 2;
+      join_stream(now, announcement, result, index);
     }
     bind_announced_handle(now, request.link_id, tag.handle, announcement);
   }
@@ -76,8 +84,9 @@ class StreamPropagation final : public Propagation {
     StreamEntry* entry = streams_.find_entry(block->block_id);
     if (entry == nullptr) return;
     BlockStream& stream = *entry->stream;
-    stream.detach_sink(now);
-    if (const auto need = stream.get_demand().get_measured_need()) {
+    stream.handle_verified_block(now, block, job_runner_);
+    const auto need = stream.get_demand().get_measured_need();
+    if (need && !is_background_stream(block->header)) {
       need_fractions_.push_back(1.0 * *need / stream.get_state().geometry.row_counts.body);
       if (need_fractions_.size() > kNeedHistoryCount) need_fractions_.pop_front();
     }
@@ -98,8 +107,8 @@ class StreamPropagation final : public Propagation {
            entry->stream->get_demand().is_completion_expected(now);
   }
 
-  void handle_message(TimePoint /*now*/, LinkId /*link_id*/, ByteSpan /*message*/) override {
-    throw InputError("message_group=3 is not used by the stream");
+  void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override {
+    trees_.handle_message(now, link_id, message);
   }
 
   void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override {
@@ -134,6 +143,7 @@ class StreamPropagation final : public Propagation {
 
   void handle_timeout(TimePoint now) override {
     for (StreamEntry& entry : streams_.get_entries()) entry.stream->handle_timeout(now);
+    trees_.handle_timeout(now);
     if (now < cleanup_deadline_) return;
     record_finished_streams(now);
     discard_old_streams(now);
@@ -145,7 +155,7 @@ class StreamPropagation final : public Propagation {
   }
 
   TimePoint get_next_deadline() const override {
-    TimePoint deadline = cleanup_deadline_;
+    TimePoint deadline = std::min(cleanup_deadline_, trees_.get_next_deadline());
     for (const StreamEntry& entry : streams_.get_entries()) {
       deadline = std::min(deadline, entry.stream->get_next_deadline());
     }
@@ -158,16 +168,36 @@ class StreamPropagation final : public Propagation {
   /// role_arguments select the BlockStream constructor.
   template <typename... Arguments>
   StreamEntry& add_stream(TimePoint now, const Announcement& announcement,
-                          Arguments&&... role_arguments) {
+                          Duration announcement_latency, Arguments&&... role_arguments) {
     std::optional<double> need_fraction;
     if (!need_fractions_.empty()) need_fraction = std::ranges::max(need_fractions_);
-    const BlockStream::Options options{next_handle_++, announcement,  transport_,   *batch_cache_,
-                                       counters_,      peer_history_, need_fraction};
+    const BlockStream::Options options{next_handle_++, announcement,        transport_,
+                                       *batch_cache_,  counters_,           peer_history_,
+                                       need_fraction,  announcement_latency};
     auto stream =
         std::make_unique<BlockStream>(now, options, std::forward<Arguments>(role_arguments)...);
-    for (const LinkId link_id : router_.list_links()) stream->add_link(now, link_id);
+    const Header& header = announcement.signed_header.header;
+    for (const LinkId link_id : router_.list_links()) {
+      stream->add_link(now, link_id,
+                       announcement.uses_standing_trees
+                           ? trees_.get_link(header.producer_key, link_id)
+                           : StandingLink{});
+    }
+    if (!is_background_stream(header)) trees_.postpone_round(now);
     schedule_cleanup(now);
     return streams_.add_stream(std::move(stream));
+  }
+
+  bool should_use_trees(TimePoint now, const Announcement& announcement) const {
+    const StreamGeometry geometry = compute_geometry(announcement);
+    const double need_fraction =
+        need_fractions_.empty() ? kNominalNeedFraction : need_fractions_.back();
+    const double byte_count = kSymbolWireBytes * (geometry.row_counts.manifest +
+                                                  need_fraction * geometry.row_counts.body);
+    return geometry.stripe_count == kMaxStripeCount &&
+           trees_.has_own_trees(now, announcement.signed_header.header.producer_key) &&
+           (is_background_stream(announcement.signed_header.header) ||
+            byte_count > trees_.get_mean_uplink_rate() * to_seconds(kMinStandingDuration));
   }
 
   /// encoder is null for a block without transactions.
@@ -177,11 +207,16 @@ class StreamPropagation final : public Propagation {
     release_block(now, header.block_id);
     Announcement announcement{header, encoder ? encoder->get_layout() : StreamLayout{},
                               to_kilobytes_per_second(transport_.get_uplink_rate())};
+    if (compute_geometry(announcement).row_counts.body >= kMinSampledRowCount) {
+      announcement.sample_hash = compute_sha256({encoder->get_sample()});
+    }
+    announcement.uses_standing_trees = should_use_trees(now, announcement);
     sign_announcement(announcement, stream_key);
     StreamEntry& entry =
-        encoder ? add_stream(now, announcement, job_runner_, std::move(encoder), stream_key)
-                : add_stream(now, announcement, nullptr);
+        encoder ? add_stream(now, announcement, 0ms, job_runner_, std::move(encoder), stream_key)
+                : add_stream(now, announcement, 0ms, nullptr);
     entry.finish_time = now;
+    trees_.signal_turn(now, header.header);
     discard_old_streams(now);
   }
 
@@ -216,7 +251,7 @@ class StreamPropagation final : public Propagation {
 
   /// Does nothing if the admitted block is better fetched.
   void join_stream(TimePoint now, const Announcement& announcement, const AdmissionResult& result,
-                   bool is_retained) {
+                   AnnouncementIndex index) {
     const SignedHeader& header = announcement.signed_header;
     if (!verify_announcement(announcement)) {
       throw InputError("announcement of block_id=" + to_hex(header.block_id) +
@@ -226,8 +261,9 @@ class StreamPropagation final : public Propagation {
     const CodeKind code = announcement.layout.code;
     if (code != CodeKind::kReedSolomon && code != code_) return;
     const bool is_empty = header.header.transaction_count == 0;
-    if (!is_empty && is_retained && result.prefers_fetch) return;
-    add_stream(now, announcement, is_empty ? nullptr : result.sink);
+    if (!is_empty && index.is_retained && result.prefers_fetch) return;
+    add_stream(now, announcement, index.latency, is_empty ? nullptr : result.sink);
+    discard_old_streams(now);
   }
 
   void schedule_cleanup(TimePoint now) {
@@ -236,6 +272,9 @@ class StreamPropagation final : public Propagation {
 
   void record_finished_streams(TimePoint now) {
     for (StreamEntry& entry : streams_.get_entries()) {
+      // A correct peer leaves a background stream waiting for any block.
+      if (is_background_stream(entry.stream->get_state().announcement.signed_header.header))
+        continue;
       if (!entry.finish_time || now < *entry.finish_time + kCleanupInterval ||
           std::exchange(entry.is_recorded, true)) {
         continue;
@@ -243,6 +282,7 @@ class StreamPropagation final : public Propagation {
       for (const LinkId link_id : peer_history_.record_stream(entry.stream->get_state())) {
         push_action(CreditPeer{link_id});
       }
+      trees_.refresh_trees(now);
     }
   }
 
@@ -261,6 +301,7 @@ class StreamPropagation final : public Propagation {
   JobRunner& job_runner_;
   PropagationCounters counters_;
   PeerHistory peer_history_;
+  StandingTrees trees_{transport_, peer_history_};
   StreamTable streams_;
   StreamHandle next_handle_ = 0;
   DatagramRouter router_;

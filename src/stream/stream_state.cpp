@@ -31,6 +31,11 @@ bool StreamState::is_excessive_subscriber(const StreamLink& link) const {
   return links.size() > 2 && std::popcount(link.peer_status.subscribed) > kFairStripeCount;
 }
 
+bool StreamState::are_most_peers_complete() const {
+  const auto is_complete = [](const StreamLink& link) { return link.peer_status.is_complete; };
+  return !links.empty() && 2 * std::ranges::count_if(links, is_complete) >= std::ssize(links);
+}
+
 Subscription StreamState::get_requested_positions(const StreamLink& link,
                                                   std::uint32_t substream) const {
   const StreamStatus& status = link.peer_status;

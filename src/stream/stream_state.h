@@ -29,6 +29,8 @@ struct StreamLink {
   std::uint32_t delivered_symbol_count = 0;
   /// At the producer: the stripes that did not spread from this root.
   int stall_count = 0;
+  /// A stripe for which the peer was the standing parent has been overdue.
+  bool was_overdue = false;
   /// When a symbol last left for the peer.
   TimePoint last_send_time = kDistantPast;
   /// Ranks repeated symbols behind the other peers' first copies.
@@ -43,6 +45,7 @@ struct StreamLink {
   std::vector<LinkBatch> batches;
 
   bool is_announcement_pending = false;
+  bool is_sample_pending = true;
   TimePoint status_deadline = kNoDeadline;
   TimePoint last_status_time = kDistantPast;
   /// The latest statuses in each direction. A sequence number of 0 means none.
@@ -63,6 +66,8 @@ struct StreamState {
   StripeMask find_stripes_active_since(TimePoint time) const;
   /// Returns true if the peer's subscriptions should get only the uplink that others leave idle.
   bool is_excessive_subscriber(const StreamLink& link) const;
+  /// Returns true if at least half of the peers need no more symbols.
+  bool are_most_peers_complete() const;
   /// Returns the positions that the peer has requested, or presumably will.
   Subscription get_requested_positions(const StreamLink& link, std::uint32_t substream) const;
   /// Makes a status to link due after the coalescing delay.
@@ -76,11 +81,17 @@ struct StreamState {
   const StreamGeometry geometry;
   const TimePoint start_time;
   bool is_producer = false;
+  /// The sum of the link latencies on the announcement's path to this node.
+  Duration announcement_latency{};
   SymbolStore symbols;
+  /// Empty until it has arrived.
+  SharedBytes sample;
   /// In ascending order of RTT. A list, because the policies hold pointers to its elements.
   std::list<StreamLink> links;
   /// When the scheduled statuses become due.
   TimePoint status_deadline = kNoDeadline;
+  /// Until this time, the node counts as short of CPU time.
+  TimePoint overload_end_time = kDistantPast;
   /// Bytes per second.
   double uplink_rate = 0;
   /// The nominal time between consecutive symbols of a stripe.

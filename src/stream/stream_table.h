@@ -16,6 +16,8 @@ struct StreamEntry {
 
 /// - Producers take turns on the uplink, and a producer's streams share its turn.
 /// - A limit on finished streams is enforced on the producer that has most of them.
+/// - Stale streams get only the uplink that current ones leave idle.
+/// - Background streams get only idle uplink, and have limits of their own.
 /// Rationale: no number of blocks from one producer may slow or evict those of another.
 class StreamTable {
  public:
@@ -24,6 +26,7 @@ class StreamTable {
   static constexpr Duration kMaxRetention = 20s;
   static constexpr Duration kMinRetention = 2s;
   static constexpr std::size_t kMaxRetainedStreamCount = 32;
+  /// Halved while a block is arriving, so that its stream reuses the memory of older ones.
   static constexpr std::size_t kMaxRetainedBytes = 12 << 20;
 
   StreamEntry& add_stream(std::unique_ptr<BlockStream> stream);
@@ -33,7 +36,10 @@ class StreamTable {
   std::list<StreamEntry>& get_entries() { return entries_; }
   const std::list<StreamEntry>& get_entries() const { return entries_; }
   /// The find functions return nullptr if there is no such stream.
-  StreamEntry* find_entry(const BlockId& block_id) const;
+  const StreamEntry* find_entry(const BlockId& block_id) const;
+  StreamEntry* find_entry(const BlockId& block_id) {
+    return const_cast<StreamEntry*>(std::as_const(*this).find_entry(block_id));
+  }
   BlockStream* find_stream(StreamHandle handle) const;
   /// Finds a finished stream that exceeds a retention limit.
   const StreamEntry* find_expired_entry(TimePoint now) const;
@@ -49,10 +55,20 @@ class StreamTable {
     std::size_t poll_index = 0;
   };
 
+  struct PriorityClass {
+    std::vector<Partition> partitions;
+    /// Indexed by DatagramClass.
+    std::array<std::size_t, 2> poll_indexes{};
+
+    const StreamEntry* find_expired_entry(TimePoint now) const;
+    /// Skips the data of stale streams.
+    bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
+                       OutgoingDatagram& datagram);
+  };
+
   std::list<StreamEntry> entries_;
-  std::vector<Partition> partitions_;
-  /// Indexed by DatagramClass.
-  std::array<std::size_t, 2> poll_indexes_{};
+  /// Indexed by is_background_stream.
+  std::array<PriorityClass, 2> classes_;
 };
 
 }  // namespace blockrelay

@@ -1,6 +1,7 @@
 #include "testnet/faulty/claim_forger.h"
 
 #include "stream/status.h"
+#include "stream/tree_message.h"
 #include "transport/packet_format.h"
 
 namespace blockrelay::testnet {
@@ -41,6 +42,17 @@ bool ClaimForger::alter_datagram(NodeBehavior behavior, OutgoingDatagram& datagr
   WireWriter writer = begin_datagram(datagram, datagram.link_id, tag);
   write_status(writer, status);
   return true;
+}
+
+SharedBytes forge_tree_message(ByteSpan message) {
+  TreeMessage forged = parse_tree_message(message);
+  forged.uplink_kilobytes_per_second = UINT32_MAX;
+  for (TreeUpdate& update : forged.updates) {
+    update.changed = update.advertisement.subscribed = UINT16_MAX;
+    update.advertisement.subscription_count = 0;
+    update.advertisement.paths.fill({.latency_ms = 1});
+  }
+  return share_bytes(serialize_tree_message(forged));
 }
 
 void understate_rtt(OutgoingPacket& packet) {

@@ -24,6 +24,9 @@ class ClaimForger {
   SignedHeader latest_header_;
 };
 
+/// Returns the tree message with paths of no latency, no load, and a subscription to every stripe.
+SharedBytes forge_tree_message(ByteSpan message);
+
 /// Overstates the delay of the packet's acknowledgement, which its receiver subtracts from the RTT.
 void understate_rtt(OutgoingPacket& packet);
 

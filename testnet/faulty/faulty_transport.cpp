@@ -2,6 +2,7 @@
 
 #include "fetch/messages.h"
 #include "propagation/message_type.h"
+#include "stream/tree_message.h"
 #include "testnet/baselines/baseline_messages.h"
 #include "testnet/faulty/claim_forger.h"
 #include "testnet/faulty/request_flooder.h"
@@ -39,6 +40,10 @@ class FaultyTransport final : public TransportDecorator {
       ++action_count_;
       if (behavior != NodeBehavior::kCorruptSymbols) return;
       message = invert_last_byte(message.bytes);
+    }
+    if (behavior == NodeBehavior::kFalseClaims && is_tree_message(message.bytes)) {
+      ++action_count_;
+      message = forge_tree_message(message.bytes);
     }
     if (!flooder_.filter_sent_message(link_id, message.bytes)) return;
     TransportDecorator::send_message(link_id, channel, std::move(message));

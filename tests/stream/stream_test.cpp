@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "block/body_builder.h"
 #include "stream/batch.h"
 #include "stream/status.h"
 #include "tests/stream/stream_mesh.h"
@@ -323,7 +324,9 @@ TEST_F(Stream, RepeatsSymbolsWhoseLossWasNotReported) {
   for (const LinkId index : {0, 1, 2}) mesh->connect_nodes(index, index + 1);
   mesh->reports_losses = false;
   const TimePoint outage_end = mesh->now + 1'500ms;
-  mesh->filter = [&](MeshDatagram& datagram) { return !is_symbol(datagram) || mesh->now > outage_end; };
+  mesh->filter = [&](MeshDatagram& datagram) {
+    return !is_symbol(datagram) || mesh->now > outage_end;
+  };
   publish_block();
   expect_block_at({1, 2, 3});
 }
@@ -332,9 +335,63 @@ TEST_F(Stream, CompletesFromHalfOfTheStripes) {
   create_mesh(3);
   for (const LinkId index : {0, 1}) mesh->connect_nodes(index, index + 1);
   mesh->reports_losses = false;
-  mesh->filter = [](MeshDatagram& datagram) { return !is_symbol(datagram) || datagram.tag.index % 2 == 0; };
+  mesh->filter = [](MeshDatagram& datagram) {
+    return !is_symbol(datagram) || datagram.tag.index % 2 == 0;
+  };
   publish_block();
   expect_block_at({1, 2});
+}
+
+TEST_F(Stream, AHolderSuppliesStripesThatItNeverReceived) {
+  create_mesh(3, 4'000, 10);
+  mesh->nodes[1].is_pool_empty = true;
+  for (const LinkId index : {0, 1}) mesh->connect_nodes(index, index + 1);
+  mesh->reports_losses = false;
+  // The two links carry disjoint stripes.
+  mesh->filter = [](MeshDatagram& datagram) {
+    return !is_symbol(datagram) ||
+           (datagram.tag.index % kMaxStripeCount < 5) == (datagram.sender == 1);
+  };
+  publish_block();
+  expect_block_at({1, 2});
+}
+
+TEST_F(Stream, OnlyTheAuthenticSampleGivesTheMissRate) {
+  create_mesh(3, 8'000, 40);
+  for (const LinkId index : {0, 1}) mesh->connect_nodes(index, index + 1);
+  mesh->filter = [](MeshDatagram& datagram) {
+    if (datagram.sender == 1 && datagram.tag.type == DatagramType::kSample)
+      datagram.bytes.back() ^= 1;
+    return true;
+  };
+  publish_block();
+  mesh->run_until([] { return false; }, 50ms);
+  const SymbolDemand demand = mesh->nodes[1].assembly->get_symbol_demand();
+  EXPECT_EQ(demand.phase, SymbolDemand::Phase::kAwaitingManifest);
+  EXPECT_NEAR(demand.sampled_miss_fraction.value_or(0), 0.4, 0.1);
+  EXPECT_FALSE(mesh->nodes[2].assembly->get_symbol_demand().sampled_miss_fraction);
+  expect_block_at({1, 2});
+}
+
+TEST_F(Stream, ADraftPartGetsOnlyTheUplinkThatABlockLeavesIdle) {
+  create_mesh(2, 4'000, 100);
+  mesh->connect_all_nodes();
+  Header header = block->header;
+  header.chain_id = kDraftPartChainId;
+  const auto part = std::make_shared<Block>(
+      Block{sign_header(header, make_test_key()), build_block_body(block->body.get_list())});
+  mesh->nodes[kProducer].stream->publish_block(mesh->now, part, make_test_key());
+  mesh->reports_losses = false;
+  std::map<StreamHandle, int> symbol_counts;
+  mesh->filter = [&](MeshDatagram& datagram) {
+    return symbol_counts[datagram.tag.handle] += is_symbol(datagram), false;
+  };
+  ASSERT_TRUE(mesh->run_until([&] { return symbol_counts[0] > 0; }));
+  publish_block();
+  ASSERT_TRUE(mesh->run_until([&] { return symbol_counts[1] > 0; }));
+  const int part_symbol_count = symbol_counts[0];
+  ASSERT_TRUE(mesh->run_until([&] { return symbol_counts[1] > 500; }));
+  EXPECT_EQ(symbol_counts[0], part_symbol_count);
 }
 
 TEST_F(Stream, BlocksOfOneProducerDoNotEvictTheStreamOfAnother) {
@@ -356,7 +413,8 @@ TEST_F(Stream, DoesNotRepeatALostRefusalOfAStreamThatItHasJoined) {
   publish_block();
   mesh->run_until([] { return false; }, 30ms);
   mesh->nodes[1].stream->handle_datagram_loss(
-      mesh->now, kProducer, std::bit_cast<std::uint64_t>(DatagramTag{0, 0, DatagramType::kRefusal}));
+      mesh->now, kProducer,
+      std::bit_cast<std::uint64_t>(DatagramTag{0, 0, DatagramType::kRefusal}));
   expect_block_at({1});
   EXPECT_TRUE(mesh->run_until([&] { return mesh->nodes[1].credited_links[kProducer]; }));
 }
@@ -370,7 +428,8 @@ TEST_F(Stream, EqualSymbolsOfDifferentStreamsHaveDifferentHashes) {
 }
 
 TEST_F(Stream, FewLargeTransactionsUseEveryStripe) {
-  announcement = {{{.transaction_count = 8, .transaction_bytes = 32'000'000}}, {.manifest_bytes = 100}};
+  announcement = {{{.transaction_count = 8, .transaction_bytes = 32'000'000}},
+                  {.manifest_bytes = 100}};
   EXPECT_EQ(compute_geometry(announcement).stripe_count, kMaxStripeCount);
 }
 

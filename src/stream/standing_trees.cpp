@@ -1,0 +1,278 @@
+#include "stream/standing_trees.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "stream/parameters.h"
+
+namespace blockrelay {
+namespace {
+
+/// A faulty producer cannot claim a priority beyond this many heights above the tip.
+constexpr std::uint64_t kMaxBeaconLead = 16;
+/// A stream postpones the next round by this time, up to twice this time after the previous round.
+constexpr Duration kStreamDuration = 1s;
+/// Changes for a peer accumulate while its control channel has this much unsent.
+constexpr std::size_t kMaxUnsentTreeBytes = 4 << 10;
+/// The packet headers of a message and of its acknowledgement.
+constexpr std::size_t kTreeMessageOverheadBytes = 160;
+/// A claimed uplink counts as at most this multiple of the median, or of the claimed mean.
+constexpr double kMaxRelativeUplink = 2;
+
+/// Sets value only if the difference is worth a message to every peer. Returns whether it did.
+bool update_advertised_rate(std::uint32_t& value, double new_value) {
+  if (std::abs(new_value - value) <= std::max(1.0, value / 10.0)) return false;
+  value = std::min<double>(new_value, UINT32_MAX);
+  return true;
+}
+
+}  // namespace
+
+const TreeAdvertisement& StandingTrees::Peer::get_advertisement(
+    const PublicKey& producer_key) const {
+  static const TreeAdvertisement kNoAdvertisement;
+  for (const Slot& slot : received_slots) {
+    if (slot.beacon.producer_key == producer_key) return slot.advertisement;
+  }
+  return kNoAdvertisement;
+}
+
+void StandingTrees::set_context(ProducerContext context) {
+  std::seed_seq seed(context.seed.begin(), context.seed.end());
+  random_.seed(seed);
+  own_filter_ = 0;
+  while (std::popcount(own_filter_) < 3) own_filter_ |= 1U << random_() % 32;
+  if (context.producer_key) own_beacon_ = sign_tree_beacon(0, *context.producer_key);
+  context_ = std::move(context);
+}
+
+void StandingTrees::add_link(TimePoint now, LinkId link_id) {
+  peers_.emplace(link_id);
+  if (last_round_time_ == kDistantPast) {
+    last_round_time_ = now;
+    earliest_round_time_ = now + kTreeStartDelay;
+  }
+  if (own_beacon_ || !trees_.empty()) schedule_all_trees(now);
+}
+
+void StandingTrees::remove_link(TimePoint now, LinkId link_id) {
+  peers_.erase(link_id);
+  if (!trees_.empty()) schedule_all_trees(now);
+}
+
+void StandingTrees::handle_message(TimePoint now, LinkId link_id, ByteSpan message) {
+  const TreeMessage parsed = parse_tree_message(message);
+  Peer& peer = peers_.at(link_id);
+  const std::tuple uplinks{parsed.uplink_kilobytes_per_second,
+                           parsed.mean_uplink_kilobytes_per_second};
+  bool affects_all_trees = std::tie(peer.uplink, peer.mean_uplink) != uplinks;
+  std::tie(peer.uplink, peer.mean_uplink) = uplinks;
+  for (const TreeUpdate& update : parsed.updates) {
+    if (update.slot >= peer.received_slots.size()) peer.received_slots.resize(update.slot + 1);
+    Slot& slot = peer.received_slots[update.slot];
+    if (update.beacon) {
+      if (!offer_beacon(now, *update.beacon)) {
+        throw InputError("beacon of producer_key=" + to_hex(update.beacon->producer_key) +
+                         " has an invalid signature");
+      }
+      slot.beacon = *update.beacon;
+      affects_all_trees = true;
+    }
+    slot.advertisement.subscribed = update.advertisement.subscribed;
+    slot.advertisement.subscription_count = update.advertisement.subscription_count;
+    visit_stripes(update.changed, [&](std::uint32_t stripe) {
+      slot.advertisement.paths[stripe] = update.advertisement.paths[stripe];
+    });
+    for (Tree& tree : trees_)
+      tree.needs_update |= tree.beacon.producer_key == slot.beacon.producer_key;
+  }
+  if (affects_all_trees) schedule_all_trees(now);
+  schedule_round(now);
+}
+
+void StandingTrees::signal_turn(TimePoint now, const Header& header) {
+  if (!is_own_key(header.producer_key) || header.height <= own_beacon_->height) return;
+  own_beacon_ = sign_tree_beacon(header.height, *context_->producer_key);
+  schedule_round(now);
+}
+
+void StandingTrees::postpone_round(TimePoint now) {
+  // An idle period is no overdue round.
+  if (round_deadline_ == kNoDeadline) last_round_time_ = now;
+  earliest_round_time_ = std::max(
+      earliest_round_time_, std::min(now, last_round_time_ + kStreamDuration) + kStreamDuration);
+  round_deadline_ = std::max(round_deadline_, earliest_round_time_);
+}
+
+void StandingTrees::refresh_trees(TimePoint now) {
+  peers_.visit_entries([&](LinkId, Peer& peer) {
+    for (Slot& slot : peer.received_slots) {
+      if (!offer_beacon(now, slot.beacon)) slot.beacon = {};
+    }
+  });
+  for (Tree& tree : trees_) tree.router.reset_damping();
+  schedule_all_trees(now);
+}
+
+bool StandingTrees::is_own_key(const PublicKey& producer_key) const {
+  return own_beacon_ && own_beacon_->producer_key == producer_key;
+}
+
+const StandingTrees::Tree* StandingTrees::find_tree(const PublicKey& producer_key) const {
+  for (const Tree& tree : trees_) {
+    if (tree.beacon.producer_key == producer_key) return &tree;
+  }
+  return nullptr;
+}
+
+bool StandingTrees::offer_beacon(TimePoint now, const TreeBeacon& beacon) {
+  if (!context_) return true;
+  const Tree* known_tree = find_tree(beacon.producer_key);
+  const Tree* replaced_tree = known_tree;
+  if (known_tree == nullptr && trees_.size() == kMaxTreeCount) {
+    replaced_tree = &*std::ranges::min_element(
+        trees_, {}, [](const Tree& tree) { return tree.beacon.get_priority(); });
+  }
+  if (replaced_tree != nullptr && beacon.get_priority() <= replaced_tree->beacon.get_priority())
+    return true;
+  const std::uint64_t tip_height = context_->get_tip_height();
+  if (beacon.height > tip_height + kMaxBeaconLead ||
+      !context_->is_producer(beacon.producer_key, std::max(beacon.height, tip_height + 1))) {
+    return true;
+  }
+  if (!verify_tree_beacon(beacon)) return false;
+  Tree& tree =
+      replaced_tree != nullptr ? trees_[replaced_tree - trees_.data()] : trees_.emplace_back();
+  if (known_tree == nullptr) tree = {.creation_time = now};
+  tree.beacon = beacon;
+  return true;
+}
+
+void StandingTrees::schedule_round(TimePoint now) {
+  round_deadline_ = std::min(round_deadline_, std::max(now, earliest_round_time_));
+}
+
+void StandingTrees::schedule_all_trees(TimePoint now) {
+  for (Tree& tree : trees_) tree.needs_update = true;
+  schedule_round(now);
+}
+
+void StandingTrees::handle_timeout(TimePoint now) {
+  if (now < round_deadline_) return;
+  // A node whose timers are late is short of CPU time, so it waits longer for the next round.
+  const Duration lateness = std::min<Duration>(now - round_deadline_, 100ms);
+  if (own_beacon_) offer_beacon(now, *own_beacon_);
+  update_uplinks();
+  std::vector<int> subscription_counts;
+  for (Tree& tree : trees_) {
+    if (tree.needs_update) update_tree(tree);
+    int& count = subscription_counts.emplace_back();
+    peers_.visit_entries([&](LinkId, const Peer& peer) {
+      count += std::min(std::popcount(peer.get_advertisement(tree.beacon.producer_key).subscribed),
+                        kMaxStandingStripeCount);
+    });
+  }
+  double sent_bytes = 0;
+  if (!trees_.empty()) {
+    peers_.visit_entries([&](LinkId link_id, Peer& peer) {
+      sent_bytes += send_changes(link_id, peer, subscription_counts);
+    });
+  }
+
+  const double uplink_rate = transport_.get_uplink_rate();
+  const double sustained_rate = kTreeUplinkShare * std::min(uplink_rate, kTreeReferenceUplinkRate);
+  budget_time_ =
+      std::max(budget_time_, now - kTreeBudgetPeriod) + from_seconds(sent_bytes / sustained_rate);
+  earliest_round_time_ =
+      std::max({now + kTreeRoundInterval + 10 * lateness, budget_time_,
+                now + from_seconds(sent_bytes / (kTreeBurstShare * uplink_rate))});
+  last_round_time_ = now;
+  round_deadline_ = kNoDeadline;
+  if (std::ranges::any_of(trees_, &Tree::needs_update)) schedule_round(now);
+}
+
+void StandingTrees::update_uplinks() {
+  update_advertised_rate(uplink_, to_kilobytes_per_second(transport_.get_uplink_rate()));
+  std::vector<double> uplinks{static_cast<double>(uplink_)};
+  peers_.visit_entries([&](LinkId, const Peer& peer) {
+    if (peer.uplink > 0) uplinks.push_back(peer.uplink);
+  });
+  const double max_uplink = kMaxRelativeUplink * find_median(uplinks);
+  for (double& uplink : uplinks) uplink = std::min(uplink, max_uplink);
+  update_advertised_rate(mean_uplink_,
+                         std::reduce(uplinks.begin(), uplinks.end()) / uplinks.size());
+}
+
+void StandingTrees::update_tree(Tree& tree) {
+  const bool is_own_tree = is_own_key(tree.beacon.producer_key);
+  std::vector<TreeNeighbor> neighbors;
+  peers_.visit_entries([&](LinkId link_id, const Peer& peer) {
+    const double mean_uplink = std::max(1U, is_own_tree ? mean_uplink_ : peer.mean_uplink);
+    neighbors.push_back(
+        {link_id, to_milliseconds(transport_.get_link_statistics(link_id).min_rtt) / 2,
+         peer.uplink == 0 ? 1 : std::min(peer.uplink / mean_uplink, kMaxRelativeUplink),
+         peer_history_.is_suspect(link_id), &peer.get_advertisement(tree.beacon.producer_key)});
+  });
+  if (is_own_tree) tree.router.select_roots(neighbors);
+  tree.needs_update = !is_own_tree && tree.router.select_parents(neighbors, own_filter_, random_);
+}
+
+std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer,
+                                        std::span<const int> subscription_counts) {
+  if (transport_.get_unsent_bytes(link_id, Channel::kControl) > kMaxUnsentTreeBytes) return 0;
+  TreeMessage message{uplink_, mean_uplink_};
+  peer.sent_slots.resize(trees_.size());
+  for (std::size_t slot = 0; slot < trees_.size(); ++slot) {
+    const Tree& tree = trees_[slot];
+    const PublicKey& key = tree.beacon.producer_key;
+    const StripeMask selected = tree.router.get_selected_stripes(link_id);
+    TreeUpdate update{.slot = slot, .advertisement = {.paths = tree.router.get_paths()}};
+    TreeAdvertisement& advertisement = update.advertisement;
+    if (is_own_key(key)) {
+      visit_stripes(~selected, [&](std::uint32_t stripe) { advertisement.paths[stripe] = {}; });
+    } else {
+      advertisement.subscribed = selected;
+      advertisement.subscription_count =
+          subscription_counts[slot] -
+          std::min(std::popcount(peer.get_advertisement(key).subscribed), kMaxStandingStripeCount);
+    }
+    Slot& sent = peer.sent_slots[slot];
+    if (sent.beacon.get_priority() != tree.beacon.get_priority()) update.beacon = tree.beacon;
+    if (!update.beacon && advertisement == sent.advertisement) continue;
+    for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
+      if (advertisement.paths[stripe] != sent.advertisement.paths[stripe])
+        update.changed |= 1U << stripe;
+    }
+    sent = {tree.beacon, advertisement};
+    message.updates.push_back(update);
+  }
+  if (message.updates.empty() && peer.sent_uplink == uplink_ &&
+      peer.sent_mean_uplink == mean_uplink_)
+    return 0;
+  peer.sent_uplink = uplink_;
+  peer.sent_mean_uplink = mean_uplink_;
+  Bytes bytes = serialize_tree_message(message);
+  const std::size_t byte_count = bytes.size() + kTreeMessageOverheadBytes;
+  transport_.send_message(link_id, Channel::kControl, share_bytes(std::move(bytes)));
+  return byte_count;
+}
+
+bool StandingTrees::has_own_trees(TimePoint now, const PublicKey& producer_key) const {
+  const Tree* tree = find_tree(producer_key);
+  return is_own_key(producer_key) && tree != nullptr && now >= tree->creation_time + kMinTreeAge;
+}
+
+StandingLink StandingTrees::get_link(const PublicKey& producer_key, LinkId link_id) const {
+  const Tree* tree = find_tree(producer_key);
+  if (tree == nullptr) return {};
+  const TreeAdvertisement& advertisement = peers_.at(link_id).get_advertisement(producer_key);
+  const StripeMask selected = tree->router.get_selected_stripes(link_id);
+  if (is_own_key(producer_key)) return {.child_stripes = selected};
+  StandingLink link{selected, advertisement.subscribed, 0, tree->router.get_paths()};
+  for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
+    if (advertisement.paths[stripe].is_reachable()) link.peer_routed |= 1U << stripe;
+  }
+  return link;
+}
+
+}  // namespace blockrelay

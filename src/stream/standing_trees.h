@@ -1,0 +1,100 @@
+// The stripe trees that nodes build for the likely producers while the links are idle.
+#pragma once
+
+#include "propagation/propagation.h"
+#include "stream/peer_history.h"
+#include "stream/tree_router.h"
+
+namespace blockrelay {
+
+/// The subscriptions with which both ends of a link start a stream.
+struct StandingLink {
+  StripeMask parent_stripes = 0;
+  StripeMask child_stripes = 0;
+  /// The stripes for which the peer has some parent.
+  StripeMask peer_routed = 0;
+  /// This node's paths.
+  std::array<TreePath, kMaxStripeCount> paths;
+};
+
+/// Selects the producers, runs a TreeRouter for each in rounds, and sends the changes to the peers
+/// within a byte budget. It is silent once the trees have converged. A tree is only a stream's
+/// initial state, so a false or stale one costs a timeout and never a block.
+class StandingTrees {
+ public:
+  /// The arguments must outlive this object.
+  StandingTrees(Transport& transport, const PeerHistory& peer_history)
+      : transport_(transport), peer_history_(peer_history) {}
+
+  /// The node keeps no tree before this call.
+  void set_context(ProducerContext context);
+  void add_link(TimePoint now, LinkId link_id);
+  void remove_link(TimePoint now, LinkId link_id);
+  /// Throws InputError.
+  void handle_message(TimePoint now, LinkId link_id, ByteSpan message);
+  /// Call for a local block or draft. Gives this node's trees the priority of its height.
+  void signal_turn(TimePoint now, const Header& header);
+  /// Call when a stream starts, which then has the links to itself.
+  void postpone_round(TimePoint now);
+  /// Call after each block, because the tip, the producer set and the PeerHistory may have changed.
+  void refresh_trees(TimePoint now);
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const { return round_deadline_; }
+
+  /// Returns true if this node is that producer, and its trees have had time to form.
+  bool has_own_trees(TimePoint now, const PublicKey& producer_key) const;
+  /// Returns the mean of this node and its peers, in bytes per second.
+  double get_mean_uplink_rate() const { return 1e3 * mean_uplink_; }
+  /// Returns no stripes if the node has no trees for the producer.
+  StandingLink get_link(const PublicKey& producer_key, LinkId link_id) const;
+
+ private:
+  struct Tree {
+    TreeBeacon beacon;
+    TimePoint creation_time;
+    TreeRouter router;
+    bool needs_update = true;
+  };
+  struct Slot {
+    TreeBeacon beacon;
+    TreeAdvertisement advertisement;
+  };
+  struct Peer {
+    std::uint32_t uplink = 0, mean_uplink = 0;
+    std::uint32_t sent_uplink = 0, sent_mean_uplink = 0;
+    /// Indexed by the peer's slots and by this node's slots, respectively.
+    std::vector<Slot> received_slots, sent_slots;
+
+    const TreeAdvertisement& get_advertisement(const PublicKey& producer_key) const;
+  };
+
+  bool is_own_key(const PublicKey& producer_key) const;
+  const Tree* find_tree(const PublicKey& producer_key) const;
+  /// Returns false if the beacon would have been kept but has an invalid signature.
+  bool offer_beacon(TimePoint now, const TreeBeacon& beacon);
+  void schedule_round(TimePoint now);
+  void schedule_all_trees(TimePoint now);
+  void update_uplinks();
+  void update_tree(Tree& tree);
+  /// Returns the bytes sent.
+  std::size_t send_changes(LinkId link_id, Peer& peer, std::span<const int> subscription_counts);
+
+  Transport& transport_;
+  const PeerHistory& peer_history_;
+  std::optional<ProducerContext> context_;
+  std::optional<TreeBeacon> own_beacon_;
+  std::minstd_rand random_;
+  std::uint32_t own_filter_ = 0;
+  LinkMap<Peer> peers_;
+  /// Indexed by slot.
+  std::vector<Tree> trees_;
+  /// In kB/s, as advertised.
+  std::uint32_t uplink_ = 0, mean_uplink_ = 0;
+  TimePoint round_deadline_ = kNoDeadline;
+  TimePoint earliest_round_time_ = kDistantPast;
+  TimePoint last_round_time_ = kDistantPast;
+  /// When the bytes sent so far will have been paid for at the sustained rate.
+  TimePoint budget_time_ = kDistantPast;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,198 @@
+#include "stream/standing_trees.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/support/blocks.h"
+#include "tests/support/stub_transport.h"
+
+namespace blockrelay {
+namespace {
+
+/// A LinkId is the index of the peer.
+struct TreeNode final : StubTransport {
+  void send_message(LinkId link_id, Channel, SharedBytes message) override {
+    sent_bytes += message.bytes.size();
+    outbox.emplace_back(link_id, std::move(message));
+  }
+  std::size_t get_unsent_bytes(LinkId, Channel) const override { return 0; }
+  const LinkStatistics& get_link_statistics(LinkId link_id) const override {
+    return links.at(link_id);
+  }
+  double get_uplink_rate() const override { return 6.25e6; }
+
+  std::map<LinkId, LinkStatistics> links;
+  std::vector<std::pair<LinkId, SharedBytes>> outbox;
+  std::size_t sent_bytes = 0;
+  PeerHistory history;
+  StandingTrees trees{*this, history};
+};
+
+struct StandingTreesTest : testing::Test {
+  static constexpr LinkId kNodeCount = 40;
+
+  /// Node i has test key i if i is below producer_count.
+  void create_network(LinkId producer_count) {
+    for (LinkId index = 0; index < kNodeCount; ++index) {
+      ProducerContext context{{static_cast<std::uint8_t>(index)},
+                              {},
+                              [] { return 0; },
+                              [this](const PublicKey& key, std::uint64_t) {
+                                return std::ranges::count(keys, key) > 0;
+                              }};
+      if (index < producer_count)
+        keys.push_back(context.producer_key.emplace(make_test_key(index)).get_public_key());
+      nodes.emplace_back().trees.set_context(context);
+    }
+    for (LinkId index = 0; index < kNodeCount; ++index) {
+      for (const LinkId distance : {1, 3, 8, 17})
+        connect_nodes(index, (index + distance) % kNodeCount);
+    }
+  }
+
+  void connect_nodes(LinkId first, LinkId second) {
+    const Duration rtt = (20 + random() % 230) * 1ms;
+    for (const auto& [index, peer] : {std::pair{first, second}, {second, first}}) {
+      nodes[index].links[peer].min_rtt = rtt;
+      nodes[index].history.add_link(peer);
+      nodes[index].trees.add_link(now, peer);
+    }
+  }
+
+  void disconnect_node(LinkId index) {
+    for (const auto& [peer, statistics] : std::exchange(nodes[index].links, {})) {
+      nodes[peer].links.erase(index);
+      nodes[peer].trees.remove_link(now, index);
+      nodes[index].trees.remove_link(now, peer);
+    }
+  }
+
+  void advance_time(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += 2ms) {
+      for (LinkId index = 0; index < kNodeCount; ++index) {
+        nodes[index].trees.handle_timeout(now);
+        for (const auto& [peer, bytes] : std::exchange(nodes[index].outbox, {})) {
+          TreeMessage message = parse_tree_message(bytes.bytes);
+          if (alter_message) alter_message(index, message);
+          nodes[peer].trees.handle_message(now, index, serialize_tree_message(message));
+        }
+      }
+    }
+  }
+
+  /// Returns the number of a node's stripes whose parents, confirmed by both ends, lead to
+  /// producer.
+  std::size_t count_connected_stripes(LinkId producer, LinkId start_index) const {
+    std::size_t count = 0;
+    for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
+      LinkId index = start_index;
+      for (LinkId hop = 0; hop < kNodeCount && index != producer; ++hop) {
+        for (const auto& [peer, statistics] : nodes[index].links) {
+          if (has_stripe(nodes[index].trees.get_link(keys[producer], peer).parent_stripes &
+                             nodes[peer].trees.get_link(keys[producer], index).child_stripes,
+                         stripe)) {
+            index = peer;
+            break;
+          }
+        }
+      }
+      count += index == producer;
+    }
+    return count;
+  }
+
+  void expect_converged_trees(LinkId producer) const {
+    for (LinkId index = 0; index < kNodeCount; ++index) {
+      EXPECT_EQ(nodes[index].trees.get_next_deadline(), kNoDeadline) << "node=" << index;
+      if (nodes[index].links.empty()) continue;
+      EXPECT_EQ(count_connected_stripes(producer, index), kMaxStripeCount) << "node=" << index;
+    }
+  }
+
+  void receive_beacon(const TreeBeacon& beacon) {
+    nodes[1].trees.handle_message(
+        now, 2, serialize_tree_message({.updates = {{.slot = 5, .beacon = beacon}}}));
+  }
+
+  TestRandom random{1};
+  TimePoint now;
+  std::deque<TreeNode> nodes;
+  std::vector<PublicKey> keys;
+  std::function<void(LinkId sender, TreeMessage&)> alter_message;
+};
+
+TEST_F(StandingTreesTest, ReachEveryNodeAndFallSilentAfterEachChange) {
+  create_network(2);
+  advance_time(20s);
+  for (const LinkId producer : {0, 1}) expect_converged_trees(producer);
+  for (const LinkId index : {1, 3, 8, 20, 21}) disconnect_node(index);
+  advance_time(60s);
+  expect_converged_trees(0);
+}
+
+TEST_F(StandingTreesTest, AvoidAPeerThatClaimsToBeNextToEveryRoot) {
+  constexpr LinkId kFaultyIndex = 20;
+  create_network(1);
+  alter_message = [](LinkId sender, TreeMessage& message) {
+    if (sender != kFaultyIndex) return;
+    for (TreeUpdate& update : message.updates) {
+      update.changed = UINT16_MAX;
+      update.advertisement = {};
+      update.advertisement.paths.fill({.latency_ms = 1});
+    }
+  };
+  advance_time(20s);
+  for (const auto& [peer, statistics] : nodes[kFaultyIndex].links) {
+    EXPECT_EQ(nodes[peer].trees.get_link(keys[0], kFaultyIndex).parent_stripes, 0);
+  }
+}
+
+TEST_F(StandingTreesTest, AnOverstatedUplinkWinsFewRoots) {
+  create_network(1);
+  alter_message = [](LinkId sender, TreeMessage& message) {
+    if (sender == 1) message.uplink_kilobytes_per_second = UINT32_MAX;
+  };
+  advance_time(10s);
+  EXPECT_LE(std::popcount(nodes[0].trees.get_link(keys[0], 1).child_stripes), 4);
+}
+
+TEST_F(StandingTreesTest, AProducerThatSignalsItsTurnReplacesAnother) {
+  create_network(kMaxTreeCount + 1);
+  advance_time(20s);
+  const LinkId producer = std::ranges::min_element(keys) - keys.begin();
+  EXPECT_EQ(count_connected_stripes(producer, kNodeCount - 1), 0U);
+  nodes[producer].trees.signal_turn(now, {.height = 1, .producer_key = keys[producer]});
+  advance_time(30s);
+  expect_converged_trees(producer);
+  EXPECT_TRUE(nodes[producer].trees.has_own_trees(now, keys[producer]));
+}
+
+TEST_F(StandingTreesTest, ConstantlyChangingClaimsCostAtMostOnePercentOfAnUplink) {
+  create_network(kMaxTreeCount);
+  for (int step = 0; step < 600; ++step) {
+    TreeMessage message{6'250, 6'250};
+    for (std::size_t slot = 0; slot < kMaxTreeCount; ++slot) {
+      TreeUpdate& update =
+          message.updates.emplace_back(TreeUpdate{.slot = slot, .changed = UINT16_MAX});
+      for (TreePath& path : update.advertisement.paths) path.latency_ms = random() % 200;
+    }
+    nodes[20].trees.handle_message(now, 21, serialize_tree_message(message));
+    advance_time(100ms);
+  }
+  for (const TreeNode& node : nodes) EXPECT_LT(node.sent_bytes, 0.01 * 60 * node.get_uplink_rate());
+}
+
+TEST_F(StandingTreesTest, FalseBeaconsStartNoTree) {
+  create_network(0);
+  keys.push_back(make_test_key(0).get_public_key());
+  receive_beacon(sign_tree_beacon(1, make_test_key(1)));
+  receive_beacon(sign_tree_beacon(1'000, make_test_key(0)));
+  EXPECT_THROW(receive_beacon({1, keys[0]}), InputError);
+  advance_time(2s);
+  EXPECT_EQ(nodes[1].sent_bytes, 0U);
+  receive_beacon(sign_tree_beacon(1, make_test_key(0)));
+  advance_time(2s);
+  EXPECT_GT(nodes[1].sent_bytes, 0U);
+}
+
+}  // namespace
+}  // namespace blockrelay
