@@ -91,7 +91,8 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       {config.peers.local_node_id, config.producer_key, [this] { return index_.get_tip().height; },
        [this](const PublicKey& key, std::uint64_t height) {
          return validator_.get_producers().contains_producer(key, height);
-       }});
+       },
+       [this] { return count_entries(get_pool_snapshot_()); }});
   if (const ByteSpan book = get_record(state, kAddressBookRecord); !book.empty()) {
     peer_manager_->load_address_book(book);
   }

@@ -7,6 +7,7 @@
 #include <functional>
 #include <variant>
 
+#include "base/duration_histogram.h"
 #include "base/jobs.h"
 #include "block/block.h"
 #include "compact/symbol_sink.h"
@@ -36,13 +37,15 @@ struct AdmissionResult {
   bool prefers_fetch = false;
 };
 
-/// What a Propagation needs to prepare routes for the likely producers. The functions only read.
+/// What a Propagation needs to publish, and to prepare routes for the likely producers. The
+/// functions only read.
 struct ProducerContext {
   /// Differs among nodes.
   Hash seed{};
   std::optional<SigningKey> producer_key;
   std::function<std::uint64_t()> get_tip_height;
   std::function<bool(const PublicKey& key, std::uint64_t height)> is_producer;
+  std::function<std::size_t()> get_pool_transaction_count;
 };
 
 /// Totals since the node started.
@@ -54,6 +57,8 @@ struct PropagationCounters {
   std::uint64_t sent_symbol_count = 0;
   /// Sum over the sent symbols of the time from being available for a subscriber to departure.
   Duration uplink_queue_time{};
+  /// One sample for each accepted symbol that had waited for its announcement or descriptor.
+  DurationHistogram deferral_delay;
 };
 
 /// The engine drains poll_action after each call and after each completion of a job that the

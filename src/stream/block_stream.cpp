@@ -24,6 +24,7 @@ BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink
       state_(now, options.handle, options.announcement),
       demand_(state_, options.previous_need_fraction),
       distributor_(create_distributor(state_)) {
+  state_.is_background = is_background_stream(options.announcement.signed_header.header);
   state_.announcement_latency = options.announcement_latency;
   if (sink_ == nullptr) {
     demand_.clear_demand();

@@ -68,8 +68,12 @@ bool DatagramRouter::route_datagram(TimePoint now, LinkId link_id, DatagramTag t
 
 void DatagramRouter::retry_deferred_datagrams(TimePoint now, LinkId link_id) {
   peers_.at(link_id).deferred_datagrams.remove_if([&](const DeferredDatagram& datagram) {
-    return dispatch_datagram(now, link_id, datagram.tag, datagram.payload) !=
-           DatagramResult::kPremature;
+    const std::uint64_t symbol_count = counters_.accepted_symbol_count;
+    const DatagramResult result = dispatch_datagram(now, link_id, datagram.tag, datagram.payload);
+    if (counters_.accepted_symbol_count > symbol_count) {
+      counters_.deferral_delay.add_sample(now - datagram.arrival_time);
+    }
+    return result != DatagramResult::kPremature;
   });
 }
 

@@ -9,6 +9,9 @@ namespace blockrelay {
 /// handles. Both are bounded per link.
 class DatagramRouter {
  public:
+  /// counters must be those of the streams, and outlive this object.
+  explicit DatagramRouter(PropagationCounters& counters) : counters_(counters) {}
+
   void add_link(LinkId link_id);
   void remove_link(LinkId link_id);
   std::vector<LinkId> list_links() const;
@@ -54,6 +57,7 @@ class DatagramRouter {
   BlockStream::DatagramResult dispatch_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
                                                 ByteSpan payload) const;
 
+  PropagationCounters& counters_;
   LinkMap<Peer> peers_;
   std::vector<Refusal> refusals_;
 };

@@ -74,8 +74,10 @@ void DemandTracker::update_expected_counts() {
       std::max(1U, state_.announcement.signed_header.header.transaction_count);
   const double deviation =
       (1 + std::sqrt(need_fraction * transaction_count)) * rows.body / transaction_count;
-  const double min_need = state_.geometry.stripe_count * to_seconds(kMinBodyDuration) /
-                          to_seconds(state_.position_interval);
+  const double min_need = state_.is_background
+                              ? 0
+                              : state_.geometry.stripe_count * to_seconds(kMinBodyDuration) /
+                                    to_seconds(state_.position_interval);
   expected_need_ = std::min<double>(
       rows.body, std::max(min_need, kNeedEstimateFactor * need_fraction * rows.body + deviation +
                                         kMaxStripeCount));

@@ -27,7 +27,7 @@ class ProducerDistributor final : public Distributor {
         queued_symbol_count += state_.expected_position_counts.get_sum();
       }
     }
-    use_idle_uplink(now, queued_symbol_count);
+    if (!state_.is_background) use_idle_uplink(now, queued_symbol_count);
 
     std::vector<Flow> flows;
     for (StreamLink& link : state_.links) {

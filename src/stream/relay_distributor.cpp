@@ -27,6 +27,7 @@ class RelayDistributor final : public Distributor {
       const Duration penalty = state_.is_excessive_subscriber(link) ? kExcessPenalty : 0ms;
       visit_stripes(link.peer_status.subscribed,
                     [&](std::uint32_t stripe) { add_flows(stripe, penalty); });
+      if (state_.is_background) continue;
       visit_stripes(get_unanswered_offers(link), [&](std::uint32_t stripe) {
         const bool is_near =
             link.rtt / 2 < kPushLatency || state_.path_latencies[stripe] < kPushPathLatency;

@@ -26,6 +26,7 @@ class StreamPropagation final : public Propagation {
         job_runner_(job_runner) {}
 
   void set_producer_context(ProducerContext context) override {
+    get_pool_transaction_count_ = context.get_pool_transaction_count;
     trees_.set_context(std::move(context));
   }
 
@@ -53,7 +54,9 @@ class StreamPropagation final : public Propagation {
     job_runner_.submit_job(
         {.kind = JobKind::kBuildManifest,
          .byte_count = block->header.get_list_bytes(),
-         .run = [encoder, block, code = code_] { encoder->emplace(block, code); },
+         .run = [encoder, block, code = code_,
+                 pool_count =
+                     get_pool_transaction_count_()] { encoder->emplace(block, code, pool_count); },
          .complete =
              [this, encoder, block, stream_key](TimePoint time) {
                start_producer(time, *block, {encoder, &**encoder}, stream_key);
@@ -273,8 +276,7 @@ class StreamPropagation final : public Propagation {
   void record_finished_streams(TimePoint now) {
     for (StreamEntry& entry : streams_.get_entries()) {
       // A correct peer leaves a background stream waiting for any block.
-      if (is_background_stream(entry.stream->get_state().announcement.signed_header.header))
-        continue;
+      if (entry.stream->get_state().is_background) continue;
       if (!entry.finish_time || now < *entry.finish_time + kCleanupInterval ||
           std::exchange(entry.is_recorded, true)) {
         continue;
@@ -304,7 +306,8 @@ class StreamPropagation final : public Propagation {
   StandingTrees trees_{transport_, peer_history_};
   StreamTable streams_;
   StreamHandle next_handle_ = 0;
-  DatagramRouter router_;
+  DatagramRouter router_{counters_};
+  std::function<std::size_t()> get_pool_transaction_count_ = [] { return 0; };
   std::deque<double> need_fractions_;
   TimePoint cleanup_deadline_ = kNoDeadline;
 };

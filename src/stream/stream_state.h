@@ -81,6 +81,8 @@ struct StreamState {
   const StreamGeometry geometry;
   const TimePoint start_time;
   bool is_producer = false;
+  /// Bytes matter more than time, so no symbol is sent speculatively.
+  bool is_background = false;
   /// The sum of the link latencies on the announcement's path to this node.
   Duration announcement_latency{};
   SymbolStore symbols;
