@@ -109,6 +109,7 @@ Measurements measure_competition(StarNetwork& network, double uplink_mbps) {
 }
 
 Measurements measure_tcp_share(StarNetwork& network, double uplink_mbps) {
+  network.advance_time(30s);
   return describe_transfer(network.send_continuously(LinkSet(0b1), 60s), uplink_mbps);
 }
 

@@ -9,6 +9,9 @@ constexpr Duration kMaxKeepaliveInterval = 1s;
 /// Bulk messages and demoted links get one fifth of the packets of a contended uplink. More would
 /// speed up a peer's catch-up during a block, and slow that block.
 constexpr unsigned kDataPacketsPerBackgroundPacket = 4;
+/// Consecutive packets of one link cost the kernel little more than one. Other links wait
+/// meanwhile.
+constexpr unsigned kMaxBulkRunLength = 8;
 /// Lets control messages pass a congestion window that other traffic has filled.
 constexpr std::size_t kControlWindowBytes = 32 * kMaxWireBytes;
 /// A repeated probe waits until a burst has ended or is this old, so that it delays no ordinary
@@ -147,7 +150,8 @@ class PacedTransport final : public Transport {
           open_links_.any() ? now_ + get_keepalive_interval(open_links_.count()) : kNoDeadline;
       uplink_.monitor.report_intervals(now_);
       uplink_.prober.expire_train(now_);
-      const TimePoint burst_start_time = uplink_.monitor.get_burst_start_time().value_or(kDistantPast);
+      const TimePoint burst_start_time =
+          uplink_.monitor.get_burst_start_time().value_or(kDistantPast);
       if (now_ - std::max(burst_start_time, last_stall_time_) >= kProbeDelay) {
         uplink_.prober.repeat_probe_if_needed(now_);
       }
@@ -218,6 +222,13 @@ class PacedTransport final : public Transport {
   bool assemble_background_packet(const LinkSet& links, OutgoingPacket& packet) {
     const LinkSet& demoted_links = shares_.get_demoted_links();
     LinkId& link_id = previous_background_link_id_;
+    if (++bulk_run_length_ < kMaxBulkRunLength && links_.contains(link_id) &&
+        (links & bulk_links_ & ~demoted_links)[link_id]) {
+      assemble_fragment_packet(link_id, Channel::kBulk, packet);
+      data_packet_count_ = 0;
+      return true;
+    }
+    bulk_run_length_ = 0;
     for (LinkSet candidates = links & (bulk_links_ | demoted_links); candidates.any();
          candidates.reset(link_id)) {
       link_id = find_next_link(candidates, link_id);
@@ -301,6 +312,7 @@ class PacedTransport final : public Transport {
   LinkId previous_due_link_id_ = 0;
   LinkId previous_control_link_id_ = 0;
   LinkId previous_background_link_id_ = 0;
+  unsigned bulk_run_length_ = 0;
   /// The data datagrams since the last background packet.
   std::size_t data_packet_count_ = 0;
   /// Between packets, has_datagram_ means that an urgent datagram did not fit in the last one.

@@ -7,7 +7,7 @@
 
 namespace blockrelay {
 
-/// Tracks when the uplink will have sent everything, and releases about 1 ms of packets shortly
+/// Tracks when the uplink will have sent everything, and releases one quantum of packets shortly
 /// before then. Every packet waits here: it would otherwise wait as long in the router, where it
 /// could be neither overtaken nor merged with another.
 class Pacer {
@@ -18,17 +18,23 @@ class Pacer {
   /// Returns true if the process has not run for so long that the last packets may have left late.
   bool has_stalled(TimePoint now) const { return !is_idle_ && now - drain_time_ > kStallLateness; }
 
-  void add_packet(TimePoint now, Duration transmission_time) {
+  void add_packet(TimePoint now, std::size_t wire_bytes, double rate) {
+    const Duration transmission_time = from_seconds(static_cast<double>(wire_bytes) / rate);
+    const Duration quantum =
+        std::clamp(from_seconds(kQuantumBytes / rate), kMinQuantum, kMaxQuantum);
     drain_time_ = std::max(drain_time_, is_idle_ ? now : now - kMaxLateness) + transmission_time;
     is_idle_ = false;
-    if (drain_time_ >= now + kLeadTime + kQuantum) release_time_ = drain_time_ - kLeadTime;
+    if (drain_time_ >= now + kLeadTime + quantum) release_time_ = drain_time_ - kLeadTime;
   }
 
   /// Call when a packet could have been sent, but none was available.
   void mark_idle() { is_idle_ = true; }
 
  private:
-  static constexpr Duration kQuantum = 1ms;
+  /// A larger quantum saves wake-ups, and needs a longer queue in the router.
+  static constexpr double kQuantumBytes = 5'000;
+  static constexpr Duration kMinQuantum = 1ms;
+  static constexpr Duration kMaxQuantum = 4ms;
   /// The uplink stays busy if a timer is at most this late.
   static constexpr Duration kLeadTime = 500us;
   /// A later timer releases a larger burst, up to this limit. The resulting queue keeps the uplink

@@ -20,11 +20,11 @@ constexpr double kMinExcessShare = 0.015;
 constexpr double kMaxExcessShare = 0.25;
 /// Delays that differ by less are treated as equal.
 constexpr Duration kTimestampError = 200us;
-/// Rates that differ by less are treated as equal.
-constexpr double kRateTolerance = 0.1;
 /// Until a burst is this old, only a gross overload slows it, because an underestimate costs a
 /// block more than a queue or some lost symbols. Other flows suffer for at most as long.
 constexpr Duration kBlockBurstTime = 1s;
+/// An overload is gross if less than this share of the sent rate is delivered. TCP leaves more.
+constexpr double kGrossOverloadShare = 0.25;
 
 /// Faster draining shortens the queue sooner, and risks an idle uplink afterwards.
 constexpr Duration kMinDrainTime = 150ms;
@@ -35,17 +35,6 @@ constexpr double kMaxDrainGain = 0.97;
 constexpr Duration kYieldTime = 500ms;
 /// The time constant with which the lowest rate returns to the fair share.
 constexpr Duration kFairShareRecoveryTime = 10s;
-
-/// A queue belongs to a competing flow if it should have drained twice, plus this margin.
-constexpr double kDrainMarginSeconds = 0.03;
-/// Each sample without a queue keeps this much of that evidence, since TCP's back-off causes some.
-constexpr double kDrainDecayFactor = 0.9;
-/// Outlasts CUBIC's cycle. After the other flow has ended, it leaves half of the uplink unused.
-constexpr Duration kCompetitionTime = 20s;
-
-bool is_pacer_limited(const UplinkSample& sample) {
-  return sample.pacer_utilization >= 1 - kRateTolerance;
-}
 
 /// The sample's bytes left the queue in the time of their sending plus the growth of the queue.
 double compute_delivery_rate(const UplinkSample& sample, bool is_overloaded) {
@@ -81,13 +70,13 @@ void RateController::finish_burst() {
             .pacing_rate = clamp_rate(capacity_ * (1 + kMinExcessShare)),
             .min_rate = kFairShare * capacity_,
             .rate_at_probe = capacity_,
-            .excess_share = kMinExcessShare,
-            .drain_base_rate = capacity_};
+            .excess_share = kMinExcessShare};
 }
 
 void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
-  if (!std::exchange(burst_.has_sample, true))
+  if (!std::exchange(burst_.has_sample, true)) {
     burst_.excess_start_time = sample.end_time - sample.duration;
+  }
   // The minimum delay comes from small packets, so a full packet's transmission time on the uplink
   // and on the downlink appears as queueing delay.
   const Duration margin = kTimestampError + from_seconds(2 * kMaxWireBytes / capacity_);
@@ -99,26 +88,23 @@ void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
   const bool is_overloaded =
       sample.loss.is_overflow ||
       (has_queue && sample.queue_growth > tolerance + kRateTolerance * sample.duration);
-  const bool is_competing = now < burst_.competition_end_time;
-  if (is_overloaded || (has_queue && is_pacer_limited(sample))) {
-    if (sample.burst_age < kBlockBurstTime &&
-        compute_delivery_rate(sample, is_overloaded) > burst_.min_rate / 2) {
-      needs_probe_ |= is_overloaded;
-      burst_.pacing_rate = clamp_rate(burst_.available_rate * (is_overloaded ? 1 : kMaxDrainGain));
-      burst_.excess_start_time.reset();
-      return;
-    }
+  const bool is_congested = is_overloaded || (has_queue && sample.is_pacer_limited());
+  const bool is_block_burst = sample.burst_age < kBlockBurstTime;
+  burst_.competition.handle_loss(now, sample, probed_capacity_);
+  const bool is_competing = !is_block_burst && burst_.competition.has_competitor(now);
+  if (is_congested && is_block_burst &&
+      compute_delivery_rate(sample, is_overloaded) > kGrossOverloadShare * sample.send_rate) {
+    needs_probe_ |= is_overloaded;
+    burst_.pacing_rate = clamp_rate(burst_.available_rate * (is_overloaded ? 1 : kMaxDrainGain));
+    burst_.excess_start_time.reset();
+  } else if (is_congested) {
     reduce_rate(now, sample, is_overloaded);
-    detect_competition(now, sample);
-  } else if (!has_queue && !is_competing) {
-    raise_rate(now, sample, margin);
+    burst_.competition.handle_queue(now, sample, burst_.available_rate);
+  } else if (!has_queue) {
+    if (!is_competing) raise_rate(now, sample, margin);
+    burst_.competition.handle_empty_queue(burst_.available_rate);
   }
   if (is_competing) burst_.pacing_rate = burst_.available_rate = clamp_rate(burst_.min_rate);
-  if (!has_queue) {
-    burst_.expected_drain_s *= kDrainDecayFactor;
-    burst_.drain_base_rate =
-        std::lerp(burst_.available_rate, burst_.drain_base_rate, kDrainDecayFactor);
-  }
   const double recovery_share =
       to_seconds(sample.interval_duration) / to_seconds(kFairShareRecoveryTime);
   burst_.min_rate = std::min(burst_.min_rate * (1 + recovery_share), kFairShare * capacity_);
@@ -128,16 +114,18 @@ void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
 
 void RateController::reduce_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded) {
   const double delivery_rate = std::min(capacity_, compute_delivery_rate(sample, is_overloaded));
+  const double yield_weight =
+      std::min(to_seconds(sample.interval_duration) / to_seconds(kYieldTime), 1.0);
   const bool was_share_sent = sample.send_rate < (1 + kRateTolerance) * burst_.min_rate;
-  if (is_overloaded &&
-      ((was_share_sent && sample.loss.is_overflow) || delivery_rate < burst_.min_rate / 2)) {
-    burst_.min_rate = std::min(burst_.min_rate, clamp_rate((1 - kRateTolerance) * delivery_rate));
+  const double safe_rate =
+      std::min(burst_.min_rate, clamp_rate((1 - kRateTolerance) * delivery_rate));
+  if (is_overloaded && delivery_rate < kGrossOverloadShare * sample.send_rate) {
+    burst_.min_rate = safe_rate;
+  } else if (was_share_sent && sample.loss.is_overflow) {
+    burst_.min_rate = std::lerp(burst_.min_rate, safe_rate, yield_weight);
   }
   double& rate = burst_.available_rate;
-  const double weight =
-      is_overloaded || delivery_rate > rate
-          ? 1
-          : std::min(to_seconds(sample.interval_duration) / to_seconds(kYieldTime), 1.0);
+  const double weight = is_overloaded || delivery_rate > rate ? 1 : yield_weight;
   rate = clamp_rate(std::max(std::lerp(rate, delivery_rate, weight), burst_.min_rate));
 
   // Draining faster than the feedback arrives would leave the uplink idle afterwards.
@@ -149,20 +137,6 @@ void RateController::reduce_rate(TimePoint now, const UplinkSample& sample, bool
   burst_.excess_start_time.reset();
 }
 
-void RateController::detect_competition(TimePoint now, const UplinkSample& sample) {
-  if (sample.queue_growth > kRateTolerance * sample.duration) {
-    burst_.drain_base_rate = burst_.available_rate;
-  }
-  burst_.queue_growth_s.add_sample(to_seconds(sample.queue_growth));
-  burst_.expected_drain_s += std::max(1 - sample.send_rate / burst_.drain_base_rate, 0.0) *
-                             to_seconds(sample.interval_duration);
-  if (now < burst_.competition_end_time ||
-      (burst_.queue_growth_s.get_value() >= 0 &&
-       burst_.expected_drain_s > 2 * to_seconds(sample.queue_delay) + kDrainMarginSeconds)) {
-    burst_.competition_end_time = now + kCompetitionTime;
-  }
-}
-
 void RateController::raise_rate(TimePoint now, const UplinkSample& sample, Duration margin) {
   std::optional<TimePoint>& start_time = burst_.excess_start_time;
   // A short queue drops the excess instead of delaying it.
@@ -171,7 +145,7 @@ void RateController::raise_rate(TimePoint now, const UplinkSample& sample, Durat
     start_time.reset();
   }
   if (!start_time) start_time = now;
-  if (!is_pacer_limited(sample)) start_time = std::max(*start_time, sample.end_time);
+  if (!sample.is_pacer_limited()) start_time = std::max(*start_time, sample.end_time);
   // An excess that the uplink did not deliver would have formed a visible queue by now.
   if ((sample.end_time - *start_time - sample.duration) * burst_.excess_share >
       sample.noise + 2 * margin) {

@@ -1,40 +1,10 @@
 // Node-wide congestion control. Rates are wire bytes per second.
 #pragma once
 
-#include "transport/delay_estimator.h"
+#include "transport/competition_detector.h"
 #include "transport/sent_packet.h"
 
 namespace blockrelay {
-
-/// With this many links, one peer's false feedback changes no node-wide decision.
-constexpr std::size_t kQuorumLinkCount = 3;
-/// Exceeds any usable RTT plus its queues. A longer time would merge more bursts into one.
-constexpr Duration kFeedbackTimeout = 1s;
-
-struct UplinkLoss {
-  /// The share of lost packets beyond what random loss could explain.
-  double share = 0;
-  /// Most links have lost so many packets that the uplink must have dropped them.
-  bool is_overflow = false;
-};
-
-/// The feedback for the packets that the node sent on all links during duration, up to end_time.
-/// Consecutive samples overlap, and their ends are interval_duration apart.
-struct UplinkSample {
-  TimePoint end_time;
-  Duration duration{};
-  Duration interval_duration{};
-  Duration burst_age{};
-  double send_rate = 0;
-  /// send_rate relative to the pacing rate.
-  double pacer_utilization = 0;
-  /// The queue that has persisted near end_time, and the change of the queue during the sample.
-  Duration queue_delay{};
-  Duration queue_growth{};
-  /// Either of those can reach this value without any queue.
-  Duration noise{};
-  UplinkLoss loss;
-};
 
 /// Keeps three rates, each with its own evidence and lifetime:
 /// - The capacity is the uplink's own rate. Only a probe lowers it, so other traffic, jitter and
@@ -43,8 +13,8 @@ struct UplinkSample {
 ///   delivery rate, but not below a fair share of the capacity unless even that is not delivered.
 ///   Without a queue it grows. Each burst starts at the capacity, so no block slows the next.
 /// - The pacing rate is below the available rate while a queue drains, and otherwise above it.
-/// A queue that does not drain is being refilled by a flow that takes whatever the node leaves. The
-/// node then keeps to its fair share. Rationale: TCP needs seconds without loss to claim the rest.
+/// Beside a competing flow a long transfer keeps to its fair share. Rationale: TCP needs seconds
+/// without loss to claim the rest.
 class RateController {
  public:
   explicit RateController(std::optional<double> max_rate);
@@ -74,16 +44,12 @@ class RateController {
     /// The share by which the pacing rate exceeds the available rate, and since when it has.
     double excess_share = 0;
     std::optional<TimePoint> excess_start_time;
-    /// The available rate when the present queue formed, and what should have drained since.
-    double drain_base_rate = 0;
-    double expected_drain_s = 0;
-    RunningMean<8> queue_growth_s;
-    TimePoint competition_end_time = kDistantPast;
+    CompetitionDetector competition;
     bool has_sample = false;
   };
 
   void reduce_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded);
-  void detect_competition(TimePoint now, const UplinkSample& sample);
+
   void raise_rate(TimePoint now, const UplinkSample& sample, Duration margin);
 
   double max_rate_;

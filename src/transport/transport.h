@@ -96,10 +96,8 @@ class Transport {
 
   // Called by the protocol. set_listener precedes add_link; other functions require an added link.
   virtual void set_listener(TransportListener& listener) = 0;
-  virtual void add_link(TimePoint now, LinkId link_id) { add_link(now, link_id, {}); }
-  virtual void add_link(TimePoint now, LinkId link_id, const LinkProperties&) {
-    add_link(now, link_id);
-  }
+  virtual void add_link(TimePoint now, LinkId link_id, const LinkProperties& properties) = 0;
+  void add_link(TimePoint now, LinkId link_id) { add_link(now, link_id, {}); }
   virtual void remove_link(LinkId link_id) = 0;
   virtual void send_message(LinkId link_id, Channel channel, SharedBytes message) = 0;
   /// Returns the unsent and unacknowledged bytes, from which callers derive backpressure.

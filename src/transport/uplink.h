@@ -18,7 +18,7 @@ class Uplink {
       prober.add_packet(packet);
       if (pacer.get_release_time() > packet.send_time + kMaxWaitAfterTrain) return;
     }
-    pacer.add_packet(packet.send_time, get_transmission_time(packet.wire_bytes));
+    pacer.add_packet(packet.send_time, packet.wire_bytes, controller.get_pacing_rate());
   }
 
   /// Returns the earliest time of the next packet.

@@ -199,11 +199,12 @@ UplinkLoss UplinkMonitor::measure_loss(std::size_t first_index) const {
     outcome_count -= outcome_counts[worst_index];
     lost_count -= lost_counts[worst_index];
   }
-  // The second term is the uncertainty of the first.
-  const double random_share =
-      2 * idle_loss_rate_.get_value() + 1.0 / std::max(idle_loss_rate_.get_count(), 16U);
-  return {.share = std::max(lost_count / outcome_count - random_share, 0.0),
-          .is_overflow = select_lower_tercile(shares) > kMinOverflowShare + random_share};
+  const double random_share = 2 * idle_loss_rate_.get_value();
+  const double uncertainty = 1.0 / std::max(idle_loss_rate_.get_count(), 16U);
+  return {
+      .share = std::max(lost_count / outcome_count - random_share, 0.0),
+      .uncertainty = uncertainty,
+      .is_overflow = select_lower_tercile(shares) > kMinOverflowShare + random_share + uncertainty};
 }
 
 Duration UplinkMonitor::get_noise() const {

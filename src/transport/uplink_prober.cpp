@@ -65,6 +65,8 @@ std::optional<UplinkProber::TrainPacket> UplinkProber::poll_train_packet(
     TimePoint now, const LinkSet& responsive_links) {
   if (!is_probing_ && samples_.available_link_count < kSufficientLinkCount &&
       2 * responsive_links.count() >= 3 * samples_.available_link_count) {
+    // One or two links can agree by chance.
+    if (samples_.available_link_count < kQuorumLinkCount) result_error_.reset();
     start_probe();
   }
   if (is_probing_ && !train_ && responsive_links.any()) start_train(now, responsive_links);
@@ -152,7 +154,8 @@ void UplinkProber::add_samples() {
   may_have_policer_ =
       packet_count > kMinPacketsPerLink &&
       std::abs(previous_count / static_cast<double>(packet_count) - 1) < kMaxRefillDeviation;
-  if (packet_count > 0 &&
+  // Among the first few packets of a link, reordering resembles an overflow.
+  if (packet_count > 0 && train_length_ > kMinPacketsPerLink &&
       train_length_ - packet_count > std::min(train_length_ / 4, kMaxRandomTailLossCount)) {
     queue_packet_count_ = packet_count;
     if (train_->sent_count > train_length_) add_refill_sample(packet_count);
@@ -194,7 +197,7 @@ void UplinkProber::finish_train() {
   const bool exceeds_limit =
       span_bytes / std::max(fit_s, kMinFitSeconds) > 2 * controller_.clamp_rate(rate);
   const bool do_fits_agree = exceeds_limit || deviation < kMaxDeviationPerFit * fit_count;
-  const bool is_confirmed = do_fits_agree && samples_.train_count > 1;
+  const bool is_confirmed = do_fits_agree && samples_.train_count > 1 && fit_count > 1;
   if (!result_error_) {
     // Noise can make a short train appear arbitrarily slow, which would delay acknowledgements.
     const double provisional_rate = span_bytes / std::max(fit_s, kMinFitSeconds);
@@ -211,7 +214,9 @@ void UplinkProber::finish_train() {
         (samples_.refill_rates.empty() || samples_.refill_rates.back() < kMaxPolicedShare * rate)));
   if (needs_refill_train_ && !samples_.refill_rates.empty()) {
     const Estimate refill = summarize_values(samples_.refill_rates);
-    if (!result_error_) controller_.set_capacity(refill.median);
+    if (!result_error_ && *queue_packet_count_ > 2 * kMinPacketsPerLink) {
+      controller_.set_capacity(refill.median);
+    }
     if (samples_.refill_rates.size() >= kQuorumLinkCount &&
         refill.deviation < kMaxRefillDeviation * refill.median) {
       return finish_probe(refill.median, refill.deviation / refill.median);
@@ -243,9 +248,11 @@ void UplinkProber::finish_train() {
 
 void UplinkProber::finish_probe(double rate, double relative_error) {
   is_probing_ = false;
-  const double change = std::abs(controller_.get_capacity() / controller_.clamp_rate(rate) - 1);
+  const double change =
+      std::abs(std::log(controller_.get_capacity() / controller_.clamp_rate(rate)));
   // A noisy result replaces a better one only if it contradicts it.
-  if (result_error_ && relative_error > *result_error_ && change < 4 * relative_error) {
+  if (result_error_ && relative_error > *result_error_ &&
+      change < std::log(1 + 4 * relative_error)) {
     return controller_.confirm_capacity();
   }
   if (change > kMaxProbeError && relative_error < kMaxProbeError / 4) repeat_interval_ = {};

@@ -14,7 +14,9 @@ class TransportDecorator : public Transport, protected TransportListener {
     listener_ = &listener;
     inner_->set_listener(*this);
   }
-  void add_link(TimePoint now, LinkId link_id) override { inner_->add_link(now, link_id); }
+  void add_link(TimePoint now, LinkId link_id, const LinkProperties& properties) override {
+    inner_->add_link(now, link_id, properties);
+  }
   void remove_link(LinkId link_id) override { inner_->remove_link(link_id); }
   void send_message(LinkId link_id, Channel channel, SharedBytes message) override {
     inner_->send_message(link_id, channel, std::move(message));
@@ -37,6 +39,7 @@ class TransportDecorator : public Transport, protected TransportListener {
     return inner_->poll_packet(now, packet);
   }
   TimePoint get_next_deadline() const override { return inner_->get_next_deadline(); }
+  void handle_backpressure(TimePoint now) override { inner_->handle_backpressure(now); }
 
  protected:
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override {

@@ -128,9 +128,9 @@ TEST(CongestionControl, SharesTheUplinkWithAnAimdFlow) {
 }
 
 TEST(CongestionControl, SharesALongTransferWithCubic) {
-  for (const Duration queue_capacity : {20ms, 200ms}) {
+  for (const Duration queue_capacity : {5ms, 20ms, 200ms}) {
     StarNetwork network({.uplink_mbps = 50, .queue_capacity = queue_capacity, .tcp_flow_count = 1});
-    network.advance_time(4s);
+    network.advance_time(30s);
     const TransferResult result = measure_steady_transfer(network, LinkSet().set(0), 30s);
     EXPECT_NEAR(result.competitor_mbps / 50, 0.5, 0.15);
     EXPECT_GT(result.delivered_mbps / 50, 0.35);

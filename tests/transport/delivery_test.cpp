@@ -144,6 +144,22 @@ TEST(Delivery, DividesAFifthOfAContendedUplinkAmongBulkLinks) {
   EXPECT_NEAR(transport.get_unsent_bytes(2, Channel::kBulk), 4 * kMaxMessageBytes - 470e3, 20e3);
 }
 
+TEST(Delivery, SendsBulkPacketsInRunsPerLink) {
+  StarNetwork network({.uplink_mbps = 500, .rtts = {20ms, 20ms, 20ms}});
+  network.advance_time(2200ms);
+  Transport& transport = *network.get_sender().transport;
+  for (const LinkId link_id : {0, 1, 2}) {
+    transport.send_message(link_id, Channel::kBulk, share_bytes(Bytes(kMaxMessageBytes)));
+  }
+  std::vector<LinkId> link_ids;
+  for (OutgoingPacket packet; transport.poll_packet(network.get_time(), packet);) {
+    link_ids.push_back(packet.link_id);
+  }
+  const std::size_t run_count = std::unique(link_ids.begin(), link_ids.end()) - link_ids.begin();
+  EXPECT_GE(run_count, 3);
+  EXPECT_GE(link_ids.size(), 6 * run_count);
+}
+
 TEST(Delivery, SendsOnePacketPerSecondOnEachOfEightIdleLinks) {
   StarNetwork network({.rtts = std::vector<Duration>(8, 80ms)});
   network.advance_time(5s);

@@ -76,7 +76,7 @@ TEST(NetworkModel, BurstsKeepTheLossRate) {
 
 TEST(NetworkModel, DuplicatesHaveTheirOwnJitter) {
   NetworkConfig config = create_model_config();
-  config.jitter = 6ms;
+  config.nodes[0].jitter = 6ms;
   config.duplication_rate = 1;
   NetworkModel model(config);
   Duration total_difference{};

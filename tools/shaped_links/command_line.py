@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import logging
 import signal
 import subprocess
 import sys
@@ -77,6 +78,7 @@ def prepare_plan(options: argparse.Namespace) -> None:
 
 def main(description: str) -> None:
     options = parse_arguments(description)
+    logging.disable(logging.WARNING)  # The client would report the end of the node.
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # The exception removes the shaper.
     try:
         if options.command == "prepare":

@@ -132,4 +132,5 @@ def run_host(host: Host) -> dict[str, Any]:
             f"{peer_count} peers have connected",
             TIMEOUT_S,
         )
-        return {"index": host.index, "blocks": run_blocks(host, directory, clock_offset_s)}
+        blocks = run_blocks(host, directory, clock_offset_s)
+    return {"index": host.index, "blocks": blocks}
