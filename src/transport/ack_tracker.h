@@ -21,6 +21,8 @@ class AckTracker {
                                 Duration min_rtt);
   /// Appends an acknowledgement to output, unless none exists or it would exceed max_bytes.
   [[nodiscard]] bool write_ack(TimePoint now, std::size_t max_bytes, Bytes& output);
+  /// Returns the largest received packet number plus 1.
+  std::uint64_t get_end_number() const { return ranges_.empty() ? 0 : ranges_.back().end; }
   /// Returns kNoDeadline unless the peer is waiting for an acknowledgement.
   TimePoint get_ack_deadline() const { return ack_deadline_; }
 

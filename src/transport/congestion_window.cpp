@@ -20,6 +20,10 @@ constexpr Duration kReductionLifetime = 1s;
 /// The window grows by 2% in the first RTT after a reduction, by 4% in the second, and so on.
 constexpr double kGrowthAcceleration = 0.02;
 constexpr Duration kMaxLinkBurstTime = 2ms;
+/// The excess over a reported downlink rate lets the peer notice that its downlink is faster.
+constexpr double kDownlinkRateFactor = 1.25;
+/// The peer repeats its report with each keepalive.
+constexpr Duration kDownlinkReportLifetime = 5s;
 
 }  // namespace
 
@@ -71,9 +75,17 @@ void CongestionWindow::reduce_window(TimePoint now, double factor, std::size_t m
   reduction_time_ = limit_time_ = now;
 }
 
+void CongestionWindow::set_downlink_rate(TimePoint now, double rate) {
+  max_rate_ = kDownlinkRateFactor * rate;
+  max_rate_expiry_time_ = rate > 0 ? now + kDownlinkReportLifetime : kDistantPast;
+}
+
 void CongestionWindow::add_packet(const SentPacket& packet, Duration rtt) {
-  if (window_bytes_ == kMaxWindowBytes) return;
-  const Duration interval = from_seconds(to_seconds(rtt) * packet.wire_bytes / window_bytes_);
+  const bool has_max_rate = packet.send_time < max_rate_expiry_time_;
+  if (window_bytes_ == kMaxWindowBytes && !has_max_rate) return;
+  const Duration interval =
+      from_seconds(packet.wire_bytes *
+                   std::max(to_seconds(rtt) / window_bytes_, has_max_rate ? 1 / max_rate_ : 0));
   // Urgent packets do not wait, so the limit keeps them from postponing data indefinitely.
   release_time_ =
       std::clamp(release_time_, packet.send_time - kMaxLinkBurstTime, packet.send_time + rtt) +

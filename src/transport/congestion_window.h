@@ -23,6 +23,8 @@ class CongestionWindow {
   };
 
   void handle_feedback(TimePoint now, const Feedback& feedback);
+  /// Takes the bytes per second that the peer reports for its downlink, or 0.
+  void set_downlink_rate(TimePoint now, double rate);
   /// Call about once per second.
   void expire_reduction(TimePoint now);
   /// Spreads a reduced window over the RTT, because a burst at the uplink's rate would overflow a
@@ -51,6 +53,8 @@ class CongestionWindow {
   /// When the window last limited the link.
   TimePoint limit_time_ = kDistantPast;
   TimePoint release_time_ = kDistantPast;
+  double max_rate_ = 0;
+  TimePoint max_rate_expiry_time_ = kDistantPast;
   Round round_;
 };
 

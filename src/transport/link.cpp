@@ -14,6 +14,8 @@ constexpr Duration kMaxRegularSilence = 1'250ms;
 constexpr Duration kFastKeepaliveInterval = 200ms;
 /// This many of a link's first keepalives become pings if that could confirm a lower RTT.
 constexpr unsigned kMaxRttPingCount = 4;
+/// Only a burst shows reordering, so this spans several block intervals.
+constexpr Duration kReorderingLifetime = 300s;
 constexpr std::array<std::uint8_t, kMaxDatagramBytes> kPaddingBytes{};
 
 std::size_t get_free_bytes(const OutgoingPacket& packet) {
@@ -32,8 +34,10 @@ void append_frame(const FrameHeader& header, ByteSpan head, SharedBytes tail,
 
 /// The packet must have only its header. One frame cannot fill it.
 void fill_with_padding(OutgoingPacket& packet) {
-  const std::size_t extra_bytes = get_free_bytes(packet) - 2 * get_frame_bytes({}) - kPaddingBytes.size();
-  append_frame({FrameType::kPadding, extra_bytes}, ByteSpan(kPaddingBytes).first(extra_bytes), {}, packet);
+  const std::size_t extra_bytes =
+      get_free_bytes(packet) - 2 * get_frame_bytes({}) - kPaddingBytes.size();
+  append_frame({FrameType::kPadding, extra_bytes}, ByteSpan(kPaddingBytes).first(extra_bytes), {},
+               packet);
   append_frame({FrameType::kPadding, kPaddingBytes.size()}, {}, {.bytes = kPaddingBytes}, packet);
 }
 
@@ -49,10 +53,11 @@ std::size_t get_input_cost(const FrameHeader& header) {
 }  // namespace
 
 TransportLink::TransportLink(TimePoint now, LinkId link_id, int wire_version, Uplink& uplink,
-                             TransportListener& listener)
+                             DownlinkMonitor& downlink, TransportListener& listener)
     : link_id_(link_id),
       wire_version_(wire_version),
       uplink_(uplink),
+      downlink_(downlink),
       listener_(listener),
       ack_tracker_(now) {
   statistics_.last_receive_time = now;
@@ -77,14 +82,24 @@ std::size_t TransportLink::handle_packet(TimePoint now, TimePoint arrival_time, 
   WireReader reader(packet);
   const PacketHeader header = read_packet_header(reader);
   count_received_packet(now, packet);
+  const std::uint64_t expected_number = ack_tracker_.get_end_number();
   if (!ack_tracker_.add_packet(arrival_time, header, statistics_.min_rtt)) return 1;
   if (header.has_ack) handle_ack(now, arrival_time, read_acknowledgement(reader));
   std::size_t cost = header.has_ack || reader.is_empty() ? 1 : 0;
+  bool has_padding = false;
   while (!reader.is_empty()) {
     const FrameHeader frame_header = read_frame_header(reader);
     handle_frame(now, frame_header, reader.read_bytes("frame_payload", frame_header.payload_bytes));
     cost += get_input_cost(frame_header);
+    has_padding |= frame_header.type == FrameType::kPadding;
   }
+  // Gaps say nothing about the downlink if they come from reordering, or from a train, which may
+  // overflow its sender's queue. The packet after a train's last loss is a small one.
+  if (header.packet_number < expected_number) last_reordering_time_ = now;
+  const bool is_gap_loss = !has_padding && 2 * packet.size() > kMaxPacketBytes &&
+                           now - last_reordering_time_ > kReorderingLifetime;
+  downlink_.add_packet(arrival_time, link_id_, packet.size() + kPacketOverheadBytes,
+                       is_gap_loss ? header.packet_number - expected_number : 0);
   return cost;
 }
 
@@ -107,6 +122,9 @@ void TransportLink::handle_ack(TimePoint now, TimePoint arrival_time, const Ackn
 void TransportLink::handle_frame(TimePoint now, const FrameHeader& header, ByteSpan payload) {
   if (header.type == FrameType::kDatagram) {
     listener_.handle_datagram(now, link_id_, payload);
+  } else if (header.type == FrameType::kDownlinkRate) {
+    window_.set_downlink_rate(
+        now, 1e3 * WireReader(payload).read_integer<std::uint32_t>("downlink_rate"));
   } else if (header.type == FrameType::kMtuFailure) {
     statistics_.is_unusable = true;
   } else if (is_fragment_type(header.type)) {
@@ -155,7 +173,8 @@ void TransportLink::handle_packet_outcome(TimePoint now, const SentPacket& packe
         .loss_rate = statistics_.loss_rate};
     if (outcome.delay) {
       feedback.path_queue_delay =
-          outcome.delay->queue_delay - std::max(uplink_.monitor.get_common_delay(packet), jitter_.get_range());
+          outcome.delay->queue_delay -
+          std::max(uplink_.monitor.get_common_delay(packet), jitter_.get_range());
     }
     window_.handle_feedback(now, feedback);
   }
@@ -200,6 +219,9 @@ void TransportLink::handle_keepalive_timer(TimePoint now) {
   if (++keepalive_count_ <= kMaxRttPingCount &&
       loss_detector_.get_rtt_estimator().has_unconfirmed_claim()) {
     request_ping();
+  }
+  if (wire_version_ > kMinWireVersion) {
+    unsent_downlink_rate_ = downlink_.get_reported_rate(now, link_id_);
   }
   loss_detector_.expire_packets(now);
   window_.expire_reduction(now);
@@ -262,6 +284,12 @@ void TransportLink::start_due_packet(TimePoint now, OutgoingPacket& packet) {
     start_packet(now, kMaxPacketBytes, packet);
     fill_with_padding(packet);
     request_ping();  // Its acknowledgement reveals the loss of the probe.
+  } else if (const auto rate = std::exchange(unsent_downlink_rate_, {})) {
+    const auto kilobytes_per_second = static_cast<std::uint32_t>(*rate / 1e3);
+    const FrameHeader header{FrameType::kDownlinkRate, sizeof kilobytes_per_second};
+    start_packet(now, get_frame_bytes(header), packet);
+    append_frame(header, std::bit_cast<std::array<std::uint8_t, 4>>(kilobytes_per_second), {},
+                 packet);
   } else {
     start_packet(now, 0, packet);
   }

@@ -3,6 +3,7 @@
 
 #include "transport/ack_tracker.h"
 #include "transport/congestion_window.h"
+#include "transport/downlink_monitor.h"
 #include "transport/loss_detector.h"
 #include "transport/message_channel.h"
 #include "transport/mtu_validator.h"
@@ -15,7 +16,7 @@ namespace blockrelay {
 class TransportLink final : private OutcomeListener {
  public:
   TransportLink(TimePoint now, LinkId link_id, int wire_version, Uplink& uplink,
-                TransportListener& listener);
+                DownlinkMonitor& downlink, TransportListener& listener);
   TransportLink(const TransportLink&) = delete;
 
   void add_message(Channel channel, SharedBytes message);
@@ -41,10 +42,10 @@ class TransportLink final : private OutcomeListener {
   /// Returns the packet's wire bytes.
   std::size_t finish_packet(TimePoint now, OutgoingPacket& packet);
 
-  /// Returns true if an acknowledgement, a ping, a keepalive or an MTU probe or failure is due.
+  /// Returns true if an acknowledgement, a ping, a keepalive, an MTU probe or a report is due.
   bool is_packet_due(TimePoint now) const {
     return requested_policy_ != AckPolicy::kNone || get_due_time() <= now ||
-           mtu_failure_state_ == MtuFailureState::kUnsent;
+           unsent_downlink_rate_ || mtu_failure_state_ == MtuFailureState::kUnsent;
   }
   /// Returns false while several consecutive pings are unanswered.
   bool is_responsive() const { return timeout_count_ < kUnresponsiveTimeoutCount; }
@@ -87,6 +88,7 @@ class TransportLink final : private OutcomeListener {
   LinkId link_id_;
   int wire_version_;
   Uplink& uplink_;
+  DownlinkMonitor& downlink_;
   TransportListener& listener_;
   LinkStatistics statistics_;
   /// The least policy of the next packet.
@@ -95,6 +97,8 @@ class TransportLink final : private OutcomeListener {
   PacketHeader header_;
   bool is_train_packet_ = false;
   MtuFailureState mtu_failure_state_ = MtuFailureState::kNone;
+  std::optional<double> unsent_downlink_rate_;
+  TimePoint last_reordering_time_ = kDistantPast;
   unsigned timeout_count_ = 0;
   std::uint64_t keepalive_count_ = 0;
   TimePoint ack_timeout_deadline_ = kNoDeadline;

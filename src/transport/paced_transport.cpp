@@ -34,7 +34,7 @@ class PacedTransport final : public Transport {
     BLOCKRELAY_CHECK(listener_ != nullptr);
     now_ = now;
     links_.emplace(link_id, std::make_unique<TransportLink>(now, link_id, properties.wire_version,
-                                                            uplink_, *listener_));
+                                                            uplink_, downlink_, *listener_));
     shares_.add_link(now, link_id, properties.subnet_id);
     if (open_links_.none()) keepalive_deadline_ = now + kMaxKeepaliveInterval;
     timer_deadline_ = std::min(timer_deadline_, keepalive_deadline_);
@@ -51,6 +51,7 @@ class PacedTransport final : public Transport {
     uplink_.monitor.set_responsive_link_count(responsive_links_.count());
     uplink_.prober.remove_link(link_id);
     shares_.remove_link(link_id);
+    downlink_.remove_link(link_id);
     links_.erase(link_id);
   }
 
@@ -87,8 +88,7 @@ class PacedTransport final : public Transport {
     is_waiting_for_pacer_ = now < uplink_.get_release_time();
     if (is_waiting_for_pacer_) return false;
     if (uplink_.pacer.has_stalled(now) && !uplink_.prober.is_sending_train()) {
-      uplink_.monitor.record_stall();
-      last_stall_time_ = now;
+      uplink_.monitor.record_stall(now);
     }
     if (timer_deadline_ <= now) run_timers();
     shares_.refill_budgets(now);
@@ -152,7 +152,7 @@ class PacedTransport final : public Transport {
       uplink_.prober.expire_train(now_);
       const TimePoint burst_start_time =
           uplink_.monitor.get_burst_start_time().value_or(kDistantPast);
-      if (now_ - std::max(burst_start_time, last_stall_time_) >= kProbeDelay) {
+      if (now_ - std::max(burst_start_time, uplink_.monitor.get_last_stall_time()) >= kProbeDelay) {
         uplink_.prober.repeat_probe_if_needed(now_);
       }
     }
@@ -299,7 +299,6 @@ class PacedTransport final : public Transport {
   /// At most the earliest deadline of any link.
   TimePoint timer_deadline_ = kNoDeadline;
   TimePoint keepalive_deadline_ = kNoDeadline;
-  TimePoint last_stall_time_ = kDistantPast;
   bool is_waiting_for_pacer_ = false;
   LinkMap<std::unique_ptr<TransportLink>> links_;
   LinkSet open_links_;
@@ -319,6 +318,7 @@ class PacedTransport final : public Transport {
   OutgoingDatagram datagram_;
   bool has_datagram_ = false;
   FairShares shares_;
+  DownlinkMonitor downlink_;
   Uplink uplink_;
 };
 

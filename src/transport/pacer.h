@@ -18,10 +18,11 @@ class Pacer {
   /// Returns true if the process has not run for so long that the last packets may have left late.
   bool has_stalled(TimePoint now) const { return !is_idle_ && now - drain_time_ > kStallLateness; }
 
-  void add_packet(TimePoint now, std::size_t wire_bytes, double rate) {
+  /// After a loss the quantum is minimal, because the queue may hold only a packet or two.
+  void add_packet(TimePoint now, std::size_t wire_bytes, double rate, bool has_recent_loss) {
     const Duration transmission_time = from_seconds(static_cast<double>(wire_bytes) / rate);
-    const Duration quantum =
-        std::clamp(from_seconds(kQuantumBytes / rate), kMinQuantum, kMaxQuantum);
+    const Duration quantum = std::clamp(from_seconds(kQuantumBytes / rate), kMinQuantum,
+                                        has_recent_loss ? kMinQuantum : kMaxQuantum);
     drain_time_ = std::max(drain_time_, is_idle_ ? now : now - kMaxLateness) + transmission_time;
     is_idle_ = false;
     if (drain_time_ >= now + kLeadTime + quantum) release_time_ = drain_time_ - kLeadTime;

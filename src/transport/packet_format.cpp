@@ -99,8 +99,8 @@ FrameHeader read_frame_header(WireReader& reader) {
                      .is_message_end = (bits & kMessageEndFlag) != 0};
   if (is_fragment_type(header.type)) {
     header.sequence_number = reader.read_varint("sequence_number", kMaxWireNumber);
-  } else if (header.type == FrameType::kPadding && header.is_message_end) {
-    header.type = FrameType::kMtuFailure;
+  } else if (header.is_message_end) {
+    header.type = static_cast<FrameType>(bits & (kFrameTypeMask | kMessageEndFlag));
   }
   return header;
 }

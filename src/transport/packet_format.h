@@ -47,12 +47,14 @@ struct Acknowledgement {
 };
 
 /// The fragment types have the values of their Channel.
+/// kDownlinkRate has a u32: its sender's downlink rate in kB/s, or 0 if that is unknown.
 /// kMtuFailure has no payload, and says that its sender's full-size packets do not arrive.
 enum class FrameType : std::uint8_t {
   kControlFragment,
   kBulkFragment,
   kDatagram,
   kPadding,
+  kDownlinkRate = 6,
   kMtuFailure = 7
 };
 

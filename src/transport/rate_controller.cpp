@@ -44,6 +44,12 @@ double compute_delivery_rate(const UplinkSample& sample, bool is_overloaded) {
          to_seconds(sample.duration) / to_seconds(delivery_time);
 }
 
+/// Delay alone is no proof, because a stall anywhere on the path causes it too.
+bool is_grossly_overloaded(const UplinkSample& sample) {
+  return sample.loss.is_overflow &&
+         compute_delivery_rate(sample, true) < kGrossOverloadShare * sample.send_rate;
+}
+
 }  // namespace
 
 RateController::RateController(std::optional<double> max_rate)
@@ -92,8 +98,7 @@ void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
   const bool is_block_burst = sample.burst_age < kBlockBurstTime;
   burst_.competition.handle_loss(now, sample, probed_capacity_);
   const bool is_competing = !is_block_burst && burst_.competition.has_competitor(now);
-  if (is_congested && is_block_burst &&
-      compute_delivery_rate(sample, is_overloaded) > kGrossOverloadShare * sample.send_rate) {
+  if (is_congested && is_block_burst && !is_grossly_overloaded(sample)) {
     needs_probe_ |= is_overloaded;
     burst_.pacing_rate = clamp_rate(burst_.available_rate * (is_overloaded ? 1 : kMaxDrainGain));
     burst_.excess_start_time.reset();
@@ -119,7 +124,7 @@ void RateController::reduce_rate(TimePoint now, const UplinkSample& sample, bool
   const bool was_share_sent = sample.send_rate < (1 + kRateTolerance) * burst_.min_rate;
   const double safe_rate =
       std::min(burst_.min_rate, clamp_rate((1 - kRateTolerance) * delivery_rate));
-  if (is_overloaded && delivery_rate < kGrossOverloadShare * sample.send_rate) {
+  if (is_grossly_overloaded(sample)) {
     burst_.min_rate = safe_rate;
   } else if (was_share_sent && sample.loss.is_overflow) {
     burst_.min_rate = std::lerp(burst_.min_rate, safe_rate, yield_weight);

@@ -18,7 +18,8 @@ class Uplink {
       prober.add_packet(packet);
       if (pacer.get_release_time() > packet.send_time + kMaxWaitAfterTrain) return;
     }
-    pacer.add_packet(packet.send_time, packet.wire_bytes, controller.get_pacing_rate());
+    pacer.add_packet(packet.send_time, packet.wire_bytes, controller.get_pacing_rate(),
+                     has_recent_loss());
   }
 
   /// Returns the earliest time of the next packet.

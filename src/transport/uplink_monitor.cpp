@@ -170,7 +170,9 @@ void UplinkMonitor::report_sample(TimePoint now) {
   sample.send_rate = sent_bytes / to_seconds(sample.duration);
   sample.pacer_utilization = sent_bytes / paced_bytes;
   sample.loss = measure_loss(reported_count_ - count);
-  controller_.handle_sample(now, sample);
+  if (sample.loss.is_overflow || now - last_stall_time_ > kFeedbackTimeout) {
+    controller_.handle_sample(now, sample);
+  }
 }
 
 UplinkLoss UplinkMonitor::measure_loss(std::size_t first_index) const {

@@ -21,9 +21,13 @@ class UplinkMonitor {
   void set_responsive_link_count(std::size_t link_count);
   /// Sets the measurement_number of packet.
   void add_packet(LinkId link_id, SentPacket& packet);
-  /// Withholds the current interval from the controller, because a stall of this process delays the
-  /// packets of all links, as a queue would.
-  void record_stall() { intervals_.back().is_disturbed = true; }
+  /// Withholds the current interval from the controller, and for kFeedbackTimeout every sample
+  /// without overflow. Rationale: an overloaded host delays all links' packets, as a queue would.
+  void record_stall(TimePoint now) {
+    intervals_.back().is_disturbed = true;
+    last_stall_time_ = now;
+  }
+  TimePoint get_last_stall_time() const { return last_stall_time_; }
   void handle_outcome(LinkId link_id, const SentPacket& packet, const PacketOutcome& outcome);
   /// Evaluates the intervals whose feedback is sufficient or overdue.
   void report_intervals(TimePoint now);
@@ -87,6 +91,7 @@ class UplinkMonitor {
   RecentMinimum min_burst_delay_;
   Duration latest_delay_{};
   std::optional<TimePoint> burst_start_time_;
+  TimePoint last_stall_time_ = kDistantPast;
   TimePoint last_busy_time_ = kDistantPast;
 };
 

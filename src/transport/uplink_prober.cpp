@@ -39,6 +39,8 @@ constexpr double kMaxRefillDeviation = 0.12;
 constexpr double kMaxPolicedShare = 0.25;
 constexpr Duration kMinRefillPause = 1ms;
 constexpr Duration kMaxRefillPause = 80ms;
+/// The proven rate includes jitter and stalls, which rarely last twice as long as the train.
+constexpr double kMaxProvenRateFactor = 3;
 /// These bound the cost of a probe whose fits never agree.
 constexpr std::size_t kMaxTrainsPerLength = 8;
 constexpr std::size_t kMaxPacketsPerProbe = 5 * kMaxTrainLength;
@@ -66,7 +68,9 @@ std::optional<UplinkProber::TrainPacket> UplinkProber::poll_train_packet(
   if (!is_probing_ && samples_.available_link_count < kSufficientLinkCount &&
       2 * responsive_links.count() >= 3 * samples_.available_link_count) {
     // One or two links can agree by chance.
-    if (samples_.available_link_count < kQuorumLinkCount) result_error_.reset();
+    if (samples_.available_link_count < kQuorumLinkCount && !may_have_policer_) {
+      result_error_.reset();
+    }
     start_probe();
   }
   if (is_probing_ && !train_ && responsive_links.any()) start_train(now, responsive_links);
@@ -82,6 +86,7 @@ void UplinkProber::start_probe() {
   is_probing_ = true;
   needs_refill_train_ = false;
   sent_packet_count_ = 0;
+  proven_rate_ = 0;
   samples_ = {};
 }
 
@@ -89,8 +94,10 @@ void UplinkProber::start_train(TimePoint now, const LinkSet& responsive_links) {
   if (samples_.train_count == 0) samples_.available_link_count = responsive_links.count();
   train_ =
       Train{.start_time = now, .pause = refill_pause_, .first_packet_number = next_packet_number_};
-  if (needs_refill_train_)
-    train_length_ = std::min(train_length_, 2 * std::max(*queue_packet_count_, kMinPacketsPerLink));
+  if (needs_refill_train_) {
+    train_length_ =
+        std::min(train_length_, 2 * std::max(queue_packet_count_.value_or(0), kMinPacketsPerLink));
+  }
   train_->packets.resize(train_length_ * (needs_refill_train_ ? 2 : 1));
   sent_packet_count_ += train_length_;
   const std::size_t link_count =
@@ -110,6 +117,7 @@ void UplinkProber::handle_outcome(const SentPacket& packet, const PacketOutcome&
   result.is_delivered = !outcome.is_lost;
   if (outcome.delay) {
     result.arrival_time = packet.send_time.time_since_epoch() + outcome.delay->one_way_delay;
+    result.departure_delay = packet.send_time - train_->start_time + outcome.delay->queue_delay;
   }
   if (++train_->outcome_count == train_->packets.size()) finish_train();
 }
@@ -162,11 +170,15 @@ void UplinkProber::add_samples() {
   }
   ++samples_.train_count;
   const std::size_t link_count = train_->link_indexes.size();
+  std::vector<double> proven_rates(link_count);
   for (std::size_t first_index = 0; first_index < link_count; ++first_index) {
     std::vector<TrainPoint> points;
     for (std::size_t index = first_index; index < packet_count; index += link_count) {
       if (const auto& time = train_->packets[index].arrival_time) {
         points.push_back({static_cast<double>(index * kMaxWireBytes), to_seconds(*time)});
+        const double delay_s =
+            std::max(to_seconds(train_->packets[index].departure_delay), kCheapFitSeconds);
+        proven_rates[first_index] = points.back().offset_bytes / delay_s;
       }
     }
     if (const std::optional<TrainFit> fit = fit_train(points)) {
@@ -176,6 +188,69 @@ void UplinkProber::add_samples() {
       samples_.links.set(static_cast<LinkId>(train_->link_indexes[first_index]));
     }
   }
+  if (link_count >= std::min(samples_.available_link_count, kQuorumLinkCount)) {
+    proven_rate_ = std::max(proven_rate_, select_lower_median(proven_rates));
+  }
+}
+
+UplinkProber::Summary UplinkProber::summarize_fits() {
+  const Estimate slope = summarize_values(samples_.seconds_per_byte);
+  Summary fits{.span_bytes = select_lower_median(samples_.span_bytes),
+               .residual_s = select_lower_median(samples_.residuals_s)};
+  fits.duration_s = std::max(slope.median * fits.span_bytes, kTimestampResolutionSeconds);
+  fits.rate = fits.span_bytes / fits.duration_s;
+  fits.provisional_rate = fits.span_bytes / std::max(fits.duration_s, kMinFitSeconds);
+  fits.deviation = slope.deviation * fits.rate;
+  fits.exceeds_limit = fits.provisional_rate > 2 * controller_.clamp_rate(fits.rate);
+  const auto fit_count = static_cast<double>(samples_.seconds_per_byte.size());
+  fits.do_agree = fits.exceeds_limit || fits.deviation < kMaxDeviationPerFit * fit_count;
+  return fits;
+}
+
+bool UplinkProber::apply_refill_rates(const Summary& fits) {
+  const std::vector<double>& rates = samples_.refill_rates;
+  // Behind a policer the fits agree, on the rate of the local network or of the peers' downlinks.
+  const bool may_be_policed = may_have_policer_ && fits.duration_s < kCheapFitSeconds &&
+                              (rates.empty() || rates.back() < kMaxPolicedShare * fits.rate);
+  needs_refill_train_ =
+      queue_packet_count_ && !fits.exceeds_limit && (!fits.do_agree || may_be_policed);
+  if (!needs_refill_train_ || rates.empty()) return false;
+  const Estimate refill = summarize_values(rates);
+  if (!result_error_ && queue_packet_count_ > 2 * kMinPacketsPerLink) {
+    controller_.set_capacity(refill.median);
+  }
+  const double error = refill.deviation / refill.median;
+  if (rates.size() < kQuorumLinkCount || error >= kMaxRefillDeviation) return false;
+  finish_probe(refill.median, error);
+  return true;
+}
+
+bool UplinkProber::lengthen_trains(const Summary& fits) {
+  // Fits that are mostly noise overstate the train's duration.
+  const bool can_grow = !queue_packet_count_ && !fits.exceeds_limit &&
+                        train_length_ < kMaxTrainLength &&
+                        (fits.duration_s < kMaxFitSeconds || fits.deviation > kMaxProbeError);
+  const double min_fit_s =
+      std::max(train_length_ < kMaxCheapTrainLength ? kCheapFitSeconds : kMinFitSeconds,
+               kMinFitResidualRatio * fits.residual_s);
+  if (!can_grow || (fits.do_agree && fits.duration_s >= min_fit_s)) return false;
+  const bool is_far_too_short =
+      fits.duration_s < kMinFitSeconds || fits.deviation > 2 * kMaxProbeError;
+  train_length_ = std::min(train_length_ * (is_far_too_short ? 4 : 2), kMaxTrainLength);
+  samples_ = {};
+  return true;
+}
+
+double UplinkProber::compute_final_rate(const Summary& fits) const {
+  // Other traffic hides a policer, so a short fit may lower an earlier result but not raise it.
+  if (queue_packet_count_ && fits.duration_s < kMinFitSeconds && result_error_) {
+    return std::min(fits.rate, controller_.get_capacity());
+  }
+  // Stalls of either host make a fit arbitrary, whereas they only lower the proven rate.
+  const bool is_noise =
+      fits.deviation > 2 * kMaxProbeError || 2 * fits.residual_s > fits.duration_s;
+  if (!is_noise || proven_rate_ == 0) return fits.rate;
+  return std::clamp(fits.rate, proven_rate_, kMaxProvenRateFactor * proven_rate_);
 }
 
 void UplinkProber::finish_train() {
@@ -187,62 +262,22 @@ void UplinkProber::finish_train() {
     is_probing_ = !is_last_train;
     return;
   }
-  const double span_bytes = select_lower_median(samples_.span_bytes);
-  const Estimate fit = summarize_values(samples_.seconds_per_byte);
-  const double fit_s = std::max(fit.median * span_bytes, kTimestampResolutionSeconds);
-  const double rate = span_bytes / fit_s;
-  const double deviation = fit.deviation * rate;
-  const auto fit_count = static_cast<double>(samples_.seconds_per_byte.size());
-  // Above the upload limit, the exact rate does not matter.
-  const bool exceeds_limit =
-      span_bytes / std::max(fit_s, kMinFitSeconds) > 2 * controller_.clamp_rate(rate);
-  const bool do_fits_agree = exceeds_limit || deviation < kMaxDeviationPerFit * fit_count;
-  const bool is_confirmed = do_fits_agree && samples_.train_count > 1 && fit_count > 1;
-  if (!result_error_) {
+  const Summary fits = summarize_fits();
+  const bool is_confirmed = fits.do_agree && samples_.seconds_per_byte.size() > 1;
+  if (!result_error_ && samples_.refill_rates.empty()) {
     // Noise can make a short train appear arbitrarily slow, which would delay acknowledgements.
-    const double provisional_rate = span_bytes / std::max(fit_s, kMinFitSeconds);
-    const bool may_fall = do_fits_agree && fit_count > 1;
-    controller_.set_capacity(
-        std::max(provisional_rate, may_fall ? 0 : controller_.get_capacity() / 2));
+    const double min_rate =
+        is_confirmed ? 0 : std::max(controller_.get_capacity() / 2, proven_rate_);
+    controller_.set_capacity(std::max(fits.provisional_rate, min_rate));
   }
-
-  // Behind a policer the fits agree, on the rate of the local network or of the peers' downlinks.
-  needs_refill_train_ =
-      queue_packet_count_ && !exceeds_limit &&
-      (!do_fits_agree ||
-       (may_have_policer_ && fit_s < kCheapFitSeconds &&
-        (samples_.refill_rates.empty() || samples_.refill_rates.back() < kMaxPolicedShare * rate)));
-  if (needs_refill_train_ && !samples_.refill_rates.empty()) {
-    const Estimate refill = summarize_values(samples_.refill_rates);
-    if (!result_error_ && *queue_packet_count_ > 2 * kMinPacketsPerLink) {
-      controller_.set_capacity(refill.median);
-    }
-    if (samples_.refill_rates.size() >= kQuorumLinkCount &&
-        refill.deviation < kMaxRefillDeviation * refill.median) {
-      return finish_probe(refill.median, refill.deviation / refill.median);
-    }
-  }
-
-  // Fits that are mostly noise overstate the train's duration.
-  const bool can_grow = !queue_packet_count_ && !is_out_of_packets && !exceeds_limit &&
-                        train_length_ < kMaxTrainLength &&
-                        (fit_s < kMaxFitSeconds || deviation > kMaxProbeError);
-  const double min_fit_s =
-      std::max(train_length_ < kMaxCheapTrainLength ? kCheapFitSeconds : kMinFitSeconds,
-               kMinFitResidualRatio * select_lower_median(samples_.residuals_s));
-  if (can_grow && (fit_s < min_fit_s || !do_fits_agree)) {
-    train_length_ =
-        std::min(train_length_ * (fit_s < kMinFitSeconds || deviation > 2 * kMaxProbeError ? 4 : 2),
-                 kMaxTrainLength);
-    samples_ = {};
-  } else if (is_last_train || (is_confirmed && !needs_refill_train_ &&
-                               samples_.links.count() >=
-                                   std::min(samples_.available_link_count, kQuorumLinkCount))) {
+  if (apply_refill_rates(fits) || (!is_out_of_packets && lengthen_trains(fits))) return;
+  const bool has_quorum =
+      samples_.links.count() >= std::min(samples_.available_link_count, kQuorumLinkCount);
+  if (is_last_train ||
+      (is_confirmed && has_quorum && samples_.train_count > 1 && !needs_refill_train_)) {
     // A stall affects all links of a train alike, so only trains count as independent samples.
-    const double error = deviation / std::sqrt(static_cast<double>(samples_.train_count));
-    // Other traffic hides a policer, so a short fit may lower an earlier result but not raise it.
-    const bool is_too_short = queue_packet_count_ && fit_s < kMinFitSeconds && result_error_;
-    finish_probe(is_too_short ? std::min(rate, controller_.get_capacity()) : rate, error);
+    finish_probe(compute_final_rate(fits),
+                 fits.deviation / std::sqrt(static_cast<double>(samples_.train_count)));
   }
 }
 
@@ -261,8 +296,9 @@ void UplinkProber::finish_probe(double rate, double relative_error) {
 }
 
 void UplinkProber::remove_link(LinkId link_id) {
-  if (train_ && std::ranges::count(train_->link_indexes, get_link_index(link_id)) > 0) {
-    finish_train();
+  // A train that has been sent keeps the other links' results, and ends in expire_train.
+  if (is_sending_train() && std::ranges::count(train_->link_indexes, get_link_index(link_id)) > 0) {
+    train_.reset();
   }
 }
 

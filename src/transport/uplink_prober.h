@@ -48,6 +48,8 @@ class UplinkProber {
     bool is_delivered = false;
     /// By the receiver's clock.
     std::optional<Duration> arrival_time;
+    /// From the start of the train until the packet left the queue, at most.
+    Duration departure_delay{};
   };
 
   /// Packet i uses link_indexes[i % link_indexes.size()].
@@ -74,11 +76,32 @@ class UplinkProber {
     std::size_t available_link_count = 0;
   };
 
+  /// The medians of those fits.
+  struct Summary {
+    double span_bytes = 0;
+    double residual_s = 0;
+    double duration_s = 0;
+    double rate = 0;
+    /// rate, limited to what a train of this length can show.
+    double provisional_rate = 0;
+    /// Relative to the median slope.
+    double deviation = 0;
+    /// The rate is so far above the upload limit that its exact value does not matter.
+    bool exceeds_limit = false;
+    bool do_agree = false;
+  };
+
   void start_probe();
   void start_train(TimePoint now, const LinkSet& responsive_links);
   std::size_t count_accepted_packets(std::size_t first_index) const;
   void add_refill_sample(std::size_t queue_packet_count);
   void add_samples();
+  Summary summarize_fits();
+  /// Decides whether the next train is a refill train. Returns true if it has finished the probe.
+  bool apply_refill_rates(const Summary& fits);
+  /// Returns false if the length is sufficient, or cannot grow.
+  bool lengthen_trains(const Summary& fits);
+  double compute_final_rate(const Summary& fits) const;
   void finish_train();
   void finish_probe(double rate, double relative_error);
 
@@ -88,6 +111,8 @@ class UplinkProber {
   bool is_probing_ = true;
   /// The packets of the current probe.
   std::size_t sent_packet_count_ = 0;
+  /// The highest rate that the absolute delays of one of its trains prove, on most links.
+  double proven_rate_ = 0;
   std::size_t train_length_ = 8;
   /// The packets of the last train that fitted in the bottleneck's queue, if that overflowed.
   std::optional<std::size_t> queue_packet_count_;

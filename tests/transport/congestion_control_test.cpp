@@ -108,6 +108,16 @@ TEST(CongestionControl, BacksOffOnlyTheLinkWithASlowDownlink) {
   }
 }
 
+TEST(CongestionControl, RemembersASlowDownlinkBetweenBursts) {
+  StarNetwork network({.uplink_mbps = 50, .downlink_mbps = {10}});
+  network.advance_time(3s);
+  EXPECT_GT(network.send_burst(LinkSet().set(0), 100ms).lost_share, 0.3);
+  network.advance_time(60s);
+  const TransferResult result = network.send_burst(LinkSet().set(0), 100ms);
+  EXPECT_LT(result.lost_share, 0.03);
+  EXPECT_GT(result.delivered_mbps, 9.5);
+}
+
 TEST(CongestionControl, LeavesAConstantFlowItsRate) {
   StarNetwork network({.uplink_mbps = 20});
   network.send_continuously(network.get_all_links(), 2s);

@@ -81,6 +81,7 @@ void inject_packet(StarNetwork& network, const PacketHeader& header,
   WireWriter writer(packet);
   write_packet_header(writer, header);
   if (frame) write_frame_header(writer, *frame);
+  if (frame && frame->type == FrameType::kDownlinkRate) writer.write_integer(std::uint32_t{1});
   network.get_sender().transport->handle_packet(network.get_time(), network.get_time(), 0, packet);
   network.poll_endpoints();
 }
@@ -97,6 +98,17 @@ TEST(FalseHeader, PingsWithScatteredNumbersTakeLittleOfTheUplink) {
     network.advance_time(50us);
   }
   EXPECT_LT(statistics.sent_bytes - initial_bytes, 0.25 * testnet::from_mbps(10));
+}
+
+TEST(FalseHeader, ADownlinkRateLimitsOnlyItsOwnLink) {
+  StarNetwork network({.uplink_mbps = 10});
+  network.advance_time(3s);
+  inject_packet(network, {500}, FrameHeader{FrameType::kDownlinkRate, 4});
+  network.get_model().add_partition(std::array{testnet::NodeIndex{1}});
+  const LinkStatistics& statistics = network.get_sender().transport->get_link_statistics(0);
+  const std::uint64_t initial_bytes = statistics.sent_bytes;
+  EXPECT_GT(network.send_burst(network.get_all_links(), 200ms).delivered_mbps, 9.7);
+  EXPECT_LT(statistics.sent_bytes - initial_bytes, 5'000);
 }
 
 TEST(FalseHeader, AnMtuFailureAffectsOnlyItsOwnLink) {

@@ -58,6 +58,22 @@ TEST(UplinkProbe, ToleratesASenderThatLacksCpuTime) {
   }
 }
 
+TEST(UplinkProbe, BoundsTheErrorOnASaturatedHost) {
+  for (const std::uint64_t seed : get_test_seeds(12)) {
+    StarNetwork network({.seed = seed,
+                         .uplink_mbps = 6,
+                         .stall_duration = 150ms,
+                         .timer_lateness = 100ms,
+                         .peer_wakeup_delay = 70ms});
+    network.set_sender_stall(200ms);
+    network.advance_time(20s);
+    EXPECT_GT(network.get_estimated_mbps(), 0.5 * 6) << describe_seed(seed);
+    EXPECT_LT(network.get_estimated_mbps(), 3 * 6) << describe_seed(seed);
+    network.send_continuously(network.get_all_links(), 5s);
+    EXPECT_GT(network.get_estimated_mbps(), 0.5 * 6) << describe_seed(seed);
+  }
+}
+
 TEST(UplinkProbe, IsNotRepeatedBecauseOfJitter) {
   StarNetwork network({.uplink_mbps = 3, .jitter = 10ms});
   network.advance_time(10s);
