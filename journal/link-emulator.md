@@ -77,3 +77,13 @@ With 1,000 nodes under pool load, every insertion to a paused node opened anothe
 harness reached its limit of 20,000 descriptors. It now has one insertion request per node outstanding, and
 sends the transactions that accumulate meanwhile with the next. `scenarios/promise-check/thousand-nodes.toml`
 reproduces it.
+
+## Buffers and the release interval with 1,000 nodes at full rate
+
+The single-thread profile above misled us about `malloc`. With 1,000 nodes at real link rates, page faults took
+19% of the emulator's CPU time and `malloc` 12%: hundreds of megabytes are in flight, and one thread frees what
+another has allocated. Payloads now come from a pool that is resident before the first block.
+
+If the uplinks together exceed what all cores could emulate, packets are released every 2 ms instead of every
+0.25 ms, so that a node wakes once for several packets. This adds about 1 ms to each hop, and counts as
+lateness. A shorter packet may now end a GSO message. We did not time these three changes separately.

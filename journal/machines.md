@@ -8,6 +8,15 @@ processes when they share neither a disk nor a core?** With 1,000 processes at s
 had verified the block after 1.2 s and t95 was 2.2 s, because all nodes share 32 cores and one disk. The
 stand-in with real link rates needs about 100 GB of memory for 1,000 nodes.
 
-We did not run it. The testnet starts its nodes and its link emulator on one host, so it would first need
-remote process control, an emulator on each machine and synchronised clocks. Until then the evidence for
-large networks is the simulator, which agrees with the process runs that the host does not distort.
+## The questions for several machines
+
+The testnet can now span hosts (several-hosts.md). These questions remain after the runs on 32 cores:
+
+1. What is t95 for 1,000 processes with 32 MB blocks at real link rates, with and without faults, and does the
+   simulator predict it within 15%? They need several hundred gigabytes of memory.
+2. Do 8,000 processes keep promises 1 to 4? One host has neither the memory nor the process IDs.
+3. On how few hosts does the stand-in finish within 3 s? On one, 1,000 plain writers alone take 2.2 to 3.1 s.
+4. Does rate control hold behind Linux's own shapers, on machines that share no kernel?
+
+The first question sets the size. A block costs a node about 200 ms of CPU time with its share of the
+emulator, nearly all within 400 ms. A host of 8 cores stays below 80% with 13 nodes, so it takes 80 hosts.
