@@ -55,7 +55,8 @@ std::vector<Bytes> make_packet_seeds() {
     write_packet_header(writer, {number, AckPolicy{number}, true});
     write_acknowledgement(
         writer, {(number + 1) * 20ms, {PacketRange{0, number + 1U}}, {PacketArrival{number, 1ms}}});
-    write_frame_header(writer, {FrameType{number}, sizeof(std::uint64_t), 0, true});
+    write_frame_header(
+        writer, {FrameType{number}, sizeof(std::uint64_t), 0, is_fragment_type(FrameType{number})});
     writer.write_integer<std::uint64_t>(0);
   }
   return packets;

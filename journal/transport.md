@@ -8,7 +8,7 @@ TCP and QUIC would need six flights of slow start for 0.9 MB, and would run ten 
 were not built or measured.
 
 Unless stated otherwise, the figures come from `transport_bench` and `transport_test` in virtual time: one sender, ten peers,
-RTTs of 30 to 250 ms. docs/protocol-transport.md has the current design and results.
+RTTs of 30 to 250 ms. They describe version 0.2.0; rate-control.md has its successor.
 
 ## Decisions made by reasoning
 
@@ -58,7 +58,7 @@ Sending, receiving and acknowledging one packet, both ends together, took 0.18 t
 runs on the shared host. With 100 links, where the benchmark's zero RTT causes more acknowledgements, it took 0.49 to 0.91 µs.
 The history of sent packets is a `std::deque`, which allocates once per 16 packets but shrinks after a burst.
 
-## Open
+## Open in version 0.2.0
 
 - A queue of one packet cannot be probed: at 3 Mbit/s the node loses 77% of its packets.
 - A burst to four peers with 1 to 2 Mbit/s downlinks and six fast ones, spread evenly from 50 Mbit/s, loses 22% of its packets,
