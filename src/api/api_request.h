@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <nlohmann/json_fwd.hpp>
 
 #include "api/http_exchange.h"
@@ -18,6 +19,8 @@ using QueryParameters = std::map<std::string, std::string, std::less<>>;
 struct ApiRequest {
   Relay& relay;
   MetricsFormatter format_metrics;
+  /// Held by the one request that may keep a large part of a stored block in memory.
+  std::mutex& large_read_mutex;
   HttpExchange& exchange;
   /// The path segment that matches the route's wildcard.
   std::string_view path_parameter;

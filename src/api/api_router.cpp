@@ -136,8 +136,8 @@ void ApiRouter::route_request(HttpExchange& exchange) {
     const auto path_parameter = match_route_pattern(route.pattern, path);
     if (!path_parameter) continue;
     if (route.method == (method == "HEAD" ? "GET" : method)) {
-      ApiRequest request{relay_, format_metrics_, exchange, *path_parameter,
-                         parse_query(query, route.parameter_names)};
+      ApiRequest request{relay_,   format_metrics_, large_read_mutex_,
+                         exchange, *path_parameter, parse_query(query, route.parameter_names)};
       return route.handler(request);
     }
     allowed_methods.append(allowed_methods.empty() ? "" : ", ").append(route.method);

@@ -31,6 +31,7 @@ class ApiRouter final : public HttpHandler {
   Relay& relay_;
   MetricsFormatter format_metrics_;
   ApiCredentials credentials_;
+  std::mutex large_read_mutex_;
 };
 
 }  // namespace blockrelay

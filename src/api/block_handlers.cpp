@@ -132,10 +132,20 @@ void handle_get_block_transactions(ApiRequest& request) {
   const std::size_t prechecked_bytes =
       block.recent_block ? 0 : std::min(list_bytes, kPrecheckedListBytes);
   ListReader reader(request.relay, block_id, std::exchange(block.recent_block, nullptr));
-  for (std::size_t offset = kListPartBytes; offset < prechecked_bytes; offset += kListPartBytes) {
-    reader.read_part(offset);
+  std::size_t offset = 0;
+  // One request at a time keeps the checked bytes in memory. The others read them twice.
+  if (std::unique_lock lock(request.large_read_mutex, std::defer_lock);
+      prechecked_bytes > kListPartBytes && lock.try_lock()) {
+    const SharedBytes prefix = request.relay.read_transaction_list(block_id, 0, prechecked_bytes);
+    request.exchange.begin_response(kContentType, list_bytes);
+    request.exchange.write_body(prefix.bytes);
+    offset = prechecked_bytes;
   }
-  for (std::size_t offset = 0; offset == 0 || offset < list_bytes; offset += kListPartBytes) {
+  for (std::size_t start = offset + kListPartBytes; start < prechecked_bytes;
+       start += kListPartBytes) {
+    reader.read_part(start);
+  }
+  for (; offset == 0 || offset < list_bytes; offset += kListPartBytes) {
     const ByteSpan part = reader.read_part(offset);
     if (offset == 0) request.exchange.begin_response(kContentType, list_bytes);
     request.exchange.write_body(part);

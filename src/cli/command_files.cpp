@@ -1,6 +1,8 @@
 #include "cli/command_files.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <cstdio>
 #include <memory>
@@ -27,6 +29,15 @@ SharedBytes read_input_file(const std::string& path, std::size_t max_bytes) {
   const std::string description = "cannot read " + name;
   const UniqueDescriptor file(check_errno(
       path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC), description));
+  struct stat status {};
+  check_errno(fstat(file.get(), &status), description);
+  if (path != "-" && S_ISREG(status.st_mode) && status.st_size > 0) {
+    const std::size_t byte_count = check_range(name + ": size", status.st_size, 0, max_bytes);
+    void* address = mmap(nullptr, byte_count, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file.get(), 0);
+    check_errno(address == MAP_FAILED ? -1 : 0, description);
+    return {std::shared_ptr<void>(address, [=](void* start) { munmap(start, byte_count); }),
+            {static_cast<const std::uint8_t*>(address), byte_count}};
+  }
   // Unlike a growing string, this is never copied, and only its written pages become resident.
   const auto buffer = std::make_shared<PageBuffer>(max_bytes + 1);
   std::size_t offset = 0;

@@ -69,7 +69,7 @@ def test_stalled_readers_use_little_memory(node):
         target = f"/v1/blocks/{block_id}/transactions"
         responses = [readers.enter_context(node.open_response("GET", target)) for _ in range(32)]
         assert get_memory_bytes(node, "VmRSS") - initial_bytes < 100 << 20
-        assert responses[0].read() == encode_list(transactions)
+        assert responses[0].read() == responses[-1].read() == encode_list(transactions)
 
 
 @without_sanitizer
