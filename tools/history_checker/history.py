@@ -118,7 +118,7 @@ class History:
         if request.ordinal in self.publications:
             raise ValueError(f"ordinal={request.ordinal} has an earlier publish_request")
         header = parse_header(request.expected_header)
-        self.tree.headers[header.block_id] = header
+        self.tree.add_header(header)
         body = (self.directory / request.transactions_file).read_bytes()
         error = find_validity_error(header, body, self.chain_id)
         if request.signature and not is_valid_signature(header, request.signature):
