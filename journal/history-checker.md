@@ -49,3 +49,23 @@ history, and 13 of 13 (the even seeds from 2 to 26) pass the unchanged checker. 
 carry evidence, `test_checker_detects_unrecorded_requests` deletes the `prune`, `set_producers` or
 `pool_remove` records and expects the corresponding violation. The simulator has no HTTP layer and
 generates `pool_epoch` itself, so only the recorded real nodes test the node's own epoch.
+
+## The ledger's decisions
+
+Prune heights used to be monotonic, so "possibly pruned" was one comparison. An undo ends that. Every durable
+setting is now a `Register`: the set of values that it may have had in an interval, given that a request
+without a reply may have taken effect. A restored block has no second event, so only its final read shows
+that promise 4 holds after an undo.
+
+`tools/check_life_cycle.py` applies these rules to three processes. Its first 16 full runs (100 retained
+heights, about 510 blocks and 25 kills per round) had no safety violation, but all failed the disk check:
+the index grew by about 450 B per deleted block, against a limit of 300. SQLite's `dbstat` showed leaves
+that were 28% full, because clearing a header shrank its row in place and the key only grows. The store now
+frees those pages, and the growth is about 240 B, which is the entry that lets a read answer 410. The short
+system test had passed throughout: its 100 blocks stay within the allowance for whole pages.
+
+**Wrong guess.** A test of the gap warning saw a node stay ready, and the readiness timer was blamed. There
+was no gap: the peer's retained stream had supplied the block that it had pruned. The test now restarts it.
+
+The 0.2.0 client, example ledger and API tests pass 61 of 63 against the new program. The other two assert
+that a foreign `stream_key` is refused, and that the status has no further fields.

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class Violation:
-    rule: str  # A rule name from docs/promises.md.
+    rule: str
     node: int | None
     block_id: str | None
     message: str
