@@ -36,7 +36,7 @@ API and the body builder, and `-O1` with debug checks elsewhere.
 
 **Wrong guess:** that checking a stored list in a first pass of 512 KiB parts would be nearly free, because
 the buffer stays in the cache. It cost 20 ms. One request at a time now keeps up to 64 MiB as in 0.2.0, and
-only concurrent ones read twice.
+only concurrent ones read twice. That version was not timed.
 
 **Hashing by size.** Tasks were chunks of 256 transactions, so a block of a few large ones was hashed by one
 thread after its last byte. Tasks now also end after 1 MiB. The usual block gains nothing: moving its bytes
@@ -55,7 +55,7 @@ writes (measured together, against the same node, three alternating runs, ms):
 | The same, 330 MB | 1,472, 1,447, 1,551 | 643, 2,099, 1,019 |
 
 The last row still varied, probably with the cost of fresh huge pages, so `publish` now maps a regular file
-instead of reading it.
+instead of reading it. That change was not timed.
 
 `tools/benchmark_commands.py` on the VM's busy disk (medians of three, ms; a process start takes about 14):
 

@@ -64,6 +64,10 @@ that were 28% full, because clearing a header shrank its row in place and the ke
 frees those pages, and the growth is about 240 B, which is the entry that lets a read answer 410. The short
 system test had passed throughout: its 100 blocks stay within the allowance for whole pages.
 
+Of the next 13 runs, each with 61 to 89 kills if it finished, 12 passed. In the other, a publish call that was
+repeated 12 ms after a restart got 200 with `delivered` false, because recovery had logged only `held`, and
+the block's child got 409. With cached ancestry, checking one such history takes 5 s of CPU.
+
 **Wrong guess.** A test of the gap warning saw a node stay ready, and the readiness timer was blamed. There
 was no gap: the peer's retained stream had supplied the block that it had pruned. The test now restarts it.
 
