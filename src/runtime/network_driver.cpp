@@ -133,13 +133,16 @@ void NetworkDriver::handle_link_down(LinkId link_id) { engine_->handle_link_down
 
 void NetworkDriver::handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) {
   const PropagationCounters& counters = engine_->get_propagation_counters();
-  const std::uint64_t symbol_count = counters.accepted_symbol_count;
+  const auto count_undeferred_symbols = [&] {
+    return counters.accepted_symbol_count - counters.deferral_delay.get_sample_count();
+  };
+  const std::uint64_t symbol_count = count_undeferred_symbols();
   try {
     transport_->handle_packet(now_, arrival_time, link_id, packet);
   } catch (const InputError& error) {
     engine_->handle_faulty_packet(now_, link_id, error.what());
   }
-  if (counters.accepted_symbol_count > symbol_count) {
+  if (count_undeferred_symbols() > symbol_count) {
     now_ = steady_clock::now();
     counters_.hop_delay.add_sample(now_ - arrival_time);
   }
@@ -147,6 +150,7 @@ void NetworkDriver::handle_packet(TimePoint arrival_time, LinkId link_id, ByteSp
 
 NetworkCounters NetworkDriver::get_counters() const {
   NetworkCounters counters = counters_;
+  counters.hop_delay.add_samples(engine_->get_propagation_counters().deferral_delay);
   counters.socket_drop_count = socket_.get_drop_count();
   counters.send_error_count = socket_.get_send_error_count();
   counters.failed_handshake_count = endpoint_.get_failed_handshake_count();

@@ -17,6 +17,7 @@ struct NetworkCounters {
   std::uint64_t duplicate_key_count = 0;
   std::uint64_t loop_iteration_count = 0;
   /// From a new symbol's kernel timestamp until it is authenticated and available to subscribers.
+  /// For a symbol that had to wait, as for its descriptor, it starts when the socket was read.
   DurationHistogram hop_delay;
 };
 
