@@ -38,7 +38,7 @@ Median / worst t95 in ms. Simulator, modelled fidelity, 200 nodes, scale 1, seed
 | mixed-links | 1,177 / 3,290 | 798 / 1,003 | 773 / 1,027 |
 
 Blocks hardly distinguish them: the gain comes from the probe, and from not lowering its result. Long transfers do
-(`transport_bench`, 50 Mbit/s; the last column is the final code):
+(`transport_bench`, 50 Mbit/s; the last column is a later revision, and its CUBIC rows follow 34 s of idle time instead of 4):
 
 | | Old | Delivery rate | Delay gradient |
 | --- | --- | --- | --- |
@@ -72,7 +72,7 @@ The delivery-rate design starves TCP, so it lost. It has no cap on bytes in flig
 - **Refill trains measured a TCP flow's remainder** and halved the capacity. They now need disagreeing fits, or a rate below a
   quarter of the fits'.
 - **A lone fit has no deviation,** so it counted as exact. One jitter run had a block of 30 s and a node near the lowest rate.
-  The cause was found by reading; after the fix, none of 600 nodes ended below 25 Mbit/s.
+  The cause was found by reading; after the fix, the lowest of 600 estimates was 0.85 of the rate.
 - **The socket groups packets by destination** for GSO, which reordered trains and gave 2.8 times the rate. The model could not
   show that, and the first run behind a kernel shaper did.
 - **A saturated host** (1,000 processes) had estimates with a p5 of 0.12 to 0.18. Delay alone no longer counts as a gross

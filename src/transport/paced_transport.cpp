@@ -142,6 +142,12 @@ class PacedTransport final : public Transport {
     timer_deadline_ = std::min(timer_deadline_, link.get_next_deadline(now_));
   }
 
+  bool can_repeat_probe() const {
+    const TimePoint burst_start_time =
+        uplink_.monitor.get_burst_start_time().value_or(kDistantPast);
+    return now_ - std::max(burst_start_time, uplink_.monitor.get_last_stall_time()) >= kProbeDelay;
+  }
+
   void run_timers() {
     // One timer serves all links, so an idle node wakes once per interval to send.
     const bool is_keepalive_due = keepalive_deadline_ <= now_;
@@ -150,11 +156,7 @@ class PacedTransport final : public Transport {
           open_links_.any() ? now_ + get_keepalive_interval(open_links_.count()) : kNoDeadline;
       uplink_.monitor.report_intervals(now_);
       uplink_.prober.expire_train(now_);
-      const TimePoint burst_start_time =
-          uplink_.monitor.get_burst_start_time().value_or(kDistantPast);
-      if (now_ - std::max(burst_start_time, uplink_.monitor.get_last_stall_time()) >= kProbeDelay) {
-        uplink_.prober.repeat_probe_if_needed(now_);
-      }
+      if (can_repeat_probe()) uplink_.prober.repeat_probe_if_needed(now_);
     }
     visit_links(open_links_, [&](LinkId link_id) {
       if (is_keepalive_due) links_.at(link_id)->handle_keepalive_timer(now_);
@@ -243,6 +245,10 @@ class PacedTransport final : public Transport {
   }
 
   bool assemble_train_packet(OutgoingPacket& packet) {
+    if (!uplink_.prober.is_sending_train() && uplink_.prober.is_repeating() &&
+        !can_repeat_probe()) {
+      return false;
+    }
     const auto train_packet = uplink_.prober.poll_train_packet(now_, responsive_links_);
     if (!train_packet) return false;
     TransportLink& link = *links_.at(links_.get_link_id(train_packet->link_index));

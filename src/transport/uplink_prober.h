@@ -31,6 +31,7 @@ class UplinkProber {
   TimePoint get_release_time() const {
     return train_->sent_count == train_length_ ? train_->start_time + train_->pause : kDistantPast;
   }
+  bool is_repeating() const { return last_repeat_time_ != kDistantPast; }
   /// The caller sends a full-size PacketKind::kTrain packet for each result.
   std::optional<TrainPacket> poll_train_packet(TimePoint now, const LinkSet& responsive_links);
   /// Sets the measurement_number of that packet.
