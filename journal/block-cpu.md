@@ -79,3 +79,19 @@ The experiment times the write patterns alone, outside the node.
 Appending would save 11 ms here, or 1.6% of the t95 target, and more on a slower disk. It is not built. It
 needs a file format whose readers apply the appendix, a write that is concurrent with decoding, and
 the cleanup of blocks that never complete.
+
+## Matching a large pool
+
+CPU ms on one core of a busy host (`compact_bench`, 5% misses, lowest of 7, three alternating runs). Version 0.2.0 was built
+with GCC and the others with Clang. Their match job also decodes the check values and gathers the list, which used to be part
+of the preparation.
+
+| Change | Match, 0.3 million entries | Match, 1.6 million | Prepare | After the last symbol |
+| --- | --- | --- | --- | --- |
+| Version 0.2.0 | 14, 14, 16 | 57, 38, 38 | 22, 24, 30 | 10, 10, 11 |
+| Check values; scan 8-byte ID prefixes without AES; hash the misses of 16 chunks together | 35, 35, 27 | 50, 46, 44 | 29, 18, 17 | 12, 7, 8 |
+| Also a bitmap filter before the buckets | 27, 29, 25 | 41, 39, 38 | 18, 18, 17 | 7, 7, 7 |
+
+The first three changes were not measured separately. A further pool entry now costs 9 ns instead of 17, and the total for a small
+pool is no lower. Hashing all keys in a separate pass made no measurable difference. An index by unsalted ID would make the cost
+constant, but anybody could then prepare collisions; it was not built.

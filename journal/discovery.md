@@ -65,3 +65,18 @@ Subnets of cloud providers are dense too. The limit therefore yields below 8 pee
 
 **Refused nodes.** Never passing on their addresses raised the formation time of 100 nodes from 3 to 33 s, because they are the
 ones with free slots. Passing them only to other refused nodes gives 3.5 s.
+
+**At scale** (`resist_many_identities`, seeds 2 and 3, six samples). With 1,000 nodes the worst sample is 99.7%, and correct links
+connect all correct nodes. With 8,000 nodes and one dialling identity per subnet, the worst samples are 98.8 and 98.5% and the last
+99.7 and 99.6%; 46 and 34 of 33,600 node samples had no such path. The cause is not known. The other variant did not finish in 15
+minutes. Formation of 1,000 nodes now takes 14 s instead of 8.5.
+
+## Near peers for a producer
+
+Giving every possible producer more outbound links would exhaust the network's inbound slots, so only a recent one gets them. Mean
+t95 in ms (`relay_from_one_producer`, 300 simulated nodes, scale 16, the stream of version 0.2.0), for four seeds:
+
+| Further low-latency slots | t95 |
+| --- | --- |
+| 0 | 722, 555, 730, 526 |
+| **6** | 744, 470, 537, 477 |

@@ -43,3 +43,29 @@ Wrong guess: that zstd's match finder caused the planes' 11% excess. Restricting
 planes lose the correlation between the two bytes of a length. Lacing is 5 kB smaller than the
 chosen coding, but its uncompressed size grows with the block's bytes, which breaks the manifest's
 size limit of 12 B per transaction as a guarantee.
+
+## Check values
+
+**Problem.** Identifying a transaction among 600,000 takes about 20 bits, but short ID and length had 40. The rest only made
+false matches rare.
+
+| Option | Result |
+| --- | --- |
+| IDs of 22 to 24 bits, with lengths and further bits coded | Not built: about 550 kB by calculation. The wrong guess was that lengths are overhead; their 9 bits also serve as 8.4 ID bits. |
+| Short IDs alone, with errors corrected in the body's code | Not built: 1.3% of matches are ambiguous, which erases 420 kB, and the correction follows the last symbol |
+| A fixed amount of coded check bits | Not built: it fails above its miss rate |
+| **16-bit IDs, lengths, and 16 further bits in their own code, continued among the body's symbols** | 527 kB, and 1 body symbol in 73 |
+
+A receiver needs one repair element for each missing or ambiguous transaction and two for each false match, of which there are
+about 100. Matches enter the block only after that decoding, so the body's decoder is prepared once. The remaining risk is that
+of the former 32 bits. A pool of 3.6 million entries would double the required symbols, by calculation, so the producer widens
+the IDs with its own pool.
+
+This change alone, on the stream of version 0.2.0 (400 simulated nodes, scale 1, four seeds):
+
+| | Median t95, ms | Wire ratio |
+| --- | --- | --- |
+| 789 kB | 664, 606, 621, 603 | 1.49 to 1.65 |
+| 527 kB | 633, 590, 601, 576 | 1.37 to 1.54 |
+
+Building the manifest takes about 6 ms instead of 3, which those runs did not yet charge.
