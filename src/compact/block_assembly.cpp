@@ -7,6 +7,9 @@
 namespace blockrelay {
 namespace {
 
+/// The ID prefix and the offset that a match reads of each pool entry.
+constexpr std::size_t kScannedEntryBytes = 12;
+
 /// Queues input on the event loop and passes it to a Reconstructor, one job at a time. Input that
 /// arrives during a job forms the next one, so the batches grow with the load.
 class JobAssembly final : public BlockAssembly {
@@ -200,10 +203,9 @@ void JobAssembly::start_step_if_needed() {
 
 Job JobAssembly::classify_step() const {
   const std::size_t list_bytes = get_header().header.get_list_bytes();
-  const std::size_t pool_bytes =
-      input_.pool ? count_entries(*input_.pool) * sizeof(std::uint64_t) : 0;
+  const std::size_t pool_bytes = input_.pool ? count_entries(*input_.pool) * kScannedEntryBytes : 0;
   if (!input_.manifest_symbols.empty()) return {JobKind::kMatchPool, list_bytes + pool_bytes};
-  // Such a step does what the match has left, for which that job has already accounted.
+  // The first job's byte_count has already covered adding and gathering the matches.
   if (!input_.check_symbols.empty()) return {JobKind::kMatchPool, list_bytes / 16};
   if (input_.decodes_body) {
     if (!symbols_.is_decoder_prepared()) return {JobKind::kPrepareDecoder, list_bytes};
@@ -216,7 +218,7 @@ Job JobAssembly::classify_step() const {
     return {JobKind::kMatchPool,
             list_bytes * input_.short_ids.size() / statuses_.size() + pool_bytes};
   }
-  if (!input_.id_sample.empty()) return {JobKind::kMatchPool, pool_bytes / 2};
+  if (!input_.id_sample.empty()) return {JobKind::kMatchPool, pool_bytes / 4};
   Job job{JobKind::kVerifyChunks};
   for (const FetchedTransactions& reply : input_.transactions) {
     job.byte_count += reply.contents.get_byte_count();

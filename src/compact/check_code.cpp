@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
 #include "crypto/keyed_hash.h"
 
 namespace blockrelay {
@@ -28,15 +29,17 @@ std::size_t find_next_prime(std::size_t number) {
 
 std::vector<CheckValue> compute_check_values(const BlockId& block_id,
                                              std::span<const Hash> transaction_ids) {
-  std::vector<CheckValue> values;
-  values.reserve(transaction_ids.size());
-  std::array<std::uint64_t, 2'048> buffer;
-  while (values.size() < transaction_ids.size()) {
-    const std::size_t count = std::min(buffer.size(), transaction_ids.size() - values.size());
-    KeyedHasher(block_id).hash_ids(transaction_ids.subspan(values.size(), count),
-                                   std::span(buffer).first(count));
-    values.insert(values.end(), buffer.begin(), buffer.begin() + count);
-  }
+  constexpr std::size_t kIdsPerTask = 2'048;  // Their MACs fit the L1 cache.
+  std::vector<CheckValue> values(transaction_ids.size());
+  run_in_parallel(divide_rounding_up(values.size(), kIdsPerTask), transaction_ids.size_bytes(),
+                  [&](std::size_t task_index) {
+                    const std::size_t first = task_index * kIdsPerTask,
+                                      count = std::min(kIdsPerTask, values.size() - first);
+                    std::array<std::uint64_t, kIdsPerTask> macs;
+                    KeyedHasher(block_id).hash_ids(transaction_ids.subspan(first, count),
+                                                   std::span(macs).first(count));
+                    std::copy_n(macs.begin(), count, &values[first]);
+                  });
   return values;
 }
 

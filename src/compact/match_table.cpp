@@ -10,6 +10,8 @@ constexpr std::size_t kBucketPrefetchDistance = 24;
 constexpr std::size_t kSlotsPerBucket = 8;
 /// 1.2% of the buckets are then full.
 constexpr std::size_t kMeanKeysPerBucket = 3;
+/// Trades the filter's cache footprint against the share of unrelated entries that pass it (6%).
+constexpr std::size_t kFilterBitsPerKey = 16;
 
 /// Returns the high bit of each byte of tags that equals tag.
 constexpr std::uint64_t match_tags(std::uint64_t tags, std::uint8_t tag) {
@@ -25,7 +27,7 @@ constexpr std::uint32_t find_first_slot(std::size_t bucket_index, std::uint64_t 
 
 constexpr bool is_bucket_full(std::uint64_t tags) { return tags >> 56 != 0; }
 
-/// About half of all lookups succeed, so a lookup compares a bucket's eight tags without a branch;
+/// Many lookups fail and many succeed, so a lookup compares a bucket's eight tags without a branch;
 /// see journal/block-cpu.md.
 class BucketTable final : public MatchTable {
  public:
@@ -46,6 +48,9 @@ class BucketTable final : public MatchTable {
     const std::uint64_t hash = (sum ^ sum >> 32) * multipliers_[2];
     const auto tag = static_cast<std::uint8_t>(hash >> 24);
     return {(hash >> 32) * bucket_tags_.size() >> 32, static_cast<std::uint8_t>(tag + (tag == 0))};
+  }
+  std::size_t get_filter_bit(std::uint64_t short_id, std::size_t length) const {
+    return ((short_id * multipliers_[0] + length * multipliers_[1]) >> 32) * filter_.size() >> 26;
   }
   [[gnu::always_inline]] void prefetch_bucket(std::span<const std::uint64_t> short_ids,
                                               auto get_length, std::size_t index) const {
@@ -72,6 +77,8 @@ class BucketTable final : public MatchTable {
   /// A producer can put any values in a manifest, so secret multipliers prevent hash flooding. No
   /// result depends on them.
   std::array<std::uint64_t, 3> multipliers_;
+  /// One bit is set for each key, which rejects most of a large pool in a few instructions.
+  RecycledVector<std::uint64_t> filter_;
   /// One byte for each slot, which is 0 if the slot is empty.
   RecycledVector<std::uint64_t> bucket_tags_;
   /// The transaction index in each slot.
@@ -83,6 +90,7 @@ BucketTable::BucketTable(std::span<const std::uint64_t> short_ids,
                          std::span<const std::uint32_t> lengths)
     : short_ids_(short_ids),
       lengths_(lengths),
+      filter_(short_ids.size() * kFilterBitsPerKey / 64 + 1),
       bucket_tags_(short_ids.size() / kMeanKeysPerBucket + 1),
       slots_(bucket_tags_.size() * kSlotsPerBucket) {
   for (std::uint64_t& multiplier : multipliers_) multiplier = generate_random_integer() | 1;
@@ -93,6 +101,8 @@ BucketTable::BucketTable(std::span<const std::uint64_t> short_ids,
     prefetch_bucket(short_ids, get_length, index + kBucketPrefetchDistance);
     const std::size_t length = get_length(index);
     const KeyHash hash = hash_key(short_ids[index], length);
+    const std::size_t bit = get_filter_bit(short_ids[index], length);
+    filter_[bit / 64] |= std::uint64_t{1} << bit % 64;
     std::uint32_t first_index = index;
     const std::size_t bucket_index = probe_buckets(hash, [&](std::uint32_t slot_index) {
       if (has_key(slots_[slot_index], short_ids[index], length)) first_index = slots_[slot_index];
@@ -114,12 +124,20 @@ std::vector<PoolHit> BucketTable::find_hits(const PoolSegment& segment,
   const auto get_length = [&](std::size_t index) {
     return segment.get_transaction(first_entry_index + index).size();
   };
+  std::vector<std::uint32_t> indexes(entry_short_ids.size() + kBucketPrefetchDistance);
+  std::size_t index_count = 0;
+  for (std::size_t index = 0; index < entry_short_ids.size(); ++index) {
+    const std::size_t bit = get_filter_bit(entry_short_ids[index], get_length(index));
+    indexes[index_count] = index;
+    index_count += filter_[bit / 64] >> bit % 64 & 1;
+  }
   // Each pass has independent iterations, whose cache misses overlap. Until the second one,
   // transaction_index is a slot's index.
-  std::vector<PoolHit> hits(entry_short_ids.size()), collision_hits;
+  std::vector<PoolHit> hits(index_count), collision_hits;
   std::size_t hit_count = 0;
-  for (std::uint32_t index = 0; index < entry_short_ids.size(); ++index) {
-    prefetch_bucket(entry_short_ids, get_length, index + kBucketPrefetchDistance);
+  for (std::size_t position = 0; position < index_count; ++position) {
+    prefetch_bucket(entry_short_ids, get_length, indexes[position + kBucketPrefetchDistance]);
+    const std::uint32_t index = indexes[position];
     const KeyHash hash = hash_key(entry_short_ids[index], get_length(index));
     const std::uint64_t tags = bucket_tags_[hash.bucket_index];
     const std::uint64_t mask = match_tags(tags, hash.tag);

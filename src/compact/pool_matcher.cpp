@@ -109,7 +109,10 @@ MatchCandidates match_pool(const PoolSnapshot& pool, const ShortIdFormat& format
     const std::vector<PoolHit> hits = table->find_hits(
         segment, task.first_entry_index, compute_entry_short_ids(format, segment, task));
     const std::vector<CheckValue> check_values = compute_hit_check_values(format, segment, hits);
-    for (const PoolHit& hit : hits) __builtin_prefetch(&result.matches[hit.transaction_index]);
+    for (const PoolHit& hit : hits) {
+      __builtin_prefetch(&result.matches[hit.transaction_index]);
+      if (format.is_checked) __builtin_prefetch(&result.check_values[hit.transaction_index]);
+    }
     const std::lock_guard lock(result_mutex);
     for (std::size_t index = 0; index < hits.size(); ++index) {
       add_candidate(result, pool, hits[index].transaction_index,

@@ -41,7 +41,7 @@ constexpr JobCost get_job_cost(JobKind kind) {
     case JobKind::kHashBlock:  // The serial part is the upload of a publish request.
       return {.fixed_ms = 0.3, .serial_ms_per_mb = 0.66, .parallel_ms_per_mb = 1.1};
     case JobKind::kBuildManifest:
-      return {.serial_ms_per_mb = 0.11};
+      return {.serial_ms_per_mb = 0.19};
     case JobKind::kEncodeSymbols:
       return {.fixed_ms = 0.3, .serial_ms_per_mb = 0.19};
     case JobKind::kSignBatches:
