@@ -29,6 +29,7 @@ saves:
 An earlier single run gave 8.9 / 8.0, 12.0 / 10.3 and 21.0 / 17.0. The direction is consistent, but
 the noise is as large as the gain. Writing pool-matched bytes before the last symbol was not built:
 at 5% misses, 62% of 4 KiB pages (19 transactions each) would have to be written again.
+[early-write](early-write.md) later appended the missing bytes instead.
 
 ## Checksums
 
@@ -46,7 +47,8 @@ same path rebuilds a lost index.
 ## Full disk
 
 A prune must commit before it deletes, and the commit needs space. A 512 KiB reserve file is freed
-when a prune or start-up fails. No block is saved until the reserve exists again.
+when a prune or start-up fails. No block is saved until the reserve exists again. That was not
+enough on real file systems; see [full-disk](full-disk.md).
 
 ## Faults found
 
