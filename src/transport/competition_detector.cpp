@@ -52,7 +52,7 @@ void CompetitionDetector::handle_loss(TimePoint now, const UplinkSample& sample,
   const double explained_share = std::max(sample.send_rate / capacity - 1, 0.0) +
                                  std::max(random_lost_share_, sample.loss.uncertainty);
   const bool is_lossy = sample.loss.share > explained_share && sample.noise < kMaxNoiseForLoss &&
-                        sample.is_pacer_limited();
+                        (sample.is_pacer_limited() || 2 * sample.send_rate > capacity);
   lossy_time_ = std::clamp<Duration>(lossy_time_ + (is_lossy ? 1 : -1) * sample.interval_duration,
                                      0s, kMinLossyTime);
   if (!has_competitor(now) && lossy_time_ == kMinLossyTime) {

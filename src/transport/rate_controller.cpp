@@ -94,8 +94,11 @@ void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
   const bool is_overloaded =
       sample.loss.is_overflow ||
       (has_queue && sample.queue_growth > tolerance + kRateTolerance * sample.duration);
-  const bool is_congested = is_overloaded || (has_queue && sample.is_pacer_limited());
   const bool is_block_burst = sample.burst_age < kBlockBurstTime;
+  // A transfer that is limited by its peers' request windows can also crowd out other flows.
+  const bool exceeds_fair_share = !is_block_burst && sample.send_rate > burst_.min_rate;
+  const bool is_congested =
+      is_overloaded || (has_queue && (sample.is_pacer_limited() || exceeds_fair_share));
   burst_.competition.handle_loss(now, sample, probed_capacity_);
   const bool is_competing = !is_block_burst && burst_.competition.has_competitor(now);
   if (is_congested && is_block_burst && !is_grossly_overloaded(sample)) {

@@ -151,7 +151,7 @@ def test_shares_a_long_transfer_with_cubic(start_node):
         wait_until(lambda: 15 < get_estimated_mbps(producer) < 25, "an estimate near 20 Mbit/s")
         with run_cubic_upload() as get_bytes:
             start_time = time.monotonic()
-            relay_block(producer, receivers, transaction_count=200)
+            relay_block(producer, receivers, transaction_count=300)
             tcp_mbps = get_bytes() * 8e-6 / (time.monotonic() - start_time)
     assert 0.25 < tcp_mbps / 20 < 0.75
 
