@@ -1,6 +1,8 @@
 #include "draft/delta.h"
 
+#include <algorithm>
 #include <bit>
+#include <bitset>
 #include <numeric>
 
 #include "block/body_builder.h"
@@ -116,6 +118,22 @@ std::vector<TransactionRun> read_delta_runs(const BlockBody& delta,
 }
 
 }  // namespace
+
+bool has_sampled_transaction(const TransactionSequence& drafts, const BlockBody& body) {
+  const std::size_t sample_count = std::min<std::size_t>(64, body.get_transaction_count());
+  const auto get_prefix = [](const Hash& id) { return std::size_t{id[0]} << 8 | id[1]; };
+  std::vector<Hash> samples;
+  std::bitset<1 << 16> prefixes;
+  for (std::size_t index = 0; index < sample_count; ++index) {
+    samples.push_back(body.transaction_ids[index * body.get_transaction_count() / sample_count]);
+    prefixes.set(get_prefix(samples.back()));
+  }
+  return std::ranges::any_of(drafts.get_bodies(), [&](const BodyPtr& part) {
+    return std::ranges::any_of(part->transaction_ids, [&](const Hash& id) {
+      return prefixes[get_prefix(id)] && std::ranges::count(samples, id) > 0;
+    });
+  });
+}
 
 std::optional<BlockBody> encode_delta(const BlockPtr& block, std::vector<DraftPrefix> prefixes,
                                       const TransactionSequence& drafts) {

@@ -26,6 +26,9 @@ struct DeltaDescriptor {
   std::size_t run_word_count = 0;
 };
 
+/// Returns true if drafts has one of 64 evenly spaced transactions of body. It takes one pass over
+/// the IDs, so an unrelated draft delays a block far less than encode_delta would.
+bool has_sampled_transaction(const TransactionSequence& drafts, const BlockBody& body);
 /// drafts is the concatenation of prefixes. Returns nothing if the drafts supply so little of the
 /// block that its own stream is the better choice.
 std::optional<BlockBody> encode_delta(const BlockPtr& block, std::vector<DraftPrefix> prefixes,

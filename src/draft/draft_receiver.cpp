@@ -11,6 +11,9 @@ constexpr std::ptrdiff_t kMaxPartTransferCount = 32;
 constexpr std::ptrdiff_t kMaxDeltaTransferCount = 2;
 /// As for a block. A longer timeout lets a part wait behind more blocks.
 constexpr Duration kTransferStallTimeout = 10s;
+/// A fetch moves the short IDs of the whole block, which are larger than a delta, so a slow delta
+/// gets this long after its last progress. A longer wait delays a block whose delta has failed.
+constexpr Duration kDeltaFetchDelay = 750ms;
 
 }  // namespace
 
@@ -186,6 +189,7 @@ bool DraftReceiver::is_supplying_block(TimePoint now, const SignedHeader& header
         transfer.object.origin.authorization.producer_key != header.header.producer_key) {
       return false;
     }
+    if (transfer.assembly && now - transfer.progress_time < kDeltaFetchDelay) return true;
     const auto is_awaited_part = [&](const auto& other) {
       const Transfer& part = other.second;
       return !part.object.block_id && is_arriving(other) &&

@@ -8,9 +8,11 @@
 namespace blockrelay {
 namespace {
 
-/// A shorter interval leaves fewer transactions for the delta, and costs every node more pool
-/// matches.
+/// A shorter interval leaves fewer transactions for the delta, but each part costs every node a
+/// pool match and the fixed bytes of a stream (journal/drafts.md).
 constexpr Duration kMinPartInterval = 400ms;
+/// Each append has its own mapping until it is in a part, and a process may have 65,530 mappings.
+constexpr std::size_t kMaxPendingAppendCount = 4'096;
 /// Parts do not all take equally long, so the sender keeps this far inside the receivers' limits.
 constexpr Duration kPartRateMargin = 2s;
 /// Comparing IDs takes about as long as a JobKind::kBuildManifest of their size, and searching for
@@ -72,6 +74,11 @@ std::size_t DraftSender::append_to_draft(TimePoint now, const DraftId& draft_id,
         fmt::format("this node's drafts would take {} bytes, more than half of max_draft_bytes={}",
                     total_bytes, 2 * table_.get_producer_limit()));
   }
+  if (draft.pending.get_bodies().size() >= kMaxPendingAppendCount) {
+    throw ConflictError(
+        fmt::format("{} appends are waiting to be sent; append more transactions per request",
+                    kMaxPendingAppendCount));
+  }
   draft.append_time = now;
   draft.pending.append_body(std::move(body));
   handle_timeout(now);
@@ -120,33 +127,40 @@ void DraftSender::stream_block(const BlockPtr& block, const SigningKey& stream_k
     if (is_extension) break;
   }
   if (prefixes.empty()) return push_action(StartStream{block, &stream_key});
+  const DeltaPlan plan{block, &stream_key, drafts_.at(prefixes[0].draft_id).origin, prefixes,
+                       table_.concatenate_prefixes(prefixes).value()};
+  const std::size_t id_bytes = plan.drafts.get_transaction_count() * sizeof(Hash);
+  if (is_extension) return build_delta(plan, id_bytes);
+  const auto is_useful = std::make_shared<bool>();
+  job_runner_.submit_job({JobKind::kBuildManifest, id_bytes,
+                          [=] { *is_useful = has_sampled_transaction(plan.drafts, block->body); },
+                          [=, this](TimePoint) {
+                            if (*is_useful) return build_delta(plan, kSearchCostFactor * id_bytes);
+                            push_action(StartStream{block, plan.stream_key});
+                          }});
+}
 
-  const auto object = std::make_shared<BlockPtr>(block);
-  auto run = [object, prefixes, stream_key, origin = drafts_.at(prefixes[0].draft_id).origin,
-              drafts = table_.concatenate_prefixes(prefixes).value()] {
+void DraftSender::build_delta(const DeltaPlan& plan, std::size_t job_bytes) {
+  const auto object = std::make_shared<BlockPtr>(plan.block);
+  auto run = [object, plan, key = *plan.stream_key] {
     try {
-      if (std::optional<BlockBody> delta = encode_delta(*object, prefixes, drafts)) {
-        *object =
-            make_draft_object(std::move(*delta), {origin, 0, (*object)->block_id}, stream_key);
+      if (std::optional<BlockBody> delta = encode_delta(plan.block, plan.prefixes, plan.drafts)) {
+        *object = make_draft_object(std::move(*delta), {plan.origin, 0, plan.block->block_id}, key);
       }
     } catch (const std::bad_alloc&) {
       // The block is streamed without its drafts.
     }
   };
-  auto complete = [this, object, prefixes, key = &stream_key,
-                   block_height = block->header.height](TimePoint) {
-    for (const DraftPrefix& prefix : prefixes) {
+  auto complete = [this, object, plan](TimePoint) {
+    for (const DraftPrefix& prefix : plan.prefixes) {
       const auto draft = drafts_.find(prefix.draft_id);
-      if (draft == drafts_.end() || !is_draft_object((*object)->header)) continue;
+      if (draft == drafts_.end() || *object == plan.block) continue;
       draft->second.is_used = true;
-      draft->second.is_suspended |= draft->second.origin.height <= block_height;
+      draft->second.is_suspended |= draft->second.origin.height <= plan.block->header.height;
     }
-    push_action(StartStream{*object, key});
+    push_action(StartStream{*object, plan.stream_key});
   };
-  const std::size_t id_bytes = block->header.transaction_count * sizeof(Hash);
-  job_runner_.submit_job({JobKind::kBuildManifest,
-                          is_extension ? id_bytes : kSearchCostFactor * id_bytes, std::move(run),
-                          std::move(complete)});
+  job_runner_.submit_job({JobKind::kBuildManifest, job_bytes, std::move(run), std::move(complete)});
 }
 
 void DraftSender::handle_timeout(TimePoint now) {

@@ -52,6 +52,15 @@ class DraftSender : public ActionQueue<StartStream> {
     bool is_used = false;
   };
 
+  struct DeltaPlan {
+    BlockPtr block;
+    const SigningKey* stream_key = nullptr;
+    DraftOrigin origin;
+    std::vector<DraftPrefix> prefixes;
+    TransactionSequence drafts;
+  };
+
+  void build_delta(const DeltaPlan& plan, std::size_t job_bytes);
   const Draft& find_draft(const DraftId& draft_id) const;
   TimePoint get_next_part_time(const Draft& draft) const;
   void build_part(TimePoint now, const DraftId& draft_id, Draft& draft);
