@@ -237,6 +237,7 @@ void NodeEngine::handle_timeout(TimePoint now) {
 void NodeEngine::run_update(TimePoint now) {
   while (const auto request = peer_manager_->poll_disconnect()) close_link(now, *request);
   update_time_ = kNoDeadline;
+  finish_undelivered_publishes(now);
   tracker_.start_downloads(now);
   run_actions(now);
 

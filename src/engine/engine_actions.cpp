@@ -206,6 +206,7 @@ void NodeEngine::execute_action(TimePoint, const SaveBlock& action) {
 
 void NodeEngine::execute_action(TimePoint now, const CommittedEvents& action) {
   reporter_.report_events(now, action.events);
+  update_time_ = now;
   if (action.has_rejected_blocks) decisions_.request_garbage_collection();
 }
 

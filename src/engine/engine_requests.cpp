@@ -15,7 +15,11 @@ void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups
   const BlockId& block_id = block->block_id;
   const Presence presence = publisher_.check_header(*block, lookups);
   if (presence == Presence::kStored) {
-    return callback(now, {.state = index_.get_stored_state(block_id, lookups)});
+    const BlockState state = index_.get_stored_state(block_id, lookups);
+    if (state != BlockState::kHeld || !index_.are_deliveries_due())
+      return callback(now, {.state = state});
+    // A start recovers a block as held, and the ledger's next request needs it delivered.
+    return undelivered_publishes_.push_back({block_id, std::move(callback)});
   }
   if (block->header.height < decisions_.get_pending_prune_height()) {
     throw ConflictError(fmt::format("height={} is being pruned", block->header.height));
@@ -49,6 +53,15 @@ void NodeEngine::finish_publish_calls(TimePoint now, const BlockId& block_id,
     entry->second.callback(now, result);
   }
   pending_publishes_.erase(block_id);
+}
+
+void NodeEngine::finish_undelivered_publishes(TimePoint now) {
+  const std::string error = index_.are_deliveries_due() ? writer_.get_storage_error() : "";
+  if (index_.are_deliveries_due() && error.empty()) return;
+  for (const auto& [block_id, callback] : std::exchange(undelivered_publishes_, {})) {
+    const bool is_delivered = index_.find_delivered_height(block_id).has_value();
+    callback(now, {error, false, is_delivered ? BlockState::kDelivered : BlockState::kHeld});
+  }
 }
 
 void NodeEngine::prune_blocks(TimePoint, std::uint64_t below_height, WriteCallback callback) {

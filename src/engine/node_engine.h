@@ -156,6 +156,7 @@ class NodeEngine final : public Engine, TransportListener {
   void finish_assembly(TimePoint now, const AssemblyUpdate& update);
   void poll_supplies(TimePoint now);
   void finish_publish_calls(TimePoint now, const BlockId& block_id, PublishResult result);
+  void finish_undelivered_publishes(TimePoint now);
   void look_up_rejected_blocks();
   void ban_peer(TimePoint now, LinkId link_id, std::string_view reason);
   void credit_peer(TimePoint now, LinkId link_id);
@@ -187,6 +188,8 @@ class NodeEngine final : public Engine, TransportListener {
   /// One for each record in State::kAssembling.
   std::map<BlockId, std::unique_ptr<BlockAssembly>> assemblies_;
   std::multimap<BlockId, PendingPublish> pending_publishes_;
+  /// The repeated requests for held blocks, which wait for the due deliveries.
+  std::vector<std::pair<BlockId, PublishCallback>> undelivered_publishes_;
   DraftTable draft_table_;
   DraftSender draft_sender_;
   DraftReceiver draft_receiver_;

@@ -37,6 +37,7 @@ void ChainMonitor::update_state(TimePoint now, std::vector<PeerTip> tips,
     // The gap of a side branch may be below the tip.
     for (std::size_t count = 0; evidence->waiting_block && count < kMaxLogCredit; ++count) {
       const auto parent = store.find_entry(evidence->waiting_block->parent_id);
+      evidence->has_gap_entry = parent.has_value();
       if (!parent || parent->state != BlockState::kHeld) break;
       evidence->waiting_block = parent;
     }
@@ -58,6 +59,9 @@ std::optional<ChainStall> ChainMonitor::count_votes(std::span<const PeerTip> tip
   const std::optional<StoredBlock>& waiting_block = evidence.waiting_block;
   const BlockProgress gap_progress =
       waiting_block ? get_progress_(waiting_block->parent_id) : BlockProgress::kNone;
+  // A block may have become held since the lookups.
+  const bool is_gap_held =
+      waiting_block && index_.is_held(waiting_block->parent_id) && !evidence.has_gap_entry;
   std::vector<BlockReference> stalled_tips;
   std::size_t voter_count = 0;
   for (const PeerTip& tip : tips) {
@@ -72,7 +76,9 @@ std::optional<ChainStall> ChainMonitor::count_votes(std::span<const PeerTip> tip
                             (entry && (entry->state == BlockState::kDelivered ||
                                        entry->availability == Availability::kRejected));
     // During a stall, the next block of the peers' chain is no progress.
-    const bool is_active = progress == BlockProgress::kActive && (entry || !stall_);
+    const bool is_active = (progress == BlockProgress::kActive && (entry || !stall_)) ||
+                           (!stall_ && (tip.has_pending_headers || is_gap_held ||
+                                        (!entry && index_.is_held(tip.block.block_id))));
     if (!is_settled && !is_active && (!is_claim || tip.has_advanced)) {
       stalled_tips.push_back(tip.block);
     }

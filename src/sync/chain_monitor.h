@@ -39,6 +39,8 @@ class ChainMonitor {
     IndexLookups lookups;
     /// The lowest waiting block above the tip.
     std::optional<StoredBlock> waiting_block;
+    /// The store has its parent, which is therefore invalid or about to deliver it.
+    bool has_gap_entry = false;
   };
 
   std::optional<ChainStall> count_votes(std::span<const PeerTip> tips, const LinkSet& chosen_links,

@@ -179,7 +179,11 @@ std::size_t SyncClient::get_peer_sync_depth() const {
 std::vector<PeerTip> SyncClient::get_peer_tips() const {
   std::vector<PeerTip> tips;
   for (const auto& [link_id, peer] : peers_) {
-    if (peer.tip && peer.sync_depth == kMaxSyncDepth) tips.push_back(*peer.tip);
+    if (!peer.tip || peer.sync_depth < kMaxSyncDepth) continue;
+    tips.emplace_back(*peer.tip).has_pending_headers =
+        !peer.is_at_log_end || std::ranges::any_of(peer.unresolved_entries, [](const auto& entry) {
+          return entry.second.stage <= Stage::kRequested;
+        });
   }
   return tips;
 }

@@ -33,6 +33,8 @@ struct PeerTip {
   BlockReference block;
   /// The peer has reported another tip before on this link, or had none.
   bool has_advanced = false;
+  /// The peer may yet supply the header of a missing block.
+  bool has_pending_headers = false;
 };
 
 /// Reads each peer's held log, and obtains the header of each needed entry from that peer. An entry

@@ -185,6 +185,15 @@ TEST_P(DecisionTest, ImportFillsAGapThatThePeersHavePruned) {
   expect_recovery(late_node, later_blocks.back());
 }
 
+TEST_P(DecisionTest, SlowHeadersAreNoGap) {
+  TestNode& late_node = start_new_node();
+  receive_block(late_node, chain.back());
+  peer.read_completion_delay = 4s;
+  late_node.engine->add_peer(get_time(), {peer.get_node_id(), "127.0.0.1", 1});
+  EXPECT_TRUE(run_until_delivered(late_node, chain.back(), 30s));
+  EXPECT_TRUE(late_node.warnings.empty());
+}
+
 TEST_P(DecisionTest, WrongCheckpointCanBeCorrectedOrRemoved) {
   const BlockReference wrong_id{3, make_chain(1)[0]->block_id}, wrong_height{2, chain[2]->block_id};
   const std::optional<BlockReference> remedies[] = {get_block_reference(*chain[2]), std::nullopt,

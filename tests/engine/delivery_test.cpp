@@ -99,6 +99,15 @@ TEST_F(DeliveryTest, CompletesMissingDeliveriesAfterARestart) {
   EXPECT_EQ(node.reported_events.size(), chain.size());
 }
 
+TEST_F(DeliveryTest, RepeatedPublishWaitsForTheDeliveryOfARecoveredBlock) {
+  node.store.write_block(chain[0]);
+  node.store.append_events(std::array{make_event(kHeld, chain[0])},
+                           std::vector<SignedHeader>{*chain[0]});
+  start_node(node);
+  EXPECT_EQ(publish_block(node, chain[0]).state, kDelivered);
+  EXPECT_TRUE(publish_block(node, chain[1]).is_new);
+}
+
 TEST_F(DeliveryTest, ReportsNothingWhileSavesFailAndEachEventOnceAfterwards) {
   std::size_t block_index = 0;
   for (const auto failure :
