@@ -97,8 +97,14 @@ void DecisionQueue::reject_block(const BlockId& block_id, DecisionCallback callb
 
 void DecisionQueue::undo_rejection(const BlockId& block_id, DecisionCallback callback) {
   const auto apply = [block_id](BlockStore& store, Effects& effects) {
+    const auto is_rejected = [](const std::optional<StoredBlock>& block) {
+      return block && block->availability == Availability::kRejected;
+    };
+    // Below a rejected parent, the undo fails and must change nothing.
     const std::optional<StoredBlock> entry = store.find_entry(block_id);
-    if (entry && entry->availability == Availability::kRejected) effects.record_undo(store);
+    if (entry && is_rejected(entry) && !is_rejected(store.find_entry(entry->parent_id))) {
+      effects.record_undo(store);
+    }
     store.undo_rejection(block_id);
   };
   enqueue_decision({apply, std::move(callback)});

@@ -154,6 +154,15 @@ TEST_P(DecisionTest, HeadAndUnknownBlocksCannotBeRejected) {
   EXPECT_EQ(node.store.blocks.size(), chain.size());
 }
 
+TEST_P(DecisionTest, FailedUndoReadsNoLogAgain) {
+  set_rejected(node, chain[3]);
+  advance_time(1s);
+  peer.sent_sync_bytes = 0;
+  EXPECT_EQ(set_rejected(node, chain[4], false), DecisionStatus::kConflict);
+  advance_time(1s);
+  EXPECT_EQ(peer.sent_sync_bytes, 0u);
+}
+
 TEST_P(DecisionTest, RejectionRepairsAPruneThatFollowedAnInvalidBranch) {
   const auto branch = make_chain(30, {chain.back().get(), 1});
   spread_blocks(branch);
