@@ -27,3 +27,24 @@ def test_plots_omit_blocks_that_were_never_published(tmp_path):
     with path.open() as file:
         report = plot_reports.load_report(file)
     assert plot_reports.compute_t95_curve([report], "node-count") == ([8], [0.5])
+
+
+def run_target_tool(*arguments):
+    command = [sys.executable, REPOSITORY / "tools/measure_targets.py", "--first-seed=1"]
+    command += ["--bin-directory", BIN_DIRECTORY, "--seed-count=2", "--max-memory-gb=0.01"]
+    command += ["--set=network.node_count=6", "--set=network.scale=64", *arguments]
+    return subprocess.run(command, capture_output=True, text=True, timeout=600)
+
+
+def test_target_table_compares_each_block_with_its_reference():
+    result = run_target_tool("token-bucket", "--set=network.burst_bytes=0")
+    assert result.returncode == 0, result.stdout + result.stderr
+    row = result.stdout.splitlines()[-1]
+    assert row.startswith("| token-bucket | 6 | 64 | 4 | 0 |")
+    assert "| 1.00, 1.00 |" in row
+
+
+def test_target_table_reports_failed_runs():
+    result = run_target_tool("fork", "--set=network.unknown=1")
+    assert result.returncode == 1
+    assert result.stdout.count('unknown key "network.unknown"') == 2
