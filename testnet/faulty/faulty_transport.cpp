@@ -1,5 +1,7 @@
 #include "testnet/faulty/faulty_transport.h"
 
+#include <set>
+
 #include "fetch/messages.h"
 #include "propagation/message_type.h"
 #include "stream/tree_message.h"
@@ -34,6 +36,7 @@ class FaultyTransport final : public TransportDecorator {
 
   void send_message(LinkId link_id, Channel channel, SharedBytes message) override {
     const NodeBehavior behavior = behavior_;
+    if (continues_withheld_reply(link_id, message.bytes, behavior)) return;
     if (alters_block_data(behavior) &&
         (is_fetch_data_message(message.bytes) ||
          BaselineMessage{message.bytes.front()} == BaselineMessage::kPart)) {
@@ -69,6 +72,17 @@ class FaultyTransport final : public TransportDecorator {
   }
 
  private:
+  /// The rest of a reply is withheld even after the fault has ended, because it would be malformed.
+  bool continues_withheld_reply(LinkId link_id, ByteSpan message, NodeBehavior behavior) {
+    const bool is_withholding =
+        behavior == NodeBehavior::kWithhold || behavior == NodeBehavior::kFalseClaims;
+    if (!is_fetch_data_message(message)) return false;
+    if (!is_withholding && withheld_replies_.empty()) return false;
+    const auto part = std::get<FetchReplyPart>(parse_fetch_message(message));
+    if (is_withholding) withheld_replies_.emplace(link_id, part.request_id);
+    return !is_withholding && withheld_replies_.contains({link_id, part.request_id});
+  }
+
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override {
     if (!flooder_.filter_received_message(link_id, message)) return;
     TransportDecorator::handle_message(now, link_id, message);
@@ -95,6 +109,7 @@ class FaultyTransport final : public TransportDecorator {
 
   ClaimForger forger_;
   RequestFlooder flooder_;
+  std::set<std::pair<LinkId, std::uint64_t>> withheld_replies_;
   const std::atomic<NodeBehavior>& behavior_;
   std::atomic<std::uint64_t>& action_count_;
 };
