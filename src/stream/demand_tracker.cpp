@@ -111,8 +111,7 @@ void DemandTracker::set_own_limits(TimePoint now) {
   const StreamGeometry& geometry = state_.geometry;
   StripeMask expected = active;
   visit_stripes(geometry.get_all_stripes(), [&](std::uint32_t stripe) {
-    if (last_progress_time_ < state_.first_symbol_deadlines[stripe] + kExtensionDelay)
-      expected |= 1U << stripe;
+    if (last_progress_time_ < state_.first_symbol_deadlines[stripe]) expected |= 1U << stripe;
   });
   // The manifest's limits remain after it is decoded, for the peers that subscribe later.
   for (const StreamObject object : kStreamObjects) {
@@ -154,7 +153,7 @@ void DemandTracker::update_symbol_rate(TimePoint now) {
   rate_sample_count_ = count;
 }
 
-bool DemandTracker::is_completion_expected(TimePoint now) const {
+bool DemandTracker::is_completion_expected(TimePoint now, double other_symbol_rate) const {
   if (demand_.phase == Phase::kFailed) return false;
   if (demand_.phase == Phase::kMatching || demand_.phase == Phase::kDecoding) return true;
   if (is_outlier_ && measured_need_) return false;
@@ -167,7 +166,8 @@ bool DemandTracker::is_completion_expected(TimePoint now) const {
   const double useful_rate = symbol_rate_ * (needs_manifest() ? 1 - body_share : 1);
   return now < last_progress_time_ + kProgressTimeout &&
          (get_deficit() < useful_rate * to_seconds(kMaxRemainingTime) ||
-          useful_rate * kSymbolWireBytes > kMinRateShare * state_.uplink_rate);
+          (useful_rate + other_symbol_rate) * kSymbolWireBytes >
+              kMinRateShare * state_.uplink_rate);
 }
 
 std::uint32_t DemandTracker::get_deficit() const {

@@ -38,7 +38,9 @@ class DemandTracker {
   std::uint32_t get_limit(std::uint32_t substream) const { return limits_[substream]; }
   TimePoint get_last_progress_time() const { return last_progress_time_; }
   /// Returns false if the stream has failed, has stalled or is too slow for this node's deficit.
-  bool is_completion_expected(TimePoint now) const;
+  /// other_symbol_rate is that of the streams with which this one shares the links.
+  bool is_completion_expected(TimePoint now, double other_symbol_rate = 0) const;
+  double get_symbol_rate() const { return symbol_rate_; }
 
  private:
   /// Returns the number of symbols that the current phase still requires.

@@ -56,20 +56,18 @@ constexpr Duration kExcessPenalty = 1s;
 /// The manifest symbols that a node requests at first, as a multiple of the manifest's rows.
 constexpr double kManifestRedundancy = 1.2;
 constexpr double kStandingManifestRedundancy = 1.05;
-/// From a stripe's deadline until it is given up, in which another parent may supply it.
-constexpr Duration kExtensionDelay = 40ms;
 /// From the announcement until the other stripes are extended to replace one that has not begun.
 constexpr Duration kFirstSymbolTimeout = 250ms;
 /// Requested symbols over missing symbols.
 constexpr double kOverSubscription = 1.2;
 /// Until the manifest is matched, a node expects this multiple of its need for earlier blocks.
-constexpr double kNeedEstimateFactor = 1.3;
+constexpr double kNeedEstimateFactor = 1.5;
 /// The need that a node assumes while it awaits a sample, and a producer without a history.
 constexpr double kNominalNeedFraction = 0.055;
 /// A node requests at least the body symbols that the stream carries in this time.
-constexpr Duration kMinBodyDuration = 20ms;
+constexpr Duration kMinBodyDuration = 6ms;
 /// A smaller body has no sample, which would cost more time on each hop than it saves.
-constexpr std::uint32_t kMinSampledRowCount = 1'024;
+constexpr std::uint32_t kMinSampledRowCount = 200;
 /// A node whose CPU takes longer to match the manifest stops requesting symbols meanwhile.
 constexpr Duration kMatchTimeout = 60ms;
 /// A need above this multiple of the neighbourhood's median is left to the fetch.
@@ -78,7 +76,7 @@ constexpr double kOutlierFactor = 2.5;
 // Parent switching.
 /// The stripes that a peer gets before it has delivered a symbol. Higher values save a round trip
 /// when one peer has many stripes first, and let a false offer delay more of them.
-constexpr std::uint32_t kUnearnedStripeCount = 2;
+constexpr std::uint32_t kUnearnedStripeCount = 3;
 constexpr Duration kDataTimeout = 150ms;
 /// Added to the round trip that a new parent has for its first symbol.
 constexpr Duration kSwitchGrace = 20ms;
@@ -97,6 +95,10 @@ constexpr std::uint32_t kTreeMovePercent = 12;
 constexpr Duration kTreeStartDelay = 800ms;
 /// Younger trees are slower than offers.
 constexpr Duration kMinTreeAge = 1500ms;
+/// If more stripes change their root, the producer uses offers for kTreeRebuildTime, because the
+/// paths through the old roots disappear slowly. The other stripes replace fewer at less cost.
+constexpr int kMaxRebuiltStripeCount = 3;
+constexpr Duration kTreeRebuildTime = 8s;
 /// The sustained traffic is at most this share of the uplink, and of 50 Mbit/s. A node may save up
 /// for the period, and spend its savings at the burst share.
 constexpr double kTreeUplinkShare = 0.0065;
@@ -122,7 +124,7 @@ constexpr Duration kOverdueMargin = 40ms;
 /// Replaces kPathWeight, because the trees have balanced the load already.
 constexpr double kStandingPathWeight = 1;
 /// A stream that a typical uplink sends in less time is faster when it is flooded.
-constexpr Duration kMinStandingDuration = 50ms;
+constexpr Duration kMinStandingDuration = 35ms;
 
 // Producer.
 /// A stripe gets another root if it stops spreading for this long while others spread.

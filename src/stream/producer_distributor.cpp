@@ -101,7 +101,8 @@ class ProducerDistributor final : public Distributor {
         if (has_stripe(link->offered, index)) continue;
         negated_counts.push_back(-1.0 * link->peer_status.get_stripe_held_count(index));
       }
-      const std::uint32_t held_count = negated_counts.empty() ? 0 : -find_median(negated_counts);
+      const std::uint32_t held_count =
+          negated_counts.empty() ? stripe.confirmed_count : -find_median(negated_counts);
       if (held_count > std::exchange(stripe.confirmed_count, held_count)) {
         stripe.stall_deadline = std::max(stripe.stall_deadline, now + kStallTimeout);
       }
@@ -117,7 +118,8 @@ class ProducerDistributor final : public Distributor {
 
   bool is_stalled(TimePoint now, std::uint32_t index) const {
     const Stripe& stripe = stripes_[index];
-    return now > stripe.stall_deadline && 2 * stripe.confirmed_count <= reference_count_;
+    return now > stripe.stall_deadline && 2 * stripe.confirmed_count <= reference_count_ &&
+           !state_.are_most_peers_complete();
   }
 
   /// Chooses the nearest of the peers with the fewest stripes, avoiding those at which stripes have
@@ -159,6 +161,8 @@ class ProducerDistributor final : public Distributor {
         best = std::min(best, {count_roots(stripe), stripes_[stripe].confirmed_count, stripe});
       });
       if (add_root(now, std::get<2>(best))) {
+        // The stripe now has several roots, so a stall is no evidence against any of them.
+        stripes_[std::get<2>(best)].latest_root.reset();
         queued_symbol_count += state_.expected_position_counts.get_sum();
       } else {
         candidates &= ~(1U << std::get<2>(best));

@@ -143,7 +143,7 @@ bool StandingTrees::offer_beacon(TimePoint now, const TreeBeacon& beacon) {
   if (!verify_tree_beacon(beacon)) return false;
   Tree& tree =
       replaced_tree != nullptr ? trees_[replaced_tree - trees_.data()] : trees_.emplace_back();
-  if (known_tree == nullptr) tree = {.creation_time = now};
+  if (known_tree == nullptr) tree = {.ready_time = now + kMinTreeAge};
   tree.beacon = beacon;
   return true;
 }
@@ -165,7 +165,7 @@ void StandingTrees::handle_timeout(TimePoint now) {
   update_uplinks();
   std::vector<int> subscription_counts;
   for (Tree& tree : trees_) {
-    if (tree.needs_update) update_tree(tree);
+    if (tree.needs_update) update_tree(now, tree);
     int& count = subscription_counts.emplace_back();
     peers_.visit_entries([&](LinkId, const Peer& peer) {
       count += std::min(std::popcount(peer.get_advertisement(tree.beacon.producer_key).subscribed),
@@ -203,7 +203,7 @@ void StandingTrees::update_uplinks() {
                          std::reduce(uplinks.begin(), uplinks.end()) / uplinks.size());
 }
 
-void StandingTrees::update_tree(Tree& tree) {
+void StandingTrees::update_tree(TimePoint now, Tree& tree) {
   const bool is_own_tree = is_own_key(tree.beacon.producer_key);
   std::vector<TreeNeighbor> neighbors;
   peers_.visit_entries([&](LinkId link_id, const Peer& peer) {
@@ -213,7 +213,10 @@ void StandingTrees::update_tree(Tree& tree) {
          peer.uplink == 0 ? 1 : std::min(peer.uplink / mean_uplink, kMaxRelativeUplink),
          peer_history_.is_suspect(link_id), &peer.get_advertisement(tree.beacon.producer_key)});
   });
-  if (is_own_tree) tree.router.select_roots(neighbors);
+  if (is_own_tree && tree.router.select_roots(neighbors) > kMaxRebuiltStripeCount &&
+      now >= tree.ready_time) {
+    tree.ready_time = now + kTreeRebuildTime;
+  }
   tree.needs_update = !is_own_tree && tree.router.select_parents(neighbors, own_filter_, random_);
 }
 
@@ -259,7 +262,7 @@ std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer,
 
 bool StandingTrees::has_own_trees(TimePoint now, const PublicKey& producer_key) const {
   const Tree* tree = find_tree(producer_key);
-  return is_own_key(producer_key) && tree != nullptr && now >= tree->creation_time + kMinTreeAge;
+  return is_own_key(producer_key) && tree != nullptr && now >= tree->ready_time;
 }
 
 StandingLink StandingTrees::get_link(const PublicKey& producer_key, LinkId link_id) const {

@@ -51,7 +51,8 @@ class StandingTrees {
  private:
   struct Tree {
     TreeBeacon beacon;
-    TimePoint creation_time;
+    /// When the trees will presumably have formed.
+    TimePoint ready_time;
     TreeRouter router;
     bool needs_update = true;
   };
@@ -75,7 +76,7 @@ class StandingTrees {
   void schedule_round(TimePoint now);
   void schedule_all_trees(TimePoint now);
   void update_uplinks();
-  void update_tree(Tree& tree);
+  void update_tree(TimePoint now, Tree& tree);
   /// Returns the bytes sent.
   std::size_t send_changes(LinkId link_id, Peer& peer, std::span<const int> subscription_counts);
 

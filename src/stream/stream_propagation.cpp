@@ -106,8 +106,16 @@ class StreamPropagation final : public Propagation {
   bool is_supplying_block(TimePoint now, const BlockId& block_id) const override {
     const StreamEntry* entry = streams_.find_entry(block_id);
     // A finished stream has no sink, so it cannot supply a block that is needed a second time.
-    return entry != nullptr && !entry->finish_time &&
-           entry->stream->get_demand().is_completion_expected(now);
+    if (entry == nullptr || entry->finish_time) return false;
+    // Streams share the links equally, so no other one counts as much faster than this one.
+    const DemandTracker& demand = entry->stream->get_demand();
+    double other_symbol_rate = 0;
+    for (const StreamEntry& other : streams_.get_entries()) {
+      if (&other == entry || other.finish_time) continue;
+      other_symbol_rate +=
+          std::min(other.stream->get_demand().get_symbol_rate(), 2 * demand.get_symbol_rate());
+    }
+    return demand.is_completion_expected(now, other_symbol_rate);
   }
 
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override {

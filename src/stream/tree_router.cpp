@@ -120,9 +120,9 @@ bool TreeRouter::select_parents(std::span<const TreeNeighbor> neighbors, std::ui
   return has_postponed_move;
 }
 
-void TreeRouter::select_roots(std::span<const TreeNeighbor> neighbors) {
+int TreeRouter::select_roots(std::span<const TreeNeighbor> neighbors) {
   paths_.fill({.latency_ms = 0});
-  if (neighbors.empty()) return selected_links_.fill(std::nullopt);
+  if (neighbors.empty()) return 0;
   std::vector<int> quotas(neighbors.size());
   const auto get_cost = [&](const TreeNeighbor& neighbor) {
     const int quota = quotas[&neighbor - neighbors.data()];
@@ -141,12 +141,15 @@ void TreeRouter::select_roots(std::span<const TreeNeighbor> neighbors) {
         neighbors, [&](const TreeNeighbor& other) { return other.link_id == root; });
     if (neighbor == neighbors.end() || quotas[neighbor - neighbors.begin()]-- <= 0) root.reset();
   }
+  int changed_count = 0;
   for (std::optional<LinkId>& root : selected_links_) {
     if (root) continue;
+    ++changed_count;
     const auto quota = std::ranges::max_element(quotas);
     --*quota;
     root = neighbors[quota - quotas.begin()].link_id;
   }
+  return changed_count;
 }
 
 StripeMask TreeRouter::get_selected_stripes(LinkId link_id) const {

@@ -31,8 +31,9 @@ class TreeRouter {
   /// was postponed to a later call.
   bool select_parents(std::span<const TreeNeighbor> neighbors, std::uint32_t own_filter,
                       std::minstd_rand& random);
-  /// For the producer: gives each stripe to one neighbor, its root.
-  void select_roots(std::span<const TreeNeighbor> neighbors);
+  /// For the producer: gives each stripe to one neighbor, its root. Returns the number of stripes
+  /// whose root has changed.
+  int select_roots(std::span<const TreeNeighbor> neighbors);
   /// Each move raises the gain that the stripe's next move requires, until this call.
   void reset_damping() { move_counts_.fill(0); }
 

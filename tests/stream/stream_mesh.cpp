@@ -19,9 +19,8 @@ AdmissionResult MeshNode::admit_header(const SignedHeader& header) {
     stream->handle_demand_change(now, header.block_id);
     if (update.block) stream->handle_verified_block(now, block = update.block);
   };
-  assembly = create_block_assembly(
-      header, {this, [this] { return is_pool_empty ? PoolSnapshot() : pool.get_snapshot(); },
-               handle_update});
+  assembly =
+      create_block_assembly(header, {this, [this] { return pool.get_snapshot(); }, handle_update});
   return {Admission::kAssembling, assembly.get()};
 }
 

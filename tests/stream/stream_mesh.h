@@ -30,7 +30,6 @@ class MeshNode final : public StubTransport, public JobRunner {
   LinkSet links;
   LinkSet credited_links;
   TransactionPool pool{1 << 30};
-  bool is_pool_empty = false;
   std::deque<Job> jobs;
   std::unique_ptr<BlockAssembly> assembly;
   BlockPtr block;

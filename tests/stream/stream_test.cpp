@@ -343,8 +343,8 @@ TEST_F(Stream, CompletesFromHalfOfTheStripes) {
 }
 
 TEST_F(Stream, AHolderSuppliesStripesThatItNeverReceived) {
-  create_mesh(3, 4'000, 10);
-  mesh->nodes[1].is_pool_empty = true;
+  create_mesh(3, 4'000, 20);
+  mesh->nodes[2].pool.add_transactions(block->body.get_list().first(block->body.offsets[3'600]));
   for (const LinkId index : {0, 1}) mesh->connect_nodes(index, index + 1);
   mesh->reports_losses = false;
   // The two links carry disjoint stripes.
@@ -390,8 +390,9 @@ TEST_F(Stream, ADraftPartGetsOnlyTheUplinkThatABlockLeavesIdle) {
   publish_block();
   ASSERT_TRUE(mesh->run_until([&] { return symbol_counts[1] > 0; }));
   const int part_symbol_count = symbol_counts[0];
-  ASSERT_TRUE(mesh->run_until([&] { return symbol_counts[1] > 500; }));
+  ASSERT_TRUE(mesh->run_until([&] { return symbol_counts[1] > 60; }));
   EXPECT_EQ(symbol_counts[0], part_symbol_count);
+  EXPECT_TRUE(mesh->run_until([&] { return symbol_counts[0] > part_symbol_count; }));
 }
 
 TEST_F(Stream, BlocksOfOneProducerDoNotEvictTheStreamOfAnother) {
