@@ -1,5 +1,8 @@
 # Scheduler
 
+This entry describes version 1 of the stream. [false-claims.md](false-claims.md) and
+[standing-trees.md](standing-trees.md) revise its fixed manifest rate and its verdict on early trees.
+
 ## Problem
 
 Every node must upload about as much as it downloads, at about the rate at which the producer emits,

@@ -1,5 +1,5 @@
-// The scheduler's constants. One set serves every network size; journal/scheduler.md has the
-// measurements behind each value.
+// The scheduler's constants. One set serves every network size; journal/scheduler.md and
+// journal/standing-trees.md have the measurements.
 #pragma once
 
 #include <cstdint>
@@ -11,18 +11,18 @@ namespace blockrelay {
 /// A symbol with its framing and its DTLS, UDP and IP headers.
 constexpr double kSymbolWireBytes = 1'232;
 
-// Timers. Slow links stretch all three by a factor of up to kMaxTimerScaleFactor, because statuses
-// would otherwise outnumber symbols.
+// Timers. Shorter ones react sooner, and cost wake-ups and statuses. Slow links scale all three by
+// a factor of up to kMaxTimerScaleFactor, because statuses would otherwise outnumber symbols.
 constexpr Duration kTickInterval = 8ms;
 /// Changes within this delay share one status.
 constexpr Duration kStatusCoalescingDelay = 3ms;
 /// Between statuses that only report progress.
 constexpr Duration kStatusInterval = 32ms;
-/// The position interval above which the timers are stretched.
+/// The position interval above which the timers are scaled.
 constexpr Duration kUnscaledInterval = 4ms;
 constexpr std::int64_t kMaxTimerScaleFactor = 4;
 
-// Offers.
+// Offers. More offers and pushes save round trips, and cost duplicates and queueing.
 /// The multiple of its uplink that a node commits to subscriptions, which do not all overlap.
 constexpr double kOfferBudget = 1.15;
 /// The probability that an unanswered offer becomes a subscription.
@@ -36,7 +36,8 @@ constexpr std::uint32_t kRarePeerCount = 1;
 /// A shorter stream is budgeted as if it took this long, which lets small blocks flood.
 constexpr Duration kMinStreamDuration = 60ms;
 
-// Send order. A short path to the subscriber implies a large subtree.
+// Send order. A short path to the subscriber implies a large subtree, so higher weights favour such
+// subtrees over leaves.
 constexpr double kPathWeight = 4;
 constexpr double kLinkRankWeight = 0.6;
 constexpr Duration kPushPenalty = 250ms;
@@ -73,7 +74,7 @@ constexpr Duration kMatchTimeout = 60ms;
 /// A need above this multiple of the neighbourhood's median is left to the fetch.
 constexpr double kOutlierFactor = 2.5;
 
-// Parent switching.
+// Parent switching. Lower timeouts and costs repair a slow path sooner, and cause duplicates.
 /// The stripes that a peer gets before it has delivered a symbol. Higher values save a round trip
 /// when one peer has many stripes first, and let a false offer delay more of them.
 constexpr std::uint32_t kUnearnedStripeCount = 3;
@@ -126,7 +127,7 @@ constexpr double kStandingPathWeight = 1;
 /// A stream that a typical uplink sends in less time is faster when it is flooded.
 constexpr Duration kMinStandingDuration = 35ms;
 
-// Producer.
+// Producer. An earlier root or symbol avoids a wait, and may waste uplink or CPU time.
 /// A stripe gets another root if it stops spreading for this long while others spread.
 constexpr Duration kStallTimeout = 150ms;
 /// Symbols are generated this long before the uplink can send them.
@@ -138,7 +139,8 @@ constexpr Duration kRegenerationDelay = 30ms;
 /// The encoding passes that subscribers can cause per stream.
 constexpr int kMaxRegenerationCount = 4;
 
-// Fallback to the fetch, which starts only if a peer holds the block.
+// Fallback to the fetch, which starts only if a peer holds the block. An earlier fetch shortens a
+// stall, and competes with a stream that is merely slow.
 constexpr Duration kStartupTimeout = 400ms;
 constexpr Duration kProgressTimeout = 200ms;
 /// A node whose timer is this late is short of CPU time, which a fetch or a retry would only add

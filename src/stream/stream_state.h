@@ -98,7 +98,7 @@ struct StreamState {
   double uplink_rate = 0;
   /// The nominal time between consecutive symbols of a stripe.
   Duration position_interval{1};
-  /// The factor by which the timers of parameters.h are stretched.
+  /// The factor by which the timers of parameters.h are scaled.
   std::int64_t timer_scale_factor = 1;
   /// The number of positions that a subscription is expected to carry.
   ObjectCounts expected_position_counts{1, 0};
