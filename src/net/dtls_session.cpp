@@ -101,7 +101,12 @@ void DtlsSession::export_packet_keys() {
 }
 
 ByteSpan DtlsSession::receive_record(const DtlsRecord& record, MutableByteSpan buffer) {
-  ++key_use_count_;
+  const ByteSpan packet = decrypt_record(record, buffer);
+  ++(packet.empty() ? rejected_record_count_ : key_use_count_);
+  return packet;
+}
+
+ByteSpan DtlsSession::decrypt_record(const DtlsRecord& record, MutableByteSpan buffer) {
   if (record.has_exported_key) {
     return packet_cipher_
                ? packet_cipher_->decrypt_record(record.bytes, buffer.first(kMaxPacketBytes))

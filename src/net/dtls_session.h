@@ -109,8 +109,9 @@ class DtlsSession {
   }
   /// Known once established.
   int get_wire_version() const { return wire_version_; }
-  /// Returns the number of records that the keys have encrypted or tried to decrypt.
-  std::uint64_t get_key_use_count() const { return key_use_count_; }
+  /// Returns the number of records that the keys have protected. A rejected record counts as 1/16,
+  /// because RFC 9325 permits 2^28 of those.
+  std::uint64_t get_key_use_count() const { return key_use_count_ + rejected_record_count_ / 16; }
   /// Returns whether either end refused the handshake because two nodes share a key.
   bool has_duplicate_key() const { return has_duplicate_key_; }
   /// Returns the ClientHello's random value, which identifies the handshake.
@@ -124,6 +125,7 @@ class DtlsSession {
 
   void send_datagram(ByteSpan datagram);
   void export_packet_keys();
+  ByteSpan decrypt_record(const DtlsRecord& record, MutableByteSpan buffer);
   void handle_ssl_failure(int result);
 
   const DtlsContext& context_;
@@ -147,6 +149,7 @@ class DtlsSession {
   std::size_t early_record_count_ = 0;
   int wire_version_ = 0;
   std::uint64_t key_use_count_ = 0;
+  std::uint64_t rejected_record_count_ = 0;
   std::vector<NodeId> duplicate_node_ids_;
   bool has_duplicate_key_ = false;
   std::string close_reason_;

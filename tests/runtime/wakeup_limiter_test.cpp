@@ -5,8 +5,9 @@
 namespace blockrelay {
 namespace {
 
-/// 4 Mbit/s and 1 Gbit/s.
+/// 4 Mbit/s, 200 Mbit/s and 1 Gbit/s.
 constexpr double kSlowUplinkRate = 0.5e6;
+constexpr double kNominalUplinkRate = 25e6;
 constexpr double kFastUplinkRate = 125e6;
 
 void add_repeated_delay(WakeupLimiter& limiter, Duration delay) {
@@ -24,6 +25,7 @@ TEST(WakeupLimiter, LimitsOnlyASlowUplinkAndOnlyDuringContention) {
   WakeupLimiter limiter;
   add_repeated_delay(limiter, 1s);
   EXPECT_EQ(limiter.get_min_interval(kSlowUplinkRate), 12ms);
+  EXPECT_LE(limiter.get_min_interval(kNominalUplinkRate), 2500us);
   EXPECT_EQ(limiter.get_min_interval(kFastUplinkRate), 0s);
   add_repeated_delay(limiter, 100us);
   EXPECT_EQ(limiter.get_min_interval(kSlowUplinkRate), 0s);

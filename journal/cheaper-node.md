@@ -1,0 +1,77 @@
+# A cheaper node
+
+**Problem.** A block cost a node 179 to 290 ms of CPU time. For 1,000 processes to hold one within 3 s on
+32 cores, a node and its share of the emulator may use at most 96 ms.
+
+**Method.** `perf record -e cpu-clock` on a 32-core AMD EPYC virtual machine, summed by thread from the first
+publish call on. The build was clang `-O1` with debug checks, and most small runs shared the machine with
+simulations, so equal runs differ by up to 25%. CPU figures are ms per node and block.
+
+## Roofline
+
+Warm costs come from `net_bench` and [network-cpu.md](network-cpu.md).
+
+| For one symbol received and one sent | µs |
+| --- | --- |
+| Kernel: a send without GSO, and an assumed 1 µs to receive | 4.9 |
+| Encrypt and decrypt | 2.0 |
+| Hash, transport | 1.1 |
+| Total | 8 |
+
+A block needs about 2,400 symbols, which gives 19 ms, or 45 ms with 25 ms of kernels. The measured cost was
+19 µs per pair, with a flat profile: a wake-up handles four or five packets with cold caches. The number of
+packets is therefore the largest lever, and it belongs to the stream.
+
+## First accesses to memory
+
+The first profile of 1,000 processes had 40% of all samples in the kernel's page zeroing. This machine returns
+free pages to its host, so a fresh megabyte costs about 4 ms, with or without huge pages. The prefaulter
+reserved buffers by size class for 5% misses, so at 47% most of its reservations had the wrong class, and
+the symbols went into a per-thread heap that nothing had touched.
+
+Buffers of up to 12 MiB now share one first-fit arena, all threads share one heap, and both are made resident
+in advance. Page zeroing on the network thread fell from 13.6 ms in the first 3.7 s of a block to 1.4 ms in
+the whole block, and from 9.9 to 0.2 ms with 32 MB blocks. Three blocks of the stand-in now fit 62 GB with
+9 GB to spare. With 16 nodes on recently used memory, switching the additional reservations off changed
+nothing, so the gain is specific to memory that the host must first supply.
+
+Not built: moving resident pages between buffers with `mremap`, which takes the address space lock, and
+leaving the buffers to `malloc`, where small allocations would split the free ranges.
+
+## Record protection
+
+| Encrypt and decrypt, `net_bench`, busy 2-core host, median of 3 | libssl | Exported keys and EVP |
+| --- | --- | --- |
+| 40 B | 2.3 µs | 1.3 µs |
+| 1,195 B | 2.4 µs | 2.0 µs |
+| Network thread, 8 nodes, 32 MB, two runs | 90, 79 ms | 88, 70 ms |
+
+Exported keys were kept, though the gain in a node is within the noise; they also allow a replay window that
+tolerates jitter. We expected to save 12 ms, but EVP's parameter lookups remain, and OpenSSL 3.0 has no call that
+protects several GCM records at once. Wire version 1 still uses libssl.
+
+## Batching wake-ups
+
+| Minimum interval, 8 nodes, 32 MB, two runs | Wake-ups | Network thread | Hop delay p50 / p99, ms |
+| --- | --- | --- | --- |
+| **None** | 1,365, 1,309 | 85, 90 | 0.1 / 0.6, 2.5 |
+| 0.5 ms | 968, 974 | 88, 70 | 0.4 / 1.5, 1.0 |
+| 1 ms | 635, 662 | 76, 72 | 0.8 / 3.0, 1.5 |
+
+A fixed interval would spend the whole hop delay target for about a sixth of the thread's time, and was
+rejected. The adaptive one stays. Its limit rose from 12 packets to 48, because 12 packets take less than the
+1 ms threshold at real rates, so it never acted there. That permits 2.4 ms per hop at 200 Mbit/s, but only
+while the mean wait for a core exceeds 0.27 ms. The loop also reads up to 256 packets before it runs timers.
+In one run each of 1,000 processes, these two changes with a larger reservation gave a wire ratio of 1.62
+instead of 2.19 and a t95 of 6.6 instead of 8.1 s. They were not measured separately.
+
+## Threads
+
+Handshake steps moved to one thread of their own; their effect on hop delay was not measured. Limiting
+`run_in_parallel` to 4, 2 and 1 threads gave 98 to 111, 90 to 107 and 77 ms of compute, against 109 with 8.
+Only one thread gains clearly, and it would delay every block, so the limit stays at 8.
+
+## What remains
+
+On this machine 1,000 plain writers need 1.4 to 3.1 s to save 5 MB each, and all nodes finish together because
+they share the cores. Version 0.2.0 took about 10.5 s there for one block, and this code 6.5 s.
