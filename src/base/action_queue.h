@@ -15,8 +15,9 @@ class ActionQueue {
   using Action = std::variant<Alternatives...>;
 
   [[nodiscard]] std::optional<Action> poll_action() {
-    if (actions_.empty()) return std::nullopt;
-    std::optional<Action> action(std::move(actions_.front()));
+    std::optional<Action> action;
+    if (actions_.empty()) return action;
+    action.emplace(std::move(actions_.front()));
     actions_.pop_front();
     return action;
   }
