@@ -17,6 +17,9 @@ constexpr std::size_t kControlWindowBytes = 32 * kMaxWireBytes;
 /// A repeated probe waits until a burst has ended or is this old, so that it delays no ordinary
 /// block. It waits as long after a stall of the process, which would distort it.
 constexpr Duration kProbeDelay = 1s;
+/// A timer this late means that the host is overloaded. Trains that fill the queue would add to its
+/// load and measure little, so they are spaced by kProbeDelay.
+constexpr Duration kOverloadLateness = 30ms;
 
 /// A restarted node that does not dial waits for the first keepalive of any peer, so fewer links
 /// need more keepalives each.
@@ -145,10 +148,22 @@ class PacedTransport final : public Transport {
   bool can_repeat_probe() const {
     const TimePoint burst_start_time =
         uplink_.monitor.get_burst_start_time().value_or(kDistantPast);
-    return now_ - std::max(burst_start_time, uplink_.monitor.get_last_stall_time()) >= kProbeDelay;
+    return now_ - std::max({burst_start_time, uplink_.monitor.get_last_stall_time(),
+                            last_overload_time_}) >=
+           kProbeDelay;
+  }
+
+  bool can_start_train() const {
+    if (uplink_.prober.is_repeating()) return can_repeat_probe();
+    return !uplink_.prober.has_filled_queue() ||
+           now_ - std::min(last_overload_time_, last_train_time_) >= kProbeDelay;
   }
 
   void run_timers() {
+    if (now_ - std::max(timer_deadline_, uplink_.pacer.get_release_time()) > kOverloadLateness &&
+        !uplink_.prober.is_sending_train()) {
+      last_overload_time_ = now_;
+    }
     // One timer serves all links, so an idle node wakes once per interval to send.
     const bool is_keepalive_due = keepalive_deadline_ <= now_;
     if (is_keepalive_due) {
@@ -245,12 +260,10 @@ class PacedTransport final : public Transport {
   }
 
   bool assemble_train_packet(OutgoingPacket& packet) {
-    if (!uplink_.prober.is_sending_train() && uplink_.prober.is_repeating() &&
-        !can_repeat_probe()) {
-      return false;
-    }
+    if (!uplink_.prober.is_sending_train() && !can_start_train()) return false;
     const auto train_packet = uplink_.prober.poll_train_packet(now_, responsive_links_);
     if (!train_packet) return false;
+    last_train_time_ = now_;
     TransportLink& link = *links_.at(links_.get_link_id(train_packet->link_index));
     if (train_packet->is_last) link.request_ping();
     link.start_packet(now_, kMaxPacketBytes, packet);
@@ -305,6 +318,8 @@ class PacedTransport final : public Transport {
   /// At most the earliest deadline of any link.
   TimePoint timer_deadline_ = kNoDeadline;
   TimePoint keepalive_deadline_ = kNoDeadline;
+  TimePoint last_overload_time_ = kDistantPast;
+  TimePoint last_train_time_ = kDistantPast;
   bool is_waiting_for_pacer_ = false;
   LinkMap<std::unique_ptr<TransportLink>> links_;
   LinkSet open_links_;

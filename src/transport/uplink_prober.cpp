@@ -47,6 +47,8 @@ constexpr std::size_t kMaxPacketsPerProbe = 5 * kMaxTrainLength;
 /// A less precise probe is repeated, and a larger change of the result restarts the back-off.
 constexpr double kMaxProbeError = 0.15;
 constexpr Duration kMinProbeInterval = 1s;
+/// A probe whose fits never agree costs several times as many bytes.
+constexpr Duration kMinNoisyProbeInterval = 32s;
 constexpr Duration kMaxProbeInterval = 256s;
 
 struct Estimate {
@@ -312,7 +314,10 @@ void UplinkProber::repeat_probe_if_needed(TimePoint now) {
   if (is_probing_ || elapsed_time < repeat_interval_) return;
   if (result_error_.value_or(1) < kMaxProbeError && !controller_.needs_probe()) return;
   if (elapsed_time > 2 * kMaxProbeInterval) repeat_interval_ = {};
-  repeat_interval_ = std::clamp(4 * repeat_interval_, kMinProbeInterval, kMaxProbeInterval);
+  const bool was_noisy = samples_.train_count >= kMaxTrainsPerLength;
+  repeat_interval_ =
+      std::clamp(4 * repeat_interval_, was_noisy ? kMinNoisyProbeInterval : kMinProbeInterval,
+                 kMaxProbeInterval);
   last_repeat_time_ = now;
   train_length_ = std::min(train_length_, kMaxCheapTrainLength);
   start_probe();

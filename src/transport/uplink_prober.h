@@ -32,6 +32,7 @@ class UplinkProber {
     return train_->sent_count == train_length_ ? train_->start_time + train_->pause : kDistantPast;
   }
   bool is_repeating() const { return last_repeat_time_ != kDistantPast; }
+  bool has_filled_queue() const { return queue_packet_count_.has_value(); }
   /// The caller sends a full-size PacketKind::kTrain packet for each result.
   std::optional<TrainPacket> poll_train_packet(TimePoint now, const LinkSet& responsive_links);
   /// Sets the measurement_number of that packet.
