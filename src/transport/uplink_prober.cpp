@@ -41,6 +41,9 @@ constexpr Duration kMinRefillPause = 1ms;
 constexpr Duration kMaxRefillPause = 80ms;
 /// The proven rate includes jitter and stalls, which rarely last twice as long as the train.
 constexpr double kMaxProvenRateFactor = 3;
+/// If times are useless, a queue is assumed to empty this soon. A shorter time overestimates the
+/// rate behind deep buffers more, and a longer one underestimates it behind the others.
+constexpr double kAssumedQueueSeconds = 0.15;
 /// These bound the cost of a probe whose fits never agree.
 constexpr std::size_t kMaxTrainsPerLength = 8;
 constexpr std::size_t kMaxPacketsPerProbe = 5 * kMaxTrainLength;
@@ -50,6 +53,10 @@ constexpr Duration kMinProbeInterval = 1s;
 /// A probe whose fits never agree costs several times as many bytes.
 constexpr Duration kMinNoisyProbeInterval = 32s;
 constexpr Duration kMaxProbeInterval = 256s;
+
+double compute_queue_rate(std::size_t packet_count) {
+  return static_cast<double>(packet_count * kMaxWireBytes) / kAssumedQueueSeconds;
+}
 
 struct Estimate {
   double median = 0;
@@ -191,7 +198,8 @@ void UplinkProber::add_samples() {
     }
   }
   if (link_count >= std::min(samples_.available_link_count, kQuorumLinkCount)) {
-    proven_rate_ = std::max(proven_rate_, select_lower_median(proven_rates));
+    proven_rate_ = std::max(
+        {proven_rate_, select_lower_median(proven_rates), compute_queue_rate(packet_count)});
   }
 }
 
@@ -202,6 +210,7 @@ UplinkProber::Summary UplinkProber::summarize_fits() {
   fits.duration_s = std::max(slope.median * fits.span_bytes, kTimestampResolutionSeconds);
   fits.rate = fits.span_bytes / fits.duration_s;
   fits.provisional_rate = fits.span_bytes / std::max(fits.duration_s, kMinFitSeconds);
+  fits.has_stall = kMinFitResidualRatio * fits.residual_s > fits.duration_s;
   fits.deviation = slope.deviation * fits.rate;
   fits.exceeds_limit = fits.provisional_rate > 2 * controller_.clamp_rate(fits.rate);
   const auto fit_count = static_cast<double>(samples_.seconds_per_byte.size());
@@ -251,7 +260,10 @@ double UplinkProber::compute_final_rate(const Summary& fits) const {
   // Stalls of either host make a fit arbitrary, whereas they only lower the proven rate.
   const bool is_noise =
       fits.deviation > 2 * kMaxProbeError || 2 * fits.residual_s > fits.duration_s;
-  if (!is_noise || proven_rate_ == 0) return fits.rate;
+  if (!is_noise || proven_rate_ == 0) {
+    return std::max(fits.rate,
+                    fits.has_stall ? compute_queue_rate(queue_packet_count_.value_or(0)) : 0);
+  }
   return std::clamp(fits.rate, proven_rate_, kMaxProvenRateFactor * proven_rate_);
 }
 
@@ -268,8 +280,9 @@ void UplinkProber::finish_train() {
   const bool is_confirmed = fits.do_agree && samples_.seconds_per_byte.size() > 1;
   if (!result_error_ && samples_.refill_rates.empty()) {
     // Noise can make a short train appear arbitrarily slow, which would delay acknowledgements.
-    const double min_rate =
-        is_confirmed ? 0 : std::max(controller_.get_capacity() / 2, proven_rate_);
+    const double min_rate = is_confirmed && !fits.has_stall
+                                ? 0
+                                : std::max(controller_.get_capacity() / 2, proven_rate_);
     controller_.set_capacity(std::max(fits.provisional_rate, min_rate));
   }
   if (apply_refill_rates(fits) || (!is_out_of_packets && lengthen_trains(fits))) return;

@@ -90,6 +90,8 @@ class UplinkProber {
     double deviation = 0;
     /// The rate is so far above the upload limit that its exact value does not matter.
     bool exceeds_limit = false;
+    /// The points are far from their lines.
+    bool has_stall = false;
     bool do_agree = false;
   };
 
@@ -113,7 +115,7 @@ class UplinkProber {
   bool is_probing_ = true;
   /// The packets of the current probe.
   std::size_t sent_packet_count_ = 0;
-  /// The highest rate that the absolute delays of one of its trains prove, on most links.
+  /// The highest lower bound of the rate from its trains' absolute delays and accepted bytes.
   double proven_rate_ = 0;
   std::size_t train_length_ = 8;
   /// The packets of the last train that fitted in the bottleneck's queue, if that overflowed.
