@@ -75,9 +75,12 @@ The delivery-rate design starves TCP, so it lost. It has no cap on bytes in flig
   The cause was found by reading; after the fix, the lowest of 600 estimates was 0.85 of the rate.
 - **The socket groups packets by destination** for GSO, which reordered trains and gave 2.8 times the rate. The model could not
   show that, and the first run behind a kernel shaper did.
-- **A saturated host** (1,000 processes) had estimates with a p5 of 0.12 to 0.18. Delay alone no longer counts as a gross
-  overload, and noisy probes are bounded by their absolute delays. With stalls of up to 200 ms at both ends, the test still
-  allows 0.5 to 3 times the rate.
+- **A saturated host** (1,000 processes) had estimates with a p5 of 0.12 to 0.18, and its probes kept it saturated. The first
+  guess was that stalls resembled a gross overload; after that fix a more starved run had a median of 0.14. A trace in virtual
+  time then showed refill trains whose first half had left late. Those are now discarded, and trains are spaced out after late
+  timers. With stalls of up to 200 ms at both ends, the test still allows 0.5 to 3 times the rate.
+- **Only a pacer-limited sender yielded.** A real fetch is limited by its request windows, and left CUBIC 15 to 18% behind tbf
+  (20 Mbit/s, 50 ms queue, 30 MB). It now leaves 46 to 49%.
 
 ## Behind Linux tbf
 
@@ -92,9 +95,9 @@ One producer, four receivers, 50 Mbit/s and 3 MB unless stated, four blocks, on 
 
 ## Open
 
-- During 16 MB blocks of 4 to 10 s, real CUBIC with almost no RTT got 33 to 39% at a 2 ms queue, 17 to 20% at 20 ms, and 34
-  to 53% at 200 ms. Drops were 8 to 12%, 4 to 5% and 2 to 3%. The first second of each burst is unfair by design; why the
-  20 ms case is slow to yield is unknown.
+- During 16 MB blocks of 3.5 to 6 s, real CUBIC with almost no RTT got 43% at a 2 ms queue, 11 to 40% at 20 ms, and 30 to 35%
+  at 200 ms. Drops were 4 to 5%, 3 to 8% and 2%. The first second of each burst is unfair by design; why the 20 ms case
+  sometimes fails to yield is unknown.
 - In the model, CUBIC with a 2 ms RTT overflows a 2 ms queue by itself. Halving the rate left 8% loss, which resembles random loss.
 - The first block beside TCP takes up to 2.7 times as long as without it.
 - A probe costs 1.6 MB at 50 Mbit/s, against 0.12 MB before.

@@ -153,6 +153,11 @@ std::size_t UplinkProber::count_accepted_packets(std::size_t first_index) const 
 }
 
 void UplinkProber::add_refill_sample(std::size_t queue_packet_count) {
+  // The process has stalled, perhaps before the first half had left, so the pause is unknown.
+  if (2 * train_->pause > 3 * refill_pause_) {
+    ++samples_.stalled_train_count;
+    return;
+  }
   const auto packet_count = static_cast<double>(count_accepted_packets(train_length_));
   const double refilled_share = packet_count / static_cast<double>(queue_packet_count);
   // A queue that has emptied gives only a lower bound, so the next pause aims at half of it.
@@ -264,6 +269,7 @@ double UplinkProber::compute_final_rate(const Summary& fits) const {
     return std::max(fits.rate,
                     fits.has_stall ? compute_queue_rate(queue_packet_count_.value_or(0)) : 0);
   }
+  if (2 * samples_.stalled_train_count >= samples_.train_count) return proven_rate_;
   return std::clamp(fits.rate, proven_rate_, kMaxProvenRateFactor * proven_rate_);
 }
 

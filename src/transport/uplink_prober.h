@@ -74,6 +74,7 @@ class UplinkProber {
     std::vector<double> refill_rates;
     LinkSet links;
     std::size_t train_count = 0;
+    std::size_t stalled_train_count = 0;
     /// The responsive links at the time of the first train.
     std::size_t available_link_count = 0;
   };
