@@ -16,7 +16,9 @@ The testnet can now span hosts (several-hosts.md). These questions remain after 
    simulator predict it within 15%? They need several hundred gigabytes of memory.
 2. Do 8,000 processes keep promises 1 to 4? One host has neither the memory nor the process IDs.
 3. On how few hosts does the stand-in finish within 3 s? On one, 1,000 plain writers alone take 2.2 to 3.1 s.
-4. Does rate control hold behind Linux's own shapers, on machines that share no kernel?
+4. On 20 machines behind Linux token buckets, does the uplink estimate survive 20 ms of ordered jitter and
+   symmetric lines, and does the simulator predict the median t95 within 15%? One host's kernel has no netem,
+   and 20 nodes at full rate would share its cores and disk.
 
 The first question sets the size. A block costs a node about 200 ms of CPU time with its share of the
 emulator, nearly all within 400 ms. A host of 8 cores stays below 80% with 13 nodes, so it takes 80 hosts.
