@@ -72,3 +72,10 @@ Five competing blocks on 50 Mbit/s links each arrived below the rate at which a 
 
 The 8 ms tick remains while a block is incomplete. The switching rule weighs the idle time against every
 peer's lead, so it has no single deadline.
+
+## Tests whose workload changed
+
+Two tests relied on a node without a history requesting the whole body, which ended when blocks of their
+size got a sample. The test of draft priority now has a larger block, so that it still observes 500 symbols.
+The holder in the test of regeneration lacks 20% of the block instead of all: such an outlier fetches, and
+that harness has no fetch.

@@ -374,7 +374,7 @@ TEST_F(Stream, OnlyTheAuthenticSampleGivesTheMissRate) {
 }
 
 TEST_F(Stream, ADraftPartGetsOnlyTheUplinkThatABlockLeavesIdle) {
-  create_mesh(2, 4'000, 100);
+  create_mesh(2, 40'000, 100);
   mesh->connect_all_nodes();
   Header header = block->header;
   header.chain_id = kDraftPartChainId;
@@ -390,7 +390,7 @@ TEST_F(Stream, ADraftPartGetsOnlyTheUplinkThatABlockLeavesIdle) {
   publish_block();
   ASSERT_TRUE(mesh->run_until([&] { return symbol_counts[1] > 0; }));
   const int part_symbol_count = symbol_counts[0];
-  ASSERT_TRUE(mesh->run_until([&] { return symbol_counts[1] > 60; }));
+  ASSERT_TRUE(mesh->run_until([&] { return symbol_counts[1] > 500; }));
   EXPECT_EQ(symbol_counts[0], part_symbol_count);
   EXPECT_TRUE(mesh->run_until([&] { return symbol_counts[0] > part_symbol_count; }));
 }
