@@ -41,11 +41,13 @@ void NodeEngine::execute_action(TimePoint now, const StartStream& action) {
 void NodeEngine::admit_draft_object(TimePoint now, const Propagation::AdmitHeader& request) {
   if (!links_.is_active(request.link_id)) return;
   try {
-    const bool is_within_budget =
+    // Peers retain the drafts of finished heights, which would compete with a catch-up.
+    const bool is_considered =
+        !readiness_.is_catching_up() &&
         work_queue_.charge_cost(now, request.link_id, 2 * kSignatureCheckCost);
     propagation_->handle_admission(
         now, request,
-        is_within_budget ? draft_receiver_.admit_object(now, request.header) : AdmissionResult());
+        is_considered ? draft_receiver_.admit_object(now, request.header) : AdmissionResult());
   } catch (const InputError& error) {
     ban_peer(now, request.link_id, error.what());
   }

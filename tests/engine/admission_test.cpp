@@ -111,6 +111,18 @@ TEST_F(AdmissionTest, FetchesEvenIfThePropagationNeverStopsSupplying) {
   EXPECT_TRUE(run_until_delivered(node, block, 2min));
 }
 
+TEST_F(AdmissionTest, DraftPartIsRefusedDuringACatchUp) {
+  const SigningKey key = make_test_key();
+  const DraftOrigin origin{1, authorize_draft(key, node.config.chain_id, 1, key.get_public_key()),
+                           key.get_public_key()};
+  const SignedHeader part = sign_draft_object(block->header, {origin}, key);
+  start_node(node);
+  ASSERT_TRUE(run_until([&] { return get_status(node).peer_count > 0; }));
+  EXPECT_EQ(admit_header(part), Admission::kRefused);
+  ASSERT_TRUE(run_until_ready(node));
+  EXPECT_EQ(admit_header(part), Admission::kAssembling);
+}
+
 TEST_F(AdmissionTest, ClosesASilentLink) {
   node.last_receive_time = get_time();
   const auto is_closed = [&] { return get_status(node).peer_count == 0; };
