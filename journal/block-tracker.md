@@ -25,7 +25,7 @@ whether a block has a record. Actions would have doubled the states of their req
 
 ## Results
 
-`src/engine` went from 4,673 to 2,378 lines. Most of the difference moved to `index`, `sync`,
+`src/engine` went from 4,673 to about 2,300 lines. Most of the difference moved to `index`, `sync`,
 `diagnostics` and `peers`; the code did not shrink overall, because the ledger's decisions were added.
 
 The 47 fault tests passed with unchanged assertions. The reference model runs 40 seeds of 600
