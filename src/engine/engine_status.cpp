@@ -57,8 +57,9 @@ std::vector<OperatorWarning> NodeEngine::list_warnings(TimePoint now) const {
   });
   if (has_ledger_producers_ && revoked != configured_producers_.end()) {
     warnings.push_back({WarningKind::kRevokedProducer,
-                        fmt::format("producer={} is configured but not in the ledger's set, so an "
-                                    "empty data directory would trust it again; remove the option",
+                        fmt::format("producer={} is configured but not in the ledger's set, so a "
+                                    "data directory without the file producer-limits would trust "
+                                    "it again; remove the option",
                                     to_hex(revoked->key))});
   }
   return warnings;

@@ -6,6 +6,7 @@
 
 #include "crypto/cpu_features.h"
 #include "crypto/random.h"
+#include "index/records.h"
 #include "runtime/buffer_prefaulter.h"
 #include "runtime/key_files.h"
 #include "runtime/network_driver.h"
@@ -66,9 +67,33 @@ NodeRuntime::NodeRuntime(const RelayConfig& config, const NodeExtensions& extens
           compute_chain_id(config.chain), event_loop_, logger_)),
       engine_config_(make_engine_config(config, get_node_id(), stream_key_)) {
   get_simd_level();  // Reports an invalid BLOCKRELAY_SIMD here instead of in a job.
+  apply_producer_limits();
   start_engine();
   buffer_prefaulter_ = start_buffer_prefaulter(*this);
   network_thread_ = std::thread([this] { run_network_thread(); });
+}
+
+void NodeRuntime::apply_producer_limits() {
+  const StoredState state = store_.load_state(/*max_event_count=*/0);
+  const ByteSpan record = get_record(state, kProducersRecord);
+  if (record.empty()) {
+    engine_config_.producers = producer_limits_.list_producers();
+    return;
+  }
+  try {
+    // The file is behind the store after an upgrade, a crash or a full disk.
+    producer_limits_.save_limits(ProducerSet::parse_record(record).get_producers());
+  } catch (const StorageError& error) {
+    logger_.write_limited_log(LogSeverity::kError, "cannot save", {{"reason", error.what()}});
+  }
+}
+
+void NodeRuntime::set_producers(const std::vector<Producer>& producers) {
+  const std::lock_guard lock(producer_mutex_);
+  wait_for_write([&](Engine& engine, TimePoint now, WriteCallback callback) {
+    engine.set_producers(now, producers, std::move(callback));
+  });
+  producer_limits_.save_limits(producers);
 }
 
 void NodeRuntime::start_engine() {

@@ -8,6 +8,7 @@
 #include "net/socket_address.h"
 #include "runtime/extensions.h"
 #include "runtime/node_report.h"
+#include "runtime/producer_limits.h"
 #include "runtime/relay_config.h"
 #include "runtime/threaded_job_runner.h"
 #include "storage/disk_block_store.h"
@@ -40,6 +41,9 @@ class NodeRuntime {
   void call_engine(const std::function<void(Engine& engine, TimePoint now)>& function);
   /// Like call_engine, and then waits for the callback. Throws its error as a StorageError.
   void wait_for_write(const std::function<void(Engine&, TimePoint, WriteCallback)>& start_write);
+  /// Saves the set, and then its limits on the configured producers. In that order, a full disk
+  /// cannot prevent a revocation.
+  void set_producers(const std::vector<Producer>& producers);
   NodeReport collect_report();
 
   const RelayConfig& get_config() const { return config_; }
@@ -53,6 +57,7 @@ class NodeRuntime {
   EventNotifier& get_event_notifier() { return event_notifier_; }
 
  private:
+  void apply_producer_limits();
   void start_engine();
   void run_network_thread();
   /// Returns false if the node stops first.
@@ -65,6 +70,8 @@ class NodeRuntime {
   const std::string pool_epoch_;
   TransactionPool pool_;
   DiskBlockStore store_;
+  std::mutex producer_mutex_;
+  ProducerLimits producer_limits_{config_.data_directory, config_.producers};
   EventNotifier event_notifier_;
   EngineMonitor monitor_{event_notifier_, logger_};
   EventLoop event_loop_;

@@ -105,9 +105,7 @@ void Relay::prune_blocks(std::uint64_t below_height) {
 }
 
 void Relay::set_producers(const std::vector<Producer>& producers) {
-  runtime_->wait_for_write([&](Engine& engine, TimePoint now, WriteCallback callback) {
-    engine.set_producers(now, producers, std::move(callback));
-  });
+  runtime_->set_producers(producers);
 }
 
 EngineStatus Relay::get_status() {

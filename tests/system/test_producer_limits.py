@@ -1,0 +1,57 @@
+"""The ledger's limits on configured producers survive a wipe of the storage."""
+
+import signal
+
+import pytest
+
+from block_format import CHAIN_ID, encode_list
+from disk_faults import wipe_storage
+from node_process import run_program
+
+OTHER_KEY = "ab" * 32
+
+
+def set_producers(node, *producers):
+    node.send_request("PUT", "/v1/producers", {"producers": producers}).get_json()
+
+
+def wipe_and_restart(node):
+    node.stop(signal.SIGKILL)
+    wipe_storage(node)
+    node.start()
+
+
+def assert_publish_is_refused(node, parent_id):
+    response = node.send_request("POST", f"/v1/blocks?parent={parent_id}", encode_list([b"block"]))
+    assert b"not in the producer set" in response.body
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_revoked_key_stays_revoked_until_the_ledger_admits_it(node, producer_key, is_upgraded):
+    set_producers(node, {"key": OTHER_KEY, "last_height": 5})
+    if is_upgraded:  # An older program has saved the set, but no limits.
+        node.stop()
+        (node.directory / "producer-limits").unlink(missing_ok=True)
+        node.start()
+    node.options["producer"] = [producer_key.public_key, OTHER_KEY]
+    wipe_and_restart(node)
+    assert_publish_is_refused(node, CHAIN_ID)
+    assert [entry["key"] for entry in node.get_json("/v1/producers")["producers"]] == [OTHER_KEY]
+
+    set_producers(node, {"key": producer_key.public_key})
+    wipe_and_restart(node)
+    node.publish_chain(1)
+
+
+def test_retired_key_keeps_its_last_height(node, producer_key):
+    set_producers(node, {"key": producer_key.public_key, "last_height": 2})
+    wipe_and_restart(node)
+    assert_publish_is_refused(node, node.publish_chain(2)[-1])
+
+
+def test_malformed_limits_are_reported_at_start(node):
+    node.stop()
+    (node.directory / "producer-limits").write_text(f"{OTHER_KEY} 7\n")
+    addresses = ["--listen", "127.0.0.1:0", "--api-listen", "127.0.0.1:0"]
+    options = ["--data-dir", node.directory, "--chain", node.options["chain"], *addresses]
+    assert b"producer-limits: line=" in run_program("run", *options, expected_status=1).stderr
