@@ -79,6 +79,13 @@ void Discovery::restart_trials() {
   trial_interval_ = kInitialTrialInterval;
 }
 
+void Discovery::replace_outbound_links(TimePoint now) {
+  for (auto& [link_id, peer] : peers_) {
+    if (peer.role != PeerRole::kRandom && peer.role != PeerRole::kLowLatency) continue;
+    close_peer(now, peer, "chosen before a configured peer had supplied addresses");
+  }
+}
+
 void Discovery::remove_lost_peer(const NodeId& node_id) {
   std::erase_if(lost_peers_, [&](const LostPeer& peer) { return peer.address.node_id == node_id; });
 }

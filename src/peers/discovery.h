@@ -32,6 +32,7 @@ class Discovery {
   void handle_link_down(TimePoint now, const ManagedPeer& peer);
   /// Makes trials frequent again, because low-latency slots have been added.
   void restart_trials();
+  void replace_outbound_links(TimePoint now);
   void remove_lost_peer(const NodeId& node_id);
   /// Brings the next deadline forward, because a link has ended or addresses have arrived.
   void schedule_update(TimePoint now) { deadline_ = std::min(deadline_, now); }

@@ -214,7 +214,10 @@ class DefaultPeerManager final : public PeerManager {
     return serialized_book;
   }
 
-  void load_address_book(ByteSpan serialized_book) override { book_.load_entries(serialized_book); }
+  void load_address_book(ByteSpan serialized_book) override {
+    book_.load_entries(serialized_book);
+    has_trusted_addresses_ = !book_.is_empty();
+  }
 
  private:
   using Audience = AddressBook::Audience;
@@ -305,6 +308,12 @@ class DefaultPeerManager final : public PeerManager {
   void handle_address_list(TimePoint now, ManagedPeer& peer, const PeerMessage& message) {
     if (std::exchange(peer.is_address_request_pending, false)) {
       add_reported_addresses(peer.address, message.records);
+      // Until now, every address came from nodes that dialled this one, and they may be one party.
+      if (peer.role == PeerRole::kConfigured && !message.records.empty() &&
+          !std::exchange(has_trusted_addresses_, true) &&
+          peers_.count_accepted_peers() > config_.min_peer_count) {
+        discovery_->replace_outbound_links(now);
+      }
       if (peer.is_accepted()) {
         discovery_->schedule_update(now);
       } else {
@@ -352,6 +361,8 @@ class DefaultPeerManager final : public PeerManager {
   TimePoint exchange_deadline_ = kNoDeadline;
   TimePoint link_check_time_ = kNoDeadline;
   TimePoint producer_end_time_ = kNoDeadline;
+  /// The book has entries from a configured peer or from an earlier run.
+  bool has_trusted_addresses_ = false;
   TimePoint next_save_time_ = kDistantPast;
   /// Short at first, when the book grows fastest.
   Duration save_interval_ = 1s;

@@ -370,6 +370,22 @@ TEST_F(PeerManagerTest, ThreeSubnetsCannotKeepEveryInboundSlot) {
   }
 }
 
+TEST_F(PeerManagerTest, ReplacesTheLinksThatItChoseBeforeItsSeedAnswered) {
+  start_manager({.configured_peers = {make_address(99)}});
+  for (LinkId index = 1; index <= 12; ++index) connect_peer(index);
+  advertise_peers(1, 12);
+  for (LinkId index = 9; index <= 12; ++index) manager_->handle_link_down(now_, index);
+  advance_time(2s);
+  for (LinkId index = 9; index <= 12; ++index) {
+    ASSERT_TRUE(connect_peer(index, "127.0.0.1", /*is_outbound=*/true));
+  }
+  ASSERT_TRUE(connect_peer(99));
+  receive_message(99, {PeerMessage::Type::kRefusal, {make_record(20, "127.0.0.2")}});
+  EXPECT_EQ(close_requested_links().size(), 4 + 1);
+  advance_time(1s);
+  EXPECT_EQ(get_dialled_hosts(), std::set<std::string>{"127.0.0.2"});
+}
+
 TEST_F(PeerManagerTest, ReplacesAnUnusableLink) {
   start_manager({});
   ASSERT_TRUE(connect_peer(1, "127.0.0.1") && connect_peer(2, "127.0.0.2"));
