@@ -53,11 +53,11 @@ void resist_many_identities(benchmark::State& state) {
     for (std::uint32_t minute = 1; minute <= 6; ++minute) {
       mesh.restart_nodes(minute);
       min_share = std::min(min_share, mesh.get_correct_majority_share());
-      state.counters["unreachable_nodes"] +=
+      state.counters["share_" + std::to_string(minute)] = mesh.get_correct_majority_share();
+      state.counters["unreachable_" + std::to_string(minute)] =
           std::ranges::count(mesh.compute_path_delays(0), Duration::max());
     }
     state.counters["min_majority_share"] = min_share;
-    state.counters["final_majority_share"] = mesh.get_correct_majority_share();
   }
 }
 BENCHMARK(resist_many_identities)

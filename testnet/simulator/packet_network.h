@@ -5,6 +5,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/bytes.h"
+#include "peers/ip_address.h"
 #include "testnet/simulator/event_loop.h"
 
 namespace blockrelay::testnet {
@@ -59,6 +60,9 @@ class PacketNetwork {
   TimePoint find_next_delivery_time(NodeIndex node, TimePoint end_time);
   /// Precondition: find_next_delivery_time has returned a time before its end_time.
   Delivery pop_delivery(NodeIndex node);
+
+  /// If set, replaces the private address that a node's peers observe.
+  std::function<IpAddress(NodeIndex node)> get_ip_address;
 
  private:
   struct Arrival {

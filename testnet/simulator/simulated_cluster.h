@@ -17,6 +17,9 @@ class SimulatedCluster final : public Cluster {
   void set_config_override(ConfigOverride override_config) {
     environment_.override_config = std::move(override_config);
   }
+  void set_ip_addresses(std::function<IpAddress(NodeIndex)> get_ip_address) {
+    network_.get_ip_address = std::move(get_ip_address);
+  }
   /// Runs the event loop for duration.
   void advance_time(Duration duration);
   /// Runs handler on the network thread of a running node, unless the node is killed first.

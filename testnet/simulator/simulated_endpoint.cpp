@@ -134,7 +134,9 @@ void SimulatedEndpoint::establish_link(const Session& session, bool is_outbound)
   }
   const LinkId link_id = *find_link(0);
   sessions_[get_link_index(link_id)] = {session.peer, session.session_id, link_id};
-  listener_.handle_link_up(link_id, make_simulated_peer_info(session.peer, is_outbound));
+  PeerInfo peer = make_simulated_peer_info(session.peer, is_outbound);
+  if (network_.get_ip_address) peer.ip_address = network_.get_ip_address(session.peer);
+  listener_.handle_link_up(link_id, peer);
 }
 
 SimulatedEndpoint::Session SimulatedEndpoint::remove_link(LinkId link_id) {
