@@ -93,6 +93,21 @@ One producer, four receivers, 50 Mbit/s and 3 MB unless stated, four blocks, on 
 | On the host, default socket buffer | 1,386 to 6,284, 51,179 send errors | 49, none |
 | One CUBIC flow | 50 falling to 17, 1.3 to 4.0 s | 45 to 49, 7 to 12%, 0.85 to 1.13 s |
 
+## On 20 machines
+
+`tools/measure_shaped_links.py`, release builds of 017ff96 and aa5ebdd, one node per 2-core VM, tbf with a 64 kB bucket, each
+downlink equal to its uplink. One run of seven 32 MB blocks each, seeds 7301 and 7302; median / worst in ms.
+
+| Condition | t95 of 0.2.0 | t95 now | Simulated | Estimates within 25%: 0.2.0, now |
+| --- | --- | --- | --- | --- |
+| 125 Mbit/s; one-way 40 ms plus 0 to 20 ms of ordered jitter | 1,084 / 1,430 | 589 / 644 | 377 / 388 | 15%, 100% |
+| 50 to 200 Mbit/s; one-way 50 ms | 755 / 859 | 674 / 741 | 556 / 618 | 48%, 100% |
+
+The estimates are right, but the simulator (modelled fidelity) is 36% and 17% too fast, against a target of 15%. It assumes four
+cores, whereas these machines had two, which also ran their network tunnels. In one block of the second run, matching took 29 to
+93 ms instead of 24, and decoding after the last symbol 11 to 96 ms instead of 5. Whether that explains the whole difference
+was not tested.
+
 ## Open
 
 - During 16 MB blocks of 3.5 to 6 s, real CUBIC with almost no RTT got 43% at a 2 ms queue, 11 to 40% at 20 ms, and 30 to 35%
@@ -101,3 +116,9 @@ One producer, four receivers, 50 Mbit/s and 3 MB unless stated, four blocks, on 
 - In the model, CUBIC with a 2 ms RTT overflows a 2 ms queue by itself. Halving the rate left 8% loss, which resembles random loss.
 - The first block beside TCP takes up to 2.7 times as long as without it.
 - A probe costs 1.6 MB at 50 Mbit/s, against 0.12 MB before.
+- The system test of CUBIC's share sends 9 MB. With 6 MB, to which it was briefly shortened, CUBIC gets 23, 33 and 45% in three
+  runs, so that workload still fails the test's limit of 25% at times.
+- **The saturated host is still a regression.** In `scenarios/stand-in-1000.toml` the p5 of the estimates is 0.16 to 0.19 of the
+  rate, against 0.99 in 0.2.0, and the whole run uses 46% more CPU, probably for probes. An untested explanation: a train now
+  takes one system call per packet, so a preempted sender measures its share of the CPU. The driver reads the clock once per
+  train, so the prober cannot see that.
