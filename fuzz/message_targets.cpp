@@ -73,7 +73,7 @@ void check_fetch_payload_input(ByteSpan input) {
 }
 
 std::vector<Bytes> make_fetch_payload_seeds() {
-  std::vector<Bytes> seeds{{0x0f}, {0xfa}};
+  std::vector<Bytes> seeds{{0x0f}, {0x5a}};
   for (Bytes& seed : seeds) WireWriter(seed).write_bytes(make_chunk_payload(1));
   return seeds;
 }

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "peers/address_book.h"
 #include "tests/peers_support/fake_peer_driver.h"
 #include "tests/support/random.h"

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "tests/support/blocks.h"
 #include "tests/support/stub_transport.h"
 

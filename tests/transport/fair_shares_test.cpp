@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "tests/transport_support/star_network.h"
 
 namespace blockrelay {
