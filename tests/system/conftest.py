@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from node_process import PROGRAM, NodeProcess, get_program_output
+from node_process import NodeProcess, get_program_output
 
 
 @pytest.fixture
@@ -19,7 +19,7 @@ def start_node(tmp_path, producer_key):
     indexes = itertools.count()
     with contextlib.ExitStack() as cleanup:
 
-        def start_process(*peers, launcher=(PROGRAM,), **options):
+        def start_process(*peers, launcher=None, **options):
             defaults = {
                 "peer": [peer.address for peer in peers],
                 "producer": producer_key.public_key,

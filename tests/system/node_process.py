@@ -67,12 +67,12 @@ def parse_events(lines):
 
 
 class NodeProcess:
-    def __init__(self, directory, options, launcher=(PROGRAM,)):
+    def __init__(self, directory, options, launcher=None):
         """options maps the keys of config.toml to values; they are passed as flags.
 
         launcher is the part of the command before `run`.
         """
-        self.launcher = launcher
+        self.launcher = launcher or (PROGRAM,)
         self.directory = directory
         self.options = {"listen": "127.0.0.1:0", "api_listen": "127.0.0.1:0", "chain": CHAIN}
         self.options |= options
