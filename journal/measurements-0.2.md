@@ -1,6 +1,6 @@
-# Performance
+# Measurements of versions 0.1.0 and 0.2.0
 
-[testnet.md](testnet.md) defines t95, scale and `wire_bytes_ratio`. `run NAME` and `simulate NAME` stand
+[testnet.md](../docs/testnet.md) defines t95, scale and `wire_bytes_ratio`. `run NAME` and `simulate NAME` stand
 for `blockrelay-testnet run scenarios/NAME.toml --output-dir DIR`, and `KEY=VALUE` for `--set KEY=VALUE`.
 Nodes use their default settings. Unless stated, the host is a virtual machine with 32 AMD EPYC cores
 (GFNI), 64 GB and one virtual disk. The host has other tenants, and its CPU times vary by a factor of two.
@@ -9,7 +9,7 @@ Figures are from version 0.2.0. The plots, and figures marked †, are from 0.1.
 
 ## 8,000 simulated nodes, scale 1
 
-The [simulator](simulator.md) charges measured CPU and disk times. A block takes about 130 s on one core,
+The [simulator](../docs/simulator.md) charges measured CPU and disk times. A block takes about 130 s on one core,
 in 4.5 GB. The 20 blocks are `simulate parvane-8000` with `workload.block_count=2` and seeds 1101 to 1110;
 seed 1110 adds `workload.producer_selection=slowest_uplink`.
 
@@ -74,7 +74,7 @@ The fault scenarios as they are (64 processes, scale 16, three blocks) have thes
 | --- | --- | --- | --- | --- | --- |
 | 618 ms | 908 ms | 626 ms | 838 ms | 1,238 ms | 1,243 ms |
 
-[protocol-transport.md](protocol-transport.md) has the figures for competing flows and for an uplink whose
+[protocol-transport.md](../docs/protocol-transport.md) has the figures for competing flows and for an uplink whose
 rate changes.
 
 ### Simulator against processes
@@ -90,7 +90,7 @@ Median t95 of `scaled-64` (scale 16) with seed 701 and blocks every 3 s, at size
 ## Catch-up
 
 `tools/measure_catch_up.py run|simulate --first-seed 201` makes one of 10 nodes miss blocks at scale 1, here
-with 5 seeds for processes and 20 for the simulator. [testnet.md](testnet.md) defines the columns. A wiped node
+with 5 seeds for processes and 20 for the simulator. [testnet.md](../docs/testnet.md) defines the columns. A wiped node
 also fetches the block that it had. The targets are data within 1 s and a rate of 70%. Cells are the minimum,
 median and maximum.
 
@@ -108,7 +108,7 @@ median and maximum.
 | Simulator | Partition | 7 | 213 / 275 / 419 | 402 / 1,096 / 1,864 | 26 / 276 / 639 | 15 / 36 / 51 |
 
 - A short transfer misses the rate, because the far peers' handshakes and the last round trip dominate it.
-  [protocol-fetch.md](protocol-fetch.md#catch-up-rate) has the rate on established links.
+  [protocol-fetch.md](../docs/protocol-fetch.md) has the rate on established links.
 - A paused or partitioned node keeps its pool and downloads 8% of each block. It is limited by round trips and
   by its window of six blocks, not by its links.
 - The first data arrives six round trips after a dial, so it takes over 1 s if the nearest peer that has the
@@ -148,7 +148,7 @@ blocks has about 140 MB resident and a producer up to about 235 MB †; the targ
 | Read it from memory / page cache / disk | 1,920 / 1,410 / 520 MB/s | 1,490 / 1,360 / 420 MB/s |
 | Replay 1,000 events | 262,000/s | 269,000/s |
 
-[storage.md](storage.md) has the start-up time.
+[storage.md](../docs/storage.md) has the start-up time.
 
 ## Against earlier versions
 
