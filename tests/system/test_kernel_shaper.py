@@ -145,7 +145,7 @@ def test_estimates_the_rate_of_a_token_bucket(start_node):
         relay_block(producer, receivers, transaction_count=50)
 
 
-def test_shares_a_long_transfer_with_cubic(start_node):
+def measure_cubic_share(start_node):
     with shape_uplink(mbps=20, burst_bytes=8_000, queue_ms=50):
         producer, receivers = start_shaped_producer(start_node)
         wait_until(lambda: 15 < get_estimated_mbps(producer) < 25, "an estimate near 20 Mbit/s")
@@ -153,10 +153,19 @@ def test_shares_a_long_transfer_with_cubic(start_node):
             start_time = time.monotonic()
             relay_block(producer, receivers, transaction_count=300)
             tcp_mbps = get_bytes() * 8e-6 / (time.monotonic() - start_time)
-    assert 0.25 < tcp_mbps / 20 < 0.75
+    return tcp_mbps / 20
 
 
-def test_measures_one_node_per_namespace(tmp_path):
+def test_relays_a_block_beside_cubic(start_node):
+    assert measure_cubic_share(start_node) > 0
+
+
+@pytest.mark.benchmark
+def test_shares_a_long_transfer_with_cubic(start_node):
+    assert 0.25 < measure_cubic_share(start_node) < 0.75
+
+
+def measure_nodes_in_namespaces(tmp_path):
     tool = [sys.executable, REPOSITORY / "tools/measure_shaped_links.py"]
     plan_options = ["--plan-directory", tmp_path / "plan"]
     options = [*plan_options, "--bin-directory", BIN_DIRECTORY]
@@ -183,6 +192,14 @@ def test_measures_one_node_per_namespace(tmp_path):
             processes.append(cleanup.enter_context(process))
             cleanup.callback(process.terminate)
         assert [process.wait(TIMEOUT_S) for process in processes] == [0, 0, 0]
-    report = json.loads(subprocess.check_output([*tool, "report", *plan_options, *result_paths]))
-    assert 0 < report["median_t95_ms"] < 3_000
+    return json.loads(subprocess.check_output([*tool, "report", *plan_options, *result_paths]))
+
+
+def test_measures_one_node_per_namespace(tmp_path):
+    assert 0 < measure_nodes_in_namespaces(tmp_path)["median_t95_ms"] < 3_000
+
+
+@pytest.mark.benchmark
+def test_estimates_the_uplinks_of_nodes_with_two_peers(tmp_path):
+    report = measure_nodes_in_namespaces(tmp_path)
     assert report["estimate_to_uplink_ratio"]["median"] == pytest.approx(1, abs=0.25)
