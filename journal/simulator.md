@@ -105,3 +105,11 @@ seeds, with the independent checker on every history, found four faults of the h
 | The checker called a 409 wrong. | In virtual time a request could have the time of the previous reply, and counted as concurrent with it. |
 | Report and checker disagreed about eligibility. | A fault ended at the instant of a publish call. The report now counts its nodes, which is the stricter reading. |
 | Seed 160: a node kept the abandoned branch as its tip. | Two empty siblings of one producer were the same block. |
+
+### Drafts, false claims and floods
+
+| Seeds | Symptom | Cause and fix |
+| --- | --- | --- |
+| 1355 | Five wiped nodes lacked most blocks after 15 s. | A fault of the node: it downloaded the retained parts of old drafts before its blocks. It now ignores drafts while it catches up. |
+| 1006 | A node was banned just after it had stopped withholding. | The fault ended inside a fetch reply, whose remainder was malformed. The remainder is now withheld too. |
+| 1031, 1509, 1989 | A node lacked a block long after its own flood. | The flood had replaced the node's log subscriptions, so it never became correct again. They are now renewed on the same links. |

@@ -60,6 +60,10 @@ class FaultyTransport final : public TransportDecorator {
         ++action_count_;
         TransportDecorator::send_message(link_id, Channel::kControl, std::move(request));
       }
+    } else {
+      for (auto& [link_id, message] : flooder_.poll_engine_messages()) {
+        TransportDecorator::send_message(link_id, Channel::kControl, std::move(message));
+      }
     }
     if (!TransportDecorator::poll_packet(now, packet)) return false;
     if (behavior == NodeBehavior::kFalseClaims) understate_rtt(packet);

@@ -24,13 +24,33 @@ void RequestFlooder::set_target_block(const SignedHeader& header) {
 }
 
 bool RequestFlooder::filter_sent_message(LinkId link_id, ByteSpan message) {
-  if (get_message_group(message.front()) != MessageGroup::kSync ||
-      !std::holds_alternative<GetHeadersMessage>(parse_sync_message(message))) {
-    return true;
-  }
+  if (get_message_group(message.front()) != MessageGroup::kSync) return true;
+  const auto parsed = parse_sync_message(message);
   Link& link = links_[link_id];
-  link.has_engine_header_request = !link.has_flood_header_request;
-  return link.has_engine_header_request;
+  if (const auto* subscription = std::get_if<SubscribeLogMessage>(&parsed)) {
+    link.subscription = *subscription;
+    link.replacement_id = link.used_credit = link.withheld_credit = 0;
+    link.is_replacement_confirmed = false;
+  } else if (const auto* credit = std::get_if<LogCreditMessage>(&parsed)) {
+    link.used_credit -= credit->entry_count;
+    if (link.replacement_id == 0 && link.withheld_credit == 0) return true;
+    link.withheld_credit += credit->entry_count;
+    return false;
+  } else if (const auto* request = std::get_if<GetHeadersMessage>(&parsed)) {
+    link.has_engine_header_request = !link.has_flood_header_request;
+    if (link.has_flood_header_request) link.withheld_header_request = *request;
+    return link.has_engine_header_request;
+  }
+  return true;
+}
+
+void RequestFlooder::record_log_entries(Link& link, const LogEntriesMessage& message) {
+  if (message.subscription_id == link.subscription.subscription_id) {
+    link.subscription.cursor = message.cursor;
+    link.used_credit += message.entries.size();
+  } else if (link.replacement_id != 0 && message.subscription_id >= link.replacement_id) {
+    link.is_replacement_confirmed = true;
+  }
 }
 
 bool RequestFlooder::filter_received_message(LinkId link_id, ByteSpan message) {
@@ -39,7 +59,10 @@ bool RequestFlooder::filter_received_message(LinkId link_id, ByteSpan message) {
   const MessageGroup group = get_message_group(message.front());
   if (group == MessageGroup::kSync) {
     link.is_established = true;
-    if (!std::holds_alternative<HeadersMessage>(parse_sync_message(message))) return true;
+    const auto parsed = parse_sync_message(message);
+    if (const auto* entries = std::get_if<LogEntriesMessage>(&parsed))
+      record_log_entries(link, *entries);
+    if (!std::holds_alternative<HeadersMessage>(parsed)) return true;
     link.has_engine_header_request = false;
     return !std::exchange(link.has_flood_header_request, false);
   }
@@ -73,8 +96,31 @@ std::vector<std::pair<LinkId, SharedBytes>> RequestFlooder::poll_requests(
   return requests;
 }
 
+std::vector<std::pair<LinkId, SharedBytes>> RequestFlooder::poll_engine_messages() {
+  std::vector<std::pair<LinkId, SharedBytes>> messages;
+  if (request_count_ == 0) return messages;
+  for (auto& [link_id, link] : links_) {
+    if (std::exchange(link.is_replacement_confirmed, false)) {
+      link.replacement_id = 0;
+      link.withheld_credit = -static_cast<std::ptrdiff_t>(link.used_credit);
+      messages.emplace_back(link_id, serialize_sync_message(link.subscription));
+    }
+    if (link.replacement_id == 0 && link.withheld_credit > 0) {
+      const std::size_t entry_count = std::exchange(link.withheld_credit, 0);
+      messages.emplace_back(link_id, serialize_sync_message(LogCreditMessage{entry_count}));
+    }
+    if (link.withheld_header_request && !link.has_flood_header_request) {
+      link.has_engine_header_request = true;
+      messages.emplace_back(link_id, serialize_sync_message(*link.withheld_header_request));
+      link.withheld_header_request.reset();
+    }
+  }
+  return messages;
+}
+
 std::vector<SharedBytes> RequestFlooder::make_requests(Link& link) {
   const std::uint64_t request_id = kFirstFloodId + ++request_count_;
+  if (link.replacement_id == 0) link.replacement_id = request_id;
   std::vector<SharedBytes> requests{
       serialize_sync_message(SubscribeLogMessage{request_id}),
       share_bytes(serialize_peer_message({})),

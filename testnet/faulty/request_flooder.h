@@ -4,6 +4,7 @@
 #include <map>
 
 #include "block/header.h"
+#include "sync/sync_messages.h"
 #include "transport/transport.h"
 
 namespace blockrelay::testnet {
@@ -15,7 +16,7 @@ class RequestFlooder {
   /// Later requests name this block.
   void set_target_block(const SignedHeader& header);
 
-  /// Call for each message of the node's own engine. Returns false if it must be discarded, because
+  /// Call for each message of the node's own engine. Returns false if it is withheld, because
   /// together with the flood it would exceed a limit.
   bool filter_sent_message(LinkId link_id, ByteSpan message);
   /// Returns false for a reply to the flood, which the node's engine does not expect.
@@ -24,6 +25,9 @@ class RequestFlooder {
   /// Returns the requests that are due.
   std::vector<std::pair<LinkId, SharedBytes>> poll_requests(TimePoint now,
                                                             const Transport& transport);
+  /// Call while the node is not flooding. Returns the engine's withheld messages, and renews the
+  /// log subscriptions that the flood has replaced. Without them, the node would remain faulty.
+  std::vector<std::pair<LinkId, SharedBytes>> poll_engine_messages();
   TimePoint get_next_deadline() const { return deadline_; }
 
  private:
@@ -33,8 +37,20 @@ class RequestFlooder {
     bool has_engine_header_request = false;
     bool has_flood_header_request = false;
     std::size_t outstanding_fetch_count = 0;
+    std::optional<GetHeadersMessage> withheld_header_request;
+    /// The engine's subscription, with the cursor that it has reached.
+    SubscribeLogMessage subscription;
+    /// The ID of the flood's subscription that replaced it, or 0.
+    std::uint64_t replacement_id = 0;
+    /// No entry of the engine's subscription is in transit any more.
+    bool is_replacement_confirmed = false;
+    /// The entries that the engine has received, less the credit that it has returned.
+    std::size_t used_credit = 0;
+    /// What the peer's credit lacks against the engine's. A renewed subscription makes it negative.
+    std::ptrdiff_t withheld_credit = 0;
   };
 
+  static void record_log_entries(Link& link, const LogEntriesMessage& message);
   std::vector<SharedBytes> make_requests(Link& link);
 
   std::map<LinkId, Link> links_;

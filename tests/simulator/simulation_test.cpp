@@ -41,6 +41,12 @@ TEST(Simulation, KeepsPromisesInRandomScenarios) {
   }
 }
 
+TEST(Simulation, NodesAreCorrectAgainAfterAFlood) {
+  for (const std::uint64_t seed : {1'031, 1'509}) {
+    EXPECT_EQ(run_random_seed(seed), std::vector<std::string>()) << "seed=" << seed;
+  }
+}
+
 TEST(Simulation, ReportDependsOnlyOnTheScenario) {
   Scenario scenario = generate_random_scenario(3);
   scenario.network.loss_percent = {1, 3};
