@@ -25,7 +25,7 @@ packets is therefore the largest lever, and it belongs to the stream.
 ## First accesses to memory
 
 The first profile of 1,000 processes had 40% of all samples in the kernel's page zeroing. This machine returns
-free pages to its host, so a fresh megabyte costs about 4 ms, with or without huge pages. The prefaulter
+free pages to its host, so a fresh megabyte costs about 4 ms, even with huge pages. The prefaulter
 reserved buffers by size class for 5% misses, so at 47% most of its reservations had the wrong class, and
 the symbols went into a per-thread heap that nothing had touched.
 
@@ -71,7 +71,25 @@ Handshake steps moved to one thread of their own; their effect on hop delay was 
 `run_in_parallel` to 4, 2 and 1 threads gave 98 to 111, 90 to 107 and 77 ms of compute, against 109 with 8.
 Only one thread gains clearly, and it would delay every block, so the limit stays at 8.
 
-## What remains
+## Result
 
-On this machine 1,000 plain writers need 1.4 to 3.1 s to save 5 MB each, and all nodes finish together because
-they share the cores. Version 0.2.0 took about 10.5 s there for one block, and this code 6.5 s.
+Release builds of 0.2.0 and 0.3.0 alternated on 32-core hosts with AVX2, which keep their memory. The figures
+include the changes to the stream and the transport. Other tenants disturbed about half of the small runs.
+
+| Figure | 0.2.0 | 0.3.0 | Target |
+| --- | --- | --- | --- |
+| CPU, 4 nodes with pool insertions, six runs | 183 to 343 ms | 173 to 317 ms | 110 ms |
+| Hop delay p99 in the same runs | 2.5 to 15 ms | 2 to 25 ms | 1 ms |
+| Resident beyond the pool, median / largest of 16 nodes | 169 / 232 MB | 156 / 191 MB | 148 MB |
+| `stand-in-1000`, median t95 of each run | 8.1, 5.5, 6.8 s | 5.4, 4.7, 5.5 s | 3 s |
+| `scaled-1000-faults`, worst t95 of each run | 2.78, 2.72, 2.88 s | 3.13, 2.99, 3.41 s | 3 s |
+
+Every target is missed, and the last row is a regression: its wire ratio rose from 1.44 to 1.64.
+
+- The CPU time at scale 1 has hardly changed. In the profile, matching and decoding took more than the network
+  thread, and page faults probably cost little on a host that keeps its memory.
+- 1,000 plain writers needed 2.3 to 10.5 s to save 5 MB each, but the CPU alone also misses 3 s: the median node
+  verified the block after 3.5 to 4.3 s.
+- In the stand-in, the fifth percentile of the uplink estimates fell from 0.99 of the true rate to 0.19. The two
+  large scenarios together take 46% more CPU time. In a profile of an earlier build, the network threads stayed
+  busy between start-up and the first block, probably with repeated probes.
