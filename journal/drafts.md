@@ -42,6 +42,10 @@ With D on 100 nodes, eight drafting producers gave 217 ms and 234 MB, against 21
 and 439 ms for none. Seed 7102 gave 228 ms with a draft, 398 reordered, 486 unused and 485 without. A
 run of D on 1,000 nodes did not finish in 445 s; C gave 408 ms there, against 638 without a draft.
 
+On 16 processes at scale 1 (45dcec8), single blocks with a draft took 241, 394 and 213 ms. One run of two
+blocks (seed 911, 19 MB before the call) took 587 and 920 ms, against 540 and 450 without a draft. The
+cause is unknown: that seed gives 235 and 163 ms in the simulator with real decoding.
+
 `draft_bench`, in ms, on a shared 32-core machine with clang at `-O1` and debug checks:
 
 | Step | 32 MB | 440 MB |
