@@ -106,7 +106,7 @@ of four uplinks needs about five peers, each of which joins after its own handsh
 and under loss the last retransmission costs another round trip. A transfer that ideally takes under a second
 therefore cannot always reach 70%, and a node that waited for its far peers would report a higher rate and
 finish later. The limit that both requirements imply, 1 s plus the ideal time / 0.7, does not have that
-defect. [performance.md](../docs/performance.md#catch-up) therefore has the times beside the rate.
+defect. [The measurements](measurements-0.2.md#catch-up) page therefore has the times beside the rate.
 
 ## Fault: impossible figures in the report
 

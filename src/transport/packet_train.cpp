@@ -32,10 +32,12 @@ std::optional<TrainFit> fit_train(std::span<const TrainPoint> points) {
   const double last_s = std::ranges::max(points, {}, &TrainPoint::arrival_s).arrival_s;
   const double start_s = (3 * points.front().arrival_s + last_s) / 4;
   const std::size_t early_count =
-      std::ranges::find_if(points.subspan(1), [&](const auto& point) { return point.arrival_s >= start_s; }) -
+      std::ranges::find_if(points.subspan(1),
+                           [&](const auto& point) { return point.arrival_s >= start_s; }) -
       points.begin();
   // The last early point is kept: if packets arrive in batches, it has waited least.
-  points = points.subspan(std::clamp(last_s > start_s ? early_count - 1 : 0, points.size() / 4, points.size() - 2));
+  points = points.subspan(
+      std::clamp(last_s > start_s ? early_count - 1 : 0, points.size() / 4, points.size() - 2));
 
   const double span_bytes = points.back().offset_bytes - points.front().offset_bytes;
   const std::vector<TrainPoint> hull = compute_lower_hull(points);
@@ -44,7 +46,8 @@ std::optional<TrainFit> fit_train(std::span<const TrainPoint> points) {
   const double slope = get_slope(*std::prev(edge_end), *edge_end);
   double residual_sum_s = 0;
   for (const TrainPoint& point : points) {
-    residual_sum_s += point.arrival_s - edge_end->arrival_s - slope * (point.offset_bytes - edge_end->offset_bytes);
+    residual_sum_s += point.arrival_s - edge_end->arrival_s -
+                      slope * (point.offset_bytes - edge_end->offset_bytes);
   }
   return TrainFit{slope, span_bytes, residual_sum_s / static_cast<double>(points.size())};
 }

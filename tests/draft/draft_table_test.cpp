@@ -41,7 +41,7 @@ TEST_F(DraftTableTest, EndlessDraftsGetHalfOfTheMemoryOncePerMinute) {
     accepted_count += reserve_parts(make_origin(1, second), 2 * kMaxPartCount);
     EXPECT_LE(table.get_total_bytes(), kMaxPartCount / 2 * kPartBytes);
   }
-  EXPECT_NEAR(accepted_count, 4 * kMaxPartCount / 2, 1);
+  EXPECT_NEAR(accepted_count, 4 * kMaxPartCount / 2.0, 1);
 }
 
 TEST_F(DraftTableTest, TinyPartsAreLimitedByTheirCount) {

@@ -60,7 +60,8 @@ struct Drafts : testing::Test, FaultNetwork {
     const SigningKey key = make_test_key(key_index);
     object.origin.height = 1;
     object.origin.stream_key = key.get_public_key();
-    if (object.origin.authorization.producer_key == PublicKey()) {
+    constexpr PublicKey kUnsetKey{};
+    if (object.origin.authorization.producer_key == kUnsetKey) {
       object.origin.authorization = authorize_draft(key, chain_id, 1, key.get_public_key());
     }
     faulty_draft_id = object.origin.compute_draft_id();
