@@ -79,3 +79,17 @@ Two tests relied on a node without a history requesting the whole body, which en
 size got a sample. The test of draft priority now has a larger block, so that it still observes 500 symbols.
 The holder in the test of regeneration lacks 20% of the block instead of all: such an outlier fetches, and
 that harness has no fetch.
+
+## Result on fresh seeds
+
+With 8,000 nodes and seeds 52001 to 52010, 20 blocks had a median t95 of 584 ms, a worst of 772 ms and a
+byte ratio of 1.11. The median misses the target of 550 ms.
+
+Three structurally different changes went into that figure: trees, a smaller manifest and early writes. With
+3,000 nodes, the median node has the announcement after about 205 ms, of which the upload and hash take 31,
+its last symbol 270 ms later, and the block on disk after 11 more; t95 follows 35 ms later. The 270 ms are
+the transfer itself and the detour through the producer's far peers, which must carry stripes because the
+near ones lack the uplink. No parameter that we tried shortened them by more than 3 ms.
+
+At scale 16 the byte ratio of 1,000 processes rose from 1.44 to 1.64. The sample and the tree updates do not
+shrink with the scale, which presumably explains it.
