@@ -2,6 +2,7 @@
 // 16 subnets. The party withholds block data and dials correct nodes. The results are the counters.
 #include <benchmark/benchmark.h>
 
+#include <map>
 #include <random>
 
 #include <nlohmann/json.hpp>
@@ -91,6 +92,39 @@ class SybilDialer {
   std::mt19937_64 random_;
 };
 
+/// Counts, at the end of the run, the correct nodes with a majority of correct links, and the
+/// blocks that a correct node lacks although a correct peer of over 10 s holds them.
+void inspect_final_links(benchmark::State& state, const Plan& plan, SimulatedCluster& cluster,
+                         const nlohmann::json& blocks) {
+  const PlannedFault& party = plan.faults[0];
+  std::map<NodeIndex, std::vector<PeerStatus>> peers;
+  for (NodeIndex node = 0; node < plan.get_node_count(); ++node) {
+    const auto read_peers = [&peers, node](TimePoint, SimulatedNode& server,
+                                           const Responder<Reply>&) {
+      peers[node] = server.get_process().get_engine().get_connected_peers();
+    };
+    if (!party.has_node(node)) cluster.send_request<Reply>(node, read_peers, [](const Reply&) {});
+  }
+  cluster.advance_time(100ms);
+  for (const auto& [node, statuses] : peers) {
+    std::size_t correct_count = 0;
+    for (const PeerStatus& status : statuses) {
+      const NodeIndex peer = get_simulated_node_index(status.info.node_id);
+      if (party.has_node(peer)) continue;
+      ++correct_count;
+      for (const nlohmann::json& block : blocks) {
+        const nlohmann::json& held = block.at("held_ms");
+        state.counters["missing_beside_holder"] += held.at(node).is_null() &&
+                                                   !held.at(peer).is_null() &&
+                                                   cluster.get_time() - status.connect_time > 10s;
+      }
+    }
+    state.counters["isolated_nodes"] += correct_count == 0;
+    state.counters["majority_share"] +=
+        (2 * correct_count > statuses.size() ? 1.0 : 0.0) / peers.size();
+  }
+}
+
 void relay_despite_many_identities(benchmark::State& state) {
   Plan plan = create_plan(parse_scenario(kSybilScenario, "kSybilScenario",
                                          {"network.node_count=" + std::to_string(state.range(0)),
@@ -109,6 +143,7 @@ void relay_despite_many_identities(benchmark::State& state) {
     const RunResult result = run_scenario(plan, workload, cluster, options);
     if (result.report_json.empty()) return state.SkipWithError(result.summary.c_str());
     const nlohmann::json report = nlohmann::json::parse(result.report_json);
+    inspect_final_links(state, plan, cluster, report.at("blocks"));
     state.counters["exit_code"] = static_cast<int>(result.exit_code);
     state.counters["violations"] = report.at("violations").size();
     for (const nlohmann::json& block : report.at("blocks")) {
