@@ -68,8 +68,27 @@ ones with free slots. Passing them only to other refused nodes gives 3.5 s.
 
 **At scale** (`resist_many_identities`, seeds 2 and 3, six samples). With 1,000 nodes the worst sample is 99.7%, and correct links
 connect all correct nodes. With 8,000 nodes and one dialling identity per subnet, the worst samples are 98.8 and 98.5% and the last
-99.7 and 99.6%; 46 and 34 of 33,600 node samples had no such path. The cause is not known. The other variant did not finish in 15
+99.7 and 99.6%; 46 and 34 of 33,600 node samples had no such path. The other variant did not finish in 15
 minutes. Formation of 1,000 nodes now takes 14 s instead of 8.5.
+
+The cause, found by reading: a node whose seed was busy knew only the nodes that had dialled it, and filled its outbound slots with
+them. It now replaces those links when the seed answers. With that change alone, seed 2 has a worst sample of 99.1% and no
+unreachable node.
+
+**Whole nodes** (`relay_despite_many_identities`: scale 16, five blocks, seed 2, both variants). The party announces blocks but
+withholds their data, and reports addresses correctly. Majorities are sampled at the end.
+
+| Nodes (identities per subnet) | Correct majority | Blocks missing at correct nodes | Worst t95, ms |
+| --- | --- | --- | --- |
+| 1,000 (19) | 100% | 0 | 992, 955 |
+| 300 (5 or 6) | 100% | 0 | 919, 941 |
+| 110 (2) | 1% | 102, 55 | Never |
+| 110, with `experiments/data_eviction` | 1%, 8% | 0 | 2,656, 2,062 |
+
+Two identities per subnet are not dense, so 27 and 21 of 77 correct nodes lost every correct link. No node lacked a block beside a
+correct holder. The experiment lets a newcomer evict a peer that supplied no data, and dials further peers while announced blocks do
+not arrive. It was rejected because it raised the mean t95 without an attack from 682 and 390 ms to 701 and 584
+(`relay_from_one_producer`), probably because correct downstream peers supply no data either. Its further dials alone are untried.
 
 ## Near peers for a producer
 
