@@ -69,3 +69,11 @@ block with 47% misses and commit, on a loaded 2-core machine whose ext4 has no j
 
 The time follows the bytes, so the early write is the only gain. Its sync stays, because a disk with
 a large volatile cache would otherwise flush everything during the save.
+
+## Power loss
+
+`tools/check_power_loss.py` passed five consecutive rounds on each of ext4, XFS and btrfs, with the
+programs of 52aa709. Version 0.2.0 ran each first load, so the upgrade is included. The power loss
+was `xfs_io -x -c shutdown` on a loop image; a control run confirmed that it discards unsynced
+writes on all three. It does not model a device's volatile cache, which only the simulated disk does.
+The runs ended with 2,926 blocks, 49 files from early writes and 4,224 rejected blocks in total.
