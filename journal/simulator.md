@@ -113,3 +113,25 @@ seeds, with the independent checker on every history, found four faults of the h
 | 1355 | Five wiped nodes lacked most blocks after 15 s. | A fault of the node: it downloaded the retained parts of old drafts before its blocks. It now ignores drafts while it catches up. |
 | 1006 | A node was banned just after it had stopped withholding. | The fault ended inside a fetch reply, whose remainder was malformed. The remainder is now withheld too. |
 | 1031, 1509, 1989 | A node lacked a block long after its own flood. | The flood had replaced the node's log subscriptions, so it never became correct again. They are now renewed on the same links. |
+| 6183, 8979 | The same, on links of a few Mbit/s. | Peers were still serving the flood's fetch requests ahead of the node's own. The end of the fault now cancels them. |
+
+Of seeds 1 to 10,000 at 52aa709, 15 failed, and all 15 pass with these two fixes of the flood. The other
+seeds were not all repeated afterwards.
+
+## Random link conditions
+
+`tools/search_conditions.py --first-seed 6001 --run-count 500 --max-node-count 80` simulates 1,000 blocks at
+scale 1 without faults. At 52aa709 the median t95 was 686 ms, against 782 ms before standing trees, the smaller
+manifest and early writes. Both times four blocks exceeded 3 s, so the goal of none is missed. The slowest
+rose from 3,549 to 3,886 ms.
+
+| Seed | t95, ms | t95 / floor | Uplinks with a TCP flow |
+| --- | --- | --- | --- |
+| 6076 | 3,886 | 7.68 | 94% |
+| 6351 | 1,954 | 6.41 | 95% |
+| 6138 | 3,623 | 5.98 | 69% |
+| 6276 | 1,324 and 1,162 | 5.97 and 5.80 | 97% |
+| 6064 | 3,484 | 4.21 | 66% |
+| 6162 | 3,001 | 4.16 | 72% |
+
+Each of these also has random loss of up to 2%.

@@ -73,7 +73,7 @@ bool RequestFlooder::filter_received_message(LinkId link_id, ByteSpan message) {
   if (part == nullptr && refusal == nullptr) return true;
   const std::uint64_t request_id = part != nullptr ? part->request_id : refusal->request_id;
   if (request_id < kFirstFloodId) return true;
-  if (refusal != nullptr || part->is_last) --link.outstanding_fetch_count;
+  if (refusal != nullptr || part->is_last) link.outstanding_fetch_ids.erase(request_id);
   return false;
 }
 
@@ -100,6 +100,9 @@ std::vector<std::pair<LinkId, SharedBytes>> RequestFlooder::poll_engine_messages
   std::vector<std::pair<LinkId, SharedBytes>> messages;
   if (request_count_ == 0) return messages;
   for (auto& [link_id, link] : links_) {
+    for (const std::uint64_t request_id : std::exchange(link.outstanding_fetch_ids, {})) {
+      messages.emplace_back(link_id, serialize_fetch_message(FetchCancellation{request_id}));
+    }
     if (std::exchange(link.is_replacement_confirmed, false)) {
       link.replacement_id = 0;
       link.withheld_credit = -static_cast<std::ptrdiff_t>(link.used_credit);
@@ -131,8 +134,8 @@ std::vector<SharedBytes> RequestFlooder::make_requests(Link& link) {
         GetHeadersMessage{std::vector<BlockId>(kMaxRequestedHeaderCount, block_id_)}));
   }
   // The rest of the limit is left to the node's engine.
-  if (link.outstanding_fetch_count < kMaxOutstandingRequestCount / 4) {
-    ++link.outstanding_fetch_count;
+  if (link.outstanding_fetch_ids.size() < kMaxOutstandingRequestCount / 4) {
+    link.outstanding_fetch_ids.insert(request_id);
     const std::uint32_t chunk_index = request_id % get_chunk_count(transaction_count_);
     requests.push_back(serialize_fetch_message(
         FetchRequest{request_id, block_id_, RequestKind::kTransactions, chunk_index,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "block/header.h"
 #include "sync/sync_messages.h"
@@ -25,8 +26,9 @@ class RequestFlooder {
   /// Returns the requests that are due.
   std::vector<std::pair<LinkId, SharedBytes>> poll_requests(TimePoint now,
                                                             const Transport& transport);
-  /// Call while the node is not flooding. Returns the engine's withheld messages, and renews the
-  /// log subscriptions that the flood has replaced. Without them, the node would remain faulty.
+  /// Call while the node is not flooding. Returns the engine's withheld messages, cancels the
+  /// flood's fetch requests, and renews the log subscriptions that the flood has replaced. Without
+  /// them, the node would remain faulty.
   std::vector<std::pair<LinkId, SharedBytes>> poll_engine_messages();
   TimePoint get_next_deadline() const { return deadline_; }
 
@@ -36,7 +38,7 @@ class RequestFlooder {
     bool is_established = false;
     bool has_engine_header_request = false;
     bool has_flood_header_request = false;
-    std::size_t outstanding_fetch_count = 0;
+    std::set<std::uint64_t> outstanding_fetch_ids;
     std::optional<GetHeadersMessage> withheld_header_request;
     /// The engine's subscription, with the cursor that it has reached.
     SubscribeLogMessage subscription;
