@@ -47,3 +47,10 @@ cases, and it changed none of the last three rows by more than 2 ms, presumably 
 neighbour already holds enough symbols for an equal need. It completes a peer that can use only some of the
 holder's stripes. Serving an empty pool this way would need the signatures of rounds that nobody has
 requested, a round trip to the producer away, whereas the fetch starts at once; that was not built.
+
+## All faults at once
+
+With 8,000 nodes (one run, seed 52001) the two competing blocks took 1,073 and 1,348 ms, against 2,230 ms
+for 0.2.0 on another seed and a target of 1,200. We did not isolate the cause of the old figure. The faults
+multiply: with 30% of the nodes faulty, only 12% of six-hop paths are intact, and each repair costs a round
+trip. The uplink queues were short (21 ms), which points to those repairs rather than to capacity.
