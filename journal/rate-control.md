@@ -124,6 +124,7 @@ was not tested.
   train, so the prober cannot see that.
 - **Two real-time assertions failed on the release build.** In seven runs of `test_kernel_shaper.py` on two saturated cores (six
   at nice -15), the median estimate of three nodes with two peers each was 1.4, 2.1, 2.4 and 2.5 times the rate in four runs. In
-  the other three, CUBIC got 8 to 10% during the 9 MB transfer. They were not run on an idle host. Neither cause is known, and neither is fixed. Both assertions are
+  the other three, CUBIC got 8 to 10% during the 9 MB transfer. In one run on an idle host, CUBIC's share passed, but the
+  estimate was 1.5 times the rate, so load does not explain that failure. Neither cause is known, and neither is fixed. Both assertions are
   rate targets, so they now run under `pytest -m benchmark`, with the same workloads and limits. The default tests keep the
   workloads, and require only that the blocks arrive.
