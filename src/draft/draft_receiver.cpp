@@ -175,7 +175,7 @@ void DraftReceiver::resolve_block(const BlockId& block_id) {
 }
 
 void DraftReceiver::release_transfer(TimePoint now, BlockId object_id) {
-  if (transfers_.at(object_id).assembly) dependencies_.propagation.release_block(now, object_id);
+  if (transfers_.at(object_id).assembly) dependencies_.propagation.release_block(object_id);
   transfers_.erase(object_id);
 }
 

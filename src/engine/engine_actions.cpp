@@ -188,7 +188,7 @@ void NodeEngine::finish_assembly(TimePoint now, const AssemblyUpdate& update) {
 
 void NodeEngine::execute_action(TimePoint now, const ReleaseAssembly& action) {
   const BlockId& block_id = action.block.block_id;
-  propagation_->release_block(now, block_id);
+  propagation_->release_block(block_id);
   writer_.release_early_data(block_id);
   fetcher_.remove_block(now, block_id);
   assemblies_.erase(block_id);
@@ -272,35 +272,6 @@ void NodeEngine::execute_action(TimePoint, const Fetcher::ReadChunk& action) {
 void NodeEngine::execute_action(TimePoint now, const DetectedDamage& action) {
   ++reporter_.get_counters().damaged_block_count;
   reporter_.get_observer().handle_damaged_block(now, action.block_id);
-}
-
-// Peers are judged.
-
-void NodeEngine::execute_action(TimePoint now, const Propagation::BanPeer& action) {
-  ban_peer(now, action.link_id, action.reason);
-}
-
-void NodeEngine::execute_action(TimePoint now, const Fetcher::BanPeer& action) {
-  ban_peer(now, action.link_id, action.reason);
-}
-
-void NodeEngine::execute_action(TimePoint now, const Propagation::CreditPeer& action) {
-  credit_peer(now, action.link_id);
-}
-
-void NodeEngine::execute_action(TimePoint now, const Fetcher::CreditPeer& action) {
-  credit_peer(now, action.link_id);
-}
-
-void NodeEngine::ban_peer(TimePoint now, LinkId link_id, std::string_view reason) {
-  if (!links_.ban_peer(now, link_id)) return;
-  ++reporter_.get_counters().ban_count;
-  reporter_.get_observer().handle_ban(now, links_.get_links().at(link_id).peer, reason);
-  update_time_ = now;
-}
-
-void NodeEngine::credit_peer(TimePoint now, LinkId link_id) {
-  if (links_.is_active(link_id)) peer_manager_->record_block_activity(now, link_id);
 }
 
 }  // namespace blockrelay

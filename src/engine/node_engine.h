@@ -1,7 +1,7 @@
 // The Engine's implementation, which only connects the components that hold the policies.
-// engine.cpp routes the driver's input, engine_actions.cpp executes the components' actions,
-// engine_requests.cpp and engine_drafts.cpp serve the ledger, and engine_status.cpp informs the
-// operator.
+// engine.cpp runs the timers, engine_peers.cpp routes the peers' input, engine_actions.cpp executes
+// the components' actions, engine_requests.cpp and engine_drafts.cpp serve the ledger, and
+// engine_status.cpp informs the operator.
 #pragma once
 
 #include "diagnostics/reporter.h"

@@ -9,6 +9,7 @@
 
 #include "base/duration_histogram.h"
 #include "base/jobs.h"
+#include "base/release_guard.h"
 #include "block/block.h"
 #include "compact/symbol_sink.h"
 #include "transport/transport.h"
@@ -114,8 +115,12 @@ class Propagation : public TransportListener {
   virtual void handle_verified_block(TimePoint now, const BlockPtr& block) = 0;
   /// A received or local block is durable.
   virtual void handle_saved_block(TimePoint now, const BlockPtr& block) = 0;
-  /// The engine has discarded the block's reconstruction.
-  virtual void release_block(TimePoint now, const BlockId& block_id) = 0;
+  /// Stops spreading the block, and frees its stream.
+  virtual void release_block(const BlockId& block_id) = 0;
+  /// The result calls release_block. It must be destroyed before the block's SymbolSink.
+  ReleaseGuard create_stream_guard(const BlockId& block_id) {
+    return ReleaseGuard([this, block_id] { release_block(block_id); });
+  }
   /// Returns true while the block is expected to complete without a fetch. The engine polls this.
   virtual bool is_supplying_block(TimePoint now, const BlockId& block_id) const = 0;
 

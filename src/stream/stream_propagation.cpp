@@ -99,7 +99,7 @@ class StreamPropagation final : public Propagation {
 
   void handle_saved_block(TimePoint /*now*/, const BlockPtr& /*block*/) override {}
 
-  void release_block(TimePoint /*now*/, const BlockId& block_id) override {
+  void release_block(const BlockId& block_id) override {
     if (const StreamEntry* entry = streams_.find_entry(block_id)) discard_stream(*entry);
   }
 
@@ -215,7 +215,7 @@ class StreamPropagation final : public Propagation {
   void start_producer(TimePoint now, const SignedHeader& header,
                       std::shared_ptr<const BlockEncoder> encoder, const SigningKey& stream_key) {
     // After a restart, peers may have announced this node's own interrupted stream to it.
-    release_block(now, header.block_id);
+    release_block(header.block_id);
     Announcement announcement{header, encoder ? encoder->get_layout() : StreamLayout{},
                               to_kilobytes_per_second(transport_.get_uplink_rate())};
     if (compute_geometry(announcement).row_counts.body >= kMinSampledRowCount) {

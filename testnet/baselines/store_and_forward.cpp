@@ -91,7 +91,7 @@ class StoreAndForward final : public Propagation {
 
   // A baseline has no symbols, and its download outlives the engine's reconstruction.
   void handle_demand_change(TimePoint, const BlockId&) override {}
-  void release_block(TimePoint, const BlockId&) override {}
+  void release_block(const BlockId&) override {}
   void handle_datagram(TimePoint, LinkId, ByteSpan) override {}
   void handle_datagram_loss(TimePoint, LinkId, std::uint64_t) override {}
 

@@ -31,7 +31,7 @@ class RecordingPropagation final : public Propagation {
   void handle_demand_change(TimePoint, const BlockId&) override {}
   void handle_verified_block(TimePoint, const BlockPtr&) override {}
   void handle_saved_block(TimePoint, const BlockPtr&) override {}
-  void release_block(TimePoint, const BlockId&) override {}
+  void release_block(const BlockId&) override {}
   void handle_timeout(TimePoint) override {}
   TimePoint get_next_deadline() const override { return kNoDeadline; }
   const PropagationCounters& get_counters() const override { return counters_; }
