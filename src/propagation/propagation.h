@@ -115,8 +115,11 @@ class Propagation : public TransportListener {
   virtual void handle_verified_block(TimePoint now, const BlockPtr& block) = 0;
   /// A received or local block is durable.
   virtual void handle_saved_block(TimePoint now, const BlockPtr& block) = 0;
-  /// Stops spreading the block, and frees its stream.
+  /// Stops spreading the block, and frees its stream. Cancels a pending publish_block.
   virtual void release_block(const BlockId& block_id) = 0;
+  /// These two include a published block whose stream has not started yet.
+  virtual std::size_t get_stream_count() const { return 0; }
+  virtual bool has_stream(const BlockId& /*block_id*/) const { return false; }
   /// The result calls release_block. It must be destroyed before the block's SymbolSink.
   ReleaseGuard create_stream_guard(const BlockId& block_id) {
     return ReleaseGuard([this, block_id] { release_block(block_id); });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
 #include "stream/datagram_router.h"
 #include "stream/parameters.h"
@@ -50,6 +51,7 @@ class StreamPropagation final : public Propagation {
 
   void publish_block(TimePoint now, BlockPtr block, const SigningKey& stream_key) override {
     if (block->header.transaction_count == 0) return start_producer(now, *block, {}, stream_key);
+    pending_publishes_.insert(block->block_id);
     const auto encoder = std::make_shared<std::optional<BlockEncoder>>();
     job_runner_.submit_job(
         {.kind = JobKind::kBuildManifest,
@@ -59,6 +61,7 @@ class StreamPropagation final : public Propagation {
                      get_pool_transaction_count_()] { encoder->emplace(block, code, pool_count); },
          .complete =
              [this, encoder, block, stream_key](TimePoint time) {
+               if (!pending_publishes_.contains(block->block_id)) return;
                start_producer(time, *block, {encoder, &**encoder}, stream_key);
              }});
   }
@@ -100,7 +103,19 @@ class StreamPropagation final : public Propagation {
   void handle_saved_block(TimePoint /*now*/, const BlockPtr& /*block*/) override {}
 
   void release_block(const BlockId& block_id) override {
+    pending_publishes_.erase(block_id);
     if (const StreamEntry* entry = streams_.find_entry(block_id)) discard_stream(*entry);
+  }
+
+  std::size_t get_stream_count() const override {
+    return streams_.get_entries().size() +
+           std::ranges::count_if(pending_publishes_, [&](const BlockId& block_id) {
+             return streams_.find_entry(block_id) == nullptr;
+           });
+  }
+
+  bool has_stream(const BlockId& block_id) const override {
+    return pending_publishes_.contains(block_id) || streams_.find_entry(block_id) != nullptr;
   }
 
   bool is_supplying_block(TimePoint now, const BlockId& block_id) const override {
@@ -313,6 +328,8 @@ class StreamPropagation final : public Propagation {
   PeerHistory peer_history_;
   StandingTrees trees_{transport_, peer_history_};
   StreamTable streams_;
+  /// The published blocks whose manifest is being built.
+  std::set<BlockId> pending_publishes_;
   StreamHandle next_handle_ = 0;
   DatagramRouter router_{counters_};
   std::function<std::size_t()> get_pool_transaction_count_ = [] { return 0; };

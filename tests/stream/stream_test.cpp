@@ -148,6 +148,22 @@ TEST_F(Stream, SendsASymbolOncePerLinkAndThenFallsSilent) {
   EXPECT_EQ(datagram_count, 0U);
 }
 
+TEST_F(Stream, AReleaseEndsAPublishBeforeAndAfterItsManifestIsBuilt) {
+  for (const bool is_manifest_built : {false, true}) {
+    create_mesh(2, 10);
+    mesh->connect_all_nodes();
+    Propagation& stream = *mesh->nodes[kProducer].stream;
+    publish_block();
+    if (is_manifest_built) mesh->run_until([] { return false; }, 0ms);
+    EXPECT_TRUE(stream.has_stream(block->block_id));
+    EXPECT_EQ(stream.get_stream_count(), 1U);
+    stream.release_block(block->block_id);
+    EXPECT_FALSE(mesh->run_until([&] { return mesh->nodes[1].block != nullptr; }, 1s));
+    EXPECT_FALSE(stream.has_stream(block->block_id));
+    EXPECT_EQ(stream.get_stream_count(), 0U);
+  }
+}
+
 TEST_F(Stream, ProducerSendsDistinctSymbolsBeforeAnyCopy) {
   create_mesh(6);
   mesh->connect_all_nodes();
