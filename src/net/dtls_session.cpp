@@ -76,6 +76,11 @@ std::vector<Bytes> DtlsSession::compute_handshake_step(const DtlsRecord& record)
   input_ = {};
   if (result <= 0) {
     handle_ssl_failure(result);
+  } else if (SSL_get_extms_support(ssl_.get()) != 1) {
+    // The keys would not be bound to the certificates. OpenSSL reports this only at the end.
+    send_close_notify();
+    state_ = State::kClosed;
+    close_reason_ = "the handshake lacks the extended master secret (RFC 7627)";
   } else {
     state_ = State::kEstablished;
     sent_suffixes_ = {};
