@@ -300,6 +300,10 @@ void DtlsEndpoint::report_handshake_failure(const DtlsSession& session) {
 
 void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session, bool is_outbound) {
   const SocketAddress address = session->get_path().remote_address;
+  if (const auto link_id = find_link(address);
+      link_id && link_id == find_link(session->get_peer_node_id())) {
+    is_outbound = links_[get_link_index(*link_id)].is_outbound;
+  }
   const PeerInfo peer{session->get_peer_node_id(), address.ip_address, address.port, is_outbound,
                       session->get_wire_version()};
   if (peer.node_id == context_.get_node_id()) return session->send_close_notify();

@@ -19,7 +19,8 @@ namespace blockrelay {
 /// - A node ID has at most one link. A new link replaces the old one, unless that is alive and the
 ///   ID has just changed its address twice. Rationale: two nodes with one key would replace each
 ///   other's links for ever.
-/// - A new handshake replaces a link before its keys reach their usage limit.
+/// - A new handshake replaces a link before its keys reach their usage limit. Whichever end starts
+///   it, a link that replaces one with the same node ID and address keeps its direction.
 /// - If both nodes dial, the one with the lower node ID stays the client, unless its dial is
 ///   still unanswered.
 /// - A dial starts again if the server shows that it has lost the handshake.

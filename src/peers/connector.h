@@ -19,7 +19,8 @@ struct PeerInfo {
 };
 
 /// The driver keeps at most one link per node ID: when a new handshake replaces a link, it reports
-/// the old link's end before the new link. Neither function calls back into the engine.
+/// the old link's end and then the new link, with the same time. Neither function calls back into
+/// the engine.
 class Connector {
  public:
   virtual ~Connector() = default;

@@ -82,12 +82,15 @@ class DefaultPeerManager final : public PeerManager {
 
   Admission handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& info) override {
     const AddressRecord address{info.node_id, info.ip_address, info.port};
-    const PeerRole role = choose_role(now, address, info.is_outbound);
-    peers_.add_peer({.link_id = link_id,
-                     .address = address,
-                     .role = role,
-                     .is_outbound = info.is_outbound,
-                     .connect_time = now});
+    if (auto replaced_peer = take_replaced_peer(now, address)) {
+      peers_.add_peer(link_id, *replaced_peer);
+    } else {
+      peers_.add_peer(link_id, {.address = address,
+                                .role = choose_role(now, address, info.is_outbound),
+                                .is_outbound = info.is_outbound,
+                                .connect_time = now});
+    }
+    const PeerRole role = peers_.get_peer(link_id).role;
     configured_peers_.set_connected(info.node_id, true);
     update_redial_backoff();
     // The node may have been restarted without discovery.
@@ -108,6 +111,8 @@ class DefaultPeerManager final : public PeerManager {
   void handle_link_down(TimePoint now, LinkId link_id) override {
     const NodeId node_id = peers_.get_peer(link_id).address.node_id;
     if (discovery_) discovery_->handle_link_down(now, peers_.get_peer(link_id));
+    last_removed_peer_ = peers_.get_peer(link_id);
+    last_removal_time_ = now;
     peers_.remove_peer(link_id);
     configured_peers_.set_connected(node_id, false);
     update_redial_backoff();
@@ -226,6 +231,16 @@ class DefaultPeerManager final : public PeerManager {
   /// A node that discovers its peers needs its seeds urgently only while it has no link.
   void update_redial_backoff() {
     configured_peers_.set_backoff_enabled(discovery_ && !peers_.empty());
+  }
+
+  /// Returns the accepted peer whose link a new link from address replaces, if there is one.
+  std::optional<ManagedPeer> take_replaced_peer(TimePoint now, const AddressRecord& address) {
+    auto peer = std::exchange(last_removed_peer_, std::nullopt);
+    if (!peer || last_removal_time_ != now || peer->address != address || !peer->is_accepted()) {
+      return std::nullopt;
+    }
+    peer->has_advertised = false;
+    return peer;
   }
 
   PeerRole choose_role(TimePoint now, const AddressRecord& address, bool is_outbound) {
@@ -354,6 +369,8 @@ class DefaultPeerManager final : public PeerManager {
   Transport& transport_;
   Connector& connector_;
   ManagedPeerTable peers_;
+  std::optional<ManagedPeer> last_removed_peer_;
+  TimePoint last_removal_time_ = kDistantPast;
   ConfiguredPeers configured_peers_;
   BanList bans_;
   /// Null if discovery is disabled.

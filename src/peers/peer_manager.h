@@ -52,7 +52,8 @@ class PeerManager {
 
   virtual ~PeerManager() = default;
 
-  /// Call after Transport::add_link.
+  /// Call after Transport::add_link. A link that replaces one with the same node ID and address, as
+  /// a key renewal does, keeps that link's slot and history.
   [[nodiscard]] virtual Admission handle_link_up(TimePoint now, LinkId link_id,
                                                  const PeerInfo& peer) = 0;
   /// Call for every link's end, whichever side closed it.

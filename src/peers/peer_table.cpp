@@ -4,6 +4,11 @@
 
 namespace blockrelay {
 
+void ManagedPeerTable::add_peer(LinkId link_id, ManagedPeer peer) {
+  peer.link_id = link_id;
+  peers_[link_id] = peer;
+}
+
 void ManagedPeerTable::remove_peer(LinkId link_id) {
   peers_.erase(link_id);
   std::erase_if(disconnect_requests_,

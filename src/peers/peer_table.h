@@ -39,7 +39,7 @@ struct ManagedPeer {
 
 class ManagedPeerTable {
  public:
-  void add_peer(const ManagedPeer& peer) { peers_[peer.link_id] = peer; }
+  void add_peer(LinkId link_id, ManagedPeer peer);
   void remove_peer(LinkId link_id);
   ManagedPeer& get_peer(LinkId link_id) { return peers_.at(link_id); }
   ManagedPeer* find_peer(const NodeId& node_id);

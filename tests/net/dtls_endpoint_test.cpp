@@ -98,6 +98,25 @@ TEST_F(DtlsEndpointTest, RenewsKeysBeforeTheirUsageLimit) {
   expect_one_working_link(client, server);
 }
 
+TEST_F(DtlsEndpointTest, KeyRenewalByEitherEndKeepsTheLinksDirection) {
+  for (const bool is_started_by_client : {false, true}) {
+    SCOPED_TRACE(is_started_by_client ? "client" : "server");
+    EndpointHost &client = start_host(1), &server = start_host(2);
+    connect_hosts(client, server);
+    DtlsEndpoint& sender = (is_started_by_client ? client : server).endpoint;
+    for (std::uint64_t index = 0; index < kTestMaxKeyUseCount / 8 * 7; ++index) {
+      sender.send_packet(0, Bytes{1});
+    }
+    queue_.clear();  // Only the sender counts lost packets.
+    sender.handle_timeout(now_);
+    deliver_datagrams();
+    ASSERT_EQ(client.link_up_count + server.link_up_count, 4U);
+    expect_one_working_link(client, server);
+    EXPECT_TRUE(client.links.begin()->second.is_outbound);
+    EXPECT_FALSE(server.links.begin()->second.is_outbound);
+  }
+}
+
 TEST_F(DtlsEndpointTest, ClosesALinkWhoseKeysCannotBeRenewed) {
   EndpointHost &client = start_host(1), &server = start_host(2);
   connect_hosts(client, server);

@@ -89,6 +89,18 @@ TEST_F(PeerManagerTest, NeverBacksOffWithoutDiscovery) {
   EXPECT_EQ(advance_time(60s), 150);
 }
 
+TEST_F(PeerManagerTest, ARenewedOutboundLinkKeepsItsSlotOnAFullNode) {
+  start_manager({.configured_peers = {make_address(1)}});
+  ASSERT_TRUE(connect_peer(1));
+  receive_message(1, {PeerMessage::Type::kAddresses, {make_record(2, "127.0.0.2")}});
+  advance_time(500ms);
+  ASSERT_TRUE(connect_peer(2, "127.0.0.2", /*is_outbound=*/true));
+  for (LinkId index = 3; index <= 10; ++index) ASSERT_TRUE(connect_peer(index));
+  manager_->handle_link_down(now_, 2);
+  EXPECT_TRUE(connect_peer(2, "127.0.0.2", /*is_outbound=*/true));
+  EXPECT_TRUE(close_requested_links().empty());
+}
+
 TEST_F(PeerManagerTest, EndsTheBackoffWithItsLastLink) {
   start_manager({.configured_peers = {make_address(1), make_address(2)}});
   ASSERT_TRUE(connect_peer(2));
