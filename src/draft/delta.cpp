@@ -16,6 +16,9 @@ namespace {
 /// smaller drafts, for less gain at the same risk that a node lacks a part and must fetch.
 constexpr std::size_t kMinDraftShareDivisor = 4;
 
+/// Exceeds a header with the largest extra, kMaxDraftCount prefixes and all length prefixes.
+constexpr std::size_t kMaxDescriptorBytes = 2 << 10;
+
 constexpr std::uint32_t kNotInDraft = UINT32_MAX;
 
 /// Finds the indexes of transaction IDs in a sequence, by linear probing. It compares salted hashes
@@ -210,6 +213,9 @@ DeltaDescriptor parse_delta_descriptor(const BlockBody& delta) {
   descriptor.run_word_count =
       reader.read_varint("run_word_count", descriptor.header.header.transaction_count);
   reader.expect_end();
+  check_range("delta_bytes", delta.get_list().size(), 0,
+              descriptor.header.header.get_list_bytes() +
+                  sizeof(std::uint32_t) * descriptor.run_word_count + kMaxDescriptorBytes);
   return descriptor;
 }
 

@@ -2,11 +2,8 @@
 #pragma once
 
 #include "base/action_queue.h"
-#include "compact/block_assembly.h"
 #include "draft/draft_table.h"
 #include "index/producer_set.h"
-#include "index/recent_ids.h"
-#include "propagation/propagation.h"
 
 namespace blockrelay {
 
@@ -22,9 +19,16 @@ struct ComposedBlock {
   std::vector<ListExtent> extents;
 };
 
-/// A draft is only a hint. Nothing here is fetched, retried or reported: if a part or a delta is
-/// missing or false, the engine fetches the block and matches it with whatever did arrive.
-class DraftReceiver : public ActionQueue<ComposedBlock> {
+/// A delta that its producer has signed is malformed, or contradicts its block's header. No peer is
+/// at fault, because a relay forwards a delta before it can read it.
+struct FalseDelta {
+  DraftObject delta;
+  std::string reason;
+};
+
+/// A draft is only a hint. Nothing here is fetched or retried: if a part or a delta is missing or
+/// false, the engine fetches the block and matches it with whatever did arrive.
+class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta> {
  public:
   struct Dependencies {
     Hash chain_id{};
@@ -44,9 +48,9 @@ class DraftReceiver : public ActionQueue<ComposedBlock> {
   /// Answers a Propagation::AdmitHeader for which is_draft_object holds. Throws InputError if the
   /// header is malformed or forged.
   AdmissionResult admit_object(TimePoint now, const SignedHeader& header);
-  /// Releases the objects that have stalled.
+  /// Records the progress of the streams, so that the DraftTable keeps their transfers.
   void run_maintenance(TimePoint now);
-  /// The block is durable, or is no longer needed.
+  /// The block is durable, or is no longer needed. Its deltas still serve other nodes.
   void resolve_block(const BlockId& block_id);
 
   /// Returns true while a delta is expected to complete the block.
@@ -55,31 +59,18 @@ class DraftReceiver : public ActionQueue<ComposedBlock> {
   void append_segments(const Header& header, PoolSnapshot& snapshot) const;
 
  private:
-  /// A part until it is verified, or a delta until its block is composed.
-  struct Transfer {
-    DraftObject object;
-    DraftId draft_id{};
-    TimePoint start_time;
-    TimePoint progress_time;
-    /// Null once the object is verified.
-    std::unique_ptr<BlockAssembly> assembly;
-    // The rest is set for a verified delta.
-    BlockPtr delta;
-    DeltaDescriptor descriptor;
-    AssemblyStatistics statistics;
-    bool is_composing = false;
-  };
-
   bool has_transfer_capacity(const DraftObject& object) const;
-  void handle_update(TimePoint now, BlockId object_id, const AssemblyUpdate& update);
-  void release_transfer(TimePoint now, BlockId object_id);
+  TransferPtr reserve_transfer(TimePoint now, const DraftObject& object, const Header& header);
+  void handle_update(TimePoint now, const TransferPtr& transfer, const AssemblyUpdate& update);
+  void add_delta(DraftTransfer& transfer, const BlockPtr& object,
+                 const AssemblyStatistics& statistics);
+  void discard_false_delta(const DraftTransfer& transfer, std::string reason);
   void start_compositions();
-  void start_composition(const BlockId& object_id, Transfer& transfer, TransactionSequence drafts);
+  void start_composition(const TransferPtr& transfer, TransactionSequence drafts);
+  bool is_arriving(TimePoint now, const DraftTransfer& transfer) const;
+  bool is_part_arriving(TimePoint now, const DraftPrefix& prefix) const;
 
   Dependencies dependencies_;
-  std::map<BlockId, Transfer> transfers_;
-  /// Each object gets one attempt, so no peer can make a producer pay for it twice.
-  RecentIds admitted_ids_;
   /// A producer has one composition at a time.
   std::set<PublicKey> composing_producers_;
 };

@@ -88,10 +88,10 @@ std::size_t DraftSender::append_to_draft(TimePoint now, const DraftId& draft_id,
 void DraftSender::delete_draft(TimePoint now, const DraftId& draft_id) {
   const Draft& draft = find_draft(draft_id);
   // The delta of a used draft may still be on its way.
-  if (draft.first_part_time && !draft.is_used &&
-      table_.reserve_part(now, draft.origin, DraftTable::get_part_bytes(0, 0))) {
-    push_action(StartStream{make_draft_object({}, {draft.origin}, *draft.key), draft.key});
-    table_.erase_draft(draft_id);
+  if (draft.first_part_time && !draft.is_used) {
+    if (const TransferPtr transfer = table_.abandon_draft(now, draft.origin)) {
+      start_stream(*transfer, make_draft_object({}, {draft.origin}, *draft.key), *draft.key);
+    }
   }
   drafts_.erase(draft_id);
 }
@@ -130,18 +130,19 @@ void DraftSender::stream_block(const BlockPtr& block, const SigningKey& stream_k
   const DeltaPlan plan{block, &stream_key, drafts_.at(prefixes[0].draft_id).origin, prefixes,
                        table_.concatenate_prefixes(prefixes).value()};
   const std::size_t id_bytes = plan.drafts.get_transaction_count() * sizeof(Hash);
+  encoded_block_ids_.insert(block->block_id);
   if (is_extension) return build_delta(plan, id_bytes);
   const auto is_useful = std::make_shared<bool>();
   job_runner_.submit_job({JobKind::kBuildManifest, id_bytes,
                           [=] { *is_useful = has_sampled_transaction(plan.drafts, block->body); },
-                          [=, this](TimePoint) {
+                          [=, this](TimePoint now) {
                             if (*is_useful) return build_delta(plan, kSearchCostFactor * id_bytes);
-                            push_action(StartStream{block, plan.stream_key});
+                            send_delta(now, plan, nullptr);
                           }});
 }
 
 void DraftSender::build_delta(const DeltaPlan& plan, std::size_t job_bytes) {
-  const auto object = std::make_shared<BlockPtr>(plan.block);
+  const auto object = std::make_shared<BlockPtr>();
   auto run = [object, plan, key = *plan.stream_key] {
     try {
       if (std::optional<BlockBody> delta = encode_delta(plan.block, plan.prefixes, plan.drafts)) {
@@ -151,16 +152,31 @@ void DraftSender::build_delta(const DeltaPlan& plan, std::size_t job_bytes) {
       // The block is streamed without its drafts.
     }
   };
-  auto complete = [this, object, plan](TimePoint) {
-    for (const DraftPrefix& prefix : plan.prefixes) {
-      const auto draft = drafts_.find(prefix.draft_id);
-      if (draft == drafts_.end() || *object == plan.block) continue;
-      draft->second.is_used = true;
-      draft->second.is_suspended |= draft->second.origin.height <= plan.block->header.height;
-    }
-    push_action(StartStream{*object, plan.stream_key});
-  };
+  auto complete = [this, object, plan](TimePoint now) { send_delta(now, plan, *object); };
   job_runner_.submit_job({JobKind::kBuildManifest, job_bytes, std::move(run), std::move(complete)});
+}
+
+void DraftSender::send_delta(TimePoint now, const DeltaPlan& plan, const BlockPtr& delta) {
+  if (encoded_block_ids_.erase(plan.block->block_id) == 0) return;
+  const auto prefixes =
+      delta ? parse_delta_descriptor(delta->body).prefixes : std::vector<DraftPrefix>();
+  if (!delta || !table_.concatenate_prefixes(prefixes)) {
+    return push_action(StartStream{plan.block, plan.stream_key});
+  }
+  for (const DraftPrefix& prefix : prefixes) {
+    const auto draft = drafts_.find(prefix.draft_id);
+    if (draft == drafts_.end()) continue;
+    draft->second.is_used = true;
+    draft->second.is_suspended |= draft->second.origin.height <= plan.block->header.height;
+  }
+  start_stream(*table_.add_transfer(now, parse_draft_object(delta->header)), delta,
+               *plan.stream_key);
+}
+
+void DraftSender::start_stream(DraftTransfer& transfer, const BlockPtr& object,
+                               const SigningKey& key) {
+  table_.attach_stream(transfer, object->block_id);
+  push_action(StartStream{object, &key});
 }
 
 void DraftSender::handle_timeout(TimePoint now) {
@@ -202,45 +218,49 @@ TimePoint DraftSender::get_next_part_time(const Draft& draft) const {
 
 void DraftSender::build_part(TimePoint now, const DraftId& draft_id, Draft& draft) {
   const TransactionSequence& pending = draft.pending;
-  draft.is_suspended = !table_.reserve_part(
-      now, draft.origin,
+  const TransferPtr transfer = table_.reserve_part(
+      now, {draft.origin, draft.parts.get_transaction_count()},
       DraftTable::get_part_bytes(pending.get_transaction_count(), pending.get_list_bytes()));
+  draft.is_suspended = !transfer;
   if (draft.is_suspended) return;
   draft.is_building = true;
   draft.last_part_time = now;
   const auto part = std::make_shared<BlockPtr>();
-  auto run = [part, pending, key = *draft.key,
-              object = DraftObject{draft.origin, draft.parts.get_transaction_count()}] {
+  auto run = [part, pending, key = *draft.key, object = transfer->object] {
     try {
       *part = make_draft_object(concatenate_body(pending, {}), object, key);
     } catch (const std::bad_alloc&) {
       // The transactions stay pending.
     }
   };
-  auto complete = [this, part, draft_id, append_count = pending.get_bodies().size()](
-                      TimePoint time) { send_part(time, draft_id, *part, append_count); };
+  auto complete = [this, part, draft_id, weak_transfer = std::weak_ptr(transfer),
+                   append_count = pending.get_bodies().size()](TimePoint time) {
+    send_part(time, draft_id, weak_transfer.lock(), *part, append_count);
+  };
   job_runner_.submit_job(
       {JobKind::kComposeBlock,
        get_composition_bytes(pending.get_list_bytes(), pending.get_transaction_count()),
        std::move(run), std::move(complete)});
 }
 
-void DraftSender::send_part(TimePoint now, const DraftId& draft_id, const BlockPtr& part,
-                            std::size_t append_count) {
+void DraftSender::send_part(TimePoint now, const DraftId& draft_id, const TransferPtr& transfer,
+                            const BlockPtr& part, std::size_t append_count) {
   const auto entry = drafts_.find(draft_id);
-  if (entry == drafts_.end()) return;
+  if (entry != drafts_.end()) {
+    entry->second.is_building = false;
+    entry->second.is_suspended |= !part || !transfer;
+  }
+  if (!transfer) return;
+  if (entry == drafts_.end() || entry->second.is_suspended) return table_.erase_transfer(*transfer);
   Draft& draft = entry->second;
-  draft.is_building = false;
-  draft.is_suspended |= !part;
-  if (draft.is_suspended) return;
-  table_.add_part(draft_id, draft.parts.get_transaction_count(), part, /*is_received=*/false);
+  table_.add_part(*transfer, part, /*is_received=*/false);
   draft.parts.append_body(share_body(part));
   const TransactionSequence appends = std::exchange(draft.pending, {});
   for (const BodyPtr& body : std::span(appends.get_bodies()).subspan(append_count)) {
     draft.pending.append_body(body);
   }
   if (!draft.first_part_time) draft.first_part_time = now;
-  push_action(StartStream{part, draft.key});
+  start_stream(*transfer, part, *draft.key);
 }
 
 }  // namespace blockrelay

@@ -29,6 +29,8 @@ class DraftSender : public ActionQueue<StartStream> {
   /// Streams the block's delta if the drafts supply enough of it, and otherwise the block. Ignores
   /// the drafts whose first part precedes connect_time, because most peers lack that part.
   void stream_block(const BlockPtr& block, const SigningKey& stream_key, TimePoint connect_time);
+  /// Cancels a stream_block whose jobs are still running.
+  void cancel_block(const BlockId& block_id) { encoded_block_ids_.erase(block_id); }
 
   /// Sends the parts that are due.
   void handle_timeout(TimePoint now);
@@ -61,15 +63,20 @@ class DraftSender : public ActionQueue<StartStream> {
   };
 
   void build_delta(const DeltaPlan& plan, std::size_t job_bytes);
+  /// Streams the block itself if delta is null, or if one of its drafts has ended meanwhile.
+  void send_delta(TimePoint now, const DeltaPlan& plan, const BlockPtr& delta);
   const Draft& find_draft(const DraftId& draft_id) const;
   TimePoint get_next_part_time(const Draft& draft) const;
   void build_part(TimePoint now, const DraftId& draft_id, Draft& draft);
-  void send_part(TimePoint now, const DraftId& draft_id, const BlockPtr& part,
-                 std::size_t append_count);
+  void send_part(TimePoint now, const DraftId& draft_id, const TransferPtr& transfer,
+                 const BlockPtr& part, std::size_t append_count);
+  void start_stream(DraftTransfer& transfer, const BlockPtr& object, const SigningKey& key);
 
   DraftTable& table_;
   JobRunner& job_runner_;
   std::map<DraftId, Draft> drafts_;
+  /// The blocks whose deltas are being encoded.
+  std::set<BlockId> encoded_block_ids_;
 };
 
 }  // namespace blockrelay

@@ -17,6 +17,19 @@ constexpr std::size_t kMinPreparedBytes = 1 << 20;
 /// Each PreparedBody reserves the address space of the largest block, so this limits their number:
 /// 20 by default.
 constexpr std::uint64_t kMinPreparedCharge = 32 << 20;
+constexpr Duration kDeltaRefillDuration = kDraftRefillPeriod / kMaxWastedDeltaCount;
+/// As for a block. A longer timeout lets a part wait behind more blocks.
+constexpr Duration kTransferStallTimeout = 10s;
+/// As for a block: a finished stream serves late peers for this long.
+constexpr Duration kTransferRetention = 20s;
+/// A block may raise the tip above its draft while peers still receive its delta from this node.
+constexpr Duration kDeltaForwardingDuration = 3s;
+
+bool has_transfer_expired(TimePoint now, const DraftTransfer& transfer) {
+  const Duration idle_duration = now - transfer.progress_time;
+  if (!transfer.is_in_progress()) return idle_duration >= kTransferRetention;
+  return idle_duration >= kTransferStallTimeout || now - transfer.start_time >= kDraftLifetime;
+}
 
 }  // namespace
 
@@ -31,8 +44,9 @@ bool DraftTable::is_height_current(std::uint64_t height) const {
 }
 
 Duration DraftTable::get_refill_duration(std::uint64_t part_bytes) const {
-  const double share = static_cast<double>(part_bytes) /
-                       static_cast<double>(std::max(get_producer_limit(), part_bytes));
+  const double share =
+      static_cast<double>(part_bytes) /
+      static_cast<double>(std::max({get_producer_limit(), part_bytes, std::uint64_t{1}}));
   return std::max(kMinPartRefillDuration, from_seconds(share * to_seconds(kDraftRefillPeriod)));
 }
 
@@ -40,54 +54,97 @@ TimePoint DraftTable::get_next_part_time(const PublicKey& producer_key,
                                          std::uint64_t part_bytes) const {
   const auto producer = producers_.find(producer_key);
   if (producer == producers_.end()) return kDistantPast;
-  return producer->second.refill_time + get_refill_duration(part_bytes) - kDraftRefillPeriod;
+  return producer->second.part_refill_time + get_refill_duration(part_bytes) - kDraftRefillPeriod;
 }
 
-bool DraftTable::reserve_part(TimePoint now, const DraftOrigin& origin, std::uint64_t part_bytes) {
+TransferPtr DraftTable::reserve_part(TimePoint now, const DraftObject& part,
+                                     std::uint64_t part_bytes) {
+  const DraftOrigin& origin = part.origin;
   const PublicKey& producer_key = origin.authorization.producer_key;
   if (!is_height_current(origin.height) || now < get_next_part_time(producer_key, part_bytes)) {
-    return false;
+    return nullptr;
   }
   const DraftId draft_id = origin.compute_draft_id();
   ProducerState& producer = producers_[producer_key];
   while (producer.byte_count + part_bytes > get_producer_limit()) {
-    if (!evict_draft(producer_key, draft_id)) return false;
+    if (!evict_draft(producer_key, draft_id)) return nullptr;
   }
   while (total_bytes_ + part_bytes > max_bytes_) {
     const auto largest = std::ranges::max_element(
         producers_, std::less(), [](const auto& entry) { return entry.second.byte_count; });
     const bool is_sender_largest = largest->second.byte_count <= producer.byte_count + part_bytes;
-    if (!evict_draft(is_sender_largest ? producer_key : largest->first, draft_id)) return false;
+    if (!evict_draft(is_sender_largest ? producer_key : largest->first, draft_id)) return nullptr;
   }
+  producer.part_refill_time =
+      std::max(producer.part_refill_time, now) + get_refill_duration(part_bytes);
+  TransferPtr transfer = add_transfer(now, part);
+  if (part_bytes == 0) return transfer;
+  const std::array totals = {&drafts_.at(draft_id)->byte_count, &producer.byte_count,
+                             &total_bytes_};
+  for (std::uint64_t* total : totals) *total += part_bytes;
+  transfer->reservation = ReleaseGuard([totals, part_bytes] {
+    for (std::uint64_t* total : totals) *total -= part_bytes;
+  });
+  return transfer;
+}
+
+TransferPtr DraftTable::abandon_draft(TimePoint now, const DraftOrigin& origin) {
+  if (now < get_next_part_time(origin.authorization.producer_key, 0)) return nullptr;
+  erase_draft(origin.compute_draft_id());
+  return reserve_part(now, {origin}, 0);
+}
+
+TransferPtr DraftTable::reserve_delta(TimePoint now, const DraftObject& delta) {
+  TimePoint& refill_time = producers_[delta.origin.authorization.producer_key].delta_refill_time;
+  if (refill_time + kDeltaRefillDuration > now + kDraftRefillPeriod) return nullptr;
+  refill_time = std::max(refill_time, now) + kDeltaRefillDuration;
+  TransferPtr transfer = add_transfer(now, delta);
+  transfer->is_charged = true;
+  return transfer;
+}
+
+void DraftTable::refund_delta(DraftTransfer& transfer) {
+  const auto producer = producers_.find(transfer.get_producer_key());
+  if (std::exchange(transfer.is_charged, false) && producer != producers_.end()) {
+    producer->second.delta_refill_time -= kDeltaRefillDuration;
+  }
+}
+
+TransferPtr DraftTable::add_transfer(TimePoint now, const DraftObject& object) {
+  const DraftOrigin& origin = object.origin;
+  const DraftId draft_id = origin.compute_draft_id();
   std::shared_ptr<Draft>& draft = drafts_[draft_id];
-  if (!draft) draft = std::make_shared<Draft>(Draft{producer_key, origin.height});
+  if (!draft)
+    draft = std::make_shared<Draft>(Draft{origin.authorization.producer_key, origin.height});
   draft->update_time = now;
-  for (std::uint64_t* bytes : {&draft->byte_count, &producer.byte_count, &total_bytes_}) {
-    *bytes += part_bytes;
-  }
-  producer.refill_time = std::max(producer.refill_time, now) + get_refill_duration(part_bytes);
-  return true;
+  return draft->transfers.emplace_back(
+      std::make_shared<DraftTransfer>(DraftTransfer{object, draft_id, now, now}));
+}
+
+void DraftTable::attach_stream(DraftTransfer& transfer, const BlockId& object_id) {
+  streamed_ids_.insert(object_id);
+  transfer.stream = propagation_.create_stream_guard(object_id);
 }
 
 bool DraftTable::evict_draft(const PublicKey& producer_key, const DraftId& excluded_id) {
   std::optional<std::pair<TimePoint, DraftId>> oldest;
   for (const auto& [draft_id, draft] : drafts_) {
-    if (draft->producer_key != producer_key || draft_id == excluded_id) continue;
+    if (draft->producer_key != producer_key || draft_id == excluded_id || draft->byte_count == 0)
+      continue;
     if (!oldest || draft->update_time < oldest->first) oldest.emplace(draft->update_time, draft_id);
   }
   if (oldest) erase_draft(oldest->second);
   return oldest.has_value();
 }
 
-void DraftTable::add_part(const DraftId& draft_id, std::size_t first_index, BlockPtr part,
-                          bool is_received) {
-  const auto entry = drafts_.find(draft_id);
-  if (entry == drafts_.end()) return;
-  if (part->header.transaction_count == 0) return erase_draft(draft_id);
-  Draft& draft = *entry->second;
-  draft.parts.emplace(first_index, std::move(part));
+void DraftTable::add_part(DraftTransfer& transfer, BlockPtr part, bool is_received) {
+  const std::shared_ptr<Draft>& record = drafts_.at(transfer.draft_id);
+  Draft& draft = *record;
+  if (draft.parts.contains(transfer.object.first_index)) return;
+  draft.parts[transfer.object.first_index] = {std::move(part), std::move(transfer.reservation)};
   while (draft.parts.contains(draft.sequence.get_transaction_count())) {
-    draft.sequence.append_body(share_body(draft.parts.at(draft.sequence.get_transaction_count())));
+    draft.sequence.append_body(
+        share_body(draft.parts.at(draft.sequence.get_transaction_count()).object));
   }
   if (draft.sequence.get_list_bytes() < kMinPreparedBytes) return;
   if (is_received && !draft.early_data)
@@ -97,22 +154,20 @@ void DraftTable::add_part(const DraftId& draft_id, std::size_t first_index, Bloc
     const ByteSpan list = body->get_list();
     early_writes_.append_bytes(*draft.early_data, body, {&list, 1});
   }
-  prepare_parts(entry->second);
+  prepare_parts(record);
 }
 
 void DraftTable::prepare_parts(const std::shared_ptr<Draft>& draft) {
   const TransactionSequence& sequence = draft->sequence;
   const std::size_t count = sequence.get_transaction_count();
-  const std::uint64_t added_bytes =
-      std::max(kMinPreparedCharge, get_part_bytes(count, sequence.get_list_bytes())) -
-      draft->prepared_bytes;
-  if (draft->is_preparing || sequence.get_prepared_count() == count ||
-      prepared_bytes_ + added_bytes > get_producer_limit()) {
-    return;
-  }
+  if (draft->is_preparing || sequence.get_prepared_count() == count) return;
+  const std::uint64_t prepared_bytes =
+      std::max(kMinPreparedCharge, get_part_bytes(count, sequence.get_list_bytes()));
+  std::uint64_t total_bytes = prepared_bytes - draft->prepared_bytes;
+  for (const auto& [draft_id, other] : drafts_) total_bytes += other->prepared_bytes;
+  if (total_bytes > get_producer_limit()) return;
   draft->is_preparing = true;
-  draft->prepared_bytes += added_bytes;
-  prepared_bytes_ += added_bytes;
+  draft->prepared_bytes = prepared_bytes;
   auto run = [sequence, body = draft->prepared_body, is_modelled = is_modelled_] {
     if (!is_modelled) body->extend_body(sequence);
   };
@@ -128,28 +183,73 @@ void DraftTable::prepare_parts(const std::shared_ptr<Draft>& draft) {
                           std::move(run), std::move(complete)});
 }
 
+void DraftTable::erase_transfer(const DraftTransfer& transfer) {
+  std::erase_if(drafts_.at(transfer.draft_id)->transfers,
+                [address = &transfer](const TransferPtr& other) { return other.get() == address; });
+}
+
+void DraftTable::release_block(const BlockId& block_id) {
+  for (const auto& [draft_id, draft] : drafts_) {
+    std::erase_if(draft->transfers, [&](const TransferPtr& transfer) {
+      return transfer->object.block_id == block_id;
+    });
+  }
+}
+
 void DraftTable::erase_draft(const DraftId& draft_id) {
-  const auto entry = drafts_.extract(draft_id);
-  if (!entry) return;
-  std::shared_ptr<Draft>& draft = entry.mapped();
-  producers_.at(draft->producer_key).byte_count -= draft->byte_count;
-  total_bytes_ -= draft->byte_count;
-  prepared_bytes_ -= draft->prepared_bytes;
-  // Unmapping the parts takes milliseconds.
-  job_runner_.submit_job({JobKind::kServeChunks, 0,
-                          [erased = std::make_shared<Draft>(std::move(*draft))] { *erased = {}; }});
+  const auto entry = drafts_.find(draft_id);
+  if (entry == drafts_.end()) return;
+  // Unmapping the buffers takes milliseconds, so a job gets their last references.
+  std::vector<std::shared_ptr<const void>> buffers{entry->second->prepared_body};
+  for (const auto& [first_index, part] : entry->second->parts) buffers.push_back(part.object);
+  drafts_.erase(entry);
+  early_writes_.remove_unused_data();
+  job_runner_.submit_job(
+      {JobKind::kServeChunks, 0, [buffers = std::move(buffers)]() mutable { buffers.clear(); }});
 }
 
 void DraftTable::expire_drafts(TimePoint now) {
+  const auto is_recent_delta = [&](const TransferPtr& transfer) {
+    return transfer->object.block_id && now - transfer->progress_time < kDeltaForwardingDuration;
+  };
   for (auto next = drafts_.begin(); next != drafts_.end();) {
     const auto& [draft_id, draft] = *next++;
-    if (now - draft->update_time >= kDraftLifetime || !is_height_current(draft->height)) {
+    std::erase_if(draft->transfers, [&](const TransferPtr& transfer) {
+      return has_transfer_expired(now, *transfer);
+    });
+    const bool is_current =
+        is_height_current(draft->height) || std::ranges::any_of(draft->transfers, is_recent_delta);
+    if (!is_current || now - draft->update_time >= kDraftLifetime ||
+        (draft->parts.empty() && draft->transfers.empty())) {
       erase_draft(draft_id);
     }
   }
   std::erase_if(producers_, [&](const auto& entry) {
-    return entry.second.byte_count == 0 && entry.second.refill_time <= now;
+    const ProducerState& producer = entry.second;
+    return producer.byte_count == 0 &&
+           std::max(producer.part_refill_time, producer.delta_refill_time) <= now;
   });
+}
+
+std::vector<TransferPtr> DraftTable::find_transfers(
+    const std::function<bool(const DraftTransfer&)>& predicate) const {
+  std::vector<TransferPtr> transfers;
+  for (const auto& [draft_id, draft] : drafts_) {
+    for (const TransferPtr& transfer : draft->transfers) {
+      if (predicate(*transfer)) transfers.push_back(transfer);
+    }
+  }
+  return transfers;
+}
+
+bool DraftTable::is_foreign_draft(const DraftId& draft_id, const PublicKey& producer_key) const {
+  const auto entry = drafts_.find(draft_id);
+  return entry != drafts_.end() && entry->second->producer_key != producer_key;
+}
+
+std::size_t DraftTable::get_draft_count() const {
+  return std::ranges::count_if(drafts_,
+                               [](const auto& entry) { return entry.second->byte_count > 0; });
 }
 
 const TransactionSequence* DraftTable::find_sequence(const DraftId& draft_id) const {
@@ -182,7 +282,7 @@ void DraftTable::append_segments(const PublicKey& producer_key, std::uint64_t he
       continue;
     }
     for (const auto& [first_index, part] : draft->parts)
-      snapshot.push_back(make_block_segment(part));
+      snapshot.push_back(make_block_segment(part.object));
   }
 }
 

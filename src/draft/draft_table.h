@@ -4,10 +4,12 @@
 #include <map>
 
 #include "base/jobs.h"
-#include "draft/delta.h"
+#include "draft/draft_transfer.h"
 #include "index/block_index.h"
 #include "index/early_write_queue.h"
+#include "index/recent_ids.h"
 #include "pool/pool_snapshot.h"
+#include "propagation/propagation.h"
 
 namespace blockrelay {
 
@@ -17,23 +19,32 @@ constexpr Duration kDraftLifetime = 120s;
 /// A draft's height may exceed the tip's by this much. A larger value tolerates more lag between
 /// nodes, and keeps an authorization usable for longer.
 constexpr std::uint64_t kMaxDraftHeightLead = 16;
+/// A higher count tolerates a longer burst of blocks on a slow disk, and lets a faulty producer
+/// waste more compositions.
+constexpr int kMaxWastedDeltaCount = 4;
 
+/// Has one record per draft, which owns its parts, transfers, early write, prepared copy and
+/// reservations. erase_draft is the only way in which a draft ends.
+///
 /// Every node applies the same rules to a producer's parts, its own included, so a producer knows
 /// which of its parts the other nodes have kept.
 /// - A producer's drafts may take half of max_bytes, and its parts may add as much per minute.
 /// - Beyond that share, its least recently extended other draft is evicted. Beyond max_bytes, that
 ///   of the producer with the most bytes is, unless that is the sender. Rationale: faulty producers
 ///   can displace only drafts that are larger than their own.
-/// - A draft ends kDraftLifetime after its last part, or once the tip is above its height.
+/// - A producer may send kMaxWastedDeltaCount deltas per minute that yield no saved block. The
+///   admission of blocks limits the others.
+/// - A draft ends kDraftLifetime after its last part or delta, or once the tip is above its height.
 /// As soon as the preceding parts are there, a part is added to its draft's PreparedBody, and a
 /// received one is written to disk. The prepared copies may take another half of max_bytes.
 class DraftTable {
  public:
   /// is_modelled skips the copying and hashing; see EngineDependencies::find_modelled_block.
-  DraftTable(const BlockIndex& index, EarlyWriteQueue& early_writes, JobRunner& job_runner,
-             std::uint64_t max_bytes, bool is_modelled = false)
+  DraftTable(const BlockIndex& index, EarlyWriteQueue& early_writes, Propagation& propagation,
+             JobRunner& job_runner, std::uint64_t max_bytes, bool is_modelled = false)
       : index_(index),
         early_writes_(early_writes),
+        propagation_(propagation),
         job_runner_(job_runner),
         max_bytes_(max_bytes),
         is_modelled_(is_modelled) {}
@@ -46,14 +57,38 @@ class DraftTable {
   /// producer.
   TimePoint get_next_part_time(const PublicKey& producer_key, std::uint64_t part_bytes) const;
 
-  /// Charges a part before its transfer. Returns false if it exceeds a limit.
-  [[nodiscard]] bool reserve_part(TimePoint now, const DraftOrigin& origin,
-                                  std::uint64_t part_bytes);
-  /// Does nothing if the draft has ended, or has a part at first_index.
-  void add_part(const DraftId& draft_id, std::size_t first_index, BlockPtr part, bool is_received);
+  /// Charges a part before its transfer. Returns null if it exceeds a limit.
+  [[nodiscard]] TransferPtr reserve_part(TimePoint now, const DraftObject& part,
+                                         std::uint64_t part_bytes);
+  /// Erases the draft, and returns the transfer of the empty part that says so. Returns null if
+  /// that part exceeds a limit.
+  [[nodiscard]] TransferPtr abandon_draft(TimePoint now, const DraftOrigin& origin);
+  /// Charges a received delta. Returns null if it exceeds a limit.
+  [[nodiscard]] TransferPtr reserve_delta(TimePoint now, const DraftObject& delta);
+  /// The delta's block is saved.
+  void refund_delta(DraftTransfer& transfer);
+  /// Charges nothing. Creates the draft's record if there is none.
+  TransferPtr add_transfer(TimePoint now, const DraftObject& object);
+  /// Makes transfer the owner of the stream of object_id.
+  void attach_stream(DraftTransfer& transfer, const BlockId& object_id);
+  /// Moves the part and its reservation to its draft, unless that has a part at its first_index.
+  void add_part(DraftTransfer& transfer, BlockPtr part, bool is_received);
+
+  void erase_transfer(const DraftTransfer& transfer);
+  /// Erases the transfers of the block's deltas, sent or received.
+  void release_block(const BlockId& block_id);
   void erase_draft(const DraftId& draft_id);
+  /// Also erases the transfers that have stalled, or whose streams are no longer useful.
   void expire_drafts(TimePoint now);
 
+  /// Returns true if attach_stream was called for object_id, even if that transfer has ended.
+  bool has_streamed_object(const BlockId& object_id) const {
+    return streamed_ids_.contains(object_id);
+  }
+  std::vector<TransferPtr> find_transfers(
+      const std::function<bool(const DraftTransfer&)>& predicate) const;
+  /// Returns true if the draft exists and is not that of producer_key.
+  bool is_foreign_draft(const DraftId& draft_id, const PublicKey& producer_key) const;
   /// Returns the parts up to the first gap, or null for an unknown draft.
   const TransactionSequence* find_sequence(const DraftId& draft_id) const;
   /// Returns the written parts of a received draft, or null.
@@ -64,17 +99,24 @@ class DraftTable {
   /// Appends the parts of the producer's drafts from height on, except those of excluded_id.
   void append_segments(const PublicKey& producer_key, std::uint64_t height, PoolSnapshot& snapshot,
                        const DraftId& excluded_id = {}) const;
-  std::size_t get_draft_count() const { return drafts_.size(); }
+  /// Counts the drafts that have or expect a part.
+  std::size_t get_draft_count() const;
   std::uint64_t get_total_bytes() const { return total_bytes_; }
 
  private:
+  struct Part {
+    BlockPtr object;
+    ReleaseGuard reservation;
+  };
+
   struct Draft {
     PublicKey producer_key{};
     std::uint64_t height = 0;
     std::uint64_t byte_count = 0;
     TimePoint update_time;
+    std::vector<TransferPtr> transfers;
     /// By first_index.
-    std::map<std::size_t, BlockPtr> parts;
+    std::map<std::size_t, Part> parts;
     TransactionSequence sequence;
     /// Has the lists of the first written_count bodies of sequence.
     EarlyDataPtr early_data;
@@ -86,8 +128,9 @@ class DraftTable {
 
   struct ProducerState {
     std::uint64_t byte_count = 0;
-    /// The producer's token bucket is full at this time.
-    TimePoint refill_time = kDistantPast;
+    /// The producer's token buckets are full at these times.
+    TimePoint part_refill_time = kDistantPast;
+    TimePoint delta_refill_time = kDistantPast;
   };
 
   Duration get_refill_duration(std::uint64_t part_bytes) const;
@@ -97,13 +140,15 @@ class DraftTable {
 
   const BlockIndex& index_;
   EarlyWriteQueue& early_writes_;
+  Propagation& propagation_;
   JobRunner& job_runner_;
   std::uint64_t max_bytes_;
   bool is_modelled_;
   std::uint64_t total_bytes_ = 0;
-  std::uint64_t prepared_bytes_ = 0;
-  std::map<DraftId, std::shared_ptr<Draft>> drafts_;
+  RecentIds streamed_ids_;
   std::map<PublicKey, ProducerState> producers_;
+  /// Last, because the reservations refer to the other members.
+  std::map<DraftId, std::shared_ptr<Draft>> drafts_;
 };
 
 }  // namespace blockrelay

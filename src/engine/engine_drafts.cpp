@@ -64,6 +64,17 @@ void NodeEngine::execute_action(TimePoint now, const ComposedBlock& action) {
   }
 }
 
+void NodeEngine::execute_action(TimePoint now, const FalseDelta& action) {
+  ++reporter_.get_counters().false_delta_count;
+  reporter_.get_observer().handle_false_delta(now, action.delta.origin.authorization.producer_key,
+                                              *action.delta.block_id, action.reason);
+}
+
+void NodeEngine::release_drafted_block(const BlockId& block_id) {
+  draft_sender_.cancel_block(block_id);
+  draft_table_.release_block(block_id);
+}
+
 void NodeEngine::execute_action(TimePoint now, const Propagation::SubmitBlock& action) {
   if (assemblies_.contains(action.block->block_id)) {
     return finish_assembly(now, {.block = action.block});

@@ -146,7 +146,11 @@ class NodeEngine final : public Engine, TransportListener {
   void execute_action(TimePoint now, const FinishedDecision& action);
   void execute_action(TimePoint now, const StartStream& action);
   void execute_action(TimePoint now, const ComposedBlock& action);
+  void execute_action(TimePoint now, const FalseDelta& action);
 
+  /// Stops the deltas of a block that must no longer spread, whether sent or received. Peers need
+  /// a delta for some seconds after this node has saved its block.
+  void release_drafted_block(const BlockId& block_id);
   void admit_draft_object(TimePoint now, const Propagation::AdmitHeader& request);
   /// Takes a block that was verified outside its assembly, if it has one.
   void submit_block(TimePoint now, const ComposedBlock& submission, const IndexLookups& lookups);

@@ -1,1 +1,1 @@
-add_blockrelay_test(draft blockrelay_draft blockrelay_testnet_disk blockrelay_test_support)
+add_blockrelay_test(draft blockrelay_draft blockrelay_stream blockrelay_testnet_disk blockrelay_test_support)

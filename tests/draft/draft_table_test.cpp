@@ -3,16 +3,21 @@
 
 #include <gtest/gtest.h>
 
+#include "stream/stream_propagation.h"
 #include "testnet/disk/memory_block_store.h"
+#include "tests/support/stub_transport.h"
 
 namespace blockrelay {
 namespace {
 
-struct DraftTableTest : testing::Test, JobRunner {
+struct DraftTableTest : testing::Test, JobRunner, StubTransport {
   static constexpr std::uint64_t kPartBytes = 1 << 20;
   static constexpr int kMaxPartCount = 100;
 
   void submit_job(Job job) override { job.run(); }
+  const LinkStatistics& get_link_statistics(LinkId) const override {
+    throw std::logic_error("the fixture has no links");
+  }
 
   static DraftOrigin make_origin(std::uint8_t producer, std::uint8_t nonce = 0) {
     return {.height = 1, .authorization = {{producer}}, .nonce = {nonce}};
@@ -22,7 +27,8 @@ struct DraftTableTest : testing::Test, JobRunner {
   int reserve_parts(const DraftOrigin& origin, int part_count,
                     std::uint64_t part_bytes = kPartBytes) {
     int accepted_count = 0;
-    while (part_count-- > 0) accepted_count += table.reserve_part(now, origin, part_bytes);
+    while (part_count-- > 0)
+      accepted_count += table.reserve_part(now, {origin}, part_bytes) != nullptr;
     EXPECT_LE(table.get_total_bytes(), kMaxPartCount * kPartBytes);
     return accepted_count;
   }
@@ -32,7 +38,8 @@ struct DraftTableTest : testing::Test, JobRunner {
   MemoryBlockStore store;
   StoreClient client{store, *this};
   EarlyWriteQueue early_writes{client};
-  DraftTable table{index, early_writes, *this, kMaxPartCount* kPartBytes};
+  std::unique_ptr<Propagation> propagation = create_stream_factory({})(*this, *this);
+  DraftTable table{index, early_writes, *propagation, *this, kMaxPartCount* kPartBytes};
 };
 
 TEST_F(DraftTableTest, EndlessDraftsGetHalfOfTheMemoryOncePerMinute) {

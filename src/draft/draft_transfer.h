@@ -1,0 +1,42 @@
+// The resources of one part or delta.
+#pragma once
+
+#include "base/release_guard.h"
+#include "compact/block_assembly.h"
+#include "draft/delta.h"
+
+namespace blockrelay {
+
+/// A verified delta whose block is not composed yet.
+struct ReceivedDelta {
+  BlockPtr object;
+  DeltaDescriptor descriptor;
+  AssemblyStatistics statistics;
+  bool is_composing = false;
+};
+
+/// A part or a delta, sent or received, for as long as it has a stream. Its draft's record in the
+/// DraftTable owns it, and its destruction releases everything that it has.
+struct DraftTransfer {
+  DraftObject object;
+  DraftId draft_id{};
+  TimePoint start_time;
+  TimePoint progress_time;
+  /// The memory of a part, until the draft stores both.
+  ReleaseGuard reservation;
+  /// Set while the object is being received.
+  std::unique_ptr<BlockAssembly> assembly;
+  /// Follows assembly, because the stream must be destroyed before its SymbolSink.
+  ReleaseGuard stream;
+  std::optional<ReceivedDelta> delta;
+  /// The delta counts against its producer's rate.
+  bool is_charged = false;
+
+  bool is_in_progress() const { return assembly || delta; }
+  const PublicKey& get_producer_key() const { return object.origin.authorization.producer_key; }
+};
+
+/// Outside the DraftTable, only a std::weak_ptr may outlast the current call.
+using TransferPtr = std::shared_ptr<DraftTransfer>;
+
+}  // namespace blockrelay
