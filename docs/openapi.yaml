@@ -529,7 +529,7 @@ components:
         missing_block_count:
           {$ref: "#/components/schemas/Unsigned", description: Known from peers and not yet held.}
         delayed_block_count:
-          {$ref: "#/components/schemas/Unsigned", description: Waiting because of max_side_bytes.}
+          {$ref: "#/components/schemas/Unsigned", description: Their producer exceeds its disk rate.}
         draft_count: {$ref: "#/components/schemas/Unsigned"}
         draft_bytes: {$ref: "#/components/schemas/Unsigned"}
         stored_bytes: {$ref: "#/components/schemas/Unsigned"}

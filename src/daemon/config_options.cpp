@@ -107,12 +107,23 @@ const std::vector<ConfigOption> kConfigOptions{
      [](auto& config, auto name, auto value) {
        config.retain_height_count = parse_unsigned(name, value);
      }},
-    {"max_side_bytes", OptionType::kNumber, "BYTES", std::to_string(kDefaultMaxSideBytes),
-     "Disk space for each producer's orphans and side branches, in addition to a quarter of its "
-     "main chain blocks. Further blocks are delayed.",
+    {"max_producer_bytes_per_s", OptionType::kNumber, "BYTES",
+     std::to_string(GrowthLimit().bytes_per_s),
+     "Rate at which each producer's blocks may fill the disk after a burst. Further blocks are "
+     "delayed.",
      [](auto& config, auto name, auto value) {
-       config.max_side_bytes = check_range(name, parse_unsigned(name, value), 0, 1ULL << 60);
+       config.growth_limit.bytes_per_s =
+           check_range(name, parse_unsigned(name, value), 1, 1ULL << 60);
      }},
+    {"max_producer_burst_bytes", OptionType::kNumber, "BYTES",
+     std::to_string(GrowthLimit().burst_bytes),
+     "Size of that burst, as after a partition. It takes at most nine tenths of the free space.",
+     [](auto& config, auto name, auto value) {
+       config.growth_limit.burst_bytes = parse_unsigned(name, value);
+     }},
+    {"max_side_bytes", OptionType::kNumber, "BYTES", "",
+     "Has no effect. The two previous options replace it.",
+     [](auto&, auto name, auto value) { parse_unsigned(name, value); }},
     {"max_pool_bytes", OptionType::kNumber, "BYTES", "1073741824",
      "Size limit of the transaction pool. The oldest transactions are evicted first.",
      [](auto& config, auto name, auto value) {

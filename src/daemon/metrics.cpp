@@ -108,7 +108,7 @@ void add_gauges(MetricList& metrics, const NodeReport& report) {
                     status.assembling_block_count);
   metrics.add_gauge("missing_blocks", "Blocks that a peer holds and this node needs.",
                     status.missing_block_count);
-  metrics.add_gauge("delayed_blocks", "Blocks whose producer exceeds max_side_bytes.",
+  metrics.add_gauge("delayed_blocks", "Blocks whose producer exceeds max_producer_bytes_per_s.",
                     status.delayed_block_count);
   metrics.add_gauge("unsaved_blocks", "Verified blocks not yet saved.", status.unsaved_block_count);
   metrics.add_gauge("unrepaired_blocks", "Damaged blocks not yet fetched again.",

@@ -39,14 +39,17 @@ enum class WarningKind : std::uint8_t {
   kStorageBudget,
   kOutOfMemory,
   kRevokedProducer,
+  kStalledWorker,
+  kStalledRetention,
 };
-constexpr std::size_t kWarningKindCount = 8;
+constexpr std::size_t kWarningKindCount = 10;
 
 /// Returns a metric label.
 constexpr std::string_view get_warning_name(WarningKind kind) {
   constexpr std::array<std::string_view, kWarningKindCount> kNames = {
       "no_peers",        "wrong_checkpoint", "excessive_prune", "chain_gap",
-      "storage_failure", "storage_budget",   "out_of_memory",   "revoked_producer"};
+      "storage_failure", "storage_budget",   "out_of_memory",   "revoked_producer",
+      "stalled_worker",  "stalled_retention"};
   return kNames[static_cast<std::size_t>(kind)];
 }
 

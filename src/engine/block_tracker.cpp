@@ -8,13 +8,9 @@
 namespace blockrelay {
 namespace {
 
-using TrackerOutcome = BlockTracker::Verdict::Outcome;
-
 /// Lets one reply part take five minutes. A higher limit lets a withheld block occupy its
 /// producer's budget for longer.
 constexpr int kMaxStallDoublingCount = 5;
-/// Lets the holders of a stalled block report that they have pruned it.
-constexpr Duration kStallRetryDelay = 1s;
 /// A new peer announces the streams that it has retained within this time.
 constexpr Duration kRetainedStreamPeriod = 1s;
 /// Fetched data counts as flowing while its gaps are shorter than this.
@@ -31,102 +27,7 @@ constexpr std::uint64_t kCatchUpDepth = 8;
 /// A whole download window, so a catch-up drops no block.
 constexpr ProducerBudget::Usage kMaxUnsavedUsage{256, DownloadWindow::kMaxMatchedBytes};
 
-std::optional<BlockTracker::Verdict> check_offer_signature(const HeaderOffer& offer) {
-  if (!offer.is_signature_valid) return {{TrackerOutcome::kRequiresSignature}};
-  if (*offer.is_signature_valid) return std::nullopt;
-  return {{TrackerOutcome::kRefused, RefusalReason::kInvalidSignature}};
-}
-
 }  // namespace
-
-LinkSet BlockTracker::Record::get_holder_set() const {
-  LinkSet links;
-  for (const LinkId link_id : holders) links.set(link_id);
-  return links;
-}
-
-BlockTracker::Verdict BlockTracker::admit_header(TimePoint now, const HeaderOffer& offer) {
-  const SignedHeader& header = offer.header;
-  const Record* known_record = find_record(header.block_id);
-  if (known_record == nullptr) {
-    if (const auto verdict = check_new_block(offer)) return *verdict;
-  } else if (offer.source == HeaderSource::kHeldLog) {
-    add_holder(now, header.block_id, offer.link_id);
-    return {TrackerOutcome::kTracked};
-  } else if (known_record->state == State::kSaving || offer.source == HeaderSource::kFetchRelay) {
-    return {TrackerOutcome::kUnneeded};
-  }
-  const bool is_assembling = known_record != nullptr && known_record->state == State::kAssembling;
-  if (!is_assembling) {
-    if (const auto verdict = check_budgets(offer, known_record)) return *verdict;
-  }
-  // The block ID does not cover the signature, and the Propagation may forward this copy.
-  if (known_record == nullptr || known_record->summary.header.signature != header.signature) {
-    if (const auto verdict = check_offer_signature(offer)) return *verdict;
-  }
-  if (is_assembling) return {TrackerOutcome::kTracked};
-
-  Record& record = add_record(header);
-  record.is_lost |= index_.get_presence(header, offer.lookups) == Presence::kLost;
-  record.has_foreign_child |= offer.has_foreign_child.value_or(false);
-  if (offer.source == HeaderSource::kHeldLog) {
-    add_holder(now, header.block_id, offer.link_id);
-  } else {
-    start_assembly(now, record, offer.source);
-  }
-  return {TrackerOutcome::kTracked};
-}
-
-std::optional<BlockTracker::Verdict> BlockTracker::check_new_block(const HeaderOffer& offer) {
-  const auto& [header, block_id, signature] = offer.header;
-  if (const auto reason = validator_.check_format(header)) {
-    return {{TrackerOutcome::kRefused, reason}};
-  }
-  const Presence presence = index_.get_presence(offer.header, offer.lookups);
-  if (presence == Presence::kUnknown) return {{TrackerOutcome::kRequiresLookup}};
-  if (presence == Presence::kStored) return {{TrackerOutcome::kUnneeded}};
-  if (presence == Presence::kRejected || rejected_ids_.contains(block_id)) {
-    return {{TrackerOutcome::kRefused, RefusalReason::kRejected}};
-  }
-  if (const auto reason = validator_.check_policy(header); reason && presence != Presence::kLost) {
-    return {{TrackerOutcome::kRefused, reason}};
-  }
-  if (presence == Presence::kObsolete) return {{TrackerOutcome::kUnneeded}};
-  if (invalid_ids_.contains(block_id)) {
-    return {{TrackerOutcome::kRefused, RefusalReason::kInvalidContents}};
-  }
-  const std::optional<bool> is_parent_rejected =
-      rejected_ids_.contains(header.parent_id) ? true
-                                               : index_.is_parent_rejected(header, offer.lookups);
-  if (!is_parent_rejected) return {{TrackerOutcome::kRequiresLookup}};
-  if (!*is_parent_rejected) return std::nullopt;
-  // Only a producer may displace the remembered IDs.
-  if (const auto verdict = check_offer_signature(offer)) return verdict;
-  rejected_ids_.insert(block_id);
-  has_new_rejections_ = true;
-  return {{TrackerOutcome::kRefused, RefusalReason::kRejected}};
-}
-
-std::optional<BlockTracker::Verdict> BlockTracker::check_budgets(const HeaderOffer& offer,
-                                                                 const Record* record) const {
-  const Header& header = offer.header.header;
-  if (offer.source == HeaderSource::kHeldLog) {
-    // start_downloads applies the budgets, and needs has_foreign_child if one is exceeded.
-    if (offer.has_foreign_child || has_storage_capacity(header, false)) return std::nullopt;
-    return {{TrackerOutcome::kRequiresLookup}};
-  }
-  if (offer.source == HeaderSource::kFetchRelay &&
-      (relayed_ids_.contains(offer.header.block_id) || !has_save_capacity(header))) {
-    return {{TrackerOutcome::kRefused}};
-  }
-  if (!announced_budget_.has_capacity(header)) {
-    return {{TrackerOutcome::kRefused, RefusalReason::kProducerBudget}};
-  }
-  if (!has_storage_capacity(header, record != nullptr && record->has_foreign_child)) {
-    return {{TrackerOutcome::kRefused, RefusalReason::kStorageBudget}};
-  }
-  return std::nullopt;
-}
 
 void BlockTracker::add_holder(TimePoint now, const BlockId& block_id, LinkId link_id) {
   const auto entry = records_by_id_.find(block_id);
@@ -153,66 +54,29 @@ void BlockTracker::remove_peer(LinkId link_id) {
   }
 }
 
-void BlockTracker::start_downloads(TimePoint now) {
-  if (has_new_rejections_) apply_decisions();
-  apply_storage_budget();
-  const ProducerBudget::Usage unsaved = save_budget_.get_total_usage();
-  DownloadWindow window(unsaved.block_count, unsaved.byte_count, is_pool_effective_);
-  std::vector<Record*> candidates;
-  for (auto& [block, record] : records_) {
-    if (record.state == State::kAssembling && !record.is_announced && !record.holders.empty()) {
-      window.add_download(record.get_header(), record.holders, now - record.progress_time,
-                          record.summary.first_fetched_time.has_value());
-    } else if (record.state == State::kMissing &&
-               now - record.stall_time.value_or(kDistantPast) >= kStallRetryDelay) {
-      candidates.push_back(&record);
-    }
-  }
-  // Stalled blocks follow all others and take turns, so they cannot occupy the window for ever.
-  std::ranges::stable_sort(candidates, std::less(), &Record::stall_time);
-  for (Record* record : candidates) {
-    const Header& header = record->get_header();
-    // One producer's downloads must not keep another's block from raising the tip.
-    const bool is_exempt = header.height == index_.get_tip().height + 1 &&
-                           download_budget_.get_usage(header.producer_key).block_count == 0;
-    if ((is_exempt || window.has_capacity(header, record->holders)) &&
-        download_budget_.has_capacity(header) && has_save_capacity(header) &&
-        (index_.is_damaged(record->get_block_id()) ||
-         has_storage_capacity(header, record->has_foreign_child))) {
-      start_assembly(now, *record, HeaderSource::kHeldLog);
-      window.add_download(header, record->holders, /*idle_duration=*/{}, /*has_data=*/false);
-    }
-  }
-}
-
-void BlockTracker::apply_storage_budget() {
-  for (auto entry = records_.rbegin(); entry != records_.rend(); ++entry) {
-    Record& record = entry->second;
-    mark_foreign_parent(record);
-    if (record.state >= State::kAssembling) continue;
-    // Blocks in progress may yet join the main chain, so only stored ones cause a reported delay.
-    const bool is_delayed =
-        !index_.is_damaged(record.get_block_id()) &&
-        !storage_budget_.has_capacity(record.get_header(), {}, record.has_foreign_child);
-    if (is_delayed && record.state == State::kMissing) {
-      push_action(ReportDelay{record.summary.header});
-    }
-    set_state(record, is_delayed ? State::kDelayed : State::kMissing);
-  }
-}
-
-void BlockTracker::start_assembly(TimePoint now, Record& record, HeaderSource source) {
+void BlockTracker::start_assembly(TimePoint now, Record& record, HeaderSource source,
+                                  const PublicKey& payer) {
   if (source == HeaderSource::kFetchRelay) relayed_ids_.insert(record.get_block_id());
   record.summary = {.header = record.summary.header,
                     .origin = source == HeaderSource::kPropagation ? BlockOrigin::kPropagation
                                                                    : BlockOrigin::kSynchronisation,
                     .start_time = now};
+  record.payer = payer;
   record.is_announced = source != HeaderSource::kHeldLog;
   record.progress_time = record.poll_time = now;
   set_state(record, State::kAssembling);
   push_action(StartAssembly{record.summary.header});
   for (const LinkId link_id : record.holders)
     push_action(AddHolder{record.get_block_id(), link_id});
+}
+
+BlockAssembly& BlockTracker::set_assembly(const BlockId& block_id,
+                                          std::unique_ptr<BlockAssembly> assembly) {
+  return *(get_record(block_id, State::kAssembling).assembly = std::move(assembly));
+}
+
+void BlockTracker::set_early_offer(const BlockId& block_id, EarlyOffer offer) {
+  get_record(block_id, State::kAssembling).early_offer = std::move(offer);
 }
 
 // A retained stream has only the symbols that a good pool needs. For any other pool they are wasted
@@ -256,10 +120,13 @@ void BlockTracker::handle_allocation_failure(TimePoint now, const BlockId& block
 }
 
 void BlockTracker::stall_assembly(TimePoint now, Record& record) {
-  push_action(ReleaseAssembly{get_block_reference(record.summary.header), /*is_stalled=*/true,
-                              record.get_holder_set()});
+  push_action(ReportStall{record.get_reference(), record.get_holder_set()});
   record.stall_time = now;
   record.stall_count = std::min(record.stall_count + 1, kMaxStallDoublingCount);
+  return_to_missing(record);
+}
+
+void BlockTracker::return_to_missing(Record& record) {
   set_state(record, State::kMissing);
   if (record.holders.empty()) erase_record(record);
 }
@@ -279,74 +146,104 @@ void BlockTracker::handle_verified_block(TimePoint now, const BlockPtr& block,
     is_pool_effective_ = 2 * statistics.missing_bytes < total_bytes;
   }
   record.summary.assembly = statistics;
-  if (has_save_capacity(block->header)) return start_save(now, record, block);
-  // The block is fetched again when the disk has recovered.
-  set_state(record, State::kMissing);
-  if (record.holders.empty()) erase_record(record);
-}
-
-TrackerOutcome BlockTracker::submit_block(TimePoint now, const BlockPtr& block,
-                                          const IndexLookups& lookups, BlockSummary summary) {
-  const HeaderOffer offer{.header = *block, .lookups = lookups, .is_signature_valid = true};
-  const Record* known_record = find_record(block->block_id);
-  if (known_record != nullptr && known_record->state == State::kSaving) {
-    return TrackerOutcome::kUnneeded;
-  }
-  std::optional<Verdict> verdict = known_record == nullptr ? check_new_block(offer) : std::nullopt;
-  if (!verdict) verdict = check_budgets(offer, known_record);
-  if (verdict) return verdict->outcome;
-  if (!has_save_capacity(block->header)) return TrackerOutcome::kRefused;
-  Record& record = add_record(*block);
-  BLOCKRELAY_CHECK(record.state != State::kAssembling);
-  summary.header = *block;
-  summary.origin = BlockOrigin::kPropagation;
-  record.summary = std::move(summary);
-  start_save(now, record, block);
-  return TrackerOutcome::kTracked;
+  save_or_defer(now, record, {block, std::move(record.early_offer)});
 }
 
 void BlockTracker::publish_block(TimePoint now, const BlockPtr& block) {
   Record& record = add_record(*block);
   if (record.state == State::kSaving) return;
-  if (record.state == State::kAssembling) push_action(ReleaseAssembly{get_block_reference(*block)});
   record.summary = {.header = *block, .origin = BlockOrigin::kPublished, .start_time = now};
-  start_save(now, record, block);
+  start_save(now, record, {block});
 }
 
-void BlockTracker::start_save(TimePoint now, Record& record, const BlockPtr& block) {
-  record.summary.verified_time = now;
-  record.block = block;
+void BlockTracker::save_or_defer(TimePoint now, Record& record, SaveBlock save) {
+  if (has_save_capacity(record.get_header())) return start_save(now, record, std::move(save));
+  set_state(record, State::kVerified);
+}
+
+void BlockTracker::start_save(TimePoint now, Record& record, SaveBlock save) {
+  growth_limiter_.begin_save(now, record.get_header(), record.payer);
   set_state(record, State::kSaving);
-  push_action(SaveBlock{block});
+  record.summary.verified_time = now;
+  record.block = save.block;
+  push_action(std::move(save));
 }
 
-BlockSummary BlockTracker::handle_finished_save(const BlockId& block_id) {
+BlockSummary BlockTracker::handle_finished_save(const BlockId& block_id, bool is_stored) {
   Record& record = get_record(block_id, State::kSaving);
   BlockSummary summary = record.summary;
-  mark_foreign_parent(record);
-  resolve_record(record);
+  push_action(ResolveBlock{block_id});
+  if (is_stored && !is_discarded(summary.header)) {
+    set_state(record, State::kHeld);
+  } else {
+    erase_record(record);
+  }
   return summary;
 }
 
-void BlockTracker::apply_decisions(std::span<const BlockId> rejected_ids) {
-  for (const BlockId& block_id : rejected_ids) rejected_ids_.insert(block_id);
-  has_new_rejections_ = false;
-  // A parent precedes its children in the order of heights.
+bool BlockTracker::add_held_block(const SignedHeader& header) {
+  if (records_.contains(get_block_reference(header)) || is_discarded(header)) return false;
+  set_state(add_record(header), State::kHeld);
+  return true;
+}
+
+void BlockTracker::update_verified_blocks(TimePoint now,
+                                          const std::function<BlockPtr(const BlockId&)>& find_block,
+                                          const std::function<bool(const BlockId&)>& has_stream) {
   for (auto entry = records_.begin(); entry != records_.end();) {
     Record& record = (entry++)->second;
-    const Header& header = record.get_header();
-    if (rejected_ids_.contains(header.parent_id)) rejected_ids_.insert(record.get_block_id());
-    if (record.state != State::kSaving && (rejected_ids_.contains(record.get_block_id()) ||
-                                           header.height < index_.get_prune_height() ||
-                                           (!record.is_lost && validator_.check_policy(header)))) {
-      resolve_record(record);
+    if (record.state < State::kVerified) continue;
+    const BlockPtr block = find_block(record.get_block_id());
+    if (record.state == State::kHeld) {
+      if (!block && !has_stream(record.get_block_id())) erase_record(record);
+    } else if (!block) {
+      return_to_missing(record);
+    } else if (has_save_capacity(block->header)) {
+      start_save(now, record, {block});
     }
   }
 }
 
-const BlockTracker::Record* BlockTracker::find_record(const BlockId& block_id) const {
+void BlockTracker::apply_decisions(std::span<const BlockId> rejected_ids) {
+  for (const BlockId& block_id : rejected_ids) rejected_ids_.insert(block_id);
+  // A parent precedes its children in the order of heights.
+  for (auto entry = records_.begin(); entry != records_.end();) {
+    Record& record = (entry++)->second;
+    const SignedHeader& header = record.summary.header;
+    if (rejected_ids_.contains(header.header.parent_id) &&
+        !rejected_ids_.contains(header.block_id)) {
+      refuse_descendant(header);
+    }
+    const bool is_new = !record.is_lost && record.state != State::kHeld;
+    if (record.state != State::kSaving &&
+        (is_discarded(header) || (is_new && validator_.check_policy(header.header)))) {
+      resolve_record(record);
+    }
+  }
+  has_new_rejections_ = false;
+}
+
+bool BlockTracker::is_discarded(const SignedHeader& header) const {
+  return header.header.height < index_.get_prune_height() ||
+         rejected_ids_.contains(header.block_id);
+}
+
+BlockTracker::Record* BlockTracker::find_mutable_record(const BlockId& block_id) const {
   const auto entry = records_by_id_.find(block_id);
   return entry == records_by_id_.end() ? nullptr : entry->second;
+}
+
+BlockAssembly* BlockTracker::find_assembly(const BlockId& block_id) const {
+  const Record* record = find_record(block_id);
+  return record == nullptr ? nullptr : record->assembly.get();
+}
+
+std::vector<const BlockAssembly*> BlockTracker::list_assemblies() const {
+  std::vector<const BlockAssembly*> assemblies;
+  for (const auto& [block, record] : records_) {
+    if (record.assembly) assemblies.push_back(record.assembly.get());
+  }
+  return assemblies;
 }
 
 BlockProgress BlockTracker::get_progress(const BlockId& block_id) const {
@@ -354,11 +251,10 @@ BlockProgress BlockTracker::get_progress(const BlockId& block_id) const {
   if (record == nullptr) {
     return rejected_ids_.contains(block_id) ? BlockProgress::kRejected : BlockProgress::kNone;
   }
-  const bool is_blocked = record->state == State::kDelayed ||
-                          (record->stall_time && record->state == State::kMissing) ||
-                          (record->stall_time && record->state == State::kAssembling &&
-                           !record->summary.first_fetched_time);
-  return is_blocked ? BlockProgress::kBlocked : BlockProgress::kActive;
+  if (record->state == State::kDelayed) return BlockProgress::kDelayed;
+  const bool has_data = record->state > State::kAssembling ||
+                        (record->state == State::kAssembling && record->summary.first_fetched_time);
+  return record->stall_time && !has_data ? BlockProgress::kStalled : BlockProgress::kActive;
 }
 
 std::uint64_t BlockTracker::get_max_missing_height() const {
@@ -384,81 +280,87 @@ bool BlockTracker::has_save_capacity(const Header& header) const {
           total.byte_count + header.get_list_bytes() <= share_count * kMaxUnsavedUsage.byte_count);
 }
 
-bool BlockTracker::has_storage_capacity(const Header& header, bool has_foreign_child) const {
-  ProducerBudget::Usage pending;
-  for (const ProducerBudget* budget : {&announced_budget_, &download_budget_, &save_budget_}) {
-    pending += budget->get_usage(header.producer_key);
-  }
-  return storage_budget_.has_capacity(header, pending, has_foreign_child);
-}
-
 void BlockTracker::check_invariants() const {
-  BlockTracker expected(index_, validator_, storage_budget_);
+  BlockTracker expected(index_, validator_, growth_limiter_);
   for (const auto& [block, record] : records_) {
     Record& copy = expected.add_record(record.summary.header);
     copy.is_announced = record.is_announced;
+    copy.payer = record.payer;
     expected.set_state(copy, record.state);
-    BLOCKRELAY_CHECK(find_record(block.block_id) == &record);
+    const bool is_held = record.state == State::kHeld;
+    BLOCKRELAY_CHECK(find_record(block.block_id) == (is_held ? nullptr : &record));
     BLOCKRELAY_CHECK(record.state >= State::kAssembling || !record.holders.empty());
+    BLOCKRELAY_CHECK((record.state == State::kAssembling) == (record.assembly != nullptr));
     BLOCKRELAY_CHECK((record.state == State::kSaving) == (record.block != nullptr));
     const Presence presence = index_.get_presence(block);
-    BLOCKRELAY_CHECK(record.block || presence == Presence::kUnknown || is_needed(presence));
+    BLOCKRELAY_CHECK(is_held || record.block || presence == Presence::kUnknown ||
+                     is_needed(presence));
   }
-  BLOCKRELAY_CHECK(records_by_id_.size() == records_.size() && counts_ == expected.counts_);
+  BLOCKRELAY_CHECK(records_by_id_.size() + get_count(State::kHeld) == records_.size() &&
+                   counts_ == expected.counts_);
   BLOCKRELAY_CHECK(announced_budget_ == expected.announced_budget_ &&
                    download_budget_ == expected.download_budget_ &&
                    save_budget_ == expected.save_budget_);
 }
 
 BlockTracker::Record& BlockTracker::get_record(const BlockId& block_id, State state) {
-  const auto entry = records_by_id_.find(block_id);
-  BLOCKRELAY_CHECK(entry != records_by_id_.end() && entry->second->state == state);
-  return *entry->second;
+  Record* record = find_mutable_record(block_id);
+  BLOCKRELAY_CHECK(record != nullptr && record->state == state);
+  return *record;
 }
 
 BlockTracker::Record& BlockTracker::add_record(const SignedHeader& header) {
-  Record*& record = records_by_id_[header.block_id];
-  if (record != nullptr) return *record;
+  if (Record* record = find_mutable_record(header.block_id)) return *record;
+  const BlockReference block = get_block_reference(header);
+  if (const auto held = records_.find(block); held != records_.end()) erase_record(held->second);
   ++counts_[static_cast<std::size_t>(State::kMissing)];
-  record = &(records_[get_block_reference(header)] = {.summary = {.header = header}});
-  return *record;
+  Record& record = records_[block];
+  record.summary.header = header;
+  record.payer = header.header.producer_key;
+  records_by_id_[header.block_id] = &record;
+  return record;
 }
 
 void BlockTracker::erase_record(Record& record) {
   set_state(record, State::kMissing);
   --counts_[static_cast<std::size_t>(State::kMissing)];
-  const BlockReference block = get_block_reference(record.summary.header);
-  records_by_id_.erase(block.block_id);
-  records_.erase(block);
+  records_by_id_.erase(record.get_block_id());
+  records_.erase(record.get_reference());
 }
 
 void BlockTracker::resolve_record(Record& record) {
-  if (record.state == State::kAssembling) {
-    push_action(ReleaseAssembly{get_block_reference(record.summary.header)});
-  }
   push_action(ResolveBlock{record.get_block_id()});
   erase_record(record);
 }
 
 void BlockTracker::set_state(Record& record, State state) {
-  if (ProducerBudget* budget = find_budget(record)) budget->remove_block(record.get_header());
+  if (const auto [budget, key] = find_budget(record); budget != nullptr) {
+    budget->remove_block(key, record.get_header());
+  }
+  // A stream refers to the assembly, so it is released first.
+  if (record.state >= State::kAssembling && state < State::kAssembling) {
+    push_action(ReleaseBlock{record.get_block_id()});
+  }
+  if (record.state == State::kAssembling) {
+    push_action(ReleaseAssembly{record.get_block_id(), std::move(record.assembly)});
+  }
+  record.early_offer = {};
+  record.block.reset();
+  if (state == State::kHeld) {
+    record.holders.clear();
+    records_by_id_.erase(record.get_block_id());
+  }
   --counts_[static_cast<std::size_t>(std::exchange(record.state, state))];
   ++counts_[static_cast<std::size_t>(state)];
-  if (ProducerBudget* budget = find_budget(record)) budget->add_block(record.get_header());
+  if (const auto [budget, key] = find_budget(record); budget != nullptr) {
+    budget->add_block(key, record.get_header());
+  }
 }
 
-ProducerBudget* BlockTracker::find_budget(const Record& record) {
-  if (record.state == State::kSaving) return &save_budget_;
-  if (record.state != State::kAssembling) return nullptr;
-  return record.is_announced ? &announced_budget_ : &download_budget_;
-}
-
-void BlockTracker::mark_foreign_parent(const Record& record) {
-  const auto entry = records_by_id_.find(record.get_header().parent_id);
-  if (entry == records_by_id_.end()) return;
-  entry->second->has_foreign_child |=
-      record.has_foreign_child ||
-      record.get_header().producer_key != entry->second->get_header().producer_key;
+std::pair<ProducerBudget*, PublicKey> BlockTracker::find_budget(const Record& record) {
+  if (record.state == State::kSaving) return {&save_budget_, record.get_header().producer_key};
+  if (record.state != State::kAssembling) return {};
+  return {record.is_announced ? &announced_budget_ : &download_budget_, record.payer};
 }
 
 void BlockTracker::record_fetch_time(Record& record, TimePoint fetch_time) {

@@ -2,8 +2,9 @@
 #pragma once
 
 #include "base/action_queue.h"
+#include "engine/block_record.h"
 #include "fetch/fetcher.h"
-#include "index/producer_budget.h"
+#include "index/growth_limiter.h"
 #include "index/recent_ids.h"
 #include "sync/block_progress.h"
 #include "sync/header_offer.h"
@@ -12,6 +13,7 @@
 namespace blockrelay {
 
 // The actions of the BlockTracker.
+/// set_assembly or handle_allocation_failure must answer.
 struct StartAssembly {
   SignedHeader header;
 };
@@ -24,13 +26,22 @@ struct StartFetch {
   BlockId block_id{};
   FetchPriority priority{};
 };
+/// The block has left kAssembling. Its fetch must end before assembly is destroyed.
 struct ReleaseAssembly {
+  BlockId block_id{};
+  std::unique_ptr<BlockAssembly> assembly;
+};
+/// The node must stop serving the block from memory.
+struct ReleaseBlock {
+  BlockId block_id{};
+};
+struct ReportStall {
   BlockReference block;
-  bool is_stalled = false;
   LinkSet holders;
 };
 struct SaveBlock {
   BlockPtr block;
+  EarlyOffer early_offer;
 };
 /// The block has entered kDelayed.
 struct ReportDelay {
@@ -41,66 +52,44 @@ struct ResolveBlock {
   BlockId block_id{};
 };
 
-/// Has one record for each block with a checked header that the node is obtaining, and makes every
-/// decision about it. It performs no I/O and calls no component that changes state.
+/// Has one record for each block with a checked header that the node is obtaining or has in memory,
+/// and makes every decision about it. It performs no I/O.
 ///
-///   State       Kept in        Left by
-///   lookup      HeaderChecker  admit_header with more evidence. There is no record yet, because a
-///                              header that is only a peer's claim must cost only that peer.
-///   missing     record         Room in the DownloadWindow, or an announcement: assembling.
-///                              Its producer exceeds the StorageBudget: delayed.
-///   delayed     record         Room in the StorageBudget: missing.
-///   assembling  record         Verification: saving, or missing if too much is unsaved.
-///                              A stall or a failed allocation: missing, behind all other blocks.
-///                              Invalid contents: rejected.
-///   saving      record         The commit: held. A published or composed block starts here.
-///   held        BlockIndex     The delivery of its parent: delivered or invalid; see plan_commit.
-///   delivered   BlockIndex     Damage, or the undo of its deletion: lookup.
-///   rejected    BlockIndex if it was held, else RecentIds. An undo: lookup.
+///   State       Left by
+///   missing     Room in the DownloadWindow, or an announcement: assembling.
+///               Its producer exceeds the GrowthLimit, and it has no sponsor: delayed.
+///   delayed     The end of either condition: missing.
+///   assembling  Verification: saving, or verified if too much is unsaved.
+///               A stall or a failed allocation: missing, behind all other blocks.
+///               Invalid contents: erased.
+///   verified    Room among the unsaved blocks: saving. Eviction from the BlockCache: missing.
+///   saving      The commit: held. A published or composed block starts here.
+///   held        The end of its streams and its eviction: erased. Damage: missing.
 ///
-/// A missing or delayed record is erased with its last holder. Any record that is not being saved
-/// is erased when a decision of the ledger makes it unneeded.
+/// A header that is only a peer's claim has no record, because it must cost only that peer. A
+/// missing or delayed record is erased with its last holder. Any record that is not being saved is
+/// erased when a decision of the ledger makes it unneeded. The BlockIndex has the durable states.
 ///
 /// - An assembling block is fetched unless the Propagation is supplying it; see handle_supply.
 /// - Announced blocks and downloads have separate ProducerBudgets. Rationale: a producer's
-///   abandoned announcements must not delay one of its blocks on which others have built.
+///   abandoned announcements must not delay one of its blocks that a peer holds.
+/// - A download that its producer's limits refuse is charged to a sponsor, which is the producer of
+///   any descendant. Rationale: a producer could otherwise stop the chain by using up its limits
+///   after a block on which others have built, and an exemption would let two producers evade them.
+/// - A producer without a download may start one outside the window, at the start of a branch.
+///   Rationale: slow downloads of other producers must not keep its block from being delivered.
 /// - A header that a fetching peer relays gets one attempt. Rationale: nodes would otherwise
-/// restart
-///   each other's fetches of a block that cannot be completed.
+///   restart each other's fetches of a block that cannot be completed.
 ///
 /// Worst case: a peer keeps kMaxLogCredit records missing, and a producer keeps two ProducerBudgets
-/// of blocks assembling and one StorageBudget on disk. Neither delays another's block.
+/// of blocks assembling and stores blocks at its GrowthLimit. Neither delays another's block.
 /// Complexity for n records: O(log n), or O(n log n) for the functions that name no block.
-class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, ReleaseAssembly,
-                                        SaveBlock, ReportDelay, ResolveBlock> {
+class BlockTracker
+    : public ActionQueue<StartAssembly, AddHolder, StartFetch, ReleaseAssembly, ReleaseBlock,
+                         ReportStall, SaveBlock, ReportDelay, ResolveBlock, RefusedBlock> {
  public:
-  enum class State : std::uint8_t { kMissing, kDelayed, kAssembling, kSaving };
-
-  struct Record {
-    /// Has the header, and the times of the latest attempt.
-    BlockSummary summary;
-    State state = State::kMissing;
-    std::vector<LinkId> holders;
-    /// The node has held the block before, so the producer set and finality do not apply.
-    bool is_lost = false;
-    /// Another producer has built on the block.
-    bool has_foreign_child = false;
-    /// kAssembling: the block counts against the budget of announced blocks.
-    bool is_announced = false;
-    /// kAssembling: the latest supply, fetched data, completed job or new holder, plus the time
-    /// since then during which the block has waited behind other fetches.
-    TimePoint progress_time;
-    TimePoint poll_time;
-    /// An attempt with the current holders has failed at this time.
-    std::optional<TimePoint> stall_time;
-    int stall_count = 0;
-    /// Set in kSaving.
-    BlockPtr block;
-
-    const Header& get_header() const { return summary.header.header; }
-    const BlockId& get_block_id() const { return summary.header.block_id; }
-    LinkSet get_holder_set() const;
-  };
+  using Record = BlockRecord;
+  using State = BlockRecord::State;
 
   struct Verdict {
     enum class Outcome { kTracked, kUnneeded, kRefused, kRequiresLookup, kRequiresSignature };
@@ -108,14 +97,15 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
     Outcome outcome{};
     /// Set if the refusal is to be reported.
     std::optional<RefusalReason> refusal_reason;
+    bool has_rejected_parent = false;
   };
 
   /// The first stall's timeout; each stall of a block doubles it, so that a slow holder succeeds.
   static constexpr Duration kStallTimeout = 10s;
 
   BlockTracker(const BlockIndex& index, const HeaderValidator& validator,
-               StorageBudget storage_budget)
-      : index_(index), validator_(validator), storage_budget_(std::move(storage_budget)) {}
+               GrowthLimiter& growth_limiter)
+      : index_(index), validator_(validator), growth_limiter_(growth_limiter) {}
 
   /// The only way in which a peer's header gets a record. An outcome that requires evidence has
   /// changed nothing.
@@ -124,16 +114,18 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   void add_holder(TimePoint now, const BlockId& block_id, LinkId link_id);
   void remove_holder(const BlockId& block_id, LinkId link_id);
   void remove_peer(LinkId link_id);
-  /// Applies the StorageBudget to the missing and delayed blocks, and starts what fits the window.
-  void start_downloads(TimePoint now);
+  /// Applies the GrowthLimit to the missing and delayed blocks, and starts what fits the window.
+  /// gaps is the result of GapFinder::list_gaps.
+  void start_downloads(TimePoint now, const std::map<PublicKey, BlockId>& gaps);
 
   // These require an assembling block.
+  BlockAssembly& set_assembly(const BlockId& block_id, std::unique_ptr<BlockAssembly> assembly);
+  void set_early_offer(const BlockId& block_id, EarlyOffer offer);
   /// Call often. is_supplying is the Propagation's answer, and fetch_time is when fetched data of
   /// the block last arrived, or kDistantPast.
   void handle_supply(TimePoint now, const BlockId& block_id, bool is_supplying,
                      TimePoint fetch_time);
   void handle_assembly_progress(TimePoint now, const BlockId& block_id);
-  /// Ends the assembly without a ReleaseAssembly.
   void handle_verified_block(TimePoint now, const BlockPtr& block,
                              const AssemblyStatistics& statistics, TimePoint fetch_time);
   void handle_invalid_block(const BlockId& block_id);
@@ -141,19 +133,34 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
 
   /// Admits a verified block that has a valid signature and is not assembling, under the checks of
   /// admit_header, and saves it. summary has its start_time and assembly.
-  Verdict::Outcome submit_block(TimePoint now, const BlockPtr& block, const IndexLookups& lookups,
-                                BlockSummary summary);
+  Verdict submit_block(TimePoint now, const SaveBlock& save, const IndexLookups& lookups,
+                       BlockSummary summary);
+  /// Returns false if submit_block would not track the block, whatever the lookups.
+  bool would_admit(TimePoint now, const SignedHeader& header) const;
   /// The index must need the block. Does nothing if it is being saved.
   void publish_block(TimePoint now, const BlockPtr& block);
   /// Requires a saving block. Returns the times up to its verification.
-  BlockSummary handle_finished_save(const BlockId& block_id);
+  BlockSummary handle_finished_save(const BlockId& block_id, bool is_stored);
+  /// Adds a record for a stored block that the node has read. Returns false if it has one, or is
+  /// discarded.
+  bool add_held_block(const SignedHeader& header);
+  /// Moves the verified and held blocks on. find_block returns a block of the BlockCache, or null.
+  void update_verified_blocks(TimePoint now,
+                              const std::function<BlockPtr(const BlockId&)>& find_block,
+                              const std::function<bool(const BlockId&)>& has_stream);
 
   /// Erases the records that the index or the validator no longer admits, the blocks of
   /// rejected_ids, and their descendants.
   void apply_decisions(std::span<const BlockId> rejected_ids = {});
   void forget_rejections() { rejected_ids_.clear(); }
 
-  const Record* find_record(const BlockId& block_id) const;
+  /// Returns null for a held block.
+  const Record* find_record(const BlockId& block_id) const { return find_mutable_record(block_id); }
+  BlockAssembly* find_assembly(const BlockId& block_id) const;
+  std::vector<const BlockAssembly*> list_assemblies() const;
+  bool has_unfinished_blocks() const { return !records_by_id_.empty(); }
+  /// Returns true if the block is pruned, or is known to be rejected.
+  bool is_discarded(const SignedHeader& header) const;
   const std::map<BlockReference, Record>& get_records() const { return records_; }
   std::size_t get_count(State state) const { return counts_[static_cast<std::size_t>(state)]; }
   BlockProgress get_progress(const BlockId& block_id) const;
@@ -170,32 +177,42 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   void check_invariants() const;
 
  private:
-  /// Returns nothing if a block without a record may get one.
-  std::optional<Verdict> check_new_block(const HeaderOffer& offer);
-  std::optional<Verdict> check_budgets(const HeaderOffer& offer, const Record* record) const;
-  bool has_storage_capacity(const Header& header, bool has_foreign_child) const;
-  void apply_storage_budget();
+  Verdict check_offer(const HeaderOffer& offer) const;
+  // These return nothing if the offer passes.
+  std::optional<Verdict> check_new_block(const HeaderOffer& offer) const;
+  std::optional<Verdict> check_budgets(const HeaderOffer& offer) const;
+  bool exceeds_growth_limit(const SignedHeader& header) const;
+  void refuse_descendant(const SignedHeader& header);
 
+  void assign_sponsors(const std::map<PublicKey, BlockId>& gaps);
+  void update_delay(Record& record);
+  /// Returns true if the block is probably the next one of its branch to be delivered.
+  bool is_branch_start(const Header& header) const;
+
+  Record* find_mutable_record(const BlockId& block_id) const;
   Record& get_record(const BlockId& block_id, State state);
   /// Returns the existing record if there is one.
   Record& add_record(const SignedHeader& header);
   void erase_record(Record& record);
   void resolve_record(Record& record);
   void set_state(Record& record, State state);
-  ProducerBudget* find_budget(const Record& record);
-  void mark_foreign_parent(const Record& record);
-  void start_assembly(TimePoint now, Record& record, HeaderSource source);
+  /// Returns the budget that the record uses, or null, and the producer that it is charged to.
+  std::pair<ProducerBudget*, PublicKey> find_budget(const Record& record);
+  void start_assembly(TimePoint now, Record& record, HeaderSource source, const PublicKey& payer);
   void stall_assembly(TimePoint now, Record& record);
-  void start_save(TimePoint now, Record& record, const BlockPtr& block);
+  void return_to_missing(Record& record);
+  void save_or_defer(TimePoint now, Record& record, SaveBlock save);
+  void start_save(TimePoint now, Record& record, SaveBlock save);
   void record_fetch_time(Record& record, TimePoint fetch_time);
 
   const BlockIndex& index_;
   const HeaderValidator& validator_;
-  StorageBudget storage_budget_;
+  GrowthLimiter& growth_limiter_;
   std::map<BlockReference, Record> records_;
+  /// Omits the held blocks.
   std::map<BlockId, Record*> records_by_id_;
   /// Indexed by State.
-  std::array<std::size_t, 4> counts_{};
+  std::array<std::size_t, Record::kStateCount> counts_{};
   ProducerBudget announced_budget_;
   ProducerBudget download_budget_;
   ProducerBudget save_budget_;

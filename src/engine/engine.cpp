@@ -33,17 +33,9 @@ std::unique_ptr<Engine> create_engine(TimePoint now, EngineConfig config,
   return std::make_unique<NodeEngine>(now, config, std::move(dependencies), state);
 }
 
-void NodeEngine::DrainingJobRunner::submit_job(Job job) {
-  job.complete = [this, complete = std::move(job.complete)](TimePoint now) {
-    if (complete) complete(now);
-    engine_.run_actions(now);
-  };
-  job_runner_.submit_job(std::move(job));
-}
-
 NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependencies dependencies,
                        const StoredState& state)
-    : job_runner_(dependencies.job_runner, *this),
+    : job_runner_(dependencies.job_runner, std::bind_front(&NodeEngine::run_actions, this)),
       propagation_(dependencies.create_propagation(dependencies.transport, job_runner_)),
       peer_manager_(
           create_peer_manager(config.peers, dependencies.transport, dependencies.connector)),
@@ -59,11 +51,11 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       reader_(index_, store_),
       decisions_(index_, store_, writer_, state, config.retain_height_count),
       validator_(config.chain_id, load_producers(config, state), index_),
-      tracker_(index_, validator_,
-               {index_, std::bind_front(&StoreClient::get_producer_usage, &store_),
-                config.max_side_bytes}),
+      growth_limiter_(config.growth_limit,
+                      std::bind_front(&StoreClient::get_producer_usage, &store_)),
+      tracker_(index_, validator_, growth_limiter_),
       cache_(job_runner_),
-      publisher_(config, index_, validator_, reader_, *propagation_),
+      publisher_(config, index_, validator_, reader_),
       fetcher_(config.fetch, served_blocks_, transport_, job_runner_),
       draft_table_(index_, writer_.get_early_writes(), *propagation_, job_runner_,
                    config.max_draft_bytes,
@@ -81,6 +73,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       readiness_(now),
       chain_monitor_(config.chain_id, index_,
                      std::bind_front(&BlockTracker::get_progress, &tracker_), store_),
+      gap_finder_(std::bind_front(&BlockTracker::get_progress, &tracker_), store_),
       configured_producers_(config.producers),
       has_ledger_producers_(!get_record(state, kProducersRecord).empty()),
       random_seed_(config.peers.random_seed),
@@ -135,7 +128,10 @@ void NodeEngine::run_update(TimePoint now) {
   while (const auto request = peer_manager_->poll_disconnect()) close_link(now, *request);
   update_time_ = kNoDeadline;
   finish_undelivered_publishes(now);
-  tracker_.start_downloads(now);
+  tracker_.update_verified_blocks(
+      now, std::bind_front(&BlockCache::find_block, &cache_),
+      [this](const BlockId& block_id) { return propagation_->has_stream(block_id); });
+  tracker_.start_downloads(now, gap_finder_.list_gaps());
   run_actions(now);
 
   SyncProgress progress{.are_connected_peers_synchronised = sync_client_.are_all_synchronised(),
@@ -149,17 +145,25 @@ void NodeEngine::run_update(TimePoint now) {
   }
   progress.are_peers_connected = !readiness_.is_catching_up() || links_.are_peers_connected();
   readiness_.update_state(now, progress);
+  if (!readiness_.is_catching_up() && progress.target_height == 0 &&
+      sync_client_.is_any_synchronised()) {
+    growth_limiter_.finish_catch_up();
+  }
   sync_server_.set_sync_depth(now, readiness_.get_sync_depth());
 }
 
 void NodeEngine::run_maintenance(TimePoint now) {
   while (const auto request = links_.find_unresponsive_link(now)) close_link(now, *request);
   if (links_.get_active_links().any()) last_connected_time_ = now;
+  job_runner_.add_elapsed_time(kMaintenanceInterval);
   draft_sender_.expire_drafts(now);
   draft_table_.expire_drafts(now);
   draft_receiver_.run_maintenance(now);
-  writer_.retry_failed_saves();
+  writer_.retry_failed_saves(std::bind_front(&BlockTracker::is_discarded, &tracker_));
   decisions_.run_maintenance();
+  if (std::exchange(has_rejection_lookup_failed_, false)) look_up_rejected_blocks();
+  if (!growth_limiter_.is_idle()) read_available_bytes();
+  gap_finder_.run_maintenance(now);
   header_checker_.retry_failed_checks(now);
   sync_server_.send_pending_replies(now);
   sync_client_.run_maintenance(now);
@@ -173,8 +177,10 @@ void NodeEngine::run_maintenance(TimePoint now) {
     save_record(kAddressBookRecord, std::move(*book));
   }
   // An index update in progress would delay the commit of a block.
-  const bool is_idle = assemblies_.empty() && tracker_.get_count(BlockTracker::State::kSaving) == 0;
-  if (is_idle && restart_if_elapsed(last_cursor_save_time_, now, kCursorSaveInterval)) {
+  const bool is_idle = tracker_.get_count(BlockTracker::State::kAssembling) == 0 &&
+                       tracker_.get_count(BlockTracker::State::kSaving) == 0;
+  if (is_idle && !decisions_.has_unsaved_refusals() &&
+      restart_if_elapsed(last_cursor_save_time_, now, kCursorSaveInterval)) {
     if (auto cursors = sync_client_.poll_cursor_record()) {
       save_record(kCursorsRecord, std::move(*cursors));
     }
@@ -190,6 +196,17 @@ void NodeEngine::save_record(std::string_view name, Bytes value, WriteCallback c
         if (callback) callback(now, result.error);
       }};
   store_.enqueue_update([update] { return update; });
+}
+
+void NodeEngine::read_available_bytes() {
+  if (std::exchange(is_reading_available_bytes_, true)) return;
+  const auto byte_count = std::make_shared<std::uint64_t>(UINT64_MAX);
+  const auto run = [byte_count](BlockStore& store) { *byte_count = store.read_available_bytes(); };
+  const auto complete = [this, byte_count](TimePoint, const StoreResult&) {
+    is_reading_available_bytes_ = false;
+    growth_limiter_.set_available_bytes(*byte_count);
+  };
+  store_.submit_operation(JobKind::kReadBlock, 0, {run, complete});
 }
 
 Hash NodeEngine::compute_policy_digest() const {

@@ -7,6 +7,7 @@
 #include "fetch/fetcher.h"
 #include "index/block_index.h"
 #include "index/decision_result.h"
+#include "index/growth_limiter.h"
 #include "index/index_lookups.h"
 #include "index/producer_set.h"
 #include "peers/peer_manager.h"
@@ -16,9 +17,6 @@ namespace blockrelay {
 
 /// Four times a producer's budget of concurrent blocks, in about 50 kB.
 constexpr std::size_t kDefaultWorkingSetSize = 256;
-/// 64 nominal blocks. A larger value tolerates deeper forks, and lets a faulty producer use more of
-/// each disk.
-constexpr std::uint64_t kDefaultMaxSideBytes = std::uint64_t{2} << 30;
 
 struct EngineConfig {
   Hash chain_id{};
@@ -31,9 +29,8 @@ struct EngineConfig {
   std::optional<BlockReference> checkpoint;
   /// If set, the blocks below finalized_height - retain_height_count are pruned.
   std::optional<std::uint64_t> retain_height_count;
-  /// Each producer's stored side blocks may take this much, plus a quarter of its blocks on the
-  /// main chain. Its further blocks are delayed; see StorageBudget.
-  std::uint64_t max_side_bytes = kDefaultMaxSideBytes;
+  /// A producer's blocks beyond this limit are delayed.
+  GrowthLimit growth_limit;
   /// The memory for drafts, of which each producer may use half. 0 disables them.
   std::uint64_t max_draft_bytes = kDefaultMaxDraftBytes;
   PeerManagerConfig peers;
@@ -81,7 +78,7 @@ struct EngineStatus {
   std::size_t missing_block_count = 0;
   std::size_t unsaved_block_count = 0;
   std::size_t damaged_block_count = 0;
-  /// Blocks that peers hold and that wait because their producer exceeds max_side_bytes.
+  /// Blocks that peers hold and that wait because their producer exceeds its GrowthLimit.
   std::size_t delayed_block_count = 0;
   /// The drafts that this node has spread or received, and the memory that they are charged.
   std::size_t draft_count = 0;
@@ -90,6 +87,17 @@ struct EngineStatus {
   std::vector<OperatorWarning> warnings;
 
   bool is_ready() const { return not_ready_reason.empty(); }
+};
+
+/// What the engine has in memory for blocks and drafts.
+struct EngineResources {
+  std::size_t record_count = 0;
+  std::size_t cached_block_count = 0;
+  std::size_t stream_count = 0;
+  std::size_t early_write_count = 0;
+  std::uint64_t draft_bytes = 0;
+
+  bool operator==(const EngineResources&) const = default;
 };
 
 struct PeerStatus {
@@ -143,7 +151,7 @@ class Engine {
   /// complete_header or from the ledger; the caller has checked that the body matches it. Throws
   /// ConflictError if the parent is not delivered, the block or its parent is rejected, or the
   /// height is pruned or finalized, and InputError if the header fails a check. A block with
-  /// another node's stream_key spreads by synchronisation and fetch. max_side_bytes does not apply.
+  /// another node's stream_key spreads by synchronisation and fetch. growth_limit does not apply.
   virtual void publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
                              PublishCallback callback) = 0;
   /// Throws ConflictError if below_height exceeds the tip's height plus 1, which would stop
@@ -193,6 +201,7 @@ class Engine {
   /// Returns a held block that is still in memory, or null.
   virtual BlockPtr find_recent_block(const BlockId& block_id) const = 0;
   virtual EngineStatus get_status(TimePoint now) const = 0;
+  virtual EngineResources count_resources() const = 0;
   virtual const EngineCounters& get_counters() const = 0;
   virtual const PropagationCounters& get_propagation_counters() const = 0;
   virtual const FetchCounters& get_fetch_counters() const = 0;

@@ -25,7 +25,8 @@ void NodeEngine::run_actions(TimePoint now) {
          run_next_action(now, writer_) || run_next_action(now, decisions_) ||
          run_next_action(now, *propagation_) || run_next_action(now, sync_client_) ||
          run_next_action(now, fetcher_) || run_next_action(now, reader_) ||
-         run_next_action(now, draft_sender_) || run_next_action(now, draft_receiver_)) {
+         run_next_action(now, gap_finder_) || run_next_action(now, draft_sender_) ||
+         run_next_action(now, draft_receiver_)) {
   }
   cached_deadline_.reset();
 }
@@ -41,7 +42,7 @@ void NodeEngine::execute_action(TimePoint now, const Propagation::AdmitHeader& a
 // Nodes that share one holder but no link can exchange chunks only through their other peers.
 void NodeEngine::execute_action(TimePoint now, const Fetcher::RelayedHeader& action) {
   // During a catch-up, the download window decides.
-  if (readiness_.is_catching_up() && !tracker_.get_records().empty()) return;
+  if (readiness_.is_catching_up() && tracker_.has_unfinished_blocks()) return;
   execute_action(now, HeaderOffer{action.link_id, action.header, HeaderSource::kFetchRelay});
 }
 
@@ -51,7 +52,7 @@ void NodeEngine::execute_action(TimePoint now, const ReceivedHeader& action) {
 
 void NodeEngine::execute_action(TimePoint now, const HeaderOffer& offer) {
   if (!links_.is_active(offer.link_id)) return;
-  auto [outcome, refusal_reason] = tracker_.admit_header(now, offer);
+  auto [outcome, refusal_reason, has_rejected_parent] = tracker_.admit_header(now, offer);
   const bool requires_lookup = outcome == AdmissionOutcome::kRequiresLookup;
   if (requires_lookup || outcome == AdmissionOutcome::kRequiresSignature) {
     if (header_checker_.check_offer(now, offer, requires_lookup)) return;
@@ -78,10 +79,10 @@ void NodeEngine::answer_announcement(TimePoint now, const HeaderOffer& offer,
                                      AdmissionOutcome outcome) {
   AdmissionResult result{outcome == AdmissionOutcome::kUnneeded ? Admission::kComplete
                                                                 : Admission::kRefused};
-  const auto assembly = assemblies_.find(offer.header.block_id);
-  if (outcome == AdmissionOutcome::kTracked && assembly != assemblies_.end()) {
+  BlockAssembly* assembly = tracker_.find_assembly(offer.header.block_id);
+  if (outcome == AdmissionOutcome::kTracked && assembly != nullptr) {
     const Duration link_age = now - links_.get_links().at(offer.link_id).connect_time;
-    result = {Admission::kAssembling, assembly->second.get(),
+    result = {Admission::kAssembling, assembly,
               tracker_.prefers_fetch(offer.header.header, link_age)};
   }
   try {
@@ -98,7 +99,22 @@ void NodeEngine::execute_action(TimePoint now, const FoundHolder& action) {
 
 void NodeEngine::execute_action(TimePoint, const LostHolder& action) {
   tracker_.remove_holder(action.block_id, action.link_id);
-  if (action.is_absent) publisher_.handle_absent_block(action.block_id);
+  if (!action.is_absent) return;
+  publisher_.handle_absent_block(action.block_id, [this](TimePoint now, const BlockPtr& block) {
+    if (!block || !tracker_.add_held_block(*block)) return;
+    propagation_->publish_block(now, block, *publisher_.find_stream_key(block->header.stream_key));
+    propagation_->handle_saved_block(now, block);
+    look_up_rejected_blocks();  // The ledger may have rejected the block during the read.
+  });
+}
+
+void NodeEngine::execute_action(TimePoint, const FoundGap& action) {
+  if (index_.is_height_obsolete(action.block.height)) return;
+  sync_client_.query_block(action.block, links_.get_active_links());
+}
+
+void NodeEngine::execute_action(TimePoint, const RefusedBlock& action) {
+  decisions_.add_refused_block(action);
 }
 
 void NodeEngine::execute_action(TimePoint now, const FinishedLookup&) { update_time_ = now; }
@@ -121,14 +137,14 @@ void NodeEngine::execute_action(TimePoint now, const StartAssembly& action) {
     handle_assembly_update(time, block_id, update);
   };
   cache_.evict_grandparent(action.header.header);
+  std::unique_ptr<BlockAssembly> assembly;
   try {
-    assemblies_.emplace(
-        block_id,
-        create_assembly_(action.header, {&job_runner_, get_known_transactions, handle_update}));
+    assembly =
+        create_assembly_(action.header, {&job_runner_, get_known_transactions, handle_update});
   } catch (const std::bad_alloc&) {
     return handle_assembly_update(now, block_id, {.is_out_of_memory = true});
   }
-  fetcher_.add_block(now, *assemblies_.at(block_id));
+  fetcher_.add_block(now, tracker_.set_assembly(block_id, std::move(assembly)));
   supply_poll_time_ = std::min(supply_poll_time_, now + kSupplyPollInterval);
 }
 
@@ -138,8 +154,10 @@ void NodeEngine::execute_action(TimePoint now, const AddHolder& action) {
 }
 
 void NodeEngine::poll_supplies(TimePoint now) {
-  supply_poll_time_ = assemblies_.empty() ? kNoDeadline : now + kSupplyPollInterval;
-  for (const auto& [block_id, assembly] : assemblies_) {
+  const std::vector<const BlockAssembly*> assemblies = tracker_.list_assemblies();
+  supply_poll_time_ = assemblies.empty() ? kNoDeadline : now + kSupplyPollInterval;
+  for (const BlockAssembly* assembly : assemblies) {
+    const BlockId& block_id = assembly->get_header().block_id;
     const bool is_supplying = propagation_->is_supplying_block(now, block_id) ||
                               draft_receiver_.is_supplying_block(now, assembly->get_header());
     tracker_.handle_supply(now, block_id, is_supplying, fetcher_.get_last_progress_time(block_id));
@@ -168,8 +186,9 @@ void NodeEngine::handle_assembly_update(TimePoint now, BlockId block_id,
     tracker_.handle_invalid_block(block_id);
   } else {
     tracker_.handle_assembly_progress(now, block_id);
-    if (const auto& partial = update.partial_list; partial && !is_draft_object(header.header)) {
-      writer_.write_partial_list(block_id, partial->list, partial->missing_ranges);
+    if (const auto& partial = update.partial_list) {
+      tracker_.set_early_offer(block_id,
+                               writer_.write_partial_list(partial->list, partial->missing_ranges));
     }
     propagation_->handle_demand_change(now, block_id);
   }
@@ -177,23 +196,24 @@ void NodeEngine::handle_assembly_update(TimePoint now, BlockId block_id,
 
 void NodeEngine::finish_assembly(TimePoint now, const AssemblyUpdate& update) {
   const BlockId block_id = update.block->block_id;
-  tracker_.handle_verified_block(now, update.block, assemblies_.at(block_id)->get_statistics(),
+  tracker_.handle_verified_block(now, update.block,
+                                 tracker_.find_assembly(block_id)->get_statistics(),
                                  fetcher_.get_last_progress_time(block_id));
   cache_.add_block(update.block);
   fetcher_.handle_assembly_update(now, block_id, update);
-  fetcher_.remove_block(now, block_id);
-  assemblies_.erase(block_id);
-  update_time_ = now;
 }
 
 void NodeEngine::execute_action(TimePoint now, const ReleaseAssembly& action) {
-  const BlockId& block_id = action.block.block_id;
-  propagation_->release_block(block_id);
-  writer_.release_early_data(block_id);
-  fetcher_.remove_block(now, block_id);
-  assemblies_.erase(block_id);
+  fetcher_.remove_block(now, action.block_id);
   update_time_ = now;
-  if (!action.is_stalled) return;
+}
+
+void NodeEngine::execute_action(TimePoint, const ReleaseBlock& action) {
+  propagation_->release_block(action.block_id);
+  cache_.remove_block(action.block_id);
+}
+
+void NodeEngine::execute_action(TimePoint, const ReportStall& action) {
   ++reporter_.get_counters().released_block_count;
   sync_client_.query_block(action.block, action.holders);  // They may have pruned it.
 }
@@ -201,19 +221,24 @@ void NodeEngine::execute_action(TimePoint now, const ReleaseAssembly& action) {
 // The block is saved.
 
 void NodeEngine::execute_action(TimePoint, const SaveBlock& action) {
-  writer_.save_block(action.block);
+  writer_.save_block(action.block, action.early_offer);
+  cache_.add_block(action.block);
 }
 
 void NodeEngine::execute_action(TimePoint now, const CommittedEvents& action) {
   reporter_.report_events(now, action.events);
   update_time_ = now;
-  if (action.has_rejected_blocks) decisions_.request_garbage_collection();
+  if (!action.has_rejected_blocks) return;
+  decisions_.request_garbage_collection();
+  look_up_rejected_blocks();
 }
 
 void NodeEngine::execute_action(TimePoint now, const FinishedSave& action) {
-  BlockSummary summary = tracker_.handle_finished_save(action.block->block_id);
+  BlockSummary summary = tracker_.handle_finished_save(
+      action.block->block_id, action.outcome != FinishedSave::Outcome::kDiscarded);
   if (action.outcome == FinishedSave::Outcome::kHeld) {
     propagation_->handle_saved_block(now, action.block);
+    if (action.state == BlockState::kHeld) gap_finder_.add_waiting_block(*action.block);
     summary.written_time = action.written_time;
     summary.held_time = now;
     reporter_.get_observer().handle_block_summary(summary);

@@ -55,13 +55,7 @@ void NodeEngine::admit_draft_object(TimePoint now, const Propagation::AdmitHeade
 
 void NodeEngine::execute_action(TimePoint now, const ComposedBlock& action) {
   ++reporter_.get_counters().composed_block_count;
-  const BlockId& block_id = action.block->block_id;
   submit_block(now, action, {});
-  // The tracker's SaveBlock is executed next.
-  const BlockTracker::Record* record = tracker_.find_record(block_id);
-  if (action.early_data && record != nullptr && record->block == action.block) {
-    writer_.offer_early_data(block_id, action.early_data, action.extents);
-  }
 }
 
 void NodeEngine::execute_action(TimePoint now, const FalseDelta& action) {
@@ -76,7 +70,7 @@ void NodeEngine::release_drafted_block(const BlockId& block_id) {
 }
 
 void NodeEngine::execute_action(TimePoint now, const Propagation::SubmitBlock& action) {
-  if (assemblies_.contains(action.block->block_id)) {
+  if (tracker_.find_assembly(action.block->block_id) != nullptr) {
     return finish_assembly(now, {.block = action.block});
   }
   submit_block(now, {action.block, now}, {});
@@ -85,20 +79,22 @@ void NodeEngine::execute_action(TimePoint now, const Propagation::SubmitBlock& a
 void NodeEngine::submit_block(TimePoint now, const ComposedBlock& submission,
                               const IndexLookups& lookups) {
   const BlockPtr& block = submission.block;
-  if (assemblies_.contains(block->block_id)) {
+  if (tracker_.find_assembly(block->block_id) != nullptr) {
     return handle_assembly_update(now, block->block_id, {.block = block});
   }
-  const auto outcome = tracker_.submit_block(
-      now, block, lookups,
+  const BlockTracker::Verdict verdict = tracker_.submit_block(
+      now, {block, {submission.early_data, submission.extents}}, lookups,
       {.start_time = submission.start_time, .assembly = submission.statistics});
-  if (outcome == BlockTracker::Verdict::Outcome::kTracked) cache_.add_block(block);
-  if (outcome != BlockTracker::Verdict::Outcome::kRequiresLookup) return;
+  if (verdict.refusal_reason) reporter_.report_refusal(now, *block, *verdict.refusal_reason);
+  if (verdict.outcome != BlockTracker::Verdict::Outcome::kRequiresLookup) return;
   const auto results = std::make_shared<IndexLookups>();
   const auto run = [block, results](BlockStore& store) {
     for (const BlockId& id : {block->block_id, block->header.parent_id})
       add_lookup(store, id, *results);
   };
-  const auto complete = [this, submission, results](TimePoint time, const StoreResult& result) {
+  const auto complete = [this, submission, results, generation = index_.get_lookup_generation()](
+                            TimePoint time, const StoreResult& result) {
+    if (generation != index_.get_lookup_generation()) results->clear();
     if (result.is_success()) submit_block(time, submission, *results);
   };
   store_.submit_operation(JobKind::kReadBlock, sizeof(StoredBlock), {run, complete});

@@ -28,12 +28,13 @@ void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups
   const bool is_being_saved = record != nullptr && record->state == BlockTracker::State::kSaving;
   // A waiting caller bounds the memory of a slow disk, but not that of a failing one.
   if (!is_being_saved && !tracker_.has_save_capacity(block->header)) {
-    const std::string error = writer_.get_storage_error();
+    const std::string error = describe_disk_failure();
     if (!error.empty()) return callback(now, {error});
   }
 
   const bool is_new = !is_being_saved && !index_.is_damaged(block_id);
   pending_publishes_.emplace(block_id, PendingPublish{std::move(callback), is_new});
+  if (tracker_.find_assembly(block_id) != nullptr) propagation_->handle_verified_block(now, block);
   tracker_.publish_block(now, block);
   run_actions(now);
   if (is_new) ++reporter_.get_counters().published_block_count;
@@ -42,7 +43,6 @@ void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups
     draft_sender_.stream_block(block, *stream_key, links_.get_median_connect_time());
     peer_manager_->record_local_block(now);
   }
-  cache_.add_block(block);
   run_actions(now);
 }
 
@@ -116,7 +116,7 @@ void NodeEngine::look_up_rejected_blocks() {
   };
   const auto complete = [this, block_ids, generation = index_.get_lookup_generation()](
                             TimePoint, const StoreResult& result) {
-    // After a failure, the commit of each such block rejects it.
+    has_rejection_lookup_failed_ |= !result.is_success();
     if (!result.is_success() || generation != index_.get_lookup_generation()) return;
     for (const BlockId& block_id : *block_ids) index_.clear_damage(block_id);
     tracker_.apply_decisions(*block_ids);
@@ -130,7 +130,7 @@ void NodeEngine::execute_action(TimePoint now, const FinishedDecision& action) {
     reporter_.report_save_failure(now, action.result.message);
   }
   if (action.callback) action.callback(now, action.result);
-  update_time_ = now;  // Deleted blocks have left the StorageBudget.
+  update_time_ = now;  // Deleted blocks count for the GrowthLimit.
 }
 
 void NodeEngine::set_producers(TimePoint, std::vector<Producer> producers, WriteCallback callback) {

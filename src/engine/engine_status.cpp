@@ -15,12 +15,29 @@ constexpr std::string_view kNoPeersMessage =
     "no known peer is reachable; check the peers' addresses, their chain name and the UDP "
     "firewall, or add a peer";
 
-WarningKind get_stall_warning_kind(ChainStall::Cause cause) {
-  if (cause == ChainStall::Cause::kWrongCheckpoint) return WarningKind::kWrongCheckpoint;
-  return cause == ChainStall::Cause::kGap ? WarningKind::kChainGap : WarningKind::kExcessivePrune;
-}
+constexpr std::string_view kRetentionMessage =
+    "retain_height_count deletes only blocks below the finalized block, and the tip has risen {} "
+    "heights since finalized_height={}, so the disk is filling; have the ledger send finalized_id "
+    "in PUT /v1/head, or run `blockrelay prune`";
 
 }  // namespace
+
+std::string NodeEngine::describe_disk_failure() const {
+  const auto duration = job_runner_.find_stall_duration(/*uses_disk=*/true);
+  if (!duration) return writer_.get_storage_error();
+  return fmt::format(
+      "a disk operation has not returned for {:.0f} s, so the file system is frozen or overloaded",
+      to_seconds(*duration));
+}
+
+std::optional<OperatorWarning> NodeEngine::find_stalled_worker() const {
+  const auto duration = job_runner_.find_stall_duration(/*uses_disk=*/false);
+  if (!duration) return std::nullopt;
+  return {{WarningKind::kStalledWorker,
+           fmt::format("cannot process blocks: a worker's job has not finished for {:.0f} s; check "
+                       "the host's CPU load and swapping",
+                       to_seconds(*duration))}};
+}
 
 std::vector<OperatorWarning> NodeEngine::list_warnings(TimePoint now) const {
   std::vector<OperatorWarning> warnings;
@@ -28,15 +45,13 @@ std::vector<OperatorWarning> NodeEngine::list_warnings(TimePoint now) const {
       now - last_connected_time_ >= ReadinessTracker::kCatchUpTimeout) {
     warnings.push_back({WarningKind::kNoPeers, std::string(kNoPeersMessage)});
   }
-  if (const ChainStall* stall = chain_monitor_.find_stall()) {
-    warnings.push_back({get_stall_warning_kind(stall->cause), stall->message});
-  }
-  if (const std::string error = writer_.get_storage_error(); !error.empty()) {
+  if (const std::string error = describe_disk_failure(); !error.empty()) {
     warnings.push_back({WarningKind::kStorageFailure,
                         fmt::format("cannot save: {}; if the disk is full, free space, or run "
                                     "`blockrelay prune` or `blockrelay reject`; saves then resume",
                                     error)});
   }
+  if (const auto warning = find_stalled_worker()) warnings.push_back(*warning);
   if (tracker_.get_count(BlockTracker::State::kDelayed) > 0) {
     const auto delayed = std::ranges::find_if(tracker_.get_records(), [](const auto& entry) {
       return entry.second.state == BlockTracker::State::kDelayed;
@@ -44,6 +59,16 @@ std::vector<OperatorWarning> NodeEngine::list_warnings(TimePoint now) const {
     warnings.push_back(
         {WarningKind::kStorageBudget,
          describe_refusal(delayed->second.summary.header, RefusalReason::kStorageBudget)});
+  }
+  if (const OperatorWarning* stall = chain_monitor_.find_stall();
+      stall != nullptr && std::ranges::count(warnings, stall->kind, &OperatorWarning::kind) == 0) {
+    warnings.push_back(*stall);
+  }
+  if (const auto height_count = decisions_.find_retention_lag();
+      height_count && !readiness_.is_catching_up()) {
+    warnings.push_back(
+        {WarningKind::kStalledRetention,
+         fmt::format(kRetentionMessage, *height_count, index_.get_finalized_height())});
   }
   if (allocation_failure_ && now - allocation_failure_->second < kAllocationWarningDuration) {
     const SignedHeader& header = allocation_failure_->first;
@@ -87,9 +112,11 @@ EngineStatus NodeEngine::get_status(TimePoint now) const {
   for (const auto& [block, record] : tracker_.get_records()) {
     status.missing_block_count += !record.holders.empty();
   }
-  if (const std::string error = writer_.get_storage_error(); !error.empty()) {
+  if (const std::string error = describe_disk_failure(); !error.empty()) {
     status.not_ready_reason = "cannot save: " + error;
-  } else if (const ChainStall* stall = chain_monitor_.find_stall()) {
+  } else if (const auto warning = find_stalled_worker()) {
+    status.not_ready_reason = warning->message;
+  } else if (const OperatorWarning* stall = chain_monitor_.find_stall()) {
     status.not_ready_reason = stall->message;
   } else if (status.is_catching_up) {
     status.not_ready_reason = readiness_.describe_state();
@@ -97,6 +124,11 @@ EngineStatus NodeEngine::get_status(TimePoint now) const {
     status.not_ready_reason = kNoPeersMessage;
   }
   return status;
+}
+
+EngineResources NodeEngine::count_resources() const {
+  return {tracker_.get_records().size(), cache_.get_block_count(), propagation_->get_stream_count(),
+          writer_.get_early_write_count(), draft_table_.get_total_bytes()};
 }
 
 const std::vector<Producer>& NodeEngine::get_producers() const {
@@ -125,7 +157,6 @@ void NodeEngine::check_invariants() const {
   index_.check_invariants();
   tracker_.check_invariants();
   sync_client_.check_invariants();
-  BLOCKRELAY_CHECK(assemblies_.size() == tracker_.get_count(BlockTracker::State::kAssembling));
 }
 
 }  // namespace blockrelay

@@ -8,11 +8,13 @@
 #include "draft/draft_receiver.h"
 #include "draft/draft_sender.h"
 #include "engine/block_tracker.h"
+#include "engine/job_monitor.h"
 #include "engine/publisher.h"
 #include "index/block_cache.h"
 #include "index/decision_queue.h"
 #include "peers/link_table.h"
 #include "sync/chain_monitor.h"
+#include "sync/gap_finder.h"
 #include "sync/header_checker.h"
 #include "sync/readiness.h"
 #include "sync/sync_server.h"
@@ -59,6 +61,7 @@ class NodeEngine final : public Engine, TransportListener {
   const BlockIndex& get_block_index() const override { return index_; }
   BlockPtr find_recent_block(const BlockId& block_id) const override;
   EngineStatus get_status(TimePoint now) const override;
+  EngineResources count_resources() const override;
   const EngineCounters& get_counters() const override { return reporter_.get_counters(); }
   const PropagationCounters& get_propagation_counters() const override {
     return propagation_->get_counters();
@@ -67,18 +70,6 @@ class NodeEngine final : public Engine, TransportListener {
   void check_invariants() const override;
 
  private:
-  /// Calls run_actions after each completion.
-  class DrainingJobRunner final : public JobRunner {
-   public:
-    DrainingJobRunner(JobRunner& job_runner, NodeEngine& engine)
-        : job_runner_(job_runner), engine_(engine) {}
-    void submit_job(Job job) override;
-
-   private:
-    JobRunner& job_runner_;
-    NodeEngine& engine_;
-  };
-
   /// The read-only view that the Fetcher serves from.
   class ServedBlocks final : public BlockLookup {
    public:
@@ -109,7 +100,11 @@ class NodeEngine final : public Engine, TransportListener {
   void run_update(TimePoint now);
   void run_maintenance(TimePoint now);
   void save_record(std::string_view name, Bytes value, WriteCallback callback = {});
+  void read_available_bytes();
   Hash compute_policy_digest() const;
+  /// Returns why the disk is failing or stalled, or an empty string.
+  std::string describe_disk_failure() const;
+  std::optional<OperatorWarning> find_stalled_worker() const;
   std::vector<OperatorWarning> list_warnings(TimePoint now) const;
 
   /// Executes actions until no component has one. Ends every input except a plain datagram.
@@ -122,6 +117,10 @@ class NodeEngine final : public Engine, TransportListener {
   void execute_action(TimePoint now, const AddHolder& action);
   void execute_action(TimePoint now, const StartFetch& action);
   void execute_action(TimePoint now, const ReleaseAssembly& action);
+  void execute_action(TimePoint now, const ReleaseBlock& action);
+  void execute_action(TimePoint now, const ReportStall& action);
+  void execute_action(TimePoint now, const RefusedBlock& action);
+  void execute_action(TimePoint now, const FoundGap& action);
   void execute_action(TimePoint now, const SaveBlock& action);
   void execute_action(TimePoint now, const ReportDelay& action);
   void execute_action(TimePoint now, const ResolveBlock& action);
@@ -168,7 +167,7 @@ class NodeEngine final : public Engine, TransportListener {
   // The members of the datagram path are adjacent.
   /// The earliest deadline of every component but the Propagation. run_actions resets it.
   mutable std::optional<TimePoint> cached_deadline_;
-  DrainingJobRunner job_runner_;
+  JobMonitor job_runner_;
   std::unique_ptr<Propagation> propagation_;
   std::unique_ptr<PeerManager> peer_manager_;
   LinkTable links_;
@@ -184,13 +183,12 @@ class NodeEngine final : public Engine, TransportListener {
   BlockReader reader_;
   DecisionQueue decisions_;
   HeaderValidator validator_;
+  GrowthLimiter growth_limiter_;
   BlockTracker tracker_;
   BlockCache cache_;
   Publisher publisher_;
   ServedBlocks served_blocks_{*this};
   Fetcher fetcher_;
-  /// One for each record in State::kAssembling.
-  std::map<BlockId, std::unique_ptr<BlockAssembly>> assemblies_;
   std::multimap<BlockId, PendingPublish> pending_publishes_;
   /// The repeated requests for held blocks, which wait for the due deliveries.
   std::vector<std::pair<BlockId, PublishCallback>> undelivered_publishes_;
@@ -203,9 +201,12 @@ class NodeEngine final : public Engine, TransportListener {
   SyncClient sync_client_;
   ReadinessTracker readiness_;
   ChainMonitor chain_monitor_;
+  GapFinder gap_finder_;
 
   std::vector<Producer> configured_producers_;
   bool has_ledger_producers_;
+  bool is_reading_available_bytes_ = false;
+  bool has_rejection_lookup_failed_ = false;
   std::uint64_t random_seed_;
   std::uint64_t created_draft_count_ = 0;
   /// The latest block whose assembly has failed to allocate memory, and when.

@@ -11,14 +11,12 @@ constexpr Duration kLatestBlockQueryDuration = 5s;
 }  // namespace
 
 Publisher::Publisher(const EngineConfig& config, const BlockIndex& index,
-                     const HeaderValidator& validator, BlockReader& reader,
-                     Propagation& propagation)
+                     const HeaderValidator& validator, BlockReader& reader)
     : producer_key_(config.producer_key),
       stream_key_(config.stream_key),
       index_(index),
       validator_(validator),
-      reader_(reader),
-      propagation_(propagation) {}
+      reader_(reader) {}
 
 SignedHeader Publisher::complete_header(Header header, const IndexLookups& lookups) const {
   if (!producer_key_) {
@@ -95,13 +93,10 @@ std::optional<BlockReference> Publisher::poll_latest_block(TimePoint now) {
   return get_block_reference(*latest_header_);
 }
 
-void Publisher::handle_absent_block(const BlockId& block_id) {
+void Publisher::handle_absent_block(const BlockId& block_id,
+                                    BlockReader::Callback<BlockPtr> stream_block) {
   if (!latest_header_ || latest_header_->block_id != block_id) return;
-  reader_.read_block(*latest_header_, [this](TimePoint now, const BlockPtr& block) {
-    if (!block) return;
-    propagation_.publish_block(now, block, *find_stream_key(block->header.stream_key));
-    propagation_.handle_saved_block(now, block);
-  });
+  reader_.read_block(*latest_header_, std::move(stream_block));
   latest_header_.reset();
 }
 

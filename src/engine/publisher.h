@@ -1,4 +1,4 @@
-// Signs, checks and streams the blocks that this node's ledger publishes or imports.
+// Signs and checks the blocks that this node's ledger publishes or imports.
 #pragma once
 
 #include "engine/engine.h"
@@ -10,7 +10,7 @@ namespace blockrelay {
 class Publisher {
  public:
   Publisher(const EngineConfig& config, const BlockIndex& index, const HeaderValidator& validator,
-            BlockReader& reader, Propagation& propagation);
+            BlockReader& reader);
 
   /// As in Engine.
   SignedHeader complete_header(Header header, const IndexLookups& lookups) const;
@@ -25,11 +25,11 @@ class Publisher {
   const SigningKey* find_stream_key(const PublicKey& public_key) const;
 
   /// A crash can interrupt the stream of a saved block. If this node published latest_block_id, the
-  /// first call of handle_absent_block for it streams it again.
+  /// first call of handle_absent_block for it reads it and passes it to stream_block.
   void load_latest_block(const BlockId& latest_block_id);
   /// Returns the block about which to query the peers, for a short time after the start.
   std::optional<BlockReference> poll_latest_block(TimePoint now);
-  void handle_absent_block(const BlockId& block_id);
+  void handle_absent_block(const BlockId& block_id, BlockReader::Callback<BlockPtr> stream_block);
 
  private:
   std::uint64_t get_child_height(const BlockId& parent_id, const IndexLookups& lookups) const;
@@ -39,7 +39,6 @@ class Publisher {
   const BlockIndex& index_;
   const HeaderValidator& validator_;
   BlockReader& reader_;
-  Propagation& propagation_;
   std::optional<SignedHeader> latest_header_;
   TimePoint query_deadline_;
 };

@@ -15,7 +15,7 @@ void BlockCache::add_block(const BlockPtr& block) {
   cached_bytes_ += block->header.get_list_bytes();
   while (blocks_.size() > kMaxCachedCount ||
          (blocks_.size() > kMinCachedCount && cached_bytes_ > kMaxCachedBytes)) {
-    evict_oldest_block();
+    evict_block(blocks_.begin());
   }
 }
 
@@ -23,16 +23,21 @@ void BlockCache::evict_grandparent(const Header& header) {
   const BlockPtr parent = find_block(header.parent_id);
   if (parent && parent->header.parent_id == blocks_.front()->block_id &&
       cached_bytes_ + header.get_list_bytes() > kMaxCachedBytes) {
-    evict_oldest_block();
+    evict_block(blocks_.begin());
   }
 }
 
-void BlockCache::evict_oldest_block() {
-  cached_bytes_ -= blocks_.front()->header.get_list_bytes();
+void BlockCache::remove_block(const BlockId& block_id) {
+  const auto block = std::ranges::find(blocks_, block_id, &Block::block_id);
+  if (block != blocks_.end()) evict_block(block);
+}
+
+void BlockCache::evict_block(std::vector<BlockPtr>::iterator block) {
+  cached_bytes_ -= (*block)->header.get_list_bytes();
   job_runner_.submit_job({JobKind::kServeChunks, 0,
-                          [evicted = std::move(blocks_.front())]() mutable { evicted.reset(); },
+                          [evicted = std::move(*block)]() mutable { evicted.reset(); },
                           [](TimePoint) {}});
-  blocks_.erase(blocks_.begin());
+  blocks_.erase(block);
 }
 
 BlockPtr BlockCache::find_block(const BlockId& block_id) const {

@@ -13,15 +13,17 @@ class BlockCache {
   explicit BlockCache(JobRunner& job_runner) : job_runner_(job_runner) {}
 
   void add_block(const BlockPtr& block);
+  void remove_block(const BlockId& block_id);
   /// Evicts a large grandparent of header's block, whose assembly then reuses its memory.
   void evict_grandparent(const Header& header);
   BlockPtr find_block(const BlockId& block_id) const;
+  std::size_t get_block_count() const { return blocks_.size(); }
   /// Appends the blocks that can share transactions with header's block. Its ancestors cannot, and
   /// hashing their IDs would delay every match.
   void append_competitors(const Header& header, PoolSnapshot& snapshot) const;
 
  private:
-  void evict_oldest_block();
+  void evict_block(std::vector<BlockPtr>::iterator block);
 
   JobRunner& job_runner_;
   /// Oldest first.

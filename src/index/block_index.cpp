@@ -64,7 +64,7 @@ BlockState BlockIndex::get_stored_state(const BlockId& block_id,
 std::optional<bool> BlockIndex::is_parent_rejected(const Header& header,
                                                    const IndexLookups& lookups) const {
   if (entries_by_id_.contains(header.parent_id) || find_delivered_height(header.parent_id) ||
-      header.height - 1 > max_evicted_height_) {
+      header.height - 1 > std::max(max_evicted_height_, totals_.max_refused_height)) {
     return false;
   }
   const auto lookup = lookups.find(header.parent_id);

@@ -60,14 +60,15 @@ enum class Availability : std::uint8_t {
   kAbsent,
 };
 
-/// The index entry of a block that had a kHeld event. Pruning and rejection preserve it, and do not
-/// change its state. A block is waiting if it is kStored and in state kHeld.
+/// The index entry of a block that had a kHeld event, or of a RefusedBlock. Pruning and rejection
+/// preserve it, and do not change its state. A block is waiting if it is kStored and in state
+/// kHeld.
 struct StoredBlock {
   BlockId block_id{};
   BlockId parent_id{};
   std::uint64_t height = 0;
   BlockState state = BlockState::kHeld;
-  /// The sequence number of the kHeld event. A log numbers its events from 1.
+  /// The sequence number of the kHeld event. A log numbers its events from 1. 0 for a RefusedBlock.
   std::uint64_t held_sequence = 0;
   /// That of the kDelivered or kInvalid event, or 0.
   std::uint64_t outcome_sequence = 0;
@@ -77,12 +78,16 @@ struct StoredBlock {
   bool is_on_main_chain = false;
 };
 
-/// The blocks of one producer whose contents are on disk. Bytes are transaction list bytes.
+/// A descendant of a rejected block, of which the node has seen only the header.
+struct RefusedBlock {
+  BlockReference block;
+  BlockId parent_id{};
+};
+
+/// The blocks of one producer whose contents are on disk.
 struct ProducerUsage {
-  std::int64_t main_block_count = 0;
-  std::int64_t main_bytes = 0;
-  std::int64_t side_block_count = 0;
-  std::int64_t side_bytes = 0;
+  std::int64_t block_count = 0;
+  std::int64_t list_bytes = 0;
 
   bool operator==(const ProducerUsage&) const = default;
 };
@@ -96,6 +101,8 @@ struct IndexTotals {
   /// is a head. Never rejected. If its height does not exceed the root's, the root is the tip.
   BlockReference tip;
   std::uint64_t max_height = 0;
+  /// No RefusedBlock is higher.
+  std::uint64_t max_refused_height = 0;
   // These include a pruned or rejected block only until collect_garbage has deleted it.
   std::uint64_t held_count = 0;
   std::uint64_t waiting_count = 0;
@@ -163,6 +170,8 @@ class BlockStore {
   virtual IndexTotals get_totals() = 0;
   /// The same for one producer, so the event loop thread may call it too.
   virtual ProducerUsage get_producer_usage(const PublicKey& producer_key) = 0;
+  /// Returns the free disk space for blocks.
+  virtual std::uint64_t read_available_bytes() = 0;
 
   /// Creates or replaces the block's contents. Contents without a kHeld event are not part of the
   /// state, and start-up may remove them.
@@ -199,8 +208,13 @@ class BlockStore {
   /// Makes the block and its descendants kRejected. Their events stay until they are pruned. Throws
   /// DecisionError for the root, the head, their ancestors, and an unknown block.
   virtual void reject_block(const BlockId& block_id) = 0;
-  /// Makes them kAbsent, or kStored if not deleted yet, except below a descendant that was rejected
-  /// itself. Throws DecisionError if the block is unknown or its parent is rejected.
+  /// Adds a kRejected entry without events for each block that has no entry and a rejected parent,
+  /// and rejects its descendants. Parents precede their children. Returns true if that has rejected
+  /// a block that had a kHeld event.
+  virtual bool add_refused_blocks(std::span<const RefusedBlock> refused_blocks) = 0;
+  /// Makes the block and its descendants kAbsent, or kStored if not deleted yet, and erases the
+  /// entries of the refused ones, except below a descendant that was rejected itself. Throws
+  /// DecisionError if the block is unknown or its parent is rejected.
   virtual void undo_rejection(const BlockId& block_id) = 0;
   /// Makes the blocks below below_height kPruned. A lower value than the current one undoes a
   /// prune: the deleted blocks from that height on become kAbsent. The caller checks the limits.

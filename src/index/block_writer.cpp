@@ -17,8 +17,8 @@ constexpr std::size_t kMinEarlyWriteBytes = 2 << 20;
 
 }  // namespace
 
-void BlockWriter::write_partial_list(const BlockId& block_id, const SharedBytes& list,
-                                     std::span<const ByteRange> missing_ranges) {
+EarlyOffer BlockWriter::write_partial_list(const SharedBytes& list,
+                                           std::span<const ByteRange> missing_ranges) {
   std::vector<ByteSpan> parts;
   std::vector<ListExtent> extents;
   std::size_t known_bytes = 0;
@@ -35,27 +35,22 @@ void BlockWriter::write_partial_list(const BlockId& block_id, const SharedBytes&
     offset = range.end;
   }
   add_known_range(offset, list.bytes.size());
-  if (known_bytes < kMinEarlyWriteBytes) return;
+  if (known_bytes < kMinEarlyWriteBytes) return {};
   const EarlyDataPtr data = early_writes_.create_data(/*is_background=*/false);
   early_writes_.append_bytes(*data, list.owner, parts);
-  early_offers_[block_id] = {data, std::move(extents), list};
+  return {data, std::move(extents), list};
 }
 
-void BlockWriter::offer_early_data(const BlockId& block_id, EarlyDataPtr data,
-                                   std::vector<ListExtent> extents) {
-  early_offers_[block_id] = {std::move(data), std::move(extents)};
-}
-
-EarlyBytes BlockWriter::take_early_bytes(const Block& block) {
-  const auto entry = early_offers_.extract(block.block_id);
-  if (entry.empty()) return {};
-  auto& [data, extents, partial_list] = entry.mapped();
+EarlyBytes BlockWriter::take_early_bytes(Save& save) {
+  auto [data, extents, partial_list] = std::exchange(save.early_offer, {});
+  if (!data) return {};
+  const Block& block = *save.block;
   if (partial_list.owner && partial_list.bytes.data() != block.body.get_list().data()) return {};
   return early_writes_.take_bytes(*data, std::move(extents), block.header.get_list_bytes());
 }
 
-void BlockWriter::save_block(const BlockPtr& block) {
-  saves_.emplace(save_count_++, Save{block});
+void BlockWriter::save_block(const BlockPtr& block, EarlyOffer early_offer) {
+  saves_.emplace(save_count_++, Save{block, std::move(early_offer)});
   start_writes();
 }
 
@@ -63,7 +58,7 @@ void BlockWriter::commit_due_deliveries() {
   if (index_.are_deliveries_due()) request_commit();
 }
 
-void BlockWriter::retry_failed_saves() {
+void BlockWriter::retry_failed_saves(const std::function<bool(const SignedHeader&)>& is_discarded) {
   early_writes_.remove_unused_data();
   if (!commit_error_.empty()) request_commit();
   for (auto next = saves_.begin(); next != saves_.end();) {
@@ -71,7 +66,7 @@ void BlockWriter::retry_failed_saves() {
     Save& save = entry->second;
     if (save.stage != Stage::kWriteFailed) continue;
     save.stage = Stage::kQueued;
-    if (save.block->header.height >= index_.get_prune_height()) continue;
+    if (!is_discarded(*save.block)) continue;
     push_action(FinishedSave{save.block, FinishedSave::Outcome::kDiscarded});
     saves_.erase(entry);
   }
@@ -129,7 +124,7 @@ void BlockWriter::start_write(Save& save) {
     }
     start_writes();
   };
-  if (EarlyBytes bytes = take_early_bytes(*save.block); bytes.early_write) {
+  if (EarlyBytes bytes = take_early_bytes(save); bytes.early_write) {
     const std::size_t remaining_bytes = save.block->header.get_list_bytes() - bytes.byte_count +
                                         kExtentTableBytes * bytes.extents.size();
     auto run = [block = save.block, bytes = std::move(bytes)](BlockStore& store) {

@@ -8,6 +8,15 @@
 
 namespace blockrelay {
 
+/// Bytes of a block that are on disk already, as in EarlyWriteQueue::take_bytes. Destroying the
+/// offer abandons them.
+struct EarlyOffer {
+  EarlyDataPtr data;
+  std::vector<ListExtent> extents;
+  /// If set, the extents are valid only for a block in this list's buffer.
+  SharedBytes partial_list;
+};
+
 /// The events are durable, and the BlockIndex reflects them.
 struct CommittedEvents {
   std::vector<BlockEvent> events;
@@ -45,20 +54,16 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
 
   /// Starts writing the known bytes of a block that is being assembled: those of list outside the
   /// sorted missing_ranges. They must not change.
-  void write_partial_list(const BlockId& block_id, const SharedBytes& list,
-                          std::span<const ByteRange> missing_ranges);
-  /// Lets the block's save adopt data, as in EarlyWriteQueue::take_bytes.
-  void offer_early_data(const BlockId& block_id, EarlyDataPtr data,
-                        std::vector<ListExtent> extents);
-  /// Undoes both, for a block that will not be saved.
-  void release_early_data(const BlockId& block_id) { early_offers_.erase(block_id); }
+  EarlyOffer write_partial_list(const SharedBytes& list, std::span<const ByteRange> missing_ranges);
   EarlyWriteQueue& get_early_writes() { return early_writes_; }
+  std::size_t get_early_write_count() const { return early_writes_.get_data_count(); }
 
-  void save_block(const BlockPtr& block);
+  void save_block(const BlockPtr& block, EarlyOffer early_offer);
   /// Commits the deliveries that the stored blocks are due, such as those of a new checkpoint.
   void commit_due_deliveries();
-  /// Call periodically. Also deletes the early writes that nothing refers to.
-  void retry_failed_saves();
+  /// Call periodically. Ends the failed writes of the blocks for which is_discarded holds, and
+  /// deletes the early writes that nothing refers to.
+  void retry_failed_saves(const std::function<bool(const SignedHeader&)>& is_discarded);
 
   /// Returns the number of save_block calls so far.
   std::uint64_t get_save_count() const { return save_count_; }
@@ -73,16 +78,10 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
 
   struct Save {
     BlockPtr block;
+    EarlyOffer early_offer;
     Stage stage = Stage::kQueued;
     std::string write_error;
     TimePoint written_time;
-  };
-
-  struct EarlyOffer {
-    EarlyDataPtr data;
-    std::vector<ListExtent> extents;
-    /// If set, the extents are valid only for a block in this list's buffer.
-    SharedBytes partial_list;
   };
 
   struct Commit {
@@ -94,7 +93,7 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
 
   void start_writes();
   void start_write(Save& save);
-  EarlyBytes take_early_bytes(const Block& block);
+  EarlyBytes take_early_bytes(Save& save);
   void request_commit();
   StoreOperation create_commit();
   void finish_commit();
@@ -102,7 +101,6 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
   BlockIndex& index_;
   StoreClient& store_;
   EarlyWriteQueue early_writes_{store_};
-  std::map<BlockId, EarlyOffer> early_offers_;
   /// Keyed by the number of earlier save_block calls.
   std::map<std::uint64_t, Save> saves_;
   std::uint64_t save_count_ = 0;

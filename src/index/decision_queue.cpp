@@ -9,6 +9,11 @@
 namespace blockrelay {
 namespace {
 
+/// A ledger may finalize in steps of this many heights without causing a warning.
+constexpr std::uint64_t kMaxFinalityStep = 64;
+/// Bounds the memory to 1 MB while the index cannot be written.
+constexpr std::size_t kMaxUnsavedRefusalCount = 16'384;
+
 /// A ledger that names its head has not accepted the blocks above it.
 std::uint64_t get_max_prune_height(const IndexTotals& totals) {
   if (totals.finalized) return totals.finalized->height;
@@ -42,6 +47,7 @@ DecisionQueue::DecisionQueue(BlockIndex& index, StoreClient& store, const BlockW
       store_(store),
       writer_(writer),
       retain_height_count_(retain_height_count),
+      finality_tip_height_(index.get_tip().height),
       has_garbage_(state.totals.held_count > 0) {
   if (WireReader reader(get_record(state, kUndoCountRecord)); !reader.is_empty()) {
     undo_count_ = reader.read_varint("undo_count");
@@ -152,7 +158,11 @@ void DecisionQueue::finish_decision(const Effects& effects) {
   const bool is_rejection =
       decision.is_rejection &&
       (is_success || effects.result.status == DecisionResult::Status::kStorageError);
+  const std::uint64_t previous_finalized_height = index_.get_finalized_height();
   index_.apply_decision(store_.get_totals());
+  if (index_.get_finalized_height() != previous_finalized_height) {
+    finality_tip_height_ = index_.get_tip().height;
+  }
   const bool is_undo = std::exchange(undo_count_, effects.undo_count) != effects.undo_count;
   if (is_undo || is_rejection) index_.invalidate_entries();
   push_action(AppliedDecision{is_rejection, is_undo});
@@ -175,6 +185,39 @@ void DecisionQueue::run_maintenance() {
   }
   apply_retention();
   collect_garbage();
+  save_refused_blocks();
+}
+
+void DecisionQueue::add_refused_block(const RefusedBlock& refused) {
+  if (refused_blocks_.size() == kMaxUnsavedRefusalCount) {
+    has_lost_refusals_ = true;
+    return;
+  }
+  refused_blocks_.push_back(refused);
+  if (refused_blocks_.size() == 1) save_refused_blocks();
+}
+
+void DecisionQueue::save_refused_blocks() {
+  if (refused_blocks_.empty() || std::exchange(is_saving_refusals_, true)) return;
+  // A failed write may have taken effect.
+  const auto has_rejected_blocks = std::make_shared<bool>(true);
+  const auto run = [has_rejected_blocks, blocks = refused_blocks_](BlockStore& store) {
+    *has_rejected_blocks = store.add_refused_blocks(blocks);
+  };
+  const auto complete = [this, has_rejected_blocks, count = std::ssize(refused_blocks_)](
+                            TimePoint, const StoreResult& result) {
+    is_saving_refusals_ = false;
+    index_.apply_decision(store_.get_totals());
+    if (*has_rejected_blocks) {
+      index_.clear_working_set();
+      push_action(AppliedDecision{.is_rejection = true});
+      request_garbage_collection();
+    }
+    if (!result.is_success()) return;
+    refused_blocks_ = {refused_blocks_.begin() + count, refused_blocks_.end()};
+    save_refused_blocks();
+  };
+  store_.enqueue_update([=] { return StoreOperation{run, complete}; });
 }
 
 std::uint64_t DecisionQueue::get_pending_prune_height() const {
@@ -186,6 +229,18 @@ std::uint64_t DecisionQueue::get_pending_prune_height() const {
 std::uint64_t DecisionQueue::get_retention_height() const {
   const std::uint64_t finalized_height = index_.get_finalized_height();
   return finalized_height - std::min(finalized_height, retain_height_count_.value_or(UINT64_MAX));
+}
+
+std::optional<std::uint64_t> DecisionQueue::find_retention_lag() const {
+  if (!retain_height_count_) return std::nullopt;
+  const bool has_finality = index_.get_finalized_height() > 0;
+  const std::uint64_t start_height =
+      has_finality ? finality_tip_height_
+                   : std::max(index_.get_root().height, index_.get_prune_height());
+  const std::uint64_t lag = std::max(index_.get_tip().height, start_height) - start_height;
+  if (lag <= std::max(*retain_height_count_, has_finality ? kMaxFinalityStep : 1))
+    return std::nullopt;
+  return lag;
 }
 
 void DecisionQueue::apply_retention() {

@@ -39,6 +39,7 @@ class EarlyWriteQueue {
   void abandon_all_data();
   /// Call after releasing a reference, or periodically.
   void remove_unused_data();
+  std::size_t get_data_count() const { return active_data_.size(); }
 
  private:
   void start_next_job();

@@ -26,6 +26,7 @@ struct BlockRow {
   bool has_events = true;
 
   BlockReference get_reference() const { return {height, block_id}; }
+  bool is_refused() const { return held_sequence == 0; }
 
   Availability get_availability(std::uint64_t prune_height) const {
     if (is_rejected) return Availability::kRejected;
@@ -45,7 +46,7 @@ struct BlockRow {
   }
 };
 
-/// Stores rows and applies no rule. A row is never deleted.
+/// Stores rows and applies no rule. Only the row of a RefusedBlock is ever deleted.
 class IndexTables {
  public:
   /// Returns whether to continue. It may call find_row.
@@ -64,6 +65,8 @@ class IndexTables {
 
   /// Inserts a row whose state and flags have their default values.
   virtual void insert_row(const BlockRow& row, const SignedHeader& header) = 0;
+  virtual void insert_refused_row(const RefusedBlock& refused) = 0;
+  virtual void delete_refused_row(const BlockId& block_id) = 0;
   /// Deletes the header and the events if has_events becomes false.
   virtual void update_row(const BlockRow& previous_row, const BlockRow& row) = 0;
   virtual void restore_header(const BlockRow& row, const SignedHeader& header) = 0;

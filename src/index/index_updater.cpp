@@ -134,7 +134,25 @@ void IndexUpdater::reject_block(const BlockId& block_id) {
   for (const BlockId& candidate_id : candidate_ids) offer_tip(get_known_row(candidate_id));
 }
 
-void IndexUpdater::reject_subtree(const BlockRow& row) {
+bool IndexUpdater::add_refused_blocks(std::span<const RefusedBlock> blocks) {
+  bool has_rejected_blocks = false;
+  for (const RefusedBlock& refused : blocks) {
+    const auto& [height, block_id] = refused.block;
+    const std::optional<BlockRow> parent = tables_.find_row(refused.parent_id);
+    if (!parent || !parent->is_rejected || block_id == totals_.root.block_id ||
+        tables_.find_row(block_id)) {
+      continue;
+    }
+    tables_.insert_refused_row(refused);
+    totals_.max_refused_height = std::max(totals_.max_refused_height, height);
+    for (const BlockRow& child : tables_.find_children(block_id)) {
+      has_rejected_blocks |= reject_subtree(child);
+    }
+  }
+  return has_rejected_blocks;
+}
+
+bool IndexUpdater::reject_subtree(const BlockRow& row) {
   const auto reject_row = [&](const BlockRow& descendant, std::uint64_t /*parent_height*/) {
     if (descendant.is_rejected || descendant.is_on_main_chain ||
         descendant.block_id == totals_.root.block_id) {
@@ -143,7 +161,9 @@ void IndexUpdater::reject_subtree(const BlockRow& row) {
     update_row(descendant, [](BlockRow& block) { block.is_rejected = true; });
     return true;
   };
-  if (reject_row(row, 0)) visit_descendants(row.get_reference(), reject_row);
+  if (!reject_row(row, 0)) return false;
+  visit_descendants(row.get_reference(), reject_row);
+  return true;
 }
 
 void IndexUpdater::undo_rejection(const BlockId& block_id) {
@@ -158,6 +178,10 @@ void IndexUpdater::undo_rejection(const BlockId& block_id) {
   }
   const auto accept_row = [&](const BlockRow& descendant, std::uint64_t /*parent_height*/) {
     if (descendant.is_rejection_root && descendant.block_id != block_id) return false;
+    if (descendant.is_refused()) {
+      tables_.delete_refused_row(descendant.block_id);
+      return true;
+    }
     const BlockRow accepted_row = update_row(
         descendant, [](BlockRow& block) { block.is_rejected = block.is_rejection_root = false; });
     if (accepted_row.has_contents) tables_.append_log_entry(accepted_row, totals_.log_end);
@@ -237,7 +261,7 @@ std::vector<BlockId> IndexUpdater::release_garbage() {
 }
 
 BlockRow IndexUpdater::get_known_row(const BlockId& block_id) {
-  if (const std::optional<BlockRow> row = tables_.find_row(block_id)) return *row;
+  if (const auto row = tables_.find_row(block_id); row && !row->is_refused()) return *row;
   throw DecisionError(DecisionError::Reason::kNotHeld,
                       fmt::format("block_id={} is not held", to_hex(block_id)));
 }

@@ -29,6 +29,7 @@ class IndexUpdater {
                                      std::span<const SignedHeader> held_headers);
   void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id);
   void reject_block(const BlockId& block_id);
+  bool add_refused_blocks(std::span<const RefusedBlock> blocks);
   void undo_rejection(const BlockId& block_id);
   void set_prune_height(std::uint64_t below_height);
   void set_root(const BlockReference& root);
@@ -43,7 +44,8 @@ class IndexUpdater {
   bool add_held_block(const SignedHeader& header);
   void restore_block(const BlockRow& row, const SignedHeader& header);
   void set_outcome(const BlockEvent& event);
-  void reject_subtree(const BlockRow& row);
+  /// Returns false if row is exempt or already rejected.
+  bool reject_subtree(const BlockRow& row);
   void revoke_invalid_verdicts(const BlockId& parent_id);
 
   BlockRow get_known_row(const BlockId& block_id);

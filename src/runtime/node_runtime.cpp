@@ -35,7 +35,7 @@ EngineConfig make_engine_config(const RelayConfig& config, const NodeId& node_id
   engine_config.stream_key = stream_key;
   engine_config.checkpoint = config.checkpoint;
   engine_config.retain_height_count = config.retain_height_count;
-  engine_config.max_side_bytes = config.max_side_bytes.value_or(kDefaultMaxSideBytes);
+  engine_config.growth_limit = config.growth_limit;
   if (config.max_draft_bytes) engine_config.max_draft_bytes = *config.max_draft_bytes;
   engine_config.peers.is_private = config.is_private;
   engine_config.peers.advertised_address = config.advertised_address;

@@ -3,7 +3,7 @@
 
 #include "base/logger.h"
 #include "fec/codec.h"
-#include "index/block_store.h"
+#include "index/growth_limiter.h"
 #include "peers/peer_address.h"
 
 namespace blockrelay {
@@ -23,7 +23,7 @@ struct RelayConfig {
   std::optional<std::size_t> max_inbound_peer_count;
   std::optional<BlockReference> checkpoint;
   std::optional<std::uint64_t> retain_height_count;
-  std::optional<std::uint64_t> max_side_bytes;
+  GrowthLimit growth_limit;
   std::optional<std::size_t> max_draft_bytes;
   std::size_t max_pool_bytes = 1 << 30;
   std::optional<double> max_upload_mbps;

@@ -29,6 +29,7 @@ class BlockDirectory {
   std::shared_ptr<const BlockFileReader> open_block(const BlockId& block_id);
   /// Not durable: start-up removes the file again if a power loss restores it.
   void remove_block(const BlockId& block_id);
+  std::uint64_t read_available_bytes() { return file_system_.read_available_bytes(path_); }
 
   // Start-up only.
   /// Calls visitor for each block file, and returns the paths of the temporary files. Ignores the

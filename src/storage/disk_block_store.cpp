@@ -105,6 +105,10 @@ ProducerUsage DiskBlockStore::get_producer_usage(const PublicKey& producer_key) 
   return state_->writer->get_producer_usage(producer_key);
 }
 
+std::uint64_t DiskBlockStore::read_available_bytes() {
+  return state_->directory.read_available_bytes();
+}
+
 void DiskBlockStore::write_block(const BlockPtr& block) {
   // This may be the retry of a save that failed before it adopted its early write.
   remove_abandoned_writes();
@@ -143,6 +147,15 @@ void DiskBlockStore::set_head(const BlockId& head_id, const std::optional<BlockI
 
 void DiskBlockStore::reject_block(const BlockId& block_id) {
   state_->commit_decision([&](IndexUpdater& updater) { updater.reject_block(block_id); });
+}
+
+bool DiskBlockStore::add_refused_blocks(std::span<const RefusedBlock> refused_blocks) {
+  bool has_rejected_blocks = false;
+  // Peers cause these rows, so they must not take the space that is reserved for decisions.
+  state_->writer->update_index(IndexWriter::UpdateKind::kRecord, [&](IndexUpdater& updater) {
+    has_rejected_blocks = updater.add_refused_blocks(refused_blocks);
+  });
+  return has_rejected_blocks;
 }
 
 void DiskBlockStore::undo_rejection(const BlockId& block_id) {

@@ -29,6 +29,7 @@ class DiskBlockStore final : public BlockStore {
   StoredState load_state(std::size_t max_event_count) override;
   IndexTotals get_totals() override;
   ProducerUsage get_producer_usage(const PublicKey& producer_key) override;
+  std::uint64_t read_available_bytes() override;
   void write_block(const BlockPtr& block) override;
   std::shared_ptr<EarlyWrite> begin_early_write() override;
   void finish_early_write(const BlockPtr& block, EarlyWrite& early_write,
@@ -39,6 +40,7 @@ class DiskBlockStore final : public BlockStore {
   void discard_block(const BlockId& block_id) override;
   void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) override;
   void reject_block(const BlockId& block_id) override;
+  bool add_refused_blocks(std::span<const RefusedBlock> refused_blocks) override;
   void undo_rejection(const BlockId& block_id) override;
   void set_prune_height(std::uint64_t below_height) override;
   void set_root(const BlockReference& root) override;

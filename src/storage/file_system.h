@@ -53,6 +53,8 @@ class FileSystem {
   /// Calls visitor with each file name, in any order. It must not change the directory.
   virtual void visit_directory(const std::string& path, const NameVisitor& visitor) = 0;
   virtual void sync_directory(const std::string& path) = 0;
+  /// Returns the free space that an unprivileged user has in the directory.
+  virtual std::uint64_t read_available_bytes(const std::string& path) = 0;
   /// Returns an exclusive lock that lasts until it is destroyed or the process ends, or null if
   /// another lock exists.
   virtual std::shared_ptr<void> lock_directory(const std::string& path) = 0;

@@ -80,7 +80,7 @@ StoredState IndexReader::load_state(std::size_t max_event_count) {
 
 std::optional<StoredBlock> IndexReader::find_entry(const BlockId& block_id) {
   const std::lock_guard lock(mutex_);
-  Query query = database_.start_query("SELECT * FROM block_rows WHERE block_id = ?", block_id);
+  Query query = database_.start_query("SELECT * FROM known_rows WHERE block_id = ?", block_id);
   if (!query.read_row()) return std::nullopt;
   return get_stored_block(query);
 }
@@ -143,7 +143,7 @@ LogPage IndexReader::read_log(const LogCursor& cursor, const LogCursor& end,
 
 std::optional<IndexedBlock> IndexReader::find_block(const BlockId& block_id) {
   const std::lock_guard lock(mutex_);
-  Query query = database_.start_query("SELECT * FROM block_rows WHERE block_id = ?", block_id);
+  Query query = database_.start_query("SELECT * FROM known_rows WHERE block_id = ?", block_id);
   if (!query.read_row()) return std::nullopt;
   return get_indexed_block(query);
 }

@@ -96,10 +96,11 @@ IndexTotals read_index_totals(Database& database) {
           .log_end = {query.get_integer(1), query.get_integer(2)},
           .tip = {query.get_integer(3), query.get_hash(4)},
           .max_height = query.get_integer(5),
+          .max_refused_height = query.get_integer(15),
           .held_count = query.get_integer(6),
           .waiting_count = query.get_integer(7),
           .list_bytes = query.get_integer(8),
-          .prune_height = query.get_integer(15),
+          .prune_height = query.get_integer(16),
           .root = get_optional_reference(query, 9).value_or(BlockReference()),
           .head = get_optional_reference(query, 11),
           .finalized = get_optional_reference(query, 13)};
@@ -115,22 +116,22 @@ void write_index_totals(Database& database, const IndexTotals& totals) {
   // SQLite writes no page whose contents stay the same.
   database.run_update(
       "UPDATE decisions SET root_height = ?, root_id = ?, head_height = ?, head_id = ?,"
-      " finalized_height = ?, finalized_id = ?",
+      " finalized_height = ?, finalized_id = ?, max_refused_height = ?",
       totals.root.height, totals.root.block_id, totals.head.value_or(BlockReference()).height,
       get_optional_id(totals.head), totals.finalized.value_or(BlockReference()).height,
-      get_optional_id(totals.finalized));
+      get_optional_id(totals.finalized), totals.max_refused_height);
   database.run_update("UPDATE pruning SET below_height = ?", totals.prune_height);
 }
 
 std::optional<BlockRow> SqliteTables::find_row(const BlockId& block_id) {
-  Query query = database_.start_query("SELECT * FROM block_rows WHERE block_id = ?", block_id);
+  Query query = database_.start_query("SELECT * FROM known_rows WHERE block_id = ?", block_id);
   if (!query.read_row()) return std::nullopt;
   return get_block_row(query);
 }
 
 std::vector<BlockRow> SqliteTables::find_children(const BlockId& parent_id) {
   return read_block_rows(database_.start_query(
-      "SELECT * FROM block_rows WHERE parent_id = ? ORDER BY held_sequence", parent_id));
+      "SELECT * FROM known_rows WHERE parent_id = ? ORDER BY held_sequence", parent_id));
 }
 
 void SqliteTables::visit_rows_downwards(std::uint64_t max_height, const RowVisitor& visitor) {
@@ -161,6 +162,15 @@ void SqliteTables::insert_row(const BlockRow& row, const SignedHeader& header) {
                        row.block_id, row.parent_id, row.height, row.list_bytes,
                        serialize_signed_header(header));
   database_.run_update("INSERT INTO marks VALUES (?, ?)", row.held_sequence, get_mark_flags(row));
+}
+
+void SqliteTables::insert_refused_row(const RefusedBlock& refused) {
+  database_.run_update("INSERT INTO refused_blocks VALUES (?, ?, ?)", refused.block.block_id,
+                       refused.parent_id, refused.block.height);
+}
+
+void SqliteTables::delete_refused_row(const BlockId& block_id) {
+  database_.run_update("DELETE FROM refused_blocks WHERE block_id = ?", block_id);
 }
 
 void SqliteTables::update_row(const BlockRow& previous_row, const BlockRow& row) {

@@ -34,6 +34,8 @@ class SqliteTables final : public IndexTables {
   void visit_rows_downwards(std::uint64_t max_height, const RowVisitor& visitor) override;
   std::vector<BlockRow> find_garbage(std::uint64_t prune_height, std::size_t max_count) override;
   void insert_row(const BlockRow& row, const SignedHeader& header) override;
+  void insert_refused_row(const RefusedBlock& refused) override;
+  void delete_refused_row(const BlockId& block_id) override;
   void update_row(const BlockRow& previous_row, const BlockRow& row) override;
   void restore_header(const BlockRow& row, const SignedHeader& header) override;
   void insert_event(std::uint64_t sequence, BlockState type, const BlockRow& row) override;

@@ -87,6 +87,18 @@ constexpr const char* kVersion3Additions = R"sql(
     WHERE signed_header IS NOT NULL AND flags & 6 = 0 AND +height >= prune_height;
 )sql";
 
+constexpr const char* kVersion4Additions = R"sql(
+  CREATE TABLE refused_blocks (
+    block_id BLOB PRIMARY KEY, parent_id BLOB NOT NULL, height INTEGER NOT NULL) WITHOUT ROWID;
+  CREATE INDEX refused_blocks_by_parent ON refused_blocks (parent_id);
+  ALTER TABLE decisions ADD COLUMN max_refused_height DEFAULT 0;
+  -- A refused block has no events, and is marked as a side block that is rejected and deleted.
+  CREATE VIEW known_rows AS SELECT * FROM block_rows UNION ALL
+    SELECT 0, block_id, parent_id, height, 0, NULL, 0, NULL, 7, 0 FROM refused_blocks;
+  -- These cursors may have passed refused blocks, of which version 3 kept no record.
+  DELETE FROM records WHERE CAST(name AS TEXT) = 'peer_cursors';
+)sql";
+
 void upgrade_to_version_2(Database& database) {
   database.run_script(kVersion2Additions);
   LogCursor log_end;
@@ -107,6 +119,7 @@ void upgrade_index(Database& database, std::uint64_t format_version) {
     if (format_version < 1) database.run_script(kVersion1Schema);
     if (format_version < 2) upgrade_to_version_2(database);
     if (format_version < 3) database.run_script(kVersion3Additions);
+    if (format_version < 4) database.run_script(kVersion4Additions);
     database.run_script(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
   });
 }

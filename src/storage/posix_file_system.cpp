@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -126,6 +127,13 @@ class PosixFileSystem final : public FileSystem {
 
   void sync_directory(const std::string& path) override {
     check_errno("sync", path, fsync(open_directory(path)->get_descriptor()));
+  }
+
+  std::uint64_t read_available_bytes(const std::string& path) override {
+    struct statvfs disk {};
+    check_errno("examine", path, statvfs(path.c_str(), &disk));
+    // A file system without a size, such as ramfs, reports no blocks at all.
+    return disk.f_blocks == 0 ? UINT64_MAX : disk.f_bavail * disk.f_frsize;
   }
 
   std::shared_ptr<void> lock_directory(const std::string& path) override {

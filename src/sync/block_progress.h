@@ -11,9 +11,15 @@ namespace blockrelay {
 enum class BlockProgress : std::uint8_t {
   kNone,      ///< The node has no checked header.
   kActive,    ///< The block is queued for a download, or is being assembled or saved.
-  kBlocked,   ///< A limit delays the block, or its download has stalled.
+  kDelayed,   ///< The block's producer exceeds its GrowthLimit.
+  kStalled,   ///< The holders have not supplied the block.
   kRejected,  ///< The block descends from one that the ledger has rejected.
 };
+
+constexpr bool is_tracked(BlockProgress progress) {
+  return progress != BlockProgress::kNone && progress != BlockProgress::kRejected;
+}
+
 using BlockProgressQuery = std::function<BlockProgress(const BlockId& block_id)>;
 
 }  // namespace blockrelay

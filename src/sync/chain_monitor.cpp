@@ -46,16 +46,20 @@ void ChainMonitor::update_state(TimePoint now, std::vector<PeerTip> tips,
                    own_tip = tip_](TimePoint, const StoreResult& result) {
     is_check_running_ = false;
     const bool is_current = own_tip == index_.get_tip();
-    if (!result.is_success() || !is_current || check_time_ == kNoDeadline) return;
-    stall_ = count_votes(tips, chosen_links, *evidence);
+    if (!is_current || check_time_ == kNoDeadline) return;
+    stall_ = result.is_success()
+                 ? count_votes(tips, chosen_links, *evidence)
+                 : OperatorWarning{
+                       WarningKind::kStorageFailure,
+                       fmt::format("cannot read the index: {}; check the disk", result.error)};
   };
   store_.submit_operation(JobKind::kReadBlock, sizeof(StoredBlock),
                           {std::move(run), std::move(complete)});
 }
 
-std::optional<ChainStall> ChainMonitor::count_votes(std::span<const PeerTip> tips,
-                                                    const LinkSet& chosen_links,
-                                                    const Evidence& evidence) const {
+std::optional<OperatorWarning> ChainMonitor::count_votes(std::span<const PeerTip> tips,
+                                                         const LinkSet& chosen_links,
+                                                         const Evidence& evidence) const {
   const std::optional<StoredBlock>& waiting_block = evidence.waiting_block;
   const BlockProgress gap_progress =
       waiting_block ? get_progress_(waiting_block->parent_id) : BlockProgress::kNone;
@@ -88,8 +92,8 @@ std::optional<ChainStall> ChainMonitor::count_votes(std::span<const PeerTip> tip
   return describe_stall(stalled_tips[stalled_tips.size() / 2], waiting_block);
 }
 
-ChainStall ChainMonitor::describe_stall(const BlockReference& peer_tip,
-                                        const std::optional<StoredBlock>& waiting_block) const {
+OperatorWarning ChainMonitor::describe_stall(
+    const BlockReference& peer_tip, const std::optional<StoredBlock>& waiting_block) const {
   const std::string prefix =
       fmt::format("cannot deliver the peers' tip {}: ", format_checkpoint(peer_tip));
   const BlockReference& root = index_.get_root();
@@ -98,18 +102,24 @@ ChainStall ChainMonitor::describe_stall(const BlockReference& peer_tip,
           ? BlockReference{waiting_block->height - 1, waiting_block->parent_id}
           : peer_tip;
   if (missing_block.height <= root.height) {
-    return {ChainStall::Cause::kWrongCheckpoint,
+    return {WarningKind::kWrongCheckpoint,
             prefix + fmt::format("checkpoint={} is not on their chain; restart with a correct "
                                  "checkpoint, or with --checkpoint 0:{} to use none",
                                  format_checkpoint(root), to_hex(chain_id_))};
   }
   if (missing_block.height < index_.get_prune_height()) {
-    return {ChainStall::Cause::kExcessivePrune,
+    return {WarningKind::kExcessivePrune,
             prefix + fmt::format("their block {} is below prune_height={}; run `blockrelay prune "
                                  "--undo HEIGHT` with the height at which their chain forks",
                                  format_checkpoint(missing_block), index_.get_prune_height())};
   }
-  return {ChainStall::Cause::kGap,
+  if (get_progress_(missing_block.block_id) == BlockProgress::kDelayed) {
+    return {WarningKind::kStorageBudget,
+            prefix + fmt::format("block {} is delayed, because its producer exceeds "
+                                 "max_producer_bytes_per_s",
+                                 format_checkpoint(missing_block))};
+  }
+  return {WarningKind::kChainGap,
           prefix + fmt::format("block {0} is missing; if its producer is unknown, update the "
                                "producer set; if the peers have pruned it, run `blockrelay import` "
                                "with the missing blocks, add a peer that holds them, or restart "

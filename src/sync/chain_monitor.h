@@ -1,17 +1,10 @@
 // Detects that the node cannot deliver the chain of its peers, and finds the cause.
 #pragma once
 
+#include "diagnostics/engine_observer.h"
 #include "sync/sync_client.h"
 
 namespace blockrelay {
-
-struct ChainStall {
-  enum class Cause { kWrongCheckpoint, kExcessivePrune, kGap };
-
-  Cause cause = Cause::kGap;
-  /// Names the cause and the remedy.
-  std::string message;
-};
 
 /// Each peer that is not catching up votes with its tip. The node is stalled if, for a few seconds
 /// in which its own tip stays, it has not delivered the tips of more than half of the voters.
@@ -30,7 +23,7 @@ class ChainMonitor {
   void update_state(TimePoint now, std::vector<PeerTip> tips,
                     const std::function<LinkSet()>& get_chosen_links);
   /// Returns null if the node is not stalled.
-  const ChainStall* find_stall() const {
+  const OperatorWarning* find_stall() const {
     return stall_ && index_.get_tip() == tip_ ? &*stall_ : nullptr;
   }
 
@@ -43,10 +36,11 @@ class ChainMonitor {
     bool has_gap_entry = false;
   };
 
-  std::optional<ChainStall> count_votes(std::span<const PeerTip> tips, const LinkSet& chosen_links,
-                                        const Evidence& evidence) const;
-  ChainStall describe_stall(const BlockReference& peer_tip,
-                            const std::optional<StoredBlock>& waiting_block) const;
+  std::optional<OperatorWarning> count_votes(std::span<const PeerTip> tips,
+                                             const LinkSet& chosen_links,
+                                             const Evidence& evidence) const;
+  OperatorWarning describe_stall(const BlockReference& peer_tip,
+                                 const std::optional<StoredBlock>& waiting_block) const;
 
   Hash chain_id_;
   const BlockIndex& index_;
@@ -56,7 +50,7 @@ class ChainMonitor {
   /// kNoDeadline while every peer's tip is known to be delivered.
   TimePoint check_time_ = kNoDeadline;
   bool is_check_running_ = false;
-  std::optional<ChainStall> stall_;
+  std::optional<OperatorWarning> stall_;
 };
 
 }  // namespace blockrelay

@@ -7,9 +7,6 @@
 namespace blockrelay {
 namespace {
 
-/// More children find a foreign one behind more of the producer's own, and cost more reads.
-constexpr std::size_t kMaxExaminedChildCount = 8;
-
 /// Returns false if the block is stored, so that its signature is irrelevant.
 bool add_offer_lookups(BlockStore& store, HeaderOffer& offer) {
   const Header& header = offer.header.header;
@@ -19,12 +16,6 @@ bool add_offer_lookups(BlockStore& store, HeaderOffer& offer) {
   // A stored block is needed only if it is damaged, and then its offer returns for these lookups.
   if (is_stored && is_first_lookup) return false;
   add_lookup(store, header.parent_id, offer.lookups);
-  if (offer.source != HeaderSource::kHeldLog) return true;
-  offer.has_foreign_child = std::ranges::any_of(
-      store.find_waiting_children(offer.header.block_id, kMaxExaminedChildCount),
-      [&](const StoredBlock& child) {
-        return store.read_header(child.block_id).header.producer_key != header.producer_key;
-      });
   return true;
 }
 

@@ -22,8 +22,6 @@ struct HeaderOffer {
   // The evidence that the HeaderChecker has gathered.
   IndexLookups lookups;
   std::optional<bool> is_signature_valid;
-  /// The store has a waiting child by another producer. Only for kHeldLog.
-  std::optional<bool> has_foreign_child;
 };
 
 }  // namespace blockrelay

@@ -27,9 +27,9 @@ std::string describe_refusal(const SignedHeader& signed_header, RefusalReason re
       return fmt::format("block_id={} or an ancestor is rejected", to_hex(signed_header.block_id));
     case RefusalReason::kStorageBudget:
       return fmt::format(
-          "block_id={} is delayed, because the side blocks of producer_key={} exceed "
-          "max_side_bytes; list them with `blockrelay side-blocks`, then reject or prune them, set "
-          "the head on their branch, or raise max_side_bytes",
+          "block_id={} is delayed, because the blocks of producer_key={} fill the disk faster than "
+          "max_producer_bytes_per_s; if they are invalid, reject them and revoke the key, and "
+          "otherwise wait, free disk space, or raise that limit",
           to_hex(signed_header.block_id), to_hex(header.producer_key));
     case RefusalReason::kProducerBudget:
       break;

@@ -111,7 +111,7 @@ void SyncClient::handle_message(TimePoint, LinkId link_id, const HeadersMessage&
 void SyncClient::handle_header_verdict(LinkId link_id, const BlockId& block_id) {
   Peer& sender = peers_.at(link_id);
   --sender.unchecked_header_count;
-  if (is_tracked(block_id)) {
+  if (is_tracked(get_progress_(block_id))) {
     for (auto& [holder_id, peer] : peers_) {
       const auto entry = peer.unresolved_entries.find(block_id);
       if (entry == peer.unresolved_entries.end() || entry->second.stage == Stage::kTracked) {
@@ -167,6 +167,11 @@ bool SyncClient::are_all_synchronised() const {
                              [this](const auto& entry) { return is_synchronised(entry.first); });
 }
 
+bool SyncClient::is_any_synchronised() const {
+  return std::ranges::any_of(peers_,
+                             [this](const auto& entry) { return is_synchronised(entry.first); });
+}
+
 std::size_t SyncClient::get_peer_sync_depth() const {
   std::size_t min_depth = kMaxSyncDepth;
   for (const auto& [link_id, peer] : peers_) {
@@ -201,14 +206,9 @@ void SyncClient::check_invariants() const {
     BLOCKRELAY_CHECK(peer.queued_requests.size() <= kMaxQueuedQueryCount + kMaxLogCredit);
     BLOCKRELAY_CHECK(peer.unchecked_header_count <= 2 * kMaxRequestedHeaderCount);
     for (const auto& [block_id, entry] : peer.unresolved_entries) {
-      BLOCKRELAY_CHECK(entry.stage != Stage::kTracked || is_tracked(block_id));
+      BLOCKRELAY_CHECK(entry.stage != Stage::kTracked || is_tracked(get_progress_(block_id)));
     }
   }
-}
-
-bool SyncClient::is_tracked(const BlockId& block_id) const {
-  const BlockProgress progress = get_progress_(block_id);
-  return progress == BlockProgress::kActive || progress == BlockProgress::kBlocked;
 }
 
 void SyncClient::subscribe_to_log(LinkId link_id, Peer& peer, const LogCursor& cursor) {
@@ -230,7 +230,7 @@ void SyncClient::advance_entry(LinkId link_id, Peer& peer, const BlockId& block_
   const auto entry = peer.unresolved_entries.find(block_id);
   if (entry == peer.unresolved_entries.end() || entry->second.stage != Stage::kLookup) return;
   const BlockReference block{entry->second.height, block_id};
-  if (is_tracked(block_id)) {
+  if (is_tracked(get_progress_(block_id))) {
     entry->second.stage = Stage::kTracked;
     push_action(FoundHolder{link_id, block_id});
   } else if (const Presence presence = index_.get_presence(block, lookups); is_needed(presence)) {
@@ -315,7 +315,7 @@ void SyncClient::skip_blocked_entries(TimePoint now, LinkId link_id, Peer& peer)
   std::set<BlockReference> blocks;
   for (const auto& [block_id, entry] : peer.unresolved_entries) {
     const bool is_blocked =
-        entry.stage == Stage::kTracked && get_progress_(block_id) == BlockProgress::kBlocked;
+        entry.stage == Stage::kTracked && get_progress_(block_id) != BlockProgress::kActive;
     if (is_blocked || entry.stage == Stage::kUnanswered) blocks.insert({entry.height, block_id});
   }
   while (blocks.size() > kRetainedBlockedEntryCount) {
@@ -324,7 +324,7 @@ void SyncClient::skip_blocked_entries(TimePoint now, LinkId link_id, Peer& peer)
     if (!peer.skipped_entry || entry.page_index < peer.skipped_entry->page_index) {
       peer.skipped_entry = entry;
     }
-    peer.reread_time = now + kLogRereadInterval;
+    peer.reread_time = std::min(peer.reread_time, now + kLogRereadInterval);
     peer.resolve_entry(block_id);
     push_action(LostHolder{link_id, block_id});
   }

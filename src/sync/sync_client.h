@@ -70,6 +70,7 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   /// Returns true if the peer's log was read to its end, and every needed header has arrived.
   bool is_synchronised(LinkId link_id) const;
   bool are_all_synchronised() const;
+  bool is_any_synchronised() const;
   /// Returns the lowest sync_depth of the peers if all are catching up, and otherwise
   /// kMaxSyncDepth.
   std::size_t get_peer_sync_depth() const;
@@ -126,7 +127,6 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
 
   using Stage = UnresolvedEntry::Stage;
 
-  bool is_tracked(const BlockId& block_id) const;
   void subscribe_to_log(LinkId link_id, Peer& peer, const LogCursor& cursor);
   /// Moves an entry on from Stage::kLookup, unless it needs a lookup that is not in lookups.
   void advance_entry(LinkId link_id, Peer& peer, const BlockId& block_id,

@@ -24,6 +24,10 @@ ProducerUsage MemoryBlockStore::get_producer_usage(const PublicKey& producer_key
   return usage_.get_usage(producer_key);
 }
 
+std::uint64_t MemoryBlockStore::read_available_bytes() {
+  return capacity_bytes - std::min(capacity_bytes, totals_.list_bytes);
+}
+
 std::shared_ptr<EarlyWrite> MemoryBlockStore::begin_early_write() {
   /// The store keeps a reference to the complete block, so it needs no bytes in advance.
   struct EmptyEarlyWrite final : EarlyWrite {
@@ -60,6 +64,14 @@ void MemoryBlockStore::reject_block(const BlockId& block_id) {
   update_index([&](IndexUpdater& updater) { updater.reject_block(block_id); });
 }
 
+bool MemoryBlockStore::add_refused_blocks(std::span<const RefusedBlock> refused_blocks) {
+  bool has_rejected_blocks = false;
+  update_index([&](IndexUpdater& updater) {
+    has_rejected_blocks = updater.add_refused_blocks(refused_blocks);
+  });
+  return has_rejected_blocks;
+}
+
 void MemoryBlockStore::undo_rejection(const BlockId& block_id) {
   update_index([&](IndexUpdater& updater) { updater.undo_rejection(block_id); });
 }
@@ -93,8 +105,9 @@ void MemoryBlockStore::write_record(std::string_view name, ByteSpan value) {
 }
 
 std::optional<StoredBlock> MemoryBlockStore::inspect_entry(const BlockId& block_id) const {
-  if (!row_indexes_.contains(block_id)) return std::nullopt;
-  return get_row(block_id).make_entry(totals_.prune_height);
+  const std::optional<BlockRow> row = inspect_row(block_id);
+  if (!row) return std::nullopt;
+  return row->make_entry(totals_.prune_height);
 }
 
 std::vector<StoredBlock> MemoryBlockStore::find_waiting_children(const BlockId& parent_id,

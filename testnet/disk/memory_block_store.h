@@ -13,6 +13,7 @@ class MemoryBlockStore : public BlockStore, protected MemoryTables {
   StoredState load_state(std::size_t max_event_count) override;
   IndexTotals get_totals() override;
   ProducerUsage get_producer_usage(const PublicKey& producer_key) override;
+  std::uint64_t read_available_bytes() override;
   void write_block(const BlockPtr& block) override { blocks[block->block_id] = block; }
   std::shared_ptr<EarlyWrite> begin_early_write() override;
   void finish_early_write(const BlockPtr& block, EarlyWrite& early_write,
@@ -23,6 +24,7 @@ class MemoryBlockStore : public BlockStore, protected MemoryTables {
   void discard_block(const BlockId& block_id) override;
   void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) override;
   void reject_block(const BlockId& block_id) override;
+  bool add_refused_blocks(std::span<const RefusedBlock> refused_blocks) override;
   void undo_rejection(const BlockId& block_id) override;
   void set_prune_height(std::uint64_t below_height) override;
   void set_root(const BlockReference& root) override;
@@ -46,6 +48,8 @@ class MemoryBlockStore : public BlockStore, protected MemoryTables {
 
   using MemoryTables::events;
   std::map<BlockId, BlockPtr> blocks;
+  /// Only read_available_bytes uses this.
+  std::uint64_t capacity_bytes = UINT64_MAX;
 
  protected:
   virtual void update_index(const std::function<void(IndexUpdater&)>& update);

@@ -231,6 +231,10 @@ void MemoryFileSystem::sync_directory(const std::string& path) {
   disk_->unsynced_changes.erase(path);
 }
 
+std::uint64_t MemoryFileSystem::read_available_bytes(const std::string& /*path*/) {
+  return disk_->capacity_bytes - std::min(disk_->capacity_bytes, get_used_bytes());
+}
+
 std::shared_ptr<void> MemoryFileSystem::lock_directory(const std::string& path) {
   disk_->check_running();
   if (!disk_->directory_locks[path].expired()) return nullptr;

@@ -48,6 +48,7 @@ class MemoryFileSystem final : public FileSystem {
   bool create_directory(const std::string& path) override;
   void visit_directory(const std::string& path, const NameVisitor& visitor) override;
   void sync_directory(const std::string& path) override;
+  std::uint64_t read_available_bytes(const std::string& path) override;
   std::shared_ptr<void> lock_directory(const std::string& path) override;
   const char* get_sqlite_vfs_name() override;
 

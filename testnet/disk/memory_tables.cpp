@@ -6,7 +6,8 @@
 
 namespace blockrelay {
 
-std::optional<BlockRow> MemoryTables::find_row(const BlockId& block_id) {
+std::optional<BlockRow> MemoryTables::inspect_row(const BlockId& block_id) const {
+  if (refused_rows_.contains(block_id)) return refused_rows_.at(block_id);
   if (!row_indexes_.contains(block_id)) return std::nullopt;
   return get_row(block_id);
 }
@@ -15,6 +16,9 @@ std::vector<BlockRow> MemoryTables::find_children(const BlockId& parent_id) {
   std::vector<BlockRow> children;
   for (auto [entry, end] = child_indexes_.equal_range(parent_id); entry != end; ++entry) {
     children.push_back(rows_[entry->second]);
+  }
+  for (const auto& [block_id, row] : refused_rows_) {
+    if (row.parent_id == parent_id) children.insert(children.begin(), row);
   }
   return children;
 }
@@ -44,6 +48,17 @@ void MemoryTables::insert_row(const BlockRow& row, const SignedHeader&) {
   child_indexes_.emplace(row.parent_id, rows_.size());
   rows_.push_back(row);
 }
+
+void MemoryTables::insert_refused_row(const RefusedBlock& refused) {
+  refused_rows_[refused.block.block_id] = {.block_id = refused.block.block_id,
+                                           .parent_id = refused.parent_id,
+                                           .height = refused.block.height,
+                                           .is_rejected = true,
+                                           .has_contents = false,
+                                           .has_events = false};
+}
+
+void MemoryTables::delete_refused_row(const BlockId& block_id) { refused_rows_.erase(block_id); }
 
 void MemoryTables::update_row(const BlockRow&, const BlockRow& row) {
   rows_[row_indexes_.at(row.block_id)] = row;

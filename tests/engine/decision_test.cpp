@@ -1,7 +1,6 @@
-// The ledger's decisions, the bound on side blocks, and the remedy for each operator warning.
+// The ledger's decisions, and the remedy for each operator warning.
 #include <gmock/gmock.h>
 
-#include "index/producer_budget.h"
 #include "tests/engine/test_network.h"
 
 namespace blockrelay {
@@ -12,29 +11,11 @@ using DecisionStatus = DecisionResult::Status;
 /// The parameter is the working set's size.
 class DecisionTest : public testing::TestWithParam<std::size_t>, public TestNetwork {
  protected:
-  /// The side blocks that one producer may store after limit_side_blocks.
-  static constexpr std::size_t kSideBlockLimit = 10;
-
   DecisionTest() : TestNetwork(GetParam()) { spread_blocks(chain); }
 
   void spread_blocks(const std::vector<BlockPtr>& blocks) {
     publish_blocks(peer, blocks);
     EXPECT_TRUE(run_until_delivered(node, blocks.back()));
-  }
-
-  void limit_side_blocks() {
-    node.config.max_side_bytes = (kSideBlockLimit + 0.5) * StorageBudget::kBlockOverheadBytes;
-    start_node(node);
-    EXPECT_TRUE(run_until_ready(node));
-  }
-
-  /// Producer 1 publishes blocks at height 1.
-  std::vector<BlockPtr> publish_side_blocks(std::size_t block_count) {
-    std::vector<BlockPtr> blocks;
-    while (blocks.size() < block_count) blocks.push_back(make_chain(1, {.key_index = 1}, 1)[0]);
-    publish_blocks(peer, blocks);
-    advance_time(3s);
-    return blocks;
   }
 
   static bool is_stored(const TestNode& holder, const BlockPtr& block) {
@@ -221,60 +202,87 @@ TEST_P(DecisionTest, WrongCheckpointCanBeCorrectedOrRemoved) {
   }
 }
 
-TEST_P(DecisionTest, SideBlocksBeyondTheLimitAreDelayedUntilSpaceIsReclaimed) {
-  limit_side_blocks();
-  const auto side_blocks = publish_side_blocks(2 * kSideBlockLimit);
-  EXPECT_EQ(node.store.blocks.size(), chain.size() + kSideBlockLimit);
-  EXPECT_EQ(get_status(node).delayed_block_count, kSideBlockLimit);
-  EXPECT_EQ(node.warnings.at(0).kind, WarningKind::kStorageBudget);
-  EXPECT_EQ(get_status(node).not_ready_reason, "");
-  std::vector<BlockPtr> stored_blocks = side_blocks;
-  std::erase_if(stored_blocks, [&](const BlockPtr& block) { return !is_stored(node, block); });
-  for (const BlockPtr& block : stored_blocks) set_rejected(node, block);
-  for (const BlockPtr& block : side_blocks) EXPECT_TRUE(run_until_delivered(node, block));
-  EXPECT_TRUE(get_status(node).warnings.empty());
-}
-
-TEST_P(DecisionTest, DelayedBlocksHideNoLaterBlockAndAreNotForgotten) {
-  limit_side_blocks();
-  const auto side_blocks = publish_side_blocks(kMaxLogCredit + 50);
-  spread_blocks(make_chain(3, {chain.back().get()}));
-  advance_time(70s);
-  EXPECT_EQ(node.store.blocks.size(), chain.size() + 3 + kSideBlockLimit);
-  EXPECT_GT(get_status(node).delayed_block_count, 0u);
-  node.config.max_side_bytes = kDefaultMaxSideBytes;
-  start_node(node);
-  EXPECT_TRUE(run_until([&] { return node.store.blocks.size() == peer.store.blocks.size(); }, 20s));
-}
-
-TEST_P(DecisionTest, ProducerBeyondItsLimitCannotStopTheChain) {
-  limit_side_blocks();
-  publish_side_blocks(kSideBlockLimit);
-  spread_blocks(make_chain(1, {chain.back().get(), 1}));
-  const auto winning_blocks = make_chain(2, {chain.back().get(), 1});
-  publish_blocks(peer, winning_blocks);
-  EXPECT_FALSE(run_until_delivered(node, winning_blocks[0]));
-  // The child is held before a restart, so only the store knows its producer.
-  const BlockPtr child = make_chain(1, {winning_blocks.back().get()})[0];
-  stop_node(peer);
-  announce_header(node, *child);
-  receive_block(node, child);
-  start_node(peer);
-  start_node(node);
-  EXPECT_TRUE(run_until_delivered(node, child));
-}
-
-TEST_P(DecisionTest, CatchUpAndOccasionalForksIgnoreASmallLimit) {
-  limit_side_blocks();
-  stop_node(node);
-  const auto blocks = make_chain(120, {chain.back().get()});
-  publish_blocks(peer, blocks);
-  for (std::size_t index = 0; index < blocks.size(); index += 5) {
-    publish_blocks(peer, make_chain(1, {blocks[index].get()}));
+TEST_P(DecisionTest, RefusedDescendantsStayRefusedAfterARestart) {
+  set_rejected(node, chain.back());
+  const auto branch = make_chain(6, {chain.back().get()});
+  const std::size_t event_count = node.store.events.size();
+  for (const BlockPtr& block : branch) {
+    publish_block(peer, block);
+    advance_time(31s);  // The node saves its cursor.
+    start_node(node);
   }
-  start_node(node);
-  EXPECT_TRUE(run_until([&] { return node.store.blocks.size() == peer.store.blocks.size(); }));
+  EXPECT_TRUE(run_until_ready(node));
+  EXPECT_EQ(node.store.events.size(), event_count);
   EXPECT_TRUE(node.warnings.empty());
+  set_rejected(node, chain.back(), false);
+  EXPECT_TRUE(run_until_delivered(node, branch.back()));
+}
+
+TEST_P(DecisionTest, OrphanIsDeletedOnceItsRejectedAncestorIsKnown) {
+  set_rejected(node, chain.back());
+  const auto branch = make_chain(3, {chain.back().get()});
+  receive_block(node, branch.back());
+  ASSERT_TRUE(is_stored(node, branch.back()));
+  node.store.failure = MemoryStore::Failure::kBeforeCommit;
+  publish_blocks(peer, branch);
+  advance_time(1s);
+  node.store.failure = MemoryStore::Failure::kNone;
+  EXPECT_TRUE(run_until([&] { return !is_stored(node, branch.back()); }));
+  EXPECT_FALSE(run_until([&] { return !get_status(node).is_ready(); }));
+}
+
+TEST_P(DecisionTest, DecisionsReleaseHeldBlocksFromMemory) {
+  ASSERT_EQ(node.engine->count_resources().cached_block_count, chain.size());
+  node.store.failure = MemoryStore::Failure::kQuery;
+  set_rejected(node, chain[3]);
+  node.store.failure = MemoryStore::Failure::kNone;
+  advance_time(1s);
+  EXPECT_EQ(node.engine->count_resources().cached_block_count, 3u);
+  prune_blocks(node, 4);
+  EXPECT_EQ(node.engine->count_resources(), EngineResources());
+}
+
+TEST_P(DecisionTest, RejectionEndsTheFailingSaveOfADescendant) {
+  node.store.failure = MemoryStore::Failure::kWrite;
+  publish_blocks(peer, make_chain(1, {chain.back().get()}));
+  ASSERT_TRUE(run_until([&] { return !get_status(node).is_ready(); }));
+  set_rejected(node, chain.back());
+  EXPECT_TRUE(run_until_ready(node));
+}
+
+TEST_P(DecisionTest, DiskOperationThatDoesNotReturnIsReported) {
+  node.write_duration = 60s;
+  const BlockPtr block = make_chain(1, {chain.back().get()})[0];
+  publish_block(peer, block);
+  advance_time(7s);
+  expect_stall(node, WarningKind::kStorageFailure, "has not returned");
+  advance_time(30s);
+  expect_recovery(node, block);
+}
+
+TEST_P(DecisionTest, UnreadableIndexIsReported) {
+  set_rejected(node, chain.back());  // The next header requires a lookup.
+  node.store.failure = MemoryStore::Failure::kQuery;
+  const auto branch = make_chain(2, {chain[1].get()});
+  publish_blocks(peer, branch);
+  set_head(peer, branch.back());
+  expect_stall(node, WarningKind::kStorageFailure, "cannot read the index");
+  node.store.failure = MemoryStore::Failure::kNone;
+  expect_recovery(node, branch.back());
+}
+
+TEST_P(DecisionTest, RetentionWithoutFinalityIsReported) {
+  node.config.retain_height_count = 3;
+  start_node(node);
+  advance_time(2s);
+  EXPECT_EQ(node.warnings.at(0).kind, WarningKind::kStalledRetention);
+  set_head(node, chain.back(), chain[0]);
+  const auto blocks = make_chain(70, {chain.back().get()});
+  spread_blocks({blocks.begin(), blocks.begin() + 60});
+  EXPECT_TRUE(get_status(node).warnings.empty());
+  spread_blocks(blocks);
+  advance_time(2s);
+  EXPECT_THAT(get_status(node).warnings.at(0).message, testing::HasSubstr("70 heights"));
 }
 
 TEST_P(DecisionTest, OrphansLeaveTheNodeReady) {

@@ -59,10 +59,12 @@ class TestNetwork::Driver final : public StubTransport,
     // Other tasks run between the two steps, so a result can be obsolete when it arrives.
     const Duration delay =
         job.kind == JobKind::kReadBlock ? node_.read_completion_delay : Duration();
-    network_.schedule_task(kJobDuration, [job, driver = weak_from_this()] {
+    const Duration duration =
+        kJobDuration + (job.kind == JobKind::kWriteBlock ? node_.write_duration : Duration());
+    network_.schedule_task(duration, [job, driver = weak_from_this()] {
       if (!driver.expired()) job.run();
     });
-    network_.schedule_task(kJobDuration + delay, [job, driver = weak_from_this()] {
+    network_.schedule_task(duration + delay, [job, driver = weak_from_this()] {
       if (!driver.expired()) job.complete(driver.lock()->network_.now_);
     });
   }

@@ -42,6 +42,8 @@ struct TestNode final : EngineObserver {
   double upload_rate = 1e9;
   /// Between the execution of a read job and its completion.
   Duration read_completion_delay{};
+  /// Added to the duration of each write of a block.
+  Duration write_duration{};
 
   std::vector<BlockId> streamed_ids;
   std::vector<Admission> deferred_admissions;

@@ -88,5 +88,31 @@ TEST(Memory, IsFlatOverAThousandBlocks) {
   }
 }
 
+TEST(Memory, IsFlatWhileEverySaveFails) {
+  const auto measure_memory = [](std::size_t large_block_count) {
+    TestRandom random(1);
+    FaultNetwork network(/*correct_node_count=*/2);
+    FaultNode& receiver = network.correct_nodes[1];
+    receiver.store.failure = MemoryStore::Failure::kWrite;
+    // These fill the queue of unsaved blocks.
+    for (std::size_t count = 0; count < 256; ++count) {
+      network.correct_nodes[0].publish_block(make_random_block(random, 1));
+      network.events.advance_time(20ms);
+    }
+    // The pool supplies enough of each large block for an early write.
+    std::vector<Bytes> transactions = make_random_transactions(random, 300, 8'000, 8'000);
+    network.fill_pools(transactions);
+    for (std::size_t count = 0; count < large_block_count; ++count) {
+      transactions.back() = make_random_bytes(random, 100'000);
+      network.correct_nodes[0].publish_block(make_test_block(transactions));
+      network.events.advance_time(1s);
+    }
+    network.events.advance_time(30s);
+    EXPECT_EQ(receiver.get_status().unsaved_block_count, 256u);
+    return stop_and_measure_memory(receiver);
+  };
+  EXPECT_LT(measure_memory(8) - measure_memory(4), 1 << 20);
+}
+
 }  // namespace
 }  // namespace blockrelay

@@ -53,9 +53,9 @@ class TreeModel {
       const Header& header = nodes_[index].header.header;
       ProducerUsage& usage = usages[header.producer_key];
       if (!nodes_[index].has_contents) continue;
-      const bool is_main = is_ancestor(index, tip);
-      ++(is_main ? usage.main_block_count : usage.side_block_count);
-      (is_main ? usage.main_bytes : usage.side_bytes) += header.get_list_bytes();
+      ASSERT_EQ(store.find_entry(get_id(index)).value().is_on_main_chain, is_ancestor(index, tip));
+      ++usage.block_count;
+      usage.list_bytes += header.get_list_bytes();
     }
     for (const auto& [key, usage] : usages) ASSERT_EQ(store.get_producer_usage(key), usage);
   }

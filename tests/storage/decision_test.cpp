@@ -125,13 +125,40 @@ TEST_F(Decisions, IndexReusesTheSpaceOfPrunedHeaders) {
   EXPECT_LT((extend_and_prune(30) - initial_bytes) / 3'000, 300U);
 }
 
+TEST_F(Decisions, RefusedDescendantsAreDurableUntilTheUndo) {
+  const auto refuse_heights = [&](std::initializer_list<std::uint64_t> heights) {
+    std::vector<RefusedBlock> blocks;
+    for (const auto height : heights) blocks.push_back({get_reference(height), get_id(height - 1)});
+    return store->add_refused_blocks(blocks);
+  };
+  save_block(*store, chain[0]);
+  hold_block(*store, chain[4]);
+  EXPECT_FALSE(refuse_heights({2}));
+  EXPECT_FALSE(store->find_entry(get_id(2))) << "the parent is not rejected";
+  store->reject_block(get_id(1));
+  EXPECT_FALSE(refuse_heights({2, 3, 3}));
+  lose_power();
+  EXPECT_EQ(get_availability(get_id(3)), Availability::kRejected);
+  EXPECT_EQ(store->get_totals().max_refused_height, 3U);
+  EXPECT_THROW(store->reject_block(get_id(3)), DecisionError);
+  EXPECT_THROW(store->set_root(get_reference(3)), DecisionError);
+  EXPECT_TRUE(refuse_heights({4}));
+  EXPECT_EQ(get_availability(get_id(5)), Availability::kRejected);
+  EXPECT_THROW(store->undo_rejection(get_id(5)), DecisionError);
+
+  store->undo_rejection(get_id(1));
+  for (const int height : {2, 3, 4}) EXPECT_FALSE(store->find_entry(get_id(height)));
+  save_chain();
+  EXPECT_EQ(store->get_totals().tip, get_reference(chain.size()));
+}
+
 TEST_F(Decisions, OrphanAtAnyHeightIsListedAndReclaimed) {
   const SignedHeader parent = make_unsigned_header({1ULL << 62, {1}}, 0, 0);
   const BlockPtr orphan = make_test_block(std::vector<Bytes>{Bytes(96, 1)}, {.parent = &parent});
   const std::uint64_t initial_bytes = disk.get_used_bytes();
   hold_block(*store, orphan);
   EXPECT_EQ(store->get_producer_usage(orphan->header.producer_key),
-            (ProducerUsage{.side_block_count = 1, .side_bytes = 100}));
+            (ProducerUsage{.block_count = 1, .list_bytes = 100}));
   const IndexedBlock listed_block = store->find_side_blocks(0, 9).at(0);
   EXPECT_TRUE(store->find_side_blocks(listed_block.held_sequence, 9).empty());
   EXPECT_EQ(store->find_lowest_waiting_block(0).value().block_id, orphan->block_id);
@@ -199,7 +226,7 @@ TEST_F(Decisions, FinalityContinuesAcrossTheGapBelowARaisedCheckpoint) {
   EXPECT_EQ(store->get_totals().tip, get_reference(6));
   EXPECT_EQ(store->get_totals().finalized, get_reference(1));
   store->set_head(get_id(6), get_id(6));
-  EXPECT_EQ(store->get_producer_usage(chain[0]->header.producer_key).side_block_count, 0);
+  EXPECT_TRUE(store->find_side_blocks(0, 9).empty());
 }
 
 TEST_F(Decisions, DiscardRemovesOnlyAFileThatTheIndexLacks) {

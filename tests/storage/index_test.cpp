@@ -88,8 +88,8 @@ void check_migrated_store(const FormatFixture& fixture, MemoryFileSystem& disk) 
   ASSERT_TRUE(store.load_state(0).records.contains("producers"));
   const ProducerUsage usage =
       store.get_producer_usage(store.read_header(log[0].block_id).header.producer_key);
-  ASSERT_EQ(usage.main_block_count, 2);
-  ASSERT_EQ(usage.side_block_count, 2);
+  ASSERT_EQ(usage.block_count, 4);
+  ASSERT_EQ(store.find_side_blocks(0, 9).size(), 2U);
 }
 
 using Migration = testing::TestWithParam<FormatFixture>;

@@ -1,4 +1,4 @@
-"""A data directory of version 0.2.0, a long prune, and an early write."""
+"""Data directories of earlier versions, a long prune, and an early write."""
 
 import contextlib
 import hashlib
@@ -7,6 +7,8 @@ import shutil
 import signal
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from block_format import encode_list, make_transactions
 from node_process import REPOSITORY, wait_until
@@ -26,10 +28,12 @@ def assert_contains(actual, expected):
         assert actual == expected
 
 
-def test_format_2_directory_keeps_every_block_event_id_and_producer(node):
-    expected = json.loads((FORMAT_2_DIRECTORY / "expected.json").read_text())
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_old_directory_keeps_every_block_event_id_and_decision(node, format_version):
+    fixture_directory = REPOSITORY / f"tests/storage/format-{format_version}"
+    expected = json.loads((fixture_directory / "expected.json").read_text())
     node.stop()
-    shutil.copytree(FORMAT_2_DIRECTORY / "data", node.directory, dirs_exist_ok=True)
+    shutil.copytree(fixture_directory / "data", node.directory, dirs_exist_ok=True)
     for _ in range(2):
         node.stop()
         node.start()

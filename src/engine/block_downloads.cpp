@@ -1,0 +1,85 @@
+// The BlockTracker's choice of the missing blocks to download.
+#include <algorithm>
+
+#include "engine/block_tracker.h"
+#include "sync/download_window.h"
+
+namespace blockrelay {
+namespace {
+
+/// Lets the holders of a stalled block report that they have pruned it.
+constexpr Duration kStallRetryDelay = 1s;
+
+}  // namespace
+
+void BlockTracker::start_downloads(TimePoint now, const std::map<PublicKey, BlockId>& gaps) {
+  if (has_new_rejections_) apply_decisions();
+  growth_limiter_.update_levels(now, save_budget_);
+  assign_sponsors(gaps);
+  const ProducerBudget::Usage unsaved = save_budget_.get_total_usage();
+  DownloadWindow window(unsaved.block_count, unsaved.byte_count, is_pool_effective_);
+  std::vector<Record*> candidates;
+  for (auto& [block, record] : records_) {
+    if (record.state < State::kAssembling) update_delay(record);
+    if (record.state == State::kAssembling && !record.is_announced && !record.holders.empty()) {
+      window.add_download(record.get_header(), record.holders, now - record.progress_time,
+                          record.summary.first_fetched_time.has_value());
+    } else if (record.state == State::kMissing &&
+               now - record.stall_time.value_or(kDistantPast) >= kStallRetryDelay) {
+      candidates.push_back(&record);
+    }
+  }
+  // Stalled blocks follow all others and take turns, so they cannot occupy the window for ever.
+  std::ranges::stable_sort(candidates, std::less(), &Record::stall_time);
+  for (Record* record : candidates) {
+    const Header& header = record->get_header();
+    const bool fits_window = window.has_capacity(header, record->holders);
+    if (!has_save_capacity(header) || (!fits_window && !is_branch_start(header))) continue;
+    const auto can_pay = [&](const PublicKey& key) {
+      return fits_window ? download_budget_.has_capacity(key, header)
+                         : download_budget_.get_usage(key).block_count == 0;
+    };
+    if (!exceeds_growth_limit(record->summary.header) && can_pay(header.producer_key)) {
+      start_assembly(now, *record, HeaderSource::kHeldLog, header.producer_key);
+    } else if (record->sponsor && can_pay(*record->sponsor)) {
+      start_assembly(now, *record, HeaderSource::kHeldLog, *record->sponsor);
+    } else {
+      continue;
+    }
+    window.add_download(header, record->holders, /*idle_duration=*/{}, /*has_data=*/false);
+  }
+}
+
+void BlockTracker::assign_sponsors(const std::map<PublicKey, BlockId>& gaps) {
+  const auto offer_sponsor = [&](const BlockId& block_id, const PublicKey& key) {
+    Record* record = find_mutable_record(block_id);
+    if (record == nullptr || growth_limiter_.is_limited(key)) return;
+    // A faulty sponsor with a full budget must not displace a correct one.
+    if (!record->sponsor || download_budget_.get_usage(key).block_count <
+                                download_budget_.get_usage(*record->sponsor).block_count) {
+      record->sponsor = key;
+    }
+  };
+  for (auto& [block, record] : records_) record.sponsor.reset();
+  for (const auto& [producer_key, block_id] : gaps) offer_sponsor(block_id, producer_key);
+  for (auto entry = records_.rbegin(); entry != records_.rend(); ++entry) {
+    const Record& record = entry->second;
+    offer_sponsor(record.get_header().parent_id, record.get_header().producer_key);
+    if (record.sponsor) offer_sponsor(record.get_header().parent_id, *record.sponsor);
+  }
+}
+
+void BlockTracker::update_delay(Record& record) {
+  const bool is_delayed = !record.sponsor && exceeds_growth_limit(record.summary.header);
+  if (is_delayed && record.state == State::kMissing)
+    push_action(ReportDelay{record.summary.header});
+  set_state(record, is_delayed ? State::kDelayed : State::kMissing);
+}
+
+bool BlockTracker::is_branch_start(const Header& header) const {
+  // The parent of a side branch may have left the working set.
+  return index_.find_delivered_height(header.parent_id) ||
+         (header.height <= index_.get_tip().height + 1 && find_record(header.parent_id) == nullptr);
+}
+
+}  // namespace blockrelay

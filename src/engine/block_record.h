@@ -1,0 +1,56 @@
+// Everything that a node has in memory for one block.
+#pragma once
+
+#include "diagnostics/engine_observer.h"
+#include "index/block_writer.h"
+
+namespace blockrelay {
+
+/// Owns the block's resources, including those that other components store. Each belongs to certain
+/// states, and BlockTracker::set_state releases it when the record leaves them:
+///
+///   assembly, fetch, early write, share of a ProducerBudget    kAssembling
+///   block, share of the unsaved bytes                          kSaving
+///   streams, entry in the BlockCache                           kAssembling and all later states
+struct BlockRecord {
+  enum class State : std::uint8_t { kMissing, kDelayed, kAssembling, kSaving, kVerified, kHeld };
+  static constexpr std::size_t kStateCount = 6;
+
+  /// Has the header, and the times of the latest attempt.
+  BlockSummary summary;
+  State state = State::kMissing;
+  std::vector<LinkId> holders;
+  /// The node has held the block before, so the producer set and finality do not apply.
+  bool is_lost = false;
+  /// A producer that has built on the block and is not limited. start_downloads sets it.
+  std::optional<PublicKey> sponsor;
+  /// An attempt with the current holders has failed at this time.
+  std::optional<TimePoint> stall_time;
+  int stall_count = 0;
+
+  // kAssembling.
+  /// The producer or the sponsor, whose limits have admitted this attempt.
+  PublicKey payer{};
+  /// The block counts against the budget of announced blocks.
+  bool is_announced = false;
+  /// The latest supply, fetched data, completed job or new holder, plus the time since then during
+  /// which the block has waited behind other fetches.
+  TimePoint progress_time;
+  TimePoint poll_time;
+  std::unique_ptr<BlockAssembly> assembly;
+  EarlyOffer early_offer;
+
+  // kSaving.
+  BlockPtr block;
+
+  const Header& get_header() const { return summary.header.header; }
+  const BlockId& get_block_id() const { return summary.header.block_id; }
+  BlockReference get_reference() const { return get_block_reference(summary.header); }
+  LinkSet get_holder_set() const {
+    LinkSet links;
+    for (const LinkId link_id : holders) links.set(link_id);
+    return links;
+  }
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,64 @@
+// Limits the rate at which one producer's blocks fill the disk.
+#pragma once
+
+#include <functional>
+
+#include "base/clock.h"
+#include "index/producer_budget.h"
+
+namespace blockrelay {
+
+struct GrowthLimit {
+  /// Exceeds one block of the largest size per minute.
+  std::uint64_t bytes_per_s = 10'000'000;
+  /// Three days of nominal blocks. A larger value heals a longer partition at full speed, and lets
+  /// a faulty producer store more before the node warns.
+  std::uint64_t burst_bytes = std::uint64_t{128} << 30;
+};
+
+/// A leaky bucket for each producer. Its level is the growth of the producer's stored blocks, on
+/// any branch, minus GrowthLimit::bytes_per_s. The producer is limited while the level exceeds
+/// burst_bytes, or nine tenths of the space that would otherwise be free.
+/// - The level falls with time alone. Rationale: a limit on a total can delay a block for ever.
+/// - Deletions lower the level. Rationale: a chain that is pruned may have any rate.
+/// - burst_bytes applies only from finish_catch_up on. Rationale: a new node lacks the whole chain.
+class GrowthLimiter {
+ public:
+  /// Added to each block's bytes for its file and its index entries.
+  static constexpr std::int64_t kBlockOverheadBytes = 64 << 10;
+  using UsageQuery = std::function<ProducerUsage(const PublicKey& producer_key)>;
+
+  GrowthLimiter(const GrowthLimit& limit, UsageQuery get_usage)
+      : limit_(limit), get_usage_(std::move(get_usage)) {}
+
+  /// Call before each save. payer is charged in addition if the block's producer is limited.
+  void begin_save(TimePoint now, const Header& header, const PublicKey& payer);
+  /// unsaved has the blocks whose saves have begun and not finished.
+  void update_levels(TimePoint now, const ProducerBudget& unsaved);
+  /// The value is forgotten when the limiter becomes idle.
+  void set_available_bytes(std::uint64_t byte_count) { available_bytes_ = byte_count; }
+  /// The node has every block of its peers. The first call empties the buckets.
+  void finish_catch_up();
+
+  /// As of the latest update_levels.
+  bool is_limited(const PublicKey& producer_key) const;
+  bool is_idle() const { return buckets_.empty(); }
+
+ private:
+  struct Bucket {
+    TimePoint update_time;
+    std::int64_t stored_bytes = 0;
+    double level_bytes = 0;
+  };
+
+  Bucket& get_bucket(TimePoint now, const PublicKey& producer_key);
+  std::int64_t get_stored_bytes(const PublicKey& producer_key) const;
+
+  GrowthLimit limit_;
+  UsageQuery get_usage_;
+  std::map<PublicKey, Bucket> buckets_;
+  std::uint64_t available_bytes_ = UINT64_MAX;
+  bool has_caught_up_ = false;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,142 @@
+// A producer fills the disk only at its GrowthLimit, and that limit stops no valid block.
+#include <gmock/gmock.h>
+
+#include "tests/engine/test_network.h"
+
+namespace blockrelay {
+namespace {
+
+/// Producer 1 is faulty. The parameter is the working set's size.
+class GrowthLimitTest : public testing::TestWithParam<std::size_t>, public TestNetwork {
+ protected:
+  static constexpr std::uint64_t kChargeBytes = GrowthLimiter::kBlockOverheadBytes;
+  static constexpr std::size_t kBurstCount = 10;
+  /// The burst, and the downloads that were in progress at its end.
+  static constexpr std::size_t kMaxInitialCount = kBurstCount + ProducerBudget::kMaxBlockCount;
+
+  GrowthLimitTest() : TestNetwork(GetParam()) {}
+
+  void start_limited_node(double blocks_per_s) {
+    node.config.growth_limit = {static_cast<std::uint64_t>(blocks_per_s * kChargeBytes),
+                                kBurstCount * kChargeBytes};
+    start_node(node);
+    EXPECT_TRUE(run_until_ready(node));
+  }
+
+  std::vector<BlockPtr> publish_chain(std::size_t block_count, const TestBlockOptions& options) {
+    std::vector<BlockPtr> blocks = make_chain(block_count, options, 1);
+    publish_blocks(peer, blocks);
+    return blocks;
+  }
+
+  void publish_faulty_competitors(std::size_t block_count) {
+    for (std::size_t index = 0; index < block_count; ++index) publish_chain(1, {.key_index = 1});
+    advance_time(1s);
+  }
+
+  bool run_until_complete(Duration timeout) {
+    return run_until([&] { return node.store.blocks.size() == peer.store.blocks.size(); }, timeout);
+  }
+
+  TestNode& peer = start_new_node();
+  TestNode& node = create_node({&peer});
+};
+
+INSTANTIATE_TEST_SUITE_P(WorkingSet, GrowthLimitTest, testing::Values(1, kDefaultWorkingSetSize),
+                         testing::PrintToStringParamName());
+
+TEST_P(GrowthLimitTest, TipGrowsAtTheRateAndCompletesWithoutAnOperator) {
+  start_limited_node(/*blocks_per_s=*/2);
+  publish_chain(300, {.key_index = 1});
+  for (std::size_t elapsed_s = 10; elapsed_s <= 60; elapsed_s += 10) {
+    advance_time(9s);
+    EXPECT_LE(node.store.blocks.size(), kMaxInitialCount + 2 * elapsed_s);
+    advance_time(1s);
+  }
+  EXPECT_GT(get_status(node).delayed_block_count, 0u);
+  for (const auto& warning : node.warnings) EXPECT_EQ(warning.kind, WarningKind::kStorageBudget);
+  EXPECT_THAT(node.warnings.at(0).message, testing::HasSubstr("max_producer_bytes_per_s"));
+  EXPECT_TRUE(run_until_complete(90s));
+  advance_time(1s);
+  EXPECT_TRUE(get_status(node).warnings.empty());
+}
+
+TEST_P(GrowthLimitTest, RejectionEndsTheDelayAtOnce) {
+  start_limited_node(/*blocks_per_s=*/0.01);
+  const auto invalid_blocks = publish_chain(kBurstCount + 1, {.key_index = 1});
+  ASSERT_TRUE(run_until_complete(1s));
+  const BlockPtr block = publish_chain(1, {.key_index = 1})[0];
+  EXPECT_FALSE(run_until_delivered(node, block));
+  EXPECT_EQ(get_status(node).not_ready_reason, "");
+  set_rejected(node, invalid_blocks[0]);
+  EXPECT_TRUE(run_until_delivered(node, block, 1s));
+}
+
+TEST_P(GrowthLimitTest, DelayedBlocksHideNoLaterBlockAndAreNotForgotten) {
+  start_limited_node(/*blocks_per_s=*/5);
+  publish_faulty_competitors(kMaxLogCredit + 2 * kMaxInitialCount);
+  EXPECT_TRUE(run_until_delivered(node, publish_chain(3, {}).back(), 2s));
+  EXPECT_GT(get_status(node).delayed_block_count, 0u);
+  EXPECT_TRUE(run_until_complete(200s));
+}
+
+TEST_P(GrowthLimitTest, LimitedProducerCannotStopTheChainThatBuildsOnItsBlocks) {
+  start_limited_node(/*blocks_per_s=*/0.001);
+  publish_faulty_competitors(2 * kMaxInitialCount);
+  const auto winning_blocks = publish_chain(3, {.key_index = 1});
+  // These make the node skip the winning blocks in the peer's log.
+  publish_faulty_competitors(kMaxLogCredit);
+  ASSERT_FALSE(node.has_delivered(winning_blocks[0]));
+  EXPECT_TRUE(run_until_delivered(node, publish_chain(2, {winning_blocks.back().get()}).back()));
+}
+
+TEST_P(GrowthLimitTest, CatchUpIgnoresTheBurstLimit) {
+  const auto chain = publish_chain(300, {});
+  start_limited_node(/*blocks_per_s=*/0.001);
+  EXPECT_TRUE(run_until_delivered(node, publish_chain(1, {chain.back().get()})[0], 1s));
+  EXPECT_TRUE(node.warnings.empty());
+}
+
+TEST_P(GrowthLimitTest, PrunedChainMayExceedTheRate) {
+  node.config.retain_height_count = 3;
+  start_limited_node(/*blocks_per_s=*/0.001);
+  for (const BlockPtr& block : make_chain(3 * kBurstCount)) {
+    publish_block(peer, block);
+    ASSERT_TRUE(run_until_delivered(node, block, 1s));
+    set_head(node, block, block);
+  }
+}
+
+TEST_P(GrowthLimitTest, BurstLeavesRoomOnASmallDisk) {
+  node.store.capacity_bytes = 10 * kChargeBytes;
+  node.config.growth_limit.bytes_per_s = 1;
+  start_node(node);
+  ASSERT_TRUE(run_until_ready(node));
+  for (int count = 0; count < 12; ++count) publish_faulty_competitors(10);
+  EXPECT_EQ(node.store.blocks.size(), 90u);
+  EXPECT_TRUE(run_until_delivered(node, publish_chain(1, {})[0]));
+  node.store.capacity_bytes *= 2;
+  EXPECT_TRUE(run_until_complete(2s));
+}
+
+TEST(GrowthLimiter, DefaultsAdmitADayOfNominalBlocksAtOnceAndTheLargestBlockEveryMinute) {
+  ProducerUsage usage;
+  GrowthLimiter limiter({}, [&](const PublicKey&) { return usage; });
+  limiter.finish_catch_up();
+  TimePoint now{1h};
+  const auto count_admitted_blocks = [&](int max_count, std::int64_t bytes, Duration interval) {
+    int count = 0;
+    for (; count < max_count && !limiter.is_limited({}); ++count) {
+      limiter.begin_save(now, {}, {});
+      usage = {usage.block_count + 1, usage.list_bytes + bytes};
+      limiter.update_levels(now += interval, {});
+    }
+    return count;
+  };
+  EXPECT_EQ(count_admitted_blocks(1'440, 32'600'000, 0s), 1'440);
+  EXPECT_EQ(count_admitted_blocks(10'000, kMaxListBytes, 60s), 10'000);
+  EXPECT_LT(count_admitted_blocks(10'000, kMaxListBytes, 1s), 300);
+}
+
+}  // namespace
+}  // namespace blockrelay
