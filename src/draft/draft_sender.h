@@ -31,6 +31,9 @@ class DraftSender : public ActionQueue<StartStream> {
   void stream_block(const BlockPtr& block, const SigningKey& stream_key, TimePoint connect_time);
   /// Cancels a stream_block whose jobs are still running.
   void cancel_block(const BlockId& block_id) { encoded_block_ids_.erase(block_id); }
+  bool is_encoding_block(const BlockId& block_id) const {
+    return encoded_block_ids_.contains(block_id);
+  }
 
   /// Sends the parts that are due.
   void handle_timeout(TimePoint now);

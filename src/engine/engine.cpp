@@ -128,9 +128,8 @@ void NodeEngine::run_update(TimePoint now) {
   while (const auto request = peer_manager_->poll_disconnect()) close_link(now, *request);
   update_time_ = kNoDeadline;
   finish_undelivered_publishes(now);
-  tracker_.update_verified_blocks(
-      now, std::bind_front(&BlockCache::find_block, &cache_),
-      [this](const BlockId& block_id) { return propagation_->has_stream(block_id); });
+  tracker_.update_verified_blocks(now, std::bind_front(&BlockCache::find_block, &cache_),
+                                  std::bind_front(&NodeEngine::has_stream, this));
   tracker_.start_downloads(now, gap_finder_.list_gaps());
   run_actions(now);
 

@@ -64,6 +64,14 @@ void NodeEngine::execute_action(TimePoint now, const FalseDelta& action) {
                                               *action.delta.block_id, action.reason);
 }
 
+bool NodeEngine::has_stream(const BlockId& block_id) const {
+  const auto is_delta = [&](const DraftTransfer& transfer) {
+    return transfer.object.block_id == block_id;
+  };
+  return propagation_->has_stream(block_id) || draft_sender_.is_encoding_block(block_id) ||
+         !draft_table_.find_transfers(is_delta).empty();
+}
+
 void NodeEngine::release_drafted_block(const BlockId& block_id) {
   draft_sender_.cancel_block(block_id);
   draft_table_.release_block(block_id);

@@ -150,6 +150,8 @@ class NodeEngine final : public Engine, TransportListener {
   /// Stops the deltas of a block that must no longer spread, whether sent or received. Peers need
   /// a delta for some seconds after this node has saved its block.
   void release_drafted_block(const BlockId& block_id);
+  /// Includes the streams of the block's deltas.
+  bool has_stream(const BlockId& block_id) const;
   void admit_draft_object(TimePoint now, const Propagation::AdmitHeader& request);
   /// Takes a block that was verified outside its assembly, if it has one.
   void submit_block(TimePoint now, const ComposedBlock& submission, const IndexLookups& lookups);
