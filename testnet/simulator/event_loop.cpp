@@ -30,6 +30,11 @@ void EventLoop::run_until_stopped() {
   }
 }
 
+void EventLoop::run_nodes(Duration duration) {
+  for (const TimePoint end_time = time_ + duration; time_ < end_time; run_window()) tasks_.clear();
+  tasks_.clear();
+}
+
 void EventLoop::run_window() {
   TimePoint end_time = tasks_.empty() ? kNoDeadline : tasks_.begin()->first;
   const TimePoint start_time = std::max(time_, std::ranges::min(wake_times_));

@@ -30,6 +30,8 @@ class EventLoop {
 
   /// Throws std::runtime_error if no event remains.
   void run_until_stopped();
+  /// Discards every task, for use after the driver has ended. At least one node must be running.
+  void run_nodes(Duration duration);
   void request_stop() { is_stop_requested_ = true; }
 
  private:

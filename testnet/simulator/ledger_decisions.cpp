@@ -30,42 +30,14 @@ class DecisionSimulator {
   }
 
  private:
-  using SendRequest = std::function<void(Cluster::Callback<Reply>)>;
-
   NodeIndex draw_node() { return random_.draw_index(nodes_.size()); }
-
-  /// Repeats the request if a power loss interrupts it. apply_to_record runs after the reply.
-  void send_decision(
-      NodeIndex node, const SendRequest& send_request, unsigned expected_status,
-      const Cluster::Task& apply_to_record = [] {}) {
-    nodes_[node].has_pending_decision = expected_status == kStatusOk;
-    std::optional<Reply> result;
-    while (!result || result->status == 0) {
-      result.reset();
-      send_request([&](const Reply& reply) { result = reply; });
-      if (random_.draw_boolean(0.08)) {
-        ledger_.advance_random_time(3ms);
-        ledger_.restart_node(node);
-      }
-      ledger_.wait_until("the reply to a decision", [&] { return result.has_value(); });
-    }
-    SimulatedLedger::require_condition(
-        result->status == expected_status, node,
-        fmt::format("answered a decision with status={} ({}); expected {}", result->status,
-                    result->error, expected_status));
-    nodes_[node].has_pending_decision = false;
-    apply_to_record();
-    // In the history, a request at the time of this reply would count as concurrent with it.
-    ledger_.cluster.advance_time(10us);
-    if (random_.draw_boolean(0.04)) ledger_.restart_node(node);
-  }
 
   void set_head(NodeIndex node, const BlockReference& head,
                 std::optional<std::uint64_t> finalized_height = {},
                 unsigned expected_status = kStatusOk) {
     std::optional<BlockId> finalized_id;
     if (finalized_height) finalized_id = ledger_.chain.at(*finalized_height);
-    send_decision(
+    ledger_.send_decision(
         node,
         std::bind_front(&RecordingClient::set_head, &client_, node, head.block_id, finalized_id),
         expected_status, [&] {
@@ -73,20 +45,6 @@ class DecisionSimulator {
           nodes_[node].confirmed_head = head;
           if (finalized_id) nodes_[node].confirmed_finalized = {*finalized_height, *finalized_id};
         });
-  }
-
-  void set_rejected(NodeIndex node, const BlockId& block_id, bool is_rejected,
-                    unsigned expected_status = kStatusOk) {
-    send_decision(
-        node,
-        std::bind_front(&RecordingClient::set_rejected, &client_, node, block_id, is_rejected),
-        expected_status);
-  }
-
-  void prune_blocks(NodeIndex node, std::uint64_t below_height, unsigned expected_status) {
-    send_decision(node,
-                  std::bind_front(&RecordingClient::prune_blocks, &client_, node, below_height),
-                  expected_status);
   }
 
   void check_tip(NodeIndex node) {
@@ -102,22 +60,6 @@ class DecisionSimulator {
         fmt::format("does not report the block at height={} as deleted", block.header.height));
   }
 
-  void wait_for_delivery(const Block& block) {
-    for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-      ledger_.wait_until(fmt::format("node {} to deliver height={}", node, block.header.height),
-                         [&] { return nodes_[node].delivered_ids.contains(block.block_id); });
-    }
-  }
-
-  /// A block that a node fetches again has no second event.
-  void wait_for_restoration(NodeIndex node, const Block& block) {
-    ledger_.wait_until(fmt::format("node {} to restore height={}", node, block.header.height), [&] {
-      if (ledger_.read_block(node, block) == kStatusOk) return true;
-      ledger_.cluster.advance_time(200ms);
-      return false;
-    });
-  }
-
   std::vector<BlockPtr> publish_branch(std::size_t block_count) {
     std::vector<BlockPtr> branch;
     for (BlockReference parent = ledger_.get_tip(); branch.size() < block_count;
@@ -129,7 +71,7 @@ class DecisionSimulator {
   }
 
   void accept_block(const Block& block) {
-    wait_for_delivery(block);
+    ledger_.wait_for_delivery(block);
     ledger_.chain.push_back(block.block_id);
   }
 
@@ -138,12 +80,12 @@ class DecisionSimulator {
     const std::uint64_t height = block->header.height;
     accept_block(*block);
     const NodeIndex node = draw_node();
-    prune_blocks(node, height + 1, kStatusOk);
+    ledger_.prune_blocks(node, height + 1, kStatusOk);
     check_deletion(node, *block);
     check_pruned_event(node, height + 1);
-    send_decision(node, std::bind_front(&RecordingClient::undo_prune, &client_, node, height),
-                  kStatusOk);
-    wait_for_restoration(node, *block);
+    ledger_.send_decision(
+        node, std::bind_front(&RecordingClient::undo_prune, &client_, node, height), kStatusOk);
+    ledger_.wait_for_read_status(node, *block, kStatusOk);
   }
 
   /// Resumes after the node's first event, whose successor has been pruned.
@@ -174,7 +116,7 @@ class DecisionSimulator {
   void reorganise_chain() {
     const BlockPtr abandoned_block = publish_branch(2).back();
     const BlockPtr block = publish_branch(1).back();
-    wait_for_delivery(*abandoned_block);
+    ledger_.wait_for_delivery(*abandoned_block);
     accept_block(*block);
     for (NodeIndex node = 0; node < nodes_.size(); ++node) {
       if (random_.draw_boolean(0.3)) set_head(node, get_block_reference(*abandoned_block));
@@ -185,9 +127,9 @@ class DecisionSimulator {
   /// The descendants of the rejected block may still be spreading.
   std::vector<BlockPtr> reject_branch() {
     std::vector<BlockPtr> branch = publish_branch(1 + random_.draw_index(3));
-    wait_for_delivery(*branch.front());
+    ledger_.wait_for_delivery(*branch.front());
     for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-      set_rejected(node, branch.front()->block_id, /*is_rejected=*/true);
+      ledger_.set_rejected(node, branch.front()->block_id, /*is_rejected=*/true);
       check_tip(node);
       for (const BlockPtr& block : branch) {
         if (nodes_[node].delivered_ids.contains(block->block_id)) check_deletion(node, *block);
@@ -199,10 +141,11 @@ class DecisionSimulator {
   /// No node has the bytes any more, so the ledger imports each block on one node.
   void restore_branch(const std::vector<BlockPtr>& branch) {
     for (NodeIndex node = 0; node < nodes_.size(); ++node)
-      set_rejected(node, branch.front()->block_id, /*is_rejected=*/false);
+      ledger_.set_rejected(node, branch.front()->block_id, /*is_rejected=*/false);
     for (const BlockPtr& block : branch) {
       ledger_.publish_block(block);
-      for (NodeIndex node = 0; node < nodes_.size(); ++node) wait_for_restoration(node, *block);
+      for (NodeIndex node = 0; node < nodes_.size(); ++node)
+        ledger_.wait_for_read_status(node, *block, kStatusOk);
       accept_block(*block);
     }
   }
@@ -215,8 +158,8 @@ class DecisionSimulator {
                  record.confirmed_finalized ? record.confirmed_finalized->height : first_height_);
     set_head(node, tip, height);
     set_head(node, tip, height - 1, kStatusConflict);
-    prune_blocks(node, height + 1, kStatusConflict);
-    set_rejected(node, ledger_.chain[height], /*is_rejected=*/true, kStatusConflict);
+    ledger_.prune_blocks(node, height + 1, kStatusConflict);
+    ledger_.set_rejected(node, ledger_.chain[height], /*is_rejected=*/true, kStatusConflict);
     if (!record.options.retain_height_count) return;
     const std::uint64_t prune_height = height - *record.options.retain_height_count;
     ledger_.wait_until("retention to prune",

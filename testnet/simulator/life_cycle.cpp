@@ -1,7 +1,5 @@
 #include "testnet/simulator/life_cycle.h"
 
-#include <filesystem>
-
 #include "testnet/simulator/ledger_decisions.h"
 
 namespace blockrelay::testnet {
@@ -114,14 +112,10 @@ void simulate_life_cycle(Scenario scenario, const SimulationOptions& options,
   for (PlannedBlock& block : plan.blocks) {
     block.producer = kRejoiningNode + 1 + random.draw_index(plan.get_node_count() - 1);
   }
-  if (!output_directory.empty()) std::filesystem::create_directories(output_directory + "/blocks");
   SimulatedLedger ledger(plan, options, output_directory);
   ChainBuilder(ledger).build_chain();
   simulate_decisions(ledger);
-  for (NodeIndex node = 0; node < ledger.nodes.size(); ++node) ledger.restart_node(node);
-  ledger.client.get_history().write_observation_end(/*has_timed_out=*/false);
-  for (NodeIndex node = 0; node < ledger.nodes.size(); ++node) ledger.read_blocks(node, "final");
-  ledger.client.get_history().write_end();
+  ledger.finish_run();
 }
 
 }  // namespace blockrelay::testnet

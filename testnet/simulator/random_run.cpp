@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "testnet/simulator/life_cycle.h"
+#include "testnet/simulator/long_faults.h"
 
 namespace blockrelay::testnet {
 
@@ -17,9 +18,12 @@ std::vector<std::string> run_random_seed(std::uint64_t seed, RunOptions options)
   try {
     const Scenario scenario = generate_random_scenario(seed);
     const RunResult result = simulate_scenario(scenario, options, simulation);
+    const std::string& directory = options.output_directory;
     if (result.violations.empty() && seed % 2 == 0) {
-      const std::string& directory = options.output_directory;
       simulate_life_cycle(scenario, simulation, directory.empty() ? "" : directory + "/life-cycle");
+    } else if (result.violations.empty()) {
+      simulate_long_faults(scenario, simulation,
+                           directory.empty() ? "" : directory + "/long-faults");
     }
     std::vector<std::string> failures;
     for (const Violation& violation : result.violations) {

@@ -1,9 +1,21 @@
 #include "testnet/simulator/recording_client.h"
 
+#include <filesystem>
+
 #include "base/whole_file.h"
 #include "block/merkle.h"
 
 namespace blockrelay::testnet {
+namespace {
+
+/// Returns the path of the history.
+std::string create_history_directory(const std::string& output_directory) {
+  if (output_directory.empty()) return {};
+  std::filesystem::create_directories(output_directory + "/blocks");
+  return output_directory + "/history.jsonl";
+}
+
+}  // namespace
 
 RecordingClient::RecordingClient(const Plan& plan, SimulatedCluster& cluster,
                                  const std::string& output_directory)
@@ -11,7 +23,7 @@ RecordingClient::RecordingClient(const Plan& plan, SimulatedCluster& cluster,
       cluster_(cluster),
       output_directory_(output_directory),
       record_(plan),
-      history_(output_directory.empty() ? "" : output_directory + "/history.jsonl", plan, record_,
+      history_(create_history_directory(output_directory), plan, record_,
                [&cluster] { return cluster.get_time(); }) {
   record_.start_time = cluster.get_time();
 }
@@ -23,6 +35,17 @@ void RecordingClient::stop_node(NodeIndex node, FaultKind kind) {
   cluster_.kill_node(node);
   history_.write_node_stop(node);
   if (kind == FaultKind::kWipe) cluster_.wipe_node(node);
+}
+
+Cluster::Task RecordingClient::start_partition(std::vector<NodeIndex> nodes) {
+  std::ranges::sort(nodes);
+  const std::size_t index = faults_.size();
+  faults_.push_back({.kind = FaultKind::kPartition, .nodes = nodes});
+  history_.write_fault(cluster_.get_time(), "fault_start", index, faults_[index]);
+  return [this, index, partition_id = cluster_.get_network().add_partition(nodes)] {
+    cluster_.get_network().remove_partition(partition_id);
+    history_.write_fault(cluster_.get_time(), "fault_end", index, faults_[index]);
+  };
 }
 
 void RecordingClient::start_node(NodeIndex node, const NodeStartOptions& options,

@@ -28,6 +28,8 @@ class RecordingClient {
 
   /// Starts a fault of kind kKill or kWipe, which the next start_node ends.
   void stop_node(NodeIndex node, FaultKind kind);
+  /// Returns the function that heals the partition.
+  [[nodiscard]] Cluster::Task start_partition(std::vector<NodeIndex> nodes);
   /// options must be those of the node's configuration.
   void start_node(NodeIndex node, const NodeStartOptions& options, Cluster::Task handle_start);
   void subscribe_to_events(NodeIndex node, const EventSubscription& subscription);

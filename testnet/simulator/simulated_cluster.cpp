@@ -29,6 +29,26 @@ SimulatedCluster::SimulatedCluster(const Plan& plan, const Workload& workload,
   }
 }
 
+void SimulatedCluster::audit_resources(const Task& advance_clock) {
+  // Exceeds the lifetime of a draft and the longest stall timeout.
+  const TimePoint deadline = get_time() + 10min;
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    while (nodes_[node]) {
+      const EngineResources resources = nodes_[node]->get_process().get_engine().count_resources();
+      const std::size_t cached_count = resources.cached_block_count;
+      if (resources == EngineResources{cached_count, cached_count}) break;
+      if (get_time() >= deadline) {
+        throw std::runtime_error(
+            fmt::format("node {} keeps record_count={} for cached_block_count={}, stream_count={}, "
+                        "early_write_count={} and draft_bytes={}",
+                        node, resources.record_count, cached_count, resources.stream_count,
+                        resources.early_write_count, resources.draft_bytes));
+      }
+      advance_clock();
+    }
+  }
+}
+
 void SimulatedCluster::audit_durability() {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     if (!nodes_[node]) continue;

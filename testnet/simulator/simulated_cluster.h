@@ -11,6 +11,11 @@ class SimulatedCluster final : public Cluster {
   SimulatedCluster(const Plan& plan, const Workload& workload, const RunOptions& run_options,
                    const SimulationOptions& options);
 
+  /// Repeats advance_clock until each node has released everything but its cached blocks. Throws
+  /// std::runtime_error after a timeout.
+  void audit_resources(const Task& advance_clock);
+  /// As in EventLoop.
+  void run_nodes(Duration duration) { event_loop_.run_nodes(duration); }
   /// Cuts the power of every running node, and throws std::runtime_error unless its disk still has
   /// every event and block.
   void audit_durability();

@@ -16,17 +16,21 @@ SigningKey make_ledger_key(std::uint64_t height) {
   return make_simulated_key(kMaxNodeCount + (height >= kRotationHeight));
 }
 
+SigningKey make_faulty_key() { return make_simulated_key(kMaxNodeCount + 2); }
+
 std::vector<Producer> list_ledger_producers(bool is_rotated) {
   if (!is_rotated) return {{make_ledger_key(1).get_public_key()}};
   return {
       {.key = make_ledger_key(1).get_public_key(), .last_height = kRotationHeight - 1},
-      {.key = make_ledger_key(kRotationHeight).get_public_key(), .first_height = kRotationHeight}};
+      {.key = make_ledger_key(kRotationHeight).get_public_key(), .first_height = kRotationHeight},
+      {.key = make_faulty_key().get_public_key()}};
 }
 
 }  // namespace
 
 SimulatedLedger::SimulatedLedger(const Plan& plan, const SimulationOptions& options,
-                                 const std::string& output_directory)
+                                 const std::string& output_directory,
+                                 const std::vector<GrowthLimit>& growth_limits)
     : plan_(plan),
       workload_(plan),
       random(derive_seed(plan.scenario.seed, "life cycle")),
@@ -34,7 +38,8 @@ SimulatedLedger::SimulatedLedger(const Plan& plan, const SimulationOptions& opti
       cluster(plan, workload_, {}, options),
       client(plan, cluster, output_directory) {
   BLOCKRELAY_CHECK(options.fidelity == Fidelity::kReal);
-  cluster.set_config_override([this](NodeIndex node, EngineConfig& config) {
+  cluster.set_config_override([this, growth_limits](NodeIndex node, EngineConfig& config) {
+    if (!growth_limits.empty()) config.growth_limit = growth_limits[node];
     config.producers = list_ledger_producers(/*is_rotated=*/false);
     config.producer_key.reset();
     config.stream_key = make_simulated_key(node);
@@ -46,19 +51,48 @@ SimulatedLedger::SimulatedLedger(const Plan& plan, const SimulationOptions& opti
   for (NodeIndex node = 0; node < nodes.size(); ++node) start_node(node);
 }
 
+void SimulatedLedger::finish_run() {
+  cluster.audit_resources([this] { cluster.advance_time(1s); });
+  for (NodeIndex node = 0; node < nodes.size(); ++node) restart_node(node);
+  client.get_history().write_observation_end(/*has_timed_out=*/false);
+  for (NodeIndex node = 0; node < nodes.size(); ++node) read_blocks(node, "final");
+  client.get_history().write_end();
+}
+
 void SimulatedLedger::advance_random_time(Duration max_duration) {
   cluster.advance_time(from_seconds(random.draw_uniform(0, to_seconds(max_duration))));
 }
 
 void SimulatedLedger::wait_until(std::string_view description,
-                                 const std::function<bool()>& condition) {
-  for (const TimePoint deadline = cluster.get_time() + kLifeCycleTimeout; !condition();) {
+                                 const std::function<bool()>& condition, Duration extra_timeout) {
+  for (const TimePoint deadline = cluster.get_time() + kLifeCycleTimeout + extra_timeout;
+       !condition();) {
     if (cluster.get_time() >= deadline) {
       throw std::runtime_error(fmt::format("life cycle: timeout at height={} waiting for {}",
                                            chain.size() - 1, description));
     }
     cluster.advance_time(5ms);
   }
+}
+
+void SimulatedLedger::wait_for_delivery(const Block& block, Duration extra_timeout) {
+  for (NodeIndex node = 0; node < nodes.size(); ++node) {
+    wait_until(
+        fmt::format("node {} to deliver height={}", node, block.header.height),
+        [&] { return nodes[node].delivered_ids.contains(block.block_id); }, extra_timeout);
+  }
+}
+
+void SimulatedLedger::wait_for_read_status(NodeIndex node, const Block& block,
+                                           unsigned expected_status, Duration extra_timeout) {
+  const auto has_status = [&] {
+    if (read_block(node, block) == expected_status) return true;
+    cluster.advance_time(200ms);
+    return false;
+  };
+  wait_until(fmt::format("node {} to answer status={} at height={}", node, expected_status,
+                         block.header.height),
+             has_status, extra_timeout);
 }
 
 void SimulatedLedger::require_condition(bool condition, NodeIndex node, std::string_view problem) {
@@ -143,6 +177,43 @@ void SimulatedLedger::rotate_producers(NodeIndex node) {
   client.set_producers(node, list_ledger_producers(/*is_rotated=*/true), handle_reply);
 }
 
+void SimulatedLedger::send_decision(NodeIndex node, const SendRequest& send_request,
+                                    unsigned expected_status,
+                                    const Cluster::Task& apply_to_record) {
+  nodes[node].has_pending_decision = expected_status == kStatusOk;
+  std::optional<Reply> result;
+  while (!result || result->status == 0) {
+    result.reset();
+    send_request([&](const Reply& reply) { result = reply; });
+    if (random.draw_boolean(0.08)) {
+      advance_random_time(3ms);
+      restart_node(node);
+    }
+    wait_until("the reply to a decision", [&] { return result.has_value(); });
+  }
+  require_condition(result->status == expected_status, node,
+                    fmt::format("answered a decision with status={} ({}); expected {}",
+                                result->status, result->error, expected_status));
+  nodes[node].has_pending_decision = false;
+  apply_to_record();
+  // In the history, a request at the time of this reply would count as concurrent with it.
+  cluster.advance_time(10us);
+  if (random.draw_boolean(0.04)) restart_node(node);
+}
+
+void SimulatedLedger::set_rejected(NodeIndex node, const BlockId& block_id, bool is_rejected,
+                                   unsigned expected_status) {
+  send_decision(
+      node, std::bind_front(&RecordingClient::set_rejected, &client, node, block_id, is_rejected),
+      expected_status);
+}
+
+void SimulatedLedger::prune_blocks(NodeIndex node, std::uint64_t below_height,
+                                   unsigned expected_status) {
+  send_decision(node, std::bind_front(&RecordingClient::prune_blocks, &client, node, below_height),
+                expected_status);
+}
+
 unsigned SimulatedLedger::read_block(NodeIndex node, const Block& block) {
   const BlockOrdinal ordinal =
       std::ranges::find(published_ids_, block.block_id) - published_ids_.begin();
@@ -174,13 +245,14 @@ void SimulatedLedger::check_event(NodeIndex node, TimePoint, const NodeEvent& ev
                     fmt::format("reported {} at height={}", event.type, event.height));
 }
 
-BlockPtr SimulatedLedger::create_block(const BlockReference& parent, NodeIndex stream_node) {
+BlockPtr SimulatedLedger::create_block(const BlockReference& parent, NodeIndex stream_node,
+                                       bool is_faulty) {
   const std::vector added_blocks{workload_.get_block(published_ids_.size())};
   const PoolUpdate update{.removed_blocks = std::exchange(pooled_blocks_, added_blocks),
                           .added_blocks = added_blocks};
   for (NodeIndex node = 0; node < nodes.size(); ++node) cluster.update_pool(node, update, {});
 
-  const SigningKey key = make_ledger_key(parent.height + 1);
+  const SigningKey key = is_faulty ? make_faulty_key() : make_ledger_key(parent.height + 1);
   Header header{.chain_id = chain.front(),
                 .height = parent.height + 1,
                 .parent_id = parent.block_id,

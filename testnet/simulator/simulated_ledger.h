@@ -31,12 +31,23 @@ struct LedgerNodeRecord {
 /// check or a timeout passes.
 class SimulatedLedger {
  public:
+  using SendRequest = std::function<void(Cluster::Callback<Reply>)>;
+
   /// Starts the nodes. plan must outlive this object; its blocks are published in order.
+  /// growth_limits is empty, or has a limit for each node.
   SimulatedLedger(const Plan& plan, const SimulationOptions& options,
-                  const std::string& output_directory);
+                  const std::string& output_directory,
+                  const std::vector<GrowthLimit>& growth_limits = {});
+  /// Audits the nodes' memory, cuts their power, and ends the history with a read of every block.
+  void finish_run();
 
   static void require_condition(bool condition, NodeIndex node, std::string_view problem);
-  void wait_until(std::string_view description, const std::function<bool()>& condition);
+  void wait_until(std::string_view description, const std::function<bool()>& condition,
+                  Duration extra_timeout = {});
+  void wait_for_delivery(const Block& block, Duration extra_timeout = {});
+  /// For a change that causes no event.
+  void wait_for_read_status(NodeIndex node, const Block& block, unsigned expected_status,
+                            Duration extra_timeout = {});
   void advance_random_time(Duration max_duration);
 
   void start_node(NodeIndex node);
@@ -51,10 +62,20 @@ class SimulatedLedger {
   /// Does not wait for the reply.
   void rotate_producers(NodeIndex node);
 
+  /// Repeats the request if a power loss interrupts it. apply_to_record runs after the reply.
+  void send_decision(
+      NodeIndex node, const SendRequest& send_request, unsigned expected_status,
+      const Cluster::Task& apply_to_record = [] {});
+  void set_rejected(NodeIndex node, const BlockId& block_id, bool is_rejected,
+                    unsigned expected_status = kStatusOk);
+  void prune_blocks(NodeIndex node, std::uint64_t below_height, unsigned expected_status);
+
   /// Returns the node of the next publish_block call.
   NodeIndex get_next_producer() const { return plan_.blocks.at(published_ids_.size()).producer; }
   /// Fills the pools for the plan's next block, and signs it with the stream key of stream_node.
-  BlockPtr create_block(const BlockReference& parent, NodeIndex stream_node);
+  /// is_faulty selects another producer, which is valid at every height.
+  BlockPtr create_block(const BlockReference& parent, NodeIndex stream_node,
+                        bool is_faulty = false);
   /// Waits until the next producer has delivered the parent, and until it has saved block.
   void publish_block(const BlockPtr& block);
   BlockReference get_tip() const { return {chain.size() - 1, chain.back()}; }

@@ -36,7 +36,10 @@ RunResult simulate_scenario(const Scenario& scenario, RunOptions run_options,
 
   SimulatedCluster cluster(plan, workload, run_options, options);
   RunResult result = run_scenario(plan, workload, cluster, run_options);
-  if (options.audits_nodes) cluster.audit_durability();
+  if (options.audits_nodes) {
+    cluster.audit_resources([&] { cluster.run_nodes(1s); });
+    cluster.audit_durability();
+  }
   return result;
 }
 

@@ -16,7 +16,8 @@ struct SimulationOptions {
   /// Upper limit of a random extra delay of each job.
   Duration max_job_delay{};
   /// Checks the engines' invariants throughout, reads each block from the store when it is
-  /// reported as held, and repeats those reads after a final power loss on every node.
+  /// reported as held, requires the release of their memory, and repeats those reads after a final
+  /// power loss on every node.
   bool audits_nodes = false;
   /// Replaces the default of EngineConfig::working_set_size.
   std::optional<std::size_t> working_set_size;

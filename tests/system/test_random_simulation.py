@@ -9,8 +9,8 @@ from history_checker.command_line import main
 from history_checker.records import RECORD_TYPES
 from node_process import BIN_DIRECTORY, REPOSITORY
 
-# Even seeds include a life cycle.
-SEEDS = (2, 4, 6)
+# Even seeds include a life cycle, and odd ones long faults.
+SEEDS = (1, 2, 4, 6)
 DRAFT_RECORD_TYPES = {"draft_create", "draft_append", "draft_delete"}
 # Status 3 only means that a random network was too slow for promise 5.
 SAFE_EXIT_STATUSES = (0, 3)
@@ -31,9 +31,9 @@ def read_records(directory):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("subdirectory", [".", "life-cycle"])
-def test_history_has_no_violation(output_directory, seed, subdirectory):
-    assert main([str(output_directory / f"seed-{seed}" / subdirectory)]) in SAFE_EXIT_STATUSES
+def test_history_has_no_violation(output_directory, seed):
+    for subdirectory in ".", "long-faults" if seed % 2 else "life-cycle":
+        assert main([str(output_directory / f"seed-{seed}" / subdirectory)]) in SAFE_EXIT_STATUSES
 
 
 def test_drafts_are_recorded_and_checked(tmp_path):
