@@ -8,6 +8,8 @@ producers, nor need a ledger that names its head.
 
 ## The limit
 
+This limit stalled honest chains, and [a rate](disk-rate.md) replaced it.
+
 Each rejected rule fails on the case beside it. These were found by reasoning, and each case is now a
 test of the chosen rule.
 

@@ -31,23 +31,30 @@ void BlockTracker::start_downloads(TimePoint now, const std::map<PublicKey, Bloc
   }
   // Stalled blocks follow all others and take turns, so they cannot occupy the window for ever.
   std::ranges::stable_sort(candidates, std::less(), &Record::stall_time);
-  for (Record* record : candidates) {
-    const Header& header = record->get_header();
-    const bool fits_window = window.has_capacity(header, record->holders);
-    if (!has_save_capacity(header) || (!fits_window && !is_branch_start(header))) continue;
-    const auto can_pay = [&](const PublicKey& key) {
-      return fits_window ? download_budget_.has_capacity(key, header)
-                         : download_budget_.get_usage(key).block_count == 0;
-    };
-    if (!exceeds_growth_limit(record->summary.header) && can_pay(header.producer_key)) {
-      start_assembly(now, *record, HeaderSource::kHeldLog, header.producer_key);
-    } else if (record->sponsor && can_pay(*record->sponsor)) {
-      start_assembly(now, *record, HeaderSource::kHeldLog, *record->sponsor);
-    } else {
-      continue;
+  for (const bool is_first_pass : {true, false}) {
+    for (Record* record : candidates) {
+      const Header& header = record->get_header();
+      if (record->state != State::kMissing || (is_first_pass && !is_branch_start(header))) continue;
+      const bool raises_tip = is_first_pass && header.height == index_.get_tip().height + 1;
+      if (!raises_tip && !window.has_capacity(header, record->holders)) continue;
+      const std::optional<PublicKey> payer = find_payer(*record, /*must_be_idle=*/is_first_pass);
+      if (!payer || !has_save_capacity(header)) continue;
+      start_assembly(now, *record, HeaderSource::kHeldLog, *payer);
+      window.add_download(header, record->holders, /*idle_duration=*/{}, /*has_data=*/false);
     }
-    window.add_download(header, record->holders, /*idle_duration=*/{}, /*has_data=*/false);
   }
+}
+
+std::optional<PublicKey> BlockTracker::find_payer(const Record& record, bool must_be_idle) const {
+  const auto has_capacity = [&](const PublicKey& key) {
+    return must_be_idle ? download_budget_.get_usage(key).block_count == 0
+                        : download_budget_.has_capacity(key, record.get_header());
+  };
+  const PublicKey& producer_key = record.get_header().producer_key;
+  if (!exceeds_growth_limit(record.summary.header) && has_capacity(producer_key)) {
+    return producer_key;
+  }
+  return record.sponsor && has_capacity(*record.sponsor) ? record.sponsor : std::nullopt;
 }
 
 void BlockTracker::assign_sponsors(const std::map<PublicKey, BlockId>& gaps) {

@@ -76,8 +76,8 @@ struct ResolveBlock {
 /// - A download that its producer's limits refuse is charged to a sponsor, which is the producer of
 ///   any descendant. Rationale: a producer could otherwise stop the chain by using up its limits
 ///   after a block on which others have built, and an exemption would let two producers evade them.
-/// - A producer without a download may start one outside the window, at the start of a branch.
-///   Rationale: slow downloads of other producers must not keep its block from being delivered.
+/// - The start of a branch goes first if its producer has no download, and needs no room in the
+///   window if it raises the tip. Rationale: another producer can sign any number of lower blocks.
 /// - A header that a fetching peer relays gets one attempt. Rationale: nodes would otherwise
 ///   restart each other's fetches of a block that cannot be completed.
 ///
@@ -186,6 +186,8 @@ class BlockTracker
 
   void assign_sponsors(const std::map<PublicKey, BlockId>& gaps);
   void update_delay(Record& record);
+  /// Returns the producer or else the sponsor, if its limits admit the download.
+  std::optional<PublicKey> find_payer(const Record& record, bool must_be_idle) const;
   /// Returns true if the block is probably the next one of its branch to be delivered.
   bool is_branch_start(const Header& header) const;
 

@@ -229,6 +229,7 @@ void NodeEngine::execute_action(TimePoint, const SaveBlock& action) {
 void NodeEngine::execute_action(TimePoint now, const CommittedEvents& action) {
   reporter_.report_events(now, action.events);
   update_time_ = now;
+  read_available_bytes();
   if (!action.has_rejected_blocks) return;
   decisions_.request_garbage_collection();
   look_up_rejected_blocks();

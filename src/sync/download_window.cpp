@@ -30,17 +30,20 @@ void DownloadWindow::add_download(const Header& header, std::span<const LinkId> 
     ++block_count_;
     byte_count_ += header.get_list_bytes();
   }
-  if (has_data) return;
-  for (const LinkId link_id : holders) ++unanswered_counts_[get_link_index(link_id)];
+  for (const LinkId link_id : holders) {
+    busy_links_.set(link_id);
+    unanswered_counts_[get_link_index(link_id)] += !has_data;
+  }
 }
 
 bool DownloadWindow::has_capacity(const Header& header, std::span<const LinkId> holders) const {
   const bool has_space = block_count_ < kMinWindowBlockCount ||
                          (block_count_ < kMaxWindowBlockCount &&
                           byte_count_ + header.get_list_bytes() <= max_byte_count_);
-  return has_space && std::ranges::any_of(holders, [&](LinkId link_id) {
-           return unanswered_counts_[get_link_index(link_id)] < kMaxUnansweredCountPerPeer;
-         });
+  return std::ranges::any_of(holders, [&](LinkId link_id) {
+    return (has_space || (busy_links_.any() && !busy_links_[link_id])) &&
+           unanswered_counts_[get_link_index(link_id)] < kMaxUnansweredCountPerPeer;
+  });
 }
 
 }  // namespace blockrelay

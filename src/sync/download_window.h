@@ -8,8 +8,9 @@
 namespace blockrelay {
 
 /// A window of blocks and bytes that includes the blocks being saved. A download that receives
-/// nothing leaves the window, and each peer can cause only a few such downloads. Rationale: a peer
-/// that announces blocks and withholds them must not stop progress.
+/// nothing leaves the window, and each peer can cause only a few such downloads. A peer that holds
+/// none of the downloads gets one beyond the window. Rationale: a peer that announces blocks and
+/// withholds them, or sends them slowly, must not stop progress.
 class DownloadWindow {
  public:
   /// Blocks that the pool mostly supplies put few bytes on the links, so more must be in progress.
@@ -26,6 +27,8 @@ class DownloadWindow {
   std::size_t block_count_;
   std::size_t byte_count_;
   std::size_t max_byte_count_;
+  /// The holders of any download.
+  LinkSet busy_links_;
   /// The downloads without data, by the link index of each holder.
   std::array<std::uint32_t, kMaxLinkCount> unanswered_counts_{};
 };

@@ -78,12 +78,55 @@ TEST_F(TrackerTest, StalledBlockYieldsToAHigherOne) {
   EXPECT_EQ(find_state(higher_block), State::kAssembling);
 }
 
-TEST_F(TrackerTest, FullWindowAdmitsOnlyTheStartOfAnotherProducersBranch) {
+TEST_F(TrackerTest, FullWindowAdmitsOnlyAnotherProducersChildOfTheTip) {
   offer_held_blocks({block, make_block(0)});
   const BlockPtr first_block = make_block(1);
   offer_held_blocks({first_block, make_block(1), make_block(2, first_block)});
   EXPECT_EQ(find_state(first_block), State::kAssembling);
   EXPECT_EQ(assemblies.size(), 3u);
+}
+
+TEST_F(TrackerTest, SlowHolderLeavesADownloadForEachOtherHolder) {
+  offer_held_blocks({block, make_block(0)});
+  const BlockPtr orphan = make_block(1, make_block(1));
+  for (const BlockPtr& held_block : {orphan, make_block(1, orphan)}) {
+    offer_header(held_block, HeaderSource::kHeldLog, /*link_id=*/1);
+  }
+  run_update();
+  EXPECT_EQ(find_state(orphan), State::kAssembling);
+  EXPECT_EQ(assemblies.size(), 3u);
+}
+
+TEST_F(TrackerTest, StartOfABranchPrecedesAnotherProducersLowerBlocks) {
+  index.apply_decision({.tip = {5, {9}}});
+  const BlockPtr side_block = make_block(1, make_block(1));
+  offer_held_blocks({block, make_block(0)});
+  offer_held_blocks({make_block(0), make_block(0), side_block});
+  verify_block(block);
+  finish_save(block);
+  EXPECT_EQ(find_state(side_block), State::kAssembling);
+}
+
+TEST_F(TrackerTest, IdleDownloadsLeaveTheWindowButNotTheBudget) {
+  offer_held_blocks({block, make_block(0), make_block(0)});
+  now += 3s;
+  run_update();
+  EXPECT_EQ(assemblies.size(), 2u);
+}
+
+TEST_F(TrackerTest, RefusedHeaderEndsTheDownloadsOfItsDescendants) {
+  const BlockPtr child = make_block(0, block);
+  const BlockPtr grandchild = offer_held_blocks({make_block(0, child)});
+  tracker.apply_decisions({&block->block_id, 1});
+  offer_held_blocks({child});
+  EXPECT_TRUE(assemblies.empty());
+  EXPECT_EQ(refused_ids, (std::set{child->block_id, grandchild->block_id}));
+}
+
+TEST_F(TrackerTest, RelayedHeaderGetsOneAttempt) {
+  EXPECT_EQ(offer_header(block, HeaderSource::kFetchRelay), Outcome::kTracked);
+  measure_stall_timeout(block);
+  EXPECT_EQ(offer_header(block, HeaderSource::kFetchRelay), Outcome::kRefused);
 }
 
 TEST_F(TrackerTest, WithheldBlocksCannotDelayAnAncestorOfAnotherProducersBlock) {
@@ -143,6 +186,7 @@ TEST_F(TrackerTest, SlowDiskDefersOneProducersSavesButNotAnothers) {
   }
   EXPECT_EQ(find_state(deferred_block), State::kVerified);
   EXPECT_EQ(offer_header(make_block(0), HeaderSource::kFetchRelay), Outcome::kRefused);
+  EXPECT_EQ(find_state(offer_held_blocks({make_block(0)})), State::kMissing);
   finish_save(other_block);
   finish_save(block);
   EXPECT_EQ(find_state(deferred_block), State::kSaving);

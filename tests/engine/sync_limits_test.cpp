@@ -71,6 +71,32 @@ TEST_F(SyncLimitsTest, FalseFieldsOfLogEntriesLeaveTheNodeReady) {
   expect_progress();
 }
 
+TEST_F(SyncLimitsTest, FalseTipsOfMostChosenPeersEndReadinessButNotRelaying) {
+  TestNode& second_faulty_peer = start_withholding_peer({});
+  node.engine->add_peer(get_time(), {second_faulty_peer.get_node_id(), "127.0.0.1", 1});
+  for (const std::uint8_t index : {1, 2}) {
+    advance_time(1s);
+    for (TestNode* peer : {&faulty_peer, &second_faulty_peer}) {
+      const BlockReference tip{1'000u + index, {index}};
+      peer->send_sync_message(
+          0, LogEntriesMessage{.subscription_id = 1, .is_log_end = true, .tip = tip});
+    }
+  }
+  EXPECT_TRUE(run_until([&] { return !get_status(node).is_ready(); }));
+  expect_progress();
+}
+
+TEST_F(SyncLimitsTest, FalseSyncDepthOfTheOnlyPeerDelaysAStartByAtMost80Seconds) {
+  stop_node(node);
+  faulty_peer.script = [&](LinkId link_id, const SyncMessage&) {
+    faulty_peer.send_sync_message(
+        link_id, LogEntriesMessage{.subscription_id = 1, .is_log_end = true, .sync_depth = 0});
+  };
+  TestNode& new_node = start_new_node({&faulty_peer});
+  EXPECT_FALSE(run_until_ready(new_node, 65s));
+  EXPECT_TRUE(run_until_ready(new_node, 16s));
+}
+
 TEST_F(SyncLimitsTest, FalseAbsenceRemovesOnlyItsSenderFromTheHolders) {
   faulty_peer.script = [&](LinkId link_id, const SyncMessage& message) {
     if (const auto* request = std::get_if<GetHeadersMessage>(&message)) {

@@ -23,8 +23,15 @@ class RandomTrackerRun : public TrackerHarness {
     };
     std::vector<BlockPtr> inactive_blocks;
     std::ranges::remove_copy_if(blocks_, std::back_inserter(inactive_blocks), is_active);
-    apply_random_operation(draw_block());
+    const std::set<BlockId> previous_stream_ids = stream_ids;
+    const BlockPtr target = draw_block();
+    apply_random_operation(target);
     execute_actions();
+    for (const BlockPtr& block : blocks_) {
+      const BlockId& block_id = block->block_id;
+      if (block == target || !stored_ids.contains(block_id) || is_deleted(block)) continue;
+      EXPECT_EQ(stream_ids.contains(block_id), previous_stream_ids.contains(block_id));
+    }
     for (const BlockPtr& block : inactive_blocks) {
       if (is_active(block) && !published_ids_.contains(block->block_id)) check_admission(block);
     }
@@ -83,11 +90,14 @@ class RandomTrackerRun : public TrackerHarness {
     return is_rejected(block->block_id) || block->header.height < index.get_prune_height();
   }
 
-  bool is_excluded(const BlockPtr& block) const {
+  bool is_refused(const BlockPtr& block) const {
     return is_deleted(block) || invalid_ids_.contains(block->block_id) ||
-           is_rejected(block->header.parent_id) ||
            block->header.height <= index.get_finalized_height() ||
            block->header.producer_key[0] == kProducerCount;
+  }
+
+  bool is_excluded(const BlockPtr& block) const {
+    return is_refused(block) || is_rejected(block->header.parent_id);
   }
 
   /// The block has just begun to use resources.
@@ -142,6 +152,9 @@ class RandomTrackerRun : public TrackerHarness {
       advance_block(block);
     } else if (choice < 330) {
       run_update();
+      for (const auto& [reference, record] : tracker.get_records()) {
+        EXPECT_TRUE(!is_rejected(record.get_header().parent_id) || is_rejected(reference.block_id));
+      }
     } else if (choice < 350) {
       now += std::array<Duration, 4>{100ms, 300ms, 2s, 10s}[random_() % 4];
     } else if (choice < 360) {
@@ -178,6 +191,8 @@ class RandomTrackerRun : public TrackerHarness {
     EXPECT_EQ(refused_ids.size(), refused_count);
 
     offer_header(block, source, link_id);
+    EXPECT_TRUE(!is_rejected(block->header.parent_id) || is_refused(block) || previous_state ||
+                stored_ids.contains(block->block_id));
     if (previous_state == State::kAssembling || !assemblies.contains(block->block_id)) return;
     announced_ids_.insert(block->block_id);
     EXPECT_TRUE(source != HeaderSource::kFetchRelay || relayed_ids_.insert(block->block_id).second);

@@ -94,3 +94,11 @@ def test_prune_that_followed_an_invalid_branch_can_be_undone(start_node):
     assert reject_block(node, invalid_id).status == 200
     node.wait_for_status(tip_id=chain[-1], ready=True, held_block_count=3)
     assert set_head(node, chain[-1], chain[0]).status == 200
+
+
+def test_retention_without_a_finalized_block_is_reported(start_node):
+    node = start_node(retain_height_count=3)
+    tip_id = node.publish_chain(6)[-1]
+    wait_for_warning(node, "stalled_retention", "finalized_id")
+    assert set_head(node, tip_id, tip_id).status == 200
+    node.wait_for_status(prune_height=3, warnings=[])

@@ -57,8 +57,10 @@ def test_retired_producer_stores_only_its_burst(start_node, producer_key):
 
 def test_healed_partition_delivers_the_longer_branch(start_node):
     node, producer = start_node(max_side_bytes=1_000_000), start_node()
-    node.publish_chain(68)
-    tip_id = producer.publish_chain(70)[-1]
+    node.publish_chain(8)
+    tip_id = CHAIN_ID
+    for _ in range(10):
+        tip_id = publish_megabyte(producer, tip_id)
     node.send_request("POST", "/v1/peers", {"address": producer.address})
     node.wait_for_status(tip_id=tip_id, ready=True, warnings=[])
 
