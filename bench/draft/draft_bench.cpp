@@ -25,7 +25,8 @@ struct DraftWorkload {
   }
 
   BodyPtr encode_block() const {
-    return std::make_shared<BlockBody>(encode_delta(block, {}, draft).value());
+    return std::make_shared<BlockBody>(
+        encode_delta(block, {{DraftId{}, draft.get_transaction_count()}}, draft).value());
   }
 
   TransactionSequence draft;

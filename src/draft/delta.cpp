@@ -8,6 +8,7 @@
 #include "block/body_builder.h"
 #include "block/transaction_list.h"
 #include "compact/short_id.h"
+#include "draft/part_selection.h"
 
 namespace blockrelay {
 namespace {
@@ -26,15 +27,19 @@ constexpr std::uint32_t kNotInDraft = UINT32_MAX;
 /// match, at most once in 200,000 blocks of the largest size, only makes the receivers fetch.
 class SequenceIndex {
  public:
-  /// The authors of the transactions must not know salt.
-  SequenceIndex(const TransactionSequence& sequence, const Hash& salt)
+  /// The authors of the transactions must not know salt. Of equal transactions, one that is not in
+  /// transit is found.
+  SequenceIndex(const TransactionSequence& sequence, const PartTraffic& traffic, const Hash& salt)
       : slots_(std::bit_ceil(2 * sequence.get_transaction_count() + 2)),
         slot_shift_(std::countl_zero(slots_.size() - 1)),
         multipliers_(std::bit_cast<IdWords>(salt)) {
     std::uint64_t count = 0;
     for (const BodyPtr& body : sequence.get_bodies()) {
-      visit_slots(body->transaction_ids,
-                  [&](std::uint64_t& slot, std::uint64_t tag) { slot = tag | ++count; });
+      const bool has_arrived = !traffic.pending_bytes.contains(body.get());
+      visit_slots(body->transaction_ids, [&](std::uint64_t& slot, std::uint64_t tag) {
+        ++count;
+        if (has_arrived || slot == 0) slot = tag | count;
+      });
     }
   }
 
@@ -83,6 +88,68 @@ class SequenceIndex {
   int slot_shift_;
   IdWords multipliers_;
 };
+
+/// draft_indexes has the index in drafts, or kNotInDraft, of each transaction of a block. It is
+/// absent if the block has all of drafts.
+std::vector<PartUse> list_part_uses(std::span<const DraftPrefix> prefixes,
+                                    const TransactionSequence& drafts, const PartTraffic& traffic,
+                                    std::optional<std::span<const std::uint32_t>> draft_indexes) {
+  Bytes is_used;
+  if (draft_indexes) {
+    is_used.resize(drafts.get_transaction_count());
+    for (const std::uint32_t index : *draft_indexes) {
+      if (index != kNotInDraft) is_used[index] = 1;
+    }
+  }
+  std::vector<PartUse> parts;
+  for (std::size_t prefix_index = 0, first_index = 0; prefix_index < prefixes.size();
+       ++prefix_index) {
+    for (const std::size_t end = first_index + prefixes[prefix_index].transaction_count;
+         first_index < end;) {
+      const BlockBody& body = *drafts.get_bodies().at(parts.size());
+      PartUse& part =
+          parts.emplace_back(PartUse{prefix_index, body.get_list().size(), body.get_list().size()});
+      if (traffic.pending_bytes.contains(&body))
+        part.pending_bytes = traffic.pending_bytes.at(&body);
+      for (std::size_t index = 0; draft_indexes && index < body.get_transaction_count(); ++index) {
+        if (is_used[first_index + index] == 0)
+          part.used_bytes -= body.offsets[index + 1] - body.offsets[index];
+      }
+      first_index += body.get_transaction_count();
+    }
+  }
+  return parts;
+}
+
+/// Returns prefixes with only the selected parts, so some may be empty.
+std::vector<DraftPrefix> shorten_prefixes(std::vector<DraftPrefix> prefixes,
+                                          const TransactionSequence& drafts,
+                                          const PartTraffic& traffic,
+                                          std::span<const PartUse> parts) {
+  const std::size_t pending_count =
+      parts.size() - std::ranges::count(parts, 0U, &PartUse::pending_bytes);
+  const std::vector<bool> is_selected = select_parts(
+      parts, traffic.other_producer_count + traffic.pending_bytes.size() - pending_count);
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    if (is_selected[index]) continue;
+    prefixes[parts[index].prefix_index].transaction_count -=
+        drafts.get_bodies()[index]->get_transaction_count();
+  }
+  return prefixes;
+}
+
+/// Converts an index in the concatenation of prefixes to one in that of shortened, or kNotInDraft.
+std::uint32_t shift_draft_index(std::size_t index, std::span<const DraftPrefix> prefixes,
+                                std::span<const DraftPrefix> shortened) {
+  for (std::size_t prefix_index = 0, first_index = 0; prefix_index < prefixes.size();
+       ++prefix_index) {
+    if (index < shortened[prefix_index].transaction_count) return first_index + index;
+    if (index < prefixes[prefix_index].transaction_count) break;
+    index -= prefixes[prefix_index].transaction_count;
+    first_index += shortened[prefix_index].transaction_count;
+  }
+  return kNotInDraft;
+}
 
 /// A word is an index and one flag bit, or a count.
 unsigned get_run_word_bits(std::size_t source_count) { return std::bit_width(source_count) + 1; }
@@ -138,25 +205,32 @@ bool has_sampled_transaction(const TransactionSequence& drafts, const BlockBody&
   });
 }
 
-std::optional<BlockBody> encode_delta(const BlockPtr& block, std::vector<DraftPrefix> prefixes,
-                                      const TransactionSequence& drafts) {
+std::optional<BlockBody> encode_delta(const BlockPtr& block,
+                                      const std::vector<DraftPrefix>& prefixes,
+                                      const TransactionSequence& drafts,
+                                      const PartTraffic& traffic) {
   const BlockBody& body = block->body;
   const std::span<const Hash> ids = body.transaction_ids;
-  const std::size_t draft_count = drafts.get_transaction_count();
-  DeltaDescriptor descriptor{*block, std::move(prefixes)};
+  const bool is_extension = prefixes.size() == 1 && drafts.get_transaction_count() <= ids.size() &&
+                            drafts.has_ids_at(0, ids.first(drafts.get_transaction_count()));
+  std::optional<std::vector<std::uint32_t>> draft_indexes;
+  if (!is_extension)
+    draft_indexes = SequenceIndex(drafts, traffic, block->block_id).find_indexes(ids);
+  DeltaDescriptor descriptor{
+      *block, shorten_prefixes(prefixes, drafts, traffic,
+                               list_part_uses(prefixes, drafts, traffic, draft_indexes))};
+  std::uint32_t draft_count = 0;
+  for (const DraftPrefix& prefix : descriptor.prefixes) draft_count += prefix.transaction_count;
+
   std::vector<TransactionRun> runs, delta_runs;
-  const bool is_extension =
-      draft_count <= ids.size() && drafts.has_ids_at(0, ids.first(draft_count));
-  std::vector<std::uint32_t> draft_indexes;
-  if (is_extension) {
-    runs.push_back(drafts.get_whole_run());
-  } else {
-    draft_indexes = SequenceIndex(drafts, block->block_id).find_indexes(ids);
-  }
+  if (is_extension) runs.push_back({0, draft_count});
   std::size_t drafted_bytes = body.get_list().size();
   for (std::size_t index = is_extension ? draft_count : 0; index < ids.size(); ++index) {
-    if (!is_extension && draft_indexes[index] != kNotInDraft) {
-      append_to_runs(runs, draft_indexes[index]);
+    const std::uint32_t draft_index =
+        is_extension ? kNotInDraft
+                     : shift_draft_index((*draft_indexes)[index], prefixes, descriptor.prefixes);
+    if (draft_index != kNotInDraft) {
+      append_to_runs(runs, draft_index);
     } else {
       append_to_runs(runs, draft_count + descriptor.remainder_count++);
       append_to_runs(delta_runs, index);
@@ -164,6 +238,8 @@ std::optional<BlockBody> encode_delta(const BlockPtr& block, std::vector<DraftPr
     }
   }
   if (drafted_bytes <= body.get_list().size() / kMinDraftShareDivisor) return std::nullopt;
+  std::erase_if(descriptor.prefixes,
+                [](const DraftPrefix& prefix) { return prefix.transaction_count == 0; });
 
   const std::vector<std::uint64_t> words = encode_run_words(runs);
   descriptor.run_word_count = words.size();

@@ -2,6 +2,8 @@
 // remainder, which no draft contains, then the packed runs, and last the descriptor.
 #pragma once
 
+#include <map>
+
 #include "draft/composition.h"
 #include "draft/draft_object.h"
 #include "index/early_write.h"
@@ -26,13 +28,23 @@ struct DeltaDescriptor {
   std::size_t run_word_count = 0;
 };
 
+/// The parts that other nodes may not have received yet.
+struct PartTraffic {
+  /// PartUse::pending_bytes for the bodies of which it is not 0.
+  std::map<const BlockBody*, std::size_t> pending_bytes;
+  /// The other producers whose parts share the links.
+  std::size_t other_producer_count = 0;
+};
+
 /// Returns true if drafts has one of 64 evenly spaced transactions of body. It takes one pass over
 /// the IDs, so an unrelated draft delays a block far less than encode_delta would.
 bool has_sampled_transaction(const TransactionSequence& drafts, const BlockBody& body);
-/// drafts is the concatenation of prefixes. Returns nothing if the drafts supply so little of the
-/// block that its own stream is the better choice.
-std::optional<BlockBody> encode_delta(const BlockPtr& block, std::vector<DraftPrefix> prefixes,
-                                      const TransactionSequence& drafts);
+/// drafts is the concatenation of prefixes. The delta refers only to the parts that select_parts
+/// chooses. Returns nothing if they supply so little of the block that its own stream is better.
+std::optional<BlockBody> encode_delta(const BlockPtr& block,
+                                      const std::vector<DraftPrefix>& prefixes,
+                                      const TransactionSequence& drafts,
+                                      const PartTraffic& traffic = {});
 
 // These throw InputError if the delta is malformed.
 DeltaDescriptor parse_delta_descriptor(const BlockBody& delta);

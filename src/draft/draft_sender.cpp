@@ -18,6 +18,9 @@ constexpr Duration kPartRateMargin = 2s;
 /// Comparing IDs takes about as long as a JobKind::kBuildManifest of their size, and searching for
 /// them this many times as long (journal/drafts.md).
 constexpr std::size_t kSearchCostFactor = 30;
+/// 50 Mbit/s, the slowest usual uplink on a part's path. A higher rate lets a delta refer to a
+/// large part sooner, at the risk that its block waits for that part.
+constexpr double kMaxPartBytesPerSecond = 6.25e6;
 
 std::uint64_t get_sequence_bytes(const TransactionSequence& sequence) {
   const std::uint64_t overhead_bytes = DraftTable::get_part_bytes(0, 0);
@@ -127,26 +130,55 @@ void DraftSender::stream_block(const BlockPtr& block, const SigningKey& stream_k
     if (is_extension) break;
   }
   if (prefixes.empty()) return push_action(StartStream{block, &stream_key});
-  const DeltaPlan plan{block, &stream_key, drafts_.at(prefixes[0].draft_id).origin, prefixes,
-                       table_.concatenate_prefixes(prefixes).value()};
+  DeltaPlan plan{block, &stream_key, {}, prefixes, table_.concatenate_prefixes(prefixes).value()};
+  for (const auto& [draft_id, draft] : drafts_) plan.origins[draft_id] = draft.origin;
   const std::size_t id_bytes = plan.drafts.get_transaction_count() * sizeof(Hash);
   encoded_block_ids_.insert(block->block_id);
-  if (is_extension) return build_delta(plan, id_bytes);
   const auto is_useful = std::make_shared<bool>();
-  job_runner_.submit_job({JobKind::kBuildManifest, id_bytes,
-                          [=] { *is_useful = has_sampled_transaction(plan.drafts, block->body); },
-                          [=, this](TimePoint now) {
-                            if (*is_useful) return build_delta(plan, kSearchCostFactor * id_bytes);
-                            send_delta(now, plan, nullptr);
-                          }});
+  auto run = [=] {
+    *is_useful = is_extension || has_sampled_transaction(plan.drafts, block->body);
+  };
+  auto complete = [=, this](TimePoint now) mutable {
+    if (!*is_useful) return send_delta(now, plan, nullptr);
+    plan.traffic = estimate_traffic(now);
+    build_delta(plan, is_extension ? id_bytes : kSearchCostFactor * id_bytes);
+  };
+  job_runner_.submit_job(
+      {JobKind::kBuildManifest, is_extension ? 0 : id_bytes, std::move(run), std::move(complete)});
+}
+
+double DraftSender::get_part_rate() const {
+  return std::clamp(transport_.get_uplink_rate(), 1.0, kMaxPartBytesPerSecond);
+}
+
+PartTraffic DraftSender::estimate_traffic(TimePoint now) const {
+  PartTraffic traffic;
+  for (const auto& [draft_id, draft] : drafts_) {
+    for (std::size_t index = 0; const BodyPtr& part : draft.parts.get_bodies()) {
+      const double pending_bytes = to_seconds(draft.arrival_times[index++] - now) * get_part_rate();
+      if (pending_bytes < 1) continue;
+      traffic.pending_bytes[part.get()] = std::min<double>(pending_bytes, part->get_list().size());
+    }
+  }
+  const auto is_arriving_part = [](const DraftTransfer& transfer) {
+    return transfer.assembly && !transfer.object.block_id;
+  };
+  std::set<PublicKey> producers;
+  for (const TransferPtr& transfer : table_.find_transfers(is_arriving_part))
+    producers.insert(transfer->get_producer_key());
+  traffic.other_producer_count = producers.size();
+  return traffic;
 }
 
 void DraftSender::build_delta(const DeltaPlan& plan, std::size_t job_bytes) {
   const auto object = std::make_shared<BlockPtr>();
   auto run = [object, plan, key = *plan.stream_key] {
     try {
-      if (std::optional<BlockBody> delta = encode_delta(plan.block, plan.prefixes, plan.drafts)) {
-        *object = make_draft_object(std::move(*delta), {plan.origin, 0, plan.block->block_id}, key);
+      if (std::optional<BlockBody> delta =
+              encode_delta(plan.block, plan.prefixes, plan.drafts, plan.traffic)) {
+        const DraftOrigin& origin =
+            plan.origins.at(parse_delta_descriptor(*delta).prefixes[0].draft_id);
+        *object = make_draft_object(std::move(*delta), {origin, 0, plan.block->block_id}, key);
       }
     } catch (const std::bad_alloc&) {
       // The block is streamed without its drafts.
@@ -255,6 +287,10 @@ void DraftSender::send_part(TimePoint now, const DraftId& draft_id, const Transf
   Draft& draft = entry->second;
   table_.add_part(*transfer, part, /*is_received=*/false);
   draft.parts.append_body(share_body(part));
+  const TimePoint start_time =
+      draft.arrival_times.empty() ? now : std::max(now, draft.arrival_times.back());
+  draft.arrival_times.push_back(start_time +
+                                from_seconds(part->header.get_list_bytes() / get_part_rate()));
   const TransactionSequence appends = std::exchange(draft.pending, {});
   for (const BodyPtr& body : std::span(appends.get_bodies()).subspan(append_count)) {
     draft.pending.append_body(body);

@@ -17,7 +17,8 @@ struct StartStream {
 /// its delta.
 class DraftSender : public ActionQueue<StartStream> {
  public:
-  DraftSender(DraftTable& table, JobRunner& job_runner) : table_(table), job_runner_(job_runner) {}
+  DraftSender(DraftTable& table, const Transport& transport, JobRunner& job_runner)
+      : table_(table), transport_(transport), job_runner_(job_runner) {}
 
   // As in Engine. The caller has checked origin. key is its stream key, and outlives this object.
   DraftId create_draft(TimePoint now, const DraftOrigin& origin, const SigningKey& key);
@@ -48,6 +49,8 @@ class DraftSender : public ActionQueue<StartStream> {
     /// The parts so far, followed by the appends in pending.
     TransactionSequence parts;
     TransactionSequence pending;
+    /// For each part, when it has passed a link whose receiver lacks all transactions.
+    std::vector<TimePoint> arrival_times;
     std::optional<TimePoint> first_part_time;
     TimePoint last_part_time = kDistantPast;
     /// A job is building a part.
@@ -60,11 +63,15 @@ class DraftSender : public ActionQueue<StartStream> {
   struct DeltaPlan {
     BlockPtr block;
     const SigningKey* stream_key = nullptr;
-    DraftOrigin origin;
+    std::map<DraftId, DraftOrigin> origins;
     std::vector<DraftPrefix> prefixes;
     TransactionSequence drafts;
+    PartTraffic traffic;
   };
 
+  /// Returns bytes per second.
+  double get_part_rate() const;
+  PartTraffic estimate_traffic(TimePoint now) const;
   void build_delta(const DeltaPlan& plan, std::size_t job_bytes);
   /// Streams the block itself if delta is null, or if one of its drafts has ended meanwhile.
   void send_delta(TimePoint now, const DeltaPlan& plan, const BlockPtr& delta);
@@ -76,6 +83,7 @@ class DraftSender : public ActionQueue<StartStream> {
   void start_stream(DraftTransfer& transfer, const BlockPtr& object, const SigningKey& key);
 
   DraftTable& table_;
+  const Transport& transport_;
   JobRunner& job_runner_;
   std::map<DraftId, Draft> drafts_;
   /// The blocks whose deltas are being encoded.

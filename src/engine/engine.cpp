@@ -60,7 +60,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       draft_table_(index_, writer_.get_early_writes(), *propagation_, job_runner_,
                    config.max_draft_bytes,
                    /*is_modelled=*/dependencies.find_modelled_block != nullptr),
-      draft_sender_(draft_table_, job_runner_),
+      draft_sender_(draft_table_, transport_, job_runner_),
       draft_receiver_({config.chain_id, validator_.get_producers(), index_, draft_table_,
                        *propagation_, job_runner_, create_assembly_, get_pool_snapshot_,
                        dependencies.find_modelled_block}),

@@ -50,9 +50,11 @@ TEST(Delta, RestoresABlockAfterAnyEditOfItsDraft) {
     const BlockPtr block = make_test_block(transactions);
 
     const BodyPtr delta = make_delta(block, draft);
-    const BlockPtr result = decode_delta(delta, draft);
+    TransactionSequence prefix;
+    prefix.append_sequence(draft, parse_delta_descriptor(*delta).prefixes.at(0).transaction_count);
+    const BlockPtr result = decode_delta(delta, prefix);
     std::size_t extent_bytes = 0;
-    for (const ListExtent& extent : list_draft_extents(*delta, draft, result->body)) {
+    for (const ListExtent& extent : list_draft_extents(*delta, prefix, result->body)) {
       ASSERT_TRUE(
           std::ranges::equal(block->body.get_list().subspan(extent.list_offset, extent.byte_count),
                              ByteSpan(draft_list).subspan(extent.data_offset, extent.byte_count)));
@@ -64,6 +66,42 @@ TEST(Delta, RestoresABlockAfterAnyEditOfItsDraft) {
     EXPECT_EQ(result->body.offsets, block->body.offsets);
     EXPECT_EQ(result->body.transaction_ids, block->body.transaction_ids);
     EXPECT_EQ(result->body.chunk_roots, block->body.chunk_roots);
+  }
+}
+
+TEST(Delta, RefersToEachDraftOnlyUpToItsLastUsedPart) {
+  constexpr std::size_t kDraftCount = 3, kPartCount = 2, kPartTransactionCount = 5;
+  TestRandom random(1);
+  for (unsigned used_mask = 1; used_mask < 1U << kDraftCount * kPartCount; ++used_mask) {
+    SCOPED_TRACE("used_mask=" + std::to_string(used_mask));
+    std::vector<Bytes> transactions = make_random_transactions(random, 1, 20, 20);
+    std::vector<DraftPrefix> prefixes;
+    TransactionSequence drafts, expected_parts;
+    std::map<DraftId, std::size_t> expected_counts, actual_counts;
+    for (std::uint8_t draft_index = 0; draft_index < kDraftCount; ++draft_index) {
+      TransactionSequence draft;
+      std::size_t used_count = 0;
+      for (std::size_t part_index = 0; part_index < kPartCount; ++part_index) {
+        const auto part = make_random_transactions(random, kPartTransactionCount, 20, 20);
+        draft.append_body(share_body(make_test_block(part)));
+        if ((used_mask >> (draft_index * kPartCount + part_index) & 1) == 0) continue;
+        transactions.insert(transactions.end(), part.begin() + 1, part.end());
+        expected_counts[{draft_index}] = used_count = draft.get_transaction_count();
+      }
+      prefixes.push_back({{draft_index}, draft.get_transaction_count()});
+      drafts.append_sequence(draft, kMaxTransactionCount);
+      expected_parts.append_sequence(draft, used_count);
+    }
+    std::ranges::shuffle(transactions, random);
+    const BlockPtr block = make_test_block(transactions);
+    const BodyPtr delta =
+        std::make_shared<BlockBody>(encode_delta(block, prefixes, drafts).value());
+    for (const DraftPrefix& prefix : parse_delta_descriptor(*delta).prefixes) {
+      actual_counts[prefix.draft_id] = prefix.transaction_count;
+    }
+    ASSERT_EQ(actual_counts, expected_counts);
+    EXPECT_TRUE(std::ranges::equal(decode_delta(delta, expected_parts)->body.get_list(),
+                                   block->body.get_list()));
   }
 }
 
