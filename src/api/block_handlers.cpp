@@ -1,8 +1,6 @@
 // /v1/blocks and /v1/side-blocks.
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
-
 #include "api/handlers.h"
 #include "base/parse_number.h"
 #include "block/body_builder.h"
@@ -19,7 +17,7 @@ constexpr std::size_t kPrecheckedListBytes = 64 << 20;
 /// Limits a response to about 500 kB.
 constexpr std::size_t kSideBlockPageSize = 256;
 
-Json make_block_object(const SignedHeader& signed_header, BlockState state) {
+JsonObject make_block_object(const SignedHeader& signed_header, BlockState state) {
   const Header& header = signed_header.header;
   return {{"block_id", to_hex(signed_header.block_id)},
           {"version", 1},
@@ -38,10 +36,10 @@ Json make_block_object(const SignedHeader& signed_header, BlockState state) {
           {"delivered", state == BlockState::kDelivered}};
 }
 
-Json make_block_array(const std::vector<HeldBlock>& blocks) {
-  Json array = Json::array();
+JsonArray make_block_array(const std::vector<HeldBlock>& blocks) {
+  JsonArray array;
   for (const HeldBlock& block : blocks) {
-    array.push_back(make_block_object(block.signed_header, block.state));
+    array.emplace_back(make_block_object(block.signed_header, block.state));
   }
   return array;
 }
@@ -162,7 +160,8 @@ void handle_list_side_blocks(ApiRequest& request) {
       parse_unsigned("after", request.find_parameter("after").value_or("0")), kSideBlockPageSize);
   send_json(request.exchange,
             {{"blocks", make_block_array(page.blocks)},
-             {"next_cursor", page.next_cursor ? Json(std::to_string(*page.next_cursor)) : Json()}});
+             {"next_cursor",
+              page.next_cursor ? JsonText(std::to_string(*page.next_cursor)) : JsonText()}});
 }
 
 }  // namespace blockrelay

@@ -1,7 +1,6 @@
 // The ledger's decisions: /v1/head, /v1/blocks/ID/reject and /v1/prune.
-#include <nlohmann/json.hpp>
-
 #include "api/handlers.h"
+#include "api/json_reader.h"
 #include "runtime/relay.h"
 
 namespace blockrelay {
@@ -21,10 +20,10 @@ void send_prune_height(ApiRequest& request) {
 
 }  // namespace
 
-Json make_chain_object(const EngineStatus& status) {
-  Json object;
+JsonObject make_chain_object(const EngineStatus& status) {
+  JsonObject object;
   const auto add_block = [&](const std::string& name, const std::optional<BlockReference>& block) {
-    object[name + "_id"] = block ? Json(to_hex(block->block_id)) : Json();
+    object[name + "_id"] = block ? JsonText(to_hex(block->block_id)) : JsonText();
     object[name + "_height"] = block ? block->height : 0;
   };
   add_block("tip", status.tip);
@@ -34,7 +33,7 @@ Json make_chain_object(const EngineStatus& status) {
 }
 
 void handle_set_head(ApiRequest& request) {
-  Json body = read_json_object(request.exchange, "head_id", {"finalized_id"});
+  JsonMembers body = read_json_object(request.exchange, {"head_id", {"finalized_id"}});
   const auto parse_id = [&](const char* key) {
     return parse_hex_array<32>(key, get_json_string(key, body[key]));
   };

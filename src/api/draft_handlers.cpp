@@ -1,6 +1,4 @@
 // /v1/drafts.
-#include <nlohmann/json.hpp>
-
 #include "api/handlers.h"
 #include "base/parse_number.h"
 #include "runtime/relay.h"

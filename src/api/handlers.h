@@ -16,7 +16,7 @@ void handle_list_side_blocks(ApiRequest& request);
 
 struct EngineStatus;
 /// Returns the IDs and heights of the tip, the head and the finalized block.
-Json make_chain_object(const EngineStatus& status);
+JsonObject make_chain_object(const EngineStatus& status);
 void handle_set_head(ApiRequest& request);
 void handle_reject_block(ApiRequest& request);
 void handle_undo_rejection(ApiRequest& request);

@@ -74,17 +74,27 @@ class HttpServer::State {
 
  private:
   void accept_connections(Acceptor& acceptor) {
-    acceptor.async_accept([this, &acceptor](const boost::system::error_code& error,
-                                            StreamProtocol::socket socket) {
-      try {
-        if (error) throw boost::system::system_error(error);
-        start_connection_thread(UniqueDescriptor(socket.release()));
-      } catch (const std::exception& exception) {
-        log_exception(LogSeverity::kWarning, "cannot accept API connection", exception);
-        std::this_thread::sleep_for(50ms);  // A lack of descriptors or memory would recur at once.
-      }
-      accept_connections(acceptor);
-    });
+    acceptor.async_accept(
+        [this, &acceptor](const boost::system::error_code& error, StreamProtocol::socket socket) {
+          try_accept_step([&] {
+            if (error) throw boost::system::system_error(error);
+            start_connection_thread(UniqueDescriptor(socket.release()));
+          });
+          while (!io_context_.stopped() && !try_accept_step([&] { accept_connections(acceptor); }))
+            continue;
+        });
+  }
+
+  /// Returns false if step has thrown an exception.
+  bool try_accept_step(const auto& step) {
+    try {
+      step();
+      return true;
+    } catch (const std::exception& exception) {
+      log_exception(LogSeverity::kWarning, "cannot accept API connection", exception);
+      std::this_thread::sleep_for(50ms);  // A lack of descriptors or memory would recur at once.
+      return false;
+    }
   }
 
   void start_connection_thread(UniqueDescriptor socket) {

@@ -1,39 +1,38 @@
 // /v1/peers and /v1/producers.
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
-
 #include "api/handlers.h"
+#include "api/json_reader.h"
 #include "runtime/relay.h"
 
 namespace blockrelay {
 namespace {
 
-Json make_peer_object(const PeerAddress& address) {
+JsonObject make_peer_object(const PeerAddress& address) {
   return {{"node_id", to_hex(address.node_id)}, {"address", format_peer_address(address)}};
 }
 
-Json make_connected_peer_object(const PeerStatus& peer, TimePoint now) {
+JsonObject make_connected_peer_object(const PeerStatus& peer, TimePoint now) {
   const PeerInfo& info = peer.info;
-  Json object = make_peer_object({info.node_id, format_ip_address(info.ip_address), info.port});
-  object.update(Json{{"direction", info.is_outbound ? "outbound" : "inbound"},
-                     {"synchronised", peer.is_synchronised},
-                     {"connected_s", to_seconds(now - peer.connect_time)},
-                     {"silent_s", to_seconds(now - peer.link.last_receive_time)},
-                     {"rtt_ms", to_milliseconds(peer.link.smoothed_rtt)},
-                     {"min_rtt_ms", to_milliseconds(peer.link.min_rtt)},
-                     {"loss_percent", 100 * peer.link.loss_rate},
-                     {"sent_bytes", peer.link.sent_bytes},
-                     {"received_bytes", peer.link.received_bytes}});
+  JsonObject object =
+      make_peer_object({info.node_id, format_ip_address(info.ip_address), info.port});
+  object.insert({{"direction", info.is_outbound ? "outbound" : "inbound"},
+                 {"synchronised", peer.is_synchronised},
+                 {"connected_s", to_seconds(now - peer.connect_time)},
+                 {"silent_s", to_seconds(now - peer.link.last_receive_time)},
+                 {"rtt_ms", to_milliseconds(peer.link.smoothed_rtt)},
+                 {"min_rtt_ms", to_milliseconds(peer.link.min_rtt)},
+                 {"loss_percent", 100 * peer.link.loss_rate},
+                 {"sent_bytes", peer.link.sent_bytes},
+                 {"received_bytes", peer.link.received_bytes}});
   return object;
 }
 
-Producer parse_producer(const std::string& field_name, const Json& object) {
-  check_json_object(field_name, object, "key", {"first_height", "last_height"});
+Producer parse_producer(const std::string& field_name, JsonMembers& object) {
   const std::string key_name = field_name + ".key";
   Producer producer{parse_hex_array<32>(key_name, get_json_string(key_name, object["key"]))};
   const auto read_height = [&](const std::string& key, std::uint64_t& height) {
-    if (!object.contains(key) || object[key].is_null()) return;
+    if (object[key].is_null()) return;
     height = get_json_unsigned(field_name + "." + key, object[key]);
   };
   read_height("first_height", producer.first_height);
@@ -43,14 +42,14 @@ Producer parse_producer(const std::string& field_name, const Json& object) {
 
 void send_producers(HttpExchange& exchange, const std::vector<Producer>& producers) {
   constexpr Producer kUnbounded;
-  Json objects = Json::array();
+  JsonArray objects;
   for (const auto& [key, first_height, last_height] : producers) {
-    Json& object = objects.emplace_back();
-    object["key"] = to_hex(key);
+    JsonObject object{{"key", to_hex(key)}};
     if (first_height != kUnbounded.first_height) object["first_height"] = first_height;
     if (last_height != kUnbounded.last_height) object["last_height"] = last_height;
+    objects.emplace_back(object);
   }
-  send_json(exchange, {{"producers", std::move(objects)}});
+  send_json(exchange, {{"producers", objects}});
 }
 
 }  // namespace
@@ -59,17 +58,18 @@ void handle_list_peers(ApiRequest& request) {
   const std::vector<PeerStatus> connected_peers = request.relay.get_connected_peers();
   std::vector<PeerAddress> configured_peers = request.relay.get_configured_peers();
   const TimePoint now = std::chrono::steady_clock::now();
-  Json body{{"peers", Json::array()}, {"disconnected_peers", Json::array()}};
+  JsonArray peers, disconnected_peers;
   for (const PeerStatus& peer : connected_peers) {
-    Json& object = body["peers"].emplace_back(make_connected_peer_object(peer, now));
+    JsonObject object = make_connected_peer_object(peer, now);
     object["configured"] = std::erase_if(configured_peers, [&](const PeerAddress& address) {
                              return address.node_id == peer.info.node_id;
                            }) > 0;
+    peers.emplace_back(object);
   }
   for (const PeerAddress& address : configured_peers) {
-    body["disconnected_peers"].push_back(make_peer_object(address));
+    disconnected_peers.emplace_back(make_peer_object(address));
   }
-  send_json(request.exchange, body);
+  send_json(request.exchange, {{"peers", peers}, {"disconnected_peers", disconnected_peers}});
 }
 
 void handle_add_peer(ApiRequest& request) {
@@ -93,12 +93,13 @@ void handle_get_producers(ApiRequest& request) {
 }
 
 void handle_set_producers(ApiRequest& request) {
-  const Json objects = read_json_member(request.exchange, "producers");
-  if (!objects.is_array()) throw_json_type_error("producers", objects, "an array");
   std::vector<Producer> producers;
-  for (const Json& object : objects) {
-    producers.push_back(parse_producer(fmt::format("producers[{}]", producers.size()), object));
-  }
+  const JsonArraySchema schema{{"key", {"first_height", "last_height"}},
+                               ProducerSet::kMaxProducerCount,
+                               [&](const std::string& field_name, JsonMembers& object) {
+                                 producers.push_back(parse_producer(field_name, object));
+                               }};
+  read_json_object(request.exchange, {"producers"}, &schema);
   request.relay.set_producers(producers);
   send_producers(request.exchange, producers);
 }

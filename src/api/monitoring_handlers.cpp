@@ -1,6 +1,4 @@
 // Status, diagnostics, health and metrics.
-#include <nlohmann/json.hpp>
-
 #include "api/handlers.h"
 #include "crypto/cpu_features.h"
 #include "runtime/node_report.h"
@@ -10,13 +8,13 @@
 namespace blockrelay {
 namespace {
 
-Json make_histogram_object(const DurationHistogram& histogram) {
-  Json buckets = Json::array();
+JsonObject make_histogram_object(const DurationHistogram& histogram) {
+  JsonArray buckets;
   for (std::size_t index = 0; index < DurationHistogram::kBucketCount; ++index) {
     if (histogram.get_bucket_count(index) == 0) continue;
-    buckets.push_back(
-        {{"upper_bound_ms", to_milliseconds(DurationHistogram::get_upper_bound(index))},
-         {"count", histogram.get_bucket_count(index)}});
+    buckets.emplace_back(
+        JsonObject{{"upper_bound_ms", to_milliseconds(DurationHistogram::get_upper_bound(index))},
+                   {"count", histogram.get_bucket_count(index)}});
   }
   return {{"count", histogram.get_sample_count()},
           {"p50_ms", to_milliseconds(histogram.get_quantile(0.5))},
@@ -24,10 +22,10 @@ Json make_histogram_object(const DurationHistogram& histogram) {
           {"buckets", std::move(buckets)}};
 }
 
-Json make_summary_object(const BlockSummary& summary) {
-  Json stages = Json::object();
+JsonObject make_summary_object(const BlockSummary& summary) {
+  JsonObject stages;
   for (const auto& [name, elapsed_time] : get_block_stages(summary)) {
-    stages[name] = to_milliseconds(elapsed_time);
+    stages.emplace(name, to_milliseconds(elapsed_time));
   }
   const AssemblyStatistics& assembly = summary.assembly;
   return {{"block_id", to_hex(summary.header.block_id)},
@@ -49,33 +47,35 @@ Json make_summary_object(const BlockSummary& summary) {
 void handle_get_status(ApiRequest& request) {
   Relay& relay = request.relay;
   const EngineStatus status = relay.get_status();
-  Json warnings = Json::array();
+  JsonArray warnings;
   for (const OperatorWarning& warning : status.warnings) {
-    warnings.push_back({{"kind", get_warning_name(warning.kind)}, {"message", warning.message}});
+    warnings.emplace_back(
+        JsonObject{{"kind", get_warning_name(warning.kind)}, {"message", warning.message}});
   }
-  Json body = make_chain_object(status);
-  body.update(Json{{"node_id", to_hex(relay.get_node_id())},
-                   {"stream_key", to_hex(relay.get_stream_key())},
-                   {"chain", relay.get_config().chain},
-                   {"chain_id", to_hex(compute_chain_id(relay.get_config().chain))},
-                   {"listen", format_socket_address(relay.get_listen_address())},
-                   {"ready", status.is_ready()},
-                   {"not_ready_reason", status.is_ready() ? Json() : Json(status.not_ready_reason)},
-                   {"peer_count", status.peer_count},
-                   {"warnings", std::move(warnings)},
-                   {"has_ledger_producers", status.has_ledger_producers},
-                   {"prune_height", status.prune_height},
-                   {"held_block_count", status.held_block_count},
-                   {"undelivered_block_count", status.undelivered_block_count},
-                   {"missing_block_count", status.missing_block_count},
-                   {"delayed_block_count", status.delayed_block_count},
-                   {"draft_count", status.draft_count},
-                   {"draft_bytes", status.draft_bytes},
-                   {"stored_bytes", relay.get_stored_bytes()},
-                   {"pool_transaction_count", relay.get_pool().get_transaction_count()},
-                   {"pool_bytes", relay.get_pool().get_used_bytes()},
-                   {"pool_epoch", relay.get_pool_epoch()},
-                   {"version", get_program_version()}});
+  JsonObject body = make_chain_object(status);
+  body.insert(
+      {{"node_id", to_hex(relay.get_node_id())},
+       {"stream_key", to_hex(relay.get_stream_key())},
+       {"chain", relay.get_config().chain},
+       {"chain_id", to_hex(compute_chain_id(relay.get_config().chain))},
+       {"listen", format_socket_address(relay.get_listen_address())},
+       {"ready", status.is_ready()},
+       {"not_ready_reason", status.is_ready() ? JsonText() : JsonText(status.not_ready_reason)},
+       {"peer_count", status.peer_count},
+       {"warnings", std::move(warnings)},
+       {"has_ledger_producers", status.has_ledger_producers},
+       {"prune_height", status.prune_height},
+       {"held_block_count", status.held_block_count},
+       {"undelivered_block_count", status.undelivered_block_count},
+       {"missing_block_count", status.missing_block_count},
+       {"delayed_block_count", status.delayed_block_count},
+       {"draft_count", status.draft_count},
+       {"draft_bytes", status.draft_bytes},
+       {"stored_bytes", relay.get_stored_bytes()},
+       {"pool_transaction_count", relay.get_pool().get_transaction_count()},
+       {"pool_bytes", relay.get_pool().get_used_bytes()},
+       {"pool_epoch", relay.get_pool_epoch()},
+       {"version", get_program_version()}});
   send_json(request.exchange, body);
 }
 
@@ -83,26 +83,25 @@ void handle_get_diagnostics(ApiRequest& request) {
   const NodeReport report = request.relay.collect_report();
   const PropagationCounters& stream = report.propagation;
   const std::uint64_t sent_symbol_count = std::max<std::uint64_t>(1, stream.sent_symbol_count);
-  Json body{{"simd_kernel", get_simd_kernel_name()},
-            {"uplink_mbps", report.uplink_rate * 8 / 1e6},
-            {"socket_drop_count", report.network.socket_drop_count},
-            {"disk_available_bytes", report.disk_available_bytes},
-            {"mean_uplink_queue_ms", to_milliseconds(stream.uplink_queue_time) / sent_symbol_count},
-            {"hop_delay", make_histogram_object(report.network.hop_delay)},
-            {"bans", Json::array()},
-            {"blocks", Json::array()}};
-  for (const NamedCounter& counter : list_counters(report)) {
-    body["counters"][counter.name] = counter.value;
-  }
+  JsonObject body{
+      {"simd_kernel", get_simd_kernel_name()},
+      {"uplink_mbps", report.uplink_rate * 8 / 1e6},
+      {"socket_drop_count", report.network.socket_drop_count},
+      {"disk_available_bytes", report.disk_available_bytes},
+      {"mean_uplink_queue_ms", to_milliseconds(stream.uplink_queue_time) / sent_symbol_count},
+      {"hop_delay", make_histogram_object(report.network.hop_delay)}};
+  JsonObject counters, refusals;
+  for (const NamedCounter& counter : list_counters(report))
+    counters.emplace(counter.name, counter.value);
   for (std::uint8_t index = 0; const std::uint64_t refusal_count : report.engine.refusal_counts) {
-    body["refusals"][get_refusal_name(RefusalReason{index++})] = refusal_count;
+    refusals.emplace(get_refusal_name(RefusalReason{index++}), refusal_count);
   }
-  for (const NodeId& node_id : report.history.banned_node_ids) {
-    body["bans"].push_back(to_hex(node_id));
-  }
+  JsonArray bans, blocks;
+  for (const NodeId& node_id : report.history.banned_node_ids) bans.emplace_back(to_hex(node_id));
   for (const BlockSummary& summary : report.history.recent_blocks) {
-    body["blocks"].push_back(make_summary_object(summary));
+    blocks.emplace_back(make_summary_object(summary));
   }
+  body.insert({{"counters", counters}, {"refusals", refusals}, {"bans", bans}, {"blocks", blocks}});
   send_json(request.exchange, body);
 }
 

@@ -22,6 +22,11 @@ def get_memory_bytes(node, field_name):
     return int(re.search(rf"{field_name}:\s+(\d+) kB", status)[1]) << 10
 
 
+def limit_address_space(node, spare_bytes):
+    limit = get_memory_bytes(node, "VmSize") + spare_bytes
+    resource.prlimit(node.process.pid, resource.RLIMIT_AS, (limit, limit))
+
+
 def get_response_status(connection, token, method, target):
     connection.request(method, target, headers={"Authorization": f"Bearer {token}"})
     with connection.getresponse() as response:
@@ -76,8 +81,20 @@ def test_stalled_readers_use_little_memory(node):
 @pytest.mark.parametrize("target", ["/v1/transactions", f"/v1/blocks?parent={CHAIN_ID}"])
 def test_upload_beyond_the_memory_limit_fails_alone(node, target):
     parent_id = node.publish_block([b"a"])
-    limit = get_memory_bytes(node, "VmSize") + (100 << 20)
-    resource.prlimit(node.process.pid, resource.RLIMIT_AS, (limit, limit))
+    limit_address_space(node, 100 << 20)
     response = node.send_request("POST", target, b"", {"Content-Length": 400 << 20})
     assert "memory" in response.get_error_message(500)
     assert node.publish_block([b"b"], parent_id)
+
+
+@without_sanitizer
+def test_json_body_needs_little_more_memory_than_its_text(node):
+    limit_address_space(node, 200 << 20)
+    for target, body, message in [
+        ("/v1/head", b'{"head_id":[' + b"[]," * 3_900_000 + b"0]}", "(array) is not a string"),
+        ("/v1/head", b'{"head_id":' + b"[" * 3_900_000, "not valid JSON"),
+        ("/v1/producers", b'{"producers":[' + b"{}," * 3_900_000 + b"0]}", "lacks the key"),
+        ("/v1/producers", {"producers": [{"key": "ab" * 32}] * 65_537}, "more than 65536"),
+        ("/v1/producers", b'{"producers":[],"producers":[]}', "repeats the key producers"),
+    ]:
+        assert message in node.send_request("PUT", target, body).get_error_message(400)
