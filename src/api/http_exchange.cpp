@@ -11,17 +11,6 @@
 namespace blockrelay {
 namespace {
 
-template <typename Buffer>
-SharedBytes read_body_into_buffer(HttpExchange& exchange, std::size_t capacity_bytes) {
-  const auto buffer = std::make_shared<Buffer>(capacity_bytes);
-  const MutableByteSpan output(buffer->data(), capacity_bytes);
-  std::size_t offset = 0;
-  while (const std::size_t byte_count = exchange.read_body(output.subspan(offset))) {
-    offset += byte_count;
-  }
-  return {buffer, output.first(offset)};
-}
-
 std::string format_current_http_date() {
   const std::time_t now = std::time(nullptr);
   std::tm fields;
@@ -58,8 +47,12 @@ SharedBytes HttpExchange::read_whole_body(std::size_t max_bytes) {
   // A mapping costs two system calls, but becomes resident only as the body arrives.
   constexpr std::size_t kMaxHeapBytes = 128 << 10;
   const std::size_t capacity_bytes = accept_body(max_bytes);
-  return capacity_bytes <= kMaxHeapBytes ? read_body_into_buffer<Bytes>(*this, capacity_bytes)
-                                         : read_body_into_buffer<PageBuffer>(*this, capacity_bytes);
+  if (capacity_bytes > kMaxHeapBytes)
+    return read_into_pages(capacity_bytes, std::bind_front(&HttpExchange::read_body, this));
+  Bytes body(capacity_bytes);
+  while (read_body(MutableByteSpan(body).subspan(received_body_bytes_)) > 0) continue;
+  body.resize(received_body_bytes_);
+  return share_bytes(std::move(body));
 }
 
 void HttpExchange::add_response_header(std::string_view name, std::string_view value) {

@@ -19,6 +19,8 @@ namespace {
 constexpr std::size_t kHugePageBytes = 2 << 20;
 /// glibc reuses smaller allocations without a system call.
 constexpr std::size_t kMinRecycledBytes = 128 << 10;
+/// A smaller start wastes less address space on a short input, and costs a long one more steps.
+constexpr std::size_t kMinGrownBytes = 32 << 10;
 /// A larger buffer would fragment the PageArena, and has a mapping of its own.
 constexpr std::size_t kMaxArenaBufferBytes = PageArena::kCapacityBytes / 4;
 /// Exceeds the number of buffers that one block uses at a time.
@@ -45,6 +47,21 @@ void* map_pages(std::size_t byte_count, std::size_t used_bytes) {
   // A failure affects only speed.
   madvise(address, std::min(byte_count, huge_bytes), MADV_HUGEPAGE);
   return address;
+}
+
+/// Enlarges a mapping without copying its pages. Returns null on failure.
+void* remap_pages([[maybe_unused]] MutableByteSpan mapping,
+                  [[maybe_unused]] std::size_t byte_count) {
+#ifdef __SANITIZE_THREAD__
+  return nullptr;  // TSan does not intercept mremap, and would report races on reused addresses.
+#else
+  byte_count += -byte_count % PageBuffer::kPageBytes;
+  void* address =
+      mremap(mapping.data(), mapping.size(), byte_count + kMemoryHeadroomBytes, MREMAP_MAYMOVE);
+  if (address == MAP_FAILED) return nullptr;
+  munmap(static_cast<std::uint8_t*>(address) + byte_count, kMemoryHeadroomBytes);
+  return address;
+#endif
 }
 
 /// Unused mappings, of which the least recently released is unmapped first. Each is a power of two
@@ -218,8 +235,36 @@ PageBuffer::~PageBuffer() {
   }
 }
 
+void PageBuffer::grow_capacity(std::size_t min_bytes, std::size_t max_bytes) {
+  if (size() >= std::min(min_bytes, max_bytes)) return;
+  const std::size_t byte_count =
+      std::min(max_bytes, std::bit_ceil(std::max(min_bytes, kMinGrownBytes)));
+  if (void* address = is_recycled_ || bytes_.empty() ? nullptr : remap_pages(bytes_, byte_count)) {
+    bytes_ = {static_cast<std::uint8_t*>(address), byte_count};
+  } else {
+    PageBuffer grown;
+    grown.bytes_ = {static_cast<std::uint8_t*>(map_pages(byte_count, /*used_bytes=*/0)),
+                    byte_count};
+    std::copy_n(data(), size(), grown.data());
+    *this = std::move(grown);
+  }
+  // Advice for a part would split the mapping, which mremap then refuses.
+  if (byte_count >= kHugePageBytes) madvise(data(), size(), MADV_HUGEPAGE);
+}
+
 void PageBuffer::clear_page_remainder(std::size_t offset) const {
   std::fill_n(data() + offset, -offset % kPageBytes, 0);
+}
+
+SharedBytes read_into_pages(std::size_t max_bytes,
+                            const std::function<std::size_t(MutableByteSpan)>& read_bytes) {
+  const auto buffer = std::make_shared<PageBuffer>();
+  for (std::size_t offset = 0;;) {
+    buffer->grow_capacity(std::max(offset + 1, kHugePageBytes), max_bytes);
+    const std::size_t byte_count = read_bytes(buffer->get_span().subspan(offset));
+    if (byte_count == 0) return {buffer, buffer->get_span().first(offset)};
+    offset += byte_count;
+  }
 }
 
 std::size_t get_recyclable_bytes() { return get_mapping_cache().get_used_bytes(); }

@@ -1,6 +1,7 @@
 // Large buffers outside the heap, and their reuse.
 #pragma once
 
+#include <functional>
 #include <utility>
 
 #include "base/bytes.h"
@@ -36,6 +37,10 @@ class PageBuffer {
     return {reinterpret_cast<Value*>(data()), size() / sizeof(Value)};
   }
 
+  /// Enlarges the buffer to the next power of two from min_bytes on, but at most to max_bytes.
+  /// Keeps the contents, usually without a copy, and may change data(). Throws std::bad_alloc.
+  void grow_capacity(std::size_t min_bytes, std::size_t max_bytes);
+
   /// Zeroes the bytes from offset, which is at most size(), to the next page boundary.
   void clear_page_remainder(std::size_t offset) const;
 
@@ -43,6 +48,11 @@ class PageBuffer {
   MutableByteSpan bytes_;
   bool is_recycled_ = false;
 };
+
+/// Calls read_bytes until it returns 0, with the unused part of a buffer that grows with the input.
+/// That part is empty once max_bytes have been read.
+SharedBytes read_into_pages(std::size_t max_bytes,
+                            const std::function<std::size_t(MutableByteSpan)>& read_bytes);
 
 /// The limit of get_recyclable_bytes(): the transaction lists of two 32 MB blocks.
 constexpr std::size_t kMaxRecyclableBytes = 80 << 20;

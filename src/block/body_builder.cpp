@@ -28,6 +28,17 @@ constexpr std::size_t kReservedListBytesPerId = 160;
 constexpr std::size_t kPopulateStepBytes = 2 << 20;
 constexpr std::size_t kMinPopulatedListBytes = 4 * kPopulateStepBytes;
 constexpr std::size_t kStopHashing = SIZE_MAX;
+/// The buffer is at most this multiple of the committed bytes, or kMaxInitialBytes. Each growth
+/// pauses the hashing, and copies a list of known size, so a smaller factor slows a publish call.
+constexpr std::size_t kMaxGrowthFactor = 64;
+constexpr std::size_t kMaxInitialBytes = 1 << 20;
+
+std::size_t get_next_capacity(std::size_t committed_bytes, std::size_t list_bytes) {
+  while (list_bytes > std::max(kMaxInitialBytes, kMaxGrowthFactor * committed_bytes)) {
+    list_bytes = divide_rounding_up(list_bytes, kMaxGrowthFactor);
+  }
+  return list_bytes;
+}
 
 /// Divides the transactions from first_index on into tasks, each within one chunk. Returns the
 /// first index of each task, followed by the transaction count.
@@ -123,12 +134,37 @@ struct BlockBodyBuilder::State {
     if (!hash_thread.joinable()) return;
     set_ready_count(kStopHashing);
     hash_thread.join();
+    ready_count = body.transaction_ids.size();
+  }
+
+  void grow_buffer() {
+    stop_hash_thread();
+    if (has_allocation_failed) throw std::bad_alloc();
+    populate_thread = {};
+    if (max_list_bytes == kMaxListBytes) {
+      body.buffer.grow_capacity(std::max<std::size_t>(1, kMaxGrowthFactor * list_bytes),
+                                kMaxListBytes);
+    } else {
+      PageBuffer buffer =
+          PageBuffer::allocate_recycled(get_next_capacity(list_bytes, max_list_bytes));
+      std::copy_n(body.buffer.data(), list_bytes, buffer.data());
+      body.buffer = std::move(buffer);
+      if (body.buffer.size() >= kMinPopulatedListBytes)
+        populate_thread = std::jthread(populate_pages, body.buffer.get_span());
+    }
+    // The hash thread reads the offsets, so they must not be reallocated while it runs.
+    const std::size_t max_transaction_count =
+        std::min(kMaxTransactionCount, body.buffer.size() / (kLengthPrefixBytes + 1));
+    body.offsets.reserve(max_transaction_count + 1);
+    body.transaction_ids.reserve(
+        std::min(max_transaction_count, body.buffer.size() / kReservedListBytesPerId));
   }
 
   ByteSpan get_committed_bytes() const { return body.buffer.get_span().first(list_bytes); }
 
   BlockBody body;
   std::size_t list_bytes = 0;
+  std::size_t max_list_bytes = 0;
   /// The number of transactions that hash_thread may hash, or kStopHashing.
   std::size_t ready_count = 0;
   /// Set by hash_thread, which then ends.
@@ -140,18 +176,8 @@ struct BlockBodyBuilder::State {
 };
 
 BlockBodyBuilder::BlockBodyBuilder(std::size_t max_list_bytes) : state_(std::make_unique<State>()) {
-  BlockBody& body = state_->body;
-  body.buffer =
-      PageBuffer::allocate_recycled(check_range("list_bytes", max_list_bytes, 0, kMaxListBytes));
-  if (max_list_bytes >= kMinPopulatedListBytes && max_list_bytes < kMaxListBytes) {
-    state_->populate_thread = std::jthread(populate_pages, body.buffer.get_span());
-  }
-  // The hash thread reads the offsets, so they must never be reallocated.
-  const std::size_t max_transaction_count =
-      std::min(kMaxTransactionCount, max_list_bytes / (kLengthPrefixBytes + 1));
-  body.offsets.reserve(max_transaction_count + 1);
-  body.transaction_ids.reserve(
-      std::min(max_transaction_count, max_list_bytes / kReservedListBytesPerId));
+  state_->max_list_bytes = check_range("list_bytes", max_list_bytes, 0, kMaxListBytes);
+  state_->grow_buffer();
 }
 
 BlockBodyBuilder::BlockBodyBuilder(BlockBodyBuilder&&) noexcept = default;
@@ -167,6 +193,7 @@ void BlockBodyBuilder::commit_bytes(std::size_t byte_count) {
   State& state = *state_;
   state.list_bytes += byte_count;
   extend_transaction_offsets(state.get_committed_bytes(), state.body.offsets);
+  if (get_writable_bytes().empty() && state.list_bytes < state.max_list_bytes) state.grow_buffer();
   if (state.list_bytes < kMinBackgroundHashBytes) return;
   const std::size_t transaction_count = state.body.get_transaction_count();
   const std::size_t ready_count =

@@ -11,14 +11,15 @@ namespace blockrelay {
 /// After an exception, only destruction is valid. Thread safety: one caller at a time.
 class BlockBodyBuilder {
  public:
-  /// max_list_bytes is the list's size if known. Otherwise only written bytes become resident.
+  /// max_list_bytes is the list's size if known. The buffer grows with the committed bytes.
   /// Throws InputError if max_list_bytes exceeds kMaxListBytes.
   explicit BlockBodyBuilder(std::size_t max_list_bytes = kMaxListBytes);
   BlockBodyBuilder(BlockBodyBuilder&&) noexcept;
   BlockBodyBuilder& operator=(BlockBodyBuilder&&) noexcept;
   ~BlockBodyBuilder();
 
-  /// Returns the unused part of the buffer. Every byte written to it must be committed.
+  /// Returns the unused part of the buffer, which is empty only after max_list_bytes. Every byte
+  /// written to it must be committed.
   MutableByteSpan get_writable_bytes();
   /// Throws InputError as soon as the list is malformed or exceeds a limit.
   void commit_bytes(std::size_t byte_count);

@@ -43,9 +43,10 @@ std::optional<SignedHeader> ArchiveReader::read_header() {
   return parse_signed_header(header, signature);
 }
 
-PageBuffer ArchiveReader::read_list(const Header& header) {
-  PageBuffer list = PageBuffer::allocate_recycled(header.get_list_bytes());
-  read_field("transaction list", list.get_span());
+SharedBytes ArchiveReader::read_list(const Header& header) {
+  SharedBytes list =
+      read_into_pages(header.get_list_bytes(), std::bind_front(&ArchiveReader::read_bytes, this));
+  check_field_size("transaction list", list.bytes.size(), header.get_list_bytes());
   return list;
 }
 
@@ -59,9 +60,14 @@ std::size_t ArchiveReader::read_bytes(MutableByteSpan output) {
 }
 
 void ArchiveReader::read_field(const char* field_name, MutableByteSpan output) {
-  if (const std::size_t byte_count = read_bytes(output); byte_count < output.size()) {
+  check_field_size(field_name, read_bytes(output), output.size());
+}
+
+void ArchiveReader::check_field_size(const char* field_name, std::size_t byte_count,
+                                     std::size_t expected_bytes) const {
+  if (byte_count < expected_bytes) {
     throw InputError(fmt::format("entry {} is truncated: its {} has {} of {} bytes", entry_count_,
-                                 field_name, byte_count, output.size()));
+                                 field_name, byte_count, expected_bytes));
   }
 }
 

@@ -22,12 +22,14 @@ class ArchiveReader {
 
   /// Returns nothing after the last entry. An archive has at least one.
   std::optional<SignedHeader> read_header();
-  PageBuffer read_list(const Header& header);
+  SharedBytes read_list(const Header& header);
 
  private:
   /// Returns less than output.size() only at the end of the file.
   std::size_t read_bytes(MutableByteSpan output);
   void read_field(const char* field_name, MutableByteSpan output);
+  void check_field_size(const char* field_name, std::size_t byte_count,
+                        std::size_t expected_bytes) const;
 
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
   std::size_t entry_count_ = 0;

@@ -164,11 +164,11 @@ void run_import_command(const ClientArguments& arguments) {
   for (const auto& [height, path] : paths_by_height) {
     read_archive(path, [&](ArchiveReader& reader) {
       while (const std::optional<SignedHeader> block = reader.read_header()) {
-        const PageBuffer list = reader.read_list(block->header);
+        const SharedBytes list = reader.read_list(block->header);
         const std::string target =
             fmt::format("/v1/blocks?header={}&signature={}",
                         to_hex(serialize_header(block->header)), to_hex(block->signature));
-        print_result(arguments, client.request_json({"POST", target, list.get_span()}),
+        print_result(arguments, client.request_json({"POST", target, list.bytes}),
                      format_block_id_text);
       }
     });

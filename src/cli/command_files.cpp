@@ -38,14 +38,13 @@ SharedBytes read_input_file(const std::string& path, std::size_t max_bytes) {
     return {std::shared_ptr<void>(address, [=](void* start) { munmap(start, byte_count); }),
             {static_cast<const std::uint8_t*>(address), byte_count}};
   }
-  // Unlike a growing string, this is never copied, and only its written pages become resident.
-  const auto buffer = std::make_shared<PageBuffer>(max_bytes + 1);
-  std::size_t offset = 0;
-  while (const auto byte_count = check_errno(
-             read(file.get(), buffer->data() + offset, buffer->size() - offset), description)) {
-    offset = check_range(name + ": size", offset + byte_count, 0, max_bytes);
-  }
-  return {buffer, buffer->get_span().first(offset)};
+  std::size_t total_bytes = 0;
+  return read_into_pages(max_bytes + 1, [&](MutableByteSpan output) {
+    const std::size_t byte_count =
+        check_errno(read(file.get(), output.data(), output.size()), description);
+    check_range(name + ": size", total_bytes += byte_count, 0, max_bytes);
+    return byte_count;
+  });
 }
 
 void write_standard_output(std::string_view text) {

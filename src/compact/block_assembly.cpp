@@ -31,9 +31,11 @@ class JobAssembly final : public BlockAssembly {
   bool has_known_transactions() const override;
   std::span<const Hash> get_chunk_roots() const override { return chunk_roots_; }
   ChunkStatus get_chunk_status(std::size_t chunk_index) const override {
-    return statuses_.at(chunk_index);
+    if (!statuses_.empty()) return statuses_.at(chunk_index);
+    return {.missing = get_full_chunk_mask(get_header().header.transaction_count, chunk_index)};
   }
   ChunkContents get_chunk_contents(std::size_t chunk_index) const override {
+    if (snapshots_.empty()) return {};
     return snapshots_.at(chunk_index).get_contents();
   }
 
@@ -51,6 +53,7 @@ class JobAssembly final : public BlockAssembly {
     std::unique_ptr<Reconstructor> reconstructor;
   };
 
+  void allocate_chunk_states();
   /// These update a ChunkStatus for input that no job has processed yet.
   void mark_input_pending(const FetchedShortIds& reply);
   void mark_input_pending(const FetchedTransactions& reply);
@@ -67,6 +70,8 @@ class JobAssembly final : public BlockAssembly {
   SymbolQueue symbols_;
   StepInput input_;
   std::vector<Hash> chunk_roots_;
+  const std::size_t chunk_count_;
+  /// These two are empty until data of a chunk has arrived.
   std::vector<ChunkSnapshot> snapshots_;
   std::vector<ChunkStatus> statuses_;
   AssemblyStatistics statistics_;
@@ -81,13 +86,18 @@ JobAssembly::JobAssembly(const SignedHeader& signed_header, AssemblyContext cont
     : context_(std::move(context)),
       worker_(new Worker{signed_header, std::move(factory)}),
       symbols_(signed_header.header),
-      snapshots_(get_chunk_count(signed_header.header.transaction_count)) {
-  const Header& header = signed_header.header;
-  for (std::size_t index = 0; index < snapshots_.size(); ++index) {
-    statuses_.push_back({.missing = get_full_chunk_mask(header.transaction_count, index)});
+      chunk_count_(get_chunk_count(signed_header.header.transaction_count)) {
+  if (chunk_count_ == 1)
+    input_.chunk_roots = chunk_roots_ = {signed_header.header.transaction_root};
+  if (chunk_count_ == 0) start_step_if_needed();
+}
+
+void JobAssembly::allocate_chunk_states() {
+  snapshots_.resize(chunk_count_);
+  for (std::size_t index = statuses_.size(); index < chunk_count_; ++index) {
+    statuses_.push_back(
+        {.missing = get_full_chunk_mask(get_header().header.transaction_count, index)});
   }
-  if (snapshots_.size() == 1) input_.chunk_roots = chunk_roots_ = {header.transaction_root};
-  if (snapshots_.empty()) start_step_if_needed();
 }
 
 JobAssembly::~JobAssembly() {
@@ -133,7 +143,7 @@ bool JobAssembly::has_known_transactions() const {
 }
 
 void JobAssembly::add_chunk_roots(TimePoint, std::vector<Hash> chunk_roots) {
-  BLOCKRELAY_CHECK(chunk_roots.size() == statuses_.size());
+  BLOCKRELAY_CHECK(chunk_roots.size() == chunk_count_);
   if (!chunk_roots_.empty()) return;
   input_.chunk_roots = chunk_roots_ = std::move(chunk_roots);
   start_step_if_needed();
@@ -143,6 +153,7 @@ void JobAssembly::add_short_ids(TimePoint, std::size_t chunk_index,
                                 std::vector<std::uint64_t> short_ids) {
   BLOCKRELAY_CHECK(short_ids.size() ==
                    get_chunk_transaction_count(get_header().header.transaction_count, chunk_index));
+  allocate_chunk_states();
   const ChunkStatus& status = statuses_.at(chunk_index);
   if (status.has_short_ids || status.missing.none()) return;
   input_.short_ids.push_back({chunk_index, std::move(short_ids)});
@@ -152,6 +163,7 @@ void JobAssembly::add_short_ids(TimePoint, std::size_t chunk_index,
 
 void JobAssembly::add_transactions(TimePoint, std::size_t chunk_index, SourceId source_id,
                                    ChunkContents contents) {
+  allocate_chunk_states();
   if ((statuses_.at(chunk_index).missing & contents.get_mask()).none()) return;
   input_.transactions.push_back({chunk_index, source_id, std::move(contents)});
   mark_input_pending(input_.transactions.back());
@@ -171,7 +183,7 @@ void JobAssembly::start_step_if_needed() {
   if (is_step_running_ || is_finished_) return;
   const bool has_other_input = !input_.id_sample.empty() || !input_.short_ids.empty() ||
                                !input_.transactions.empty() || input_.chunk_roots.size() > 1;
-  if (!symbols_.fill_step_input(input_) && !has_other_input && !statuses_.empty()) return;
+  if (!symbols_.fill_step_input(input_) && !has_other_input && chunk_count_ > 0) return;
   if (!input_.manifest_symbols.empty() || !input_.short_ids.empty() || !input_.id_sample.empty()) {
     input_.pool = std::make_shared<PoolSnapshot>(context_.get_known_transactions());
   }
@@ -215,8 +227,7 @@ Job JobAssembly::classify_step() const {
     return {JobKind::kPrepareDecoder, input_.body_symbols.size() * kSymbolBytes};
   }
   if (!input_.short_ids.empty()) {
-    return {JobKind::kMatchPool,
-            list_bytes * input_.short_ids.size() / statuses_.size() + pool_bytes};
+    return {JobKind::kMatchPool, list_bytes * input_.short_ids.size() / chunk_count_ + pool_bytes};
   }
   if (!input_.id_sample.empty()) return {JobKind::kMatchPool, pool_bytes / 4};
   Job job{JobKind::kVerifyChunks};
@@ -239,6 +250,7 @@ void JobAssembly::finish_step(TimePoint now, StepResult result) {
                         .block = std::move(result.block),
                         .invalid_reason = std::move(result.invalid_reason),
                         .is_out_of_memory = result.is_out_of_memory};
+  if (!result.changes.chunks.empty()) allocate_chunk_states();
   for (auto& [chunk_index, snapshot] : result.changes.chunks) {
     statuses_.at(chunk_index) = snapshot.status;
     snapshots_.at(chunk_index) = std::move(snapshot);

@@ -36,11 +36,11 @@ BlockGatherer::BlockGatherer(const PartialBlock& partial_block,
   for (std::size_t index = 0; index < lengths.size(); ++index) {
     body.offsets[index + 1] = body.offsets[index] + kLengthPrefixBytes + lengths[index];
   }
-  body.buffer = PageBuffer::allocate_recycled(body.offsets.back());
 }
 
 bool BlockGatherer::gather_transactions() {
   BlockBody& body = block_->body;
+  if (!has_length_prefixes_) body.buffer = PageBuffer::allocate_recycled(body.offsets.back());
   body.transaction_ids.resize(body.get_transaction_count());
   const std::size_t chunk_count = gathered_masks_.size();
   std::atomic<bool> matches_layout = true;

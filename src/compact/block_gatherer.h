@@ -18,6 +18,7 @@ class BlockGatherer {
   /// Must be called between a removal from the partial block and the next addition.
   void invalidate_removed_transactions();
 
+  /// Has only offsets, and no list, until the first gather_transactions.
   std::shared_ptr<const BlockBody> get_body() const { return {block_, &block_->body}; }
   MutableByteSpan get_list() { return block_->body.buffer.get_span(); }
 

@@ -48,12 +48,12 @@ void BodyDecoder::update_erasures() {
   for (const std::uint32_t index : erased_indexes_) {
     erased_ranges_.push_back({body->offsets[index] + kLengthPrefixBytes, body->offsets[index + 1]});
   }
-  required_count_ = count_required_symbols(code_, body->get_list().size(), erased_ranges_);
+  required_count_ = count_required_symbols(code_, body->offsets.back(), erased_ranges_);
 }
 
 std::shared_ptr<const PartialList> BodyDecoder::share_partial_list() {
   const auto body = gatherer_.get_body();
-  is_list_shared_ = is_partial_list_useful(required_count_, body->get_list().size()) &&
+  is_list_shared_ = is_partial_list_useful(required_count_, body->offsets.back()) &&
                     gatherer_.gather_transactions();
   if (!is_list_shared_) return nullptr;
   return std::make_shared<PartialList>(PartialList{{body, body->get_list()}, erased_ranges_});

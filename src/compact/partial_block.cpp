@@ -16,14 +16,26 @@ constexpr std::size_t kChunksPerHashTask = 16;
 PartialBlock::PartialBlock(const SignedHeader& signed_header) : signed_header_(signed_header) {
   const std::size_t transaction_count = signed_header.header.transaction_count;
   const std::size_t chunk_count = get_chunk_count(transaction_count);
-  const auto slot_buffer =
-      std::make_shared<PageBuffer>(PageBuffer::allocate_recycled(chunk_count * sizeof(ChunkSlots)));
   chunks_.reserve(chunk_count);
-  for (ChunkSlots& slots : slot_buffer->get_span<ChunkSlots>()) {
-    chunks_.emplace_back(std::shared_ptr<ChunkSlots>(slot_buffer, &slots),
-                         get_chunk_transaction_count(transaction_count, chunks_.size()));
+  for (std::size_t index = 0; index < chunk_count; ++index) {
+    chunks_.emplace_back(get_chunk_transaction_count(transaction_count, index));
   }
   is_chunk_changed_.resize(chunk_count);
+}
+
+// A manifest has data for every chunk. Without one, the slots double as the replies arrive.
+void PartialBlock::allocate_slots(std::size_t chunk_index) {
+  if (chunks_[chunk_index].has_slots()) return;
+  if (unused_slots_.empty()) {
+    const std::size_t count =
+        std::min(chunks_.size() - slot_count_, manifest_ ? chunks_.size() : slot_count_ + 1);
+    slot_buffer_ =
+        std::make_shared<PageBuffer>(PageBuffer::allocate_recycled(count * sizeof(ChunkSlots)));
+    unused_slots_ = slot_buffer_->get_span<ChunkSlots>();
+    slot_count_ += count;
+  }
+  chunks_[chunk_index].attach_slots({slot_buffer_, unused_slots_.data()});
+  unused_slots_ = unused_slots_.subspan(1);
 }
 
 std::vector<std::uint32_t> PartialBlock::list_missing_transactions() const {
@@ -60,6 +72,7 @@ void PartialBlock::add_short_ids(std::span<const FetchedShortIds> replies,
 }
 
 void PartialBlock::add_reply(const FetchedTransactions& reply) {
+  allocate_slots(reply.chunk_index);
   is_chunk_changed_[reply.chunk_index] = true;
   if (exceeds_memory_limit(reply)) {
     overflowed_chunks_.push_back(reply.chunk_index);
@@ -134,6 +147,7 @@ void PartialBlock::add_matches(std::span<const std::size_t> chunk_indexes,
   };
   std::vector<Task> tasks;
   for (const std::size_t index : chunk_indexes) {
+    allocate_slots(index);
     tasks.push_back({chunks_[index], matches.first(chunks_[index].get_transaction_count())});
     matches = matches.subspan(tasks.back().matches.size());
     is_chunk_changed_[index] = true;

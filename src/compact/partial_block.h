@@ -63,6 +63,8 @@ class PartialBlock {
   PartialBlockChanges take_changes();
 
  private:
+  /// Does nothing if the chunk has slots.
+  void allocate_slots(std::size_t chunk_index);
   /// matches covers the transactions of the distinct chunk_indexes, in that order.
   void add_matches(std::span<const std::size_t> chunk_indexes,
                    const std::shared_ptr<const PoolSnapshot>& pool,
@@ -78,6 +80,10 @@ class PartialBlock {
 
   SignedHeader signed_header_;
   std::vector<PartialChunk> chunks_;
+  /// The latest buffer of slots, its unused end, and the number of slots in all buffers.
+  std::shared_ptr<PageBuffer> slot_buffer_;
+  std::span<ChunkSlots> unused_slots_;
+  std::size_t slot_count_ = 0;
   std::vector<Hash> chunk_roots_;
   std::optional<Manifest> manifest_;
   std::vector<bool> is_chunk_changed_;

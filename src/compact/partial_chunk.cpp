@@ -15,11 +15,12 @@ ChunkContents ChunkSnapshot::get_contents() const {
   return contents;
 }
 
-PartialChunk::PartialChunk(std::shared_ptr<ChunkSlots> slots, std::size_t transaction_count)
-    : slots_(std::move(slots)),
-      owners_(slots_),
-      transaction_count_(transaction_count),
-      full_mask_(get_full_chunk_mask(transaction_count, 0)) {
+PartialChunk::PartialChunk(std::size_t transaction_count)
+    : transaction_count_(transaction_count),
+      full_mask_(get_full_chunk_mask(transaction_count, 0)) {}
+
+void PartialChunk::attach_slots(std::shared_ptr<ChunkSlots> slots) {
+  owners_ = slots_ = std::move(slots);
   slots_->tree.known_interior_nodes.reset();
 }
 

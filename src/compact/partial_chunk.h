@@ -45,7 +45,11 @@ struct ChunkVerificationResult {
 /// it.
 class PartialChunk {
  public:
-  PartialChunk(std::shared_ptr<ChunkSlots> slots, std::size_t transaction_count);
+  explicit PartialChunk(std::size_t transaction_count);
+
+  /// Must precede every addition, and get_snapshot.
+  void attach_slots(std::shared_ptr<ChunkSlots> slots);
+  bool has_slots() const { return slots_ != nullptr; }
 
   std::size_t get_transaction_count() const { return transaction_count_; }
   const ChunkMask& get_present_mask() const { return present_; }

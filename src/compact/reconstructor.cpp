@@ -26,7 +26,7 @@ std::size_t count_symbols_for_absent(CodeKind code, const Manifest& manifest,
 class PartialBlockReconstructor final : public Reconstructor {
  public:
   explicit PartialBlockReconstructor(const SignedHeader& signed_header)
-      : partial_block_(signed_header) {}
+      : signed_header_(signed_header) {}
 
   StepResult run_step(StepInput input) override;
 
@@ -36,7 +36,9 @@ class PartialBlockReconstructor final : public Reconstructor {
   void decode_body(StepInput& input, bool has_kept_all, StepResult& result);
   void check_completion(StepResult& result);
 
-  PartialBlock partial_block_;
+  SignedHeader signed_header_;
+  /// Absent while only the sample has arrived.
+  std::optional<PartialBlock> partial_block_;
   StreamProgress stream_;
   RecycledVector<std::uint8_t> manifest_bytes_;
   std::size_t manifest_symbol_count_ = 0;
@@ -52,17 +54,24 @@ StepResult PartialBlockReconstructor::run_step(StepInput input) {
   if (!input.id_sample.empty()) {
     stream_.sampled_miss_fraction = estimate_miss_fraction(*input.pool, input.id_sample);
   }
-  if (!input.chunk_roots.empty()) partial_block_.add_chunk_roots(std::move(input.chunk_roots));
-  for (const FetchedTransactions& reply : input.transactions) partial_block_.add_reply(reply);
+  if (!partial_block_) {
+    const bool has_only_sample = !input.id_sample.empty() && input.chunk_roots.empty() &&
+                                 input.transactions.empty() && input.manifest_symbols.empty() &&
+                                 input.short_ids.empty();
+    if (has_only_sample) return {.stream = stream_};
+    partial_block_.emplace(signed_header_);
+  }
+  if (!input.chunk_roots.empty()) partial_block_->add_chunk_roots(std::move(input.chunk_roots));
+  for (const FetchedTransactions& reply : input.transactions) partial_block_->add_reply(reply);
   if (!input.manifest_symbols.empty()) decode_manifest(input);
   if (checker_) check_matches(input);
-  if (!input.short_ids.empty()) partial_block_.add_short_ids(input.short_ids, input.pool);
+  if (!input.short_ids.empty()) partial_block_->add_short_ids(input.short_ids, input.pool);
   // The event loop may still be reading an emptied chunk, so only the next step can refill it.
-  const bool has_kept_all = partial_block_.verify_complete_chunks();
+  const bool has_kept_all = partial_block_->verify_complete_chunks();
   StepResult result;
   if (stream_.object == StreamObject::kBody && !checker_) decode_body(input, has_kept_all, result);
 
-  result.changes = partial_block_.take_changes();
+  result.changes = partial_block_->take_changes();
   result.changes.verification.false_match_count += std::exchange(unreported_false_match_count_, 0);
   result.stream = stream_;
   check_completion(result);
@@ -96,21 +105,21 @@ void PartialBlockReconstructor::decode_manifest(StepInput& input) {
     if (compute_sha256({bytes}) != layout.manifest_hash) {
       throw InputError("the symbols contradict manifest_hash=" + to_hex(layout.manifest_hash));
     }
-    partial_block_.add_manifest(parse_manifest(partial_block_.get_header(), bytes));
+    partial_block_->add_manifest(parse_manifest(partial_block_->get_header(), bytes));
   } catch (const InputError&) {
     stream_.has_failed = true;
     return;
   }
   stream_.object = StreamObject::kBody;
-  const Manifest& manifest = *partial_block_.get_manifest();
+  const Manifest& manifest = *partial_block_->get_manifest();
   MatchCandidates candidates =
       match_pool(*input.pool, manifest.format, manifest.short_ids, manifest.lengths);
   if (!manifest.format.is_checked) {
-    return partial_block_.add_block_matches(input.pool, candidates.matches);
+    return partial_block_->add_block_matches(input.pool, candidates.matches);
   }
   stream_.has_check_symbols = true;
   checked_pool_ = input.pool;
-  checker_.emplace(partial_block_.get_header(), std::move(candidates), manifest.check_elements);
+  checker_.emplace(partial_block_->get_header(), std::move(candidates), manifest.check_elements);
 }
 
 void PartialBlockReconstructor::check_matches(const StepInput& input) {
@@ -118,20 +127,20 @@ void PartialBlockReconstructor::check_matches(const StepInput& input) {
   if (!is_first_check && input.check_symbols.empty()) return;
   stream_.missing_check_count = checker_->add_symbols(input.check_symbols);
   if (stream_.missing_check_count == 0) {
-    partial_block_.add_block_matches(std::exchange(checked_pool_, nullptr),
-                                     checker_->get_matches());
+    partial_block_->add_block_matches(std::exchange(checked_pool_, nullptr),
+                                      checker_->get_matches());
     unreported_false_match_count_ = checker_->count_false_matches();
     checker_.reset();
   } else if (is_first_check) {
     stream_.required_count = count_symbols_for_absent(
-        input.layout.code, *partial_block_.get_manifest(), checker_->get_matches());
+        input.layout.code, *partial_block_->get_manifest(), checker_->get_matches());
   }
 }
 
 void PartialBlockReconstructor::decode_body(StepInput& input, bool has_kept_all,
                                             StepResult& result) {
   const bool is_first_call = !body_decoder_;
-  if (is_first_call) body_decoder_.emplace(partial_block_, input.layout.code);
+  if (is_first_call) body_decoder_.emplace(*partial_block_, input.layout.code);
   body_decoder_->update_erasures();
   if (is_first_call) result.partial_list = body_decoder_->share_partial_list();
   body_decoder_->add_symbols(std::move(input.body_symbols));
@@ -145,11 +154,11 @@ void PartialBlockReconstructor::decode_body(StepInput& input, bool has_kept_all,
 void PartialBlockReconstructor::check_completion(StepResult& result) {
   bool is_complete = true;
   std::size_t verified_bytes = 0;
-  for (const PartialChunk& chunk : partial_block_.get_chunks()) {
+  for (const PartialChunk& chunk : partial_block_->get_chunks()) {
     is_complete &= chunk.is_verified();
     if (chunk.is_verified()) verified_bytes += chunk.get_present_bytes();
   }
-  const Header& header = partial_block_.get_header().header;
+  const Header& header = partial_block_->get_header().header;
   if (verified_bytes > header.transaction_bytes ||
       (is_complete && verified_bytes < header.transaction_bytes)) {
     result.invalid_reason =
@@ -160,7 +169,7 @@ void PartialBlockReconstructor::check_completion(StepResult& result) {
                                         to_hex(header.transaction_root));
   } else if (is_complete) {
     if (body_decoder_) result.block = body_decoder_->finish_block();
-    if (!result.block) result.block = gather_verified_block(partial_block_);
+    if (!result.block) result.block = gather_verified_block(*partial_block_);
   }
 }
 

@@ -77,6 +77,7 @@ void extend_by_runs(BlockBody& body, const TransactionSequence& sequence,
   if (body.buffer.size() == 0) {
     body.buffer = PageBuffer::allocate_recycled(list_bytes);
   } else {
+    body.buffer.grow_capacity(list_bytes, kMaxListBytes);
     body.buffer.clear_page_remainder(list_bytes);
   }
   body.offsets.resize(transaction_count + 1);
@@ -163,10 +164,9 @@ void PreparedBody::extend_body(const TransactionSequence& sequence) {
   const std::lock_guard lock(mutex_);
   if (!body_) return;
   try {
-    // Only the written pages become resident.
-    if (body_->buffer.size() == 0) body_->buffer = PageBuffer(kMaxListBytes);
     const TransactionRun run = sequence.get_whole_run();
     // The block's remainder must fit without a reallocation.
+    body_->buffer.grow_capacity(sequence.get_list_bytes() * 9 / 8, kMaxListBytes);
     if (body_->transaction_ids.capacity() < run.count + run.count / 8) {
       body_->transaction_ids.reserve(std::size_t{2} * run.count);
       body_->offsets.reserve(std::size_t{2} * run.count + 1);

@@ -14,9 +14,6 @@ constexpr Duration kMinPartRefillDuration = 100ms;
 constexpr std::uint64_t kPartOverheadBytes = 8 << 10;
 /// A smaller draft is composed and saved in about a millisecond anyway.
 constexpr std::size_t kMinPreparedBytes = 1 << 20;
-/// Each PreparedBody reserves the address space of the largest block, so this limits their number:
-/// 20 by default.
-constexpr std::uint64_t kMinPreparedCharge = 32 << 20;
 constexpr Duration kDeltaRefillDuration = kDraftRefillPeriod / kMaxWastedDeltaCount;
 /// As for a block. A longer timeout lets a part wait behind more blocks.
 constexpr Duration kTransferStallTimeout = 10s;
@@ -161,8 +158,7 @@ void DraftTable::prepare_parts(const std::shared_ptr<Draft>& draft) {
   const TransactionSequence& sequence = draft->sequence;
   const std::size_t count = sequence.get_transaction_count();
   if (draft->is_preparing || sequence.get_prepared_count() == count) return;
-  const std::uint64_t prepared_bytes =
-      std::max(kMinPreparedCharge, get_part_bytes(count, sequence.get_list_bytes()));
+  const std::uint64_t prepared_bytes = get_part_bytes(count, sequence.get_list_bytes());
   std::uint64_t total_bytes = prepared_bytes - draft->prepared_bytes;
   for (const auto& [draft_id, other] : drafts_) total_bytes += other->prepared_bytes;
   if (total_bytes > get_producer_limit()) return;

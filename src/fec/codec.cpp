@@ -108,11 +108,26 @@ std::size_t get_max_symbol_count(CodeKind code, std::size_t object_bytes) {
 
 std::size_t count_required_symbols(CodeKind code, std::size_t object_bytes,
                                    std::span<const ByteRange> erased_ranges) {
-  const auto patterns = get_layout(code, object_bytes)
-                            .split_erasures(erased_ranges, get_segment_code(code).cell_bytes);
-  return patterns.size() *
-         std::ranges::max_element(patterns, {}, &fec::ErasurePattern::max_erasure_count)
-             ->max_erasure_count;
+  const fec::SegmentLayout layout = get_layout(code, object_bytes);
+  // One whole row of each segment adds one erasure to every column. Counting those separately keeps
+  // the memory proportional to the number of ranges.
+  const std::size_t period_bytes = layout.get_segment_count() * kSymbolBytes;
+  std::size_t period_count = 0;
+  std::vector<ByteRange> partial_ranges;
+  partial_ranges.reserve(erased_ranges.size());
+  for (ByteRange range : erased_ranges) {
+    const std::size_t first_period = divide_rounding_up(range.begin, period_bytes);
+    if (const std::size_t end_period = range.end / period_bytes; first_period < end_period) {
+      period_count += end_period - first_period;
+      partial_ranges.push_back({range.begin, first_period * period_bytes});
+      range.begin = end_period * period_bytes;
+    }
+    partial_ranges.push_back(range);
+  }
+  const auto patterns = layout.split_erasures(partial_ranges, get_segment_code(code).cell_bytes);
+  const auto worst =
+      std::ranges::max_element(patterns, {}, &fec::ErasurePattern::max_erasure_count);
+  return patterns.size() * (period_count + worst->max_erasure_count);
 }
 
 void encode_symbols(CodeKind code, ByteSpan object, std::size_t first_index,

@@ -41,11 +41,19 @@ extern "C" {
 
 decltype(mmap) __real_mmap;
 decltype(munmap) __real_munmap;
+decltype(mremap) __real_mremap;
 
 void* __wrap_mmap(void* hint, std::size_t byte_count, int protection, int flags, int descriptor,
                   off_t offset) {
   void* address = __real_mmap(hint, byte_count, protection, flags, descriptor, offset);
   if (address != MAP_FAILED) allocated_bytes += byte_count;
+  return address;
+}
+
+void* __wrap_mremap(void* old_address, std::size_t old_bytes, std::size_t new_bytes, int flags,
+                    ...) {
+  void* address = __real_mremap(old_address, old_bytes, new_bytes, flags);
+  if (address != MAP_FAILED) allocated_bytes += new_bytes - old_bytes;
   return address;
 }
 

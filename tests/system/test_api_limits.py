@@ -82,7 +82,7 @@ def test_stalled_readers_use_little_memory(node):
 def test_upload_beyond_the_memory_limit_fails_alone(node, target):
     parent_id = node.publish_block([b"a"])
     limit_address_space(node, 100 << 20)
-    response = node.send_request("POST", target, b"", {"Content-Length": 400 << 20})
+    response = node.send_request("POST", target, encode_list([bytes(4 << 20)] * 64))
     assert "memory" in response.get_error_message(500)
     assert node.publish_block([b"b"], parent_id)
 
@@ -98,3 +98,16 @@ def test_json_body_needs_little_more_memory_than_its_text(node):
         ("/v1/producers", b'{"producers":[],"producers":[]}', "repeats the key producers"),
     ]:
         assert message in node.send_request("PUT", target, body).get_error_message(400)
+
+
+@without_sanitizer
+@pytest.mark.parametrize("target", ["/v1/transactions", f"/v1/blocks?parent={CHAIN_ID}"])
+def test_upload_reserves_memory_only_for_the_received_bytes(node, target):
+    limit_address_space(node, 200 << 20)
+    body = encode_list([bytes(100_000)] * 3)
+    assert node.send_request("POST", target, iter([body])).status in (200, 201)
+    with node.open_connection() as connection:
+        headers = {"Authorization": f"Bearer {node.token}", "Content-Length": 500 << 20}
+        connection.request("POST", target, body, headers)
+        connection.sock.shutdown(socket.SHUT_WR)
+        assert connection.sock.recv(100) == b""
