@@ -2,14 +2,13 @@
 
 #include <sys/statvfs.h>
 
-#include <future>
-
 #include "crypto/cpu_features.h"
 #include "crypto/random.h"
 #include "index/records.h"
 #include "runtime/buffer_prefaulter.h"
 #include "runtime/key_files.h"
 #include "runtime/network_driver.h"
+#include "runtime/result_promise.h"
 #include "stream/stream_propagation.h"
 
 namespace blockrelay {
@@ -160,8 +159,8 @@ NodeRuntime::~NodeRuntime() {
 }
 
 void NodeRuntime::call_engine(const std::function<void(Engine&, TimePoint)>& function) {
-  auto completion = std::make_shared<std::promise<std::exception_ptr>>();
-  std::future<std::exception_ptr> result = completion->get_future();
+  auto completion = std::make_shared<ResultPromise<std::exception_ptr>>();
+  auto result = completion->get_future();
   event_loop_.post_task([this, &function, completion = std::move(completion)] {
     std::exception_ptr exception;
     try {
@@ -177,8 +176,8 @@ void NodeRuntime::call_engine(const std::function<void(Engine&, TimePoint)>& fun
 
 void NodeRuntime::wait_for_write(
     const std::function<void(Engine&, TimePoint, WriteCallback)>& start_write) {
-  auto completion = std::make_shared<std::promise<std::string>>();
-  std::future<std::string> result = completion->get_future();
+  auto completion = std::make_shared<ResultPromise<std::string>>();
+  auto result = completion->get_future();
   call_engine([&](Engine& engine, TimePoint now) {
     start_write(engine, now,
                 [completion = std::move(completion)](TimePoint, const std::string& storage_error) {

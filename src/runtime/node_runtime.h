@@ -2,7 +2,6 @@
 // it through Relay.
 #pragma once
 
-#include <future>
 #include <thread>
 
 #include "net/socket_address.h"
@@ -16,17 +15,6 @@
 namespace blockrelay {
 
 class NetworkDriver;
-
-/// Returns the value of a promise that only the engine owns. Throws StorageError if a restart of
-/// the engine destroys the promise; the request may then have taken effect or not.
-template <typename Value>
-Value wait_for_result(std::future<Value>& result) {
-  try {
-    return result.get();
-  } catch (const std::future_error&) {
-    throw StorageError("the node ran out of memory; repeat the request");
-  }
-}
 
 /// Thread safety: any thread other than the network thread may call any function.
 class NodeRuntime {
