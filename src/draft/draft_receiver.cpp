@@ -104,7 +104,7 @@ void DraftReceiver::handle_update(TimePoint now, const TransferPtr& transfer,
   } else if (object->header.transaction_count > 0) {
     dependencies_.table.add_part(*transfer, object, /*is_received=*/true);
   }
-  start_compositions();
+  start_compositions(now);
 }
 
 void DraftReceiver::add_delta(DraftTransfer& transfer, const BlockPtr& object,
@@ -129,7 +129,7 @@ void DraftReceiver::discard_false_delta(const DraftTransfer& transfer, std::stri
   dependencies_.table.erase_transfer(transfer);
 }
 
-void DraftReceiver::start_compositions() {
+void DraftReceiver::start_compositions(TimePoint now) {
   DraftTable& table = dependencies_.table;
   const auto has_delta = [](const DraftTransfer& transfer) { return transfer.delta.has_value(); };
   for (const TransferPtr& transfer : table.find_transfers(has_delta)) {
@@ -142,6 +142,9 @@ void DraftReceiver::start_compositions() {
     if (foreign != prefixes.end()) {
       discard_false_delta(*transfer, fmt::format("draft_id={} belongs to another producer",
                                                  to_hex(foreign->draft_id)));
+    } else if (!dependencies_.would_admit(now, transfer->delta->descriptor.header)) {
+      transfer->delta.reset();
+      push_action(UnadmittedDelta{*transfer->object.block_id});
     } else if (auto drafts = table.concatenate_prefixes(prefixes)) {
       start_composition(transfer, std::move(*drafts));
     }
@@ -179,7 +182,7 @@ void DraftReceiver::start_composition(const TransferPtr& transfer, TransactionSe
       // The fetch of the block reports the lack of memory.
     }
   };
-  auto complete = [this, result, failure, weak_transfer = std::weak_ptr(transfer)](TimePoint) {
+  auto complete = [this, result, failure, weak_transfer = std::weak_ptr(transfer)](TimePoint now) {
     composing_producers_.erase(failure->delta.origin.authorization.producer_key);
     if (const TransferPtr owner = weak_transfer.lock()) {
       owner->delta.reset();
@@ -187,7 +190,7 @@ void DraftReceiver::start_composition(const TransferPtr& transfer, TransactionSe
     }
     if (result->block) push_action(std::move(*result));
     if (!failure->reason.empty()) push_action(std::move(*failure));
-    start_compositions();
+    start_compositions(now);
   };
   dependencies_.job_runner.submit_job(
       {JobKind::kComposeBlock, byte_count, std::move(run), std::move(complete)});

@@ -26,9 +26,14 @@ struct FalseDelta {
   std::string reason;
 };
 
+/// The engine does not admit the block of a delta, so the block was not composed.
+struct UnadmittedDelta {
+  BlockId block_id{};
+};
+
 /// A draft is only a hint. Nothing here is fetched or retried: if a part or a delta is missing or
 /// false, the engine fetches the block and matches it with whatever did arrive.
-class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta> {
+class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDelta> {
  public:
   struct Dependencies {
     Hash chain_id{};
@@ -41,6 +46,8 @@ class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta> {
     std::function<PoolSnapshot()> get_pool_snapshot;
     /// See EngineDependencies.
     std::function<BlockPtr(const BlockId&)> find_modelled_block;
+    /// See BlockTracker.
+    std::function<bool(TimePoint, const SignedHeader&)> would_admit;
   };
 
   explicit DraftReceiver(Dependencies dependencies) : dependencies_(std::move(dependencies)) {}
@@ -65,7 +72,7 @@ class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta> {
   void add_delta(DraftTransfer& transfer, const BlockPtr& object,
                  const AssemblyStatistics& statistics);
   void discard_false_delta(const DraftTransfer& transfer, std::string reason);
-  void start_compositions();
+  void start_compositions(TimePoint now);
   void start_composition(const TransferPtr& transfer, TransactionSequence drafts);
   bool is_arriving(TimePoint now, const DraftTransfer& transfer) const;
   bool is_part_arriving(TimePoint now, const DraftPrefix& prefix) const;

@@ -64,6 +64,14 @@ void NodeEngine::execute_action(TimePoint now, const FalseDelta& action) {
                                               *action.delta.block_id, action.reason);
 }
 
+// A node forwards no block that it refuses, and therefore no delta of one.
+void NodeEngine::execute_action(TimePoint, const UnadmittedDelta& action) {
+  const BlockTracker::Record* record = tracker_.find_record(action.block_id);
+  const bool has_block = index_.is_held(action.block_id) ||
+                         (record != nullptr && record->state > BlockTracker::State::kAssembling);
+  if (!has_block) release_drafted_block(action.block_id);
+}
+
 bool NodeEngine::has_stream(const BlockId& block_id) const {
   const auto is_delta = [&](const DraftTransfer& transfer) {
     return transfer.object.block_id == block_id;
@@ -94,7 +102,10 @@ void NodeEngine::submit_block(TimePoint now, const ComposedBlock& submission,
       now, {block, {submission.early_data, submission.extents}}, lookups,
       {.start_time = submission.start_time, .assembly = submission.statistics});
   if (verdict.refusal_reason) reporter_.report_refusal(now, *block, *verdict.refusal_reason);
-  if (verdict.outcome != BlockTracker::Verdict::Outcome::kRequiresLookup) return;
+  if (verdict.outcome == BlockTracker::Verdict::Outcome::kTracked) return;
+  if (verdict.outcome != BlockTracker::Verdict::Outcome::kRequiresLookup) {
+    return execute_action(now, UnadmittedDelta{block->block_id});
+  }
   const auto results = std::make_shared<IndexLookups>();
   const auto run = [block, results](BlockStore& store) {
     for (const BlockId& id : {block->block_id, block->header.parent_id})

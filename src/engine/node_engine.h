@@ -146,6 +146,7 @@ class NodeEngine final : public Engine, TransportListener {
   void execute_action(TimePoint now, const StartStream& action);
   void execute_action(TimePoint now, const ComposedBlock& action);
   void execute_action(TimePoint now, const FalseDelta& action);
+  void execute_action(TimePoint now, const UnadmittedDelta& action);
 
   /// Stops the deltas of a block that must no longer spread, whether sent or received. Peers need
   /// a delta for some seconds after this node has saved its block.

@@ -42,7 +42,7 @@ struct DraftLimits : testing::Test, FaultNetwork {
   }
 
   /// Streams a delta that says that block is all of a draft, by default that of nonce.
-  void spread_delta(const BlockPtr& block, std::uint8_t nonce = 0,
+  void stream_delta(const BlockPtr& block, std::uint8_t nonce = 0,
                     const std::optional<DraftId>& draft_id = {}) {
     TransactionSequence draft;
     draft.append_body(share_body(block));
@@ -50,6 +50,10 @@ struct DraftLimits : testing::Test, FaultNetwork {
                              draft.get_transaction_count()};
     stream_body({.origin = make_origin(nonce), .block_id = block->block_id},
                 encode_delta(block, {prefix}, draft).value());
+  }
+
+  void spread_delta(const auto&... arguments) {
+    stream_delta(arguments...);
     events.advance_time(500ms);
   }
 
@@ -60,6 +64,13 @@ struct DraftLimits : testing::Test, FaultNetwork {
     header.extra = make_random_bytes(random, 8);
     edit_header(header);
     return replace_block_header(*block, header);
+  }
+
+  BlockPtr make_child(const BlockPtr& parent) {
+    return make_block([&](Header& header) {
+      header.height = parent->header.height + 1;
+      header.parent_id = parent->block_id;
+    });
   }
 
   std::uint64_t get_counter(std::string_view name) const {
@@ -81,6 +92,53 @@ struct DraftLimits : testing::Test, FaultNetwork {
     return peer.get_engine().get_propagation_counters().accepted_symbol_count;
   }
 
+  /// Announces two large blocks, and withholds them.
+  void exhaust_producer_budget() {
+    for (int count = 0; count < 2; ++count) {
+      const BlockPtr block =
+          make_block([](Header& header) { header.transaction_bytes = kMaxBlockBytes; });
+      receiver.receive_datagram(
+          faulty_node, ForgedStream(*block, Bytes(1), {}, ++forged_handle).make_announcement());
+    }
+    ASSERT_EQ(receiver.get_status().assembling_block_count, 2u);
+  }
+
+  void set_producer(const Producer& producer) {
+    receiver.get_engine().set_producers(events.get_time(), {producer},
+                                        [](TimePoint, const std::string&) {});
+  }
+
+  void reject_block(const BlockPtr& block) {
+    receiver.get_engine().reject_block(events.get_time(), block->block_id, {});
+    events.advance_time(100ms);
+  }
+
+  /// Streams deltas of blocks at height 2, and calls forbid_block 1 ms later for each, until that
+  /// is too late to stop the block.
+  void expect_refusal_before_and_after_composition(const std::function<void()>& forbid_block) {
+    for (const FaultNode* peer : {&receiver, &faulty_node})
+      correct_nodes[0].disconnect_from_node(*peer);
+    spread_draft();
+    const BlockPtr parent = make_block();
+    spread_delta(parent);
+    std::set<std::string> outcomes;
+    for (Duration delay = 0ms; delay < 200ms && !outcomes.contains("delivered"); delay += 1ms) {
+      const std::uint64_t composed_count = get_counter("composed_block_count");
+      const BlockPtr block = make_child(parent);
+      stream_delta(block);
+      events.advance_time(delay);
+      forbid_block();
+      events.advance_time(16s);
+      const bool is_composed = get_counter("composed_block_count") > composed_count;
+      outcomes.insert(receiver.has_delivered(block) ? "delivered"
+                      : is_composed                 ? "composed"
+                                                    : "refused");
+      set_producer({key.get_public_key()});
+    }
+    EXPECT_EQ(outcomes, (std::set<std::string>{"refused", "composed", "delivered"}));
+  }
+
+  StreamHandle forged_handle = 1'000;
   TestRandom random{1};
   std::vector<Bytes> transactions = make_random_transactions(random, 200);
   const SigningKey key = make_test_key(kFaultyKeyIndex);
@@ -167,6 +225,43 @@ TEST_F(DraftLimits, DeltasOfSavedBlocksHaveNoRateLimit) {
   spread_draft();
   for (int count = 0; count < 10; ++count) spread_delta(make_block());
   EXPECT_EQ(get_counter("composed_block_count"), 10u);
+}
+
+TEST_F(DraftLimits, DraftedBlockNeedsRoomInItsProducersBudget) {
+  expect_refusal_before_and_after_composition([&] { exhaust_producer_budget(); });
+}
+
+TEST_F(DraftLimits, DraftedBlockNeedsAProducerOfItsOwnHeight) {
+  expect_refusal_before_and_after_composition(
+      [&] { set_producer({.key = key.get_public_key(), .last_height = 1}); });
+}
+
+TEST_F(DraftLimits, RejectionStopsTheDeltasOfABlockAndOfItsChild) {
+  spread_draft();
+  events.advance_time(25s);  // The part's stream ends.
+  const BlockPtr block = make_block();
+  spread_delta(block);
+  ASSERT_GT(count_symbols_for_new_peer(), 0u);
+  reject_block(block);
+  EXPECT_EQ(count_symbols_for_new_peer(), 0u);
+  spread_delta(make_child(block));
+  EXPECT_EQ(get_counter("composed_block_count"), 1u);
+  EXPECT_EQ(count_symbols_for_new_peer(), 0u);
+}
+
+TEST_F(DraftLimits, PruneStopsTheDeltaThatTheNodeHasSent) {
+  Engine& engine = receiver.get_engine();
+  const BlockPtr block = make_test_block(transactions);
+  engine.append_to_draft(events.get_time(), engine.create_draft(events.get_time(), 1, {}), 0,
+                         share_body(block));
+  events.advance_time(25s);  // The part's stream ends.
+  receiver.publish_block(block);
+  ASSERT_TRUE(run_until_delivered(block));
+  ASSERT_EQ(correct_nodes[0].get_engine().get_counters().composed_block_count, 1u);
+  ASSERT_GT(count_symbols_for_new_peer(), 0u);
+  engine.prune_blocks(events.get_time(), 2, [](TimePoint, const std::string&) {});
+  events.advance_time(100ms);
+  EXPECT_EQ(count_symbols_for_new_peer(), 0u);
 }
 
 TEST_F(DraftLimits, MalformedDeltaIsReportedAndItsBlockIsFetched) {
