@@ -88,12 +88,14 @@ groups:
           description: "The node fetches the block again. Check the disk."
 
       - alert: BlockrelayFewPeers
-        expr: blockrelay_peers > 0 and blockrelay_peers < 4
+        expr: >-
+          blockrelay_peers > 0 and blockrelay_peers < 4
+          unless blockrelay_peers >= blockrelay_expected_peers
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has fewer than 4 peers"
-          description: "Add peers or enable discovery."
+          summary: "{{ $labels.instance }} has too few peers"
+          description: "Check `blockrelay peers` for disconnected ones, add peers or enable discovery."
 
       - alert: BlockrelayUndeliveredBlocks
         expr: blockrelay_undelivered_blocks > 0

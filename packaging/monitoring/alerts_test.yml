@@ -46,6 +46,23 @@ tests:
         eval_time: 90m
         exp_samples: []
 
+  - name: a private producer needs only its sentries
+    interval: 1m
+    input_series:
+      - series: blockrelay_peers{instance="both_sentries"}
+        values: 2+0x30
+      - series: blockrelay_expected_peers{instance="both_sentries"}
+        values: 2+0x30
+      - series: blockrelay_peers{instance="one_sentry_lost"}
+        values: 1+0x30
+      - series: blockrelay_expected_peers{instance="one_sentry_lost"}
+        values: 2+0x30
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="BlockrelayFewPeers",instance="one_sentry_lost"}', value: 1}
+
   - name: each persistent problem fires its alert
     interval: 1m
     input_series:

@@ -21,6 +21,9 @@ constexpr std::array<Duration, 10> kHopDelayBounds{20us, 50us, 100us, 250us, 500
 constexpr std::array<Duration, 16> kStageBounds{
     5ms, 10ms, 25ms, 50ms, 100ms, 200ms, 300ms, 500ms, 800ms, 1s, 1500ms, 2s, 3s, 5s, 10s, 30s};
 
+/// A node with one peer loses the network with it. Four peers tolerate several faulty ones.
+constexpr std::size_t kMinExpectedPeerCount = 2, kMaxExpectedPeerCount = 4;
+
 class MetricList {
  public:
   void add_counter(std::string_view name, std::string_view help, double value,
@@ -89,6 +92,9 @@ void add_gauges(MetricList& metrics, const NodeReport& report) {
   metrics.add_gauge("ready", "1 if /readyz succeeds.", status.is_ready());
   metrics.add_gauge("catching_up", "1 while the node is catching up.", status.is_catching_up);
   metrics.add_gauge("peers", "Connected peers.", status.peer_count);
+  metrics.add_gauge("expected_peers", "4, or without discovery the configured peers, from 2 to 4.",
+                    std::clamp(report.configured_peer_count.value_or(kMaxExpectedPeerCount),
+                               kMinExpectedPeerCount, kMaxExpectedPeerCount));
   metrics.add_gauge("tip_height", "Greatest delivered height.", status.tip.height);
   metrics.add_gauge("head_height", "Height of the ledger's head, or 0.",
                     status.head ? status.head->height : 0);

@@ -24,6 +24,8 @@ struct NetworkCounters {
 struct NodeReport {
   EngineStatus status;
   std::vector<PeerStatus> peers;
+  /// Set if the node dials only its configured peers.
+  std::optional<std::size_t> configured_peer_count;
   EngineCounters engine;
   PropagationCounters propagation;
   FetchCounters fetch;

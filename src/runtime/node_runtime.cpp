@@ -200,6 +200,9 @@ NodeReport NodeRuntime::collect_report() {
               .history = monitor_.get_history(),
               .engine_restart_count = engine_restart_count_,
               .uplink_rate = transport_->get_uplink_rate()};
+    if (config_.is_private || !config_.is_discovery_enabled) {
+      report.configured_peer_count = engine.get_configured_peers().size();
+    }
   });
   report.pool_transaction_count = pool_.get_transaction_count();
   report.pool_bytes = pool_.get_used_bytes();

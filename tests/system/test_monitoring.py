@@ -58,9 +58,10 @@ class PrometheusApi:
 
 @pytest.fixture
 def nodes(start_node):
-    first = start_node()
-    nodes = [first, start_node(first), start_node(first)]
-    first.wait_for_status(peer_count=2)
+    """A private producer and its two sentries."""
+    sentries = [start_node(), start_node()]
+    nodes = [start_node(*sentries, private=True), *sentries]
+    nodes[0].wait_for_status(peer_count=2)
     relay_block(nodes)
     return nodes
 
@@ -126,3 +127,14 @@ def test_every_query_works_on_a_running_network(nodes, prometheus):
     nodes[0].stop()
     prometheus.wait_for_samples(queries["BlockrelayDown"])
     prometheus.wait_for_samples(queries["BlockrelayNoPeers"])
+
+
+def test_private_producer_has_too_few_peers_only_without_a_sentry(nodes, prometheus):
+    (group,) = prometheus.get_data("rules")["groups"]
+    (rule,) = (rule for rule in group["rules"] if rule["name"] == "BlockrelayFewPeers")
+    peer_count = f'blockrelay_peers{{instance="{nodes[0].api_address}"}}'
+    query = f"({rule['query']}) and {peer_count}"
+    prometheus.wait_for_samples(f"{peer_count} == 2")
+    assert not prometheus.query_values(query)
+    nodes[1].stop()
+    prometheus.wait_for_samples(query)
