@@ -403,6 +403,14 @@ components:
         header: {$ref: "#/components/schemas/Hex"}
         signature: {$ref: "#/components/schemas/Hex"}
         delivered: {type: boolean}
+        warnings:
+          type: array
+          description: Only in a 201 response. foreign_stream_key means that peers must fetch the block.
+          items: {$ref: "#/components/schemas/Warning"}
+    Warning:
+      type: object
+      required: [kind, message]
+      properties: {kind: {type: string}, message: {type: string}}
     BlockList:
       type: object
       required: [blocks]
@@ -509,10 +517,7 @@ components:
         warnings:
           type: array
           description: The conditions that need the operator, each with its cause and remedy.
-          items:
-            type: object
-            required: [kind, message]
-            properties: {kind: {type: string}, message: {type: string}}
+          items: {$ref: "#/components/schemas/Warning"}
         peer_count: {$ref: "#/components/schemas/Unsigned"}
         tip_id: {$ref: "#/components/schemas/Hash"}
         tip_height: {$ref: "#/components/schemas/Unsigned"}

@@ -80,6 +80,17 @@ Block receive_signed_block(ApiRequest& request) {
   return {std::move(signed_header), std::move(body)};
 }
 
+/// Logs the warning, and returns it for the response.
+JsonObject report_foreign_stream_key(Relay& relay, const SignedHeader& block) {
+  const std::string message = fmt::format(
+      "stream_key={} is not this node's, so peers get the block by the slower fetch instead of the "
+      "stream; to stream new blocks, sign headers that name stream_key={}",
+      to_hex(block.header.stream_key), to_hex(relay.get_stream_key()));
+  relay.get_logger().write_limited_log(LogSeverity::kWarning, "block is not streamed",
+                                       {{"block_id", to_hex(block.block_id)}, {"reason", message}});
+  return {{"kind", "foreign_stream_key"}, {"message", message}};
+}
+
 /// Reads from the node's cache of recent blocks without keeping a block in it, or else from disk.
 class ListReader {
  public:
@@ -113,7 +124,11 @@ void handle_publish_block(ApiRequest& request) {
   const BlockPtr block = std::make_shared<Block>(is_signed ? receive_signed_block(request)
                                                            : receive_unsigned_block(request));
   const PublishResult result = request.relay.publish_block(block);
-  send_json(request.exchange, make_block_object(*block, result.state), result.is_new ? 201 : 200);
+  JsonObject object = make_block_object(*block, result.state);
+  if (is_signed && result.is_new && !request.relay.has_stream_key(block->header.stream_key)) {
+    object["warnings"] = JsonArray{report_foreign_stream_key(request.relay, *block)};
+  }
+  send_json(request.exchange, object, result.is_new ? 201 : 200);
 }
 
 void handle_get_block(ApiRequest& request) {

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/server_sent_events.h"
 #include "cli/block_archive.h"
@@ -19,6 +20,17 @@ using nlohmann::json;
 void print_result(const ClientArguments& arguments, const json& result,
                   std::string (*format_text)(const json&)) {
   write_standard_output(arguments.is_json ? result.dump(2) + "\n" : format_text(result));
+}
+
+/// Prints each warning that is not in printed_messages to stderr, and adds it.
+void print_published_block(const ClientArguments& arguments, const json& block,
+                           std::set<std::string>& printed_messages) {
+  print_result(arguments, block, format_block_id_text);
+  for (const json& warning : block.value("warnings", json::array())) {
+    const std::string message = warning.at("message");
+    if (printed_messages.insert(message).second)
+      fmt::print(stderr, "blockrelay: warning: {}\n", message);
+  }
 }
 
 /// Validates an ID before it becomes part of a request target.
@@ -94,7 +106,8 @@ void run_publish_command(const ClientArguments& arguments) {
       arguments.parent_id ? normalize_id("--parent", *arguments.parent_id) : request_tip_id(client);
   const json block = client.request_json(
       {.method = "POST", .target = "/v1/blocks?parent=" + parent_id, .body = list.bytes});
-  print_result(arguments, block, format_block_id_text);
+  std::set<std::string> printed_messages;
+  print_published_block(arguments, block, printed_messages);
 }
 
 void run_status_command(const ClientArguments& arguments) {
@@ -161,6 +174,7 @@ void run_import_command(const ClientArguments& arguments) {
     }
     paths_by_height.emplace(height, path);
   }
+  std::set<std::string> printed_messages;
   for (const auto& [height, path] : paths_by_height) {
     read_archive(path, [&](ArchiveReader& reader) {
       while (const std::optional<SignedHeader> block = reader.read_header()) {
@@ -168,8 +182,8 @@ void run_import_command(const ClientArguments& arguments) {
         const std::string target =
             fmt::format("/v1/blocks?header={}&signature={}",
                         to_hex(serialize_header(block->header)), to_hex(block->signature));
-        print_result(arguments, client.request_json({"POST", target, list.bytes}),
-                     format_block_id_text);
+        print_published_block(arguments, client.request_json({"POST", target, list.bytes}),
+                              printed_messages);
       }
     });
   }

@@ -154,6 +154,7 @@ class Engine {
   /// another node's stream_key spreads by synchronisation and fetch. growth_limit does not apply.
   virtual void publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
                              PublishCallback callback) = 0;
+  virtual bool has_stream_key(const PublicKey& stream_key) const = 0;
   /// Throws ConflictError if below_height exceeds the tip's height plus 1, which would stop
   /// deliveries, or the finalized height, or else the head's height plus 1. Lower blocks that are
   /// being saved become held first. callback runs once the blocks are deleted.

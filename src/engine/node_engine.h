@@ -35,6 +35,9 @@ class NodeEngine final : public Engine, TransportListener {
   SignedHeader complete_header(Header header, const IndexLookups& lookups) const override;
   void publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
                      PublishCallback callback) override;
+  bool has_stream_key(const PublicKey& stream_key) const override {
+    return publisher_.find_stream_key(stream_key) != nullptr;
+  }
   void prune_blocks(TimePoint now, std::uint64_t below_height, WriteCallback callback) override;
   void lower_prune_height(TimePoint now, std::uint64_t below_height,
                           DecisionCallback callback) override;

@@ -67,6 +67,10 @@ SignedHeader Relay::complete_header(const Header& header) {
   });
 }
 
+bool Relay::has_stream_key(const PublicKey& stream_key) {
+  return query_engine(*runtime_, [&](Engine& engine) { return engine.has_stream_key(stream_key); });
+}
+
 PublishResult Relay::publish_block(const BlockPtr& block) {
   PublishResult publish_result;
   call_with_lookups(runtime_->get_store(), [&](const IndexLookups& lookups) {

@@ -54,6 +54,8 @@ class Relay {
 
   /// Sets chain_id, height, producer_key and stream_key, and signs with the node's producer key.
   SignedHeader complete_header(const Header& header);
+  /// Returns true if the node can stream a block whose header names stream_key.
+  bool has_stream_key(const PublicKey& stream_key);
   // Each change is durable when its function returns, and is safe to repeat.
   /// Also imports a block that another node has published.
   PublishResult publish_block(const BlockPtr& block);

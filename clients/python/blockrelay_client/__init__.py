@@ -22,6 +22,7 @@ from .models import (
     PoolAddResult,
     PoolRemoveResult,
     Producer,
+    PublishedBlock,
     Status,
 )
 from .transactions import compute_transaction_id, decode_transaction_list, encode_transaction_list
@@ -41,6 +42,7 @@ __all__ = [
     "PoolAddResult",
     "PoolRemoveResult",
     "Producer",
+    "PublishedBlock",
     "RelayClient",
     "RelayError",
     "RelayUnavailableError",

@@ -21,6 +21,7 @@ from .models import (
     PoolAddResult,
     PoolRemoveResult,
     Producer,
+    PublishedBlock,
     Status,
 )
 from .transactions import decode_transaction_list, encode_transaction_list
@@ -66,7 +67,7 @@ class RelayClient:
         extra: bytes = b"",
         *,
         draft_id: str | None = None,
-    ) -> Block:
+    ) -> PublishedBlock:
         """Returns once the node has signed and saved the block. Equal arguments give one block.
 
         With draft_id, the block is that whole draft followed by transactions.
@@ -80,13 +81,16 @@ class RelayClient:
         transactions: Iterable[bytes],
         *,
         draft_id: str | None = None,
-    ) -> Block:
-        """The block is streamed if header names the node's stream_key, and fetched otherwise."""
+    ) -> PublishedBlock:
+        """The block is streamed if header names the node's stream_key.
+
+        Otherwise peers use the slower fetch, and the result has a warning, which is also logged.
+        """
         return self._post_block(
             transactions, draft_id, header=header.hex(), signature=signature.hex()
         )
 
-    def import_block(self, block: Block, transactions: Iterable[bytes]) -> Block:
+    def import_block(self, block: Block, transactions: Iterable[bytes]) -> PublishedBlock:
         """Saves and relays a block that get_block returned, from any node."""
         return self._post_block(
             transactions, None, header=block["header"], signature=block["signature"]
@@ -238,11 +242,16 @@ class RelayClient:
 
     def _post_block(
         self, transactions: Iterable[bytes], draft_id: str | None, **parameters: str
-    ) -> Block:
+    ) -> PublishedBlock:
         if draft_id:
             parameters["draft"] = draft_id
         body = encode_transaction_list(transactions)
-        return cast(Block, self._request_json("POST", f"/v1/blocks?{urlencode(parameters)}", body))
+        block = cast(
+            PublishedBlock, self._request_json("POST", f"/v1/blocks?{urlencode(parameters)}", body)
+        )
+        for warning in block.get("warnings", []):
+            logger.warning("block_id=%s: %s", block["block_id"], warning["message"])
+        return block
 
     def _post_draft(self, **parameters: str | int) -> str:
         return cast(

@@ -19,6 +19,11 @@ class Event:
     below_height: int = 0
 
 
+class OperatorWarning(TypedDict):
+    kind: str
+    message: str
+
+
 class Block(TypedDict):
     block_id: str
     version: int
@@ -37,6 +42,10 @@ class Block(TypedDict):
     delivered: bool
 
 
+class PublishedBlock(Block):
+    warnings: NotRequired[list[OperatorWarning]]
+
+
 class ChainState(TypedDict):
     head_id: str | None
     head_height: int
@@ -44,11 +53,6 @@ class ChainState(TypedDict):
     finalized_height: int
     tip_id: str
     tip_height: int
-
-
-class OperatorWarning(TypedDict):
-    kind: str
-    message: str
 
 
 class Status(ChainState):
