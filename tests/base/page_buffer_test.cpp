@@ -18,6 +18,22 @@ TEST(PageBuffer, ReusesMemoryOfASimilarSizeAndZeroesThePageRemainder) {
   EXPECT_EQ(std::count(remainder, remainder + 4095, 0), 4095);
 }
 
+TEST(PageBuffer, GrowthKeepsTheContentsOfEveryKindOfBuffer) {
+  constexpr std::size_t kInitialBytes = 3'000'000, kMaxBytes = 20'000'001;
+  std::array buffers{PageBuffer(), PageBuffer(kInitialBytes),
+                     PageBuffer::allocate_recycled(kInitialBytes)};
+  for (PageBuffer& buffer : buffers) {
+    while (buffer.size() < kMaxBytes) {
+      const Bytes expected(buffer.size(), std::bit_width(buffer.size()));
+      std::copy(expected.begin(), expected.end(), buffer.data());
+      buffer.grow_capacity(expected.size() + 1, kMaxBytes);
+      ASSERT_GT(buffer.size(), expected.size());
+      ASSERT_TRUE(std::equal(expected.begin(), expected.end(), buffer.data()));
+    }
+    EXPECT_EQ(buffer.size(), kMaxBytes);
+  }
+}
+
 TEST(PageBuffer, ZeroInitializedContainersHaveNoStaleBytes) {
   std::ranges::fill(PageBuffer::allocate_recycled(1'000'000).get_span(), 7);
   EXPECT_EQ(std::ranges::count(PageBuffer(1'000'000).get_span(), 0), 1'000'000);

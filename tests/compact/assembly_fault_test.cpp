@@ -20,6 +20,13 @@ Bytes forge_manifest(const Block& block, std::span<const Bytes> transactions) {
   return serialize_manifest(forged, kMaxShortIdBits);
 }
 
+void expect_completion_by_fetch(AssemblyHarness& harness) {
+  EXPECT_EQ(harness.assembly->get_symbol_demand().phase, SymbolDemand::Phase::kFailed);
+  harness.fetch_remainder();
+  EXPECT_TRUE(harness.has_source_block());
+  EXPECT_TRUE(harness.result.faulty_sources.empty());
+}
+
 struct AssemblyFault : testing::Test {
   BlockPtr alter_transaction(std::size_t index) const {
     std::vector<Bytes> altered = transactions;
@@ -91,12 +98,43 @@ TEST_F(AssemblyFault, FetchCompletesTheBlockAfterAWrongManifest) {
       AssemblyHarness harness(block, make_partial_pool(random, *block, miss_rate));
       harness.send_manifest(manifest);
       harness.satisfy_demand();
-      EXPECT_EQ(harness.assembly->get_symbol_demand().phase, SymbolDemand::Phase::kFailed);
-      harness.fetch_remainder();
-      EXPECT_TRUE(harness.has_source_block());
-      EXPECT_TRUE(harness.result.faulty_sources.empty());
+      expect_completion_by_fetch(harness);
     }
   }
+}
+
+TEST_F(AssemblyFault, ManifestWithFalseRootsWidthCountOrLengthSumIsDiscarded) {
+  Bytes false_width = serialize_manifest(*block, kMaxShortIdBits);
+  --false_width[0];
+  std::vector<Bytes> longer = transactions;
+  longer[0].push_back(0);
+  for (const Bytes& manifest :
+       {serialize_manifest(*alter_transaction(0), kMaxShortIdBits), false_width,
+        forge_manifest(*block, std::span(transactions).subspan(1)),
+        forge_manifest(*block, longer)}) {
+    AssemblyHarness harness(block, make_partial_pool(random, *block, 0.05));
+    harness.send_manifest(manifest);
+    EXPECT_FALSE(harness.assembly->get_statistics().matched_time);
+    expect_completion_by_fetch(harness);
+  }
+}
+
+// Errors in as many columns as a transaction has resemble a false match after every decode.
+TEST(FalseMatch, SearchEndsAfterThreeDecodes) {
+  TestRandom random(1);
+  const BlockPtr block = make_random_block(random, 20'000);
+  Bytes list(block->body.get_list().begin(), block->body.get_list().end());
+  for (std::size_t offset = 0; offset < list.size(); ++offset) {
+    if (offset % kSymbolBytes < 200) list[offset] = random();
+  }
+  AssemblyHarness harness(block, make_partial_pool(random, *block, 0.1));
+  harness.streamed_list = list;
+  harness.send_manifest();
+  // With surplus symbols, each job from the first decode on is one decode.
+  harness.send_body_symbols(2 * harness.assembly->get_symbol_demand().required_body_count);
+  const std::vector<JobKind>& kinds = harness.completed_job_kinds;
+  EXPECT_EQ(kinds.end() - std::ranges::find(kinds, JobKind::kRecoverBlock), 3);
+  expect_completion_by_fetch(harness);
 }
 
 TEST_F(AssemblyFault, FetchCompletesTheBlockAfterInconsistentSymbols) {
