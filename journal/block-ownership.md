@@ -32,11 +32,20 @@ They were known only in memory, so after a restart the next descendant looked li
 Format 4 has a table for them, and one view joins it to the other rows, so rejection and its undo needed almost no
 change. The migration deletes the peers' cursors, so that a directory of 0.3.0 learns the headers that it passed.
 
+An independent check found that the fault remained once the ledger had finalized: a descendant at a finalized height
+was refused for that reason first, and left no entry. Nine later ones were held, and the advised checkpoint undid the
+finality. The parent is now checked first, and that advice is never given against a finalized block. A descendant
+whose connecting headers are all below the prune height is still held as an orphan, because those are not requested.
+
+Left: on a full btrfs the migration uses `reserved-space`, like any decision. If another program then fills the disk
+again and the node is killed, the next start failed in three of five runs.
+
 ## Jobs that do not return
 
 Every job has a timeout of 10 s plus its bytes at 20 MB/s. The age counts maintenance ticks instead of clock time,
 because a node would otherwise report a stalled disk after each SIGSTOP. A waiting publish call is not failed: on a
-shared host, saves of 10 s succeed. Reading the code found a second silent stall: when the index could not be read,
+shared host, saves of 10 s succeed. Callers that did not wait queued 3.6 GB within the timeout, so publishing now
+has a limit of its own. Reading the code found a second silent stall: when the index could not be read,
 the check for a stalled chain failed too, and said nothing.
 
 ## Tests

@@ -43,6 +43,20 @@ be charged to the producer of any descendant. No exemption remains: the total gr
   Searching the children of a delayed block, as 0.3.0 did, can be defeated with eight false children. Following
   the parents of a held block cannot.
 
+## What an independent check found in the first version
+
+All of these were reproduced on processes, and each now has a test.
+
+| Fault | Fix |
+| --- | --- |
+| A flood across a restart kept blocks missing, so the catch-up never ended: 366 MiB in 45 s against a burst of 10 MB. | The catch-up also ends at the peers' first reported height. |
+| Sponsored bytes filled the sponsor's own bucket, and delayed its blocks on other branches by 31 s. | They have their own level. |
+| A block that was held before a restart sponsored nothing. My replacement of the old test had dropped its restart. | A start loads each producer's latest waiting block. |
+| 12,000 refused headers were stored at a rate of 1 B/s. | Each is charged as an empty block. |
+
+It also found no slower catch-up: 6,001 tiny blocks took 5.07 to 5.22 s against 5.08 to 5.09, and 30 blocks of
+32 MB took 6.24 to 7.08 s against 6.03 to 6.70 (two processes, three alternating runs, a busy host).
+
 ## Results
 
 The partition of 68 and 70 blocks of 32 MB heals with default settings, on processes. In `engine_test`, a chain of

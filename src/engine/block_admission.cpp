@@ -81,21 +81,26 @@ std::optional<BlockTracker::Verdict> BlockTracker::check_new_block(const HeaderO
   if (presence == Presence::kRejected || rejected_ids_.contains(block_id)) {
     return {{TrackerOutcome::kRefused, RefusalReason::kRejected}};
   }
-  if (const auto reason = validator_.check_policy(header); reason && presence != Presence::kLost) {
-    return {{TrackerOutcome::kRefused, reason}};
+  std::optional<RefusalReason> reason;
+  if (presence != Presence::kLost) reason = validator_.check_policy(header);
+  if (reason == RefusalReason::kUnknownProducer) return {{TrackerOutcome::kRefused, reason}};
+  if (header.height <= index_.get_root().height && presence == Presence::kObsolete && !reason) {
+    return {{TrackerOutcome::kUnneeded}};
   }
-  if (presence == Presence::kObsolete) return {{TrackerOutcome::kUnneeded}};
-  if (invalid_ids_.contains(block_id)) {
-    return {{TrackerOutcome::kRefused, RefusalReason::kInvalidContents}};
-  }
+  // This precedes the other checks of the height, which the block's descendants may pass.
   const std::optional<bool> is_parent_rejected =
       rejected_ids_.contains(header.parent_id) ? true
                                                : index_.is_parent_rejected(header, offer.lookups);
   if (!is_parent_rejected) return {{TrackerOutcome::kRequiresLookup}};
-  if (!*is_parent_rejected) return std::nullopt;
-  // Only a producer may cause an index entry.
-  if (const auto verdict = check_offer_signature(offer)) return verdict;
-  return {{TrackerOutcome::kRefused, RefusalReason::kRejected, /*has_rejected_parent=*/true}};
+  if (*is_parent_rejected) {
+    // Only a producer may cause an index entry.
+    if (const auto verdict = check_offer_signature(offer)) return verdict;
+    return {{TrackerOutcome::kRefused, RefusalReason::kRejected, /*has_rejected_parent=*/true}};
+  }
+  if (reason) return {{TrackerOutcome::kRefused, reason}};
+  if (presence == Presence::kObsolete) return {{TrackerOutcome::kUnneeded}};
+  if (!invalid_ids_.contains(block_id)) return std::nullopt;
+  return {{TrackerOutcome::kRefused, RefusalReason::kInvalidContents}};
 }
 
 std::optional<BlockTracker::Verdict> BlockTracker::check_budgets(const HeaderOffer& offer) const {
@@ -122,7 +127,7 @@ bool BlockTracker::exceeds_growth_limit(const SignedHeader& header) const {
 void BlockTracker::refuse_descendant(const SignedHeader& header) {
   rejected_ids_.insert(header.block_id);
   has_new_rejections_ = true;
-  push_action(RefusedBlock{get_block_reference(header), header.header.parent_id});
+  push_action(SaveRefusal{header});
 }
 
 }  // namespace blockrelay

@@ -60,7 +60,7 @@ std::optional<PublicKey> BlockTracker::find_payer(const Record& record, bool mus
 void BlockTracker::assign_sponsors(const std::map<PublicKey, BlockId>& gaps) {
   const auto offer_sponsor = [&](const BlockId& block_id, const PublicKey& key) {
     Record* record = find_mutable_record(block_id);
-    if (record == nullptr || growth_limiter_.is_limited(key)) return;
+    if (record == nullptr || !growth_limiter_.can_sponsor(key)) return;
     // A faulty sponsor with a full budget must not displace a correct one.
     if (!record->sponsor || download_budget_.get_usage(key).block_count <
                                 download_budget_.get_usage(*record->sponsor).block_count) {

@@ -43,6 +43,10 @@ struct SaveBlock {
   BlockPtr block;
   EarlyOffer early_offer;
 };
+/// The block descends from a rejected one.
+struct SaveRefusal {
+  SignedHeader header;
+};
 /// The block has entered kDelayed.
 struct ReportDelay {
   SignedHeader header;
@@ -86,7 +90,7 @@ struct ResolveBlock {
 /// Complexity for n records: O(log n), or O(n log n) for the functions that name no block.
 class BlockTracker
     : public ActionQueue<StartAssembly, AddHolder, StartFetch, ReleaseAssembly, ReleaseBlock,
-                         ReportStall, SaveBlock, ReportDelay, ResolveBlock, RefusedBlock> {
+                         ReportStall, SaveBlock, ReportDelay, ResolveBlock, SaveRefusal> {
  public:
   using Record = BlockRecord;
   using State = BlockRecord::State;
@@ -169,6 +173,7 @@ class BlockTracker
   std::uint64_t get_max_missing_height() const;
   /// Bounds the memory of a node whose disk is slow or failing.
   bool has_save_capacity(const Header& header) const;
+  std::size_t get_unsaved_bytes() const { return save_budget_.get_total_usage().byte_count; }
   /// Returns when fetched data of any block last arrived.
   TimePoint get_last_fetch_time() const { return last_fetch_time_; }
   /// Returns true if a stream that a link of this age announces as retained should be declined.

@@ -90,6 +90,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
   if (const ByteSpan book = get_record(state, kAddressBookRecord); !book.empty()) {
     peer_manager_->load_address_book(book);
   }
+  for (const SignedHeader& header : state.waiting_headers) gap_finder_.add_waiting_block(header);
   // Nothing below throws, so no job outlives a failed construction.
   if (peer_manager_->has_known_peers()) readiness_.await_peers();
   sync_server_.set_sync_depth(now, readiness_.get_sync_depth());
@@ -145,11 +146,20 @@ void NodeEngine::run_update(TimePoint now) {
   }
   progress.are_peers_connected = !readiness_.is_catching_up() || links_.are_peers_connected();
   readiness_.update_state(now, progress);
-  if (!readiness_.is_catching_up() && progress.target_height == 0 &&
-      sync_client_.is_any_synchronised()) {
-    growth_limiter_.finish_catch_up();
-  }
+  if (!growth_limiter_.has_caught_up() && has_initial_chain()) growth_limiter_.finish_catch_up();
   sync_server_.set_sync_depth(now, readiness_.get_sync_depth());
+}
+
+bool NodeEngine::has_initial_chain() const {
+  if (!readiness_.is_catching_up() && tracker_.get_max_missing_height() == 0 &&
+      sync_client_.is_any_synchronised()) {
+    return true;
+  }
+  // A flood can keep blocks missing for ever, but cannot raise the heights reported before it.
+  const LinkSet chosen_links = links_.get_chosen_links();
+  const std::optional<std::uint64_t> height = sync_client_.find_initial_tip_height(
+      chosen_links.any() ? chosen_links : links_.get_active_links());
+  return height && index_.get_tip().height >= *height;
 }
 
 void NodeEngine::run_maintenance(TimePoint now) {

@@ -109,12 +109,15 @@ void NodeEngine::execute_action(TimePoint, const LostHolder& action) {
 }
 
 void NodeEngine::execute_action(TimePoint, const FoundGap& action) {
-  if (index_.is_height_obsolete(action.block.height)) return;
   sync_client_.query_block(action.block, links_.get_active_links());
 }
 
-void NodeEngine::execute_action(TimePoint, const RefusedBlock& action) {
-  decisions_.add_refused_block(action);
+void NodeEngine::execute_action(TimePoint now, const SaveRefusal& action) {
+  const Header& header = action.header.header;
+  if (!growth_limiter_.charge_index_entry(now, header.producer_key)) {
+    return decisions_.skip_refused_block();
+  }
+  decisions_.add_refused_block({get_block_reference(action.header), header.parent_id});
 }
 
 void NodeEngine::execute_action(TimePoint now, const FinishedLookup&) { update_time_ = now; }

@@ -5,6 +5,13 @@
 #include "index/records.h"
 
 namespace blockrelay {
+namespace {
+
+/// Bounds the memory of callers that do not wait for their saves. A higher limit permits more
+/// concurrent publish calls: 16 nominal blocks.
+constexpr std::size_t kMaxUnsavedBytesForPublish = 512 << 20;
+
+}  // namespace
 
 SignedHeader NodeEngine::complete_header(Header header, const IndexLookups& lookups) const {
   return publisher_.complete_header(std::move(header), lookups);
@@ -26,9 +33,12 @@ void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups
   }
   const BlockTracker::Record* record = tracker_.find_record(block_id);
   const bool is_being_saved = record != nullptr && record->state == BlockTracker::State::kSaving;
-  // A waiting caller bounds the memory of a slow disk, but not that of a failing one.
   if (!is_being_saved && !tracker_.has_save_capacity(block->header)) {
-    const std::string error = describe_disk_failure();
+    std::string error = describe_disk_failure();
+    if (error.empty() && tracker_.get_unsaved_bytes() >= kMaxUnsavedBytesForPublish) {
+      error = fmt::format("the disk is too slow: unsaved_bytes={}; repeat the request later",
+                          tracker_.get_unsaved_bytes());
+    }
     if (!error.empty()) return callback(now, {error});
   }
 
@@ -94,6 +104,7 @@ void NodeEngine::execute_action(TimePoint now, const AppliedDecision& action) {
   if (action.is_undo) tracker_.forget_rejections();
   if (action.is_undo || action.is_rejection) look_up_rejected_blocks();
   tracker_.apply_decisions();
+  writer_.commit_due_deliveries();
   sync_client_.set_policy_digest(compute_policy_digest());
   sync_server_.send_pending_replies(now);
   reporter_.get_observer().handle_decision(now);

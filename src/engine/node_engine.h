@@ -101,6 +101,8 @@ class NodeEngine final : public Engine, TransportListener {
   void close_link(TimePoint now, const DisconnectRequest& request);
   /// Closes the links that the PeerManager names, starts downloads and updates the readiness.
   void run_update(TimePoint now);
+  /// Returns true if the node has the chain that its peers had when they connected.
+  bool has_initial_chain() const;
   void run_maintenance(TimePoint now);
   void save_record(std::string_view name, Bytes value, WriteCallback callback = {});
   void read_available_bytes();
@@ -122,7 +124,7 @@ class NodeEngine final : public Engine, TransportListener {
   void execute_action(TimePoint now, const ReleaseAssembly& action);
   void execute_action(TimePoint now, const ReleaseBlock& action);
   void execute_action(TimePoint now, const ReportStall& action);
-  void execute_action(TimePoint now, const RefusedBlock& action);
+  void execute_action(TimePoint now, const SaveRefusal& action);
   void execute_action(TimePoint now, const FoundGap& action);
   void execute_action(TimePoint now, const SaveBlock& action);
   void execute_action(TimePoint now, const ReportDelay& action);

@@ -124,6 +124,8 @@ struct StoredState {
   std::vector<BlockEvent> latest_events;
   /// The block with the latest kHeld event, if it is kStored.
   std::optional<BlockId> latest_block_id;
+  /// The latest waiting block of each producer that has one.
+  std::vector<SignedHeader> waiting_headers;
   /// Start-up found the contents of these unpruned blocks missing, so the engine fetches them
   /// again.
   std::vector<BlockReference> damaged_blocks;

@@ -189,10 +189,7 @@ void DecisionQueue::run_maintenance() {
 }
 
 void DecisionQueue::add_refused_block(const RefusedBlock& refused) {
-  if (refused_blocks_.size() == kMaxUnsavedRefusalCount) {
-    has_lost_refusals_ = true;
-    return;
-  }
+  if (refused_blocks_.size() == kMaxUnsavedRefusalCount) return skip_refused_block();
   refused_blocks_.push_back(refused);
   if (refused_blocks_.size() == 1) save_refused_blocks();
 }

@@ -41,6 +41,7 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
 
   /// Saves the block's entry in the background, as in BlockStore::add_refused_blocks.
   void add_refused_block(const RefusedBlock& refused);
+  void skip_refused_block() { has_lost_refusals_ = true; }
   /// If so, a saved cursor could hide those blocks from the next start.
   bool has_unsaved_refusals() const { return has_lost_refusals_ || !refused_blocks_.empty(); }
 

@@ -21,6 +21,8 @@ struct GrowthLimit {
 /// burst_bytes, or nine tenths of the space that would otherwise be free.
 /// - The level falls with time alone. Rationale: a limit on a total can delay a block for ever.
 /// - Deletions lower the level. Rationale: a chain that is pruned may have any rate.
+/// - The blocks that a producer sponsors have a second level. Rationale: they must not delay its
+/// own.
 /// - burst_bytes applies only from finish_catch_up on. Rationale: a new node lacks the whole chain.
 class GrowthLimiter {
  public:
@@ -31,17 +33,21 @@ class GrowthLimiter {
   GrowthLimiter(const GrowthLimit& limit, UsageQuery get_usage)
       : limit_(limit), get_usage_(std::move(get_usage)) {}
 
-  /// Call before each save. payer is charged in addition if the block's producer is limited.
+  /// Call before each save. If the block's producer is limited, payer sponsors the block.
   void begin_save(TimePoint now, const Header& header, const PublicKey& payer);
+  /// Charges kBlockOverheadBytes. Returns false, and charges nothing, if the producer is limited.
+  [[nodiscard]] bool charge_index_entry(TimePoint now, const PublicKey& producer_key);
   /// unsaved has the blocks whose saves have begun and not finished.
   void update_levels(TimePoint now, const ProducerBudget& unsaved);
   /// The value is forgotten when the limiter becomes idle.
   void set_available_bytes(std::uint64_t byte_count) { available_bytes_ = byte_count; }
-  /// The node has every block of its peers. The first call empties the buckets.
+  /// Empties the buckets, and applies burst_bytes from now on.
   void finish_catch_up();
 
   /// As of the latest update_levels.
   bool is_limited(const PublicKey& producer_key) const;
+  bool can_sponsor(const PublicKey& producer_key) const;
+  bool has_caught_up() const { return has_caught_up_; }
   bool is_idle() const { return buckets_.empty(); }
 
  private:
@@ -49,8 +55,10 @@ class GrowthLimiter {
     TimePoint update_time;
     std::int64_t stored_bytes = 0;
     double level_bytes = 0;
+    double sponsored_bytes = 0;
   };
 
+  bool exceeds_burst(double level_bytes) const;
   Bucket& get_bucket(TimePoint now, const PublicKey& producer_key);
   std::int64_t get_stored_bytes(const PublicKey& producer_key) const;
 

@@ -69,6 +69,19 @@ StoredState IndexReader::load_state(std::size_t max_event_count) {
       "SELECT block_id FROM stored_blocks"
       " WHERE held_sequence = (SELECT max(held_sequence) FROM blocks)");
   if (latest_block.read_row()) state.latest_block_id = latest_block.get_hash(0);
+  // The other columns are those of the row with the maximum. The substring is the producer key.
+  Query waiting_blocks = database_.start_query(
+      "SELECT stored_blocks.*, max(waiting.held_sequence) FROM blocks AS waiting"
+      " INDEXED BY waiting_blocks CROSS JOIN stored_blocks USING (held_sequence)"
+      " WHERE waiting.state = 0 AND waiting.signed_header IS NOT NULL"
+      " GROUP BY substr(waiting.signed_header, 121, 32)");
+  while (waiting_blocks.read_row()) {
+    try {
+      state.waiting_headers.push_back(get_signed_header(waiting_blocks));
+    } catch (const StorageError&) {
+      // One damaged header must not prevent a start. A read of that block reports it.
+    }
+  }
   Query records = database_.start_query("SELECT name, value FROM records");
   while (records.read_row()) {
     const ByteSpan name = records.get_bytes(0);

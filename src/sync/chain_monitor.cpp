@@ -101,6 +101,13 @@ OperatorWarning ChainMonitor::describe_stall(
       waiting_block && waiting_block->height <= peer_tip.height
           ? BlockReference{waiting_block->height - 1, waiting_block->parent_id}
           : peer_tip;
+  if (const auto& finalized = index_.get_totals().finalized;
+      finalized && finalized->height > root.height && missing_block.height <= finalized->height) {
+    return {WarningKind::kChainGap,
+            prefix + fmt::format("their chain does not contain the finalized block {}; add peers "
+                                 "that follow the ledger's chain",
+                                 format_checkpoint(*finalized))};
+  }
   if (missing_block.height <= root.height) {
     return {WarningKind::kWrongCheckpoint,
             prefix + fmt::format("checkpoint={} is not on their chain; restart with a correct "

@@ -73,6 +73,9 @@ void SyncClient::handle_message(TimePoint now, LinkId link_id, const LogEntriesM
   if (message.tip && (!peer.tip || peer.tip->block != *message.tip)) {
     peer.tip = PeerTip{link_id, *message.tip, peer.page_count > 0};
   }
+  if (!peer.initial_tip_height && message.sync_depth == kMaxSyncDepth) {
+    peer.initial_tip_height = peer.tip ? peer.tip->block.height : 0;
+  }
   ++peer.page_count;
   peer.read_cursor = message.cursor;
   peer.is_at_log_end = message.is_log_end;
@@ -191,6 +194,16 @@ std::vector<PeerTip> SyncClient::get_peer_tips() const {
         });
   }
   return tips;
+}
+
+std::optional<std::uint64_t> SyncClient::find_initial_tip_height(const LinkSet& links) const {
+  std::vector<std::uint64_t> heights;
+  for (const auto& [link_id, peer] : peers_) {
+    if (links[link_id] && peer.initial_tip_height) heights.push_back(*peer.initial_tip_height);
+  }
+  if (heights.empty()) return std::nullopt;
+  std::ranges::sort(heights);
+  return heights[heights.size() / 2];
 }
 
 std::optional<Bytes> SyncClient::poll_cursor_record() {

@@ -76,6 +76,8 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   std::size_t get_peer_sync_depth() const;
   /// Returns the claims of the peers that are not catching up.
   std::vector<PeerTip> get_peer_tips() const;
+  /// Returns the median of the first tip heights that the peers in links reported while ready.
+  std::optional<std::uint64_t> find_initial_tip_height(const LinkSet& links) const;
   /// Returns the serialized cursors if they have changed since the last call.
   std::optional<Bytes> poll_cursor_record();
   /// Throws std::logic_error if a peer's state exceeds its limits.
@@ -107,6 +109,8 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
     bool is_at_log_end = false;
     std::size_t sync_depth = 0;
     std::optional<PeerTip> tip;
+    /// That of the first message in which the peer was not catching up.
+    std::optional<std::uint64_t> initial_tip_height;
     std::size_t credit = 0;
     std::map<BlockId, UnresolvedEntry> unresolved_entries;
     /// The first entry that was skipped, and when the log is read again from there.

@@ -15,6 +15,13 @@ StoredState MemoryBlockStore::load_state(std::size_t max_event_count) {
     }
   }
   if (!rows_.empty() && is_stored(rows_.back())) state.latest_block_id = rows_.back().block_id;
+  std::set<PublicKey> producer_keys;
+  for (auto row = rows_.rbegin(); row != rows_.rend(); ++row) {
+    if (is_waiting(*row) && blocks.contains(row->block_id) &&
+        producer_keys.insert(row->producer_key).second) {
+      state.waiting_headers.push_back(*blocks.at(row->block_id));
+    }
+  }
   return state;
 }
 

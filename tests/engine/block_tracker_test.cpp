@@ -158,13 +158,13 @@ TEST_F(TrackerTest, SponsorPaysForTheBlocksOfALimitedProducer) {
   for (const BlockPtr& held_block : chain) offer_held_blocks({held_block});
   offer_held_blocks({make_block(1, chain.back())});
   std::size_t stored_count = 0;
-  for (; stored_count < chain.size() && !assemblies.empty(); ++stored_count) {
+  for (; assemblies.contains(chain.at(stored_count)->block_id); ++stored_count) {
     verify_block(chain[stored_count]);
     finish_save(chain[stored_count]);
   }
   // Three blocks exceed the sponsor's burst, and a fourth was in progress by then.
   EXPECT_EQ(stored_count, 4u);
-  EXPECT_TRUE(limiter.is_limited({1}));
+  EXPECT_EQ(submit_block(make_block(1)), Outcome::kTracked);
 }
 
 TEST_F(TrackerTest, HeldDescendantSponsorsThroughItsGap) {

@@ -231,6 +231,45 @@ TEST_P(DecisionTest, OrphanIsDeletedOnceItsRejectedAncestorIsKnown) {
   EXPECT_FALSE(run_until([&] { return !get_status(node).is_ready(); }));
 }
 
+TEST_P(DecisionTest, RejectionExtendsAcrossTheFinalizedHeight) {
+  const auto branch = make_chain(8, {chain[0].get()});
+  spread_blocks({branch[0]});
+  set_rejected(node, branch[0]);
+  set_head(node, chain.back(), chain.back());
+  publish_blocks(peer, branch);
+  EXPECT_FALSE(run_until([&] { return !get_status(node).is_ready(); }));
+  EXPECT_EQ(node.store.blocks.size(), chain.size());
+}
+
+TEST_P(DecisionTest, NoCheckpointIsAdvisedAgainstTheFinalizedBlock) {
+  set_head(node, chain.back(), chain.back());
+  publish_blocks(peer, make_chain(8, {chain[0].get()}));
+  expect_stall(node, WarningKind::kChainGap, "does not contain the finalized block");
+}
+
+TEST_P(DecisionTest, RejectionOfAnOrphanLeavesNoDeliveryDue) {
+  const BlockPtr orphan = make_chain(2, {chain.back().get()}).back();
+  receive_block(node, orphan);
+  set_rejected(node, orphan);
+  EXPECT_TRUE(run_until([&] { return !node.engine->get_block_index().are_deliveries_due(); }));
+}
+
+TEST_P(DecisionTest, PublishIsRefusedWhileTooMuchIsUnsaved) {
+  node.write_duration = 5s;
+  std::vector<std::string> errors;
+  for (std::uint8_t index = 0; index < 20; ++index) {
+    const Header header{.parent_id = chain.back()->block_id,
+                        .transaction_count = 100,
+                        .transaction_bytes = 32 << 20,
+                        .extra = {index}};
+    node.engine->publish_block(
+        get_time(), std::make_shared<Block>(Block{node.engine->complete_header(header, {})}), {},
+        [&](TimePoint, const PublishResult& result) { errors.push_back(result.storage_error); });
+  }
+  EXPECT_EQ(get_status(node).unsaved_block_count, 16u);
+  EXPECT_THAT(errors.at(3), testing::HasSubstr("too slow"));
+}
+
 TEST_P(DecisionTest, DecisionsReleaseHeldBlocksFromMemory) {
   ASSERT_EQ(node.engine->count_resources().cached_block_count, chain.size());
   node.store.failure = MemoryStore::Failure::kQuery;

@@ -74,9 +74,12 @@ TEST_P(GrowthLimitTest, RejectionEndsTheDelayAtOnce) {
 
 TEST_P(GrowthLimitTest, DelayedBlocksHideNoLaterBlockAndAreNotForgotten) {
   start_limited_node(/*blocks_per_s=*/5);
+  const TimePoint start_time = get_time();
   publish_faulty_competitors(kMaxLogCredit + 2 * kMaxInitialCount);
   EXPECT_TRUE(run_until_delivered(node, publish_chain(3, {}).back(), 2s));
   EXPECT_GT(get_status(node).delayed_block_count, 0u);
+  EXPECT_LE(node.store.blocks.size(),
+            3 + kMaxInitialCount + 5 * to_seconds(get_time() - start_time));
   EXPECT_TRUE(run_until_complete(200s));
 }
 
@@ -90,9 +93,49 @@ TEST_P(GrowthLimitTest, LimitedProducerCannotStopTheChainThatBuildsOnItsBlocks) 
   EXPECT_TRUE(run_until_delivered(node, publish_chain(2, {winning_blocks.back().get()}).back()));
 }
 
-TEST_P(GrowthLimitTest, CatchUpIgnoresTheBurstLimit) {
-  const auto chain = publish_chain(300, {});
+TEST_P(GrowthLimitTest, BlockThatWasHeldBeforeARestartSponsorsItsAncestors) {
   start_limited_node(/*blocks_per_s=*/0.001);
+  const auto winning_blocks = make_chain(2, {.key_index = 1});
+  const BlockPtr child = make_chain(1, {winning_blocks.back().get()})[0];
+  receive_block(node, child);
+  start_limited_node(/*blocks_per_s=*/0.001);
+  publish_faulty_competitors(2 * kMaxInitialCount);
+  publish_blocks(peer, winning_blocks);
+  EXPECT_TRUE(run_until_delivered(node, child));
+}
+
+TEST_P(GrowthLimitTest, FloodIsLimitedAfterARestart) {
+  publish_faulty_competitors(1);
+  start_limited_node(/*blocks_per_s=*/0.001);
+  publish_faulty_competitors(5 * kMaxInitialCount);
+  start_limited_node(/*blocks_per_s=*/0.001);
+  advance_time(20s);
+  EXPECT_LE(node.store.blocks.size(), 2 * kMaxInitialCount);
+}
+
+TEST_P(GrowthLimitTest, RefusedDescendantsCountAsBlocks) {
+  start_limited_node(/*blocks_per_s=*/0.001);
+  const BlockPtr rejected_block = publish_chain(1, {})[0];
+  ASSERT_TRUE(run_until_delivered(node, rejected_block));
+  set_rejected(node, rejected_block);
+  const auto branch = publish_chain(3 * kBurstCount, {rejected_block.get(), 1});
+  advance_time(40s);
+  EXPECT_EQ(node.store.get_totals().max_refused_height, branch[kBurstCount]->header.height);
+  start_limited_node(/*blocks_per_s=*/0.001);  // No cursor has passed the others.
+  const std::size_t write_count = node.store.write_count;
+  publish_chain(1, {branch.back().get()});
+  advance_time(1s);
+  EXPECT_EQ(node.store.write_count, write_count);
+}
+
+TEST_P(GrowthLimitTest, CatchUpWithForksIgnoresTheBurstLimit) {
+  std::vector<BlockPtr> chain = publish_chain(1, {});
+  for (int count = 0; count < 60; ++count) {
+    publish_chain(1, {chain.back().get()});
+    chain = publish_chain(5, {chain.back().get()});
+  }
+  start_limited_node(/*blocks_per_s=*/0.001);
+  EXPECT_TRUE(run_until_complete(1s));
   EXPECT_TRUE(run_until_delivered(node, publish_chain(1, {chain.back().get()})[0], 1s));
   EXPECT_TRUE(node.warnings.empty());
 }

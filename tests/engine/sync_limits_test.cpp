@@ -97,6 +97,28 @@ TEST_F(SyncLimitsTest, FalseSyncDepthOfTheOnlyPeerDelaysAStartByAtMost80Seconds)
   EXPECT_TRUE(run_until_ready(new_node, 16s));
 }
 
+TEST_F(SyncLimitsTest, LogIsReadAgainAlthoughEntriesAreStillBeingSkipped) {
+  bool has_subscribed = false;
+  faulty_peer.script = [&](LinkId link_id, const SyncMessage& message) {
+    has_subscribed |= std::holds_alternative<SubscribeLogMessage>(message);
+    if (std::holds_alternative<GetHeadersMessage>(message)) {
+      faulty_peer.send_sync_message(link_id, HeadersMessage());
+    }
+  };
+  for (std::uint64_t height = 1'000; height < 1'003; ++height) {
+    LogEntriesMessage message{.subscription_id = 1, .is_log_end = true};
+    // The node keeps 16 of the unanswered entries, and skips the others.
+    while (message.entries.size() < kMaxLogCredit - (height > 1'000 ? 16 : 0)) {
+      const std::string name = std::to_string(height * kMaxLogCredit + message.entries.size());
+      message.entries.push_back({height, compute_chain_id(name)});
+    }
+    faulty_peer.send_sync_message(0, message);
+    advance_time(12s);
+  }
+  EXPECT_TRUE(has_subscribed);
+  EXPECT_EQ(node.engine->get_counters().ban_count, 0u);
+}
+
 TEST_F(SyncLimitsTest, FalseAbsenceRemovesOnlyItsSenderFromTheHolders) {
   faulty_peer.script = [&](LinkId link_id, const SyncMessage& message) {
     if (const auto* request = std::get_if<GetHeadersMessage>(&message)) {

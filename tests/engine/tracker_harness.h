@@ -155,7 +155,7 @@ class TrackerHarness : private JobRunner {
   void execute_action(const ReportStall& action) { stalled_ids.insert(action.block.block_id); }
   void execute_action(const ReportDelay& action) { delayed_ids.insert(action.header.block_id); }
   void execute_action(const ResolveBlock& action) { resolved_ids.insert(action.block_id); }
-  void execute_action(const RefusedBlock& action) { refused_ids.insert(action.block.block_id); }
+  void execute_action(const SaveRefusal& action) { refused_ids.insert(action.header.block_id); }
 
   std::uint8_t block_count_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "index/held_log.h"
+#include "storage/database.h"
 #include "testnet/disk/memory_file_system.h"
 #include "tests/storage/store_helpers.h"
 
@@ -90,6 +91,18 @@ void check_migrated_store(const FormatFixture& fixture, MemoryFileSystem& disk) 
       store.get_producer_usage(store.read_header(log[0].block_id).header.producer_key);
   ASSERT_EQ(usage.block_count, 4);
   ASSERT_EQ(store.find_side_blocks(0, 9).size(), 2U);
+}
+
+TEST(Format3, UpgradeDiscardsThePeersCursors) {
+  MemoryFileSystem disk(0);
+  copy_fixture({STORAGE_TEST_DIRECTORY "/format-3"}, disk);
+  const auto count_cursor_records = [&] {
+    return Database("/data/index.sqlite", disk.get_sqlite_vfs_name())
+        .read_integer("SELECT count(*) FROM records WHERE CAST(name AS TEXT) = 'peer_cursors'");
+  };
+  ASSERT_EQ(count_cursor_records(), 1U);
+  EXPECT_EQ(DiskBlockStore(make_fixture_options(), disk).get_totals().held_count, 3U);
+  EXPECT_EQ(count_cursor_records(), 0U);
 }
 
 using Migration = testing::TestWithParam<FormatFixture>;

@@ -22,7 +22,7 @@ def wait_until_not_ready(node, producer):
         producer.publish_block([], producer.get_status()["tip_id"])
         node.wait_for_transactions(producer.get_status()["tip_id"])
         time.sleep(0.5)
-        return node.get_status().get("warnings") and not node.get_status()["ready"]
+        return "cannot deliver" in (node.get_status()["not_ready_reason"] or "")
 
     wait_until(is_not_ready, "the end of readiness")
     assert node.send_request("GET", "/readyz").status == 503
