@@ -78,11 +78,7 @@ void StandingTrees::handle_message(TimePoint now, LinkId link_id, ByteSpan messa
       slot.beacon = *update.beacon;
       affects_all_trees = true;
     }
-    slot.advertisement.subscribed = update.advertisement.subscribed;
-    slot.advertisement.subscription_count = update.advertisement.subscription_count;
-    visit_stripes(update.changed, [&](std::uint32_t stripe) {
-      slot.advertisement.paths[stripe] = update.advertisement.paths[stripe];
-    });
+    update.apply_changes(slot.advertisement);
     for (Tree& tree : trees_)
       tree.needs_update |= tree.beacon.producer_key == slot.beacon.producer_key;
   }

@@ -34,6 +34,13 @@ TreeUpdate read_tree_update(WireReader& reader) {
 
 }  // namespace
 
+void TreeUpdate::apply_changes(TreeAdvertisement& copy) const {
+  copy.subscribed = advertisement.subscribed;
+  copy.subscription_count = advertisement.subscription_count;
+  visit_stripes(changed,
+                [&](std::uint32_t stripe) { copy.paths[stripe] = advertisement.paths[stripe]; });
+}
+
 TreeBeacon sign_tree_beacon(std::uint64_t height, const SigningKey& producer_key) {
   return {height, producer_key.get_public_key(),
           producer_key.sign_message(kBeaconDomain, encode_beacon_height(height))};

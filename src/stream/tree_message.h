@@ -54,6 +54,9 @@ struct TreeUpdate {
   /// The paths of advertisement that are transmitted. The others are unchanged.
   StripeMask changed = 0;
   TreeAdvertisement advertisement;
+
+  /// Brings the receiver's copy of the slot's advertisement up to date.
+  void apply_changes(TreeAdvertisement& copy) const;
 };
 
 struct TreeMessage {

@@ -8,7 +8,28 @@ namespace blockrelay::testnet {
 
 class ResultChannel;
 
-enum class NodeBehavior { kCorrect, kCorruptSymbols, kWithhold, kFalseClaims, kFlood };
+enum class NodeBehavior {
+  kCorrect,
+  kCorruptSymbols,
+  kWithhold,
+  /// Repeats requests, and subscribes to every symbol on every link.
+  kFlood,
+  /// Claims every symbol, paths of 1 ms and an unlimited uplink. Subscribes to every symbol, and
+  /// sends none.
+  kClaimEverything,
+  /// These two claim paths of 0 ms for eight stripes, and withhold only those.
+  kAttractLowStripes,
+  kAttractHighStripes,
+  /// Halves the path latency of four stripes, withholds them, and claims not to have received them.
+  kUnderstateLatency,
+  /// Claims its shortest true path for every stripe, and sends only every eighth symbol.
+  kTrickleSymbols,
+};
+
+/// All of these also understate their RTT and load, and serve no fetch.
+constexpr bool makes_false_claims(NodeBehavior behavior) {
+  return behavior >= NodeBehavior::kClaimEverything;
+}
 
 /// Applied in the order of the fields.
 struct PoolUpdate {

@@ -10,9 +10,28 @@ namespace {
 /// If several of these faults are active on one node, the last applies.
 constexpr std::array kBehaviorsByFaultKind{
     std::pair(FaultKind::kWithhold, NodeBehavior::kWithhold),
-    std::pair(FaultKind::kFalseClaims, NodeBehavior::kFalseClaims),
+    std::pair(FaultKind::kFalseClaims, NodeBehavior::kClaimEverything),
     std::pair(FaultKind::kFlood, NodeBehavior::kFlood),
     std::pair(FaultKind::kCorruptSymbols, NodeBehavior::kCorruptSymbols)};
+
+/// Two behaviors for each ClaimStrategy after kMixed. Consecutive liars collude as such a pair.
+constexpr std::array kLiarBehaviors{
+    std::array{NodeBehavior::kClaimEverything, NodeBehavior::kClaimEverything},
+    std::array{NodeBehavior::kAttractLowStripes, NodeBehavior::kAttractHighStripes},
+    std::array{NodeBehavior::kUnderstateLatency, NodeBehavior::kUnderstateLatency},
+    std::array{NodeBehavior::kTrickleSymbols, NodeBehavior::kTrickleSymbols}};
+static_assert(kLiarBehaviors.size() + 1 == kClaimStrategyNames.size());
+
+/// Precondition: node belongs to the false_claims fault with this index.
+NodeBehavior select_liar_behavior(const Plan& plan, std::size_t index, NodeIndex node) {
+  const std::vector<NodeIndex>& nodes = plan.faults[index].nodes;
+  const std::size_t rank = std::ranges::lower_bound(nodes, node) - nodes.begin();
+  const ClaimStrategy strategy = plan.scenario.faults[index].strategy;
+  const std::size_t pair_index = strategy == ClaimStrategy::kMixed
+                                     ? (plan.scenario.seed + rank / 2) % kLiarBehaviors.size()
+                                     : static_cast<std::size_t>(strategy) - 1;
+  return kLiarBehaviors[pair_index][rank % 2];
+}
 
 }  // namespace
 
@@ -160,7 +179,10 @@ void FaultInjector::reconcile_node(NodeIndex node) {
 void FaultInjector::reconcile_started_node(NodeIndex node) {
   NodeBehavior behavior = NodeBehavior::kCorrect;
   for (const auto& [kind, kind_behavior] : kBehaviorsByFaultKind) {
-    if (context_.has_active_fault(node, kind)) behavior = kind_behavior;
+    const std::optional<std::size_t> index = context_.find_active_fault(node, kind);
+    if (!index) continue;
+    behavior = makes_false_claims(kind_behavior) ? select_liar_behavior(context_.plan, *index, node)
+                                                 : kind_behavior;
   }
   if (std::exchange(nodes_[node].behavior, behavior) != behavior) {
     context_.cluster.set_behavior(node, behavior);

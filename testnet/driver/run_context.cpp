@@ -51,14 +51,14 @@ bool RunContext::is_cancelled(NodeIndex node, std::size_t kill_count, const Repl
   return reply.status == 0;
 }
 
-bool RunContext::has_active_fault(NodeIndex node, FaultKind kind) const {
+std::optional<std::size_t> RunContext::find_active_fault(NodeIndex node, FaultKind kind) const {
   for (std::size_t index = 0; index < plan.faults.size(); ++index) {
     const PlannedFault& fault = plan.faults[index];
     if (fault.kind == kind && record.fault_intervals[index].is_open() && fault.has_node(node)) {
-      return true;
+      return index;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 bool RunContext::has_failed(NodeIndex node) const {

@@ -34,7 +34,11 @@ struct RunContext {
   /// killed. The run fails if it got no answer for any other reason.
   bool is_cancelled(NodeIndex node, std::size_t kill_count, const Reply& reply) const;
   /// Returns whether a fault of this kind is active on node.
-  bool has_active_fault(NodeIndex node, FaultKind kind) const;
+  /// Returns the index of the first fault of this kind that is active on node.
+  std::optional<std::size_t> find_active_fault(NodeIndex node, FaultKind kind) const;
+  bool has_active_fault(NodeIndex node, FaultKind kind) const {
+    return find_active_fault(node, kind).has_value();
+  }
   /// Returns whether any fault other than a partition is active on node.
   bool has_failed(NodeIndex node) const;
   /// Returns whether an active fault is scheduled to end.

@@ -30,6 +30,7 @@ class FaultyTransport final : public TransportDecorator {
       : TransportDecorator(std::move(inner)), behavior_(behavior), action_count_(action_count) {}
 
   void remove_link(LinkId link_id) override {
+    forger_.remove_link(link_id);
     flooder_.remove_link(link_id);
     TransportDecorator::remove_link(link_id);
   }
@@ -44,16 +45,17 @@ class FaultyTransport final : public TransportDecorator {
       if (behavior != NodeBehavior::kCorruptSymbols) return;
       message = invert_last_byte(message.bytes);
     }
-    if (behavior == NodeBehavior::kFalseClaims && is_tree_message(message.bytes)) {
-      ++action_count_;
-      message = forge_tree_message(message.bytes);
-    }
+    if (is_tree_message(message.bytes)) message = forger_.alter_tree_message(link_id, message);
     if (!flooder_.filter_sent_message(link_id, message.bytes)) return;
     TransportDecorator::send_message(link_id, channel, std::move(message));
   }
 
   bool poll_packet(TimePoint now, OutgoingPacket& packet) override {
     const NodeBehavior behavior = behavior_;
+    for (auto& [link_id, message] : forger_.poll_tree_messages(behavior)) {
+      if (makes_false_claims(behavior)) ++action_count_;
+      TransportDecorator::send_message(link_id, Channel::kControl, std::move(message));
+    }
     if (behavior == NodeBehavior::kFlood) {
       flooder_.set_target_block(forger_.get_latest_header());
       for (auto& [link_id, request] : flooder_.poll_requests(now, *this)) {
@@ -66,7 +68,7 @@ class FaultyTransport final : public TransportDecorator {
       }
     }
     if (!TransportDecorator::poll_packet(now, packet)) return false;
-    if (behavior == NodeBehavior::kFalseClaims) understate_rtt(packet);
+    if (makes_false_claims(behavior)) understate_rtt(packet);
     return true;
   }
 
@@ -78,8 +80,7 @@ class FaultyTransport final : public TransportDecorator {
  private:
   /// The rest of a reply is withheld even after the fault has ended, because it would be malformed.
   bool continues_withheld_reply(LinkId link_id, ByteSpan message, NodeBehavior behavior) {
-    const bool is_withholding =
-        behavior == NodeBehavior::kWithhold || behavior == NodeBehavior::kFalseClaims;
+    const bool is_withholding = behavior == NodeBehavior::kWithhold || makes_false_claims(behavior);
     if (!is_fetch_data_message(message)) return false;
     if (!is_withholding && withheld_replies_.empty()) return false;
     const auto part = std::get<FetchReplyPart>(parse_fetch_message(message));
@@ -100,7 +101,9 @@ class FaultyTransport final : public TransportDecorator {
         if (forger_.alter_datagram(behavior, datagram)) ++action_count_;
         return true;
       }
-      if (!alters_block_data(behavior)) return true;
+      if (!alters_block_data(behavior) || forger_.should_deliver_symbol(behavior, datagram)) {
+        return true;
+      }
       ++action_count_;
       if (behavior == NodeBehavior::kCorruptSymbols) {
         datagram.tail = invert_last_byte(datagram.tail.bytes);

@@ -155,6 +155,11 @@ void read_fault(TableReader& reader, Scenario& scenario) {
   if (reader.has_key("duration_s")) fault.duration_s = duration_s;
   reader.read_enum("direction", fault.direction,
                    {kPartitionDirectionNames.begin(), kPartitionDirectionNames.end()});
+  reader.read_enum("strategy", fault.strategy,
+                   {kClaimStrategyNames.begin(), kClaimStrategyNames.end()});
+  if (reader.has_key("strategy") && fault.kind != FaultKind::kFalseClaims) {
+    reader.reject_key("strategy", "applies only to kind = \"false_claims\"");
+  }
   if (fault.node_percent == 0 && fault.selection != FaultSelection::kProducer) {
     reader.reject_key("node_percent", "must be above 0, or the fault has no effect");
   }

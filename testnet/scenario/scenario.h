@@ -40,6 +40,11 @@ constexpr std::array<std::string_view, 8> kFaultKindNames = {
 constexpr std::array<std::string_view, 3> kPartitionDirectionNames = {"both", "outbound",
                                                                       "inbound"};
 
+/// How the nodes of a false_claims fault lie. With kMixed, pairs of them use the others in turn.
+enum class ClaimStrategy { kMixed, kEverything, kAttract, kUnderstate, kTrickle };
+constexpr std::array<std::string_view, 5> kClaimStrategyNames = {"mixed", "everything", "attract",
+                                                                 "understate", "trickle"};
+
 /// Each node's loopback address has 16 bits for its index.
 constexpr std::size_t kMaxNodeCount = 60'000;
 
@@ -126,6 +131,7 @@ struct FaultSettings {
   PartitionDirection direction = PartitionDirection::kBoth;
   /// If positive, replaces node_percent.
   std::size_t node_count = 0;
+  ClaimStrategy strategy = ClaimStrategy::kMixed;
   bool operator==(const FaultSettings&) const = default;
 };
 
