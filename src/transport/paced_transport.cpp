@@ -6,9 +6,11 @@ namespace blockrelay {
 namespace {
 
 constexpr Duration kMaxKeepaliveInterval = 1s;
-/// Bulk messages and demoted links get one fifth of the packets of a contended uplink. More would
-/// speed up a peer's catch-up during a block, and slow that block.
-constexpr unsigned kDataPacketsPerBackgroundPacket = 4;
+/// Bulk messages and demoted links get what priority packets leave of one fifth of a contended
+/// uplink. More would speed up a peer's catch-up during a block, and let a flood slow that block.
+constexpr std::int64_t kDataBytesPerOtherByte = 4;
+/// Bounds how long a burst of priority packets postpones bulk messages behind data.
+constexpr std::int64_t kMaxDataCreditBytes = 64 * kMaxWireBytes;
 /// Consecutive packets of one link cost the kernel little more than one. Other links wait
 /// meanwhile.
 constexpr unsigned kMaxBulkRunLength = 8;
@@ -105,6 +107,7 @@ class PacedTransport final : public Transport {
     if (!packet.is_probe) {
       shares_.charge_output(now, packet.link_id, uplink_.get_transmission_time(wire_bytes),
                             packet_class == PacketClass::kPriority);
+      update_data_credit(*packet_class, wire_bytes);
     }
     update_link_state(packet.link_id);
     if (uplink_.monitor.needs_another_link()) ping_unused_link();
@@ -119,7 +122,7 @@ class PacedTransport final : public Transport {
   void handle_backpressure(TimePoint) override { uplink_.pacer.mark_idle(); }
 
  private:
-  enum class PacketClass { kTrain, kPriority, kOrdinary };
+  enum class PacketClass { kTrain, kPriority, kData, kBackground };
 
   LinkId find_next_link(const LinkSet& links, LinkId previous_id) const {
     return links_.get_link_id(links.find_next_index(get_link_index(previous_id)));
@@ -212,16 +215,22 @@ class PacedTransport final : public Transport {
       return PacketClass::kPriority;
     }
     if (assemble_train_packet(packet)) return PacketClass::kTrain;
-    const bool is_background_due = data_packet_count_ >= kDataPacketsPerBackgroundPacket;
+    const bool is_background_due = data_credit_bytes_ <= 0;
     if (is_background_due && assemble_background_packet(links, packet)) {
-      return PacketClass::kOrdinary;
+      return PacketClass::kBackground;
     }
     if (assemble_datagram_packet(DatagramClass::kData, links & writable_links_, packet)) {
-      ++data_packet_count_;
-      return PacketClass::kOrdinary;
+      return PacketClass::kData;
     }
     if (is_background_due || !assemble_background_packet(links, packet)) return std::nullopt;
-    return PacketClass::kOrdinary;
+    return PacketClass::kBackground;
+  }
+
+  void update_data_credit(PacketClass packet_class, std::int64_t wire_bytes) {
+    data_credit_bytes_ = std::clamp(
+        data_credit_bytes_ +
+            (packet_class == PacketClass::kData ? -1 : kDataBytesPerOtherByte) * wire_bytes,
+        -std::int64_t{kMaxWireBytes}, kMaxDataCreditBytes);
   }
 
   bool assemble_priority_packet(const LinkSet& links, OutgoingPacket& packet) {
@@ -242,7 +251,6 @@ class PacedTransport final : public Transport {
     if (++bulk_run_length_ < kMaxBulkRunLength && links_.contains(link_id) &&
         (links & bulk_links_ & ~demoted_links)[link_id]) {
       assemble_fragment_packet(link_id, Channel::kBulk, packet);
-      data_packet_count_ = 0;
       return true;
     }
     bulk_run_length_ = 0;
@@ -253,7 +261,6 @@ class PacedTransport final : public Transport {
         if (!bulk_links_[link_id]) continue;
         assemble_fragment_packet(link_id, Channel::kBulk, packet);
       }
-      data_packet_count_ = 0;
       return true;
     }
     return false;
@@ -333,8 +340,8 @@ class PacedTransport final : public Transport {
   LinkId previous_control_link_id_ = 0;
   LinkId previous_background_link_id_ = 0;
   unsigned bulk_run_length_ = 0;
-  /// The data datagrams since the last background packet.
-  std::size_t data_packet_count_ = 0;
+  /// The data that may precede the next background packet.
+  std::int64_t data_credit_bytes_ = 0;
   /// Between packets, has_datagram_ means that an urgent datagram did not fit in the last one.
   OutgoingDatagram datagram_;
   bool has_datagram_ = false;

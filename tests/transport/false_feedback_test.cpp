@@ -70,6 +70,20 @@ TEST_P(FalseFeedback, DoesNotLowerTheRtt) {
   EXPECT_GE(to_milliseconds(network.get_sender().transport->get_link_statistics(0).min_rtt), 20);
 }
 
+TEST_P(FalseFeedback, GainsNoMoreThanItsShareForReliableMessages) {
+  StarNetwork network(make_liar_options(GetParam(), 4));
+  network.advance_time(2s);
+  Transport& transport = *network.get_sender().transport;
+  const SharedBytes message = share_bytes(Bytes(kMaxMessageBytes));
+  for (LinkId index = 0; index < 80; ++index)
+    transport.send_message(index % 4, Channel::kBulk, message);
+  const std::uint64_t initial_bytes = transport.get_link_statistics(0).sent_bytes;
+  network.poll_endpoints();
+  network.advance_time(2s);
+  EXPECT_LT(transport.get_link_statistics(0).sent_bytes - initial_bytes,
+            0.27 * 2 * testnet::from_mbps(20));
+}
+
 INSTANTIATE_TEST_SUITE_P(, FalseFeedback,
                          testing::Values(freeze_timestamps, overstate_ack_delay, scatter_timestamps,
                                          omit_arrivals, deny_all_but_the_last_packet, deny_losses));
@@ -98,6 +112,73 @@ TEST(FalseHeader, PingsWithScatteredNumbersTakeLittleOfTheUplink) {
     network.advance_time(50us);
   }
   EXPECT_LT(statistics.sent_bytes - initial_bytes, 0.25 * testnet::from_mbps(10));
+}
+
+TEST(FalseHeader, AJumpOfThePacketNumberDiscardsOnlyItsSendersPackets) {
+  StarNetwork network({.uplink_mbps = 10});
+  network.advance_time(1s);
+  network.get_model().add_partition(std::array{testnet::NodeIndex{1}}, testnet::PartitionDirection::kInbound);
+  inject_packet(network, {1'000'000});
+  for (const std::uint8_t index : {0, 1}) {
+    network.get_peer(index).transport->send_message(0, Channel::kControl, share_bytes({index}));
+  }
+  network.poll_endpoints();
+  network.advance_time(1s);
+  EXPECT_EQ(network.get_sender().received_messages, std::vector<Bytes>{{1}});
+}
+
+/// Peer 0 guesses perfectly: it acknowledges each packet within 1 ms of its departure.
+struct EarlyAcknowledgement : testing::Test {
+  void advance_time(Duration duration) {
+    for (const TimePoint end_time = network.get_time() + duration; network.get_time() < end_time;) {
+      while (acknowledge_next_packet()) ++acknowledged_count;
+      network.poll_endpoints();
+      network.advance_time(1ms);
+    }
+  }
+
+  /// Returns false if the packet is unsent, for which a node would ban the peer.
+  bool acknowledge_next_packet() {
+    const TimePoint now = network.get_time();
+    Bytes packet;
+    WireWriter writer(packet);
+    write_packet_header(writer, {.packet_number = ++packet_number, .has_ack = true});
+    write_acknowledgement(writer, {now - start_time,
+                                   {{acknowledged_count, acknowledged_count + 1}},
+                                   {{acknowledged_count, 0ms}}});
+    try {
+      transport.handle_packet(now, now, 0, packet);
+    } catch (const InputError&) {
+      return false;
+    }
+    return true;
+  }
+
+  StarNetwork network{{.uplink_mbps = 20, .rtts = std::vector<Duration>(4, 60ms)}};
+  Transport& transport = *network.get_sender().transport;
+  const TimePoint start_time = network.get_time();
+  std::uint64_t packet_number = 0;
+  std::uint64_t acknowledged_count = 0;
+};
+
+TEST_F(EarlyAcknowledgement, ShortensOnlyItsOwnRttAndGainsNoUplink) {
+  network.get_model().add_partition(std::array{testnet::NodeIndex{1}});
+  network.advance_time(181ms);  // The links come up.
+  advance_time(3s);
+  EXPECT_LE(transport.get_link_statistics(0).min_rtt, 1ms);
+  EXPECT_GE(transport.get_link_statistics(1).min_rtt, 60ms);
+  EXPECT_NEAR(network.get_estimated_mbps(), 20, 1);
+
+  const std::uint64_t initial_bytes = transport.get_link_statistics(0).sent_bytes;
+  network.send_continuously(network.get_all_links(), 0s);
+  advance_time(3s);
+  EXPECT_LT(transport.get_link_statistics(0).sent_bytes - initial_bytes,
+            0.27 * 3 * testnet::from_mbps(20));
+  EXPECT_NEAR(network.get_estimated_mbps(), 20, 2);
+
+  network.get_model().set_uplink_rate(0, testnet::from_mbps(8));
+  advance_time(5s);
+  EXPECT_NEAR(network.get_estimated_mbps(), 8, 1);
 }
 
 TEST(FalseHeader, ADownlinkRateLimitsOnlyItsOwnLink) {
