@@ -128,7 +128,7 @@ BlockStream::DatagramResult BlockStream::handle_descriptor(StreamLink& link,
   check_range("batch_index + 1", batch_index + 1, 1, state_.geometry.get_batch_count());
   const Batch* known_batch = state_.symbols.find_batch(batch_index);
   if (known_batch != nullptr &&
-      link.get_batch(batch_index).peer_descriptor != PeerDescriptor::kUnknown) {
+      link.batches[batch_index].peer_descriptor != PeerDescriptor::kUnknown) {
     return DatagramResult::kHandled;
   }
   PeerDescriptor peer_descriptor = PeerDescriptor::kEqual;
@@ -146,7 +146,7 @@ BlockStream::DatagramResult BlockStream::handle_descriptor(StreamLink& link,
       peer_descriptor = PeerDescriptor::kConflicting;
     }
   }
-  link.get_batch(batch_index).peer_descriptor = peer_descriptor;
+  link.batches[batch_index].peer_descriptor = peer_descriptor;
   return DatagramResult::kNewDescriptor;
 }
 
@@ -161,7 +161,7 @@ BlockStream::DatagramResult BlockStream::handle_symbol(TimePoint now, StreamLink
   const std::uint32_t slot = address.position % kBatchSymbolCount;
   Batch* batch = state_.symbols.find_batch(batch_index);
   if (batch == nullptr) return DatagramResult::kPremature;
-  LinkBatch& link_batch = link.get_batch(batch_index);
+  LinkBatch& link_batch = link.batches[batch_index];
   if (!batch->authenticate_symbol(state_.stream_id, slot, symbol)) {
     if (link_batch.peer_descriptor == PeerDescriptor::kUnknown) return DatagramResult::kPremature;
     ++counters_.rejected_symbol_count;

@@ -37,14 +37,16 @@ void DemandTracker::update_limits(TimePoint now) {
   update_symbol_rate(now);
   update_expected_counts();
   set_own_limits(now);
-  // While the node itself is receiving, a claim must not displace the symbols that it needs.
-  ObjectCounts max_counts = state_.max_position_counts;
-  if (!is_complete()) {
-    max_counts.manifest = std::min<double>(
-        max_counts.manifest, kOverSubscription * state_.expected_position_counts.manifest);
-  }
   for (const StreamLink& link : state_.links) {
-    if (!is_complete() && state_.is_excessive_subscriber(link)) continue;
+    const bool is_excessive = state_.is_excessive_subscriber(link);
+    if (!is_complete() && is_excessive) continue;
+    // A longer manifest displaces body symbols upstream, which a claim must not do during the
+    // transfer. A subscriber of nearly all stripes can decode from what this node has.
+    ObjectCounts max_counts = state_.max_position_counts;
+    if (!is_complete() || is_excessive) {
+      max_counts.manifest = std::min<double>(
+          max_counts.manifest, kOverSubscription * state_.expected_position_counts.manifest);
+    }
     visit_substreams(link.peer_status.subscribed, [&](std::uint32_t substream) {
       const std::uint32_t end = std::min(link.peer_status.subscriptions[substream].end,
                                          max_counts[get_object(substream)]);
@@ -103,44 +105,34 @@ void DemandTracker::update_expected_counts() {
 
 void DemandTracker::set_own_limits(TimePoint now) {
   if (is_complete() || now > match_deadline_) return limits_.fill(0);
+  if (demand_.phase == Phase::kAwaitingBody && !is_outlier_) return spread_body_deficit();
+  StripeMask failed = 0;
+  for (const StreamLink& link : state_.links) failed |= link.failed_stripes;
+  const double limit_factor = (state_.is_background ? kOverSubscription : kEarnedLimitFactor) +
+                              kFailedStripeLimitFactor * std::popcount(failed);
+  const ObjectCounts& expected_counts = state_.expected_position_counts;
+  visit_substreams(state_.geometry.get_all_stripes(), [&](std::uint32_t substream) {
+    const StreamObject object = get_object(substream);
+    const double earned_factor = limit_factor *
+                                 state_.symbols.get_stripe_held_count(get_stripe(substream)) /
+                                 expected_counts.get_sum();
+    // The manifest's limits remain after it is decoded, for the peers that subscribe later.
+    const bool is_needed = object == StreamObject::kBody || needs_manifest();
+    limits_[substream] = std::min<double>(
+        std::ceil((is_needed ? std::max(1.0, earned_factor) : 1) * expected_counts[object]),
+        state_.max_position_counts[object]);
+  });
+}
+
+void DemandTracker::spread_body_deficit() {
   // Relative to the latest progress, so that a pause of all stripes multiplies no limit by 16.
   const StripeMask active = state_.find_stripes_active_since(last_progress_time_ - kDataTimeout);
-  if (demand_.phase == Phase::kAwaitingBody && !is_outlier_) {
-    return spread_deficit(StreamObject::kBody, kOverSubscription * get_deficit(), active);
-  }
-  const StreamGeometry& geometry = state_.geometry;
-  StripeMask expected = active;
-  visit_stripes(geometry.get_all_stripes(), [&](std::uint32_t stripe) {
-    if (last_progress_time_ < state_.first_symbol_deadlines[stripe]) expected |= 1U << stripe;
-  });
-  // The manifest's limits remain after it is decoded, for the peers that subscribe later.
-  for (const StreamObject object : kStreamObjects) {
-    if (object == StreamObject::kManifest && !needs_manifest()) continue;
-    set_equal_limits(object, state_.expected_position_counts[object] * geometry.stripe_count,
-                     expected);
-  }
-}
-
-void DemandTracker::spread_deficit(StreamObject object, double symbol_count, StripeMask active) {
-  const std::uint32_t share = std::ceil(symbol_count / std::max(1, std::popcount(active)));
+  const std::uint32_t share =
+      std::ceil(kOverSubscription * get_deficit() / std::max(1, std::popcount(active)));
   visit_stripes(state_.geometry.get_all_stripes(), [&](std::uint32_t stripe) {
-    const std::uint32_t substream = get_substream(object, stripe);
+    const std::uint32_t substream = get_substream(StreamObject::kBody, stripe);
     limits_[substream] = std::min(state_.symbols.get_frontier(substream) + share,
-                                  state_.geometry.get_position_count(object));
-  });
-}
-
-void DemandTracker::set_equal_limits(StreamObject object, double symbol_count, StripeMask active) {
-  const StripeMask all_stripes = state_.geometry.get_all_stripes();
-  visit_stripes(all_stripes & ~active, [&](std::uint32_t stripe) {
-    symbol_count -= state_.symbols.get_held_count(get_substream(object, stripe));
-  });
-  const double limit =
-      std::max<double>(std::ceil(symbol_count / std::max(1, std::popcount(active))),
-                       state_.expected_position_counts[object]);
-  visit_stripes(all_stripes, [&](std::uint32_t stripe) {
-    limits_[get_substream(object, stripe)] =
-        std::min<double>(limit, state_.max_position_counts[object]);
+                                  state_.geometry.get_position_count(StreamObject::kBody));
   });
 }
 

@@ -7,6 +7,8 @@
 namespace blockrelay {
 
 /// - Until the manifest is matched, the body's need is an estimate, spread evenly over the stripes.
+///   A stripe earns higher limits with the symbols that it delivers. Rationale: the stripes that
+///   work then replace the others without a timeout, and without a claim that could prevent it.
 /// - A known deficit is spread over the stripes that are delivering. Rationale: any symbols of an
 ///   object decode, so a late or withheld stripe only raises the limits of the others.
 /// - A limit covers the subscribers' limits, except those of outliers. Rationale: one empty pool or
@@ -50,11 +52,9 @@ class DemandTracker {
   double estimate_need_fraction() const;
   void update_expected_counts();
   void set_own_limits(TimePoint now);
-  /// Requests symbol_count further symbols of object from the stripes of active, and as many
-  /// positions of the others.
-  void spread_deficit(StreamObject object, double symbol_count, StripeMask active);
-  /// Gives all stripes one limit, at which those of active bring object to symbol_count symbols.
-  void set_equal_limits(StreamObject object, double symbol_count, StripeMask active);
+  /// Requests the deficit from the stripes that are delivering, and as many positions of the
+  /// others.
+  void spread_body_deficit();
   void update_symbol_rate(TimePoint now);
 
   StreamState& state_;

@@ -41,6 +41,11 @@ constexpr Duration kMinStreamDuration = 60ms;
 constexpr double kPathWeight = 4;
 constexpr double kLinkRankWeight = 0.6;
 constexpr Duration kPushPenalty = 250ms;
+/// Manifest positions beyond the expected ones alternate with the body. They begin at the first
+/// share of the expected body, and one more manifest is spread over the second. Lower values
+/// replace lost stripes sooner, and let needless requests delay the body.
+constexpr double kExtensionStartShare = 0.3;
+constexpr double kExtensionLengthShare = 0.5;
 /// From the completion of most peers until a stream yields to newer ones. Lower values starve the
 /// last peers of a fork; higher values let requests for an old block slow a new one.
 constexpr Duration kStaleDelay = 1s;
@@ -57,8 +62,11 @@ constexpr Duration kExcessPenalty = 1s;
 /// The manifest symbols that a node requests at first, as a multiple of the manifest's rows.
 constexpr double kManifestRedundancy = 1.2;
 constexpr double kStandingManifestRedundancy = 1.05;
-/// From the announcement until the other stripes are extended to replace one that has not begun.
-constexpr Duration kFirstSymbolTimeout = 250ms;
+/// Until its deficit is known, a node requests this multiple of what a stripe has delivered, plus
+/// the second one for each stripe that a parent has failed. A background stream starts at
+/// kOverSubscription.
+constexpr double kEarnedLimitFactor = 2;
+constexpr double kFailedStripeLimitFactor = 0.25;
 /// Requested symbols over missing symbols.
 constexpr double kOverSubscription = 1.2;
 /// Until the manifest is matched, a node expects this multiple of its need for earlier blocks.
@@ -118,8 +126,13 @@ constexpr double kTreeDampingMs = 2;
 constexpr int kMaxStandingStripeCount = 8;
 /// The link latency that one more stripe at a root of mean uplink is worth.
 constexpr double kRootStripeCostMs = 66;
-/// Bounds the stripes that a peer of the producer wins by overstating its uplink.
-constexpr double kMaxRootRelativeUplink = 1.5;
+/// The latency that one stripe of a peer's debt (see PeerHistory) is worth. Higher values avoid a
+/// faulty peer sooner, and also the correct peers below it.
+constexpr double kDebtCostMs = 100;
+/// Bounds how long after the announcement a claimed path can make a node wait for a stripe.
+constexpr Duration kMaxStandingDelay = 250ms;
+/// No true path is shorter than the announcement's by more than this measurement error.
+constexpr Duration kPathLatencyError = 10ms;
 /// A standing stripe may be this late. Lower values repair faults sooner and cause duplicates.
 constexpr Duration kOverdueMargin = 40ms;
 /// Replaces kPathWeight, because the trees have balanced the load already.

@@ -10,9 +10,11 @@ void ParentSelector::set_standing_parent(TimePoint now, std::uint32_t stripe, St
                                          Duration delay) {
   set_parent(now, stripe, link);
   standing_ |= 1U << stripe;
-  routes_[stripe].data_deadline = state_.first_symbol_deadlines[stripe] =
-      now + std::clamp<Duration>(delay, 0ms, kFirstSymbolTimeout) + kOverdueMargin +
-      3 * state_.position_interval;
+  const bool is_path_possible = delay >= -kPathLatencyError;
+  const Duration timeout = std::clamp<Duration>(delay, 0ms, kMaxStandingDelay) + kOverdueMargin +
+                           3 * state_.position_interval;
+  routes_[stripe].data_deadline = is_path_possible ? now + timeout : now;
+  if (!is_path_possible) overdue_ |= 1U << stripe;
 }
 
 void ParentSelector::handle_offers(TimePoint now, StreamLink& link) {
@@ -55,11 +57,12 @@ void ParentSelector::check_route(TimePoint now, std::uint32_t stripe) {
   if (now > route.data_deadline) {
     if (now - parent.last_data_time > kDataTimeout && get_lead(parent, stripe) > 0) {
       parent.has_timed_out = true;
+      parent.failed_stripes |= 1U << stripe;
     }
     const bool is_standing = has_stripe(standing_, stripe);
     if ((parent.has_timed_out || is_standing) &&
         !has_stripe(state_.symbols.get_nonempty_stripes(), stripe)) {
-      parent.was_overdue |= is_standing;
+      parent.failed_stripes |= standing_ & 1U << stripe;
       overdue_ |= 1U << stripe;
     }
   }
@@ -116,6 +119,7 @@ void ParentSelector::set_parent(TimePoint now, std::uint32_t stripe, StreamLink&
   });
   if (route.parent != nullptr) {
     route.parent->parent_stripes &= ~(1U << stripe);
+    route.parent->failed_stripes |= standing_ & 1U << stripe;
     state_.schedule_status(now, *route.parent);
   }
   route.parent = &link;

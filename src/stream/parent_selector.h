@@ -7,8 +7,7 @@ namespace blockrelay {
 
 /// - A standing parent keeps its stripe unless the first symbol is overdue.
 /// - Otherwise the first peer to offer or send a stripe becomes its parent. Rationale: a parent
-/// holds symbols
-///   before its children, so the initial trees have no cycle.
+///   holds symbols before its children, so the initial trees have no cycle.
 /// - A stripe moves to a peer whose lead outweighs that peer's load and RTT. This one rule repairs
 ///   overload, withholding, crashes and cycles.
 /// - A peer's claims win it kUnearnedStripeCount stripes, and none that is arriving. Each further
@@ -20,7 +19,8 @@ class ParentSelector {
   ParentSelector(StreamState& state, const DemandTracker& demand)
       : state_(state), demand_(demand) {}
 
-  /// delay is the expected time until the stripe's first symbol.
+  /// delay is the expected time until the stripe's first symbol. It is negative if the parent
+  /// claims a shorter path than the announcement took, and the stripe is then overdue at once.
   void set_standing_parent(TimePoint now, std::uint32_t stripe, StreamLink& link, Duration delay);
   void handle_offers(TimePoint now, StreamLink& link);
   /// Call for the first symbol of a stripe, which implies an offer.

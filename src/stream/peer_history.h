@@ -5,32 +5,33 @@
 
 namespace blockrelay {
 
-/// A peer is suspect after it has failed to deliver symbols that it claimed, or to relay a stripe
-/// of which it was the root, or twice to deliver a standing subscription. It is then the last
-/// choice as a parent or root, until it has delivered symbols or kSuspectStreamCount streams have
-/// passed. It is still served, and never banned.
+/// A peer's debt is the stripes that it has failed, less the stripes' worth of authenticated
+/// symbols that it has delivered. It counts against the peer as a parent or root. The peer is still
+/// served, and never banned.
+/// - Deliveries repay debt only in proportion, and never in advance. Rationale: a peer must not
+/// hide
+///   withheld stripes behind one that it delivers, or behind its earlier blocks.
+/// - The median debt is cancelled after each stream, so at most half of the peers have any.
+///   Rationale: a fault further upstream makes correct peers fail too.
 class PeerHistory {
  public:
-  /// Higher values expose fewer blocks to a faulty peer, and leave a repaired one unused for
-  /// longer.
-  static constexpr int kSuspectStreamCount = 16;
+  /// The share of a debt that remains after a stream. Higher values expose fewer blocks to a faulty
+  /// peer, and leave a repaired one unused for longer.
+  static constexpr double kDebtRetention = 15.0 / 16;
+  /// One failed stripe is common without any fault.
+  static constexpr double kSuspectDebt = 1.5;
 
-  void add_link(LinkId link_id) { records_.emplace(link_id); }
-  void remove_link(LinkId link_id) { records_.erase(link_id); }
-  bool is_suspect(LinkId link_id) const { return records_.at(link_id).remaining_count > 0; }
+  void add_link(LinkId link_id) { debts_.emplace(link_id); }
+  void remove_link(LinkId link_id) { debts_.erase(link_id); }
+  double get_debt(LinkId link_id) const { return debts_.at(link_id); }
+  /// A suspect peer starts a stream as if it had timed out.
+  bool is_suspect(LinkId link_id) const { return get_debt(link_id) > kSuspectDebt; }
 
   /// Call once per stream, when its transfers have ended. Returns the peers that have delivered.
   std::vector<LinkId> record_stream(const StreamState& state);
 
  private:
-  struct Record {
-    /// The number of further streams for which the peer is suspect.
-    int remaining_count = 0;
-    /// One overdue subscription may be the fault of a node further upstream.
-    bool was_overdue = false;
-  };
-
-  LinkMap<Record> records_;
+  LinkMap<double> debts_;
 };
 
 }  // namespace blockrelay

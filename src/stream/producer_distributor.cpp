@@ -3,6 +3,7 @@
 
 #include "stream/distributor.h"
 #include "stream/parameters.h"
+#include "transport/order_statistics.h"
 
 namespace blockrelay {
 namespace {
@@ -20,7 +21,9 @@ class ProducerDistributor final : public Distributor {
     for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
       if (!is_stalled(now, index)) continue;
       const std::optional<LinkId> root = std::exchange(stripes_[index].latest_root, std::nullopt);
-      for (StreamLink& link : state_.links) link.stall_count += link.link_id == root;
+      for (StreamLink& link : state_.links) {
+        if (link.link_id == root) link.failed_stripes |= 1U << index;
+      }
     }
     for (std::uint32_t stripe = 0; stripe < stripes_.size(); ++stripe) {
       if ((count_roots(stripe) == 0 || is_stalled(now, stripe)) && add_root(now, stripe)) {
@@ -29,17 +32,18 @@ class ProducerDistributor final : public Distributor {
     }
     if (!state_.is_background) use_idle_uplink(now, queued_symbol_count);
 
+    const std::uint32_t manifest_limit = find_manifest_limit();
     std::vector<Flow> flows;
     for (StreamLink& link : state_.links) {
       const StreamStatus& status = link.peer_status;
-      visit_substreams(
-          link.offered & (status.subscribed | ~status.routed), [&](std::uint32_t substream) {
-            // The offset makes a later root share the uplink instead of taking it until it catches
-            // up.
-            flows.push_back({&link, substream, state_.get_requested_positions(link, substream),
-                             link.retry_rank_offset +
-                                 stripes_[get_stripe(substream)].rank_offsets[link.link_id]});
-          });
+      visit_substreams(link.offered & (status.subscribed | ~status.routed),
+                       [&](std::uint32_t substream) {
+                         Subscription positions = state_.get_requested_positions(link, substream);
+                         if (get_object(substream) == StreamObject::kManifest)
+                           positions.end = std::min(positions.end, manifest_limit);
+                         flows.push_back({&link, substream, positions,
+                                          get_rank_offset(link, stripes_[get_stripe(substream)])});
+                       });
     }
     return flows;
   }
@@ -48,14 +52,39 @@ class ProducerDistributor final : public Distributor {
 
  private:
   struct Stripe {
-    /// The lower median of the held counts of the peers that are not roots of the stripe, which a
-    /// minority cannot raise.
-    std::uint32_t confirmed_count = 0;
+    /// The held counts that more than a quarter, and more than half, of the peers that are not
+    /// roots of the stripe report. The first can only add roots; the second divides the uplink.
+    std::uint32_t confirmed_count = 0, majority_count = 0;
     TimePoint stall_deadline;
     /// Empty once this root has been charged with a stall.
     std::optional<LinkId> latest_root;
     std::map<LinkId, Duration> rank_offsets;
   };
+
+  /// A longer manifest displaces body symbols, so during the transfer a root gets little more of it
+  /// than most roots request.
+  std::uint32_t find_manifest_limit() const {
+    std::vector<double> limits;
+    for (const StreamLink& link : state_.links) {
+      if (link.offered == 0) continue;
+      double& limit = limits.emplace_back(state_.expected_position_counts.manifest);
+      visit_stripes(link.offered, [&](std::uint32_t stripe) {
+        const std::uint32_t substream = get_substream(StreamObject::kManifest, stripe);
+        limit = std::max<double>(limit, state_.get_requested_positions(link, substream).end);
+      });
+    }
+    if (limits.empty() || state_.are_most_peers_complete()) return UINT32_MAX;
+    return kOverSubscription * select_lower_median(limits);
+  }
+
+  /// - The stripe with the fewest unconfirmed symbols is sent first. Rationale: a root that does
+  /// not
+  ///   relay then loses its part of the uplink as soon as the other stripes are confirmed.
+  /// - A later root shares the uplink instead of taking it until it has caught up.
+  Duration get_rank_offset(const StreamLink& link, Stripe& stripe) const {
+    return link.retry_rank_offset + stripe.rank_offsets[link.link_id] -
+           stripe.majority_count * state_.position_interval;
+  }
 
   void adopt_standing_roots(TimePoint now) {
     for (const StreamLink& link : state_.links) {
@@ -76,35 +105,30 @@ class ProducerDistributor final : public Distributor {
     return kStallTimeout + std::min<Duration>(2 * state_.links.back().rtt, 1s);
   }
 
-  /// Returns true if the peer claims to have relayed symbols, and none that do not exist.
-  bool has_plausible_report(const StreamLink& link) const {
-    bool has_relayed_symbol = false, is_possible = true;
-    visit_substreams(state_.geometry.get_all_stripes() & ~link.offered,
-                     [&](std::uint32_t substream) {
-                       const std::uint32_t held_count = link.peer_status.held_counts[substream];
-                       has_relayed_symbol |= held_count > 0;
-                       is_possible &= held_count <= state_.symbols.get_held_count(substream);
-                     });
-    return has_relayed_symbol && is_possible;
+  /// Returns the stripe's held counts at the peers that are not its roots, in descending order.
+  /// Omits those that exceed the symbols in existence.
+  std::vector<std::uint32_t> list_reported_counts(std::uint32_t stripe) const {
+    std::vector<std::uint32_t> counts;
+    for (const StreamLink& link : state_.links) {
+      const std::uint32_t count = link.peer_status.get_stripe_held_count(stripe);
+      if (has_stripe(link.offered, stripe) || count > state_.symbols.get_stripe_held_count(stripe))
+        continue;
+      counts.push_back(count);
+    }
+    std::ranges::sort(counts, std::greater<>());
+    return counts;
   }
 
   void update_confirmations(TimePoint now) {
-    std::vector<const StreamLink*> reporters;
-    for (const StreamLink& link : state_.links) {
-      if (has_plausible_report(link)) reporters.push_back(&link);
-    }
     std::vector<std::uint32_t> counts;
     for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
       Stripe& stripe = stripes_[index];
-      std::vector<double> negated_counts;
-      for (const StreamLink* link : reporters) {
-        if (has_stripe(link->offered, index)) continue;
-        negated_counts.push_back(-1.0 * link->peer_status.get_stripe_held_count(index));
-      }
-      const std::uint32_t held_count =
-          negated_counts.empty() ? stripe.confirmed_count : -find_median(negated_counts);
-      if (held_count > std::exchange(stripe.confirmed_count, held_count)) {
-        stripe.stall_deadline = std::max(stripe.stall_deadline, now + kStallTimeout);
+      if (const auto reported_counts = list_reported_counts(index); !reported_counts.empty()) {
+        stripe.majority_count = reported_counts[reported_counts.size() / 2];
+        const std::uint32_t held_count = reported_counts[reported_counts.size() / 4];
+        if (held_count > std::exchange(stripe.confirmed_count, held_count)) {
+          stripe.stall_deadline = std::max(stripe.stall_deadline, now + kStallTimeout);
+        }
       }
       counts.push_back(stripe.confirmed_count);
     }
@@ -131,7 +155,7 @@ class ProducerDistributor final : public Distributor {
       if (link.peer_status.is_complete || has_stripe(link.offered, stripe)) continue;
       const bool is_silent = link.peer_status.sequence_number == 0 &&
                              now > state_.start_time + link.rtt + kDataTimeout;
-      const std::tuple cost{is_silent, link.stall_count + link.has_timed_out,
+      const std::tuple cost{is_silent, std::popcount(link.failed_stripes) + link.has_timed_out,
                             std::popcount(link.offered)};
       if (root != nullptr && cost >= root_cost) continue;
       root = &link;

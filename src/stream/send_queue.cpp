@@ -49,8 +49,9 @@ void SendQueue::update_symbol(SymbolAddress address) {
 }
 
 void SendQueue::handle_retry(TimePoint now, StreamLink& link) {
-  if (now < link.last_send_time + 2 * link.rtt) return;
-  for (LinkBatch& batch : link.batches) batch = {.peer_descriptor = batch.peer_descriptor};
+  if (now < link.last_send_time + std::max(2 * link.rtt, kDataTimeout)) return;
+  link.batches.visit_allocated_values(
+      [](LinkBatch& batch) { batch = {.peer_descriptor = batch.peer_descriptor}; });
   link.retry_rank_offset = now - state_.start_time;
   // The next set_flows finds these entries changed.
   for (Entry& entry : entries_) {
@@ -61,13 +62,13 @@ void SendQueue::handle_retry(TimePoint now, StreamLink& link) {
 }
 
 void SendQueue::handle_symbol_loss(StreamLink& link, SymbolAddress address) {
-  link.get_batch(state_.geometry.get_batch_index(address)).transferred_mask &=
+  link.batches[state_.geometry.get_batch_index(address)].transferred_mask &=
       ~(1U << (address.position % kBatchSymbolCount));
   update_symbol(address);
 }
 
 void SendQueue::handle_descriptor_loss(StreamLink& link, std::uint32_t batch_index) {
-  link.get_batch(batch_index).is_descriptor_sent = false;
+  link.batches[batch_index].is_descriptor_sent = false;
   if (!link.peer_status.is_complete || link.peer_status.subscribed != 0) {
     lost_descriptors_.emplace_back(&link, batch_index);
   }
@@ -87,7 +88,7 @@ std::optional<SendQueue::SentDatagram> SendQueue::poll_datagram(TimePoint now,
 
   const SymbolAddress address{best->substream, best->next_position};
   const std::uint32_t batch_index = state_.geometry.get_batch_index(address);
-  LinkBatch& batch = best->link->get_batch(batch_index);
+  LinkBatch& batch = best->link->batches[batch_index];
   if (!batch.is_descriptor_sent) {
     write_descriptor(*best->link, batch_index, datagram);
     return SentDatagram{};
@@ -120,11 +121,8 @@ SendQueue::Entry* SendQueue::select_entry(const LinkSet& writable_links) {
   for (Entry& entry : entries_) {
     if (entry.next_position == kNoPosition) continue;
     has_ready_entry_ = true;
-    const std::uint32_t preceding_count = get_object(entry.substream) == StreamObject::kBody
-                                              ? state_.expected_position_counts.manifest
-                                              : 0;
     const Duration rank =
-        (preceding_count + entry.next_position) * state_.position_interval + entry.rank_offset;
+        state_.get_nominal_time({entry.substream, entry.next_position}) + entry.rank_offset;
     if (rank >= best_rank || !writable_links[entry.link_id]) continue;
     best = &entry;
     best_rank = rank;
@@ -153,7 +151,7 @@ std::uint32_t SendQueue::find_next_position(const Flow& flow, std::uint32_t firs
     const std::uint32_t batch_index = state_.geometry.get_batch_index({flow.substream, position});
     const std::uint32_t slot = position % kBatchSymbolCount;
     std::uint32_t unsent_mask = state_.symbols.get_held_mask(batch_index);
-    if (unsent_mask != 0) unsent_mask &= ~flow.link->get_batch(batch_index).transferred_mask;
+    if (unsent_mask != 0) unsent_mask &= ~flow.link->batches[batch_index].transferred_mask;
     unsent_mask >>= slot;
     if (unsent_mask == 0) {
       position += kBatchSymbolCount - slot;
@@ -168,7 +166,7 @@ std::uint32_t SendQueue::find_next_position(const Flow& flow, std::uint32_t firs
 
 void SendQueue::write_descriptor(StreamLink& link, std::uint32_t batch_index,
                                  OutgoingDatagram& datagram) {
-  link.get_batch(batch_index).is_descriptor_sent = true;
+  link.batches[batch_index].is_descriptor_sent = true;
   begin_datagram(datagram, link.link_id, {state_.handle, batch_index, DatagramType::kDescriptor})
       .write_bytes(state_.symbols.find_batch(batch_index)->get_descriptor());
 }

@@ -26,8 +26,9 @@ class SendQueue {
   void remove_link(const StreamLink& link);
   /// Call when a symbol becomes held, or when a link's transferred bit for it changes.
   void update_symbol(SymbolAddress address);
-  /// Makes every symbol and descriptor eligible for the link again, unless some are still in
-  /// flight.
+  /// Makes every symbol and descriptor eligible for the link again, unless some were sent too
+  /// recently for the peer to have timed out. Rationale: a near peer could otherwise have the first
+  /// symbols repeated continuously.
   void handle_retry(TimePoint now, StreamLink& link);
   void handle_symbol_loss(StreamLink& link, SymbolAddress address);
   void handle_descriptor_loss(StreamLink& link, std::uint32_t batch_index);

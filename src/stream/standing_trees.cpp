@@ -207,7 +207,7 @@ void StandingTrees::update_tree(TimePoint now, Tree& tree) {
     neighbors.push_back(
         {link_id, to_milliseconds(transport_.get_link_statistics(link_id).min_rtt) / 2,
          peer.uplink == 0 ? 1 : std::min(peer.uplink / mean_uplink, kMaxRelativeUplink),
-         peer_history_.is_suspect(link_id), &peer.get_advertisement(tree.beacon.producer_key)});
+         peer_history_.get_debt(link_id), &peer.get_advertisement(tree.beacon.producer_key)});
   });
   if (is_own_tree && tree.router.select_roots(neighbors) > kMaxRebuiltStripeCount &&
       now >= tree.ready_time) {

@@ -15,7 +15,6 @@ StreamState::StreamState(TimePoint now, StreamHandle stream_handle,
       announcement(stream_announcement),
       stream_id(compute_stream_id(stream_announcement)) {
   last_symbol_times.fill(kDistantPast);
-  first_symbol_deadlines.fill(now + kFirstSymbolTimeout);
 }
 
 StripeMask StreamState::find_stripes_active_since(TimePoint time) const {
@@ -43,6 +42,18 @@ Subscription StreamState::get_requested_positions(const StreamLink& link,
     return status.subscriptions[substream];
   }
   return {.end = expected_position_counts[get_object(substream)]};
+}
+
+Duration StreamState::get_nominal_time(SymbolAddress address) const {
+  const auto [manifest_count, body_count] = expected_position_counts;
+  std::int64_t preceding_count = address.position;
+  if (get_object(address.substream) == StreamObject::kBody) {
+    preceding_count += manifest_count;
+  } else if (address.position >= manifest_count) {
+    const double extension = 1.0 * (address.position - manifest_count) / manifest_count;
+    preceding_count += body_count * (kExtensionStartShare + kExtensionLengthShare * extension);
+  }
+  return preceding_count * position_interval;
 }
 
 void StreamState::schedule_status(TimePoint now, StreamLink& link) {

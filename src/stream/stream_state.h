@@ -22,15 +22,13 @@ struct StreamLink {
   LinkId link_id = 0;
   Duration rtt{};
   TimePoint last_data_time = kDistantPast;
-  /// The peer holds requested symbols and has sent none for kDataTimeout, in this stream or in a
-  /// recent one.
+  /// The peer holds requested symbols and has sent none for kDataTimeout, or it is suspect and has
+  /// sent none in this stream.
   bool has_timed_out = false;
   /// The new authenticated symbols that the peer has supplied.
   std::uint32_t delivered_symbol_count = 0;
-  /// At the producer: the stripes that did not spread from this root.
-  int stall_count = 0;
-  /// A stripe for which the peer was the standing parent has been overdue.
-  bool was_overdue = false;
+  /// The stripes that the peer did not deliver in time as their parent, or relay as their root.
+  StripeMask failed_stripes = 0;
   /// When a symbol last left for the peer.
   TimePoint last_send_time = kDistantPast;
   /// Ranks repeated symbols behind the other peers' first copies.
@@ -42,7 +40,8 @@ struct StreamLink {
   bool is_late = false;
   /// The stripes that this node has offered to the peer.
   StripeMask offered = 0;
-  std::vector<LinkBatch> batches;
+  /// Index it only with a batch of the SymbolStore, which bounds the allocation.
+  BatchArray<LinkBatch> batches;
 
   bool is_announcement_pending = false;
   bool is_sample_pending = true;
@@ -51,12 +50,6 @@ struct StreamLink {
   /// The latest statuses in each direction. A sequence number of 0 means none.
   StreamStatus peer_status;
   StreamStatus sent_status;
-
-  /// Call only for a batch of the SymbolStore, which bounds the allocation.
-  LinkBatch& get_batch(std::uint32_t batch_index) {
-    if (batch_index >= batches.size()) batches.resize(batch_index + 1);
-    return batches[batch_index];
-  }
 };
 
 struct StreamState {
@@ -70,6 +63,8 @@ struct StreamState {
   bool are_most_peers_complete() const;
   /// Returns the positions that the peer has requested, or presumably will.
   Subscription get_requested_positions(const StreamLink& link, std::uint32_t substream) const;
+  /// Returns when the symbol is due within its stripe, which determines the send order.
+  Duration get_nominal_time(SymbolAddress address) const;
   /// Makes a status to link due after the coalescing delay.
   void schedule_status(TimePoint now, StreamLink& link);
   /// Sets uplink_rate, and derives position_interval and timer_scale_factor.
@@ -106,8 +101,6 @@ struct StreamState {
   ObjectCounts max_position_counts;
   /// Per stripe, when its latest new symbol arrived.
   std::array<TimePoint, kMaxStripeCount> last_symbol_times;
-  /// Per stripe, the time after which the node plans without it if it has not begun.
-  std::array<TimePoint, kMaxStripeCount> first_symbol_deadlines;
   /// Per stripe, the sum of the link latencies from its root to this node.
   std::array<Duration, kMaxStripeCount> path_latencies{};
   const Announcement announcement;

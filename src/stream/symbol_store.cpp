@@ -3,10 +3,6 @@
 namespace blockrelay {
 
 void SymbolStore::add_batch(std::uint32_t batch_index, std::shared_ptr<Batch> batch) {
-  if (batch_index >= batches_.size()) {
-    batches_.resize(batch_index + 1);
-    held_masks_.resize(batch_index + 1);
-  }
   batches_[batch_index] = std::make_unique<StoredBatch>(StoredBatch{std::move(batch)});
 }
 
@@ -24,7 +20,8 @@ void SymbolStore::mark_held(TimePoint now, SymbolAddress address) {
 
 SharedBytes SymbolStore::share_symbol(SymbolAddress address) const {
   BLOCKRELAY_DEBUG_CHECK(has_symbol(address));
-  const std::shared_ptr<Batch>& batch = batches_[geometry_.get_batch_index(address)]->batch;
+  const std::shared_ptr<Batch>& batch =
+      batches_.get_value(geometry_.get_batch_index(address))->batch;
   return {batch, batch->get_symbol(address.position % kBatchSymbolCount)};
 }
 

@@ -49,8 +49,7 @@ void mark_last_choices(std::vector<ParentCandidate>& candidates) {
   }
   const double min_latency_ms = medians.empty() ? 0 : find_median(medians) / 3;
   for (ParentCandidate& candidate : candidates) {
-    candidate.is_last_choice =
-        candidate.neighbor->is_suspect || candidate.median_latency_ms <= min_latency_ms;
+    candidate.is_last_choice = candidate.median_latency_ms <= min_latency_ms;
   }
 }
 
@@ -88,7 +87,7 @@ bool TreeRouter::select_parents(std::span<const TreeNeighbor> neighbors, std::ui
           has_stripe(neighbor.advertisement->subscribed, stripe))
         continue;
       const double cost =
-          path.latency_ms + neighbor.latency_ms +
+          path.latency_ms + neighbor.latency_ms + neighbor.debt * kDebtCostMs +
           (path.latency_ms == 0 && !candidate.is_last_choice ? 0 : candidate.get_price_ms());
       if (is_parent) std::tie(parent, parent_cost) = std::pair(&candidate, cost);
       if (best == nullptr || cost < best_cost)
@@ -129,9 +128,8 @@ int TreeRouter::select_roots(std::span<const TreeNeighbor> neighbors) {
     // A new root rebuilds the stripe's whole tree.
     const bool is_new = quota >= std::popcount(get_selected_stripes(neighbor.link_id));
     return neighbor.latency_ms +
-           (quota + 1) * kRootStripeCostMs /
-               std::min(neighbor.relative_uplink, kMaxRootRelativeUplink) +
-           (is_new ? kRootStripeCostMs / 2 : 0) + (neighbor.is_suspect ? kLastChoiceCostMs : 0);
+           (quota + 1) * kRootStripeCostMs / std::min(neighbor.relative_uplink, 1.0) +
+           (is_new ? kRootStripeCostMs / 2 : 0) + neighbor.debt * kDebtCostMs;
   };
   for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
     ++quotas[std::ranges::min_element(neighbors, {}, get_cost) - neighbors.begin()];

@@ -15,7 +15,8 @@ struct TreeNeighbor {
   double latency_ms = 0;
   /// The peer's uplink as a multiple of the mean in its neighbourhood.
   double relative_uplink = 1;
-  bool is_suspect = false;
+  /// From the PeerHistory.
+  double debt = 0;
   /// Not null.
   const TreeAdvertisement* advertisement = nullptr;
 };
@@ -23,6 +24,8 @@ struct TreeNeighbor {
 /// A distance-vector protocol with one tree per stripe.
 /// - A node takes the parent with the least path latency plus a price for that parent's load.
 ///   Rationale: shortest paths alone overload the nodes that have short links.
+/// - Latencies and loads are claims, so a peer's debt adds to its cost. A claimed uplink can lose a
+///   root stripes, but wins it no more than the mean does.
 /// - The price is not passed on, and a node makes only some of its profitable moves in each round.
 ///   Rationale: all neighbours see the same load, and would otherwise oscillate together.
 class TreeRouter {

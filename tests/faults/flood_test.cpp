@@ -95,6 +95,21 @@ TEST_F(Flood, AbandonedBlocksOfTheLargestSizeWithUnknownParents) {
   EXPECT_EQ(final_status.assembling_block_count, ProducerBudget::kMinBlockCount);
 }
 
+TEST_F(Flood, AStreamsMemoryFollowsItsDataAndNotItsDeclaredSize) {
+  Header header = block->header;
+  header.transaction_bytes = kMaxBlockBytes;
+  const ForgedStream stream(sign_header(header, make_test_key(kFaultyKeyIndex)), Bytes(20'000), {});
+  const Bytes descriptor = stream.make_last_descriptor();
+  const std::int64_t initial_bytes = measure_allocated_bytes();
+  for (const FaultNode* sender : {&faulty_node, &correct_nodes[1], &correct_nodes[4]}) {
+    target.receive_datagram(*sender, stream.make_announcement());
+    target.receive_datagram(*sender, descriptor);
+  }
+  EXPECT_LT(measure_allocated_bytes() - initial_bytes, 64 << 10);
+  EXPECT_EQ(target.get_status().assembling_block_count, 1);
+  EXPECT_TRUE(target.bans.empty());
+}
+
 TEST_F(Flood, CompleteCompetingBlocks) {
   std::vector<BlockPtr> blocks;
   run_flood(500, 4ms, /*max_bytes=*/8 << 20, [&](std::uint32_t index) {

@@ -75,7 +75,7 @@ TEST_F(ParentSelectorTest, AClaimTakesNoStripeThatIsArriving) {
 }
 
 TEST_F(ParentSelectorTest, ASilentParentLosesItsStripeAndIsRemembered) {
-  offer_stripes(0, 1, 150);
+  offer_stripes(0, 7, 150);
   advance_time(2 * kRtt);
   EXPECT_EQ(get_status(1).routed, 0);
   offer_stripes(1, 1, 1);
@@ -87,11 +87,8 @@ TEST_F(ParentSelectorTest, ASilentParentLosesItsStripeAndIsRemembered) {
   for (const StreamLink& link : state.links) history.add_link(link.link_id);
   EXPECT_EQ(history.record_stream(state), std::vector<LinkId>{1});
   EXPECT_FALSE(history.is_suspect(1) || history.is_suspect(2));
-  for (int index = 0; index < PeerHistory::kSuspectStreamCount; ++index) {
-    EXPECT_TRUE(history.is_suspect(0));
-    history.record_stream(state);
-  }
-  EXPECT_FALSE(history.is_suspect(0));
+  EXPECT_TRUE(history.is_suspect(0));
+  EXPECT_EQ(history.get_debt(0), 3);
 }
 
 TEST_F(ParentSelectorTest, RetriesALimitedNumberOfTimes) {
@@ -102,11 +99,65 @@ TEST_F(ParentSelectorTest, RetriesALimitedNumberOfTimes) {
   EXPECT_EQ(get_status(0).retry_count, StreamStatus::kMaxRetryCount);
 }
 
+TEST_F(ParentSelectorTest, AClaimedLoadDecidesOnlyAmongTheUnearnedStripes) {
+  for (const LinkId link_id : {0, 1}) get_link(link_id).peer_status.held_counts.fill(100);
+  get_link(0).peer_status.subscription_count = 100;
+  get_link(0).peer_status.queue_ms = 10;
+  advance_time(1ms);
+  EXPECT_EQ(get_status(0).subscribed, 0);
+  EXPECT_NE(get_status(1).subscribed, 0);
+  for (int step = 0; step < 20; ++step) advance_time(1ms);
+  EXPECT_EQ(std::popcount(get_status(1).subscribed), 3);
+}
+
+TEST_F(ParentSelectorTest, AClaimedLatencyPostponesOffersOnlyBriefly) {
+  selector.set_standing_parent(now, 0, get_link(0), /*delay=*/-20ms);
+  selector.set_standing_parent(now, 1, get_link(0), /*delay=*/0ms);
+  selector.set_standing_parent(now, 2, get_link(0), /*delay=*/2s);
+  EXPECT_EQ(get_status(1).routed, 6);
+  advance_time(50ms);
+  EXPECT_EQ(get_status(1).routed, 4);
+  advance_time(250ms);
+  EXPECT_EQ(get_status(1).routed, 0);
+  EXPECT_EQ(get_status(0).subscribed, 7);
+  EXPECT_EQ(get_link(0).failed_stripes, 7);
+}
+
 TEST_F(ParentSelectorTest, HalfOfTheStripesAreExtendedToCarryTheManifest) {
-  now += 2 * kFirstSymbolTimeout;
-  for (std::uint32_t stripe = 0; stripe < 8; ++stripe) deliver_symbols(0, stripe, 1);
+  const auto [manifest_count, body_count] = state.expected_position_counts;
+  for (std::uint32_t stripe = 0; stripe < 8; ++stripe) {
+    deliver_symbols(0, stripe, manifest_count);
+    deliver_symbols(0, get_substream(StreamObject::kBody, stripe), body_count);
+    // A trickle does not make the other half count as working.
+    deliver_symbols(1, 8 + stripe, 1);
+  }
   advance_time(1ms);
   EXPECT_GE(8 * demand.get_limit(0), state.geometry.row_counts.manifest);
+  EXPECT_EQ(demand.get_limit(8), manifest_count);
+}
+
+TEST_F(ParentSelectorTest, AMinorityChangesNeitherTheExpectedNeedNorTheRate) {
+  const auto update_estimates = [&] {
+    state.update_rates(6e6);
+    advance_time(1ms);
+    return std::tuple(state.position_interval, state.expected_position_counts.body,
+                      state.max_position_counts.body);
+  };
+  for (StreamLink& link : state.links) link.peer_status.uplink_kilobytes_per_second = 6'000;
+  const auto expected = update_estimates();
+  for (const std::uint32_t value : {0, 27'000}) {
+    StreamStatus& status = get_link(0).peer_status;
+    status.required_body_symbol_count = status.uplink_kilobytes_per_second = value;
+    EXPECT_EQ(update_estimates(), expected);
+  }
+}
+
+TEST_F(ParentSelectorTest, AFalseSampleCountsOnlyUntilTheManifestIsMatched) {
+  for (const double sampled_fraction : {0.0, 1.0}) {
+    demand.set_demand(now, {SymbolDemand::Phase::kAwaitingBody, 1'600, sampled_fraction});
+    advance_time(1ms);
+    EXPECT_EQ(state.expected_position_counts.body, 100U);
+  }
 }
 
 TEST_F(ParentSelectorTest, ASubscriptionToEverythingRaisesNoLimitDuringTheTransfer) {
@@ -118,6 +169,7 @@ TEST_F(ParentSelectorTest, ASubscriptionToEverythingRaisesNoLimitDuringTheTransf
   EXPECT_EQ(std::pair(demand.get_limit(0), demand.get_limit(body)), limits);
   demand.clear_demand();
   advance_time(1ms);
+  EXPECT_LE(demand.get_limit(0), 1.2 * limits.first);
   EXPECT_LT(demand.get_limit(body), 3 * limits.second);
 }
 

@@ -7,12 +7,12 @@
 
 namespace blockrelay {
 
-/// A block of 32 MB with a manifest of 640 rows, at a node with the links 0 to 3.
+/// A block of 32 MB with a manifest of 640 rows, at a node whose links count from 0.
 struct PolicyFixture : testing::Test {
   static constexpr Duration kRtt = 40ms;
 
-  PolicyFixture() {
-    for (LinkId link_id = 0; link_id < 4; ++link_id) {
+  explicit PolicyFixture(LinkId link_count = 4) {
+    for (LinkId link_id = 0; link_id < link_count; ++link_id) {
       state.links.push_back({.link_id = link_id, .rtt = kRtt});
       state.links.back().peer_status = {.sequence_number = 1,
                                         .required_body_symbol_count = 1'600,

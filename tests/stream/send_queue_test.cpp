@@ -63,13 +63,14 @@ TEST_F(SendQueueTest, IgnoresARetryWhileSymbolsAreInFlight) {
     set_flows({{&get_link(0), 0, {0, 2}}});
     return drain_queue();
   };
+  const Duration rtt = get_link(0).rtt = 100ms;
   const Transfers expected{{0, -1}, {0, 0}, {0, 1}};
   EXPECT_EQ(retry(), expected);
-  now += kRtt;
+  now += rtt;
   EXPECT_EQ(retry(), Transfers{});
-  now += kRtt;
+  now += rtt;
   EXPECT_EQ(retry(), expected);
-  EXPECT_EQ(get_link(0).retry_rank_offset, 2 * kRtt);
+  EXPECT_EQ(get_link(0).retry_rank_offset, 2 * rtt);
 }
 
 }  // namespace

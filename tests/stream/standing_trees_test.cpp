@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 
 #include "tests/support/blocks.h"
 #include "tests/support/stub_transport.h"
@@ -110,9 +111,16 @@ struct StandingTreesTest : testing::Test {
     }
   }
 
-  void receive_beacon(const TreeBeacon& beacon) {
+  void alter_updates(LinkId faulty_index, void (*alter_advertisement)(TreeAdvertisement&)) {
+    alter_message = [=](LinkId sender, TreeMessage& message) {
+      if (sender != faulty_index) return;
+      for (TreeUpdate& update : message.updates) alter_advertisement(update.advertisement);
+    };
+  }
+
+  void receive_beacon(const TreeBeacon& beacon, std::size_t slot = 5) {
     nodes[1].trees.handle_message(
-        now, 2, serialize_tree_message({.updates = {{.slot = 5, .beacon = beacon}}}));
+        now, 2, serialize_tree_message({.updates = {{.slot = slot, .beacon = beacon}}}));
   }
 
   TestRandom random{1};
@@ -155,6 +163,74 @@ TEST_F(StandingTreesTest, AnOverstatedUplinkWinsFewRoots) {
   };
   advance_time(10s);
   EXPECT_LE(std::popcount(nodes[0].trees.get_link(keys[0], 1).child_stripes), 4);
+}
+
+TEST_F(StandingTreesTest, AnRttOfZeroWinsFewRoots) {
+  create_network(1);
+  for (auto& [peer, statistics] : nodes[0].links) statistics.min_rtt = peer == 1 ? 0ms : 250ms;
+  advance_time(5s);
+  EXPECT_LE(std::popcount(nodes[0].trees.get_link(keys[0], 1).child_stripes), 4);
+}
+
+TEST_F(StandingTreesTest, APeerLosesTheStripesThatItHasAttractedAndWithheld) {
+  constexpr LinkId kFaultyIndex = 20;
+  create_network(1);
+  alter_updates(kFaultyIndex, [](TreeAdvertisement& advertisement) {
+    advertisement.subscribed &= 0xff00;
+    advertisement.subscription_count = 0;
+    std::fill_n(advertisement.paths.begin(), 8, TreePath{.latency_ms = 0});
+  });
+  advance_time(10s);
+  TreeNode& node = nodes[kFaultyIndex + 1];
+  StreamState state(now, 0, {});
+  const StripeMask attracted = node.trees.get_link(keys[0], kFaultyIndex).parent_stripes & 0x00ff;
+  ASSERT_NE(attracted, 0);
+  state.links.push_back({.link_id = kFaultyIndex, .failed_stripes = attracted});
+  node.history.record_stream(state);
+  node.trees.refresh_trees(now);
+  advance_time(10s);
+  EXPECT_EQ(node.trees.get_link(keys[0], kFaultyIndex).parent_stripes, 0);
+}
+
+TEST_F(StandingTreesTest, AFalseNodeFilterDisconnectsNoStripe) {
+  create_network(1);
+  alter_updates(1, [](TreeAdvertisement& advertisement) {
+    for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
+      advertisement.paths[stripe].node_filter = stripe % 2 == 0 ? 0 : UINT32_MAX;
+    }
+  });
+  advance_time(20s);
+  expect_converged_trees(0);
+}
+
+TEST_F(StandingTreesTest, AFalseUplinkAndSubscriptionArePassedOnOnlyWithinLimits) {
+  create_network(0);
+  keys.push_back(make_test_key(0).get_public_key());
+  TreeMessage relayed;
+  alter_message = [&](LinkId sender, TreeMessage& message) {
+    if (sender == 1 && relayed.updates.empty()) relayed = message;
+  };
+  const TreeUpdate update{.beacon = sign_tree_beacon(1, make_test_key(0)),
+                          .advertisement = {.subscribed = UINT16_MAX}};
+  nodes[1].trees.handle_message(now, 0, serialize_tree_message({6'250, 6'250}));
+  nodes[1].trees.handle_message(now, 2, serialize_tree_message({UINT32_MAX, 1, {update}}));
+  advance_time(2s);
+  EXPECT_EQ(relayed.mean_uplink_kilobytes_per_second, 4 * 6'250U / 3);
+  EXPECT_EQ(relayed.updates.at(0).advertisement.subscription_count, 8);
+}
+
+TEST_F(StandingTreesTest, BeaconsOfOneProducerOccupyOneSlot) {
+  create_network(0);
+  keys.push_back(make_test_key(0).get_public_key());
+  std::set<std::size_t> slots;
+  alter_message = [&](LinkId, TreeMessage& message) {
+    for (const TreeUpdate& update : message.updates) slots.insert(update.slot);
+  };
+  for (std::size_t slot = 0; slot < kMaxTreeCount; ++slot) {
+    receive_beacon(sign_tree_beacon(slot, make_test_key(0)), slot);
+  }
+  advance_time(2s);
+  EXPECT_EQ(slots.size(), 1U);
 }
 
 TEST_F(StandingTreesTest, AProducerThatSignalsItsTurnReplacesAnother) {

@@ -14,14 +14,14 @@ void MeshNode::handle_actions(TimePoint now) {
 
 AdmissionResult MeshNode::admit_header(const SignedHeader& header) {
   if (block) return {Admission::kComplete};
-  if (assembly) return {Admission::kAssembling, assembly.get()};
+  if (assembly) return {Admission::kAssembling, assembly.get(), prefers_fetch};
   const auto handle_update = [this, header](TimePoint now, const AssemblyUpdate& update) {
     stream->handle_demand_change(now, header.block_id);
     if (update.block) stream->handle_verified_block(now, block = update.block);
   };
   assembly =
       create_block_assembly(header, {this, [this] { return pool.get_snapshot(); }, handle_update});
-  return {Admission::kAssembling, assembly.get()};
+  return {Admission::kAssembling, assembly.get(), prefers_fetch};
 }
 
 void StreamMesh::connect_nodes(LinkId first, LinkId second) {

@@ -33,6 +33,7 @@ class MeshNode final : public StubTransport, public JobRunner {
   std::deque<Job> jobs;
   std::unique_ptr<BlockAssembly> assembly;
   BlockPtr block;
+  bool prefers_fetch = false;
   std::map<LinkId, std::string> bans;
   std::unique_ptr<Propagation> stream = create_stream_factory({})(*this, *this);
 };

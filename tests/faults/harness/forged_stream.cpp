@@ -73,6 +73,17 @@ std::vector<Bytes> ForgedStream::make_rounds(std::uint32_t begin_round,
   return datagrams;
 }
 
+Bytes ForgedStream::make_last_descriptor() const {
+  const auto batches =
+      Batch::sign_round(make_test_key(kFaultyKeyIndex), compute_stream_id(announcement_),
+                        geometry_.round_counts.get_sum() - 1,
+                        Bytes(geometry_.get_round_symbol_count() * kSymbolBytes));
+  OutgoingDatagram datagram;
+  begin_datagram(datagram, 0, {handle_, geometry_.get_batch_count() - 1, DatagramType::kDescriptor})
+      .write_bytes(batches.back()->get_descriptor());
+  return datagram.head;
+}
+
 std::vector<Bytes> ForgedStream::make_all_datagrams() const {
   std::vector<Bytes> datagrams = make_rounds(0, geometry_.round_counts.get_sum());
   datagrams.insert(datagrams.begin(), make_announcement());

@@ -26,6 +26,8 @@ class ForgedStream {
   Bytes make_status(const StreamStatus& status) const;
   /// Returns the descriptors and symbols of the rounds [begin_round, end_round).
   std::vector<Bytes> make_rounds(std::uint32_t begin_round, std::uint32_t end_round) const;
+  /// Returns a valid descriptor for the last batch, whose symbols are zero. Encodes nothing.
+  Bytes make_last_descriptor() const;
   /// Returns the announcement and every round.
   std::vector<Bytes> make_all_datagrams() const;
 

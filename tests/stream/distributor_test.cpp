@@ -1,0 +1,100 @@
+#include "stream/distributor.h"
+
+#include "stream/demand_tracker.h"
+#include "stream/parameters.h"
+#include "tests/stream/policy_fixture.h"
+
+namespace blockrelay {
+namespace {
+
+/// The node holds 100 manifest symbols of each stripe.
+struct DistributorTest : PolicyFixture {
+  explicit DistributorTest(LinkId link_count = 4) : PolicyFixture(link_count) {
+    DemandTracker(state, 0.05).update_limits(now);
+    for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe)
+      store_symbols(stripe, 0, 100);
+  }
+
+  /// Plans the flows, and returns that of the stripe's manifest.
+  Flow plan_flow(LinkId link_id, std::uint32_t stripe) {
+    for (const Flow& flow : distributor->plan_flows(now, /*queued_symbol_count=*/1'000)) {
+      if (flow.link->link_id == link_id && flow.substream == stripe) return flow;
+    }
+    throw std::logic_error("link_id=" + std::to_string(link_id) + " has no such flow");
+  }
+
+  void subscribe_to_stripes(LinkId link_id, StripeMask stripes, std::uint32_t end = 100) {
+    get_link(link_id).peer_status.subscribed = stripes;
+    get_link(link_id).peer_status.subscriptions.fill({0, end});
+  }
+
+  std::unique_ptr<Distributor> distributor = create_relay_distributor(state);
+};
+
+TEST_F(DistributorTest, ASubscriberOfNearlyAllStripesAndARetryRankLast) {
+  subscribe_to_stripes(0, 0x0fff);
+  subscribe_to_stripes(1, 0x07ff);
+  subscribe_to_stripes(2, 1);
+  now += 500ms;
+  SendQueue(state).handle_retry(now, get_link(2));
+  EXPECT_EQ(plan_flow(0, 0).rank_offset - plan_flow(1, 0).rank_offset, 1s);
+  EXPECT_EQ(plan_flow(2, 0).rank_offset - plan_flow(1, 0).rank_offset, 500ms);
+}
+
+TEST_F(DistributorTest, APathLatencyReordersOnlyItsOwnStripe) {
+  subscribe_to_stripes(0, 3);
+  const Duration rank_offset = plan_flow(0, 0).rank_offset;
+  state.path_latencies[0] = decode_path_latency(UINT8_MAX, kRtt);
+  EXPECT_GT(plan_flow(0, 0).rank_offset, rank_offset);
+  EXPECT_EQ(plan_flow(0, 0).positions.end, 100U);
+  EXPECT_EQ(plan_flow(0, 1).rank_offset, rank_offset);
+}
+
+/// Link i is the root of the stripes i and i + 8.
+struct ProducerDistributorTest : DistributorTest {
+  ProducerDistributorTest() : DistributorTest(8) {
+    distributor = create_producer_distributor(state);
+    plan_flow(0, 0);
+  }
+
+  void report_held_count(LinkId link_id, StripeMask stripes, std::uint32_t count) {
+    visit_stripes(stripes, [&](std::uint32_t stripe) {
+      get_link(link_id).peer_status.held_counts[stripe] = count;
+    });
+  }
+};
+
+TEST_F(ProducerDistributorTest, AMinorityOfReportsDoesNotDivideTheUplink) {
+  for (const LinkId link_id : {1, 2, 3}) report_held_count(link_id, 1, 50);
+  EXPECT_EQ(plan_flow(0, 0).rank_offset, plan_flow(7, 7).rank_offset);
+  report_held_count(4, 1, 20);
+  EXPECT_EQ(plan_flow(7, 7).rank_offset - plan_flow(0, 0).rank_offset,
+            20 * state.position_interval);
+}
+
+TEST_F(ProducerDistributorTest, TwoRootsThatConfirmEachOtherLoseTheUplinkAndTheirStripes) {
+  constexpr StripeMask kWithheld = 0x0303;
+  for (const LinkId link_id : {0, 1}) report_held_count(link_id, 0xffff, 100);
+  for (LinkId link_id = 2; link_id < 8; ++link_id)
+    report_held_count(link_id, 0xffff ^ kWithheld, 50);
+  EXPECT_GT(plan_flow(0, 0).rank_offset, plan_flow(7, 7).rank_offset);
+  now += 2 * kStallTimeout;
+  plan_flow(0, 0);
+  StripeMask relayed = 0;
+  for (LinkId link_id = 2; link_id < 8; ++link_id) {
+    relayed |= get_link(link_id).offered;
+    EXPECT_EQ(get_link(link_id).failed_stripes, 0);
+  }
+  EXPECT_EQ(relayed, 0xffff);
+  EXPECT_EQ(get_link(0).failed_stripes | get_link(1).failed_stripes, kWithheld);
+}
+
+TEST_F(ProducerDistributorTest, OnlyAMajorityOfRootsExtendsTheManifestDuringTheTransfer) {
+  for (const LinkId link_id : {0, 1, 2, 3}) subscribe_to_stripes(link_id, 0xffff);
+  EXPECT_LE(plan_flow(0, 0).positions.end, 1.2 * state.expected_position_counts.manifest);
+  subscribe_to_stripes(4, 0xffff);
+  EXPECT_EQ(plan_flow(0, 0).positions.end, 100U);
+}
+
+}  // namespace
+}  // namespace blockrelay

@@ -1,0 +1,52 @@
+#include "stream/peer_history.h"
+
+#include "tests/stream/policy_fixture.h"
+
+namespace blockrelay {
+namespace {
+
+/// A stripe's worth is 10 symbols.
+struct PeerHistoryTest : PolicyFixture {
+  PeerHistoryTest() {
+    for (const StreamLink& link : state.links) history.add_link(link.link_id);
+    store_symbols(0, 0, 10 * kMaxStripeCount);
+  }
+
+  PeerHistory history;
+};
+
+TEST_F(PeerHistoryTest, NeitherOtherStripesNorEarlierBlocksHideWithheldStripes) {
+  get_link(0).delivered_symbol_count = 20;
+  for (int index = 0; index < 100; ++index) history.record_stream(state);
+  get_link(0).failed_stripes = 0x00ff;
+  history.record_stream(state);
+  EXPECT_DOUBLE_EQ(history.get_debt(0), 6);
+  get_link(0).failed_stripes = 0;
+  for (int index = 0; index < 3; ++index) history.record_stream(state);
+  EXPECT_EQ(history.get_debt(0), 0);
+}
+
+TEST_F(PeerHistoryTest, AnUnusedPeerIsSuspectForLongerAfterMoreFailures) {
+  get_link(0).failed_stripes = 0x00ff;
+  get_link(1).failed_stripes = 0x0007;
+  std::array<int, 2> suspect_counts{};
+  for (int index = 0; index < 100; ++index) {
+    history.record_stream(state);
+    for (const LinkId link_id : {0, 1}) {
+      get_link(link_id).failed_stripes = 0;
+      suspect_counts[link_id] += history.is_suspect(link_id);
+    }
+  }
+  EXPECT_EQ(suspect_counts, (std::array{26, 11}));
+}
+
+TEST_F(PeerHistoryTest, FailuresOfMostPeersCountOnlyAgainstTheWorst) {
+  for (const LinkId link_id : {0, 1}) get_link(link_id).failed_stripes = 0x0007;
+  get_link(2).failed_stripes = 0x00ff;
+  history.record_stream(state);
+  EXPECT_EQ(history.get_debt(0) + history.get_debt(1) + history.get_debt(3), 0);
+  EXPECT_EQ(history.get_debt(2), 5);
+}
+
+}  // namespace
+}  // namespace blockrelay
