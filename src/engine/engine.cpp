@@ -53,6 +53,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       validator_(config.chain_id, load_producers(config, state), index_),
       growth_limiter_(config.growth_limit,
                       std::bind_front(&StoreClient::get_producer_usage, &store_)),
+      refusals_(index_, store_, growth_limiter_),
       tracker_(index_, validator_, growth_limiter_),
       cache_(job_runner_),
       publisher_(config, index_, validator_, reader_),
@@ -171,6 +172,7 @@ void NodeEngine::run_maintenance(TimePoint now) {
   draft_receiver_.run_maintenance(now);
   writer_.retry_failed_saves(std::bind_front(&BlockTracker::is_discarded, &tracker_));
   decisions_.run_maintenance();
+  refusals_.start_update(now);
   if (std::exchange(has_rejection_lookup_failed_, false)) look_up_rejected_blocks();
   if (!growth_limiter_.is_idle()) read_available_bytes();
   gap_finder_.run_maintenance(now);
@@ -189,7 +191,7 @@ void NodeEngine::run_maintenance(TimePoint now) {
   // An index update in progress would delay the commit of a block.
   const bool is_idle = tracker_.get_count(BlockTracker::State::kAssembling) == 0 &&
                        tracker_.get_count(BlockTracker::State::kSaving) == 0;
-  if (is_idle && !decisions_.has_unsaved_refusals() &&
+  if (is_idle && !refusals_.has_unsaved_blocks() &&
       restart_if_elapsed(last_cursor_save_time_, now, kCursorSaveInterval)) {
     if (auto cursors = sync_client_.poll_cursor_record()) {
       save_record(kCursorsRecord, std::move(*cursors));

@@ -25,8 +25,8 @@ void NodeEngine::run_actions(TimePoint now) {
          run_next_action(now, writer_) || run_next_action(now, decisions_) ||
          run_next_action(now, *propagation_) || run_next_action(now, sync_client_) ||
          run_next_action(now, fetcher_) || run_next_action(now, reader_) ||
-         run_next_action(now, gap_finder_) || run_next_action(now, draft_sender_) ||
-         run_next_action(now, draft_receiver_)) {
+         run_next_action(now, gap_finder_) || run_next_action(now, refusals_) ||
+         run_next_action(now, draft_sender_) || run_next_action(now, draft_receiver_)) {
   }
   cached_deadline_.reset();
 }
@@ -113,11 +113,7 @@ void NodeEngine::execute_action(TimePoint, const FoundGap& action) {
 }
 
 void NodeEngine::execute_action(TimePoint now, const SaveRefusal& action) {
-  const Header& header = action.header.header;
-  if (!growth_limiter_.charge_index_entry(now, header.producer_key)) {
-    return decisions_.skip_refused_block();
-  }
-  decisions_.add_refused_block({get_block_reference(action.header), header.parent_id});
+  refusals_.add_refused_block(now, action.header);
 }
 
 void NodeEngine::execute_action(TimePoint now, const FinishedLookup&) { update_time_ = now; }
@@ -233,7 +229,10 @@ void NodeEngine::execute_action(TimePoint now, const CommittedEvents& action) {
   reporter_.report_events(now, action.events);
   update_time_ = now;
   read_available_bytes();
-  if (!action.has_rejected_blocks) return;
+  if (action.has_rejected_blocks) execute_action(now, RejectedOrphans());
+}
+
+void NodeEngine::execute_action(TimePoint, const RejectedOrphans&) {
   decisions_.request_garbage_collection();
   look_up_rejected_blocks();
 }

@@ -12,6 +12,7 @@
 #include "engine/publisher.h"
 #include "index/block_cache.h"
 #include "index/decision_queue.h"
+#include "index/refusal_writer.h"
 #include "peers/link_table.h"
 #include "sync/chain_monitor.h"
 #include "sync/gap_finder.h"
@@ -125,6 +126,7 @@ class NodeEngine final : public Engine, TransportListener {
   void execute_action(TimePoint now, const ReleaseBlock& action);
   void execute_action(TimePoint now, const ReportStall& action);
   void execute_action(TimePoint now, const SaveRefusal& action);
+  void execute_action(TimePoint now, const RejectedOrphans& action);
   void execute_action(TimePoint now, const FoundGap& action);
   void execute_action(TimePoint now, const SaveBlock& action);
   void execute_action(TimePoint now, const ReportDelay& action);
@@ -192,6 +194,7 @@ class NodeEngine final : public Engine, TransportListener {
   DecisionQueue decisions_;
   HeaderValidator validator_;
   GrowthLimiter growth_limiter_;
+  RefusalWriter refusals_;
   BlockTracker tracker_;
   BlockCache cache_;
   Publisher publisher_;

@@ -11,8 +11,6 @@ namespace {
 
 /// A ledger may finalize in steps of this many heights without causing a warning.
 constexpr std::uint64_t kMaxFinalityStep = 64;
-/// Bounds the memory to 1 MB while the index cannot be written.
-constexpr std::size_t kMaxUnsavedRefusalCount = 16'384;
 
 /// A ledger that names its head has not accepted the blocks above it.
 std::uint64_t get_max_prune_height(const IndexTotals& totals) {
@@ -185,36 +183,6 @@ void DecisionQueue::run_maintenance() {
   }
   apply_retention();
   collect_garbage();
-  save_refused_blocks();
-}
-
-void DecisionQueue::add_refused_block(const RefusedBlock& refused) {
-  if (refused_blocks_.size() == kMaxUnsavedRefusalCount) return skip_refused_block();
-  refused_blocks_.push_back(refused);
-  if (refused_blocks_.size() == 1) save_refused_blocks();
-}
-
-void DecisionQueue::save_refused_blocks() {
-  if (refused_blocks_.empty() || std::exchange(is_saving_refusals_, true)) return;
-  // A failed write may have taken effect.
-  const auto has_rejected_blocks = std::make_shared<bool>(true);
-  const auto run = [has_rejected_blocks, blocks = refused_blocks_](BlockStore& store) {
-    *has_rejected_blocks = store.add_refused_blocks(blocks);
-  };
-  const auto complete = [this, has_rejected_blocks, count = std::ssize(refused_blocks_)](
-                            TimePoint, const StoreResult& result) {
-    is_saving_refusals_ = false;
-    index_.apply_decision(store_.get_totals());
-    if (*has_rejected_blocks) {
-      index_.clear_working_set();
-      push_action(AppliedDecision{.is_rejection = true});
-      request_garbage_collection();
-    }
-    if (!result.is_success()) return;
-    refused_blocks_ = {refused_blocks_.begin() + count, refused_blocks_.end()};
-    save_refused_blocks();
-  };
-  store_.enqueue_update([=] { return StoreOperation{run, complete}; });
 }
 
 std::uint64_t DecisionQueue::get_pending_prune_height() const {

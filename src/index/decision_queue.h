@@ -39,17 +39,10 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
   void reject_block(const BlockId& block_id, DecisionCallback callback);
   void undo_rejection(const BlockId& block_id, DecisionCallback callback);
 
-  /// Saves the block's entry in the background, as in BlockStore::add_refused_blocks.
-  void add_refused_block(const RefusedBlock& refused);
-  void skip_refused_block() { has_lost_refusals_ = true; }
-  /// If so, a saved cursor could hide those blocks from the next start.
-  bool has_unsaved_refusals() const { return has_lost_refusals_ || !refused_blocks_.empty(); }
-
   /// Call after each FinishedSave and FailedSave.
   void start_next_decision();
   void request_garbage_collection();
-  /// Starts the retention prune, the garbage collection and the saving of refused blocks if they
-  /// are due, as after a failure.
+  /// Starts the retention prune and the garbage collection if they are due, as after a failure.
   void run_maintenance();
 
   /// Returns the prune height that will apply after the queued decisions.
@@ -85,7 +78,6 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
   std::uint64_t get_retention_height() const;
   void apply_retention();
   void collect_garbage();
-  void save_refused_blocks();
 
   BlockIndex& index_;
   StoreClient& store_;
@@ -101,11 +93,6 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
   bool is_collecting_ = false;
   /// The decisions that wait for the deletion of their blocks.
   std::vector<DecisionCallback> deletion_callbacks_;
-  /// Includes those of the running update, which come first.
-  std::vector<RefusedBlock> refused_blocks_;
-  bool is_saving_refusals_ = false;
-  /// Lasts until the next start, which then reads those blocks in the peers' logs again.
-  bool has_lost_refusals_ = false;
 };
 
 }  // namespace blockrelay

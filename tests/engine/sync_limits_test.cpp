@@ -99,17 +99,18 @@ TEST_F(SyncLimitsTest, FalseSyncDepthOfTheOnlyPeerDelaysAStartByAtMost80Seconds)
 
 TEST_F(SyncLimitsTest, LogIsReadAgainAlthoughEntriesAreStillBeingSkipped) {
   bool has_subscribed = false;
+  std::size_t credit = kMaxLogCredit;
   faulty_peer.script = [&](LinkId link_id, const SyncMessage& message) {
     has_subscribed |= std::holds_alternative<SubscribeLogMessage>(message);
+    if (const auto* grant = std::get_if<LogCreditMessage>(&message)) credit += grant->entry_count;
     if (std::holds_alternative<GetHeadersMessage>(message)) {
       faulty_peer.send_sync_message(link_id, HeadersMessage());
     }
   };
   for (std::uint64_t height = 1'000; height < 1'003; ++height) {
     LogEntriesMessage message{.subscription_id = 1, .is_log_end = true};
-    // The node keeps 16 of the unanswered entries, and skips the others.
-    while (message.entries.size() < kMaxLogCredit - (height > 1'000 ? 16 : 0)) {
-      const std::string name = std::to_string(height * kMaxLogCredit + message.entries.size());
+    for (; credit > 0; --credit) {
+      const std::string name = std::to_string(height * kMaxLogCredit + credit);
       message.entries.push_back({height, compute_chain_id(name)});
     }
     faulty_peer.send_sync_message(0, message);
