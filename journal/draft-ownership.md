@@ -46,12 +46,28 @@ of the test were received; now four are.
 | Send the block's own stream as well | Rejected: it takes half of the uplink from every delta. |
 | Let the stream report which parts the peers have completed, or raise the priority of an awaited part | Untried. Either needs a change of the stream, and would replace the estimate by a measurement. |
 
-The `DraftDelay` tests, in ms of virtual time, on four nodes at 50 Mbit/s with a 2 MB block:
+| Estimate of the parts in transit | Result |
+| --- | --- |
+| One queue per draft, without latency | A part of 260 ms beside two unrelated drafts took 1,016 ms against 460 without drafts. The first tests hid this, because their baseline block was a competitor that supplied the transactions. |
+| Also never name a part younger than 250 ms | Slower with a steady builder: with `draft_lead_s = 0.05`, 440 MB took 691 and 588 ms instead of 288 and 505; with 0.2, `draft-private` took 329 and 258 instead of 207 and 177. |
+| All of the node's parts share its uplink, and 250 ms of latency count as bytes | Kept. Those four runs are as fast as with the first estimate. |
 
-TABLE
+These are the `DraftDelay` tests, in ms of virtual time, on four nodes at 50 Mbit/s with a 2 MB block. The last
+three rows are the worst of 20 publish times, from 0 to 1.9 s after the last part.
 
-On three processes in a line with 32 MB blocks, a block behind an unrelated draft took 0.19 s instead of 5.73 s,
-against 0.47 s without a draft of its own (one run each).
+| Case | No draft | 0.3.0 | Only up to the last used part | Also the comparison |
+| --- | --- | --- | --- | --- |
+| An unrelated draft | 82 | 939 | 45 | 45 |
+| One transaction of a large part | 93 | 939 | 939 | 46 |
+| An unused part before the used one | 82 | 580 | 580 | 88 |
+| Only the block's own part | 82 | 106 | 106 | 86 |
+| That part beside two unrelated drafts, with empty pools | 460 | 2,209 | 1,270 | 475 |
+
+The estimate is cautious. At some of those times a part had arrived but was not used, and the block took 61 ms
+instead of 45.
+
+On three processes in a line with 32 MB blocks, a block behind an unrelated draft took 0.19 to 0.20 s instead of
+5.76 to 5.78 s, against 0.45 to 0.46 s without a draft of its own (three alternating runs).
 
 The draft scenarios are unchanged. These are t95 in ms of 0.3.0 / this change, on 60 simulated nodes:
 

@@ -126,10 +126,13 @@ std::vector<DraftPrefix> shorten_prefixes(std::vector<DraftPrefix> prefixes,
                                           const TransactionSequence& drafts,
                                           const PartTraffic& traffic,
                                           std::span<const PartUse> parts) {
-  const std::size_t pending_count =
-      parts.size() - std::ranges::count(parts, 0U, &PartUse::pending_bytes);
-  const std::vector<bool> is_selected = select_parts(
-      parts, traffic.other_producer_count + traffic.pending_bytes.size() - pending_count);
+  auto other_parts = traffic.pending_bytes;
+  for (const BodyPtr& body : drafts.get_bodies()) other_parts.erase(body.get());
+  std::vector<std::size_t> other_bytes(other_parts.size());
+  std::ranges::transform(other_parts, other_bytes.begin(),
+                         [](const auto& entry) { return entry.second; });
+  const std::vector<bool> is_selected =
+      select_parts(parts, std::move(other_bytes), traffic.other_producer_count);
   for (std::size_t index = 0; index < parts.size(); ++index) {
     if (is_selected[index]) continue;
     prefixes[parts[index].prefix_index].transaction_count -=

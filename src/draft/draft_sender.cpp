@@ -18,9 +18,6 @@ constexpr Duration kPartRateMargin = 2s;
 /// Comparing IDs takes about as long as a JobKind::kBuildManifest of their size, and searching for
 /// them this many times as long (journal/drafts.md).
 constexpr std::size_t kSearchCostFactor = 30;
-/// 50 Mbit/s, the slowest usual uplink on a part's path. A higher rate lets a delta refer to a
-/// large part sooner, at the risk that its block waits for that part.
-constexpr double kMaxPartBytesPerSecond = 6.25e6;
 
 std::uint64_t get_sequence_bytes(const TransactionSequence& sequence) {
   const std::uint64_t overhead_bytes = DraftTable::get_part_bytes(0, 0);
@@ -91,7 +88,7 @@ std::size_t DraftSender::append_to_draft(TimePoint now, const DraftId& draft_id,
 void DraftSender::delete_draft(TimePoint now, const DraftId& draft_id) {
   const Draft& draft = find_draft(draft_id);
   // The delta of a used draft may still be on its way.
-  if (draft.first_part_time && !draft.is_used) {
+  if (!draft.start_times.empty() && !draft.is_used) {
     if (const TransferPtr transfer = table_.abandon_draft(now, draft.origin)) {
       start_stream(*transfer, make_draft_object({}, {draft.origin}, *draft.key), *draft.key);
     }
@@ -117,7 +114,8 @@ void DraftSender::stream_block(const BlockPtr& block, const SigningKey& stream_k
   for (const auto& [draft_id, draft] : drafts_) {
     const TransactionSequence* sequence = table_.find_sequence(draft_id);
     const std::size_t count = sequence != nullptr ? sequence->get_transaction_count() : 0;
-    if (count == 0 || draft.key != &stream_key || draft.first_part_time < connect_time ||
+    if (count == 0 || draft.start_times.empty() || draft.key != &stream_key ||
+        draft.start_times[0] < connect_time ||
         draft.origin.authorization.producer_key != block->header.producer_key) {
       continue;
     }
@@ -147,18 +145,23 @@ void DraftSender::stream_block(const BlockPtr& block, const SigningKey& stream_k
       {JobKind::kBuildManifest, is_extension ? 0 : id_bytes, std::move(run), std::move(complete)});
 }
 
-double DraftSender::get_part_rate() const {
-  return std::clamp(transport_.get_uplink_rate(), 1.0, kMaxPartBytesPerSecond);
-}
-
 PartTraffic DraftSender::estimate_traffic(TimePoint now) const {
-  PartTraffic traffic;
+  std::multimap<TimePoint, const BlockBody*> bodies;
   for (const auto& [draft_id, draft] : drafts_) {
-    for (std::size_t index = 0; const BodyPtr& part : draft.parts.get_bodies()) {
-      const double pending_bytes = to_seconds(draft.arrival_times[index++] - now) * get_part_rate();
-      if (pending_bytes < 1) continue;
-      traffic.pending_bytes[part.get()] = std::min<double>(pending_bytes, part->get_list().size());
+    for (std::size_t index = 0; const BodyPtr& body : draft.parts.get_bodies()) {
+      bodies.emplace(draft.start_times[index++], body.get());
     }
+  }
+  std::vector<SentPart> parts;
+  parts.reserve(bodies.size());
+  for (const auto& [start_time, body] : bodies)
+    parts.push_back({start_time, body->get_list().size()});
+  PartTraffic traffic;
+  auto entry = bodies.begin();
+  for (const std::size_t byte_count :
+       estimate_pending_bytes(now, parts, transport_.get_uplink_rate())) {
+    if (byte_count > 0) traffic.pending_bytes[entry->second] = byte_count;
+    ++entry;
   }
   const auto is_arriving_part = [](const DraftTransfer& transfer) {
     return transfer.assembly && !transfer.object.block_id;
@@ -287,15 +290,11 @@ void DraftSender::send_part(TimePoint now, const DraftId& draft_id, const Transf
   Draft& draft = entry->second;
   table_.add_part(*transfer, part, /*is_received=*/false);
   draft.parts.append_body(share_body(part));
-  const TimePoint start_time =
-      draft.arrival_times.empty() ? now : std::max(now, draft.arrival_times.back());
-  draft.arrival_times.push_back(start_time +
-                                from_seconds(part->header.get_list_bytes() / get_part_rate()));
+  draft.start_times.push_back(now);
   const TransactionSequence appends = std::exchange(draft.pending, {});
   for (const BodyPtr& body : std::span(appends.get_bodies()).subspan(append_count)) {
     draft.pending.append_body(body);
   }
-  if (!draft.first_part_time) draft.first_part_time = now;
   start_stream(*transfer, part, *draft.key);
 }
 

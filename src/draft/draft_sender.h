@@ -49,9 +49,8 @@ class DraftSender : public ActionQueue<StartStream> {
     /// The parts so far, followed by the appends in pending.
     TransactionSequence parts;
     TransactionSequence pending;
-    /// For each part, when it has passed a link whose receiver lacks all transactions.
-    std::vector<TimePoint> arrival_times;
-    std::optional<TimePoint> first_part_time;
+    /// When each part's stream started.
+    std::vector<TimePoint> start_times;
     TimePoint last_part_time = kDistantPast;
     /// A job is building a part.
     bool is_building = false;
@@ -69,8 +68,6 @@ class DraftSender : public ActionQueue<StartStream> {
     PartTraffic traffic;
   };
 
-  /// Returns bytes per second.
-  double get_part_rate() const;
   PartTraffic estimate_traffic(TimePoint now) const;
   void build_delta(const DeltaPlan& plan, std::size_t job_bytes);
   /// Streams the block itself if delta is null, or if one of its drafts has ended meanwhile.

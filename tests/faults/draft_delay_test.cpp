@@ -28,21 +28,28 @@ struct DraftDelay : testing::Test, FaultNetwork {
     events.advance_time(10ms);
   }
 
-  double measure_delivery_ms() {
-    const TimePoint start_time = events.get_time();
-    std::ranges::shuffle(transactions, random);
-    const BlockPtr block = make_test_block(transactions);
-    correct_nodes[0].publish_block(block);
-    EXPECT_TRUE(run_until_delivered(block, 10s));
-    return to_milliseconds(events.get_time() - start_time);
+  double measure_delivery_ms(FaultNetwork& network) {
+    const TimePoint start_time = network.events.get_time();
+    const BlockPtr block = make_test_block(std::vector(transactions.rbegin(), transactions.rend()));
+    network.correct_nodes[0].publish_block(block);
+    EXPECT_TRUE(network.run_until_delivered(block, 10s));
+    return to_milliseconds(network.events.get_time() - start_time);
+  }
+
+  /// Uses another network, because a node also matches a block with its competitors.
+  double measure_undrafted_ms() {
+    FaultNetwork network(correct_nodes.size());
+    for (FaultNode& node : network.correct_nodes) node.pool = correct_nodes[0].pool;
+    network.events.advance_time(3s);
+    return measure_delivery_ms(network);
   }
 
   std::uint64_t count_compositions() const {
     return correct_nodes[2].get_engine().get_counters().composed_block_count;
   }
 
-  /// Covers the packets of a part that are queued on the links.
-  static constexpr double kQueueDelayMs = 40;
+  /// Covers the jobs that examine the drafts, and the queued packets of a part.
+  static constexpr double kMaxDelayFactor = 1.2;
 
   TestRandom random{1};
   std::vector<Bytes> transactions = make_random_transactions(random, 4'000, 400, 600);
@@ -51,51 +58,64 @@ struct DraftDelay : testing::Test, FaultNetwork {
   Engine& engine = correct_nodes[0].get_engine();
 };
 
+/// The parameter is the age of the last part at the publish call, in ms.
+struct DraftDelayByAge : DraftDelay, testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, DraftDelayByAge, testing::Values(0, 300, 900));
+
 TEST_F(DraftDelay, BlockDoesNotWaitForAnUnrelatedDraft) {
-  const double undrafted_ms = measure_delivery_ms();
+  const double undrafted_ms = measure_undrafted_ms();
   create_draft(1, transactions);
   events.advance_time(2s);
   create_draft(2, unrelated_transactions);
-  EXPECT_LT(measure_delivery_ms(), undrafted_ms);
+  EXPECT_LT(measure_delivery_ms(*this), undrafted_ms);
   EXPECT_EQ(count_compositions(), 1u);
 }
 
 TEST_F(DraftDelay, BlockDoesNotWaitForALargePartOfWhichItUsesLittle) {
   transactions.push_back(unrelated_transactions.back());
-  const double undrafted_ms = measure_delivery_ms();
+  const double undrafted_ms = measure_undrafted_ms();
   std::vector<Bytes> first_part = transactions;
   std::erase(first_part, unrelated_transactions.back());
   const DraftId draft_id = create_draft(1, first_part);
   events.advance_time(2s);
   append_part(draft_id, unrelated_transactions);
-  EXPECT_LT(measure_delivery_ms(), undrafted_ms);
+  EXPECT_LT(measure_delivery_ms(*this), undrafted_ms);
   EXPECT_EQ(count_compositions(), 1u);
 }
 
-TEST_F(DraftDelay, BlockDoesNotWaitForAnUnusedPartBeforeItsOwn) {
-  const double undrafted_ms = measure_delivery_ms();
+TEST_P(DraftDelayByAge, BlockDoesNotWaitForAnUnusedPartBeforeItsOwn) {
+  const double undrafted_ms = measure_undrafted_ms();
   append_part(create_draft(1, unrelated_transactions), transactions);
-  events.advance_time(400ms);
-  EXPECT_LT(measure_delivery_ms(), undrafted_ms + kQueueDelayMs);
+  events.advance_time(400ms + GetParam() * 1ms);
+  EXPECT_LT(measure_delivery_ms(*this), kMaxDelayFactor * undrafted_ms);
 }
 
 TEST_F(DraftDelay, BlockPrefersTheDraftThatHasArrivedToItsCopiesInTransit) {
-  const double undrafted_ms = measure_delivery_ms();
+  const double undrafted_ms = measure_undrafted_ms();
   create_draft(1, transactions);
   events.advance_time(2s);
   std::vector<Bytes> copy = transactions;
   copy.insert(copy.end(), unrelated_transactions.begin(), unrelated_transactions.begin() + 300);
   for (const std::uint64_t height : {2, 3, 4}) create_draft(height, copy);
-  EXPECT_LT(measure_delivery_ms(), undrafted_ms);
+  EXPECT_LT(measure_delivery_ms(*this), undrafted_ms);
   EXPECT_EQ(count_compositions(), 1u);
 }
 
-TEST_F(DraftDelay, BlockOvertakesItsOwnPartThatSharesTheLinks) {
-  fill_pools({});
-  const double undrafted_ms = measure_delivery_ms();
-  create_draft(2, unrelated_transactions);
+TEST_P(DraftDelayByAge, BlockIsNotSlowedByItsOwnPart) {
+  const double undrafted_ms = measure_undrafted_ms();
   create_draft(1, transactions);
-  EXPECT_LT(measure_delivery_ms(), undrafted_ms + kQueueDelayMs);
+  events.advance_time(GetParam() * 1ms);
+  EXPECT_LT(measure_delivery_ms(*this), kMaxDelayFactor * undrafted_ms);
+}
+
+TEST_P(DraftDelayByAge, BlockIsNotSlowedByItsOwnPartThatSharesTheLinks) {
+  fill_pools({});
+  const double undrafted_ms = measure_undrafted_ms();
+  create_draft(2, unrelated_transactions);
+  create_draft(3, std::span(unrelated_transactions).subspan(1));
+  create_draft(1, transactions);
+  events.advance_time(GetParam() * 1ms);
+  EXPECT_LT(measure_delivery_ms(*this), kMaxDelayFactor * undrafted_ms);
 }
 
 }  // namespace

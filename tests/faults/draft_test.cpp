@@ -123,9 +123,10 @@ TEST_F(Drafts, LargeDraftIsPreparedForOneBlockAndStillServesItsCompetitor) {
 }
 
 TEST_F(Drafts, BlockWaitsForAPartThatIsStillArriving) {
-  append_range(create_draft(), 0, 2'000);
-  events.advance_time(10ms);
-  publish_and_measure(receiver);
+  transactions = make_random_transactions(random, 800, 4'000, 5'000);
+  append_range(create_draft(), 0, transactions.size());
+  events.advance_time(300ms);
+  EXPECT_GT(publish_and_measure(receiver), 1'000'000u);
   EXPECT_GT(count_compositions(), 0u);
 }
 
