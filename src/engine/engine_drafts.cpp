@@ -96,6 +96,7 @@ void NodeEngine::submit_block(TimePoint now, const ComposedBlock& submission,
                               const IndexLookups& lookups) {
   const BlockPtr& block = submission.block;
   if (tracker_.find_assembly(block->block_id) != nullptr) {
+    tracker_.set_early_offer(block->block_id, {submission.early_data, submission.extents});
     return handle_assembly_update(now, block->block_id, {.block = block});
   }
   const BlockTracker::Verdict verdict = tracker_.submit_block(

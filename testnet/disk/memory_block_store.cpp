@@ -46,6 +46,7 @@ std::shared_ptr<EarlyWrite> MemoryBlockStore::begin_early_write() {
 void MemoryBlockStore::finish_early_write(const BlockPtr& block, EarlyWrite&,
                                           std::span<const ListExtent>) {
   write_block(block);
+  ++finished_early_write_count;
 }
 
 void MemoryBlockStore::append_events(std::span<const BlockEvent> new_events,

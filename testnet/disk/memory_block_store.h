@@ -48,6 +48,7 @@ class MemoryBlockStore : public BlockStore, protected MemoryTables {
 
   using MemoryTables::events;
   std::map<BlockId, BlockPtr> blocks;
+  std::size_t finished_early_write_count = 0;
   /// Only read_available_bytes uses this.
   std::uint64_t capacity_bytes = UINT64_MAX;
 

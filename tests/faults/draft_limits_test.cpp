@@ -227,6 +227,17 @@ TEST_F(DraftLimits, DeltasOfSavedBlocksHaveNoRateLimit) {
   EXPECT_EQ(get_counter("composed_block_count"), 10u);
 }
 
+TEST_F(DraftLimits, BlockWhoseHeaderPrecedesItsDeltaIsNotWrittenTwice) {
+  transactions = make_random_transactions(random, 300, 4'000, 5'000);
+  spread_draft();
+  const BlockPtr block = make_block();
+  receiver.receive_datagram(faulty_node, ForgedStream(*block, forged_handle).make_announcement());
+  ASSERT_EQ(receiver.get_status().assembling_block_count, 1u);
+  spread_delta(block);
+  EXPECT_TRUE(receiver.has_delivered(block));
+  EXPECT_EQ(receiver.store.finished_early_write_count, 1u);
+}
+
 TEST_F(DraftLimits, DraftedBlockNeedsRoomInItsProducersBudget) {
   expect_refusal_before_and_after_composition([&] { exhaust_producer_budget(); });
 }
