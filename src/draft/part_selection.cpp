@@ -19,12 +19,15 @@ constexpr double kUnusedByteWeight = 32;
 
 std::vector<bool> select_used_prefixes(std::span<const PartUse> parts, bool includes_pending) {
   std::vector<bool> is_selected(parts.size());
-  for (std::size_t index = parts.size(); index-- > 0;) {
-    const PartUse& part = parts[index];
-    const bool has_selected_successor = index + 1 < parts.size() && is_selected[index + 1] &&
-                                        parts[index + 1].prefix_index == part.prefix_index;
-    is_selected[index] = has_selected_successor ||
-                         (part.used_bytes > 0 && (includes_pending || part.pending_bytes == 0));
+  bool is_usable = true;
+  for (std::size_t index = 0, first_unselected = 0; index < parts.size(); ++index) {
+    if (index > 0 && parts[index].prefix_index != parts[index - 1].prefix_index) {
+      first_unselected = index;
+      is_usable = true;
+    }
+    is_usable = is_usable && (includes_pending || parts[index].pending_bytes == 0);
+    if (!is_usable || parts[index].used_bytes == 0) continue;
+    while (first_unselected <= index) is_selected[first_unselected++] = true;
   }
   return is_selected;
 }

@@ -90,6 +90,15 @@ TEST_P(DraftDelayByAge, BlockDoesNotWaitForAnUnusedPartBeforeItsOwn) {
   EXPECT_LT(measure_delivery_ms(*this), kMaxDelayFactor * undrafted_ms);
 }
 
+TEST_F(DraftDelay, BlockDoesNotWaitForAnUnusedPartThatItsOwnHasOvertaken) {
+  transactions.resize(1'000);
+  const double undrafted_ms = measure_undrafted_ms();
+  append_part(create_draft(1, make_random_transactions(random, 100, 100'000, 100'000)),
+              transactions);
+  events.advance_time(1s);
+  EXPECT_LT(measure_delivery_ms(*this), kMaxDelayFactor * undrafted_ms);
+}
+
 TEST_F(DraftDelay, BlockPrefersTheDraftThatHasArrivedToItsCopiesInTransit) {
   const double undrafted_ms = measure_undrafted_ms();
   create_draft(1, transactions);
