@@ -1,6 +1,8 @@
 // All times are virtual, so the bounds do not depend on the host.
 #include <gtest/gtest.h>
 
+#include "fetch/announcer.h"
+#include "tests/fetch/recording_transport.h"
 #include "fetch/request_pipeline.h"
 #include "tests/fetch/harness/fetch_network.h"
 
@@ -13,6 +15,16 @@ struct FaultyFetchPeer : testing::Test {
   void inject_message(FetchNode& receiver, const FetchMessage& message) {
     receiver.fetcher.handle_message(network.get_time(), *receiver.peers.begin(),
                                     serialize_fetch_message(message).bytes);
+  }
+
+  /// Swaps the last two 6-byte groups of the node's first reply with payload_bytes.
+  static void corrupt_reply(FetchNode& node, std::size_t payload_bytes) {
+    node.alter_data_message = [payload_bytes, is_done = false](Bytes& message) mutable {
+      const auto part = std::get<FetchReplyPart>(parse_fetch_message(message));
+      if (part.payload.size() == payload_bytes && !std::exchange(is_done, true)) {
+        std::rotate(message.end() - 12, message.end() - 6, message.end());
+      }
+    };
   }
 
   TestRandom random{1};
@@ -32,6 +44,60 @@ TEST_F(FaultyFetchPeer, BansExactlyThePeersThatCorruptData) {
   EXPECT_TRUE(client.has_block(*block));
   EXPECT_EQ(client.banned_peers, (std::set<LinkId>{1, 3}));
   EXPECT_EQ(client.credited_peers, (std::set<LinkId>{2, 4}));
+}
+
+TEST_F(FaultyFetchPeer, FalseChunkRootsBanTheirSender) {
+  const BlockId block_id = block->block_id;
+  for (const LinkId link_id : {2, 3, 4}) network.get_node(link_id).cached_blocks.clear();
+  corrupt_reply(peer, block->body.chunk_roots.size() * sizeof(Hash));
+  client.fetch_block(*block);
+  network.advance_time(1s);
+  EXPECT_EQ(client.banned_peers, std::set<LinkId>{1});
+  network.cache_at_peers(block);
+  client.fetcher.add_holder(network.get_time(), block_id, 2);
+  network.run_until_complete();
+  EXPECT_TRUE(client.has_block(*block));
+}
+
+TEST_F(FaultyFetchPeer, FalseShortIdsCostOneChunkAndBanNobody) {
+  client.pool = make_partial_pool(random, *block, 0);
+  corrupt_reply(peer, kChunkTransactionCount * 6);
+  client.fetch_block(*block);
+  network.run_until_complete();
+  EXPECT_TRUE(client.has_block(*block));
+  EXPECT_TRUE(client.banned_peers.empty());
+  const double chunk_bytes = block->body.get_list().size() * kChunkTransactionCount / 5'000.0;
+  EXPECT_NEAR(client.fetcher.get_counters().received_bytes, 5'000 * 6 + chunk_bytes, chunk_bytes / 2);
+}
+
+TEST_F(FaultyFetchPeer, AFalseReplyIdEndsOnlyRequestsToItsSender) {
+  peer.alter_data_message = [](Bytes& message) { message.clear(); };
+  client.fetch_block(*block);
+  const std::uint64_t request_count = client.fetcher.get_counters().sent_request_count;
+  inject_message(client, FetchRefusal{request_count});
+  EXPECT_EQ(client.fetcher.get_counters().sent_request_count, request_count);
+  for (std::uint64_t id = request_count; id-- > 0;) inject_message(client, FetchRefusal{id});
+  network.run_until_complete();
+  EXPECT_TRUE(client.has_block(*block));
+  EXPECT_EQ(client.fetcher.get_counters().timeout_count, 0);
+  EXPECT_EQ(client.credited_peers, (std::set<LinkId>{2, 3, 4}));
+}
+
+TEST_F(FaultyFetchPeer, APeerGetsAnnouncementsForAtMost1024Blocks) {
+  for (const std::uint32_t other_count : {1'023, 1'024}) {
+    RecordingTransport transport;
+    FetchContext context{peer, transport, peer};
+    ChunkAnnouncer announcer(context);
+    for (std::uint32_t index = 0; index < other_count; ++index) {
+      BlockId block_id{};
+      std::memcpy(block_id.data(), &index, sizeof index);
+      announcer.handle_interest(0, {block_id, InterestLevel::kChunks});
+    }
+    transport.messages.clear();
+    // Only an interest that is not remembered is answered again.
+    for (int count = 0; count < 2; ++count) announcer.handle_interest(0, {block->block_id, InterestLevel::kChunks});
+    EXPECT_EQ(transport.messages[0].size(), other_count < 1'024 ? 1 : 2);
+  }
 }
 
 TEST_F(FaultyFetchPeer, AWithholderCostsOneTimeoutForAllBlocks) {

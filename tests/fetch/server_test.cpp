@@ -80,6 +80,18 @@ TEST_F(FetchServerTest, ACancellationRemovesOnlyItsRequest) {
   EXPECT_EQ(parts[1].request_id, 3);
 }
 
+TEST_F(FetchServerTest, RequestIdsAffectOnlyTheirSendersRequests) {
+  for (const LinkId link_id : {LinkId{0}, kCorrectLink}) server.add_peer(now, link_id, /*network_group=*/link_id);
+  for (const LinkId link_id : {kCorrectLink, LinkId{0}, LinkId{0}}) {
+    request_id = 0;
+    send_request(link_id);
+  }
+  for (int index = 0; index < 3; ++index) server.handle_cancellation(0, {request_id});
+  for (int index = 0; index < 10; ++index) run_disk();
+  EXPECT_TRUE(transport.messages[0].empty());
+  EXPECT_EQ(transport.messages[kCorrectLink].size(), 1);
+}
+
 TEST_F(FetchServerTest, HashesAChunkFromDiskInAJob) {
   server.add_peer(now, kCorrectLink, /*network_group=*/1);
   send_request(kCorrectLink, RequestKind::kShortIds);
