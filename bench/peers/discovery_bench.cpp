@@ -40,30 +40,62 @@ BENCHMARK(form_mesh)
     ->ArgsProduct({{100, 1'000}, {0, 1, 2, 3}, {0}})
     ->ArgsProduct({{100}, {2}, {3, 5, 7}});
 
-void resist_many_identities(benchmark::State& state) {
+/// Counts the closes during the second and third half hour of a network without faults.
+void measure_link_churn(benchmark::State& state) {
+  constexpr std::uint32_t kNodeCount = 300;
   for ([[maybe_unused]] const auto iteration : state) {
-    DiscoveryMesh mesh({.seed = static_cast<std::uint64_t>(state.range(2)),
-                        .node_count = static_cast<std::uint32_t>(state.range(0)),
+    DiscoveryMesh mesh({.node_count = kNodeCount,
                         .first_ip_address = 0x20000001,
                         .ip_address_step = 1 << 16,
-                        .sybil_subnet_count = 16,
-                        .uses_one_sybil_per_subnet = state.range(1) == 1});
+                        .nat_nodes_per_ten = static_cast<std::uint32_t>(state.range(0)),
+                        .sybil_service = SybilService::kNothing});
+    mesh.advance_time(30min);
+    const double close_count = mesh.get_close_count(), handshake_count = mesh.get_handshake_count();
+    mesh.advance_time(1h);
+    state.counters["closes_per_hour"] = (mesh.get_close_count() - close_count) / kNodeCount;
+    state.counters["handshakes_per_hour"] =
+        (mesh.get_handshake_count() - handshake_count) / kNodeCount;
+    state.counters["min_peers"] = mesh.get_peer_counts().front();
+  }
+}
+BENCHMARK(measure_link_churn)
+    ->Iterations(1)
+    ->ArgName("nat_nodes_per_ten")
+    ->ArgsProduct({{0, 2, 3, 5}});
+
+/// state.range(3) is the party's SybilService.
+void resist_many_identities(benchmark::State& state) {
+  const auto node_count = static_cast<std::uint32_t>(state.range(0));
+  for ([[maybe_unused]] const auto iteration : state) {
+    DiscoveryMesh mesh({.seed = static_cast<std::uint64_t>(state.range(4)),
+                        .node_count = node_count,
+                        .first_ip_address = 0x20000001,
+                        .ip_address_step = 1 << 16,
+                        .sybil_subnet_count = static_cast<std::uint32_t>(state.range(1)),
+                        .uses_one_sybil_per_subnet = state.range(2) == 1,
+                        .sybil_service = static_cast<SybilService>(state.range(3))});
     mesh.advance_time(90s);
-    double min_share = 1;
     for (std::uint32_t minute = 1; minute <= 6; ++minute) {
       mesh.restart_nodes(minute);
-      min_share = std::min(min_share, mesh.get_correct_majority_share());
       state.counters["share_" + std::to_string(minute)] = mesh.get_correct_majority_share();
-      state.counters["unreachable_" + std::to_string(minute)] =
+      state.counters["unreachable"] +=
           std::ranges::count(mesh.compute_path_delays(0), Duration::max());
     }
-    state.counters["min_majority_share"] = min_share;
+    const double correct_count = mesh.get_peer_counts().size();
+    for (std::uint32_t index = 0; index < node_count; ++index) {
+      if (mesh.is_sybil(index)) continue;
+      state.counters["correct_peers"] +=
+          mesh.count_running_peers(index, /*are_sybils=*/false) / correct_count;
+      state.counters["sybil_peers"] +=
+          mesh.count_running_peers(index, /*are_sybils=*/true) / correct_count;
+    }
   }
 }
 BENCHMARK(resist_many_identities)
     ->Iterations(1)
-    ->ArgNames({"nodes", "one_per_subnet", "seed"})
-    ->ArgsProduct({{1'000, 8'000}, {0, 1}, {2, 3}});
+    ->ArgNames({"nodes", "subnets", "one_per_subnet", "service", "seed"})
+    ->ArgsProduct({{110, 300, 1'000, 8'000}, {16}, {0, 1}, {0, 1, 2}, {101, 102, 103}})
+    ->ArgsProduct({{300}, {45}, {0, 1}, {0, 1, 2}, {101, 102, 103}});
 
 }  // namespace
 }  // namespace blockrelay

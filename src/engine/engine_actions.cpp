@@ -66,7 +66,6 @@ void NodeEngine::execute_action(TimePoint now, const HeaderOffer& offer) {
       ban_peer(now, offer.link_id, describe_refusal(offer.header, *refusal_reason));
     }
   }
-  if (outcome == AdmissionOutcome::kTracked) credit_peer(now, offer.link_id);
   if (offer.source == HeaderSource::kPropagation) {
     answer_announcement(now, offer, outcome);
   } else if (offer.source == HeaderSource::kHeldLog) {
@@ -94,7 +93,6 @@ void NodeEngine::answer_announcement(TimePoint now, const HeaderOffer& offer,
 
 void NodeEngine::execute_action(TimePoint now, const FoundHolder& action) {
   tracker_.add_holder(now, action.block_id, action.link_id);
-  credit_peer(now, action.link_id);
 }
 
 void NodeEngine::execute_action(TimePoint, const LostHolder& action) {
@@ -125,6 +123,7 @@ void NodeEngine::execute_action(TimePoint now, const ReportDelay& action) {
 // The block is assembled.
 
 void NodeEngine::execute_action(TimePoint now, const StartAssembly& action) {
+  peer_manager_->record_block_start(now);
   const BlockId block_id = action.header.block_id;
   const auto get_known_transactions = [this, header = action.header.header] {
     PoolSnapshot snapshot = get_pool_snapshot_();
@@ -220,7 +219,8 @@ void NodeEngine::execute_action(TimePoint, const ReportStall& action) {
 
 // The block is saved.
 
-void NodeEngine::execute_action(TimePoint, const SaveBlock& action) {
+void NodeEngine::execute_action(TimePoint now, const SaveBlock& action) {
+  peer_manager_->record_verified_block(now, action.block);
   writer_.save_block(action.block, action.early_offer);
   cache_.add_block(action.block);
 }

@@ -79,7 +79,8 @@ void NodeEngine::handle_message(TimePoint now, LinkId link_id, ByteSpan message)
   } else if (group == MessageGroup::kSync) {
     handle_sync_message(now, link_id, parse_sync_message(message));
   } else if (group == MessageGroup::kFetch) {
-    fetcher_.handle_message(now, link_id, message);
+    if (!peer_manager_->handle_audit_reply(link_id, message))
+      fetcher_.handle_message(now, link_id, message);
   } else if (group != MessageGroup::kPropagation) {
     throw InputError("message_type=" + std::to_string(type) + " is in no message group");
   } else if (links_.get_stream_links()[link_id]) {
@@ -99,12 +100,6 @@ void NodeEngine::handle_sync_message(TimePoint now, LinkId link_id, const SyncMe
     }
   };
   std::visit(route_message, message);
-  // A peer that receives every block later than this node still contributes its announcements.
-  const auto* page = std::get_if<LogEntriesMessage>(&message);
-  if (page != nullptr && !page->entries.empty() &&
-      cache_.find_block(page->entries.back().block_id)) {
-    credit_peer(now, link_id);
-  }
 }
 
 void NodeEngine::execute_action(TimePoint now, const Propagation::BanPeer& action) {
@@ -131,7 +126,7 @@ void NodeEngine::ban_peer(TimePoint now, LinkId link_id, std::string_view reason
 }
 
 void NodeEngine::credit_peer(TimePoint now, LinkId link_id) {
-  if (links_.is_active(link_id)) peer_manager_->record_block_activity(now, link_id);
+  if (links_.is_active(link_id)) peer_manager_->record_delivery(now, link_id);
 }
 
 }  // namespace blockrelay

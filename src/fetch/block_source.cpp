@@ -1,7 +1,6 @@
 #include "fetch/block_source.h"
 
 #include "block/merkle.h"
-#include "compact/short_id.h"
 
 namespace blockrelay {
 namespace {
@@ -14,13 +13,6 @@ ReplyPayload build_chunk_roots_payload(std::span<const Hash> chunk_roots) {
   Bytes bytes;
   for (const Hash& chunk_root : chunk_roots) WireWriter(bytes).write_bytes(chunk_root);
   return ReplyPayload(std::move(bytes));
-}
-
-ReplyPayload build_chunk_payload(const FetchRequest& request, const ChunkContents& chunk) {
-  if (!chunk.is_verified) return {};
-  if (request.kind == RequestKind::kTransactions) return {chunk, request.mask};
-  return ReplyPayload(
-      pack_short_ids(compute_short_ids({request.block_id}, chunk.ids), kMaxShortIdBits));
 }
 
 }  // namespace

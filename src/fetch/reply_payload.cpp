@@ -45,6 +45,13 @@ Bytes ReplyPayload::take_part() {
   return part;
 }
 
+ReplyPayload build_chunk_payload(const FetchRequest& request, const ChunkContents& chunk) {
+  if (!chunk.is_verified) return {};
+  if (request.kind == RequestKind::kTransactions) return {chunk, request.mask};
+  return ReplyPayload(
+      pack_short_ids(compute_short_ids({request.block_id}, chunk.ids), kMaxShortIdBits));
+}
+
 ChunkContents parse_transaction_payload(const FetchRequest& request, Bytes payload) {
   // The assembly retains the payload until the block is complete.
   if (payload.capacity() > payload.size() * 3 / 2) payload.shrink_to_fit();

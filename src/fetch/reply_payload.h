@@ -28,6 +28,9 @@ class ReplyPayload {
   std::vector<ByteSpan> remaining_pieces_;
 };
 
+/// Answers a kShortIds or kTransactions request. The result is empty unless chunk is verified.
+ReplyPayload build_chunk_payload(const FetchRequest& request, const ChunkContents& chunk);
+
 /// Parses the reply to a kTransactions request. Throws InputError.
 ChunkContents parse_transaction_payload(const FetchRequest& request, Bytes payload);
 

@@ -55,9 +55,9 @@ Duration RequestPipeline::get_min_rtt() const {
 
 bool RequestPipeline::has_window_space() const {
   // A second request, however large, prevents an idle round trip between replies. The last
-  // entry of the server's queue is reserved for a probe.
+  // two entries of the server's queue are reserved for a probe and for the PeerAuditor.
   return requests_.size() < 2 ||
-         (requests_.size() + 1 < kMaxOutstandingRequestCount &&
+         (requests_.size() + 2 < kMaxOutstandingRequestCount &&
           outstanding_bytes_ - get_undelivered_bytes() < get_window_bytes());
 }
 

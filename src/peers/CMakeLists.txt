@@ -1,1 +1,1 @@
-add_blockrelay_library(peers blockrelay_base)
+add_blockrelay_library(peers blockrelay_fetch)

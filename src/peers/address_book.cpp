@@ -42,7 +42,10 @@ void AddressBook::add_entry(const Entry& new_entry) {
     if (new_entry.origin == Origin::kReported) return;
     if (new_entry.record == entry->record) {
       has_changed_ |= new_entry.origin > entry->origin;
+      if (new_entry.is_confirmed) confirm_group(new_entry.record);
+      const bool is_confirmed = entry->is_confirmed;
       if (new_entry.origin >= entry->origin) *entry = new_entry;
+      entry->is_confirmed = is_confirmed;
       entry->audience = new_entry.audience;
       return;
     }
@@ -75,6 +78,19 @@ void AddressBook::record_dial_success(const AddressRecord& record) {
   add_entry({.record = record, .origin = Origin::kOutboundLink, .source_group = entry->group});
 }
 
+void AddressBook::confirm_group(const AddressRecord& observed_address) {
+  Entry* const entry = find_entry(observed_address.node_id);
+  if (entry && entry->group == get_network_group(observed_address) &&
+      !std::exchange(entry->is_confirmed, true)) {
+    dense_groups_.reset();
+  }
+}
+
+bool AddressBook::is_confirmed(const NodeId& node_id) {
+  const Entry* const entry = find_entry(node_id);
+  return entry && entry->is_confirmed;
+}
+
 void AddressBook::set_audience(const NodeId& node_id, Audience audience) {
   if (Entry* const entry = find_entry(node_id)) entry->audience = audience;
 }
@@ -103,8 +119,10 @@ void AddressBook::record_dial_failure(TimePoint now, const NodeId& node_id) {
   }
 }
 
-std::optional<AddressRecord> AddressBook::choose_address(TimePoint now, const Filter& filter) {
-  const auto chosen_entries = sample_entries(1, &Entry::group, [&](const Entry& entry) {
+std::optional<AddressRecord> AddressBook::choose_address(TimePoint now, const Filter& filter,
+                                                         Weighting weighting) {
+  const auto group_member = weighting == Weighting::kByGroup ? &Entry::group : &Entry::source_group;
+  const auto chosen_entries = sample_entries(1, group_member, [&](const Entry& entry) {
     return entry.next_dial_time <= now && filter(entry.record);
   });
   if (chosen_entries.empty()) return std::nullopt;
@@ -120,28 +138,44 @@ std::vector<AddressRecord> AddressBook::sample_addresses(const AddressRecord& re
   };
   std::vector<AddressRecord> records;
   for (const Entry* entry :
-       sample_entries(kMaxAddressesPerMessage, &Entry::source_group, is_shareable)) {
+       sample_entries(kMaxAddressesPerMessage - 1, &Entry::source_group, is_shareable)) {
     records.push_back(entry->record);
   }
   return records;
 }
 
 bool AddressBook::is_dense_group(std::uint64_t group) const {
-  if (entries_.empty()) return false;
-  if (!dense_groups_) {
-    boost::unordered_flat_map<std::uint64_t, std::size_t> counts_by_group(entries_.size());
-    for (const Entry& entry : entries_) ++counts_by_group[entry.group];
-    std::vector<std::size_t> counts;
-    for (const auto& [other_group, count] : counts_by_group) counts.push_back(count);
-    const auto median = counts.begin() + (counts.size() - 1) / 2;
-    std::ranges::nth_element(counts, median);
-    dense_groups_.emplace();
-    for (const auto& [other_group, count] : counts_by_group) {
-      if (count > kDenseGroupFactor * *median) dense_groups_->push_back(other_group);
-    }
-    std::ranges::sort(*dense_groups_);
+  return std::ranges::binary_search(get_dense_groups().confirmed, group);
+}
+
+bool AddressBook::may_be_dense_group(std::uint64_t group) const {
+  return std::ranges::binary_search(get_dense_groups().reported, group);
+}
+
+const AddressBook::DenseGroups& AddressBook::get_dense_groups() const {
+  if (dense_groups_) return *dense_groups_;
+  DenseGroups& groups = dense_groups_.emplace();
+  if (entries_.empty()) return groups;
+  struct GroupCounts {
+    std::size_t confirmed = 0, reported = 0;
+  };
+  boost::unordered_flat_map<std::uint64_t, GroupCounts> counts_by_group(entries_.size());
+  for (const Entry& entry : entries_) {
+    GroupCounts& counts = counts_by_group[entry.group];
+    counts.confirmed += entry.is_confirmed;
+    ++counts.reported;
   }
-  return std::ranges::binary_search(*dense_groups_, group);
+  std::vector<std::size_t> sizes;
+  for (const auto& [group, counts] : counts_by_group) sizes.push_back(counts.reported);
+  const auto median = sizes.begin() + (sizes.size() - 1) / 2;
+  std::ranges::nth_element(sizes, median);
+  for (const auto& [group, counts] : counts_by_group) {
+    if (counts.confirmed > kDenseGroupFactor * *median) groups.confirmed.push_back(group);
+    if (counts.reported > kDenseGroupFactor * *median) groups.reported.push_back(group);
+  }
+  std::ranges::sort(groups.confirmed);
+  std::ranges::sort(groups.reported);
+  return groups;
 }
 
 std::optional<Bytes> AddressBook::serialize_changes() {

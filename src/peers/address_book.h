@@ -30,21 +30,31 @@ class AddressBook {
   void add_address(const AddressRecord& record, Origin origin, std::uint64_t source_group);
   /// Raises a known address to kOutboundLink, without making it shareable.
   void record_dial_success(const AddressRecord& record);
+  /// Call when a handshake has proved that the node is in the network group of observed_address.
+  void confirm_group(const AddressRecord& observed_address);
+  bool is_confirmed(const NodeId& node_id);
   void set_audience(const NodeId& node_id, Audience audience);
   void remove_address(const NodeId& node_id);
   void defer_dial(const NodeId& node_id, TimePoint next_dial_time);
   /// Backs off exponentially, and removes the address after repeated failures.
   void record_dial_failure(TimePoint now, const NodeId& node_id);
 
+  /// Gives one chance to each network group that contains candidates, or to each that supplied
+  /// some.
+  enum class Weighting : std::uint8_t { kByGroup, kBySource };
   using Filter = std::function<bool(const AddressRecord&)>;
   /// Returns a random address that passes the filter and is not deferred.
-  std::optional<AddressRecord> choose_address(TimePoint now, const Filter& filter);
-  /// Returns a message's worth of random addresses of nodes with which this node has had a link.
+  std::optional<AddressRecord> choose_address(TimePoint now, const Filter& filter,
+                                              Weighting weighting = Weighting::kByGroup);
+  /// Returns random addresses of nodes with which this node has had a link. A message has room for
+  /// one more.
   std::vector<AddressRecord> sample_addresses(const AddressRecord& recipient,
                                               Audience audience = Audience::kPeers);
   /// Returns true if the group has far more node IDs than the median group, as the subnets of one
-  /// party with many identities do.
+  /// party with many identities do. Only confirmed IDs count. Rationale: anybody can report others.
   bool is_dense_group(std::uint64_t group) const;
+  /// Returns true if the group would be dense once all its IDs were confirmed.
+  bool may_be_dense_group(std::uint64_t group) const;
   std::size_t get_entry_count() const { return entries_.size(); }
   bool is_empty() const { return entries_.empty(); }
 
@@ -60,13 +70,20 @@ class AddressBook {
     Origin origin = Origin::kReported;
     std::uint8_t failure_count = 0;
     Audience audience = Audience::kNobody;
+    bool is_confirmed = origin == Origin::kOutboundLink;
     std::uint64_t source_group = 0;
     std::uint64_t group = get_network_group(record);
     TimePoint next_dial_time = kDistantPast;
   };
 
+  /// Both are sorted.
+  struct DenseGroups {
+    std::vector<std::uint64_t> confirmed, reported;
+  };
+
   using EntryFilter = std::function<bool(const Entry&)>;
 
+  const DenseGroups& get_dense_groups() const;
   void add_entry(const Entry& new_entry);
   Entry* find_entry(const NodeId& node_id);
   /// Chooses up to max_count values of group_member uniformly, and a random entry for each.
@@ -74,8 +91,8 @@ class AddressBook {
                                      const EntryFilter& filter);
 
   std::vector<Entry> entries_;
-  /// Sorted. Computed on demand after each change of entries_.
-  mutable std::optional<std::vector<std::uint64_t>> dense_groups_;
+  /// Computed on demand after each change of entries_.
+  mutable std::optional<DenseGroups> dense_groups_;
   std::mt19937_64 random_;
   bool has_changed_ = false;
 };

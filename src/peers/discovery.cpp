@@ -31,17 +31,24 @@ constexpr Duration kMinLastingLinkAge = 5s;
 /// These two trade the detection of dense groups against handshakes (journal/discovery.md).
 constexpr std::size_t kSampleCountPerInboundPeer = 8;
 constexpr std::size_t kMaxPendingSampleCount = 64;
+/// These two trade the time to find a slot in a full network against the share of dials that a
+/// party with a free choice of subnets can attract.
+constexpr std::size_t kRankedDialCountPerRefusal = 2;
+constexpr std::size_t kMaxRankedDialCount = 8;
+/// A peer that fails its audit may be catching up, so it can keep an unneeded slot for this long.
+constexpr Duration kMaxAuditDuration = 5min;
 
 }  // namespace
 
 Discovery::Discovery(const PeerManagerConfig& config, DialFilter dial_filter,
-                     ManagedPeerTable& peers, AddressBook& book, const SlotPolicy& slots,
-                     Transport& transport, Connector& connector)
+                     ManagedPeerTable& peers, AddressBook& book, SlotPolicy& slots,
+                     const LinkRanker& ranker, Transport& transport, Connector& connector)
     : config_(config),
       dial_filter_(std::move(dial_filter)),
       peers_(peers),
       book_(book),
       slots_(slots),
+      ranker_(ranker),
       transport_(transport),
       connector_(connector),
       random_(~config.random_seed),
@@ -63,6 +70,11 @@ std::size_t Discovery::count_slot_dials() const {
 void Discovery::request_addresses(LinkId link_id) {
   peers_.get_peer(link_id).is_address_request_pending = true;
   send_peer_message(transport_, link_id, {PeerMessage::Type::kGetAddresses});
+}
+
+void Discovery::record_refusal(PeerRole role) {
+  std::size_t& dial_count = ranked_dial_counts_[role];
+  dial_count = std::min(dial_count + kRankedDialCountPerRefusal, kMaxRankedDialCount);
 }
 
 void Discovery::handle_link_down(TimePoint now, const ManagedPeer& peer) {
@@ -93,17 +105,16 @@ void Discovery::remove_lost_peer(const NodeId& node_id) {
 void Discovery::handle_timeout(TimePoint now) {
   if (now < deadline_) return;
   deadline_ = now + kUpdateInterval;
-  if (slots_.may_close_links(now, last_close_check_time_)) {
-    last_close_check_time_ = now;
-    if (ManagedPeer* peer = slots_.find_inactive_peer(now)) {
-      close_peer(now, *peer, "the peer relays no blocks");
-    }
-    close_dense_link(now);
+  if (!slots_.is_block_in_transit(now)) {
+    close_failed_links(now);
+    close_suspect_link(now);
     close_surplus_link(now);
+    close_excess_inbound_link(now);
   }
   fill_slots(now);
   start_optional_dial(now);
   start_sampling_dial(now);
+  start_confirming_dial(now);
   advance_dials(now);
   dial_lost_peers(now);
 }
@@ -126,29 +137,48 @@ bool Discovery::start_dial(TimePoint now, PeerRole role, Urgency urgency) {
       used_groups.push_back(peer.group);
     }
   }
-  const auto dense_dial_count = std::ranges::count_if(dials_, [&](const Dial& dial) {
-    return book_.is_dense_group(get_network_group(dial.address));
+  const auto suspect_dial_count = std::ranges::count_if(dials_, [&](const Dial& dial) {
+    return slots_.is_suspect_group(now, get_network_group(dial.address));
   });
-  bool allows_dense_groups =
-      role != PeerRole::kExchangeOnly && slots_.count_free_dense_slots() > dense_dial_count;
+  bool allows_suspect_groups =
+      role != PeerRole::kExchangeOnly && slots_.count_free_suspect_slots(now) > suspect_dial_count;
   const auto is_candidate = [&](const AddressRecord& record) {
     const std::uint64_t group = get_network_group(record);
     return std::ranges::count(used_groups, group) == 0 &&
-           (allows_dense_groups || !book_.is_dense_group(group)) &&
+           (allows_suspect_groups || !slots_.is_suspect_group(now, group)) &&
            dial_filter_(now, record.node_id) && !peers_.find_peer(record.node_id);
   };
-  auto address = book_.choose_address(now, is_candidate);
-  if (!address && !allows_dense_groups && urgency == Urgency::kRequired) {
-    allows_dense_groups = true;
+  std::optional<AddressRecord> address;
+  if (ranked_dial_counts_[role] > 0) {
+    --ranked_dial_counts_[role];
+    address = choose_ranked_address(now, is_candidate);
+  }
+  if (!address) address = book_.choose_address(now, is_candidate);
+  if (!address && !allows_suspect_groups && urgency == Urgency::kRequired) {
+    allows_suspect_groups = true;
     address = book_.choose_address(now, is_candidate);
   }
   if (address) dials_.push_back({*address, role});
   return address.has_value();
 }
 
+/// A source can invent any number of addresses with low ranks, so each source has one chance.
+std::optional<AddressRecord> Discovery::choose_ranked_address(TimePoint now,
+                                                              const AddressBook::Filter& filter) {
+  // Few of a party's subnets outrank a link below the first limit.
+  for (const double rank_limit : {kPreferredRankLimit / 4, kPreferredRankLimit}) {
+    const auto is_candidate = [&](const AddressRecord& record) {
+      return filter(record) && ranker_.get_outbound_rank(record) < rank_limit;
+    };
+    if (auto address = book_.choose_address(now, is_candidate, AddressBook::Weighting::kBySource))
+      return address;
+  }
+  return std::nullopt;
+}
+
 void Discovery::fill_slots(TimePoint now) {
-  const std::size_t excess_dense_count =
-      std::max<std::ptrdiff_t>(0, -slots_.count_free_dense_slots());
+  const std::size_t excess_suspect_count =
+      std::max<std::ptrdiff_t>(0, -slots_.count_free_suspect_slots(now));
   for (std::size_t link_count = peers_.count_accepted_peers() + count_slot_dials();
        link_count < config_.max_peer_count; ++link_count) {
     PeerRole role = PeerRole::kRandom;
@@ -156,7 +186,7 @@ void Discovery::fill_slots(TimePoint now) {
     if (count_links_and_dials(PeerRole::kRandom) >= get_min_random_count()) {
       if (count_links_and_dials(PeerRole::kLowLatency) < config_.low_latency_slot_count) {
         role = PeerRole::kLowLatency;
-      } else if (link_count >= config_.min_peer_count + excess_dense_count) {
+      } else if (link_count >= config_.min_peer_count + excess_suspect_count) {
         return;
       } else if (link_count >= config_.min_peer_count) {
         urgency = Urgency::kOptional;
@@ -168,11 +198,16 @@ void Discovery::fill_slots(TimePoint now) {
 
 void Discovery::start_optional_dial(TimePoint now) {
   if (!next_rotation_time_) next_rotation_time_ = now + randomize_interval(kRotationInterval);
-  if (count_slot_dials() > 0 || peers_.count_accepted_peers() >= config_.max_peer_count) return;
+  if (count_slot_dials() > 0 || slots_.is_block_in_transit(now)) return;
+  const bool is_full = peers_.count_accepted_peers() >= config_.max_peer_count;
   if (*next_rotation_time_ <= now) {
     next_rotation_time_.reset();
-    start_dial(now, PeerRole::kRandom, Urgency::kOptional);
-  } else if (next_trial_time_ <= now && config_.low_latency_slot_count > 0 &&
+    if (!is_full) {
+      start_dial(now, PeerRole::kRandom, Urgency::kOptional);
+    } else if (peers_.count_accepted_peers() == config_.max_peer_count) {
+      close_worst_peer(now, PeerRole::kRandom, "replaced by a new random link");
+    }
+  } else if (!is_full && next_trial_time_ <= now && config_.low_latency_slot_count > 0 &&
              peers_.count_peers(PeerRole::kLowLatency) == config_.low_latency_slot_count) {
     next_trial_time_ = now + randomize_interval(trial_interval_);
     trial_interval_ = std::min(trial_interval_ * 5 / 4, kMaxTrialInterval);
@@ -192,6 +227,24 @@ void Discovery::start_sampling_dial(TimePoint now) {
   if (pending_sample_count_ == 0) return;
   --pending_sample_count_;
   start_dial(now, PeerRole::kExchangeOnly, Urgency::kOptional);
+}
+
+void Discovery::start_confirming_dial(TimePoint now) {
+  for (const auto& [link_id, peer] : peers_) {
+    const std::uint64_t group = peer.group;
+    const auto is_in_group = [&](const AddressRecord& record) {
+      return get_network_group(record) == group;
+    };
+    if (!peer.is_replaceable() || !book_.may_be_dense_group(group) || book_.is_dense_group(group) ||
+        std::ranges::any_of(dials_, is_in_group, &Dial::address)) {
+      continue;
+    }
+    const auto address = book_.choose_address(now, [&](const AddressRecord& record) {
+      return is_in_group(record) && !book_.is_confirmed(record.node_id) &&
+             dial_filter_(now, record.node_id);
+    });
+    if (address) return dials_.push_back({*address, PeerRole::kExchangeOnly});
+  }
 }
 
 void Discovery::advance_dials(TimePoint now) {
@@ -216,7 +269,7 @@ void Discovery::dial_lost_peers(TimePoint now) {
     return peer.expiry_time <= now || !dial_filter_(now, peer.address.node_id);
   });
   for (const LostPeer& peer : lost_peers_) {
-    if (slots_.has_inbound_slot(get_network_group(peer.address), count_slot_dials())) {
+    if (slots_.has_inbound_slot(now, get_network_group(peer.address), count_slot_dials())) {
       dial_address(peer.address);
     }
   }
@@ -233,24 +286,38 @@ void Discovery::request_addresses_from_random_peer(TimePoint now) {
   if (peer.is_accepted()) request_addresses(link_id);
 }
 
-/// The youngest goes first, and a required outbound link stays, since its replacement may be dense
-/// too.
-void Discovery::close_dense_link(TimePoint now) {
-  if (slots_.count_free_dense_slots() >= 0 ||
+/// An outbound link that the node cannot spare moves to an inbound slot, which frees its own.
+void Discovery::close_failed_links(TimePoint now) {
+  for (auto& [link_id, peer] : peers_) {
+    if (!peer.is_replaceable() || !peer.audit.has_failed(now)) continue;
+    if (peer.role == PeerRole::kInbound ? now - peer.audit.start_time >= kMaxAuditDuration
+                                        : peers_.count_accepted_peers() > config_.min_peer_count) {
+      close_peer(now, peer, "the peer supplies no block data");
+    } else {
+      peer.role = PeerRole::kInbound;
+    }
+  }
+}
+
+/// A required outbound link stays, since its replacement may be suspect too.
+void Discovery::close_suspect_link(TimePoint now) {
+  if (slots_.count_free_suspect_slots(now) >= 0 ||
       peers_.count_accepted_peers() <= config_.min_peer_count) {
     return;
   }
   const bool has_surplus = peers_.count_peers(PeerRole::kRandom) > get_min_random_count();
-  ManagedPeer* youngest = nullptr;
-  for (auto& [link_id, peer] : peers_) {
-    const bool is_optional =
-        peer.role == PeerRole::kInbound || (peer.role == PeerRole::kRandom && has_surplus);
-    if (is_optional && slots_.is_dense_peer(peer) &&
-        (!youngest || peer.connect_time > youngest->connect_time)) {
-      youngest = &peer;
-    }
-  }
-  if (youngest) close_peer(now, *youngest, "too many peers in subnets with many node IDs");
+  ManagedPeer* const suspect = slots_.find_worst_peer(now, [&](const ManagedPeer& peer) {
+    return (peer.role == PeerRole::kInbound || (peer.role == PeerRole::kRandom && has_surplus)) &&
+           slots_.is_suspect_peer(now, peer);
+  });
+  if (suspect) close_peer(now, *suspect, "too many suspect peers");
+}
+
+/// A configured peer has connected to a full node. Without room, no outbound link could be
+/// replaced.
+void Discovery::close_excess_inbound_link(TimePoint now) {
+  if (peers_.count_accepted_peers(now - kTrialDuration) > config_.max_peer_count)
+    close_worst_peer(now, PeerRole::kInbound, "too many peers");
 }
 
 void Discovery::close_surplus_link(TimePoint now) {
@@ -280,8 +347,13 @@ void Discovery::close_surplus_link(TimePoint now) {
   }
 }
 
+void Discovery::close_worst_peer(TimePoint now, PeerRole role, std::string_view reason) {
+  const auto has_role = [&](const ManagedPeer& peer) { return peer.role == role; };
+  if (ManagedPeer* peer = slots_.find_worst_peer(now, has_role)) close_peer(now, *peer, reason);
+}
+
 void Discovery::close_peer(TimePoint now, ManagedPeer& peer, std::string_view reason) {
-  peers_.request_disconnect(peer, reason);
+  slots_.evict_peer(now, peer, reason);
   book_.defer_dial(peer.address.node_id, now + kRedialDelayAfterClose);
 }
 

@@ -7,27 +7,35 @@ namespace blockrelay {
 
 /// - Dials until the node has min_peer_count links, half as many of which it chose itself, each in
 ///   a different network group. Rationale: inbound peers alone must not be able to isolate it.
+/// - After a refusal, dials nodes that will prefer its link (LinkRanker). Rationale: if a party has
+///   filled the correct nodes, random dials succeed only at the party. Other dials stay random,
+///   because ranks are public.
+/// - Replaces an outbound peer that fails its audit.
 /// - Closes surplus outbound links, so that the network keeps free slots for new nodes.
 /// - Tries further nodes, and keeps the nearest in the low-latency slots.
-/// - Redials the peers whose outbound links have timed out, and adds a random link from time to
-///   time. Both rejoin the sides of a healed partition. A restored link takes an inbound slot.
-///   Rationale: a peer that times out on purpose must not keep its slot while causing new dials.
+/// - Redials the peers whose outbound links have timed out, and adds or replaces a random link
+///   from time to time. Both rejoin the sides of a healed partition. A restored link takes an
+///   inbound slot. Rationale: a peer that times out on purpose must not keep its slot while causing
+///   new dials.
 /// - After each new inbound peer with a public address, collects the addresses of a few random
-/// nodes
-///   over short links. Rationale: a party can show each node a different one of its identities.
+///   nodes over short links, and confirms those that would make a peer's group dense. Rationale: a
+///   party can show each node a different one of its identities.
 class Discovery {
  public:
   using DialFilter = std::function<bool(TimePoint now, const NodeId&)>;
 
   /// Dials only the nodes that pass dial_filter. The references must outlive this object.
   Discovery(const PeerManagerConfig& config, DialFilter dial_filter, ManagedPeerTable& peers,
-            AddressBook& book, const SlotPolicy& slots, Transport& transport, Connector& connector);
+            AddressBook& book, SlotPolicy& slots, const LinkRanker& ranker, Transport& transport,
+            Connector& connector);
 
   /// Completes the dial of address, if there is one, and returns the role of its link.
   std::optional<PeerRole> finish_dial(const AddressRecord& address);
   /// Counts the dials whose links will occupy a slot.
   std::size_t count_slot_dials() const;
   void request_addresses(LinkId link_id);
+  /// Call when a peer refuses a link that has role.
+  void record_refusal(PeerRole role);
   /// Call before peer leaves the table.
   void handle_link_down(TimePoint now, const ManagedPeer& peer);
   /// Makes trials frequent again, because low-latency slots have been added.
@@ -55,17 +63,23 @@ class Discovery {
   std::size_t get_min_random_count() const;
   std::size_t count_links_and_dials(PeerRole role) const;
   enum class Urgency : std::uint8_t { kOptional, kRequired };
-  /// Only a required dial without an alternative exceeds the limit of dense groups.
+  /// Only a required dial without an alternative exceeds the limit of suspects.
   bool start_dial(TimePoint now, PeerRole role, Urgency urgency);
+  std::optional<AddressRecord> choose_ranked_address(TimePoint now,
+                                                     const AddressBook::Filter& filter);
   void fill_slots(TimePoint now);
   void start_optional_dial(TimePoint now);
   void start_sampling_dial(TimePoint now);
+  void start_confirming_dial(TimePoint now);
   void advance_dials(TimePoint now);
   void dial_lost_peers(TimePoint now);
   void dial_address(const AddressRecord& address);
   void request_addresses_from_random_peer(TimePoint now);
-  void close_dense_link(TimePoint now);
+  void close_failed_links(TimePoint now);
+  void close_suspect_link(TimePoint now);
   void close_surplus_link(TimePoint now);
+  void close_excess_inbound_link(TimePoint now);
+  void close_worst_peer(TimePoint now, PeerRole role, std::string_view reason);
   void close_peer(TimePoint now, ManagedPeer& peer, std::string_view reason);
   Duration randomize_interval(Duration mean_interval);
 
@@ -73,7 +87,8 @@ class Discovery {
   DialFilter dial_filter_;
   ManagedPeerTable& peers_;
   AddressBook& book_;
-  const SlotPolicy& slots_;
+  SlotPolicy& slots_;
+  const LinkRanker& ranker_;
   Transport& transport_;
   Connector& connector_;
   std::mt19937_64 random_;
@@ -86,7 +101,8 @@ class Discovery {
   Duration trial_interval_;
   std::optional<TimePoint> next_rotation_time_;
   std::size_t pending_sample_count_ = 0;
-  TimePoint last_close_check_time_ = kDistantPast;
+  /// This many further dials of each role go to nodes at which the link has a low rank.
+  std::map<PeerRole, std::size_t> ranked_dial_counts_;
 };
 
 }  // namespace blockrelay

@@ -37,10 +37,6 @@ constexpr ScopeRule kIpv6ScopeRules[] = {
     {0x20000000, 3, AddressScope::kPublic},     // 2000::/3
 };
 
-bool is_ipv4_address(const IpAddress& address) {
-  return std::equal(address.begin(), address.begin() + kIpv4Offset, kIpv4MappedPrefix.begin());
-}
-
 /// Returns an IPv4 address, or the first 32 bits of an IPv6 address.
 std::uint32_t get_leading_word(const IpAddress& address) {
   std::uint32_t word = 0;
@@ -58,6 +54,10 @@ std::optional<AddressScope> find_scope(std::span<const ScopeRule> rules, std::ui
 }
 
 }  // namespace
+
+bool is_ipv4_address(const IpAddress& address) {
+  return std::equal(address.begin(), address.begin() + kIpv4Offset, kIpv4MappedPrefix.begin());
+}
 
 IpAddress make_ipv4_address(std::uint32_t value) {
   IpAddress address = kIpv4MappedPrefix;

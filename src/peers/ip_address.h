@@ -12,6 +12,7 @@ using IpAddress = std::array<std::uint8_t, 16>;
 
 /// value is in host byte order: 0x7f000001 is 127.0.0.1.
 IpAddress make_ipv4_address(std::uint32_t value);
+bool is_ipv4_address(const IpAddress& address);
 /// Returns std::nullopt unless text is an IPv4 or IPv6 literal without brackets.
 std::optional<IpAddress> parse_ip_address(const std::string& text);
 std::string format_ip_address(const IpAddress& address);

@@ -20,7 +20,7 @@ constexpr Duration kRedialDelayAfterRefusal = 30s;
 constexpr Duration kFullSeedRedialDelay = 10min;
 /// Prevents a dial loop with a discovered peer that closes every link at once.
 constexpr Duration kRedialDelayAfterLinkDown = 1s;
-/// Trades the time to replace an unusable link against wake-ups.
+/// Trades the time to replace an unusable link, and to audit a peer, against wake-ups.
 constexpr Duration kLinkCheckInterval = 1s;
 /// A path's MTU seldom changes, and discovery has other addresses.
 constexpr Duration kUnusablePathRedialDelay = 10min;
@@ -76,25 +76,21 @@ class DefaultPeerManager final : public PeerManager {
       return node_id != config_.local_node_id && !configured_peers_.contains_peer(node_id) &&
              !bans_.is_banned(now, node_id);
     };
-    discovery_ = std::make_unique<Discovery>(config_, dial_filter, peers_, book_, slots_, transport,
-                                             connector);
+    discovery_ = std::make_unique<Discovery>(config_, dial_filter, peers_, book_, slots_, ranker_,
+                                             transport, connector);
   }
 
   Admission handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& info) override {
     const AddressRecord address{info.node_id, info.ip_address, info.port};
-    if (auto replaced_peer = take_replaced_peer(now, address)) {
-      peers_.add_peer(link_id, *replaced_peer);
-    } else {
-      peers_.add_peer(link_id, {.address = address,
-                                .role = choose_role(now, address, info.is_outbound),
-                                .is_outbound = info.is_outbound,
-                                .connect_time = now});
-    }
-    const PeerRole role = peers_.get_peer(link_id).role;
+    std::optional<ManagedPeer> peer = take_replaced_peer(now, address);
+    if (!peer) peer = admit_peer(now, address, info.is_outbound);
+    peers_.add_peer(link_id, *peer);
+    const PeerRole role = peer->role;
     configured_peers_.set_connected(info.node_id, true);
     update_redial_backoff();
     // The node may have been restarted without discovery.
     book_.set_audience(info.node_id, Audience::kNobody);
+    book_.confirm_group(address);
     if (info.is_outbound) book_.record_dial_success(address);
     if (discovery_) discovery_->remove_lost_peer(info.node_id);
     if (role == PeerRole::kExchangeOnly) {
@@ -147,7 +143,7 @@ class DefaultPeerManager final : public PeerManager {
     }
     configured_peers_.dial_due_peers(now, connector_);
     if (discovery_) discovery_->handle_timeout(now);
-    if (link_check_time_ <= now) close_unusable_links(now);
+    if (link_check_time_ <= now) check_links(now);
     if (exchange_deadline_ <= now) close_expired_exchanges(now);
   }
 
@@ -158,8 +154,22 @@ class DefaultPeerManager final : public PeerManager {
                      discovery_ ? discovery_->get_next_deadline() : kNoDeadline});
   }
 
-  void record_block_activity(TimePoint now, LinkId link_id) override {
-    slots_.record_block_activity(now, peers_.get_peer(link_id));
+  void record_block_start(TimePoint now) override { slots_.record_block_start(now); }
+
+  void record_verified_block(TimePoint now, const BlockPtr& block) override {
+    slots_.record_verified_block(now);
+    auditor_.add_block(block);
+    for (auto& [link_id, peer] : peers_) auditor_.start_audit(now, peer.audit);
+  }
+
+  void record_delivery(TimePoint now, LinkId link_id) override {
+    ManagedPeer& peer = peers_.get_peer(link_id);
+    peer.last_delivery_time = now;
+    peer.audit.mark_passed();
+  }
+
+  bool handle_audit_reply(LinkId link_id, ByteSpan message) override {
+    return PeerAuditor::handle_reply(peers_.get_peer(link_id).audit, message);
   }
 
   void record_local_block(TimePoint now) override {
@@ -240,6 +250,15 @@ class DefaultPeerManager final : public PeerManager {
       return std::nullopt;
     }
     peer->has_advertised = false;
+    peer->audit.requested_sample.reset();
+    return peer;
+  }
+
+  ManagedPeer admit_peer(TimePoint now, const AddressRecord& address, bool is_outbound) {
+    ManagedPeer peer{.address = address, .is_outbound = is_outbound, .connect_time = now};
+    peer.was_group_penalized = !is_outbound && slots_.is_penalized_group(now, peer.group);
+    peer.role = choose_role(now, address, is_outbound);
+    auditor_.start_audit(now, peer.audit);
     return peer;
   }
 
@@ -253,10 +272,11 @@ class DefaultPeerManager final : public PeerManager {
       return PeerRole::kExchangeOnly;
     }
     const std::uint64_t group = get_network_group(address);
-    if (!slots_.has_inbound_slot(group, discovery_ ? discovery_->count_slot_dials() : 0)) {
-      ManagedPeer* const evicted_peer = slots_.find_evictable_peer(now, group);
+    const std::size_t dial_count = discovery_ ? discovery_->count_slot_dials() : 0;
+    if (!slots_.has_inbound_slot(now, group, dial_count)) {
+      ManagedPeer* const evicted_peer = slots_.find_evictable_peer(now, address);
       if (evicted_peer == nullptr) return PeerRole::kExchangeOnly;
-      peers_.request_disconnect(*evicted_peer, "evicted for a new peer");
+      slots_.evict_peer(now, *evicted_peer, "evicted for a new peer");
     }
     return PeerRole::kInbound;
   }
@@ -275,7 +295,7 @@ class DefaultPeerManager final : public PeerManager {
     }
     PeerMessage message{PeerMessage::Type::kRefusal};
     if (!config_.is_private && !is_banned(now, peer.address.node_id)) {
-      message.records = book_.sample_addresses(peer.address, Audience::kRefusedNodes);
+      message.records = list_addresses(peer, Audience::kRefusedNodes);
     }
     send_peer_message(transport_, link_id, message);
   }
@@ -293,6 +313,14 @@ class DefaultPeerManager final : public PeerManager {
     }
   }
 
+  /// The last record tells the recipient its own address, which its link ranks depend on.
+  std::vector<AddressRecord> list_addresses(const ManagedPeer& recipient, Audience audience) {
+    std::vector<AddressRecord> records = book_.sample_addresses(recipient.address, audience);
+    if (get_address_scope(recipient.address.ip_address) == AddressScope::kPublic)
+      records.push_back(recipient.address);
+    return records;
+  }
+
   void send_addresses(TimePoint now, LinkId link_id) {
     ManagedPeer& peer = peers_.get_peer(link_id);
     if (now - peer.last_address_reply_time < kMinAddressReplyInterval ||
@@ -301,7 +329,7 @@ class DefaultPeerManager final : public PeerManager {
     }
     peer.last_address_reply_time = now;
     send_peer_message(transport_, link_id,
-                      {PeerMessage::Type::kAddresses, book_.sample_addresses(peer.address)});
+                      {PeerMessage::Type::kAddresses, list_addresses(peer, Audience::kPeers)});
   }
 
   /// A refused link costs its sender nothing, so its address is not gossiped. Only other refused
@@ -317,14 +345,15 @@ class DefaultPeerManager final : public PeerManager {
     const Origin origin =
         peer.is_outbound && record == peer.address ? Origin::kOutboundLink : Origin::kInboundLink;
     book_.add_address(record, peer.is_accepted() ? origin : Origin::kReported, peer.group);
+    book_.confirm_group(peer.address);
     if (!peer.is_accepted()) book_.set_audience(record.node_id, Audience::kRefusedNodes);
   }
 
   void handle_address_list(TimePoint now, ManagedPeer& peer, const PeerMessage& message) {
     if (std::exchange(peer.is_address_request_pending, false)) {
-      add_reported_addresses(peer.address, message.records);
+      const bool has_other_nodes = add_reported_addresses(peer, message.records);
       // Until now, every address came from nodes that dialled this one, and they may be one party.
-      if (peer.role == PeerRole::kConfigured && !message.records.empty() &&
+      if (peer.role == PeerRole::kConfigured && has_other_nodes &&
           !std::exchange(has_trusted_addresses_, true) &&
           peers_.count_accepted_peers() > config_.min_peer_count) {
         discovery_->replace_outbound_links(now);
@@ -336,6 +365,7 @@ class DefaultPeerManager final : public PeerManager {
       }
     }
     if (message.type == PeerMessage::Type::kRefusal && peer.is_accepted()) {
+      if (discovery_) discovery_->record_refusal(peer.role);
       Duration delay = kRedialDelayAfterRefusal;
       if (discovery_ && book_.is_empty()) delay = kRedialDelayAfterLinkDown;
       if (discovery_ && peers_.count_accepted_peers() > config_.min_peer_count) {
@@ -347,22 +377,30 @@ class DefaultPeerManager final : public PeerManager {
     }
   }
 
-  void close_unusable_links(TimePoint now) {
+  void check_links(TimePoint now) {
     link_check_time_ = peers_.empty() ? kNoDeadline : now + kLinkCheckInterval;
     for (auto& [link_id, peer] : peers_) {
-      if (!peer.is_accepted() || !transport_.get_link_statistics(link_id).is_unusable) continue;
-      peers_.request_disconnect(peer,
-                                "the path drops full-size packets; it needs an MTU of 1,280 B");
+      if (peer.is_accepted() && transport_.get_link_statistics(link_id).is_unusable) {
+        peers_.request_disconnect(peer,
+                                  "the path drops full-size packets; it needs an MTU of 1,280 B");
+      }
+      if (peer.is_replaceable()) auditor_.advance_audit(now, link_id, peer.audit);
     }
   }
 
-  void add_reported_addresses(const AddressRecord& source, std::span<const AddressRecord> records) {
+  /// Returns true if any record is a permitted address of another node.
+  bool add_reported_addresses(const ManagedPeer& source, std::span<const AddressRecord> records) {
+    bool has_other_nodes = false;
     for (const AddressRecord& record : records) {
-      if (record.node_id != config_.local_node_id &&
-          is_address_permitted(record, source.ip_address)) {
-        book_.add_address(record, Origin::kReported, get_network_group(source));
+      if (record.node_id == config_.local_node_id) {
+        if (source.is_outbound || source.role == PeerRole::kConfigured)
+          ranker_.add_observation(source.address, record.ip_address);
+      } else if (is_address_permitted(record, source.address.ip_address)) {
+        book_.add_address(record, Origin::kReported, source.group);
+        has_other_nodes = true;
       }
     }
+    return has_other_nodes;
   }
 
   PeerManagerConfig config_;
@@ -384,7 +422,9 @@ class DefaultPeerManager final : public PeerManager {
   /// Short at first, when the book grows fastest.
   Duration save_interval_ = 1s;
   AddressBook book_;
-  SlotPolicy slots_{config_, peers_, book_};
+  LinkRanker ranker_{config_.local_node_id};
+  SlotPolicy slots_{config_, peers_, book_, ranker_};
+  PeerAuditor auditor_{transport_, config_.random_seed + 1};
   PeerMessage advertisement_ = make_advertisement(config_);
 };
 

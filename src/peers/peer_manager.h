@@ -1,6 +1,7 @@
 // Decides which peers a node dials, accepts and disconnects.
 #pragma once
 
+#include "block/block.h"
 #include "peers/connector.h"
 
 namespace blockrelay {
@@ -64,9 +65,16 @@ class PeerManager {
   [[nodiscard]] virtual std::optional<DisconnectRequest> poll_disconnect() = 0;
   virtual TimePoint get_next_deadline() const = 0;
 
-  /// Call when the peer announces a new block with a valid header. A peer that does not, while
-  /// others do, loses its slot unless it is configured.
-  virtual void record_block_activity(TimePoint now, LinkId link_id) = 0;
+  /// Call when this node starts to assemble a block, so that links stay open during its transfer.
+  virtual void record_block_start(TimePoint now) = 0;
+  /// Call for each received or local block. Every peer must then supply data of a recent block, or
+  /// lose its slot unless it is configured.
+  virtual void record_verified_block(TimePoint now, const BlockPtr& block) = 0;
+  /// Call when the peer has supplied authenticated data that this node lacked.
+  virtual void record_delivery(TimePoint now, LinkId link_id) = 0;
+  /// Takes a whole message of MessageGroup::kFetch. Returns false unless it answers a request of
+  /// this object. Throws InputError if it is malformed.
+  [[nodiscard]] virtual bool handle_audit_reply(LinkId link_id, ByteSpan message) = 0;
   /// Call when this node streams a block of its own.
   virtual void record_local_block(TimePoint now) = 0;
   /// Disconnects the node, and neither dials nor accepts it for duration, even if it is configured.

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "peers/address_record.h"
+#include "peers/peer_auditor.h"
 #include "peers/peer_manager.h"
 
 namespace blockrelay {
@@ -24,9 +25,11 @@ struct ManagedPeer {
   PeerRole role = PeerRole::kInbound;
   bool is_outbound = false;
   TimePoint connect_time;
-  TimePoint last_activity_time = connect_time;
-  /// The periods of block activity on other links since last_activity_time.
-  unsigned missed_period_count = 0;
+  /// When the peer last supplied data that this node lacked.
+  TimePoint last_delivery_time = kDistantPast;
+  PeerAudit audit;
+  /// The state at the admission of an inbound peer, which later peers of its group cannot change.
+  bool was_group_penalized = false;
   TimePoint last_address_reply_time = kDistantPast;
   bool is_address_request_pending = false;
   bool has_occupied_slot = role != PeerRole::kExchangeOnly;
@@ -35,6 +38,7 @@ struct ManagedPeer {
   std::uint64_t group = get_network_group(address);
 
   bool is_accepted() const { return role < PeerRole::kExchangeOnly; }
+  bool is_replaceable() const { return is_accepted() && role != PeerRole::kConfigured; }
 };
 
 class ManagedPeerTable {

@@ -9,24 +9,16 @@ namespace {
 constexpr std::size_t kMinRandomPeerCount = 2;
 /// Trades one subnet's share of a node against the peer count of a network with few subnets.
 constexpr std::size_t kMaxPeersPerGroup = 3;
-/// A period of block activity ends at this pause, or after kMaxActivityPeriod. Links are closed
-/// between periods, since a close during a transfer would delay the block.
-constexpr Duration kActivityPause = 2s;
-constexpr Duration kMaxActivityPeriod = 30s;
-
-/// A peer exceeds a limit once it exceeds both values. Lower values free a useless peer's slot
-/// sooner, and disconnect more correct peers that are slow or catching up.
-struct InactivityLimit {
-  unsigned missed_period_count;
-  Duration duration;
-
-  bool is_exceeded(TimePoint now, const ManagedPeer& peer) const {
-    return peer.missed_period_count > missed_period_count &&
-           now - peer.last_activity_time > duration;
-  }
-};
-constexpr InactivityLimit kEvictionLimit{1, 30s};
-constexpr InactivityLimit kDisconnectLimit{3, 5min};
+/// A new peer is suspect if its first audit takes longer. This allows one request for each sample.
+constexpr Duration kFirstAuditTimeout = 5s;
+/// Trades the rate at which a party's subnets get a new chance against the time for which the
+/// correct nodes of a penalized subnet are suspect.
+constexpr Duration kPenaltyDuration = 1h;
+constexpr std::size_t kMaxPenaltyCount = 1'024;
+/// Peers may still depend on a node for this long after it has verified a block.
+constexpr Duration kForwardingDuration = 2s;
+/// Neither a withheld block nor a sequence of blocks postpones evictions for longer.
+constexpr Duration kMaxTransitDuration = 10s;
 
 }  // namespace
 
@@ -34,73 +26,102 @@ std::size_t get_outbound_slot_count(const PeerManagerConfig& config) {
   return std::max(config.min_peer_count / 2, config.low_latency_slot_count + kMinRandomPeerCount);
 }
 
-bool SlotPolicy::has_inbound_slot(std::uint64_t group, std::size_t dial_count) const {
-  const std::size_t inbound_count = peers_.count_peers(PeerRole::kInbound);
-  if (config_.max_inbound_peer_count && inbound_count >= *config_.max_inbound_peer_count) {
-    return false;
+bool SlotPolicy::has_inbound_slot(TimePoint now, std::uint64_t group,
+                                  std::size_t dial_count) const {
+  return admits_group(now, group) &&
+         peers_.count_peers(PeerRole::kInbound) < get_inbound_slot_count() &&
+         (!config_.is_discovery_enabled ||
+          (peers_.count_accepted_peers() + dial_count < config_.max_peer_count &&
+           admits_unproven_peer(now)));
+}
+
+ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, const AddressRecord& newcomer) const {
+  const std::uint64_t group = get_network_group(newcomer);
+  if (!admits_group(now, group)) return nullptr;
+  const double rank_limit = get_rank_limit(newcomer);
+  const auto is_preferred = [&](const AddressRecord& address) {
+    return ranker_.get_inbound_rank(address) < rank_limit;
+  };
+  const std::size_t group_count = count_group_peers(group);
+  const bool is_newcomer_preferred = group_count == 0 && is_preferred(newcomer);
+  return find_worst_peer(now, [&](const ManagedPeer& peer) {
+    if (peer.role != PeerRole::kInbound) return false;
+    if (peer.audit.has_failed(now)) return true;
+    if (peer.audit.has_ever_passed && is_block_in_transit(now)) return false;
+    const bool is_suspect = is_suspect_peer(now, peer);
+    if (is_suspect != is_suspect_group(now, group)) return is_suspect;
+    return count_group_peers(peer.group) > group_count + 1 ||
+           (is_newcomer_preferred && !is_preferred(peer.address));
+  });
+}
+
+ManagedPeer* SlotPolicy::find_worst_peer(TimePoint now, const PeerFilter& filter) const {
+  const auto get_merit = [&](const ManagedPeer& peer) {
+    return std::tuple(!peer.audit.has_failed(now), !is_suspect_peer(now, peer),
+                      kMaxLinkCount - count_group_peers(peer.group), peer.last_delivery_time,
+                      now - peer.connect_time);
+  };
+  ManagedPeer* worst_peer = nullptr;
+  for (auto& [link_id, peer] : peers_) {
+    if (peer.is_replaceable() && filter(peer) &&
+        (!worst_peer || get_merit(peer) < get_merit(*worst_peer))) {
+      worst_peer = &peer;
+    }
   }
+  return worst_peer;
+}
+
+void SlotPolicy::evict_peer(TimePoint now, ManagedPeer& peer, std::string_view reason) {
+  if (is_suspect_peer(now, peer) && !is_penalized_group(now, peer.group)) {
+    if (penalties_.size() == kMaxPenaltyCount) penalties_.erase(penalties_.begin());
+    penalties_.push_back({peer.group, now + kPenaltyDuration});
+  }
+  peers_.request_disconnect(peer, reason);
+}
+
+bool SlotPolicy::is_penalized_group(TimePoint now, std::uint64_t group) const {
+  const auto first_active = std::ranges::upper_bound(penalties_, now, {}, &Penalty::expiry_time);
+  return std::ranges::count(first_active, penalties_.end(), group, &Penalty::group) > 0;
+}
+
+bool SlotPolicy::is_suspect_group(TimePoint now, std::uint64_t group) const {
+  return book_.is_dense_group(group) || is_penalized_group(now, group);
+}
+
+bool SlotPolicy::is_suspect_peer(TimePoint now, const ManagedPeer& peer) const {
+  const PeerAudit& audit = peer.audit;
+  return peer.is_replaceable() &&
+         (peer.was_group_penalized || book_.is_dense_group(peer.group) || audit.has_failed(now) ||
+          (!audit.has_ever_passed && audit.start_time <= now - kFirstAuditTimeout));
+}
+
+std::ptrdiff_t SlotPolicy::count_free_suspect_slots(TimePoint now) const {
+  return static_cast<std::ptrdiff_t>(config_.min_peer_count / 4) -
+         std::ranges::count_if(
+             peers_, [&](const auto& entry) { return is_suspect_peer(now, entry.second); });
+}
+
+void SlotPolicy::record_block_start(TimePoint now) { set_transit_end(now, kMaxTransitDuration); }
+
+void SlotPolicy::record_verified_block(TimePoint now) { set_transit_end(now, kForwardingDuration); }
+
+void SlotPolicy::set_transit_end(TimePoint now, Duration delay) {
+  if (transit_end_time_ <= now) transit_start_time_ = now;
+  transit_end_time_ = now + delay;
+}
+
+bool SlotPolicy::is_block_in_transit(TimePoint now) const {
+  return now < std::min(transit_end_time_, transit_start_time_ + kMaxTransitDuration);
+}
+
+std::size_t SlotPolicy::get_inbound_slot_count() const {
+  const std::size_t configured_count = peers_.count_peers(PeerRole::kConfigured);
   if (!config_.is_discovery_enabled) {
-    return config_.max_inbound_peer_count || peers_.count_accepted_peers() < kMaxInboundPeerLimit;
+    return config_.max_inbound_peer_count.value_or(kMaxInboundPeerLimit - configured_count);
   }
-  return admits_group(group) &&
-         peers_.count_accepted_peers() + dial_count < config_.max_peer_count &&
-         inbound_count + get_outbound_slot_count(config_) < config_.max_peer_count;
-}
-
-ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, std::uint64_t group) const {
-  if (!admits_group(group)) return nullptr;
-  const bool is_dense = book_.is_dense_group(group);
-  const std::size_t new_group_count = count_group_peers(group) + 1;
-  ManagedPeer* evicted_peer = nullptr;
-  std::tuple<bool, std::size_t, TimePoint> max_priority;
-  for (auto& [link_id, peer] : peers_) {
-    if (peer.role != PeerRole::kInbound) continue;
-    const bool is_inactive = kEvictionLimit.is_exceeded(now, peer);
-    const std::size_t group_count = count_group_peers(peer.group);
-    const bool exceeds_share =
-        is_dense_peer(peer) == is_dense ? group_count > new_group_count : !is_dense;
-    const std::tuple priority(is_inactive, group_count, peer.connect_time);
-    if ((is_inactive || exceeds_share) && (!evicted_peer || priority > max_priority)) {
-      evicted_peer = &peer;
-      max_priority = priority;
-    }
-  }
-  return evicted_peer;
-}
-
-std::ptrdiff_t SlotPolicy::count_free_dense_slots() const {
-  return (static_cast<std::ptrdiff_t>(config_.min_peer_count) - 1) / 2 -
-         std::count_if(peers_.begin(), peers_.end(),
-                       [&](const auto& entry) { return is_dense_peer(entry.second); });
-}
-
-bool SlotPolicy::is_dense_peer(const ManagedPeer& peer) const {
-  return peer.is_accepted() && peer.role != PeerRole::kConfigured &&
-         book_.is_dense_group(peer.group);
-}
-
-void SlotPolicy::record_block_activity(TimePoint now, ManagedPeer& active_peer) {
-  if (may_close_links(now, activity_start_time_)) {
-    activity_start_time_ = now;
-    for (auto& [link_id, peer] : peers_) ++peer.missed_period_count;
-  }
-  active_peer.missed_period_count = 0;
-  active_peer.last_activity_time = last_activity_time_ = now;
-}
-
-ManagedPeer* SlotPolicy::find_inactive_peer(TimePoint now) const {
-  for (auto& [link_id, peer] : peers_) {
-    if (peer.is_accepted() && peer.role != PeerRole::kConfigured &&
-        kDisconnectLimit.is_exceeded(now, peer)) {
-      return &peer;
-    }
-  }
-  return nullptr;
-}
-
-bool SlotPolicy::may_close_links(TimePoint now, TimePoint previous_close_time) const {
-  return now - last_activity_time_ >= kActivityPause ||
-         now - previous_close_time >= kMaxActivityPeriod;
+  const std::size_t outbound_count =
+      std::min(config_.max_peer_count, get_outbound_slot_count(config_));
+  return config_.max_inbound_peer_count.value_or(config_.max_peer_count - outbound_count);
 }
 
 std::size_t SlotPolicy::count_group_peers(std::uint64_t group) const {
@@ -110,11 +131,32 @@ std::size_t SlotPolicy::count_group_peers(std::uint64_t group) const {
 }
 
 /// Without discovery, the operators choose the topology, which may lie in one subnet.
-bool SlotPolicy::admits_group(std::uint64_t group) const {
+bool SlotPolicy::admits_group(TimePoint now, std::uint64_t group) const {
   if (!config_.is_discovery_enabled) return true;
   return count_group_peers(group) < kMaxPeersPerGroup &&
-         (!book_.is_dense_group(group) || count_free_dense_slots() > 0 ||
+         (!is_suspect_group(now, group) || count_free_suspect_slots(now) > 0 ||
           peers_.count_accepted_peers() < config_.min_peer_count);
+}
+
+bool SlotPolicy::admits_unproven_peer(TimePoint now) const {
+  const std::size_t unproven_count = std::ranges::count_if(peers_, [&](const auto& entry) {
+    const ManagedPeer& peer = entry.second;
+    return is_suspect_peer(now, peer) ||
+           (peer.is_replaceable() && peer.audit.is_running() && !peer.audit.has_ever_passed);
+  });
+  const std::size_t peer_count = peers_.count_accepted_peers();
+  return peer_count < config_.min_peer_count || unproven_count + 1 < peer_count - unproven_count;
+}
+
+double SlotPolicy::get_rank_limit(const AddressRecord& newcomer) const {
+  if (!config_.is_discovery_enabled) return 0;
+  std::vector ranks{ranker_.get_inbound_rank(newcomer)};
+  for (const auto& [link_id, peer] : peers_) {
+    if (peer.role == PeerRole::kInbound) ranks.push_back(ranker_.get_inbound_rank(peer.address));
+  }
+  std::ranges::sort(ranks);
+  ranks.resize(get_inbound_slot_count() / 2 + 1, 1);
+  return std::min(kPreferredRankLimit, ranks.back());
 }
 
 }  // namespace blockrelay

@@ -2,47 +2,78 @@
 #pragma once
 
 #include "peers/address_book.h"
+#include "peers/link_ranker.h"
 #include "peers/peer_table.h"
 
 namespace blockrelay {
 
-/// - A newcomer takes a free inbound slot, or else evicts an inbound peer that announces no blocks
-///   or whose network group has more than its share. Configured and outbound links are never
-///   evicted. Rationale: anybody can be a newcomer, as often as they like.
-/// - Peers in dense groups (AddressBook::is_dense_group) jointly get less than half of
-///   min_peer_count links. Further ones are kept only while the node has no alternative.
+/// An unconfigured peer is suspect if it fails its audit (PeerAuditor), if its network group is
+/// dense (AddressBook::is_dense_group), or if it connected while its group was penalized for an
+/// evicted suspect. Suspects jointly get a quarter of min_peer_count links, and further ones only
+/// while the node has no alternative.
+///
+/// A newcomer takes a free inbound slot while most peers have passed an audit. Otherwise it evicts an inbound peer that
+/// - has failed its audit, or
+/// - is suspect while the newcomer is not, or
+/// - is in a group with more than its share, or
+/// - contributes least, if the newcomer's link is preferred (LinkRanker). The preferred links are
+///   those with the lowest ranks, in at most half of the inbound slots.
+///
+/// Configured and outbound links are never evicted for a newcomer, nor is a contributing peer while
+/// a block is in transit. Rationale: anybody can be a newcomer, as often as they like.
 /// journal/discovery.md has the measurements.
 class SlotPolicy {
  public:
+  using PeerFilter = std::function<bool(const ManagedPeer&)>;
+
   /// The arguments must outlive this object.
-  SlotPolicy(const PeerManagerConfig& config, ManagedPeerTable& peers, const AddressBook& book)
-      : config_(config), peers_(peers), book_(book) {}
+  SlotPolicy(const PeerManagerConfig& config, ManagedPeerTable& peers, const AddressBook& book,
+             const LinkRanker& ranker)
+      : config_(config), peers_(peers), book_(book), ranker_(ranker) {}
 
   /// dial_count is the number of slots that running dials reserve.
-  bool has_inbound_slot(std::uint64_t group, std::size_t dial_count) const;
-  /// Returns the peer that a newcomer from group may replace, or null.
-  ManagedPeer* find_evictable_peer(TimePoint now, std::uint64_t group) const;
+  bool has_inbound_slot(TimePoint now, std::uint64_t group, std::size_t dial_count) const;
+  /// Returns the peer that newcomer may replace, or null.
+  ManagedPeer* find_evictable_peer(TimePoint now, const AddressRecord& newcomer) const;
+  /// Returns the unconfigured peer that passes filter and contributes least, or null.
+  ManagedPeer* find_worst_peer(TimePoint now, const PeerFilter& filter) const;
+  /// Disconnects peer, and penalizes its group if it is suspect.
+  void evict_peer(TimePoint now, ManagedPeer& peer, std::string_view reason);
 
-  /// Returns how many more links may go to dense groups; negative if the limit is exceeded.
-  std::ptrdiff_t count_free_dense_slots() const;
-  bool is_dense_peer(const ManagedPeer& peer) const;
+  bool is_penalized_group(TimePoint now, std::uint64_t group) const;
+  bool is_suspect_group(TimePoint now, std::uint64_t group) const;
+  bool is_suspect_peer(TimePoint now, const ManagedPeer& peer) const;
+  /// Returns how many more links may go to suspects; negative if the limit is exceeded.
+  std::ptrdiff_t count_free_suspect_slots(TimePoint now) const;
 
-  void record_block_activity(TimePoint now, ManagedPeer& active_peer);
-  /// Returns a peer that has announced no block for minutes while others have, or null.
-  ManagedPeer* find_inactive_peer(TimePoint now) const;
-  /// Returns true between blocks, or if no such pause has occurred since previous_close_time.
-  bool may_close_links(TimePoint now, TimePoint previous_close_time) const;
+  void record_block_start(TimePoint now);
+  void record_verified_block(TimePoint now);
+  bool is_block_in_transit(TimePoint now) const;
 
  private:
+  struct Penalty {
+    std::uint64_t group = 0;
+    TimePoint expiry_time;
+  };
+
+  std::size_t get_inbound_slot_count() const;
   std::size_t count_group_peers(std::uint64_t group) const;
-  bool admits_group(std::uint64_t group) const;
+  bool admits_group(TimePoint now, std::uint64_t group) const;
+  /// Returns false if a newcomer would end the majority of the peers that are neither suspect nor
+  /// in their first audit.
+  bool admits_unproven_peer(TimePoint now) const;
+  /// Returns the rank below which an inbound link is preferred, once newcomer is a peer.
+  double get_rank_limit(const AddressRecord& newcomer) const;
+  void set_transit_end(TimePoint now, Duration delay);
 
   const PeerManagerConfig& config_;
   ManagedPeerTable& peers_;
   const AddressBook& book_;
-  /// The latest period of block activity.
-  TimePoint activity_start_time_ = kDistantPast;
-  TimePoint last_activity_time_ = kDistantPast;
+  const LinkRanker& ranker_;
+  /// The oldest is first.
+  std::vector<Penalty> penalties_;
+  TimePoint transit_start_time_ = kDistantPast;
+  TimePoint transit_end_time_ = kDistantPast;
 };
 
 /// Returns the number of links that discovery always chooses itself.

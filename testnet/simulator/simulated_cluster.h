@@ -25,6 +25,7 @@ class SimulatedCluster final : public Cluster {
   void set_ip_addresses(std::function<IpAddress(NodeIndex)> get_ip_address) {
     network_.get_ip_address = std::move(get_ip_address);
   }
+  bool is_running(NodeIndex node) const { return nodes_[node] != nullptr; }
   /// Runs the event loop for duration.
   void advance_time(Duration duration);
   /// Runs handler on the network thread of a running node, unless the node is killed first.

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/peers_support/discovery_mesh.h"
+#include "tests/peers_support/sybil_simulation.h"
 #include "tests/support/random.h"
 
 namespace blockrelay {
@@ -114,6 +115,40 @@ TEST(Discovery, KeepsCorrectMajoritiesAgainstManyIdentities) {
 
 TEST(Discovery, KeepsCorrectMajoritiesIfEachNodeSeesOneIdentityPerSubnet) {
   expect_correct_majorities({.node_count = 300, .uses_one_sybil_per_subnet = true});
+}
+
+/// Two identities per subnet are not dense, so only their behaviour distinguishes them.
+TEST(Discovery, KeepsCorrectMajoritiesAgainstSparseIdentitiesThatSupplyNothing) {
+  expect_correct_majorities({.node_count = 110, .sybil_service = SybilService::kNothing});
+}
+
+TEST(Discovery, RestartedNodesFindCorrectPeersAlthoughARelayingPartyFillsEverySlot) {
+  DiscoveryMesh mesh({.node_count = 110,
+                      .first_ip_address = 0x20000001,
+                      .ip_address_step = 1 << 16,
+                      .sybil_subnet_count = 16,
+                      .sybil_service = SybilService::kEverything});
+  mesh.advance_time(90s);
+  for (std::uint32_t minute = 1; minute <= 6; ++minute) {
+    mesh.restart_nodes(minute);
+    // Of the 24 restarted nodes, one may choose only the party's nodes by chance.
+    EXPECT_LE(std::ranges::count(mesh.compute_path_delays(0), Duration::max()), 1)
+        << "minute=" << minute;
+  }
+  EXPECT_EQ(mesh.get_peer_counts()[110 / 10], 12);
+}
+
+TEST(Discovery, WholeNodesReplaceAPartyThatStartsToWithhold) {
+  const testnet::SybilSimulationResult result =
+      testnet::run_sybil_simulation({.node_count = 40,
+                                     .sybil_subnet_count = 12,
+                                     .behavior = testnet::SybilBehavior::kLaterWithholding,
+                                     .block_count = 4,
+                                     .scale = 128});
+  EXPECT_EQ(result.majority_shares.at(2), 1);
+  EXPECT_EQ(result.missing_block_count, 0);
+  EXPECT_EQ(result.correct_peer_ban_count, 0);
+  EXPECT_EQ(result.violation_count, 0);
 }
 
 }  // namespace

@@ -1,86 +1,7 @@
-#include <gtest/gtest.h>
-
-#include <set>
-
-#include "tests/peers_support/fake_peer_driver.h"
+#include "tests/peers/peer_manager_fixture.h"
 
 namespace blockrelay {
 namespace {
-
-/// Node i uses link ID i. The local node is node 0.
-class PeerManagerTest : public testing::Test {
- protected:
-  static PeerAddress make_address(LinkId index) {
-    return {make_test_node_id(index), "localhost", 7'000};
-  }
-
-  static AddressRecord make_record(LinkId index, const std::string& host) {
-    return {make_test_node_id(index), parse_ip_address(host).value(), 7'000};
-  }
-
-  void start_manager(PeerManagerConfig config) {
-    config.local_node_id = make_test_node_id(0);
-    manager_ = create_peer_manager(config, driver_, driver_);
-  }
-
-  /// Returns true if the link is accepted.
-  bool connect_peer(LinkId index, const std::string& host = "127.0.0.1", bool is_outbound = false) {
-    const AddressRecord record = make_record(index, host);
-    driver_.statistics[index] = {};
-    return manager_->handle_link_up(
-               now_, index, {record.node_id, record.ip_address, record.port, is_outbound}) ==
-           PeerManager::Admission::kAccepted;
-  }
-
-  void receive_message(LinkId index, const PeerMessage& message) {
-    manager_->handle_message(now_, index, serialize_peer_message(message));
-  }
-
-  void advertise_peers(LinkId first_index, LinkId last_index) {
-    for (LinkId index = first_index; index <= last_index; ++index) {
-      receive_message(index, {PeerMessage::Type::kAdvertisement});
-    }
-    driver_.messages.clear();
-  }
-
-  std::vector<AddressRecord> request_addresses(LinkId index) {
-    now_ += 1s;
-    driver_.messages.clear();
-    receive_message(index, {PeerMessage::Type::kGetAddresses});
-    return driver_.messages.at(0).second.records;
-  }
-
-  /// Returns the number of dials.
-  std::size_t advance_time(Duration duration) {
-    driver_.dials.clear();
-    const TimePoint end_time = now_ + duration;
-    while (manager_->get_next_deadline() < end_time) {
-      now_ = std::max(now_, manager_->get_next_deadline());
-      manager_->handle_timeout(now_);
-    }
-    now_ = end_time;
-    return driver_.dials.size();
-  }
-
-  std::set<std::string> get_dialled_hosts() const {
-    std::set<std::string> hosts;
-    for (const PeerAddress& address : driver_.dials) hosts.insert(address.host);
-    return hosts;
-  }
-
-  std::vector<LinkId> close_requested_links() {
-    std::vector<LinkId> link_ids;
-    while (const auto request = manager_->poll_disconnect()) {
-      link_ids.push_back(request->link_id);
-      manager_->handle_link_down(now_, request->link_id);
-    }
-    return link_ids;
-  }
-
-  TimePoint now_{1h};
-  FakePeerDriver driver_;
-  std::unique_ptr<PeerManager> manager_;
-};
 
 TEST_F(PeerManagerTest, NeverBacksOffWithoutDiscovery) {
   start_manager({.configured_peers = {make_address(1)}, .is_discovery_enabled = false});
@@ -224,7 +145,32 @@ TEST_F(PeerManagerTest, WithholdsPrivateAddressesFromPublicPeersAndLimitsReplies
   advertise_peers(1, 3);
   for (int index = 0; index < 100; ++index) receive_message(1, {PeerMessage::Type::kGetAddresses});
   ASSERT_EQ(driver_.messages.size(), 1);
-  EXPECT_EQ(driver_.messages[0].second.records, std::vector{make_record(3, "203.0.113.1")});
+  EXPECT_EQ(driver_.messages[0].second.records,
+            (std::vector{make_record(3, "203.0.113.1"), make_record(1, "192.0.2.1")}));
+}
+
+TEST_F(PeerManagerTest, DialsAtMost16FalseAddressesOfOneSubnetAndEachTwice) {
+  start_manager({.configured_peers = {make_address(1)}});
+  ASSERT_TRUE(connect_peer(1, "192.0.2.1"));
+  PeerMessage message{PeerMessage::Type::kAddresses};
+  for (LinkId index = 10; index < 42; ++index) {
+    message.records.push_back(make_record(index, "3fff:" + std::to_string(index) + "::1"));
+  }
+  receive_message(1, message);
+  ASSERT_TRUE(connect_peer(2, "192.0.2.2"));
+  receive_message(2, {PeerMessage::Type::kAdvertisement, {make_record(2, "203.0.113.1")}});
+  manager_->handle_link_down(now_, 2);
+  constexpr std::size_t kCallCountPerDial = 3;
+  EXPECT_EQ(advance_time(1h), 16 * 2 * kCallCountPerDial);
+  EXPECT_TRUE(get_dialled_hosts().contains("203.0.113.1"));
+}
+
+TEST_F(PeerManagerTest, ARefusalClosesOnlyItsSendersLink) {
+  start_manager({});
+  ASSERT_TRUE(connect_peer(1) && connect_peer(2));
+  receive_message(1, {PeerMessage::Type::kRefusal, {make_record(2, "127.0.0.1")}});
+  EXPECT_EQ(advance_time(60s), 0);
+  EXPECT_EQ(close_requested_links(), std::vector<LinkId>{1});
 }
 
 TEST_F(PeerManagerTest, IgnoresUnrequestedAddresses) {
@@ -261,8 +207,9 @@ TEST_F(PeerManagerTest, ClosesOnlyADiscoveredPeerThatRelaysNoBlocks) {
   ASSERT_TRUE(connect_peer(1) && connect_peer(2) && connect_peer(3));
   advance_time(1h);
   EXPECT_TRUE(close_requested_links().empty());
+  withholding_links_ = {1, 3};
   for (int block_index = 0; block_index < 10; ++block_index) {
-    manager_->record_block_activity(now_, 2);
+    verify_block();
     advance_time(60s);
   }
   EXPECT_EQ(close_requested_links(), std::vector<LinkId>{3});
@@ -272,7 +219,8 @@ TEST_F(PeerManagerTest, KeepsASlowPeerAfterAPauseInBlockProduction) {
   start_manager({});
   ASSERT_TRUE(connect_peer(1) && connect_peer(2));
   advance_time(1h);
-  manager_->record_block_activity(now_, 1);
+  withholding_links_ = {2};
+  verify_block();
   advance_time(30s);
   EXPECT_TRUE(close_requested_links().empty());
 }
@@ -336,7 +284,7 @@ TEST_F(PeerManagerTest, AcceptsOneAdvertisementOfAPeersOwnIdAndScope) {
   start_manager({});
   ASSERT_TRUE(connect_peer(1, "192.0.2.1") && connect_peer(2, "192.0.2.2") &&
               connect_peer(3, "192.0.2.3") && connect_peer(4));
-  receive_message(1, {PeerMessage::Type::kAdvertisement, {make_record(1, "203.0.113.1")}});
+  receive_message(1, {PeerMessage::Type::kAdvertisement, {make_record(1, "203.0.113.1"), make_record(5, "203.0.113.5")}});
   receive_message(1, {PeerMessage::Type::kAdvertisement, {make_record(1, "203.0.113.2")}});
   receive_message(2, {PeerMessage::Type::kAdvertisement, {make_record(1, "203.0.113.3")}});
   receive_message(3, {PeerMessage::Type::kAdvertisement, {make_record(3, "10.0.0.1")}});
@@ -350,21 +298,25 @@ TEST_F(PeerManagerTest, AppliesTheInboundLimit) {
                      .is_discovery_enabled = is_discovery_enabled,
                      .max_inbound_peer_count = limit});
       std::size_t accepted_count = 0;
-      for (LinkId index = 1; index <= 50; ++index) accepted_count += connect_peer(index);
+      for (LinkId index = 1; index <= 50; ++index) {
+        accepted_count += connect_peer(index);
+        accepted_count -= std::ranges::count_if(close_requested_links(),
+                                                [&](LinkId link_id) { return link_id != index; });
+        ASSERT_LE(accepted_count, limit);
+      }
       EXPECT_EQ(accepted_count, limit);
       EXPECT_TRUE(connect_peer(99));
     }
   }
 }
 
-TEST_F(PeerManagerTest, ANewcomerEvictsOnlyAPeerThatAnnouncesNoBlocks) {
+TEST_F(PeerManagerTest, ANewcomerEvictsOnlyAPeerThatSuppliesNoBlocks) {
   for (const bool is_discovery_enabled : {false, true}) {
     start_manager({.is_discovery_enabled = is_discovery_enabled, .max_inbound_peer_count = 3});
     ASSERT_TRUE(connect_peer(1) && connect_peer(2) && connect_peer(3));
-    for (int block_index = 0; block_index < 2; ++block_index) {
-      advance_time(60s);
-      for (const LinkId index : {1, 3}) manager_->record_block_activity(now_, index);
-    }
+    withholding_links_ = {2};
+    verify_block();
+    advance_time(15s);
     EXPECT_TRUE(connect_peer(4));
     EXPECT_EQ(close_requested_links(), std::vector<LinkId>{2});
     EXPECT_FALSE(connect_peer(5));

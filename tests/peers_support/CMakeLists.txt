@@ -1,2 +1,4 @@
-add_blockrelay_library(peers_support blockrelay_peers)
+find_package(nlohmann_json REQUIRED)
+add_blockrelay_library(peers_support
+  blockrelay_peers blockrelay_simulator blockrelay_test_support nlohmann_json::nlohmann_json)
 set_target_properties(blockrelay_peers_support PROPERTIES EXCLUDE_FROM_ALL ON)

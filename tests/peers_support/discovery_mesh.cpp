@@ -1,6 +1,7 @@
 #include "tests/peers_support/discovery_mesh.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "tests/peers_support/sybil_peer_manager.h"
@@ -27,6 +28,7 @@ DiscoveryMesh::DiscoveryMesh(const MeshOptions& options)
     schedule_event(get_time() + index * options.start_interval + (is_sybil(index) ? 60s : 0s),
                    [this, index] { start_node(index); });
   }
+  if (options.sybil_service) spread_blocks();
 }
 
 AddressRecord DiscoveryMesh::get_address(std::uint32_t index) const {
@@ -46,6 +48,7 @@ bool DiscoveryMesh::can_communicate(std::uint32_t first, std::uint32_t second) c
 void DiscoveryMesh::start_node(std::uint32_t index) {
   const AddressRecord seed = get_address(0);
   Node& node = nodes_[index];
+  node.block_count = 0;
   node.manager = is_sybil(index)
                      ? create_sybil_manager(index)
                      : create_peer_manager(
@@ -73,6 +76,56 @@ std::unique_ptr<PeerManager> DiscoveryMesh::create_sybil_manager(std::uint32_t i
   return std::make_unique<SybilPeerManager>(std::move(options), nodes_[index].driver);
 }
 
+void DiscoveryMesh::spread_blocks() {
+  if (get_time() >= next_block_time_) {
+    next_block_time_ += 1min;
+    blocks_.push_back(make_random_block(
+        random_, 1, {.parent = blocks_.empty() ? nullptr : blocks_.back().get()}));
+    nodes_[0].block_count = blocks_.size();
+    nodes_[0].manager->record_verified_block(get_time(), blocks_.back());
+  }
+  std::vector<std::uint32_t> indexes(nodes_.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::shuffle(indexes, random_);
+  while (std::erase_if(indexes, std::bind_front(&DiscoveryMesh::receive_block, this)) > 0) {
+  }
+  schedule_event(get_time() + 1s, [this] { spread_blocks(); });
+}
+
+bool DiscoveryMesh::receive_block(std::uint32_t index) {
+  Node& node = nodes_[index];
+  if (!node.manager || is_sybil(index) || node.block_count == blocks_.size()) return false;
+  for (const auto& [link_id, link] : node.links) {
+    const bool is_supplier = is_sybil(link.remote_index)
+                                 ? options_.sybil_service == SybilService::kEverything
+                                 : nodes_[link.remote_index].block_count == blocks_.size();
+    if (!is_supplier || !link.is_accepted || !can_communicate(index, link.remote_index)) continue;
+    if (std::exchange(node.block_count, blocks_.size()) < blocks_.size()) {
+      node.manager->record_verified_block(get_time(), blocks_.back());
+    }
+    // The random order makes about half of the correct peers suppliers; the party gets that share.
+    if (!is_sybil(link.remote_index) || random_() % 2 == 0)
+      node.manager->record_delivery(get_time(), link_id);
+  }
+  return node.block_count == blocks_.size();
+}
+
+void DiscoveryMesh::answer_audit(std::uint32_t index, LinkId link_id, const FetchRequest& request) {
+  const Link& link = nodes_[index].links.at(link_id);
+  const std::uint32_t server = link.remote_index;
+  if (!link.is_accepted || !can_communicate(index, server) ||
+      (is_sybil(server) && options_.sybil_service == SybilService::kNothing)) {
+    return;
+  }
+  const BlockPtr& block = *std::ranges::find(blocks_, request.block_id, &Block::block_id);
+  const bool is_held = is_sybil(server) || block->header.height <= nodes_[server].block_count;
+  const SharedBytes reply = make_audit_reply(request, is_held ? block : nullptr);
+  schedule_remote_event(
+      {index, link_id, link.handshake_number}, 2 * get_one_way_delay(index, server), [=, this] {
+        BLOCKRELAY_CHECK(nodes_[index].manager->handle_audit_reply(link_id, reply.bytes));
+      });
+}
+
 void DiscoveryMesh::poll_node(std::uint32_t index) {
   Node& node = nodes_[index];
   if (!node.manager) return;
@@ -90,8 +143,12 @@ void DiscoveryMesh::poll_node(std::uint32_t index) {
     };
     schedule_remote_event(link, get_one_way_delay(index, link.remote_index), deliver_message);
   }
+  for (const auto& [link_id, request] : std::exchange(node.driver.audit_requests, {})) {
+    answer_audit(index, link_id, request);
+  }
   while (const auto request = node.manager->poll_disconnect()) {
     const Link& link = node.links.at(request->link_id);
+    close_count_ += !is_sybil(link.remote_index) && get_time() - link.connect_time >= 5s;
     schedule_remote_close(link, get_one_way_delay(index, link.remote_index));
     close_link(index, request->link_id);
   }
@@ -125,8 +182,10 @@ void DiscoveryMesh::connect_nodes(std::uint32_t client, std::uint32_t server) {
   const auto [server_link_id, has_server_accepted] = add_link(server, client);
   const bool is_accepted = has_client_accepted && has_server_accepted;
   ++handshake_count_;
-  nodes_[client].links[client_link_id] = {server, server_link_id, handshake_count_, is_accepted};
-  nodes_[server].links[server_link_id] = {client, client_link_id, handshake_count_, is_accepted};
+  nodes_[client].links[client_link_id] = {server, server_link_id, handshake_count_, is_accepted,
+                                          get_time()};
+  nodes_[server].links[server_link_id] = {client, client_link_id, handshake_count_, is_accepted,
+                                          get_time()};
   poll_node(client);
   poll_node(server);
 }
@@ -199,17 +258,19 @@ std::size_t DiscoveryMesh::count_peers(std::uint32_t index, Duration max_rtt) co
   });
 }
 
+std::size_t DiscoveryMesh::count_running_peers(std::uint32_t index, bool are_sybils) const {
+  return std::ranges::count_if(nodes_[index].links, [&](const auto& entry) {
+    const Link& link = entry.second;
+    return link.is_accepted && nodes_[link.remote_index].manager &&
+           is_sybil(link.remote_index) == are_sybils;
+  });
+}
+
 double DiscoveryMesh::get_correct_majority_share() const {
   double majority_count = 0;
   for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
-    if (is_sybil(index)) continue;
-    int margin = 0;
-    for (const auto& [link_id, link] : nodes_[index].links) {
-      if (link.is_accepted && nodes_[link.remote_index].manager) {
-        margin += is_sybil(link.remote_index) ? -1 : 1;
-      }
-    }
-    majority_count += margin > 0;
+    majority_count += !is_sybil(index) && count_running_peers(index, /*are_sybils=*/false) >
+                                              count_running_peers(index, /*are_sybils=*/true);
   }
   return majority_count / get_peer_counts().size();
 }

@@ -4,9 +4,13 @@
 #include <deque>
 
 #include "tests/peers_support/fake_peer_driver.h"
+#include "tests/support/blocks.h"
 #include "tests/transport_support/event_queue.h"
 
 namespace blockrelay {
+
+/// The block data that a party's identities supply.
+enum class SybilService : std::uint8_t { kNothing, kAuditsOnly, kEverything };
 
 struct MeshOptions {
   std::uint64_t seed = 1;
@@ -23,6 +27,8 @@ struct MeshOptions {
   std::uint32_t sybil_subnet_count = 0;
   /// Each correct node sees only one identity of each of those subnets, and none reports others.
   bool uses_one_sybil_per_subnet = false;
+  /// If set, every correct node that can receive it verifies a block each minute.
+  std::optional<SybilService> sybil_service;
 };
 
 /// The nodes form a ring of six regions, with RTTs from 20 to 250 ms.
@@ -40,6 +46,7 @@ class DiscoveryMesh : public TestEventQueue {
     nodes_[index].manager->record_local_block(get_time());
   }
   std::size_t count_peers(std::uint32_t index, Duration max_rtt) const;
+  std::size_t count_running_peers(std::uint32_t index, bool are_sybils) const;
   bool is_sybil(std::uint32_t index) const {
     return options_.sybil_subnet_count > 0 && index % 10 >= 7;
   }
@@ -54,6 +61,8 @@ class DiscoveryMesh : public TestEventQueue {
   /// order, with Duration::max() for an unreachable node.
   std::vector<Duration> compute_path_delays(std::uint32_t source) const;
   std::size_t get_handshake_count() const { return handshake_count_; }
+  /// Counts the links between correct nodes that one of them closed at an age of at least 5 s.
+  std::size_t get_close_count() const { return close_count_; }
 
  private:
   struct Link {
@@ -62,18 +71,26 @@ class DiscoveryMesh : public TestEventQueue {
     /// Distinguishes the links that reuse one ID.
     std::size_t handshake_number = 0;
     bool is_accepted = false;
+    TimePoint connect_time;
   };
 
   struct Node {
     FakePeerDriver driver;
     std::unique_ptr<PeerManager> manager;
     std::map<LinkId, Link> links;
+    /// The node has this many of blocks_.
+    std::size_t block_count = 0;
     TimePoint timer_deadline = kNoDeadline;
   };
 
   AddressRecord get_address(std::uint32_t index) const;
   bool can_communicate(std::uint32_t first, std::uint32_t second) const;
   std::unique_ptr<PeerManager> create_sybil_manager(std::uint32_t index);
+  /// Runs each second: publishes a block if one is due, and passes blocks over the links.
+  void spread_blocks();
+  /// Returns true if a peer has supplied the latest block.
+  bool receive_block(std::uint32_t index);
+  void answer_audit(std::uint32_t index, LinkId link_id, const FetchRequest& request);
   void poll_node(std::uint32_t index);
   void connect_nodes(std::uint32_t client, std::uint32_t server);
   void close_link(std::uint32_t index, LinkId link_id);
@@ -83,6 +100,10 @@ class DiscoveryMesh : public TestEventQueue {
 
   MeshOptions options_;
   std::deque<Node> nodes_;
+  TestRandom random_{options_.seed};
+  std::vector<BlockPtr> blocks_;
+  TimePoint next_block_time_ = get_time() + 25s;
+  std::size_t close_count_ = 0;
   bool is_partitioned_ = false;
   std::size_t handshake_count_ = 0;
 };

@@ -3,8 +3,10 @@
 
 #include <map>
 
+#include "fetch/reply_payload.h"
 #include "peers/peer_manager.h"
 #include "peers/peer_message.h"
+#include "propagation/message_type.h"
 #include "tests/support/stub_transport.h"
 
 namespace blockrelay {
@@ -17,10 +19,23 @@ inline NodeId make_test_node_id(std::uint32_t index) {
   return node_id;
 }
 
+/// Returns a correct server's answer to an audit. A null block gives a refusal.
+inline SharedBytes make_audit_reply(const FetchRequest& request, const BlockPtr& block) {
+  if (!block) return serialize_fetch_message(FetchRefusal{request.request_id});
+  const Bytes payload =
+      build_chunk_payload(request, get_block_chunk(block, request.chunk_index)).take_part();
+  return serialize_fetch_message(FetchReplyPart{request.request_id, payload, true});
+}
+
 struct FakePeerDriver final : StubTransport, Connector {
   void dial_peer(const PeerAddress& address) override { dials.push_back(address); }
   void send_message(LinkId link_id, Channel, SharedBytes message) override {
-    messages.emplace_back(link_id, parse_peer_message(message.bytes));
+    if (get_message_group(message.bytes[0]) == MessageGroup::kPeers) {
+      messages.emplace_back(link_id, parse_peer_message(message.bytes));
+    } else if (const FetchMessage parsed = parse_fetch_message(message.bytes);
+               const auto* request = std::get_if<FetchRequest>(&parsed)) {
+      audit_requests.emplace_back(link_id, *request);
+    }
   }
   const LinkStatistics& get_link_statistics(LinkId link_id) const override {
     return statistics.at(link_id);
@@ -30,6 +45,7 @@ struct FakePeerDriver final : StubTransport, Connector {
 
   std::vector<PeerAddress> dials;
   std::vector<std::pair<LinkId, PeerMessage>> messages;
+  std::vector<std::pair<LinkId, FetchRequest>> audit_requests;
   std::map<LinkId, LinkStatistics> statistics;
 };
 

@@ -39,7 +39,10 @@ class SybilPeerManager final : public PeerManager {
 
   void handle_link_down(TimePoint, LinkId) override {}
   std::optional<DisconnectRequest> poll_disconnect() override { return std::nullopt; }
-  void record_block_activity(TimePoint, LinkId) override {}
+  void record_block_start(TimePoint) override {}
+  void record_verified_block(TimePoint, const BlockPtr&) override {}
+  void record_delivery(TimePoint, LinkId) override {}
+  bool handle_audit_reply(LinkId, ByteSpan) override { return false; }
   void record_local_block(TimePoint) override {}
   void ban_peer(TimePoint, const NodeId&, Duration) override {}
   bool is_banned(TimePoint, const NodeId&) const override { return false; }
