@@ -73,6 +73,9 @@ The draft scenarios are unchanged. These are t95 in ms of 0.3.0 / this change, o
 
 | Seed | `draft` | `reordered` | `private` | `unused` | `440-mb` | `eight-producers` |
 | --- | --- | --- | --- | --- | --- | --- |
-| 8801 | 242 / 242 | 432 / 432 | 259 / 258 | 449 / 449 | 550 / 549 | 248 / 248 |
-| 8802 | 213 / 213 | 458 / 458 | 248 / 248 | 391 / 391 | 482 / 481 | 228 / 228 |
+| 8801 | 242 / 242 | 432 / 432 | 259 / 258 | 449 / 449 | 550 / 549 | 248 / 245 |
+| 8802 | 213 / 213 | 458 / 458 | 248 / 248 | 391 / 391 | 482 / 480 | 228 / 228 |
 | 8803 | 288 / 288 | 493 / 493 | 352 / 352 | 486 / 486 | 552 / 554 | 294 / 295 |
+
+In between, `440-mb` took 717 to 805 ms, and the new estimate was the wrong suspect. The stage times showed the
+save: since a block's record owns its early write, a block that already had an assembly lost that of its draft.
