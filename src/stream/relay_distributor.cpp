@@ -15,13 +15,15 @@ class RelayDistributor final : public Distributor {
     make_offers(now, rare);
     const bool can_flood = kOfferBudget * state_.get_capacity(state_.uplink_rate) >=
                            static_cast<double>(state_.geometry.stripe_count * state_.links.size());
+    const StripeMask standing =
+        state_.announcement.uses_standing_trees ? ~state_.find_failed_stripes() : 0;
     std::vector<Flow> flows;
     flows.reserve(4 * kSubstreamCount);
     for (StreamLink& link : state_.links) {
       const auto add_flows = [&](std::uint32_t stripe, Duration penalty) {
         visit_substreams(1U << stripe, [&](std::uint32_t substream) {
           flows.push_back({&link, substream, state_.get_requested_positions(link, substream),
-                           get_rank_offset(link, stripe) + penalty});
+                           get_rank_offset(link, stripe, standing) + penalty});
         });
       };
       const Duration penalty = state_.is_excessive_subscriber(link) ? kExcessPenalty : 0ms;
@@ -46,9 +48,10 @@ class RelayDistributor final : public Distributor {
     return link.offered & ~link.peer_status.routed & ~link.peer_status.subscribed;
   }
 
-  Duration get_rank_offset(const StreamLink& link, std::uint32_t stripe) const {
-    const double path_weight =
-        state_.announcement.uses_standing_trees ? kStandingPathWeight : kPathWeight;
+  /// standing has the stripes that still follow their standing tree.
+  Duration get_rank_offset(const StreamLink& link, std::uint32_t stripe,
+                           StripeMask standing) const {
+    const double path_weight = has_stripe(standing, stripe) ? kStandingPathWeight : kPathWeight;
     return link.retry_rank_offset +
            from_seconds(path_weight * to_seconds(state_.path_latencies[stripe]) +
                         kLinkRankWeight * to_seconds(link.rtt));

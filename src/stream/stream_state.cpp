@@ -25,6 +25,12 @@ StripeMask StreamState::find_stripes_active_since(TimePoint time) const {
   return active;
 }
 
+StripeMask StreamState::find_failed_stripes() const {
+  StripeMask failed = 0;
+  for (const StreamLink& link : links) failed |= link.failed_stripes;
+  return failed;
+}
+
 bool StreamState::is_excessive_subscriber(const StreamLink& link) const {
   // A node with two links is the only parent of its subscriber.
   return links.size() > 2 && std::popcount(link.peer_status.subscribed) > kFairStripeCount;

@@ -86,9 +86,8 @@ bool TreeRouter::select_parents(std::span<const TreeNeighbor> neighbors, std::ui
       if (!path.is_reachable() || may_be_descendant ||
           has_stripe(neighbor.advertisement->subscribed, stripe))
         continue;
-      const double cost =
-          path.latency_ms + neighbor.latency_ms + neighbor.debt * kDebtCostMs +
-          (path.latency_ms == 0 && !candidate.is_last_choice ? 0 : candidate.get_price_ms());
+      const double cost = path.latency_ms + neighbor.latency_ms + neighbor.debt * kDebtCostMs +
+                          candidate.get_price_ms();
       if (is_parent) std::tie(parent, parent_cost) = std::pair(&candidate, cost);
       if (best == nullptr || cost < best_cost)
         std::tie(best, best_cost) = std::pair(&candidate, cost);
