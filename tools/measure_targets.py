@@ -34,6 +34,11 @@ BLOCK_SHAPES = [
     for miss_percent in (0, 5, 30, 100)
 ]
 CONSTANT_DELAY = ["network.rtt_ms=[220,450]"]
+CLAIM_STRATEGIES = [
+    [f"fault.0.strategy={strategy}"]
+    for strategy in ("everything", "attract", "understate", "trickle")
+]
+FLOOD_RTTS = [[f"network.rtt_ms={rtt_ms}"] for rtt_ms in ("1", "[20,250]", "250")]
 
 # Each name is a file of scenarios/targets/.
 TARGETS = {
@@ -43,9 +48,15 @@ TARGETS = {
     "corrupt": Target("worst 750"),
     "fork": Target("worst 850"),
     "combined": Target("worst 1200"),
-    "false-claims-peers": Target("worst 1100"),
-    "false-claims": Target("worst 1100"),
-    "flood": Target("1.5 x reference", reference=["network.node_count=1000"]),
+    "false-claims-peers": Target("worst 900", variants=CLAIM_STRATEGIES),
+    "false-claims": Target("worst 900", variants=[*CLAIM_STRATEGIES, []]),
+    "repeated-false-claims": Target("worst 900"),
+    "attracted-stripes": Target("worst 900"),
+    "flood": Target(
+        "1.5 x reference",
+        variants=FLOOD_RTTS,
+        reference=["network.node_count=1000", "workload.block_count=1"],
+    ),
     "withhold-third": Target("worst 1100"),
     "withhold-half": Target("worst 1500"),
     "silent-producer": Target("worst 2500"),
@@ -71,6 +82,7 @@ COLUMNS = [
     "Scale",
     "Blocks",
     "Failed runs",
+    "Correct peers banned",
     "Median t95, ms",
     "Worst t95, ms",
     "Worst t95 / floor",
@@ -100,14 +112,15 @@ def plan_runs(name: str, arguments: argparse.Namespace) -> list[Run]:
 
 
 def plan_reference(run: Run, reference: list[str], runs: list[Run]) -> Run:
-    """Appends the reference run to runs, unless an equal run is there."""
+    """Inserts the reference after run, so that the two alternate, unless runs has an equal one."""
     path = TARGET_DIRECTORY / "headline.toml"
     overrides = [*reference, *run.overrides]
     for other in runs:
         if (other.scenario_path, other.overrides) == (path, overrides):
             return other
-    runs.append(Run(f"{run.name}-reference", path, overrides))
-    return runs[-1]
+    reference_run = Run(f"{run.name}-reference", path, overrides)
+    runs.insert(runs.index(run) + 1, reference_run)
+    return reference_run
 
 
 def format_row(name: str, runs: list[Run], references: dict[Run, Run]) -> list[str]:
@@ -132,6 +145,7 @@ def format_row(name: str, runs: list[Run], references: dict[Run, Run]) -> list[s
         str(reports[0]["scale"]),
         str(len(blocks)),
         str(sum(bool(run.error) for run in runs)),
+        str(sum(len(report["summary"]["correct_peer_bans"]) for report in reports)),
         f"{statistics.median(block['t95_ms'] for block in blocks):.0f}",
         f"{max(block['t95_ms'] for block in blocks):.0f}",
         f"{max(block['t95_ms'] / (block['floor_ms'] or math.nan) for block in blocks):.2f}",
