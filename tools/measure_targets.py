@@ -37,7 +37,7 @@ CONSTANT_DELAY = ["network.rtt_ms=[220,450]"]
 CLAIM_STRATEGIES = [
     [f"fault.0.strategy={strategy}"]
     for strategy in ("everything", "attract", "understate", "trickle")
-]
+] + [["fault.0.strategy=everything", "fault.0.offset_ms=-100"]]
 FLOOD_RTTS = [[f"network.rtt_ms={rtt_ms}"] for rtt_ms in ("1", "[20,250]", "250")]
 
 # Each name is a file of scenarios/targets/.
@@ -52,11 +52,7 @@ TARGETS = {
     "false-claims": Target("worst 900", variants=[*CLAIM_STRATEGIES, []]),
     "repeated-false-claims": Target("worst 900"),
     "attracted-stripes": Target("worst 900"),
-    "flood": Target(
-        "1.5 x reference",
-        variants=FLOOD_RTTS,
-        reference=["network.node_count=1000", "workload.block_count=1"],
-    ),
+    "flood": Target("1.5 x reference", variants=FLOOD_RTTS, reference=["network.node_count=1000"]),
     "withhold-third": Target("worst 1100"),
     "withhold-half": Target("worst 1500"),
     "silent-producer": Target("worst 2500"),
@@ -114,7 +110,7 @@ def plan_runs(name: str, arguments: argparse.Namespace) -> list[Run]:
 def plan_reference(run: Run, reference: list[str], runs: list[Run]) -> Run:
     """Inserts the reference after run, so that the two alternate, unless runs has an equal one."""
     path = TARGET_DIRECTORY / "headline.toml"
-    overrides = [*reference, *run.overrides]
+    overrides = reference + [item for item in run.overrides if not item.startswith("fault.")]
     for other in runs:
         if (other.scenario_path, other.overrides) == (path, overrides):
             return other
