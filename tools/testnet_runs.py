@@ -49,7 +49,8 @@ class Run:
         return [
             block | {"t95_ms": math.inf if block["t95_ms"] is None else block["t95_ms"]}
             for block in self.report.get("blocks", [])
-            if block["published"] and block["published_at_ms"] + 3000 >= min(fault_times, default=0)
+            if block["published"]
+            and block["published_at_ms"] + (block["t100_ms"] or 3000) >= min(fault_times, default=0)
         ]
 
 

@@ -22,6 +22,7 @@ class Distributor {
 std::unique_ptr<Distributor> create_relay_distributor(StreamState& state);
 
 /// - The producer gives each stripe to one peer, its root, so that its uplink sends nothing twice.
+/// - A stripe earns the uplink with the symbols that most peers confirm.
 /// - A stripe gets a further root if it stops spreading, or if the uplink would be idle.
 /// state must outlive the result.
 std::unique_ptr<Distributor> create_producer_distributor(StreamState& state);

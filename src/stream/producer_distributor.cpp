@@ -53,7 +53,7 @@ class ProducerDistributor final : public Distributor {
  private:
   struct Stripe {
     /// The held counts that more than a quarter, and more than half, of the peers that are not
-    /// roots of the stripe report. The first can only add roots; the second divides the uplink.
+    /// roots of the stripe report. The first detects a stall; the second divides the uplink.
     std::uint32_t confirmed_count = 0, majority_count = 0;
     TimePoint stall_deadline;
     /// Empty once this root has been charged with a stall.
@@ -77,9 +77,8 @@ class ProducerDistributor final : public Distributor {
     return kOverSubscription * select_lower_median(limits);
   }
 
-  /// - The stripe with the fewest unconfirmed symbols is sent first. Rationale: a root that does
-  /// not
-  ///   relay then loses its part of the uplink as soon as the other stripes are confirmed.
+  /// - The stripe with the fewest unconfirmed symbols is sent first. Rationale: a root that relays
+  ///   nothing then loses its part of the uplink as soon as the other stripes are confirmed.
   /// - A later root shares the uplink instead of taking it until it has caught up.
   Duration get_rank_offset(const StreamLink& link, Stripe& stripe) const {
     return link.retry_rank_offset + stripe.rank_offsets[link.link_id] -

@@ -16,3 +16,20 @@ def test_no_two_headers_define_the_same_type():
             paths_by_type[f"{namespace}::{name}"].add(path)
     assert "blockrelay::Header" in paths_by_type
     assert {name: paths for name, paths in paths_by_type.items() if len(paths) > 1} == {}
+
+
+def test_every_false_value_names_an_existing_test():
+    test_names = {
+        name
+        for path in REPOSITORY.glob("tests/**/*_test.cpp")
+        for name in re.findall(r"^TEST(?:_F|_P)?\(\w+,\s+(\w+)\)", path.read_text(), re.MULTILINE)
+    }
+    text = (REPOSITORY / "docs/false-values.md").read_text()
+    tables = re.findall(r"(?:^\|.*\n)+", text, re.MULTILINE)
+    assert tables
+    for table in tables:
+        heading, _, *rows = table.splitlines()
+        assert heading.endswith("| Test |")
+        for row in rows:
+            names = {name.strip(" `") for name in row.split("|")[-2].split(",")}
+            assert names - test_names == set(), row

@@ -85,6 +85,12 @@ TEST(Scenario, SelectsAnExactNumberOfFaultyNodes) {
                         "a.toml:2: fault.0.node_count = 2 must not be combined");
 }
 
+TEST(Scenario, OnlyFalseClaimsHaveAStrategy) {
+  EXPECT_EQ(load_scenario(SCENARIO_DIRECTORY "/targets/attracted-stripes.toml").faults[0].strategy,
+            ClaimStrategy::kAttract);
+  expect_scenario_error("[[fault]]\nstrategy = 'trickle'", {}, "a.toml:2: fault.0.strategy");
+}
+
 TEST(Scenario, ErrorsNameFileLineAndKey) {
   const std::pair<const char*, const char*> cases[] = {
       {"[network]\n\nnodes = 3", "a.toml:3: unknown key \"network.nodes\""},
