@@ -311,6 +311,8 @@ std::size_t TransportLink::finish_packet(TimePoint now, OutgoingPacket& packet) 
   } else if (header_.ack_policy == AckPolicy::kWithNextAck) {
     sent_packet.kind = PacketKind::kKeepalive;
   }
+  sent_packet.has_load =
+      loss_detector_.has_pending_frames() && sent_packet.wire_bytes > kMaxWireBytes / 2;
   uplink_.add_packet(link_id_, sent_packet);
   loss_detector_.add_packet(sent_packet);
   statistics_.sent_bytes += sent_packet.wire_bytes;

@@ -36,6 +36,7 @@ class LossDetector {
   std::uint64_t get_next_packet_number() const { return next_packet_number_; }
   /// Records a frame of the packet that the next add_packet call completes.
   void add_frame(const SentFrame& frame);
+  bool has_pending_frames() const { return pending_frame_count_ > 0; }
   void add_packet(const SentPacket& packet);
 
   /// Returns true if ack covers a new packet. Throws InputError if it covers an unsent packet.

@@ -18,6 +18,8 @@ struct SentPacket {
   std::uint32_t measurement_number = 0;
   std::uint16_t wire_bytes = 0;
   PacketKind kind = PacketKind::kAckOnly;
+  /// Fragments or datagrams, not padding, fill more than half of the packet.
+  bool has_load = false;
 
   bool is_in_flight() const { return kind >= PacketKind::kRegular; }
 };

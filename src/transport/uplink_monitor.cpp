@@ -62,12 +62,33 @@ void UplinkMonitor::add_packet(LinkId link_id, SentPacket& packet) {
     auto link = std::ranges::find(interval.links, link_id, &LinkFeedback::link_id);
     if (link == interval.links.end()) link = interval.links.insert(link, {.link_id = link_id});
     ++link->sent_count;
+    if (packet.has_load) add_loaded_link(now, link_id);
     if (interval.regular_bytes >= kMinIntervalBytes) {
       last_busy_time_ = now;
       if (!burst_start_time_) burst_start_time_ = now;
     }
   }
   needs_another_link_ = is_complete(interval) && interval.links.size() < min_quorum_;
+}
+
+void UplinkMonitor::add_loaded_link(TimePoint now, LinkId link_id) {
+  intervals_.back().loaded_links.set(link_id);
+  if (sampled_links_[link_id]) return;
+  if (unsampled_links_.set(link_id).count() < std::max(kQuorumLinkCount, sampled_links_.count()) ||
+      controller_.get_available_rate() >= controller_.get_capacity()) {
+    return;
+  }
+  finish_burst();
+  burst_start_time_ = last_busy_time_ = now;
+  for (Interval& interval : intervals_) interval.is_disturbed = true;
+}
+
+void UplinkMonitor::finish_burst() {
+  burst_start_time_.reset();
+  min_burst_delay_ = {};
+  measured_count_ = 0;
+  sampled_links_ = unsampled_links_ = {};
+  controller_.finish_burst();
 }
 
 void UplinkMonitor::handle_outcome(LinkId link_id, const SentPacket& packet,
@@ -89,12 +110,7 @@ void UplinkMonitor::report_intervals(TimePoint now) {
     intervals_.emplace_back();
   }
   while (reported_count_ + 1 < intervals_.size() && evaluate_interval(now)) ++reported_count_;
-  if (burst_start_time_ && now - last_busy_time_ > kFeedbackTimeout) {
-    burst_start_time_.reset();
-    min_burst_delay_ = {};
-    measured_count_ = 0;
-    controller_.finish_burst();
-  }
+  if (burst_start_time_ && now - last_busy_time_ > kFeedbackTimeout) finish_burst();
   for (; reported_count_ > (burst_start_time_ ? kMaxSampleIntervalCount : 0); --reported_count_) {
     intervals_.pop_front();
     ++first_interval_number_;
@@ -170,6 +186,11 @@ void UplinkMonitor::report_sample(TimePoint now) {
   sample.send_rate = sent_bytes / to_seconds(sample.duration);
   sample.pacer_utilization = sent_bytes / paced_bytes;
   sample.loss = measure_loss(reported_count_ - count);
+  sampled_links_ = {};
+  for (std::size_t index = 0; index <= reported_count_; ++index) {
+    sampled_links_ |= intervals_[index].loaded_links;
+  }
+  unsampled_links_ &= ~sampled_links_;
   if (sample.loss.is_overflow || now - last_stall_time_ > kFeedbackTimeout) {
     controller_.handle_sample(now, sample);
   }

@@ -59,6 +59,8 @@ class UplinkMonitor {
     std::size_t regular_bytes = 0;
     bool is_disturbed = false;
     LinkSet used_links;
+    /// The used links that have carried a packet with has_load.
+    LinkSet loaded_links;
     std::vector<LinkFeedback> links;
     /// Set when the interval is evaluated.
     Duration delay{};
@@ -68,6 +70,11 @@ class UplinkMonitor {
   std::size_t get_interval_index(const SentPacket& packet) const {
     return static_cast<std::uint32_t>(packet.measurement_number - first_interval_number_);
   }
+  /// Starts a new burst if the rate was reduced by samples of at most half of the loaded links.
+  /// Rationale: while a few peers receive everything, their own congestion looks like the uplink's,
+  /// and must not slow a later block for the others.
+  void add_loaded_link(TimePoint now, LinkId link_id);
+  void finish_burst();
   /// Returns false if the first unreported interval must wait for more feedback.
   bool evaluate_interval(TimePoint now);
   void report_sample(TimePoint now);
@@ -84,6 +91,9 @@ class UplinkMonitor {
   std::uint32_t first_interval_number_ = 0;
   std::size_t min_quorum_ = 0;
   bool needs_another_link_ = false;
+  /// The loaded links of the recent intervals up to the latest sample, and the others since.
+  LinkSet sampled_links_;
+  LinkSet unsampled_links_;
   /// The loss rate of keepalives between bursts, which the node's own rate cannot have caused.
   RunningMean<256> idle_loss_rate_;
   /// The absolute second difference of the delay, which a steadily changing queue leaves at 0.

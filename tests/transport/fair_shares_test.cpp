@@ -31,6 +31,18 @@ TEST(FairShares, AFloodThatStartsWithABurstDelaysItBriefly) {
   EXPECT_GT(network.send_burst(LinkSet(0b111'111'000), 400ms).delivered_mbps, 0.6 * 20);
 }
 
+TEST(FairShares, CongestedPeersThatReceivedEverythingDoNotSlowABurstToTheOthers) {
+  StarNetwork network({.uplink_mbps = 20, .rtts = std::vector<Duration>(9, 250ms)});
+  network.advance_time(5s);
+  // To the sender, this is the same as an overflow of the four peers' downlinks.
+  network.get_model().set_uplink_rate(0, testnet::from_mbps(3));
+  network.send_continuously(LinkSet(0b1'111), 0s);
+  ASSERT_TRUE(network.run_until([&] { return network.get_estimated_mbps() < 10; }, 2s));
+  network.get_model().set_uplink_rate(0, testnet::from_mbps(20));
+  network.send_continuously(network.get_all_links(), 100ms);
+  EXPECT_NEAR(network.get_estimated_mbps(), 20, 1);
+}
+
 TEST(FairShares, ControlRepliesDoNotStarveBulkMessages) {
   StarNetwork network({.uplink_mbps = 20, .rtts = {2ms, 50ms}});
   network.advance_time(2s);
