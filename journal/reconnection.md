@@ -84,3 +84,9 @@ nodes whose logs were read did hold the blocks by the end of the run.
 - A node that does not dial, has missed no block and restarts within 2 s still waits up to 1 s for a
   keepalive if its only peer has 8 links.
 - With discovery, a partition of more than 10 min heals at the next random dial.
+
+## A refusal that outlived a link
+
+Random seed 710713 broke promise 4, in 0.3.0 too. A node banned its three peers, whose redials it refused, so they
+waited 30 s. It reconnected to them after 8 s, and was then banned itself. Its own redials were now refused, and the
+peers were still waiting, so it was isolated for 22 s. An accepted link now ends the delay of an earlier refusal.

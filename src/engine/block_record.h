@@ -11,7 +11,7 @@ namespace blockrelay {
 ///
 ///   assembly, fetch, early write, share of a ProducerBudget    kAssembling
 ///   block, share of the unsaved bytes                          kSaving
-///   streams, entry in the BlockCache                           kAssembling and all later states
+///   streams, entry in the BlockCache, audit sample             kAssembling and all later states
 struct BlockRecord {
   enum class State : std::uint8_t { kMissing, kDelayed, kAssembling, kSaving, kVerified, kHeld };
   static constexpr std::size_t kStateCount = 6;

@@ -210,6 +210,7 @@ void NodeEngine::execute_action(TimePoint, const ReleaseBlock& action) {
   propagation_->release_block(action.block_id);
   release_drafted_block(action.block_id);
   cache_.remove_block(action.block_id);
+  peer_manager_->release_block(action.block_id);
 }
 
 void NodeEngine::execute_action(TimePoint, const ReportStall& action) {

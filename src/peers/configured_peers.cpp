@@ -57,6 +57,12 @@ void ConfiguredPeers::defer_dial(const NodeId& node_id, TimePoint next_dial_time
   peer.next_dial_time = peer.min_dial_time = std::max(peer.min_dial_time, next_dial_time);
 }
 
+void ConfiguredPeers::cancel_deferral(TimePoint now, const NodeId& node_id) {
+  if (!contains_peer(node_id)) return;
+  TimePoint& min_dial_time = peers_.at(node_id).min_dial_time;
+  min_dial_time = std::min(min_dial_time, now + kMinRedialInterval);
+}
+
 void ConfiguredPeers::set_backoff_enabled(bool is_enabled) {
   is_backoff_enabled_ = is_enabled;
   if (is_enabled) return;

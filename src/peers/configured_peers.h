@@ -17,9 +17,11 @@ class ConfiguredPeers {
   bool is_empty() const { return peers_.empty(); }
   std::vector<PeerAddress> get_addresses() const;
 
-  /// These two ignore a node that is not configured.
+  /// These three ignore a node that is not configured.
   void set_connected(const NodeId& node_id, bool is_connected);
   void defer_dial(const NodeId& node_id, TimePoint next_dial_time);
+  /// Call for an accepted link, which makes an earlier refusal obsolete.
+  void cancel_deferral(TimePoint now, const NodeId& node_id);
 
   /// While this is enabled, the interval grows after a minute without a link. Disabling it makes
   /// the postponed dials due.

@@ -36,6 +36,10 @@ void PeerAuditor::add_block(const BlockPtr& block) {
   }
 }
 
+void PeerAuditor::remove_block(const BlockId& block_id) {
+  std::erase_if(samples_, [&](const auto& sample) { return sample->request.block_id == block_id; });
+}
+
 AuditSample PeerAuditor::create_sample(const BlockPtr& block) {
   const std::size_t index = random_() % block->body.get_transaction_count();
   FetchRequest request{next_request_id_++, block->block_id, RequestKind::kShortIds,

@@ -49,6 +49,8 @@ class PeerAuditor {
 
   /// Does not retain block.
   void add_block(const BlockPtr& block);
+  void remove_block(const BlockId& block_id);
+  bool has_samples() const { return !samples_.empty(); }
   /// Does nothing if the audit is running, or until a block with transactions has been added.
   void start_audit(TimePoint now, PeerAudit& audit) const;
   /// Sends a running audit's next request, if it is due. Call about once per second.

@@ -86,6 +86,7 @@ class DefaultPeerManager final : public PeerManager {
     if (!peer) peer = admit_peer(now, address, info.is_outbound);
     peers_.add_peer(link_id, *peer);
     const PeerRole role = peer->role;
+    if (role != PeerRole::kExchangeOnly) configured_peers_.cancel_deferral(now, info.node_id);
     configured_peers_.set_connected(info.node_id, true);
     update_redial_backoff();
     // The node may have been restarted without discovery.
@@ -160,6 +161,12 @@ class DefaultPeerManager final : public PeerManager {
     slots_.record_verified_block(now);
     auditor_.add_block(block);
     for (auto& [link_id, peer] : peers_) auditor_.start_audit(now, peer.audit);
+  }
+
+  void release_block(const BlockId& block_id) override {
+    auditor_.remove_block(block_id);
+    if (auditor_.has_samples()) return;
+    for (auto& [link_id, peer] : peers_) peer.audit.start_time = kNoDeadline;
   }
 
   void record_delivery(TimePoint now, LinkId link_id) override {

@@ -70,6 +70,8 @@ class PeerManager {
   /// Call for each received or local block. Every peer must then supply data of a recent block, or
   /// lose its slot unless it is configured.
   virtual void record_verified_block(TimePoint now, const BlockPtr& block) = 0;
+  /// Call when the node stops serving the block from memory. No audit asks for it any more.
+  virtual void release_block(const BlockId& block_id) = 0;
   /// Call when the peer has supplied authenticated data that this node lacked.
   virtual void record_delivery(TimePoint now, LinkId link_id) = 0;
   /// Takes a whole message of MessageGroup::kFetch. Returns false unless it answers a request of

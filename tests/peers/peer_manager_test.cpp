@@ -83,6 +83,29 @@ TEST_F(PeerManagerTest, NeitherDialsNorAcceptsAPeerUntilItsBanExpires) {
   EXPECT_TRUE(connect_peer(1));
 }
 
+TEST_F(PeerManagerTest, AnAcceptedLinkEndsTheDelayAfterARefusal) {
+  start_manager({.configured_peers = {make_address(1)}, .is_discovery_enabled = false});
+  ASSERT_TRUE(connect_peer(1));
+  receive_message(1, {PeerMessage::Type::kRefusal});
+  EXPECT_EQ(close_requested_links(), std::vector<LinkId>{1});
+  EXPECT_EQ(advance_time(8s), 0);
+  ASSERT_TRUE(connect_peer(1));
+  manager_->handle_link_down(now_, 1);
+  EXPECT_EQ(advance_time(1s), 2);
+}
+
+TEST_F(PeerManagerTest, NoPeerFailsAnAuditOfARejectedBlock) {
+  for (const bool is_released : {false, true}) {
+    start_manager({.is_discovery_enabled = false, .max_inbound_peer_count = 1});
+    ASSERT_TRUE(connect_peer(1));
+    verify_block();
+    if (is_released) manager_->release_block(blocks_.back()->block_id);
+    blocks_.clear();
+    advance_time(60s);
+    EXPECT_EQ(connect_peer(2), !is_released);
+  }
+}
+
 TEST_F(PeerManagerTest, GivesAddressesToARefusedPeer) {
   start_manager({.configured_peers = {make_address(20)}});
   for (LinkId index = 1; index <= 8; ++index) ASSERT_TRUE(connect_peer(index));
@@ -284,7 +307,8 @@ TEST_F(PeerManagerTest, AcceptsOneAdvertisementOfAPeersOwnIdAndScope) {
   start_manager({});
   ASSERT_TRUE(connect_peer(1, "192.0.2.1") && connect_peer(2, "192.0.2.2") &&
               connect_peer(3, "192.0.2.3") && connect_peer(4));
-  receive_message(1, {PeerMessage::Type::kAdvertisement, {make_record(1, "203.0.113.1"), make_record(5, "203.0.113.5")}});
+  receive_message(1, {PeerMessage::Type::kAdvertisement,
+                      {make_record(1, "203.0.113.1"), make_record(5, "203.0.113.5")}});
   receive_message(1, {PeerMessage::Type::kAdvertisement, {make_record(1, "203.0.113.2")}});
   receive_message(2, {PeerMessage::Type::kAdvertisement, {make_record(1, "203.0.113.3")}});
   receive_message(3, {PeerMessage::Type::kAdvertisement, {make_record(3, "10.0.0.1")}});

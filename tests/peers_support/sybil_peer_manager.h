@@ -41,6 +41,7 @@ class SybilPeerManager final : public PeerManager {
   std::optional<DisconnectRequest> poll_disconnect() override { return std::nullopt; }
   void record_block_start(TimePoint) override {}
   void record_verified_block(TimePoint, const BlockPtr&) override {}
+  void release_block(const BlockId&) override {}
   void record_delivery(TimePoint, LinkId) override {}
   bool handle_audit_reply(LinkId, ByteSpan) override { return false; }
   void record_local_block(TimePoint) override {}
