@@ -99,3 +99,86 @@ t95 in ms (`relay_from_one_producer`, 300 simulated nodes, scale 16, the stream 
 | --- | --- |
 | 0 | 722, 555, 730, 526 |
 | **6** | 744, 470, 537, 477 |
+
+## Audits and link ranks
+
+**Problem.** Version 0.3.0 had three faults. An announcement kept a slot, so a party that withheld data kept all of them. Any peer
+could start the periods in which the others counted as inactive. And once a party had filled the inbound slots, a restarted node's
+dials succeeded only at that party. With 110 whole nodes and 16 subnets, at most 4% of the correct nodes ended with a correct
+majority, and 21 to 262 blocks were missing. With 300 nodes and 45 subnets, none did, and 541 were missing. Reading found a fourth
+fault: invented addresses could make a correct peer's subnet dense, and so have it evicted.
+
+### Audits
+
+`experiments/data_eviction` had failed because correct downstream peers deliver nothing. Requesting one transaction that the node
+already has separates them from withholders, and needs no new message. Alone it settles every party that supplies nothing. The cells
+are the worst of six samples of `resist_many_identities` (300 peer managers, 45 subnets, seed 2):
+
+| Variant | Correct majority |
+| --- | --- |
+| Audits, penalties and ranks | 99.5% |
+| Without ranks | 99.0% |
+| Without the penalty for an evicted suspect's subnet | 98.6% |
+| Three suspect links instead of two (on the reserved-slot prototype, against 99.5%) | 98.6% |
+
+Whole nodes still fell to 98.1%, probably because 45 subnets took turns at a restarted node's free slots, each for the 5 s of its
+first audit. Refusing a newcomer that would put the audited peers into the minority gave at least 99.5% in four runs.
+
+### A party that passes its audits
+
+Such a party looks like correct nodes behind NAT, so no local rule can deny it the slots that exist for those. The prototypes ran on
+the same mesh with a party that relays correctly. Unreachable nodes are summed over six samples of 210 correct nodes.
+
+| Admission at a full node | Unreachable | Last majority |
+| --- | --- | --- |
+| None | 58 to 65 | 30% |
+| A reserved slot: a lasting newcomer evicts the worst peer, once per subnet and hour | 68 | 1% |
+| Also evict at once, for up to three newcomers | 38 | 5% |
+| A reserved slot, and a refusal uses up the subnet's eviction | 18 | 12% |
+| Also do not dial subnets that have dialled this node | 10 | 31% |
+| The same with five / six outbound slots | 0 / 3 | 44% / 16% |
+| The same with four, admitting one newcomer in eight | 1 | 43% |
+| **Ranks for eviction, and for dials after a refusal** | 0 | 40% |
+
+The wrong guess was that admitting newcomers helps. Each evicted correct node dials again, and the party accepts every dial and
+evicts nobody, so each eviction moves links towards it. Avoiding subnets that had dialled made a slowly dialling party stronger (21%
+against 25%). With five outbound slots and the reserved slot, a mesh with 30% of its nodes behind NAT never reached 8 peers. Faster
+rotation after a start doubled the unreachable nodes, and closing surplus links more slowly changed little.
+
+A secret lottery at the accepting node cannot work either, because every refusal sends the dialling node towards the party. The
+rank is public, so the dialling node skips the refusals. With 110 peer managers and 30 seeds, 8 of 13,860 node samples were
+unreachable, against 923 in version 0.3.0. Leaving the low-latency trials unranked gave 15.
+
+`experiments/peer_slots` has two alternatives, rebuilt on the final code (110 peer managers, 16 subnets, seeds 101 to 103):
+
+| Design | Unreachable | Last majority | Formation with 30% behind NAT |
+| --- | --- | --- | --- |
+| **Chosen** | 0, 1, 0 | 34 to 40% | 51 s, shortly before the final code (0.3.0: 30 s) |
+| `reserved_slot.patch` | 4, 0, 0 | 38 to 44% | 40 s |
+| `ranked_links.patch`: every link follows its rank | 0, 0, 0 | 74 to 88% | 109 s |
+
+Ranking every link is best against this party, and still misses 99%. Even a uniform choice of 10 subnets gives a party with 17% of
+them half of the links at 1.7% of the nodes. It was rejected by argument: a party that can choose its subnets would get all
+outbound links of one target.
+
+### Results on fresh seeds
+
+docs/peers.md has the majorities of the 30 whole-node runs (seeds 101 to 103), which used the stream of version 0.3.0. The target of
+99% is **missed** while a party with two identities per subnet relays correctly. The three such runs with 45 subnets had 2, 3 and 9 of
+1,470 node samples without a correct peer, and no other run had any. With 8,000 peer managers (seed 101), the worst sample was 100.0%
+against a party that supplies nothing and 99.6% against one that relays, with no unreachable node.
+
+| Without faults | 0.3.0 | Now |
+| --- | --- | --- |
+| `relay_from_one_producer`, mean t95 in ms, seeds 1 to 4 | 682, 390, 507, 507 | 593, 391, 490, 442 |
+| `relay_blocks`, seeds 1 and 2 | 518, 579 | 491, 560 |
+| 300 nodes with public addresses (`absent`), seeds 101 to 103 | 450, 487, 503 | 427, 439, 497 |
+| Their closes per node and hour, in minutes 3 to 7 | 17, 21, 20 | 15, 16, 15 |
+
+After half an hour, `measure_link_churn` counts 11 closes per node and hour.
+
+With `tools/check_discovery.py --fill-slots` on 100 processes, the restarted node had three correct peers after 0.4 and 1.0 s. That
+check does not separate the versions: 0.3.0 took 0.3 and 4.7 s, probably because a script refills freed slots too slowly.
+
+**Left.** A preferred subnet can reconnect and evict again whenever the node is full; the victim is the newest peer until that has
+delivered data. A sample or a trial with a preferred rank evicts a peer as well, because a dial does not state its purpose.

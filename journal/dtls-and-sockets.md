@@ -100,3 +100,13 @@ Two races shaped the handlers:
 Beast 1.81 asserts that 5 bytes are buffered when it resumes a final chunk, but an empty chunked body can
 be split after 4. The parser is correct without the assertion, so the API is built with
 `BOOST_DISABLE_ASSERTS`. Test: `test_chunked_request_arrives_byte_by_byte`.
+
+## Extended master secret and key renewal
+
+OpenSSL 3 has no option that requires the extended master secret, and reports it only once the handshake has ended. The session
+therefore checks it then, before it exports the packet keys, and sends `close_notify`.
+
+A renewal that the accepting end started reversed the link's direction, and any renewal made the peer a newcomer, which a full node
+refused. Changing the keys without ending the link would be cheaper, but a 0.3.0 peer resets its transport with each session. The
+link therefore still ends, and its replacement inherits the direction and the peer manager's record. That record includes a running
+audit, which a peer cannot escape by renewing.
