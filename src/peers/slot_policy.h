@@ -12,7 +12,8 @@ namespace blockrelay {
 /// evicted suspect. Suspects jointly get a quarter of min_peer_count links, and further ones only
 /// while the node has no alternative.
 ///
-/// A newcomer takes a free inbound slot while most peers have passed an audit. Otherwise it evicts an inbound peer that
+/// A newcomer takes a free inbound slot while most peers have passed an audit. Otherwise it evicts
+/// an inbound peer that
 /// - has failed its audit, or
 /// - is suspect while the newcomer is not, or
 /// - is in a group with more than its share, or

@@ -2,9 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "fetch/announcer.h"
-#include "tests/fetch/recording_transport.h"
 #include "fetch/request_pipeline.h"
 #include "tests/fetch/harness/fetch_network.h"
+#include "tests/fetch/recording_transport.h"
 
 namespace blockrelay {
 namespace {
@@ -67,7 +67,8 @@ TEST_F(FaultyFetchPeer, FalseShortIdsCostOneChunkAndBanNobody) {
   EXPECT_TRUE(client.has_block(*block));
   EXPECT_TRUE(client.banned_peers.empty());
   const double chunk_bytes = block->body.get_list().size() * kChunkTransactionCount / 5'000.0;
-  EXPECT_NEAR(client.fetcher.get_counters().received_bytes, 5'000 * 6 + chunk_bytes, chunk_bytes / 2);
+  EXPECT_NEAR(client.fetcher.get_counters().received_bytes, 5'000 * 6 + chunk_bytes,
+              chunk_bytes / 2);
 }
 
 TEST_F(FaultyFetchPeer, AFalseReplyIdEndsOnlyRequestsToItsSender) {
@@ -95,7 +96,8 @@ TEST_F(FaultyFetchPeer, APeerGetsAnnouncementsForAtMost1024Blocks) {
     }
     transport.messages.clear();
     // Only an interest that is not remembered is answered again.
-    for (int count = 0; count < 2; ++count) announcer.handle_interest(0, {block->block_id, InterestLevel::kChunks});
+    for (int count = 0; count < 2; ++count)
+      announcer.handle_interest(0, {block->block_id, InterestLevel::kChunks});
     EXPECT_EQ(transport.messages[0].size(), other_count < 1'024 ? 1 : 2);
   }
 }

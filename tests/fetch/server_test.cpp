@@ -81,7 +81,8 @@ TEST_F(FetchServerTest, ACancellationRemovesOnlyItsRequest) {
 }
 
 TEST_F(FetchServerTest, RequestIdsAffectOnlyTheirSendersRequests) {
-  for (const LinkId link_id : {LinkId{0}, kCorrectLink}) server.add_peer(now, link_id, /*network_group=*/link_id);
+  for (const LinkId link_id : {LinkId{0}, kCorrectLink})
+    server.add_peer(now, link_id, /*network_group=*/link_id);
   for (const LinkId link_id : {kCorrectLink, LinkId{0}, LinkId{0}}) {
     request_id = 0;
     send_request(link_id);

@@ -82,7 +82,8 @@ class PeerManagerTest : public testing::Test {
   }
 
   void verify_block() {
-    blocks_.push_back(make_random_block(random_, 300, {.parent = blocks_.empty() ? nullptr : blocks_.back().get()}));
+    blocks_.push_back(make_random_block(
+        random_, 300, {.parent = blocks_.empty() ? nullptr : blocks_.back().get()}));
     manager_->record_verified_block(now_, blocks_.back());
   }
 
@@ -90,7 +91,8 @@ class PeerManagerTest : public testing::Test {
     for (const auto& [link_id, request] : std::exchange(driver_.audit_requests, {})) {
       if (withholding_links_.contains(link_id)) continue;
       const auto block = std::ranges::find(blocks_, request.block_id, &Block::block_id);
-      EXPECT_TRUE(manager_->handle_audit_reply(link_id, make_audit_reply(request, block == blocks_.end() ? nullptr : *block).bytes));
+      EXPECT_TRUE(manager_->handle_audit_reply(
+          link_id, make_audit_reply(request, block == blocks_.end() ? nullptr : *block).bytes));
     }
   }
 

@@ -83,7 +83,8 @@ TEST_F(PeerSlotTest, FalseDataPassesNoAudit) {
   manager_->handle_timeout(now_ += 1s);
   const auto [link_id, request] = driver_.audit_requests.back();
   withholding_links_ = {link_id};
-  EXPECT_TRUE(manager_->handle_audit_reply(link_id, make_audit_reply(request, make_random_block(random_, 300)).bytes));
+  EXPECT_TRUE(manager_->handle_audit_reply(
+      link_id, make_audit_reply(request, make_random_block(random_, 300)).bytes));
   EXPECT_EQ(wait_for_closes(), std::vector{link_id});
 }
 
@@ -142,7 +143,8 @@ TEST_F(PeerSlotTest, BothEndsComputeOneRankDespiteAMinorityOfFalseObservations) 
   LinkRanker client_ranker(client.node_id), server_ranker(server.node_id);
   EXPECT_EQ(client_ranker.get_outbound_rank(server), 1);
   server_ranker.add_observation(other, server.ip_address);
-  for (const AddressRecord& observer : {server, other}) client_ranker.add_observation(observer, client.ip_address);
+  for (const AddressRecord& observer : {server, other})
+    client_ranker.add_observation(observer, client.ip_address);
   for (LinkId index = 10; index < 90; ++index) {
     client_ranker.add_observation(make_record(index, "192.0.2.2"), other.ip_address);
     client_ranker.add_observation(make_public_record(index), make_public_record(1).ip_address);
