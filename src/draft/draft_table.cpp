@@ -17,14 +17,17 @@ constexpr std::size_t kMinPreparedBytes = 1 << 20;
 constexpr Duration kDeltaRefillDuration = kDraftRefillPeriod / kMaxWastedDeltaCount;
 /// As for a block. A longer timeout lets a part wait behind more blocks.
 constexpr Duration kTransferStallTimeout = 10s;
-/// As for a block: a finished stream serves late peers for this long.
+/// A finished transfer lasts this long, and then until its stream has expired.
 constexpr Duration kTransferRetention = 20s;
 /// A block may raise the tip above its draft while peers still receive its delta from this node.
 constexpr Duration kDeltaForwardingDuration = 3s;
 
-bool has_transfer_expired(TimePoint now, const DraftTransfer& transfer) {
+bool has_transfer_expired(TimePoint now, const DraftTransfer& transfer,
+                          const Propagation& propagation) {
   const Duration idle_duration = now - transfer.progress_time;
-  if (!transfer.is_in_progress()) return idle_duration >= kTransferRetention;
+  if (!transfer.is_in_progress()) {
+    return idle_duration >= kTransferRetention && !propagation.has_stream(transfer.object_id);
+  }
   return idle_duration >= kTransferStallTimeout || now - transfer.start_time >= kDraftLifetime;
 }
 
@@ -120,6 +123,7 @@ TransferPtr DraftTable::add_transfer(TimePoint now, const DraftObject& object) {
 
 void DraftTable::attach_stream(DraftTransfer& transfer, const BlockId& object_id) {
   streamed_ids_.insert(object_id);
+  transfer.object_id = object_id;
   transfer.stream = propagation_.create_stream_guard(object_id);
 }
 
@@ -211,7 +215,7 @@ void DraftTable::expire_drafts(TimePoint now) {
   for (auto next = drafts_.begin(); next != drafts_.end();) {
     const auto& [draft_id, draft] = *next++;
     std::erase_if(draft->transfers, [&](const TransferPtr& transfer) {
-      return has_transfer_expired(now, *transfer);
+      return has_transfer_expired(now, *transfer, propagation_);
     });
     const bool is_current =
         is_height_current(draft->height) || std::ranges::any_of(draft->transfers, is_recent_delta);

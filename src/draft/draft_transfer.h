@@ -22,6 +22,8 @@ struct DraftTransfer {
   DraftId draft_id{};
   TimePoint start_time;
   TimePoint progress_time;
+  /// Identifies stream.
+  BlockId object_id{};
   /// The memory of a part, until the draft stores both.
   ReleaseGuard reservation;
   /// Set while the object is being received.

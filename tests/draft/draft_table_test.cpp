@@ -5,6 +5,7 @@
 
 #include "stream/stream_propagation.h"
 #include "testnet/disk/memory_block_store.h"
+#include "tests/support/blocks.h"
 #include "tests/support/stub_transport.h"
 
 namespace blockrelay {
@@ -63,6 +64,18 @@ TEST_F(DraftTableTest, FaultyProducersDisplaceNoSmallerDraft) {
     ASSERT_EQ(table.find_sequence(correct_origin.compute_draft_id()) != nullptr, round > 0);
     ASSERT_EQ(reserve_parts(correct_origin, 1), 1);
   }
+}
+
+TEST_F(DraftTableTest, FinishedTransferLastsAsLongAsItsStream) {
+  const BlockPtr object = make_test_block(std::vector(1, Bytes(1)));
+  const std::weak_ptr transfer = table.reserve_part(now, {make_origin(1)}, kPartBytes);
+  table.attach_stream(*transfer.lock(), object->block_id);
+  propagation->publish_block(now, object, make_test_key(0));
+  table.expire_drafts(now += 1min);
+  EXPECT_TRUE(propagation->has_stream(object->block_id));
+  propagation->release_block(object->block_id);
+  table.expire_drafts(now);
+  EXPECT_TRUE(transfer.expired());
 }
 
 TEST_F(DraftTableTest, DraftEndsAfterItsLifetimeOrBelowTheTip) {
