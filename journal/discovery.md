@@ -180,5 +180,8 @@ After half an hour, `measure_link_churn` counts 11 closes per node and hour.
 With `tools/check_discovery.py --fill-slots` on 100 processes, the restarted node had three correct peers after 0.4 and 1.0 s. That
 check does not separate the versions: 0.3.0 took 0.3 and 4.7 s, probably because a script refills freed slots too slowly.
 
+A review on processes found that ranks evicted nodes without discovery, private producers among them. They deliver
+little, so they were the first victims, and they can dial nobody else. The oldest of them now keep half of the slots.
+
 **Left.** A preferred subnet can reconnect and evict again whenever the node is full; the victim is the newest peer until that has
 delivered data. A sample or a trial with a preferred rank evicts a peer as well, because a dial does not state its purpose.

@@ -264,17 +264,18 @@ class DefaultPeerManager final : public PeerManager {
   ManagedPeer admit_peer(TimePoint now, const AddressRecord& address, bool is_outbound) {
     ManagedPeer peer{.address = address, .is_outbound = is_outbound, .connect_time = now};
     peer.was_group_penalized = !is_outbound && slots_.is_penalized_group(now, peer.group);
-    peer.role = choose_role(now, address, is_outbound);
+    peer.role = choose_role(now, peer);
     auditor_.start_audit(now, peer.audit);
     return peer;
   }
 
-  PeerRole choose_role(TimePoint now, const AddressRecord& address, bool is_outbound) {
+  PeerRole choose_role(TimePoint now, ManagedPeer& peer) {
+    const AddressRecord& address = peer.address;
     if (is_banned(now, address.node_id)) return PeerRole::kExchangeOnly;
     if (configured_peers_.contains_peer(address.node_id)) return PeerRole::kConfigured;
     if (discovery_) {
       if (const auto dialled_role = discovery_->finish_dial(address)) return *dialled_role;
-    } else if (config_.is_private || is_outbound) {
+    } else if (config_.is_private || peer.is_outbound) {
       // An outbound link belongs to a peer that was removed during the handshake.
       return PeerRole::kExchangeOnly;
     }
@@ -284,6 +285,7 @@ class DefaultPeerManager final : public PeerManager {
       ManagedPeer* const evicted_peer = slots_.find_evictable_peer(now, address);
       if (evicted_peer == nullptr) return PeerRole::kExchangeOnly;
       slots_.evict_peer(now, *evicted_peer, "evicted for a new peer");
+      peer.has_evicted_peer = true;
     }
     return PeerRole::kInbound;
   }

@@ -33,6 +33,7 @@ struct ManagedPeer {
   TimePoint last_address_reply_time = kDistantPast;
   bool is_address_request_pending = false;
   bool has_occupied_slot = role != PeerRole::kExchangeOnly;
+  bool has_evicted_peer = false;
   bool has_advertised = false;
   bool has_caused_sampling = false;
   std::uint64_t group = get_network_group(address);

@@ -51,7 +51,7 @@ ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, const AddressRecord&
     const bool is_suspect = is_suspect_peer(now, peer);
     if (is_suspect != is_suspect_group(now, group)) return is_suspect;
     return count_group_peers(peer.group) > group_count + 1 ||
-           (is_newcomer_preferred && !is_preferred(peer.address));
+           (is_newcomer_preferred && !is_preferred(peer.address) && !is_protected_leaf(peer));
   });
 }
 
@@ -122,6 +122,18 @@ std::size_t SlotPolicy::get_inbound_slot_count() const {
   const std::size_t outbound_count =
       std::min(config_.max_peer_count, get_outbound_slot_count(config_));
   return config_.max_inbound_peer_count.value_or(config_.max_peer_count - outbound_count);
+}
+
+bool SlotPolicy::is_protected_leaf(const ManagedPeer& peer) const {
+  const auto is_leaf = [](const ManagedPeer& other) {
+    return other.role == PeerRole::kInbound && !other.has_advertised && !other.has_evicted_peer;
+  };
+  const std::size_t older_count = std::ranges::count_if(peers_, [&](const auto& entry) {
+    const ManagedPeer& other = entry.second;
+    return is_leaf(other) &&
+           std::tie(other.connect_time, other.link_id) < std::tie(peer.connect_time, peer.link_id);
+  });
+  return is_leaf(peer) && older_count < get_inbound_slot_count() / 2;
 }
 
 std::size_t SlotPolicy::count_group_peers(std::uint64_t group) const {

@@ -59,6 +59,9 @@ class SlotPolicy {
 
   std::size_t get_inbound_slot_count() const;
   std::size_t count_group_peers(std::uint64_t group) const;
+  /// Returns true for the oldest inbound peers without discovery that took a free slot, in at most
+  /// half of the inbound slots. No rank evicts them, because they cannot dial any other node.
+  bool is_protected_leaf(const ManagedPeer& peer) const;
   bool admits_group(TimePoint now, std::uint64_t group) const;
   /// Returns false if a newcomer would end the majority of the peers that are neither suspect nor
   /// in their first audit.

@@ -13,6 +13,7 @@ class PeerSlotTest : public PeerManagerTest {
   PeerSlotTest() {
     start_manager({.configured_peers = {make_address(kSeed)}});
     for (LinkId index = 1; index <= 8; ++index) EXPECT_TRUE(connect_peer(index));
+    advertise_peers(1, 8);
     advance_time(1s);
   }
 
@@ -46,6 +47,17 @@ TEST_F(PeerSlotTest, NewcomersTakeAtMostHalfOfTheSlotsAndNoneOfADeliveringPeer) 
   const std::set<LinkId> evicted_links = connect_newcomers();
   EXPECT_FALSE(evicted_links.empty());
   EXPECT_TRUE(std::ranges::includes(std::set<LinkId>{1, 3, 5, 7}, evicted_links));
+}
+
+TEST_F(PeerSlotTest, NewcomersSpareTheOldestPeersWithoutDiscovery) {
+  start_manager({.configured_peers = {make_address(kSeed)}});
+  for (LinkId index = 1; index <= 8; ++index) ASSERT_TRUE(connect_peer(index));
+  verify_block();
+  for (const LinkId index : {5, 6, 7, 8}) manager_->record_delivery(now_, index);
+  advance_time(30s);
+  const std::set<LinkId> evicted_links = connect_newcomers();
+  EXPECT_FALSE(evicted_links.empty());
+  EXPECT_TRUE(std::ranges::includes(std::set<LinkId>{5, 6, 7, 8}, evicted_links));
 }
 
 TEST_F(PeerSlotTest, DuringATransferNewcomersEvictOnlyAPeerThatSuppliesNothing) {
