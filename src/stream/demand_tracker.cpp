@@ -107,7 +107,7 @@ void DemandTracker::set_own_limits(TimePoint now) {
   if (is_complete() || now > match_deadline_) return limits_.fill(0);
   if (demand_.phase == Phase::kAwaitingBody && !is_outlier_) return spread_body_deficit();
   const double limit_factor =
-      (state_.is_background ? kOverSubscription : kEarnedLimitFactor) +
+      (state_.is_background ? 1 : kEarnedLimitFactor) +
       kFailedStripeLimitFactor * std::popcount(state_.find_failed_stripes());
   const ObjectCounts& expected_counts = state_.expected_position_counts;
   visit_substreams(state_.geometry.get_all_stripes(), [&](std::uint32_t substream) {

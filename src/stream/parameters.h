@@ -63,8 +63,7 @@ constexpr Duration kExcessPenalty = 1s;
 constexpr double kManifestRedundancy = 1.2;
 constexpr double kStandingManifestRedundancy = 1.05;
 /// Until its deficit is known, a node requests this multiple of what a stripe has delivered, plus
-/// the second one for each stripe that a parent has failed. A background stream starts at
-/// kOverSubscription.
+/// the second one for each stripe that a parent has failed. A background stream starts at 1.
 constexpr double kEarnedLimitFactor = 2;
 constexpr double kFailedStripeLimitFactor = 0.25;
 /// Requested symbols over missing symbols.
