@@ -117,7 +117,8 @@ TEST(FalseHeader, PingsWithScatteredNumbersTakeLittleOfTheUplink) {
 TEST(FalseHeader, AJumpOfThePacketNumberDiscardsOnlyItsSendersPackets) {
   StarNetwork network({.uplink_mbps = 10});
   network.advance_time(1s);
-  network.get_model().add_partition(std::array{testnet::NodeIndex{1}}, testnet::PartitionDirection::kInbound);
+  network.get_model().add_partition(std::array{testnet::NodeIndex{1}},
+                                    testnet::PartitionDirection::kInbound);
   inject_packet(network, {1'000'000});
   for (const std::uint8_t index : {0, 1}) {
     network.get_peer(index).transport->send_message(0, Channel::kControl, share_bytes({index}));
