@@ -9,8 +9,7 @@ namespace blockrelay {
 /// symbols that it has delivered. It counts against the peer as a parent or root. The peer is still
 /// served, and never banned.
 /// - Deliveries repay debt only in proportion, and never in advance. Rationale: a peer must not
-/// hide
-///   withheld stripes behind one that it delivers, or behind its earlier blocks.
+///   hide withheld stripes behind one that it delivers, or behind its earlier blocks.
 /// - The median debt is cancelled after each stream, so at most half of the peers have any.
 ///   Rationale: a fault further upstream makes correct peers fail too.
 class PeerHistory {

@@ -75,7 +75,7 @@ TEST_F(ParentSelectorTest, AClaimTakesNoStripeThatIsArriving) {
 }
 
 TEST_F(ParentSelectorTest, ASilentParentLosesItsStripeAndIsRemembered) {
-  offer_stripes(0, 7, 150);
+  offer_stripes(0, 1, 150);
   advance_time(2 * kRtt);
   EXPECT_EQ(get_status(1).routed, 0);
   offer_stripes(1, 1, 1);
@@ -86,7 +86,23 @@ TEST_F(ParentSelectorTest, ASilentParentLosesItsStripeAndIsRemembered) {
   PeerHistory history;
   for (const StreamLink& link : state.links) history.add_link(link.link_id);
   EXPECT_EQ(history.record_stream(state), std::vector<LinkId>{1});
-  EXPECT_FALSE(history.is_suspect(1) || history.is_suspect(2));
+  EXPECT_EQ(history.get_debt(1) + history.get_debt(2), 0);
+  for (StreamLink& link : state.links) link.failed_stripes = 0;
+  for (int index = 0; index < 16; ++index) {
+    EXPECT_GT(history.get_debt(0), 1.0 / 3);
+    history.record_stream(state);
+  }
+  EXPECT_LT(history.get_debt(0), 0.5);
+}
+
+TEST_F(ParentSelectorTest, AParentThatFailsSeveralStripesIsSuspect) {
+  offer_stripes(0, 7, 150);
+  advance_time(2 * kRtt);
+  deliver_symbols(1, 0, 1);
+  advance_time(2 * kRtt);
+  PeerHistory history;
+  for (const StreamLink& link : state.links) history.add_link(link.link_id);
+  history.record_stream(state);
   EXPECT_TRUE(history.is_suspect(0));
   EXPECT_EQ(history.get_debt(0), 3);
 }
