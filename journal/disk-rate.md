@@ -62,3 +62,23 @@ It also found no slower catch-up: 6,001 tiny blocks took 5.07 to 5.22 s against 
 The partition of 68 and 70 blocks of 32 MB heals with default settings, on processes. In `engine_test`, a chain of
 300 blocks stays within the burst plus two blocks per second and completes by itself, and a correct block on three
 skipped blocks of a limited producer is delivered within 5 s, behind 660 other blocks.
+
+## A backlog beyond the log credit
+
+An independent check on processes, with a 1 MB burst, showed that the rate held only for the first 512 delayed blocks.
+The log reader still had the rule of the side-block limit, under which a delayed block was expected to stay delayed:
+keep 16 entries, and read the others again after 30 s. Our test had allowed enough time to hide that. The reader now
+keeps 128 entries in equal shares per producer, and reads again when a producer has used its share up.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 45 blocks/s against a rate of 30: the tip's rise per second | 0.5 | 30 |
+| 220 blocks/s against 150: the tip when 17,800 blocks are held | 1,537 | 10,553 |
+| 3,000 blocks for which the rate needs 50 s | About 140 s | 50 to 60 s |
+| A second limited producer's chain behind 3,000 blocks (alone: 3.1 s) | 21 s | 3.1 s |
+
+Each pass still reads the whole backlog, and its blocks take the rate when the lowest are used up. A second cursor per
+peer would avoid that. It was not built, because only a producer that exceeds the rate for good has such a backlog.
+
+The refusals of a limited producer wait in memory. After a restart, the peers' retained streams can overtake the headers
+that connect them to the rejected block, so up to 32 descendants were held and then deleted. None was delivered.

@@ -117,6 +117,7 @@ void NodeEngine::execute_action(TimePoint now, const SaveRefusal& action) {
 void NodeEngine::execute_action(TimePoint now, const FinishedLookup&) { update_time_ = now; }
 
 void NodeEngine::execute_action(TimePoint now, const ReportDelay& action) {
+  last_delayed_header_ = action.header;
   reporter_.report_refusal(now, action.header, RefusalReason::kStorageBudget);
 }
 

@@ -59,6 +59,9 @@ std::vector<OperatorWarning> NodeEngine::list_warnings(TimePoint now) const {
     warnings.push_back(
         {WarningKind::kStorageBudget,
          describe_refusal(delayed->second.summary.header, RefusalReason::kStorageBudget)});
+  } else if (sync_client_.has_skipped_delayed_blocks()) {
+    warnings.push_back({WarningKind::kStorageBudget,
+                        describe_refusal(last_delayed_header_, RefusalReason::kStorageBudget)});
   }
   if (const OperatorWarning* stall = chain_monitor_.find_stall();
       stall != nullptr && std::ranges::count(warnings, stall->kind, &OperatorWarning::kind) == 0) {

@@ -222,6 +222,7 @@ class NodeEngine final : public Engine, TransportListener {
   std::uint64_t created_draft_count_ = 0;
   /// The latest block whose assembly has failed to allocate memory, and when.
   std::optional<std::pair<SignedHeader, TimePoint>> allocation_failure_;
+  SignedHeader last_delayed_header_;
   TimePoint update_time_ = kNoDeadline;
   TimePoint supply_poll_time_ = kNoDeadline;
   TimePoint last_maintenance_time_;

@@ -22,7 +22,7 @@ struct GrowthLimit {
 /// - The level falls with time alone. Rationale: a limit on a total can delay a block for ever.
 /// - Deletions lower the level. Rationale: a chain that is pruned may have any rate.
 /// - The blocks that a producer sponsors have a second level. Rationale: they must not delay its
-/// own.
+///   own.
 /// - burst_bytes applies only from finish_catch_up on. Rationale: a new node lacks the whole chain.
 class GrowthLimiter {
  public:

@@ -89,11 +89,13 @@ std::optional<OperatorWarning> ChainMonitor::count_votes(std::span<const PeerTip
   }
   if (2 * stalled_tips.size() <= voter_count) return std::nullopt;
   std::ranges::sort(stalled_tips);
-  return describe_stall(stalled_tips[stalled_tips.size() / 2], waiting_block);
+  return describe_stall(stalled_tips[stalled_tips.size() / 2], waiting_block,
+                        std::ranges::any_of(tips, &PeerTip::has_skipped_delayed_blocks));
 }
 
-OperatorWarning ChainMonitor::describe_stall(
-    const BlockReference& peer_tip, const std::optional<StoredBlock>& waiting_block) const {
+OperatorWarning ChainMonitor::describe_stall(const BlockReference& peer_tip,
+                                             const std::optional<StoredBlock>& waiting_block,
+                                             bool has_skipped_delayed_blocks) const {
   const std::string prefix =
       fmt::format("cannot deliver the peers' tip {}: ", format_checkpoint(peer_tip));
   const BlockReference& root = index_.get_root();
@@ -124,6 +126,12 @@ OperatorWarning ChainMonitor::describe_stall(
     return {WarningKind::kStorageBudget,
             prefix + fmt::format("block {} is delayed, because its producer exceeds "
                                  "max_producer_bytes_per_s",
+                                 format_checkpoint(missing_block))};
+  }
+  if (has_skipped_delayed_blocks) {
+    return {WarningKind::kStorageBudget,
+            prefix + fmt::format("block {} may be among those that are delayed, because their "
+                                 "producer exceeds max_producer_bytes_per_s",
                                  format_checkpoint(missing_block))};
   }
   return {WarningKind::kChainGap,

@@ -40,7 +40,8 @@ class ChainMonitor {
                                              const LinkSet& chosen_links,
                                              const Evidence& evidence) const;
   OperatorWarning describe_stall(const BlockReference& peer_tip,
-                                 const std::optional<StoredBlock>& waiting_block) const;
+                                 const std::optional<StoredBlock>& waiting_block,
+                                 bool has_skipped_delayed_blocks) const;
 
   Hash chain_id_;
   const BlockIndex& index_;

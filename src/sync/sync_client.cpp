@@ -14,9 +14,9 @@ constexpr std::size_t kExhaustedCreditStep = 16;
 constexpr std::size_t kMaxQueuedQueryCount = 2 * kMaxLogCredit;
 /// A shorter interval obtains a block that was skipped sooner, and reads the log more often.
 constexpr Duration kLogRereadInterval = 30s;
-/// The lowest blocked entries are never skipped. They use credit, but keep their delay reported,
-/// and resume without waiting for the log to be read again.
-constexpr std::size_t kRetainedBlockedEntryCount = 16;
+/// The blocked entries that are not skipped, in equal shares per producer. A higher count reads the
+/// log less often, and leaves less credit to pass the skipped entries.
+constexpr std::size_t kRetainedBlockedEntryCount = kMaxLogCredit / 4;
 
 }  // namespace
 
@@ -29,6 +29,12 @@ LogCursor SyncClient::Peer::get_resolved_cursor() const {
   return first.preceding_cursor;
 }
 
+bool SyncClient::Peer::has_pending_headers() const {
+  return !is_at_log_end || std::ranges::any_of(unresolved_entries, [](const auto& entry) {
+    return entry.second.stage <= Stage::kRequested;
+  });
+}
+
 void SyncClient::Peer::resolve_entry(const BlockId& block_id) {
   if (const auto entry = unresolved_entries.extract(block_id)) {
     queued_requests.erase({entry.mapped().height, entry.key()});
@@ -36,9 +42,11 @@ void SyncClient::Peer::resolve_entry(const BlockId& block_id) {
 }
 
 SyncClient::SyncClient(const BlockIndex& index, BlockProgressQuery get_progress,
-                       PeerWorkQueue& work_queue, Transport& transport, CursorTable cursors)
+                       ProducerQuery get_producer, PeerWorkQueue& work_queue, Transport& transport,
+                       CursorTable cursors)
     : index_(index),
       get_progress_(std::move(get_progress)),
+      get_producer_(std::move(get_producer)),
       work_queue_(work_queue),
       transport_(transport),
       cursors_(std::move(cursors)) {}
@@ -149,7 +157,10 @@ void SyncClient::run_maintenance(TimePoint now) {
   query_damaged_blocks();
   for (auto& [link_id, peer] : peers_) {
     skip_blocked_entries(now, link_id, peer);
-    if (peer.is_at_log_end && now >= peer.reread_time) {
+    if (!peer.skipped_entry && !peer.has_pending_headers()) peer.has_skipped_delayed_blocks = false;
+    // A subscription discards the entries, so the last ones must have had their turn.
+    if (peer.is_at_log_end &&
+        (now >= peer.reread_time || (!peer.has_pending_headers() && needs_skipped_entry(peer)))) {
       subscribe_to_log(link_id, peer, peer.get_resolved_cursor());
     }
     retry_unanswered_entries(peer);
@@ -175,6 +186,11 @@ bool SyncClient::is_any_synchronised() const {
                              [this](const auto& entry) { return is_synchronised(entry.first); });
 }
 
+bool SyncClient::has_skipped_delayed_blocks() const {
+  return std::ranges::any_of(
+      peers_, [](const auto& entry) { return entry.second.has_skipped_delayed_blocks; });
+}
+
 std::size_t SyncClient::get_peer_sync_depth() const {
   std::size_t min_depth = kMaxSyncDepth;
   for (const auto& [link_id, peer] : peers_) {
@@ -188,10 +204,9 @@ std::vector<PeerTip> SyncClient::get_peer_tips() const {
   std::vector<PeerTip> tips;
   for (const auto& [link_id, peer] : peers_) {
     if (!peer.tip || peer.sync_depth < kMaxSyncDepth) continue;
-    tips.emplace_back(*peer.tip).has_pending_headers =
-        !peer.is_at_log_end || std::ranges::any_of(peer.unresolved_entries, [](const auto& entry) {
-          return entry.second.stage <= Stage::kRequested;
-        });
+    PeerTip& tip = tips.emplace_back(*peer.tip);
+    tip.has_pending_headers = peer.has_pending_headers();
+    tip.has_skipped_delayed_blocks = peer.has_skipped_delayed_blocks;
   }
   return tips;
 }
@@ -325,22 +340,57 @@ void SyncClient::retry_unanswered_entries(Peer& peer) {
 
 void SyncClient::skip_blocked_entries(TimePoint now, LinkId link_id, Peer& peer) {
   if (peer.credit > 0) return;
-  std::set<BlockReference> blocks;
+  // Unanswered entries have no known producer, and count as one.
+  std::map<std::optional<PublicKey>, std::set<BlockReference>> blocks_by_producer;
+  std::size_t blocked_count = 0;
   for (const auto& [block_id, entry] : peer.unresolved_entries) {
     const bool is_blocked =
         entry.stage == Stage::kTracked && get_progress_(block_id) != BlockProgress::kActive;
-    if (is_blocked || entry.stage == Stage::kUnanswered) blocks.insert({entry.height, block_id});
+    if (!is_blocked && entry.stage != Stage::kUnanswered) continue;
+    const auto producer_key = is_blocked ? get_producer_(block_id) : std::nullopt;
+    blocks_by_producer[producer_key].insert({entry.height, block_id});
+    ++blocked_count;
   }
-  while (blocks.size() > kRetainedBlockedEntryCount) {
-    const BlockId block_id = blocks.extract(std::prev(blocks.end())).value().block_id;
-    const UnresolvedEntry& entry = peer.unresolved_entries.at(block_id);
+  for (; blocked_count > kRetainedBlockedEntryCount; --blocked_count) {
+    auto& [producer_key, blocks] =
+        *std::ranges::max_element(blocks_by_producer, {}, [](const auto& entry) {
+          const std::set<BlockReference>& candidates = entry.second;
+          return std::pair(candidates.size(), candidates.empty() ? 0 : candidates.rbegin()->height);
+        });
+    const BlockReference block = blocks.extract(std::prev(blocks.end())).value();
+    const UnresolvedEntry& entry = peer.unresolved_entries.at(block.block_id);
     if (!peer.skipped_entry || entry.page_index < peer.skipped_entry->page_index) {
       peer.skipped_entry = entry;
     }
+    if (producer_key && blocks.empty()) {
+      peer.lowest_skipped_blocks.erase(*producer_key);  // Reading again would retain none either.
+    } else if (producer_key) {
+      BlockReference& lowest =
+          peer.lowest_skipped_blocks.emplace(*producer_key, block).first->second;
+      lowest = std::min(lowest, block);
+    }
+    peer.has_skipped_delayed_blocks |= get_progress_(block.block_id) == BlockProgress::kDelayed;
     peer.reread_time = std::min(peer.reread_time, now + kLogRereadInterval);
-    peer.resolve_entry(block_id);
-    push_action(LostHolder{link_id, block_id});
+    peer.resolve_entry(block.block_id);
+    push_action(LostHolder{link_id, block.block_id});
   }
+}
+
+bool SyncClient::needs_skipped_entry(const Peer& peer) const {
+  const auto& skipped_blocks = peer.lowest_skipped_blocks;
+  if (skipped_blocks.empty()) return false;
+  std::set<PublicKey> supplied_producers;
+  for (const auto& [block_id, entry] : peer.unresolved_entries) {
+    const std::optional<PublicKey> producer_key = get_producer_(block_id);
+    if (!producer_key) continue;
+    const auto skipped = skipped_blocks.find(*producer_key);
+    if (skipped == skipped_blocks.end()) {
+      if (get_progress_(block_id) == BlockProgress::kActive) return false;
+    } else if (BlockReference{entry.height, block_id} < skipped->second) {
+      supplied_producers.insert(skipped->first);
+    }
+  }
+  return supplied_producers.size() < skipped_blocks.size();
 }
 
 void SyncClient::send_requests(LinkId link_id, Peer& peer) {

@@ -35,21 +35,27 @@ struct PeerTip {
   bool has_advanced = false;
   /// The peer may yet supply the header of a missing block.
   bool has_pending_headers = false;
+  /// The peer holds delayed blocks of which the node keeps no header.
+  bool has_skipped_delayed_blocks = false;
 };
 
 /// Reads each peer's held log, and obtains the header of each needed entry from that peer. An entry
 /// is unresolved until its block is durable, refused, pruned, or absent from the peer, and the
 /// peer's saved cursor never passes an unresolved entry.
-/// - When entries that cannot progress have used all of a peer's credit, they are skipped, and the
-///   log is later read again from the first of them. Rationale: lost or delayed blocks must neither
-///   hide the blocks after them nor be forgotten, and memory must stay bounded.
+/// - When entries that cannot progress have used all of a peer's credit, all but the lowest of each
+///   producer are skipped. The log is read again when a producer has none of those left, or after
+///   an interval. Rationale: lost or delayed blocks must neither hide the blocks after them nor be
+///   forgotten, and memory must stay bounded.
 /// - All limits are per peer, and nothing is shared before a header has passed its checks, so a
 ///   lying peer delays only its own log.
 /// Handlers throw InputError if the peer violates the protocol.
 class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, FinishedLookup> {
  public:
-  SyncClient(const BlockIndex& index, BlockProgressQuery get_progress, PeerWorkQueue& work_queue,
-             Transport& transport, CursorTable cursors);
+  /// Returns nothing unless the block is tracked.
+  using ProducerQuery = std::function<std::optional<PublicKey>(const BlockId& block_id)>;
+
+  SyncClient(const BlockIndex& index, BlockProgressQuery get_progress, ProducerQuery get_producer,
+             PeerWorkQueue& work_queue, Transport& transport, CursorTable cursors);
 
   void add_peer(LinkId link_id, const NodeId& node_id);
   void remove_peer(LinkId link_id);
@@ -71,6 +77,7 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   bool is_synchronised(LinkId link_id) const;
   bool are_all_synchronised() const;
   bool is_any_synchronised() const;
+  bool has_skipped_delayed_blocks() const;
   /// Returns the lowest sync_depth of the peers if all are catching up, and otherwise
   /// kMaxSyncDepth.
   std::size_t get_peer_sync_depth() const;
@@ -116,6 +123,10 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
     /// The first entry that was skipped, and when the log is read again from there.
     std::optional<UnresolvedEntry> skipped_entry;
     TimePoint reread_time = kNoDeadline;
+    /// By producer, since the last subscription.
+    std::map<PublicKey, BlockReference> lowest_skipped_blocks;
+    /// Lasts until the log has been read to its end without skipping.
+    bool has_skipped_delayed_blocks = false;
     bool is_lookup_running = false;
     std::set<BlockReference> queued_requests;
     std::vector<BlockReference> sent_requests;
@@ -126,6 +137,7 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
     BlockId next_retry_id{};
 
     LogCursor get_resolved_cursor() const;
+    bool has_pending_headers() const;
     void resolve_entry(const BlockId& block_id);
   };
 
@@ -140,11 +152,15 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   void query_damaged_blocks();
   static void retry_unanswered_entries(Peer& peer);
   void skip_blocked_entries(TimePoint now, LinkId link_id, Peer& peer);
+  /// Returns true if some producer's lowest unresolved block is a skipped one, and no producer
+  /// without skipped blocks has a download that a subscription could discard.
+  bool needs_skipped_entry(const Peer& peer) const;
   /// Sends the next header request and new credit, if they are due.
   void send_requests(LinkId link_id, Peer& peer);
 
   const BlockIndex& index_;
   BlockProgressQuery get_progress_;
+  ProducerQuery get_producer_;
   PeerWorkQueue& work_queue_;
   Transport& transport_;
   CursorTable cursors_;

@@ -83,6 +83,32 @@ TEST_P(GrowthLimitTest, DelayedBlocksHideNoLaterBlockAndAreNotForgotten) {
   EXPECT_TRUE(run_until_complete(200s));
 }
 
+TEST_P(GrowthLimitTest, BacklogBeyondTheLogCreditArrivesAtTheRateAndStaysReported) {
+  constexpr std::size_t kBlockCount = 3 * kMaxLogCredit, kBlocksPerSecond = 40;
+  start_limited_node(kBlocksPerSecond);
+  publish_chain(kBlockCount, {.key_index = 1});
+  const TimePoint deadline = get_time() + from_seconds(1.2 * kBlockCount / kBlocksPerSecond);
+  advance_time(2s);
+  while (node.store.blocks.size() < kBlockCount - kMaxLogCredit && get_time() < deadline) {
+    ASSERT_THAT(
+        get_status(node).warnings,
+        testing::ElementsAre(testing::Field(&OperatorWarning::kind, WarningKind::kStorageBudget)));
+    advance_time(300ms);
+  }
+  EXPECT_GT(get_status(node).tip.height, node.store.blocks.size() / 2);
+  EXPECT_TRUE(run_until_complete(deadline - get_time()));
+  advance_time(1s);
+  EXPECT_TRUE(get_status(node).warnings.empty());
+}
+
+TEST_P(GrowthLimitTest, BacklogDoesNotSlowAnotherLimitedProducer) {
+  start_limited_node(/*blocks_per_s=*/20);
+  publish_faulty_competitors(2 * kMaxLogCredit);
+  const BlockPtr block = publish_chain(200, {}).back();
+  publish_faulty_competitors(kMaxLogCredit);
+  EXPECT_TRUE(run_until_delivered(node, block, 11s));
+}
+
 TEST_P(GrowthLimitTest, LimitedProducerCannotStopTheChainThatBuildsOnItsBlocks) {
   start_limited_node(/*blocks_per_s=*/0.001);
   publish_faulty_competitors(2 * kMaxInitialCount);
