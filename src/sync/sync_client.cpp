@@ -247,6 +247,7 @@ void SyncClient::subscribe_to_log(LinkId link_id, Peer& peer, const LogCursor& c
   peer.is_at_log_end = false;
   peer.credit = kMaxLogCredit;
   peer.skipped_entry.reset();
+  peer.lowest_skipped_blocks.clear();
   peer.reread_time = kNoDeadline;
   peer.queued_requests.clear();
   const SubscribeLogMessage message{++peer.subscription_id, cursor};

@@ -99,6 +99,10 @@ TEST_P(GrowthLimitTest, BacklogBeyondTheLogCreditArrivesAtTheRateAndStaysReporte
   EXPECT_TRUE(run_until_complete(deadline - get_time()));
   advance_time(1s);
   EXPECT_TRUE(get_status(node).warnings.empty());
+  const auto is_reading_log = [&] {
+    return !node.engine->get_connected_peers().at(0).is_synchronised;
+  };
+  EXPECT_FALSE(run_until(is_reading_log, 40s));
 }
 
 TEST_P(GrowthLimitTest, BacklogDoesNotSlowAnotherLimitedProducer) {
