@@ -82,3 +82,9 @@ peer would avoid that. It was not built, because only a producer that exceeds th
 
 The refusals of a limited producer wait in memory. After a restart, the peers' retained streams can overtake the headers
 that connect them to the rejected block, so up to 32 descendants were held and then deleted. None was delivered.
+A rejection likewise reaches skipped entries only when they are read again, so several hundred of a backlog were saved first.
+
+A second check found that the first version of this fix never stopped reading again, which hid a later chain gap. It also
+found an older fault: a wiped node whose blocks came from retained streams counted as stalled, and so as ready, after 10 s.
+Counting verified blocks as progress did not help (3 of 8 runs of `mass-wipe`, seed 8840143), because the blocks that were
+queued behind the streams stalled one by one. With slow streams counted like fetched data, 0 of 12 runs were ready early.

@@ -15,6 +15,8 @@ constexpr int kMaxStallDoublingCount = 5;
 constexpr Duration kRetainedStreamPeriod = 1s;
 /// Fetched data counts as flowing while its gaps are shorter than this.
 constexpr Duration kMaxFetchGap = 1s;
+/// Faster streams delay no other block. If they counted, frequent blocks would hide a withheld one.
+constexpr Duration kSlowStreamDuration = 1s;
 /// Without a holder, a fetch can use only the chunks of peers that are fetching too. It starts
 /// after a gap in the supply that is longer than a round trip; a shorter one would duplicate bytes.
 constexpr Duration kCutThroughFetchDelay = 300ms;
@@ -91,13 +93,15 @@ void BlockTracker::handle_supply(TimePoint now, const BlockId& block_id, bool is
   BlockSummary& summary = record.summary;
   const Duration elapsed = now - std::exchange(record.poll_time, now);
   // A held block's requests may be queued behind those of other blocks, which is no stall.
-  if (!record.holders.empty() && now - last_fetch_time_ < kMaxFetchGap) {
+  if (!record.holders.empty() && now - get_last_transfer_time() < kMaxFetchGap) {
     record.progress_time = std::min(now, record.progress_time + elapsed);
   }
   record_fetch_time(record, fetch_time);
 
   if (is_supplying && now - summary.start_time < kMaxSupplyDuration) {
     record.progress_time = now;
+    if (!record.holders.empty() && now - summary.start_time >= kSlowStreamDuration)
+      last_slow_stream_time_ = now;
   } else if (!summary.fetch_start_time && record.get_header().transaction_count > 0 &&
              (summary.origin == BlockOrigin::kSynchronisation || !record.holders.empty() ||
               now - record.progress_time >= kCutThroughFetchDelay)) {

@@ -177,6 +177,10 @@ class BlockTracker
   std::size_t get_unsaved_bytes() const { return save_budget_.get_total_usage().byte_count; }
   /// Returns when fetched data of any block last arrived.
   TimePoint get_last_fetch_time() const { return last_fetch_time_; }
+  /// Also counts the slow streams of blocks that peers hold, because they can supply a catch-up.
+  TimePoint get_last_transfer_time() const {
+    return std::max(last_fetch_time_, last_slow_stream_time_);
+  }
   /// Returns true if a stream that a link of this age announces as retained should be declined.
   bool prefers_fetch(const Header& header, Duration link_age) const;
   /// Throws std::logic_error if a cached count or budget contradicts the records.
@@ -230,6 +234,7 @@ class BlockTracker
   RecentIds relayed_ids_;
   bool has_new_rejections_ = false;
   TimePoint last_fetch_time_ = kDistantPast;
+  TimePoint last_slow_stream_time_ = kDistantPast;
   /// The pool supplied most of the latest block since this process started.
   bool is_pool_effective_ = false;
 };

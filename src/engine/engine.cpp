@@ -141,7 +141,8 @@ void NodeEngine::run_update(TimePoint now) {
                         .peer_sync_depth = sync_client_.get_peer_sync_depth(),
                         .tip_height = index_.get_tip().height,
                         .target_height = tracker_.get_max_missing_height(),
-                        .last_fetch_time = tracker_.get_last_fetch_time()};
+                        .last_fetch_time = tracker_.get_last_fetch_time(),
+                        .last_transfer_time = tracker_.get_last_transfer_time()};
   if (index_.are_deliveries_due() ||
       (progress.target_height > 0 && index_.get_waiting_count() > 0)) {
     progress.target_height = std::max(progress.target_height, index_.get_totals().max_height);

@@ -30,7 +30,7 @@ void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress)
   const bool has_fetched = progress.last_fetch_time > progress_.last_fetch_time;
   if (is_awaiting_peers(now)) last_wait_time_ = now;
   progress_ = progress;
-  const Duration idle_duration = now - std::max(progress.last_fetch_time, last_wait_time_);
+  const Duration idle_duration = now - std::max(progress.last_transfer_time, last_wait_time_);
   const bool is_stalled = idle_duration >= kCatchUpTimeout;
   const bool are_headers_complete =
       progress.are_connected_peers_synchronised || idle_duration >= kNextHeadersTimeout;

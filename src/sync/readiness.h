@@ -18,6 +18,8 @@ struct SyncProgress {
   /// The greatest height of the chain being fetched, or 0 if no block is missing.
   std::uint64_t target_height = 0;
   TimePoint last_fetch_time = kDistantPast;
+  /// See BlockTracker::get_last_transfer_time. It prolongs a catch-up, but starts none.
+  TimePoint last_transfer_time = kDistantPast;
 };
 
 /// A node with known peers is catching up from its start until it holds what they hold, and later

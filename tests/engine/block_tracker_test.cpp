@@ -69,6 +69,16 @@ TEST_F(TrackerTest, NeitherDataNorWaitingBehindAnotherFetchIsAStall) {
   EXPECT_TRUE(stalled_ids.empty());
 }
 
+TEST_F(TrackerTest, WaitingBehindASlowStreamIsNoStall) {
+  const BlockPtr waiting_block = offer_held_blocks({block, make_block(0)});
+  for (int count = 0; count < 100; ++count, now += 500ms) {
+    poll_supply(block, /*is_supplying=*/true);
+    poll_supply(waiting_block, /*is_supplying=*/false);
+    ASSERT_TRUE(stalled_ids.empty());
+    EXPECT_EQ(tracker.get_last_transfer_time(), count < 2 ? kDistantPast : now);
+  }
+}
+
 TEST_F(TrackerTest, StalledBlockYieldsToAHigherOne) {
   const BlockPtr higher_block = offer_held_blocks({block, make_block(0), make_block(0, block)});
   EXPECT_EQ(find_state(higher_block), State::kMissing);
