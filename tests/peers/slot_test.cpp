@@ -58,6 +58,9 @@ TEST_F(PeerSlotTest, NewcomersSpareTheOldestPeersWithoutDiscovery) {
   const std::set<LinkId> evicted_links = connect_newcomers();
   EXPECT_FALSE(evicted_links.empty());
   EXPECT_TRUE(std::ranges::includes(std::set<LinkId>{5, 6, 7, 8}, evicted_links));
+  withholding_links_ = {1};
+  verify_block();
+  EXPECT_EQ(std::ranges::count(wait_for_closes(), 1), 1);
 }
 
 TEST_F(PeerSlotTest, DuringATransferNewcomersEvictOnlyAPeerThatSuppliesNothing) {

@@ -89,10 +89,9 @@ TEST_F(ParentSelectorTest, ASilentParentLosesItsStripeAndIsRemembered) {
   EXPECT_EQ(history.get_debt(1) + history.get_debt(2), 0);
   for (StreamLink& link : state.links) link.failed_stripes = 0;
   for (int index = 0; index < 16; ++index) {
-    EXPECT_GT(history.get_debt(0), 1.0 / 3);
+    EXPECT_NEAR(history.get_debt(0), std::pow(15.0 / 16, index), 1e-9);
     history.record_stream(state);
   }
-  EXPECT_LT(history.get_debt(0), 0.5);
 }
 
 TEST_F(ParentSelectorTest, AParentThatFailsSeveralStripesIsSuspect) {
