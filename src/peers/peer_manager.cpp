@@ -265,6 +265,7 @@ class DefaultPeerManager final : public PeerManager {
     ManagedPeer peer{.address = address, .is_outbound = is_outbound, .connect_time = now};
     peer.was_group_penalized = !is_outbound && slots_.is_penalized_group(now, peer.group);
     peer.role = choose_role(now, peer);
+    peer.has_occupied_slot = peer.is_accepted();
     auditor_.start_audit(now, peer.audit);
     return peer;
   }

@@ -32,7 +32,7 @@ struct ManagedPeer {
   bool was_group_penalized = false;
   TimePoint last_address_reply_time = kDistantPast;
   bool is_address_request_pending = false;
-  bool has_occupied_slot = role != PeerRole::kExchangeOnly;
+  bool has_occupied_slot = false;
   bool has_evicted_peer = false;
   bool has_advertised = false;
   bool has_caused_sampling = false;

@@ -63,6 +63,19 @@ TEST_F(PeerSlotTest, NewcomersSpareTheOldestPeersWithoutDiscovery) {
   EXPECT_EQ(std::ranges::count(wait_for_closes(), 1), 1);
 }
 
+TEST_F(PeerSlotTest, OnlyTheEndOfAnAcceptedLinkSchedulesAnUpdate) {
+  start_manager({.configured_peers = {make_address(kSeed)}, .max_inbound_peer_count = 1});
+  ASSERT_TRUE(connect_peer(1));
+  ASSERT_FALSE(connect_peer(2));
+  advance_time(10ms);
+  manager_->handle_link_down(now_, 2);
+  EXPECT_GT(manager_->get_next_deadline(), now_);
+  ASSERT_TRUE(connect_peer(kSeed));
+  advance_time(10ms);
+  manager_->handle_link_down(now_, 1);
+  EXPECT_LE(manager_->get_next_deadline(), now_);
+}
+
 TEST_F(PeerSlotTest, DuringATransferNewcomersEvictOnlyAPeerThatSuppliesNothing) {
   withholding_links_ = {3};
   verify_block();
