@@ -65,7 +65,7 @@ skipped blocks of a limited producer is delivered within 5 s, behind 660 other b
 
 ## A backlog beyond the log credit
 
-An independent check on processes, with a 1 MB burst, showed that the rate held only for the first 512 delayed blocks.
+An independent check on two or three unshaped processes, with tiny blocks and a 1 MB burst, showed that the rate held only for the first 512 delayed blocks.
 The log reader still had the rule of the side-block limit, under which a delayed block was expected to stay delayed:
 keep 16 entries, and read the others again after 30 s. Our test had allowed enough time to hide that. The reader now
 keeps 128 entries in equal shares per producer, and reads again when a producer has used its share up.

@@ -80,6 +80,6 @@ The draft scenarios are unchanged. These are t95 in ms of 0.3.0 / this change, o
 In between, `440-mb` took 717 to 805 ms, and the new estimate was the wrong suspect. The stage times showed the
 save: since a block's record owns its early write, a block that already had an assembly lost that of its draft.
 
-A review on processes found one more effect of ownership. A finished transfer expired after 20 s, and now took its
+A review on two processes found one more effect of ownership. A finished transfer expired after 20 s, and now took its
 stream along while peers were still receiving. Behind a 23 MB part at 10 Mbit/s, a block took 20 s instead of 0.1 s.
 A transfer now lasts as long as its stream.

@@ -76,11 +76,11 @@ with the new faults.
 - Earned limits are speculative. The eight nodes of `demo.toml` receive 1.54 times the required bytes instead of 1.30, and
   take 477 ms instead of 501. A factor of 1.5 gives 1.41. Drafts use a factor of 1, because 1.2 raised the bytes of a
   440 MB draft from 55 to 64 MB per node.
-- Those bytes cost time where the CPU is the limit. In four alternating runs of the demo, the mean t95 was 424 to 444 ms
+- Those bytes cost time where the CPU is the limit. In four alternating runs of the demo (8 processes, scale 1), the mean t95 was 424 to 444 ms
   instead of 445 to 484 on 32 cores, but 754 to 867 instead of 726 to 753 on two. Ending the body's extension once the expected
   total is held left the ratio at 1.57 to 1.68, and limits that add up to that total (`proportional_limits.patch`) at 1.51
   to 1.66. The factor of 1.5 raises the median by 31 ms when the producer's peers lie, so it was not taken.
-- On 100 nodes with loss, jitter and competing TCP, the ratio is 1.76 instead of 1.53, and the median 790 ms instead of 820.
+- On 100 simulated nodes at scale 1 with loss, jitter and competing TCP, the ratio is 1.76 instead of 1.53, and the median 790 ms instead of 820.
   A factor of 1.25 without the term for failed stripes gives 1.56 and 812 ms.
 - A root's share of the producer's uplink is lost until the first confirmations return. With a 50 Mbit/s producer, one
   tuning seed took 1,130 ms when 10% of 200 nodes used `everything`, and `attract` took 905 ms on 1,000 nodes. Both
