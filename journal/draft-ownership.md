@@ -83,3 +83,8 @@ save: since a block's record owns its early write, a block that already had an a
 A review on two processes found one more effect of ownership. A finished transfer expired after 20 s, and now took its
 stream along while peers were still receiving. Behind a 23 MB part at 10 Mbit/s, a block took 20 s instead of 0.1 s.
 A transfer now lasts as long as its stream.
+
+A part's latency counted against it even when the block used all of it. After an earlier part had arrived, a small draft's
+delta therefore repeated a part that was under 250 ms old: in 16 of 46 runs on two processes, against 0 of 46 with 0.3.0.
+Ignoring the latency of all used bytes slowed a simulated block with one new part from 82 to 106 ms. It is now ignored only
+once a used part has arrived, and 0 of 84 runs repeated the part.

@@ -68,6 +68,7 @@ std::vector<bool> select_parts(std::span<const PartUse> parts,
                                std::size_t other_producer_count) {
   const std::vector<bool> is_selected = select_used_prefixes(parts, /*includes_pending=*/true);
   double awaited_bytes = 0, max_part_bytes = 0, saved_bytes = 0;
+  bool has_arrived_part = false;
   for (std::size_t index = 0; index < parts.size(); ++index) {
     const PartUse& part = parts[index];
     if (!is_selected[index]) {
@@ -77,7 +78,10 @@ std::vector<bool> select_parts(std::span<const PartUse> parts,
     const double used_share = 1.0 * part.used_bytes / part.list_bytes;
     const double part_bytes =
         part.pending_bytes * (used_share + kUnusedByteWeight * (1 - used_share));
-    awaited_bytes += part_bytes;
+    // Once a delta is sent anyway, latency alone is no reason to repeat the used bytes in it.
+    has_arrived_part |= part.pending_bytes == 0 && part.used_bytes > 0;
+    const double latency_bytes = part.pending_bytes - std::min(part.pending_bytes, part.list_bytes);
+    awaited_bytes += part_bytes - (has_arrived_part ? used_share * latency_bytes : 0);
     max_part_bytes = std::max(max_part_bytes, part_bytes);
     saved_bytes += part.used_bytes;
   }
