@@ -22,7 +22,7 @@ AdmissionResult DraftReceiver::admit_object(TimePoint now, const SignedHeader& s
   const BlockId& object_id = signed_header.block_id;
   DraftTable& table = dependencies_.table;
   const auto assembling = table.find_transfers([&](const DraftTransfer& transfer) {
-    return transfer.assembly && transfer.assembly->get_header().block_id == object_id &&
+    return transfer.assembly && transfer.object_id == object_id &&
            transfer.assembly->get_header().signature == signed_header.signature;
   });
   if (!assembling.empty()) return {Admission::kAssembling, assembling[0]->assembly.get()};
@@ -92,8 +92,7 @@ void DraftReceiver::handle_update(TimePoint now, const TransferPtr& transfer,
   transfer->progress_time = now;
   const BlockPtr object = update.block;
   if (!object) {
-    return dependencies_.propagation.handle_demand_change(
-        now, transfer->assembly->get_header().block_id);
+    return dependencies_.propagation.handle_demand_change(now, transfer->object_id);
   }
 
   dependencies_.propagation.handle_verified_block(now, object);
@@ -104,7 +103,7 @@ void DraftReceiver::handle_update(TimePoint now, const TransferPtr& transfer,
   } else if (object->header.transaction_count > 0) {
     dependencies_.table.add_part(*transfer, object, /*is_received=*/true);
   }
-  start_compositions(now);
+  start_compositions();
 }
 
 void DraftReceiver::add_delta(DraftTransfer& transfer, const BlockPtr& object,
@@ -129,7 +128,7 @@ void DraftReceiver::discard_false_delta(const DraftTransfer& transfer, std::stri
   dependencies_.table.erase_transfer(transfer);
 }
 
-void DraftReceiver::start_compositions(TimePoint now) {
+void DraftReceiver::start_compositions() {
   DraftTable& table = dependencies_.table;
   const auto has_delta = [](const DraftTransfer& transfer) { return transfer.delta.has_value(); };
   for (const TransferPtr& transfer : table.find_transfers(has_delta)) {
@@ -142,7 +141,7 @@ void DraftReceiver::start_compositions(TimePoint now) {
     if (foreign != prefixes.end()) {
       discard_false_delta(*transfer, fmt::format("draft_id={} belongs to another producer",
                                                  to_hex(foreign->draft_id)));
-    } else if (!dependencies_.would_admit(now, transfer->delta->descriptor.header)) {
+    } else if (!dependencies_.would_admit(transfer->delta->descriptor.header)) {
       transfer->delta.reset();
       push_action(UnadmittedDelta{*transfer->object.block_id});
     } else if (auto drafts = table.concatenate_prefixes(prefixes)) {
@@ -182,7 +181,7 @@ void DraftReceiver::start_composition(const TransferPtr& transfer, TransactionSe
       // The fetch of the block reports the lack of memory.
     }
   };
-  auto complete = [this, result, failure, weak_transfer = std::weak_ptr(transfer)](TimePoint now) {
+  auto complete = [this, result, failure, weak_transfer = std::weak_ptr(transfer)](TimePoint) {
     composing_producers_.erase(failure->delta.origin.authorization.producer_key);
     if (const TransferPtr owner = weak_transfer.lock()) {
       owner->delta.reset();
@@ -190,7 +189,7 @@ void DraftReceiver::start_composition(const TransferPtr& transfer, TransactionSe
     }
     if (result->block) push_action(std::move(*result));
     if (!failure->reason.empty()) push_action(std::move(*failure));
-    start_compositions(now);
+    start_compositions();
   };
   dependencies_.job_runner.submit_job(
       {JobKind::kComposeBlock, byte_count, std::move(run), std::move(complete)});
@@ -214,8 +213,7 @@ void DraftReceiver::resolve_block(const BlockId& block_id) {
 }
 
 bool DraftReceiver::is_arriving(TimePoint now, const DraftTransfer& transfer) const {
-  return transfer.assembly && dependencies_.propagation.is_supplying_block(
-                                  now, transfer.assembly->get_header().block_id);
+  return transfer.assembly && dependencies_.propagation.is_supplying_block(now, transfer.object_id);
 }
 
 bool DraftReceiver::is_part_arriving(TimePoint now, const DraftPrefix& prefix) const {

@@ -47,7 +47,7 @@ class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDe
     /// See EngineDependencies.
     std::function<BlockPtr(const BlockId&)> find_modelled_block;
     /// See BlockTracker.
-    std::function<bool(TimePoint, const SignedHeader&)> would_admit;
+    std::function<bool(const SignedHeader&)> would_admit;
   };
 
   explicit DraftReceiver(Dependencies dependencies) : dependencies_(std::move(dependencies)) {}
@@ -72,7 +72,7 @@ class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDe
   void add_delta(DraftTransfer& transfer, const BlockPtr& object,
                  const AssemblyStatistics& statistics);
   void discard_false_delta(const DraftTransfer& transfer, std::string reason);
-  void start_compositions(TimePoint now);
+  void start_compositions();
   void start_composition(const TransferPtr& transfer, TransactionSequence drafts);
   bool is_arriving(TimePoint now, const DraftTransfer& transfer) const;
   bool is_part_arriving(TimePoint now, const DraftPrefix& prefix) const;

@@ -45,7 +45,7 @@ BlockTracker::Verdict BlockTracker::submit_block(TimePoint now, const SaveBlock&
   return verdict;
 }
 
-bool BlockTracker::would_admit(TimePoint /*now*/, const SignedHeader& header) const {
+bool BlockTracker::would_admit(const SignedHeader& header) const {
   const TrackerOutcome outcome =
       check_offer({.header = header, .is_signature_valid = true}).outcome;
   return outcome != TrackerOutcome::kRefused && outcome != TrackerOutcome::kUnneeded;

@@ -32,22 +32,20 @@ constexpr ProducerBudget::Usage kMaxUnsavedUsage{256, DownloadWindow::kMaxMatche
 }  // namespace
 
 void BlockTracker::add_holder(TimePoint now, const BlockId& block_id, LinkId link_id) {
-  const auto entry = records_by_id_.find(block_id);
-  if (entry == records_by_id_.end()) return;
-  Record& record = *entry->second;
-  if (std::ranges::count(record.holders, link_id) > 0) return;
-  record.holders.push_back(link_id);
-  record.stall_time.reset();
-  record.progress_time = now;
-  if (record.state == State::kAssembling) push_action(AddHolder{block_id, link_id});
+  Record* record = find_mutable_record(block_id);
+  if (record == nullptr) return;
+  if (std::ranges::count(record->holders, link_id) > 0) return;
+  record->holders.push_back(link_id);
+  record->stall_time.reset();
+  record->progress_time = now;
+  if (record->state == State::kAssembling) push_action(AddHolder{block_id, link_id});
 }
 
 void BlockTracker::remove_holder(const BlockId& block_id, LinkId link_id) {
-  const auto entry = records_by_id_.find(block_id);
-  if (entry == records_by_id_.end()) return;
-  Record& record = *entry->second;
-  std::erase(record.holders, link_id);
-  if (record.holders.empty() && record.state < State::kAssembling) erase_record(record);
+  Record* record = find_mutable_record(block_id);
+  if (record == nullptr) return;
+  std::erase(record->holders, link_id);
+  if (record->holders.empty() && record->state < State::kAssembling) erase_record(*record);
 }
 
 void BlockTracker::remove_peer(LinkId link_id) {

@@ -140,7 +140,7 @@ class BlockTracker
   Verdict submit_block(TimePoint now, const SaveBlock& save, const IndexLookups& lookups,
                        BlockSummary summary);
   /// Returns false if submit_block would not track the block, whatever the lookups.
-  bool would_admit(TimePoint now, const SignedHeader& header) const;
+  bool would_admit(const SignedHeader& header) const;
   /// The index must need the block. Does nothing if it is being saved.
   void publish_block(TimePoint now, const BlockPtr& block);
   /// Requires a saving block. Returns the times up to its verification.

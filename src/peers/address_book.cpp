@@ -7,6 +7,8 @@
 
 #include "peers/peer_message.h"
 
+#include "transport/order_statistics.h"
+
 namespace blockrelay {
 namespace {
 
@@ -167,11 +169,10 @@ const AddressBook::DenseGroups& AddressBook::get_dense_groups() const {
   }
   std::vector<std::size_t> sizes;
   for (const auto& [group, counts] : counts_by_group) sizes.push_back(counts.reported);
-  const auto median = sizes.begin() + (sizes.size() - 1) / 2;
-  std::ranges::nth_element(sizes, median);
+  const std::size_t median = select_lower_median(sizes);
   for (const auto& [group, counts] : counts_by_group) {
-    if (counts.confirmed > kDenseGroupFactor * *median) groups.confirmed.push_back(group);
-    if (counts.reported > kDenseGroupFactor * *median) groups.reported.push_back(group);
+    if (counts.confirmed > kDenseGroupFactor * median) groups.confirmed.push_back(group);
+    if (counts.reported > kDenseGroupFactor * median) groups.reported.push_back(group);
   }
   std::ranges::sort(groups.confirmed);
   std::ranges::sort(groups.reported);

@@ -56,7 +56,7 @@ ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, const AddressRecord&
 }
 
 ManagedPeer* SlotPolicy::find_worst_peer(TimePoint now, const PeerFilter& filter) const {
-  const auto get_merit = [&](const ManagedPeer& peer) {
+  const auto get_retention_priority = [&](const ManagedPeer& peer) {
     return std::tuple(!peer.audit.has_failed(now), !is_suspect_peer(now, peer),
                       kMaxLinkCount - count_group_peers(peer.group), peer.last_delivery_time,
                       now - peer.connect_time);
@@ -64,7 +64,7 @@ ManagedPeer* SlotPolicy::find_worst_peer(TimePoint now, const PeerFilter& filter
   ManagedPeer* worst_peer = nullptr;
   for (auto& [link_id, peer] : peers_) {
     if (peer.is_replaceable() && filter(peer) &&
-        (!worst_peer || get_merit(peer) < get_merit(*worst_peer))) {
+        (!worst_peer || get_retention_priority(peer) < get_retention_priority(*worst_peer))) {
       worst_peer = &peer;
     }
   }

@@ -33,7 +33,6 @@ struct RunContext {
   /// Returns whether a request that was made at kill_count got no answer because its node was
   /// killed. The run fails if it got no answer for any other reason.
   bool is_cancelled(NodeIndex node, std::size_t kill_count, const Reply& reply) const;
-  /// Returns whether a fault of this kind is active on node.
   /// Returns the index of the first fault of this kind that is active on node.
   std::optional<std::size_t> find_active_fault(NodeIndex node, FaultKind kind) const;
   bool has_active_fault(NodeIndex node, FaultKind kind) const {

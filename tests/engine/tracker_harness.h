@@ -46,7 +46,7 @@ class TrackerHarness : private JobRunner {
   }
 
   Outcome submit_block(const BlockPtr& block) {
-    const bool is_expected = tracker.would_admit(now, *block);
+    const bool is_expected = tracker.would_admit(*block);
     const Outcome outcome = tracker.submit_block(now, {block}, {}, {}).outcome;
     EXPECT_EQ(outcome == Outcome::kTracked, is_expected);
     if (outcome == Outcome::kTracked) verified_blocks[block->block_id] = block;
