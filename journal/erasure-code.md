@@ -8,8 +8,9 @@ CPU before the first symbol or after the last costs 1 ms. So 0.01 of **ratio** (
 decoding is possible, divided by bytes missing) is worth about 1.8 ms at 5% misses.
 
 **Decision:** Reed-Solomon over GF(2^16) by additive FFT, with 4-byte cells (`src/fec/reed_solomon.h`). The
-random linear fountain stays available as `CodeKind::kRandomLinear`, but only a node that selects it
-decodes it ([design-review.md](design-review.md)).
+random linear fountain was an option until 0.3.0. It won no comparison below, and its parameter passed through
+every layer, so it is now `experiments/random_linear/`. A node still parses its announcement, refuses the stream
+and fetches the block.
 
 ## Method
 

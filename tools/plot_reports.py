@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plots testnet reports, with one curve for each combination of protocol, code and mode."""
+"""Plots testnet reports, with one curve for each combination of protocol, mode and scale."""
 
 import argparse
 import json
@@ -22,8 +22,7 @@ def load_report(file: TextIO) -> Report:
 
 
 def get_label(report: Report) -> str:
-    name = report["code"] if report["protocol"] == "rateless" else report["protocol"]
-    return f"{name}, {report['mode']}, scale {report['scale']}"
+    return f"{report['protocol']}, {report['mode']}, scale {report['scale']}"
 
 
 def to_seconds(milliseconds: float | None) -> float:

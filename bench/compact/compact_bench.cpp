@@ -62,8 +62,7 @@ void measure_encoder_construction(benchmark::State& state) {
   const BlockPtr& block = get_nominal_block();
   for (auto _ : state) {
     measure_stage(state, "construct", [&] {
-      state.counters["manifest_bytes"] =
-          BlockEncoder(block, CodeKind::kReedSolomon).get_layout().manifest_bytes;
+      state.counters["manifest_bytes"] = BlockEncoder(block).get_layout().manifest_bytes;
     });
   }
 }
@@ -87,7 +86,7 @@ void measure_stream_stages(benchmark::State& state) {
     std::ranges::copy(make_partial_pool(random, *block, 1, make_lognormal_transactions(seed)),
                       std::back_inserter(pool));
   }
-  const BlockEncoder encoder(block, CodeKind::kReedSolomon, count_entries(pool));
+  const BlockEncoder encoder(block, count_entries(pool));
   for (auto _ : state) {
     AssemblyHarness harness(block, pool);
     harness.assembly->start_stream(harness.now, encoder.get_layout());
@@ -118,7 +117,7 @@ BENCHMARK(measure_stream_stages)
 void measure_late_match(benchmark::State& state) {
   TestRandom random(1);
   const BlockPtr& block = get_nominal_block();
-  const BlockEncoder encoder(block, CodeKind::kReedSolomon);
+  const BlockEncoder encoder(block);
   const PoolSnapshot pool = make_partial_pool(random, *block, 0.05, make_lognormal_transactions(2));
   for (auto _ : state) {
     AssemblyHarness harness(block, pool);

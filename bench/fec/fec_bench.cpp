@@ -1,4 +1,4 @@
-// Both codes on each kernel. The argument `code` is a CodeKind. CPU times include all threads.
+// The erasure code on each kernel. CPU times include all threads.
 #include <ctime>
 
 #include "bench/crypto/kernel_workload.h"
@@ -22,18 +22,17 @@ void measure_stage(benchmark::State& state, const char* counter_name, auto run_s
 void encode_block(benchmark::State& state) {
   const ScopedSimdLimit limit = select_benchmark_kernel(state);
   std::mt19937_64 random(1);
-  const KernelWorkload source(state.range(2), random);
-  const PageBuffer symbols(state.range(3) * kSymbolBytes);
+  const KernelWorkload source(state.range(1), random);
+  const PageBuffer symbols(state.range(2) * kSymbolBytes);
   for (auto _ : state) {
-    encode_symbols(static_cast<CodeKind>(state.range(1)), source.bytes.get_span(), 0,
-                   symbols.get_span());
+    encode_symbols(source.bytes.get_span(), 0, symbols.get_span());
   }
 }
 BENCHMARK(encode_block)
-    ->ArgNames({"simd", "code", "transactions", "symbols"})
-    ->ArgsProduct({{0, 1, 2}, {0, 1}, {150'000}, {256, 2'048, 4'096}})
-    ->ArgsProduct({{1, 2}, {0}, {1, 9'400}, {256}})
-    ->ArgsProduct({{1, 2}, {0}, {600'000}, {8'192}})
+    ->ArgNames({"simd", "transactions", "symbols"})
+    ->ArgsProduct({{0, 1, 2}, {150'000}, {256, 2'048, 4'096}})
+    ->ArgsProduct({{1, 2}, {1, 9'400}, {256}})
+    ->ArgsProduct({{1, 2}, {600'000}, {8'192}})
     ->MeasureProcessCPUTime()
     ->Unit(benchmark::kMillisecond);
 
@@ -60,27 +59,26 @@ struct IncompleteObject {
 /// until decoding is possible, divided by the bytes missing.
 void decode_block(benchmark::State& state) {
   const ScopedSimdLimit limit = select_benchmark_kernel(state);
-  const auto code = static_cast<CodeKind>(state.range(1));
   std::mt19937_64 random(1);
-  const KernelWorkload source(state.range(2), random);
+  const KernelWorkload source(state.range(1), random);
   Bytes symbols;
   std::unique_ptr<IncompleteObject> object;
   for (auto _ : state) {
     state.PauseTiming();
-    object = std::make_unique<IncompleteObject>(source, state.range(3) / 100.0, random);
+    object = std::make_unique<IncompleteObject>(source, state.range(2) / 100.0, random);
     const std::size_t required_count =
-        count_required_symbols(code, source.bytes.size(), object->erased_ranges);
+        count_required_symbols(source.bytes.size(), object->erased_ranges);
     if (const std::size_t byte_count = (2 * required_count + 16) * kSymbolBytes;
         byte_count > symbols.size()) {
       symbols.resize(byte_count);
-      encode_symbols(code, source.bytes.get_span(), 0, symbols);
+      encode_symbols(source.bytes.get_span(), 0, symbols);
     }
     state.ResumeTiming();
 
     std::unique_ptr<Decoder> decoder;
     double received_bytes = 0;
     measure_stage(state, "prepare_ms", [&] {
-      decoder = create_decoder(code, object->bytes.get_span(), object->erased_ranges);
+      decoder = create_decoder(object->bytes.get_span(), object->erased_ranges);
       decoder->prepare_symbols(required_count * 5 / 4);
     });
     measure_stage(state, "add_ms", [&] {
@@ -101,10 +99,10 @@ void decode_block(benchmark::State& state) {
   }
 }
 BENCHMARK(decode_block)
-    ->ArgNames({"simd", "code", "transactions", "miss_percent"})
-    ->ArgsProduct({{0, 1, 2}, {0, 1}, {150'000}, {1, 5, 13, 30}})
-    ->ArgsProduct({{1, 2}, {0}, {9'400, 600'000}, {5}})
-    ->ArgsProduct({{1, 2}, {0, 1}, {1, 5'000}, {100}})  // 5,000 have the size of a manifest.
+    ->ArgNames({"simd", "transactions", "miss_percent"})
+    ->ArgsProduct({{0, 1, 2}, {150'000}, {1, 5, 13, 30}})
+    ->ArgsProduct({{1, 2}, {9'400, 600'000}, {5}})
+    ->ArgsProduct({{1, 2}, {1, 5'000}, {100}})  // 5,000 have the size of a manifest.
     ->MeasureProcessCPUTime()
     ->Unit(benchmark::kMillisecond);
 

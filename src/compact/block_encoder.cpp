@@ -4,16 +4,14 @@
 
 namespace blockrelay {
 
-BlockEncoder::BlockEncoder(BlockPtr block, CodeKind code, std::size_t pool_transaction_count)
-    : block_(std::move(block)),
-      format_(choose_short_id_format(*block_, pool_transaction_count)),
-      layout_{code} {
+BlockEncoder::BlockEncoder(BlockPtr block, std::size_t pool_transaction_count)
+    : block_(std::move(block)), format_(choose_short_id_format(*block_, pool_transaction_count)) {
   if (format_.is_checked) check_matrix_ = build_check_matrix(*block_);
   build_manifest();
 }
 
 BlockEncoder::BlockEncoder(BlockPtr block, const StreamLayout& layout)
-    : BlockEncoder(std::move(block), layout.code) {
+    : BlockEncoder(std::move(block)) {
   while (layout_ != layout && layout_.manifest_bytes <= layout.manifest_bytes &&
          format_.bit_count < kMaxShortIdBits) {
     ++format_.bit_count;
@@ -32,7 +30,7 @@ Bytes BlockEncoder::get_sample() const { return build_id_sample(block_->body); }
 void BlockEncoder::encode_object(StreamObject object, std::size_t first_index,
                                  MutableByteSpan symbols) const {
   const ByteSpan bytes = object == StreamObject::kManifest ? manifest_ : block_->body.get_list();
-  encode_symbols(layout_.code, bytes, first_index, symbols);
+  encode_symbols(bytes, first_index, symbols);
   if (object == StreamObject::kBody && check_matrix_) encode_check_symbols(first_index, symbols);
 }
 

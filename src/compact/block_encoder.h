@@ -13,7 +13,7 @@ namespace blockrelay {
 class BlockEncoder {
  public:
   /// The size of the producer's pool selects the width of the short IDs.
-  BlockEncoder(BlockPtr block, CodeKind code, std::size_t pool_transaction_count = 0);
+  explicit BlockEncoder(BlockPtr block, std::size_t pool_transaction_count = 0);
   /// For a holder of the block. get_layout() equals layout if a correct producer announced it.
   BlockEncoder(BlockPtr block, const StreamLayout& layout);
 

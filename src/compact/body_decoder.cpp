@@ -27,9 +27,8 @@ void prepare_for_symbols(Decoder& decoder, std::span<IndexedSymbol> symbols,
       std::max(min_index_limit, used_count == 0 ? 0 : symbols[used_count - 1].index + 1));
 }
 
-BodyDecoder::BodyDecoder(PartialBlock& partial_block, CodeKind code)
+BodyDecoder::BodyDecoder(PartialBlock& partial_block)
     : partial_block_(partial_block),
-      code_(code),
       gatherer_(partial_block, partial_block.get_manifest()->lengths) {}
 
 void BodyDecoder::update_erasures() {
@@ -48,7 +47,7 @@ void BodyDecoder::update_erasures() {
   for (const std::uint32_t index : erased_indexes_) {
     erased_ranges_.push_back({body->offsets[index] + kLengthPrefixBytes, body->offsets[index + 1]});
   }
-  required_count_ = count_required_symbols(code_, body->offsets.back(), erased_ranges_);
+  required_count_ = count_required_symbols(body->offsets.back(), erased_ranges_);
 }
 
 std::shared_ptr<const PartialList> BodyDecoder::share_partial_list() {
@@ -86,7 +85,7 @@ void BodyDecoder::decode_symbols() {
 
 bool BodyDecoder::prepare_decoder() {
   if (!gatherer_.gather_transactions()) return false;
-  decoder_ = create_decoder(code_, gatherer_.get_list(), erased_ranges_);
+  decoder_ = create_decoder(gatherer_.get_list(), erased_ranges_);
   added_symbol_count_ = 0;
   if (symbols_.size() < required_count_) partial_block_.precompute_trees();
   return true;
@@ -100,7 +99,7 @@ void BodyDecoder::recover_transactions() {
   std::vector<std::uint32_t> candidates;
   if (++recovery_count_ < kMaxRecoveryCount) {
     candidates =
-        find_false_match_candidates(partial_block_, *gatherer_.get_body(), code_, erased_indexes_);
+        find_false_match_candidates(partial_block_, *gatherer_.get_body(), erased_indexes_);
   }
   for (const std::uint32_t index : candidates) partial_block_.remove_transaction(index);
   has_failed_ = candidates.empty();

@@ -21,7 +21,7 @@ constexpr bool is_partial_list_useful(std::size_t required_count, std::size_t li
 class BodyDecoder {
  public:
   /// partial_block has a manifest, and must outlive this object.
-  BodyDecoder(PartialBlock& partial_block, CodeKind code);
+  explicit BodyDecoder(PartialBlock& partial_block);
 
   /// Must follow every change that others make to the partial block.
   void update_erasures();
@@ -46,7 +46,6 @@ class BodyDecoder {
   void recover_transactions();
 
   PartialBlock& partial_block_;
-  CodeKind code_;
   BlockGatherer gatherer_;
   std::vector<std::uint32_t> erased_indexes_;
   std::vector<ByteRange> erased_ranges_;

@@ -80,7 +80,7 @@ void CheckMatrix::encode_elements(std::size_t first_element, MutableByteSpan out
     const ByteSpan run(
         reinterpret_cast<const std::uint8_t*>(&values_[column / kRunColumnCount * kRunValueCount]),
         kRunValueCount * sizeof(CheckValue));
-    encode_symbols(CodeKind::kReedSolomon, run, first_row, rows);
+    encode_symbols(run, first_row, rows);
     for (std::size_t row = 0; row < row_count; ++row) {
       const std::size_t run_begin = (first_row + row) * column_count + column;
       const std::size_t begin = std::max(run_begin, first_element);

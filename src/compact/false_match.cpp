@@ -7,7 +7,7 @@
 namespace blockrelay {
 namespace {
 
-/// No code spreads the error of one byte beyond its aligned group of this size.
+/// The code does not spread the error of one byte beyond its aligned group of this size.
 constexpr std::size_t kErrorColumnBytes = 8;
 /// The first and last column of two transactions may be equal, for example in a version field.
 constexpr std::size_t kMaxColumnDistance = 2;
@@ -64,11 +64,11 @@ std::size_t get_column_distance(std::span<const std::size_t> corrupt_counts, con
 }  // namespace
 
 std::vector<std::uint32_t> find_false_match_candidates(
-    const PartialBlock& partial_block, const BlockBody& body, CodeKind code,
+    const PartialBlock& partial_block, const BlockBody& body,
     std::span<const std::uint32_t> decoded_indexes) {
   const std::vector<std::size_t> corrupt_counts = count_corrupt_columns(
-      *partial_block.get_manifest(), body,
-      get_segment_count(code, body.get_list().size()) * kSymbolBytes, decoded_indexes);
+      *partial_block.get_manifest(), body, get_segment_count(body.get_list().size()) * kSymbolBytes,
+      decoded_indexes);
   if (corrupt_counts.back() == 0) return {};
 
   std::vector<std::uint32_t> candidates;

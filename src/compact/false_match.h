@@ -11,7 +11,7 @@ namespace blockrelay {
 /// occupy them most exactly, or nothing if the errors do not resemble a single false match.
 /// body is the decoder's output, and decoded_indexes are the transactions that it wrote.
 std::vector<std::uint32_t> find_false_match_candidates(
-    const PartialBlock& partial_block, const BlockBody& body, CodeKind code,
+    const PartialBlock& partial_block, const BlockBody& body,
     std::span<const std::uint32_t> decoded_indexes);
 
 }  // namespace blockrelay

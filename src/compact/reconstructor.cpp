@@ -10,8 +10,7 @@ namespace blockrelay {
 namespace {
 
 /// Returns a lower bound, which lacks the false matches.
-std::size_t count_symbols_for_absent(CodeKind code, const Manifest& manifest,
-                                     std::span<const PoolMatch> matches) {
+std::size_t count_symbols_for_absent(const Manifest& manifest, std::span<const PoolMatch> matches) {
   std::vector<ByteRange> ranges;
   std::size_t offset = 0;
   for (std::size_t index = 0; index < matches.size(); ++index) {
@@ -20,7 +19,7 @@ std::size_t count_symbols_for_absent(CodeKind code, const Manifest& manifest,
       ranges.push_back({offset - manifest.lengths[index], offset});
     }
   }
-  return count_required_symbols(code, offset, ranges);
+  return count_required_symbols(offset, ranges);
 }
 
 class PartialBlockReconstructor final : public Reconstructor {
@@ -83,7 +82,7 @@ void PartialBlockReconstructor::decode_manifest(StepInput& input) {
   if (!manifest_decoder_) {
     manifest_bytes_.resize(layout.manifest_bytes);
     const ByteRange whole_object{0, layout.manifest_bytes};
-    manifest_decoder_ = create_decoder(layout.code, manifest_bytes_, {&whole_object, 1});
+    manifest_decoder_ = create_decoder(manifest_bytes_, {&whole_object, 1});
   }
   prepare_for_symbols(*manifest_decoder_, input.manifest_symbols, manifest_symbol_count_);
   for (const auto& [index, symbol] : input.manifest_symbols) {
@@ -132,15 +131,15 @@ void PartialBlockReconstructor::check_matches(const StepInput& input) {
     unreported_false_match_count_ = checker_->count_false_matches();
     checker_.reset();
   } else if (is_first_check) {
-    stream_.required_count = count_symbols_for_absent(
-        input.layout.code, *partial_block_->get_manifest(), checker_->get_matches());
+    stream_.required_count =
+        count_symbols_for_absent(*partial_block_->get_manifest(), checker_->get_matches());
   }
 }
 
 void PartialBlockReconstructor::decode_body(StepInput& input, bool has_kept_all,
                                             StepResult& result) {
   const bool is_first_call = !body_decoder_;
-  if (is_first_call) body_decoder_.emplace(*partial_block_, input.layout.code);
+  if (is_first_call) body_decoder_.emplace(*partial_block_);
   body_decoder_->update_erasures();
   if (is_first_call) result.partial_list = body_decoder_->share_partial_list();
   body_decoder_->add_symbols(std::move(input.body_symbols));

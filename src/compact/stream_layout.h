@@ -15,7 +15,6 @@ struct IndexedSymbol {
 };
 
 struct StreamLayout {
-  CodeKind code = CodeKind::kReedSolomon;
   std::uint32_t manifest_bytes = 0;
   Hash manifest_hash{};
 

@@ -46,6 +46,16 @@ HostPort parse_advertised_address(std::string_view field_name, std::string_view 
   return address;
 }
 
+void check_code_name(std::string_view field_name, std::string_view text) {
+  if (text == "random-linear") {
+    throw InputError(fmt::format(
+        "{}=\"random-linear\" was removed in 0.4.0. Upgrade step: delete this option. Nodes of "
+        "every version decode reed-solomon",
+        field_name));
+  }
+  if (text != "reed-solomon") throw_value_error(field_name, text, "reed-solomon");
+}
+
 using OptionType = ConfigOption::Type;
 
 const std::vector<ConfigOption> kConfigOptions{
@@ -138,12 +148,8 @@ const std::vector<ConfigOption> kConfigOptions{
     {"max_upload_mbps", OptionType::kNumber, "RATE", "",
      "Limit of the upload rate in Mbit/s. The node measures its uplink in any case.",
      [](auto& config, auto name, auto value) { config.max_upload_mbps = parse_rate(name, value); }},
-    {"code", OptionType::kString, "NAME", "reed-solomon",
-     "Erasure code of the blocks that this node publishes: reed-solomon or random-linear. "
-     "Only a random-linear node decodes random-linear streams.",
-     [](auto& config, auto name, auto value) {
-       config.code = parse_choice<CodeKind>(name, value, {"reed-solomon", "random-linear"});
-     }},
+    {"code", OptionType::kString, "NAME", "", "Has no effect. The only code is reed-solomon.",
+     [](auto&, auto name, auto value) { check_code_name(name, value); }},
     {"log_level", OptionType::kString, "LEVEL", "info",
      "Lowest level that is logged: debug, info, warning or error.",
      [](auto& config, auto name, auto value) {

@@ -5,36 +5,29 @@
 
 #include "base/input_error.h"
 #include "base/parallel.h"
-#include "fec/random_linear.h"
 #include "fec/reed_solomon.h"
 #include "fec/scratch.h"
 
 namespace blockrelay {
 namespace {
 
-const fec::SegmentCode& get_segment_code(CodeKind code) {
-  check_range("code", static_cast<std::uint8_t>(code), 0, 1);
-  return code == CodeKind::kReedSolomon ? fec::kReedSolomonCode : fec::kRandomLinearCode;
-}
-
-fec::SegmentLayout get_layout(CodeKind code, std::size_t object_bytes) {
-  return {object_bytes, get_segment_code(code).max_row_count};
+fec::SegmentLayout get_layout(std::size_t object_bytes) {
+  return {object_bytes, fec::kRepairOffset};
 }
 
 class SegmentedDecoder final : public Decoder {
  public:
-  SegmentedDecoder(CodeKind code, MutableByteSpan object, std::span<const ByteRange> erased_ranges)
+  SegmentedDecoder(MutableByteSpan object, std::span<const ByteRange> erased_ranges)
       : object_(object),
-        layout_(get_layout(code, object.size())),
-        max_symbol_count_(get_max_symbol_count(code, object.size())),
+        layout_(get_layout(object.size())),
+        max_symbol_count_(get_max_symbol_count(object.size())),
         segments_(layout_.get_segment_count()) {
-    const fec::SegmentCode& segment_code = get_segment_code(code);
-    auto patterns = layout_.split_erasures(erased_ranges, segment_code.cell_bytes);
+    auto patterns = layout_.split_erasures(erased_ranges);
     for (std::size_t index = 0; index < segments_.size(); ++index) {
       if (patterns[index].max_erasure_count == 0) continue;
       missing_count_ += patterns[index].max_erasure_count;
-      segments_[index] = segment_code.create_decoder(layout_.get_segment_rows(object, index),
-                                                     std::move(patterns[index]));
+      segments_[index] = fec::create_reed_solomon_decoder(layout_.get_segment_rows(object, index),
+                                                          std::move(patterns[index]));
     }
     required_count_ = estimate_remaining_count();
   }
@@ -97,18 +90,18 @@ class SegmentedDecoder final : public Decoder {
 
 }  // namespace
 
-std::size_t get_segment_count(CodeKind code, std::size_t object_bytes) {
-  return get_layout(code, object_bytes).get_segment_count();
+std::size_t get_segment_count(std::size_t object_bytes) {
+  return get_layout(object_bytes).get_segment_count();
 }
 
-std::size_t get_max_symbol_count(CodeKind code, std::size_t object_bytes) {
-  const std::size_t segment_count = get_layout(code, object_bytes).get_segment_count();
-  return std::min<std::size_t>(segment_count * get_segment_code(code).max_symbol_count, INT32_MAX);
+std::size_t get_max_symbol_count(std::size_t object_bytes) {
+  const std::size_t segment_count = get_layout(object_bytes).get_segment_count();
+  return std::min<std::size_t>(segment_count * (fec::kFieldSize - fec::kRepairOffset), INT32_MAX);
 }
 
-std::size_t count_required_symbols(CodeKind code, std::size_t object_bytes,
+std::size_t count_required_symbols(std::size_t object_bytes,
                                    std::span<const ByteRange> erased_ranges) {
-  const fec::SegmentLayout layout = get_layout(code, object_bytes);
+  const fec::SegmentLayout layout = get_layout(object_bytes);
   // One whole row of each segment adds one erasure to every column. Counting those separately keeps
   // the memory proportional to the number of ranges.
   const std::size_t period_bytes = layout.get_segment_count() * kSymbolBytes;
@@ -124,15 +117,14 @@ std::size_t count_required_symbols(CodeKind code, std::size_t object_bytes,
     }
     partial_ranges.push_back(range);
   }
-  const auto patterns = layout.split_erasures(partial_ranges, get_segment_code(code).cell_bytes);
+  const auto patterns = layout.split_erasures(partial_ranges);
   const auto worst =
       std::ranges::max_element(patterns, {}, &fec::ErasurePattern::max_erasure_count);
   return patterns.size() * (period_count + worst->max_erasure_count);
 }
 
-void encode_symbols(CodeKind code, ByteSpan object, std::size_t first_index,
-                    MutableByteSpan symbols) {
-  const std::size_t max_count = get_max_symbol_count(code, object.size());
+void encode_symbols(ByteSpan object, std::size_t first_index, MutableByteSpan symbols) {
+  const std::size_t max_count = get_max_symbol_count(object.size());
   const std::size_t symbol_count = symbols.size() / kSymbolBytes;
   check_range("object_bytes", object.size(), 1, SIZE_MAX);
   check_range("first_index", first_index, 0, max_count);
@@ -140,15 +132,15 @@ void encode_symbols(CodeKind code, ByteSpan object, std::size_t first_index,
   check_range("partial_symbol_bytes", symbols.size() % kSymbolBytes, 0, 0);
   if (symbols.empty()) return;
 
-  const auto encode_segment = get_segment_code(code).encode_symbols;
-  const fec::SegmentLayout layout = get_layout(code, object.size());
+  const fec::SegmentLayout layout = get_layout(object.size());
   if (layout.get_segment_count() == 1) {
-    return encode_segment(layout.get_segment_rows(object, 0), first_index, symbols);
+    return fec::encode_reed_solomon(layout.get_segment_rows(object, 0), first_index, symbols);
   }
   const std::size_t local_begin = layout.get_local_begin(first_index);
   const std::size_t local_count = layout.get_local_end(first_index + symbol_count) - local_begin;
   const auto encode_and_scatter = [&](std::size_t segment_index, MutableByteSpan local_symbols) {
-    encode_segment(layout.get_segment_rows(object, segment_index), local_begin, local_symbols);
+    fec::encode_reed_solomon(layout.get_segment_rows(object, segment_index), local_begin,
+                             local_symbols);
     for (std::size_t row = 0; row < local_count; ++row) {
       const std::size_t index = layout.get_symbol_index({segment_index, local_begin + row});
       if (index < first_index || index >= first_index + symbol_count) continue;
@@ -160,9 +152,9 @@ void encode_symbols(CodeKind code, ByteSpan object, std::size_t first_index,
                         encode_and_scatter);
 }
 
-std::unique_ptr<Decoder> create_decoder(CodeKind code, MutableByteSpan object,
+std::unique_ptr<Decoder> create_decoder(MutableByteSpan object,
                                         std::span<const ByteRange> erased_ranges) {
-  return std::make_unique<SegmentedDecoder>(code, object, erased_ranges);
+  return std::make_unique<SegmentedDecoder>(object, erased_ranges);
 }
 
 }  // namespace blockrelay

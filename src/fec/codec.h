@@ -1,4 +1,4 @@
-// Erasure codes for receivers that already know any part of an object.
+// An erasure code for receivers that already know any part of an object.
 #pragma once
 
 #include "base/arithmetic.h"
@@ -8,8 +8,6 @@ namespace blockrelay {
 
 /// An object is cut into rows of this size, the last one implicitly padded with zeros.
 constexpr std::size_t kSymbolBytes = 1'152;
-
-enum class CodeKind : std::uint8_t { kReedSolomon = 0, kRandomLinear = 1 };
 
 /// The half-open interval [begin, end).
 struct ByteRange {
@@ -21,20 +19,19 @@ constexpr std::size_t get_row_count(std::size_t object_bytes) {
 }
 
 /// Rows whose indexes are equal modulo this count are coded together, independently of the others.
-std::size_t get_segment_count(CodeKind code, std::size_t object_bytes);
+std::size_t get_segment_count(std::size_t object_bytes);
 
 /// Returns the number of valid symbol indexes, which is at least 32,768.
-std::size_t get_max_symbol_count(CodeKind code, std::size_t object_bytes);
+std::size_t get_max_symbol_count(std::size_t object_bytes);
 
 /// Returns Decoder::get_required_count() for a new decoder, without reading the object.
-std::size_t count_required_symbols(CodeKind code, std::size_t object_bytes,
+std::size_t count_required_symbols(std::size_t object_bytes,
                                    std::span<const ByteRange> erased_ranges);
 
 /// Fills symbols, whose size is a multiple of kSymbolBytes, with the symbols from first_index on.
 /// Each call reads the whole object, so request many symbols at once. Throws InputError if object
 /// is empty or an index is invalid.
-void encode_symbols(CodeKind code, ByteSpan object, std::size_t first_index,
-                    MutableByteSpan symbols);
+void encode_symbols(ByteSpan object, std::size_t first_index, MutableByteSpan symbols);
 
 /// Restores the erased bytes of an object from any sufficient set of symbols. It detects neither
 /// corrupt symbols nor incorrect known bytes. Thread safety: one call at a time.
@@ -56,7 +53,7 @@ class Decoder {
 
 /// object must outlive the decoder and must not be modified by others. erased_ranges are sorted
 /// and disjoint; their content is arbitrary.
-std::unique_ptr<Decoder> create_decoder(CodeKind code, MutableByteSpan object,
+std::unique_ptr<Decoder> create_decoder(MutableByteSpan object,
                                         std::span<const ByteRange> erased_ranges);
 
 }  // namespace blockrelay

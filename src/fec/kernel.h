@@ -1,4 +1,4 @@
-// The vector operations of both codes. kernels/ implements them once and compiles them for each
+// The vector operations of the code. kernels/ implements them once and compiles them for each
 // instruction set; all kernels produce identical bytes. Only plain structs cross this interface,
 // because inline library code must not be compiled for an instruction set that the CPU may lack.
 #pragma once
@@ -73,15 +73,6 @@ struct CorrectionTask {
   const Element* inverse_derivatives;
 };
 
-/// output += left * right over GF(256). The rows of left are contiguous.
-struct MatrixProduct {
-  std::uint8_t* output;
-  const std::uint8_t *left, *right;
-  std::size_t row_count, inner_count;
-  std::size_t column_count;  ///< A multiple of kMaxRegisterBytes.
-  std::size_t row_stride;    ///< Of output and right.
-};
-
 struct Kernel {
   /// Finds the polynomial whose value at point first_point + i is row i of strip, multiplied by
   /// row_factors[i] unless row_factors is null. first_point is a multiple of polynomial.size.
@@ -104,7 +95,6 @@ struct Kernel {
   void (*evaluate_locator)(const LocatorTask& task, PointSpectra spectra);
   /// The matrices of task have kStripLaneCount columns.
   void (*evaluate_lane_locators)(const LocatorTask& task, PointSpectra spectra);
-  void (*add_matrix_product)(const MatrixProduct& product);
 };
 
 extern const Kernel kPortableKernel;

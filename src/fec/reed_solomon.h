@@ -34,12 +34,4 @@ void encode_reed_solomon(const RowView& rows, std::size_t first_index, MutableBy
 std::unique_ptr<SegmentDecoder> create_reed_solomon_decoder(const RowView& rows,
                                                             ErasurePattern pattern);
 
-inline constexpr SegmentCode kReedSolomonCode{
-    .max_row_count = kRepairOffset,
-    .max_symbol_count = kFieldSize - kRepairOffset,
-    .cell_bytes = kCellBytes,
-    .encode_symbols = encode_reed_solomon,
-    .create_decoder = create_reed_solomon_decoder,
-};
-
 }  // namespace blockrelay::fec

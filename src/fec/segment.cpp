@@ -11,8 +11,8 @@ namespace {
 
 constexpr std::size_t kResidueCount = 16;
 
-std::size_t count_max_erasures(std::span<const ErasedRun> runs, std::size_t cell_bytes) {
-  const int cell_shift = std::countr_zero(cell_bytes);
+std::size_t count_max_erasures(std::span<const ErasedRun> runs) {
+  const int cell_shift = std::countr_zero(kCellBytes);
   std::array<int, kStripBytes + 1> counts{};  // Differences between adjacent lanes at first.
   int previous_row = -1, end_lane = 0;
   for (const ErasedRun run : runs) {
@@ -69,8 +69,8 @@ std::size_t SegmentLayout::get_local_end(std::size_t index_limit) const {
   return divide_rounding_up(index_limit, kResidueCount * segment_count_) * kResidueCount;
 }
 
-std::vector<ErasurePattern> SegmentLayout::split_erasures(std::span<const ByteRange> erased_ranges,
-                                                          std::size_t cell_bytes) const {
+std::vector<ErasurePattern> SegmentLayout::split_erasures(
+    std::span<const ByteRange> erased_ranges) const {
   std::vector<ErasurePattern> patterns(segment_count_);
   std::size_t offset = 0;
   for (const ByteRange& range : erased_ranges) {
@@ -87,7 +87,7 @@ std::vector<ErasurePattern> SegmentLayout::split_erasures(std::span<const ByteRa
   }
   for (auto& [strip_runs, max_erasure_count] : patterns) {
     for (const std::vector<ErasedRun>& runs : strip_runs) {
-      max_erasure_count = std::max(max_erasure_count, count_max_erasures(runs, cell_bytes));
+      max_erasure_count = std::max(max_erasure_count, count_max_erasures(runs));
     }
   }
   return patterns;

@@ -42,10 +42,9 @@ class SegmentLayout {
   std::size_t get_local_begin(std::size_t first_index) const;
   /// Returns an exclusive upper bound of the local indexes of the symbols below index_limit.
   std::size_t get_local_end(std::size_t index_limit) const;
-  /// Returns each segment's pattern. cell_bytes is a power of two up to kStripBytes. Throws
-  /// InputError unless erased_ranges are sorted, disjoint and inside the object.
-  std::vector<ErasurePattern> split_erasures(std::span<const ByteRange> erased_ranges,
-                                             std::size_t cell_bytes) const;
+  /// Returns each segment's pattern. Throws InputError unless erased_ranges are sorted, disjoint
+  /// and inside the object.
+  std::vector<ErasurePattern> split_erasures(std::span<const ByteRange> erased_ranges) const;
 
  private:
   std::size_t object_bytes_, segment_count_;
@@ -63,13 +62,6 @@ class SegmentDecoder {
   virtual void add_symbol(std::size_t symbol_index, ByteSpan symbol) = 0;
   /// output is the writable address of the first row. Call at most once.
   virtual void recover_segment(std::uint8_t* output) = 0;
-};
-
-/// An erasure code for one segment.
-struct SegmentCode {
-  std::size_t max_row_count, max_symbol_count, cell_bytes;
-  void (*encode_symbols)(const RowView& rows, std::size_t first_index, MutableByteSpan symbols);
-  std::unique_ptr<SegmentDecoder> (*create_decoder)(const RowView& rows, ErasurePattern pattern);
 };
 
 }  // namespace blockrelay::fec

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "base/logger.h"
-#include "fec/codec.h"
 #include "index/growth_limiter.h"
 #include "peers/peer_address.h"
 
@@ -27,7 +26,6 @@ struct RelayConfig {
   std::optional<std::size_t> max_draft_bytes;
   std::size_t max_pool_bytes = 1 << 30;
   std::optional<double> max_upload_mbps;
-  CodeKind code{};
   /// Without a sink, nothing is logged.
   LogSink log_sink;
   LogSeverity log_level = LogSeverity::kInfo;

@@ -8,7 +8,7 @@ namespace {
 constexpr std::string_view kAnnouncementDomain = "blockrelay/stream/v2";
 
 void write_stream_layout(WireWriter& writer, const Announcement& announcement) {
-  writer.write_varint(static_cast<std::uint8_t>(announcement.layout.code));
+  writer.write_varint(static_cast<std::uint8_t>(announcement.code));
   writer.write_varint(announcement.layout.manifest_bytes);
   writer.write_bytes(announcement.layout.manifest_hash);
 }
@@ -44,9 +44,7 @@ StreamGeometry compute_geometry(const Announcement& announcement) {
   geometry.stripe_count = std::min(rows.manifest + rows.body / 8, kMaxStripeCount);
   const std::size_t round_size = geometry.get_round_symbol_count();
   const auto count_rounds = [&](std::size_t symbol_count, std::size_t object_bytes) {
-    return std::min(symbol_count + 2 * round_size,
-                    get_max_symbol_count(layout.code, object_bytes)) /
-           round_size;
+    return std::min(symbol_count + 2 * round_size, get_max_symbol_count(object_bytes)) / round_size;
   };
   // A quarter of the stripes can supply the manifest, and two thirds the body of an empty pool.
   geometry.round_counts.manifest =
@@ -79,8 +77,8 @@ Announcement read_announcement(WireReader& reader) {
   const std::size_t transaction_count = announcement.signed_header.header.transaction_count;
   const bool is_empty = transaction_count == 0;
   StreamLayout& layout = announcement.layout;
-  layout.code = static_cast<CodeKind>(
-      reader.read_varint("code", static_cast<std::uint8_t>(CodeKind::kRandomLinear)));
+  announcement.code = static_cast<AnnouncedCode>(
+      reader.read_varint("code", static_cast<std::uint8_t>(AnnouncedCode::kRandomLinear)));
   layout.manifest_bytes =
       check_range("manifest_bytes", reader.read_varint("manifest_bytes"), is_empty ? 0 : 1,
                   is_empty ? 0 : get_max_manifest_bytes(transaction_count));

@@ -5,6 +5,10 @@
 
 namespace blockrelay {
 
+/// Only a producer of version 0.3.0 announces kRandomLinear. A node refuses that stream and fetches
+/// the block.
+enum class AnnouncedCode : std::uint8_t { kReedSolomon = 0, kRandomLinear = 1 };
+
 /// A block without transactions has manifest_bytes = 0 and no symbols.
 struct Announcement {
   SignedHeader signed_header;
@@ -15,6 +19,7 @@ struct Announcement {
   Hash sample_hash{};
   /// The stream starts with the subscriptions of the producer's standing trees.
   bool uses_standing_trees = false;
+  AnnouncedCode code = AnnouncedCode::kReedSolomon;
   /// By the header's stream_key, over the stream ID and the fields above that the ID omits.
   Signature signature{};
 };
@@ -23,8 +28,8 @@ inline std::uint32_t to_kilobytes_per_second(double bytes_per_second) {
   return static_cast<std::uint32_t>(std::min<double>(bytes_per_second / 1e3, UINT32_MAX));
 }
 
-/// Returns the hash of the block ID and the layout, to which batch descriptors are bound. It omits
-/// the uplink rate, so a restarted producer continues the same stream.
+/// Returns the hash of the block ID, code and layout, to which batch descriptors are bound. It
+/// omits the uplink rate, so a restarted producer continues the same stream.
 Hash compute_stream_id(const Announcement& announcement);
 StreamGeometry compute_geometry(const Announcement& announcement);
 

@@ -21,8 +21,7 @@ constexpr std::size_t kNeedHistoryCount = 3;
 class StreamPropagation final : public Propagation {
  public:
   StreamPropagation(const StreamConfig& config, Transport& transport, JobRunner& job_runner)
-      : code_(config.code),
-        batch_cache_(config.batch_cache ? config.batch_cache : create_batch_cache()),
+      : batch_cache_(config.batch_cache ? config.batch_cache : create_batch_cache()),
         transport_(transport),
         job_runner_(job_runner) {}
 
@@ -53,17 +52,17 @@ class StreamPropagation final : public Propagation {
     if (block->header.transaction_count == 0) return start_producer(now, *block, {}, stream_key);
     pending_publishes_.insert(block->block_id);
     const auto encoder = std::make_shared<std::optional<BlockEncoder>>();
-    job_runner_.submit_job(
-        {.kind = JobKind::kBuildManifest,
-         .byte_count = block->header.get_list_bytes(),
-         .run = [encoder, block, code = code_,
-                 pool_count =
-                     get_pool_transaction_count_()] { encoder->emplace(block, code, pool_count); },
-         .complete =
-             [this, encoder, block, stream_key](TimePoint time) {
-               if (!pending_publishes_.contains(block->block_id)) return;
-               start_producer(time, *block, {encoder, &**encoder}, stream_key);
-             }});
+    job_runner_.submit_job({.kind = JobKind::kBuildManifest,
+                            .byte_count = block->header.get_list_bytes(),
+                            .run =
+                                [encoder, block, pool_count = get_pool_transaction_count_()] {
+                                  encoder->emplace(block, pool_count);
+                                },
+                            .complete =
+                                [this, encoder, block, stream_key](TimePoint time) {
+                                  if (!pending_publishes_.contains(block->block_id)) return;
+                                  start_producer(time, *block, {encoder, &**encoder}, stream_key);
+                                }});
   }
 
   void handle_admission(TimePoint now, const AdmitHeader& request,
@@ -283,9 +282,7 @@ class StreamPropagation final : public Propagation {
       throw InputError("announcement of block_id=" + to_hex(header.block_id) +
                        " has an invalid signature");
     }
-    // A random linear decoder can occupy a worker for seconds, so a producer cannot impose it.
-    const CodeKind code = announcement.layout.code;
-    if (code != CodeKind::kReedSolomon && code != code_) return;
+    if (announcement.code != AnnouncedCode::kReedSolomon) return;
     const bool is_empty = header.header.transaction_count == 0;
     if (!is_empty && index.is_retained && result.prefers_fetch) return;
     add_stream(now, announcement, index.latency, is_empty ? nullptr : result.sink);
@@ -320,7 +317,6 @@ class StreamPropagation final : public Propagation {
     streams_.remove_entry(entry);
   }
 
-  const CodeKind code_;
   const std::shared_ptr<BatchCache> batch_cache_;
   Transport& transport_;
   JobRunner& job_runner_;

@@ -8,10 +8,6 @@ namespace blockrelay {
 class BatchCache;
 
 struct StreamConfig {
-  /// The code of the blocks that this node publishes. It joins only streams of this code or of
-  /// kReedSolomon, and fetches other blocks. kRandomLinear has no symbol limit, but needs more
-  /// bytes and CPU time, so it is only for comparisons; see journal/erasure-code.md.
-  CodeKind code = CodeKind::kReedSolomon;
   /// Optional. Simulated nodes share one cache, so that each batch is verified and stored once.
   std::shared_ptr<BatchCache> batch_cache;
 };

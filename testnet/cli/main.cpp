@@ -33,9 +33,6 @@ void add_scenario_options(CLI::App& command, ScenarioArguments& arguments) {
   command.add_option("--protocol", arguments.options.protocol, "The relay or a baseline")
       ->check(CLI::IsMember({"rateless", "compact", "full"}))
       ->capture_default_str();
-  command.add_option("--code", arguments.options.code, "The producers' erasure code")
-      ->check(CLI::IsMember({"reed-solomon", "random-linear"}))
-      ->capture_default_str();
   command
       .add_option_function<unsigned>(
           "--observation-timeout-s",
@@ -68,8 +65,8 @@ Hash compute_run_fingerprint(const ScenarioArguments& arguments, const HostOptio
                              const WorkloadBlock& first_block) {
   const RunOptions& options = arguments.options;
   const std::string text =
-      fmt::format("{}\n{}\n{} {} {} {}", read_whole_file(arguments.scenario_path, SIZE_MAX),
-                  fmt::join(arguments.overrides, "\n"), options.protocol, options.code,
+      fmt::format("{}\n{}\n{} {} {}", read_whole_file(arguments.scenario_path, SIZE_MAX),
+                  fmt::join(arguments.overrides, "\n"), options.protocol,
                   options.observation_timeout.count(), fmt::join(hosts.addresses, ","));
   return compute_sha256({to_byte_span(text), first_block.list});
 }

@@ -232,7 +232,7 @@ RunResult run_scenario(const Plan& plan, const Workload& workload, Cluster& clus
   RunContext context(plan, workload, cluster, options);
   for (BlockOrdinal block = 0; block < plan.blocks.size(); ++block) describe_block(context, block);
 
-  const RunLabels labels{options.mode, options.fidelity, options.protocol, options.code};
+  const RunLabels labels{options.mode, options.fidelity, options.protocol};
   ScenarioDriver driver(context);
   context.record.start_time = agree_on_start_time(context);
   context.history.write_run(labels, list_producer_keys(plan, cluster));

@@ -14,8 +14,6 @@ struct RunOptions {
   std::string fidelity;
   /// "rateless", "compact" or "full".
   std::string protocol = "rateless";
-  /// "reed-solomon" or "random-linear".
-  std::string code = "reed-solomon";
   /// Receives report.json, history.jsonl and blocks/. If it is empty, no file is written.
   std::string output_directory;
   /// Prints progress on stderr and the summary on stdout.

@@ -150,7 +150,7 @@ class HostConnector {
       return std::nullopt;
     if (hello.run_fingerprint != options_.run_fingerprint) {
       throw InputError(
-          fmt::format("host {} has a different scenario, --set, --protocol, --code, "
+          fmt::format("host {} has a different scenario, --set, --protocol, "
                       "--observation-timeout-s or --hosts",
                       hello.host_index));
     }

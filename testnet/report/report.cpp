@@ -222,7 +222,6 @@ RunResult create_report(const Plan& plan, const RunRecord& record, const RunLabe
   const Json report{{"mode", labels.mode},
                     {"fidelity", labels.fidelity.empty() ? Json() : Json(labels.fidelity)},
                     {"protocol", labels.protocol},
-                    {"code", labels.code},
                     {"node_count", plan.get_node_count()},
                     {"scale", plan.scenario.network.scale},
                     {"seed", plan.scenario.seed},

@@ -13,7 +13,6 @@ struct RunLabels {
   std::string mode;
   std::string fidelity;
   std::string protocol;
-  std::string code;
 };
 
 /// In this file, the time kNoDeadline means never.

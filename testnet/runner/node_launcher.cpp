@@ -106,7 +106,6 @@ std::unique_ptr<ChildProcess> NodeLauncher::launch_node(NodeIndex node,
   add_option("--listen", get_node_host(node) + ":0");
   add_option("--api-listen", "127.0.0.1:0");
   add_option("--chain", kChainName);
-  if (run_options_.code != RunOptions().code) add_option("--code", run_options_.code);
   for (const NodeIndex peer : plan_.topology.peers[node]) {
     add_option("--peer",
                fmt::format("{}@{}:{}", node_ids_.at(peer), get_node_host(peer), gateway_port));

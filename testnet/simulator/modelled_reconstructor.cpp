@@ -30,8 +30,7 @@ class ModelledReconstructor final : public Reconstructor {
     std::shared_ptr<const PartialList> partial_list;
     if (has_matches_ && (!had_matches || changes.fetched.count > 0)) {
       std::vector<ByteRange> ranges = list_erased_ranges();
-      stream_.required_count =
-          count_required_symbols(input.layout.code, body_.get_list().size(), ranges);
+      stream_.required_count = count_required_symbols(body_.get_list().size(), ranges);
       stream_.is_decoder_prepared = false;
       if (!had_matches && is_partial_list_useful(stream_.required_count, body_.get_list().size())) {
         partial_list = std::make_shared<PartialList>(
@@ -115,8 +114,7 @@ class ModelledReconstructor final : public Reconstructor {
       for (const std::uint32_t index : load_pool_misses()) {
         ranges.push_back({body_.offsets[index] + kLengthPrefixBytes, body_.offsets[index + 1]});
       }
-      stream_.required_count =
-          count_required_symbols(input.layout.code, body_.get_list().size(), ranges);
+      stream_.required_count = count_required_symbols(body_.get_list().size(), ranges);
     }
   }
 

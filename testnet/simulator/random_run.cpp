@@ -9,7 +9,7 @@ namespace blockrelay::testnet {
 
 std::vector<std::string> run_random_seed(std::uint64_t seed, RunOptions options) {
   Random random(derive_seed(seed, "options"));
-  options.code = random.draw_boolean(0.2) ? "random-linear" : "reed-solomon";
+  random.draw_boolean(0.5);  // Discarded, so that recorded seeds keep their options.
   SimulationOptions simulation{.fidelity = Fidelity::kReal,
                                .max_job_delay = random.draw_boolean(0.5) ? 200ms : 0ms,
                                .audits_nodes = true};

@@ -7,8 +7,8 @@
 namespace blockrelay::testnet {
 
 /// Simulates the seed's scenario with real fidelity and audits, and returns a description of each
-/// failure. Promise 5 is not checked, and a fault need not take effect. The seed also selects
-/// options.code. An even seed then runs simulate_life_cycle on the same network.
+/// failure. Promise 5 is not checked, and a fault need not take effect. An even seed then runs
+/// simulate_life_cycle on the same network.
 std::vector<std::string> run_random_seed(std::uint64_t seed, RunOptions options = {});
 
 struct RandomRunOptions {

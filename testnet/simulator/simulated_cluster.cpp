@@ -11,15 +11,12 @@ SimulatedCluster::SimulatedCluster(const Plan& plan, const Workload& workload,
     : event_loop_(plan.get_node_count(), from_seconds(plan.scenario.network.rtt_ms.minimum / 2e3),
                   std::bind_front(&SimulatedCluster::run_node, this)),
       network_(plan.topology.network, event_loop_),
-      environment_{
-          .plan = plan,
-          .workload = workload,
-          .options = options,
-          .event_loop = event_loop_,
-          .network = network_,
-          .baseline = parse_baseline(run_options.protocol),
-          .stream = {.code = run_options.code == "random-linear" ? CodeKind::kRandomLinear
-                                                                 : CodeKind::kReedSolomon}},
+      environment_{.plan = plan,
+                   .workload = workload,
+                   .options = options,
+                   .event_loop = event_loop_,
+                   .network = network_,
+                   .baseline = parse_baseline(run_options.protocol)},
       hosts_(plan.get_node_count()),
       nodes_(plan.get_node_count()) {
   if (environment_.is_modelled()) environment_.stream.batch_cache = create_batch_cache();

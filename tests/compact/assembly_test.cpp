@@ -11,26 +11,24 @@ namespace {
 TEST(BlockAssembly, DecodesEveryMissRateWithoutAFetch) {
   TestRandom random(1);
   const BlockPtr block = make_random_block(random, 2'000);
-  for (const CodeKind code : {CodeKind::kReedSolomon, CodeKind::kRandomLinear}) {
-    for (const double miss_rate : {0.0, 0.001, 0.05, 0.3, 0.9, 1.0}) {
-      SCOPED_TRACE(miss_rate);
-      AssemblyHarness harness(block, make_partial_pool(random, *block, miss_rate), code);
-      harness.send_manifest();
-      harness.satisfy_demand();
-      ASSERT_TRUE(harness.has_source_block());
-      const AssemblyStatistics& statistics = harness.assembly->get_statistics();
-      EXPECT_NEAR(statistics.missing_transaction_count, 2'000 * miss_rate, 80);
-      EXPECT_GT(statistics.used_symbol_count, harness.sent_symbol_count);
-      EXPECT_LT(statistics.manifest_time.value(), statistics.matched_time.value());
-      EXPECT_LE(harness.sent_symbol_count * kSymbolBytes, 1.2 * statistics.missing_bytes + 20'000);
-    }
+  for (const double miss_rate : {0.0, 0.001, 0.05, 0.3, 0.9, 1.0}) {
+    SCOPED_TRACE(miss_rate);
+    AssemblyHarness harness(block, make_partial_pool(random, *block, miss_rate));
+    harness.send_manifest();
+    harness.satisfy_demand();
+    ASSERT_TRUE(harness.has_source_block());
+    const AssemblyStatistics& statistics = harness.assembly->get_statistics();
+    EXPECT_NEAR(statistics.missing_transaction_count, 2'000 * miss_rate, 80);
+    EXPECT_GT(statistics.used_symbol_count, harness.sent_symbol_count);
+    EXPECT_LT(statistics.manifest_time.value(), statistics.matched_time.value());
+    EXPECT_LE(harness.sent_symbol_count * kSymbolBytes, 1.2 * statistics.missing_bytes + 20'000);
   }
 }
 
 TEST(BlockAssembly, DecodesTheOutputOfBlockEncoderWithTheBodyFirst) {
   TestRandom random(1);
   const BlockPtr block = make_random_block(random, 1'000);
-  const BlockEncoder encoder(block, CodeKind::kReedSolomon);
+  const BlockEncoder encoder(block);
   AssemblyHarness harness(block, make_partial_pool(random, *block, 0.05));
   harness.assembly->start_stream(harness.now, encoder.get_layout());
   for (const StreamObject object : {StreamObject::kBody, StreamObject::kManifest}) {

@@ -36,7 +36,7 @@ std::size_t stream_object(AssemblyHarness& harness, const BlockEncoder& encoder,
 struct CheckedManifest : testing::Test {
   TestRandom random{1};
   const BlockPtr block = make_test_block(make_random_transactions(random, 20'000, 100, 160));
-  const BlockEncoder encoder{block, CodeKind::kReedSolomon};
+  const BlockEncoder encoder{block};
 };
 
 TEST_F(CheckedManifest, RepairsManyFalseMatchesWithoutAFetchAtEveryMissRate) {
@@ -64,8 +64,8 @@ TEST_F(CheckedManifest, RepairsManyFalseMatchesWithoutAFetchAtEveryMissRate) {
 TEST(FalseMatch, ManyAreRepairedInABlockOfSeveralSegments) {
   TestRandom random(1);
   const BlockPtr block = make_test_block(make_random_transactions(random, 160'000, 240, 240));
-  ASSERT_EQ(get_segment_count(CodeKind::kReedSolomon, block->header.get_list_bytes()), 2);
-  const BlockEncoder encoder(block, CodeKind::kReedSolomon);
+  ASSERT_EQ(get_segment_count(block->header.get_list_bytes()), 2);
+  const BlockEncoder encoder(block);
   AssemblyHarness harness(block, make_partial_pool(random, *block, 0.1));
   stream_object(harness, encoder, StreamObject::kManifest);
   stream_object(harness, encoder, StreamObject::kBody);
@@ -74,7 +74,7 @@ TEST(FalseMatch, ManyAreRepairedInABlockOfSeveralSegments) {
 }
 
 TEST_F(CheckedManifest, AHolderReproducesTheLayoutOfAProducerWithALargePool) {
-  const BlockEncoder producer(block, CodeKind::kReedSolomon, /*pool_transaction_count=*/4'000'000);
+  const BlockEncoder producer(block, /*pool_transaction_count=*/4'000'000);
   EXPECT_GT(producer.get_format().bit_count, encoder.get_format().bit_count);
   EXPECT_EQ(BlockEncoder(block, producer.get_layout()).get_layout(), producer.get_layout());
 }

@@ -33,13 +33,12 @@ TEST_F(ConfigTest, DefaultsKeepTheApiOnLoopback) {
 TEST_F(ConfigTest, ReadsEveryTypeDespiteByteOrderMarkAndCrlf) {
   const NodeConfig config = load_text(
       "\xef\xbb\xbfno_discovery = true\r\nmax_upload_mbps = 12.5\r\nmax_pool_bytes = 1_000\r\n"
-      "producer_key = 'producer.key'\r\ncode = 'random-linear'\r\ncheckpoint = '7:" +
+      "producer_key = 'producer.key'\r\ncode = 'reed-solomon'\r\ncheckpoint = '7:" +
       hex_id_ + "'\r\npeer = ['" + hex_id_ + "@[::1]:9']\r\n");
   EXPECT_FALSE(config.is_discovery_enabled);
   EXPECT_EQ(config.max_upload_mbps, 12.5);
   EXPECT_EQ(config.max_pool_bytes, 1000U);
   EXPECT_EQ(config.producer_key_path, directory_.get_path() + "/producer.key");
-  EXPECT_EQ(config.code, CodeKind::kRandomLinear);
   EXPECT_EQ(config.checkpoint.value().height, 7U);
   EXPECT_EQ(config.peers.at(0).host, "::1");
 }
@@ -60,7 +59,8 @@ TEST_F(ConfigTest, ErrorsNameFileLineAndKey) {
       {"no_discovery = 'yes'", "config.toml:1: no_discovery must be true or false"},
       {"max_pool_bytes = -1", "config.toml:1: max_pool_bytes=\"-1\""},
       {"max_upload_mbps = nan", "config.toml:1: max_upload_mbps=\"nan\""},
-      {"code = 'raptor'", "code=\"raptor\" is not one of: reed-solomon random-linear"},
+      {"code = 'raptor'", "code=\"raptor\" is not reed-solomon"},
+      {"code = 'random-linear'", "was removed in 0.4.0. Upgrade step: delete this option"},
       {"producer = [\n'" + hex_id_ + "',\n'zz']", "config.toml:3: producer"},
       {"chain = 'a'\nchain = 'b'", "config.toml:2: "}};
   for (const auto& test_case : cases) {

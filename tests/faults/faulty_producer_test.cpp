@@ -98,6 +98,18 @@ TEST_F(FaultyProducer, CorrectStreamSufficesWithoutAHolder) {
   EXPECT_TRUE(correct_nodes[0].bans.empty());
 }
 
+TEST_F(FaultyProducer, RandomLinearStreamIsRefusedAndItsBlockIsFetched) {
+  ForgedStream stream(*block);
+  stream.set_announced_code(AnnouncedCode::kRandomLinear);
+  broadcast_datagrams(stream.make_all_datagrams());
+  faulty_node.publish_block(block);
+  EXPECT_TRUE(run_until_delivered(block));
+  for (const FaultNode& node : correct_nodes) {
+    EXPECT_EQ(node.get_engine().get_propagation_counters().accepted_symbol_count, 0);
+    EXPECT_TRUE(node.bans.empty());
+  }
+}
+
 TEST_F(FaultyProducer, TwoValidSignaturesIdentifyOneBlock) {
   const SignedHeader second{block->header, block->block_id, sign_with_fixed_nonce(block->block_id)};
   ASSERT_TRUE(second.signature != block->signature && verify_header_signature(second));

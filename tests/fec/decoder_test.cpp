@@ -12,12 +12,9 @@ namespace {
 
 using Ranges = std::vector<ByteRange>;
 
-constexpr CodeKind kBothCodes[] = {CodeKind::kReedSolomon, CodeKind::kRandomLinear};
-
-Bytes encode_range(CodeKind code, ByteSpan object, std::size_t first_index,
-                   std::size_t symbol_count) {
+Bytes encode_range(ByteSpan object, std::size_t first_index, std::size_t symbol_count) {
   Bytes symbols(symbol_count * kSymbolBytes);
-  encode_symbols(code, object, first_index, symbols);
+  encode_symbols(object, first_index, symbols);
   return symbols;
 }
 
@@ -43,20 +40,18 @@ Ranges generate_ranges(std::size_t object_bytes, std::size_t gap_limit, std::siz
 }
 
 /// Decodes from a random subset of the first symbols, in random order.
-void check_round_trip(CodeKind code, std::size_t object_bytes, const Ranges& ranges,
-                      TestRandom& random) {
-  SCOPED_TRACE(testing::Message() << "code=" << static_cast<int>(code)
-                                  << " object_bytes=" << object_bytes);
+void check_round_trip(std::size_t object_bytes, const Ranges& ranges, TestRandom& random) {
+  SCOPED_TRACE(testing::Message() << "object_bytes=" << object_bytes);
   const Bytes source = make_random_bytes(random, object_bytes);
   Bytes object = overwrite_ranges(source, ranges);
-  const auto decoder = create_decoder(code, object, ranges);
+  const auto decoder = create_decoder(object, ranges);
   const std::size_t required_count = decoder->get_required_count();
-  ASSERT_EQ(count_required_symbols(code, object_bytes, ranges), required_count);
+  ASSERT_EQ(count_required_symbols(object_bytes, ranges), required_count);
   std::vector<std::size_t> indexes(
-      std::min(required_count * (1 + random() % 3) + 64, get_max_symbol_count(code, object_bytes)));
+      std::min(required_count * (1 + random() % 3) + 64, get_max_symbol_count(object_bytes)));
   std::iota(indexes.begin(), indexes.end(), 0);
   std::shuffle(indexes.begin(), indexes.end(), random);
-  const Bytes symbols = encode_range(code, source, 0, indexes.size());
+  const Bytes symbols = encode_range(source, 0, indexes.size());
   if (random() % 2) decoder->prepare_symbols(random() % indexes.size());
   std::size_t added_count = 0;
   for (; !decoder->can_recover(); ++added_count) {
@@ -64,7 +59,7 @@ void check_round_trip(CodeKind code, std::size_t object_bytes, const Ranges& ran
     const std::size_t index = indexes.at(added_count);
     decoder->add_symbol(index, get_symbol(symbols, index));
   }
-  if (get_max_symbol_count(code, object_bytes) == 32'768) {
+  if (get_max_symbol_count(object_bytes) == 32'768) {
     ASSERT_EQ(added_count, required_count) << "one Reed-Solomon segment needs no extra symbol";
   }
   decoder->recover_object();
@@ -77,7 +72,7 @@ INSTANTIATE_TEST_SUITE_P(, RoundTrip, testing::ValuesIn(kAllSimdLevels),
 
 TEST_P(RoundTrip, RestoresUnknownObjectsOfEverySmallSize) {
   for (std::size_t size = 1; size <= kSymbolBytes + 130 && !HasFailure(); ++size) {
-    for (const CodeKind code : kBothCodes) check_round_trip(code, size, {{0, size}}, random_);
+    check_round_trip(size, {{0, size}}, random_);
   }
 }
 
@@ -88,8 +83,7 @@ TEST_P(RoundTrip, RestoresEverySubsetOfRows) {
     for (std::size_t row = 0; row < kRowCount; ++row) {
       if (mask >> row & 1) ranges.push_back({row * kSymbolBytes, (row + 1) * kSymbolBytes});
     }
-    for (const CodeKind code : kBothCodes)
-      check_round_trip(code, kRowCount * kSymbolBytes, ranges, random_);
+    check_round_trip(kRowCount * kSymbolBytes, ranges, random_);
   }
 }
 
@@ -99,23 +93,21 @@ TEST_P(RoundTrip, RestoresRandomRanges) {
     const std::size_t gap_limit = 8 << random_() % 12, length_limit = 4 << random_() % 10;
     const std::size_t size = 1 + random_() % size_limit;
     const Ranges ranges = generate_ranges(size, gap_limit, length_limit, random_);
-    for (const CodeKind code : kBothCodes) check_round_trip(code, size, ranges, random_);
+    check_round_trip(size, ranges, random_);
   }
 }
 
 TEST_P(RoundTrip, RestoresSeveralSegments) {
-  for (const CodeKind code : kBothCodes) {
-    const std::size_t size = code == CodeKind::kReedSolomon ? 32'768 * kSymbolBytes + 1 : 4'000'003;
-    Ranges ranges = generate_ranges(size - 10, 8'000, 426, random_);
-    ranges.push_back({size - 10, size});
-    check_round_trip(code, size, ranges, random_);
-  }
+  const std::size_t size = 32'768 * kSymbolBytes + 1;
+  Ranges ranges = generate_ranges(size - 10, 8'000, 426, random_);
+  ranges.push_back({size - 10, size});
+  check_round_trip(size, ranges, random_);
 }
 
 TEST(Decoder, RestoresFullSegmentFromAllItsSymbols) {
   TestRandom random(1);
   constexpr std::size_t kSize = 32'768 * kSymbolBytes;
-  check_round_trip(CodeKind::kReedSolomon, kSize, {{0, kSize}}, random);
+  check_round_trip(kSize, {{0, kSize}}, random);
 }
 
 TEST(Decoder, RestoresLargestObjectFromHalfOfTheStripes) {
@@ -125,10 +117,9 @@ TEST(Decoder, RestoresLargestObjectFromHalfOfTheStripes) {
   const Bytes expected = make_random_bytes(random, tail.size());
   std::ranges::copy(expected, tail.begin());
   std::ranges::copy(expected, object.begin());
-  const Bytes symbols = encode_range(CodeKind::kReedSolomon, object, 0, 720);
+  const Bytes symbols = encode_range(object, 0, 720);
   std::ranges::fill(tail, 0);
-  const auto decoder = create_decoder(CodeKind::kReedSolomon, object,
-                                      Ranges{{object.size() - tail.size(), object.size()}});
+  const auto decoder = create_decoder(object, Ranges{{object.size() - tail.size(), object.size()}});
   decoder->prepare_symbols(720);
   for (std::size_t index = 0; index < 720; index += 2)
     decoder->add_symbol(index, get_symbol(symbols, index));
@@ -140,60 +131,39 @@ TEST(Decoder, RestoresLargestObjectFromHalfOfTheStripes) {
 TEST(Decoder, IgnoresDuplicateInvalidAndSurplusSymbols) {
   TestRandom random(1);
   const Bytes source = make_random_bytes(random, 2 * kSymbolBytes), corrupt(kSymbolBytes, 1);
-  for (const CodeKind code : kBothCodes) {
-    Bytes object(source.size());
-    const auto decoder = create_decoder(code, object, Ranges{{0, object.size()}});
-    decoder->add_symbol(0, encode_range(code, source, 0, 1));
-    decoder->add_symbol(0, corrupt);
-    decoder->add_symbol(1, Bytes(kSymbolBytes - 1));
-    const std::size_t last_index = get_max_symbol_count(code, object.size()) - 1;
-    decoder->add_symbol(last_index + 1, corrupt);
-    EXPECT_EQ(decoder->get_required_count(), 2U);
-    EXPECT_THROW(decoder->recover_object(), std::logic_error);
-    decoder->add_symbol(last_index, encode_range(code, source, last_index, 1));
-    decoder->add_symbol(2, corrupt);
-    decoder->recover_object();
-    decoder->prepare_symbols(SIZE_MAX);
-    decoder->recover_object();
-    EXPECT_EQ(object, source);
-  }
+  Bytes object(source.size());
+  const auto decoder = create_decoder(object, Ranges{{0, object.size()}});
+  decoder->add_symbol(0, encode_range(source, 0, 1));
+  decoder->add_symbol(0, corrupt);
+  decoder->add_symbol(1, Bytes(kSymbolBytes - 1));
+  const std::size_t last_index = get_max_symbol_count(object.size()) - 1;
+  decoder->add_symbol(last_index + 1, corrupt);
+  EXPECT_EQ(decoder->get_required_count(), 2U);
+  EXPECT_THROW(decoder->recover_object(), std::logic_error);
+  decoder->add_symbol(last_index, encode_range(source, last_index, 1));
+  decoder->add_symbol(2, corrupt);
+  decoder->recover_object();
+  decoder->prepare_symbols(SIZE_MAX);
+  decoder->recover_object();
+  EXPECT_EQ(object, source);
 }
 
 TEST(Decoder, CorruptSymbolsChangeNoKnownByte) {
   TestRandom random(1);
   const Ranges ranges = generate_ranges(50'001, 300, 30, random);
   const Bytes expected = overwrite_ranges(make_random_bytes(random, 50'001), ranges);
-  for (const CodeKind code : kBothCodes) {
-    Bytes object = expected;
-    const auto decoder = create_decoder(code, object, ranges);
-    for (std::size_t index = 0; !decoder->can_recover(); ++index) {
-      decoder->add_symbol(index, make_random_bytes(random, kSymbolBytes));
-    }
-    decoder->recover_object();
-    EXPECT_TRUE(overwrite_ranges(object, ranges) == expected);
+  Bytes object = expected;
+  const auto decoder = create_decoder(object, ranges);
+  for (std::size_t index = 0; !decoder->can_recover(); ++index) {
+    decoder->add_symbol(index, make_random_bytes(random, kSymbolBytes));
   }
-}
-
-TEST(Decoder, RedundantFountainSymbolRaisesRequiredCount) {
-  const Bytes source{7};
-  const Bytes symbols = encode_range(CodeKind::kRandomLinear, source, 0, 4'096);
-  Bytes object{0};
-  const auto decoder = create_decoder(CodeKind::kRandomLinear, object, Ranges{{0, 1}});
-  std::size_t redundant_count = 0;
-  for (std::size_t index = 0; index < 4'096; ++index) {
-    if (get_symbol(symbols, index)[0] != 0) continue;
-    decoder->add_symbol(index, get_symbol(symbols, index));
-    EXPECT_EQ(decoder->get_required_count(), ++redundant_count + 1);
-  }
-  ASSERT_GT(redundant_count, 0U);
-  decoder->add_symbol(0, get_symbol(symbols, 0));
   decoder->recover_object();
-  EXPECT_EQ(object, source);
+  EXPECT_TRUE(overwrite_ranges(object, ranges) == expected);
 }
 
 TEST(RequiredCount, IsTheErasureCountOfTheWorstLane) {
   const auto count_symbols = [](const Ranges& ranges) {
-    return count_required_symbols(CodeKind::kReedSolomon, 10'000, ranges);
+    return count_required_symbols(10'000, ranges);
   };
   EXPECT_EQ(count_symbols({}), 0U);
   EXPECT_EQ(count_symbols({{0, 1}, {2, 3}}), 1U);

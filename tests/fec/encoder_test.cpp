@@ -1,4 +1,4 @@
-// Compares every kernel with a naive evaluation of the definitions of the codes.
+// Compares every kernel with a naive evaluation of the definition of the code.
 #include <set>
 
 #include "base/input_error.h"
@@ -25,21 +25,15 @@ unsigned multiply_reference_elements(unsigned left, unsigned right) {
          (multiply(a, d) ^ multiply(b, c) ^ square_term) << 8;
 }
 
-unsigned get_reference_weight(CodeKind code, std::uint64_t local_index, std::size_t row) {
-  if (code == CodeKind::kReedSolomon) {  // The Field tests verify these two functions.
-    return fec::invert_element(fec::get_point(32'768 + local_index) ^ fec::get_point(row));
-  }
-  std::uint64_t state = 0x9e3779b97f4a7c15 * (local_index * 0x1'0000'0000 + row / 8 + 1);
-  state = (state ^ (state >> 30)) * 0xbf58476d1ce4e5b9;
-  state = (state ^ (state >> 27)) * 0x94d049bb133111eb;
-  return (state ^ (state >> 31)) >> row % 8 * 8 & 0xff;
+unsigned get_reference_weight(std::uint64_t local_index, std::size_t row) {
+  // The Field tests verify these two functions.
+  return fec::invert_element(fec::get_point(32'768 + local_index) ^ fec::get_point(row));
 }
 
-unsigned encode_reference_element(CodeKind code, const Bytes& object, std::size_t symbol_index,
+unsigned encode_reference_element(const Bytes& object, std::size_t symbol_index,
                                   std::size_t column) {
   const std::size_t row_count = get_row_count(object.size());
-  const std::size_t segment_count =
-      divide_rounding_up(row_count, code == CodeKind::kReedSolomon ? 32'768 : 1'600);
+  const std::size_t segment_count = divide_rounding_up(row_count, 32'768);
   const std::size_t position = symbol_index / 16, stripe = symbol_index % 16;
   const std::size_t local_index = position / segment_count * 16 + stripe;
   const auto get_byte = [&](std::size_t offset) {
@@ -49,29 +43,26 @@ unsigned encode_reference_element(CodeKind code, const Bytes& object, std::size_
   for (std::size_t row = (position + stripe) % segment_count; row < row_count;
        row += segment_count) {
     const std::size_t offset = row * kSymbolBytes + column;
-    sum ^=
-        multiply_reference_elements(get_byte(offset) | get_byte(offset + 1) << 8,
-                                    get_reference_weight(code, local_index, row / segment_count));
+    sum ^= multiply_reference_elements(get_byte(offset) | get_byte(offset + 1) << 8,
+                                       get_reference_weight(local_index, row / segment_count));
   }
   return sum;
 }
 
 class Encoder : public SimdLevelTest {
  protected:
-  /// Compares about sample_count evenly spaced elements of the symbols, for both codes.
+  /// Compares about sample_count evenly spaced elements of the symbols.
   void check_symbols(const Bytes& object, std::size_t first_index, std::size_t symbol_count,
                      std::size_t sample_count) {
-    for (const CodeKind code : {CodeKind::kReedSolomon, CodeKind::kRandomLinear}) {
-      Bytes symbols(symbol_count * kSymbolBytes, 0xee);
-      encode_symbols(code, object, first_index, symbols);
-      const std::size_t step = 2 * (symbols.size() / 2 / sample_count / 6 * 6 + 1);
-      for (std::size_t offset = 0; offset < symbols.size(); offset += step) {
-        const std::size_t index = first_index + offset / kSymbolBytes;
-        ASSERT_EQ(symbols[offset] + 256U * symbols[offset + 1],
-                  encode_reference_element(code, object, index, offset % kSymbolBytes))
-            << "code=" << static_cast<int>(code) << " object_bytes=" << object.size()
-            << " symbol_index=" << index << " column=" << offset % kSymbolBytes;
-      }
+    Bytes symbols(symbol_count * kSymbolBytes, 0xee);
+    encode_symbols(object, first_index, symbols);
+    const std::size_t step = 2 * (symbols.size() / 2 / sample_count / 6 * 6 + 1);
+    for (std::size_t offset = 0; offset < symbols.size(); offset += step) {
+      const std::size_t index = first_index + offset / kSymbolBytes;
+      ASSERT_EQ(symbols[offset] + 256U * symbols[offset + 1],
+                encode_reference_element(object, index, offset % kSymbolBytes))
+          << "object_bytes=" << object.size() << " symbol_index=" << index
+          << " column=" << offset % kSymbolBytes;
     }
   }
 };
@@ -103,11 +94,10 @@ TEST_P(Encoder, MatchesReferenceForLargeObjects) {
 TEST(EncoderArguments, AreValidated) {
   const Bytes object(10);
   Bytes symbols(2 * kSymbolBytes), partial_symbol(100);
-  EXPECT_THROW(encode_symbols(CodeKind::kReedSolomon, {}, 0, symbols), InputError);
-  EXPECT_THROW(encode_symbols(CodeKind::kReedSolomon, object, 32'767, symbols), InputError);
-  EXPECT_THROW(encode_symbols(CodeKind::kRandomLinear, object, SIZE_MAX, symbols), InputError);
-  EXPECT_THROW(encode_symbols(CodeKind::kReedSolomon, object, 0, partial_symbol), InputError);
-  EXPECT_THROW(encode_symbols(CodeKind{2}, object, 0, symbols), InputError);
+  EXPECT_THROW(encode_symbols({}, 0, symbols), InputError);
+  EXPECT_THROW(encode_symbols(object, 32'767, symbols), InputError);
+  EXPECT_THROW(encode_symbols(object, SIZE_MAX, symbols), InputError);
+  EXPECT_THROW(encode_symbols(object, 0, partial_symbol), InputError);
 }
 
 TEST(Field, InvertsEveryElement) {

@@ -392,10 +392,11 @@ TEST_F(Stream, FewLargeTransactionsUseEveryStripe) {
 
 TEST_F(Stream, RejectsSignedParametersOutsideTheirLimits) {
   create_mesh(1, 10);
-  for (const StreamLayout& layout :
-       {StreamLayout{.manifest_bytes = 0}, StreamLayout{.manifest_bytes = 1 << 30},
-        StreamLayout{.code = static_cast<CodeKind>(2), .manifest_bytes = 100}}) {
-    Announcement invalid{*block, layout};
+  for (Announcement invalid : {Announcement{*block, {.manifest_bytes = 0}},
+                               Announcement{*block, {.manifest_bytes = 1 << 30}},
+                               Announcement{.signed_header = *block,
+                               .layout = {.manifest_bytes = 100},
+                               .code = AnnouncedCode{2}}}) {
     sign_announcement(invalid, make_test_key());
     Bytes bytes;
     WireWriter writer(bytes);

@@ -26,10 +26,9 @@ def test_extreme_blocks_cross_two_hops_and_survive_a_crash(start_node):
         assert receiver.wait_for_transactions(block_id) == expected_list
 
 
-@pytest.mark.parametrize("code", ["reed-solomon", "random-linear"])
-def test_streamed_block_appears_in_diagnostics_metrics_and_log(start_node, code):
-    producer = start_node(code=code)
-    receiver = start_node(producer, log_format="json", code=code)
+def test_streamed_block_appears_in_diagnostics_metrics_and_log(start_node):
+    producer = start_node()
+    receiver = start_node(producer, log_format="json")
     transactions = make_transactions(5000)
     receiver.add_transactions([item for index, item in enumerate(transactions) if index % 20])
     receiver.wait_for_status(peer_count=1, ready=True)
@@ -63,27 +62,6 @@ def test_streamed_block_appears_in_diagnostics_metrics_and_log(start_node, code)
     receiver.stop()
     records = map(json.loads, receiver.read_log().splitlines())
     assert [item["block_id"] for item in records if item["message"] == "block held"] == block_ids
-
-
-@pytest.mark.parametrize(
-    ("producer_code", "receiver_code", "is_streamed"),
-    [("random-linear", "reed-solomon", False), ("reed-solomon", "random-linear", True)],
-)
-def test_producer_cannot_impose_the_slow_code(
-    start_node, producer_code, receiver_code, is_streamed
-):
-    producer = start_node(code=producer_code)
-    relay = start_node(producer, code=receiver_code)
-    receivers = relay, start_node(relay, code=receiver_code)
-    transactions = make_transactions(5000)
-    for receiver in receivers:
-        receiver.add_transactions(transactions[250:])
-    relay.wait_for_status(peer_count=2, ready=True)
-    block_id = producer.publish_block(transactions)
-    for receiver in receivers:
-        assert receiver.wait_for_transactions(block_id) == encode_list(transactions)
-    counters = relay.get_json("/v1/diagnostics")["counters"]
-    assert (counters["accepted_symbol_count"] > 0, counters["ban_count"]) == (is_streamed, 0)
 
 
 def test_late_joiner_is_not_ready_until_it_has_caught_up(start_node):

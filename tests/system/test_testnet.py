@@ -88,10 +88,7 @@ def format_fault(kind, node_percent=25, offset_ms=-50, duration_s=1.0, selection
     """
 
 
-@pytest.mark.parametrize(
-    "option",
-    ["--protocol=rateless", "--protocol=compact", "--protocol=full", "--code=random-linear"],
-)
+@pytest.mark.parametrize("option", ["--protocol=rateless", "--protocol=compact", "--protocol=full"])
 def test_every_node_returns_the_published_bytes(tmp_path, option):
     output = run_testnet(tmp_path, option, "--set", "network.uplink_mbps=[400, 800]")
     report = read_report(tmp_path)

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "fec/kernels/locators.h"
-#include "fec/kernels/matrix_product.h"
 #include "fec/kernels/strips.h"
 
 namespace blockrelay::fec {
@@ -17,7 +16,6 @@ constexpr Kernel kOperations{
     .compute_spectrum = compute_spectrum,
     .evaluate_locator = evaluate_locators<1>,
     .evaluate_lane_locators = evaluate_locators<kStripLaneCount>,
-    .add_matrix_product = add_matrix_product,
 };
 
 }  // namespace blockrelay::fec

@@ -20,8 +20,8 @@ PoolSnapshot make_partial_pool(TestRandom& random, const Block& block, double mi
   return pool.get_snapshot();
 }
 
-AssemblyHarness::AssemblyHarness(BlockPtr block, PoolSnapshot pool, CodeKind code)
-    : source_block(std::move(block)), code(code), streamed_list(source_block->body.get_list()) {
+AssemblyHarness::AssemblyHarness(BlockPtr block, PoolSnapshot pool)
+    : source_block(std::move(block)), streamed_list(source_block->body.get_list()) {
   const auto record_update = [this](TimePoint, AssemblyUpdate update) {
     std::ranges::copy(result.faulty_sources, std::back_inserter(update.faulty_sources));
     if (result.partial_list) update.partial_list = result.partial_list;
@@ -40,8 +40,8 @@ void AssemblyHarness::run_jobs(std::size_t max_job_count) {
 
 void AssemblyHarness::send_manifest(Bytes manifest) {
   if (manifest.empty()) manifest = serialize_manifest(*source_block, kMaxShortIdBits);
-  assembly->start_stream(
-      now, {code, static_cast<std::uint32_t>(manifest.size()), compute_sha256({manifest})});
+  assembly->start_stream(now,
+                         {static_cast<std::uint32_t>(manifest.size()), compute_sha256({manifest})});
   for (std::size_t index = 0;
        assembly->get_symbol_demand().phase == SymbolDemand::Phase::kAwaitingManifest;) {
     const std::size_t count = index == 0 ? get_row_count(manifest.size()) : 1;
@@ -89,7 +89,7 @@ bool AssemblyHarness::has_source_block() const {
 void AssemblyHarness::add_symbols(StreamObject object, ByteSpan bytes, std::size_t first_index,
                                   std::size_t count) {
   const auto symbols = std::make_shared<Bytes>(count * kSymbolBytes);
-  encode_symbols(code, bytes, first_index, *symbols);
+  encode_symbols(bytes, first_index, *symbols);
   for (std::size_t index = 0; index < count; ++index) {
     assembly->add_symbol(now, object, first_index + index,
                          {symbols, ByteSpan(*symbols).subspan(index * kSymbolBytes, kSymbolBytes)});

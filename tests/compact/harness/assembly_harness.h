@@ -16,7 +16,7 @@ PoolSnapshot make_partial_pool(TestRandom& random, const Block& block, double mi
 
 class AssemblyHarness final : public JobRunner {
  public:
-  AssemblyHarness(BlockPtr source_block, PoolSnapshot pool, CodeKind code = CodeKind::kReedSolomon);
+  AssemblyHarness(BlockPtr source_block, PoolSnapshot pool);
 
   void submit_job(Job job) override { jobs.push_back(std::move(job)); }
   /// Runs and completes jobs until none is left.
@@ -38,7 +38,6 @@ class AssemblyHarness final : public JobRunner {
   bool has_source_block() const;
 
   const BlockPtr source_block;
-  const CodeKind code;
   /// Initially the source block's list.
   ByteSpan streamed_list;
   std::size_t sent_symbol_count = 0;

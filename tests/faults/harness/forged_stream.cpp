@@ -28,6 +28,11 @@ ForgedStream::ForgedStream(const Block& block, StreamHandle handle)
     : ForgedStream(block, serialize_manifest(block, kMaxShortIdBits), block.body.get_list(),
                    handle) {}
 
+void ForgedStream::set_announced_code(AnnouncedCode code) {
+  announcement_.code = code;
+  sign_announcement(announcement_, make_test_key(kFaultyKeyIndex));
+}
+
 Bytes ForgedStream::make_announcement() const {
   OutgoingDatagram datagram;
   WireWriter writer = begin_datagram(datagram, 0, {handle_, 0, DatagramType::kAnnouncement});
@@ -95,10 +100,9 @@ Bytes ForgedStream::encode_rounds(std::uint32_t round_count) const {
   const std::size_t body_offset =
       std::min(symbols.size(),
                kSymbolBytes * geometry_.round_counts.manifest * geometry_.get_round_symbol_count());
-  const CodeKind code = announcement_.layout.code;
-  encode_symbols(code, manifest_, 0, MutableByteSpan(symbols).first(body_offset));
+  encode_symbols(manifest_, 0, MutableByteSpan(symbols).first(body_offset));
   if (body_offset < symbols.size()) {
-    encode_symbols(code, list_, 0, MutableByteSpan(symbols).subspan(body_offset));
+    encode_symbols(list_, 0, MutableByteSpan(symbols).subspan(body_offset));
   }
   return symbols;
 }

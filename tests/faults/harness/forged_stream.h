@@ -22,6 +22,8 @@ class ForgedStream {
   explicit ForgedStream(const Block& block, StreamHandle handle = 0);
 
   const StreamGeometry& get_geometry() const { return geometry_; }
+  /// Changes only the announcement. The symbols remain those of Reed-Solomon.
+  void set_announced_code(AnnouncedCode code);
   Bytes make_announcement() const;
   Bytes make_status(const StreamStatus& status) const;
   /// Returns the descriptors and symbols of the rounds [begin_round, end_round).
