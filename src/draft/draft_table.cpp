@@ -54,7 +54,8 @@ TimePoint DraftTable::get_next_part_time(const PublicKey& producer_key,
                                          std::uint64_t part_bytes) const {
   const auto producer = producers_.find(producer_key);
   if (producer == producers_.end()) return kDistantPast;
-  return producer->second.part_refill_time + get_refill_duration(part_bytes) - kDraftRefillPeriod;
+  return producer->second.part_bucket.get_full_time() + get_refill_duration(part_bytes) -
+         kDraftRefillPeriod;
 }
 
 TransferPtr DraftTable::reserve_part(TimePoint now, const DraftObject& part,
@@ -75,8 +76,7 @@ TransferPtr DraftTable::reserve_part(TimePoint now, const DraftObject& part,
     const bool is_sender_largest = largest->second.byte_count <= producer.byte_count + part_bytes;
     if (!evict_draft(is_sender_largest ? producer_key : largest->first, draft_id)) return nullptr;
   }
-  producer.part_refill_time =
-      std::max(producer.part_refill_time, now) + get_refill_duration(part_bytes);
+  producer.part_bucket.take_tokens(now, get_refill_duration(part_bytes));
   TransferPtr transfer = add_transfer(now, part);
   if (part_bytes == 0) return transfer;
   const std::array totals = {&drafts_.at(draft_id)->byte_count, &producer.byte_count,
@@ -95,9 +95,9 @@ TransferPtr DraftTable::abandon_draft(TimePoint now, const DraftOrigin& origin) 
 }
 
 TransferPtr DraftTable::reserve_delta(TimePoint now, const DraftObject& delta) {
-  TimePoint& refill_time = producers_[delta.origin.authorization.producer_key].delta_refill_time;
-  if (refill_time + kDeltaRefillDuration > now + kDraftRefillPeriod) return nullptr;
-  refill_time = std::max(refill_time, now) + kDeltaRefillDuration;
+  TokenBucket& bucket = producers_[delta.origin.authorization.producer_key].delta_bucket;
+  if (bucket.get_debt(now) + kDeltaRefillDuration > kDraftRefillPeriod) return nullptr;
+  bucket.take_tokens(now, kDeltaRefillDuration);
   TransferPtr transfer = add_transfer(now, delta);
   transfer->is_charged = true;
   return transfer;
@@ -106,7 +106,7 @@ TransferPtr DraftTable::reserve_delta(TimePoint now, const DraftObject& delta) {
 void DraftTable::refund_delta(DraftTransfer& transfer) {
   const auto producer = producers_.find(transfer.get_producer_key());
   if (std::exchange(transfer.is_charged, false) && producer != producers_.end()) {
-    producer->second.delta_refill_time -= kDeltaRefillDuration;
+    producer->second.delta_bucket.return_tokens(kDeltaRefillDuration);
   }
 }
 
@@ -226,8 +226,8 @@ void DraftTable::expire_drafts(TimePoint now) {
   }
   std::erase_if(producers_, [&](const auto& entry) {
     const ProducerState& producer = entry.second;
-    return producer.byte_count == 0 &&
-           std::max(producer.part_refill_time, producer.delta_refill_time) <= now;
+    return producer.byte_count == 0 && producer.part_bucket.get_full_time() <= now &&
+           producer.delta_bucket.get_full_time() <= now;
   });
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/jobs.h"
+#include "base/token_bucket.h"
 #include "draft/draft_transfer.h"
 #include "index/block_index.h"
 #include "index/early_write_queue.h"
@@ -128,9 +129,8 @@ class DraftTable {
 
   struct ProducerState {
     std::uint64_t byte_count = 0;
-    /// The producer's token buckets are full at these times.
-    TimePoint part_refill_time = kDistantPast;
-    TimePoint delta_refill_time = kDistantPast;
+    TokenBucket part_bucket;
+    TokenBucket delta_bucket;
   };
 
   Duration get_refill_duration(std::uint64_t part_bytes) const;

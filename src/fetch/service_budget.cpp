@@ -23,7 +23,8 @@ void ServiceBudget::add_peer(TimePoint now, LinkId link_id, std::uint64_t networ
   ++groups_[network_group].link_count;
   std::erase_if(groups_, [&](const auto& entry) {
     const GroupAccount& group = entry.second;
-    return group.link_count == 0 && group.running_read_count == 0 && group.debt_end_time <= now;
+    return group.link_count == 0 && group.running_read_count == 0 &&
+           group.bucket.get_full_time() <= now;
   });
 }
 
@@ -35,21 +36,21 @@ void ServiceBudget::remove_peer(LinkId link_id) {
 bool ServiceBudget::may_work(TimePoint now, LinkId link_id) const {
   const PeerAccount& peer = peers_.at(link_id);
   // The subnet's limit applies later to a peer with less debt, which a neighbour cannot starve.
-  const Duration peer_debt = std::max(now, peer.debt_end_time) - now;
+  const Duration peer_debt = peer.bucket.get_debt(now);
   return peer_debt < kMaxWorkDebt &&
-         groups_.at(peer.network_group).debt_end_time - now + peer_debt < 2 * kMaxWorkDebt;
+         groups_.at(peer.network_group).bucket.get_debt(now) + peer_debt < 2 * kMaxWorkDebt;
 }
 
 void ServiceBudget::charge_work(TimePoint now, LinkId link_id, std::size_t byte_count) {
   PeerAccount& peer = peers_.at(link_id);
-  peer.add_debt(now, byte_count / kPeerWorkRate);
-  groups_.at(peer.network_group).add_debt(now, byte_count / kGroupWorkRate);
+  peer.bucket.take_tokens(now, from_seconds(byte_count / kPeerWorkRate));
+  groups_.at(peer.network_group).bucket.take_tokens(now, from_seconds(byte_count / kGroupWorkRate));
 }
 
 void ServiceBudget::refund_work(LinkId link_id, std::size_t sent_bytes) {
   PeerAccount& peer = peers_.at(link_id);
-  peer.debt_end_time -= from_seconds(sent_bytes / kPeerWorkRate);
-  groups_.at(peer.network_group).debt_end_time -= from_seconds(sent_bytes / kGroupWorkRate);
+  peer.bucket.return_tokens(from_seconds(sent_bytes / kPeerWorkRate));
+  groups_.at(peer.network_group).bucket.return_tokens(from_seconds(sent_bytes / kGroupWorkRate));
 }
 
 std::optional<ServiceBudget::ReadOwner> ServiceBudget::start_read(LinkId link_id) {
@@ -70,10 +71,10 @@ void ServiceBudget::finish_read(TimePoint now, const ReadOwner& owner, std::size
   Account& group = groups_.at(owner.network_group);
   if (peers_.contains(owner.link_id)) {
     --peers_.at(owner.link_id).running_read_count;
-    peers_.at(owner.link_id).add_debt(now, work_bytes / kPeerWorkRate);
+    peers_.at(owner.link_id).bucket.take_tokens(now, from_seconds(work_bytes / kPeerWorkRate));
   }
   --group.running_read_count;
-  group.add_debt(now, work_bytes / kGroupWorkRate);
+  group.bucket.take_tokens(now, from_seconds(work_bytes / kGroupWorkRate));
   --running_read_count_;
 }
 

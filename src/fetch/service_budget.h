@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "base/clock.h"
+#include "base/token_bucket.h"
 #include "transport/link_id.h"
 
 namespace blockrelay {
@@ -33,14 +33,9 @@ class ServiceBudget {
 
  private:
   struct Account {
-    /// When the work so far will have been paid for at the account's rate.
-    TimePoint debt_end_time = kDistantPast;
+    TokenBucket bucket;
     std::size_t running_read_count = 0;
     std::uint64_t last_read_number = 0;
-
-    void add_debt(TimePoint now, double seconds) {
-      debt_end_time = std::max(now, debt_end_time) + from_seconds(seconds);
-    }
   };
   struct PeerAccount : Account {
     std::uint64_t network_group = 0;

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "base/clock.h"
+#include "base/token_bucket.h"
 #include "peers/ip_address.h"
 
 namespace blockrelay {
@@ -25,9 +25,8 @@ class HandshakeBudget {
   bool try_charge_handshake(TimePoint now, const IpAddress& address);
 
  private:
-  /// The times at which the buckets are full again.
-  std::map<IpAddress, TimePoint> host_refill_times_;
-  std::map<std::uint64_t, TimePoint> subnet_refill_times_;
+  std::map<IpAddress, TokenBucket> host_buckets_;
+  std::map<std::uint64_t, TokenBucket> subnet_buckets_;
 };
 
 }  // namespace blockrelay

@@ -12,8 +12,8 @@ constexpr Duration kWorkBurstDuration = 500ms;
 }  // namespace
 
 bool PeerWorkQueue::Group::charge_cost(TimePoint now, Duration cost) {
-  if (now < refill_time) return false;
-  refill_time = std::max(refill_time, now - kWorkBurstDuration) + kWorkShareDivisor * cost;
+  if (bucket.get_debt(now) > kWorkBurstDuration) return false;
+  bucket.take_tokens(now, kWorkShareDivisor * cost);
   return true;
 }
 
@@ -26,7 +26,7 @@ void PeerWorkQueue::remove_peer(TimePoint now, LinkId link_id) {
   peers_.erase(link_id);
   group.tasks.remove_if([](const Task& task) { return task.peer.expired(); });
   std::erase_if(groups_, [&](const auto& entry) {
-    return entry.second.tasks.empty() && entry.second.refill_time <= now - kWorkBurstDuration;
+    return entry.second.tasks.empty() && entry.second.bucket.get_full_time() <= now;
   });
 }
 
@@ -60,7 +60,8 @@ void PeerWorkQueue::start_tasks(TimePoint now, Group& group) {
     store_.submit_operation(JobKind::kReadBlock, task.cost / kIndexRowCost * sizeof(StoredBlock),
                             {std::move(task.operation.run), std::move(complete)});
   }
-  if (!group.tasks.empty()) deadline_ = std::min(deadline_, group.refill_time);
+  if (group.tasks.empty()) return;
+  deadline_ = std::min(deadline_, group.bucket.get_full_time() - kWorkBurstDuration);
 }
 
 }  // namespace blockrelay

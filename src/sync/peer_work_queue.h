@@ -1,6 +1,7 @@
 // Limits the index reads and signature checks that peers can cause.
 #pragma once
 
+#include "base/token_bucket.h"
 #include "index/store_client.h"
 #include "transport/link_id.h"
 
@@ -43,8 +44,7 @@ class PeerWorkQueue {
   };
 
   struct Group {
-    /// The bucket is empty until this time.
-    TimePoint refill_time = kDistantPast;
+    TokenBucket bucket;
     std::list<Task> tasks;
 
     bool charge_cost(TimePoint now, Duration cost);

@@ -57,8 +57,10 @@ bool SyncServer::is_tip_due(const Peer& peer) const {
 }
 
 void SyncServer::send_replies(TimePoint now, LinkId link_id, Peer& peer) {
-  bool has_entries = peer.subscription && !peer.is_reading_log &&
-                     (!peer.is_subscription_new || now >= peer.subscription_time);
+  bool has_entries =
+      peer.subscription && !peer.is_reading_log &&
+      (!peer.is_subscription_new ||
+       peer.subscription_bucket.get_debt(now) <= kSubscriptionBurstCount * kSubscriptionInterval);
   if (has_entries && !peer.is_message_due) {
     const bool is_at_end = peer.subscription->cursor == index_.get_held_log().get_end();
     has_entries = is_at_end ? is_tip_due(peer) : peer.credit > 0;
@@ -71,9 +73,7 @@ void SyncServer::send_replies(TimePoint now, LinkId link_id, Peer& peer) {
 
 void SyncServer::read_entries(TimePoint now, LinkId link_id, Peer& peer) {
   if (std::exchange(peer.is_subscription_new, false)) {
-    peer.subscription_time =
-        std::max(peer.subscription_time, now - kSubscriptionBurstCount * kSubscriptionInterval) +
-        kSubscriptionInterval;
+    peer.subscription_bucket.take_tokens(now, kSubscriptionInterval);
   }
   const HeldLog& log = index_.get_held_log();
   const LogCursor cursor = peer.subscription->cursor;

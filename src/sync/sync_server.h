@@ -35,8 +35,7 @@ class SyncServer {
     std::optional<SubscribeLogMessage> subscription;
     /// The subscription has had no answer yet.
     bool is_subscription_new = false;
-    /// The next new subscription is answered at this time.
-    TimePoint subscription_time = kDistantPast;
+    TokenBucket subscription_bucket;
     /// A new subscription or sync_depth causes a message even if it has no entries.
     bool is_message_due = false;
     BlockReference sent_tip;

@@ -25,7 +25,8 @@ constexpr std::size_t kMaxInputCost = 5'000;
 }  // namespace
 
 void FairShares::add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id) {
-  accounts_.emplace(link_id, {.subnet_id = subnet_id, .output_time = now - kInitialOutputCredit});
+  accounts_.emplace(link_id, {.subnet_id = subnet_id})
+      .output_bucket.take_tokens(now, kMaxOutputCredit - kInitialOutputCredit);
   update_shares();
 }
 
@@ -49,28 +50,30 @@ void FairShares::charge_output(TimePoint now, LinkId link_id, Duration transmiss
   Account& account = accounts_.at(link_id);
   if (exhausted_links_[link_id]) {
     // No link with credit had a packet, so every link receives the time that this one lacks.
-    const Duration credit = account.output_time - now + kRedistributionStep;
-    accounts_.visit_entries([&](LinkId, Account& other) {
-      other.output_time = std::max(other.output_time - credit, now - kMaxOutputCredit);
-    });
+    const Duration credit =
+        account.output_bucket.get_debt(now) - kMaxOutputCredit + kRedistributionStep;
+    accounts_.visit_entries(
+        [&](LinkId, Account& other) { other.output_bucket.return_tokens(credit); });
     refill_budgets(now);
   }
   const double cost_s = to_seconds(transmission_time) / account.share;
-  account.output_time =
-      std::max(account.output_time, now - kMaxOutputCredit) + from_seconds(cost_s);
-  exhausted_links_[link_id] = account.output_time > now;
-  if (!had_priority) return;
-  account.priority_time = std::max(account.priority_time, now - kMaxPriorityCredit) +
-                          from_seconds(cost_s / kPriorityFraction);
-  demoted_links_[link_id] = account.priority_time > now;
+  account.output_bucket.take_tokens(now, from_seconds(cost_s));
+  if (had_priority) {
+    account.priority_bucket.take_tokens(now, from_seconds(cost_s / kPriorityFraction));
+  }
+  update_link_sets(now, link_id);
 }
 
 void FairShares::refill_budgets(TimePoint now) {
   (exhausted_links_ | demoted_links_).visit_indexes([&](std::size_t index) {
-    const LinkId link_id = accounts_.get_link_id(index);
-    exhausted_links_[link_id] = accounts_.at(link_id).output_time > now;
-    demoted_links_[link_id] = accounts_.at(link_id).priority_time > now;
+    update_link_sets(now, accounts_.get_link_id(index));
   });
+}
+
+void FairShares::update_link_sets(TimePoint now, LinkId link_id) {
+  const Account& account = accounts_.at(link_id);
+  exhausted_links_[link_id] = account.output_bucket.get_debt(now) > kMaxOutputCredit;
+  demoted_links_[link_id] = account.priority_bucket.get_debt(now) > kMaxPriorityCredit;
 }
 
 bool FairShares::admit_input(TimePoint now, LinkId link_id) {

@@ -1,6 +1,7 @@
 // Divides the uplink and the network thread's time among subnets, and each share among its links.
 #pragma once
 
+#include "base/token_bucket.h"
 #include "transport/transport.h"
 
 namespace blockrelay {
@@ -34,13 +35,13 @@ class FairShares {
   struct Account {
     std::uint64_t subnet_id = 0;
     double share = 1;
-    /// Token buckets, each represented by the time at which it holds 0 tokens.
-    TimePoint output_time;
-    TimePoint priority_time = kDistantPast;
+    TokenBucket output_bucket;
+    TokenBucket priority_bucket;
     std::size_t input_cost = 0;
   };
 
   void update_shares();
+  void update_link_sets(TimePoint now, LinkId link_id);
 
   LinkMap<Account> accounts_;
   LinkSet exhausted_links_;
