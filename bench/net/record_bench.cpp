@@ -1,5 +1,4 @@
-// The time to encrypt and decrypt one packet: with libssl in wire version 1, and with exported keys
-// in version 2.
+// The time to encrypt and decrypt one packet.
 #include <benchmark/benchmark.h>
 
 #include "net/dtls_endpoint.h"
@@ -8,8 +7,8 @@ namespace blockrelay {
 namespace {
 
 struct RecordHost final : LinkListener {
-  explicit RecordHost(int wire_version)
-      : context(generate_node_key(), {.max_wire_version = wire_version},
+  RecordHost()
+      : context(generate_node_key(), ProtocolOffer{},
                 [this](const NetworkPath&, ByteSpan datagram) {
                   output.insert(output.end(), datagram.begin(), datagram.end());
                 }) {}
@@ -33,22 +32,20 @@ struct RecordHost final : LinkListener {
 };
 
 void measure_record_protection(benchmark::State& state) {
-  RecordHost client(state.range(0)), server(state.range(0));
+  RecordHost client, server;
   client.endpoint.dial_peer({}, {}, server.context.get_node_id());
   while (!client.output.empty()) {
     client.deliver_output(server);
     server.deliver_output(client);
   }
-  const Bytes packet(state.range(1));
+  const Bytes packet(state.range(0));
   for ([[maybe_unused]] auto iteration : state) {
     client.endpoint.send_packet(0, packet);
     client.deliver_output(server);
   }
   if (server.packet_count != state.iterations()) state.SkipWithError("packets were lost");
 }
-BENCHMARK(measure_record_protection)
-    ->ArgNames({"version", "bytes"})
-    ->ArgsProduct({{1, 2}, {40, kMaxPacketBytes}});
+BENCHMARK(measure_record_protection)->ArgName("bytes")->Arg(40)->Arg(kMaxPacketBytes);
 
 }  // namespace
 }  // namespace blockrelay

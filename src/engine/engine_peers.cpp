@@ -6,10 +6,10 @@ namespace blockrelay {
 
 void NodeEngine::handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& peer) {
   if (const LinkTable::Link& link = links_.add_link(now, link_id, peer); link.is_accepted) {
-    if (peer.wire_version == kWireVersion) propagation_->add_peer(now, link_id);
+    propagation_->add_peer(now, link_id);
     fetcher_.add_peer(now, link_id, link.network_group);
     work_queue_.add_peer(link_id, link.network_group);
-    sync_server_.add_peer(link_id, peer.wire_version);
+    sync_server_.add_peer(link_id);
     sync_client_.add_peer(link_id, peer.node_id);
     readiness_.handle_link_up(now);
     sync_server_.set_sync_depth(now, readiness_.get_sync_depth());
@@ -25,7 +25,7 @@ void NodeEngine::handle_link_down(TimePoint now, LinkId link_id) {
   const auto link = links_.get_links().find(link_id);
   if (link == links_.get_links().end()) return;
   if (link->second.is_accepted) {
-    if (link->second.peer.wire_version == kWireVersion) propagation_->remove_peer(now, link_id);
+    propagation_->remove_peer(now, link_id);
     fetcher_.remove_peer(now, link_id);
     work_queue_.remove_peer(now, link_id);
     header_checker_.remove_peer(link_id);
@@ -52,13 +52,13 @@ void NodeEngine::handle_faulty_packet(TimePoint now, LinkId link_id, std::string
 }
 
 void NodeEngine::handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) {
-  if (!links_.get_stream_links()[link_id]) return;
+  if (!links_.get_active_links()[link_id]) return;
   propagation_->handle_datagram(now, link_id, datagram);
   if (propagation_->has_actions()) run_actions(now);
 }
 
 void NodeEngine::handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag) {
-  if (!links_.get_stream_links()[link_id]) return;
+  if (!links_.get_active_links()[link_id]) return;
   propagation_->handle_datagram_loss(now, link_id, tag);
   if (propagation_->has_actions()) run_actions(now);
 }
@@ -66,7 +66,7 @@ void NodeEngine::handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64
 bool NodeEngine::poll_datagram(TimePoint now, DatagramClass datagram_class,
                                const LinkSet& writable_links, OutgoingDatagram& datagram) {
   return propagation_->poll_datagram(now, datagram_class,
-                                     writable_links & links_.get_stream_links(), datagram);
+                                     writable_links & links_.get_active_links(), datagram);
 }
 
 void NodeEngine::handle_message(TimePoint now, LinkId link_id, ByteSpan message) {
@@ -83,7 +83,7 @@ void NodeEngine::handle_message(TimePoint now, LinkId link_id, ByteSpan message)
       fetcher_.handle_message(now, link_id, message);
   } else if (group != MessageGroup::kPropagation) {
     throw InputError("message_type=" + std::to_string(type) + " is in no message group");
-  } else if (links_.get_stream_links()[link_id]) {
+  } else {
     propagation_->handle_message(now, link_id, message);
   }
   run_actions(now);

@@ -93,7 +93,7 @@ void write_message(WireWriter& writer, const FetchInterest& interest) {
 void write_message(WireWriter& writer, const ChunkAnnouncement& announcement) {
   write_enum(writer, FetchType::kAnnouncement);
   writer.write_bytes(announcement.block_id);
-  writer.write_varint(announcement.has_matched_pool);
+  writer.write_varint(0);  // Reserved.
   for (const auto& [begin, end] : announcement.verified_ranges) {
     writer.write_varint(begin);
     writer.write_varint(end);
@@ -120,8 +120,8 @@ FetchReplyPart read_reply_part(WireReader& reader, bool is_last) {
 }
 
 ChunkAnnouncement read_announcement(WireReader& reader) {
-  ChunkAnnouncement announcement{reader.read_array<sizeof(BlockId)>("block_id"),
-                                 reader.read_varint("has_matched_pool", 1) == 1};
+  ChunkAnnouncement announcement{reader.read_array<sizeof(BlockId)>("block_id")};
+  reader.read_varint("reserved", 0);
   for (std::uint32_t end = 0; !reader.is_empty();) {
     const std::uint32_t begin =
         check_range("range_begin", reader.read_varint("range_begin"), end, kMaxChunkCount - 1);

@@ -60,13 +60,11 @@ struct ChunkAnnouncement {
   };
 
   BlockId block_id{};
-  /// Only nodes of wire version 1 set this.
-  bool has_matched_pool = false;
   /// Ascending and disjoint.
   std::vector<Range> verified_ranges;
 
   /// An announcement of nothing says that the sender does not know the block.
-  bool requests_header() const { return !has_matched_pool && verified_ranges.empty(); }
+  bool requests_header() const { return verified_ranges.empty(); }
 };
 
 using FetchMessage = std::variant<FetchRequest, FetchCancellation, FetchReplyPart, FetchRefusal,

@@ -304,8 +304,7 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session,
       link_id && link_id == find_link(session->get_peer_node_id())) {
     is_outbound = links_[get_link_index(*link_id)].is_outbound;
   }
-  const PeerInfo peer{session->get_peer_node_id(), address.ip_address, address.port, is_outbound,
-                      session->get_wire_version()};
+  const PeerInfo peer{session->get_peer_node_id(), address.ip_address, address.port, is_outbound};
   if (peer.node_id == context_.get_node_id()) return session->send_close_notify();
   std::erase_if(handshakes_, [&](const auto& entry) {
     const DtlsSession& dial = *entry.second.session;

@@ -84,7 +84,7 @@ std::vector<Bytes> DtlsSession::compute_handshake_step(const DtlsRecord& record)
   } else {
     state_ = State::kEstablished;
     sent_suffixes_ = {};
-    if (wire_version_ >= 2) export_packet_keys();
+    export_packet_keys();
   }
   return *std::exchange(flight_, std::nullopt);
 }
@@ -113,15 +113,14 @@ ByteSpan DtlsSession::receive_record(const DtlsRecord& record, MutableByteSpan b
 
 ByteSpan DtlsSession::decrypt_record(const DtlsRecord& record, MutableByteSpan buffer) {
   if (record.has_exported_key) {
-    return packet_cipher_
-               ? packet_cipher_->decrypt_record(record.bytes, buffer.first(kMaxPacketBytes))
-               : ByteSpan();
+    return packet_cipher_->decrypt_record(record.bytes, buffer.first(kMaxPacketBytes));
   }
+  // libssl handles only alerts and repeated handshake messages.
   input_ = record.bytes;
   const int result = SSL_read(ssl_.get(), buffer.data(), buffer.size());
   input_ = {};
   if (result <= 0) handle_ssl_failure(result);
-  return buffer.first(std::max(result, 0));
+  return {};
 }
 
 void DtlsSession::handle_ssl_failure(int result) {
@@ -139,11 +138,8 @@ void DtlsSession::handle_ssl_failure(int result) {
 void DtlsSession::send_packet(ByteSpan packet) {
   BLOCKRELAY_DEBUG_CHECK(state_ == State::kEstablished && !packet.empty());
   ++key_use_count_;
-  if (packet_cipher_) {
-    std::array<std::uint8_t, kMaxUdpPayloadBytes> buffer;
-    return send_datagram(packet_cipher_->encrypt_packet(packet, buffer));
-  }
-  if (SSL_write(ssl_.get(), packet.data(), packet.size()) <= 0) ERR_clear_error();
+  std::array<std::uint8_t, kMaxUdpPayloadBytes> buffer;
+  send_datagram(packet_cipher_->encrypt_packet(packet, buffer));
 }
 
 void DtlsSession::send_close_notify() {

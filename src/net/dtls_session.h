@@ -15,11 +15,10 @@ struct bio_method_st;
 
 namespace blockrelay {
 
-/// ALPN carries blockrelay/VERSION/CHAIN_ID for each version.
+/// ALPN carries blockrelay/VERSION/CHAIN_ID.
 struct ProtocolOffer {
   Hash chain_id{};
-  int min_wire_version = kMinWireVersion;
-  int max_wire_version = kWireVersion;
+  int wire_version = 2;
 };
 
 /// The state that all sessions of a node share. Thread safety: one thread, with its sessions,
@@ -28,7 +27,7 @@ class DtlsContext {
  public:
   using DatagramSender = std::function<void(const NetworkPath& path, ByteSpan datagram)>;
 
-  /// Both ends must have the same chain_id, and negotiate their highest common version.
+  /// Both ends must have the same offer.
   /// send_datagram receives at most kMaxUdpPayloadBytes, and must not call back into a session.
   DtlsContext(const NodeKey& key, const ProtocolOffer& offer, DatagramSender send_datagram);
 
@@ -45,8 +44,7 @@ class DtlsContext {
   friend struct DtlsCallbacks;
 
   NodeId node_id_;
-  ProtocolOffer offer_;
-  /// The ALPN form of offer_, in descending order of version.
+  /// The ALPN form of the offer: its length, then its text.
   Bytes protocol_list_;
   DatagramSender send_datagram_;
   mutable std::mutex cookie_mutex_;
@@ -107,8 +105,6 @@ class DtlsSession {
   const NodeId& get_peer_node_id() const {
     return is_client() ? *expected_node_id_ : peer_node_id_;
   }
-  /// Known once established.
-  int get_wire_version() const { return wire_version_; }
   /// Returns the number of records that the keys have protected. A rejected record counts as 1/16,
   /// because RFC 9325 permits 2^28 of those.
   std::uint64_t get_key_use_count() const { return key_use_count_ + rejected_record_count_ / 16; }
@@ -137,7 +133,7 @@ class DtlsSession {
   ByteSpan input_;
   /// Collects the output of compute_handshake_step.
   std::optional<std::vector<Bytes>> flight_;
-  /// Replaces libssl for application data from wire version 2 on.
+  /// Replaces libssl for application data. Present once established.
   std::optional<PacketCipher> packet_cipher_;
   /// A ring buffer. It can be small, because a sender stops when its packets are not acknowledged.
   std::array<std::optional<RecordSuffix>, 16> sent_suffixes_;
@@ -147,7 +143,6 @@ class DtlsSession {
   std::optional<RecordSuffix> cookie_suffix_;
   bool has_server_hello_ = false;
   std::size_t early_record_count_ = 0;
-  int wire_version_ = 0;
   std::uint64_t key_use_count_ = 0;
   std::uint64_t rejected_record_count_ = 0;
   std::vector<NodeId> duplicate_node_ids_;

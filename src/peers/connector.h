@@ -14,8 +14,6 @@ struct PeerInfo {
   /// Nodes dial from their listening socket, so without NAT this is the peer's listening port.
   std::uint16_t port = 0;
   bool is_outbound = false;
-  /// The highest version that both nodes support.
-  int wire_version = kWireVersion;
 };
 
 /// The driver keeps at most one link per node ID: when a new handshake replaces a link, it reports

@@ -21,19 +21,16 @@ constexpr Duration kBanDuration = 8s;
 
 const LinkTable::Link& LinkTable::add_link(TimePoint now, LinkId link_id, const PeerInfo& peer) {
   const std::uint64_t network_group = get_network_group({peer.node_id, peer.ip_address, peer.port});
-  transport_.add_link(now, link_id,
-                      {.wire_version = peer.wire_version, .subnet_id = network_group});
+  transport_.add_link(now, link_id, network_group);
   const bool is_accepted =
       peer_manager_.handle_link_up(now, link_id, peer) == PeerManager::Admission::kAccepted;
   active_links_.set(link_id, is_accepted);
-  stream_links_.set(link_id, is_accepted && peer.wire_version == kWireVersion);
   return links_[link_id] = {peer, network_group, now, is_accepted};
 }
 
 void LinkTable::remove_link(TimePoint now, LinkId link_id) {
   links_.erase(link_id);
   active_links_.reset(link_id);
-  stream_links_.reset(link_id);
   peer_manager_.handle_link_down(now, link_id);
   transport_.remove_link(link_id);
 }
@@ -42,7 +39,6 @@ bool LinkTable::ban_peer(TimePoint now, LinkId link_id) {
   const auto link = links_.find(link_id);
   if (link == links_.end() || std::exchange(link->second.is_banned, true)) return false;
   active_links_.reset(link_id);
-  stream_links_.reset(link_id);
   peer_manager_.ban_peer(now, link->second.peer.node_id, kBanDuration);
   return true;
 }
@@ -73,7 +69,7 @@ LinkSet LinkTable::get_chosen_links() const {
 TimePoint LinkTable::get_median_connect_time() const {
   std::vector<TimePoint> times;
   for (const auto& [link_id, link] : links_) {
-    if (stream_links_[link_id]) times.push_back(link.connect_time);
+    if (active_links_[link_id]) times.push_back(link.connect_time);
   }
   std::ranges::sort(times);
   return times.empty() ? kNoDeadline : times[times.size() / 2];

@@ -35,18 +35,15 @@ class LinkTable {
   bool is_active(LinkId link_id) const {
     return active_links_[link_id] && links_.contains(link_id);
   }
-  /// Returns the active links with kWireVersion.
-  const LinkSet& get_stream_links() const { return stream_links_; }
   /// Returns the links of the configured and the outbound peers.
   LinkSet get_chosen_links() const;
-  /// More than half of the stream links have been up since this time. kNoDeadline if there is none.
+  /// More than half of the active links have been up since this time. kNoDeadline if there is none.
   TimePoint get_median_connect_time() const;
   const std::map<LinkId, Link>& get_links() const { return links_; }
   /// Returns true if at least one peer, and every configured peer, is connected.
   bool are_peers_connected() const;
 
  private:
-  LinkSet stream_links_;
   LinkSet active_links_;
   PeerManager& peer_manager_;
   Transport& transport_;

@@ -98,8 +98,7 @@ class DefaultPeerManager final : public PeerManager {
       start_exchange(now, link_id);
       return Admission::kExchangeOnly;
     }
-    if (discovery_ && info.wire_version >= 2)
-      send_peer_message(transport_, link_id, advertisement_);
+    if (discovery_) send_peer_message(transport_, link_id, advertisement_);
     if (discovery_ && role != PeerRole::kInbound) discovery_->request_addresses(link_id);
     link_check_time_ = std::min(link_check_time_, now + kLinkCheckInterval);
     return Admission::kAccepted;
@@ -126,8 +125,7 @@ class DefaultPeerManager final : public PeerManager {
     switch (message.type) {
       case PeerMessage::Type::kGetAddresses:
         if (peer.is_accepted()) send_addresses(now, link_id);
-        // Wire version 1 has no advertisement, but only a node with discovery requests addresses.
-        [[fallthrough]];
+        return;
       case PeerMessage::Type::kAdvertisement:
         return add_advertised_address(now, peer, message.records);
       case PeerMessage::Type::kAddresses:

@@ -10,7 +10,7 @@ constexpr std::size_t kMaxAddressesPerMessage = 32;
 
 struct PeerMessage {
   /// kRefusal: the sender does not accept this link, and suggests other nodes.
-  /// kAdvertisement (wire version 2): the sender's address may be passed on. It is the first
+  /// kAdvertisement: the sender's address may be passed on. It is the first
   /// record, or without a record the address that the receiver observes.
   enum class Type : std::uint8_t { kGetAddresses, kAddresses, kRefusal, kAdvertisement };
 

@@ -103,7 +103,7 @@ class Propagation : public TransportListener {
 
   /// Called once, before add_peer.
   virtual void set_producer_context(ProducerContext /*context*/) {}
-  /// Called for each peer whose link has kWireVersion. Input from other links is not passed on.
+  /// Called for each accepted peer. Input from other links is not passed on.
   virtual void add_peer(TimePoint now, LinkId link_id) = 0;
   virtual void remove_peer(TimePoint now, LinkId link_id) = 0;
 

@@ -6,7 +6,7 @@ namespace blockrelay {
 namespace {
 
 constexpr std::uint8_t kFirstSyncType = static_cast<std::uint8_t>(MessageGroup::kSync) << 4;
-/// The flags of LogEntries are is_log_end + 2 * TipEncoding. Wire version 1 has only kOmitted.
+/// The flags of LogEntries are is_log_end + 2 * TipEncoding.
 enum class TipEncoding : std::uint8_t { kOmitted, kLastEntry, kExplicit };
 constexpr std::uint64_t kMaxLogEntriesFlags = 5;
 

@@ -37,7 +37,7 @@ struct LogEntriesMessage {
   std::vector<BlockReference> entries;
   /// The sender has synchronised with every node within this many hops.
   std::size_t sync_depth = kMaxSyncDepth;
-  /// The sender's tip, if it has changed since the previous message. Not in wire version 1.
+  /// The sender's tip, if it has changed since the previous message.
   std::optional<BlockReference> tip;
 };
 

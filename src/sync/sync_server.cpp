@@ -11,7 +11,6 @@ namespace {
 /// series of such changes sooner, and gives a faulty peer up to 20 kB more often.
 constexpr Duration kSubscriptionInterval = 1s;
 constexpr int kSubscriptionBurstCount = 3;
-constexpr int kMinTipWireVersion = 2;
 
 }  // namespace
 
@@ -52,7 +51,7 @@ void SyncServer::send_pending_replies(TimePoint now) {
 
 // The root is not announced, because a wrong checkpoint says nothing about the chain.
 bool SyncServer::is_tip_due(const Peer& peer) const {
-  return peer.wire_version >= kMinTipWireVersion && peer.sent_tip != index_.get_tip() &&
+  return peer.sent_tip != index_.get_tip() &&
          (index_.get_tip() != index_.get_root() || peer.sent_tip != BlockReference());
 }
 

@@ -17,7 +17,7 @@ class SyncServer {
   SyncServer(const BlockIndex& index, PeerWorkQueue& work_queue, Transport& transport)
       : index_(index), work_queue_(work_queue), transport_(transport) {}
 
-  void add_peer(LinkId link_id, int wire_version) { peers_[link_id].wire_version = wire_version; }
+  void add_peer(LinkId link_id) { peers_.try_emplace(link_id); }
   void remove_peer(LinkId link_id) { peers_.erase(link_id); }
 
   void handle_message(TimePoint now, LinkId link_id, const SubscribeLogMessage& message);
@@ -31,7 +31,6 @@ class SyncServer {
 
  private:
   struct Peer {
-    int wire_version = kWireVersion;
     std::optional<SubscribeLogMessage> subscription;
     /// The subscription has had no answer yet.
     bool is_subscription_new = false;

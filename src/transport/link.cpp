@@ -52,10 +52,9 @@ std::size_t get_input_cost(const FrameHeader& header) {
 
 }  // namespace
 
-TransportLink::TransportLink(TimePoint now, LinkId link_id, int wire_version, Uplink& uplink,
+TransportLink::TransportLink(TimePoint now, LinkId link_id, Uplink& uplink,
                              DownlinkMonitor& downlink, TransportListener& listener)
     : link_id_(link_id),
-      wire_version_(wire_version),
       uplink_(uplink),
       downlink_(downlink),
       listener_(listener),
@@ -147,11 +146,7 @@ void TransportLink::validate_mtu(TimePoint now, const SentPacket& packet, bool i
   if (is_lost && !is_responsive()) return mtu_validator_.handle_outage();
   mtu_validator_.handle_outcome(now, packet, is_lost);
   if (!mtu_validator_.has_failed() || mtu_failure_state_ != MtuFailureState::kNone) return;
-  if (wire_version_ == kMinWireVersion) {
-    statistics_.is_unusable = true;
-  } else {
-    mtu_failure_state_ = MtuFailureState::kUnsent;
-  }
+  mtu_failure_state_ = MtuFailureState::kUnsent;
 }
 
 void TransportLink::handle_packet_outcome(TimePoint now, const SentPacket& packet,
@@ -220,9 +215,7 @@ void TransportLink::handle_keepalive_timer(TimePoint now) {
       loss_detector_.get_rtt_estimator().has_unconfirmed_claim()) {
     request_ping();
   }
-  if (wire_version_ > kMinWireVersion) {
-    unsent_downlink_rate_ = downlink_.get_reported_rate(now, link_id_);
-  }
+  unsent_downlink_rate_ = downlink_.get_reported_rate(now, link_id_);
   loss_detector_.expire_packets(now);
   window_.expire_reduction(now);
 }

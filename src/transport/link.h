@@ -15,8 +15,8 @@ namespace blockrelay {
 /// packets before it, so data is never retransmitted on a timeout alone.
 class TransportLink final : private OutcomeListener {
  public:
-  TransportLink(TimePoint now, LinkId link_id, int wire_version, Uplink& uplink,
-                DownlinkMonitor& downlink, TransportListener& listener);
+  TransportLink(TimePoint now, LinkId link_id, Uplink& uplink, DownlinkMonitor& downlink,
+                TransportListener& listener);
   TransportLink(const TransportLink&) = delete;
 
   void add_message(Channel channel, SharedBytes message);
@@ -86,7 +86,6 @@ class TransportLink final : private OutcomeListener {
   Duration get_ack_timeout() const;
 
   LinkId link_id_;
-  int wire_version_;
   Uplink& uplink_;
   DownlinkMonitor& downlink_;
   TransportListener& listener_;

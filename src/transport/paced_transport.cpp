@@ -35,12 +35,12 @@ class PacedTransport final : public Transport {
 
   void set_listener(TransportListener& listener) override { listener_ = &listener; }
 
-  void add_link(TimePoint now, LinkId link_id, const LinkProperties& properties) override {
+  void add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id) override {
     BLOCKRELAY_CHECK(listener_ != nullptr);
     now_ = now;
-    links_.emplace(link_id, std::make_unique<TransportLink>(now, link_id, properties.wire_version,
-                                                            uplink_, downlink_, *listener_));
-    shares_.add_link(now, link_id, properties.subnet_id);
+    links_.emplace(link_id,
+                   std::make_unique<TransportLink>(now, link_id, uplink_, downlink_, *listener_));
+    shares_.add_link(now, link_id, subnet_id);
     if (open_links_.none()) keepalive_deadline_ = now + kMaxKeepaliveInterval;
     timer_deadline_ = std::min(timer_deadline_, keepalive_deadline_);
     open_links_.set(link_id);

@@ -9,11 +9,6 @@
 
 namespace blockrelay {
 
-/// The range of versions that a link can negotiate. Only links with kWireVersion carry the stream;
-/// the others exchange blocks through synchronisation and fetch.
-constexpr int kMinWireVersion = 1;
-constexpr int kWireVersion = 2;
-
 /// 1,280 B less the IPv6 (40), UDP (8) and DTLS record (37) overhead.
 constexpr std::size_t kMaxPacketBytes = 1'195;
 constexpr std::size_t kMaxDatagramBytes = 1'168;
@@ -46,12 +41,6 @@ struct OutgoingPacket {
   /// The packet measures the uplink together with those of other links, so the driver must send it
   /// in the order of poll_packet instead of grouping it by destination.
   bool is_probe = false;
-};
-
-struct LinkProperties {
-  int wire_version = kWireVersion;
-  /// Each subnet has an equal share of the uplink and of the input budget, which its links divide.
-  std::uint64_t subnet_id = 0;
 };
 
 /// The RTTs are 150 ms until the first sample. Byte counts include the IP, UDP and DTLS overhead.
@@ -96,8 +85,9 @@ class Transport {
 
   // Called by the protocol. set_listener precedes add_link; other functions require an added link.
   virtual void set_listener(TransportListener& listener) = 0;
-  virtual void add_link(TimePoint now, LinkId link_id, const LinkProperties& properties) = 0;
-  void add_link(TimePoint now, LinkId link_id) { add_link(now, link_id, {}); }
+  /// Each subnet has an equal share of the uplink and of the input budget, which its links divide.
+  virtual void add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id) = 0;
+  void add_link(TimePoint now, LinkId link_id) { add_link(now, link_id, /*subnet_id=*/0); }
   virtual void remove_link(LinkId link_id) = 0;
   virtual void send_message(LinkId link_id, Channel channel, SharedBytes message) = 0;
   /// Returns the unsent and unacknowledged bytes, from which callers derive backpressure.

@@ -1,4 +1,4 @@
-// False values and floods in synchronisation messages, lost blocks, and peers of wire version 1.
+// False values and floods in synchronisation messages, and lost blocks.
 #include <gtest/gtest.h>
 
 #include "sync/peer_work_queue.h"
@@ -148,29 +148,6 @@ TEST_F(SyncLimitsTest, LostBlocksOfTheOnlyHolderHideNoIntactBlock) {
   // A repair adds no log entry, so only reading the log again finds the skipped blocks.
   publish_blocks(correct_peer, lost_blocks);
   EXPECT_TRUE(run_until_delivered(node, lost_blocks.back(), 40s));
-}
-
-TEST_F(SyncLimitsTest, PeerOfWireVersionOneGetsBlocksButNoTipAndNoStream) {
-  TestNode& old_node = create_node({&correct_peer});
-  old_node.wire_version = 1;
-  start_node(old_node);
-  EXPECT_TRUE(run_until_delivered(old_node, chain.back()));
-  EXPECT_EQ(old_node.stream_peer_count, 0u);
-
-  std::vector<bool> has_tip;
-  faulty_peer.script = [&](LinkId link_id, const SyncMessage& message) {
-    if (std::holds_alternative<SubscribeLogMessage>(message)) {
-      faulty_peer.send_sync_message(link_id, SubscribeLogMessage{1});
-    } else {
-      has_tip.push_back(std::get<LogEntriesMessage>(message).tip.has_value());
-    }
-  };
-  for (const int wire_version : {1, 2}) {
-    faulty_peer.wire_version = wire_version;
-    start_node(faulty_peer);
-    advance_time(3s);
-  }
-  EXPECT_EQ(has_tip, (std::vector{false, true}));
 }
 
 TEST(PeerWorkQueue, LinksOfOneGroupShareATenthOfACoreAcrossReconnections) {

@@ -26,7 +26,7 @@ class RecordingPropagation final : public Propagation {
   bool poll_datagram(TimePoint, DatagramClass, const LinkSet&, OutgoingDatagram&) override {
     return false;
   }
-  void add_peer(TimePoint, LinkId) override { ++node_.stream_peer_count; }
+  void add_peer(TimePoint, LinkId) override {}
   void remove_peer(TimePoint, LinkId) override {}
   void handle_demand_change(TimePoint, const BlockId&) override {}
   void handle_verified_block(TimePoint, const BlockPtr&) override {}
@@ -142,7 +142,7 @@ class TestNetwork::Driver final : public StubTransport,
   void open_link(LinkId link_id, const Link& link, bool is_outbound) {
     links_[link_id] = std::make_shared<Link>(link);
     const PeerInfo peer{link.remote.node_.get_node_id(), make_ipv4_address(0x7f000001), 1,
-                        is_outbound, std::min(node_.wire_version, link.remote.node_.wire_version)};
+                        is_outbound};
     if (node_.engine) node_.engine->handle_link_up(network_.now_, link_id, peer);
   }
 

@@ -35,7 +35,6 @@ struct TestNode final : EngineObserver {
   MemoryStore store;
   Script script;
   AssemblyFactory create_assembly = create_block_assembly;
-  int wire_version = kWireVersion;
   /// The result of Propagation::is_supplying_block.
   bool is_supplying = false;
   /// Bytes per second, shared by the bulk channels of all links.
@@ -50,7 +49,6 @@ struct TestNode final : EngineObserver {
   std::vector<BlockEvent> reported_events;
   std::vector<BlockSummary> summaries;
   std::vector<OperatorWarning> warnings;
-  std::size_t stream_peer_count = 0;
   std::size_t reported_refusal_count = 0;
   std::size_t sent_sync_message_count = 0;
   std::size_t sent_sync_bytes = 0;

@@ -165,7 +165,7 @@ TEST(SlowHolder, KeepsItsRequestsDespiteRepeatedFalseAnnouncements) {
   network.get_node(2).add_block(*block);
   FetchNode& client = network.get_node(0);
   client.fetch_block(*block);
-  const auto message = serialize_fetch_message(ChunkAnnouncement{block->block_id, false, {{0, 3}}});
+  const auto message = serialize_fetch_message(ChunkAnnouncement{block->block_id, {{0, 3}}});
   for (int step = 0; step < 1'000 && !client.has_block(*block); ++step) {
     client.fetcher.handle_message(network.get_time(), 2, message.bytes);
     network.advance_time(10ms);
@@ -278,7 +278,7 @@ TEST_F(FaultyFetchPeer, ArbitraryMessagesAffectOnlyTheirSender) {
           FetchReplyPart{number, ByteSpan(payload).first(1 + random() % 2'000), true},
           FetchRefusal{number},
           FetchInterest{block_id, InterestLevel(random() % 3)},
-          ChunkAnnouncement{block_id, true, {{number, number + 3}}}};
+          ChunkAnnouncement{block_id, {{number, number + 3}}}};
       const SharedBytes valid = serialize_fetch_message(messages[random() % messages.size()]);
       ASSERT_TRUE(std::ranges::equal(
           serialize_fetch_message(parse_fetch_message(valid.bytes)).bytes, valid.bytes));

@@ -293,12 +293,10 @@ TEST_F(PeerManagerTest, APrivateNodeRefusesUnknownPeersAndRevealsNoAddress) {
   EXPECT_EQ(close_requested_links(), std::vector<LinkId>{2});
 }
 
-TEST_F(PeerManagerTest, AdvertisesItsAddressOnlyInWireVersion2) {
+TEST_F(PeerManagerTest, AdvertisesItsConfiguredAddress) {
   EXPECT_THROW(start_manager({.advertised_address = HostPort{"localhost", 1}}), InputError);
   start_manager({.advertised_address = HostPort{"192.0.2.9", 7'000}});
   ASSERT_TRUE(connect_peer(1));
-  ASSERT_EQ(manager_->handle_link_up(now_, 2, {.node_id = make_test_node_id(2), .wire_version = 1}),
-            PeerManager::Admission::kAccepted);
   ASSERT_EQ(driver_.messages.size(), 1);
   EXPECT_EQ(driver_.messages[0].second.records, std::vector{make_record(0, "192.0.2.9")});
 }

@@ -76,9 +76,8 @@ StarNetwork::StarNetwork(StarOptions options)
     if (index < options_.clock_speeds.size()) peer.clock_speed = options_.clock_speeds[index];
     schedule_event(get_time() + 3 * options_.rtts[index], [this, index, &peer] {
       const auto& subnet_ids = options_.subnet_ids;
-      get_sender().transport->add_link(
-          get_time(), static_cast<LinkId>(index),
-          {.subnet_id = index < subnet_ids.size() ? subnet_ids[index] : 0});
+      get_sender().transport->add_link(get_time(), static_cast<LinkId>(index),
+                                       index < subnet_ids.size() ? subnet_ids[index] : 0);
       peer.endpoint.transport->add_link(scale_time(get_time(), peer.clock_speed), 0);
       poll_endpoints();
     });
