@@ -24,8 +24,8 @@ struct DtlsHost final : LinkListener {
 
   void handle_link_up(LinkId, const PeerInfo&) override { ++link_event_count; }
   void handle_link_down(LinkId) override { ++link_event_count; }
-  void handle_packet(TimePoint, LinkId, ByteSpan packet) override {
-    received_text += to_text(packet);
+  void handle_packets(TimePoint, LinkId, std::span<const ByteSpan> packets) override {
+    for (const ByteSpan packet : packets) received_text += to_text(packet);
   }
 
   /// Returns false if every sent datagram has been delivered already.

@@ -1,6 +1,7 @@
 // DTLS record headers and transport packets.
 #include "fuzz/fuzz_target.h"
 #include "net/dtls_record.h"
+#include "tests/support/packets.h"
 #include "tests/transport_support/test_endpoint.h"
 #include "transport/packet_format.h"
 
@@ -73,13 +74,13 @@ void check_transport_input(ByteSpan input) {
   for (const auto& [code, payload] : parse_operations(input)) {
     transport.send_message(0, static_cast<Channel>(code % 2), share_bytes(Bytes(3'000)));
     endpoint.unsent_data_count = 20;
-    for (OutgoingPacket packet; transport.poll_packet(now, packet);) {
+    for (OutgoingPacket& packet : poll_packets(now, transport)) {
       check_property(packet.head.size() + packet.tail.bytes.size() <= kMaxPacketBytes,
                      "packet_bytes <= kMaxPacketBytes");
     }
     check_property(transport.get_uplink_rate() > 0, "uplink_rate > 0");
     now += code * 1ms;
-    transport.handle_packet(now, now, 0, payload);
+    transport.handle_packets(now, now, 0, make_run(payload));
   }
 }
 

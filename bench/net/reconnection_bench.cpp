@@ -31,7 +31,7 @@ struct Process final : LinkListener {
     next_send_time = receive_time = virtual_time;
   }
   void handle_link_down(LinkId) override { has_link = false; }
-  void handle_packet(TimePoint arrival_time, LinkId, ByteSpan) override {
+  void handle_packets(TimePoint arrival_time, LinkId, std::span<const ByteSpan>) override {
     receive_time = virtual_time;
     packet_arrival_time = arrival_time;
   }

@@ -15,7 +15,7 @@ struct RecordHost final : LinkListener {
 
   void handle_link_up(LinkId, const PeerInfo&) override {}
   void handle_link_down(LinkId) override {}
-  void handle_packet(TimePoint, LinkId, ByteSpan) override { ++packet_count; }
+  void handle_packets(TimePoint, LinkId, std::span<const ByteSpan>) override { ++packet_count; }
   void deliver_output(RecordHost& receiver) {
     receiver.endpoint.handle_datagram({}, {}, {}, output);
     output.clear();

@@ -8,14 +8,17 @@ namespace {
 
 /// Copies only the heads, because the receiver ignores the contents of the tails.
 std::size_t move_packets(TimePoint now, TestEndpoint& source, TestEndpoint& destination) {
-  static OutgoingPacket packet;
+  static PacketBatch batch;
   static std::array<std::uint8_t, kMaxPacketBytes> buffer{};
   std::size_t packet_count = 0;
-  for (; source.transport->poll_packet(now, packet); ++packet_count) {
-    std::copy(packet.head.begin(), packet.head.end(), buffer.begin());
-    destination.transport->handle_packet(
-        now, now, packet.link_id,
-        ByteSpan(buffer).first(packet.head.size() + packet.tail.bytes.size()));
+  for (bool has_more = true; has_more; batch.clear()) {
+    has_more = source.transport->fill_batch(now, batch);
+    for (const OutgoingPacket& packet : batch.get_packets()) {
+      std::ranges::copy(packet.head, buffer.begin());
+      const ByteSpan bytes = ByteSpan(buffer).first(packet.head.size() + packet.tail.bytes.size());
+      destination.transport->handle_packets(now, now, packet.link_id, {&bytes, 1});
+      ++packet_count;
+    }
   }
   return packet_count;
 }

@@ -21,11 +21,11 @@ Duration DurationHistogram::get_upper_bound(std::size_t bucket_index) {
   return kUpperBounds[bucket_index];
 }
 
-void DurationHistogram::add_sample(Duration sample) {
+void DurationHistogram::add_sample(Duration sample, std::uint64_t count) {
   const auto bound = std::lower_bound(kUpperBounds.begin(), kUpperBounds.end() - 1, sample);
-  ++counts_[bound - kUpperBounds.begin()];
-  ++sample_count_;
-  sum_ += sample;
+  counts_[bound - kUpperBounds.begin()] += count;
+  sample_count_ += count;
+  sum_ += static_cast<std::int64_t>(count) * sample;
 }
 
 void DurationHistogram::add_samples(const DurationHistogram& other) {

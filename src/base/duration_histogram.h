@@ -16,7 +16,7 @@ class DurationHistogram {
   /// The bound is inclusive. The last bucket also counts all greater samples.
   static Duration get_upper_bound(std::size_t bucket_index);
 
-  void add_sample(Duration sample);
+  void add_sample(Duration sample, std::uint64_t count = 1);
   void add_samples(const DurationHistogram& other);
   std::uint64_t get_bucket_count(std::size_t bucket_index) const { return counts_[bucket_index]; }
   std::uint64_t get_sample_count() const { return sample_count_; }

@@ -125,7 +125,7 @@ using PublishCallback = std::function<void(TimePoint now, const PublishResult& r
 using WriteCallback = std::function<void(TimePoint now, const std::string& storage_error)>;
 
 /// Uses no socket, file, thread or clock: equal inputs produce equal outputs. It makes itself the
-/// transport's listener, so the driver passes packets to Transport::handle_packet. After any
+/// transport's listener, so the driver passes packets to Transport::handle_packets. After any
 /// packet, job completion or non-const call, the driver polls the transport and sets a timer for
 /// the earlier of the two deadlines. Thread safety: event loop thread only. now never decreases.
 class Engine {
@@ -137,7 +137,7 @@ class Engine {
   virtual void handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& peer) = 0;
   /// Not called for a link that the engine closed through the Connector.
   virtual void handle_link_down(TimePoint now, LinkId link_id) = 0;
-  /// Transport::handle_packet has thrown an InputError. Bans the peer and closes the link.
+  /// Transport::handle_packets has thrown an InputError. Bans the peer and closes the link.
   virtual void handle_faulty_packet(TimePoint now, LinkId link_id, std::string_view reason) = 0;
   virtual void handle_timeout(TimePoint now) = 0;
   /// O(1). May have expired already. Excludes the transport's deadline.

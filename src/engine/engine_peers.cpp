@@ -51,9 +51,10 @@ void NodeEngine::handle_faulty_packet(TimePoint now, LinkId link_id, std::string
   run_update(now);
 }
 
-void NodeEngine::handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) {
+void NodeEngine::handle_datagrams(TimePoint now, LinkId link_id,
+                                  std::span<const ByteSpan> datagrams) {
   if (!links_.get_active_links()[link_id]) return;
-  propagation_->handle_datagram(now, link_id, datagram);
+  propagation_->handle_datagrams(now, link_id, datagrams);
   if (propagation_->has_actions()) run_actions(now);
 }
 
@@ -63,10 +64,11 @@ void NodeEngine::handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64
   if (propagation_->has_actions()) run_actions(now);
 }
 
-bool NodeEngine::poll_datagram(TimePoint now, DatagramClass datagram_class,
-                               const LinkSet& writable_links, OutgoingDatagram& datagram) {
-  return propagation_->poll_datagram(now, datagram_class,
-                                     writable_links & links_.get_active_links(), datagram);
+std::size_t NodeEngine::poll_datagrams(TimePoint now, DatagramClass datagram_class,
+                                       const LinkSet& writable_links,
+                                       std::span<OutgoingDatagram> run) {
+  return propagation_->poll_datagrams(now, datagram_class,
+                                      writable_links & links_.get_active_links(), run);
 }
 
 void NodeEngine::handle_message(TimePoint now, LinkId link_id, ByteSpan message) {

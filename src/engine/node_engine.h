@@ -92,10 +92,12 @@ class NodeEngine final : public Engine, TransportListener {
 
   // TransportListener.
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override;
-  void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override;
+  void handle_datagrams(TimePoint now, LinkId link_id,
+                        std::span<const ByteSpan> datagrams) override;
   void handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag) override;
-  bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
-                     OutgoingDatagram& datagram) override;
+  std::size_t poll_datagrams(TimePoint now, DatagramClass datagram_class,
+                             const LinkSet& writable_links,
+                             std::span<OutgoingDatagram> run) override;
 
   void handle_sync_message(TimePoint now, LinkId link_id, const SyncMessage& message);
   /// Must not run inside a callback of the transport.

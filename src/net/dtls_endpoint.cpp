@@ -120,7 +120,7 @@ void DtlsEndpoint::handle_link_record(TimePoint arrival_time, LinkId link_id,
   if (!packet.empty()) {
     link.last_packet_time = arrival_time;
     link.redial_time = kNoDeadline;
-    listener_.handle_packet(arrival_time, link_id, packet);
+    listener_.handle_packets(arrival_time, link_id, {&packet, 1});
   } else if (link.session->get_state() == DtlsSession::State::kClosed) {
     end_link(link_id, link.session->get_close_reason());
   }

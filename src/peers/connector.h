@@ -41,7 +41,8 @@ class LinkListener {
   virtual void handle_link_up(LinkId link_id, const PeerInfo& peer) = 0;
   /// Not called for close_link.
   virtual void handle_link_down(LinkId link_id) = 0;
-  virtual void handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) = 0;
+  virtual void handle_packets(TimePoint arrival_time, LinkId link_id,
+                              std::span<const ByteSpan> packets) = 0;
 };
 
 }  // namespace blockrelay

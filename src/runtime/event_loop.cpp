@@ -21,20 +21,20 @@ void EventLoop::report_allocation_failure() {
   eventfd_write(wakeup_event_.get(), 1);
 }
 
-EventLoop::Wakeup EventLoop::process_events(int descriptor, short poll_events, TimePoint deadline) {
+TimePoint EventLoop::process_events(int descriptor, short poll_events, TimePoint deadline) {
   const TimePoint now = std::chrono::steady_clock::now();
   const Duration remainder = due_tasks_.empty() ? std::max(deadline, now) - now : 0s;
   const timespec timeout{remainder / 1s, (remainder % 1s).count()};
   pollfd requests[] = {{descriptor, poll_events}, {wakeup_event_.get(), POLLIN}};
   ppoll(requests, std::size(requests), &timeout, nullptr);  // A failure leaves revents 0.
-  const Wakeup wakeup{std::chrono::steady_clock::now(), (requests[0].revents & ~POLLOUT) != 0};
+  const TimePoint wakeup_time = std::chrono::steady_clock::now();
   if (requests[1].revents != 0 && due_tasks_.empty()) take_posted_tasks();
   while (!due_tasks_.empty()) {
     const std::function<void()> task = std::move(due_tasks_.front());
     due_tasks_.pop_front();
     task();
   }
-  return wakeup;
+  return wakeup_time;
 }
 
 void EventLoop::take_posted_tasks() {

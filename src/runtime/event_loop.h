@@ -13,11 +13,6 @@ namespace blockrelay {
 
 class EventLoop {
  public:
-  struct Wakeup {
-    TimePoint time;
-    bool is_readable = false;
-  };
-
   EventLoop();
 
   /// Queues task for the loop's thread. Thread safety: any thread.
@@ -26,7 +21,8 @@ class EventLoop {
   void report_allocation_failure();
   /// Waits with one system call until descriptor has one of poll_events, a task is posted or
   /// deadline passes. Then runs the posted tasks in order. If one throws, the others stay queued.
-  Wakeup process_events(int descriptor, short poll_events, TimePoint deadline);
+  /// Returns the time at which the wait ended.
+  TimePoint process_events(int descriptor, short poll_events, TimePoint deadline);
 
  private:
   void take_posted_tasks();

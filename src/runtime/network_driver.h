@@ -2,18 +2,17 @@
 #pragma once
 
 #include "base/worker_pool.h"
-#include "engine/engine.h"
+#include "engine/node_loop.h"
 #include "net/dtls_endpoint.h"
 #include "net/host_resolver.h"
 #include "net/udp_socket.h"
 #include "runtime/event_loop.h"
 #include "runtime/node_report.h"
-#include "runtime/wakeup_limiter.h"
 
 namespace blockrelay {
 
 /// Thread safety: event loop thread only.
-class NetworkDriver final : public Connector, private LinkListener {
+class NetworkDriver final : public Connector, private NodeLoop {
  public:
   /// Binds the socket. The references must outlive this object.
   NetworkDriver(const SocketAddress& listen_address, const NodeKey& key, const Hash& chain_id,
@@ -34,20 +33,13 @@ class NetworkDriver final : public Connector, private LinkListener {
   SocketAddress get_listen_address() const { return socket_.get_local_address(); }
 
  private:
-  void handle_link_up(LinkId link_id, const PeerInfo& peer) override;
-  void handle_link_down(LinkId link_id) override;
-  void handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) override;
+  TimePoint read_clock() const override { return std::chrono::steady_clock::now(); }
+  void receive_packets() override;
+  bool send_packets(std::span<OutgoingPacket> packets) override;
   void execute_handshake_step(std::function<void()> run, std::function<void(TimePoint)> complete);
-  /// Waits for input or a deadline, then runs the posted tasks and reads the socket.
-  void process_input();
-  /// Returns the first arrival time, or kNoDeadline.
-  TimePoint receive_datagrams();
-  void send_due_packets();
 
   EventLoop& event_loop_;
   Logger& logger_;
-  Engine* engine_ = nullptr;
-  Transport* transport_ = nullptr;
   BatchedUdpSocket socket_;
   DtlsContext dtls_context_;
   DtlsEndpoint endpoint_{dtls_context_, *this, logger_,
@@ -55,13 +47,6 @@ class NetworkDriver final : public Connector, private LinkListener {
   /// One thread, so that handshakes from any number of hosts take at most one core.
   WorkerPool handshake_pool_{"handshake", 1};
   HostResolver resolver_;
-  WakeupLimiter wakeup_limiter_;
-  TimePoint wakeup_time_;
-  /// The latest reading of the clock, which packets share.
-  TimePoint now_;
-  /// Until this time, only a posted task wakes the thread.
-  TimePoint batch_time_ = kDistantPast;
-  OutgoingPacket packet_;
   NetworkCounters counters_;
   bool is_stop_requested_ = false;
 };

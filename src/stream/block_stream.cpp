@@ -274,10 +274,8 @@ void BlockStream::schedule_tick(TimePoint now) {
 }
 
 void BlockStream::run_tick(TimePoint now) {
-  if (now > tick_deadline_ + kOverloadLateness) {
-    state_.overload_end_time =
-        std::min(now + kOverloadDuration, state_.start_time + kMaxOverloadedStreamDuration);
-  }
+  state_.overload_end_time = std::min(transport_.get_host_load().get_overload_end_time(),
+                                      state_.start_time + kMaxOverloadedStreamDuration);
   for (StreamLink& link : state_.links) {
     link.rtt = transport_.get_link_statistics(link.link_id).min_rtt;
   }

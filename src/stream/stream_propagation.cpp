@@ -136,7 +136,12 @@ class StreamPropagation final : public Propagation {
     trees_.handle_message(now, link_id, message);
   }
 
-  void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override {
+  void handle_datagrams(TimePoint now, LinkId link_id,
+                        std::span<const ByteSpan> datagrams) override {
+    for (const ByteSpan datagram : datagrams) handle_datagram(now, link_id, datagram);
+  }
+
+  void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) {
     WireReader reader(datagram);
     const DatagramTag tag = read_datagram_prefix(reader);
     if (tag.type == DatagramType::kAnnouncement) {
@@ -159,8 +164,11 @@ class StreamPropagation final : public Propagation {
     }
   }
 
-  bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
-                     OutgoingDatagram& datagram) override {
+  std::size_t poll_datagrams(TimePoint now, DatagramClass datagram_class,
+                             const LinkSet& writable_links,
+                             std::span<OutgoingDatagram> run) override {
+    if (datagram_class == DatagramClass::kTrailing) return 0;
+    OutgoingDatagram& datagram = run.front();
     return streams_.poll_datagram(now, datagram_class, writable_links, datagram) ||
            (datagram_class == DatagramClass::kUrgent &&
             router_.poll_refusal(writable_links, datagram));

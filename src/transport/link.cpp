@@ -14,8 +14,6 @@ constexpr Duration kMaxRegularSilence = 1'250ms;
 constexpr Duration kFastKeepaliveInterval = 200ms;
 /// This many of a link's first keepalives become pings if that could confirm a lower RTT.
 constexpr unsigned kMaxRttPingCount = 4;
-/// Only a burst shows reordering, so this spans several block intervals.
-constexpr Duration kReorderingLifetime = 300s;
 constexpr std::array<std::uint8_t, kMaxDatagramBytes> kPaddingBytes{};
 
 std::size_t get_free_bytes(const OutgoingPacket& packet) {
@@ -52,13 +50,8 @@ std::size_t get_input_cost(const FrameHeader& header) {
 
 }  // namespace
 
-TransportLink::TransportLink(TimePoint now, LinkId link_id, Uplink& uplink,
-                             DownlinkMonitor& downlink, TransportListener& listener)
-    : link_id_(link_id),
-      uplink_(uplink),
-      downlink_(downlink),
-      listener_(listener),
-      ack_tracker_(now) {
+TransportLink::TransportLink(TimePoint now, const CongestionWindow& window)
+    : window_(window), ack_tracker_(now) {
   statistics_.last_receive_time = now;
   update_rtt_statistics();
 }
@@ -77,68 +70,66 @@ void TransportLink::discard_packet(TimePoint now, ByteSpan packet) {
   ++statistics_.throttled_packet_count;
 }
 
-std::size_t TransportLink::handle_packet(TimePoint now, TimePoint arrival_time, ByteSpan packet) {
+std::optional<ReceivedPacket> TransportLink::handle_packet(TimePoint now, TimePoint arrival_time,
+                                                           ByteSpan packet,
+                                                           std::vector<ByteSpan>& datagrams,
+                                                           AckReport& report) {
   WireReader reader(packet);
   const PacketHeader header = read_packet_header(reader);
   count_received_packet(now, packet);
-  const std::uint64_t expected_number = ack_tracker_.get_end_number();
-  if (!ack_tracker_.add_packet(arrival_time, header, statistics_.min_rtt)) return 1;
-  if (header.has_ack) handle_ack(now, arrival_time, read_acknowledgement(reader));
-  std::size_t cost = header.has_ack || reader.is_empty() ? 1 : 0;
-  bool has_padding = false;
+  ReceivedPacket received{
+      arrival_time, packet.size() + kPacketOverheadBytes,
+      static_cast<std::int64_t>(header.packet_number - ack_tracker_.get_end_number()),
+      2 * packet.size() > kMaxPacketBytes};
+  if (!ack_tracker_.add_packet(arrival_time, header, statistics_.min_rtt)) return std::nullopt;
+  start_report(report);
+  if (header.has_ack) handle_ack(now, arrival_time, read_acknowledgement(reader), report);
+  received.input_cost = header.has_ack || reader.is_empty() ? 1 : 0;
   while (!reader.is_empty()) {
-    const FrameHeader frame_header = read_frame_header(reader);
-    handle_frame(now, frame_header, reader.read_bytes("frame_payload", frame_header.payload_bytes));
-    cost += get_input_cost(frame_header);
-    has_padding |= frame_header.type == FrameType::kPadding;
+    const FrameHeader frame = read_frame_header(reader);
+    const ByteSpan payload = reader.read_bytes("frame_payload", frame.payload_bytes);
+    received.input_cost += get_input_cost(frame);
+    if (frame.type == FrameType::kDatagram) {
+      datagrams.push_back(payload);
+    } else if (is_fragment_type(frame.type)) {
+      receivers_[static_cast<std::size_t>(frame.type)].add_fragment(frame, payload);
+      has_new_fragment_ = true;
+    } else if (frame.type == FrameType::kDownlinkRate) {
+      received.downlink_rate =
+          1e3 * WireReader(payload).read_integer<std::uint32_t>("downlink_rate");
+    } else if (frame.type == FrameType::kMtuFailure) {
+      statistics_.is_unusable = true;
+    } else {
+      received.has_load = false;
+    }
   }
-  // Gaps say nothing about the downlink if they come from reordering, or from a train, which may
-  // overflow its sender's queue. The packet after a train's last loss is a small one.
-  if (header.packet_number < expected_number) last_reordering_time_ = now;
-  const bool is_gap_loss = !has_padding && 2 * packet.size() > kMaxPacketBytes &&
-                           now - last_reordering_time_ > kReorderingLifetime;
-  downlink_.add_packet(arrival_time, link_id_, packet.size() + kPacketOverheadBytes,
-                       is_gap_loss ? header.packet_number - expected_number : 0);
-  return cost;
+  return received;
 }
 
-void TransportLink::handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack) {
-  const std::size_t previous_in_flight_bytes = loss_detector_.get_in_flight_bytes();
-  if (!loss_detector_.handle_ack(now, arrival_time, ack)) return;
+void TransportLink::handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack,
+                               AckReport& report) {
+  const bool has_new_packet = loss_detector_.handle_ack(now, arrival_time, ack, report);
+  apply_outcomes(now, report);
+  if (!has_new_packet) return;
   update_rtt_statistics();
   // The late acknowledgement of a keepalive from before an outage does not end the outage, whose
   // losses would then count as congestion.
-  if (!is_responsive() && loss_detector_.get_in_flight_bytes() == previous_in_flight_bytes) return;
+  if (!is_responsive() && loss_detector_.get_in_flight_bytes() == report.in_flight_bytes) return;
   timeout_count_ = 0;
   if (loss_detector_.get_in_flight_bytes() == 0) {
     ack_timeout_deadline_ = tail_ping_deadline_ = kNoDeadline;
   } else {
     ack_timeout_deadline_ = now + get_ack_timeout();
   }
-  uplink_.monitor.report_intervals(now);
 }
 
-void TransportLink::handle_frame(TimePoint now, const FrameHeader& header, ByteSpan payload) {
-  if (header.type == FrameType::kDatagram) {
-    listener_.handle_datagram(now, link_id_, payload);
-  } else if (header.type == FrameType::kDownlinkRate) {
-    window_.set_downlink_rate(
-        now, 1e3 * WireReader(payload).read_integer<std::uint32_t>("downlink_rate"));
-  } else if (header.type == FrameType::kMtuFailure) {
-    statistics_.is_unusable = true;
-  } else if (is_fragment_type(header.type)) {
-    MessageReceiver& receiver = receivers_[static_cast<std::size_t>(header.type)];
-    receiver.add_fragment(header, payload);
-    while (const auto message = pop_message(receiver)) {
-      listener_.handle_message(now, link_id_, *message);
-    }
-  }
-}
-
-std::optional<Bytes> TransportLink::pop_message(MessageReceiver& receiver) {
-  auto message = receiver.pop_message();
-  statistics_.out_of_order_bulk_bytes =
-      receivers_[static_cast<std::size_t>(Channel::kBulk)].get_out_of_order_bytes();
+std::optional<Bytes> TransportLink::pop_message() {
+  if (!has_new_fragment_) return std::nullopt;
+  auto& [control_receiver, bulk_receiver] = receivers_;
+  std::optional<Bytes> message = control_receiver.pop_message();
+  if (!message) message = bulk_receiver.pop_message();
+  statistics_.out_of_order_bulk_bytes = bulk_receiver.get_out_of_order_bytes();
+  has_new_fragment_ = message.has_value();
   return message;
 }
 
@@ -149,48 +140,39 @@ void TransportLink::validate_mtu(TimePoint now, const SentPacket& packet, bool i
   mtu_failure_state_ = MtuFailureState::kUnsent;
 }
 
-void TransportLink::handle_packet_outcome(TimePoint now, const SentPacket& packet,
-                                          const PacketOutcome& outcome) {
-  validate_mtu(now, packet, outcome.is_lost);
-  // A train may overflow a queue by design.
-  if (packet.kind == PacketKind::kTrain) return uplink_.prober.handle_outcome(packet, outcome);
-  statistics_.lost_packet_count += outcome.is_lost;
-  if (outcome.is_lost && !is_responsive()) return;  // An outage is not congestion.
-  uplink_.handle_outcome(link_id_, packet, outcome);
-  if (outcome.delay && !uplink_.monitor.get_burst_start_time()) {
-    jitter_.add_sample(outcome.delay->one_way_delay);
+void TransportLink::start_report(AckReport& report) const {
+  report.packets.clear();
+  report.lost_datagram_tags.clear();
+  report.in_flight_bytes = loss_detector_.get_in_flight_bytes();
+  report.loss_rate = statistics_.loss_rate;
+  report.is_outage = !is_responsive();
+}
+
+void TransportLink::apply_outcomes(TimePoint now, const AckReport& report) {
+  for (const auto& [packet, outcome] : report.packets) {
+    validate_mtu(now, packet, outcome.is_lost);
+    if (packet.kind == PacketKind::kTrain) continue;  // It may overflow a queue by design.
+    statistics_.lost_packet_count += outcome.is_lost;
+    if (outcome.is_lost && report.is_outage) continue;
+    statistics_.loss_rate = update_loss_rate(statistics_.loss_rate, outcome.is_lost);
   }
-  if (packet.kind == PacketKind::kRegular) {
-    CongestionWindow::Feedback feedback{
-        .send_time = packet.send_time,
-        .is_lost = outcome.is_lost,
-        .in_flight_bytes = loss_detector_.get_in_flight_bytes() + packet.wire_bytes,
-        .loss_rate = statistics_.loss_rate};
-    if (outcome.delay) {
-      feedback.path_queue_delay =
-          outcome.delay->queue_delay -
-          std::max(uplink_.monitor.get_common_delay(packet), jitter_.get_range());
+  for (const auto& [type, identifier, is_lost] : loss_detector_.get_resolved_frames()) {
+    if (is_fragment_type(type)) {
+      senders_[static_cast<std::size_t>(type)].handle_fragment_outcome(identifier, is_lost);
+    } else if (is_lost) {
+      mtu_failure_state_ = MtuFailureState::kUnsent;
+    } else {
+      // The owner closes an unusable link, so the peer must know the reason first.
+      statistics_.is_unusable = true;
     }
-    window_.handle_feedback(now, feedback);
   }
-  statistics_.loss_rate = update_loss_rate(statistics_.loss_rate, outcome.is_lost);
+  loss_detector_.get_resolved_frames().clear();
 }
 
-void TransportLink::handle_frame_outcome(TimePoint now, const SentFrame& frame, bool is_lost) {
-  if (is_fragment_type(frame.type)) {
-    senders_[static_cast<std::size_t>(frame.type)].handle_fragment_outcome(frame.identifier,
-                                                                           is_lost);
-  } else if (frame.type == FrameType::kMtuFailure) {
-    // The owner closes an unusable link, so the peer must know the reason first.
-    if (is_lost) mtu_failure_state_ = MtuFailureState::kUnsent;
-    statistics_.is_unusable |= !is_lost;
-  } else if (is_lost) {
-    listener_.handle_datagram_loss(now, link_id_, frame.identifier);
-  }
-}
-
-void TransportLink::handle_timeout(TimePoint now) {
-  if (loss_detector_.get_loss_deadline() <= now) loss_detector_.detect_losses(now);
+void TransportLink::handle_timeout(TimePoint now, AckReport& report) {
+  start_report(report);
+  if (loss_detector_.get_loss_deadline() <= now) loss_detector_.detect_losses(now, report);
+  apply_outcomes(now, report);
   if (fast_keepalive_deadline_ <= now) request_keepalive(now);
   if (tail_ping_deadline_ <= now) {
     tail_ping_deadline_ = kNoDeadline;
@@ -209,15 +191,17 @@ void TransportLink::request_keepalive(TimePoint now) {
   fast_keepalive_deadline_ = is_silent ? now + kFastKeepaliveInterval : kNoDeadline;
 }
 
-void TransportLink::handle_keepalive_timer(TimePoint now) {
+void TransportLink::handle_keepalive_timer(TimePoint now, std::optional<double> downlink_rate,
+                                           AckReport& report) {
   request_keepalive(now);
   if (++keepalive_count_ <= kMaxRttPingCount &&
       loss_detector_.get_rtt_estimator().has_unconfirmed_claim()) {
     request_ping();
   }
-  unsent_downlink_rate_ = downlink_.get_reported_rate(now, link_id_);
-  loss_detector_.expire_packets(now);
-  window_.expire_reduction(now);
+  unsent_downlink_rate_ = downlink_rate;
+  start_report(report);
+  loss_detector_.expire_packets(now, report);
+  apply_outcomes(now, report);
 }
 
 TimePoint TransportLink::get_next_deadline(TimePoint now) const {
@@ -227,20 +211,16 @@ TimePoint TransportLink::get_next_deadline(TimePoint now) const {
                    is_packet_due(now) ? kNoDeadline : get_due_time()});
 }
 
-void TransportLink::start_packet(TimePoint now, std::size_t reserved_bytes,
+void TransportLink::start_packet(TimePoint now, std::size_t first_frame_bytes,
                                  OutgoingPacket& packet) {
   header_ = {.packet_number = loss_detector_.get_next_packet_number(),
              .ack_policy = std::exchange(requested_policy_, AckPolicy::kNone)};
-  is_train_packet_ = false;
-  packet.link_id = link_id_;
-  packet.head.clear();
-  packet.tail = {};
   WireWriter writer(packet.head);
   write_packet_header(writer, header_);
-  const std::size_t free_bytes = get_free_bytes(packet);
-  if (reserved_bytes < free_bytes &&
+  if (2 * first_frame_bytes < kMaxPacketBytes &&
       (header_.ack_policy != AckPolicy::kNone || ack_tracker_.get_ack_deadline() != kNoDeadline)) {
-    header_.has_ack = ack_tracker_.write_ack(now, free_bytes - reserved_bytes, packet.head);
+    header_.has_ack =
+        ack_tracker_.write_ack(now, get_free_bytes(packet) - first_frame_bytes, packet.head);
   }
 }
 
@@ -259,7 +239,8 @@ bool TransportLink::append_datagram(OutgoingDatagram& datagram, OutgoingPacket& 
   const FrameHeader header = make_datagram_header(datagram);
   if (get_frame_bytes(header) > get_free_bytes(packet)) return false;
   append_frame(header, datagram.head, std::exchange(datagram.tail, {}), packet);
-  loss_detector_.add_frame({header.type, datagram.tag});
+  datagram.head.clear();
+  loss_detector_.add_frame({header.type, std::exchange(datagram.tag, 0)});
   header_.ack_policy = std::max(header_.ack_policy, AckPolicy::kDelayed);
   return true;
 }
@@ -288,40 +269,40 @@ void TransportLink::start_due_packet(TimePoint now, OutgoingPacket& packet) {
   }
 }
 
-void TransportLink::append_train_padding(OutgoingPacket& packet) {
+void TransportLink::append_train_padding(bool is_ping, OutgoingPacket& packet) {
   BLOCKRELAY_DEBUG_CHECK(!header_.has_ack);
   fill_with_padding(packet);
-  is_train_packet_ = true;
-  header_.ack_policy = std::max(header_.ack_policy, AckPolicy::kDelayed);
+  packet.is_probe = true;
+  header_.ack_policy =
+      std::max(header_.ack_policy, is_ping ? AckPolicy::kImmediate : AckPolicy::kDelayed);
 }
 
-std::size_t TransportLink::finish_packet(TimePoint now, OutgoingPacket& packet) {
+SentPacket& TransportLink::finish_packet(TimePoint now, bool has_recent_loss,
+                                         OutgoingPacket& packet) {
   SentPacket sent_packet{
       .send_time = now,
       .wire_bytes = static_cast<std::uint16_t>(kMaxWireBytes - get_free_bytes(packet))};
   if (header_.ack_policy >= AckPolicy::kDelayed) {
-    sent_packet.kind = is_train_packet_ ? PacketKind::kTrain : PacketKind::kRegular;
+    sent_packet.kind = packet.is_probe ? PacketKind::kTrain : PacketKind::kRegular;
   } else if (header_.ack_policy == AckPolicy::kWithNextAck) {
     sent_packet.kind = PacketKind::kKeepalive;
   }
   sent_packet.has_load =
       loss_detector_.has_pending_frames() && sent_packet.wire_bytes > kMaxWireBytes / 2;
-  uplink_.add_packet(link_id_, sent_packet);
-  loss_detector_.add_packet(sent_packet);
+  SentPacket& recorded_packet = loss_detector_.add_packet(sent_packet);
   statistics_.sent_bytes += sent_packet.wire_bytes;
 
   if (sent_packet.is_in_flight()) {
-    window_.add_packet(sent_packet, statistics_.min_rtt);
     if (!has_window_space()) header_.ack_policy = AckPolicy::kImmediate;
     if (ack_timeout_deadline_ == kNoDeadline) ack_timeout_deadline_ = now + get_ack_timeout();
     // A ping behind the last packet of a burst reveals that packet's loss one RTT earlier than the
     // timeout would. It is not worth its bytes on a network that loses nothing.
-    tail_ping_deadline_ = header_.ack_policy == AckPolicy::kDelayed && uplink_.has_recent_loss()
+    tail_ping_deadline_ = header_.ack_policy == AckPolicy::kDelayed && has_recent_loss
                               ? now + std::max(statistics_.min_rtt / 4, kMinTailPingDelay)
                               : kNoDeadline;
   }
   packet.head.front() = encode_packet_flags(header_);
-  return sent_packet.wire_bytes;
+  return recorded_packet;
 }
 
 void TransportLink::update_rtt_statistics() {

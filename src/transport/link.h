@@ -3,44 +3,49 @@
 
 #include "transport/ack_tracker.h"
 #include "transport/congestion_window.h"
-#include "transport/downlink_monitor.h"
 #include "transport/loss_detector.h"
 #include "transport/message_channel.h"
 #include "transport/mtu_validator.h"
-#include "transport/uplink.h"
 
 namespace blockrelay {
 
 /// A ping is any packet with AckPolicy::kImmediate. Its acknowledgement reveals the loss of the
 /// packets before it, so data is never retransmitted on a timeout alone.
-class TransportLink final : private OutcomeListener {
+/// The link calls nothing back: each function with an AckReport parameter overwrites it.
+class TransportLink {
  public:
-  TransportLink(TimePoint now, LinkId link_id, Uplink& uplink, DownlinkMonitor& downlink,
-                TransportListener& listener);
-  TransportLink(const TransportLink&) = delete;
+  /// window must outlive this object.
+  TransportLink(TimePoint now, const CongestionWindow& window);
 
   void add_message(Channel channel, SharedBytes message);
-  /// Returns the packet's cost for FairShares::charge_input.
-  std::size_t handle_packet(TimePoint now, TimePoint arrival_time, ByteSpan packet);
+  /// Appends the packet's datagrams, which reference it. Call pop_message until it returns
+  /// std::nullopt after each packet. Returns std::nullopt, and does nothing, for a duplicate.
+  std::optional<ReceivedPacket> handle_packet(TimePoint now, TimePoint arrival_time,
+                                              ByteSpan packet, std::vector<ByteSpan>& datagrams,
+                                              AckReport& report);
+  std::optional<Bytes> pop_message();
   /// Only counts the packet. The peer sees a loss.
   void discard_packet(TimePoint now, ByteSpan packet);
-  void handle_timeout(TimePoint now);
-  void handle_keepalive_timer(TimePoint now);
+  void handle_timeout(TimePoint now, AckReport& report);
+  /// downlink_rate, if present, is sent to the peer.
+  void handle_keepalive_timer(TimePoint now, std::optional<double> downlink_rate,
+                              AckReport& report);
   void request_ping() { requested_policy_ = AckPolicy::kImmediate; }
 
   // A packet is assembled by start_packet, any number of append calls, and finish_packet.
-  /// Includes an acknowledgement if that leaves reserved_bytes for the first frame.
-  void start_packet(TimePoint now, std::size_t reserved_bytes, OutgoingPacket& packet);
+  /// Includes an acknowledgement only if the first frame is short. Rationale: the packets of a run
+  /// must have one size.
+  void start_packet(TimePoint now, std::size_t first_frame_bytes, OutgoingPacket& packet);
   /// Appends as many fragments as fit.
   void append_fragments(Channel channel, OutgoingPacket& packet);
   /// Consumes the datagram, or returns false if it does not fit.
   bool append_datagram(OutgoingDatagram& datagram, OutgoingPacket& packet);
-  /// Makes the packet a part of a train. start_packet must have reserved kMaxPacketBytes.
-  void append_train_padding(OutgoingPacket& packet);
+  /// Makes the packet a part of a train. first_frame_bytes must have been kMaxPacketBytes.
+  void append_train_padding(bool is_ping, OutgoingPacket& packet);
   /// Replaces start_packet if is_packet_due() and there is nothing to append.
   void start_due_packet(TimePoint now, OutgoingPacket& packet);
-  /// Returns the packet's wire bytes.
-  std::size_t finish_packet(TimePoint now, OutgoingPacket& packet);
+  /// The result is valid until the next non-const call.
+  SentPacket& finish_packet(TimePoint now, bool has_recent_loss, OutgoingPacket& packet);
 
   /// Returns true if an acknowledgement, a ping, a keepalive, an MTU probe or a report is due.
   bool is_packet_due(TimePoint now) const {
@@ -74,27 +79,22 @@ class TransportLink final : private OutcomeListener {
   }
   void count_received_packet(TimePoint now, ByteSpan packet);
   void validate_mtu(TimePoint now, const SentPacket& packet, bool is_lost);
-  void handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack);
-  void handle_frame(TimePoint now, const FrameHeader& header, ByteSpan payload);
-  /// Also updates the statistics, which the listener may read.
-  std::optional<Bytes> pop_message(MessageReceiver& receiver);
-  void handle_packet_outcome(TimePoint now, const SentPacket& packet,
-                             const PacketOutcome& outcome) override;
-  void handle_frame_outcome(TimePoint now, const SentFrame& frame, bool is_lost) override;
+  void handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack,
+                  AckReport& report);
+  void start_report(AckReport& report) const;
+  void apply_outcomes(TimePoint now, const AckReport& report);
   void request_keepalive(TimePoint now);
   void update_rtt_statistics();
   Duration get_ack_timeout() const;
 
-  LinkId link_id_;
-  Uplink& uplink_;
-  DownlinkMonitor& downlink_;
-  TransportListener& listener_;
+  const CongestionWindow& window_;
   LinkStatistics statistics_;
   /// The least policy of the next packet.
   AckPolicy requested_policy_ = AckPolicy::kImmediate;
-  /// These two describe the packet that is being assembled.
+  /// That of the packet that is being assembled.
   PacketHeader header_;
-  bool is_train_packet_ = false;
+  /// False only if pop_message has nothing to do.
+  bool has_new_fragment_ = false;
   MtuFailureState mtu_failure_state_ = MtuFailureState::kNone;
   std::optional<double> unsent_downlink_rate_;
   TimePoint last_reordering_time_ = kDistantPast;
@@ -104,10 +104,8 @@ class TransportLink final : private OutcomeListener {
   TimePoint tail_ping_deadline_ = kNoDeadline;
   TimePoint fast_keepalive_deadline_ = kNoDeadline;
   AckTracker ack_tracker_;
-  CongestionWindow window_;
-  JitterEstimator jitter_;
   MtuValidator mtu_validator_;
-  LossDetector loss_detector_{*this};
+  LossDetector loss_detector_;
   std::array<MessageSender, 2> senders_{MessageSender(Channel::kControl),
                                         MessageSender(Channel::kBulk)};
   std::array<MessageReceiver, 2> receivers_;

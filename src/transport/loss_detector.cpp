@@ -19,7 +19,7 @@ void LossDetector::add_frame(const SentFrame& frame) {
   ++pending_frame_count_;
 }
 
-void LossDetector::add_packet(const SentPacket& packet) {
+SentPacket& LossDetector::add_packet(const SentPacket& packet) {
   records_.push_back({.packet = packet,
                       .first_frame_number = next_frame_number_,
                       .frame_count = pending_frame_count_,
@@ -28,9 +28,11 @@ void LossDetector::add_packet(const SentPacket& packet) {
   next_frame_number_ += pending_frame_count_;
   pending_frame_count_ = 0;
   if (packet.is_in_flight()) in_flight_bytes_ += packet.wire_bytes;
+  return records_.back().packet;
 }
 
-bool LossDetector::handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack) {
+bool LossDetector::handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack,
+                              AckReport& report) {
   check_range("ack_end_number", ack.ranges.front().end, 0, next_packet_number_);
   acknowledged_end_number_ = std::max(acknowledged_end_number_, ack.ranges.front().end);
   bool has_new_packet = false;
@@ -57,7 +59,7 @@ bool LossDetector::handle_ack(TimePoint now, TimePoint arrival_time, const Ackno
     const Duration delay = ack.timestamp - arrival.age - send_time.time_since_epoch();
     const Duration queue_delay = delay - min_one_way_delay_.add_sample(now, delay);
     measure_reordering(arrival.packet_number, delay);
-    resolve_record(now, record, {.delay = DelaySample{delay, queue_delay}});
+    resolve_record(record, {.delay = DelaySample{delay, queue_delay}}, report);
   }
   if (has_late_packet) {
     reordering_time_ =
@@ -70,10 +72,10 @@ bool LossDetector::handle_ack(TimePoint now, TimePoint arrival_time, const Ackno
          record != end; ++record) {
       if (record->is_resolved) continue;
       has_new_packet = true;
-      resolve_record(now, *record, {});
+      resolve_record(*record, {}, report);
     }
   }
-  detect_losses(now);
+  detect_losses(now, report);
   return has_new_packet;
 }
 
@@ -87,39 +89,45 @@ void LossDetector::measure_reordering(std::uint64_t packet_number, Duration one_
   }
 }
 
-void LossDetector::detect_losses(TimePoint now) {
+void LossDetector::detect_losses(TimePoint now, AckReport& report) {
   const Duration loss_delay = rtt_estimator_.get_rtt_bound(reordering_time_) +
                               get_gap_ack_delay(rtt_estimator_.get_min_rtt());
-  trim_history(now, acknowledged_end_number_, now - loss_delay);
+  trim_history(acknowledged_end_number_, now - loss_delay, report);
   loss_deadline_ = first_packet_number_ < acknowledged_end_number_
                        ? records_.front().packet.send_time + loss_delay
                        : kNoDeadline;
 }
 
-void LossDetector::expire_packets(TimePoint now) {
+void LossDetector::expire_packets(TimePoint now, AckReport& report) {
   reordering_time_ -= reordering_time_ / kReorderingDecayCallCount;
-  trim_history(now, next_packet_number_, now - kPacketExpiryTime);
+  trim_history(next_packet_number_, now - kPacketExpiryTime, report);
 }
 
-void LossDetector::trim_history(TimePoint now, std::uint64_t end_number, TimePoint max_send_time) {
+void LossDetector::trim_history(std::uint64_t end_number, TimePoint max_send_time,
+                                AckReport& report) {
   for (; !records_.empty(); records_.pop_front(), ++first_packet_number_) {
     Record& record = records_.front();
     if (!record.is_resolved) {
       if (first_packet_number_ >= end_number || record.packet.send_time > max_send_time) return;
-      resolve_record(now, record, {.is_lost = true});
+      resolve_record(record, {.is_lost = true}, report);
     }
     for (std::size_t index = 0; index < record.frame_count; ++index) frames_.pop_front();
     first_frame_number_ += record.frame_count;
   }
 }
 
-void LossDetector::resolve_record(TimePoint now, Record& record, const PacketOutcome& outcome) {
+void LossDetector::resolve_record(Record& record, const PacketOutcome& outcome, AckReport& report) {
   record.is_resolved = true;
   if (record.packet.is_in_flight()) in_flight_bytes_ -= record.packet.wire_bytes;
-  listener_.handle_packet_outcome(now, record.packet, outcome);
+  report.packets.emplace_back(record.packet, outcome);
   const std::uint32_t first_index = record.first_frame_number - first_frame_number_;
   for (std::size_t index = 0; index < record.frame_count; ++index) {
-    listener_.handle_frame_outcome(now, frames_[first_index + index], outcome.is_lost);
+    const SentFrame& frame = frames_[first_index + index];
+    if (frame.type != FrameType::kDatagram) {
+      resolved_frames_.push_back({frame.type, frame.identifier, outcome.is_lost});
+    } else if (outcome.is_lost) {
+      report.lost_datagram_tags.push_back(frame.identifier);
+    }
   }
 }
 

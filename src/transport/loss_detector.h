@@ -13,17 +13,7 @@ struct SentFrame {
   FrameType type = FrameType::kPadding;
   /// A datagram's tag or a fragment's sequence number.
   std::uint64_t identifier = 0;
-};
-
-/// Receives exactly one outcome for each frame, and for each packet other than kAckOnly.
-class OutcomeListener {
- public:
-  virtual void handle_packet_outcome(TimePoint now, const SentPacket& packet,
-                                     const PacketOutcome& outcome) = 0;
-  virtual void handle_frame_outcome(TimePoint now, const SentFrame& frame, bool is_lost) = 0;
-
- protected:
-  ~OutcomeListener() = default;
+  bool is_lost = false;
 };
 
 /// A packet is lost once a later packet has been acknowledged and its own acknowledgement is
@@ -31,19 +21,21 @@ class OutcomeListener {
 /// causes no retransmission.
 class LossDetector {
  public:
-  explicit LossDetector(OutcomeListener& listener) : listener_(listener) {}
-
   std::uint64_t get_next_packet_number() const { return next_packet_number_; }
   /// Records a frame of the packet that the next add_packet call completes.
   void add_frame(const SentFrame& frame);
   bool has_pending_frames() const { return pending_frame_count_ > 0; }
-  void add_packet(const SentPacket& packet);
+  /// The result is valid until the next non-const call.
+  SentPacket& add_packet(const SentPacket& packet);
 
   /// Returns true if ack covers a new packet. Throws InputError if it covers an unsent packet.
-  bool handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack);
-  void detect_losses(TimePoint now);
+  bool handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack,
+                  AckReport& report);
+  void detect_losses(TimePoint now, AckReport& report);
   /// Declares packets lost after seconds without any acknowledgement, which bounds the history.
-  void expire_packets(TimePoint now);
+  void expire_packets(TimePoint now, AckReport& report);
+  /// The frames other than datagrams whose outcome has become known. The caller clears the list.
+  std::vector<SentFrame>& get_resolved_frames() { return resolved_frames_; }
 
   /// Returns when detect_losses must be called.
   TimePoint get_loss_deadline() const { return loss_deadline_; }
@@ -60,12 +52,12 @@ class LossDetector {
   };
 
   void measure_reordering(std::uint64_t packet_number, Duration one_way_delay);
-  void resolve_record(TimePoint now, Record& record, const PacketOutcome& outcome);
+  void resolve_record(Record& record, const PacketOutcome& outcome, AckReport& report);
   /// Declares the packets below end_number that were sent by max_send_time lost, and removes the
   /// resolved prefix of the history.
-  void trim_history(TimePoint now, std::uint64_t end_number, TimePoint max_send_time);
+  void trim_history(std::uint64_t end_number, TimePoint max_send_time, AckReport& report);
 
-  OutcomeListener& listener_;
+  std::vector<SentFrame> resolved_frames_;
   std::deque<Record> records_;
   std::deque<SentFrame> frames_;
   std::uint64_t first_packet_number_ = 0;

@@ -65,9 +65,9 @@ void MessageSender::handle_fragment_outcome(std::uint64_t sequence_number, bool 
 void MessageReceiver::add_fragment(const FrameHeader& header, ByteSpan payload) {
   const std::size_t window = get_fragment_window(static_cast<Channel>(header.type));
   check_range("sequence_number", header.sequence_number, 0, next_number_ + window - 1);
-  if (header.sequence_number == next_number_) {
+  if (header.sequence_number == next_number_ && !is_message_complete_) {
     append_fragment(payload, header.is_message_end);
-  } else if (header.sequence_number > next_number_) {
+  } else if (header.sequence_number >= next_number_) {
     const auto [entry, is_new] = early_fragments_.insert(
         {header.sequence_number, {Bytes(payload.begin(), payload.end()), header.is_message_end}});
     if (is_new) out_of_order_bytes_ += payload.size();

@@ -51,7 +51,7 @@ class MessageSender {
 
 class MessageReceiver {
  public:
-  /// Call pop_message until it returns std::nullopt after each fragment. Both functions throw
+  /// Call pop_message until it returns std::nullopt after each packet. Both functions throw
   /// InputError if the peer exceeds the fragment window or kMaxMessageBytes.
   void add_fragment(const FrameHeader& header, ByteSpan payload);
   [[nodiscard]] std::optional<Bytes> pop_message();

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
+#include "transport/sent_packet.h"
 
 namespace blockrelay {
 
@@ -15,15 +15,18 @@ class Pacer {
   /// Returns the earliest time of the next packet.
   TimePoint get_release_time() const { return release_time_; }
 
-  /// Returns true if the process has not run for so long that the last packets may have left late.
-  bool has_stalled(TimePoint now) const { return !is_idle_ && now - drain_time_ > kStallLateness; }
+  /// Returns the number of full-size packets that completes the current quantum, at least 1.
+  std::size_t get_run_length(TimePoint now, double rate, bool has_recent_loss) const {
+    const Duration free_time =
+        now + kLeadTime + get_quantum(rate, has_recent_loss) - get_start_time(now);
+    return 1 +
+           static_cast<std::size_t>(std::max(to_seconds(free_time), 0.0) * rate / kMaxWireBytes);
+  }
 
-  /// After a loss the quantum is minimal, because the queue may hold only a packet or two.
   void add_packet(TimePoint now, std::size_t wire_bytes, double rate, bool has_recent_loss) {
     const Duration transmission_time = from_seconds(static_cast<double>(wire_bytes) / rate);
-    const Duration quantum = std::clamp(from_seconds(kQuantumBytes / rate), kMinQuantum,
-                                        has_recent_loss ? kMinQuantum : kMaxQuantum);
-    drain_time_ = std::max(drain_time_, is_idle_ ? now : now - kMaxLateness) + transmission_time;
+    const Duration quantum = get_quantum(rate, has_recent_loss);
+    drain_time_ = get_start_time(now) + transmission_time;
     is_idle_ = false;
     if (drain_time_ >= now + kLeadTime + quantum) release_time_ = drain_time_ - kLeadTime;
   }
@@ -41,8 +44,15 @@ class Pacer {
   /// A later timer releases a larger burst, up to this limit. The resulting queue keeps the uplink
   /// busy during the next such delay.
   static constexpr Duration kMaxLateness = 30ms;
-  /// A later timer invalidates the current delay measurement.
-  static constexpr Duration kStallLateness = 8ms;
+
+  /// After a loss the quantum is minimal, because the queue may hold only a packet or two.
+  static Duration get_quantum(double rate, bool has_recent_loss) {
+    return std::clamp(from_seconds(kQuantumBytes / rate), kMinQuantum,
+                      has_recent_loss ? kMinQuantum : kMaxQuantum);
+  }
+  TimePoint get_start_time(TimePoint now) const {
+    return std::max(drain_time_, is_idle_ ? now : now - kMaxLateness);
+  }
 
   TimePoint drain_time_ = kDistantPast;
   TimePoint release_time_ = kDistantPast;

@@ -37,6 +37,30 @@ struct PacketOutcome {
   std::optional<DelaySample> delay;
 };
 
+/// What one acknowledgement or timeout reveals. Each packet other than kAckOnly is reported once.
+struct AckReport {
+  std::vector<std::pair<SentPacket, PacketOutcome>> packets;
+  std::vector<std::uint64_t> lost_datagram_tags;
+  /// These three are the link's values before the report. The losses of an outage, in which the
+  /// link was unresponsive, are not congestion.
+  std::size_t in_flight_bytes = 0;
+  double loss_rate = 0;
+  bool is_outage = false;
+};
+
+struct ReceivedPacket {
+  TimePoint arrival_time;
+  std::size_t wire_bytes = 0;
+  /// The gap after the link's largest earlier packet number. Negative if the packet is reordered.
+  std::int64_t skipped_count = 0;
+  /// As in SentPacket.
+  bool has_load = false;
+  /// For FairShares::charge_input.
+  std::size_t input_cost = 0;
+  /// The bytes per second that the peer reports for its downlink, or 0 to withdraw a report.
+  std::optional<double> downlink_rate;
+};
+
 /// Returns a moving average over so many packets that one loss burst does not resemble congestion.
 inline double update_loss_rate(double loss_rate, bool is_lost) {
   constexpr double kWeight = 1.0 / 256;

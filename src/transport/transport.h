@@ -3,9 +3,8 @@
 
 #include <optional>
 
-#include "base/bytes.h"
-#include "base/clock.h"
-#include "transport/link_id.h"
+#include "base/host_load.h"
+#include "transport/packet_batch.h"
 
 namespace blockrelay {
 
@@ -20,8 +19,10 @@ constexpr std::size_t kMaxMessageBytes = 512 << 10;
 enum class Channel : std::uint8_t { kControl, kBulk };
 
 /// kUrgent datagrams are small, and do not wait for data datagrams or for a link's congestion
-/// window. kData datagrams are requested only at the moment at which the pacer can send one.
-enum class DatagramClass : std::uint8_t { kUrgent, kData };
+/// window. kData datagrams are requested only at the moment at which the pacer can send them.
+/// kTrailing datagrams are short and not due yet. They are requested after a run of data for the
+/// same link, whose message carries them through the kernel at no further cost.
+enum class DatagramClass : std::uint8_t { kUrgent, kData, kTrailing };
 
 /// An unreliable datagram that consists of head followed by tail.
 struct OutgoingDatagram {
@@ -30,17 +31,6 @@ struct OutgoingDatagram {
   std::uint64_t tag = 0;
   Bytes head;
   SharedBytes tail;
-};
-
-/// The plaintext of one DTLS record: head followed by tail. The tail references the sender's
-/// payload, so that the simulator need not copy it.
-struct OutgoingPacket {
-  LinkId link_id = 0;
-  Bytes head;
-  SharedBytes tail;
-  /// The packet measures the uplink together with those of other links, so the driver must send it
-  /// in the order of poll_packet instead of grouping it by destination.
-  bool is_probe = false;
 };
 
 /// The RTTs are 150 ms until the first sample. Byte counts include the IP, UDP and DTLS overhead.
@@ -69,15 +59,18 @@ class TransportListener {
  public:
   virtual ~TransportListener() = default;
   virtual void handle_message(TimePoint now, LinkId link_id, ByteSpan message) = 0;
-  virtual void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) = 0;
+  virtual void handle_datagrams(TimePoint now, LinkId link_id,
+                                std::span<const ByteSpan> datagrams) = 0;
   /// The datagram was probably lost. The transport does not retransmit it.
   virtual void handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag) = 0;
-  /// Fills the empty datagram for one of writable_links, or returns false.
-  virtual bool poll_datagram(TimePoint now, DatagramClass datagram_class,
-                             const LinkSet& writable_links, OutgoingDatagram& datagram) = 0;
+  /// Fills the first datagrams of run, which are empty, all for the same one of writable_links.
+  /// Returns their number.
+  virtual std::size_t poll_datagrams(TimePoint now, DatagramClass datagram_class,
+                                     const LinkSet& writable_links,
+                                     std::span<OutgoingDatagram> run) = 0;
 };
 
-/// After any input to the transport or to its listener, the driver calls poll_packet until it
+/// After any input to the transport or to its listener, the driver calls fill_batch until it
 /// returns false, then sets a timer for get_next_deadline(). now never decreases.
 class Transport {
  public:
@@ -97,18 +90,22 @@ class Transport {
   virtual const LinkStatistics& get_link_statistics(LinkId link_id) const = 0;
   /// Returns the estimated capacity of the node's uplink in bytes per second.
   virtual double get_uplink_rate() const = 0;
+  virtual const HostLoad& get_host_load() const = 0;
 
   // Called by the driver.
+  /// See HostLoad::add_scheduling_delay.
+  virtual void add_scheduling_delay(TimePoint now, Duration delay) = 0;
   /// arrival_time is the kernel's receive timestamp, at most now. An InputError, from the framing
   /// or from the listener, means that the peer is faulty; the driver reports it to the engine.
-  virtual void handle_packet(TimePoint now, TimePoint arrival_time, LinkId link_id,
-                             ByteSpan packet) = 0;
-  /// Runs expired timers, then overwrites packet or returns false.
-  virtual bool poll_packet(TimePoint now, OutgoingPacket& packet) = 0;
+  virtual void handle_packets(TimePoint now, TimePoint arrival_time, LinkId link_id,
+                              std::span<const ByteSpan> packets) = 0;
+  /// Runs expired timers, then appends the due packets. Returns true if batch may lack room for
+  /// all.
+  virtual bool fill_batch(TimePoint now, PacketBatch& batch) = 0;
   virtual TimePoint get_next_deadline() const = 0;
   /// The socket's send buffer is full. The driver keeps the packets that it has polled, and neither
-  /// calls poll_packet nor waits for get_next_deadline() until the socket has taken them.
-  virtual void handle_backpressure(TimePoint) {}
+  /// calls fill_batch nor waits for get_next_deadline() until the socket has taken them.
+  virtual void handle_backpressure() {}
 };
 
 struct TransportConfig {

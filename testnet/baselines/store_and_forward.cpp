@@ -74,10 +74,10 @@ class StoreAndForward final : public Propagation {
     throw InputError("message_type=" + std::to_string(message.front()) + " is unknown");
   }
 
-  bool poll_datagram(TimePoint, DatagramClass datagram_class, const LinkSet& writable_links,
-                     OutgoingDatagram&) override {
+  std::size_t poll_datagrams(TimePoint, DatagramClass datagram_class, const LinkSet& writable_links,
+                             std::span<OutgoingDatagram>) override {
     if (datagram_class == DatagramClass::kData) sender_.refill_transport(writable_links);
-    return false;
+    return 0;
   }
 
   void handle_timeout(TimePoint now) override {
@@ -92,7 +92,7 @@ class StoreAndForward final : public Propagation {
   // A baseline has no symbols, and its download outlives the engine's reconstruction.
   void handle_demand_change(TimePoint, const BlockId&) override {}
   void release_block(const BlockId&) override {}
-  void handle_datagram(TimePoint, LinkId, ByteSpan) override {}
+  void handle_datagrams(TimePoint, LinkId, std::span<const ByteSpan>) override {}
   void handle_datagram_loss(TimePoint, LinkId, std::uint64_t) override {}
 
  private:

@@ -50,7 +50,7 @@ class FaultyTransport final : public TransportDecorator {
     TransportDecorator::send_message(link_id, channel, std::move(message));
   }
 
-  bool poll_packet(TimePoint now, OutgoingPacket& packet) override {
+  bool fill_batch(TimePoint now, PacketBatch& batch) override {
     const NodeBehavior behavior = behavior_;
     for (auto& [link_id, message] : forger_.poll_tree_messages(behavior)) {
       if (makes_false_claims(behavior)) ++action_count_;
@@ -67,9 +67,9 @@ class FaultyTransport final : public TransportDecorator {
         TransportDecorator::send_message(link_id, Channel::kControl, std::move(message));
       }
     }
-    if (!TransportDecorator::poll_packet(now, packet)) return false;
-    if (makes_false_claims(behavior)) understate_rtt(packet);
-    return true;
+    const bool is_full = TransportDecorator::fill_batch(now, batch);
+    if (makes_false_claims(behavior)) std::ranges::for_each(batch.get_packets(), understate_rtt);
+    return is_full;
   }
 
   TimePoint get_next_deadline() const override {
@@ -93,10 +93,11 @@ class FaultyTransport final : public TransportDecorator {
     TransportDecorator::handle_message(now, link_id, message);
   }
 
-  bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
-                     OutgoingDatagram& datagram) override {
+  std::size_t poll_datagrams(TimePoint now, DatagramClass datagram_class,
+                             const LinkSet& writable_links,
+                             std::span<OutgoingDatagram> run) override {
     const NodeBehavior behavior = behavior_;
-    while (TransportDecorator::poll_datagram(now, datagram_class, writable_links, datagram)) {
+    const auto filter = [&](OutgoingDatagram& datagram) {
       if (DatagramType{datagram.head.front()} != DatagramType::kSymbol) {
         if (forger_.alter_datagram(behavior, datagram)) ++action_count_;
         return true;
@@ -109,9 +110,9 @@ class FaultyTransport final : public TransportDecorator {
         datagram.tail = invert_last_byte(datagram.tail.bytes);
         return true;
       }
-      datagram = {};
-    }
-    return false;
+      return false;
+    };
+    return poll_filtered_datagrams(now, datagram_class, writable_links, run, filter);
   }
 
   ClaimForger forger_;

@@ -31,29 +31,53 @@ class TransportDecorator : public Transport, protected TransportListener {
     return inner_->get_link_statistics(link_id);
   }
   double get_uplink_rate() const override { return inner_->get_uplink_rate(); }
-  void handle_packet(TimePoint now, TimePoint arrival_time, LinkId link_id,
-                     ByteSpan packet) override {
-    inner_->handle_packet(now, arrival_time, link_id, packet);
+  const HostLoad& get_host_load() const override { return inner_->get_host_load(); }
+  void add_scheduling_delay(TimePoint now, Duration delay) override {
+    inner_->add_scheduling_delay(now, delay);
   }
-  bool poll_packet(TimePoint now, OutgoingPacket& packet) override {
-    return inner_->poll_packet(now, packet);
+  void handle_packets(TimePoint now, TimePoint arrival_time, LinkId link_id,
+                      std::span<const ByteSpan> packets) override {
+    inner_->handle_packets(now, arrival_time, link_id, packets);
+  }
+  bool fill_batch(TimePoint now, PacketBatch& batch) override {
+    return inner_->fill_batch(now, batch);
   }
   TimePoint get_next_deadline() const override { return inner_->get_next_deadline(); }
-  void handle_backpressure(TimePoint now) override { inner_->handle_backpressure(now); }
+  void handle_backpressure() override { inner_->handle_backpressure(); }
 
  protected:
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override {
     listener_->handle_message(now, link_id, message);
   }
-  void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override {
-    listener_->handle_datagram(now, link_id, datagram);
+  void handle_datagrams(TimePoint now, LinkId link_id,
+                        std::span<const ByteSpan> datagrams) override {
+    listener_->handle_datagrams(now, link_id, datagrams);
   }
   void handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag) override {
     listener_->handle_datagram_loss(now, link_id, tag);
   }
-  bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
-                     OutgoingDatagram& datagram) override {
-    return listener_->poll_datagram(now, datagram_class, writable_links, datagram);
+  std::size_t poll_datagrams(TimePoint now, DatagramClass datagram_class,
+                             const LinkSet& writable_links,
+                             std::span<OutgoingDatagram> run) override {
+    return listener_->poll_datagrams(now, datagram_class, writable_links, run);
+  }
+  /// Like poll_datagrams, but filter may alter each datagram, and drops it by returning false.
+  std::size_t poll_filtered_datagrams(TimePoint now, DatagramClass datagram_class,
+                                      const LinkSet& writable_links,
+                                      std::span<OutgoingDatagram> run, auto filter) {
+    while (const std::size_t count =
+               listener_->poll_datagrams(now, datagram_class, writable_links, run)) {
+      std::size_t kept_count = 0;
+      for (std::size_t index = 0; index < count; ++index) {
+        if (!filter(run[index])) {
+          run[index] = {};
+        } else if (kept_count++ != index) {
+          std::swap(run[kept_count - 1], run[index]);
+        }
+      }
+      if (kept_count > 0) return kept_count;
+    }
+    return 0;
   }
 
  private:

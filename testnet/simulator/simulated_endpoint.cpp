@@ -61,7 +61,8 @@ void SimulatedEndpoint::handle_delivery(const Delivery& delivery) {
     std::array<std::uint8_t, kMaxPacketBytes> packet;
     std::uint8_t* end = std::copy_n(record.head.data(), record.head.size(), packet.data());
     end = std::copy_n(record.tail.bytes.data(), record.tail.bytes.size(), end);
-    listener_.handle_packet(delivery.time, *link_id, {packet.data(), end});
+    const ByteSpan bytes(packet.data(), end);
+    listener_.handle_packets(delivery.time, *link_id, {&bytes, 1});
   } else if (record.type == RecordType::kCloseNotify) {
     end_link(*link_id);
   } else if (record.type == RecordType::kClientFinished) {

@@ -9,7 +9,7 @@ namespace blockrelay::testnet {
 namespace {
 
 /// The packets that the thread receives before it sends again.
-constexpr std::size_t kReceiveBatchSize = 32;
+constexpr std::size_t kReceiveBatchSize = 256;
 /// The capacity of a 4 MiB socket buffer.
 constexpr std::size_t kSocketBufferPacketCount = 1'800;
 constexpr std::size_t kMaxExpiredDeadlineCount = 1'000;
@@ -22,11 +22,14 @@ class SimulatedProcess::SignatureMeter final : public TransportDecorator {
       : TransportDecorator(std::move(inner)), process_(process) {}
 
  private:
-  void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override {
-    const DatagramType type{datagram.front()};
-    if (type == DatagramType::kAnnouncement) process_.charge_cpu_time(kSignatureCheckCost);
-    if (type == DatagramType::kDescriptor) process_.charge_cpu_time(kDescriptorCheckCost);
-    TransportDecorator::handle_datagram(now, link_id, datagram);
+  void handle_datagrams(TimePoint now, LinkId link_id,
+                        std::span<const ByteSpan> datagrams) override {
+    for (const ByteSpan datagram : datagrams) {
+      const DatagramType type{datagram.front()};
+      if (type == DatagramType::kAnnouncement) process_.charge_cpu_time(kSignatureCheckCost);
+      if (type == DatagramType::kDescriptor) process_.charge_cpu_time(kDescriptorCheckCost);
+    }
+    TransportDecorator::handle_datagrams(now, link_id, datagrams);
   }
 
   SimulatedProcess& process_;
@@ -36,11 +39,11 @@ SimulatedProcess::SimulatedProcess(EngineConfig config, ProcessResources resourc
     : node_(resources.node),
       event_loop_(resources.event_loop),
       network_(resources.network),
-      now_(event_loop_.get_time()),
-      deadline_(now_),
+      wait_{event_loop_.get_time()},
       endpoint_(node_, now_, network_, *this),
       job_runner_(now_, resources.max_job_delay, resources.seed),
       transport_(std::make_unique<SignatureMeter>(std::move(resources.transport), *this)) {
+  now_ = event_loop_.get_time();
   EngineDependencies dependencies{
       .transport = *transport_,
       .connector = endpoint_,
@@ -52,26 +55,31 @@ SimulatedProcess::SimulatedProcess(EngineConfig config, ProcessResources resourc
       .get_pool_snapshot = std::bind_front(&NodePool::get_snapshot, &resources.pool)};
   dependencies.find_modelled_block = std::move(resources.find_modelled_block);
   engine_ = create_engine(now_, std::move(config), std::move(dependencies));
+  attach_engine(*engine_, *transport_);
   event_loop_.wake_node(node_, now_);
 }
 
 TimePoint SimulatedProcess::run_until(TimePoint end_time) {
   if (is_paused_) return kNoDeadline;
   now_ = std::max(now_, event_loop_.get_time());
+  end_time_ = end_time;
   for (const Request& request : std::exchange(requests_, {})) {
     request(now_);
-    deadline_ = now_;
+    wait_.deadline = std::min(wait_.deadline, now_ - kTimerLatency);
   }
   while (true) {
-    const TimePoint event_time = std::min({deadline_, job_runner_.get_next_completion_time(),
-                                           network_.find_next_delivery_time(node_, end_time)});
+    const TimePoint event_time =
+        std::min({wait_.deadline + kTimerLatency, job_runner_.get_next_completion_time(),
+                  wait_.is_ended_by_packet ? network_.find_next_delivery_time(node_, end_time)
+                                           : kNoDeadline});
     const TimePoint start_time = std::max(now_, event_time);
     if (start_time >= end_time) return start_time;
     now_ = start_time;
     charge_cpu_time(kLoopIterationCost);
     job_runner_.complete_elapsed_jobs();
-    receive_packets(end_time);
-    produce_output();
+    run_iteration(wait_, start_time);
+    check_deadline_progress(start_time + kLoopIterationCost);
+    wait_ = get_next_wait();
   }
 }
 
@@ -87,31 +95,15 @@ void SimulatedProcess::set_paused(bool is_paused) {
   event_loop_.wake_node(node_, resume_time_);
 }
 
-void SimulatedProcess::handle_link_up(LinkId link_id, const PeerInfo& peer) {
-  engine_->handle_link_up(now_, link_id, peer);
-}
-
-void SimulatedProcess::handle_link_down(LinkId link_id) {
-  engine_->handle_link_down(now_, link_id);
-}
-
-void SimulatedProcess::handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) {
-  try {
-    transport_->handle_packet(now_, arrival_time, link_id, packet);
-  } catch (const InputError& error) {
-    engine_->handle_faulty_packet(now_, link_id, error.what());
-  }
-}
-
 void SimulatedProcess::charge_cpu_time(Duration cost) {
   now_ += cost;
   thread_cpu_time_ += cost;
 }
 
-void SimulatedProcess::receive_packets(TimePoint end_time) {
-  const TimePoint read_time = std::min(now_, end_time);
+void SimulatedProcess::receive_packets() {
+  const TimePoint read_time = std::min(now_, end_time_);
   for (std::size_t count = 0; count < kReceiveBatchSize; ++count) {
-    if (network_.find_next_delivery_time(node_, end_time) >= read_time) return;
+    if (network_.find_next_delivery_time(node_, end_time_) >= read_time) return;
     const Delivery delivery = network_.pop_delivery(node_);
     if (delivery.time < resume_time_ && ++buffered_packet_count_ > kSocketBufferPacketCount) {
       continue;
@@ -121,22 +113,21 @@ void SimulatedProcess::receive_packets(TimePoint end_time) {
   }
 }
 
-void SimulatedProcess::produce_output() {
-  const TimePoint start_time = now_;
-  if (engine_->get_next_deadline() <= now_) engine_->handle_timeout(now_);
-  while (transport_->poll_packet(now_, packet_)) {
+bool SimulatedProcess::send_packets(std::span<OutgoingPacket> packets) {
+  for (OutgoingPacket& packet : packets) {
     charge_cpu_time(kPacketSendCost);
-    endpoint_.send_packet(packet_);
+    endpoint_.send_packet(packet);
   }
-  const TimePoint engine_deadline = engine_->get_next_deadline();
-  deadline_ = std::min(engine_deadline, transport_->get_next_deadline());
-  expired_deadline_count_ = deadline_ <= start_time ? expired_deadline_count_ + 1 : 0;
-  if (expired_deadline_count_ > kMaxExpiredDeadlineCount) {
-    throw std::logic_error(fmt::format("the {}'s deadline remains expired after {} iterations",
-                                       deadline_ == engine_deadline ? "engine" : "transport",
-                                       kMaxExpiredDeadlineCount));
-  }
-  if (deadline_ > now_ && deadline_ != kNoDeadline) deadline_ += kTimerLatency;
+  return true;
+}
+
+void SimulatedProcess::check_deadline_progress(TimePoint start_time) {
+  expired_deadline_count_ = get_timer_deadline() <= start_time ? expired_deadline_count_ + 1 : 0;
+  if (expired_deadline_count_ <= kMaxExpiredDeadlineCount) return;
+  throw std::logic_error(
+      fmt::format("the {}'s deadline remains expired after {} iterations",
+                  engine_->get_next_deadline() <= start_time ? "engine" : "transport",
+                  kMaxExpiredDeadlineCount));
 }
 
 }  // namespace blockrelay::testnet

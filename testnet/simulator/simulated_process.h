@@ -1,7 +1,7 @@
 // One run of a simulated node: the real engine and transport on a virtual network thread.
 #pragma once
 
-#include "engine/engine.h"
+#include "engine/node_loop.h"
 #include "testnet/simulator/node_pool.h"
 #include "testnet/simulator/simulated_endpoint.h"
 #include "testnet/simulator/simulated_job_runner.h"
@@ -24,7 +24,7 @@ struct ProcessResources {
 };
 
 /// The thread's clock advances by the cost of each event, so packets queue while it is busy.
-class SimulatedProcess final : private LinkListener {
+class SimulatedProcess final : private NodeLoop {
  public:
   using Request = std::function<void(TimePoint now)>;
 
@@ -45,20 +45,19 @@ class SimulatedProcess final : private LinkListener {
  private:
   class SignatureMeter;
 
-  void handle_link_up(LinkId link_id, const PeerInfo& peer) override;
-  void handle_link_down(LinkId link_id) override;
-  void handle_packet(TimePoint arrival_time, LinkId link_id, ByteSpan packet) override;
+  TimePoint read_clock() const override { return now_; }
+  void receive_packets() override;
+  bool send_packets(std::span<OutgoingPacket> packets) override;
 
   void charge_cpu_time(Duration cost);
-  void receive_packets(TimePoint end_time);
-  /// Runs expired timers, sends packets and sets deadline_.
-  void produce_output();
+  void check_deadline_progress(TimePoint start_time);
 
   NodeIndex node_;
   EventLoop& event_loop_;
   PacketNetwork& network_;
-  TimePoint now_;
-  TimePoint deadline_;
+  Wait wait_;
+  /// The argument of the current run_until call.
+  TimePoint end_time_;
   Duration thread_cpu_time_{};
   std::size_t expired_deadline_count_ = 0;
   bool is_paused_ = false;
@@ -66,7 +65,6 @@ class SimulatedProcess final : private LinkListener {
   /// Deliveries that waited in the socket's buffer during the last pause.
   std::size_t buffered_packet_count_ = 0;
   std::vector<Request> requests_;
-  OutgoingPacket packet_;
   SimulatedEndpoint endpoint_;
   SimulatedJobRunner job_runner_;
   std::unique_ptr<Transport> transport_;

@@ -18,13 +18,14 @@ class RecordingPropagation final : public Propagation {
   bool is_supplying_block(TimePoint, const BlockId&) const override { return node_.is_supplying; }
 
   void handle_message(TimePoint, LinkId, ByteSpan) override {}
-  void handle_datagram(TimePoint, LinkId, ByteSpan) override {}
+  void handle_datagrams(TimePoint, LinkId, std::span<const ByteSpan>) override {}
   void handle_admission(TimePoint, const AdmitHeader&, const AdmissionResult& result) override {
     node_.deferred_admissions.push_back(result.admission);
   }
   void handle_datagram_loss(TimePoint, LinkId, std::uint64_t) override {}
-  bool poll_datagram(TimePoint, DatagramClass, const LinkSet&, OutgoingDatagram&) override {
-    return false;
+  std::size_t poll_datagrams(TimePoint, DatagramClass, const LinkSet&,
+                             std::span<OutgoingDatagram>) override {
+    return 0;
   }
   void add_peer(TimePoint, LinkId) override {}
   void remove_peer(TimePoint, LinkId) override {}

@@ -47,8 +47,8 @@ struct EndpointHost final : LinkListener {
     ++link_up_count;
   }
   void handle_link_down(LinkId link_id) override { EXPECT_EQ(links.erase(link_id), 1U); }
-  void handle_packet(TimePoint, LinkId, ByteSpan packet) override {
-    packets.emplace_back(packet.begin(), packet.end());
+  void handle_packets(TimePoint, LinkId, std::span<const ByteSpan> run) override {
+    for (const ByteSpan packet : run) packets.emplace_back(packet.begin(), packet.end());
   }
 
   const TimePoint& now;

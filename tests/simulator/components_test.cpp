@@ -19,8 +19,9 @@ class RecordingNode final : public LinkListener {
     is_outbound = peer.is_outbound;
   }
   void handle_link_down(LinkId) override { ++link_down_count; }
-  void handle_packet(TimePoint arrival_time, LinkId, ByteSpan packet) override {
-    packets.emplace(arrival_time, Bytes(packet.begin(), packet.end()));
+  void handle_packets(TimePoint arrival_time, LinkId, std::span<const ByteSpan> run) override {
+    for (const ByteSpan packet : run)
+      packets.emplace(arrival_time, Bytes(packet.begin(), packet.end()));
   }
 
   TimePoint now;

@@ -1,5 +1,7 @@
 #include "tests/stream/stream_mesh.h"
 
+#include "tests/support/packets.h"
+
 namespace blockrelay {
 
 void MeshNode::handle_actions(TimePoint now) {
@@ -59,7 +61,7 @@ void StreamMesh::deliver_datagram(const MeshDatagram& datagram) {
   MeshNode& receiver = nodes[datagram.receiver];
   if (!receiver.links[datagram.sender]) return;
   try {
-    receiver.stream->handle_datagram(now, datagram.sender, datagram.bytes);
+    receiver.stream->handle_datagrams(now, datagram.sender, make_run(datagram.bytes));
     receiver.handle_actions(now);
   } catch (const InputError& error) {
     receiver.bans[datagram.sender] = error.what();
@@ -88,7 +90,8 @@ void StreamMesh::run_node(LinkId index) {
 
 bool StreamMesh::send_datagram(LinkId index, DatagramClass datagram_class) {
   OutgoingDatagram outgoing;
-  if (!nodes[index].stream->poll_datagram(now, datagram_class, nodes[index].links, outgoing)) {
+  if (nodes[index].stream->poll_datagrams(now, datagram_class, nodes[index].links,
+                                          {&outgoing, 1}) == 0) {
     return false;
   }
   MeshDatagram datagram{index, outgoing.link_id, std::bit_cast<DatagramTag>(outgoing.tag),

@@ -15,9 +15,16 @@ class StubTransport : public Transport {
   std::size_t get_queued_bytes(LinkId, Channel) const override { return 0; }
   std::size_t get_unsent_bytes(LinkId, Channel) const override { return 0; }
   double get_uplink_rate() const override { return 0; }
-  void handle_packet(TimePoint, TimePoint, LinkId, ByteSpan) override {}
-  bool poll_packet(TimePoint, OutgoingPacket&) override { return false; }
+  const HostLoad& get_host_load() const override { return host_load_; }
+  void add_scheduling_delay(TimePoint now, Duration delay) override {
+    host_load_.add_scheduling_delay(now, delay);
+  }
+  void handle_packets(TimePoint, TimePoint, LinkId, std::span<const ByteSpan>) override {}
+  bool fill_batch(TimePoint, PacketBatch&) override { return false; }
   TimePoint get_next_deadline() const override { return kNoDeadline; }
+
+ private:
+  HostLoad host_load_;
 };
 
 }  // namespace blockrelay

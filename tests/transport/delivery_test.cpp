@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "tests/support/packets.h"
 #include "tests/support/random.h"
 #include "tests/transport_support/star_network.h"
 
@@ -152,7 +153,7 @@ TEST(Delivery, SendsBulkPacketsInRunsPerLink) {
     transport.send_message(link_id, Channel::kBulk, share_bytes(Bytes(kMaxMessageBytes)));
   }
   std::vector<LinkId> link_ids;
-  for (OutgoingPacket packet; transport.poll_packet(network.get_time(), packet);) {
+  for (OutgoingPacket& packet : poll_packets(network.get_time(), transport)) {
     link_ids.push_back(packet.link_id);
   }
   const std::size_t run_count = std::unique(link_ids.begin(), link_ids.end()) - link_ids.begin();

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "tests/support/packets.h"
 #include "tests/transport_support/star_network.h"
 
 namespace blockrelay {
@@ -96,7 +97,8 @@ void inject_packet(StarNetwork& network, const PacketHeader& header,
   write_packet_header(writer, header);
   if (frame) write_frame_header(writer, *frame);
   if (frame && frame->type == FrameType::kDownlinkRate) writer.write_integer(std::uint32_t{1});
-  network.get_sender().transport->handle_packet(network.get_time(), network.get_time(), 0, packet);
+  network.get_sender().transport->handle_packets(network.get_time(), network.get_time(), 0,
+                                                 make_run(packet));
   network.poll_endpoints();
 }
 
@@ -148,7 +150,7 @@ struct EarlyAcknowledgement : testing::Test {
                                    {{acknowledged_count, acknowledged_count + 1}},
                                    {{acknowledged_count, 0ms}}});
     try {
-      transport.handle_packet(now, now, 0, packet);
+      transport.handle_packets(now, now, 0, make_run(packet));
     } catch (const InputError&) {
       return false;
     }

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "tests/support/packets.h"
 #include "tests/support/random.h"
 #include "tests/transport_support/test_endpoint.h"
 #include "transport/ack_tracker.h"
@@ -27,7 +28,7 @@ std::string get_input_error(const std::vector<Bytes>& packets) {
   endpoint.transport->add_link(kStartTime, 0);
   try {
     for (const Bytes& packet : packets)
-      endpoint.transport->handle_packet(kStartTime, kStartTime, 0, packet);
+      endpoint.transport->handle_packets(kStartTime, kStartTime, 0, make_run(packet));
   } catch (const InputError& error) {
     return error.what();
   }
@@ -60,11 +61,13 @@ TEST(PacketInput, BoundsReassembly) {
 int move_mutated_packets(TestRandom& random, TimePoint now, Transport& source,
                          Transport& destination) {
   int error_count = 0;
-  for (OutgoingPacket packet; source.poll_packet(now, packet);) {
-    if (random() % 50 == 0) packet.head[random() % packet.head.size()] = random();
-    WireWriter(packet.head).write_bytes(packet.tail.bytes);
+  for (OutgoingPacket& packet : poll_packets(now, source)) {
+    // The rest of a large packet is mostly payload, which the transport does not parse.
+    const std::size_t mutable_bytes =
+        packet.head.size() > kMaxDatagramBytes ? 16 : packet.head.size();
+    if (random() % 50 == 0) packet.head[random() % mutable_bytes] = random();
     try {
-      destination.handle_packet(now, now, packet.link_id, packet.head);
+      destination.handle_packets(now, now, packet.link_id, make_run(packet.head));
     } catch (const InputError&) {
       ++error_count;
       for (Transport* transport : {&source, &destination}) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tests/support/packets.h"
+
 namespace blockrelay {
 namespace {
 
@@ -101,8 +103,8 @@ void StarNetwork::send_due_packets(NodeIndex index) {
   if (get_time() < node.resume_time) return;
   const double stall_share =
       index == 0 && sender_stall_ > 0s ? 1.5 * random_.draw_fraction() - 0.5 : 0;
-  OutgoingPacket packet;
-  while (node.endpoint.transport->poll_packet(scale_time(get_time(), node.clock_speed), packet)) {
+  for (OutgoingPacket& packet :
+       poll_packets(scale_time(get_time(), node.clock_speed), *node.endpoint.transport)) {
     if (stall_share <= 0) {
       send_packet(index, packet);
       continue;
@@ -111,8 +113,15 @@ void StarNetwork::send_due_packets(NodeIndex index) {
     schedule_event(node.resume_time,
                    [this, index, packet]() mutable { send_packet(index, packet); });
   }
-  if (get_time() < node.resume_time)
-    schedule_event(node.resume_time, [this, index] { poll_node(index); });
+  if (get_time() >= node.resume_time) return;
+  schedule_event(node.resume_time,
+                 [this, index, delay = node.resume_time - get_time()] { wake_node(index, delay); });
+}
+
+void StarNetwork::wake_node(NodeIndex index, Duration delay) {
+  nodes_[index].endpoint.transport->add_scheduling_delay(
+      scale_time(get_time(), nodes_[index].clock_speed), delay);
+  poll_node(index);
 }
 
 void StarNetwork::poll_node(NodeIndex index) {
@@ -124,16 +133,15 @@ void StarNetwork::poll_node(NodeIndex index) {
   node.timer_deadline = deadline;
   const Duration lateness =
       from_seconds(to_seconds(options_.timer_lateness) * random_.draw_fraction());
-  schedule_event(scale_time(deadline, 1 / node.clock_speed) + lateness, [this, index, deadline] {
+  schedule_event(scale_time(deadline, 1 / node.clock_speed) + lateness, [=, this] {
     if (nodes_[index].timer_deadline != deadline) return;
     nodes_[index].timer_deadline = kNoDeadline;
-    poll_node(index);
+    wake_node(index, lateness);
   });
 }
 
 void StarNetwork::send_packet(NodeIndex source, OutgoingPacket& packet) {
   const NodeIndex destination = source == 0 ? packet.link_id + 1 : 0;
-  packet.head.insert(packet.head.end(), packet.tail.bytes.begin(), packet.tail.bytes.end());
   if (packet.head.size() > kMaxPacketBytes)
     throw std::length_error("packet exceeds kMaxPacketBytes");
   if (source != 0 && options_.falsify_ack) {
@@ -143,7 +151,8 @@ void StarNetwork::send_packet(NodeIndex source, OutgoingPacket& packet) {
   const auto deliver_packet = [=, this, plaintext = share_bytes(packet.head)] {
     const TimePoint now = scale_time(get_time(), nodes_[destination].clock_speed);
     const auto link_id = static_cast<LinkId>(source == 0 ? 0 : source - 1);
-    nodes_[destination].endpoint.transport->handle_packet(now, now, link_id, plaintext.bytes);
+    nodes_[destination].endpoint.transport->handle_packets(now, now, link_id,
+                                                           make_run(plaintext.bytes));
     poll_node(destination);
   };
   const auto transmission = model_.send_packet(get_time(), source, destination, record_bytes);

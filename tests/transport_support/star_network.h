@@ -102,6 +102,7 @@ class StarNetwork : public TestEventQueue {
   };
 
   void poll_node(testnet::NodeIndex index);
+  void wake_node(testnet::NodeIndex index, Duration delay);
   void send_due_packets(testnet::NodeIndex index);
   void send_packet(testnet::NodeIndex source, OutgoingPacket& packet);
   TimePoint delay_delivery(TimePoint time) const;

@@ -16,14 +16,17 @@ class TestEndpoint final : public TransportListener {
   explicit TestEndpoint(const TransportConfig& config = {});
 
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override;
-  void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override;
+  void handle_datagrams(TimePoint now, LinkId link_id,
+                        std::span<const ByteSpan> datagrams) override;
   void handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag) override;
-  bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
-                     OutgoingDatagram& datagram) override;
+  std::size_t poll_datagrams(TimePoint now, DatagramClass datagram_class,
+                             const LinkSet& writable_links,
+                             std::span<OutgoingDatagram> run) override;
 
   std::unique_ptr<Transport> transport;
-  /// Datagrams go to these links in turn. Data datagrams have the maximum size, urgent ones 108 B.
+  /// Runs go to these links in turn. Data datagrams have the maximum size, urgent ones 108 B.
   LinkSet target_links;
+  std::size_t max_run_length = 1;
   std::size_t unsent_data_count = 0;
   std::size_t unsent_urgent_count = 0;
 

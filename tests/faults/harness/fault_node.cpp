@@ -2,6 +2,7 @@
 
 #include "stream/stream_propagation.h"
 #include "testnet/faulty/transport_decorator.h"
+#include "tests/support/packets.h"
 
 namespace blockrelay {
 namespace {
@@ -27,26 +28,30 @@ class FaultNode::FilteringTransport final : public testnet::TransportDecorator {
     if (node_.exchanges_messages) TransportDecorator::handle_message(now, link_id, message);
   }
 
-  void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) override {
-    if (node_.exchanges_datagrams) TransportDecorator::handle_datagram(now, link_id, datagram);
+  void handle_datagrams(TimePoint now, LinkId link_id,
+                        std::span<const ByteSpan> datagrams) override {
+    if (node_.exchanges_datagrams) TransportDecorator::handle_datagrams(now, link_id, datagrams);
   }
 
-  bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
-                     OutgoingDatagram& datagram) override {
-    while (node_.exchanges_datagrams &&
-           TransportDecorator::poll_datagram(now, datagram_class, writable_links, datagram)) {
-      if (!node_.datagram_filter || node_.datagram_filter(datagram)) return true;
-      datagram = {};
-    }
-    if (datagram_class != DatagramClass::kData) return false;
+  std::size_t poll_datagrams(TimePoint now, DatagramClass datagram_class,
+                             const LinkSet& writable_links,
+                             std::span<OutgoingDatagram> run) override {
+    const auto filter = [&](OutgoingDatagram& datagram) {
+      return !node_.datagram_filter || node_.datagram_filter(datagram);
+    };
+    const std::size_t count =
+        node_.exchanges_datagrams
+            ? poll_filtered_datagrams(now, datagram_class, writable_links, run, filter)
+            : 0;
+    if (count > 0 || datagram_class != DatagramClass::kData) return count;
     for (auto& [link_id, link] : node_.links_) {
       std::deque<Bytes>& queue = link->queued_datagrams;
       if (queue.empty() || !writable_links[link_id]) continue;
-      datagram = {.link_id = link_id, .head = std::move(queue.front())};
+      run.front() = {.link_id = link_id, .head = std::move(queue.front())};
       queue.pop_front();
-      return true;
+      return 1;
     }
-    return false;
+    return 0;
   }
 
  private:
@@ -129,7 +134,7 @@ void FaultNode::send_datagrams(const FaultNode& peer, std::span<const Bytes> dat
 
 void FaultNode::receive_datagram(const FaultNode& sender, ByteSpan datagram) {
   use_link(sender, [&](LinkId link_id) {
-    transport_->handle_datagram(events_.get_time(), link_id, datagram);
+    transport_->handle_datagrams(events_.get_time(), link_id, make_run(datagram));
   });
 }
 
@@ -202,14 +207,13 @@ void FaultNode::schedule_poll(TimePoint time) {
 void FaultNode::poll_engine() {
   const TimePoint now = events_.get_time();
   if (now >= engine_->get_next_deadline()) engine_->handle_timeout(now);
-  for (OutgoingPacket packet; transport_->poll_packet(now, packet);) transmit_packet(packet);
+  for (OutgoingPacket& packet : poll_packets(now, *transport_)) transmit_packet(packet);
   const TimePoint deadline =
       std::min(engine_->get_next_deadline(), transport_->get_next_deadline());
   schedule_poll(std::max(deadline, now + kTimerResolution));
 }
 
 void FaultNode::transmit_packet(OutgoingPacket packet) {
-  WireWriter(packet.head).write_bytes(packet.tail.bytes);
   upload_end_time_ = std::max(upload_end_time_, events_.get_time()) +
                      from_seconds(packet.head.size() / kUploadBytesPerSecond);
   auto deliver_packet = [this, bytes = std::move(packet.head),
@@ -217,7 +221,8 @@ void FaultNode::transmit_packet(OutgoingPacket packet) {
     if (weak_link.expired()) return;
     FaultNode& peer = weak_link.lock()->peer;
     peer.use_link(*this, [&](LinkId link_id) {
-      peer.transport_->handle_packet(events_.get_time(), events_.get_time(), link_id, bytes);
+      peer.transport_->handle_packets(events_.get_time(), events_.get_time(), link_id,
+                                      make_run(bytes));
     });
   };
   events_.schedule_event(upload_end_time_ + kLinkDelay, std::move(deliver_packet));

@@ -1,5 +1,7 @@
 #include "tests/fetch/harness/fetch_network.h"
 
+#include "tests/support/packets.h"
+
 namespace blockrelay {
 namespace {
 
@@ -85,7 +87,8 @@ void FetchNetwork::send_packet(LinkId source, const OutgoingPacket& packet) {
   const LinkId destination = packet.link_id;
   const auto deliver_packet = [=, this] {
     FetchNode& node = nodes_[destination];
-    if (node.peers.contains(source)) node.transport->handle_packet(now_, now_, source, *bytes);
+    if (node.peers.contains(source))
+      node.transport->handle_packets(now_, now_, source, make_run(*bytes));
   };
   const auto arrival_time =
       model_.send_packet(now_, source, destination, bytes->size()).arrival_time;

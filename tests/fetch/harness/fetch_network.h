@@ -33,10 +33,11 @@ class FetchNode final : public BlockLookup, public TransportListener, public Job
   }
   void ban_peer(TimePoint now, LinkId link_id, std::string_view reason);
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override;
-  void handle_datagram(TimePoint, LinkId, ByteSpan) override {}
+  void handle_datagrams(TimePoint, LinkId, std::span<const ByteSpan>) override {}
   void handle_datagram_loss(TimePoint, LinkId, std::uint64_t) override {}
-  bool poll_datagram(TimePoint, DatagramClass, const LinkSet&, OutgoingDatagram&) override {
-    return false;
+  std::size_t poll_datagrams(TimePoint, DatagramClass, const LinkSet&,
+                             std::span<OutgoingDatagram>) override {
+    return 0;
   }
   void submit_job(Job job) override;
 

@@ -1,5 +1,7 @@
 #include "tests/fetch/harness/fetch_network.h"
 
+#include "tests/support/packets.h"
+
 namespace blockrelay {
 namespace {
 
@@ -51,7 +53,7 @@ void FetchNode::poll_output() {
   while (const auto action = fetcher.poll_action()) {
     std::visit([this](const auto& alternative) { run_action(alternative); }, *action);
   }
-  for (OutgoingPacket packet; transport->poll_packet(now, packet);) {
+  for (OutgoingPacket& packet : poll_packets(now, *transport)) {
     network_.send_packet(node_index_, packet);
   }
   const TimePoint deadline = std::min(fetcher.get_next_deadline(), transport->get_next_deadline());

@@ -1,9 +1,9 @@
-#include "runtime/wakeup_limiter.h"
+#include "engine/wakeup_limiter.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "net/udp_socket.h"
+#include "transport/sent_packet.h"
 
 namespace blockrelay {
 namespace {
@@ -11,10 +11,6 @@ namespace {
 constexpr double kTimerSlackPacketCount = 1.5;
 constexpr Duration kMaxTimerSlack = 2ms;
 
-/// The weight of a sample in the moving average is the inverse of this count.
-constexpr int kAveragedSampleCount = 32;
-/// Keeps one long stall from counting as lasting contention.
-constexpr Duration kMaxDelaySample = 4ms;
 /// An idle virtual machine wakes a thread within this time.
 constexpr Duration kIdleSchedulingDelay = 150us;
 constexpr int kIntervalFactor = 8;
@@ -25,7 +21,7 @@ constexpr double kMaxIntervalPacketCount = 48;
 constexpr Duration kMaxWakeupInterval = 12ms;
 
 Duration get_transmission_time(double packet_count, double uplink_rate) {
-  return from_seconds(packet_count * kMaxUdpPayloadBytes / uplink_rate);
+  return from_seconds(packet_count * kMaxWireBytes / uplink_rate);
 }
 
 }  // namespace
@@ -34,19 +30,16 @@ Duration WakeupLimiter::get_timer_slack(double uplink_rate) {
   return std::min(get_transmission_time(kTimerSlackPacketCount, uplink_rate), kMaxTimerSlack);
 }
 
-void WakeupLimiter::add_scheduling_delay(Duration delay) {
-  mean_delay_ += (std::min(delay, kMaxDelaySample) - mean_delay_) / kAveragedSampleCount;
-}
-
-Duration WakeupLimiter::get_min_interval(double uplink_rate) const {
+Duration WakeupLimiter::get_min_interval(const HostLoad& load, double uplink_rate) {
   const Duration interval =
-      std::min({kIntervalFactor * (mean_delay_ - kIdleSchedulingDelay), kMaxWakeupInterval,
-                get_transmission_time(kMaxIntervalPacketCount, uplink_rate)});
+      std::min({kIntervalFactor * (load.get_mean_delay() - kIdleSchedulingDelay),
+                kMaxWakeupInterval, get_transmission_time(kMaxIntervalPacketCount, uplink_rate)});
   return interval < kMinWakeupInterval ? Duration::zero() : interval;
 }
 
-TimePoint WakeupLimiter::add_traffic(TimePoint wakeup_time, double uplink_rate) {
-  const Duration interval = get_min_interval(uplink_rate);
+TimePoint WakeupLimiter::add_traffic(TimePoint wakeup_time, const HostLoad& load,
+                                     double uplink_rate) {
+  const Duration interval = get_min_interval(load, uplink_rate);
   const bool is_dense = wakeup_time - std::exchange(last_traffic_time_, wakeup_time) < 2 * interval;
   return is_dense ? wakeup_time + interval : kDistantPast;
 }

@@ -1,7 +1,7 @@
 // Limits how often the network thread wakes.
 #pragma once
 
-#include "base/clock.h"
+#include "base/host_load.h"
 
 namespace blockrelay {
 
@@ -13,16 +13,13 @@ class WakeupLimiter {
   /// Returns how long an expired timer may wait for a packet to wake the thread.
   static Duration get_timer_slack(double uplink_rate);
 
-  /// delay is the time from the event that ended a wait until the thread ran.
-  void add_scheduling_delay(Duration delay);
   /// Returns the time between two batches, which grows with the mean scheduling delay.
-  Duration get_min_interval(double uplink_rate) const;
+  static Duration get_min_interval(const HostLoad& load, double uplink_rate);
   /// Notes that a wake-up has sent or received packets. Returns the time of the next batch if the
   /// traffic is dense enough to fill one, and else kDistantPast.
-  TimePoint add_traffic(TimePoint wakeup_time, double uplink_rate);
+  TimePoint add_traffic(TimePoint wakeup_time, const HostLoad& load, double uplink_rate);
 
  private:
-  Duration mean_delay_{};
   TimePoint last_traffic_time_ = kDistantPast;
 };
 

@@ -1,0 +1,92 @@
+// Decides how much a node may send, in total and on each link.
+#pragma once
+
+#include "transport/congestion_window.h"
+#include "transport/downlink_monitor.h"
+#include "transport/pacer.h"
+#include "transport/uplink_monitor.h"
+#include "transport/uplink_prober.h"
+
+namespace blockrelay {
+
+/// Takes the sent and received packets, the AckReports and the HostLoad. Calls nothing back.
+class CongestionControl {
+ public:
+  /// host_load must outlive this object.
+  CongestionControl(std::optional<double> max_rate, const HostLoad& host_load)
+      : host_load_(host_load), controller_(max_rate) {}
+  CongestionControl(const CongestionControl&) = delete;
+
+  /// The result is valid until remove_link.
+  const CongestionWindow& add_link(LinkId link_id);
+  void remove_link(LinkId link_id);
+  void set_responsive(LinkId link_id, bool is_responsive);
+
+  /// Sets the measurement_number of packet.
+  void add_sent_packet(LinkId link_id, SentPacket& packet, Duration min_rtt);
+  void add_received_packet(TimePoint now, LinkId link_id, const ReceivedPacket& packet);
+  void handle_report(TimePoint now, LinkId link_id, const AckReport& report);
+  /// Call about once per second.
+  void handle_keepalive_timer(TimePoint now);
+
+  /// Call before the first packet of each batch.
+  void start_batch(TimePoint now);
+  /// Returns the earliest time of the next packet.
+  TimePoint get_release_time() const {
+    return prober_.is_sending_train() ? prober_.get_release_time() : pacer_.get_release_time();
+  }
+  /// Returns how many full-size packets may leave in succession for any one of links, at least 1.
+  std::size_t get_run_length(TimePoint now, const LinkSet& links) const {
+    if ((links & paced_links_).any()) return 1;
+    return pacer_.get_run_length(now, controller_.get_pacing_rate(), has_recent_loss());
+  }
+  /// Call when a packet could have been sent, but none was available.
+  void mark_idle() { pacer_.mark_idle(); }
+
+  /// Returns true if the next packet must come from poll_train_packet, unless that has none.
+  bool is_sending_train() const { return prober_.is_sending_train(); }
+  /// The caller sends a full-size PacketKind::kTrain packet for each result.
+  std::optional<UplinkProber::TrainPacket> poll_train_packet(TimePoint now);
+  /// The caller sends a ping on the nearest of these links, if any, to complete a measurement.
+  LinkSet get_ping_candidates() const {
+    return monitor_.needs_another_link() ? responsive_links_ & ~monitor_.get_used_links()
+                                         : LinkSet();
+  }
+
+  double get_available_rate() const { return controller_.get_available_rate(); }
+  double get_pacing_rate() const { return controller_.get_pacing_rate(); }
+  /// See DownlinkMonitor::get_reported_rate.
+  std::optional<double> get_downlink_rate(TimePoint now, LinkId link_id) const {
+    return downlink_.get_reported_rate(now, link_id);
+  }
+  /// Returns true unless enough packets have been delivered since the last loss on any link.
+  bool has_recent_loss() const { return loss_countdown_ > 0; }
+
+ private:
+  /// Twice the mean distance between bursts of 10 packets at 1% loss.
+  static constexpr int kLossHistoryPackets = 2'000;
+
+  struct LinkState {
+    CongestionWindow window;
+    JitterEstimator jitter;
+    TimePoint last_reordering_time = kDistantPast;
+  };
+
+  bool can_repeat_probe(TimePoint now) const;
+  bool can_start_train(TimePoint now) const;
+
+  const HostLoad& host_load_;
+  LinkMap<std::unique_ptr<LinkState>> links_;
+  LinkSet responsive_links_;
+  /// The links whose own window spaces their packets.
+  LinkSet paced_links_;
+  int loss_countdown_ = kLossHistoryPackets / 10;
+  TimePoint last_train_time_ = kDistantPast;
+  Pacer pacer_;
+  RateController controller_;
+  UplinkMonitor monitor_{controller_};
+  UplinkProber prober_{controller_};
+  DownlinkMonitor downlink_;
+};
+
+}  // namespace blockrelay
