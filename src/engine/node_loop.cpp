@@ -48,11 +48,11 @@ void NodeLoop::run_iteration(const Wait& wait, TimePoint wakeup_time) {
 }
 
 bool NodeLoop::send_due_packets() {
-  now_ = read_clock();
   is_socket_full_ = !send_packets({});
   bool has_sent = false;
   for (bool has_more = true; has_more && !is_socket_full_;) {
     batch_.clear();
+    now_ = read_clock();
     has_more = transport_->fill_batch(now_, batch_);
     if (batch_.get_packets().empty()) break;
     has_sent = true;

@@ -67,28 +67,24 @@ Signature Batch::get_signature() const {
 std::vector<std::shared_ptr<Batch>> Batch::build_round(
     const Hash& stream_id, std::uint32_t round, ByteSpan symbols,
     const std::function<Signature(ByteSpan)>& get_round_signature) {
-  constexpr std::size_t kSaltedBytes = sizeof(Hash) + kSymbolBytes;
-  Bytes salted_symbols(symbols.size() / kSymbolBytes * kSaltedBytes);
-  std::vector<ByteSpan> rows;
-  for (std::size_t index = 0; index < symbols.size() / kSymbolBytes; ++index) {
-    std::uint8_t* row = &salted_symbols[index * kSaltedBytes];
-    std::copy_n(&symbols[index * kSymbolBytes], kSymbolBytes,
-                std::ranges::copy(stream_id, row).out);
-    rows.emplace_back(row, kSaltedBytes);
+  std::vector<ByteSpan> rows(symbols.size() / kSymbolBytes);
+  std::vector<std::shared_ptr<Batch>> batches(rows.size() / kBatchSymbolCount);
+  for (auto& batch : batches) batch = std::make_shared<Batch>(Descriptor{});
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    rows[index] = batches[index % batches.size()]->write_slot(
+        stream_id, index / batches.size(), symbols.subspan(index * kSymbolBytes, kSymbolBytes));
   }
   std::vector<Hash> hashes(rows.size());
   compute_sha256_batch(kSymbolHashPrefix[0], rows, hashes);
 
   // Node i has the children 2i and 2i + 1. The leaves of absent stripes are zero.
   std::array<ShortHash, 2 * kMaxStripeCount> tree{};
-  std::vector<std::shared_ptr<Batch>> batches(rows.size() / kBatchSymbolCount);
   for (std::size_t stripe = 0; stripe < batches.size(); ++stripe) {
-    Batch& batch = *(batches[stripe] = std::make_shared<Batch>(Descriptor{}));
+    Batch& batch = *batches[stripe];
     for (std::size_t slot = 0; slot < kBatchSymbolCount; ++slot) {
       const std::size_t index = slot * batches.size() + stripe;
       std::copy_n(hashes[index].begin(), kSymbolHashBytes,
                   &batch.descriptor_[slot * kSymbolHashBytes]);
-      std::copy_n(&symbols[index * kSymbolBytes], kSymbolBytes, batch.symbols_[slot].begin());
     }
     batch.stored_mask_ = UINT16_MAX;
     tree[kMaxStripeCount + stripe] = hash_batch(stream_id, batch.descriptor_);
@@ -107,18 +103,40 @@ std::vector<std::shared_ptr<Batch>> Batch::build_round(
   return batches;
 }
 
+ByteSpan Batch::write_slot(const Hash& stream_id, std::uint32_t slot, ByteSpan symbol) {
+  std::copy_n(symbol.data(), kSymbolBytes,
+              std::ranges::copy(stream_id, salted_symbols_[slot].data()).out);
+  return salted_symbols_[slot];
+}
+
 bool Batch::authenticate_symbol(const Hash& stream_id, std::uint32_t slot, ByteSpan symbol) {
-  auto& stored_symbol = symbols_[slot];
-  if (stored_mask_ >> slot & 1) {
-    return std::equal(stored_symbol.begin(), stored_symbol.end(), symbol.data());
+  Candidate candidate{this, slot, symbol};
+  authenticate_symbols(stream_id, {&candidate, 1});
+  return candidate.is_authentic;
+}
+
+void Batch::authenticate_symbols(const Hash& stream_id, std::span<Candidate> candidates) {
+  boost::container::static_vector<ByteSpan, kBatchSymbolCount> inputs;
+  std::array<Candidate*, kBatchSymbolCount> hashed_candidates;
+  for (Candidate& candidate : candidates) {
+    auto& [batch, slot, symbol, is_authentic] = candidate;
+    if (batch == nullptr) continue;
+    if (batch->stored_mask_ >> slot & 1) {
+      is_authentic = std::memcmp(batch->get_symbol(slot).data(), symbol.data(), kSymbolBytes) == 0;
+    } else {
+      hashed_candidates[inputs.size()] = &candidate;
+      inputs.push_back(batch->write_slot(stream_id, slot, symbol));
+    }
   }
-  const ShortHash hash = compute_short_hash(kSymbolHashPrefix, stream_id, symbol);
-  if (std::memcmp(hash.data(), &descriptor_[slot * kSymbolHashBytes], kSymbolHashBytes) != 0) {
-    return false;
+  std::array<Hash, kBatchSymbolCount> hashes;
+  compute_sha256_batch(kSymbolHashPrefix[0], {inputs.data(), inputs.size()},
+                       std::span(hashes).first(inputs.size()));
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    auto& [batch, slot, symbol, is_authentic] = *hashed_candidates[index];
+    is_authentic = std::memcmp(hashes[index].data(), &batch->descriptor_[slot * kSymbolHashBytes],
+                               kSymbolHashBytes) == 0;
+    if (is_authentic) batch->stored_mask_ |= 1U << slot;
   }
-  std::copy_n(symbol.begin(), kSymbolBytes, stored_symbol.begin());
-  stored_mask_ |= 1U << slot;
-  return true;
 }
 
 std::shared_ptr<Batch> BatchCache::verify_descriptor(const PublicKey& stream_key,

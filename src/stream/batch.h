@@ -2,6 +2,7 @@
 // Merkle tree over the descriptors of a round.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <deque>
 #include <functional>
 #include <map>
@@ -23,6 +24,14 @@ using Descriptor = std::array<std::uint8_t, kSignatureOffset + sizeof(Signature)
 /// A descriptor whose signature is valid, and storage for the symbols that match it.
 class Batch {
  public:
+  struct Candidate {
+    /// nullptr if the descriptor is unknown.
+    Batch* batch;
+    std::uint32_t slot;
+    ByteSpan symbol;
+    bool is_authentic = false;
+  };
+
   explicit Batch(const Descriptor& descriptor) : descriptor_(descriptor) {}
   /// Returns the full batches of a round. symbols holds the round's symbols in ascending order.
   static std::vector<std::shared_ptr<Batch>> sign_round(const SigningKey& stream_key,
@@ -39,15 +48,23 @@ class Batch {
   /// Stores symbol and returns true if it matches the descriptor.
   [[nodiscard]] bool authenticate_symbol(const Hash& stream_id, std::uint32_t slot,
                                          ByteSpan symbol);
+  /// The same for up to kBatchSymbolCount symbols, which are hashed together. No two may have the
+  /// same batch and slot.
+  static void authenticate_symbols(const Hash& stream_id, std::span<Candidate> candidates);
   ByteSpan get_symbol(std::uint32_t slot) const {
     BLOCKRELAY_DEBUG_CHECK(stored_mask_ >> slot & 1);
-    return symbols_[slot];
+    return ByteSpan(salted_symbols_[slot]).last(kSymbolBytes);
   }
 
  private:
+  /// Returns the input of the symbol's hash.
+  ByteSpan write_slot(const Hash& stream_id, std::uint32_t slot, ByteSpan symbol);
+
   Descriptor descriptor_;
   std::uint16_t stored_mask_ = 0;
-  std::array<std::array<std::uint8_t, kSymbolBytes>, kBatchSymbolCount> symbols_;
+  /// Each symbol follows the stream ID, so that it is hashed in place.
+  std::array<std::array<std::uint8_t, sizeof(Hash) + kSymbolBytes>, kBatchSymbolCount>
+      salted_symbols_;
 };
 
 /// Verifies descriptors, and returns the same Batch for equal arguments while it is in use.

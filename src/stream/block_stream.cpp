@@ -2,16 +2,9 @@
 
 #include <algorithm>
 
-#include <fmt/core.h>
-
 #include "stream/parameters.h"
 
 namespace blockrelay {
-namespace {
-
-using PeerDescriptor = LinkBatch::PeerDescriptor;
-
-}  // namespace
 
 BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink,
                          DistributorFactory create_distributor)
@@ -82,20 +75,21 @@ void BlockStream::remove_link(TimePoint now, LinkId link_id) {
   schedule_tick(now);
 }
 
-BlockStream::DatagramResult BlockStream::handle_datagram(TimePoint now, LinkId link_id,
-                                                         DatagramTag tag, ByteSpan payload) {
+DatagramResult BlockStream::handle_datagrams(TimePoint now, LinkId link_id, DatagramRun run) {
   StreamLink* link = find_link(link_id);
-  if (link == nullptr) return DatagramResult::kHandled;
+  if (link == nullptr) return {};
+  const auto& [tag, payload] = run.front();
+  if (tag.type == DatagramType::kSymbol) return handle_symbols(now, *link, run);
+  if (tag.type == DatagramType::kDescriptor)
+    return forwarder_.handle_descriptor(*link, run.front());
   if (tag.type == DatagramType::kSample) {
     handle_sample(now, *link, payload);
-    return DatagramResult::kHandled;
+    return {};
   }
   WireReader reader(payload);
-  if (tag.type == DatagramType::kSymbol) return handle_symbol(now, *link, tag.index, reader);
-  if (tag.type == DatagramType::kDescriptor) return handle_descriptor(*link, tag.index, reader);
   handle_status(now, *link, read_status(reader, state_.geometry));
   reader.expect_end();
-  return DatagramResult::kHandled;
+  return {};
 }
 
 void BlockStream::handle_sample(TimePoint now, StreamLink& link, ByteSpan sample) {
@@ -120,87 +114,29 @@ void BlockStream::handle_status(TimePoint now, StreamLink& link, const StreamSta
   schedule_tick(now);
 }
 
-BlockStream::DatagramResult BlockStream::handle_descriptor(StreamLink& link,
-                                                           std::uint32_t batch_index,
-                                                           WireReader& reader) {
-  const Descriptor descriptor = reader.read_array<sizeof(Descriptor)>("descriptor");
-  reader.expect_end();
-  check_range("batch_index + 1", batch_index + 1, 1, state_.geometry.get_batch_count());
-  const Batch* known_batch = state_.symbols.find_batch(batch_index);
-  if (known_batch != nullptr &&
-      link.batches[batch_index].peer_descriptor != PeerDescriptor::kUnknown) {
-    return DatagramResult::kHandled;
-  }
-  PeerDescriptor peer_descriptor = PeerDescriptor::kEqual;
-  if (known_batch == nullptr || known_batch->get_descriptor() != descriptor) {
-    std::shared_ptr<Batch> batch =
-        batch_cache_.verify_descriptor(state_.announcement.signed_header.header.stream_key,
-                                       state_.stream_id, batch_index / state_.geometry.stripe_count,
-                                       batch_index % state_.geometry.stripe_count, descriptor);
-    if (!batch) {
-      throw InputError(fmt::format("batch_index={} has an invalid signature", batch_index));
-    }
-    if (known_batch == nullptr) {
-      state_.symbols.add_batch(batch_index, std::move(batch));
-    } else {
-      peer_descriptor = PeerDescriptor::kConflicting;
-    }
-  }
-  link.batches[batch_index].peer_descriptor = peer_descriptor;
-  return DatagramResult::kNewDescriptor;
-}
-
-BlockStream::DatagramResult BlockStream::handle_symbol(TimePoint now, StreamLink& link,
-                                                       std::uint32_t number, WireReader& reader) {
-  const auto path_code = reader.read_integer<std::uint8_t>("path_latency");
-  const ByteSpan symbol = reader.read_bytes("symbol", kSymbolBytes);
-  reader.expect_end();
-  const SymbolAddress address = state_.geometry.get_address(number);
-  check_range("symbol_number + 1", number + 1, 1, state_.geometry.get_symbol_count());
-  const std::uint32_t batch_index = state_.geometry.get_batch_index(address);
-  const std::uint32_t slot = address.position % kBatchSymbolCount;
-  Batch* batch = state_.symbols.find_batch(batch_index);
-  if (batch == nullptr) return DatagramResult::kPremature;
-  LinkBatch& link_batch = link.batches[batch_index];
-  if (!batch->authenticate_symbol(state_.stream_id, slot, symbol)) {
-    if (link_batch.peer_descriptor == PeerDescriptor::kUnknown) return DatagramResult::kPremature;
-    ++counters_.rejected_symbol_count;
-    if (link_batch.peer_descriptor == PeerDescriptor::kConflicting) return DatagramResult::kHandled;
-    throw InputError(fmt::format("symbol_number={} contradicts its sender's descriptor", number));
-  }
-
-  // A peer cannot appear active by repeating a symbol, or by returning one that it was sent.
-  if ((link_batch.transferred_mask >> slot & 1) == 0) {
-    link.last_data_time = now;
-    link.has_timed_out = false;
-  }
-  link_batch.transferred_mask |= 1U << slot;
-  const std::uint32_t stripe = get_stripe(address.substream);
-  const bool is_first = !has_stripe(state_.symbols.get_nonempty_stripes(), stripe);
-  const bool is_duplicate = state_.symbols.has_symbol(address);
-  if (!is_duplicate) state_.symbols.mark_held(now, address);
-  send_queue_.update_symbol(address);
-  ++(is_duplicate ? counters_.duplicate_symbol_count : counters_.accepted_symbol_count);
-  if (is_duplicate) return DatagramResult::kHandled;
-
-  ++link.delivered_symbol_count;
-  state_.last_symbol_times[stripe] = now;
+DatagramResult BlockStream::handle_symbols(TimePoint now, StreamLink& link, DatagramRun run) {
+  StripeMask started_stripes = state_.symbols.get_nonempty_stripes();
+  SymbolForwarder::NewSymbols new_symbols;
+  const DatagramResult result = forwarder_.handle_symbols(now, link, run, new_symbols);
+  if (new_symbols.empty()) return result;
+  link.delivered_symbol_count += new_symbols.size();
   demand_.handle_new_symbol(now);
-  if (is_first) {
-    state_.path_latencies[stripe] = decode_path_latency(path_code, link.rtt);
-    parents_.handle_first_symbol(now, link, stripe);
-    plan_deadline_ = now;
+  for (const auto& [address, path_code] : new_symbols) {
+    const std::uint32_t stripe = get_stripe(address.substream);
+    state_.last_symbol_times[stripe] = now;
+    if (!has_stripe(started_stripes, stripe)) {
+      started_stripes |= 1U << stripe;
+      state_.path_latencies[stripe] = decode_path_latency(path_code, link.rtt);
+      parents_.handle_first_symbol(now, link, stripe);
+      plan_deadline_ = now;
+    }
+    if (sink_ == nullptr) continue;
+    sink_->add_symbol(now, get_object(address.substream), state_.geometry.get_symbol_index(address),
+                      state_.symbols.share_symbol(address));
   }
-  pass_to_sink(now, address);
-  schedule_tick(now);
-  return DatagramResult::kHandled;
-}
-
-void BlockStream::pass_to_sink(TimePoint now, SymbolAddress address) {
-  if (sink_ == nullptr) return;
-  sink_->add_symbol(now, get_object(address.substream), state_.geometry.get_symbol_index(address),
-                    state_.symbols.share_symbol(address));
   handle_demand_change(now);
+  schedule_tick(now);
+  return result;
 }
 
 void BlockStream::add_generated_batches(TimePoint now, std::uint32_t batch_index,
@@ -321,13 +257,20 @@ void BlockStream::update_flows(TimePoint now) {
   }
 }
 
-bool BlockStream::poll_data(TimePoint now, const LinkSet& writable_links,
-                            OutgoingDatagram& datagram) {
-  const auto sent = send_queue_.poll_datagram(now, writable_links, datagram);
-  if (!sent) return false;
-  counters_.sent_symbol_count += sent->is_symbol;
-  counters_.uplink_queue_time += sent->queue_time;
-  return true;
+std::size_t BlockStream::poll_data(TimePoint now, const LinkSet& writable_links,
+                                   std::span<OutgoingDatagram> run) {
+  const SendQueue::SentRun sent = send_queue_.poll_run(now, writable_links, run);
+  counters_.sent_symbol_count += sent.symbol_count;
+  counters_.uplink_queue_time += sent.queue_time;
+  return sent.datagram_count;
+}
+
+bool BlockStream::poll_trailing(TimePoint now, LinkId link_id, OutgoingDatagram& datagram) {
+  if (send_queue_.poll_next_descriptor(datagram)) return true;
+  StreamLink& link = *links_by_id_.at(link_id);
+  if (link.status_deadline == kNoDeadline) return false;
+  control_.advance_status(now, link);
+  return control_.poll_datagram(now, LinkSet().set(link_id), datagram);
 }
 
 std::size_t BlockStream::get_retained_bytes() const {

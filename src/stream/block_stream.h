@@ -5,12 +5,13 @@
 #include "stream/batch_generator.h"
 #include "stream/control_sender.h"
 #include "stream/standing_trees.h"
+#include "stream/symbol_forwarder.h"
 #include "stream/symbol_regenerator.h"
 
 namespace blockrelay {
 
-/// Authenticates the stream's datagrams, passes the symbols to the SendQueue and to the sink, and
-/// runs the policies. Handlers throw InputError for provable misbehaviour.
+/// Passes the stream's symbols to the SymbolForwarder and to the sink, and runs the policies.
+/// Handlers throw InputError for provable misbehaviour.
 class BlockStream {
  public:
   /// The references must outlive the stream.
@@ -26,12 +27,6 @@ class BlockStream {
     Duration announcement_latency;
   };
 
-  enum class DatagramResult {
-    kHandled,
-    kNewDescriptor,  ///< The sender's first descriptor for its batch.
-    kPremature,  ///< Nothing has changed, because the datagram depends on one that has not arrived.
-  };
-
   /// Creates a relay. sink is nullptr if the node needs no symbols.
   BlockStream(TimePoint now, const Options& options, SymbolSink* sink);
   /// Creates the producer.
@@ -43,9 +38,7 @@ class BlockStream {
   void add_link(TimePoint now, LinkId link_id, const StandingLink& standing = {});
   void remove_link(TimePoint now, LinkId link_id);
 
-  /// Handles a status, a sample, a descriptor or a symbol. payload follows the datagram's prefix.
-  [[nodiscard]] DatagramResult handle_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
-                                               ByteSpan payload);
+  [[nodiscard]] DatagramResult handle_datagrams(TimePoint now, LinkId link_id, DatagramRun run);
   void handle_loss(TimePoint now, LinkId link_id, DatagramTag tag);
   void handle_demand_change(TimePoint now);
   /// The sink is no longer used. The stream keeps relaying, and can regenerate symbols from block.
@@ -55,7 +48,10 @@ class BlockStream {
   bool poll_control(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram) {
     return control_.poll_datagram(now, writable_links, datagram);
   }
-  bool poll_data(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram);
+  std::size_t poll_data(TimePoint now, const LinkSet& writable_links,
+                        std::span<OutgoingDatagram> run);
+  /// Call only directly after poll_data has returned a run for link_id.
+  bool poll_trailing(TimePoint now, LinkId link_id, OutgoingDatagram& datagram);
 
   TimePoint get_next_deadline() const {
     return std::min({plan_deadline_, tick_deadline_, state_.status_deadline});
@@ -78,10 +74,7 @@ class BlockStream {
   }
   void handle_sample(TimePoint now, StreamLink& link, ByteSpan sample);
   void handle_status(TimePoint now, StreamLink& link, const StreamStatus& status);
-  DatagramResult handle_descriptor(StreamLink& link, std::uint32_t batch_index, WireReader& reader);
-  DatagramResult handle_symbol(TimePoint now, StreamLink& link, std::uint32_t number,
-                               WireReader& reader);
-  void pass_to_sink(TimePoint now, SymbolAddress address);
+  DatagramResult handle_symbols(TimePoint now, StreamLink& link, DatagramRun run);
   void add_generated_batches(TimePoint now, std::uint32_t batch_index,
                              std::span<const std::shared_ptr<Batch>> batches);
   void handle_phase_change(TimePoint now);
@@ -102,6 +95,7 @@ class BlockStream {
   LinkMap<StreamLink*> links_by_id_;
   StreamState state_;
   SendQueue send_queue_{state_};
+  SymbolForwarder forwarder_{state_, send_queue_, batch_cache_, counters_};
   DemandTracker demand_;
   ParentSelector parents_{state_, demand_};
   std::unique_ptr<Distributor> distributor_;

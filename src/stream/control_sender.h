@@ -17,6 +17,11 @@ class ControlSender {
   void schedule_announcement(StreamLink& link);
   /// Call when the sample arrives, or becomes pending on a link.
   void schedule_samples() { has_due_datagram_ = true; }
+  /// Makes the link's status due at once.
+  void advance_status(TimePoint now, StreamLink& link) {
+    link.status_deadline = now;
+    has_due_datagram_ = true;
+  }
   /// Schedules the statuses that are due. Returns true if a change remains unreported.
   bool schedule_changed_statuses(TimePoint now);
   /// Sets the queue_ms of later statuses.

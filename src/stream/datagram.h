@@ -17,6 +17,15 @@ struct DatagramTag {
   DatagramType type : 8;
 };
 
+struct StreamDatagram {
+  DatagramTag tag;
+  /// Follows the prefix.
+  ByteSpan payload;
+};
+
+/// Up to kBatchSymbolCount symbols with one handle and ascending numbers, or one other datagram.
+using DatagramRun = std::span<const StreamDatagram>;
+
 /// The unsigned part of an announcement, which each sender sets.
 struct AnnouncementIndex {
   /// The sender has finished, and keeps the stream only for late peers.

@@ -5,8 +5,6 @@
 namespace blockrelay {
 namespace {
 
-using DatagramResult = BlockStream::DatagramResult;
-
 /// Per link: datagrams that await a late announcement or descriptor, and unsent refusals.
 constexpr std::size_t kMaxDeferredCount = 256;
 constexpr std::size_t kMaxRefusalCount = 64;
@@ -55,25 +53,27 @@ void DatagramRouter::remove_stream(const BlockStream& stream) {
   });
 }
 
-bool DatagramRouter::route_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
-                                    ByteSpan payload) {
-  const DatagramResult result = dispatch_datagram(now, link_id, tag, payload);
-  if (result == DatagramResult::kNewDescriptor) retry_deferred_datagrams(now, link_id);
-  if (result != DatagramResult::kPremature) return true;
-  std::list<DeferredDatagram>& deferred_datagrams = peers_.at(link_id).deferred_datagrams;
-  if (deferred_datagrams.size() == kMaxDeferredCount) deferred_datagrams.pop_front();
-  deferred_datagrams.push_back({now, tag, Bytes(payload.begin(), payload.end())});
-  return false;
+bool DatagramRouter::route_datagrams(TimePoint now, LinkId link_id, DatagramRun run) {
+  const DatagramResult result = dispatch_datagrams(now, link_id, run);
+  if (result.is_new_descriptor) retry_deferred_datagrams(now, link_id);
+  for (unsigned mask = result.premature_mask; mask != 0; mask &= mask - 1) {
+    const auto& [tag, payload] = run[std::countr_zero(mask)];
+    std::list<DeferredDatagram>& deferred_datagrams = peers_.at(link_id).deferred_datagrams;
+    if (deferred_datagrams.size() == kMaxDeferredCount) deferred_datagrams.pop_front();
+    deferred_datagrams.push_back({now, tag, Bytes(payload.begin(), payload.end())});
+  }
+  return result.premature_mask == 0;
 }
 
 void DatagramRouter::retry_deferred_datagrams(TimePoint now, LinkId link_id) {
   peers_.at(link_id).deferred_datagrams.remove_if([&](const DeferredDatagram& datagram) {
     const std::uint64_t symbol_count = counters_.accepted_symbol_count;
-    const DatagramResult result = dispatch_datagram(now, link_id, datagram.tag, datagram.payload);
+    const DatagramResult result = dispatch_datagrams(
+        now, link_id, std::array{StreamDatagram{datagram.tag, datagram.payload}});
     if (counters_.accepted_symbol_count > symbol_count) {
       counters_.deferral_delay.add_sample(now - datagram.arrival_time);
     }
-    return result != DatagramResult::kPremature;
+    return result.premature_mask == 0;
   });
 }
 
@@ -101,11 +101,12 @@ bool DatagramRouter::poll_refusal(const LinkSet& writable_links, OutgoingDatagra
   return true;
 }
 
-DatagramResult DatagramRouter::dispatch_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
-                                                 ByteSpan payload) const {
-  BlockStream* stream = find_stream(link_id, tag.handle);
-  if (stream == nullptr) return DatagramResult::kPremature;
-  return stream->handle_datagram(now, link_id, tag, payload);
+DatagramResult DatagramRouter::dispatch_datagrams(TimePoint now, LinkId link_id,
+                                                  DatagramRun run) const {
+  BlockStream* stream = find_stream(link_id, run.front().tag.handle);
+  if (stream == nullptr)
+    return {.premature_mask = static_cast<std::uint16_t>((1U << run.size()) - 1)};
+  return stream->handle_datagrams(now, link_id, run);
 }
 
 }  // namespace blockrelay

@@ -24,9 +24,9 @@ class DatagramRouter {
   /// Refuses the handles of incomplete peers, which then move their subscriptions at once.
   void remove_stream(const BlockStream& stream);
 
-  /// Passes a status, a descriptor or a symbol to its stream, or defers it and returns false.
-  /// Throws the stream's InputError.
-  bool route_datagram(TimePoint now, LinkId link_id, DatagramTag tag, ByteSpan payload);
+  /// Passes run to its stream. Returns false if any part is deferred. Throws the stream's
+  /// InputError.
+  bool route_datagrams(TimePoint now, LinkId link_id, DatagramRun run);
   /// May hash every deferred symbol, so input that a peer can repeat must not cause a call.
   void retry_deferred_datagrams(TimePoint now, LinkId link_id);
   /// Returns true if any deferred datagram remains.
@@ -54,8 +54,7 @@ class DatagramRouter {
     StreamHandle handle;
   };
 
-  BlockStream::DatagramResult dispatch_datagram(TimePoint now, LinkId link_id, DatagramTag tag,
-                                                ByteSpan payload) const;
+  DatagramResult dispatch_datagrams(TimePoint now, LinkId link_id, DatagramRun run) const;
 
   PropagationCounters& counters_;
   LinkMap<Peer> peers_;

@@ -27,7 +27,7 @@ void SendQueue::set_flows(TimePoint now, std::span<const Flow> flows) {
   entries_ = std::move(entries);
   offsets_ = offsets;
   has_ready_entry_ = true;
-  remaining_run_count_ = 0;
+  run_entry_ = nullptr;
 }
 
 void SendQueue::remove_link(const StreamLink& link) {
@@ -74,46 +74,55 @@ void SendQueue::handle_descriptor_loss(StreamLink& link, std::uint32_t batch_ind
   }
 }
 
-std::optional<SendQueue::SentDatagram> SendQueue::poll_datagram(TimePoint now,
-                                                                const LinkSet& writable_links,
-                                                                OutgoingDatagram& datagram) {
+SendQueue::SentRun SendQueue::poll_run(TimePoint now, const LinkSet& writable_links,
+                                       std::span<OutgoingDatagram> run) {
+  run_entry_ = nullptr;
   for (auto loss = lost_descriptors_.begin(); loss != lost_descriptors_.end(); ++loss) {
     if (!writable_links[loss->first->link_id]) continue;
-    write_descriptor(*loss->first, loss->second, datagram);
+    write_descriptor(*loss->first, loss->second, run.front());
     lost_descriptors_.erase(loss);
-    return SentDatagram{};
+    return {.datagram_count = 1};
   }
-  Entry* best = select_entry(writable_links);
-  if (best == nullptr) return std::nullopt;
+  Entry* entry = select_entry(writable_links);
+  if (entry == nullptr) return {};
 
-  const SymbolAddress address{best->substream, best->next_position};
-  const std::uint32_t batch_index = state_.geometry.get_batch_index(address);
-  LinkBatch& batch = best->link->batches[batch_index];
-  if (!batch.is_descriptor_sent) {
-    write_descriptor(*best->link, batch_index, datagram);
-    return SentDatagram{};
+  SentRun sent;
+  StreamLink& link = *entry->link;
+  while (sent.datagram_count < run.size() && entry->next_position != kNoPosition) {
+    const SymbolAddress address{entry->substream, entry->next_position};
+    const std::uint32_t batch_index = state_.geometry.get_batch_index(address);
+    LinkBatch& batch = link.batches[batch_index];
+    if (!batch.is_descriptor_sent) {
+      if (sent.datagram_count > 0) break;
+      write_descriptor(link, batch_index, run[sent.datagram_count++]);
+      continue;
+    }
+    write_symbol(link, address, run[sent.datagram_count++]);
+    batch.transferred_mask |= 1U << (address.position % kBatchSymbolCount);
+    link.last_send_time = now;
+    entry->next_position = find_next_position(*entry, address.position + 1);
+    ++sent.symbol_count;
+    sent.queue_time += now - std::max(entry->start_time, state_.symbols.get_arrival_time(address));
+    run_entry_ = entry;
+    last_run_position_ = address.position;
   }
-  begin_datagram(
-      datagram, best->link_id,
-      {state_.handle, state_.geometry.get_symbol_number(address), DatagramType::kSymbol});
-  datagram.head.push_back(
-      state_.is_producer
-          ? 0
-          : encode_path_latency(state_.path_latencies[get_stripe(address.substream)]));
-  datagram.tail = state_.symbols.share_symbol(address);
-  batch.transferred_mask |= 1U << (address.position % kBatchSymbolCount);
-  best->link->last_send_time = now;
-  best->next_position = find_next_position(*best, address.position + 1);
-  return SentDatagram{true,
-                      now - std::max(best->start_time, state_.symbols.get_arrival_time(address))};
+  return sent;
+}
+
+bool SendQueue::poll_next_descriptor(OutgoingDatagram& datagram) {
+  const Entry* entry = std::exchange(run_entry_, nullptr);
+  const std::uint32_t position = (last_run_position_ / kBatchSymbolCount + 1) * kBatchSymbolCount;
+  if (entry == nullptr || position >= entry->positions.end) return false;
+  const std::uint32_t batch_index = state_.geometry.get_batch_index({entry->substream, position});
+  if (state_.symbols.find_batch(batch_index) == nullptr ||
+      entry->link->batches[batch_index].is_descriptor_sent) {
+    return false;
+  }
+  write_descriptor(*entry->link, batch_index, datagram);
+  return true;
 }
 
 SendQueue::Entry* SendQueue::select_entry(const LinkSet& writable_links) {
-  if (remaining_run_count_ > 0) {
-    --remaining_run_count_;
-    Entry& entry = entries_[run_index_];
-    if (entry.next_position != kNoPosition && writable_links[entry.link_id]) return &entry;
-  }
   if (!std::exchange(has_ready_entry_, false)) return nullptr;
 
   Entry* best = nullptr;
@@ -127,10 +136,6 @@ SendQueue::Entry* SendQueue::select_entry(const LinkSet& writable_links) {
     best = &entry;
     best_rank = rank;
   }
-  if (best == nullptr) return nullptr;
-  run_index_ = best - entries_.data();
-  remaining_run_count_ = std::min<double>(
-      state_.uplink_rate * to_seconds(kRunDuration) / kSymbolWireBytes, kBatchSymbolCount);
   return best;
 }
 
@@ -162,6 +167,16 @@ std::uint32_t SendQueue::find_next_position(const Flow& flow, std::uint32_t firs
     ++position;
   }
   return kNoPosition;
+}
+
+void SendQueue::write_symbol(const StreamLink& link, SymbolAddress address,
+                             OutgoingDatagram& datagram) const {
+  begin_datagram(
+      datagram, link.link_id,
+      {state_.handle, state_.geometry.get_symbol_number(address), DatagramType::kSymbol});
+  const Duration path_latency = state_.path_latencies[get_stripe(address.substream)];
+  datagram.head.push_back(state_.is_producer ? 0 : encode_path_latency(path_latency));
+  datagram.tail = state_.symbols.share_symbol(address);
 }
 
 void SendQueue::write_descriptor(StreamLink& link, std::uint32_t batch_index,

@@ -33,12 +33,18 @@ class SendQueue {
   void handle_symbol_loss(StreamLink& link, SymbolAddress address);
   void handle_descriptor_loss(StreamLink& link, std::uint32_t batch_index);
 
-  struct SentDatagram {
-    bool is_symbol;
-    Duration queue_time;
+  struct SentRun {
+    std::size_t datagram_count = 0;
+    std::size_t symbol_count = 0;
+    /// The sum over the symbols.
+    Duration queue_time{};
   };
-  std::optional<SentDatagram> poll_datagram(TimePoint now, const LinkSet& writable_links,
-                                            OutgoingDatagram& datagram);
+  /// Fills the first datagrams of run with the next symbols of one flow. Only the first datagram
+  /// can be a descriptor.
+  SentRun poll_run(TimePoint now, const LinkSet& writable_links, std::span<OutgoingDatagram> run);
+  /// Returns the descriptor that the flow of the last run will need next, if it is known and
+  /// unsent.
+  bool poll_next_descriptor(OutgoingDatagram& datagram);
   /// Returns an upper bound of the number of symbols that are ready to leave.
   std::size_t count_queued_symbols() const;
 
@@ -55,6 +61,8 @@ class SendQueue {
   /// Returns nullptr if no writable link has a symbol to send.
   Entry* select_entry(const LinkSet& writable_links);
   std::uint32_t find_next_position(const Flow& flow, std::uint32_t first_position) const;
+  void write_symbol(const StreamLink& link, SymbolAddress address,
+                    OutgoingDatagram& datagram) const;
   void write_descriptor(StreamLink& link, std::uint32_t batch_index, OutgoingDatagram& datagram);
 
   StreamState& state_;
@@ -63,9 +71,9 @@ class SendQueue {
   /// Sorted by substream; those of substream s are [offsets_[s], offsets_[s + 1]).
   std::vector<Entry> entries_;
   std::array<std::uint16_t, kSubstreamCount + 1> offsets_{};
-  /// The entry that has the uplink, and the further datagrams that it may send.
-  std::size_t run_index_ = 0;
-  int remaining_run_count_ = 0;
+  /// That of the last run, or nullptr.
+  const Entry* run_entry_ = nullptr;
+  std::uint32_t last_run_position_ = 0;
   std::vector<std::pair<StreamLink*, std::uint32_t>> lost_descriptors_;
 };
 

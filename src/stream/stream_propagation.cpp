@@ -16,6 +16,11 @@ constexpr Duration kCleanupInterval = 1s;
 /// The need estimate is the largest need among this many blocks.
 constexpr std::size_t kNeedHistoryCount = 3;
 
+bool continues_run(DatagramTag previous, DatagramTag tag) {
+  return previous.type == DatagramType::kSymbol && tag.type == DatagramType::kSymbol &&
+         tag.handle == previous.handle && tag.index > previous.index;
+}
+
 /// Creates, retains and discards the streams. A node takes part in one stream per block: the first
 /// that is announced to it.
 class StreamPropagation final : public Propagation {
@@ -138,20 +143,28 @@ class StreamPropagation final : public Propagation {
 
   void handle_datagrams(TimePoint now, LinkId link_id,
                         std::span<const ByteSpan> datagrams) override {
-    for (const ByteSpan datagram : datagrams) handle_datagram(now, link_id, datagram);
-  }
-
-  void handle_datagram(TimePoint now, LinkId link_id, ByteSpan datagram) {
-    WireReader reader(datagram);
-    const DatagramTag tag = read_datagram_prefix(reader);
-    if (tag.type == DatagramType::kAnnouncement) {
-      handle_announcement(now, link_id, datagram);
-    } else if (tag.type == DatagramType::kRefusal) {
-      reader.expect_end();
-      if (BlockStream* stream = streams_.find_stream(tag.handle)) stream->remove_link(now, link_id);
-    } else if (!router_.route_datagram(now, link_id, tag, reader.get_remainder())) {
-      schedule_cleanup(now);
+    boost::container::static_vector<StreamDatagram, kBatchSymbolCount> run;
+    const auto route_run = [&] {
+      if (run.empty()) return;
+      if (!router_.route_datagrams(now, link_id, {run.data(), run.size()})) schedule_cleanup(now);
+      run.clear();
+    };
+    for (const ByteSpan datagram : datagrams) {
+      WireReader reader(datagram);
+      const DatagramTag tag = read_datagram_prefix(reader);
+      if (!run.empty() && (run.size() == run.capacity() || !continues_run(run.back().tag, tag))) {
+        route_run();
+      }
+      if (tag.type == DatagramType::kAnnouncement) {
+        handle_announcement(now, link_id, datagram);
+      } else if (tag.type == DatagramType::kRefusal) {
+        reader.expect_end();
+        if (auto* stream = streams_.find_stream(tag.handle)) stream->remove_link(now, link_id);
+      } else {
+        run.push_back({tag, reader.get_remainder()});
+      }
     }
+    route_run();
   }
 
   void handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag_bits) override {
@@ -167,11 +180,11 @@ class StreamPropagation final : public Propagation {
   std::size_t poll_datagrams(TimePoint now, DatagramClass datagram_class,
                              const LinkSet& writable_links,
                              std::span<OutgoingDatagram> run) override {
-    if (datagram_class == DatagramClass::kTrailing) return 0;
-    OutgoingDatagram& datagram = run.front();
-    return streams_.poll_datagram(now, datagram_class, writable_links, datagram) ||
-           (datagram_class == DatagramClass::kUrgent &&
-            router_.poll_refusal(writable_links, datagram));
+    if (datagram_class == DatagramClass::kData) return streams_.poll_data(now, writable_links, run);
+    if (datagram_class == DatagramClass::kTrailing)
+      return streams_.poll_trailing(now, writable_links, run.front());
+    return streams_.poll_control(now, writable_links, run.front()) ||
+           router_.poll_refusal(writable_links, run.front());
   }
 
   void handle_timeout(TimePoint now) override {

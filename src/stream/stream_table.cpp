@@ -3,6 +3,18 @@
 #include <algorithm>
 
 namespace blockrelay {
+namespace {
+
+/// Advances index cyclically until poll returns true for its item. Returns false if none does.
+bool poll_in_turn(auto& items, std::size_t& index, auto poll) {
+  for (std::size_t attempt = 0; attempt < items.size(); ++attempt) {
+    if (++index >= items.size()) index = 0;
+    if (poll(items[index])) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 StreamEntry& StreamTable::add_stream(std::unique_ptr<BlockStream> stream) {
   const Header& header = stream->get_state().announcement.signed_header.header;
@@ -14,6 +26,7 @@ StreamEntry& StreamTable::add_stream(std::unique_ptr<BlockStream> stream) {
 }
 
 void StreamTable::remove_entry(const StreamEntry& entry) {
+  last_run_stream_ = nullptr;
   for (PriorityClass& priority_class : classes_) {
     for (Partition& partition : priority_class.partitions) std::erase(partition.entries, &entry);
     std::erase_if(priority_class.partitions,
@@ -41,20 +54,45 @@ const StreamEntry* StreamTable::find_expired_entry(TimePoint now) const {
   return entry != nullptr ? entry : classes_[1].find_expired_entry(now);
 }
 
-bool StreamTable::poll_datagram(TimePoint now, DatagramClass datagram_class,
-                                const LinkSet& writable_links, OutgoingDatagram& datagram) {
+bool StreamTable::poll_control(TimePoint now, const LinkSet& links, OutgoingDatagram& datagram) {
+  const auto poll_partition = [&](const Partition& partition) {
+    return std::ranges::any_of(partition.entries, [&](const StreamEntry* entry) {
+      return entry->stream->poll_control(now, links, datagram);
+    });
+  };
+  return std::ranges::any_of(classes_, [&](PriorityClass& priority_class) {
+    return poll_in_turn(priority_class.partitions, priority_class.control_poll_index,
+                        poll_partition);
+  });
+}
+
+std::size_t StreamTable::poll_data(TimePoint now, const LinkSet& links,
+                                   std::span<OutgoingDatagram> run) {
+  std::size_t datagram_count = 0;
+  last_run_stream_ = nullptr;
+  const auto poll_entry = [&](StreamEntry& entry) {
+    datagram_count = entry.stream->poll_data(now, links, run);
+    if (datagram_count == 0) return false;
+    entry.last_send_time = now;
+    last_run_stream_ = entry.stream.get();
+    last_run_link_id_ = run.front().link_id;
+    return true;
+  };
+  const auto poll_partition = [&](Partition& partition) {
+    return poll_in_turn(partition.entries, partition.poll_index, [&](StreamEntry* entry) {
+      return !entry->stream->is_stale(now) && poll_entry(*entry);
+    });
+  };
   for (PriorityClass& priority_class : classes_) {
-    if (priority_class.poll_datagram(now, datagram_class, writable_links, datagram)) return true;
+    if (poll_in_turn(priority_class.partitions, priority_class.data_poll_index, poll_partition)) {
+      return datagram_count;
+    }
   }
-  if (datagram_class == DatagramClass::kUrgent) return false;
   // Oldest first, because a late peer delivers blocks in that order.
   for (StreamEntry& entry : entries_) {
-    if (!entry.stream->is_stale(now) || !entry.stream->poll_data(now, writable_links, datagram))
-      continue;
-    entry.last_send_time = now;
-    return true;
+    if (entry.stream->is_stale(now) && poll_entry(entry)) break;
   }
-  return false;
+  return datagram_count;
 }
 
 const StreamEntry* StreamTable::PriorityClass::find_expired_entry(TimePoint now) const {
@@ -91,33 +129,6 @@ const StreamEntry* StreamTable::PriorityClass::find_expired_entry(TimePoint now)
   }
   if (counts.total > kMaxRetainedStreamCount) return counts.victim;
   return bytes.total > max_bytes ? bytes.victim : nullptr;
-}
-
-bool StreamTable::PriorityClass::poll_datagram(TimePoint now, DatagramClass datagram_class,
-                                               const LinkSet& writable_links,
-                                               OutgoingDatagram& datagram) {
-  const auto poll_partition = [&](Partition& partition) {
-    if (datagram_class == DatagramClass::kUrgent) {
-      return std::ranges::any_of(partition.entries, [&](const StreamEntry* entry) {
-        return entry->stream->poll_control(now, writable_links, datagram);
-      });
-    }
-    for (std::size_t attempt = 0; attempt < partition.entries.size(); ++attempt) {
-      if (++partition.poll_index >= partition.entries.size()) partition.poll_index = 0;
-      StreamEntry& entry = *partition.entries[partition.poll_index];
-      if (entry.stream->is_stale(now) || !entry.stream->poll_data(now, writable_links, datagram))
-        continue;
-      entry.last_send_time = now;
-      return true;
-    }
-    return false;
-  };
-  std::size_t& poll_index = poll_indexes[static_cast<std::size_t>(datagram_class)];
-  for (std::size_t attempt = 0; attempt < partitions.size(); ++attempt) {
-    if (++poll_index >= partitions.size()) poll_index = 0;
-    if (poll_partition(partitions[poll_index])) return true;
-  }
-  return false;
 }
 
 }  // namespace blockrelay

@@ -44,8 +44,13 @@ class StreamTable {
   /// Finds a finished stream that exceeds a retention limit.
   const StreamEntry* find_expired_entry(TimePoint now) const;
 
-  bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
-                     OutgoingDatagram& datagram);
+  // One function for each DatagramClass; see TransportListener::poll_datagrams.
+  bool poll_control(TimePoint now, const LinkSet& links, OutgoingDatagram& datagram);
+  std::size_t poll_data(TimePoint now, const LinkSet& links, std::span<OutgoingDatagram> run);
+  bool poll_trailing(TimePoint now, const LinkSet& links, OutgoingDatagram& datagram) {
+    return last_run_stream_ != nullptr && links[last_run_link_id_] &&
+           last_run_stream_->poll_trailing(now, last_run_link_id_, datagram);
+  }
 
  private:
   struct Partition {
@@ -57,18 +62,18 @@ class StreamTable {
 
   struct PriorityClass {
     std::vector<Partition> partitions;
-    /// Indexed by DatagramClass.
-    std::array<std::size_t, 2> poll_indexes{};
+    std::size_t control_poll_index = 0;
+    std::size_t data_poll_index = 0;
 
     const StreamEntry* find_expired_entry(TimePoint now) const;
-    /// Skips the data of stale streams.
-    bool poll_datagram(TimePoint now, DatagramClass datagram_class, const LinkSet& writable_links,
-                       OutgoingDatagram& datagram);
   };
 
   std::list<StreamEntry> entries_;
   /// Indexed by is_background_stream.
   std::array<PriorityClass, 2> classes_;
+  /// nullptr unless the last poll_data call has returned a run.
+  BlockStream* last_run_stream_ = nullptr;
+  LinkId last_run_link_id_ = 0;
 };
 
 }  // namespace blockrelay

@@ -11,13 +11,16 @@ struct SendQueueTest : PolicyFixture {
 
   Transfers drain_queue(LinkSet writable_links = ~LinkSet()) {
     Transfers transfers;
-    for (OutgoingDatagram datagram; queue.poll_datagram(now, writable_links, datagram);
-         datagram = {}) {
-      const auto tag = std::bit_cast<DatagramTag>(datagram.tag);
-      const int position = state.geometry.get_address(tag.index).position;
-      transfers.emplace_back(datagram.link_id, tag.type == DatagramType::kSymbol ? position : -1);
+    while (true) {
+      std::array<OutgoingDatagram, 3> run;
+      const std::size_t count = queue.poll_run(now, writable_links, run).datagram_count;
+      if (count == 0) return transfers;
+      for (const OutgoingDatagram& datagram : std::span(run).first(count)) {
+        const auto tag = std::bit_cast<DatagramTag>(datagram.tag);
+        const int position = state.geometry.get_address(tag.index).position;
+        transfers.emplace_back(datagram.link_id, tag.type == DatagramType::kSymbol ? position : -1);
+      }
     }
-    return transfers;
   }
 
   void set_flows(const std::vector<Flow>& flows) { queue.set_flows(now, flows); }
@@ -45,6 +48,19 @@ TEST_F(SendQueueTest, ServesTheLowestRankAmongTheWritableLinks) {
   EXPECT_EQ(queue.count_queued_symbols(), 1U);
   queue.remove_link(get_link(2));
   EXPECT_EQ(drain_queue(), Transfers{});
+}
+
+TEST_F(SendQueueTest, OffersTheNextRequestedDescriptorOnceAfterARun) {
+  store_symbols(0, 0, 40);
+  set_flows({{&get_link(0), 0, {14, 18}}});
+  std::array<OutgoingDatagram, 8> run;
+  EXPECT_EQ(queue.poll_run(now, ~LinkSet(), run).symbol_count, 2U);
+  OutgoingDatagram descriptor;
+  EXPECT_TRUE(queue.poll_next_descriptor(descriptor));
+  EXPECT_FALSE(queue.poll_next_descriptor(descriptor));
+  run = {};
+  EXPECT_EQ(queue.poll_run(now, ~LinkSet(), run).datagram_count, 2U);
+  EXPECT_FALSE(queue.poll_next_descriptor(descriptor));
 }
 
 TEST_F(SendQueueTest, RepeatsLostDatagrams) {
