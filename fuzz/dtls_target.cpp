@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "fuzz/fuzz_target.h"
-#include "net/dtls_endpoint.h"
+#include "tests/support/records.h"
 
 namespace blockrelay {
 namespace {
@@ -76,7 +76,7 @@ void check_dtls_sequence_input(ByteSpan input) {
   static const NodeKey target_key = generate_node_key(), peer_key = generate_node_key();
   DtlsHost target(target_key, 1), peer(peer_key, 2);
   const auto send_text = [&](std::string_view text) {
-    peer.endpoint.send_packet(0, to_byte_span(text));
+    send_packet(peer, 0, to_byte_span(text));
     peer.deliver_datagram(target);
   };
   peer.endpoint.dial_peer(peer.now, target.address, target.context.get_node_id());

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <random>
 
-#include "net/dtls_endpoint.h"
+#include "tests/support/records.h"
 #include "tests/transport_support/event_queue.h"
 
 namespace blockrelay {
@@ -44,7 +44,7 @@ struct Process final : LinkListener {
     }
     if (virtual_time < next_send_time) return;
     next_send_time = virtual_time + (has_link ? kPingInterval : kDialInterval);
-    if (has_link) return endpoint.send_packet(0, Bytes{1});
+    if (has_link) return send_packet(*this, 0, Bytes{1});
     endpoint.dial_peer(virtual_time, peer_address, peer_id);
   }
 

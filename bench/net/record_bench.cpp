@@ -1,7 +1,7 @@
 // The time to encrypt and decrypt one packet.
 #include <benchmark/benchmark.h>
 
-#include "net/dtls_endpoint.h"
+#include "tests/support/records.h"
 
 namespace blockrelay {
 namespace {
@@ -40,7 +40,7 @@ void measure_record_protection(benchmark::State& state) {
   }
   const Bytes packet(state.range(0));
   for ([[maybe_unused]] auto iteration : state) {
-    client.endpoint.send_packet(0, packet);
+    send_packet(client, 0, packet);
     client.deliver_output(server);
   }
   if (server.packet_count != state.iterations()) state.SkipWithError("packets were lost");

@@ -47,10 +47,14 @@ bool DtlsEndpoint::is_link_open(LinkId link_id) const {
   return link.session && link.link_id == link_id;
 }
 
-void DtlsEndpoint::send_packet(LinkId link_id, ByteSpan packet) {
-  if (!is_link_open(link_id)) return;
-  const Link& link = links_[get_link_index(link_id)];
-  link.session->send_packet(packet);
+const DtlsEndpoint::Link& DtlsEndpoint::get_open_link(LinkId link_id) const {
+  BLOCKRELAY_CHECK(is_link_open(link_id));
+  return links_[get_link_index(link_id)];
+}
+
+void DtlsEndpoint::encrypt_packet(LinkId link_id, MutableByteSpan record) {
+  const Link& link = get_open_link(link_id);
+  link.session->encrypt_packet(record);
   check_key_use(link);
 }
 
@@ -58,15 +62,28 @@ void DtlsEndpoint::check_key_use(const Link& link) {
   if (link.session->get_key_use_count() >= link.renewal_use_count) next_deadline_ = kDistantPast;
 }
 
-void DtlsEndpoint::handle_datagram(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
-                                   ByteSpan datagram) {
+void DtlsEndpoint::handle_datagrams(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
+                                    std::span<const MutableByteSpan> datagrams) {
   // After a pause, the socket holds flights of handshakes that the peers have abandoned.
   if (next_deadline_ < now) handle_timeout(now);
-  if (is_unknown_session_alert(datagram)) {
-    return handle_unknown_session_alert(now, path.remote_address, get_record_suffix(datagram));
+  packets_.clear();  // The listener may have thrown.
+  for (const MutableByteSpan datagram : datagrams) {
+    if (is_unknown_session_alert(datagram)) {
+      handle_unknown_session_alert(now, path.remote_address, get_record_suffix(datagram));
+      continue;
+    }
+    for (ByteSpan remainder = datagram; const auto record = take_dtls_record(remainder);) {
+      if (record->has_exported_key) {
+        handle_packet_record(
+            arrival_time, path,
+            datagram.subspan(record->bytes.data() - datagram.data(), record->bytes.size()));
+      } else {
+        deliver_packets(arrival_time);
+        route_ssl_record(now, arrival_time, path, *record);
+      }
+    }
   }
-  while (const auto record = take_dtls_record(datagram))
-    route_record(now, arrival_time, path, *record);
+  deliver_packets(arrival_time);
 }
 
 void DtlsEndpoint::handle_unknown_session_alert(TimePoint now, const SocketAddress& address,
@@ -83,46 +100,60 @@ void DtlsEndpoint::handle_unknown_session_alert(TimePoint now, const SocketAddre
   next_deadline_ = std::min(next_deadline_, redial_time);
 }
 
-void DtlsEndpoint::route_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
-                                const DtlsRecord& record) {
-  const auto link_id = find_link(path.remote_address);
-  if (const auto entry = handshakes_.find(path.remote_address); entry != handshakes_.end()) {
-    if (const auto step = entry->second.running_step.lock()) {
-      if (step->waiting_records.size() < kMaxWaitingRecordCount) {
-        step->waiting_records.emplace_back(arrival_time, path,
-                                           Bytes(record.bytes.begin(), record.bytes.end()));
-      }
-      // The link ignores the later repetition of a record of its own.
-      if (link_id && record.is_encrypted) handle_link_record(arrival_time, *link_id, record);
-      return;
-    }
+bool DtlsEndpoint::defer_record(TimePoint arrival_time, const NetworkPath& path, ByteSpan record) {
+  const auto entry = handshakes_.find(path.remote_address);
+  const auto step = entry == handshakes_.end() ? nullptr : entry->second.running_step.lock();
+  if (step && step->waiting_records.size() < kMaxWaitingRecordCount) {
+    step->waiting_records.emplace_back(arrival_time, path, Bytes(record.begin(), record.end()));
   }
-  if (record.client_random) return handle_client_hello(now, path, record);
-  // An established server also needs encrypted handshake records: a repeated Finished message
-  // shows that its last flight was lost.
-  if (link_id && record.is_encrypted) handle_link_record(arrival_time, *link_id, record);
-  // Application data may overtake the last flight of its handshake. A Finished message may belong
-  // to a later handshake than the link's, and an established session ignores the alert for it.
-  const bool has_session = record.content_type == DtlsContentType::kApplicationData
-                               ? link_id || handshakes_.contains(path.remote_address)
-                               : handle_handshake_record(now, path.remote_address, record);
-  if (!has_session && record.is_encrypted && record.content_type != DtlsContentType::kAlert) {
-    context_.send_datagram(path, make_unknown_session_alert(record.bytes));
-  }
+  return step != nullptr;
 }
 
-void DtlsEndpoint::handle_link_record(TimePoint arrival_time, LinkId link_id,
-                                      const DtlsRecord& record) {
-  Link& link = links_[get_link_index(link_id)];
-  std::array<std::uint8_t, kMaxUdpPayloadBytes> buffer;
-  const ByteSpan packet = link.session->receive_record(record, buffer);
+void DtlsEndpoint::handle_packet_record(TimePoint arrival_time, const NetworkPath& path,
+                                        MutableByteSpan record) {
+  // The link ignores the later repetition of a record of its own.
+  defer_record(arrival_time, path, record);
+  const auto link_id = packets_.empty() ? find_link(path.remote_address) : packet_link_id_;
+  if (!link_id) {
+    // A packet may overtake the last flight of its handshake.
+    if (handshakes_.contains(path.remote_address)) return;
+    return context_.send_datagram(path, make_unknown_session_alert(record));
+  }
+  Link& link = links_[get_link_index(*link_id)];
+  const ByteSpan packet = link.session->decrypt_packet(record);
   check_key_use(link);
-  if (!packet.empty()) {
-    link.last_packet_time = arrival_time;
-    link.redial_time = kNoDeadline;
-    listener_.handle_packets(arrival_time, link_id, {&packet, 1});
-  } else if (link.session->get_state() == DtlsSession::State::kClosed) {
-    end_link(link_id, link.session->get_close_reason());
+  if (packet.empty()) return;
+  link.last_packet_time = arrival_time;
+  link.redial_time = kNoDeadline;
+  packet_link_id_ = *link_id;
+  packets_.push_back(packet);
+}
+
+void DtlsEndpoint::deliver_packets(TimePoint arrival_time) {
+  if (!packets_.empty()) listener_.handle_packets(arrival_time, packet_link_id_, packets_);
+  packets_.clear();
+}
+
+void DtlsEndpoint::route_ssl_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
+                                    const DtlsRecord& record) {
+  // An established server also needs encrypted handshake records: a repeated Finished message
+  // shows that its last flight was lost.
+  if (const auto link_id = find_link(path.remote_address); link_id && record.is_encrypted) {
+    DtlsSession& session = *links_[get_link_index(*link_id)].session;
+    session.handle_ssl_record(record.bytes);
+    if (session.get_state() == DtlsSession::State::kClosed) {
+      end_link(*link_id, session.get_close_reason());
+    }
+  }
+  if (record.content_type == DtlsContentType::kApplicationData ||
+      defer_record(arrival_time, path, record.bytes))
+    return;
+  if (record.client_random) return handle_client_hello(now, path, record);
+  // A Finished message may belong to a later handshake than the link's, and an established session
+  // ignores the alert for it.
+  if (!handle_handshake_record(now, path.remote_address, record) && record.is_encrypted &&
+      record.content_type != DtlsContentType::kAlert) {
+    context_.send_datagram(path, make_unknown_session_alert(record.bytes));
   }
 }
 

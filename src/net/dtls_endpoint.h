@@ -68,13 +68,24 @@ class DtlsEndpoint {
   /// Does nothing if node_id has a link, or if address has a pending handshake other than an
   /// unanswered dial of at least kDialRenewalAge.
   void dial_peer(TimePoint now, const SocketAddress& address, const NodeId& node_id);
-  /// Notifies the peer. Like send_packet, it ignores an unused link_id.
+  /// Notifies the peer. Ignores an unused link_id.
   void close_link(LinkId link_id);
   void close_all_links();
-  void send_packet(LinkId link_id, ByteSpan packet);
+  bool is_link_open(LinkId link_id) const;
+  /// The next two functions require an open link.
+  const NetworkPath& get_path(LinkId link_id) const {
+    return get_open_link(link_id).session->get_path();
+  }
+  /// See PacketCipher::encrypt_packet. The caller sends record as one datagram.
+  void encrypt_packet(LinkId link_id, MutableByteSpan record);
 
+  /// Decrypts the datagrams in place, and passes consecutive packets to the listener together.
+  void handle_datagrams(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
+                        std::span<const MutableByteSpan> datagrams);
   void handle_datagram(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
-                       ByteSpan datagram);
+                       Bytes datagram) {
+    handle_datagrams(now, arrival_time, path, std::array{MutableByteSpan(datagram)});
+  }
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
 
@@ -120,10 +131,14 @@ class DtlsEndpoint {
 
   void handle_unknown_session_alert(TimePoint now, const SocketAddress& address,
                                     const RecordSuffix& suffix);
-  void route_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
-                    const DtlsRecord& record);
-  bool is_link_open(LinkId link_id) const;
-  void handle_link_record(TimePoint arrival_time, LinkId link_id, const DtlsRecord& record);
+  /// Returns true if the record must wait for a handshake step, and keeps a copy.
+  bool defer_record(TimePoint arrival_time, const NetworkPath& path, ByteSpan record);
+  void handle_packet_record(TimePoint arrival_time, const NetworkPath& path,
+                            MutableByteSpan record);
+  void deliver_packets(TimePoint arrival_time);
+  void route_ssl_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
+                        const DtlsRecord& record);
+  const Link& get_open_link(LinkId link_id) const;
   /// Schedules a timeout if the keys are due for renewal.
   void check_key_use(const Link& link);
   void renew_expired_cookie_secrets(TimePoint now);
@@ -160,6 +175,9 @@ class DtlsEndpoint {
   std::array<Link, kMaxLinkCount> links_;
   /// A linear search of a dozen entries touches fewer cache lines than a tree.
   std::vector<std::pair<SocketAddress, LinkId>> link_ids_;
+  /// The decrypted packets that the listener has not received yet, and their link.
+  std::vector<ByteSpan> packets_;
+  LinkId packet_link_id_ = 0;
   std::map<SocketAddress, Handshake> handshakes_;
   /// Those of the latest inbound handshakes. A late duplicate must not start a second session,
   /// which would receive the client's reply to the first.

@@ -105,22 +105,26 @@ void DtlsSession::export_packet_keys() {
   OPENSSL_cleanse(&keys, sizeof keys);
 }
 
-ByteSpan DtlsSession::receive_record(const DtlsRecord& record, MutableByteSpan buffer) {
-  const ByteSpan packet = decrypt_record(record, buffer);
+ByteSpan DtlsSession::decrypt_packet(MutableByteSpan record) {
+  const bool is_too_long = record.size() > kMaxPacketBytes + PacketCipher::kOverheadBytes;
+  const ByteSpan packet = is_too_long ? ByteSpan() : packet_cipher_->decrypt_record(record);
   ++(packet.empty() ? rejected_record_count_ : key_use_count_);
   return packet;
 }
 
-ByteSpan DtlsSession::decrypt_record(const DtlsRecord& record, MutableByteSpan buffer) {
-  if (record.has_exported_key) {
-    return packet_cipher_->decrypt_record(record.bytes, buffer.first(kMaxPacketBytes));
-  }
-  // libssl handles only alerts and repeated handshake messages.
-  input_ = record.bytes;
-  const int result = SSL_read(ssl_.get(), buffer.data(), buffer.size());
+void DtlsSession::encrypt_packet(MutableByteSpan record) {
+  ++key_use_count_;
+  packet_cipher_->encrypt_packet(record);
+  record_sent_suffix(record);
+}
+
+void DtlsSession::handle_ssl_record(ByteSpan record) {
+  ++rejected_record_count_;
+  input_ = record;
+  std::array<std::uint8_t, kMaxUdpPayloadBytes> ignored_data;
+  const int result = SSL_read(ssl_.get(), ignored_data.data(), ignored_data.size());
   input_ = {};
   if (result <= 0) handle_ssl_failure(result);
-  return {};
 }
 
 void DtlsSession::handle_ssl_failure(int result) {
@@ -133,13 +137,6 @@ void DtlsSession::handle_ssl_failure(int result) {
   if (close_reason_.ends_with("no application protocol")) {
     close_reason_ = "the peer has another chain or wire version";
   }
-}
-
-void DtlsSession::send_packet(ByteSpan packet) {
-  BLOCKRELAY_DEBUG_CHECK(state_ == State::kEstablished && !packet.empty());
-  ++key_use_count_;
-  std::array<std::uint8_t, kMaxUdpPayloadBytes> buffer;
-  send_datagram(packet_cipher_->encrypt_packet(packet, buffer));
 }
 
 void DtlsSession::send_close_notify() {
@@ -157,10 +154,14 @@ void DtlsSession::send_datagram(ByteSpan datagram) {
     const DtlsContentType quotable_type = state_ == State::kHandshaking
                                               ? DtlsContentType::kHandshake
                                               : DtlsContentType::kApplicationData;
-    if (!record->is_encrypted || record->content_type != quotable_type) continue;
-    sent_suffixes_[encrypted_record_count_++ % sent_suffixes_.size()] =
-        get_record_suffix(record->bytes);
+    if (record->is_encrypted && record->content_type == quotable_type) {
+      record_sent_suffix(record->bytes);
+    }
   }
+}
+
+void DtlsSession::record_sent_suffix(ByteSpan record) {
+  sent_suffixes_[encrypted_record_count_++ % sent_suffixes_.size()] = get_record_suffix(record);
 }
 
 bool DtlsSession::has_sent_record(const RecordSuffix& suffix) const {

@@ -81,10 +81,11 @@ class DtlsSession {
   /// A HelloVerifyRequest, which is cheap, changes the last of these. Returns the datagrams to
   /// send.
   std::vector<Bytes> compute_handshake_step(const DtlsRecord& record);
-  /// Decrypts record into buffer and returns the plaintext. Returns an empty span for every record
-  /// that is not new, authentic application data.
-  ByteSpan receive_record(const DtlsRecord& record, MutableByteSpan buffer);
-  void send_packet(ByteSpan packet);
+  /// Returns an empty span unless record is new and authentic. See PacketCipher.
+  ByteSpan decrypt_packet(MutableByteSpan record);
+  void encrypt_packet(MutableByteSpan record);
+  /// Takes an established session's other records: alerts and repeated handshake messages.
+  void handle_ssl_record(ByteSpan record);
   void send_close_notify();
   /// The handshake refuses a peer with one of node_ids, and tells it that its key is in use.
   void set_duplicate_node_ids(std::vector<NodeId> node_ids) {
@@ -121,7 +122,7 @@ class DtlsSession {
 
   void send_datagram(ByteSpan datagram);
   void export_packet_keys();
-  ByteSpan decrypt_record(const DtlsRecord& record, MutableByteSpan buffer);
+  void record_sent_suffix(ByteSpan record);
   void handle_ssl_failure(int result);
 
   const DtlsContext& context_;

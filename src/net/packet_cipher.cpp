@@ -1,78 +1,62 @@
 #include "net/packet_cipher.h"
 
-#include <openssl/evp.h>
-
 #include <algorithm>
 
 #include <boost/endian/conversion.hpp>
 
 #include "base/check.h"
-#include "net/node_key.h"
 
 namespace blockrelay {
 namespace {
 
 /// Application data, DTLS 1.2, epoch 2. The sequence number (6 B) and the length (2 B) follow.
 constexpr std::array<std::uint8_t, 5> kPacketHeaderPrefix{23, 0xfe, 0xfd, 0, 2};
-constexpr std::size_t kPacketSequenceBytes = 6, kPacketHeaderBytes = 13, kGcmTagBytes = 16;
-static_assert(PacketCipher::kOverheadBytes == kPacketHeaderBytes + kGcmTagBytes);
+constexpr std::size_t kPacketSequenceBytes = 6;
+
+AesGcm::Nonce compute_nonce(AesGcm::Nonce iv, ByteSpan header) {
+  for (std::size_t index = 0; index < kPacketSequenceBytes; ++index) {
+    iv[iv.size() - kPacketSequenceBytes + index] ^= header[kPacketHeaderPrefix.size() + index];
+  }
+  return iv;
+}
+
+MutableByteSpan get_record_text(MutableByteSpan record) {
+  return record.subspan(PacketCipher::kHeaderBytes, record.size() - PacketCipher::kOverheadBytes);
+}
 
 }  // namespace
 
-PacketCipher::Direction::Direction(const Key& key, bool is_sender)
-    : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free), iv_(key.iv), is_sender_(is_sender) {
-  check_openssl_result(context_ && EVP_CipherInit_ex(context_.get(), EVP_aes_128_gcm(), nullptr,
-                                                     key.aes_key.data(), nullptr, is_sender),
-                       "create the packet cipher");
-}
-
-bool PacketCipher::Direction::apply_cipher(ByteSpan header, ByteSpan input, std::uint8_t* output,
-                                           std::uint8_t* tag) {
-  auto nonce = iv_;
-  for (std::size_t index = 0; index < kPacketSequenceBytes; ++index) {
-    nonce[nonce.size() - kPacketSequenceBytes + index] ^=
-        header[kPacketHeaderPrefix.size() + index];
-  }
-  EVP_CIPHER_CTX* context = context_.get();
-  int output_bytes = 0;
-  return EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce.data(), is_sender_) &&
-         EVP_CipherUpdate(context, nullptr, &output_bytes, header.data(), header.size()) &&
-         EVP_CipherUpdate(context, output, &output_bytes, input.data(), input.size()) &&
-         (is_sender_ ||
-          EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kGcmTagBytes, tag) > 0) &&
-         EVP_CipherFinal_ex(context, output, &output_bytes) > 0 &&
-         (!is_sender_ ||
-          EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kGcmTagBytes, tag) > 0);
-}
-
 PacketCipher::PacketCipher(const Key& send_key, const Key& receive_key)
-    : sender_(send_key, /*is_sender=*/true), receiver_(receive_key, /*is_sender=*/false) {}
+    : send_cipher_(AesGcm::create_cipher(send_key.aes_key)),
+      receive_cipher_(AesGcm::create_cipher(receive_key.aes_key)),
+      send_iv_(send_key.iv),
+      receive_iv_(receive_key.iv) {}
 
-ByteSpan PacketCipher::encrypt_packet(ByteSpan packet, MutableByteSpan buffer) {
-  BLOCKRELAY_CHECK(packet.size() + kOverheadBytes <= buffer.size());
-  std::uint8_t* sequence_field = std::ranges::copy(kPacketHeaderPrefix, buffer.data()).out;
+void PacketCipher::encrypt_packet(MutableByteSpan record) {
+  BLOCKRELAY_CHECK(record.size() > kOverheadBytes);
+  std::uint8_t* sequence_field = std::ranges::copy(kPacketHeaderPrefix, record.data()).out;
   boost::endian::store_big_u48(sequence_field, next_send_sequence_++);
-  boost::endian::store_big_u16(sequence_field + kPacketSequenceBytes, packet.size() + kGcmTagBytes);
-  std::uint8_t* ciphertext = &buffer[kPacketHeaderBytes];
-  check_openssl_result(sender_.apply_cipher(buffer.first(kPacketHeaderBytes), packet, ciphertext,
-                                            ciphertext + packet.size()),
-                       "encrypt a packet");
-  return buffer.first(packet.size() + kOverheadBytes);
+  boost::endian::store_big_u16(sequence_field + kPacketSequenceBytes, record.size() - kHeaderBytes);
+  const ByteSpan header = record.first(kHeaderBytes);
+  const AesGcm::Tag tag =
+      send_cipher_->encrypt_text(compute_nonce(send_iv_, header), header, get_record_text(record));
+  std::ranges::copy(tag, record.last(tag.size()).begin());
 }
 
-ByteSpan PacketCipher::decrypt_record(ByteSpan record, MutableByteSpan buffer) {
-  if (record.size() <= kOverheadBytes || record.size() - kOverheadBytes > buffer.size()) return {};
+ByteSpan PacketCipher::decrypt_record(MutableByteSpan record) {
+  if (record.size() <= kOverheadBytes) return {};
   const std::uint64_t sequence = boost::endian::load_big_u48(&record[kPacketHeaderPrefix.size()]);
   if (sequence < window_end_ && (window_end_ - sequence > kReplayWindowSize ||
                                  received_sequences_[sequence % kReplayWindowSize])) {
     return {};
   }
-  const ByteSpan ciphertext = record.subspan(kPacketHeaderBytes, record.size() - kOverheadBytes);
-  std::array<std::uint8_t, kGcmTagBytes> tag;
+  AesGcm::Tag tag;
   std::ranges::copy(record.last(tag.size()), tag.begin());
-  if (!receiver_.apply_cipher(record.first(kPacketHeaderBytes), ciphertext, buffer.data(),
-                              tag.data()))
+  const ByteSpan header = record.first(kHeaderBytes);
+  if (!receive_cipher_->decrypt_text(compute_nonce(receive_iv_, header), header,
+                                     get_record_text(record), tag)) {
     return {};
+  }
   if (sequence >= window_end_ + kReplayWindowSize) {
     received_sequences_.reset();
     window_end_ = sequence;
@@ -80,7 +64,7 @@ ByteSpan PacketCipher::decrypt_record(ByteSpan record, MutableByteSpan buffer) {
   for (; window_end_ <= sequence; ++window_end_)
     received_sequences_[window_end_ % kReplayWindowSize] = false;
   received_sequences_[sequence % kReplayWindowSize] = true;
-  return buffer.first(ciphertext.size());
+  return get_record_text(record);
 }
 
 }  // namespace blockrelay

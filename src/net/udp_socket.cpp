@@ -85,7 +85,7 @@ BatchedUdpSocket::BatchedUdpSocket(const SocketAddress& address, Logger& logger)
   }
 }
 
-bool BatchedUdpSocket::receive_datagrams(const DatagramHandler& handle_datagram) {
+bool BatchedUdpSocket::receive_datagrams(const DatagramHandler& handle_datagrams) {
   std::array<mmsghdr, kReceiveBatchCount> messages;
   std::array<iovec, kReceiveBatchCount> slots;
   std::array<sockaddr_storage, kReceiveBatchCount> sources;
@@ -109,12 +109,15 @@ bool BatchedUdpSocket::receive_datagrams(const DatagramHandler& handle_datagram)
     const TimePoint arrival_time = age > 0s && age < kMaxTimestampAge ? now - age : now;
     const NetworkPath path{from_native_address(*reinterpret_cast<sockaddr*>(&sources[index])),
                            metadata.local_ip_address};
-    ByteSpan payload(static_cast<std::uint8_t*>(slots[index].iov_base), messages[index].msg_len);
+    MutableByteSpan payload(static_cast<std::uint8_t*>(slots[index].iov_base),
+                            messages[index].msg_len);
+    received_datagrams_.clear();
     while (!payload.empty()) {
-      const ByteSpan datagram = payload.first(std::min(payload.size(), metadata.segment_bytes));
-      if (datagram.size() <= kMaxUdpPayloadBytes) handle_datagram(arrival_time, path, datagram);
+      const auto datagram = payload.first(std::min(payload.size(), metadata.segment_bytes));
+      if (datagram.size() <= kMaxUdpPayloadBytes) received_datagrams_.push_back(datagram);
       payload = payload.subspan(datagram.size());
     }
+    handle_datagrams(arrival_time, path, received_datagrams_);
   }
   return message_count == kReceiveBatchCount;
 }
@@ -136,13 +139,22 @@ BatchedUdpSocket::SegmentGroup& BatchedUdpSocket::select_group(const NetworkPath
   return group;
 }
 
-void BatchedUdpSocket::queue_datagram(const NetworkPath& path, ByteSpan datagram) {
-  BLOCKRELAY_DEBUG_CHECK(!datagram.empty() && datagram.size() <= kMaxUdpPayloadBytes);
-  if (queued_count_ == kMaxQueuedCount) return report_lost_datagrams(path, 1, EAGAIN);
-  std::uint8_t* slot = send_buffer_.data() + queued_count_++ * kMaxUdpPayloadBytes;
-  std::memcpy(slot, datagram.data(), datagram.size());
-  select_group(path, datagram.size()).segments.push_back({slot, datagram.size()});
+MutableByteSpan BatchedUdpSocket::allocate_datagram(const NetworkPath& path,
+                                                    std::size_t byte_count) {
+  BLOCKRELAY_CHECK(byte_count > 0 && byte_count <= kMaxUdpPayloadBytes);
   if (queued_count_ == kMaxQueuedCount) flush_datagrams();
+  if (queued_count_ == kMaxQueuedCount) {
+    report_lost_datagrams(path, 1, EAGAIN);
+    return {};
+  }
+  std::uint8_t* slot = send_buffer_.data() + queued_count_++ * kMaxUdpPayloadBytes;
+  select_group(path, byte_count).segments.push_back({slot, byte_count});
+  return {slot, byte_count};
+}
+
+void BatchedUdpSocket::queue_datagram(const NetworkPath& path, ByteSpan datagram) {
+  const MutableByteSpan slot = allocate_datagram(path, datagram.size());
+  std::copy_n(datagram.data(), slot.size(), slot.data());
 }
 
 void BatchedUdpSocket::flush_datagrams() {

@@ -16,9 +16,10 @@ constexpr std::size_t kMaxUdpPayloadBytes = 1'232;
 /// No function blocks. Thread safety: one thread.
 class BatchedUdpSocket {
  public:
-  /// arrival_time is the kernel's timestamp. The handler may call queue_datagram.
-  using DatagramHandler =
-      std::function<void(TimePoint arrival_time, const NetworkPath& path, ByteSpan datagram)>;
+  /// arrival_time is the kernel's timestamp. The handler may overwrite the datagrams and call
+  /// queue_datagram.
+  using DatagramHandler = std::function<void(TimePoint arrival_time, const NetworkPath& path,
+                                             std::span<const MutableByteSpan> datagrams)>;
 
   /// Throws std::system_error.
   BatchedUdpSocket(const SocketAddress& address, Logger& logger);
@@ -31,7 +32,9 @@ class BatchedUdpSocket {
 
   /// Makes one system call, and returns whether further datagrams may be waiting.
   bool receive_datagrams(const DatagramHandler& handle_datagram);
-  /// Copies datagram, and flushes if the queue becomes full. Drops it if the queue is full already.
+  /// Queues a datagram, and returns its buffer, which the caller fills before any other call.
+  /// Flushes a full queue first. If it stays full, the datagram is lost and the result is empty.
+  MutableByteSpan allocate_datagram(const NetworkPath& path, std::size_t byte_count);
   void queue_datagram(const NetworkPath& path, ByteSpan datagram);
   /// Preserves the order within each path. Datagrams for which the send buffer has no room stay
   /// queued. One that the kernel refuses for another reason counts as lost.
@@ -64,6 +67,7 @@ class BatchedUdpSocket {
   UniqueDescriptor socket_;
   int family_;
   PageBuffer receive_buffer_;
+  std::vector<MutableByteSpan> received_datagrams_;
   PageBuffer send_buffer_{kMaxQueuedCount * kMaxUdpPayloadBytes};
   std::array<SegmentGroup, kMaxQueuedCount> groups_;
   std::size_t group_count_ = 0;

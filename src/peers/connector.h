@@ -34,7 +34,7 @@ class Connector {
 };
 
 /// Receives the events of a driver's sessions.
-/// A callback may call dial_peer, close_link and send_packet.
+/// A callback may call dial_peer and close_link.
 class LinkListener {
  public:
   virtual ~LinkListener() = default;

@@ -41,14 +41,15 @@ void NetworkDriver::receive_packets() {
   // Timers that ran before a backlog was read would mistake it for loss. The limit keeps a
   // flood from stopping the timers and the sender.
   constexpr int kMaxBatchCount = 16;
-  const BatchedUdpSocket::DatagramHandler handle_datagram =
-      [&](TimePoint arrival_time, const NetworkPath& path, ByteSpan datagram) {
+  const BatchedUdpSocket::DatagramHandler handle_datagrams =
+      [&](TimePoint arrival_time, const NetworkPath& path,
+          std::span<const MutableByteSpan> datagrams) {
         now_ = std::max(now_, arrival_time);
-        counters_.received_bytes += datagram.size();
-        endpoint_.handle_datagram(now_, arrival_time, path, datagram);
+        for (const ByteSpan datagram : datagrams) counters_.received_bytes += datagram.size();
+        endpoint_.handle_datagrams(now_, arrival_time, path, datagrams);
       };
   for (int index = 0; index < kMaxBatchCount; ++index) {
-    if (!socket_.receive_datagrams(handle_datagram)) break;
+    if (!socket_.receive_datagrams(handle_datagrams)) break;
   }
   now_ = steady_clock::now();
   // Before the engine's timers, because an expired handshake would suppress the engine's dial.
@@ -68,9 +69,16 @@ void NetworkDriver::execute_handshake_step(std::function<void()> run,
 }
 
 bool NetworkDriver::send_packets(std::span<OutgoingPacket> packets) {
-  for (OutgoingPacket& packet : packets) {
-    WireWriter(packet.head).write_bytes(packet.tail.bytes);
-    endpoint_.send_packet(packet.link_id, packet.head);
+  for (const OutgoingPacket& packet : packets) {
+    const MutableByteSpan record = socket_.allocate_datagram(
+        endpoint_.get_path(packet.link_id),
+        packet.head.size() + packet.tail.bytes.size() + PacketCipher::kOverheadBytes);
+    if (record.empty()) continue;
+    std::uint8_t* tail =
+        std::copy_n(packet.head.data(), packet.head.size(), &record[PacketCipher::kHeaderBytes]);
+    std::copy_n(packet.tail.bytes.data(), packet.tail.bytes.size(), tail);
+    endpoint_.encrypt_packet(packet.link_id, record);
+    counters_.sent_bytes += record.size();
     if (packet.is_probe) socket_.flush_datagrams();
   }
   socket_.flush_datagrams();

@@ -6,9 +6,9 @@
 #include <deque>
 #include <thread>
 
-#include "net/dtls_endpoint.h"
 #include "net/udp_socket.h"
 #include "tests/support/random.h"
+#include "tests/support/records.h"
 
 namespace blockrelay {
 
@@ -106,7 +106,7 @@ class DtlsEndpointTest : public testing::Test {
       const auto [link_id, peer] = *sender->links.begin();
       EXPECT_EQ(peer.node_id, receiver->context.get_node_id());
       const Bytes packet = make_random_bytes(random_, kMaxPacketBytes);
-      sender->endpoint.send_packet(link_id, packet);
+      send_packet(*sender, link_id, packet);
       deliver_datagrams();
       EXPECT_EQ(std::exchange(receiver->packets, {}), std::vector<Bytes>{packet});
     }

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "crypto/cpu_features.h"
 #include "tests/net/dtls_endpoint_fixture.h"
 
 namespace blockrelay {
@@ -34,7 +35,7 @@ TEST_F(DtlsEndpointTest, SlowHandshakeDelaysNoLinkAndLosesNoRecord) {
   host.dial_host(new_peer);
   for (deliver_datagrams(); !steps.empty(); deliver_datagrams()) {
     expect_one_working_link(old_peer, host);
-    new_peer.endpoint.send_packet(0, Bytes{1});
+    send_packet(new_peer, 0, Bytes{1});
     deliver_datagrams();
     steps.front()();
     steps.pop_front();
@@ -43,22 +44,47 @@ TEST_F(DtlsEndpointTest, SlowHandshakeDelaysNoLinkAndLosesNoRecord) {
   EXPECT_EQ(host.packets, std::vector(2, Bytes{1}));  // During ChangeCipherSpec and Finished.
 }
 
+Bytes decrypt_copy(PacketCipher& cipher, Bytes record) {
+  const ByteSpan packet = cipher.decrypt_record(record);
+  return {packet.begin(), packet.end()};
+}
+
+TEST(PacketCipher, EveryKernelAgreesWithOpenSslAtEveryLength) {
+  const auto create_cipher = [](SimdLevel level) {
+    const ScopedSimdLimit limit(level);
+    const PacketCipher::Key key{{1, 2, 3}, {4, 5, 6}};
+    return PacketCipher(key, key);
+  };
+  TestRandom random(1);
+  for (const SimdLevel level : kAllSimdLevels) {
+    PacketCipher reference = create_cipher(SimdLevel::kPortable), cipher = create_cipher(level);
+    for (std::size_t byte_count = 1; byte_count <= kMaxPacketBytes; ++byte_count) {
+      const Bytes packet = make_random_bytes(random, byte_count);
+      Bytes record = make_plaintext_record(packet), expected = record;
+      reference.encrypt_packet(expected);
+      cipher.encrypt_packet(record);
+      ASSERT_EQ(record, expected);
+      record[random() % record.size()] ^= 1 << random() % 8;
+      ASSERT_EQ(decrypt_copy(cipher, record), Bytes());
+      ASSERT_EQ(decrypt_copy(cipher, expected), packet);
+    }
+  }
+}
+
 TEST(PacketCipher, AcceptsEachAuthenticRecordOnceWithinItsWindow) {
   constexpr std::size_t kWindowSize = PacketCipher::kReplayWindowSize;
   const PacketCipher::Key first_key{{1}}, second_key{{2}};
   PacketCipher sender(first_key, second_key), receiver(second_key, first_key);
-  Bytes buffer(100);
   std::vector<Bytes> records;
   while (records.size() < 3 * kWindowSize) {
-    const ByteSpan record = sender.encrypt_packet(Bytes(16), buffer);
-    records.emplace_back(record.begin(), record.end());
+    sender.encrypt_packet(records.emplace_back(make_plaintext_record(Bytes(16))));
   }
   EXPECT_FALSE(std::equal(&records[0][13], &records[0][29], &records[1][13])) << "repeated nonce";
-  EXPECT_TRUE(sender.decrypt_record(records[0], buffer).empty());
+  EXPECT_TRUE(decrypt_copy(sender, records[0]).empty());
   for (std::size_t offset = 0; offset < records[0].size(); ++offset) {
     Bytes corrupt_record = records[0];
     corrupt_record[offset] ^= 1;
-    EXPECT_TRUE(receiver.decrypt_record(corrupt_record, buffer).empty());
+    EXPECT_TRUE(decrypt_copy(receiver, corrupt_record).empty());
   }
   TestRandom random(1);
   std::set<std::size_t> accepted_indexes;
@@ -67,8 +93,7 @@ TEST(PacketCipher, AcceptsEachAuthenticRecordOnceWithinItsWindow) {
     const bool is_in_window =
         accepted_indexes.empty() || index + kWindowSize > *accepted_indexes.rbegin();
     const bool is_expected = is_in_window && accepted_indexes.insert(index).second;
-    ASSERT_EQ(receiver.decrypt_record(records[index], buffer).size(), is_expected ? 16U : 0U)
-        << index;
+    ASSERT_EQ(decrypt_copy(receiver, records[index]).size(), is_expected ? 16U : 0U) << index;
   }
 }
 
@@ -77,7 +102,7 @@ TEST_F(DtlsEndpointTest, RenewsKeysBeforeTheirUsageLimit) {
   connect_hosts(client, server);
   for (std::uint64_t index = 0; index < kTestMaxKeyUseCount; ++index) {
     ASSERT_EQ(server.links.size(), 1U);
-    server.endpoint.send_packet(server.links.begin()->first, Bytes{1});
+    send_packet(server, server.links.begin()->first, Bytes{1});
     deliver_datagrams();
   }
   EXPECT_EQ(client.link_up_count, 2U);
@@ -91,12 +116,12 @@ TEST_F(DtlsEndpointTest, KeyRenewalByEitherEndKeepsTheLinksDirection) {
     SCOPED_TRACE(is_started_by_client ? "client" : "server");
     EndpointHost &client = start_host(1), &server = start_host(2);
     connect_hosts(client, server);
-    DtlsEndpoint& sender = (is_started_by_client ? client : server).endpoint;
+    EndpointHost& sender = is_started_by_client ? client : server;
     for (std::uint64_t index = 0; index < kTestMaxKeyUseCount / 8 * 7; ++index) {
-      sender.send_packet(0, Bytes{1});
+      send_packet(sender, 0, Bytes{1});
     }
     queue_.clear();  // Only the sender counts lost packets.
-    sender.handle_timeout(now_);
+    sender.endpoint.handle_timeout(now_);
     deliver_datagrams();
     ASSERT_EQ(client.link_up_count + server.link_up_count, 4U);
     expect_one_working_link(client, server);
@@ -109,7 +134,7 @@ TEST_F(DtlsEndpointTest, ClosesALinkWhoseKeysCannotBeRenewed) {
   EndpointHost &client = start_host(1), &server = start_host(2);
   connect_hosts(client, server);
   for (std::uint64_t index = 0; index < kTestMaxKeyUseCount; ++index) {
-    client.endpoint.send_packet(0, Bytes{1});
+    send_packet(client, 0, Bytes{1});
     if (client.endpoint.get_next_deadline() <= now_) client.endpoint.handle_timeout(now_);
   }
   EXPECT_TRUE(client.links.empty());
@@ -205,7 +230,7 @@ TEST_F(DtlsEndpointTest, RestartedServerIsRedialledWithoutALinkTimeout) {
   const NodeKey key = generate_node_key();
   connect_hosts(client, start_host(2, key));
   EndpointHost& server = start_host(2, key);
-  client.endpoint.send_packet(0, Bytes{1});
+  send_packet(client, 0, Bytes{1});
   ASSERT_TRUE(run_until([&] { return client.link_up_count == 2; }));
   expect_one_working_link(client, server);
 }
@@ -264,11 +289,11 @@ TEST_F(DtlsEndpointTest, LinkIgnoresDuplicateCorruptAndTruncatedRecords) {
 TEST_F(DtlsEndpointTest, UnknownSessionAlertNeedsASentRecordAndASilentPeer) {
   EndpointHost &client = start_host(1), &server = start_host(2);
   connect_hosts(client, server);
-  client.endpoint.send_packet(0, Bytes{1});
+  send_packet(client, 0, Bytes{1});
   const Bytes sent_record = queue_.back().bytes;
   const auto count_handshakes_after_alert = [&](ByteSpan quoted_record, bool is_peer_silent) {
     server.context.send_datagram({client.address}, make_unknown_session_alert(quoted_record));
-    if (!is_peer_silent) server.endpoint.send_packet(0, Bytes{2});
+    if (!is_peer_silent) send_packet(server, 0, Bytes{2});
     deliver_datagrams();
     client.endpoint.handle_timeout(now_ + DtlsEndpoint::kLostSessionTimeout);
     return client.endpoint.get_pending_handshake_count();

@@ -97,7 +97,8 @@ TEST_F(InterruptedHandshakeTest, ServerBuffersABoundedNumberOfEarlyRecords) {
   ByteSpan remainder = flight.bytes, finished_record;
   while (const auto record = take_dtls_record(remainder)) finished_record = record->bytes;
   for (std::size_t count = 0; count <= DtlsSession::kMaxEarlyRecordCount; ++count) {
-    server.endpoint.handle_datagram(now_, now_, {client.address}, finished_record);
+    server.endpoint.handle_datagram(now_, now_, {client.address},
+                                    Bytes(finished_record.begin(), finished_record.end()));
   }
   ASSERT_EQ(queue_.size(), 1U);
   EXPECT_TRUE(is_unknown_session_alert(queue_.front().bytes));
@@ -132,7 +133,7 @@ TEST_F(InterruptedHandshakeTest, RestoredInboundLinkRemainsInbound) {
   const NodeKey key = generate_node_key();
   connect_hosts(start_host(2, key), server);
   start_host(2, key);
-  server.endpoint.send_packet(0, Bytes{1});
+  send_packet(server, 0, Bytes{1});
   ASSERT_TRUE(run_until([&] { return server.link_up_count == 2; }));
   EXPECT_FALSE(server.links.at(get_next_generation(0)).is_outbound);
 }

@@ -39,13 +39,13 @@ class UdpSocketTest : public testing::Test {
     std::vector<Bytes> datagrams;
     pollfd request{receiver.get_descriptor(), POLLIN};
     while (datagrams.size() < datagram_count && poll(&request, 1, /*timeout=*/60'000) == 1) {
-      receiver.receive_datagrams(
-          [&](TimePoint arrival_time, const NetworkPath& path, ByteSpan bytes) {
-            EXPECT_GE(arrival_time, start_time_);
-            EXPECT_LE(arrival_time, std::chrono::steady_clock::now());
-            EXPECT_EQ(path.remote_address, sender_.get_local_address());
-            datagrams.emplace_back(bytes.begin(), bytes.end());
-          });
+      receiver.receive_datagrams([&](TimePoint arrival_time, const NetworkPath& path,
+                                     std::span<const MutableByteSpan> run) {
+        EXPECT_GE(arrival_time, start_time_);
+        EXPECT_LE(arrival_time, std::chrono::steady_clock::now());
+        EXPECT_EQ(path.remote_address, sender_.get_local_address());
+        for (const ByteSpan bytes : run) datagrams.emplace_back(bytes.begin(), bytes.end());
+      });
     }
     return datagrams;
   }
