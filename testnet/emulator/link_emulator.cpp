@@ -12,6 +12,7 @@
 
 #include "testnet/emulator/gateway_socket.h"
 #include "testnet/emulator/posix_clock.h"
+#include "testnet/emulator/timing_wheel.h"
 #include "testnet/hosts/time_encoding.h"
 #include "testnet/network/single_writer_counter.h"
 
@@ -31,27 +32,6 @@ constexpr std::size_t kBucketsPerOctave = 8;
 constexpr std::size_t kLatenessBucketCount = 25 * kBucketsPerOctave;
 
 }  // namespace
-
-/// Orders packets by their time.
-class PacketHeap {
- public:
-  TimePoint get_next_time() const { return packets_.empty() ? kNoDeadline : packets_.front().time; }
-
-  void push_packet(Packet packet) {
-    packets_.push_back(std::move(packet));
-    std::ranges::push_heap(packets_, std::greater(), &Packet::time);
-  }
-
-  Packet pop_packet() {
-    std::ranges::pop_heap(packets_, std::greater(), &Packet::time);
-    Packet packet = std::move(packets_.back());
-    packets_.pop_back();
-    return packet;
-  }
-
- private:
-  std::vector<Packet> packets_;
-};
 
 /// One thread, which owns the sockets, uplinks and downlinks of a range of nodes.
 class LinkEmulator::Shard {
@@ -129,9 +109,9 @@ class LinkEmulator::Shard {
       const TimePoint now = std::chrono::steady_clock::now();
       apply_downlinks(now);
       release_packets(now);
-      const TimePoint next_time = std::min(arrivals_.get_next_time(), deliveries_.get_next_time());
-      std::this_thread::sleep_until(
-          std::clamp(next_time, start + min_sleep_interval_, start + max_sleep_interval_));
+      const TimePoint next_time =
+          arrivals_.find_next_time(deliveries_.find_next_time(start + max_sleep_interval_));
+      std::this_thread::sleep_until(std::max(next_time, start + min_sleep_interval_));
     }
   }
 
@@ -195,26 +175,27 @@ class LinkEmulator::Shard {
       }
     }
     if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) batch_.swap(inbox_);
-    for (Packet& packet : batch_) arrivals_.push_packet(std::move(packet));
+    for (Packet& packet : batch_) arrivals_.add_packet(std::move(packet));
     batch_.clear();
   }
 
   void apply_downlinks(TimePoint now) {
-    while (arrivals_.get_next_time() <= now) {
-      Packet packet = arrivals_.pop_packet();
+    arrivals_.take_due_packets(now, batch_);
+    for (Packet& packet : batch_) {
       const std::optional<TimePoint> delivery_time = emulator_.model_.receive_packet(
           packet.time, packet.source, packet.destination, packet.payload.size());
       if (!delivery_time) continue;
       packet.time = *delivery_time;
-      deliveries_.push_packet(std::move(packet));
+      deliveries_.add_packet(std::move(packet));
     }
   }
 
   void release_packets(TimePoint now) {
-    while (deliveries_.get_next_time() <= now) {
-      Packet packet = deliveries_.pop_packet();
+    deliveries_.take_due_packets(now, batch_);
+    for (Packet& packet : batch_) {
       due_packets_[emulator_.routes_[packet.destination].socket_index].push_back(std::move(packet));
     }
+    batch_.clear();
     for (std::size_t index = 0; index < sockets_.size(); ++index) {
       std::vector<Packet>& packets = due_packets_[index];
       if (packets.empty()) continue;
@@ -254,8 +235,8 @@ class LinkEmulator::Shard {
   /// One per host.
   std::vector<RemoteBatch> remote_batches_;
   Duration clock_offset_{};
-  PacketHeap arrivals_;
-  PacketHeap deliveries_;
+  TimingWheel arrivals_;
+  TimingWheel deliveries_;
   std::array<SingleWriterCounter, kLatenessBucketCount> lateness_counts_;
 
   /// Guards inbox_ and error_.
