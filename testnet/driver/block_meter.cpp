@@ -27,8 +27,18 @@ void BlockMeter::start_measurement(BlockOrdinal block,
 }
 
 bool BlockMeter::has_spread(BlockOrdinal block) const {
-  const TimePoint end_time = context_.record.blocks[block].publish_time + kMeasuredPeriod;
-  return context_.cluster.get_time() >= end_time || is_held_by_all(block);
+  if (is_held_by_all(block)) return true;
+  const TimePoint min_progress_time = context_.cluster.get_time() - kMeasuredPeriod;
+  if (context_.record.blocks[block].publish_time > min_progress_time) return false;
+  const auto has_progressed = [&](NodeIndex node) {
+    const NodeRecord& record = context_.record.nodes[node];
+    return record.has_held(block) && record.get_held_time(block) > min_progress_time;
+  };
+  if (std::ranges::none_of(context_.local_nodes, has_progressed)) return true;
+  const BlockCoverage coverage = compute_coverage(context_.plan, context_.record, block);
+  return std::ranges::none_of(context_.local_nodes, [&](NodeIndex node) {
+    return coverage.is_eligible[node] && std::isinf(coverage.held_ms[node]);
+  });
 }
 
 bool BlockMeter::is_held_by_all(BlockOrdinal block) const {

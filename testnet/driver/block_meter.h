@@ -5,8 +5,9 @@
 
 namespace blockrelay::testnet {
 
-/// A block's measurement lasts from its publish call until every node without a fault holds it, and
-/// at most kMeasuredPeriod.
+/// A block's measurement lasts from its publish call until every node without a fault holds it.
+/// After kMeasuredPeriod it waits only for eligible nodes, and ends if no node gets the block for
+/// as long.
 class BlockMeter {
  public:
   explicit BlockMeter(RunContext& context) : context_(context) {}
