@@ -14,8 +14,8 @@ constexpr Duration kMaxTimerSlack = 2ms;
 /// An idle virtual machine wakes a thread within this time.
 constexpr Duration kIdleSchedulingDelay = 150us;
 constexpr int kIntervalFactor = 8;
-/// A shorter interval adds hop delay and saves no measurable CPU time.
-constexpr Duration kMinWakeupInterval = 1ms;
+/// Half of the hop delay's target.
+constexpr Duration kMinWakeupInterval = 500us;
 /// Bounds the bursts that batches cause on the uplink.
 constexpr double kMaxIntervalPacketCount = 48;
 constexpr Duration kMaxWakeupInterval = 12ms;
@@ -31,10 +31,9 @@ Duration WakeupLimiter::get_timer_slack(double uplink_rate) {
 }
 
 Duration WakeupLimiter::get_min_interval(const HostLoad& load, double uplink_rate) {
-  const Duration interval =
-      std::min({kIntervalFactor * (load.get_mean_delay() - kIdleSchedulingDelay),
-                kMaxWakeupInterval, get_transmission_time(kMaxIntervalPacketCount, uplink_rate)});
-  return interval < kMinWakeupInterval ? Duration::zero() : interval;
+  return std::min(std::clamp(kIntervalFactor * (load.get_mean_delay() - kIdleSchedulingDelay),
+                             kMinWakeupInterval, kMaxWakeupInterval),
+                  get_transmission_time(kMaxIntervalPacketCount, uplink_rate));
 }
 
 TimePoint WakeupLimiter::add_traffic(TimePoint wakeup_time, const HostLoad& load,

@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include "base/time_slice.h"
+
 namespace blockrelay {
 
 using std::chrono::steady_clock;
@@ -20,6 +22,7 @@ NetworkDriver::NetworkDriver(const SocketAddress& listen_address, const NodeKey&
                 has_ipv4_address(listen_address) ? AF_INET : AF_UNSPEC) {}
 
 void NetworkDriver::run_engine(Engine& engine, Transport& transport) {
+  set_time_slice(TimeSlice::kShort);
   attach_engine(engine, transport);
   while (!is_stop_requested_) {
     const Wait wait = get_next_wait();

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/time_slice.h"
 #include "testnet/emulator/gateway_socket.h"
 #include "testnet/emulator/posix_clock.h"
 #include "testnet/emulator/timing_wheel.h"
@@ -99,6 +100,7 @@ class LinkEmulator::Shard {
   void run_loop(const std::stop_token& stop_token) {
     prctl(PR_SET_NAME, "emulator");
     prctl(PR_SET_TIMERSLACK, 1UL);
+    set_time_slice(TimeSlice::kShort);
     while (!stop_token.stop_requested()) {
       const TimePoint start = std::chrono::steady_clock::now();
       if (emulator_.share_.host_count > 1)

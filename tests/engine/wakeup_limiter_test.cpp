@@ -18,17 +18,17 @@ TEST(WakeupLimiter, IgnoresOneStallOfAnIdleHost) {
   HostLoad load;
   add_repeated_delay(load, 100us);
   load.add_scheduling_delay({}, 10s);
-  EXPECT_EQ(WakeupLimiter::get_min_interval(load, kSlowUplinkRate), 0s);
+  EXPECT_EQ(WakeupLimiter::get_min_interval(load, kSlowUplinkRate), 500us);
 }
 
-TEST(WakeupLimiter, LimitsOnlyASlowUplinkAndOnlyDuringContention) {
+TEST(WakeupLimiter, LengthensTheIntervalOnlyOnASlowUplinkDuringContention) {
   HostLoad load;
   add_repeated_delay(load, 1s);
   EXPECT_EQ(WakeupLimiter::get_min_interval(load, kSlowUplinkRate), 12ms);
   EXPECT_LE(WakeupLimiter::get_min_interval(load, kNominalUplinkRate), 2500us);
-  EXPECT_EQ(WakeupLimiter::get_min_interval(load, kFastUplinkRate), 0s);
+  EXPECT_LT(WakeupLimiter::get_min_interval(load, kFastUplinkRate), 500us);
   add_repeated_delay(load, 100us);
-  EXPECT_EQ(WakeupLimiter::get_min_interval(load, kSlowUplinkRate), 0s);
+  EXPECT_EQ(WakeupLimiter::get_min_interval(load, kSlowUplinkRate), 500us);
 }
 
 TEST(WakeupLimiter, BatchesOnlyDenseTraffic) {

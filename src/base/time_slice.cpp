@@ -1,0 +1,31 @@
+#include "base/time_slice.h"
+
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace blockrelay {
+
+void set_time_slice(TimeSlice slice) {
+  // Longer than nearly every iteration of an event loop.
+  constexpr Duration kShortSlice = 300us;
+  // See sched_setattr(2), which glibc 2.36 does not declare.
+  struct {
+    std::uint32_t size, policy;
+    std::uint64_t flags;
+    std::int32_t nice;
+    std::uint32_t priority;
+    std::uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 ||
+      attributes.policy != SCHED_OTHER)
+    return;
+  attributes.runtime_ns = slice == TimeSlice::kShort ? kShortSlice.count() : 0;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+}  // namespace blockrelay
