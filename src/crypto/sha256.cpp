@@ -8,7 +8,6 @@
 #include "base/arithmetic.h"
 #include "base/check.h"
 #include "crypto/cpu_features.h"
-#include "crypto/sha256_kernel.h"
 
 namespace blockrelay {
 namespace {
@@ -114,14 +113,28 @@ void compute_sha256_batch(std::uint8_t prefix, std::span<const ByteSpan> message
 void compute_sha256_pairs(std::uint8_t prefix, std::span<const Hash> children,
                           std::span<Hash> parents) {
   BLOCKRELAY_CHECK(children.size() == 2 * parents.size());
-  std::array<Sha256Lane, kSortWindowSize> lanes;
-  for (std::size_t first = 0; first < parents.size(); first += lanes.size()) {
-    const std::size_t count = std::min(lanes.size(), parents.size() - first);
+  std::array<Sha256Pair, kSortWindowSize> pairs;
+  for (std::size_t first = 0; first < parents.size(); first += pairs.size()) {
+    const std::size_t count = std::min(pairs.size(), parents.size() - first);
     for (std::size_t index = first; index < first + count; ++index) {
-      const auto* pair = reinterpret_cast<const std::uint8_t*>(&children[2 * index]);
-      lanes[index - first] = create_lane({pair, 2 * sizeof(Hash)}, parents[index]);
+      pairs[index - first] = {reinterpret_cast<const std::uint8_t*>(&children[2 * index]),
+                              parents[index].data()};
     }
-    hash_sorted_lanes(prefix, std::span(lanes).first(count));
+    compute_sha256_pairs(prefix, std::span(pairs).first(count));
+  }
+}
+
+void compute_sha256_pairs(std::uint8_t prefix, std::span<const Sha256Pair> pairs) {
+  const Sha256Kernel* kernel = select_sha256_kernel();
+  for (; kernel && pairs.size() >= kernel->lane_count; pairs = pairs.subspan(kernel->lane_count)) {
+    const std::size_t end = std::min(pairs.size(), 2 * kernel->lane_count);
+    for (std::size_t index = kernel->lane_count; index < end; ++index) {
+      __builtin_prefetch(pairs[index].children);
+    }
+    kernel->hash_pairs(prefix, pairs.data());
+  }
+  for (const auto [children, parent] : pairs) {
+    std::ranges::copy(hash_prefixed_message(prefix, {children, 2 * sizeof(Hash)}), parent);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <initializer_list>
 
 #include "base/bytes.h"
+#include "crypto/sha256_kernel.h"
 
 namespace blockrelay {
 
@@ -21,5 +22,7 @@ void compute_sha256_batch(std::uint8_t prefix, std::span<const ByteSpan> message
 /// Both spans may start at the same address.
 void compute_sha256_pairs(std::uint8_t prefix, std::span<const Hash> children,
                           std::span<Hash> parents);
+/// The same at any addresses. A parent may overlap only the children of its own or an earlier pair.
+void compute_sha256_pairs(std::uint8_t prefix, std::span<const Sha256Pair> pairs);
 
 }  // namespace blockrelay

@@ -49,27 +49,5 @@ inline const std::uint8_t* get_padded_block(std::uint8_t prefix, const Sha256Lan
   return scratch;
 }
 
-/// The block loop of the kernels that use SHA instructions. State has an operator+, and the
-/// functions run_rounds and store_hash.
-template <std::size_t kLaneCount, typename State>
-void hash_interleaved_lanes(State initial_state, std::uint8_t prefix, const Sha256Lane* lanes) {
-  State states[kLaneCount];
-  for (State& state : states) state = initial_state;
-  alignas(64) std::uint8_t scratch[kLaneCount][kSha256BlockBytes];
-  for (std::size_t block_index = 0; block_index < lanes[0].block_count; ++block_index) {
-    const std::uint8_t* blocks[kLaneCount];
-    State increments[kLaneCount];
-    for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
-      blocks[lane] = get_padded_block(prefix, lanes[lane], block_index, scratch[lane]);
-      increments[lane] = states[lane];
-    }
-    run_rounds(increments, blocks);
-    for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
-      if (block_index < lanes[lane].block_count) states[lane] = states[lane] + increments[lane];
-    }
-  }
-  for (std::size_t lane = 0; lane < kLaneCount; ++lane) store_hash(states[lane], lanes[lane].hash);
-}
-
 }  // namespace
 }  // namespace blockrelay

@@ -16,11 +16,19 @@ struct Sha256Lane {
   std::uint8_t* hash;
 };
 
+/// Requests SHA-256(prefix || children[0, 64)) in the 32 bytes at parent.
+struct Sha256Pair {
+  const std::uint8_t* children;
+  std::uint8_t* parent;
+};
+
 struct Sha256Kernel {
   std::size_t lane_count;
   /// Reads all lane_count messages, then writes their hashes. Every lane costs as much as the
   /// first. The lanes are sorted by descending block_count.
   void (*hash_lanes)(std::uint8_t prefix, const Sha256Lane* lanes);
+  /// The same for lane_count pairs, whose second block has only one variable byte.
+  void (*hash_pairs)(std::uint8_t prefix, const Sha256Pair* pairs);
 };
 
 #ifdef __x86_64__

@@ -1,7 +1,7 @@
 // SHA-256 with the ARMv8 instructions. Interleaved messages hide the latency of the round pair.
 #include <arm_neon.h>
 
-#include "crypto/sha256_blocks.h"
+#include "crypto/sha256_interleaved.h"
 
 namespace blockrelay {
 namespace {
@@ -22,7 +22,23 @@ uint32x4_t compute_words(const std::uint8_t* block, const uint32x4_t (&schedule)
                          schedule[(step - 2) % 4], schedule[(step - 1) % 4]);
 }
 
-void run_rounds(State (&states)[kLaneCount], const std::uint8_t* const* blocks) {
+void run_four_rounds(State& state, uint32x4_t sums) {
+  state = {vsha256hq_u32(state.abcd, state.efgh, sums),
+           vsha256h2q_u32(state.efgh, state.abcd, sums)};
+}
+
+void run_scheduled_rounds(State (&states)[kLaneCount], const std::uint32_t* const* schedules) {
+#pragma GCC unroll 16
+  for (std::size_t step = 0; step < 16; ++step) {
+#pragma GCC unroll 4
+    for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+      run_four_rounds(states[lane], vld1q_u32(schedules[lane] + 4 * step));
+    }
+  }
+}
+
+[[gnu::always_inline]] inline void run_rounds(State (&states)[kLaneCount],
+                                              const std::uint8_t* const* blocks) {
   uint32x4_t schedules[kLaneCount][4] = {};
 #pragma GCC unroll 16
   for (std::size_t step = 0; step < 16; ++step) {
@@ -30,9 +46,7 @@ void run_rounds(State (&states)[kLaneCount], const std::uint8_t* const* blocks) 
     for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
       const uint32x4_t words = compute_words(blocks[lane], schedules[lane], step);
       schedules[lane][step % 4] = words;
-      const uint32x4_t sums = words + vld1q_u32(kRoundConstants + 4 * step);
-      const auto [abcd, efgh] = states[lane];
-      states[lane] = {vsha256hq_u32(abcd, efgh, sums), vsha256h2q_u32(efgh, abcd, sums)};
+      run_four_rounds(states[lane], words + vld1q_u32(kRoundConstants + 4 * step));
     }
   }
 }
@@ -51,8 +65,13 @@ void hash_lanes(std::uint8_t prefix, const Sha256Lane* lanes) {
                                      prefix, lanes);
 }
 
+void hash_pairs(std::uint8_t prefix, const Sha256Pair* pairs) {
+  hash_interleaved_pairs<kLaneCount>(State{vld1q_u32(kInitialState), vld1q_u32(kInitialState + 4)},
+                                     prefix, pairs);
+}
+
 }  // namespace
 
-constinit const Sha256Kernel kSha256Armv8Kernel{kLaneCount, hash_lanes};
+constinit const Sha256Kernel kSha256Armv8Kernel{kLaneCount, hash_lanes, hash_pairs};
 
 }  // namespace blockrelay

@@ -3,6 +3,6 @@
 namespace blockrelay {
 
 static_assert(kLaneCount == 16);
-constinit const Sha256Kernel kSha256Avx512Kernel{kLaneCount, hash_lanes};
+constinit const Sha256Kernel kSha256Avx512Kernel{kLaneCount, hash_lanes, hash_pairs};
 
 }  // namespace blockrelay

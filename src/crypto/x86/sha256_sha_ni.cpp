@@ -1,7 +1,7 @@
 // SHA-256 with the SHA extensions. Interleaved messages hide the latency of the round instruction.
 #include <immintrin.h>
 
-#include "crypto/sha256_blocks.h"
+#include "crypto/sha256_interleaved.h"
 
 namespace blockrelay {
 namespace {
@@ -31,7 +31,23 @@ __m128i compute_words(const std::uint8_t* block, const __m128i (&schedule)[4], s
   return _mm_sha256msg2_epu32(sum, previous);
 }
 
-void run_rounds(State (&states)[kLaneCount], const std::uint8_t* const* blocks) {
+void run_four_rounds(State& state, __m128i sums) {
+  state.cdgh = _mm_sha256rnds2_epu32(state.cdgh, state.abef, sums);
+  state.abef = _mm_sha256rnds2_epu32(state.abef, state.cdgh, _mm_unpackhi_epi64(sums, sums));
+}
+
+void run_scheduled_rounds(State (&states)[kLaneCount], const std::uint32_t* const* schedules) {
+#pragma GCC unroll 16
+  for (std::size_t step = 0; step < 16; ++step) {
+#pragma GCC unroll 4
+    for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+      run_four_rounds(states[lane], load_register(schedules[lane] + 4 * step));
+    }
+  }
+}
+
+[[gnu::always_inline]] inline void run_rounds(State (&states)[kLaneCount],
+                                              const std::uint8_t* const* blocks) {
   __m128i schedules[kLaneCount][4] = {};
 #pragma GCC unroll 16
   for (std::size_t step = 0; step < 16; ++step) {
@@ -39,10 +55,8 @@ void run_rounds(State (&states)[kLaneCount], const std::uint8_t* const* blocks) 
     for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
       const __m128i words = compute_words(blocks[lane], schedules[lane], step);
       schedules[lane][step % 4] = words;
-      const __m128i sums = _mm_add_epi32(words, load_register(kRoundConstants + 4 * step));
-      auto& [abef, cdgh] = states[lane];
-      cdgh = _mm_sha256rnds2_epu32(cdgh, abef, sums);
-      abef = _mm_sha256rnds2_epu32(abef, cdgh, _mm_unpackhi_epi64(sums, sums));
+      run_four_rounds(states[lane],
+                      _mm_add_epi32(words, load_register(kRoundConstants + 4 * step)));
     }
   }
 }
@@ -68,8 +82,13 @@ void hash_lanes(std::uint8_t prefix, const Sha256Lane* lanes) {
                                      lanes);
 }
 
+void hash_pairs(std::uint8_t prefix, const Sha256Pair* pairs) {
+  hash_interleaved_pairs<kLaneCount>(State{pack_initial_words(0), pack_initial_words(2)}, prefix,
+                                     pairs);
+}
+
 }  // namespace
 
-constinit const Sha256Kernel kSha256ShaNiKernel{kLaneCount, hash_lanes};
+constinit const Sha256Kernel kSha256ShaNiKernel{kLaneCount, hash_lanes, hash_pairs};
 
 }  // namespace blockrelay
