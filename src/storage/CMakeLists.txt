@@ -1,3 +1,10 @@
 find_package(SQLite3 REQUIRED GLOBAL)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 add_blockrelay_library(storage blockrelay_index SQLite::SQLite3 PkgConfig::xxhash)
+
+include(CheckCXXSymbolExists)
+set(CMAKE_REQUIRED_LIBRARIES PkgConfig::xxhash)
+check_cxx_symbol_exists(XXH3_64bits_dispatch xxh_x86dispatch.h HAS_XXHASH_DISPATCH)
+if(HAS_XXHASH_DISPATCH)
+  target_compile_definitions(blockrelay_storage PRIVATE BLOCKRELAY_XXHASH_DISPATCH)
+endif()

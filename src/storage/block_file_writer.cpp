@@ -1,8 +1,13 @@
+#ifdef BLOCKRELAY_XXHASH_DISPATCH
+#include <xxh_x86dispatch.h>  // Redirects XXH3_64bits to the widest vectors of this CPU.
+#else
 #include <xxhash.h>
+#endif
 
 #include <algorithm>
 #include <bit>
 
+#include "base/bulk_copy.h"
 #include "base/check.h"
 #include "base/parallel.h"
 #include "index/block_store.h"
@@ -113,7 +118,9 @@ void ExtentFileWriter::finish_file(File& file, const Block& block,
   static_assert(std::endian::native == std::endian::little);
   writer.write_bytes(
       {reinterpret_cast<const std::uint8_t*>(table.data()), std::span(table).size_bytes()});
-  append_checksums(checksums_, {buffer_.data(), staged_bytes_});
+  append_checksums(
+      checksums_,
+      buffer_.get_span().first(staged_bytes_).last(staged_bytes_ % kChecksumSegmentBytes));
   append_tables(metadata, block.body, checksums_);
   stage_bytes(file, ByteSpan(metadata).subspan(header_bytes));
   buffer_.clear_page_remainder(staged_bytes_);
@@ -132,17 +139,21 @@ void ExtentFileWriter::begin_staging(File& file) {
 
 void ExtentFileWriter::stage_bytes(File& file, ByteSpan bytes) {
   while (!bytes.empty()) {
-    const std::size_t byte_count = std::min(bytes.size(), kStagingBytes - staged_bytes_);
-    std::copy_n(bytes.begin(), byte_count, buffer_.data() + staged_bytes_);
+    const std::size_t byte_count =
+        std::min(bytes.size(), kChecksumSegmentBytes - staged_bytes_ % kChecksumSegmentBytes);
+    copy_with_prefetch(bytes.first(byte_count), buffer_.data() + staged_bytes_);
     staged_bytes_ += byte_count;
     bytes = bytes.subspan(byte_count);
+    if (staged_bytes_ % kChecksumSegmentBytes != 0) return;
+    // The segment is still in the L1 cache.
+    append_checksums(checksums_,
+                     buffer_.get_span().first(staged_bytes_).last(kChecksumSegmentBytes));
     if (staged_bytes_ == kStagingBytes) write_staged_segments(file);
   }
 }
 
 void ExtentFileWriter::write_staged_segments(File& file) {
   const ByteSpan segments(buffer_.data(), std::exchange(staged_bytes_, 0));
-  append_checksums(checksums_, segments);
   file.write_bytes(PageBuffer::kPageBytes + written_bytes_, segments);
   written_bytes_ += segments.size();
 }
