@@ -86,4 +86,15 @@ struct RecyclingAllocator {
 template <typename Value>
 using RecycledVector = std::vector<Value, RecyclingAllocator<Value>>;
 
+template <typename Value>
+struct UninitializingAllocator : RecyclingAllocator<Value> {
+  using RecyclingAllocator<Value>::RecyclingAllocator;
+
+  void construct(Value*) { static_assert(std::is_trivially_copyable_v<Value>); }
+};
+
+/// Like RecycledVector, but an element that is added without a value has arbitrary bytes.
+template <typename Value>
+using UninitializedVector = std::vector<Value, UninitializingAllocator<Value>>;
+
 }  // namespace blockrelay

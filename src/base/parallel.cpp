@@ -12,8 +12,9 @@ namespace blockrelay {
 namespace {
 
 constexpr std::size_t kBytesPerThread = 4 << 20;
-/// Memory bandwidth limits the parallel stages beyond this count.
-constexpr std::size_t kMaxThreadCount = 8;
+/// The nine strips of the erasure code take two rounds with five threads, as with eight. Further
+/// threads add wake-ups, and compete for memory bandwidth.
+constexpr std::size_t kMaxThreadCount = 5;
 
 /// Shared ownership lets a pool thread start after the caller has returned; it then finds no task.
 struct TaskGroup {

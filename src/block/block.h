@@ -21,7 +21,7 @@ struct BlockBody {
   PageBuffer buffer;
   /// The offset of each transaction's length prefix, followed by the size of the list.
   std::vector<std::uint32_t> offsets{0};
-  RecycledVector<Hash> transaction_ids;
+  UninitializedVector<Hash> transaction_ids;
   std::vector<Hash> chunk_roots;
 
   std::size_t get_transaction_count() const { return offsets.size() - 1; }

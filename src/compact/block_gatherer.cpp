@@ -7,51 +7,65 @@
 namespace blockrelay {
 namespace {
 
-constexpr std::size_t kCacheLineBytes = 64;
 /// In transactions; covers the latency of main memory.
-constexpr std::size_t kPrefetchDistance = 12;
-/// The hardware prefetcher continues a longer transaction.
-constexpr std::size_t kMaxPrefetchBytes = 8 * kCacheLineBytes;
+constexpr std::size_t kTransactionPrefetchDistance = 16;
 /// About one huge page of a nominal block, so that threads seldom fault on the same page.
 constexpr std::size_t kChunksPerGatherTask = 40;
 
-/// Without inlining, GCC finds no side effect in this function and removes the call.
-[[gnu::always_inline]] inline void prefetch_transaction(ByteSpan transaction) {
-  const std::size_t byte_count = std::min(transaction.size(), kMaxPrefetchBytes);
-  for (std::size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) {
-    __builtin_prefetch(transaction.data() + offset);
+[[gnu::always_inline]] inline void prefetch_transaction(const PartialChunk& chunk,
+                                                        std::size_t index) {
+  if (!chunk.get_present_mask()[index]) return;
+  const ByteSpan& transaction = chunk.get_transaction(index);
+  prefetch_line(&transaction, kScanPrefetchBytes);
+  const std::size_t skipped_bytes =
+      reinterpret_cast<std::uintptr_t>(transaction.data()) % kCacheLineBytes;
+  for (std::size_t offset = 0;
+       offset < skipped_bytes + std::min(transaction.size(), kScanPrefetchBytes);
+       offset += kCacheLineBytes) {
+    prefetch_line(transaction.data(), offset);
   }
-  __builtin_prefetch(transaction.data() + byte_count);
 }
 
 }  // namespace
 
-BlockGatherer::BlockGatherer(const PartialBlock& partial_block,
-                             std::span<const std::uint32_t> lengths)
+BlockGatherer::BlockGatherer(PartialBlock& partial_block, std::span<const std::uint32_t> lengths)
     : partial_block_(&partial_block),
       block_(std::make_shared<Block>(Block{partial_block.get_header()})),
       gathered_masks_(partial_block.get_chunks().size()) {
   BlockBody& body = block_->body;
   body.offsets.resize(lengths.size() + 1);
+  std::uint32_t offset = 0;
   for (std::size_t index = 0; index < lengths.size(); ++index) {
-    body.offsets[index + 1] = body.offsets[index] + kLengthPrefixBytes + lengths[index];
+    body.offsets[index + 1] = offset += kLengthPrefixBytes + lengths[index];
   }
 }
 
 bool BlockGatherer::gather_transactions() {
   BlockBody& body = block_->body;
   if (!has_length_prefixes_) body.buffer = PageBuffer::allocate_recycled(body.offsets.back());
-  body.transaction_ids.resize(body.get_transaction_count());
   const std::size_t chunk_count = gathered_masks_.size();
+  std::size_t remaining_count = body.get_transaction_count();
+  const std::size_t mean_bytes = body.buffer.size() / std::max<std::size_t>(1, remaining_count);
+  for (const ChunkMask& mask : gathered_masks_) remaining_count -= mask.count();
   std::atomic<bool> matches_layout = true;
   const auto gather_chunks = [&](std::size_t task_index) {
-    const std::size_t end_index = std::min(chunk_count, (task_index + 1) * kChunksPerGatherTask);
-    for (std::size_t index = task_index * kChunksPerGatherTask; index < end_index; ++index) {
-      if (!gather_chunk(index)) matches_layout = false;
+    const std::size_t first_index = task_index * kChunksPerGatherTask;
+    const std::size_t end_index = std::min(chunk_count, first_index + kChunksPerGatherTask);
+    NonTemporalWriter writer(body.buffer.data() +
+                             body.offsets[first_index * kChunkTransactionCount]);
+    for (std::size_t index = first_index; index < end_index; ++index) {
+      if (has_length_prefixes_) {
+        update_chunk(index);
+      } else {
+        write_chunk(index, writer);
+      }
+      if (gathered_masks_[index] != partial_block_->get_chunks()[index].get_present_mask()) {
+        matches_layout = false;
+      }
     }
   };
-  run_in_parallel(divide_rounding_up(chunk_count, kChunksPerGatherTask), body.buffer.size(),
-                  gather_chunks);
+  run_in_parallel(divide_rounding_up(chunk_count, kChunksPerGatherTask),
+                  remaining_count * mean_bytes, gather_chunks);
   has_length_prefixes_ = true;
   return matches_layout;
 }
@@ -66,36 +80,54 @@ BlockPtr BlockGatherer::finish_block() {
   BLOCKRELAY_CHECK(std::ranges::all_of(partial_block_->get_chunks(), &PartialChunk::is_verified));
   if (!gather_transactions()) return nullptr;
   block_->body.chunk_roots = partial_block_->get_chunk_roots();
+  partial_block_->transfer_ids(block_);
   return block_;
 }
 
-bool BlockGatherer::gather_chunk(std::size_t chunk_index) {
-  const PartialChunk& chunk = partial_block_->get_chunks()[chunk_index];
-  BlockBody& body = block_->body;
-  ChunkMask& gathered = gathered_masks_[chunk_index];
-  const ChunkMask copied = chunk.get_present_mask() & ~gathered;
-  visit_set_bits(copied | chunk.get_missing_mask(), [&](std::size_t index) {
-    const std::size_t prefetch_index = index + kPrefetchDistance;
-    if (prefetch_index < copied.size() && copied[prefetch_index]) {
-      prefetch_transaction(chunk.get_transaction(prefetch_index));
+void BlockGatherer::write_chunk(std::size_t chunk_index, NonTemporalWriter& writer) {
+  const std::span chunks = partial_block_->get_chunks().subspan(chunk_index);
+  const PartialChunk& chunk = chunks.front();
+  const std::uint32_t* offsets = &block_->body.offsets[chunk_index * kChunkTransactionCount];
+  ChunkMask gathered = chunk.get_present_mask();
+  for (std::size_t index = 0; index < chunk.get_transaction_count(); ++index) {
+    const std::size_t later_index = index + kTransactionPrefetchDistance;
+    if (later_index < kChunkTransactionCount) {
+      prefetch_transaction(chunk, later_index);
+    } else if (chunks.size() > 1) {
+      prefetch_transaction(chunks[1], later_index - kChunkTransactionCount);
     }
-    const std::size_t block_index = chunk_index * kChunkTransactionCount + index;
-    const std::uint32_t length = body.get_transaction(block_index).size();
-    std::uint8_t* output = body.buffer.data() + body.offsets[block_index];
-    if (!has_length_prefixes_) std::memcpy(output, &length, kLengthPrefixBytes);
-    output += kLengthPrefixBytes;
-
-    const ByteSpan transaction = chunk.get_transaction(index);
-    if (!chunk.get_present_mask()[index] || transaction.size() != length) return;
-    // A decoded transaction is at its offset already.
-    if (transaction.data() != output) std::memcpy(output, transaction.data(), length);
-    body.transaction_ids[block_index] = chunk.get_id(index);
-    gathered[index] = true;
-  });
-  return gathered == chunk.get_present_mask();
+    prefetch_line(&offsets[index], kScanPrefetchBytes);
+    const std::uint32_t length = offsets[index + 1] - offsets[index] - kLengthPrefixBytes;
+    writer.append_integer(length);
+    if (gathered[index] && chunk.get_transaction(index).size() == length) {
+      writer.append_bytes(chunk.get_transaction(index));
+    } else {
+      gathered[index] = false;
+      writer.append_arbitrary_bytes(length);
+    }
+  }
+  gathered_masks_[chunk_index] = gathered;
 }
 
-BlockPtr gather_verified_block(const PartialBlock& partial_block) {
+void BlockGatherer::update_chunk(std::size_t chunk_index) {
+  const PartialChunk& chunk = partial_block_->get_chunks()[chunk_index];
+  const std::uint32_t* offsets = &block_->body.offsets[chunk_index * kChunkTransactionCount];
+  ChunkMask& gathered = gathered_masks_[chunk_index];
+  const ChunkMask added = chunk.get_present_mask() & ~gathered;
+  gathered |= added;
+  visit_set_bits(added, [&](std::size_t index) {
+    const ByteSpan transaction = chunk.get_transaction(index);
+    const MutableByteSpan output =
+        get_list().first(offsets[index + 1]).subspan(offsets[index] + kLengthPrefixBytes);
+    if (transaction.size() != output.size()) {
+      gathered[index] = false;
+    } else if (transaction.data() != output.data()) {  // A decoded transaction is there already.
+      std::ranges::copy(transaction, output.begin());
+    }
+  });
+}
+
+BlockPtr gather_verified_block(PartialBlock& partial_block) {
   std::vector<std::uint32_t> lengths;
   lengths.reserve(partial_block.get_header().header.transaction_count);
   for (const PartialChunk& chunk : partial_block.get_chunks()) {

@@ -1,6 +1,7 @@
 // The copying of a partial block's scattered transactions into one transaction list.
 #pragma once
 
+#include "base/bulk_copy.h"
 #include "compact/partial_block.h"
 
 namespace blockrelay {
@@ -10,9 +11,9 @@ class BlockGatherer {
  public:
   /// Lays out the list for transactions of the given lengths. partial_block must outlive this
   /// object.
-  BlockGatherer(const PartialBlock& partial_block, std::span<const std::uint32_t> lengths);
+  BlockGatherer(PartialBlock& partial_block, std::span<const std::uint32_t> lengths);
 
-  /// Writes every length prefix, and the bytes and ID of every present transaction. Returns false
+  /// Writes every length prefix, and every present transaction. Returns false
   /// if a transaction's length contradicts the layout.
   [[nodiscard]] bool gather_transactions();
   /// Must be called between a removal from the partial block and the next addition.
@@ -26,14 +27,17 @@ class BlockGatherer {
   BlockPtr finish_block();
 
  private:
-  bool gather_chunk(std::size_t chunk_index);
+  /// Writes all of a chunk's part of the list, with arbitrary bytes for a missing transaction.
+  void write_chunk(std::size_t chunk_index, NonTemporalWriter& writer);
+  /// Copies the transactions that have been added since.
+  void update_chunk(std::size_t chunk_index);
 
-  const PartialBlock* partial_block_;
+  PartialBlock* partial_block_;
   std::shared_ptr<Block> block_;
   std::vector<ChunkMask> gathered_masks_;
   bool has_length_prefixes_ = false;
 };
 
-BlockPtr gather_verified_block(const PartialBlock& partial_block);
+BlockPtr gather_verified_block(PartialBlock& partial_block);
 
 }  // namespace blockrelay

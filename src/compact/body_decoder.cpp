@@ -11,15 +11,18 @@ constexpr std::size_t kMaxRecoveryCount = 3;
 /// Stripes advance unevenly, so received indexes reach up to twice the required count. Long stripes
 /// differ less, and their margin would take more memory than the block.
 std::size_t estimate_index_limit(std::size_t required_count, std::size_t list_bytes) {
-  return required_count +
-         std::clamp(get_row_count(list_bytes) / 8, required_count / 2, required_count);
+  const std::size_t limit = required_count + std::clamp(get_row_count(list_bytes) / 8,
+                                                        required_count / 2, required_count);
+  // A decoder prepares a power of two for each segment.
+  const std::size_t segment_count = get_segment_count(list_bytes);
+  return segment_count * std::bit_ceil(divide_rounding_up(limit, segment_count));
 }
 
 }  // namespace
 
 void prepare_for_symbols(Decoder& decoder, std::span<IndexedSymbol> symbols,
                          std::size_t added_count, std::size_t min_index_limit) {
-  std::ranges::sort(symbols, {}, &IndexedSymbol::index);
+  std::ranges::sort(symbols, {}, [](const IndexedSymbol& symbol) { return symbol.index; });
   const std::size_t required_count = decoder.get_required_count();
   const std::size_t used_count =
       std::min(symbols.size(), required_count - std::min(required_count, added_count));
@@ -34,8 +37,13 @@ BodyDecoder::BodyDecoder(PartialBlock& partial_block)
 void BodyDecoder::update_erasures() {
   gatherer_.invalidate_removed_transactions();
   if (has_failed_ && !is_list_shared_) return;
+  std::vector<ChunkMask> masks;
+  masks.reserve(partial_block_.get_chunks().size());
+  for (const PartialChunk& chunk : partial_block_.get_chunks())
+    masks.push_back(chunk.get_missing_mask());
+  if (masks == erased_masks_) return;
+  erased_masks_ = std::move(masks);
   std::vector<std::uint32_t> missing_indexes = partial_block_.list_missing_transactions();
-  if (missing_indexes == erased_indexes_) return;
   decoder_.reset();
   if (is_list_shared_ && !std::ranges::includes(erased_indexes_, missing_indexes)) {
     gatherer_ = BlockGatherer(partial_block_, partial_block_.get_manifest()->lengths);
@@ -43,6 +51,7 @@ void BodyDecoder::update_erasures() {
   }
   erased_indexes_ = std::move(missing_indexes);
   erased_ranges_.clear();
+  erased_ranges_.reserve(erased_indexes_.size());
   const auto body = gatherer_.get_body();
   for (const std::uint32_t index : erased_indexes_) {
     erased_ranges_.push_back({body->offsets[index] + kLengthPrefixBytes, body->offsets[index + 1]});
@@ -68,12 +77,19 @@ void BodyDecoder::decode_symbols() {
     has_failed_ = true;
     return;
   }
-  const bool awaits_symbols = symbols_.size() < required_count_;
-  prepare_for_symbols(
-      *decoder_, std::span(symbols_).subspan(added_symbol_count_), added_symbol_count_,
-      awaits_symbols ? estimate_index_limit(required_count_, gatherer_.get_list().size()) : 0);
-  while (added_symbol_count_ < symbols_.size() && !decoder_->can_recover()) {
-    const auto& [index, symbol] = symbols_[added_symbol_count_++];
+  std::span new_symbols = std::span(symbols_).subspan(added_symbol_count_);
+  std::size_t index_limit = 0;
+  if (symbols_.size() < required_count_) {
+    // A higher index would repeat the preparation. It waits, because lower ones may yet suffice.
+    index_limit = estimate_index_limit(required_count_, gatherer_.get_list().size());
+    const auto deferred = std::ranges::partition(
+        new_symbols, [&](const IndexedSymbol& symbol) { return symbol.index < index_limit; });
+    new_symbols = {new_symbols.begin(), deferred.begin()};
+  }
+  prepare_for_symbols(*decoder_, new_symbols, added_symbol_count_, index_limit);
+  for (const auto& [index, symbol] : new_symbols) {
+    if (decoder_->can_recover()) break;
+    ++added_symbol_count_;
     decoder_->add_symbol(index, symbol.bytes);
   }
   if (decoder_->can_recover()) {

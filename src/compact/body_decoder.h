@@ -47,6 +47,8 @@ class BodyDecoder {
 
   PartialBlock& partial_block_;
   BlockGatherer gatherer_;
+  /// Three forms of the same erasures.
+  std::vector<ChunkMask> erased_masks_;
   std::vector<std::uint32_t> erased_indexes_;
   std::vector<ByteRange> erased_ranges_;
   std::vector<IndexedSymbol> symbols_;

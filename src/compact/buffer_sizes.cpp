@@ -13,7 +13,7 @@ std::vector<std::size_t> estimate_buffer_sizes(BlockSize size, std::size_t block
   const std::size_t locator_row_bytes = fec::kStripLaneCount * sizeof(fec::Logarithm);
   std::vector<std::size_t> sizes(block_count, size.list_bytes);
   sizes.insert(sizes.end(), block_count, count * sizeof(Hash));
-  sizes.push_back(get_chunk_count(count) * sizeof(ChunkSlots));
+  sizes.push_back(count * sizeof(ByteSpan));
   sizes.push_back(prepared_symbol_count * kSymbolBytes * 3 / 2);  // With their locators.
   sizes.push_back(count * sizeof(std::uint64_t));                 // Short IDs.
   sizes.push_back(count * sizeof(std::uint32_t));                 // Lengths.

@@ -62,12 +62,9 @@ CheckMatrix::CheckMatrix(const CheckGeometry& geometry, std::span<const CheckVal
   }
 }
 
-fec::ColumnCorrector::Column CheckMatrix::get_column(std::size_t column_index) const {
-  const CheckValue* first =
-      &values_[column_index / kRunColumnCount * kRunValueCount + column_index % kRunColumnCount];
-  fec::ColumnCorrector::Column column;
-  for (std::size_t row = 0; row < column.size(); ++row) column[row] = first[row * kRunColumnCount];
-  return column;
+CheckValue CheckMatrix::get_value(std::size_t row, std::size_t column) const {
+  return values_[column / kRunColumnCount * kRunValueCount + row * kRunColumnCount +
+                 column % kRunColumnCount];
 }
 
 void CheckMatrix::encode_elements(std::size_t first_element, MutableByteSpan output) const {

@@ -51,7 +51,7 @@ class CheckMatrix {
   CheckMatrix(const CheckGeometry& geometry, std::span<const CheckValue> values);
 
   const CheckGeometry& get_geometry() const { return geometry_; }
-  fec::ColumnCorrector::Column get_column(std::size_t column_index) const;
+  CheckValue get_value(std::size_t row, std::size_t column) const;
   /// Fills output with the repair elements from first_element on.
   void encode_elements(std::size_t first_element, MutableByteSpan output) const;
 

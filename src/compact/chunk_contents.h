@@ -9,13 +9,16 @@ namespace blockrelay {
 
 /// Bit i selects transaction i of a chunk.
 using ChunkMask = std::bitset<kChunkTransactionCount>;
+/// The representation of a ChunkMask, least significant word first.
+using ChunkMaskWords = std::array<std::uint64_t, kChunkTransactionCount / 64>;
 
 /// Calls visit with the index of each set bit, in ascending order.
 template <typename Visitor>
 void visit_set_bits(const ChunkMask& mask, Visitor&& visit) {
-  for (std::size_t first_index = 0; first_index < mask.size(); first_index += 64) {
-    std::uint64_t word = ((mask >> first_index) & ChunkMask(UINT64_MAX)).to_ullong();
+  std::size_t first_index = 0;
+  for (std::uint64_t word : std::bit_cast<ChunkMaskWords>(mask)) {
     for (; word != 0; word &= word - 1) visit(first_index + std::countr_zero(word));
+    first_index += 64;
   }
 }
 

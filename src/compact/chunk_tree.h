@@ -6,20 +6,18 @@
 namespace blockrelay {
 
 /// The Merkle tree of a chunk with kChunkTransactionCount leaves, some of which may be unknown.
-/// Zero bytes are an empty tree.
 struct ChunkTree {
-  static constexpr std::size_t kRootIndex = 1;
-
-  /// The children of node i are 2i and 2i + 1.
-  std::array<Hash, 2 * kChunkTransactionCount> nodes;
+  const Hash* leaves = nullptr;
+  /// Only grows.
   ChunkMask known_leaves;
-  /// Indexed like nodes.
-  std::bitset<kChunkTransactionCount> known_interior_nodes;
-
-  std::span<Hash> get_leaves() { return std::span(nodes).subspan(kChunkTransactionCount); }
+  /// The interior nodes that have been computed. The root is node 1, and the children of node i are
+  /// 2i and 2i + 1.
+  ChunkMask known_nodes;
+  /// The known nodes whose parent is unknown, in that order. A complete tree has only its root.
+  UninitializedVector<Hash> subtree_roots;
 };
 
-/// Computes every unknown node whose descendants are known. Each level of all trees is one batch.
+/// Computes every further node whose leaves are known. Each level of all trees is one batch.
 void update_chunk_trees(std::span<ChunkTree* const> trees);
 
 }  // namespace blockrelay

@@ -9,6 +9,11 @@ namespace {
 
 constexpr std::uint64_t kSampledValueCount = 1 << 8 * kSampledIdBytes;
 
+[[gnu::noinline]] void erase_value(std::vector<std::uint64_t>& sorted_values, std::uint64_t value) {
+  const auto [begin, end] = std::equal_range(sorted_values.begin(), sorted_values.end(), value);
+  sorted_values.erase(begin, end);
+}
+
 }  // namespace
 
 Bytes build_id_sample(const BlockBody& body) {
@@ -28,17 +33,17 @@ std::size_t count_known_sampled_ids(const PoolSnapshot& pool, ByteSpan sample) {
   auto values = read_short_ids(reader, sample.size() / kSampledIdBytes, 8 * kSampledIdBytes);
   const std::size_t sampled_count = values.size();
   std::ranges::sort(values);
-  std::array<bool, 32 << 10> filter{};  // Fits the L1 cache, and excludes 99% of a pool.
-  for (const std::uint64_t value : values) filter[value % filter.size()] = true;
+  // Fits the L1 cache. A zero byte excludes 99% of a pool, and a clear bit most of the rest.
+  std::array<std::uint8_t, 32 << 10> filter{};
+  const auto get_bit = [&](std::uint64_t value) { return 1 << value / filter.size() % 8; };
+  for (const std::uint64_t value : values) filter[value % filter.size()] |= get_bit(value);
   for (const PoolSegment& segment : pool) {
-    for (std::size_t index = 0; index < segment.ids.size(); ++index) {
-      const std::uint64_t prefix = segment.get_entry_prefix(index);
-      if (!filter[prefix % filter.size()]) [[likely]]
-        continue;
-      const auto [begin, end] =
-          std::equal_range(values.begin(), values.end(), prefix % kSampledValueCount);
-      values.erase(begin, end);
-    }
+    segment.visit_id_prefixes(0, segment.ids.size(), [&](std::uint64_t prefix) {
+      const std::uint8_t bits = filter[prefix % filter.size()];
+      if (bits == 0) [[likely]]
+        return;
+      if (bits & get_bit(prefix)) erase_value(values, prefix % kSampledValueCount);
+    });
   }
   return sampled_count - values.size();
 }

@@ -40,9 +40,9 @@ Bytes compress_lengths(const BlockBody& body, std::size_t frame_index) {
   return frame;
 }
 
-RecycledVector<std::uint32_t> decompress_lengths(const Header& header, ByteSpan frames) {
+UninitializedVector<std::uint32_t> decompress_lengths(const Header& header, ByteSpan frames) {
   const std::size_t count = header.transaction_count;
-  RecycledVector<std::uint8_t> content((1 + kMaxExcessBytes) * count);
+  UninitializedVector<std::uint8_t> content((1 + kMaxExcessBytes) * count);
   const std::size_t content_bytes =
       ZSTD_decompress(content.data(), content.size(), frames.data(), frames.size());
   if (ZSTD_isError(content_bytes)) {
@@ -50,12 +50,23 @@ RecycledVector<std::uint32_t> decompress_lengths(const Header& header, ByteSpan 
   }
   WireReader reader(ByteSpan(content).first(content_bytes));
   const ByteSpan first_bytes = reader.read_bytes("lengths", count);
-  RecycledVector<std::uint32_t> lengths(first_bytes.begin(), first_bytes.end());
-  std::uint64_t length_sum = 0;
-  for (std::uint32_t& length : lengths) {
-    if (length == kSaturatedLength)
-      length += reader.read_varint("length_excess", kMaxTransactionBytes);
-    length_sum += check_range("transaction_length", length, 1, kMaxTransactionBytes);
+  if (count > 0 && std::memchr(first_bytes.data(), 0, count) != nullptr) {
+    throw_range_error("transaction_length", 0, 1, kMaxTransactionBytes);
+  }
+  // A branch on each length would often be mispredicted.
+  UninitializedVector<std::uint32_t> lengths(count), saturated_indexes(count);
+  std::uint64_t length_sum = 0, saturated_count = 0;
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::uint32_t length = first_bytes[index];
+    length_sum += lengths[index] = length;
+    saturated_indexes[saturated_count] = index;
+    saturated_count += length == kSaturatedLength;
+  }
+  for (const std::uint32_t index : std::span(saturated_indexes).first(saturated_count)) {
+    const std::uint64_t excess = reader.read_varint("length_excess", kMaxTransactionBytes);
+    lengths[index] =
+        check_range("transaction_length", kSaturatedLength + excess, 1, kMaxTransactionBytes);
+    length_sum += excess;
   }
   reader.expect_end();
   check_range("length_sum", length_sum, header.transaction_bytes, header.transaction_bytes);

@@ -10,8 +10,8 @@ namespace blockrelay {
 struct Manifest {
   ShortIdFormat format;
   std::vector<Hash> chunk_roots;
-  RecycledVector<std::uint64_t> short_ids;
-  RecycledVector<std::uint32_t> lengths;
+  UninitializedVector<std::uint64_t> short_ids;
+  UninitializedVector<std::uint32_t> lengths;
   /// The first repair elements of the check values, if the format is checked.
   Bytes check_elements;
 };

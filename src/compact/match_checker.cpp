@@ -10,30 +10,53 @@ constexpr std::size_t kColumnsPerTask = 64;
 
 }  // namespace
 
-MatchChecker::MatchChecker(const SignedHeader& header, MatchCandidates candidates,
-                           ByteSpan manifest_elements)
+MatchChecker::MatchChecker(const SignedHeader& header, const PoolSnapshot& pool,
+                           MatchCandidates candidates, ByteSpan manifest_elements)
     : geometry_(header.header),
+      pool_(pool),
       candidates_(std::move(candidates)),
-      matrix_(geometry_, std::exchange(candidates_.check_values, {})),
+      matrix_(geometry_, load_candidates(header.block_id)),
       columns_(geometry_.column_count) {
   std::span<const PoolMatch> matches = candidates_.matches;
+  std::vector<std::uint32_t> erased_columns(columns_.size());
   for (std::size_t row = 0; !matches.empty(); ++row) {
     const std::size_t count = std::min(matches.size(), columns_.size());
+    std::size_t erased_count = 0;
     for (std::size_t index = 0; index < count; ++index) {
-      if (!matches[index].is_found()) columns_[index].erased_rows[row] = true;
-      columns_[index].candidate_count += matches[index].segment_index != PoolMatch::kAbsent;
+      erased_columns[erased_count] = index;
+      erased_count += !matches[index].is_found();
+    }
+    const auto row_bit = fec::ColumnCorrector::RowMask().set(row);
+    for (const std::size_t index : std::span(erased_columns).first(erased_count)) {
+      columns_[index].erased_rows |= row_bit;
+      if (matches[index].segment_index == PoolMatch::kAmbiguous)
+        columns_[index].ambiguous_rows |= row_bit;
     }
     matches = matches.subspan(count);
   }
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     Column& column = columns_[index];
     column.required_count = column.erased_rows.count() + 1;
-    column.repairs.reserve(2 * CheckGeometry::kManifestRowCount);
-    if (column.candidate_count <= kMaxDiscardedMatchCount) discard_column(index);
+    column.repairs.reserve(CheckGeometry::kManifestRowCount + column.required_count);
+    const std::size_t row_count =
+        divide_rounding_up(candidates_.matches.size() - index, columns_.size());
+    const std::size_t absent_count = (column.erased_rows ^ column.ambiguous_rows).count();
+    if (row_count - absent_count <= kMaxDiscardedMatchCount) discard_column(index);
   }
   Bytes own_elements(manifest_elements.size());
   matrix_.encode_elements(0, own_elements);
   add_elements(0, manifest_elements, own_elements);
+}
+
+std::vector<CheckValue> MatchChecker::load_candidates(const BlockId& block_id) {
+  std::vector<CheckValue> check_values(candidates_.matches.size());
+  matched_ = load_matches(pool_, candidates_.matches, block_id, check_values);
+  return check_values;
+}
+
+void MatchChecker::replace_match(std::size_t index, PoolMatch match) {
+  candidates_.matches[index] = match;
+  matched_.set_match(index, pool_, match);
 }
 
 std::size_t MatchChecker::add_symbols(std::span<const IndexedSymbol> symbols) {
@@ -51,7 +74,7 @@ std::size_t MatchChecker::add_symbols(std::span<const IndexedSymbol> symbols) {
     }
   }
   // Decoding a column takes about as long as copying this many bytes.
-  constexpr std::size_t kColumnWorkBytes = 32 << 10;
+  constexpr std::size_t kColumnWorkBytes = 8 << 10;
   run_in_parallel(divide_rounding_up(columns_.size(), kColumnsPerTask),
                   columns_.size() * kColumnWorkBytes, [&](std::size_t task_index) {
                     fec::ColumnCorrector corrector;
@@ -91,21 +114,22 @@ void MatchChecker::add_elements(std::size_t first_element, ByteSpan elements,
 void MatchChecker::decode_column(std::size_t column_index, fec::ColumnCorrector& corrector) {
   Column& column = columns_[column_index];
   if (column.required_count == 0 || column.repairs.size() < column.required_count) return;
-  const auto own_values = matrix_.get_column(column_index);
-  auto values = own_values;
-  if (!corrector.correct_column(values, column.erased_rows, column.repairs)) {
+  const auto corrections =
+      corrector.find_corrections(column.erased_rows, column.ambiguous_rows, column.repairs);
+  if (!corrections) {
     column.required_count = column.repairs.size() + 1;
     const std::size_t surplus_count = column.repairs.size() - column.erased_rows.count();
     if (surplus_count >= fec::ColumnCorrector::kMaxSurplusCount) discard_column(column_index);
     return;
   }
   column.required_count = 0;
-  for (std::size_t row = 0, index = column_index; index < candidates_.matches.size();
-       ++row, index += columns_.size()) {
-    if (column.erased_rows[row]) {
-      candidates_.resolve_ambiguity(index, values[row]);
-    } else if (values[row] != own_values[row]) {
-      candidates_.matches[index] = {};
+  for (const auto [row, error] : *corrections) {
+    const std::size_t index = row * columns_.size() + column_index;
+    if (column.ambiguous_rows[row]) {
+      const CheckValue value = matrix_.get_value(row, column_index) ^ error;
+      replace_match(index, candidates_.find_alternative(index, value));
+    } else if (index < candidates_.matches.size()) {
+      replace_match(index, {});
       ++column.false_match_count;
     }
   }
@@ -115,7 +139,7 @@ void MatchChecker::discard_column(std::size_t column_index) {
   columns_[column_index].required_count = 0;
   for (std::size_t index = column_index; index < candidates_.matches.size();
        index += columns_.size()) {
-    candidates_.matches[index] = {};
+    replace_match(index, {});
   }
 }
 

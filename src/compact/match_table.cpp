@@ -5,162 +5,138 @@
 namespace blockrelay {
 namespace {
 
-/// In table accesses; covers the latency of main memory.
-constexpr std::size_t kBucketPrefetchDistance = 24;
-constexpr std::size_t kSlotsPerBucket = 8;
-/// 1.2% of the buckets are then full.
-constexpr std::size_t kMeanKeysPerBucket = 3;
-/// Trades the filter's cache footprint against the share of unrelated entries that pass it (6%).
-constexpr std::size_t kFilterBitsPerKey = 16;
+/// The low bits of a bucket, of which each key sets one. They reject 93% of an unrelated pool.
+constexpr unsigned kFilterBitCount = 8;
+static_assert(kMaxTransactionCount <= UINT32_MAX >> kFilterBitCount);
+/// A key is short_id + (length << kKeyLengthShift). It is exact for short IDs of up to 41 bits.
+constexpr unsigned kKeyLengthShift = std::countl_zero(std::uint64_t{kMaxTransactionBytes});
 
-/// Returns the high bit of each byte of tags that equals tag.
-constexpr std::uint64_t match_tags(std::uint64_t tags, std::uint8_t tag) {
-  constexpr std::uint64_t kLowBits = 0x7f7f'7f7f'7f7f'7f7f;
-  const std::uint64_t difference = tags ^ tag * std::uint64_t{0x0101'0101'0101'0101};
-  return ~(((difference & kLowBits) + kLowBits) | difference | kLowBits);
-}
-
-/// tag_mask is a result of match_tags.
-constexpr std::uint32_t find_first_slot(std::size_t bucket_index, std::uint64_t tag_mask) {
-  return bucket_index * kSlotsPerBucket + std::countr_zero(tag_mask | std::uint64_t{1} << 63) / 8;
-}
-
-constexpr bool is_bucket_full(std::uint64_t tags) { return tags >> 56 != 0; }
-
-/// Many lookups fail and many succeed, so a lookup compares a bucket's eight tags without a branch;
-/// see journal/block-cpu.md.
-class BucketTable final : public MatchTable {
+/// A hash table with chaining, of 12 to 16 bytes for each key. Lookups run as passes over many
+/// keys, whose iterations are independent and do not branch; see journal/reconstruction-passes.md.
+class ChainedTable final : public MatchTable {
  public:
-  BucketTable(std::span<const std::uint64_t> short_ids, std::span<const std::uint32_t> lengths);
+  ChainedTable(std::span<const std::uint64_t> short_ids, std::span<const std::uint32_t> lengths);
 
   std::vector<PoolHit> find_hits(const PoolSegment& segment, std::uint32_t first_entry_index,
                                  std::span<const std::uint64_t> entry_short_ids) const override;
   const Repetitions& get_repetitions() const override { return repetitions_; }
 
  private:
-  struct KeyHash {
-    std::size_t bucket_index;
-    std::uint8_t tag;
+  /// The high bits of a hash select its bucket.
+  struct HashFormat {
+    std::size_t get_high_bits(std::uint64_t word) const { return word >> low_bit_count; }
+    bool has_equal_low_bits(std::uint64_t node, std::uint64_t hash) const {
+      return ((node ^ hash) & low_mask) == 0;
+    }
+
+    unsigned low_bit_count;
+    std::uint64_t low_mask = ~(UINT64_MAX << low_bit_count);
   };
 
-  KeyHash hash_key(std::uint64_t short_id, std::size_t length) const {
-    const std::uint64_t sum = short_id * multipliers_[0] + length * multipliers_[1];
-    const std::uint64_t hash = (sum ^ sum >> 32) * multipliers_[2];
-    const auto tag = static_cast<std::uint8_t>(hash >> 24);
-    return {(hash >> 32) * bucket_tags_.size() >> 32, static_cast<std::uint8_t>(tag + (tag == 0))};
-  }
-  std::size_t get_filter_bit(std::uint64_t short_id, std::size_t length) const {
-    return ((short_id * multipliers_[0] + length * multipliers_[1]) >> 32) * filter_.size() >> 26;
-  }
-  [[gnu::always_inline]] void prefetch_bucket(std::span<const std::uint64_t> short_ids,
-                                              auto get_length, std::size_t index) const {
-    if (index >= short_ids.size()) return;
-    __builtin_prefetch(&bucket_tags_[hash_key(short_ids[index], get_length(index)).bucket_index]);
-  }
-  /// Calls visit_slot with the index of each slot that may hold the key. Returns the first bucket
-  /// that is not full.
-  std::size_t probe_buckets(KeyHash hash, auto visit_slot) const {
-    for (std::size_t index = hash.bucket_index;; index = (index + 1) % bucket_tags_.size()) {
-      const std::uint64_t tags = bucket_tags_[index];
-      for (std::uint64_t mask = match_tags(tags, hash.tag); mask != 0; mask &= mask - 1) {
-        visit_slot(find_first_slot(index, mask));
-      }
-      if (!is_bucket_full(tags)) return index;
-    }
-  }
-  bool has_key(std::size_t index, std::uint64_t short_id, std::size_t length) const {
-    return short_ids_[index] == short_id && (lengths_.empty() || lengths_[index] == length);
-  }
+  static unsigned get_filter_index(std::uint64_t hash) { return (hash >> 32) % kFilterBitCount; }
 
-  std::span<const std::uint64_t> short_ids_;
-  std::span<const std::uint32_t> lengths_;
-  /// A producer can put any values in a manifest, so secret multipliers prevent hash flooding. No
-  /// result depends on them.
-  std::array<std::uint64_t, 3> multipliers_;
-  /// One bit is set for each key, which rejects most of a large pool in a few instructions.
-  RecycledVector<std::uint64_t> filter_;
-  /// One byte for each slot, which is 0 if the slot is empty.
-  RecycledVector<std::uint64_t> bucket_tags_;
-  /// The transaction index in each slot.
-  RecycledVector<std::uint32_t> slots_;
+  /// A key's hash is its product with this odd number, which is secret because a producer can put
+  /// any values in a manifest. The product is a bijection, so no result depends on it.
+  const std::uint64_t multiplier_ = generate_random_integer() | 1;
+  const std::uint64_t length_multiplier_;
+  /// The filter bits, and above them a link: a transaction index plus 1, or 0 for none.
+  RecycledVector<std::uint32_t> buckets_;
+  const HashFormat format_{static_cast<unsigned>(64 - std::countr_zero(buckets_.size()))};
+  /// The hash of each transaction, whose high bits are replaced by the link to the next one.
+  UninitializedVector<std::uint64_t> nodes_;
   Repetitions repetitions_;
 };
 
-BucketTable::BucketTable(std::span<const std::uint64_t> short_ids,
-                         std::span<const std::uint32_t> lengths)
-    : short_ids_(short_ids),
-      lengths_(lengths),
-      filter_(short_ids.size() * kFilterBitsPerKey / 64 + 1),
-      bucket_tags_(short_ids.size() / kMeanKeysPerBucket + 1),
-      slots_(bucket_tags_.size() * kSlotsPerBucket) {
-  for (std::uint64_t& multiplier : multipliers_) multiplier = generate_random_integer() | 1;
-  if (lengths.empty()) multipliers_[1] = 0;
-
-  const auto get_length = [&](std::size_t index) { return lengths.empty() ? 0 : lengths[index]; };
-  for (std::uint32_t index = 0; index < short_ids.size(); ++index) {
-    prefetch_bucket(short_ids, get_length, index + kBucketPrefetchDistance);
-    const std::size_t length = get_length(index);
-    const KeyHash hash = hash_key(short_ids[index], length);
-    const std::size_t bit = get_filter_bit(short_ids[index], length);
-    filter_[bit / 64] |= std::uint64_t{1} << bit % 64;
-    std::uint32_t first_index = index;
-    const std::size_t bucket_index = probe_buckets(hash, [&](std::uint32_t slot_index) {
-      if (has_key(slots_[slot_index], short_ids[index], length)) first_index = slots_[slot_index];
-    });
-    if (first_index != index) {
-      repetitions_.emplace_back(index, first_index);
-      continue;
+ChainedTable::ChainedTable(std::span<const std::uint64_t> short_ids,
+                           std::span<const std::uint32_t> lengths)
+    : length_multiplier_(lengths.empty() ? 0 : multiplier_ << kKeyLengthShift),
+      buckets_(std::bit_ceil(short_ids.size() + 2)),
+      nodes_(short_ids.size()) {
+  const HashFormat format = format_;
+  const std::span nodes = nodes_;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index] = short_ids[index] * multiplier_ +
+                   (lengths.empty() ? 0 : lengths[index] * length_multiplier_);
+  }
+  for (std::uint32_t index = 0; index < nodes.size(); ++index) {
+    if (index + kLookupPrefetchDistance < nodes.size()) {
+      __builtin_prefetch(&buckets_[format.get_high_bits(nodes[index + kLookupPrefetchDistance])]);
     }
-    std::uint64_t& tags = bucket_tags_[bucket_index];
-    const std::size_t slot_index = find_first_slot(bucket_index, match_tags(tags, 0));
-    tags |= std::uint64_t{hash.tag} << 8 * (slot_index % kSlotsPerBucket);
-    slots_[slot_index] = index;
+    const std::uint64_t hash = nodes[index];
+    std::uint32_t& bucket = buckets_[format.get_high_bits(hash)];
+    const std::uint64_t first_link = bucket >> kFilterBitCount;
+    if (bucket >> get_filter_index(hash) & 1) [[unlikely]] {
+      std::size_t link = first_link;
+      while (link != 0 && !format.has_equal_low_bits(nodes[link - 1], hash)) {
+        link = format.get_high_bits(nodes[link - 1]);
+      }
+      if (link != 0) {
+        repetitions_.emplace_back(std::uint32_t{index}, link - 1);
+        continue;
+      }
+    }
+    nodes[index] = (hash & format.low_mask) | first_link << format.low_bit_count;
+    bucket = bucket % (1 << kFilterBitCount) | 1 << get_filter_index(hash) |
+             (index + 1) << kFilterBitCount;
   }
 }
 
-std::vector<PoolHit> BucketTable::find_hits(const PoolSegment& segment,
-                                            std::uint32_t first_entry_index,
-                                            std::span<const std::uint64_t> entry_short_ids) const {
-  const auto get_length = [&](std::size_t index) {
-    return segment.get_transaction(first_entry_index + index).size();
+std::vector<PoolHit> ChainedTable::find_hits(const PoolSegment& segment,
+                                             std::uint32_t first_entry_index,
+                                             std::span<const std::uint64_t> entry_short_ids) const {
+  struct Lookup {
+    std::uint64_t hash;
+    std::uint32_t entry_index, link;
   };
-  std::vector<std::uint32_t> indexes(entry_short_ids.size() + kBucketPrefetchDistance);
-  std::size_t index_count = 0;
-  for (std::size_t index = 0; index < entry_short_ids.size(); ++index) {
-    const std::size_t bit = get_filter_bit(entry_short_ids[index], get_length(index));
-    indexes[index_count] = index;
-    index_count += filter_[bit / 64] >> bit % 64 & 1;
-  }
-  // Each pass has independent iterations, whose cache misses overlap. Until the second one,
-  // transaction_index is a slot's index.
-  std::vector<PoolHit> hits(index_count), collision_hits;
-  std::size_t hit_count = 0;
-  for (std::size_t position = 0; position < index_count; ++position) {
-    prefetch_bucket(entry_short_ids, get_length, indexes[position + kBucketPrefetchDistance]);
-    const std::uint32_t index = indexes[position];
-    const KeyHash hash = hash_key(entry_short_ids[index], get_length(index));
-    const std::uint64_t tags = bucket_tags_[hash.bucket_index];
-    const std::uint64_t mask = match_tags(tags, hash.tag);
-    if (is_bucket_full(tags) || (mask & (mask - 1)) != 0) [[unlikely]] {
-      probe_buckets(hash, [&](std::uint32_t slot_index) {
-        collision_hits.push_back({slot_index, first_entry_index + index});
-      });
-      continue;
+  // Stores cannot alias these copies. The hash is linear, so it needs only the boundaries'
+  // difference.
+  const HashFormat format = format_;
+  const std::uint32_t* const boundaries = segment.boundaries + first_entry_index;
+  const std::uint64_t multiplier = multiplier_;
+  const std::uint64_t difference_multiplier =
+      boundaries[0] < boundaries[1] ? length_multiplier_ : -length_multiplier_;
+  const std::uint64_t prefix_hash = segment.prefix_bytes * length_multiplier_;
+
+  UninitializedVector<Lookup> lookups(entry_short_ids.size() + kLookupPrefetchDistance);
+  std::size_t count = 0;
+  // The hash runs ahead, so that its bucket is prefetched.
+  for (std::size_t position = 0; position < lookups.size(); ++position) {
+    if (position < entry_short_ids.size()) {
+      prefetch_line(boundaries + position, kScanPrefetchBytes);
+      const std::uint64_t difference =
+          std::uint64_t{boundaries[position + 1]} - boundaries[position];
+      const std::uint64_t hash =
+          entry_short_ids[position] * multiplier + difference * difference_multiplier - prefix_hash;
+      __builtin_prefetch(&buckets_[format.get_high_bits(hash)]);
+      lookups[position].hash = hash;
     }
-    hits[hit_count] = {find_first_slot(hash.bucket_index, mask), first_entry_index + index};
-    hit_count += mask != 0;
+    if (position < kLookupPrefetchDistance) continue;
+    const std::size_t index = position - kLookupPrefetchDistance;
+    const std::uint64_t hash = lookups[index].hash;
+    const std::uint32_t bucket = buckets_[format.get_high_bits(hash)];
+    lookups[count] = {hash, static_cast<std::uint32_t>(first_entry_index + index),
+                      bucket >> kFilterBitCount};
+    count += bucket >> get_filter_index(hash) & 1;
+  }
+  std::fill_n(&lookups[count], kLookupPrefetchDistance, Lookup{});
+  std::vector<PoolHit> hits(count);
+  std::size_t hit_count = 0;
+  // Each round follows one link for every lookup that has not ended.
+  while (count > 0) {
+    for (std::size_t index = 0, end = std::exchange(count, 0); index < end; ++index) {
+      __builtin_prefetch(nodes_.data() +
+                         std::max(lookups[index + kLookupPrefetchDistance].link, 1U) - 1);
+      const auto [hash, entry_index, link] = lookups[index];
+      const std::uint64_t node = nodes_[link - 1];
+      const bool is_hit = format.has_equal_low_bits(node, hash);
+      const auto next_link = static_cast<std::uint32_t>(format.get_high_bits(node));
+      hits[hit_count] = {link - 1, entry_index};
+      hit_count += is_hit;
+      lookups[count] = {hash, entry_index, next_link};
+      count += !is_hit & (next_link != 0);
+    }
   }
   hits.resize(hit_count);
-  hits.insert(hits.end(), collision_hits.begin(), collision_hits.end());
-  for (PoolHit& hit : hits) {
-    hit.transaction_index = slots_[hit.transaction_index];
-    __builtin_prefetch(&short_ids_[hit.transaction_index]);
-    if (!lengths_.empty()) __builtin_prefetch(&lengths_[hit.transaction_index]);
-  }
-  std::erase_if(hits, [&](const PoolHit& hit) {
-    const std::size_t index = hit.entry_index - first_entry_index;
-    return !has_key(hit.transaction_index, entry_short_ids[index], get_length(index));
-  });
   return hits;
 }
 
@@ -168,7 +144,7 @@ std::vector<PoolHit> BucketTable::find_hits(const PoolSegment& segment,
 
 std::unique_ptr<MatchTable> create_match_table(std::span<const std::uint64_t> short_ids,
                                                std::span<const std::uint32_t> lengths) {
-  return std::make_unique<BucketTable>(short_ids, lengths);
+  return std::make_unique<ChainedTable>(short_ids, lengths);
 }
 
 }  // namespace blockrelay

@@ -26,16 +26,36 @@ PartialBlock::PartialBlock(const SignedHeader& signed_header) : signed_header_(s
 // A manifest has data for every chunk. Without one, the slots double as the replies arrive.
 void PartialBlock::allocate_slots(std::size_t chunk_index) {
   if (chunks_[chunk_index].has_slots()) return;
-  if (unused_slots_.empty()) {
+  if (!slot_buffer_ || used_slot_count_ * kChunkTransactionCount == slot_buffer_->ids.size()) {
     const std::size_t count =
         std::min(chunks_.size() - slot_count_, manifest_ ? chunks_.size() : slot_count_ + 1);
-    slot_buffer_ =
-        std::make_shared<PageBuffer>(PageBuffer::allocate_recycled(count * sizeof(ChunkSlots)));
-    unused_slots_ = slot_buffer_->get_span<ChunkSlots>();
+    slot_buffer_ = std::make_shared<SlotBuffer>();
+    slot_buffer_->ids.resize(count * kChunkTransactionCount);
+    slot_buffer_->transactions.resize(count * kChunkTransactionCount);
+    used_slot_count_ = 0;
     slot_count_ += count;
   }
-  chunks_[chunk_index].attach_slots({slot_buffer_, unused_slots_.data()});
-  unused_slots_ = unused_slots_.subspan(1);
+  attach_next_slots(chunk_index);
+}
+
+void PartialBlock::attach_next_slots(std::size_t chunk_index) {
+  const std::size_t offset = used_slot_count_++ * kChunkTransactionCount;
+  chunks_[chunk_index].attach_slots(
+      {slot_buffer_, &slot_buffer_->transactions[offset], &slot_buffer_->ids[offset]});
+}
+
+void PartialBlock::transfer_ids(const std::shared_ptr<Block>& block) {
+  UninitializedVector<Hash>& ids = block->body.transaction_ids;
+  if (has_contiguous_slots_) {
+    ids = std::move(slot_buffer_->ids);
+    slot_buffer_->id_owner = block;
+    return;
+  }
+  ids.resize(signed_header_.header.transaction_count);
+  for (std::size_t index = 0; index < chunks_.size(); ++index) {
+    std::copy_n(&chunks_[index].get_id(0), chunks_[index].get_transaction_count(),
+                &ids[index * kChunkTransactionCount]);
+  }
 }
 
 std::vector<std::uint32_t> PartialBlock::list_missing_transactions() const {
@@ -54,10 +74,14 @@ void PartialBlock::add_manifest(Manifest manifest) {
 }
 
 void PartialBlock::add_block_matches(const std::shared_ptr<const PoolSnapshot>& pool,
-                                     std::span<const PoolMatch> matches) {
+                                     MatchedTransactions matches) {
   std::vector<std::size_t> chunk_indexes(chunks_.size());
   std::iota(chunk_indexes.begin(), chunk_indexes.end(), 0);
-  add_matches(chunk_indexes, pool, matches);
+  if (slot_buffer_) return add_matches(chunk_indexes, pool, matches);
+  slot_buffer_ = std::make_shared<SlotBuffer>(SlotBuffer{std::move(matches)});
+  has_contiguous_slots_ = true;
+  for (const std::size_t index : chunk_indexes) attach_next_slots(index);
+  add_matches(chunk_indexes, pool, *slot_buffer_);
 }
 
 void PartialBlock::add_short_ids(std::span<const FetchedShortIds> replies,
@@ -68,7 +92,8 @@ void PartialBlock::add_short_ids(std::span<const FetchedShortIds> replies,
     chunk_indexes.push_back(reply.chunk_index);
     short_ids.insert(short_ids.end(), reply.short_ids.begin(), reply.short_ids.end());
   }
-  add_matches(chunk_indexes, pool, match_pool(*pool, {signed_header_.block_id}, short_ids).matches);
+  add_matches(chunk_indexes, pool,
+              load_matches(*pool, match_pool(*pool, {signed_header_.block_id}, short_ids).matches));
 }
 
 void PartialBlock::add_reply(const FetchedTransactions& reply) {
@@ -89,6 +114,7 @@ bool PartialBlock::add_decoded_transactions(const std::shared_ptr<const BlockBod
 void PartialBlock::fill_chunks(std::span<const std::size_t> chunk_indexes,
                                const std::shared_ptr<const BlockBody>& decoded_body) {
   std::vector<ByteSpan> transactions;
+  transactions.reserve(chunk_indexes.size() * kChunkTransactionCount);
   for (const std::size_t chunk_index : chunk_indexes) {
     visit_set_bits(chunks_[chunk_index].get_missing_mask(), [&](std::size_t index) {
       transactions.push_back(
@@ -139,23 +165,15 @@ PartialBlockChanges PartialBlock::take_changes() {
 
 void PartialBlock::add_matches(std::span<const std::size_t> chunk_indexes,
                                const std::shared_ptr<const PoolSnapshot>& pool,
-                               std::span<const PoolMatch> matches) {
-  struct Task {
-    PartialChunk& chunk;
-    std::span<const PoolMatch> matches;
-    TransactionTotal added;
-  };
-  std::vector<Task> tasks;
+                               const MatchedTransactions& matches) {
+  std::size_t offset = 0;
   for (const std::size_t index : chunk_indexes) {
     allocate_slots(index);
-    tasks.push_back({chunks_[index], matches.first(chunks_[index].get_transaction_count())});
-    matches = matches.subspan(tasks.back().matches.size());
+    changes_.matched +=
+        chunks_[index].add_matches(pool, &matches.transactions[offset], &matches.ids[offset]);
+    offset += chunks_[index].get_transaction_count();
     is_chunk_changed_[index] = true;
   }
-  run_in_parallel(tasks.size(), tasks.size() * sizeof(ChunkSlots), [&](std::size_t index) {
-    tasks[index].added = tasks[index].chunk.add_matches(pool, tasks[index].matches);
-  });
-  for (const Task& task : tasks) changes_.matched += task.added;
 }
 
 /// Unverifiable replies may occupy twice the block's size. A reply that completes its chunk is

@@ -46,7 +46,7 @@ class PartialBlock {
   void add_manifest(Manifest manifest);
   /// matches has one entry for each transaction of the block.
   void add_block_matches(const std::shared_ptr<const PoolSnapshot>& pool,
-                         std::span<const PoolMatch> matches);
+                         MatchedTransactions matches);
   void add_short_ids(std::span<const FetchedShortIds> replies,
                      const std::shared_ptr<const PoolSnapshot>& pool);
   void add_reply(const FetchedTransactions& reply);
@@ -61,14 +61,22 @@ class PartialBlock {
   void remove_transaction(std::size_t transaction_index);
 
   PartialBlockChanges take_changes();
+  /// Sets the transaction IDs of block, usually without a copy. Every chunk is verified.
+  void transfer_ids(const std::shared_ptr<Block>& block);
 
  private:
+  struct SlotBuffer : MatchedTransactions {
+    /// The block to which ids has moved. Snapshots still reference its elements.
+    BlockPtr id_owner;
+  };
+
   /// Does nothing if the chunk has slots.
   void allocate_slots(std::size_t chunk_index);
+  void attach_next_slots(std::size_t chunk_index);
   /// matches covers the transactions of the distinct chunk_indexes, in that order.
   void add_matches(std::span<const std::size_t> chunk_indexes,
                    const std::shared_ptr<const PoolSnapshot>& pool,
-                   std::span<const PoolMatch> matches);
+                   const MatchedTransactions& matches);
   bool exceeds_memory_limit(const FetchedTransactions& reply) const;
   std::vector<std::size_t> select_unverified_chunks(bool is_complete) const;
   /// In parallel: fills the chunks from decoded_body if it is set, updates the trees and verifies
@@ -80,10 +88,12 @@ class PartialBlock {
 
   SignedHeader signed_header_;
   std::vector<PartialChunk> chunks_;
-  /// The latest buffer of slots, its unused end, and the number of slots in all buffers.
-  std::shared_ptr<PageBuffer> slot_buffer_;
-  std::span<ChunkSlots> unused_slots_;
-  std::size_t slot_count_ = 0;
+  /// The latest buffer of slots, the number of its used ones, and the number in all buffers. A slot
+  /// serves one chunk.
+  std::shared_ptr<SlotBuffer> slot_buffer_;
+  std::size_t used_slot_count_ = 0, slot_count_ = 0;
+  /// slot_buffer_ is the result of the match, so it has all chunks in their order.
+  bool has_contiguous_slots_ = false;
   std::vector<Hash> chunk_roots_;
   std::optional<Manifest> manifest_;
   std::vector<bool> is_chunk_changed_;

@@ -19,43 +19,54 @@ PartialChunk::PartialChunk(std::size_t transaction_count)
     : transaction_count_(transaction_count),
       full_mask_(get_full_chunk_mask(transaction_count, 0)) {}
 
-void PartialChunk::attach_slots(std::shared_ptr<ChunkSlots> slots) {
-  owners_ = slots_ = std::move(slots);
-  slots_->tree.known_interior_nodes.reset();
+void PartialChunk::attach_slots(ChunkSlots slots) {
+  slots_ = std::move(slots);
+  owners_ = slots_.owner;
 }
 
 ChunkSnapshot PartialChunk::get_snapshot() const {
   return {.status = {get_missing_mask(), is_verified_, has_short_ids_, needs_single_source_},
           .owner = owners_,
-          .transactions = std::span(slots_->transactions).first(transaction_count_),
-          .ids = slots_->tree.get_leaves().first(transaction_count_)};
+          .transactions = {slots_.transactions, transaction_count_},
+          .ids = {slots_.ids, transaction_count_}};
 }
 
 TransactionTotal PartialChunk::add_matches(const std::shared_ptr<const PoolSnapshot>& pool,
-                                           std::span<const PoolMatch> matches) {
-  ChunkMask added;
+                                           const ByteSpan* transactions, const Hash* ids) {
   if (std::exchange(has_short_ids_, true) || needs_single_source_) return {};
-  // Block order is unrelated to pool order, so each access would otherwise wait for main memory.
-  for (const PoolMatch& match : matches) {
-    if (!match.is_found()) continue;
-    __builtin_prefetch(&match.get_id(*pool));
-    __builtin_prefetch((*pool)[match.segment_index].boundaries + match.entry_index);
+  ChunkMaskWords found{};
+  for (std::size_t first = 0; first < transaction_count_; first += 64) {
+    std::uint64_t word = 0;
+    for (std::size_t index = std::min(first + 64, transaction_count_); index-- > first;) {
+      prefetch_line(&transactions[index], kScanPrefetchBytes);
+      word = 2 * word + !transactions[index].empty();
+    }
+    found[first / 64] = word;
   }
-  for (std::size_t index = 0; index < transaction_count_; ++index) {
-    if (present_[index] || !matches[index].is_found()) continue;
-    set_slot(index, matches[index].get_transaction(*pool), matches[index].get_id(*pool));
-    added[index] = true;
+  const ChunkMask added = std::bit_cast<ChunkMask>(found) & ~present_;
+  std::size_t added_bytes = 0;
+  visit_set_bits(added, [&](std::size_t index) { added_bytes += transactions[index].size(); });
+  if (ids != slots_.ids) {
+    visit_set_bits(added, [&](std::size_t index) {
+      slots_.transactions[index] = transactions[index];
+      slots_.ids[index] = ids[index];
+    });
   }
-  retain_memory(pool);
   matched_ |= added;
-  return sum_transactions(added);
+  return mark_present(added, added_bytes, pool);
 }
 
 TransactionTotal PartialChunk::add_reply(SourceId source_id, const ChunkContents& contents) {
   if (needs_single_source_ && contents.get_mask() != full_mask_) return {};
-  const ChunkMask added = add_contents(contents);
+  const ChunkMask added = contents.get_mask() & get_missing_mask();
+  std::vector<ByteSpan> transactions;
+  transactions.reserve(added.count());
+  visit_set_bits(added,
+                 [&](std::size_t index) { transactions.push_back(contents.transactions[index]); });
+  std::array<Hash, kChunkTransactionCount> ids;
+  compute_transaction_ids(transactions, std::span(ids).first(transactions.size()));
   if (added.any()) replies_.push_back({source_id, added});
-  return sum_transactions(added);
+  return set_slots(added, contents.owner, transactions, ids);
 }
 
 void PartialChunk::add_decoded(std::shared_ptr<const void> owner,
@@ -65,17 +76,16 @@ void PartialChunk::add_decoded(std::shared_ptr<const void> owner,
 }
 
 ChunkTree& PartialChunk::get_tree() {
-  slots_->tree.known_leaves = present_;
-  return slots_->tree;
+  tree_.leaves = slots_.ids;
+  tree_.known_leaves = present_;
+  return tree_;
 }
 
 void PartialChunk::verify_root(const Hash& expected_root, ChunkVerificationResult& verification) {
   BLOCKRELAY_CHECK(present_ == full_mask_);
-  ChunkTree& tree = slots_->tree;
-  is_verified_ =
-      expected_root == (transaction_count_ == kChunkTransactionCount
-                            ? tree.nodes[ChunkTree::kRootIndex]
-                            : compute_merkle_root(tree.get_leaves().first(transaction_count_)));
+  is_verified_ = expected_root == (transaction_count_ == kChunkTransactionCount
+                                       ? tree_.subtree_roots.front()
+                                       : compute_merkle_root({slots_.ids, transaction_count_}));
   if (is_verified_) {
     for (const RemovedTransaction& removed : std::exchange(removed_transactions_, {})) {
       if (removed.id == get_id(removed.index)) continue;
@@ -112,53 +122,34 @@ void PartialChunk::remove_transactions(ChunkMask mask) {
   present_ &= ~mask;
   matched_ &= ~mask;
   decoded_ &= ~mask;
-  slots_->tree.known_interior_nodes.reset();
+  tree_ = {};
 }
 
 void PartialChunk::require_single_source() {
   remove_transactions(full_mask_);
-  owners_ = slots_;
+  owners_ = slots_.owner;
   needs_single_source_ = true;
 }
 
-ChunkMask PartialChunk::add_contents(const ChunkContents& contents) {
-  const ChunkMask offered = contents.get_mask() & get_missing_mask();
-  std::vector<ByteSpan> transactions;
-  transactions.reserve(offered.count());
-  visit_set_bits(offered,
-                 [&](std::size_t index) { transactions.push_back(contents.transactions[index]); });
-  std::array<Hash, kChunkTransactionCount> ids;
-  compute_transaction_ids(transactions, std::span(ids).first(transactions.size()));
-  set_slots(offered, contents.owner, transactions, ids);
-  return offered;
-}
-
-void PartialChunk::set_slots(const ChunkMask& mask, std::shared_ptr<const void> owner,
-                             std::span<const ByteSpan> transactions, std::span<const Hash> ids) {
-  std::size_t position = 0;
+TransactionTotal PartialChunk::set_slots(const ChunkMask& mask, std::shared_ptr<const void> owner,
+                                         std::span<const ByteSpan> transactions,
+                                         std::span<const Hash> ids) {
+  std::size_t position = 0, byte_count = 0;
   visit_set_bits(mask, [&](std::size_t index) {
-    set_slot(index, transactions[position], ids[position]);
-    ++position;
+    slots_.transactions[index] = transactions[position];
+    slots_.ids[index] = ids[position];
+    byte_count += transactions[position++].size();
   });
-  if (mask.any()) retain_memory(std::move(owner));
+  return mark_present(mask, byte_count, std::move(owner));
 }
 
-TransactionTotal PartialChunk::sum_transactions(const ChunkMask& mask) const {
-  TransactionTotal total;
-  visit_set_bits(mask, [&](std::size_t index) { total += {1, get_transaction(index).size()}; });
-  return total;
-}
-
-void PartialChunk::set_slot(std::size_t index, ByteSpan transaction, const Hash& id) {
-  slots_->transactions[index] = transaction;
-  slots_->tree.get_leaves()[index] = id;
-  present_[index] = true;
-  present_bytes_ += transaction.size();
-}
-
-void PartialChunk::retain_memory(std::shared_ptr<const void> owner) {
+TransactionTotal PartialChunk::mark_present(const ChunkMask& mask, std::size_t byte_count,
+                                            std::shared_ptr<const void> owner) {
   using OwnerListNode = std::pair<std::shared_ptr<const void>, std::shared_ptr<const void>>;
-  owners_ = std::make_shared<OwnerListNode>(std::move(owner), std::move(owners_));
+  if (mask.any()) owners_ = std::make_shared<OwnerListNode>(std::move(owner), std::move(owners_));
+  present_ |= mask;
+  present_bytes_ += byte_count;
+  return {mask.count(), byte_count};
 }
 
 }  // namespace blockrelay

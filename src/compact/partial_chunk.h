@@ -7,10 +7,12 @@
 
 namespace blockrelay {
 
-/// The fixed-size part of a PartialChunk. Its initial bytes are arbitrary.
+/// The memory of a PartialChunk, with one entry for each transaction. Its initial bytes are
+/// arbitrary.
 struct ChunkSlots {
-  ChunkTree tree;
-  std::array<ByteSpan, kChunkTransactionCount> transactions;
+  std::shared_ptr<const void> owner;
+  ByteSpan* transactions = nullptr;
+  Hash* ids = nullptr;
 };
 
 /// The state of a PartialChunk after a job, which the event loop reads during the next job.
@@ -48,24 +50,24 @@ class PartialChunk {
   explicit PartialChunk(std::size_t transaction_count);
 
   /// Must precede every addition, and get_snapshot.
-  void attach_slots(std::shared_ptr<ChunkSlots> slots);
-  bool has_slots() const { return slots_ != nullptr; }
+  void attach_slots(ChunkSlots slots);
+  bool has_slots() const { return slots_.owner != nullptr; }
 
   std::size_t get_transaction_count() const { return transaction_count_; }
   const ChunkMask& get_present_mask() const { return present_; }
   ChunkMask get_missing_mask() const { return full_mask_ & ~present_; }
   /// Returns the transactions that are present because of a short ID.
   const ChunkMask& get_matched_mask() const { return matched_; }
-  ByteSpan get_transaction(std::size_t index) const { return slots_->transactions[index]; }
-  const Hash& get_id(std::size_t index) const { return slots_->tree.get_leaves()[index]; }
+  const ByteSpan& get_transaction(std::size_t index) const { return slots_.transactions[index]; }
+  const Hash& get_id(std::size_t index) const { return slots_.ids[index]; }
   std::size_t get_present_bytes() const { return present_bytes_; }
   bool is_verified() const { return is_verified_; }
   ChunkSnapshot get_snapshot() const;
 
   // The add functions skip present transactions, and return the total of the others.
-  /// matches has one entry for each transaction.
+  /// transactions and ids are this chunk's part of a MatchedTransactions, and may be its slots.
   TransactionTotal add_matches(const std::shared_ptr<const PoolSnapshot>& pool,
-                               std::span<const PoolMatch> matches);
+                               const ByteSpan* transactions, const Hash* ids);
   TransactionTotal add_reply(SourceId source_id, const ChunkContents& contents);
   /// transactions and ids have one entry for each missing transaction.
   void add_decoded(std::shared_ptr<const void> owner, std::span<const ByteSpan> transactions,
@@ -95,14 +97,14 @@ class PartialChunk {
     Hash id;
   };
 
-  ChunkMask add_contents(const ChunkContents& contents);
-  TransactionTotal sum_transactions(const ChunkMask& mask) const;
-  void set_slots(const ChunkMask& mask, std::shared_ptr<const void> owner,
-                 std::span<const ByteSpan> transactions, std::span<const Hash> ids);
-  void set_slot(std::size_t index, ByteSpan transaction, const Hash& id);
-  void retain_memory(std::shared_ptr<const void> owner);
+  TransactionTotal set_slots(const ChunkMask& mask, std::shared_ptr<const void> owner,
+                             std::span<const ByteSpan> transactions, std::span<const Hash> ids);
+  /// The slots of mask are filled, with byte_count bytes that owner keeps valid.
+  TransactionTotal mark_present(const ChunkMask& mask, std::size_t byte_count,
+                                std::shared_ptr<const void> owner);
 
-  std::shared_ptr<ChunkSlots> slots_;
+  ChunkSlots slots_;
+  ChunkTree tree_;
   /// An immutable list of the owners of slots_ and of every referenced transaction.
   std::shared_ptr<const void> owners_;
   std::size_t transaction_count_;

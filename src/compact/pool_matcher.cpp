@@ -35,44 +35,37 @@ std::vector<std::uint64_t> compute_entry_short_ids(const ShortIdFormat format,
                                                    const ProbeTask& task) {
   if (!format.is_checked) return compute_short_ids(format, task.ids);
   std::vector<std::uint64_t> short_ids(task.ids.size());
-  for (std::size_t index = 0; index < short_ids.size(); ++index) {
-    short_ids[index] =
-        compute_checked_short_id(format, segment.get_entry_prefix(task.first_entry_index + index));
-  }
+  segment.visit_id_prefixes(task.first_entry_index, task.first_entry_index + task.ids.size(),
+                            [format, output = short_ids.data()](std::uint64_t prefix) mutable {
+                              *output++ = compute_checked_short_id(format, prefix);
+                            });
   return short_ids;
 }
 
-std::vector<CheckValue> compute_hit_check_values(const ShortIdFormat& format,
-                                                 const PoolSegment& segment,
-                                                 std::span<const PoolHit> hits) {
-  if (!format.is_checked) return {};
-  std::vector<Hash> ids;
-  ids.reserve(hits.size());
-  for (const PoolHit& hit : hits) ids.push_back(segment.ids[hit.entry_index]);
-  return compute_check_values(format.block_id, ids);
-}
-
-/// check_value is null unless the format is checked.
-void add_candidate(MatchCandidates& result, const PoolSnapshot& pool, std::uint32_t index,
-                   PoolMatch candidate, const CheckValue* check_value) {
+/// The transaction at index already has a candidate.
+[[gnu::noinline]] void add_further_candidate(MatchCandidates& result, const PoolSnapshot& pool,
+                                             const ShortIdFormat& format, std::uint32_t index,
+                                             PoolMatch candidate) {
   PoolMatch& match = result.matches[index];
-  if (match.segment_index == PoolMatch::kAbsent) [[likely]] {
-    match = candidate;
-    if (check_value) result.check_values[index] = *check_value;
-    return;
-  }
   if (match.is_found()) {
     if (match.get_id(pool) == candidate.get_id(pool)) return;
-    if (check_value) result.alternatives.push_back({index, result.check_values[index], match});
+    if (format.is_checked) result.alternatives.push_back({.ambiguity_id = index, .match = match});
     match = {PoolMatch::kAmbiguous, index};
   }
-  if (check_value) result.alternatives.push_back({index, *check_value, candidate});
+  if (format.is_checked) result.alternatives.push_back({.ambiguity_id = index, .match = candidate});
 }
 
-/// Different transactions with equal keys remain ambiguous.
+/// Also sets the check values. Different transactions with equal keys remain ambiguous.
 void sort_alternatives(std::span<MatchCandidates::Alternative> alternatives,
-                       const PoolSnapshot& pool) {
-  std::ranges::sort(alternatives, {}, &MatchCandidates::Alternative::get_key);
+                       const PoolSnapshot& pool, const BlockId& block_id) {
+  std::vector<Hash> ids(alternatives.size());
+  for (std::size_t index = 0; index < ids.size(); ++index)
+    ids[index] = alternatives[index].match.get_id(pool);
+  const std::vector<CheckValue> check_values = compute_check_values(block_id, ids);
+  for (std::size_t index = 0; index < ids.size(); ++index)
+    alternatives[index].check_value = check_values[index];
+  std::ranges::sort(alternatives, {},
+                    [](const auto& alternative) { return alternative.get_key(); });
   for (auto first = alternatives.begin(), other = first; other != alternatives.end(); ++other) {
     if (other->get_key() != first->get_key()) {
       first = other;
@@ -84,12 +77,13 @@ void sort_alternatives(std::span<MatchCandidates::Alternative> alternatives,
 
 }  // namespace
 
-void MatchCandidates::resolve_ambiguity(std::size_t transaction_index, std::uint16_t check_value) {
-  PoolMatch& match = matches[transaction_index];
-  if (match.segment_index != PoolMatch::kAmbiguous) return;
-  const std::pair key(match.entry_index, check_value);
-  const auto found = std::ranges::lower_bound(alternatives, key, {}, &Alternative::get_key);
-  if (found != alternatives.end() && found->get_key() == key) match = found->match;
+PoolMatch MatchCandidates::find_alternative(std::size_t transaction_index,
+                                            std::uint16_t check_value) const {
+  const std::uint64_t key =
+      Alternative{matches[transaction_index].entry_index, check_value}.get_key();
+  const auto found = std::ranges::lower_bound(
+      alternatives, key, {}, [](const Alternative& alternative) { return alternative.get_key(); });
+  return found != alternatives.end() && found->get_key() == key ? found->match : PoolMatch{};
 }
 
 MatchCandidates match_pool(const PoolSnapshot& pool, const ShortIdFormat& format,
@@ -97,33 +91,65 @@ MatchCandidates match_pool(const PoolSnapshot& pool, const ShortIdFormat& format
                            std::span<const std::uint32_t> lengths) {
   MatchCandidates result;
   result.matches.resize(short_ids.size());
-  if (format.is_checked) result.check_values.resize(short_ids.size());
   const std::vector<ProbeTask> tasks = split_pool(pool);
   if (tasks.empty()) return result;
 
   const std::unique_ptr<MatchTable> table = create_match_table(short_ids, lengths);
   std::mutex result_mutex;
-  run_in_parallel(tasks.size(), count_entries(pool) * sizeof(Hash), [&](std::size_t task_index) {
-    const ProbeTask& task = tasks[task_index];
-    const PoolSegment& segment = pool[task.segment_index];
-    const std::vector<PoolHit> hits = table->find_hits(
-        segment, task.first_entry_index, compute_entry_short_ids(format, segment, task));
-    const std::vector<CheckValue> check_values = compute_hit_check_values(format, segment, hits);
-    for (const PoolHit& hit : hits) {
-      __builtin_prefetch(&result.matches[hit.transaction_index]);
-      if (format.is_checked) __builtin_prefetch(&result.check_values[hit.transaction_index]);
-    }
-    const std::lock_guard lock(result_mutex);
-    for (std::size_t index = 0; index < hits.size(); ++index) {
-      add_candidate(result, pool, hits[index].transaction_index,
-                    {task.segment_index, hits[index].entry_index},
-                    format.is_checked ? &check_values[index] : nullptr);
-    }
-  });
+  run_in_parallel(
+      tasks.size(), count_entries(pool) * sizeof(std::uint64_t), [&](std::size_t task_index) {
+        const ProbeTask& task = tasks[task_index];
+        const PoolSegment& segment = pool[task.segment_index];
+        const std::vector<PoolHit> hits = table->find_hits(
+            segment, task.first_entry_index, compute_entry_short_ids(format, segment, task));
+        const std::lock_guard lock(result_mutex);
+        for (std::size_t index = 0; index < hits.size(); ++index) {
+          const PoolHit later_hit =
+              hits[std::min(index + kLookupPrefetchDistance, hits.size() - 1)];
+          __builtin_prefetch(&result.matches[later_hit.transaction_index]);
+          const auto [transaction_index, entry_index] = hits[index];
+          const PoolMatch candidate{task.segment_index, entry_index};
+          if (result.matches[transaction_index].segment_index == PoolMatch::kAbsent) [[likely]] {
+            result.matches[transaction_index] = candidate;
+          } else {
+            add_further_candidate(result, pool, format, transaction_index, candidate);
+          }
+        }
+      });
   for (const auto& [index, earlier_index] : table->get_repetitions()) {
     result.matches[index] = result.matches[earlier_index];
   }
-  sort_alternatives(result.alternatives, pool);
+  sort_alternatives(result.alternatives, pool, format.block_id);
+  return result;
+}
+
+MatchedTransactions load_matches(const PoolSnapshot& pool, std::span<const PoolMatch> matches,
+                                 const BlockId& block_id, std::span<std::uint16_t> check_values) {
+  MatchedTransactions result{UninitializedVector<ByteSpan>(matches.size()),
+                             UninitializedVector<Hash>(matches.size())};
+  const auto load_part = [&](std::size_t task_index) {
+    const std::size_t begin = task_index * kPoolEntriesPerTask;
+    const std::size_t end = std::min(matches.size(), begin + kPoolEntriesPerTask);
+    for (std::size_t index = begin; index < end; ++index) {
+      // Block order is unrelated to pool order, so each access would otherwise wait for main
+      // memory.
+      const PoolMatch later_match = matches[std::min(index + kLookupPrefetchDistance, end - 1)];
+      if (later_match.is_found()) {
+        __builtin_prefetch(&later_match.get_id(pool));
+        __builtin_prefetch(pool[later_match.segment_index].boundaries + later_match.entry_index);
+      }
+      prefetch_line(&matches[index], kScanPrefetchBytes);
+      prefetch_line(&result.ids[index], kScanPrefetchBytes);
+      prefetch_line(&result.transactions[index], kScanPrefetchBytes);
+      result.set_match(index, pool, matches[index]);
+    }
+    if (check_values.empty()) return;
+    // The IDs are still in the cache.
+    std::ranges::copy(compute_check_values(block_id, {&result.ids[begin], end - begin}),
+                      &check_values[begin]);
+  };
+  run_in_parallel(divide_rounding_up(matches.size(), kPoolEntriesPerTask),
+                  matches.size() * (kCacheLineBytes + sizeof(Hash)), load_part);
   return result;
 }
 

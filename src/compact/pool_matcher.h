@@ -32,18 +32,31 @@ struct MatchCandidates {
     std::uint16_t check_value;
     PoolMatch match;
 
-    auto get_key() const { return std::pair(ambiguity_id, check_value); }
+    std::uint64_t get_key() const { return std::uint64_t{ambiguity_id} << 16 | check_value; }
   };
 
   RecycledVector<PoolMatch> matches;
-  // These two are empty unless the format is checked.
-  /// The check value of each match that is found.
-  RecycledVector<std::uint16_t> check_values;
-  /// Sorted by key.
+  /// Sorted by key. Empty unless the format is checked.
   std::vector<Alternative> alternatives;
 
-  /// Replaces an ambiguous match by its alternative with check_value, if there is one.
-  void resolve_ambiguity(std::size_t transaction_index, std::uint16_t check_value);
+  /// Returns the alternative with check_value of an ambiguous match, or a miss.
+  PoolMatch find_alternative(std::size_t transaction_index, std::uint16_t check_value) const;
+};
+
+/// The pool's entries for a sequence of matches. A miss has an empty transaction and a zero ID.
+struct MatchedTransactions {
+  UninitializedVector<ByteSpan> transactions;
+  UninitializedVector<Hash> ids;
+
+  void set_match(std::size_t index, const PoolSnapshot& pool, PoolMatch match) {
+    if (match.is_found()) {
+      transactions[index] = match.get_transaction(pool);
+      ids[index] = match.get_id(pool);
+    } else {
+      transactions[index] = {};
+      ids[index] = {};
+    }
+  }
 };
 
 /// Returns for each short ID the transaction of pool that has it. lengths is either empty, or has
@@ -52,5 +65,10 @@ struct MatchCandidates {
 MatchCandidates match_pool(const PoolSnapshot& pool, const ShortIdFormat& format,
                            std::span<const std::uint64_t> short_ids,
                            std::span<const std::uint32_t> lengths = {});
+
+/// Unless check_values is empty, it receives the check value of each ID for block_id.
+MatchedTransactions load_matches(const PoolSnapshot& pool, std::span<const PoolMatch> matches,
+                                 const BlockId& block_id = {},
+                                 std::span<std::uint16_t> check_values = {});
 
 }  // namespace blockrelay

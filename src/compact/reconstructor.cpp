@@ -11,15 +11,14 @@ namespace {
 
 /// Returns a lower bound, which lacks the false matches.
 std::size_t count_symbols_for_absent(const Manifest& manifest, std::span<const PoolMatch> matches) {
-  std::vector<ByteRange> ranges;
-  std::size_t offset = 0;
+  UninitializedVector<ByteRange> ranges(matches.size());
+  std::size_t offset = 0, range_count = 0;
   for (std::size_t index = 0; index < matches.size(); ++index) {
     offset += kLengthPrefixBytes + manifest.lengths[index];
-    if (matches[index].segment_index == PoolMatch::kAbsent) {
-      ranges.push_back({offset - manifest.lengths[index], offset});
-    }
+    ranges[range_count] = {offset - manifest.lengths[index], offset};
+    range_count += matches[index].segment_index == PoolMatch::kAbsent;
   }
-  return count_required_symbols(offset, ranges);
+  return count_required_symbols(offset, std::span(ranges).first(range_count));
 }
 
 class PartialBlockReconstructor final : public Reconstructor {
@@ -114,11 +113,13 @@ void PartialBlockReconstructor::decode_manifest(StepInput& input) {
   MatchCandidates candidates =
       match_pool(*input.pool, manifest.format, manifest.short_ids, manifest.lengths);
   if (!manifest.format.is_checked) {
-    return partial_block_->add_block_matches(input.pool, candidates.matches);
+    return partial_block_->add_block_matches(input.pool,
+                                             load_matches(*input.pool, candidates.matches));
   }
   stream_.has_check_symbols = true;
   checked_pool_ = input.pool;
-  checker_.emplace(partial_block_->get_header(), std::move(candidates), manifest.check_elements);
+  checker_.emplace(partial_block_->get_header(), *checked_pool_, std::move(candidates),
+                   manifest.check_elements);
 }
 
 void PartialBlockReconstructor::check_matches(const StepInput& input) {
@@ -127,7 +128,7 @@ void PartialBlockReconstructor::check_matches(const StepInput& input) {
   stream_.missing_check_count = checker_->add_symbols(input.check_symbols);
   if (stream_.missing_check_count == 0) {
     partial_block_->add_block_matches(std::exchange(checked_pool_, nullptr),
-                                      checker_->get_matches());
+                                      checker_->take_transactions());
     unreported_false_match_count_ = checker_->count_false_matches();
     checker_.reset();
   } else if (is_first_check) {

@@ -108,17 +108,17 @@ void read_short_ids_into(WireReader& reader, unsigned bit_count,
                          std::span<std::uint64_t> short_ids) {
   const ByteSpan packed =
       reader.read_bytes("short_ids", get_packed_short_id_bytes(short_ids.size(), bit_count));
-  for (std::size_t index = 0; index < short_ids.size(); ++index) {
-    const std::size_t bit_offset = index * bit_count;
-    const ByteSpan remainder = packed.subspan(bit_offset / 8);
+  const auto read_id = [&](std::size_t index, std::size_t byte_count) {
     std::uint64_t word = 0;
-    if (remainder.size() >= sizeof(word)) {
-      std::memcpy(&word, remainder.data(), sizeof(word));  // A constant size compiles to one load.
-    } else {
-      std::memcpy(&word, remainder.data(), remainder.size());
-    }
-    short_ids[index] = truncate_to_bits(word >> (bit_offset % 8), bit_count);
+    std::memcpy(&word, &packed[index * bit_count / 8], byte_count);
+    short_ids[index] = truncate_to_bits(word >> index * bit_count % 8, bit_count);
+  };
+  std::size_t index = 0;
+  // A constant size compiles to one load.
+  for (; index * bit_count / 8 + sizeof(std::uint64_t) <= packed.size(); ++index) {
+    read_id(index, sizeof(std::uint64_t));
   }
+  for (; index < short_ids.size(); ++index) read_id(index, packed.size() - index * bit_count / 8);
 }
 
 std::vector<std::uint64_t> read_short_ids(WireReader& reader, std::size_t id_count,

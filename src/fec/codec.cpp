@@ -1,12 +1,12 @@
 #include "fec/codec.h"
 
 #include <algorithm>
-#include <unordered_set>
 
 #include "base/input_error.h"
 #include "base/parallel.h"
 #include "fec/reed_solomon.h"
 #include "fec/scratch.h"
+#include "fec/segment_decoder.h"
 
 namespace blockrelay {
 namespace {
@@ -21,13 +21,14 @@ class SegmentedDecoder final : public Decoder {
       : object_(object),
         layout_(get_layout(object.size())),
         max_symbol_count_(get_max_symbol_count(object.size())),
-        segments_(layout_.get_segment_count()) {
+        segments_(layout_.get_segment_count()),
+        is_index_added_(max_symbol_count_) {
     auto patterns = layout_.split_erasures(erased_ranges);
     for (std::size_t index = 0; index < segments_.size(); ++index) {
       if (patterns[index].max_erasure_count == 0) continue;
       missing_count_ += patterns[index].max_erasure_count;
-      segments_[index] = fec::create_reed_solomon_decoder(layout_.get_segment_rows(object, index),
-                                                          std::move(patterns[index]));
+      segments_[index] = std::make_unique<fec::SegmentDecoder>(
+          layout_.get_segment_rows(object, index), std::move(patterns[index]));
     }
     required_count_ = estimate_remaining_count();
   }
@@ -44,14 +45,16 @@ class SegmentedDecoder final : public Decoder {
 
   void add_symbol(std::size_t symbol_index, ByteSpan symbol) override {
     if (can_recover() || symbol_index >= max_symbol_count_ || symbol.size() != kSymbolBytes) return;
-    if (!added_indexes_.insert(symbol_index).second) return;
+    if (is_index_added_[symbol_index]) return;
+    is_index_added_[symbol_index] = true;
+    ++added_count_;
     const auto [segment_index, local_index] = layout_.get_symbol_address(symbol_index);
     if (const std::size_t previous_count = get_missing_count(segment_index); previous_count > 0) {
       segments_[segment_index]->add_symbol(local_index, symbol);
       missing_count_ -= previous_count - get_missing_count(segment_index);
     }
-    if (added_indexes_.size() + missing_count_ > required_count_) {
-      required_count_ = added_indexes_.size() + estimate_remaining_count();
+    if (added_count_ + missing_count_ > required_count_) {
+      required_count_ = added_count_ + estimate_remaining_count();
     }
   }
 
@@ -83,7 +86,8 @@ class SegmentedDecoder final : public Decoder {
   const std::size_t max_symbol_count_;
   /// Null for a segment that has no erasure or has been recovered.
   std::vector<std::unique_ptr<fec::SegmentDecoder>> segments_;
-  std::unordered_set<std::size_t> added_indexes_;
+  std::vector<bool> is_index_added_;
+  std::size_t added_count_ = 0;
   std::size_t missing_count_ = 0;  ///< The sum over the segments.
   std::size_t required_count_ = 0;
 };
@@ -102,25 +106,9 @@ std::size_t get_max_symbol_count(std::size_t object_bytes) {
 std::size_t count_required_symbols(std::size_t object_bytes,
                                    std::span<const ByteRange> erased_ranges) {
   const fec::SegmentLayout layout = get_layout(object_bytes);
-  // One whole row of each segment adds one erasure to every column. Counting those separately keeps
-  // the memory proportional to the number of ranges.
-  const std::size_t period_bytes = layout.get_segment_count() * kSymbolBytes;
-  std::size_t period_count = 0;
-  std::vector<ByteRange> partial_ranges;
-  partial_ranges.reserve(erased_ranges.size());
-  for (ByteRange range : erased_ranges) {
-    const std::size_t first_period = divide_rounding_up(range.begin, period_bytes);
-    if (const std::size_t end_period = range.end / period_bytes; first_period < end_period) {
-      period_count += end_period - first_period;
-      partial_ranges.push_back({range.begin, first_period * period_bytes});
-      range.begin = end_period * period_bytes;
-    }
-    partial_ranges.push_back(range);
-  }
-  const auto patterns = layout.split_erasures(partial_ranges);
-  const auto worst =
-      std::ranges::max_element(patterns, {}, &fec::ErasurePattern::max_erasure_count);
-  return patterns.size() * (period_count + worst->max_erasure_count);
+  return layout.get_segment_count() *
+         std::ranges::max(layout.count_erasures(erased_ranges), {}, &fec::LaneErasures::row_count)
+             .row_count;
 }
 
 void encode_symbols(ByteSpan object, std::size_t first_index, MutableByteSpan symbols) {
@@ -134,13 +122,12 @@ void encode_symbols(ByteSpan object, std::size_t first_index, MutableByteSpan sy
 
   const fec::SegmentLayout layout = get_layout(object.size());
   if (layout.get_segment_count() == 1) {
-    return fec::encode_reed_solomon(layout.get_segment_rows(object, 0), first_index, symbols);
+    return fec::encode_segment(layout.get_segment_rows(object, 0), first_index, symbols);
   }
   const std::size_t local_begin = layout.get_local_begin(first_index);
   const std::size_t local_count = layout.get_local_end(first_index + symbol_count) - local_begin;
   const auto encode_and_scatter = [&](std::size_t segment_index, MutableByteSpan local_symbols) {
-    fec::encode_reed_solomon(layout.get_segment_rows(object, segment_index), local_begin,
-                             local_symbols);
+    fec::encode_segment(layout.get_segment_rows(object, segment_index), local_begin, local_symbols);
     for (std::size_t row = 0; row < local_count; ++row) {
       const std::size_t index = layout.get_symbol_index({segment_index, local_begin + row});
       if (index < first_index || index >= first_index + symbol_count) continue;

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <bitset>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -10,7 +11,7 @@
 
 namespace blockrelay::fec {
 
-/// Restores a column with e erasures and t errors from e + 2t + 1 repair elements. The spare
+/// Decodes a column with e erasures and t errors from e + 2t + 1 repair elements. The spare
 /// element limits the probability of a wrong result to about 2^-16.
 class ColumnCorrector {
  public:
@@ -25,36 +26,45 @@ class ColumnCorrector {
     /// The received element plus the same element of the uncorrected column.
     Element residual;
   };
-  using Column = std::array<Element, kRowCount>;
+  /// The correct element of row is the uncorrected one plus error.
+  struct Correction {
+    std::uint16_t row;
+    Element error;
+  };
+  using RowMask = std::bitset<kRowCount>;
 
   ColumnCorrector();
 
-  /// repairs have distinct indexes. Returns false, and changes nothing, if they do not suffice.
-  [[nodiscard]] bool correct_column(Column& column, const std::bitset<kRowCount>& erased_rows,
-                                    std::span<const RepairElement> repairs);
+  /// Returns a correction for each wrong row and for each of requested_rows, which are among
+  /// erased_rows; or nothing if repairs do not suffice. repairs have distinct indexes.
+  std::optional<std::vector<Correction>> find_corrections(const RowMask& erased_rows,
+                                                          const RowMask& requested_rows,
+                                                          std::span<const RepairElement> repairs);
 
  private:
   /// residual * L(y) / D'(y) for a repair element whose residual is not 0.
   struct Term {
     std::uint32_t index, logarithm;
   };
+  /// The logarithms of a locator, or of its derivative at a root.
+  struct alignas(64) LocatorValues {
+    std::array<Logarithm, kRepairCount> at_rows, at_repairs;
+  };
 
-  Element get_power(std::uint32_t logarithm) const {
-    return tables_.powers[logarithm % (kFieldSize - 1)];
-  }
-  Element multiply_by_power(Element element, std::uint32_t logarithm) const {
-    return element == 0 ? 0 : get_power(tables_.logarithms[element] + logarithm);
-  }
-  void update_derivatives(std::span<const RepairElement> repairs);
-  void multiply_by_locator(std::span<Term> terms, std::span<const std::uint32_t> rows) const;
+  void compute_terms(const RowMask& erased_rows, std::span<const RepairElement> repairs);
+  Element compute_syndrome(std::uint32_t exponent) const;
   /// Returns the coefficients, highest degree first.
-  std::vector<Element> find_error_locator(std::span<const Element> syndromes) const;
+  std::vector<Element> find_error_locator(std::size_t syndrome_count) const;
+  /// Returns the rows whose points are roots of locator.
+  std::vector<std::uint16_t> find_root_rows(std::span<const Element> locator) const;
+  Element compute_error(std::size_t row, std::span<const std::uint16_t> wrong_rows) const;
 
-  const LogarithmTables& tables_ = get_logarithm_tables();
   /// get_point is linear, so entry a ^ b is log(x_a + x_b) = log(y_a + y_b), and log(x_a + y_b).
   std::array<Logarithm, kRepairCount> same_half_logarithms_, cross_logarithms_;
-  /// The repair indexes of the previous column, and log D'(y) for each.
-  std::vector<std::uint32_t> repair_indexes_, derivatives_;
+  /// The roots of repair_locator_, which adjacent columns usually share.
+  std::array<std::uint64_t, kRepairCount / 64> repair_bits_{};
+  LocatorValues erasure_locator_, repair_locator_;
+  std::vector<Term> terms_;
 };
 
 }  // namespace blockrelay::fec

@@ -22,7 +22,7 @@ constexpr std::uint8_t multiply_bytes(std::uint8_t left, std::uint8_t right) {
   return product;
 }
 
-Element multiply_elements(Element left, Element right) {
+constexpr Element multiply_elements(Element left, Element right) {
   const unsigned low = multiply_bytes(left, right);
   const unsigned high = multiply_bytes(multiply_bytes(left >> 8, right >> 8), kTowerConstant);
   const unsigned sum = multiply_bytes(left ^ (left >> 8), right ^ (right >> 8));
@@ -33,6 +33,12 @@ constexpr ByteTables build_byte_tables() {
   ByteTables tables{};
   for (unsigned byte = 1; byte < 256; ++byte) {
     tables.tower_products[byte] = multiply_bytes(byte, kTowerConstant);
+    tables.repeated_bytes[byte] = byte * 0x0101'0101;
+    const unsigned lowest_bit_index = std::countr_zero(byte);
+    for (unsigned index = 0; index < 8; ++index) {
+      tables.bit_spectra[byte][index] = tables.bit_spectra[byte & (byte - 1)][index] +
+                                        (std::popcount(index & lowest_bit_index) % 2 ? -1 : 1);
+    }
     for (unsigned half = 0; half < 2; ++half) {
       tables.point_terms[half][byte] = tables.point_terms[half][byte & (byte - 1)] ^
                                        kCantorBasis[8 * half + std::countr_zero(byte)];
@@ -44,34 +50,30 @@ constexpr ByteTables build_byte_tables() {
   return tables;
 }
 
-}  // namespace
-
-constinit const ByteTables kByteTables = build_byte_tables();
-
-LogarithmTables::LogarithmTables() {
+constexpr LogarithmTables build_logarithm_tables() {
   Element low_products[256], high_products[256];
   for (unsigned byte = 0; byte < 256; ++byte) {
     low_products[byte] = multiply_elements(byte, kGenerator);
     high_products[byte] = multiply_elements(byte << 8, kGenerator);
   }
-  logarithms[0] = 0;
+  LogarithmTables tables{};
   Element power = 1;
   for (std::size_t exponent = 0; exponent < kFieldSize; ++exponent) {
-    powers[exponent] = power;
-    logarithms[power] = exponent;
+    tables.powers[exponent] = power;
+    tables.logarithms[power] = exponent;
     power = low_products[power % 256] ^ high_products[power / 256];
   }
-}
-
-const LogarithmTables& get_logarithm_tables() {
-  static const LogarithmTables tables;
   return tables;
 }
 
+}  // namespace
+
+constinit const ByteTables kByteTables = build_byte_tables();
+constinit const LogarithmTables kLogarithmTables = build_logarithm_tables();
+
 Element invert_element(Element element) {
   BLOCKRELAY_CHECK(element != 0);
-  const LogarithmTables& tables = get_logarithm_tables();
-  return tables.powers[kFieldSize - 1 - tables.logarithms[element]];
+  return kLogarithmTables.powers[kFieldSize - 1 - kLogarithmTables.logarithms[element]];
 }
 
 }  // namespace blockrelay::fec

@@ -22,6 +22,10 @@ struct ByteTables {
   std::uint8_t tower_products[256];
   /// point_terms[h][b] = get_point(b << 8h).
   Element point_terms[2][256];
+  /// Four copies of each byte, because broadcasting 32 bits from memory takes no shuffle.
+  std::uint32_t repeated_bytes[256];
+  /// The Walsh-Hadamard transform of the 8 bits of each byte.
+  alignas(16) std::int16_t bit_spectra[256][8];
 };
 extern const ByteTables kByteTables;
 
@@ -33,15 +37,11 @@ static inline Element get_point(std::size_t index) {
 }
 
 struct LogarithmTables {
-  LogarithmTables();
-
   /// logarithms[0] is 0, so a sum of logarithms omits zero factors.
   Logarithm logarithms[kFieldSize];
   Element powers[kFieldSize];
 };
-
-/// Builds the tables on first use.
-const LogarithmTables& get_logarithm_tables();
+extern const LogarithmTables kLogarithmTables;
 
 Element invert_element(Element element);
 

@@ -41,11 +41,24 @@ struct StripPolynomial {
   std::size_t size;
 };
 
-/// Evaluates locators, which are products of (z + root), omitting a zero factor. All roots lie in
+/// Finds the polynomial whose value at point first_point + i is row i of strip, and adds its
+/// product with factors[k] to sum k, for each k < sum_count. If first_point is 0, the sums count as
+/// zeros.
+struct AccumulationTask {
+  RowView strip;
+  std::size_t first_point;  ///< A multiple of scratch.size.
+  StripPolynomial scratch;
+  StripRow* sums;  ///< Consecutive polynomials of scratch.size coefficients.
+  const Element* factors;
+  std::size_t sum_count;
+};
+
+/// Evaluates a locator, which is a product of (z + root), omitting a zero factor. All roots lie in
 /// the first `size` points of one half of the field: the source half or the repair half.
 struct LocatorTask {
-  /// `size` rows with one column for each locator. Input: 1 at each root, otherwise 0. Output: the
-  /// logarithms of the locators at the same points.
+  /// Bit i % 8 of byte i / 8 is set if point i is a root.
+  const std::uint8_t* root_bits;
+  /// Output: the logarithms of the locator at those `size` points.
   Logarithm* values;
   std::size_t size;
   /// Output: the logarithms at the first opposite_size <= size points of the other half.
@@ -59,42 +72,48 @@ struct PointSpectra {
   const Logarithm *source, *repair;
 };
 
+/// Divides a strip into groups of adjacent lanes. An array of factors has one for each group, and
+/// kStripLaneCount readable elements after them.
+struct LaneGroups {
+  std::size_t group_count;
+  /// The group of each element column, in ascending order from 0.
+  std::uint16_t element_groups[kStripBytes / sizeof(Element)];
+};
+
 /// Adds numerator(x) / (loss_locator(x) * derivative) to each run, where x is the point of its row.
 struct CorrectionTask {
-  RowView strip;
-  std::uint8_t* output;   ///< Equals strip.data.
+  std::uint8_t* output;
+  std::size_t row_stride;
   const ErasedRun* runs;  ///< Sorted by row.
   std::size_t run_count;
   StripPolynomial numerator;
-  StripRow* scratch;              ///< numerator.size rows.
-  const Logarithm* loss_locator;  ///< Indexed by row.
-  /// One for each cell of each run, with kStripLaneCount readable elements before and after.
-  /// Null if every derivative is 1.
+  StripRow* scratch;                    ///< numerator.size rows.
+  const Element* inverse_loss_locator;  ///< Indexed by row.
+  const LaneGroups* groups;
+  /// The factors of groups, for each distinct row of the runs.
   const Element* inverse_derivatives;
 };
 
 struct Kernel {
-  /// Finds the polynomial whose value at point first_point + i is row i of strip, multiplied by
-  /// row_factors[i] unless row_factors is null. first_point is a multiple of polynomial.size.
-  void (*interpolate_strip)(const RowView& strip, const Element* row_factors,
-                            std::size_t first_point, StripPolynomial polynomial);
-  /// Writes the values at the points [begin_point, end_point) to rows of output, and destroys
-  /// polynomial. The range does not cross a multiple of polynomial.size.
-  void (*evaluate_strip)(StripPolynomial polynomial, std::size_t begin_point, std::size_t end_point,
-                         std::uint8_t* output, std::size_t output_stride);
-  /// sum += factor * term.
-  void (*add_scaled_polynomial)(StripPolynomial sum, StripPolynomial term, Element factor);
-  /// row = (row + symbol) * locator, where locators holds one factor for each cell, or is null
-  /// for 1.
-  void (*compute_numerator)(std::uint8_t* row, const std::uint8_t* symbol, const Element* locators,
-                            std::size_t byte_count);
+  void (*accumulate_strip)(const AccumulationTask& task);
+  /// Replaces the coefficients by the values from first_point on, which is a multiple of
+  /// polynomial.size. The rows from end_point on become arbitrary.
+  void (*evaluate_polynomial)(StripPolynomial polynomial, std::size_t first_point,
+                              std::size_t end_point);
+  /// The inverse, after multiplying value i by row_factors[i]. The values from end_point on count
+  /// as zeros.
+  void (*interpolate_polynomial)(StripPolynomial polynomial, const Element* row_factors,
+                                 std::size_t first_point, std::size_t end_point);
+  /// Writes rows in the element order of a symbol.
+  void (*export_rows)(const StripRow* rows, std::size_t row_count, std::uint8_t* output,
+                      std::size_t output_stride);
+  /// row = (row + symbol_part) * locator, where locators has the factors of groups.
+  void (*compute_numerator)(StripRow& row, const std::uint8_t* symbol_part,
+                            const LaneGroups& groups, const Element* locators);
   void (*correct_strip)(const CorrectionTask& task);
   /// Replaces the logarithms of `size` points by one member of PointSpectra.
   void (*compute_spectrum)(Logarithm* values, std::size_t size);
-  /// The matrices of task have 1 column.
   void (*evaluate_locator)(const LocatorTask& task, PointSpectra spectra);
-  /// The matrices of task have kStripLaneCount columns.
-  void (*evaluate_lane_locators)(const LocatorTask& task, PointSpectra spectra);
 };
 
 extern const Kernel kPortableKernel;

@@ -9,8 +9,8 @@
 // and the divisor is constant over a window of symbols. So each window of rows takes one inverse
 // FFT, and each window of symbols one FFT of the scaled sum of the coefficients.
 //
-// Decoding. The columns of one lane share a set E of erased rows. The erasure locator L is the
-// product of (z + x_i) over E.
+// Decoding. The columns of a group of lanes share the set E of rows that any of them lacks. The
+// erasure locator L is the product of (z + x_i) over E.
 //  1. Before any symbol: encode the incomplete segment, and evaluate L(y_j) and L'(x_i).
 //  2. For each symbol: N(y_j) = (received_j + encoded_j) * L(y_j). N has a degree below |E|.
 //  3. After the last symbol: let M be a power of two above all received indexes. The loss locator
@@ -19,19 +19,16 @@
 //     (N * G)(x_i) / (G(x_i) * L'(x_i)).
 #pragma once
 
-#include <bit>
-
+#include "fec/locator.h"
 #include "fec/segment.h"
 
 namespace blockrelay::fec {
 
-inline std::size_t get_transform_size(std::size_t point_count) {
-  return std::bit_ceil(std::max(point_count, kMinTransformSize));
-}
+/// Computes one strip of the symbols from first_index on, in windows of scratch.size rows, which
+/// divides first_index and output.size(). The rows from end_index on are arbitrary.
+void encode_strip(const RowView& strip, std::size_t first_index, std::size_t end_index,
+                  StripPolynomial scratch, std::span<StripRow> output);
 
-void encode_reed_solomon(const RowView& rows, std::size_t first_index, MutableByteSpan symbols);
-
-std::unique_ptr<SegmentDecoder> create_reed_solomon_decoder(const RowView& rows,
-                                                            ErasurePattern pattern);
+void encode_segment(const RowView& rows, std::size_t first_index, MutableByteSpan symbols);
 
 }  // namespace blockrelay::fec

@@ -1,8 +1,6 @@
 #include "fec/segment.h"
 
 #include <algorithm>
-#include <bit>
-#include <numeric>
 
 #include "base/input_error.h"
 
@@ -10,20 +8,24 @@ namespace blockrelay::fec {
 namespace {
 
 constexpr std::size_t kResidueCount = 16;
+constexpr std::size_t kLaneCount = kSymbolBytes / kCellBytes;
 
-std::size_t count_max_erasures(std::span<const ErasedRun> runs) {
-  const int cell_shift = std::countr_zero(kCellBytes);
-  std::array<int, kStripBytes + 1> counts{};  // Differences between adjacent lanes at first.
-  int previous_row = -1, end_lane = 0;
-  for (const ErasedRun run : runs) {
-    // A cell that two runs share counts once.
-    ++counts[std::max(run.begin >> cell_shift, run.row == previous_row ? end_lane : 0)];
-    end_lane = ((run.end - 1) >> cell_shift) + 1;
-    --counts[end_lane];
-    previous_row = run.row;
+/// Most lanes have fewer erasures than the worst, whose count sets the number of symbols. The
+/// surplus lets a lane treat its neighbours' erased rows as its own, and so share their locator.
+LaneGroups group_lanes(std::span<const LaneErasures> lanes, std::size_t max_erasure_count) {
+  constexpr std::size_t kCellElementCount = kCellBytes / sizeof(Element);
+  LaneGroups groups{};
+  std::size_t union_count = 0;
+  for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+    union_count += lanes[lane].added_row_count;
+    if (lane == 0 || union_count > max_erasure_count) {
+      union_count = lanes[lane].row_count;
+      ++groups.group_count;
+    }
+    std::fill_n(&groups.element_groups[lane * kCellElementCount], kCellElementCount,
+                groups.group_count - 1);
   }
-  std::partial_sum(counts.begin(), counts.end(), counts.begin());
-  return std::ranges::max(counts);
+  return groups;
 }
 
 }  // namespace
@@ -69,25 +71,55 @@ std::size_t SegmentLayout::get_local_end(std::size_t index_limit) const {
   return divide_rounding_up(index_limit, kResidueCount * segment_count_) * kResidueCount;
 }
 
+std::vector<LaneErasures> SegmentLayout::count_erasures(
+    std::span<const ByteRange> erased_ranges) const {
+  // Until the last loop, each row_count is the difference from the previous lane, modulo 2^64.
+  std::vector<LaneErasures> lanes(segment_count_ * kLaneCount);
+  std::size_t offset = 0, end_cell = 0, row_count = 0;
+  for (const ByteRange& range : erased_ranges) {
+    check_range("erased_range.begin", range.begin, offset, object_bytes_);
+    offset = check_range("erased_range.end", range.end, range.begin, object_bytes_);
+    if (range.begin == range.end) continue;
+    // A cell that two ranges share counts once.
+    const std::size_t begin_cell = std::max(range.begin / kCellBytes, end_cell);
+    LaneErasures& first_lane = lanes[begin_cell % lanes.size()];
+    ++first_lane.row_count;
+    first_lane.added_row_count += begin_cell > end_cell;
+    end_cell = divide_rounding_up(range.end, kCellBytes);
+    --lanes[end_cell % lanes.size()].row_count;
+    row_count += end_cell / lanes.size() - begin_cell / lanes.size();
+  }
+  for (LaneErasures& lane : lanes) lane.row_count = row_count += lane.row_count;
+  return lanes;
+}
+
 std::vector<ErasurePattern> SegmentLayout::split_erasures(
     std::span<const ByteRange> erased_ranges) const {
+  const std::vector<LaneErasures> all_lanes = count_erasures(erased_ranges);
+  std::span lanes = all_lanes;
   std::vector<ErasurePattern> patterns(segment_count_);
-  std::size_t offset = 0;
-  for (const ByteRange& range : erased_ranges) {
-    offset = check_range("erased_range.begin", range.begin, offset, object_bytes_);
-    check_range("erased_range.end", range.end, range.begin, object_bytes_);
-    while (offset < range.end) {
-      const std::size_t row = offset / kSymbolBytes, begin = offset % kStripBytes;
-      const std::size_t byte_count = std::min(kStripBytes - begin, range.end - offset);
-      patterns[row % segment_count_].strip_runs[offset % kSymbolBytes / kStripBytes].push_back(
-          {static_cast<std::uint16_t>(row / segment_count_), static_cast<std::uint8_t>(begin),
-           static_cast<std::uint8_t>(begin + byte_count)});
-      offset += byte_count;
+  std::vector<std::vector<ErasedRun>*> strip_runs;
+  for (auto& [strips, max_erasure_count] : patterns) {
+    max_erasure_count =
+        std::ranges::max(lanes.first(kLaneCount), {}, &LaneErasures::row_count).row_count;
+    for (ErasurePattern::Strip& strip : strips) {
+      strip.groups = group_lanes(lanes.first(kStripLaneCount), max_erasure_count);
+      lanes = lanes.subspan(kStripLaneCount);
+      strip_runs.push_back(&strip.runs);
     }
   }
-  for (auto& [strip_runs, max_erasure_count] : patterns) {
-    for (const std::vector<ErasedRun>& runs : strip_runs) {
-      max_erasure_count = std::max(max_erasure_count, count_max_erasures(runs));
+  for (const ByteRange& range : erased_ranges) {
+    std::size_t row = range.begin / kStripBytes / strip_runs.size();
+    std::size_t strip_index = range.begin / kStripBytes % strip_runs.size();
+    for (std::size_t offset = range.begin; offset < range.end;) {
+      const std::size_t begin = offset % kStripBytes;
+      const std::size_t byte_count = std::min(kStripBytes - begin, range.end - offset);
+      strip_runs[strip_index]->emplace_back() = {static_cast<std::uint16_t>(row),
+                                                 static_cast<std::uint8_t>(begin),
+                                                 static_cast<std::uint8_t>(begin + byte_count)};
+      offset += byte_count;
+      strip_index = strip_index + 1 == strip_runs.size() ? 0 : strip_index + 1;
+      row += strip_index == 0;
     }
   }
   return patterns;

@@ -15,9 +15,20 @@ RowView skip_bytes(const RowView& rows, std::size_t byte_count);
 
 std::size_t count_rows(const RowView& rows);
 
+/// The rows that are erased in one lane, and those of them that are not in the lane before it.
+struct LaneErasures {
+  std::size_t row_count = 0, added_row_count = 0;
+};
+
 struct ErasurePattern {
-  /// Sorted by row, then by column.
-  std::array<std::vector<ErasedRun>, kStripCount> strip_runs;
+  struct Strip {
+    /// Sorted by row, then by column.
+    std::vector<ErasedRun> runs;
+    /// At most max_erasure_count rows have an erasure in one group.
+    LaneGroups groups;
+  };
+
+  std::array<Strip, kStripCount> strips;
   /// The highest number of erased cells in any lane.
   std::size_t max_erasure_count = 0;
 };
@@ -42,26 +53,14 @@ class SegmentLayout {
   std::size_t get_local_begin(std::size_t first_index) const;
   /// Returns an exclusive upper bound of the local indexes of the symbols below index_limit.
   std::size_t get_local_end(std::size_t index_limit) const;
-  /// Returns each segment's pattern. Throws InputError unless erased_ranges are sorted, disjoint
-  /// and inside the object.
+  // These two throw InputError unless erased_ranges are sorted, disjoint and inside the object.
+  /// Returns the lanes of segment 0, then those of segment 1 and so on.
+  std::vector<LaneErasures> count_erasures(std::span<const ByteRange> erased_ranges) const;
+  /// Returns each segment's pattern.
   std::vector<ErasurePattern> split_erasures(std::span<const ByteRange> erased_ranges) const;
 
  private:
   std::size_t object_bytes_, segment_count_;
-};
-
-/// Decodes one segment that has erasures. The methods follow Decoder, with local symbol indexes.
-class SegmentDecoder {
- public:
-  virtual ~SegmentDecoder() = default;
-
-  /// Returns the least number of further symbols that can complete the segment.
-  virtual std::size_t get_missing_count() const = 0;
-  virtual void prepare_symbols(std::size_t index_limit) = 0;
-  /// Decoder passes only valid, new symbols, and only while get_missing_count() is not 0.
-  virtual void add_symbol(std::size_t symbol_index, ByteSpan symbol) = 0;
-  /// output is the writable address of the first row. Call at most once.
-  virtual void recover_segment(std::uint8_t* output) = 0;
 };
 
 }  // namespace blockrelay::fec

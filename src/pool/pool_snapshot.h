@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "block/block.h"
 
 namespace blockrelay {
@@ -29,8 +30,15 @@ struct PoolSegment {
   /// Null, or get_id_prefix of each ID, so that a scan reads a quarter of the memory.
   const std::uint64_t* id_prefixes = nullptr;
 
-  std::uint64_t get_entry_prefix(std::size_t index) const {
-    return id_prefixes ? id_prefixes[index] : get_id_prefix(ids[index]);
+  /// Calls visit with get_id_prefix of each ID from begin to end.
+  void visit_id_prefixes(std::size_t begin, std::size_t end, auto visit) const {
+    constexpr std::size_t kLinePrefixCount = kCacheLineBytes / sizeof(std::uint64_t);
+    for (const auto* prefixes = id_prefixes; prefixes && begin + kLinePrefixCount <= end;) {
+      prefetch_line(prefixes + begin, kScanPrefetchBytes);
+#pragma GCC unroll 8
+      for (std::size_t index = 0; index < kLinePrefixCount; ++index) visit(prefixes[begin++]);
+    }
+    while (begin < end) visit(get_id_prefix(ids[begin++]));
   }
 
   /// Returns the transaction whose ID is ids[index], without accessing its bytes.

@@ -110,7 +110,8 @@ TEST(ColumnCorrector, RequiresOneElementPerErasureTwoPerErrorAndOneMore) {
     SCOPED_TRACE(describe_seed(seed));
     TestRandom random(seed);
     const std::size_t erasure_count = random() % 200, error_count = random() % 20;
-    fec::ColumnCorrector::Column column{};  // The code is linear, so zeros stand for any column.
+    // The code is linear, so zeros stand for any column.
+    std::array<CheckValue, CheckGeometry::kRowCount> column{};
     std::bitset<CheckGeometry::kRowCount> erased_rows;
     for (std::size_t index = 0; index < erasure_count + error_count; ++index) {
       const std::size_t row = (seed + index * 37) % column.size();
@@ -126,9 +127,12 @@ TEST(ColumnCorrector, RequiresOneElementPerErasureTwoPerErrorAndOneMore) {
     }
     std::ranges::shuffle(repairs, random);
     repairs.resize(erasure_count + 2 * error_count + 1);
-    ASSERT_FALSE(corrector.correct_column(column, erased_rows, std::span(repairs).subspan(1)));
-    ASSERT_TRUE(corrector.correct_column(column, erased_rows, repairs));
-    ASSERT_EQ(column, fec::ColumnCorrector::Column{});
+    ASSERT_FALSE(
+        corrector.find_corrections(erased_rows, erased_rows, std::span(repairs).subspan(1)));
+    ASSERT_EQ(corrector.find_corrections(erased_rows, {}, repairs).value().size(), error_count);
+    const auto corrections = corrector.find_corrections(erased_rows, erased_rows, repairs);
+    for (const auto [row, error] : corrections.value()) column[row] ^= error;
+    ASSERT_EQ(column, decltype(column){});
   }
 }
 

@@ -73,6 +73,32 @@ TEST(PoolMatcher, MatchesRepeatedShortIdsAndIgnoresRepeatedPoolEntries) {
   EXPECT_FALSE(match_pool(pool, format, short_ids, lengths).matches[1].is_found());
 }
 
+TEST(PoolMatcher, AgreesWithAMapForPoolsAndBlocksWithManyCollisions) {
+  TestRandom random(1);
+  const BlockPtr block = make_test_block(make_random_transactions(random, 6'000, 40, 42));
+  PoolSnapshot pool = make_partial_pool(random, *block, 0.3);
+  pool.push_back(
+      make_block_segment(make_test_block(make_random_transactions(random, 5'000, 39, 44))));
+  const ShortIdFormat format{block->block_id, kMinCheckedShortIdBits, /*is_checked=*/true};
+  std::map<std::pair<std::uint64_t, std::size_t>, std::vector<Hash>> expected_ids;
+  for (const PoolSegment& segment : pool) {
+    const auto short_ids = compute_short_ids(format, segment.ids);
+    for (std::size_t index = 0; index < short_ids.size(); ++index) {
+      expected_ids[{short_ids[index], segment.get_transaction(index).size()}].push_back(
+          segment.ids[index]);
+    }
+  }
+  const Manifest manifest = parse_manifest(*block, serialize_manifest(*block, format));
+  const auto matches = match_pool(pool, format, manifest.short_ids, manifest.lengths).matches;
+  for (std::size_t index = 0; index < matches.size(); ++index) {
+    const std::vector<Hash>& ids =
+        expected_ids[{manifest.short_ids[index], manifest.lengths[index]}];
+    ASSERT_EQ(matches[index].segment_index == PoolMatch::kAbsent, ids.empty()) << index;
+    ASSERT_EQ(matches[index].is_found(), ids.size() == 1) << index;
+    ASSERT_TRUE(ids.size() != 1 || matches[index].get_id(pool) == ids[0]) << index;
+  }
+}
+
 TEST(PoolMatcher, ReportsCollidingPoolEntriesAsAmbiguous) {
   TestRandom random(1);
   const BlockPtr block = make_random_block(random, 20'000);  // About 12 collisions at 24 bits.

@@ -1,10 +1,11 @@
 #include <algorithm>
 #include <cstring>
 #include <numeric>
+#include <set>
 
 #include "base/input_error.h"
 #include "base/page_buffer.h"
-#include "fec/codec.h"
+#include "fec/segment.h"
 #include "tests/crypto/kernel_test_support.h"
 
 namespace blockrelay {
@@ -97,6 +98,13 @@ TEST_P(RoundTrip, RestoresRandomRanges) {
   }
 }
 
+TEST_P(RoundTrip, RestoresHalfOfObjectsWithSeveralTiles) {
+  for (std::size_t row_count = 300; row_count < 10'000 && !HasFailure(); row_count *= 2) {
+    const std::size_t size = row_count * kSymbolBytes - 1;
+    check_round_trip(size, generate_ranges(size, 400, 400, random_), random_);
+  }
+}
+
 TEST_P(RoundTrip, RestoresSeveralSegments) {
   const std::size_t size = 32'768 * kSymbolBytes + 1;
   Ranges ranges = generate_ranges(size - 10, 8'000, 426, random_);
@@ -159,6 +167,25 @@ TEST(Decoder, CorruptSymbolsChangeNoKnownByte) {
   }
   decoder->recover_object();
   EXPECT_TRUE(overwrite_ranges(object, ranges) == expected);
+}
+
+TEST(LaneGroups, ShareLocatorsWithoutExceedingTheWorstLane) {
+  TestRandom random(1);
+  constexpr std::size_t kSize = 4'000'000;
+  const auto [strips, max_erasure_count] =
+      fec::SegmentLayout(kSize, fec::kRepairOffset)
+          .split_erasures(generate_ranges(kSize, 8'000, 426, random))
+          .at(0);
+  for (const auto& [runs, groups] : strips) {
+    EXPECT_LT(groups.group_count, fec::kStripLaneCount);
+    std::vector<std::set<std::size_t>> group_rows(groups.group_count);
+    for (const fec::ErasedRun run : runs) {
+      for (std::size_t column = run.begin; column < run.end; ++column) {
+        group_rows.at(groups.element_groups[column / sizeof(fec::Element)]).insert(run.row);
+      }
+    }
+    for (const auto& rows : group_rows) EXPECT_LE(rows.size(), max_erasure_count);
+  }
 }
 
 TEST(RequiredCount, IsTheErasureCountOfTheWorstLane) {

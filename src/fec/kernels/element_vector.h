@@ -31,14 +31,6 @@ inline ElementVector transpose_bytes(const ElementVector& vector) {
   return {(vector.low & 0x00ff) | vector.high << 8, vector.low >> 8 | (vector.high & 0xff00)};
 }
 
-/// Returns a vector in which all elements of cell i equal factors[i].
-inline ElementVector load_cell_factors(const Element* factors) {
-  constexpr std::size_t kCellElementCount = kCellBytes / sizeof(Element);
-  return transpose_bytes({load_repeated_words<kCellElementCount>(factors, kWordIndexes),
-                          load_repeated_words<kCellElementCount>(
-                              factors + kRegisterBytes / kCellBytes, kWordIndexes)});
-}
-
 /// The elementwise product. Without GFNI it is several times slower than FieldMultiplier.
 inline ElementVector multiply_vectors(const ElementVector& left, const ElementVector& right) {
   const Register low = multiply_registers(left.low, right.low);
@@ -73,6 +65,18 @@ class SubfieldMultiplier {
  private:
   ByteMultiplier factor_;
 };
+
+/// Multiplies the vector at offset in a row by the factors of its groups.
+[[gnu::always_inline]] inline ElementVector scale_groups(const ElementVector& vector,
+                                                         std::size_t offset,
+                                                         const LaneGroups& groups,
+                                                         const Element* factors) {
+  const std::uint16_t* indexes = groups.element_groups + offset / sizeof(Element);
+  if (groups.group_count == 1) return FieldMultiplier(*factors) * vector;
+  return multiply_vectors(vector,
+                          transpose_bytes({load_indexed_words(factors, indexes),
+                                           load_indexed_words(factors, indexes + kWordCount)}));
+}
 
 }  // namespace
 }  // namespace blockrelay::fec

@@ -19,6 +19,7 @@ struct LogarithmArithmetic {
     if constexpr (kRegisterBytes == 64) return left < right ? difference - 1 : difference;
     return difference + Register(left < right);
   }
+  static Register negate_words(Register words, Register mask) { return words ^ mask; }
   static Register multiply_words(Register left, Register right) {
     return add_words(left * right, multiply_words_high(left, right));
   }
@@ -28,32 +29,37 @@ struct LogarithmArithmetic {
 struct IndicatorArithmetic {
   static Register add_words(Register left, Register right) { return left + right; }
   static Register subtract_words(Register left, Register right) { return left - right; }
+  static Register negate_words(Register words, Register mask) { return words * (mask | 1); }
   static Register reduce_words(Register words) { return words + Register(words > 32'768); }
 };
 
-/// Applies the layers whose stride is at least kStride and less than a register.
-template <typename Arithmetic, std::size_t kStride, std::size_t... kIndexes>
-Register transform_register(Register words, std::index_sequence<kIndexes...> indexes) {
-  if constexpr (kStride >= kWordCount) {
-    return words;
-  } else {
-    const Register partners = __builtin_shufflevector(words, words, (kIndexes ^ kStride)...);
-    const Register is_upper{(kIndexes & kStride ? 0xffff : 0)...};
-    return transform_register<Arithmetic, 2 * kStride>(
-        (Arithmetic::add_words(partners, words) & ~is_upper) |
-            (Arithmetic::subtract_words(partners, words) & is_upper),
-        indexes);
+/// Applies the layers whose stride is at least kStride and less than a register. Each depends on
+/// the previous one, so several registers hide their latency.
+template <typename Arithmetic, std::size_t kStride, std::size_t kCount, std::size_t... kIndexes>
+[[gnu::always_inline]] inline void transform_registers(Register (&registers)[kCount],
+                                                       std::index_sequence<kIndexes...> indexes) {
+  if constexpr (kStride < kWordCount) {
+    const Register is_lower{(kIndexes & kStride ? 0 : 0xffff)...};
+#pragma GCC unroll 8
+    for (Register& words : registers) {
+      words =
+          Arithmetic::subtract_words(__builtin_shufflevector(words, words, (kIndexes ^ kStride)...),
+                                     Arithmetic::negate_words(words, is_lower));
+    }
+    transform_registers<Arithmetic, 2 * kStride>(registers, indexes);
   }
 }
 
-/// Applies log2(kRadix) layers to kRadix * stride words.
-template <typename Arithmetic, std::size_t kRadix>
+/// Applies log2(kRadix) layers to kRadix * stride words, and those within registers from
+/// kInnerStride on.
+template <typename Arithmetic, std::size_t kRadix, std::size_t kInnerStride = kWordCount>
 [[gnu::always_inline]] inline void apply_walsh_layers(Logarithm* words, std::size_t stride) {
   for (std::size_t offset = 0; offset < stride; offset += kWordCount) {
     Register values[kRadix];
     for (std::size_t index = 0; index < kRadix; ++index) {
       values[index] = load_register(words + index * stride + offset);
     }
+    transform_registers<Arithmetic, kInnerStride>(values, kWordIndexes);
 #pragma GCC unroll 4
     for (std::size_t distance = 1; distance < kRadix; distance *= 2) {
 #pragma GCC unroll 8
@@ -70,20 +76,24 @@ template <typename Arithmetic, std::size_t kRadix>
   }
 }
 
-/// Transforms each column of a matrix of word_count words in kWidth columns.
-template <typename Arithmetic, std::size_t kWidth>
+/// Applies the layers whose stride is at least kFirstStride, which is at most a register.
+template <typename Arithmetic, std::size_t kFirstStride = 1>
 void apply_walsh_transform(Logarithm* words, std::size_t word_count) {
-  for (std::size_t offset = 0; kWidth < kWordCount && offset < word_count; offset += kWordCount) {
-    store_register(words + offset, transform_register<Arithmetic, kWidth>(
-                                       load_register(words + offset), kWordIndexes));
-  }
-  std::size_t stride = kWidth < kWordCount ? kWordCount : kWidth;
-  for (; 4 * stride <= word_count; stride *= 4) {
-    for (std::size_t offset = 0; offset < word_count; offset += 4 * stride) {
-      apply_walsh_layers<Arithmetic, 4>(words + offset, stride);
+  std::size_t stride = word_count >= 8 * kWordCount ? 8 * kWordCount : kWordCount;
+  for (std::size_t offset = 0; offset < word_count; offset += stride) {
+    if (stride == kWordCount) {
+      apply_walsh_layers<Arithmetic, 1, kFirstStride>(words + offset, kWordCount);
+    } else {
+      apply_walsh_layers<Arithmetic, 8, kFirstStride>(words + offset, kWordCount);
     }
   }
-  if (stride < word_count) apply_walsh_layers<Arithmetic, 2>(words, stride);
+  for (; 8 * stride <= word_count; stride *= 8) {
+    for (std::size_t offset = 0; offset < word_count; offset += 8 * stride) {
+      apply_walsh_layers<Arithmetic, 8>(words + offset, stride);
+    }
+  }
+  if (word_count == 4 * stride) apply_walsh_layers<Arithmetic, 4>(words, stride);
+  if (word_count == 2 * stride) apply_walsh_layers<Arithmetic, 2>(words, stride);
 }
 
 inline void compute_spectrum(Logarithm* values, std::size_t size) {
@@ -92,53 +102,53 @@ inline void compute_spectrum(Logarithm* values, std::size_t size) {
   for (Logarithm* words = values; words < values + size; words += kWordCount) {
     store_register(words, LogarithmArithmetic::multiply_words(load_register(words), inverse_size));
   }
-  apply_walsh_transform<LogarithmArithmetic, 1>(values, size);
+  apply_walsh_transform<LogarithmArithmetic>(values, size);
 }
 
-/// Multiplies part of the transformed indicators by both spectra. Summing the rows modulo
+/// Multiplies part of the transformed indicator by both spectra. Summing the words modulo
 /// opposite_size is all that the outer layers of the opposite inverse transform would contribute.
-template <std::size_t kWidth>
-void multiply_spectra(LocatorTask task, PointSpectra spectra, std::size_t first_word,
-                      std::size_t word_count) {
-  const std::size_t opposite_mask = task.opposite_size * kWidth - 1;
+inline void multiply_spectra(LocatorTask task, PointSpectra spectra, std::size_t first_word,
+                             std::size_t word_count) {
   for (std::size_t offset = first_word; offset < first_word + word_count; offset += kWordCount) {
     const Register roots = IndicatorArithmetic::reduce_words(load_register(task.values + offset));
     const auto multiply_roots = [&](const Logarithm* spectrum) {
-      return LogarithmArithmetic::multiply_words(
-          roots, load_repeated_words<kWidth>(spectrum + offset / kWidth, kWordIndexes));
+      return LogarithmArithmetic::multiply_words(roots, load_register(spectrum + offset));
     };
     store_register(task.values + offset, multiply_roots(spectra.source));
-    Logarithm* sum = task.opposite_values + (offset & opposite_mask);
+    Logarithm* sum = task.opposite_values + (offset & (task.opposite_size - 1));
     store_register(
         sum, LogarithmArithmetic::add_words(load_register(sum), multiply_roots(spectra.repair)));
   }
 }
 
 /// Transforms, multiplies and transforms back depth first, so each part enters the cache once.
-template <std::size_t kWidth>
-void convolve_words(const LocatorTask& task, PointSpectra spectra, std::size_t first_word,
-                    std::size_t word_count) {
+inline void convolve_words(const LocatorTask& task, PointSpectra spectra, std::size_t first_word,
+                           std::size_t word_count) {
   Logarithm* words = task.values + first_word;
   if (word_count <= kCachedWordCount) {
-    apply_walsh_transform<IndicatorArithmetic, kWidth>(words, word_count);
-    multiply_spectra<kWidth>(task, spectra, first_word, word_count);
-    apply_walsh_transform<LogarithmArithmetic, kWidth>(words, word_count);
+    apply_walsh_transform<IndicatorArithmetic, /*kFirstStride=*/8>(words, word_count);
+    multiply_spectra(task, spectra, first_word, word_count);
+    apply_walsh_transform<LogarithmArithmetic>(words, word_count);
     return;
   }
   const std::size_t stride = word_count / 4;
   apply_walsh_layers<IndicatorArithmetic, 4>(words, stride);
   for (std::size_t offset = 0; offset < word_count; offset += stride) {
-    convolve_words<kWidth>(task, spectra, first_word + offset, stride);
+    convolve_words(task, spectra, first_word + offset, stride);
   }
   apply_walsh_layers<LogarithmArithmetic, 4>(words, stride);
 }
 
-template <std::size_t kWidth>
-void evaluate_locators(const LocatorTask& task, PointSpectra spectra) {
-  std::memset(task.opposite_values, 0, task.opposite_size * kWidth * sizeof(Logarithm));
-  convolve_words<kWidth>(task, spectra, 0, task.size * kWidth);
-  apply_walsh_transform<LogarithmArithmetic, kWidth>(task.opposite_values,
-                                                     task.opposite_size * kWidth);
+inline void evaluate_locator(const LocatorTask& argument, PointSpectra spectra) {
+  const LocatorTask task = argument;  // Stores cannot alias the copy.
+#pragma GCC unroll 4
+  for (std::size_t index = 0; index < task.size / 8; ++index) {
+    const auto& first_layers = kByteTables.bit_spectra[task.root_bits[index]];
+    std::memcpy(task.values + 8 * index, first_layers, sizeof(first_layers));
+  }
+  std::memset(task.opposite_values, 0, task.opposite_size * sizeof(Logarithm));
+  convolve_words(task, spectra, 0, task.size);
+  apply_walsh_transform<LogarithmArithmetic>(task.opposite_values, task.opposite_size);
 }
 
 }  // namespace

@@ -8,14 +8,14 @@
 namespace blockrelay::fec {
 
 constexpr Kernel kOperations{
-    .interpolate_strip = interpolate_strip,
-    .evaluate_strip = evaluate_strip,
-    .add_scaled_polynomial = add_scaled_polynomial,
+    .accumulate_strip = accumulate_strip,
+    .evaluate_polynomial = evaluate_polynomial,
+    .interpolate_polynomial = interpolate_polynomial,
+    .export_rows = export_rows,
     .compute_numerator = compute_numerator,
     .correct_strip = correct_strip,
     .compute_spectrum = compute_spectrum,
-    .evaluate_locator = evaluate_locators<1>,
-    .evaluate_lane_locators = evaluate_locators<kStripLaneCount>,
+    .evaluate_locator = evaluate_locator,
 };
 
 }  // namespace blockrelay::fec

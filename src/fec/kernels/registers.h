@@ -34,20 +34,54 @@ inline void store_register(void* address, Register value) {
   std::memcpy(address, &value, sizeof(value));
 }
 
-/// Returns a register whose word i is words[i / kRepeatCount].
-template <std::size_t kRepeatCount, std::size_t... kIndexes>
-Register load_repeated_words(const std::uint16_t* words, std::index_sequence<kIndexes...>) {
-  if constexpr (kRepeatCount >= kWordCount) {
-    return Register{} + *words;
-  } else {
-    typedef std::uint16_t Source __attribute__((vector_size(kRegisterBytes / kRepeatCount)));
-    Source source;
-    std::memcpy(&source, words, sizeof(source));
-    return __builtin_shufflevector(source, source, (kIndexes / kRepeatCount)...);
-  }
+/// Returns a register whose word i is words[indexes[i]], for the arrays of LaneGroups.
+inline Register load_indexed_words(const std::uint16_t* words, const std::uint16_t* indexes) {
+#if BLOCKRELAY_REGISTER_BYTES == 64
+  return Register(
+      _mm512_permutexvar_epi16(__m512i(load_register(indexes)), __m512i(load_register(words))));
+#elif BLOCKRELAY_REGISTER_BYTES == 32
+  const Register byte_indexes = (load_register(indexes) - *indexes) * 0x0202 + 0x0100;
+  const __m128i table = _mm_loadu_si128(reinterpret_cast<const __m128i*>(words + *indexes));
+  return Register(_mm256_shuffle_epi8(_mm256_broadcastsi128_si256(table), __m256i(byte_indexes)));
+#else
+  Register result{};
+  for (std::size_t index = 0; index < kWordCount; ++index) result[index] = words[indexes[index]];
+  return result;
+#endif
 }
 
 inline Register broadcast_byte(std::uint8_t byte) { return Register(ByteRegister{} + byte); }
+
+/// Adds the bytes [begin, end) of row to the same bytes of output, and accesses no others.
+inline void add_row_part(std::uint8_t* output, const StripRow& row, std::size_t begin,
+                         std::size_t end) {
+#if BLOCKRELAY_REGISTER_BYTES == 64
+  const auto byte_indexes = []<std::size_t... kIndexes>(std::index_sequence<kIndexes...>) {
+    return ByteRegister{kIndexes...};
+  }
+  (std::make_index_sequence<kRegisterBytes>());
+  for (std::size_t offset = 0; offset < kStripBytes; offset += kRegisterBytes) {
+    const __mmask64 mask =
+        _mm512_cmplt_epu8_mask(__m512i(byte_indexes + static_cast<std::uint8_t>(offset - begin)),
+                               __m512i(broadcast_byte(end - begin)));
+    const auto bytes = Register(_mm512_maskz_loadu_epi8(mask, output + offset));
+    _mm512_mask_storeu_epi8(output + offset, mask,
+                            __m512i(bytes ^ load_register(row.bytes + offset)));
+  }
+#else
+  for (; begin + kRegisterBytes <= end; begin += kRegisterBytes) {
+    store_register(output + begin,
+                   load_register(output + begin) ^ load_register(row.bytes + begin));
+  }
+  for (std::uint32_t words[2]; begin + sizeof(words[0]) <= end; begin += sizeof(words[0])) {
+    std::memcpy(&words[0], output + begin, sizeof(words[0]));
+    std::memcpy(&words[1], row.bytes + begin, sizeof(words[1]));
+    words[0] ^= words[1];
+    std::memcpy(output + begin, &words[0], sizeof(words[0]));
+  }
+  for (; begin < end; ++begin) output[begin] ^= row.bytes[begin];
+#endif
+}
 
 // Each instruction set defines:
 // - multiply_registers: the bytewise product in GF(256).
@@ -65,7 +99,8 @@ inline Register multiply_words_high(Register left, Register right) {
 
 class ByteMultiplier {
  public:
-  explicit ByteMultiplier(std::uint8_t factor) : factor_(broadcast_byte(factor)) {}
+  explicit ByteMultiplier(std::uint8_t factor)
+      : factor_(Register(_mm512_set1_epi32(kByteTables.repeated_bytes[factor]))) {}
   Register operator*(Register bytes) const { return multiply_registers(bytes, factor_); }
 
  private:
