@@ -44,7 +44,8 @@ ChunkMask find_subtree_roots(const ChunkMask& nodes) {
 }
 
 struct TreeUpdate {
-  alignas(2 * sizeof(Hash)) std::array<Hash, kChunkTransactionCount> interior_nodes;
+  /// Not aligned to cache lines, because glibc does not reuse the freed memory of such allocations.
+  std::array<Hash, kChunkTransactionCount> interior_nodes;
   ChunkMaskWords new_nodes;
 };
 

@@ -15,29 +15,40 @@ void BlockCache::add_block(const BlockPtr& block) {
   cached_bytes_ += block->header.get_list_bytes();
   while (blocks_.size() > kMaxCachedCount ||
          (blocks_.size() > kMinCachedCount && cached_bytes_ > kMaxCachedBytes)) {
-    evict_block(blocks_.begin());
+    release_in_job(take_block(blocks_.begin()));
   }
 }
 
 void BlockCache::evict_grandparent(const Header& header) {
-  const BlockPtr parent = find_block(header.parent_id);
-  if (parent && parent->header.parent_id == blocks_.front()->block_id &&
-      cached_bytes_ + header.get_list_bytes() > kMaxCachedBytes) {
-    evict_block(blocks_.begin());
+  release_in_job(take_grandparent(header.parent_id, header.get_list_bytes()));
+}
+
+BlockPtr BlockCache::take_grandparent(const BlockId& parent_id, std::size_t list_bytes) {
+  const BlockPtr parent = find_block(parent_id);
+  if (!parent || parent->header.parent_id != blocks_.front()->block_id ||
+      cached_bytes_ + list_bytes <= kMaxCachedBytes) {
+    return nullptr;
   }
+  return take_block(blocks_.begin());
 }
 
 void BlockCache::remove_block(const BlockId& block_id) {
   const auto block = std::ranges::find(blocks_, block_id, &Block::block_id);
-  if (block != blocks_.end()) evict_block(block);
+  if (block != blocks_.end()) release_in_job(take_block(block));
 }
 
-void BlockCache::evict_block(std::vector<BlockPtr>::iterator block) {
-  cached_bytes_ -= (*block)->header.get_list_bytes();
+BlockPtr BlockCache::take_block(std::vector<BlockPtr>::iterator position) {
+  BlockPtr block = std::move(*position);
+  blocks_.erase(position);
+  cached_bytes_ -= block->header.get_list_bytes();
+  return block;
+}
+
+void BlockCache::release_in_job(BlockPtr block) {
+  if (!block) return;
   job_runner_.submit_job({JobKind::kServeChunks, 0,
-                          [evicted = std::move(*block)]() mutable { evicted.reset(); },
+                          [evicted = std::move(block)]() mutable { evicted.reset(); },
                           [](TimePoint) {}});
-  blocks_.erase(block);
 }
 
 BlockPtr BlockCache::find_block(const BlockId& block_id) const {

@@ -16,6 +16,9 @@ class BlockCache {
   void remove_block(const BlockId& block_id);
   /// Evicts a large grandparent of header's block, whose assembly then reuses its memory.
   void evict_grandparent(const Header& header);
+  /// The same for a child of parent_id with at least list_bytes. Returns the evicted block or null,
+  /// which the caller releases on another thread.
+  BlockPtr take_grandparent(const BlockId& parent_id, std::size_t list_bytes = 0);
   BlockPtr find_block(const BlockId& block_id) const;
   std::size_t get_block_count() const { return blocks_.size(); }
   /// Appends the blocks that can share transactions with header's block. Its ancestors cannot, and
@@ -23,7 +26,8 @@ class BlockCache {
   void append_competitors(const Header& header, PoolSnapshot& snapshot) const;
 
  private:
-  void evict_block(std::vector<BlockPtr>::iterator block);
+  BlockPtr take_block(std::vector<BlockPtr>::iterator position);
+  void release_in_job(BlockPtr block);
 
   JobRunner& job_runner_;
   /// Oldest first.

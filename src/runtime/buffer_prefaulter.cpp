@@ -15,8 +15,6 @@ namespace {
 constexpr Duration kPrefaultPollInterval = 250ms;
 /// The buffers of a larger block would exceed kMaxRecyclableBytes.
 constexpr std::size_t kMaxPrefaultedListBytes = 32 << 20;
-/// Trades idle memory against page faults during a block with many misses.
-constexpr std::size_t kMaxExpectedSymbolBytes = 4 << 20;
 /// A node still forwards a block after it holds it, and page faults would compete with that.
 constexpr Duration kForwardingDuration = 3s;
 
@@ -58,12 +56,9 @@ class BufferPrefaulter {
     block_count_ = block_count;
     list_bytes_ = size.list_bytes;
     if (size.list_bytes > kMaxPrefaultedListBytes) size = {};
-    std::vector<std::size_t> buffer_sizes = estimate_buffer_sizes(size, block_count);
-    // Room for the decoder at a high miss rate, and in the heap for the stream's symbols.
-    const std::size_t symbol_bytes = std::min(size.list_bytes, kMaxExpectedSymbolBytes);
-    buffer_sizes.push_back(2 * symbol_bytes);
-    reserve_recycled_buffers(buffer_sizes);
-    reserve_heap_memory(symbol_bytes * 3 / 2);
+    reserve_recycled_buffers(estimate_buffer_sizes(size, block_count));
+    // The stream's symbols, with their batches.
+    reserve_heap_memory(std::min(size.list_bytes, kExpectedSymbolCount * kSymbolBytes) * 4 / 3);
   }
 
   NodeRuntime& node_;
