@@ -12,7 +12,7 @@ constexpr double kTimerSlackPacketCount = 1.5;
 constexpr Duration kMaxTimerSlack = 2ms;
 
 /// An idle virtual machine wakes a thread within this time.
-constexpr Duration kIdleSchedulingDelay = 150us;
+constexpr Duration kIdleSchedulingDelay = 200us;
 constexpr int kIntervalFactor = 8;
 /// Half of the hop delay's target.
 constexpr Duration kMinWakeupInterval = 500us;

@@ -22,9 +22,12 @@ NetworkDriver::NetworkDriver(const SocketAddress& listen_address, const NodeKey&
                 has_ipv4_address(listen_address) ? AF_INET : AF_UNSPEC) {}
 
 void NetworkDriver::run_engine(Engine& engine, Transport& transport) {
-  set_time_slice(TimeSlice::kShort);
+  std::optional<TimeSlice> time_slice;
   attach_engine(engine, transport);
   while (!is_stop_requested_) {
+    // On a saturated host, prompt wake-ups only make the batches smaller.
+    const TimeSlice required_slice = transport.get_host_load().is_overloaded(now_) ? TimeSlice::kDefault : TimeSlice::kShort;
+    if (std::exchange(time_slice, required_slice) != required_slice) set_time_slice(required_slice);
     const Wait wait = get_next_wait();
     const TimePoint wakeup_time =
         event_loop_.process_events(wait.is_ended_by_packet ? socket_.get_descriptor() : -1,
