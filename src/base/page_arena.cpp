@@ -9,15 +9,20 @@ namespace blockrelay {
 
 void* PageArena::allocate_range(std::size_t byte_count) {
   const std::lock_guard lock(mutex_);
+  std::size_t best_begin = 0, best_count = SIZE_MAX;
   for (std::size_t begin = free_pages_._Find_first(); begin < kPageCount;) {
     const std::size_t end = used_pages_._Find_next(begin);
-    if ((end - begin) * kPageBytes >= byte_count) {
-      mark_pages(begin, byte_count, /*is_used=*/true);
-      return pages_ + begin * kPageBytes;
+    // The last range may not be resident, so it counts as the largest.
+    const std::size_t count = end == kPageCount ? kPageCount : end - begin;
+    if ((end - begin) * kPageBytes >= byte_count && count < best_count) {
+      best_begin = begin;
+      best_count = count;
     }
     begin = free_pages_._Find_next(end);
   }
-  return nullptr;
+  if (best_count == SIZE_MAX) return nullptr;
+  mark_pages(best_begin, byte_count, /*is_used=*/true);
+  return pages_ + best_begin * kPageBytes;
 }
 
 bool PageArena::release_range(void* address, std::size_t byte_count) {

@@ -7,8 +7,8 @@
 
 namespace blockrelay {
 
-/// Allocates the first free range that fits, so the resident part is hardly larger than the peak of
-/// the live buffers. Pages are never returned to the kernel. Thread safety: any thread.
+/// Allocates the smallest free range that fits, so the resident part is hardly larger than the peak
+/// of the live buffers. Pages are never returned to the kernel. Thread safety: any thread.
 class PageArena {
  public:
   static constexpr std::size_t kPageBytes = 4096;

@@ -25,7 +25,12 @@ void encode_strip(const RowView& strip, std::size_t first_index, std::size_t end
 
 void encode_segment(const RowView& rows, std::size_t first_index, MutableByteSpan symbols) {
   const std::size_t row_count = count_rows(rows), symbol_count = symbols.size() / kSymbolBytes;
-  const std::size_t window_size = get_transform_size(std::min(row_count, symbol_count));
+  std::size_t window_size = get_transform_size(std::min(row_count, symbol_count));
+  // A range that straddles two windows takes less memory, and no more time, in windows of half the
+  // size.
+  if (symbol_count < window_size && first_index % window_size + symbol_count > window_size) {
+    window_size = get_transform_size(window_size / 2);
+  }
   const std::size_t skipped_count = first_index % window_size;
   const std::size_t value_count =
       divide_rounding_up(skipped_count + symbol_count, window_size) * window_size;

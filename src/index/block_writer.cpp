@@ -21,6 +21,8 @@ EarlyOffer BlockWriter::write_partial_list(const SharedBytes& list,
                                            std::span<const ByteRange> missing_ranges) {
   std::vector<ByteSpan> parts;
   std::vector<ListExtent> extents;
+  parts.reserve(missing_ranges.size() + 1);
+  extents.reserve(missing_ranges.size() + 1);
   std::size_t known_bytes = 0;
   const auto add_known_range = [&](std::size_t begin, std::size_t end) {
     if (begin == end) return;

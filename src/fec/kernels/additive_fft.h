@@ -14,8 +14,9 @@ constexpr std::size_t kLeafSize = 16;
 static_assert(kMinTransformSize >= kLeafSize);
 /// This many rows stay in the L1 cache. The twiddles of all layers above them lie in GF(256).
 constexpr std::size_t kTileSize = 256;
-/// Those layers take one pass through the L2 cache for each factor of at most this radix.
-constexpr std::size_t kMaxTileRadix = kRegisterBytes / 4;
+/// Those layers take one pass through the L2 cache for each factor of at most this radix. A
+/// higher one has more concurrent streams than one set of the L1 cache has ways.
+constexpr std::size_t kMaxTileRadix = 8;
 
 inline std::uint8_t* get_bytes(StripRow* rows) { return reinterpret_cast<std::uint8_t*>(rows); }
 
@@ -98,13 +99,16 @@ inline std::size_t get_subtransform_size(std::size_t size) {
 }
 
 /// The pass of a transform above kTileSize, in which the bytes of an element are independent.
+/// The subtransforms that start at or beyond row input_count count as zeros.
 /// Calls store_result with the byte offset and the value of each register.
 template <Direction kDirection, std::size_t kRadix = kMaxTileRadix>
-void combine_tiles(StripRow* input, std::size_t size, std::size_t first_point, auto store_result) {
+void combine_tiles(StripRow* input, std::size_t input_count, std::size_t size,
+                   std::size_t first_point, auto store_result) {
   const std::size_t stride = get_subtransform_size(size), stride_bytes = stride * kStripBytes;
   if constexpr (kRadix > 2) {
     if (size < kRadix * stride) {
-      return combine_tiles<kDirection, kRadix / 2>(input, size, first_point, store_result);
+      return combine_tiles<kDirection, kRadix / 2>(input, input_count, size, first_point,
+                                                   store_result);
     }
   }
   const Butterflies<kDirection, kRadix, ByteMultiplier> butterflies(first_point / stride);
@@ -112,7 +116,9 @@ void combine_tiles(StripRow* input, std::size_t size, std::size_t first_point, a
     Register values[kRadix];
 #pragma GCC unroll 16
     for (std::size_t index = 0; index < kRadix; ++index) {
-      values[index] = load_register(get_bytes(input) + index * stride_bytes + offset);
+      values[index] = index * stride < input_count
+                          ? load_register(get_bytes(input) + index * stride_bytes + offset)
+                          : Register{};
     }
     butterflies.transform_values(values);
 #pragma GCC unroll 16
@@ -125,10 +131,11 @@ void combine_tiles(StripRow* input, std::size_t size, std::size_t first_point, a
 /// Applies the layers between a transform and its subtransforms. output may equal input.
 template <Direction kDirection>
 [[gnu::noinline]] void apply_outer_layers(StripRow* input, StripRow* output, std::size_t size,
-                                          std::size_t first_point) {
+                                          std::size_t first_point,
+                                          std::size_t input_count = SIZE_MAX) {
   const std::size_t stride = get_subtransform_size(size);
   if (size > kTileSize) {
-    combine_tiles<kDirection>(input, size, first_point,
+    combine_tiles<kDirection>(input, input_count, size, first_point,
                               [output](std::size_t offset, Register value) {
                                 store_register(get_bytes(output) + offset, value);
                               });
@@ -168,7 +175,7 @@ struct Interpolation {
     const std::size_t stride = get_subtransform_size(size);
     for (std::size_t row = first_row; row < first_row + size; row += stride) {
       if (row >= value_count) {
-        std::memset(output + row, 0, stride * kStripBytes);
+        if (size <= kTileSize) std::memset(output + row, 0, stride * kStripBytes);
       } else if (stride == kLeafSize) {
         transform_leaf(row);
       } else {
@@ -180,7 +187,7 @@ struct Interpolation {
   void transform_rows(std::size_t first_row, std::size_t size) const {
     transform_parts(first_row, size);
     apply_outer_layers<Direction::kInverse>(output + first_row, output + first_row, size,
-                                            first_point + first_row);
+                                            first_point + first_row, value_count - first_row);
   }
 
   LeafFunction prepare_leaf;

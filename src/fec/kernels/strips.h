@@ -58,7 +58,7 @@ inline void accumulate_strip(const AccumulationTask& task) {
     interpolation.output = task.sums;
     interpolation.transform_parts(0, size);
     return combine_tiles<Direction::kInverse>(
-        task.sums, size, task.first_point,
+        task.sums, interpolation.value_count, size, task.first_point,
         [sum = get_bytes(task.sums), factor = ByteMultiplier(*task.factors)](
             std::size_t offset, Register value) { store_register(sum + offset, factor * value); });
   }
@@ -66,7 +66,7 @@ inline void accumulate_strip(const AccumulationTask& task) {
     // The last pass adds its results to the sum instead of storing them.
     interpolation.transform_parts(0, size);
     return combine_tiles<Direction::kInverse>(
-        rows, size, task.first_point,
+        rows, interpolation.value_count, size, task.first_point,
         [sum = get_bytes(task.sums), factor = ByteMultiplier(*task.factors)](std::size_t offset,
                                                                              Register value) {
           store_register(sum + offset, load_register(sum + offset) ^ (factor * value));
