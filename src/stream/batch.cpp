@@ -53,20 +53,6 @@ Bytes build_round_message(const Hash& stream_id, std::uint32_t round, const Shor
 std::vector<std::shared_ptr<Batch>> Batch::sign_round(const SigningKey& stream_key,
                                                       const Hash& stream_id, std::uint32_t round,
                                                       ByteSpan symbols) {
-  return build_round(stream_id, round, symbols, [&](ByteSpan message) {
-    return stream_key.sign_message(kBatchDomain, message);
-  });
-}
-
-Signature Batch::get_signature() const {
-  Signature signature;
-  std::copy_n(&descriptor_[kSignatureOffset], signature.size(), signature.begin());
-  return signature;
-}
-
-std::vector<std::shared_ptr<Batch>> Batch::build_round(
-    const Hash& stream_id, std::uint32_t round, ByteSpan symbols,
-    const std::function<Signature(ByteSpan)>& get_round_signature) {
   std::vector<ByteSpan> rows(symbols.size() / kSymbolBytes);
   std::vector<std::shared_ptr<Batch>> batches(rows.size() / kBatchSymbolCount);
   for (auto& batch : batches) batch = std::make_shared<Batch>(Descriptor{});
@@ -92,7 +78,8 @@ std::vector<std::shared_ptr<Batch>> Batch::build_round(
   for (std::size_t node = kMaxStripeCount - 1; node > 0; --node) {
     tree[node] = compute_short_hash(kPairHashPrefix, stream_id, tree[2 * node], tree[2 * node + 1]);
   }
-  const Signature signature = get_round_signature(build_round_message(stream_id, round, tree[1]));
+  const Signature signature =
+      stream_key.sign_message(kBatchDomain, build_round_message(stream_id, round, tree[1]));
   for (std::size_t stripe = 0; stripe < batches.size(); ++stripe) {
     std::uint8_t* output = &batches[stripe]->descriptor_[kBatchHashBytes];
     for (std::size_t node = kMaxStripeCount + stripe; node > 1; node /= 2) {

@@ -4,7 +4,6 @@
 
 #include <boost/container/static_vector.hpp>
 #include <deque>
-#include <functional>
 #include <map>
 
 #include "base/check.h"
@@ -38,12 +37,6 @@ class Batch {
                                                         const Hash& stream_id, std::uint32_t round,
                                                         ByteSpan symbols);
 
-  /// Like sign_round. get_round_signature receives the message that the signature covers.
-  static std::vector<std::shared_ptr<Batch>> build_round(
-      const Hash& stream_id, std::uint32_t round, ByteSpan symbols,
-      const std::function<Signature(ByteSpan)>& get_round_signature);
-
-  Signature get_signature() const;
   const Descriptor& get_descriptor() const { return descriptor_; }
   /// Stores symbol and returns true if it matches the descriptor.
   [[nodiscard]] bool authenticate_symbol(const Hash& stream_id, std::uint32_t slot,

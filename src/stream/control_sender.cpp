@@ -6,25 +6,6 @@
 #include "stream/parameters.h"
 
 namespace blockrelay {
-namespace {
-
-/// Returns true if the peer would stop sending too early, or send unneeded symbols, until it
-/// receives status.
-bool has_urgent_change(const StreamStatus& status, const StreamStatus& sent_status,
-                       const SymbolStore& symbols) {
-  bool is_urgent = status.subscribed != sent_status.subscribed ||
-                   status.is_complete != sent_status.is_complete ||
-                   (sent_status.routed & ~status.routed) != 0;
-  visit_substreams(status.subscribed, [&](std::uint32_t substream) {
-    const std::int64_t frontier = symbols.get_frontier(substream);
-    const std::int64_t remaining_count = status.subscriptions[substream].end - frontier;
-    const std::int64_t reported_count = sent_status.subscriptions[substream].end - frontier;
-    is_urgent |= remaining_count > 0 && 3 * reported_count < 2 * remaining_count;
-  });
-  return is_urgent;
-}
-
-}  // namespace
 
 void ControlSender::schedule_announcement(StreamLink& link) {
   link.is_announcement_pending = has_due_datagram_ = true;
@@ -33,13 +14,6 @@ void ControlSender::schedule_announcement(StreamLink& link) {
 void ControlSender::set_queued_symbol_count(std::size_t symbol_count) {
   queue_ms_ =
       std::min<double>(1e3 * symbol_count * kSymbolWireBytes / state_.uplink_rate, UINT16_MAX);
-}
-
-void ControlSender::handle_timeout(TimePoint now) {
-  if (now < state_.status_deadline) return;
-  // A due status waits for poll_datagram and needs no timer.
-  has_due_datagram_ = true;
-  state_.status_deadline = kNoDeadline;
 }
 
 StreamStatus ControlSender::build_status(const StreamLink& link) const {
@@ -55,37 +29,55 @@ StreamStatus ControlSender::build_status(const StreamLink& link) const {
     if (&other == &link || state_.is_excessive_subscriber(other)) continue;
     status.subscription_count += std::popcount(other.peer_status.subscribed);
   }
-  visit_substreams(distributor_.get_advertised_stripes(link), [&](std::uint32_t substream) {
+  visit_substreams(get_advertised_stripes(link), [&](std::uint32_t substream) {
     status.held_counts[substream] = state_.symbols.get_held_count(substream);
   });
   return status;
 }
 
-bool ControlSender::schedule_changed_statuses(TimePoint now) {
-  bool has_unreported_change = false;
+TimePoint ControlSender::get_status_deadline(TimePoint now, const StreamLink& link) const {
+  const StreamStatus &sent = link.sent_status, &received = link.peer_status;
+  const StripeMask subscribed = parents_.get_subscribed_stripes(link);
+  bool is_urgent = subscribed != sent.subscribed || link.offered != sent.offered ||
+                   demand_.is_complete() != sent.is_complete ||
+                   (sent.routed & ~parents_.get_routed_stripes()) != 0 ||
+                   (subscribed != 0 && parents_.get_retry_count() != sent.retry_count);
+  bool has_change = false;
+  visit_substreams(subscribed, [&](std::uint32_t substream) {
+    const std::int64_t frontier = state_.symbols.get_frontier(substream);
+    const std::int64_t remaining_count = demand_.get_limit(substream) - frontier;
+    const std::int64_t reported_count = sent.subscriptions[substream].end - frontier;
+    // The parent would otherwise stop too early.
+    is_urgent |= remaining_count > 0 && 3 * reported_count < 2 * remaining_count;
+    has_change |= remaining_count != reported_count;
+  });
+  if (!received.is_complete || (received.is_producer && !demand_.is_complete())) {
+    visit_substreams(get_advertised_stripes(link), [&](std::uint32_t substream) {
+      has_change |= state_.symbols.get_held_count(substream) != sent.held_counts[substream];
+    });
+  }
+  if (is_urgent) return now;
+  return has_change ? link.sent_status_time + state_.get_status_interval(now) : kNoDeadline;
+}
+
+TimePoint ControlSender::schedule_changed_statuses(TimePoint now) {
+  TimePoint next_deadline = kNoDeadline;
   for (StreamLink& link : state_.links) {
-    const StreamStatus status = build_status(link);
-    const StreamStatus& sent = link.sent_status;
-    const bool needs_progress =
-        !link.peer_status.is_complete || (!status.is_complete && link.peer_status.is_producer);
-    const bool has_change = status.subscriptions != sent.subscriptions ||
-                            (needs_progress && status.held_counts != sent.held_counts);
-    if (has_urgent_change(status, sent, state_.symbols) ||
-        (has_change &&
-         now >= link.last_status_time + state_.timer_scale_factor * kStatusInterval)) {
-      state_.schedule_status(now, link);
+    const TimePoint deadline = get_status_deadline(now, link);
+    if (deadline <= now) {
+      schedule_status(link);
     } else {
-      has_unreported_change |= has_change;
+      next_deadline = std::min(next_deadline, deadline);
     }
   }
-  return has_unreported_change;
+  return next_deadline;
 }
 
 bool ControlSender::poll_datagram(TimePoint now, const LinkSet& writable_links,
                                   OutgoingDatagram& datagram) {
   if (!std::exchange(has_due_datagram_, false)) return false;
   for (StreamLink& link : state_.links) {
-    if (!link.is_announcement_pending && now < link.status_deadline) continue;
+    if (!link.is_announcement_pending && !link.is_status_pending) continue;
     has_due_datagram_ = true;
     if (!writable_links[link.link_id]) continue;
     const bool is_announcement = std::exchange(link.is_announcement_pending, false);
@@ -103,12 +95,18 @@ bool ControlSender::poll_datagram(TimePoint now, const LinkSet& writable_links,
       return true;
     }
     link.sent_status = build_status(link);
-    link.status_deadline = kNoDeadline;
-    link.last_status_time = now;
+    link.is_status_pending = false;
+    link.sent_status_time = now;
     write_status(writer, link.sent_status);
     return true;
   }
   return poll_sample(writable_links, datagram);
+}
+
+bool ControlSender::poll_early_status(TimePoint now, StreamLink& link, OutgoingDatagram& datagram) {
+  if (get_status_deadline(now, link) > now + state_.get_tick_interval(now)) return false;
+  schedule_status(link);
+  return poll_datagram(now, LinkSet().set(link.link_id), datagram);
 }
 
 bool ControlSender::poll_sample(const LinkSet& writable_links, OutgoingDatagram& datagram) {

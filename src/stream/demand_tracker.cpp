@@ -16,10 +16,7 @@ DemandTracker::DemandTracker(StreamState& state, std::optional<double> previous_
       last_progress_time_(state.start_time),
       rate_sample_time_(state.start_time) {}
 
-void DemandTracker::set_demand(TimePoint now, const SymbolDemand& demand) {
-  match_deadline_ = demand.phase == Phase::kMatching
-                        ? std::min(match_deadline_, now + kMatchTimeout)
-                        : kNoDeadline;
+void DemandTracker::set_demand(const SymbolDemand& demand) {
   demand_ = demand;
   if (demand.phase == Phase::kAwaitingBody || demand.phase == Phase::kDecoding) {
     measured_need_ =
@@ -36,7 +33,20 @@ void DemandTracker::clear_demand() {
 void DemandTracker::update_limits(TimePoint now) {
   update_symbol_rate(now);
   update_expected_counts();
-  set_own_limits(now);
+  limits_.fill(0);
+  if (!is_complete()) {
+    set_manifest_limits();
+    set_body_limits();
+  }
+  add_subscriber_limits();
+}
+
+std::uint32_t DemandTracker::get_required_body_symbol_count() const {
+  return measured_need_.value_or(
+      std::min<double>(kNeedEstimateFactor * estimated_need_, state_.geometry.row_counts.body));
+}
+
+void DemandTracker::add_subscriber_limits() {
   for (const StreamLink& link : state_.links) {
     const bool is_excessive = state_.is_excessive_subscriber(link);
     if (!is_complete() && is_excessive) continue;
@@ -76,24 +86,17 @@ void DemandTracker::update_expected_counts() {
       std::max(1U, state_.announcement.signed_header.header.transaction_count);
   const double deviation =
       (1 + std::sqrt(need_fraction * transaction_count)) * rows.body / transaction_count;
-  const double min_need = state_.is_background
-                              ? 0
-                              : state_.geometry.stripe_count * to_seconds(kMinBodyDuration) /
-                                    to_seconds(state_.position_interval);
-  expected_need_ = std::min<double>(
-      rows.body, std::max(min_need, kNeedEstimateFactor * need_fraction * rows.body + deviation +
-                                        kMaxStripeCount));
+  estimated_need_ =
+      rows.body < kMinSampledRowCount
+          ? rows.body
+          : std::min<double>(rows.body, need_fraction * rows.body + deviation + kMaxStripeCount);
 
-  std::vector<double> needs{static_cast<double>(get_required_body_symbol_count())};
-  for (const StreamLink& link : state_.links) {
-    if (link.peer_status.sequence_number == 0) continue;
-    needs.push_back(link.peer_status.required_body_symbol_count);
-  }
-  const double median_need = find_median(needs);
+  const double median_need = state_.find_status_median(&StreamStatus::required_body_symbol_count,
+                                                       get_required_body_symbol_count());
   const double max_need = kOutlierFactor * median_need + 2 * deviation + 4 * kMaxStripeCount;
   is_outlier_ = get_required_body_symbol_count() > max_need;
   const double redundancy =
-      state_.announcement.uses_standing_trees ? kStandingManifestRedundancy : kManifestRedundancy;
+      state_.announcement.uses_standing_trees ? kStandingManifestRedundancy : kOverSubscription;
   state_.expected_position_counts = {
       std::max(1U, count_positions(StreamObject::kManifest, redundancy * rows.manifest)),
       count_positions(StreamObject::kBody, is_outlier_ || state_.is_producer
@@ -103,40 +106,46 @@ void DemandTracker::update_expected_counts() {
                                 count_positions(StreamObject::kBody, kOverSubscription * max_need)};
 }
 
-void DemandTracker::set_own_limits(TimePoint now) {
-  if (is_complete() || now > match_deadline_) return limits_.fill(0);
-  if (demand_.phase == Phase::kAwaitingBody && !is_outlier_) return spread_body_deficit();
-  const double limit_factor =
-      (state_.is_background ? 1 : kEarnedLimitFactor) +
-      kFailedStripeLimitFactor * std::popcount(state_.find_failed_stripes());
+void DemandTracker::set_manifest_limits() {
   const ObjectCounts& expected_counts = state_.expected_position_counts;
-  visit_substreams(state_.geometry.get_all_stripes(), [&](std::uint32_t substream) {
-    const StreamObject object = get_object(substream);
-    const double earned_factor = limit_factor *
-                                 state_.symbols.get_stripe_held_count(get_stripe(substream)) /
-                                 expected_counts.get_sum();
-    // The manifest's limits remain after it is decoded, for the peers that subscribe later.
-    const bool is_needed = object == StreamObject::kBody || needs_manifest();
-    limits_[substream] = std::min<double>(
-        std::ceil((is_needed ? std::max(1.0, earned_factor) : 1) * expected_counts[object]),
-        state_.max_position_counts[object]);
+  // The expected limits remain after the manifest is decoded, for the peers that subscribe later.
+  const double factor = needs_manifest() && !state_.is_background ? kManifestExtensionFactor : 0;
+  visit_stripes(state_.geometry.get_all_stripes(), [&](std::uint32_t stripe) {
+    const double earned_factor =
+        factor * state_.symbols.get_stripe_held_count(stripe) / expected_counts.get_sum();
+    limits_[get_substream(StreamObject::kManifest, stripe)] =
+        std::min<double>(std::ceil(std::max(1.0, earned_factor) * expected_counts.manifest),
+                         state_.max_position_counts.manifest);
   });
 }
 
-void DemandTracker::spread_body_deficit() {
+void DemandTracker::set_body_limits() {
+  const StreamGeometry& geometry = state_.geometry;
   // Relative to the latest progress, so that a pause of all stripes multiplies no limit by 16.
   const StripeMask active = state_.find_stripes_active_since(last_progress_time_ - kDataTimeout);
-  const std::uint32_t share =
-      std::ceil(kOverSubscription * get_deficit() / std::max(1, std::popcount(active)));
-  visit_stripes(state_.geometry.get_all_stripes(), [&](std::uint32_t stripe) {
+  double active_factor =
+      kOverSubscription * geometry.stripe_count / std::max(1, std::popcount(active));
+  double deficit = get_deficit();
+  std::uint32_t max_limit = geometry.get_position_count(StreamObject::kBody);
+  if (demand_.phase != Phase::kAwaitingBody || is_outlier_) {
+    const double need = is_outlier_ ? state_.expected_position_counts.body * geometry.stripe_count
+                                    : estimated_need_;
+    deficit = std::max(0.0, need - state_.symbols.get_object_counts().body);
+    // The other stripes are probably still on their way.
+    active_factor = std::min(active_factor, kNeedEstimateFactor);
+    max_limit = state_.max_position_counts.body;
+  }
+  visit_stripes(geometry.get_all_stripes(), [&](std::uint32_t stripe) {
     const std::uint32_t substream = get_substream(StreamObject::kBody, stripe);
-    limits_[substream] = std::min(state_.symbols.get_frontier(substream) + share,
-                                  state_.geometry.get_position_count(StreamObject::kBody));
+    const double factor = has_stripe(active, stripe) ? active_factor : kOverSubscription;
+    const double share = std::ceil(factor * deficit / geometry.stripe_count);
+    limits_[substream] =
+        std::min<double>(state_.symbols.get_frontier(substream) + share, max_limit);
   });
 }
 
 void DemandTracker::update_symbol_rate(TimePoint now) {
-  const double time_constant = to_seconds(kProgressTimeout);
+  const double time_constant = to_seconds(kDataTimeout);
   const std::uint32_t count = state_.symbols.get_object_counts().get_sum();
   symbol_rate_ = symbol_rate_ * std::exp(-to_seconds(now - rate_sample_time_) / time_constant) +
                  (count - rate_sample_count_) / time_constant;
@@ -148,15 +157,15 @@ bool DemandTracker::is_completion_expected(TimePoint now, double other_symbol_ra
   if (demand_.phase == Phase::kFailed) return false;
   if (demand_.phase == Phase::kMatching || demand_.phase == Phase::kDecoding) return true;
   if (is_outlier_ && measured_need_) return false;
-  if (now < state_.start_time + kStartupTimeout) return true;
-  if (now < std::min(state_.overload_end_time, last_progress_time_ + kOverloadDuration))
+  if (now < state_.start_time + kFetchDuration) return true;
+  if (now < std::min(state_.overload_end_time, last_progress_time_ + kOverloadedDataTimeout))
     return true;
   // Body symbols do not reduce the manifest's deficit.
   const ObjectCounts& held_counts = state_.symbols.get_object_counts();
   const double body_share = held_counts.body / (held_counts.get_sum() + 1.0);
   const double useful_rate = symbol_rate_ * (needs_manifest() ? 1 - body_share : 1);
-  return now < last_progress_time_ + kProgressTimeout &&
-         (get_deficit() < useful_rate * to_seconds(kMaxRemainingTime) ||
+  return now < last_progress_time_ + kDataTimeout &&
+         (get_deficit() < useful_rate * to_seconds(kFetchDuration) ||
           (useful_rate + other_symbol_rate) * kSymbolWireBytes >
               kMinRateShare * state_.uplink_rate);
 }

@@ -6,11 +6,11 @@
 
 namespace blockrelay {
 
-/// - Until the manifest is matched, the body's need is an estimate, spread evenly over the stripes.
-///   A stripe earns higher limits with the symbols that it delivers. Rationale: the stripes that
-///   work then replace the others without a timeout, and without a claim that could prevent it.
-/// - A known deficit is spread over the stripes that are delivering. Rationale: any symbols of an
-///   object decode, so a late or withheld stripe only raises the limits of the others.
+/// - The body's deficit, estimated or known, is divided among the stripes, from the position that
+///   each has reached. Rationale: any symbols decode, so an early stripe replaces a late one
+///   without a timeout, and all stripes end when the node completes instead of a round trip later.
+/// - A stripe earns a longer manifest with the symbols that it delivers. Rationale: the match needs
+///   the manifest long before the body's end, and no claim can prevent this extension.
 /// - A limit covers the subscribers' limits, except those of outliers. Rationale: one empty pool or
 ///   false claim must not pull the whole block through every node upstream.
 class DemandTracker {
@@ -19,13 +19,14 @@ class DemandTracker {
   /// were any. state must outlive this object.
   DemandTracker(StreamState& state, std::optional<double> previous_need_fraction);
 
-  void set_demand(TimePoint now, const SymbolDemand& demand);
+  void set_demand(const SymbolDemand& demand);
   /// The node has the block, or needs no symbols for it. It still relays.
   void clear_demand();
   void handle_new_symbol(TimePoint now) { last_progress_time_ = now; }
   /// Recomputes the limits and the progress rate.
   void update_limits(TimePoint now);
 
+  SymbolDemand::Phase get_phase() const { return demand_.phase; }
   bool is_complete() const { return demand_.phase >= SymbolDemand::Phase::kDecoding; }
   bool needs_manifest() const { return demand_.phase == SymbolDemand::Phase::kAwaitingManifest; }
   bool needs_symbols() const {
@@ -33,9 +34,8 @@ class DemandTracker {
   }
   /// Returns the measured need if the manifest has been matched.
   std::optional<std::uint32_t> get_measured_need() const { return measured_need_; }
-  std::uint32_t get_required_body_symbol_count() const {
-    return measured_need_.value_or(expected_need_);
-  }
+  /// An estimate includes kNeedEstimateFactor.
+  std::uint32_t get_required_body_symbol_count() const;
   /// Returns the end of the substream's subscription, or 0 if nobody needs it.
   std::uint32_t get_limit(std::uint32_t substream) const { return limits_[substream]; }
   TimePoint get_last_progress_time() const { return last_progress_time_; }
@@ -51,21 +51,19 @@ class DemandTracker {
   std::uint32_t count_positions(StreamObject object, double symbol_count) const;
   double estimate_need_fraction() const;
   void update_expected_counts();
-  void set_own_limits(TimePoint now);
-  /// Requests the deficit from the stripes that are delivering, and as many positions of the
-  /// others.
-  void spread_body_deficit();
+  void set_manifest_limits();
+  void set_body_limits();
+  void add_subscriber_limits();
   void update_symbol_rate(TimePoint now);
 
   StreamState& state_;
   SymbolDemand demand_;
   const std::optional<double> previous_need_fraction_;
-  std::uint32_t expected_need_ = 0;
+  std::uint32_t estimated_need_ = 0;
   std::optional<std::uint32_t> measured_need_;
   bool is_outlier_ = false;
   TimePoint last_progress_time_;
-  TimePoint match_deadline_ = kNoDeadline;
-  /// Symbols per second, averaged over kProgressTimeout.
+  /// Symbols per second, averaged over kDataTimeout.
   double symbol_rate_ = 0;
   TimePoint rate_sample_time_;
   std::uint32_t rate_sample_count_ = 0;

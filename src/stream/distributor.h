@@ -8,10 +8,8 @@ namespace blockrelay {
 class Distributor {
  public:
   virtual ~Distributor() = default;
-  /// Makes new offers, and returns the flows that should now run.
-  virtual std::vector<Flow> plan_flows(TimePoint now, std::size_t queued_symbol_count) = 0;
-  /// Returns the stripes whose held counts the peer is told.
-  virtual StripeMask get_advertised_stripes(const StreamLink& link) const = 0;
+  /// Makes new offers, and appends the flows that should now run to flows.
+  virtual void plan_flows(TimePoint now, std::vector<Flow>& flows) = 0;
 };
 
 /// - A relay offers the stripes that it holds to the peers that lack a parent for them, shortest
@@ -23,7 +21,8 @@ std::unique_ptr<Distributor> create_relay_distributor(StreamState& state);
 
 /// - The producer gives each stripe to one peer, its root, so that its uplink sends nothing twice.
 /// - A stripe earns the uplink with the symbols that most peers confirm.
-/// - A stripe gets a further root if it stops spreading, or if the uplink would be idle.
+/// - A stripe gets a further root if it stops spreading. It gets one that uses only idle uplink
+///   whenever its share of the budget has room.
 /// state must outlive the result.
 std::unique_ptr<Distributor> create_producer_distributor(StreamState& state);
 

@@ -8,10 +8,12 @@ namespace blockrelay {
 /// - A standing parent keeps its stripe unless the first symbol is overdue.
 /// - Otherwise the first peer to offer or send a stripe becomes its parent. Rationale: a parent
 ///   holds symbols before its children, so the initial trees have no cycle.
-/// - A stripe moves to a peer whose lead outweighs that peer's load and RTT. This one rule repairs
-///   overload, withholding, crashes and cycles.
-/// - A peer's claims win it kUnearnedStripeCount stripes, and none that is arriving. Each further
-///   stripe is earned by delivered symbols.
+/// - A stripe that is not arriving moves to a peer whose lead outweighs that peer's queue and RTT.
+///   This one rule repairs congestion, withholding, crashes and cycles.
+/// - A peer's claims win it kUnearnedStripeCount stripes. Each further stripe is earned by
+/// delivered symbols.
+/// - An overloaded node keeps each parent that responds. Rationale: a lead then mostly shows which
+///   process ran last, and the duplicates of a switch add to the load.
 /// - A node that receives nothing asks its parents to repeat what it lacks.
 class ParentSelector {
  public:
@@ -25,9 +27,14 @@ class ParentSelector {
   void handle_offers(TimePoint now, StreamLink& link);
   /// Call for the first symbol of a stripe, which implies an offer.
   void handle_first_symbol(TimePoint now, StreamLink& link, std::uint32_t stripe);
+  /// Passes the retry on if the subscriber may be waiting for a gap of this node.
+  void handle_subscriber_retry(TimePoint now, const StreamLink& link);
   void handle_tick(TimePoint now);
   void remove_link(const StreamLink& link);
 
+  StripeMask get_routed_stripes() const;
+  StripeMask get_subscribed_stripes(const StreamLink& link) const;
+  std::uint32_t get_retry_count() const { return retry_count_; }
   /// Sets routed, subscribed, subscriptions and retry_count.
   void fill_status(const StreamLink& link, StreamStatus& status) const;
 
@@ -36,26 +43,18 @@ class ParentSelector {
     StreamLink* parent = nullptr;
     /// The parent keeps the stripe at least until its first symbol is due.
     TimePoint data_deadline;
-    /// When the symbols that were left to the previous parent are due.
-    TimePoint handover_deadline = kNoDeadline;
-  };
-  struct Request {
-    /// The end is the DemandTracker's.
-    Subscription subscription;
-    /// The positions left to the previous parent. Those absent at the deadline are requested again.
-    std::uint32_t handover_begin = 0, handover_end = 0;
   };
 
   void set_parent(TimePoint now, std::uint32_t stripe, StreamLink& link);
   void check_route(TimePoint now, std::uint32_t stripe);
+  /// Does nothing unless the stream has stalled.
   void request_retry(TimePoint now);
-  /// Requests what the node lacks, except in_flight_count positions from the frontier on.
-  void reset_subscription(std::uint32_t substream, std::uint32_t in_flight_count);
-  std::uint32_t estimate_in_flight_count(TimePoint now, std::uint32_t substream) const;
+  /// Requests what the node lacks of the stripes.
+  void reset_subscriptions(StripeMask stripes);
+  bool is_kept_under_overload(TimePoint now, std::uint32_t stripe) const;
   /// Returns how many more of the stripe's requested symbols the peer claims to hold.
   std::uint32_t get_lead(const StreamLink& link, std::uint32_t stripe) const;
   bool has_earned_another_stripe(const StreamLink& link) const;
-  Duration get_switch_cost(const StreamLink& link) const;
   /// Returns whether a stripe has moved.
   bool switch_best_stripe(TimePoint now, StripeMask candidates);
 
@@ -67,7 +66,8 @@ class ParentSelector {
   /// The stripes that still have their standing parent.
   StripeMask standing_ = 0;
   std::array<Route, kMaxStripeCount> routes_;
-  std::array<Request, kSubstreamCount> requests_;
+  /// The ends are the DemandTracker's.
+  std::array<Subscription, kSubstreamCount> subscriptions_;
   std::uint32_t retry_count_ = 0;
   TimePoint retry_time_ = kDistantPast;
 };

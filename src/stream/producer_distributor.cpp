@@ -2,7 +2,7 @@
 #include <utility>
 
 #include "stream/distributor.h"
-#include "stream/parameters.h"
+#include "stream/root_cost.h"
 #include "transport/order_statistics.h"
 
 namespace blockrelay {
@@ -13,8 +13,8 @@ class ProducerDistributor final : public Distributor {
   explicit ProducerDistributor(StreamState& state)
       : state_(state), stripes_(state.geometry.stripe_count) {}
 
-  std::vector<Flow> plan_flows(TimePoint now, std::size_t queued_symbol_count) override {
-    if (state_.links.empty()) return {};
+  void plan_flows(TimePoint now, std::vector<Flow>& flows) override {
+    if (state_.links.empty()) return;
     if (!std::exchange(has_started_, true)) adopt_standing_roots(now);
     update_confirmations(now);
     // All failures are recorded first, so that no stalled stripe moves to another one's root.
@@ -25,30 +25,19 @@ class ProducerDistributor final : public Distributor {
         if (link.link_id == root) link.failed_stripes |= 1U << index;
       }
     }
-    for (std::uint32_t stripe = 0; stripe < stripes_.size(); ++stripe) {
-      if ((count_roots(stripe) == 0 || is_stalled(now, stripe)) && add_root(now, stripe)) {
-        queued_symbol_count += state_.expected_position_counts.get_sum();
-      }
-    }
-    if (!state_.is_background) use_idle_uplink(now, queued_symbol_count);
+    for (std::uint32_t stripe = 0; stripe < stripes_.size(); ++stripe) add_roots(now, stripe);
 
     const std::uint32_t manifest_limit = find_manifest_limit();
-    std::vector<Flow> flows;
     for (StreamLink& link : state_.links) {
-      const StreamStatus& status = link.peer_status;
-      visit_substreams(link.offered & (status.subscribed | ~status.routed),
-                       [&](std::uint32_t substream) {
-                         Subscription positions = state_.get_requested_positions(link, substream);
-                         if (get_object(substream) == StreamObject::kManifest)
-                           positions.end = std::min(positions.end, manifest_limit);
-                         flows.push_back({&link, substream, positions,
-                                          get_rank_offset(link, stripes_[get_stripe(substream)])});
-                       });
+      visit_substreams(get_served_stripes(link), [&](std::uint32_t substream) {
+        Subscription positions = state_.get_requested_positions(link, substream);
+        if (get_object(substream) == StreamObject::kManifest)
+          positions.end = std::min(positions.end, manifest_limit);
+        flows.push_back(
+            {&link, substream, positions, get_rank_offset(link, stripes_[get_stripe(substream)])});
+      });
     }
-    return flows;
   }
-
-  StripeMask get_advertised_stripes(const StreamLink& link) const override { return link.offered; }
 
  private:
   struct Stripe {
@@ -60,6 +49,10 @@ class ProducerDistributor final : public Distributor {
     std::optional<LinkId> latest_root;
     std::map<LinkId, Duration> rank_offsets;
   };
+
+  static StripeMask get_served_stripes(const StreamLink& link) {
+    return link.offered & (link.peer_status.subscribed | ~link.peer_status.routed);
+  }
 
   /// A longer manifest displaces body symbols, so during the transfer a root gets little more of it
   /// than most roots request.
@@ -94,14 +87,9 @@ class ProducerDistributor final : public Distributor {
     }
   }
 
-  std::size_t count_roots(std::uint32_t stripe) const {
-    return std::ranges::count_if(
-        state_.links, [&](const StreamLink& link) { return has_stripe(link.offered, stripe); });
-  }
-
   /// Returns an upper estimate of the time for a stripe to return from its root to another peer.
   Duration get_confirmation_timeout() const {
-    return kStallTimeout + std::min<Duration>(2 * state_.links.back().rtt, 1s);
+    return kDataTimeout + std::min<Duration>(2 * state_.links.back().rtt, 1s);
   }
 
   /// Returns the stripe's held counts at the peers that are not its roots, in descending order.
@@ -126,7 +114,7 @@ class ProducerDistributor final : public Distributor {
         stripe.majority_count = reported_counts[reported_counts.size() / 2];
         const std::uint32_t held_count = reported_counts[reported_counts.size() / 4];
         if (held_count > std::exchange(stripe.confirmed_count, held_count)) {
-          stripe.stall_deadline = std::max(stripe.stall_deadline, now + kStallTimeout);
+          stripe.stall_deadline = std::max(stripe.stall_deadline, now + kDataTimeout);
         }
       }
       counts.push_back(stripe.confirmed_count);
@@ -136,7 +124,7 @@ class ProducerDistributor final : public Distributor {
     reference_count_ = counts[(counts.size() - 1) / 4];
     if (had_reference || reference_count_ == 0) return;
     // The confirmation delay depends on the network size, but its spread among stripes does not.
-    for (Stripe& stripe : stripes_) stripe.stall_deadline = now + kStallTimeout;
+    for (Stripe& stripe : stripes_) stripe.stall_deadline = now + kDataTimeout;
   }
 
   bool is_stalled(TimePoint now, std::uint32_t index) const {
@@ -145,51 +133,43 @@ class ProducerDistributor final : public Distributor {
            !state_.are_most_peers_complete();
   }
 
-  /// Chooses the nearest of the peers with the fewest stripes, avoiding those at which stripes have
-  /// stalled. Returns false if no peer needs the stripe.
-  bool add_root(TimePoint now, std::uint32_t stripe) {
+  /// Avoids the peers at which stripes have stalled. Returns nullptr if no peer needs the stripe.
+  StreamLink* select_root(std::uint32_t stripe) {
     StreamLink* root = nullptr;
-    std::tuple<bool, int, int> root_cost;
+    std::pair<int, double> root_cost;
     for (StreamLink& link : state_.links) {
       if (link.peer_status.is_complete || has_stripe(link.offered, stripe)) continue;
-      const bool is_silent = link.peer_status.sequence_number == 0 &&
-                             now > state_.start_time + link.rtt + kDataTimeout;
-      const std::tuple cost{is_silent, std::popcount(link.failed_stripes) + link.has_timed_out,
-                            std::popcount(link.offered)};
+      const std::pair cost{
+          std::popcount(link.failed_stripes) + link.has_timed_out,
+          get_root_cost_ms(to_milliseconds(link.rtt) / 2, std::popcount(link.offered))};
       if (root != nullptr && cost >= root_cost) continue;
       root = &link;
       root_cost = cost;
     }
-    if (root == nullptr) return false;
-    root->offered |= 1U << stripe;
-    state_.schedule_status(now, *root);
-    stripes_[stripe].latest_root = root->link_id;
-    stripes_[stripe].stall_deadline = now + get_confirmation_timeout();
-    stripes_[stripe].rank_offsets[root->link_id] = now - state_.start_time;
-    return true;
+    return root;
   }
 
-  /// Adds roots, least confirmed stripe first, until the uplink has work until the next tick.
-  void use_idle_uplink(TimePoint now, std::size_t queued_symbol_count) {
-    // While the encoder is behind, the uplink is only briefly idle.
-    if (state_.symbols.get_frontier(get_substream(StreamObject::kBody, 0)) <
-        state_.expected_position_counts.body)
-      return;
-    const double tick_symbol_count =
-        state_.uplink_rate * to_seconds(kTickInterval) / kSymbolWireBytes;
-    StripeMask candidates = state_.geometry.get_all_stripes();
-    while (candidates != 0 && static_cast<double>(queued_symbol_count) < tick_symbol_count) {
-      std::tuple<std::size_t, std::uint32_t, std::uint32_t> best{SIZE_MAX, 0, 0};
-      visit_stripes(candidates, [&](std::uint32_t stripe) {
-        best = std::min(best, {count_roots(stripe), stripes_[stripe].confirmed_count, stripe});
-      });
-      if (add_root(now, std::get<2>(best))) {
-        // The stripe now has several roots, so a stall is no evidence against any of them.
-        stripes_[std::get<2>(best)].latest_root.reset();
-        queued_symbol_count += state_.expected_position_counts.get_sum();
-      } else {
-        candidates &= ~(1U << std::get<2>(best));
-      }
+  void add_roots(TimePoint now, std::uint32_t index) {
+    Stripe& stripe = stripes_[index];
+    int root_count = 0, flow_count = 0;
+    for (const StreamLink& link : state_.links) {
+      root_count += has_stripe(link.offered, index);
+      flow_count += has_stripe(get_served_stripes(link), index);
+    }
+    const double budget =
+        state_.is_background
+            ? 0
+            : std::max(1.0, state_.get_capacity(state_.uplink_rate) / stripes_.size());
+    for (bool is_required = root_count == 0 || is_stalled(now, index);
+         is_required || flow_count + 1 <= budget; is_required = false, ++flow_count) {
+      StreamLink* root = select_root(index);
+      if (root == nullptr) return;
+      root->offered |= 1U << index;
+      stripe.rank_offsets[root->link_id] =
+          now - state_.start_time + (is_required ? 0 : std::max(1, flow_count)) * kIdleRankOffset;
+      if (!is_required) continue;
+      stripe.latest_root = root->link_id;
+      stripe.stall_deadline = now + get_confirmation_timeout();
     }
   }
 

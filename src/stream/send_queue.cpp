@@ -13,18 +13,18 @@ void SendQueue::set_flows(TimePoint now, std::span<const Flow> flows) {
   for (const Flow& flow : flows) ++offsets[flow.substream + 1];
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
   auto cursors = offsets;
-  std::vector<Entry> entries(flows.size());
+  next_entries_.resize(flows.size());
   for (const Flow& flow : flows) {
     const auto end = entries_.begin() + offsets_[flow.substream + 1];
     const auto previous = std::find_if(entries_.begin() + offsets_[flow.substream], end,
                                        [&](const Entry& entry) { return entry.link == flow.link; });
     const bool is_unchanged = previous != end && previous->positions == flow.positions;
-    entries[cursors[flow.substream]++] = {
+    next_entries_[cursors[flow.substream]++] = {
         flow, flow.link->link_id,
         is_unchanged ? previous->next_position : find_next_position(flow, flow.positions.begin),
         previous != end ? previous->start_time : now};
   }
-  entries_ = std::move(entries);
+  entries_.swap(next_entries_);
   offsets_ = offsets;
   has_ready_entry_ = true;
   run_entry_ = nullptr;

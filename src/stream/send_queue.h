@@ -70,6 +70,8 @@ class SendQueue {
   bool has_ready_entry_ = false;
   /// Sorted by substream; those of substream s are [offsets_[s], offsets_[s + 1]).
   std::vector<Entry> entries_;
+  /// Lets set_flows reuse its allocation.
+  std::vector<Entry> next_entries_;
   std::array<std::uint16_t, kSubstreamCount + 1> offsets_{};
   /// That of the last run, or nullptr.
   const Entry* run_entry_ = nullptr;

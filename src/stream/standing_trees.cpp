@@ -48,10 +48,8 @@ void StandingTrees::set_context(ProducerContext context) {
 
 void StandingTrees::add_link(TimePoint now, LinkId link_id) {
   peers_.emplace(link_id);
-  if (last_round_time_ == kDistantPast) {
-    last_round_time_ = now;
-    earliest_round_time_ = now + kTreeStartDelay;
-  }
+  // The selection of roots needs measured links.
+  if (last_round_time_ == kDistantPast) postpone_round(now);
   if (own_beacon_ || !trees_.empty()) schedule_all_trees(now);
 }
 
@@ -94,7 +92,7 @@ void StandingTrees::signal_turn(TimePoint now, const Header& header) {
 
 void StandingTrees::postpone_round(TimePoint now) {
   // An idle period is no overdue round.
-  if (round_deadline_ == kNoDeadline) last_round_time_ = now;
+  if (round_deadline_ == kNoDeadline || last_round_time_ == kDistantPast) last_round_time_ = now;
   earliest_round_time_ = std::max(
       earliest_round_time_, std::min(now, last_round_time_ + kStreamDuration) + kStreamDuration);
   round_deadline_ = std::max(round_deadline_, earliest_round_time_);
@@ -106,7 +104,6 @@ void StandingTrees::refresh_trees(TimePoint now) {
       if (!offer_beacon(now, slot.beacon)) slot.beacon = {};
     }
   });
-  for (Tree& tree : trees_) tree.router.reset_damping();
   schedule_all_trees(now);
 }
 
@@ -154,9 +151,8 @@ void StandingTrees::schedule_all_trees(TimePoint now) {
 }
 
 void StandingTrees::handle_timeout(TimePoint now) {
+  if (now >= round_deadline_ && transport_.get_host_load().is_overloaded(now)) postpone_round(now);
   if (now < round_deadline_) return;
-  // A node whose timers are late is short of CPU time, so it waits longer for the next round.
-  const Duration lateness = std::min<Duration>(now - round_deadline_, 100ms);
   if (own_beacon_) offer_beacon(now, *own_beacon_);
   update_uplinks();
   std::vector<int> subscription_counts;
@@ -175,13 +171,11 @@ void StandingTrees::handle_timeout(TimePoint now) {
     });
   }
 
-  const double uplink_rate = transport_.get_uplink_rate();
-  const double sustained_rate = kTreeUplinkShare * std::min(uplink_rate, kTreeReferenceUplinkRate);
-  budget_time_ =
-      std::max(budget_time_, now - kTreeBudgetPeriod) + from_seconds(sent_bytes / sustained_rate);
+  const double sustained_rate =
+      kTreeUplinkShare * std::min(transport_.get_uplink_rate(), kTreeReferenceUplinkRate);
+  budget_.take_tokens(now, from_seconds(sent_bytes / sustained_rate));
   earliest_round_time_ =
-      std::max({now + kTreeRoundInterval + 10 * lateness, budget_time_,
-                now + from_seconds(sent_bytes / (kTreeBurstShare * uplink_rate))});
+      now + std::max(kTreeRoundInterval, budget_.get_debt(now) - kTreeBudgetPeriod);
   last_round_time_ = now;
   round_deadline_ = kNoDeadline;
   if (std::ranges::any_of(trees_, &Tree::needs_update)) schedule_round(now);
@@ -209,9 +203,9 @@ void StandingTrees::update_tree(TimePoint now, Tree& tree) {
          peer.uplink == 0 ? 1 : std::min(peer.uplink / mean_uplink, kMaxRelativeUplink),
          peer_history_.get_debt(link_id), &peer.get_advertisement(tree.beacon.producer_key)});
   });
-  if (is_own_tree && tree.router.select_roots(neighbors) > kMaxRebuiltStripeCount &&
-      now >= tree.ready_time) {
-    tree.ready_time = now + kTreeRebuildTime;
+  if (is_own_tree) {
+    const int changed_count = tree.router.select_roots(neighbors);
+    if (now >= tree.ready_time) tree.ready_time = now + changed_count * kMinTreeAge / 2;
   }
   tree.needs_update = !is_own_tree && tree.router.select_parents(neighbors, own_filter_, random_);
 }

@@ -1,6 +1,7 @@
 // The stripe trees that nodes build for the likely producers while the links are idle.
 #pragma once
 
+#include "base/token_bucket.h"
 #include "propagation/propagation.h"
 #include "stream/peer_history.h"
 #include "stream/tree_router.h"
@@ -94,8 +95,7 @@ class StandingTrees {
   TimePoint round_deadline_ = kNoDeadline;
   TimePoint earliest_round_time_ = kDistantPast;
   TimePoint last_round_time_ = kDistantPast;
-  /// When the bytes sent so far will have been paid for at the sustained rate.
-  TimePoint budget_time_ = kDistantPast;
+  TokenBucket budget_;
 };
 
 }  // namespace blockrelay

@@ -1,6 +1,7 @@
 #include "stream/stream_propagation.h"
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <set>
 
@@ -94,7 +95,7 @@ class StreamPropagation final : public Propagation {
     StreamEntry* entry = streams_.find_entry(block->block_id);
     if (entry == nullptr) return;
     BlockStream& stream = *entry->stream;
-    stream.handle_verified_block(now, block, job_runner_);
+    stream.handle_verified_block(now);
     const auto need = stream.get_demand().get_measured_need();
     if (need && !is_background_stream(block->header)) {
       need_fractions_.push_back(1.0 * *need / stream.get_state().geometry.row_counts.body);
@@ -167,13 +168,13 @@ class StreamPropagation final : public Propagation {
     route_run();
   }
 
-  void handle_datagram_loss(TimePoint now, LinkId link_id, std::uint64_t tag_bits) override {
+  void handle_datagram_loss(TimePoint /*now*/, LinkId link_id, std::uint64_t tag_bits) override {
     const auto tag = std::bit_cast<DatagramTag>(tag_bits);
     if (tag.type == DatagramType::kRefusal) {
       // The node may have joined the stream since.
       if (!router_.find_stream(link_id, tag.handle)) router_.queue_refusal(link_id, tag.handle);
     } else if (BlockStream* stream = streams_.find_stream(tag.handle)) {
-      stream->handle_loss(now, link_id, tag);
+      stream->handle_loss(link_id, tag);
     }
   }
 
@@ -236,14 +237,16 @@ class StreamPropagation final : public Propagation {
 
   bool should_use_trees(TimePoint now, const Announcement& announcement) const {
     const StreamGeometry geometry = compute_geometry(announcement);
+    // Without a history, the geometric mean of the nominal need and the whole body errs least.
     const double need_fraction =
-        need_fractions_.empty() ? kNominalNeedFraction : need_fractions_.back();
+        need_fractions_.empty() ? std::sqrt(kNominalNeedFraction) : need_fractions_.back();
     const double byte_count = kSymbolWireBytes * (geometry.row_counts.manifest +
                                                   need_fraction * geometry.row_counts.body);
+    // A stream that the budget lets every node send twice is faster when it is flooded.
     return geometry.stripe_count == kMaxStripeCount &&
            trees_.has_own_trees(now, announcement.signed_header.header.producer_key) &&
            (is_background_stream(announcement.signed_header.header) ||
-            byte_count > trees_.get_mean_uplink_rate() * to_seconds(kMinStandingDuration));
+            2 * byte_count > trees_.get_mean_uplink_rate() * to_seconds(kMinStreamDuration));
   }
 
   /// encoder is null for a block without transactions.

@@ -2,15 +2,17 @@
 
 #include <algorithm>
 
-#include "stream/parameters.h"
+#include "propagation/propagation.h"
 
 namespace blockrelay {
 
 StreamState::StreamState(TimePoint now, StreamHandle stream_handle,
-                         const Announcement& stream_announcement)
+                         const Announcement& stream_announcement, bool is_stream_producer)
     : handle(stream_handle),
       geometry(compute_geometry(stream_announcement)),
       start_time(now),
+      is_producer(is_stream_producer),
+      is_background(is_background_stream(stream_announcement.signed_header.header)),
       symbols(geometry),
       announcement(stream_announcement),
       stream_id(compute_stream_id(stream_announcement)) {
@@ -23,12 +25,6 @@ StripeMask StreamState::find_stripes_active_since(TimePoint time) const {
     if (last_symbol_times[stripe] > time) active |= 1U << stripe;
   }
   return active;
-}
-
-StripeMask StreamState::find_failed_stripes() const {
-  StripeMask failed = 0;
-  for (const StreamLink& link : links) failed |= link.failed_stripes;
-  return failed;
 }
 
 bool StreamState::is_excessive_subscriber(const StreamLink& link) const {
@@ -51,38 +47,37 @@ Subscription StreamState::get_requested_positions(const StreamLink& link,
 }
 
 Duration StreamState::get_nominal_time(SymbolAddress address) const {
-  const auto [manifest_count, body_count] = expected_position_counts;
+  const std::uint32_t manifest_count = expected_position_counts.manifest;
   std::int64_t preceding_count = address.position;
   if (get_object(address.substream) == StreamObject::kBody) {
     preceding_count += manifest_count;
   } else if (address.position >= manifest_count) {
-    const double extension = 1.0 * (address.position - manifest_count) / manifest_count;
-    preceding_count += body_count * (kExtensionStartShare + kExtensionLengthShare * extension);
+    preceding_count *= kManifestExtensionFactor;
   }
   return preceding_count * position_interval;
 }
 
-void StreamState::schedule_status(TimePoint now, StreamLink& link) {
-  // One deadline for all links saves wake-ups.
-  status_deadline = std::min(status_deadline, now + timer_scale_factor * kStatusCoalescingDelay);
-  link.status_deadline = std::min(link.status_deadline, status_deadline);
+Duration StreamState::get_tick_interval(TimePoint now) const {
+  return is_overloaded(now) ? kMaxTickInterval
+                            : std::clamp(position_interval, kMinTickInterval, kMaxTickInterval);
+}
+
+double StreamState::find_status_median(std::uint32_t StreamStatus::*field, double own_value) {
+  median_buffer_.assign(1, own_value);
+  for (const StreamLink& link : links) {
+    if (link.peer_status.sequence_number > 0) median_buffer_.push_back(link.peer_status.*field);
+  }
+  return find_median(median_buffer_);
 }
 
 void StreamState::update_rates(double own_uplink_rate) {
-  constexpr double kMinStreamRate = 10'000;
   uplink_rate = own_uplink_rate;
-  std::vector<double> rates{uplink_rate};
-  for (const StreamLink& link : links) {
-    if (link.peer_status.sequence_number == 0) continue;
-    rates.push_back(1e3 * link.peer_status.uplink_kilobytes_per_second);
-  }
   // The relays cannot sustain more than their typical uplink, however fast the producer is.
-  const double stream_rate =
-      std::min(find_median(rates), 1e3 * announcement.uplink_kilobytes_per_second);
+  const double kilobytes_per_second = std::min<double>(
+      find_status_median(&StreamStatus::uplink_kilobytes_per_second, uplink_rate / 1e3),
+      announcement.uplink_kilobytes_per_second);
   position_interval = 1us + from_seconds(geometry.stripe_count * kSymbolWireBytes /
-                                         std::max(stream_rate, kMinStreamRate));
-  timer_scale_factor =
-      std::clamp<std::int64_t>(position_interval / kUnscaledInterval, 1, kMaxTimerScaleFactor);
+                                         (1e3 * std::max(1.0, kilobytes_per_second)));
 }
 
 double StreamState::get_capacity(double rate) const {

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "stream/datagram.h"
+#include "stream/parameters.h"
 #include "stream/symbol_store.h"
 
 namespace blockrelay {
@@ -45,20 +46,19 @@ struct StreamLink {
 
   bool is_announcement_pending = false;
   bool is_sample_pending = true;
-  TimePoint status_deadline = kNoDeadline;
-  TimePoint last_status_time = kDistantPast;
+  bool is_status_pending = true;
+  TimePoint peer_status_time = kDistantPast, sent_status_time = kDistantPast;
   /// The latest statuses in each direction. A sequence number of 0 means none.
   StreamStatus peer_status;
   StreamStatus sent_status;
 };
 
 struct StreamState {
-  StreamState(TimePoint now, StreamHandle stream_handle, const Announcement& stream_announcement);
+  StreamState(TimePoint now, StreamHandle stream_handle, const Announcement& stream_announcement,
+              bool is_stream_producer = false);
 
   /// Returns the stripes of which a new symbol has arrived after time.
   StripeMask find_stripes_active_since(TimePoint time) const;
-  /// Returns the stripes that any peer has failed.
-  StripeMask find_failed_stripes() const;
   /// Returns true if the peer's subscriptions should get only the uplink that others leave idle.
   bool is_excessive_subscriber(const StreamLink& link) const;
   /// Returns true if at least half of the peers need no more symbols.
@@ -67,9 +67,16 @@ struct StreamState {
   Subscription get_requested_positions(const StreamLink& link, std::uint32_t substream) const;
   /// Returns when the symbol is due within its stripe, which determines the send order.
   Duration get_nominal_time(SymbolAddress address) const;
-  /// Makes a status to link due after the coalescing delay.
-  void schedule_status(TimePoint now, StreamLink& link);
-  /// Sets uplink_rate, and derives position_interval and timer_scale_factor.
+  bool is_overloaded(TimePoint now) const { return now < overload_end_time; }
+  /// A slow stream has a longer interval, because its statuses would otherwise outnumber its
+  /// symbols.
+  Duration get_tick_interval(TimePoint now) const;
+  Duration get_status_interval(TimePoint now) const {
+    return kTicksPerStatus * get_tick_interval(now);
+  }
+  /// Returns the median of own_value and of field in the statuses that have arrived.
+  double find_status_median(std::uint32_t StreamStatus::*field, double own_value);
+  /// Sets uplink_rate, and derives position_interval.
   void update_rates(double own_uplink_rate);
   /// Returns the number of subscriptions that an uplink of rate bytes per second can serve.
   double get_capacity(double rate) const;
@@ -77,9 +84,9 @@ struct StreamState {
   const StreamHandle handle;
   const StreamGeometry geometry;
   const TimePoint start_time;
-  bool is_producer = false;
+  const bool is_producer;
   /// Bytes matter more than time, so no symbol is sent speculatively.
-  bool is_background = false;
+  const bool is_background;
   /// The sum of the link latencies on the announcement's path to this node.
   Duration announcement_latency{};
   SymbolStore symbols;
@@ -87,16 +94,12 @@ struct StreamState {
   SharedBytes sample;
   /// In ascending order of RTT. A list, because the policies hold pointers to its elements.
   std::list<StreamLink> links;
-  /// When the scheduled statuses become due.
-  TimePoint status_deadline = kNoDeadline;
   /// Until this time, the node counts as short of CPU time.
   TimePoint overload_end_time = kDistantPast;
   /// Bytes per second.
   double uplink_rate = 0;
   /// The nominal time between consecutive symbols of a stripe.
   Duration position_interval{1};
-  /// The factor by which the timers of parameters.h are scaled.
-  std::int64_t timer_scale_factor = 1;
   /// The number of positions that a subscription is expected to carry.
   ObjectCounts expected_position_counts{1, 0};
   /// The highest limits that a subscriber can make this node request or generate.
@@ -107,6 +110,9 @@ struct StreamState {
   std::array<Duration, kMaxStripeCount> path_latencies{};
   const Announcement announcement;
   const Hash stream_id;
+
+ private:
+  std::vector<double> median_buffer_;
 };
 
 /// Returns the upper median, which a minority of lying peers cannot move far. Reorders values.

@@ -2,15 +2,12 @@
 
 #include <algorithm>
 
-#include "stream/parameters.h"
+#include "stream/root_cost.h"
 #include "stream/stream_state.h"
 
 namespace blockrelay {
 namespace {
 
-/// Exceeds any difference between two plausible costs.
-constexpr double kLastChoiceCostMs = 5'000;
-constexpr int kMaxDampedMoveCount = 16;
 /// Former descendants withdraw their paths within this many rounds, so a filter that still matches
 /// is a false positive.
 constexpr int kHoldDownRoundCount = 12;
@@ -21,14 +18,15 @@ struct ParentCandidate {
   double median_latency_ms;
   bool is_last_choice = false;
 
-  /// Returns the price of one further stripe.
+  /// Returns the price of one further stripe. That of a last choice exceeds the latency of any
+  /// path.
   double get_price_ms() const {
     const double utilization = (neighbor->advertisement->subscription_count + stripe_count + 1) /
                                (kMaxStripeCount * neighbor->relative_uplink);
     const double square = utilization * utilization;
-    return std::min(kMaxTreePriceMs, kTreePriceMs * square * square) +
-           (stripe_count >= kMaxStandingStripeCount ? kMaxTreePriceMs : 0) +
-           (is_last_choice ? kLastChoiceCostMs : 0);
+    return kTreePriceMs * square * square +
+           TreePath::kUnreachable *
+               ((stripe_count >= kMaxStandingStripeCount) + 2 * is_last_choice);
   }
 };
 
@@ -86,18 +84,15 @@ bool TreeRouter::select_parents(std::span<const TreeNeighbor> neighbors, std::ui
       if (!path.is_reachable() || may_be_descendant ||
           has_stripe(neighbor.advertisement->subscribed, stripe))
         continue;
-      const double cost = path.latency_ms + neighbor.latency_ms + neighbor.debt * kDebtCostMs +
+      const double cost = path.latency_ms + neighbor.latency_ms + neighbor.debt * kStripeCostMs +
                           candidate.get_price_ms();
       if (is_parent) std::tie(parent, parent_cost) = std::pair(&candidate, cost);
       if (best == nullptr || cost < best_cost)
         std::tie(best, best_cost) = std::pair(&candidate, cost);
     }
     if (parent != nullptr && best != parent) {
-      const bool is_profitable =
-          parent_cost - best_cost > kTreeHysteresisMs + kTreeDampingMs * move_counts_[stripe];
-      if (is_profitable && random() % 100 < kTreeMovePercent) {
-        move_counts_[stripe] = std::min(move_counts_[stripe] + 1, kMaxDampedMoveCount);
-      } else {
+      const bool is_profitable = parent_cost - best_cost > to_milliseconds(kLatencyMargin);
+      if (!is_profitable || random() % 100 >= kTreeMovePercent) {
         has_postponed_move |= is_profitable;
         best = parent;
       }
@@ -126,9 +121,8 @@ int TreeRouter::select_roots(std::span<const TreeNeighbor> neighbors) {
     const int quota = quotas[&neighbor - neighbors.data()];
     // A new root rebuilds the stripe's whole tree.
     const bool is_new = quota >= std::popcount(get_selected_stripes(neighbor.link_id));
-    return neighbor.latency_ms +
-           (quota + 1) * kRootStripeCostMs / std::min(neighbor.relative_uplink, 1.0) +
-           (is_new ? kRootStripeCostMs / 2 : 0) + neighbor.debt * kDebtCostMs;
+    return get_root_cost_ms(neighbor.latency_ms, quota, neighbor.relative_uplink) +
+           (is_new ? kStripeCostMs / 2 : 0) + neighbor.debt * kStripeCostMs;
   };
   for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
     ++quotas[std::ranges::min_element(neighbors, {}, get_cost) - neighbors.begin()];

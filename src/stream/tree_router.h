@@ -24,8 +24,7 @@ struct TreeNeighbor {
 /// A distance-vector protocol with one tree per stripe.
 /// - A node takes the parent with the least path latency plus a price for that parent's load.
 ///   Rationale: shortest paths alone overload the nodes that have short links.
-/// - Latencies and loads are claims, so a peer's debt adds to its cost. A claimed uplink can lose a
-///   root stripes, but wins it no more than the mean does.
+/// - Latencies and loads are claims, so a peer's debt adds to its cost.
 /// - The price is not passed on, and a node makes only some of its profitable moves in each round.
 ///   Rationale: all neighbours see the same load, and would otherwise oscillate together.
 class TreeRouter {
@@ -37,8 +36,6 @@ class TreeRouter {
   /// For the producer: gives each stripe to one neighbor, its root. Returns the number of stripes
   /// whose root has changed.
   int select_roots(std::span<const TreeNeighbor> neighbors);
-  /// Each move raises the gain that the stripe's next move requires, until this call.
-  void reset_damping() { move_counts_.fill(0); }
 
   /// Returns the stripes for which the link leads to the parent, or at the producer to the root.
   StripeMask get_selected_stripes(LinkId link_id) const;
@@ -47,7 +44,6 @@ class TreeRouter {
  private:
   std::array<std::optional<LinkId>, kMaxStripeCount> selected_links_;
   std::array<TreePath, kMaxStripeCount> paths_;
-  std::array<std::uint8_t, kMaxStripeCount> move_counts_{};
   /// The consecutive calls in which only the node filters have left the stripe without a parent.
   std::array<std::uint8_t, kMaxStripeCount> blocked_counts_{};
 };

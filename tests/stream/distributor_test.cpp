@@ -17,7 +17,9 @@ struct DistributorTest : PolicyFixture {
 
   /// Plans the flows, and returns that of the stripe's manifest.
   Flow plan_flow(LinkId link_id, std::uint32_t stripe) {
-    for (const Flow& flow : distributor->plan_flows(now, /*queued_symbol_count=*/1'000)) {
+    std::vector<Flow> flows;
+    distributor->plan_flows(now, flows);
+    for (const Flow& flow : flows) {
       if (flow.link->link_id == link_id && flow.substream == stripe) return flow;
     }
     throw std::logic_error("link_id=" + std::to_string(link_id) + " has no such flow");
@@ -78,7 +80,7 @@ TEST_F(ProducerDistributorTest, TwoRootsThatConfirmEachOtherLoseTheUplinkAndThei
   for (LinkId link_id = 2; link_id < 8; ++link_id)
     report_held_count(link_id, 0xffff ^ kWithheld, 50);
   EXPECT_GT(plan_flow(0, 0).rank_offset, plan_flow(7, 7).rank_offset);
-  now += 2 * kStallTimeout;
+  now += 2 * kDataTimeout;
   plan_flow(0, 0);
   StripeMask relayed = 0;
   for (LinkId link_id = 2; link_id < 8; ++link_id) {

@@ -108,7 +108,7 @@ TEST_F(ParentSelectorTest, AParentThatFailsSeveralStripesIsSuspect) {
 
 TEST_F(ParentSelectorTest, RetriesALimitedNumberOfTimes) {
   offer_stripes(0, 1, 1);
-  advance_time(kStartupTimeout);
+  advance_time(kFetchDuration);
   EXPECT_EQ(get_status(0).retry_count, 0U);
   for (int step = 0; step < 100; ++step) advance_time(1s);
   EXPECT_EQ(get_status(0).retry_count, StreamStatus::kMaxRetryCount);
@@ -151,6 +151,53 @@ TEST_F(ParentSelectorTest, HalfOfTheStripesAreExtendedToCarryTheManifest) {
   EXPECT_EQ(demand.get_limit(8), manifest_count);
 }
 
+TEST_F(ParentSelectorTest, TheBodysLimitsAddUpToLittleMoreThanItsEstimatedDeficit) {
+  for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
+    deliver_symbols(0, get_substream(StreamObject::kBody, stripe), stripe < 8 ? 130 : 30);
+  }
+  advance_time(1ms);
+  // 5% of the rows and their deviation are about 1,450 symbols, of which 1,280 have arrived.
+  const std::uint32_t early_limit = demand.get_limit(get_substream(StreamObject::kBody, 0));
+  const std::uint32_t late_limit = demand.get_limit(get_substream(StreamObject::kBody, 8));
+  EXPECT_EQ(early_limit - 130, late_limit - 30);
+  EXPECT_NEAR(8 * (early_limit + late_limit), 1'490, 30);
+}
+
+TEST_F(ParentSelectorTest, AnOverloadedNodeKeepsALateParentButReplacesAFaultyOne) {
+  constexpr LinkId kLate = 0, kSilent = 1, kWithholding = 2, kCorrect = 3;
+  state.overload_end_time = now + 10s;
+  for (const LinkId link_id : {kLate, kSilent, kWithholding, kCorrect}) {
+    selector.set_standing_parent(now, /*stripe=*/link_id, get_link(link_id), /*delay=*/0ms);
+  }
+  for (const LinkId link_id : {kWithholding, kCorrect}) {
+    std::fill_n(get_link(link_id).peer_status.held_counts.begin(), 3, 40);
+  }
+  for (int step = 0; step < 20; ++step) {
+    deliver_symbols(kCorrect, /*substream=*/kCorrect, 2);
+    get_link(kLate).peer_status_time = get_link(kWithholding).peer_status_time = now;
+    advance_time(30ms);
+  }
+  EXPECT_EQ(get_status(kLate).subscribed, 0b0001);
+  EXPECT_EQ(get_link(kLate).failed_stripes, 0);
+  EXPECT_EQ(get_status(kCorrect).subscribed, 0b1110);
+  selector.remove_link(get_link(kLate));
+  advance_time(1ms);
+  EXPECT_EQ(get_status(kCorrect).subscribed, 0b1111);
+}
+
+TEST_F(ParentSelectorTest, ASubscribersRetryIsPassedOnOnlyForAGap) {
+  offer_stripes(0, 1, 1);
+  deliver_symbols(0, 0, 10);
+  demand.clear_demand();
+  get_link(1).peer_status.subscribed = 1;
+  advance_time(1s);
+  selector.handle_subscriber_retry(now, get_link(1));
+  EXPECT_EQ(get_status(0).retry_count, 0U);
+  store_symbols(0, 20, 30);
+  for (int step = 0; step < 3; ++step) selector.handle_subscriber_retry(now, get_link(1));
+  EXPECT_EQ(get_status(0).retry_count, 1U);
+}
+
 TEST_F(ParentSelectorTest, AMinorityChangesNeitherTheExpectedNeedNorTheRate) {
   const auto update_estimates = [&] {
     state.update_rates(6e6);
@@ -169,7 +216,7 @@ TEST_F(ParentSelectorTest, AMinorityChangesNeitherTheExpectedNeedNorTheRate) {
 
 TEST_F(ParentSelectorTest, AFalseSampleCountsOnlyUntilTheManifestIsMatched) {
   for (const double sampled_fraction : {0.0, 1.0}) {
-    demand.set_demand(now, {SymbolDemand::Phase::kAwaitingBody, 1'600, sampled_fraction});
+    demand.set_demand({SymbolDemand::Phase::kAwaitingBody, 1'600, sampled_fraction});
     advance_time(1ms);
     EXPECT_EQ(state.expected_position_counts.body, 100U);
   }

@@ -298,20 +298,6 @@ TEST_F(Stream, CompletesFromHalfOfTheStripes) {
   expect_block_at({1, 2});
 }
 
-TEST_F(Stream, AHolderSuppliesStripesThatItNeverReceived) {
-  create_mesh(3, 4'000, 20);
-  mesh->nodes[2].pool.add_transactions(block->body.get_list().first(block->body.offsets[3'600]));
-  for (const LinkId index : {0, 1}) mesh->connect_nodes(index, index + 1);
-  mesh->reports_losses = false;
-  // The two links carry disjoint stripes.
-  mesh->filter = [](MeshDatagram& datagram) {
-    return !is_symbol(datagram) ||
-           (datagram.tag.index % kMaxStripeCount < 5) == (datagram.sender == 1);
-  };
-  publish_block();
-  expect_block_at({1, 2});
-}
-
 TEST_F(Stream, OnlyTheAuthenticSampleGivesTheMissRate) {
   create_mesh(3, 8'000, 40);
   for (const LinkId index : {0, 1}) mesh->connect_nodes(index, index + 1);

@@ -1,0 +1,137 @@
+#include "stream/stream_planner.h"
+
+#include <algorithm>
+
+#include "stream/parameters.h"
+
+namespace blockrelay {
+
+StreamPlanner::StreamPlanner(StreamState& state, SendQueue& send_queue, const Transport& transport,
+                             std::optional<double> previous_need_fraction)
+    : state_(state),
+      send_queue_(send_queue),
+      transport_(transport),
+      demand_(state, previous_need_fraction),
+      distributor_(state.is_producer ? create_producer_distributor(state)
+                                     : create_relay_distributor(state)) {
+  state_.update_rates(transport_.get_uplink_rate());
+  demand_.update_limits(state_.start_time);
+}
+
+void StreamPlanner::add_link(TimePoint now, StreamLink& link, const StandingLink& standing) {
+  link.offered = link.peer_status.subscribed = standing.child_stripes;
+  link.peer_status.routed = standing.peer_routed;
+  visit_stripes(standing.parent_stripes, [&](std::uint32_t stripe) {
+    parents_.set_standing_parent(
+        now, stripe, link, standing.paths[stripe].latency_ms * 1ms - state_.announcement_latency);
+  });
+  control_.schedule_announcement(link);
+  schedule_tick(now);
+}
+
+void StreamPlanner::remove_link(TimePoint now, const StreamLink& link) {
+  parents_.remove_link(link);
+  schedule_tick(now);
+}
+
+void StreamPlanner::handle_status(TimePoint now, StreamLink& link, const StreamStatus& status) {
+  StreamStatus& known = link.peer_status;
+  if (status.sequence_number <= known.sequence_number) return;
+  const bool is_retry = status.retry_count > known.retry_count;
+  if (is_retry) send_queue_.handle_retry(now, link);
+  // Mere progress matters only to the producer and to an incomplete node, whose ticks are periodic.
+  if (is_retry || known.sequence_number == 0 || status.is_complete != known.is_complete ||
+      status.routed != known.routed || status.subscribed != known.subscribed ||
+      status.subscriptions != known.subscriptions ||
+      status.required_body_symbol_count != known.required_body_symbol_count) {
+    plan_deadline_ = now;
+    schedule_tick(now);
+  }
+  const std::uint32_t retry_count = std::max(status.retry_count, known.retry_count);
+  known = status;
+  known.retry_count = retry_count;
+  link.peer_status_time = now;
+  parents_.handle_offers(now, link);
+  if (is_retry) parents_.handle_subscriber_retry(now, link);
+}
+
+void StreamPlanner::handle_new_symbols(TimePoint now, StreamLink& link,
+                                       StripeMask started_stripes) {
+  demand_.handle_new_symbol(now);
+  visit_stripes(started_stripes, [&](std::uint32_t stripe) {
+    parents_.handle_first_symbol(now, link, stripe);
+    plan_deadline_ = now;
+  });
+  schedule_tick(now);
+}
+
+void StreamPlanner::set_demand(TimePoint now, const std::optional<SymbolDemand>& demand) {
+  const SymbolDemand::Phase previous_phase = demand_.get_phase();
+  if (demand) {
+    demand_.set_demand(*demand);
+  } else {
+    demand_.clear_demand();
+  }
+  if (demand_.get_phase() != previous_phase) tick_deadline_ = now;
+}
+
+void StreamPlanner::schedule_tick(TimePoint earliest_time) {
+  const TimePoint next_time = last_tick_time_ + state_.get_tick_interval(last_tick_time_);
+  tick_deadline_ = std::min(tick_deadline_, std::max(earliest_time, next_time));
+}
+
+void StreamPlanner::handle_timeout(TimePoint now) {
+  if (now >= tick_deadline_) run_tick(now);
+  if (now >= plan_deadline_) update_flows(now);
+}
+
+void StreamPlanner::run_tick(TimePoint now) {
+  state_.overload_end_time = std::min(transport_.get_host_load().get_overload_end_time(),
+                                      state_.start_time + kMaxOverloadedStreamDuration);
+  for (StreamLink& link : state_.links) {
+    link.rtt = transport_.get_link_statistics(link.link_id).min_rtt;
+  }
+  if (!std::ranges::is_sorted(state_.links, {}, &StreamLink::rtt)) {
+    state_.links.sort([](const auto& first, const auto& second) { return first.rtt < second.rtt; });
+  }
+  state_.update_rates(transport_.get_uplink_rate());
+  demand_.update_limits(now);
+  parents_.handle_tick(now);
+  if (demand_.is_complete() && state_.are_most_peers_complete())
+    stale_time_ = std::min(stale_time_, now + kStaleDelay);
+  update_flows(now);
+
+  last_tick_time_ = now;
+  tick_deadline_ = kNoDeadline;
+  control_.set_queued_symbol_count(send_queue_.count_queued_symbols());
+  schedule_tick(control_.schedule_changed_statuses(now));
+  const bool is_producing = state_.is_producer && !is_stale(now) &&
+                            std::ranges::any_of(state_.links, [](const StreamLink& link) {
+                              return !link.peer_status.is_complete;
+                            });
+  if (is_producing || !demand_.is_complete()) schedule_tick(now);
+}
+
+void StreamPlanner::update_flows(TimePoint now) {
+  plan_deadline_ = kNoDeadline;
+  flows_.clear();
+  distributor_->plan_flows(now, flows_);
+  std::erase_if(flows_, [](const Flow& flow) {
+    return flow.link->is_late && flow.link->peer_status.sequence_number == 0;
+  });
+  send_queue_.set_flows(now, flows_);
+}
+
+std::uint32_t StreamPlanner::count_requested_positions(TimePoint now, StreamObject object) const {
+  std::uint32_t position_count = state_.expected_position_counts[object];
+  for (const Flow& flow : flows_) {
+    if (get_object(flow.substream) != object) continue;
+    position_count =
+        std::max(position_count, std::min(flow.positions.end, state_.max_position_counts[object]));
+  }
+  const double sendable_count =
+      state_.uplink_rate / kSymbolWireBytes * to_seconds(now - state_.start_time + kGeneratorLead);
+  return std::min<double>(position_count, 1 + sendable_count / state_.geometry.stripe_count);
+}
+
+}  // namespace blockrelay
