@@ -44,7 +44,8 @@ JsonArray make_block_array(const std::vector<HeldBlock>& blocks) {
   return array;
 }
 
-BlockBody receive_published_body(ApiRequest& request) {
+BlockBody receive_published_body(ApiRequest& request, const BlockId& parent_id) {
+  request.relay.prepare_publication(parent_id);
   const auto draft_id = request.find_parameter("draft");
   if (!draft_id) return receive_block_body(request.exchange);
   TransactionSequence draft = request.relay.get_draft(parse_hex_array<32>("draft", *draft_id));
@@ -55,7 +56,7 @@ Block receive_unsigned_block(ApiRequest& request) {
   Header header{.parent_id = parse_hex_array<32>("parent", request.get_parameter("parent")),
                 .extra = parse_hex("extra", request.find_parameter("extra").value_or(""))};
   check_range("extra_length", header.extra.size(), 0, kMaxExtraBytes);
-  BlockBody body = receive_published_body(request);
+  BlockBody body = receive_published_body(request, header.parent_id);
   set_header_commitment(header, body);
   return {request.relay.complete_header(header), std::move(body)};
 }
@@ -75,7 +76,7 @@ Block receive_signed_block(ApiRequest& request) {
     throw InputError(
         fmt::format("header of {} bytes is malformed: {}", header_bytes.size(), error.what()));
   }
-  BlockBody body = receive_published_body(request);
+  BlockBody body = receive_published_body(request, signed_header.header.parent_id);
   check_body_matches_header(body, signed_header.header);
   return {std::move(signed_header), std::move(body)};
 }

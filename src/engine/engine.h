@@ -201,6 +201,9 @@ class Engine {
   virtual const BlockIndex& get_block_index() const = 0;
   /// Returns a held block that is still in memory, or null.
   virtual BlockPtr find_recent_block(const BlockId& block_id) const = 0;
+  /// Evicts the large block that the publication of a child of parent_id would, and returns it or
+  /// null. The caller releases it on another thread.
+  virtual BlockPtr take_cached_grandparent(const BlockId& parent_id) = 0;
   virtual EngineStatus get_status(TimePoint now) const = 0;
   virtual EngineResources count_resources() const = 0;
   virtual const EngineCounters& get_counters() const = 0;

@@ -64,6 +64,9 @@ class NodeEngine final : public Engine, TransportListener {
   std::vector<PeerStatus> get_connected_peers() const override;
   const BlockIndex& get_block_index() const override { return index_; }
   BlockPtr find_recent_block(const BlockId& block_id) const override;
+  BlockPtr take_cached_grandparent(const BlockId& parent_id) override {
+    return cache_.take_grandparent(parent_id);
+  }
   EngineStatus get_status(TimePoint now) const override;
   EngineResources count_resources() const override;
   const EngineCounters& get_counters() const override { return reporter_.get_counters(); }

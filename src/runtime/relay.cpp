@@ -71,6 +71,13 @@ bool Relay::has_stream_key(const PublicKey& stream_key) {
   return query_engine(*runtime_, [&](Engine& engine) { return engine.has_stream_key(stream_key); });
 }
 
+void Relay::prepare_publication(const BlockId& parent_id) {
+  BlockPtr evicted_block;
+  runtime_->call_engine([&](Engine& engine, TimePoint) {
+    evicted_block = engine.take_cached_grandparent(parent_id);
+  });
+}
+
 PublishResult Relay::publish_block(const BlockPtr& block) {
   PublishResult publish_result;
   call_with_lookups(runtime_->get_store(), [&](const IndexLookups& lookups) {

@@ -52,6 +52,9 @@ class Relay {
   /// Differs at every start, because the pool is not saved.
   const std::string& get_pool_epoch() const;
 
+  /// Optional, before building a child of parent_id: frees a cached block, whose memory the new
+  /// one then reuses.
+  void prepare_publication(const BlockId& parent_id);
   /// Sets chain_id, height, producer_key and stream_key, and signs with the node's producer key.
   SignedHeader complete_header(const Header& header);
   /// Returns true if the node can stream a block whose header names stream_key.
