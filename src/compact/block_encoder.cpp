@@ -7,19 +7,6 @@ namespace blockrelay {
 BlockEncoder::BlockEncoder(BlockPtr block, std::size_t pool_transaction_count)
     : block_(std::move(block)), format_(choose_short_id_format(*block_, pool_transaction_count)) {
   if (format_.is_checked) check_matrix_ = build_check_matrix(*block_);
-  build_manifest();
-}
-
-BlockEncoder::BlockEncoder(BlockPtr block, const StreamLayout& layout)
-    : BlockEncoder(std::move(block)) {
-  while (layout_ != layout && layout_.manifest_bytes <= layout.manifest_bytes &&
-         format_.bit_count < kMaxShortIdBits) {
-    ++format_.bit_count;
-    build_manifest();
-  }
-}
-
-void BlockEncoder::build_manifest() {
   manifest_ = serialize_manifest(*block_, format_, check_matrix_ ? &*check_matrix_ : nullptr);
   layout_.manifest_bytes = manifest_.size();
   layout_.manifest_hash = compute_sha256({manifest_});

@@ -14,8 +14,6 @@ class BlockEncoder {
  public:
   /// The size of the producer's pool selects the width of the short IDs.
   explicit BlockEncoder(BlockPtr block, std::size_t pool_transaction_count = 0);
-  /// For a holder of the block. get_layout() equals layout if a correct producer announced it.
-  BlockEncoder(BlockPtr block, const StreamLayout& layout);
 
   const StreamLayout& get_layout() const { return layout_; }
   const ShortIdFormat& get_format() const { return format_; }
@@ -25,7 +23,6 @@ class BlockEncoder {
   void encode_object(StreamObject object, std::size_t first_index, MutableByteSpan symbols) const;
 
  private:
-  void build_manifest();
   void encode_check_symbols(std::size_t first_index, MutableByteSpan symbols) const;
 
   BlockPtr block_;

@@ -73,10 +73,9 @@ TEST(FalseMatch, ManyAreRepairedInABlockOfSeveralSegments) {
   EXPECT_GT(harness.assembly->get_statistics().false_match_count, 30);
 }
 
-TEST_F(CheckedManifest, AHolderReproducesTheLayoutOfAProducerWithALargePool) {
+TEST_F(CheckedManifest, AProducerWithALargePoolUsesWiderShortIds) {
   const BlockEncoder producer(block, /*pool_transaction_count=*/4'000'000);
   EXPECT_GT(producer.get_format().bit_count, encoder.get_format().bit_count);
-  EXPECT_EQ(BlockEncoder(block, producer.get_layout()).get_layout(), producer.get_layout());
 }
 
 TEST_F(CheckedManifest, WrongCheckValuesCostOnlyTheMatches) {
