@@ -7,12 +7,12 @@
 
 namespace blockrelay {
 
-std::vector<std::size_t> estimate_buffer_sizes(BlockSize size, std::size_t block_count) {
+std::vector<std::size_t> estimate_buffer_sizes(BlockSize size) {
   const std::size_t count = size.transaction_count, row_count = get_row_count(size.list_bytes);
   const std::size_t prepared_symbol_count =
       std::bit_ceil(std::max(row_count / 10, std::min(row_count, kExpectedSymbolCount)));
-  std::vector<std::size_t> sizes(block_count, size.list_bytes);
-  sizes.insert(sizes.end(), block_count, count * sizeof(Hash));
+  std::vector<std::size_t> sizes(2, size.list_bytes);
+  sizes.insert(sizes.end(), 2, count * sizeof(Hash));
   sizes.push_back(count * sizeof(ByteSpan));
   sizes.push_back(prepared_symbol_count * kSymbolBytes * 3 / 2);  // With their locators.
   sizes.push_back(count * sizeof(std::uint64_t));                 // Short IDs.

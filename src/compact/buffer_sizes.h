@@ -14,8 +14,8 @@ struct BlockSize {
   std::size_t transaction_count = 0;
 };
 
-/// Returns the sizes of the recycled buffers of block_count blocks and of one reconstruction with
-/// 5% misses or up to kExpectedSymbolCount symbols. An inaccurate size affects only speed.
-std::vector<std::size_t> estimate_buffer_sizes(BlockSize size, std::size_t block_count);
+/// Returns the sizes of the recycled buffers of a block, its cached parent and a reconstruction
+/// with 5% misses or up to kExpectedSymbolCount symbols. An inaccurate size affects only speed.
+std::vector<std::size_t> estimate_buffer_sizes(BlockSize size);
 
 }  // namespace blockrelay

@@ -7,6 +7,9 @@ namespace blockrelay {
 
 /// The Merkle tree of a chunk with kChunkTransactionCount leaves, some of which may be unknown.
 struct ChunkTree {
+  /// Of two sibling nodes, at most one is a subtree root.
+  static constexpr std::size_t kMaxRootCount = kChunkTransactionCount / 4;
+
   const Hash* leaves = nullptr;
   /// Only grows.
   ChunkMask known_leaves;

@@ -126,7 +126,7 @@ void PartialBlock::fill_chunks(std::span<const std::size_t> chunk_indexes,
   std::size_t offset = 0;
   for (const std::size_t chunk_index : chunk_indexes) {
     const std::size_t count = chunks_[chunk_index].get_missing_mask().count();
-    chunks_[chunk_index].add_decoded(decoded_body, std::span(transactions).subspan(offset, count),
+    chunks_[chunk_index].add_decoded(std::span(transactions).subspan(offset, count),
                                      std::span(ids).subspan(offset, count));
     offset += count;
   }
@@ -203,6 +203,7 @@ std::vector<std::size_t> PartialBlock::select_unverified_chunks(bool is_complete
 bool PartialBlock::hash_chunks(std::span<const std::size_t> chunk_indexes,
                                const std::shared_ptr<const BlockBody>& decoded_body) {
   if (chunk_indexes.empty()) return true;
+  for (const std::size_t index : chunk_indexes) chunks_[index].prepare_hashing(decoded_body);
   std::vector<ChunkVerificationResult> task_results(
       divide_rounding_up(chunk_indexes.size(), kChunksPerHashTask));
   const std::size_t list_bytes =

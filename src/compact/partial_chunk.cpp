@@ -53,26 +53,35 @@ TransactionTotal PartialChunk::add_matches(const std::shared_ptr<const PoolSnaps
     });
   }
   matched_ |= added;
-  return mark_present(added, added_bytes, pool);
+  retain_memory(pool);
+  return mark_present(added, added_bytes);
 }
 
 TransactionTotal PartialChunk::add_reply(SourceId source_id, const ChunkContents& contents) {
   if (needs_single_source_ && contents.get_mask() != full_mask_) return {};
   const ChunkMask added = contents.get_mask() & get_missing_mask();
+  if (added.none()) return {};
   std::vector<ByteSpan> transactions;
   transactions.reserve(added.count());
   visit_set_bits(added,
                  [&](std::size_t index) { transactions.push_back(contents.transactions[index]); });
   std::array<Hash, kChunkTransactionCount> ids;
   compute_transaction_ids(transactions, std::span(ids).first(transactions.size()));
-  if (added.any()) replies_.push_back({source_id, added});
-  return set_slots(added, contents.owner, transactions, ids);
+  replies_.push_back({source_id, added});
+  retain_memory(contents.owner);
+  return set_slots(added, transactions, ids);
 }
 
-void PartialChunk::add_decoded(std::shared_ptr<const void> owner,
-                               std::span<const ByteSpan> transactions, std::span<const Hash> ids) {
+void PartialChunk::prepare_hashing(std::shared_ptr<const void> decoded_owner) {
+  const bool will_be_complete = decoded_owner || present_ == full_mask_;
+  tree_.subtree_roots.reserve(
+      will_be_complete ? 1 : std::min(present_.count() / 2, ChunkTree::kMaxRootCount));
+  if (decoded_owner) retain_memory(std::move(decoded_owner));
+}
+
+void PartialChunk::add_decoded(std::span<const ByteSpan> transactions, std::span<const Hash> ids) {
   decoded_ = get_missing_mask();
-  set_slots(decoded_, std::move(owner), transactions, ids);
+  set_slots(decoded_, transactions, ids);
 }
 
 ChunkTree& PartialChunk::get_tree() {
@@ -131,7 +140,7 @@ void PartialChunk::require_single_source() {
   needs_single_source_ = true;
 }
 
-TransactionTotal PartialChunk::set_slots(const ChunkMask& mask, std::shared_ptr<const void> owner,
+TransactionTotal PartialChunk::set_slots(const ChunkMask& mask,
                                          std::span<const ByteSpan> transactions,
                                          std::span<const Hash> ids) {
   std::size_t position = 0, byte_count = 0;
@@ -140,16 +149,18 @@ TransactionTotal PartialChunk::set_slots(const ChunkMask& mask, std::shared_ptr<
     slots_.ids[index] = ids[position];
     byte_count += transactions[position++].size();
   });
-  return mark_present(mask, byte_count, std::move(owner));
+  return mark_present(mask, byte_count);
 }
 
-TransactionTotal PartialChunk::mark_present(const ChunkMask& mask, std::size_t byte_count,
-                                            std::shared_ptr<const void> owner) {
-  using OwnerListNode = std::pair<std::shared_ptr<const void>, std::shared_ptr<const void>>;
-  if (mask.any()) owners_ = std::make_shared<OwnerListNode>(std::move(owner), std::move(owners_));
+TransactionTotal PartialChunk::mark_present(const ChunkMask& mask, std::size_t byte_count) {
   present_ |= mask;
   present_bytes_ += byte_count;
   return {mask.count(), byte_count};
+}
+
+void PartialChunk::retain_memory(std::shared_ptr<const void> owner) {
+  using OwnerListNode = std::pair<std::shared_ptr<const void>, std::shared_ptr<const void>>;
+  owners_ = std::make_shared<OwnerListNode>(std::move(owner), std::move(owners_));
 }
 
 }  // namespace blockrelay

@@ -69,9 +69,11 @@ class PartialChunk {
   TransactionTotal add_matches(const std::shared_ptr<const PoolSnapshot>& pool,
                                const ByteSpan* transactions, const Hash* ids);
   TransactionTotal add_reply(SourceId source_id, const ChunkContents& contents);
+  /// Precedes add_decoded, whose transactions decoded_owner owns, and update_chunk_trees. They then
+  /// do not allocate, so parallel tasks do not contend for the heap's lock.
+  void prepare_hashing(std::shared_ptr<const void> decoded_owner);
   /// transactions and ids have one entry for each missing transaction.
-  void add_decoded(std::shared_ptr<const void> owner, std::span<const ByteSpan> transactions,
-                   std::span<const Hash> ids);
+  void add_decoded(std::span<const ByteSpan> transactions, std::span<const Hash> ids);
 
   /// Returns the tree for update_chunk_trees.
   ChunkTree& get_tree();
@@ -97,11 +99,11 @@ class PartialChunk {
     Hash id;
   };
 
-  TransactionTotal set_slots(const ChunkMask& mask, std::shared_ptr<const void> owner,
-                             std::span<const ByteSpan> transactions, std::span<const Hash> ids);
-  /// The slots of mask are filled, with byte_count bytes that owner keeps valid.
-  TransactionTotal mark_present(const ChunkMask& mask, std::size_t byte_count,
-                                std::shared_ptr<const void> owner);
+  TransactionTotal set_slots(const ChunkMask& mask, std::span<const ByteSpan> transactions,
+                             std::span<const Hash> ids);
+  /// The slots of mask have been filled with transactions of byte_count bytes in total.
+  TransactionTotal mark_present(const ChunkMask& mask, std::size_t byte_count);
+  void retain_memory(std::shared_ptr<const void> owner);
 
   ChunkSlots slots_;
   ChunkTree tree_;

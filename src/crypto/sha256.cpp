@@ -63,12 +63,26 @@ void hash_sorted_lanes(std::uint8_t prefix, std::span<const Sha256Lane> lanes) {
     prefetch_messages(lanes.first(std::min(lanes.size(), kernel->lane_count)));
     kernel->hash_lanes(prefix, current_lanes);
   }
+  if (kernel && 2 * lanes.size() > kernel->lane_count) {
+    std::array<Sha256Lane, kMaxSha256LaneCount> padded_lanes;
+    std::fill(std::ranges::copy(lanes, padded_lanes.begin()).out, padded_lanes.end(), lanes.back());
+    return kernel->hash_lanes(prefix, padded_lanes.data());
+  }
   for (const Sha256Lane& lane : lanes) {
     std::ranges::copy(hash_prefixed_message(prefix, {lane.message, lane.byte_count}), lane.hash);
   }
 }
 
 void hash_window(std::uint8_t prefix, std::span<const ByteSpan> messages, std::span<Hash> hashes) {
+  std::array<Sha256Lane, kSortWindowSize> lanes;
+  const auto has_first_size = [&](ByteSpan message) {
+    return message.size() == messages[0].size();
+  };
+  if (count_padded_blocks(messages[0]) <= kMaxLaneBlockCount &&
+      std::ranges::all_of(messages, has_first_size)) {
+    std::ranges::transform(messages, hashes, lanes.begin(), create_lane);
+    return hash_sorted_lanes(prefix, std::span(lanes).first(messages.size()));
+  }
   // A counting sort by descending block count. positions[0] ends as the number of lanes.
   std::array<std::size_t, kMaxLaneBlockCount + 1> positions{};
   for (const ByteSpan message : messages) {
@@ -76,7 +90,6 @@ void hash_window(std::uint8_t prefix, std::span<const ByteSpan> messages, std::s
     if (block_count <= kMaxLaneBlockCount) ++positions[block_count];
   }
   std::inclusive_scan(positions.rbegin(), positions.rend(), positions.rbegin());
-  std::array<Sha256Lane, kSortWindowSize> lanes;
   for (std::size_t index = 0; index < messages.size(); ++index) {
     const ByteSpan message = messages[index];
     const std::size_t block_count = count_padded_blocks(message);

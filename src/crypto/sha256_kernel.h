@@ -7,6 +7,7 @@
 namespace blockrelay {
 
 constexpr std::size_t kSha256BlockBytes = 64;
+constexpr std::size_t kMaxSha256LaneCount = 16;
 
 /// Requests SHA-256(prefix || message[0, byte_count)) in the 32 bytes at hash.
 struct Sha256Lane {

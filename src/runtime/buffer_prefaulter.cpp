@@ -34,7 +34,7 @@ class BufferPrefaulter {
   void update_reservation() {
     const BlockEvent event = node_.get_event_notifier().get_last_event();
     if (event.height == 0) {
-      return grow_reservation(estimate_block_size(node_.get_pool()), /*block_count=*/1);
+      return grow_reservation(estimate_block_size(node_.get_pool()));
     }
     const TimePoint now = std::chrono::steady_clock::now();
     if (std::exchange(last_block_id_, event.block_id) != event.block_id) {
@@ -45,18 +45,18 @@ class BufferPrefaulter {
     const std::optional<IndexedBlock> block = node_.get_store().find_block(event.block_id);
     if (!block || !block->signed_header) return;
     const Header& header = block->signed_header->header;
-    // The engine retains this block while the next one arrives.
-    grow_reservation({header.get_list_bytes(), header.transaction_count}, /*block_count=*/2);
+    // The first block replaces the pool's estimate, even if it is smaller.
+    if (!std::exchange(has_block_size_, true)) list_bytes_.reset();
+    grow_reservation({header.get_list_bytes(), header.transaction_count});
   }
 
  private:
   /// Ignores growth by less than an eighth, so the total work is bounded.
-  void grow_reservation(BlockSize size, std::size_t block_count) {
-    if (block_count == block_count_ && size.list_bytes <= list_bytes_ + list_bytes_ / 8) return;
-    block_count_ = block_count;
+  void grow_reservation(BlockSize size) {
+    if (list_bytes_ && size.list_bytes <= *list_bytes_ + *list_bytes_ / 8) return;
     list_bytes_ = size.list_bytes;
     if (size.list_bytes > kMaxPrefaultedListBytes) size = {};
-    reserve_recycled_buffers(estimate_buffer_sizes(size, block_count));
+    reserve_recycled_buffers(estimate_buffer_sizes(size));
     // The stream's symbols, with their batches.
     reserve_heap_memory(std::min(size.list_bytes, kExpectedSymbolCount * kSymbolBytes) * 4 / 3);
   }
@@ -64,8 +64,9 @@ class BufferPrefaulter {
   NodeRuntime& node_;
   BlockId last_block_id_{};
   TimePoint update_time_ = kNoDeadline;
-  /// The arguments of the last reservation.
-  std::size_t list_bytes_ = 0, block_count_ = 1;
+  /// The size of the last reservation, and whether it was that of a block.
+  std::optional<std::size_t> list_bytes_ = 0;
+  bool has_block_size_ = false;
 };
 
 }  // namespace

@@ -55,6 +55,12 @@ TEST_P(BatchedSha256, MatchesOpenSslForEveryCountOfUnequalMessages) {
   }
 }
 
+TEST_P(BatchedSha256, MatchesOpenSslForEveryCountOfMessagesOfOneSize) {
+  for (std::vector<Bytes> messages; messages.size() < 40; check_batch(messages)) {
+    messages.push_back(make_random_bytes(random_, 1'184));
+  }
+}
+
 TEST_P(BatchedSha256, HashesPairsInPlace) {
   for (const std::size_t pair_count : {0, 1, 2, 15, 16, 17, 128, 2'051}) {
     const std::vector<Hash> children = generate_hashes(2 * pair_count, random_);
@@ -85,6 +91,20 @@ TEST(Sha256, Avx2KernelMatchesOpenSsl) {
     for (std::size_t lane = 0; lane < 8; ++lane) {
       ASSERT_EQ(hashes[lane], compute_reference_hash(7, {&bytes[lane], lanes[lane].byte_count}));
     }
+  }
+}
+
+TEST(Sha256, Avx2KernelHashesPairs) {
+  if (get_simd_level() < SimdLevel::kAvx2) GTEST_SKIP() << "AVX2 is unavailable";
+  TestRandom random(1);
+  const Bytes children = make_random_bytes(random, 8 * 64);
+  std::array<Hash, 8> parents;
+  std::array<Sha256Pair, 8> pairs;
+  for (std::size_t index = 0; index < 8; ++index)
+    pairs[index] = {&children[64 * index], parents[index].data()};
+  kSha256Avx2Kernel.hash_pairs(1, pairs.data());
+  for (std::size_t index = 0; index < 8; ++index) {
+    EXPECT_EQ(parents[index], compute_reference_hash(1, {pairs[index].children, 64})) << index;
   }
 }
 #endif

@@ -38,6 +38,21 @@ TEST_F(DeliveryTest, PublishStreamsBeforeTheSaveAndAnswersAfterIt) {
   EXPECT_EQ(node.summaries.size(), 1u);
 }
 
+TEST_F(DeliveryTest, APublisherTakesOnlyALargeGrandparentFromTheCache) {
+  for (const std::size_t transaction_bytes : {100, 4'000'000}) {
+    const std::vector<Bytes> transactions{Bytes(transaction_bytes, 1)};
+    const BlockPtr grandparent = make_test_block(transactions);
+    const BlockPtr parent = make_test_block(transactions, {.parent = grandparent.get()});
+    for (const BlockPtr& block : {grandparent, parent}) {
+      node.engine->publish_block(get_time(), block, {}, [](TimePoint, const PublishResult&) {});
+      advance_time(1s);
+    }
+    EXPECT_EQ(node.engine->take_cached_grandparent(parent->block_id),
+              transaction_bytes == 100 ? nullptr : grandparent);
+    EXPECT_EQ(node.engine->find_recent_block(parent->block_id), parent);
+  }
+}
+
 TEST_F(DeliveryTest, CompletesAHeaderOnlyOnADeliveredParent) {
   Header header = chain[1]->header;
   header.height = 0;

@@ -168,12 +168,10 @@ inline Register multiply_words_high(Register left, Register right) {
 
 class ByteMultiplier {
  public:
-  explicit ByteMultiplier(std::uint8_t factor)
-      : low_table_(load_table(kByteTables.nibble_products[factor][0])),
-        high_table_(load_table(kByteTables.nibble_products[factor][1])) {}
+  explicit ByteMultiplier(std::uint8_t factor) : tables_(kByteTables.nibble_products[factor]) {}
   Register operator*(Register bytes) const {
-    return Register(_mm256_shuffle_epi8(low_table_, __m256i(bytes & 0x0f0f)) ^
-                    _mm256_shuffle_epi8(high_table_, __m256i(bytes >> 4 & 0x0f0f)));
+    return Register(_mm256_shuffle_epi8(load_table(tables_[0]), __m256i(bytes & 0x0f0f)) ^
+                    _mm256_shuffle_epi8(load_table(tables_[1]), __m256i(bytes >> 4 & 0x0f0f)));
   }
 
  private:
@@ -181,7 +179,7 @@ class ByteMultiplier {
     return _mm256_broadcastsi128_si256(_mm_load_si128(reinterpret_cast<const __m128i*>(table)));
   }
 
-  __m256i low_table_, high_table_;
+  const std::uint8_t (*tables_)[16];
 };
 
 #elif BLOCKRELAY_REGISTER_BYTES == 16 && !defined(BLOCKRELAY_NEON)
