@@ -31,23 +31,29 @@ StarOptions draw_mixed_options(const StarOptions& base) {
 }
 
 /// Options without rtts select a random mix of conditions for each seed. Their burst_bytes apply to
-/// 50 Mbit/s. Reports the mean of each measurement over several seeds, and the minimum of
-/// rate_percent.
+/// 50 Mbit/s. Reports the mean of each measurement over several seeds, and the worst
+/// rates and loss.
 void run_experiment(benchmark::State& state, Experiment experiment, StarOptions options,
                     std::uint64_t seed_count) {
   options.uplink_mbps = state.range(0);
   options.burst_bytes *= std::min(options.uplink_mbps / 50, 1.0);
-  std::vector<double> rates;
+  Measurements minima;
+  Measurements maxima;
   for ([[maybe_unused]] const auto iteration : state) {
     for (options.seed = 1; options.seed <= seed_count; ++options.seed) {
       StarNetwork network(options.rtts.empty() ? draw_mixed_options(options) : options);
       network.advance_time(4s);
       const Measurements measurements = experiment(network, options.uplink_mbps);
-      for (const auto& [name, value] : measurements) state.counters[name] += value / seed_count;
-      rates.push_back(measurements.at("rate_percent"));
+      for (const auto& [name, value] : measurements) {
+        state.counters[name] += value / seed_count;
+        minima[name] = options.seed == 1 ? value : std::min(minima[name], value);
+        maxima[name] = std::max(maxima[name], value);
+      }
     }
   }
-  state.counters["rate_min"] = *std::min_element(rates.begin(), rates.end());
+  state.counters["rate_min"] = minima["rate_percent"];
+  state.counters["competitor_min"] = minima["competitor_percent"];
+  state.counters["loss_max"] = maxima["loss_percent"];
 }
 
 Measurements describe_transfer(const TransferResult& result, double uplink_mbps) {
@@ -109,8 +115,11 @@ Measurements measure_competition(StarNetwork& network, double uplink_mbps) {
 }
 
 Measurements measure_tcp_share(StarNetwork& network, double uplink_mbps) {
-  network.advance_time(30s);
-  return describe_transfer(network.send_continuously(LinkSet(0b1), 60s), uplink_mbps);
+  // The seed selects the phase of CUBIC's cycle, and the number of links.
+  const std::uint64_t seed = network.get_options().seed;
+  network.advance_time(30s + seed * 1'300ms);
+  const LinkSet links = seed % 2 == 0 ? network.get_all_links() : LinkSet(0b1);
+  return describe_transfer(network.send_continuously(links, 60s), uplink_mbps);
 }
 
 bool register_experiments() {
@@ -143,12 +152,15 @@ bool register_experiments() {
       {"late_wakeups", {.peer_wakeup_delay = 20ms}},
       {"fair_queueing", {.has_fair_queueing = true}},
       {"tcp", {.tcp_flow_count = 1}},
+      {"tcp_short_queue", {.queue_capacity = 5ms, .tcp_flow_count = 1}},
+      {"tcp_jitter", {.queue_capacity = 20ms, .jitter = 40ms, .tcp_flow_count = 1}},
+      {"short_queue_jitter", {.queue_capacity = 4ms, .jitter = 40ms}},
       {"tcp_fair_queueing", {.tcp_flow_count = 1, .has_fair_queueing = true}},
       {"mixed", {.rtts = {}}}};
   for (const auto& [name, options] : conditions) {
     add_experiment("probe/" + name, measure_probe, options, 20)->Arg(12)->Arg(200);
     add_experiment("burst/" + name, measure_burst, options, 10)->Arg(12)->Arg(200);
-    add_experiment("bulk/" + name, measure_bulk, options, 1);
+    add_experiment("bulk/" + name, measure_bulk, options, 8)->Arg(12);
   }
   add_experiment("bulk/no_queue", measure_bulk, {.queue_capacity = 2ms}, 1);
   add_experiment("change/ten_links", measure_rate_change, {.timer_lateness = 1ms}, 5);
@@ -160,7 +172,9 @@ bool register_experiments() {
       add_experiment(
           "cubic/queue_" + std::to_string(queue_ms) + "/rtt_" + std::to_string(rtt_ms),
           measure_tcp_share,
-          {.queue_capacity = queue_ms * 1ms, .tcp_flow_count = 1, .tcp_rtt = rtt_ms * 1ms}, 1);
+          {.queue_capacity = queue_ms * 1ms, .tcp_flow_count = 1, .tcp_rtt = rtt_ms * 1ms}, 8)
+          ->Arg(20)
+          ->Arg(200);
     }
   }
   return true;

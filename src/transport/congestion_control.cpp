@@ -1,26 +1,19 @@
 #include "transport/congestion_control.h"
 
 namespace blockrelay {
-namespace {
 
-/// An ordinary queue has sent or dropped a train by then, whatever the estimate says.
-constexpr Duration kMaxWaitAfterTrain = 100ms;
-/// A repeated probe waits until a burst has ended or is this old, so that it delays no ordinary
-/// block. It waits as long after a stall of the process, which would distort it.
-constexpr Duration kProbeDelay = 1s;
-/// Only a burst shows reordering, so this spans several block intervals.
-constexpr Duration kReorderingLifetime = 300s;
+CongestionControl::CongestionControl(std::optional<double> max_rate, const HostLoad& host_load)
+    : host_load_(host_load),
+      controller_(max_rate.value_or(HUGE_VAL), host_load),
+      probe_(max_rate.value_or(HUGE_VAL), host_load) {}
 
-}  // namespace
-
-const CongestionWindow& CongestionControl::add_link(LinkId link_id) {
-  return links_.emplace(link_id, std::make_unique<LinkState>())->window;
+const PathLimiter& CongestionControl::add_link(LinkId link_id) {
+  return links_.emplace(link_id, std::make_unique<LinkState>())->limiter;
 }
 
 void CongestionControl::remove_link(LinkId link_id) {
   set_responsive(link_id, false);
-  paced_links_.reset(link_id);
-  prober_.remove_link(link_id);
+  limited_links_.reset(link_id);
   downlink_.remove_link(link_id);
   links_.erase(link_id);
 }
@@ -28,90 +21,78 @@ void CongestionControl::remove_link(LinkId link_id) {
 void CongestionControl::set_responsive(LinkId link_id, bool is_responsive) {
   if (responsive_links_[link_id] == is_responsive) return;
   monitor_.set_responsive_link_count(responsive_links_.set(link_id, is_responsive).count());
+  probe_.set_links(responsive_links_);
 }
 
 void CongestionControl::add_sent_packet(LinkId link_id, SentPacket& packet, Duration min_rtt) {
-  if (packet.is_in_flight()) {
-    CongestionWindow& window = links_.at(link_id)->window;
-    window.add_packet(packet, min_rtt);
-    paced_links_[link_id] = window.get_release_time() > packet.send_time - min_rtt;
-  }
-  monitor_.add_packet(link_id, packet);
+  monitor_.add_packet(link_id, packet, get_pacing_rate());
   if (packet.kind == PacketKind::kTrain) {
-    prober_.add_packet(packet);
-    if (pacer_.get_release_time() > packet.send_time + kMaxWaitAfterTrain) return;
+    pacer_.add_train_packet(packet.send_time);
+    return probe_.get_train()->add_packet(packet);
   }
-  pacer_.add_packet(packet.send_time, packet.wire_bytes, get_pacing_rate(), has_recent_loss());
+  pacer_.add_packet(packet.send_time, packet.wire_bytes);
+  if (packet.kind != PacketKind::kRegular) return;
+  if (limited_links_[link_id]) links_.at(link_id)->limiter.add_packet(packet, min_rtt);
+  if (monitor_.is_in_burst(packet.send_time) && controller_.add_packet(link_id, packet)) {
+    monitor_.discard_intervals();
+  }
 }
 
 void CongestionControl::add_received_packet(TimePoint now, LinkId link_id,
                                             const ReceivedPacket& packet) {
-  if (packet.downlink_rate)
-    links_.at(link_id)->window.set_downlink_rate(now, *packet.downlink_rate);
-  // Gaps say nothing about the downlink if they come from reordering, or from a train, which may
-  // overflow its sender's queue. The packet after a train's last loss is a small one.
-  if (packet.skipped_count < 0) links_.at(link_id)->last_reordering_time = now;
-  const bool is_gap_loss = packet.skipped_count > 0 && packet.has_load &&
-                           now - links_.at(link_id)->last_reordering_time > kReorderingLifetime;
-  downlink_.add_packet(packet.arrival_time, link_id, packet.wire_bytes,
-                       is_gap_loss ? packet.skipped_count : 0);
+  if (packet.downlink_rate) {
+    links_.at(link_id)->limiter.set_downlink_rate(now, *packet.downlink_rate);
+    limited_links_.set(link_id);
+  }
+  downlink_.add_packet(link_id, packet);
 }
 
 void CongestionControl::handle_report(TimePoint now, LinkId link_id, const AckReport& report) {
   LinkState& link = *links_.at(link_id);
-  std::size_t in_flight_bytes = report.in_flight_bytes;
+  const bool is_in_burst = monitor_.is_in_burst(now);
+  const Duration jitter = link.jitter.get_range();
   for (const auto& [packet, outcome] : report.packets) {
-    CongestionWindow::Feedback feedback{.send_time = packet.send_time,
-                                        .is_lost = outcome.is_lost,
-                                        .in_flight_bytes = in_flight_bytes,
-                                        .loss_rate = report.loss_rate};
-    if (packet.is_in_flight()) in_flight_bytes -= packet.wire_bytes;
     if (packet.kind == PacketKind::kTrain) {
-      prober_.handle_outcome(packet, outcome);
+      if (probe_.get_train()) probe_.get_train()->handle_outcome(packet, outcome);
       continue;
     }
     if (outcome.is_lost && report.is_outage) continue;
-    monitor_.handle_outcome(link_id, packet, outcome);
+    monitor_.handle_outcome(now, link_id, packet, outcome);
     loss_countdown_ = outcome.is_lost ? kLossHistoryPackets : std::max(loss_countdown_ - 1, 0);
+    std::optional<Duration> path_delay;
     if (outcome.delay) {
-      if (!monitor_.get_burst_start_time()) link.jitter.add_sample(outcome.delay->one_way_delay);
-      feedback.path_queue_delay =
-          outcome.delay->queue_delay -
-          std::max(monitor_.get_common_delay(packet), link.jitter.get_range());
+      if (!is_in_burst && packet.kind == PacketKind::kKeepalive &&
+          monitor_.add_idle_delay_change(link.jitter.add_sample(outcome.delay->one_way_delay))) {
+        controller_.mark_queue_shared(now);
+      }
+      path_delay = outcome.delay->queue_delay - std::max(monitor_.get_common_delay(packet), jitter);
     }
-    if (packet.kind == PacketKind::kRegular) link.window.handle_feedback(now, feedback);
+    if (packet.kind != PacketKind::kRegular) continue;
+    link.limiter.handle_outcome(now, packet, outcome.is_lost, path_delay, report.loss_rate);
   }
-  monitor_.report_intervals(now);
+  limited_links_[link_id] = link.limiter.has_limit(now);
+  update_rates(now);
 }
 
-void CongestionControl::handle_keepalive_timer(TimePoint now) {
-  monitor_.report_intervals(now);
-  links_.visit_entries([&](LinkId, const auto& link) { link->window.expire_reduction(now); });
-  prober_.expire_train(now);
-  if (can_repeat_probe(now)) prober_.repeat_probe_if_needed(now);
+void CongestionControl::update_rates(TimePoint now) {
+  while (const auto sample = monitor_.poll_sample(now)) controller_.handle_sample(now, *sample);
+  if (const auto capacity = probe_.poll_result(now, controller_.get_capacity().rate)) {
+    controller_.set_capacity(*capacity);
+  }
 }
 
 void CongestionControl::start_batch(TimePoint now) {
-  if (host_load_.get_last_stall_time() > monitor_.get_last_stall_time()) monitor_.record_stall(now);
+  if (probe_.get_train()) probe_.get_train()->confirm_departure(now);
+  if (!monitor_.is_in_burst(now)) controller_.finish_burst();
+  pacer_.set_rate(get_pacing_rate(), controller_.get_queue_room(now),
+                  host_load_.is_overloaded(now));
 }
 
-bool CongestionControl::can_repeat_probe(TimePoint now) const {
-  const TimePoint burst_start_time = monitor_.get_burst_start_time().value_or(kDistantPast);
-  return now - std::max(burst_start_time, host_load_.get_last_stall_time()) >= kProbeDelay;
-}
-
-bool CongestionControl::can_start_train(TimePoint now) const {
-  if (prober_.is_repeating()) return can_repeat_probe(now);
-  // Trains that fill the queue would add to an overloaded host's load and measure little.
-  return !prober_.has_filled_queue() || !host_load_.is_overloaded(now) ||
-         now - last_train_time_ >= kProbeDelay;
-}
-
-std::optional<UplinkProber::TrainPacket> CongestionControl::poll_train_packet(TimePoint now) {
-  if (!prober_.is_sending_train() && !can_start_train(now)) return std::nullopt;
-  const auto packet = prober_.poll_train_packet(now, responsive_links_);
-  if (packet) last_train_time_ = now;
-  return packet;
+std::optional<PacketTrain::Packet> CongestionControl::poll_train_packet(TimePoint now) {
+  if (!probe_.has_result() || !controller_.is_sending_block()) {
+    probe_.start_train(now, controller_.needs_probe());
+  }
+  return is_sending_train() ? std::optional(probe_.get_train()->pop_packet(now)) : std::nullopt;
 }
 
 }  // namespace blockrelay

@@ -1,11 +1,10 @@
 // Decides how much a node may send, in total and on each link.
 #pragma once
 
-#include "transport/congestion_window.h"
 #include "transport/downlink_monitor.h"
 #include "transport/pacer.h"
-#include "transport/uplink_monitor.h"
-#include "transport/uplink_prober.h"
+#include "transport/path_limiter.h"
+#include "transport/rate_controller.h"
 
 namespace blockrelay {
 
@@ -13,12 +12,11 @@ namespace blockrelay {
 class CongestionControl {
  public:
   /// host_load must outlive this object.
-  CongestionControl(std::optional<double> max_rate, const HostLoad& host_load)
-      : host_load_(host_load), controller_(max_rate) {}
+  CongestionControl(std::optional<double> max_rate, const HostLoad& host_load);
   CongestionControl(const CongestionControl&) = delete;
 
   /// The result is valid until remove_link.
-  const CongestionWindow& add_link(LinkId link_id);
+  const PathLimiter& add_link(LinkId link_id);
   void remove_link(LinkId link_id);
   void set_responsive(LinkId link_id, bool is_responsive);
 
@@ -27,26 +25,26 @@ class CongestionControl {
   void add_received_packet(TimePoint now, LinkId link_id, const ReceivedPacket& packet);
   void handle_report(TimePoint now, LinkId link_id, const AckReport& report);
   /// Call about once per second.
-  void handle_keepalive_timer(TimePoint now);
+  void handle_keepalive_timer(TimePoint now) { update_rates(now); }
 
   /// Call before the first packet of each batch.
   void start_batch(TimePoint now);
   /// Returns the earliest time of the next packet.
   TimePoint get_release_time() const {
-    return prober_.is_sending_train() ? prober_.get_release_time() : pacer_.get_release_time();
+    return is_sending_train() ? probe_.get_train()->get_release_time() : pacer_.get_release_time();
   }
   /// Returns how many full-size packets may leave in succession for any one of links, at least 1.
-  std::size_t get_run_length(TimePoint now, const LinkSet& links) const {
-    if ((links & paced_links_).any()) return 1;
-    return pacer_.get_run_length(now, controller_.get_pacing_rate(), has_recent_loss());
+  std::size_t get_run_length(const LinkSet& links) const {
+    // A run would overflow the queue of a path that is slower than the uplink.
+    return (links & limited_links_).any() ? 1 : pacer_.get_run_length();
   }
   /// Call when a packet could have been sent, but none was available.
   void mark_idle() { pacer_.mark_idle(); }
 
   /// Returns true if the next packet must come from poll_train_packet, unless that has none.
-  bool is_sending_train() const { return prober_.is_sending_train(); }
+  bool is_sending_train() const { return probe_.get_train() && probe_.get_train()->is_sending(); }
   /// The caller sends a full-size PacketKind::kTrain packet for each result.
-  std::optional<UplinkProber::TrainPacket> poll_train_packet(TimePoint now);
+  std::optional<PacketTrain::Packet> poll_train_packet(TimePoint now);
   /// The caller sends a ping on the nearest of these links, if any, to complete a measurement.
   LinkSet get_ping_candidates() const {
     return monitor_.needs_another_link() ? responsive_links_ & ~monitor_.get_used_links()
@@ -67,25 +65,22 @@ class CongestionControl {
   static constexpr int kLossHistoryPackets = 2'000;
 
   struct LinkState {
-    CongestionWindow window;
+    PathLimiter limiter;
     JitterEstimator jitter;
-    TimePoint last_reordering_time = kDistantPast;
   };
 
-  bool can_repeat_probe(TimePoint now) const;
-  bool can_start_train(TimePoint now) const;
+  void update_rates(TimePoint now);
 
   const HostLoad& host_load_;
   LinkMap<std::unique_ptr<LinkState>> links_;
   LinkSet responsive_links_;
-  /// The links whose own window spaces their packets.
-  LinkSet paced_links_;
+  /// The links whose PathLimiter spaces their packets.
+  LinkSet limited_links_;
   int loss_countdown_ = kLossHistoryPackets / 10;
-  TimePoint last_train_time_ = kDistantPast;
   Pacer pacer_;
   RateController controller_;
-  UplinkMonitor monitor_{controller_};
-  UplinkProber prober_{controller_};
+  UplinkMonitor monitor_;
+  CapacityProbe probe_;
   DownlinkMonitor downlink_;
 };
 

@@ -29,12 +29,12 @@ class RunningMean {
 /// The range of a link's one-way delay, from packets that are too far apart to delay each other.
 class JitterEstimator {
  public:
-  void add_sample(Duration one_way_delay) {
-    if (previous_delay_) {
-      difference_s_.add_sample(
-          std::min(std::abs(to_seconds(one_way_delay - *previous_delay_)), 1.0));
-    }
+  /// Returns the change of the delay.
+  Duration add_sample(Duration one_way_delay) {
+    const Duration change = one_way_delay - previous_delay_.value_or(one_way_delay);
+    if (previous_delay_) difference_s_.add_sample(std::min(std::abs(to_seconds(change)), 1.0));
     previous_delay_ = one_way_delay;
+    return change;
   }
   /// Two uniform values differ by a third of their range on average.
   Duration get_range() const { return from_seconds(3 * difference_s_.get_value()); }

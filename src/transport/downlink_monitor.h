@@ -10,9 +10,7 @@ namespace blockrelay {
 /// the rate. No other peer is, so false gaps in a peer's packet numbers limit only that peer.
 class DownlinkMonitor {
  public:
-  /// skipped_count is the gap between the packet's number and the link's largest earlier one.
-  void add_packet(TimePoint arrival_time, LinkId link_id, std::size_t wire_bytes,
-                  std::uint64_t skipped_count);
+  void add_packet(LinkId link_id, const ReceivedPacket& packet);
   void remove_link(LinkId link_id);
   /// Returns the bytes per second to report to the link's peer, 0 to withdraw an earlier report, or
   /// std::nullopt if there is nothing to report.
@@ -26,6 +24,7 @@ class DownlinkMonitor {
     /// max_rate_ at the link's last overflow.
     double overflow_rate = 0;
     TimePoint overflow_time = kDistantPast;
+TimePoint reordering_time = kDistantPast;
   };
 
   void finish_period(TimePoint end_time);

@@ -50,8 +50,8 @@ std::size_t get_input_cost(const FrameHeader& header) {
 
 }  // namespace
 
-TransportLink::TransportLink(TimePoint now, const CongestionWindow& window)
-    : window_(window), ack_tracker_(now) {
+TransportLink::TransportLink(TimePoint now, const PathLimiter& limiter)
+    : limiter_(limiter), ack_tracker_(now) {
   statistics_.last_receive_time = now;
   update_rtt_statistics();
 }
@@ -207,7 +207,7 @@ void TransportLink::handle_keepalive_timer(TimePoint now, std::optional<double> 
 TimePoint TransportLink::get_next_deadline(TimePoint now) const {
   return std::min({loss_detector_.get_loss_deadline(), tail_ping_deadline_, ack_timeout_deadline_,
                    fast_keepalive_deadline_,
-                   window_.get_release_time() <= now ? kNoDeadline : window_.get_release_time(),
+                   limiter_.get_release_time() <= now ? kNoDeadline : limiter_.get_release_time(),
                    is_packet_due(now) ? kNoDeadline : get_due_time()});
 }
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "transport/ack_tracker.h"
-#include "transport/congestion_window.h"
+#include "transport/path_limiter.h"
 #include "transport/loss_detector.h"
 #include "transport/message_channel.h"
 #include "transport/mtu_validator.h"
@@ -14,8 +14,8 @@ namespace blockrelay {
 /// The link calls nothing back: each function with an AckReport parameter overwrites it.
 class TransportLink {
  public:
-  /// window must outlive this object.
-  TransportLink(TimePoint now, const CongestionWindow& window);
+  /// limiter must outlive this object.
+  TransportLink(TimePoint now, const PathLimiter& limiter);
 
   void add_message(Channel channel, SharedBytes message);
   /// Appends the packet's datagrams, which reference it. Call pop_message until it returns
@@ -56,10 +56,10 @@ class TransportLink {
   bool is_responsive() const { return timeout_count_ < kUnresponsiveTimeoutCount; }
   bool has_window_space(std::size_t extra_window_bytes = 0) const {
     return is_responsive() && !mtu_validator_.is_failing() &&
-           loss_detector_.get_in_flight_bytes() < window_.get_window_bytes() + extra_window_bytes;
+           loss_detector_.get_in_flight_bytes() < PathLimiter::kMaxInFlightBytes + extra_window_bytes;
   }
   bool can_send_data(TimePoint now) const {
-    return has_window_space() && window_.get_release_time() <= now;
+    return has_window_space() && limiter_.get_release_time() <= now;
   }
   /// Returns when handle_timeout must be called, or a predicate above becomes true after now.
   TimePoint get_next_deadline(TimePoint now) const;
@@ -87,7 +87,7 @@ class TransportLink {
   void update_rtt_statistics();
   Duration get_ack_timeout() const;
 
-  const CongestionWindow& window_;
+  const PathLimiter& limiter_;
   LinkStatistics statistics_;
   /// The least policy of the next packet.
   AckPolicy requested_policy_ = AckPolicy::kImmediate;

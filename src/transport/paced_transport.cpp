@@ -90,12 +90,13 @@ class PacedTransport final : public Transport {
     // Timers wait for the pacer too, because their packets would have to.
     if (now >= congestion_.get_release_time() && now >= get_timer_deadline()) run_timers();
     const bool is_full = scheduler_.fill_batch(now, batch);
-    is_waiting_for_pacer_ = now < congestion_.get_release_time();
+    const TimePoint release_time = congestion_.get_release_time();
+    pacer_deadline_ = now < release_time ? std::optional(release_time) : std::nullopt;
     return is_full;
   }
 
   TimePoint get_next_deadline() const override {
-    return is_waiting_for_pacer_ ? congestion_.get_release_time() : get_timer_deadline();
+    return pacer_deadline_.value_or(get_timer_deadline());
   }
 
   // The uplink stays busy meanwhile, so there is no time to make up for.
@@ -138,7 +139,7 @@ class PacedTransport final : public Transport {
   TransportListener* listener_ = nullptr;
   TimePoint now_;
   TimePoint keepalive_deadline_ = kNoDeadline;
-  bool is_waiting_for_pacer_ = false;
+  std::optional<TimePoint> pacer_deadline_;
   /// These two are members only to reuse their memory.
   std::vector<ByteSpan> datagrams_;
   AckReport report_;

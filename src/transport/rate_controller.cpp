@@ -1,173 +1,205 @@
 #include "transport/rate_controller.h"
 
-#include <algorithm>
-#include <cmath>
-#include <utility>
-
 namespace blockrelay {
 namespace {
 
-/// 0.25 Mbit/s, 10 Mbit/s and 20 Gbit/s. The initial rate lasts until the first train's result.
-constexpr double kMinUplinkRate = 31'250;
-constexpr double kInitialUplinkRate = 1.25e6;
-constexpr double kMaxUplinkRate = 2.5e9;
-
+/// 10 Mbit/s, until the first train's result.
+constexpr double kInitialRate = 1.25e6;
 /// The share of the capacity that the node keeps against flows that fill the queue. They get the
 /// rest, less what their own back-off leaves unused.
 constexpr double kFairShare = 0.47;
-/// A larger excess finds free capacity sooner, and overshoots it with a longer queue.
+/// The least excess over the available rate. A larger one finds free capacity sooner, and causes a
+/// longer queue.
 constexpr double kMinExcessShare = 0.015;
-constexpr double kMaxExcessShare = 0.25;
-/// Delays that differ by less are treated as equal.
-constexpr Duration kTimestampError = 200us;
-/// Until a burst is this old, only a gross overload slows it, because an underestimate costs a
-/// block more than a queue or some lost symbols. Other flows suffer for at most as long.
-constexpr Duration kBlockBurstTime = 1s;
-/// An overload is gross if less than this share of the sent rate is delivered. TCP leaves more.
-constexpr double kGrossOverloadShare = 0.25;
-
+/// kHolding ends when a burst has sent what the capacity carries in this time.
+constexpr double kHoldingSeconds = 1;
 /// Faster draining shortens the queue sooner, and risks an idle uplink afterwards.
 constexpr Duration kMinDrainTime = 150ms;
-constexpr double kMinDrainGain = 0.6;
-constexpr double kMaxDrainGain = 0.97;
-/// A queue that does not drain belongs to another flow. A shorter time yields to it sooner, and
-/// loses more rate to noise.
-constexpr Duration kYieldTime = 500ms;
-/// The time constant with which the lowest rate returns to the fair share.
-constexpr Duration kFairShareRecoveryTime = 10s;
+/// Congestion that outlasts this belongs to another flow. A shorter time loses more rate to noise.
+constexpr Duration kYieldTime = 700ms;
+/// Outlasts CUBIC's cycle. After the other flow has ended, it leaves half of the uplink unused.
+constexpr Duration kSharingTime = 20s;
+/// The keepalives between bursts would have revealed more random loss than this.
+constexpr double kMaxHiddenLossShare = 0.03;
 
-/// The sample's bytes left the queue in the time of their sending plus the growth of the queue.
-double compute_delivery_rate(const UplinkSample& sample, bool is_overloaded) {
-  const Duration delivery_time =
-      std::max(sample.duration + sample.queue_growth, sample.duration / 2);
-  return sample.send_rate * (is_overloaded ? 1 - sample.loss.share : 1) *
-         to_seconds(sample.duration) / to_seconds(delivery_time);
-}
-
-/// Delay alone is no proof, because a stall anywhere on the path causes it too.
-bool is_grossly_overloaded(const UplinkSample& sample) {
-  return sample.loss.is_overflow &&
-         compute_delivery_rate(sample, true) < kGrossOverloadShare * sample.send_rate;
+/// Returns the weight of sample in a moving average over time_constant.
+double get_weight(const UplinkSample& sample, Duration time_constant) {
+  return std::min(to_seconds(sample.interval_duration) / to_seconds(time_constant), 1.0);
 }
 
 }  // namespace
 
-RateController::RateController(std::optional<double> max_rate)
-    : max_rate_(max_rate.value_or(kMaxUplinkRate)) {
-  BLOCKRELAY_CHECK(max_rate_ > 0);
-  set_capacity(kInitialUplinkRate);
+RateController::RateController(double max_rate, const HostLoad& host_load)
+    : max_rate_(max_rate), host_load_(host_load), capacity_{std::min(kInitialRate, max_rate)} {
+  BLOCKRELAY_CHECK(max_rate > 0);
+  finish_burst();
 }
 
-void RateController::set_capacity(double capacity) {
-  const bool has_changed = std::abs(capacity_ / clamp_rate(capacity) - 1) > kRateTolerance;
-  capacity_ = clamp_rate(capacity);
-  if (has_changed || !burst_.has_sample) finish_burst();
-  confirm_capacity();
-}
-
-void RateController::confirm_capacity() {
-  probed_capacity_ = capacity_;
-  burst_.rate_at_probe = burst_.available_rate;
+void RateController::set_capacity(const Capacity& capacity) {
+  if (std::abs(capacity.rate / capacity_.rate - 1) > kRateTolerance) {
+    // The lower capacity explains what resembled another flow.
+    if (burst_.state == State::kSharing) shared_queue_end_time_ = kDistantPast;
+    burst_ = {.state = std::min(burst_.state, State::kFollowing)};
+  }
+  capacity_ = capacity;
+  burst_.share_at_probe = burst_.available_share;
+  burst_.uncongested_time.reset();
   needs_probe_ = false;
 }
 
-void RateController::finish_burst() {
-  burst_ = {.available_rate = capacity_,
-            .pacing_rate = clamp_rate(capacity_ * (1 + kMinExcessShare)),
-            .min_rate = kFairShare * capacity_,
-            .rate_at_probe = capacity_,
-            .excess_share = kMinExcessShare};
+void RateController::finish_burst() { burst_ = {.gain = 1 + kMinExcessShare}; }
+
+bool RateController::add_packet(LinkId link_id, const SentPacket& packet) {
+  burst_.sent_bytes += packet.wire_bytes;
+  if (!packet.has_load || burst_.available_share == 1 || burst_.sampled_links[link_id])
+    return false;
+  const std::size_t link_count = burst_.unsampled_links.set(link_id).count();
+  if (link_count < std::max(kQuorumLinkCount, burst_.sampled_links.count())) return false;
+  finish_burst();
+  return true;
+}
+
+void RateController::mark_queue_shared(TimePoint now) {
+  shared_queue_end_time_ = now + kSharingTime;
 }
 
 void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
-  if (!std::exchange(burst_.has_sample, true)) {
-    burst_.excess_start_time = sample.end_time - sample.duration;
-  }
   // The minimum delay comes from small packets, so a full packet's transmission time on the uplink
   // and on the downlink appears as queueing delay.
-  const Duration margin = kTimestampError + from_seconds(2 * kMaxWireBytes / capacity_);
-  const Duration tolerance = sample.noise + margin;
+  const Duration tolerance =
+      sample.noise + kMinQueueDelay + from_seconds(2 * kMaxWireBytes / capacity_.rate);
   // A queue must empty completely, or its remainder would become part of the minimum delay.
-  const bool is_draining = burst_.pacing_rate < burst_.available_rate && sample.queue_growth < 0s;
-  const bool has_queue =
-      sample.queue_delay > (is_draining ? sample.noise / 2 + margin / 4 : tolerance);
+  const bool is_draining = burst_.gain < 1 && sample.queue_growth < 0s;
+  const bool has_queue = sample.queue_delay > (is_draining ? tolerance / 2 : tolerance);
+  // An overloaded host delays all links' packets, as a queue would.
+  const bool has_stalled = now - host_load_.get_last_stall_time() < kFeedbackTimeout;
+  // A transfer that is limited by its peers' request windows can also crowd out other flows.
+  const bool is_large = sample.is_pacer_limited || sample.send_rate > kFairShare * capacity_.rate;
+  if (!sample.loss.is_overflow && (has_stalled || (!is_large && sample.duration > 0s))) {
+    return burst_.uncongested_time.reset();
+  }
   const bool is_overloaded =
       sample.loss.is_overflow ||
       (has_queue && sample.queue_growth > tolerance + kRateTolerance * sample.duration);
-  const bool is_block_burst = sample.burst_age < kBlockBurstTime;
-  // A transfer that is limited by its peers' request windows can also crowd out other flows.
-  const bool exceeds_fair_share = !is_block_burst && sample.send_rate > burst_.min_rate;
-  const bool is_congested =
-      is_overloaded || (has_queue && (sample.is_pacer_limited() || exceeds_fair_share));
-  burst_.competition.handle_loss(now, sample, probed_capacity_);
-  const bool is_competing = !is_block_burst && burst_.competition.has_competitor(now);
-  if (is_congested && is_block_burst && !is_grossly_overloaded(sample)) {
-    needs_probe_ |= is_overloaded;
-    burst_.pacing_rate = clamp_rate(burst_.available_rate * (is_overloaded ? 1 : kMaxDrainGain));
-    burst_.excess_start_time.reset();
-  } else if (is_congested) {
-    reduce_rate(now, sample, is_overloaded);
-    burst_.competition.handle_queue(now, sample, burst_.available_rate);
-  } else if (!has_queue) {
-    if (!is_competing) raise_rate(now, sample, margin);
-    burst_.competition.handle_empty_queue(burst_.available_rate);
+  needs_probe_ |= is_overloaded && burst_.state == State::kHolding && !is_queue_shared(now);
+  if (sample.duration == 0s) return;
+  burst_.sampled_links = sample.loaded_links;
+  burst_.unsampled_links &= ~sample.loaded_links;
+  burst_.lost_share.add_sample(sample.loss.share);
+  if (burst_.state < State::kSharing) {
+    has_queue || is_overloaded ? reduce_rate(now, sample, is_overloaded)
+                               : raise_rate(now, sample, tolerance);
   }
-  if (is_competing) burst_.pacing_rate = burst_.available_rate = clamp_rate(burst_.min_rate);
-  const double recovery_share =
-      to_seconds(sample.interval_duration) / to_seconds(kFairShareRecoveryTime);
-  burst_.min_rate = std::min(burst_.min_rate * (1 + recovery_share), kFairShare * capacity_);
-  needs_probe_ |= burst_.available_rate < (1 - kRateTolerance) * burst_.rate_at_probe ||
-                  capacity_ > (1 + 2 * kMinExcessShare) * probed_capacity_;
+  burst_.state = select_state(now, sample, has_queue);
+  if (burst_.state >= State::kSharing) {
+    burst_.available_share = kFairShare;
+    burst_.gain = 1;
+  }
+  needs_probe_ |= burst_.state == State::kFollowing &&
+                  burst_.available_share < (1 - kRateTolerance) * burst_.share_at_probe;
 }
 
 void RateController::reduce_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded) {
-  const double delivery_rate = std::min(capacity_, compute_delivery_rate(sample, is_overloaded));
-  const double yield_weight =
-      std::min(to_seconds(sample.interval_duration) / to_seconds(kYieldTime), 1.0);
-  const bool was_share_sent = sample.send_rate < (1 + kRateTolerance) * burst_.min_rate;
-  const double safe_rate =
-      std::min(burst_.min_rate, clamp_rate((1 - kRateTolerance) * delivery_rate));
-  if (is_grossly_overloaded(sample)) {
-    burst_.min_rate = safe_rate;
-  } else if (was_share_sent && sample.loss.is_overflow) {
-    burst_.min_rate = std::lerp(burst_.min_rate, safe_rate, yield_weight);
-  }
-  double& rate = burst_.available_rate;
-  const double weight = is_overloaded || delivery_rate > rate ? 1 : yield_weight;
-  rate = clamp_rate(std::max(std::lerp(rate, delivery_rate, weight), burst_.min_rate));
-
+  burst_.uncongested_time.reset();
+  burst_.was_congested = true;
+  burst_.gain = is_overloaded || is_queue_shared(now) ? 1 : 1 - 2 * kMinExcessShare;
+  if (burst_.state == State::kHolding) return;
+  // The queue has grown by what the uplink has neither delivered nor dropped.
+  const double delivered_share =
+      sample.send_rate / capacity_.rate * (sample.loss.is_overflow ? 1 - sample.loss.share : 1) -
+      to_seconds(sample.queue_growth) / to_seconds(sample.duration);
+  double& share = burst_.available_share;
+  const Duration time_constant =
+      std::max(kMinDrainTime, from_seconds(to_seconds(sample.noise) / kMinExcessShare));
+  const double weight =
+      is_overloaded && delivered_share < share ? 1 : get_weight(sample, time_constant);
+  share = std::clamp(std::lerp(share, delivered_share, weight), kFairShare, 1.0);
   // Draining faster than the feedback arrives would leave the uplink idle afterwards.
   const Duration drain_time = std::max(kMinDrainTime, 2 * (now - sample.end_time));
-  const double gain = 1 - to_seconds(sample.queue_delay) / to_seconds(drain_time);
-  burst_.pacing_rate =
-      clamp_rate(std::max(rate * std::clamp(gain, kMinDrainGain, kMaxDrainGain), burst_.min_rate));
-  burst_.excess_share = kMinExcessShare;
-  burst_.excess_start_time.reset();
+  const double drain_share = to_seconds(sample.queue_delay) / to_seconds(drain_time);
+  burst_.gain =
+      std::max(1 - std::clamp(drain_share, 2 * kMinExcessShare, kMaxRateStep), kFairShare / share);
 }
 
-void RateController::raise_rate(TimePoint now, const UplinkSample& sample, Duration margin) {
-  std::optional<TimePoint>& start_time = burst_.excess_start_time;
+void RateController::raise_rate(TimePoint now, const UplinkSample& sample, Duration tolerance) {
   // A short queue drops the excess instead of delaying it.
-  if (burst_.pacing_rate > capacity_ && sample.loss.share > burst_.excess_share / 2) {
-    burst_.excess_share = kMinExcessShare;
-    start_time.reset();
+  if (burst_.available_share == 1 && sample.loss.share > 0 && burst_.state == State::kFollowing) {
+    burst_.gain = 1 - kMinExcessShare;
+    return burst_.uncongested_time.reset();
   }
-  if (!start_time) start_time = now;
-  if (!sample.is_pacer_limited()) start_time = std::max(*start_time, sample.end_time);
-  // An excess that the uplink did not deliver would have formed a visible queue by now.
-  if ((sample.end_time - *start_time - sample.duration) * burst_.excess_share >
-      sample.noise + 2 * margin) {
-    burst_.available_rate = std::clamp(sample.send_rate, burst_.available_rate,
-                                       std::max(burst_.available_rate, burst_.pacing_rate));
-    capacity_ = std::max(capacity_, burst_.available_rate);
-    burst_.excess_share = std::min(2 * burst_.excess_share, kMaxExcessShare);
+  double excess_share = std::max(burst_.gain - 1, kMinExcessShare);
+  std::optional<TimePoint>& start_time = burst_.uncongested_time;
+  if (!start_time) start_time = burst_.gain > 1 ? sample.end_time - sample.duration : now;
+  if (!sample.is_pacer_limited ||
+      (burst_.available_share == 1 && 2 * sample.loss.share > excess_share)) {
+    start_time = std::max(*start_time, sample.end_time);
+  }
+  // An excess that the uplink did not deliver would have emptied its token bucket, and formed a
+  // visible queue by now.
+  const Duration bucket_time = burst_.available_share == 1 ? capacity_.bucket_time : 0s;
+  if ((sample.end_time - *start_time - sample.duration) * excess_share >
+      2 * tolerance - sample.noise + bucket_time) {
+    if (burst_.available_share == 1) request_upward_probe(now);
+    burst_.available_share = std::min(burst_.available_share * (1 + excess_share), 1.0);
+    excess_share = std::min(2 * excess_share, kMaxRateStep);
     start_time = now;
   }
-  burst_.pacing_rate = clamp_rate(burst_.available_rate * (1 + burst_.excess_share));
+  burst_.gain = std::min(1 + excess_share, (1 + kMinExcessShare) / burst_.available_share);
 }
 
-double RateController::clamp_rate(double rate) const {
-  return std::min(std::max(rate, kMinUplinkRate), max_rate_);
+void RateController::request_upward_probe(TimePoint now) {
+  // Noise or a short queue can hide the excess for a whole transfer.
+  if (now - burst_.probe_request_time < kSharingTime) return;
+  burst_.probe_request_time = now;
+  needs_probe_ |= capacity_.rate < max_rate_ && !is_queue_shared(now);
+}
+
+RateController::State RateController::select_state(TimePoint now, const UplinkSample& sample,
+                                                   bool has_queue) {
+  const double lost_share = burst_.lost_share.get_value();
+  const double sent_share = sample.send_rate / capacity_.rate;
+  const bool is_share_sent = sent_share < (1 + kRateTolerance) * kFairShare;
+  // Without another flow, a queue would drain by the unused share of the available rate.
+  const bool is_refilled =
+      has_queue && sent_share < burst_.available_share &&
+      2 * sample.queue_growth > (sent_share / burst_.available_share - 1) * sample.duration;
+  const bool is_contended =
+      is_refilled || sample.loss.share > std::max(sent_share - 1, 0.0) + burst_.random_lost_share;
+  switch (burst_.state) {
+    case State::kHolding:
+      // If heavy loss has ended although the node has kept its rate, another flow has backed off.
+      burst_.max_lost_share = std::max(burst_.max_lost_share, lost_share);
+      if (burst_.max_lost_share > 2 * (lost_share + kMaxHiddenLossShare)) mark_queue_shared(now);
+      // No other flow takes this much, so the capacity has fallen.
+      if (sample.loss.is_overflow && 2 * (1 - lost_share) < kFairShare) break;
+      if (burst_.sent_bytes < kHoldingSeconds * capacity_.rate) return State::kHolding;
+      if (!burst_.was_congested && sample.is_pacer_limited) request_upward_probe(now);
+      break;
+    case State::kFollowing:
+      burst_.contended_time = std::max<Duration>(
+          burst_.contended_time + (is_contended ? 1 : -1) * sample.interval_duration, 0s);
+      if (burst_.contended_time < kYieldTime + (now - sample.end_time)) break;
+      burst_.contended_time = {};
+      burst_.share_before_test = std::min(sent_share, burst_.available_share);
+      burst_.test_end_time = now + 2 * kFeedbackTimeout;
+      return State::kTesting;
+    case State::kTesting:
+      if (is_share_sent) {
+        burst_.random_lost_share =
+            std::clamp(2 * lost_share, burst_.random_lost_share, kMaxHiddenLossShare);
+      }
+      return now < burst_.test_end_time ? State::kTesting : State::kReclaiming;
+    case State::kSharing:
+      needs_probe_ |= is_share_sent && sample.loss.is_overflow && lost_share > kRateTolerance;
+      burst_.share_before_test = 1;
+      return is_queue_shared(now) ? State::kSharing : State::kReclaiming;
+    case State::kReclaiming:
+      if (!is_share_sent && sent_share > (1 - kRateTolerance) * burst_.share_before_test) break;
+      if (!has_queue && lost_share <= burst_.random_lost_share + 1.0 / kLossSampleCount)
+        return State::kReclaiming;
+      mark_queue_shared(now);
+  }
+  return is_queue_shared(now) ? State::kSharing : State::kFollowing;
 }
 
 }  // namespace blockrelay

@@ -43,6 +43,7 @@ bool SendScheduler::fill_batch(TimePoint now, PacketBatch& batch) {
   batch_ = &batch;
   shares_.refill_budgets(now);
   congestion_.start_batch(now);
+  bool has_train_packet = false;
   while (now >= congestion_.get_release_time()) {
     // Trailing datagrams can add two packets to a run.
     if (batch.get_free_count() < kMaxRunLength + 2) return true;
@@ -52,8 +53,10 @@ bool SendScheduler::fill_batch(TimePoint now, PacketBatch& batch) {
       break;
     }
     finish_run(*run_class);
+    has_train_packet |= run_class == RunClass::kTrain;
   }
-  return false;
+  // The next call's time tells the probe when its packets had left.
+  return has_train_packet;
 }
 
 std::optional<SendScheduler::RunClass> SendScheduler::add_run() {
@@ -100,8 +103,13 @@ bool SendScheduler::add_priority_run(const LinkSet& links) {
 }
 
 bool SendScheduler::add_data_run(const LinkSet& links) {
-  const auto run = poll_datagrams(DatagramClass::kData, links, get_run_length(links));
+  const std::size_t max_count = get_run_length(links);
+  auto run = poll_datagrams(DatagramClass::kData, links, max_count);
   if (run.empty()) return false;
+  for (OutgoingDatagram& datagram : run) add_datagram_packet(datagram);
+  // The selected link may allow a longer run than the others.
+  const LinkSet link = LinkSet().set(open_packet_->link_id);
+  run = poll_datagrams(DatagramClass::kData, link, get_run_length(link) - max_count);
   for (OutgoingDatagram& datagram : run) add_datagram_packet(datagram);
   append_datagrams(DatagramClass::kTrailing);
   return true;
@@ -167,7 +175,7 @@ void SendScheduler::append_datagrams(DatagramClass datagram_class) {
 std::span<OutgoingDatagram> SendScheduler::poll_datagrams(DatagramClass datagram_class,
                                                           const LinkSet& links,
                                                           std::size_t max_count) {
-  if (links.none()) return {};
+  if (links.none() || max_count == 0) return {};
   auto run = std::span(datagrams_).first(max_count);
   run = run.first(listener_->poll_datagrams(now_, datagram_class, links, run));
   for (const OutgoingDatagram& datagram : run) {

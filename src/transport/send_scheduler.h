@@ -41,7 +41,7 @@ class SendScheduler {
     return links_.get_link_id(links.find_next_index(get_link_index(previous_id)));
   }
   std::size_t get_run_length(const LinkSet& links) const {
-    return std::min(congestion_.get_run_length(now_, links), kMaxRunLength);
+    return std::min(congestion_.get_run_length(links), kMaxRunLength);
   }
 
   // Each of these adds one run, or returns false or std::nullopt.

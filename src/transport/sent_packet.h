@@ -61,12 +61,14 @@ struct ReceivedPacket {
   std::optional<double> downlink_rate;
 };
 
-/// Returns a moving average over so many packets that one loss burst does not resemble congestion.
+/// Loss rates cover this many packets, so that one loss burst does not resemble congestion.
+constexpr unsigned kLossSampleCount = 256;
+
+/// Returns the new moving average.
 inline double update_loss_rate(double loss_rate, bool is_lost) {
-  constexpr double kWeight = 1.0 / 256;
-  // Keeps the average out of the subnormal range, where arithmetic is slow.
-  constexpr double kMinLossRate = 1e-9;
-  return (loss_rate < kMinLossRate ? 0 : loss_rate * (1 - kWeight)) + (is_lost ? kWeight : 0);
+  // Unlike the loss rate, the delivery rate never decays to subnormal values, which are slow.
+  const double delivery_rate = 1 - loss_rate;
+  return 1 - (delivery_rate + ((is_lost ? 0 : 1) - delivery_rate) / kLossSampleCount);
 }
 
 }  // namespace blockrelay

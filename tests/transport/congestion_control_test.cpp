@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <map>
+#include <ranges>
+
 #include "tests/support/random.h"
 #include "tests/transport_support/star_network.h"
 
@@ -118,6 +121,52 @@ TEST(CongestionControl, RemembersASlowDownlinkBetweenBursts) {
   EXPECT_GT(result.delivered_mbps, 9.5);
 }
 
+TEST(CongestionControl, FollowsAPolicerOfTheReceiversPacketRate) {
+  for (const Duration rtt : {200us, 40'000us}) {
+    StarNetwork network(
+        {.uplink_mbps = 1'000, .rtts = {rtt, rtt, rtt, rtt}, .max_packet_rate = 2'000});
+    Transport& transport = *network.get_sender().transport;
+    for (int block_index = 0; block_index < 3; ++block_index) {
+      network.advance_time(10s);
+      const std::uint64_t initial_bytes = transport.get_link_statistics(0).sent_bytes;
+      for (int index = 0; index < 4; ++index) {
+        transport.send_message(0, Channel::kBulk, share_bytes(Bytes(500'000)));
+      }
+      network.poll_endpoints();
+      ASSERT_TRUE(network.run_until(
+          [&] { return transport.get_queued_bytes(0, Channel::kBulk) == 0; }, 2s));
+      // The first block has left before any feedback arrives.
+      EXPECT_LT(transport.get_link_statistics(0).sent_bytes - initial_bytes,
+                block_index == 0 ? 5.5e6 : 3e6)
+          << "rtt_ms=" << to_milliseconds(rtt) << " block_index=" << block_index;
+    }
+  }
+}
+
+TEST(CongestionControl, SendsPacketsTogetherOnlyIntoAQueueWithRoom) {
+  // Returns the most packets that have left at one time: in total, and for the first peer.
+  const auto count_packets = [](const StarOptions& options, Duration scheduling_delay) {
+    StarNetwork network(options);
+    network.advance_time(20s);
+    network.get_sender().transport->add_scheduling_delay(network.get_time(), scheduling_delay);
+    network.send_burst(network.get_all_links(), 50ms);
+    std::map<TimePoint, int> counts;
+    std::vector<int> max_counts;
+    for (LinkId link_id = 0; link_id < options.rtts.size(); ++link_id) {
+      for (const auto& datagram : network.get_peer(link_id).received_datagrams) {
+        ++counts[datagram.send_time];
+      }
+      max_counts.push_back(std::ranges::max(std::views::values(counts)));
+    }
+    return std::pair(max_counts.back(), max_counts.front());
+  };
+  EXPECT_EQ(count_packets({.uplink_mbps = 96}, 0ms), std::pair(40, 4));
+  EXPECT_EQ(count_packets({}, 50ms), std::pair(48, 16));
+  EXPECT_GT(count_packets({.loss_rate = 0.01, .jitter = 20ms}, 0ms).first, 32);
+  EXPECT_LE(count_packets({.queue_capacity = 2ms}, 0ms).first, 8);
+  EXPECT_EQ(count_packets({.tcp_flow_count = 1}, 0ms), std::pair(1, 1));
+}
+
 TEST(CongestionControl, LeavesAConstantFlowItsRate) {
   StarNetwork network({.uplink_mbps = 20});
   network.send_continuously(network.get_all_links(), 2s);
@@ -138,7 +187,7 @@ TEST(CongestionControl, SharesTheUplinkWithAnAimdFlow) {
 }
 
 TEST(CongestionControl, SharesALongTransferWithCubic) {
-  for (const Duration queue_capacity : {5ms, 20ms, 200ms}) {
+  for (const Duration queue_capacity : {2ms, 5ms, 20ms, 200ms}) {
     StarNetwork network({.uplink_mbps = 50, .queue_capacity = queue_capacity, .tcp_flow_count = 1});
     network.advance_time(30s);
     const TransferResult result = measure_steady_transfer(network, LinkSet().set(0), 30s);

@@ -2,7 +2,7 @@
 
 #include "tests/support/random.h"
 #include "tests/transport_support/star_network.h"
-#include "transport/packet_train.h"
+#include "transport/capacity_probe.h"
 
 namespace blockrelay {
 namespace {
@@ -94,6 +94,97 @@ TEST(UplinkProbe, FollowsARateChangeBetweenShortBursts) {
       network.advance_time(4s);
     }
     EXPECT_NEAR(network.get_estimated_mbps(), new_mbps, 0.05 * new_mbps);
+  }
+}
+
+TEST(UplinkProbe, FindsAFarHigherRateDuringTheFirstBlock) {
+  for (const double burst_bytes : {0.0, 32e3}) {
+    StarNetwork network({.rtts = {2ms, 2ms, 2ms}, .burst_bytes = burst_bytes});
+    network.get_model().set_uplink_rate(0, testnet::from_mbps(2));
+    network.advance_time(5s);
+    ASSERT_NEAR(network.get_estimated_mbps(), 2, 0.2);
+    network.get_model().set_uplink_rate(0, testnet::from_mbps(100));
+    network.advance_time(20s);
+    // 16 Mbit, which the earlier rate would carry in 8 s.
+    const double duration_s =
+        16 / network.send_burst(network.get_all_links(), 160ms).delivered_mbps;
+    EXPECT_LT(duration_s, 2) << "burst_bytes=" << burst_bytes;
+  }
+}
+
+TEST(UplinkProbe, FindsAHigherRateWhileWakeupsAreBatched) {
+  StarNetwork network({.sender_wakeup_interval = 12ms});
+  network.get_model().set_uplink_rate(0, testnet::from_mbps(20));
+  network.advance_time(5s);
+  ASSERT_NEAR(network.get_estimated_mbps(), 20, 1);
+  network.get_model().set_uplink_rate(0, testnet::from_mbps(100));
+  network.send_burst(network.get_all_links(), 160ms);
+  network.advance_time(5s);
+  EXPECT_NEAR(network.get_estimated_mbps(), 100, 5);
+}
+
+TEST(UplinkProbe, IsNotRepeatedBecauseOfATokenBucketOrATcpFlow) {
+  for (StarOptions options : {StarOptions{.burst_bytes = 128e3}, {.tcp_flow_count = 1}}) {
+    SCOPED_TRACE("tcp_flow_count=" + std::to_string(options.tcp_flow_count));
+    options.uplink_mbps = 25;
+    StarNetwork network(options);
+    network.advance_time(30s);
+    const std::uint64_t initial_bytes = network.get_model().get_node_counters(0).sent_bytes;
+    for (int index = 0; index < 10; ++index) {
+      network.send_burst(network.get_all_links(), 500ms);
+      EXPECT_NEAR(network.get_estimated_mbps(), 25, 0.5);
+      network.advance_time(30s);
+    }
+    // Keepalives add 2% to the bursts.
+    EXPECT_LT(network.get_model().get_node_counters(0).sent_bytes - initial_bytes,
+              1.025 * 10 * 0.5 * testnet::from_mbps(25));
+  }
+}
+
+TEST(UplinkProbe, IsNotRepeatedOnAnOverloadedHost) {
+  StarNetwork network({.uplink_mbps = 20});
+  network.advance_time(5s);
+  network.get_model().set_uplink_rate(0, testnet::from_mbps(40));
+  network.send_burst(network.get_all_links(), 700ms);
+  for (int index = 0; index < 10; ++index) {
+    network.get_sender().transport->add_scheduling_delay(network.get_time(), 50ms);
+    network.advance_time(500ms);
+  }
+  EXPECT_NEAR(network.get_estimated_mbps(), 20, 1);
+  network.advance_time(5s);
+  EXPECT_NEAR(network.get_estimated_mbps(), 40, 2);
+}
+
+TEST(UplinkProbe, IgnoresTrainsThatTheSenderWasTooSlowFor) {
+  const HostLoad host_load;
+  CapacityProbe probe(HUGE_VAL, host_load);
+  probe.set_links(LinkSet(0b111));
+  TimePoint now(1h);
+  for (int index = 0; index < 5; ++index) {
+    probe.start_train(now, false);
+    // Each packet takes the sender 1 ms, which is 10 Mbit/s, and meets no queue.
+    for (PacketTrain& train = *probe.get_train(); train.is_sending();
+         train.confirm_departure(now += 1ms)) {
+      train.pop_packet(now);
+      SentPacket packet{.send_time = now};
+      train.add_packet(packet);
+      train.handle_outcome(packet, {.delay = DelaySample{}});
+    }
+    EXPECT_FALSE(probe.poll_result(now, testnet::from_mbps(100)));
+  }
+}
+
+TEST(UplinkProbe, MeasuresAShortQueueDespiteJitterAndTcp) {
+  for (const unsigned tcp_flow_count : {0, 1}) {
+    for (const std::uint64_t seed : get_test_seeds(5)) {
+      StarNetwork network({.seed = seed,
+                           .uplink_mbps = 30,
+                           .queue_capacity = 4ms,
+                           .jitter = 40ms,
+                           .tcp_flow_count = tcp_flow_count});
+      network.advance_time(8s);
+      EXPECT_NEAR(network.get_estimated_mbps(), 30, 0.25 * 30) << describe_seed(seed);
+    }
   }
 }
 

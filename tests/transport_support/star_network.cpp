@@ -72,6 +72,8 @@ void alter_acknowledgement(Bytes& packet, const std::function<void(Acknowledgeme
 
 StarNetwork::StarNetwork(StarOptions options)
     : options_(std::move(options)), model_(make_network_config(options_)), random_(options_.seed) {
+  packet_policer_.set_config({.burst_bytes = options_.max_packet_rate / 20});
+  packet_policer_.set_rate(options_.max_packet_rate);
   nodes_.emplace_back(options_.sender_config);
   for (std::size_t index = 0; index < options_.rtts.size(); ++index) {
     Node& peer = nodes_.emplace_back(TransportConfig{});
@@ -101,6 +103,11 @@ void StarNetwork::poll_endpoints() {
 void StarNetwork::send_due_packets(NodeIndex index) {
   Node& node = nodes_[index];
   if (get_time() < node.resume_time) return;
+  const Duration phase = get_time().time_since_epoch() % options_.sender_wakeup_interval;
+  if (index == 0 && phase > 0s) {
+    node.resume_time = get_time() - phase + options_.sender_wakeup_interval;
+    return schedule_event(node.resume_time, [this] { poll_node(0); });
+  }
   const double stall_share =
       index == 0 && sender_stall_ > 0s ? 1.5 * random_.draw_fraction() - 0.5 : 0;
   for (OutgoingPacket& packet :
@@ -159,6 +166,10 @@ void StarNetwork::send_packet(NodeIndex source, OutgoingPacket& packet) {
   for (const auto& time : {transmission.arrival_time, transmission.duplicate_arrival_time}) {
     if (!time) continue;
     schedule_event(*time, [=, this] {
+      if (destination == 1 && options_.max_packet_rate > 0 &&
+          !packet_policer_.add_packet(get_time(), 0, 1)) {
+        return;
+      }
       const auto delivery_time =
           model_.receive_packet(get_time(), source, destination, record_bytes);
       if (delivery_time) schedule_event(delay_delivery(*delivery_time), deliver_packet);

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "testnet/network/network_model.h"
+#include "testnet/network/packet_queue.h"
 #include "tests/transport_support/event_queue.h"
 #include "tests/transport_support/test_endpoint.h"
 #include "transport/packet_format.h"
@@ -42,6 +43,10 @@ struct StarOptions {
   Duration peer_wakeup_delay{};
   /// The MTU of the path from the sender to the first peer.
   std::size_t mtu_bytes = SIZE_MAX;
+  /// A policer drops the packets to the first peer beyond this many per second.
+  double max_packet_rate = 0;
+  /// The sender chooses to wake only at multiples of this interval, as WakeupLimiter does.
+  Duration sender_wakeup_interval = 1ns;
   /// The subnets of the first peers. The others are in subnet 0.
   std::vector<std::uint64_t> subnet_ids;
   /// Alters each acknowledgement that a peer sends.
@@ -74,6 +79,7 @@ class StarNetwork : public TestEventQueue {
   TestEndpoint& get_peer(LinkId link_id) { return nodes_[link_id + 1].endpoint; }
   /// Node 0 is the sender, and node i + 1 is peer i.
   testnet::NetworkModel& get_model() { return model_; }
+  const StarOptions& get_options() const { return options_; }
   double get_estimated_mbps() const;
   LinkSet get_all_links() const;
   /// Call after giving an endpoint something to send.
@@ -114,6 +120,8 @@ class StarNetwork : public TestEventQueue {
   testnet::NetworkModel model_;
   testnet::Random random_;
   std::deque<Node> nodes_;
+  /// Counts each packet as one byte.
+  testnet::PacketQueue packet_policer_;
   Duration sender_stall_{};
   CompetingFlow competitor_;
   double competitor_window_bytes_ = 0;

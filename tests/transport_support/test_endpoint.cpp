@@ -32,7 +32,7 @@ std::size_t TestEndpoint::poll_datagrams(TimePoint now, DatagramClass datagram_c
   std::size_t& unsent_count = is_data ? unsent_data_count : unsent_urgent_count;
   const LinkSet links = target_links & writable_links;
   if (unsent_count == 0 || links.none() || datagram_class == DatagramClass::kTrailing) return 0;
-  run = run.first(std::min({run.size(), unsent_count, max_run_length}));
+  run = run.first(std::min(run.size(), unsent_count));
   unsent_count -= run.size();
   previous_link_id_ = links.find_next_index(previous_link_id_);
   for (OutgoingDatagram& datagram : run) {

@@ -26,7 +26,6 @@ class TestEndpoint final : public TransportListener {
   std::unique_ptr<Transport> transport;
   /// Runs go to these links in turn. Data datagrams have the maximum size, urgent ones 108 B.
   LinkSet target_links;
-  std::size_t max_run_length = 1;
   std::size_t unsent_data_count = 0;
   std::size_t unsent_urgent_count = 0;
 

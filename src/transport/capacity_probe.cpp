@@ -1,0 +1,185 @@
+#include "transport/capacity_probe.h"
+
+#include <cmath>
+#include <functional>
+
+#include "transport/order_statistics.h"
+
+namespace blockrelay {
+namespace {
+
+/// 1.3 MB. Longer trains would exhaust larger token buckets, and overflow a peer's socket buffer.
+constexpr std::size_t kMaxTrainLength = 1'024;
+/// Bounds the cost of a probe whose results never agree.
+constexpr std::size_t kMaxTrainCount = 12;
+/// A measurement outlasts the batches of network cards. A longer one uses more links and exhausts a
+/// larger token bucket, and delays the node's other packets by as much.
+constexpr double kMinMeasurementSeconds = 0.015;
+/// Late wake-ups can distort all fits alike, so they must also be this much longer than their
+/// noise.
+constexpr double kMinFitResidualRatio = 6;
+/// n fits agree if their median relative deviation is below n times this. A larger value ends the
+/// probe sooner, but more often because a few noisy fits coincide.
+constexpr double kMaxDeviationPerFit = 0.004;
+/// A tail is sent at this multiple of the expected rate. A higher one leaves less of the queue to
+/// other traffic, which lowers the result, and wastes more packets.
+constexpr double kTailGain = 3;
+
+/// The medians of some fits. It is empty if they show no positive rate.
+struct FitSummary {
+  std::size_t count = 0;
+  double rate = 0;
+  double duration_s = 0;
+  Duration bucket_time{};
+  bool do_agree = false;
+  /// They agree roughly, and the arrival times are close to their lines.
+  bool is_precise = false;
+};
+
+FitSummary summarize_fits(std::span<const TrainFit> fits) {
+  if (fits.empty()) return {};
+  const auto select_median = [&](auto get_value) {
+    std::vector<double> values;
+    for (const TrainFit& fit : fits) values.push_back(std::invoke(get_value, fit));
+    return select_value(values, values.size() / 2);
+  };
+  const double slope = -select_median([](const TrainFit& fit) { return -fit.seconds_per_byte; });
+  if (slope <= 0) return {};
+  const double deviation = select_median(
+      [&](const TrainFit& fit) { return std::abs(fit.seconds_per_byte / slope - 1); });
+  const double duration_s = slope * select_median(&TrainFit::span_bytes);
+
+  return {fits.size(),
+          1 / slope,
+          duration_s,
+          from_seconds(std::min(select_median(&TrainFit::bucket_s), to_seconds(kFeedbackTimeout))),
+          deviation < kMaxDeviationPerFit * fits.size(),
+          deviation < kRateTolerance &&
+              duration_s > kMinFitResidualRatio * select_median(&TrainFit::residual_s)};
+}
+
+}  // namespace
+
+void CapacityProbe::set_links(const LinkSet& responsive_links) {
+  // A train that has been sent keeps the other links' results.
+  if (train_ && train_->is_sending() && (links_ & ~responsive_links).any()) train_.reset();
+  links_ = responsive_links;
+  link_count_ = links_.count();
+}
+
+void CapacityProbe::start_train(TimePoint now, bool is_result_contradicted) {
+  if (train_ || link_count_ == 0) return;
+  if ((has_result_ || state_ == State::kIdle) && host_load_.is_overloaded(now)) return;
+  if (state_ == State::kIdle) {
+    // More links matter until a majority of them is a quorum.
+    if (probed_link_count_ >= 2 * kQuorumLinkCount - 1 ||
+        2 * link_count_ < 3 * probed_link_count_) {
+      if ((has_result_ && !is_result_contradicted) || now - last_train_time_ < back_off_) return;
+      if (now - last_train_time_ > 2 * kPathMemoryTime) back_off_ = {};
+      back_off_ = std::clamp(4 * back_off_, kFeedbackTimeout, kPathMemoryTime);
+      shape_.head_length = std::max(shape_.head_length / 4, kMinPacketsPerLink);
+    }
+    state_ = State::kFitting;
+    samples_ = {};
+    train_count_ = 0;
+  }
+  if (samples_.train_count == 0) probed_link_count_ = link_count_;
+  if (state_ == State::kFitting) shape_.tail_length = 0;
+  const std::size_t packet_count = state_ == State::kFitting ? shape_.head_length : accepted_count_;
+  std::vector<std::size_t> link_indexes(
+      std::clamp<std::size_t>(packet_count / kMinPacketsPerLink, 1, link_count_));
+  for (std::size_t& index : link_indexes) {
+    index = previous_link_index_ = links_.find_next_index(previous_link_index_);
+  }
+  train_.emplace(now, shape_, std::move(link_indexes));
+}
+
+std::optional<Capacity> CapacityProbe::poll_result(TimePoint now, double current_rate) {
+  if (!train_ || !train_->is_complete(now)) return std::nullopt;
+  const TrainResult train = train_->compute_result();
+  const bool has_stalled = host_load_.get_last_stall_time() > train_->get_start_time();
+  train_.reset();
+  last_train_time_ = now;
+  // A train that has measured its sender gives only a lower bound of the capacity.
+  const FitSummary fits = summarize_fits(train.fits);
+  const double rate = train.tail_rate.value_or(fits.rate);
+  const bool is_preempted =
+      (train.tail_rate && has_stalled) ||
+      (2 * rate > train.max_visible_rate && rate < (1 - kMaxRateStep) * current_rate);
+  std::optional<Capacity> result;
+  if (!is_preempted && (train.accepted_count > 0 || rate > 0))
+    result = add_train(train, current_rate);
+  if (result) result->rate = std::min(std::max(result->rate, kMinRate), max_rate_);
+  if (state_ != State::kIdle) {
+    if (has_result_ || (has_stalled && !fits.is_precise)) result.reset();
+    if (++train_count_ == kMaxTrainCount) state_ = State::kIdle;
+  }
+  if (state_ == State::kIdle && result) {
+    has_result_ = true;
+    if (std::abs(result->rate / current_rate - 1) > kMaxRateStep) back_off_ = {};
+  }
+  return result;
+}
+
+std::optional<Capacity> CapacityProbe::add_train(const TrainResult& train, double current_rate) {
+  accepted_count_ = train.accepted_count;
+  samples_.fits.insert(samples_.fits.end(), train.fits.begin(), train.fits.end());
+  samples_.links |= train.fitted_links;
+  samples_.train_count += !train.fits.empty();
+  const FitSummary fits = summarize_fits(samples_.fits);
+  // The accepted packets cannot show a rate far above that at which they last for one measurement.
+  const double length_rate = accepted_count_ * kMaxWireBytes / kMinMeasurementSeconds;
+  const Capacity capacity{std::min(fits.rate, kTailGain * length_rate), fits.bucket_time,
+                          accepted_count_};
+  const bool is_long =
+      fits.duration_s >= kMinMeasurementSeconds || capacity.rate > kTailGain * max_rate_;
+  const bool is_sufficient = (is_long && fits.is_precise && fits.do_agree) ||
+                             (shape_.head_length == kMaxTrainLength && !train.has_overflowed);
+  state_ = train.has_overflowed ? State::kCounting : State::kFitting;
+  if (is_sufficient && fits.do_agree && samples_.train_count > 1 &&
+      samples_.links.count() >= std::min(probed_link_count_, kQuorumLinkCount)) {
+    state_ = State::kIdle;
+  } else if (train.tail_rate) {
+    const double expected_rate = shape_.tail_send_rate / kTailGain;
+    const double rate = std::max(*train.tail_rate, expected_rate / (kTailGain * kTailGain));
+    // Random loss and other traffic take a part of the tail. Behind a policer, the fits are far
+    // higher: they show the rate of the local network or of the peers' downlinks.
+    if (fits.is_precise && samples_.fits.size() > 1 && fits.rate > (1 - kMaxRateStep) * rate &&
+        fits.rate < 2 * rate) {
+      state_ = State::kIdle;
+      return Capacity{fits.rate, fits.bucket_time, accepted_count_};
+    }
+    const bool needs_fits = samples_.fits.size() < 2 && 2 * train_count_ < kMaxTrainCount;
+    if (std::abs(rate / expected_rate - 1) < kRateTolerance && !needs_fits) state_ = State::kIdle;
+    plan_tail(rate);
+    return Capacity{rate, from_seconds(accepted_count_ * kMaxWireBytes / rate), accepted_count_};
+  } else if (train.has_overflowed) {
+    shape_.head_length =
+        std::min(shape_.head_length, 3 * (accepted_count_ / 2 + kMinPacketsPerLink));
+    const double assumed_rate = has_result_ ? current_rate : length_rate;
+    plan_tail(is_long ? capacity.rate : assumed_rate);
+  } else if (!is_sufficient) {
+    const double factor = (1 + kMaxRateStep) * kMinMeasurementSeconds / fits.duration_s;
+    const double length =
+        shape_.head_length * (fits.is_precise && !is_long ? std::min(factor, 8.0) : 4);
+    shape_.head_length = std::min(static_cast<std::size_t>(length), kMaxTrainLength);
+    samples_ = {};
+  }
+  // A lone fit can be precise by chance, and a low rate would delay acknowledgements.
+  const bool is_usable = fits.is_precise || is_sufficient || (train.has_overflowed && is_long);
+  const bool is_confirmed = fits.count > 1 || capacity.rate > current_rate;
+  return is_usable && is_confirmed ? std::optional(capacity) : std::nullopt;
+}
+
+void CapacityProbe::plan_tail(double expected_rate) {
+  shape_.tail_send_rate = kTailGain * std::max(expected_rate, kMinRate);
+  const double packet_rate = shape_.tail_send_rate / kMaxWireBytes;
+  // An exact share needs many packets, but all other traffic waits for them.
+  const double length = std::clamp<double>(kMinPacketsPerLink * kMinPacketsPerLink,
+                                           packet_rate * kMinMeasurementSeconds,
+                                           packet_rate * to_seconds(kMaxPacketGap));
+  shape_.tail_length =
+      std::clamp(static_cast<std::size_t>(length), shape_.head_length, kMaxTrainLength);
+}
+
+}  // namespace blockrelay

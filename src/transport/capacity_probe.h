@@ -1,0 +1,73 @@
+// Measures the uplink's capacity with packet trains.
+#pragma once
+
+#include "base/host_load.h"
+#include "transport/packet_train.h"
+
+namespace blockrelay {
+
+struct Capacity {
+  double rate = 0;
+  /// After an idle period, the traffic of this time passes at once.
+  Duration bucket_time{};
+  /// The uplink has accepted this many packets in succession.
+  std::size_t accepted_count = 0;
+};
+
+/// A probe is a series of trains, one at a time. The first probe starts with the first link.
+/// - kFitting: trains grow until the links' fits agree, so only a fast uplink, a noisy path or a
+///   token bucket costs many bytes. The result is the median fit.
+/// - kCounting: the queue has overflowed before that, as behind a policer or a short queue. Trains
+///   get a tail, until two tails agree.
+/// - kIdle: another probe starts if links are added or traffic contradicts the result, with
+/// exponential
+///   back-off, but not on an overloaded host.
+class CapacityProbe {
+ public:
+  /// Rates above max_rate need no exact value. host_load must outlive this object.
+  CapacityProbe(double max_rate, const HostLoad& host_load)
+      : max_rate_(max_rate), host_load_(host_load) {}
+
+  void set_links(const LinkSet& responsive_links);
+  bool has_result() const { return has_result_; }
+  /// Starts a train if one is due.
+  void start_train(TimePoint now, bool is_result_contradicted);
+  /// The train that is being sent, or that awaits its outcomes.
+  std::optional<PacketTrain>& get_train() { return train_; }
+  const std::optional<PacketTrain>& get_train() const { return train_; }
+  /// Evaluates a complete train. During the first probe, provisional results precede the final one.
+  std::optional<Capacity> poll_result(TimePoint now, double current_rate);
+
+ private:
+  enum class State : std::uint8_t { kIdle, kFitting, kCounting };
+
+  /// The results of the trains that have the current head length.
+  struct Samples {
+    std::vector<TrainFit> fits;
+    LinkSet links;
+    std::size_t train_count = 0;
+  };
+
+  /// Selects the next state and shape.
+  std::optional<Capacity> add_train(const TrainResult& train, double current_rate);
+  void plan_tail(double expected_rate);
+
+  double max_rate_;
+  const HostLoad& host_load_;
+  LinkSet links_;
+  std::size_t link_count_ = 0;
+  State state_ = State::kFitting;
+  bool has_result_ = false;
+  PacketTrain::Shape shape_;
+  std::optional<PacketTrain> train_;
+  Samples samples_;
+  std::size_t train_count_ = 0;
+  std::size_t accepted_count_ = 0;
+  /// link_count_ at the first train of samples_.
+  std::size_t probed_link_count_ = 0;
+  std::size_t previous_link_index_ = kMaxLinkCount - 1;
+  TimePoint last_train_time_ = kDistantPast;
+  Duration back_off_{};
+};
+
+}  // namespace blockrelay

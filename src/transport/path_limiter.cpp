@@ -1,0 +1,77 @@
+#include "transport/path_limiter.h"
+
+#include <algorithm>
+
+namespace blockrelay {
+namespace {
+
+/// A path is congested if every packet of an interval waits for longer.
+constexpr Duration kMaxPathQueueDelay = 20ms;
+/// The limit grows by 2% in the first RTT after a reduction, by 4% in the second, and so on.
+constexpr double kGrowthAcceleration = 0.02;
+
+}  // namespace
+
+void PathLimiter::handle_outcome(TimePoint now, const SentPacket& packet, bool is_lost,
+                                 std::optional<Duration> queue_delay, double loss_rate) {
+  if (packet.send_time < reduction_time_) return;
+  if (interval_.sent_bytes == 0) interval_.first_send_time = packet.send_time;
+  interval_.sent_bytes += packet.wire_bytes;
+  if (is_lost) interval_.lost_bytes += packet.wire_bytes;
+  if (queue_delay) {
+    if (!interval_.first_queue_delay)
+      interval_.first_queue_delay = interval_.min_queue_delay = *queue_delay;
+    interval_.last_queue_delay = *queue_delay;
+    interval_.min_queue_delay = std::min(interval_.min_queue_delay, *queue_delay);
+  }
+  // A fast uplink would lose megabytes within the usual duration.
+  if (interval_.lost_bytes >= kLossSampleCount * kMaxWireBytes ||
+      (!is_lost && interval_.sent_bytes >= kMinIntervalBytes &&
+       packet.send_time - interval_.first_send_time >= 2 * kMinIntervalDuration)) {
+    finish_interval(now, packet.send_time, loss_rate);
+    interval_ = {};
+  }
+}
+
+void PathLimiter::finish_interval(TimePoint now, TimePoint last_send_time, double loss_rate) {
+  const double duration_s =
+      to_seconds(std::max(last_send_time - interval_.first_send_time, kMinIntervalDuration));
+  const double rtt_s = std::max(to_seconds(now - last_send_time), duration_s);
+  const double send_rate = interval_.sent_bytes / duration_s;
+  const double lost_share = static_cast<double>(interval_.lost_bytes) / interval_.sent_bytes;
+  const double limit = congestion_limit_.get_rate(now);
+  double rate = send_rate * (1 - lost_share);
+  if (interval_.min_queue_delay > kMaxPathQueueDelay) {
+    // Less than the delivery rate, so that the queue empties.
+    const double growth_s = to_seconds(interval_.last_queue_delay - *interval_.first_queue_delay);
+    rate *= (1 - kMaxRateStep) / std::max(1 + growth_s / duration_s, 1 - kMaxRateStep);
+    rate = std::max(rate, kMinIntervalBytes / 2 / rtt_s);
+  } else if (std::min(lost_share, loss_rate) > kMaxRandomLossRate) {
+    // The lower bound keeps a link with heavy random loss usable.
+    rate = std::max(rate / (1 - kMaxRandomLossRate), 3 * kMinIntervalBytes / rtt_s);
+  } else {
+    if (2 * send_rate < limit) return;
+    const double growth_per_rtt =
+        std::min(kGrowthAcceleration * to_seconds(now - reduction_time_) / rtt_s, 1.0);
+    congestion_limit_ = {limit * (1 + growth_per_rtt * duration_s / rtt_s),
+                         now + 2 * kFeedbackTimeout};
+    return;
+  }
+  congestion_limit_ = {std::min(rate, limit), now + 2 * kFeedbackTimeout};
+  reduction_time_ = now;
+}
+
+void PathLimiter::set_downlink_rate(TimePoint now, double rate) {
+  // The excess lets the peer notice that its downlink is faster.
+  downlink_limit_ = {(1 + kMaxRateStep) * rate, rate > 0 ? now + kPathMemoryTime : kDistantPast};
+}
+
+void PathLimiter::add_packet(const SentPacket& packet, Duration rtt) {
+  const TimePoint now = packet.send_time;
+  const double rate = std::min(congestion_limit_.get_rate(now), downlink_limit_.get_rate(now));
+  // Urgent packets do not wait, so the upper bound keeps them from postponing data indefinitely.
+  release_time_ = std::clamp(release_time_, now - kMaxQuantum, now + rtt) +
+                  from_seconds(packet.wire_bytes / rate);
+}
+
+}  // namespace blockrelay

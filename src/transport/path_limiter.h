@@ -1,0 +1,61 @@
+// Per-link back-off for congestion beyond the node's own uplink.
+#pragma once
+
+#include <limits>
+
+#include "transport/measurement.h"
+
+namespace blockrelay {
+
+/// A link loses this share of its packets only if its rate is too high.
+constexpr double kMaxRandomLossRate = 0.15;
+
+/// Limits a link's rate. There is no limit until the path shows a standing queue or heavy loss, or
+/// the peer reports its downlink's rate, so a burst never meets slow start.
+class PathLimiter {
+ public:
+  /// 200 Mbit/s for 670 ms.
+  static constexpr std::size_t kMaxInFlightBytes = 16 << 20;
+
+  /// queue_delay excludes that of the node's uplink. loss_rate is the link's moving average.
+  void handle_outcome(TimePoint now, const SentPacket& packet, bool is_lost,
+                      std::optional<Duration> queue_delay, double loss_rate);
+  /// Takes the bytes per second that the peer reports for its downlink, or 0.
+  void set_downlink_rate(TimePoint now, double rate);
+  bool has_limit(TimePoint now) const {
+    return now < std::max(congestion_limit_.expiry_time, downlink_limit_.expiry_time);
+  }
+  void add_packet(const SentPacket& packet, Duration rtt);
+  /// Returns the earliest time of the link's next data packet.
+  TimePoint get_release_time() const { return release_time_; }
+
+ private:
+  struct Limit {
+    double get_rate(TimePoint now) const {
+      return now < expiry_time ? rate : std::numeric_limits<double>::infinity();
+    }
+
+    double rate = 0;
+    TimePoint expiry_time = kDistantPast;
+  };
+
+  /// Consecutively sent packets whose outcomes are evaluated together.
+  struct Interval {
+    TimePoint first_send_time;
+    std::size_t sent_bytes = 0;
+    std::size_t lost_bytes = 0;
+    std::optional<Duration> first_queue_delay;
+    Duration last_queue_delay{};
+    Duration min_queue_delay{};
+  };
+
+  void finish_interval(TimePoint now, TimePoint last_send_time, double loss_rate);
+
+  Limit congestion_limit_;
+  Limit downlink_limit_;
+  TimePoint reduction_time_ = kDistantPast;
+  TimePoint release_time_ = kDistantPast;
+  Interval interval_;
+};
+
+}  // namespace blockrelay
