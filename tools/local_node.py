@@ -57,12 +57,14 @@ class NodeLauncher:
         return self._run_program("init", "--data-dir", self.directory / name)
 
     @contextlib.contextmanager
-    def launch_node(self, name: str, public_key: str, *options: str) -> Iterator[LocalNode]:
+    def launch_node(
+        self, name: str, public_key: str, *options: str, address: str = "127.0.0.1"
+    ) -> Iterator[LocalNode]:
         """Does not wait for the start. Ends with SIGKILL, so no shutdown completes any write."""
         directory = self.directory / name
         (directory / "addresses.json").unlink(missing_ok=True)
         command: list[str | Path] = [self._program, "run", "--data-dir", directory, *options]
-        command += ["--listen", "127.0.0.1:0", "--api-listen", "127.0.0.1:0"]
+        command += ["--listen", f"{address}:0", "--api-listen", "127.0.0.1:0"]
         command += ["--producer", public_key, "--producer-key", self._key_path]
         with subprocess.Popen([*command, "--log-level", "warning"]) as process:
             try:

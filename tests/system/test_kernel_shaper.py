@@ -8,7 +8,6 @@ import socket
 import struct
 import subprocess
 import sys
-import threading
 import time
 
 import pytest
@@ -16,11 +15,10 @@ import pytest
 from blockrelay_client import RelayClient
 from node_process import BIN_DIRECTORY, REPOSITORY, TIMEOUT_S, wait_until
 from shaped_links.host import get_estimated_mbps
-from shaped_links.shaper import create_token_bucket, redirect_packets, run_command
+from shaped_links.loopback import CLONE_NEWNET, SHAPED_ADDRESS, run_cubic_upload, shape_uplink
+from shaped_links.shaper import run_command
 
-CLONE_NEWNET = 0x40000000
 SO_TIMESTAMPNS = 35
-SHAPED_ADDRESS = "127.0.0.2"
 
 
 @pytest.fixture(autouse=True)
@@ -35,49 +33,6 @@ def enter_network_namespace():
             yield
         finally:
             assert libc.setns(original_namespace.fileno(), CLONE_NEWNET) == 0
-
-
-@contextlib.contextmanager
-def shape_uplink(mbps, burst_bytes, queue_ms):
-    """Packets from SHAPED_ADDRESS are queued after leaving their socket, as in a router."""
-    with (
-        create_token_bucket("uplink", mbps, burst_bytes, queue_ms),
-        redirect_packets("lo", f"match ip src {SHAPED_ADDRESS}", ingress="uplink"),
-    ):
-        yield
-
-
-@contextlib.contextmanager
-def run_cubic_upload():
-    """Yields a function that returns the bytes received so far."""
-    received_bytes = 0
-
-    def send_data():
-        with contextlib.suppress(OSError):
-            while True:
-                sender.sendall(bytes(1 << 20))
-
-    def receive_data():
-        nonlocal received_bytes
-        with contextlib.suppress(OSError):
-            while data := receiver.recv(1 << 20):
-                received_bytes += len(data)
-
-    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as sender:
-        sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
-        sender.bind((SHAPED_ADDRESS, 0))
-        sender.connect(listener.getsockname())
-        with listener.accept()[0] as receiver:
-            threads = [threading.Thread(target=target) for target in (send_data, receive_data)]
-            for thread in threads:
-                thread.start()
-            try:
-                yield lambda: received_bytes
-            finally:
-                for connection in sender, receiver:
-                    connection.shutdown(socket.SHUT_RDWR)
-                for thread in threads:
-                    thread.join()
 
 
 def measure_delays_ms(packet_count, interval_s):
@@ -145,7 +100,7 @@ def test_estimates_the_rate_of_a_token_bucket(start_node):
         relay_block(producer, receivers, transaction_count=50)
 
 
-def measure_cubic_share(start_node):
+def test_shares_a_long_transfer_with_cubic(start_node):
     with shape_uplink(mbps=20, burst_bytes=8_000, queue_ms=50):
         producer, receivers = start_shaped_producer(start_node)
         wait_until(lambda: 15 < get_estimated_mbps(producer) < 25, "an estimate near 20 Mbit/s")
@@ -153,19 +108,10 @@ def measure_cubic_share(start_node):
             start_time = time.monotonic()
             relay_block(producer, receivers, transaction_count=300)
             tcp_mbps = get_bytes() * 8e-6 / (time.monotonic() - start_time)
-    return tcp_mbps / 20
+    assert 0.25 < tcp_mbps / 20 < 0.75
 
 
-def test_relays_a_block_beside_cubic(start_node):
-    assert measure_cubic_share(start_node) > 0
-
-
-@pytest.mark.benchmark
-def test_shares_a_long_transfer_with_cubic(start_node):
-    assert 0.25 < measure_cubic_share(start_node) < 0.75
-
-
-def measure_nodes_in_namespaces(tmp_path):
+def test_measures_one_node_per_namespace(tmp_path):
     tool = [sys.executable, REPOSITORY / "tools/measure_shaped_links.py"]
     plan_options = ["--plan-directory", tmp_path / "plan"]
     options = [*plan_options, "--bin-directory", BIN_DIRECTORY]
@@ -192,14 +138,6 @@ def measure_nodes_in_namespaces(tmp_path):
             processes.append(cleanup.enter_context(process))
             cleanup.callback(process.terminate)
         assert [process.wait(TIMEOUT_S) for process in processes] == [0, 0, 0]
-    return json.loads(subprocess.check_output([*tool, "report", *plan_options, *result_paths]))
-
-
-def test_measures_one_node_per_namespace(tmp_path):
-    assert 0 < measure_nodes_in_namespaces(tmp_path)["median_t95_ms"] < 3_000
-
-
-@pytest.mark.benchmark
-def test_estimates_the_uplinks_of_nodes_with_two_peers(tmp_path):
-    report = measure_nodes_in_namespaces(tmp_path)
+    report = json.loads(subprocess.check_output([*tool, "report", *plan_options, *result_paths]))
+    assert 0 < report["median_t95_ms"] < 3_000
     assert report["estimate_to_uplink_ratio"]["median"] == pytest.approx(1, abs=0.25)

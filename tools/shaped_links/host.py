@@ -37,12 +37,14 @@ class Host:
     start_time: float
 
 
-def get_estimated_mbps(client: RelayClient) -> float:
-    prefix = "blockrelay_uplink_bytes_per_second "
+def read_metric(client: RelayClient, name: str) -> float:
+    prefix = f"blockrelay_{name} "
     lines = client.get_metrics().splitlines()
-    return next(
-        float(line.removeprefix(prefix)) * 8e-6 for line in lines if line.startswith(prefix)
-    )
+    return next(float(line.removeprefix(prefix)) for line in lines if line.startswith(prefix))
+
+
+def get_estimated_mbps(client: RelayClient) -> float:
+    return read_metric(client, "uplink_bytes_per_second") * 8e-6
 
 
 def shape_traffic(host: Host, cleanup: contextlib.ExitStack) -> None:
@@ -95,11 +97,12 @@ def run_blocks(host: Host, directory: Path, clock_offset_s: float) -> list[dict[
         client.add_transactions(pool)
         body = encode_transaction_list(transactions)
         target = f"/v1/blocks?parent={client.get_status()['tip_id']}"
-        results.append({"estimated_mbps": get_estimated_mbps(client)})
         publish_time = host.start_time + index * host.plan.workload["block_interval_s"]
         if (wait_s := publish_time - clock_offset_s - time.time()) < 0:
             raise CheckError(f"the pool for block {index} was filled {-wait_s:.1f} s too late")
         time.sleep(wait_s)
+        # An earlier reading could be a provisional result of the first probe.
+        results.append({"estimated_mbps": get_estimated_mbps(client)})
         if block["producer"] == host.index:
             endpoint = read_endpoint(directory)
             results[-1]["publish_time"] = time.time() + clock_offset_s
