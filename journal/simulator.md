@@ -50,8 +50,20 @@ were too low for the upload and the disk, and too high for the work after the la
 | Loop iteration | 2 µs | 20 µs | Estimate from the network thread's CPU time |
 | Signature check | 77 µs | 77 µs | libsodium |
 
-The costs ignore the code and the miss rate, so they undercharge the random linear code by far, and
-30% misses by about 25 ms.
+After [reconstruction-passes.md](reconstruction-passes.md), five rates were multiplied by the ratio of the new code to the old, from
+alternating runs on a Xeon with GFNI. The process runs are again two nodes on 4 cores, with medians of nine blocks.
+
+| Job | Source | New / old | ms per MB |
+| --- | --- | --- | --- |
+| Match and gather | Process runs: 17.5, 18.1, 25.4 ms against 23.3, 22.8, 33.1 | 0.77 | 0.65 to 0.50 |
+| Prepare the decoder | `compact_bench`: 18.3 to 20.7 ms against 30.2 to 34.2 | 0.65 | 0.58 to 0.38 |
+| Recover and verify | Process runs: 3.5, 3.8, 4.2 ms against 4.9, 4.7, 5.5 | 0.76 | 0.16 to 0.12 |
+| Verify fetched chunks | `compact_bench`: 45, 48 ms against 56, 56 | 0.83 | 1.10 to 0.92 |
+| CPU of an early write and its save | `storage_bench`: 9.4 to 9.9 ms against 11.3 to 11.7 | 0.84 | 0.45 to 0.38 |
+
+The producer's hashing, its manifest and its encoding differed by no more than the noise, and keep their rates.
+
+The costs ignore the miss rate, so they undercharge 30% misses by about 25 ms.
 
 ## Speed
 

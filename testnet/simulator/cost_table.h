@@ -47,13 +47,13 @@ constexpr JobCost get_job_cost(JobKind kind) {
     case JobKind::kSignBatches:
       return {.serial_ms_per_mb = 1.1};
     case JobKind::kMatchPool:
-      return {.serial_ms_per_mb = 0.65};
+      return {.serial_ms_per_mb = 0.5};
     case JobKind::kPrepareDecoder:
-      return {.serial_ms_per_mb = 0.58};
+      return {.serial_ms_per_mb = 0.38};
     case JobKind::kRecoverBlock:
-      return {.serial_ms_per_mb = 0.16};
+      return {.serial_ms_per_mb = 0.12};
     case JobKind::kVerifyChunks:
-      return {.serial_ms_per_mb = 1.1};
+      return {.serial_ms_per_mb = 0.92};
     case JobKind::kServeChunks:
       return {.serial_ms_per_mb = 0.2};
     case JobKind::kComposeBlock:
@@ -61,7 +61,7 @@ constexpr JobCost get_job_cost(JobKind kind) {
     case JobKind::kWriteBlock:
       return {.serial_ms_per_mb = 0.02, .disk_fixed_ms = 2.8, .disk_ms_per_mb = 0.57};
     case JobKind::kWriteExtents:  // The serial part copies the bytes and computes their checksums.
-      return {.serial_ms_per_mb = 0.45, .disk_fixed_ms = 2.8, .disk_ms_per_mb = 0.57};
+      return {.serial_ms_per_mb = 0.38, .disk_fixed_ms = 2.8, .disk_ms_per_mb = 0.57};
     case JobKind::kReadBlock:
       return {.serial_ms_per_mb = 1.1, .disk_fixed_ms = 0.1, .disk_ms_per_mb = 0.28};
     case JobKind::kUpdateIndex:
