@@ -120,7 +120,7 @@ void BlockStream::add_generated_batches(TimePoint now, std::uint32_t batch_index
     send_queue_.update_symbol(first);
     ++batch_index;
   }
-  planner_.schedule_tick(now);
+  planner_.schedule_plan(now);
 }
 
 void BlockStream::handle_loss(LinkId link_id, DatagramTag tag) {

@@ -7,10 +7,6 @@
 
 namespace blockrelay {
 
-void ControlSender::schedule_announcement(StreamLink& link) {
-  link.is_announcement_pending = has_due_datagram_ = true;
-}
-
 void ControlSender::set_queued_symbol_count(std::size_t symbol_count) {
   queue_ms_ =
       std::min<double>(1e3 * symbol_count * kSymbolWireBytes / state_.uplink_rate, UINT16_MAX);
@@ -47,8 +43,10 @@ TimePoint ControlSender::get_status_deadline(TimePoint now, const StreamLink& li
     const std::int64_t frontier = state_.symbols.get_frontier(substream);
     const std::int64_t remaining_count = demand_.get_limit(substream) - frontier;
     const std::int64_t reported_count = sent.subscriptions[substream].end - frontier;
-    // The parent would otherwise stop too early.
+    // The parent would otherwise stop too early, or send many surplus symbols.
     is_urgent |= remaining_count > 0 && 3 * reported_count < 2 * remaining_count;
+    is_urgent |=
+        2 * reported_count > 3 * std::max<std::int64_t>(0, remaining_count) + kBatchSymbolCount;
     has_change |= remaining_count != reported_count;
   });
   if (!received.is_complete || (received.is_producer && !demand_.is_complete())) {
@@ -76,51 +74,42 @@ TimePoint ControlSender::schedule_changed_statuses(TimePoint now) {
 bool ControlSender::poll_datagram(TimePoint now, const LinkSet& writable_links,
                                   OutgoingDatagram& datagram) {
   if (!std::exchange(has_due_datagram_, false)) return false;
+  StreamLink* sample_link = nullptr;
   for (StreamLink& link : state_.links) {
-    if (!link.is_announcement_pending && !link.is_status_pending) continue;
-    has_due_datagram_ = true;
+    const bool is_sample_due = link.is_sample_pending && !state_.sample.bytes.empty();
+    has_due_datagram_ |= link.is_announcement_pending || link.is_status_pending || is_sample_due;
     if (!writable_links[link.link_id]) continue;
-    const bool is_announcement = std::exchange(link.is_announcement_pending, false);
-    const bool is_retained = is_announcement && demand_.is_complete() &&
-                             (!state_.is_producer || state_.are_most_peers_complete());
-    const std::uint32_t index =
-        is_announcement ? AnnouncementIndex{is_retained, state_.announcement_latency}.encode_index()
-                        : 0;
-    WireWriter writer =
-        begin_datagram(datagram, link.link_id,
-                       {state_.handle, index,
-                        is_announcement ? DatagramType::kAnnouncement : DatagramType::kStatus});
-    if (is_announcement) {
+    if (std::exchange(link.is_announcement_pending, false)) {
+      const bool is_retained =
+          demand_.is_complete() && (!state_.is_producer || state_.are_most_peers_complete());
+      const AnnouncementIndex index{is_retained, state_.announcement_latency};
+      WireWriter writer =
+          begin_datagram(datagram, link.link_id,
+                         {state_.handle, index.encode_index(), DatagramType::kAnnouncement});
       write_announcement(writer, state_.announcement);
       return true;
     }
-    link.sent_status = build_status(link);
-    link.is_status_pending = false;
-    link.sent_status_time = now;
-    write_status(writer, link.sent_status);
-    return true;
+    if (std::exchange(link.is_status_pending, false)) {
+      link.sent_status = build_status(link);
+      link.sent_status_time = now;
+      WireWriter writer =
+          begin_datagram(datagram, link.link_id, {state_.handle, 0, DatagramType::kStatus});
+      write_status(writer, link.sent_status);
+      return true;
+    }
+    if (is_sample_due && sample_link == nullptr) sample_link = &link;
   }
-  return poll_sample(writable_links, datagram);
+  if (sample_link == nullptr) return false;
+  sample_link->is_sample_pending = false;
+  begin_datagram(datagram, sample_link->link_id, {state_.handle, 0, DatagramType::kSample});
+  datagram.tail = state_.sample;
+  return true;
 }
 
 bool ControlSender::poll_early_status(TimePoint now, StreamLink& link, OutgoingDatagram& datagram) {
   if (get_status_deadline(now, link) > now + state_.get_tick_interval(now)) return false;
   schedule_status(link);
   return poll_datagram(now, LinkSet().set(link.link_id), datagram);
-}
-
-bool ControlSender::poll_sample(const LinkSet& writable_links, OutgoingDatagram& datagram) {
-  if (state_.sample.bytes.empty()) return false;
-  for (StreamLink& link : state_.links) {
-    if (!link.is_sample_pending) continue;
-    has_due_datagram_ = true;
-    if (!writable_links[link.link_id]) continue;
-    link.is_sample_pending = false;
-    begin_datagram(datagram, link.link_id, {state_.handle, 0, DatagramType::kSample});
-    datagram.tail = state_.sample;
-    return true;
-  }
-  return false;
 }
 
 }  // namespace blockrelay

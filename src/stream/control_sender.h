@@ -12,7 +12,9 @@ class ControlSender {
   ControlSender(StreamState& state, const DemandTracker& demand, const ParentSelector& parents)
       : state_(state), demand_(demand), parents_(parents) {}
 
-  void schedule_announcement(StreamLink& link);
+  void schedule_announcement(StreamLink& link) {
+    link.is_announcement_pending = has_due_datagram_ = true;
+  }
   /// Call when the sample arrives, or becomes pending on a link.
   void schedule_samples() { has_due_datagram_ = true; }
   void schedule_status(StreamLink& link) { link.is_status_pending = has_due_datagram_ = true; }
@@ -25,7 +27,6 @@ class ControlSender {
   bool poll_early_status(TimePoint now, StreamLink& link, OutgoingDatagram& datagram);
 
  private:
-  bool poll_sample(const LinkSet& writable_links, OutgoingDatagram& datagram);
   /// Returns kNoDeadline if the peer knows all that it needs to.
   TimePoint get_status_deadline(TimePoint now, const StreamLink& link) const;
   /// The producer tells only a stripe's roots that it holds the stripe, so that no other peer

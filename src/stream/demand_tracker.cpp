@@ -36,7 +36,7 @@ void DemandTracker::update_limits(TimePoint now) {
   limits_.fill(0);
   if (!is_complete()) {
     set_manifest_limits();
-    set_body_limits();
+    set_body_limits(now);
   }
   add_subscriber_limits();
 }
@@ -86,10 +86,13 @@ void DemandTracker::update_expected_counts() {
       std::max(1U, state_.announcement.signed_header.header.transaction_count);
   const double deviation =
       (1 + std::sqrt(need_fraction * transaction_count)) * rows.body / transaction_count;
-  estimated_need_ =
-      rows.body < kMinSampledRowCount
-          ? rows.body
-          : std::min<double>(rows.body, need_fraction * rows.body + deviation + kMaxStripeCount);
+  // No limit is revised sooner than a tick, so it covers at least the symbols of one.
+  const double min_need = state_.is_background
+                              ? 0
+                              : state_.geometry.stripe_count * to_seconds(kMinTickInterval) /
+                                    to_seconds(state_.position_interval) / kNeedEstimateFactor;
+  estimated_need_ = std::min<double>(
+      rows.body, std::max(min_need, need_fraction * rows.body + deviation + kMaxStripeCount));
 
   const double median_need = state_.find_status_median(&StreamStatus::required_body_symbol_count,
                                                        get_required_body_symbol_count());
@@ -119,28 +122,35 @@ void DemandTracker::set_manifest_limits() {
   });
 }
 
-void DemandTracker::set_body_limits() {
+void DemandTracker::set_body_limits(TimePoint now) {
   const StreamGeometry& geometry = state_.geometry;
   // Relative to the latest progress, so that a pause of all stripes multiplies no limit by 16.
   const StripeMask active = state_.find_stripes_active_since(last_progress_time_ - kDataTimeout);
-  double active_factor =
-      kOverSubscription * geometry.stripe_count / std::max(1, std::popcount(active));
+  const StripeMask failed = state_.find_failed_stripes();
+  // A silent stripe is probably still on its way, unless a parent has failed it.
+  const StripeMask expected = (active | ~failed) & geometry.get_all_stripes();
+  const double max_share = kNeedEstimateFactor / std::max(1, std::popcount(expected));
+  const double need = is_outlier_ ? state_.expected_position_counts.body * geometry.stripe_count
+                                  : measured_need_.value_or(estimated_need_);
+  double active_share = kOverSubscription / std::max(1, std::popcount(active));
   double deficit = get_deficit();
-  std::uint32_t max_limit = geometry.get_position_count(StreamObject::kBody);
+  double max_limit = geometry.get_position_count(StreamObject::kBody);
   if (demand_.phase != Phase::kAwaitingBody || is_outlier_) {
-    const double need = is_outlier_ ? state_.expected_position_counts.body * geometry.stripe_count
-                                    : estimated_need_;
     deficit = std::max(0.0, need - state_.symbols.get_object_counts().body);
-    // The other stripes are probably still on their way.
-    active_factor = std::min(active_factor, kNeedEstimateFactor);
+    active_share = std::min(active_share, max_share);
     max_limit = state_.max_position_counts.body;
   }
+  // A higher index would make the decoder prepare a second time.
+  if (state_.is_overloaded(now) && now < last_progress_time_ + kDataTimeout)
+    max_limit = std::min(max_limit, std::ceil(max_share * need));
   visit_stripes(geometry.get_all_stripes(), [&](std::uint32_t stripe) {
     const std::uint32_t substream = get_substream(StreamObject::kBody, stripe);
-    const double factor = has_stripe(active, stripe) ? active_factor : kOverSubscription;
-    const double share = std::ceil(factor * deficit / geometry.stripe_count);
+    // A failed stripe may get a new parent at any moment, which then sends a whole backlog.
+    const double share = has_stripe(active | failed, stripe)
+                             ? active_share
+                             : kOverSubscription / geometry.stripe_count;
     limits_[substream] =
-        std::min<double>(state_.symbols.get_frontier(substream) + share, max_limit);
+        std::min(state_.symbols.get_frontier(substream) + std::ceil(share * deficit), max_limit);
   });
 }
 

@@ -52,7 +52,7 @@ class DemandTracker {
   double estimate_need_fraction() const;
   void update_expected_counts();
   void set_manifest_limits();
-  void set_body_limits();
+  void set_body_limits(TimePoint now);
   void add_subscriber_limits();
   void update_symbol_rate(TimePoint now);
 

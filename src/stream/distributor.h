@@ -9,7 +9,8 @@ class Distributor {
  public:
   virtual ~Distributor() = default;
   /// Makes new offers, and appends the flows that should now run to flows.
-  virtual void plan_flows(TimePoint now, std::vector<Flow>& flows) = 0;
+  virtual void plan_flows(TimePoint now, std::size_t queued_symbol_count,
+                          std::vector<Flow>& flows) = 0;
 };
 
 /// - A relay offers the stripes that it holds to the peers that lack a parent for them, shortest
@@ -21,8 +22,7 @@ std::unique_ptr<Distributor> create_relay_distributor(StreamState& state);
 
 /// - The producer gives each stripe to one peer, its root, so that its uplink sends nothing twice.
 /// - A stripe earns the uplink with the symbols that most peers confirm.
-/// - A stripe gets a further root if it stops spreading. It gets one that uses only idle uplink
-///   whenever its share of the budget has room.
+/// - A stripe gets a further root if it stops spreading, or if the uplink would be idle.
 /// state must outlive the result.
 std::unique_ptr<Distributor> create_producer_distributor(StreamState& state);
 

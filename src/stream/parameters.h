@@ -12,9 +12,8 @@ namespace blockrelay {
 constexpr double kSymbolWireBytes = 1'232;
 
 // Timers. Shorter ones react sooner, and cost wake-ups, statuses and duplicates.
-/// Bounds of the time between two ticks, and therefore between two statuses on a link.
+/// The least time between two ticks. The most is kLatencyMargin, which the peers allow for.
 constexpr Duration kMinTickInterval = 8ms;
-constexpr Duration kMaxTickInterval = 32ms;
 /// The tick intervals between statuses that report no urgent change.
 constexpr int kTicksPerStatus = 7;
 /// How much an arrival may deviate from its expected time, and what a new parent must gain.
@@ -24,16 +23,16 @@ constexpr Duration kDataTimeout = 150ms;
 
 // Offers. More offers and pushes save round trips, and cost duplicates and queueing.
 /// The probability that an unanswered offer becomes a subscription.
-constexpr double kOfferWeight = 0.3;
+constexpr double kOfferWeight = 0.25;
 /// A rare stripe follows its offer if the link or the path so far is this short.
 constexpr Duration kPushLatency = 85ms;
 /// A shorter stream is budgeted as if it took this long, which lets small blocks flood.
-constexpr Duration kMinStreamDuration = 60ms;
+constexpr Duration kMinStreamDuration = 70ms;
 
 // Send order.
 /// A short path to the subscriber implies a large subtree, so higher values favour such subtrees
-/// over leaves. Standing trees have balanced the load already, and need no weight.
-constexpr double kPathWeight = 3;
+/// over leaves.
+constexpr double kPathWeight = 2.5;
 /// Delays a flow enough that it gets only the uplink that the others leave idle.
 constexpr Duration kIdleRankOffset = 1s;
 /// A peer that subscribes to more stripes gets only idle uplink. Lower values protect other
@@ -50,13 +49,13 @@ constexpr double kOverSubscription = 1.2;
 constexpr double kStandingManifestRedundancy = 1.1;
 /// A stripe that has delivered some share of its expected symbols may carry this multiple of that
 /// share of its expected manifest. The extension is sent this many times slower than the stripe.
-constexpr double kManifestExtensionFactor = 2;
+constexpr double kManifestExtensionFactor = 2.5;
 /// The most that a stripe carries of an estimated need or deficit, as a multiple of an equal share.
 constexpr double kNeedEstimateFactor = 1.5;
 /// The need that a node assumes while it awaits a sample, and a producer without a history.
 constexpr double kNominalNeedFraction = 0.055;
-/// A smaller body has no sample, and is requested whole.
-constexpr std::uint32_t kMinSampledRowCount = 64;
+/// A smaller body has no sample, which would cost more time on each hop than it saves.
+constexpr std::uint32_t kMinSampledRowCount = 200;
 /// A need above this multiple of the neighbourhood's median is left to the fetch.
 constexpr double kOutlierFactor = 2.5;
 
@@ -64,6 +63,8 @@ constexpr double kOutlierFactor = 2.5;
 /// The stripes that a peer gets before it has delivered a symbol. Higher values save a round trip
 /// when one peer has many stripes first, and let a false offer delay more of them.
 constexpr std::uint32_t kUnearnedStripeCount = 3;
+/// The weight of a new parent's queue, which its other neighbours are about to lengthen too.
+constexpr int kSwitchQueueWeight = 2;
 /// The latency that one stripe is worth, as a root's load or as a peer's debt (see PeerHistory).
 constexpr double kStripeCostMs = 80;
 /// Bounds how long after the announcement a claimed path can make a node wait for a stripe.

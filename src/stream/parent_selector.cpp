@@ -200,7 +200,8 @@ bool ParentSelector::switch_best_stripe(TimePoint now, StripeMask candidates) {
       // The claims of a peer that has timed out count for nothing, however large they are.
       const Duration lead_time =
           link.has_timed_out ? -kDataTimeout : lead * state_.position_interval;
-      const Duration cost = kLatencyMargin + link.rtt / 2 + link.peer_status.queue_ms * 1ms;
+      const Duration cost =
+          kLatencyMargin + link.rtt / 2 + kSwitchQueueWeight * (link.peer_status.queue_ms * 1ms);
       if (delay + lead_time - cost <= best_gain) continue;
       best_gain = delay + lead_time - cost;
       best_link = &link;

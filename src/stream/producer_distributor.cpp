@@ -13,7 +13,8 @@ class ProducerDistributor final : public Distributor {
   explicit ProducerDistributor(StreamState& state)
       : state_(state), stripes_(state.geometry.stripe_count) {}
 
-  void plan_flows(TimePoint now, std::vector<Flow>& flows) override {
+  void plan_flows(TimePoint now, std::size_t queued_symbol_count,
+                  std::vector<Flow>& flows) override {
     if (state_.links.empty()) return;
     if (!std::exchange(has_started_, true)) adopt_standing_roots(now);
     update_confirmations(now);
@@ -25,11 +26,17 @@ class ProducerDistributor final : public Distributor {
         if (link.link_id == root) link.failed_stripes |= 1U << index;
       }
     }
-    for (std::uint32_t stripe = 0; stripe < stripes_.size(); ++stripe) add_roots(now, stripe);
+    for (std::uint32_t stripe = 0; stripe < stripes_.size(); ++stripe) {
+      if ((count_roots(stripe) == 0 || is_stalled(now, stripe)) && add_root(now, stripe)) {
+        queued_symbol_count += state_.expected_position_counts.get_sum();
+      }
+    }
+    if (!state_.is_background) use_idle_uplink(now, queued_symbol_count);
 
     const std::uint32_t manifest_limit = find_manifest_limit();
     for (StreamLink& link : state_.links) {
-      visit_substreams(get_served_stripes(link), [&](std::uint32_t substream) {
+      const StripeMask needed = link.peer_status.subscribed | ~link.peer_status.routed;
+      visit_substreams(link.offered & needed, [&](std::uint32_t substream) {
         Subscription positions = state_.get_requested_positions(link, substream);
         if (get_object(substream) == StreamObject::kManifest)
           positions.end = std::min(positions.end, manifest_limit);
@@ -50,8 +57,9 @@ class ProducerDistributor final : public Distributor {
     std::map<LinkId, Duration> rank_offsets;
   };
 
-  static StripeMask get_served_stripes(const StreamLink& link) {
-    return link.offered & (link.peer_status.subscribed | ~link.peer_status.routed);
+  std::size_t count_roots(std::uint32_t stripe) const {
+    return std::ranges::count_if(
+        state_.links, [&](const StreamLink& link) { return has_stripe(link.offered, stripe); });
   }
 
   /// A longer manifest displaces body symbols, so during the transfer a root gets little more of it
@@ -133,8 +141,8 @@ class ProducerDistributor final : public Distributor {
            !state_.are_most_peers_complete();
   }
 
-  /// Avoids the peers at which stripes have stalled. Returns nullptr if no peer needs the stripe.
-  StreamLink* select_root(std::uint32_t stripe) {
+  /// Avoids the peers at which stripes have stalled. Returns false if no peer needs the stripe.
+  bool add_root(TimePoint now, std::uint32_t stripe) {
     StreamLink* root = nullptr;
     std::pair<int, double> root_cost;
     for (StreamLink& link : state_.links) {
@@ -146,30 +154,36 @@ class ProducerDistributor final : public Distributor {
       root = &link;
       root_cost = cost;
     }
-    return root;
+    if (root == nullptr) return false;
+    root->offered |= 1U << stripe;
+    stripes_[stripe].rank_offsets[root->link_id] = now - state_.start_time;
+    stripes_[stripe].latest_root = root->link_id;
+    stripes_[stripe].stall_deadline = now + get_confirmation_timeout();
+    return true;
   }
 
-  void add_roots(TimePoint now, std::uint32_t index) {
-    Stripe& stripe = stripes_[index];
-    int root_count = 0, flow_count = 0;
-    for (const StreamLink& link : state_.links) {
-      root_count += has_stripe(link.offered, index);
-      flow_count += has_stripe(get_served_stripes(link), index);
-    }
-    const double budget =
-        state_.is_background
-            ? 0
-            : std::max(1.0, state_.get_capacity(state_.uplink_rate) / stripes_.size());
-    for (bool is_required = root_count == 0 || is_stalled(now, index);
-         is_required || flow_count + 1 <= budget; is_required = false, ++flow_count) {
-      StreamLink* root = select_root(index);
-      if (root == nullptr) return;
-      root->offered |= 1U << index;
-      stripe.rank_offsets[root->link_id] =
-          now - state_.start_time + (is_required ? 0 : std::max(1, flow_count)) * kIdleRankOffset;
-      if (!is_required) continue;
-      stripe.latest_root = root->link_id;
-      stripe.stall_deadline = now + get_confirmation_timeout();
+  /// Adds roots, least confirmed stripe first, until the uplink has work until the next tick.
+  void use_idle_uplink(TimePoint now, std::size_t queued_symbol_count) {
+    // While the encoder is behind, the uplink is only briefly idle.
+    if (state_.symbols.get_frontier(get_substream(StreamObject::kBody, 0)) <
+        state_.expected_position_counts.body)
+      return;
+    const double tick_symbol_count =
+        state_.uplink_rate * to_seconds(kMinTickInterval) / kSymbolWireBytes;
+    StripeMask candidates = state_.geometry.get_all_stripes();
+    while (candidates != 0 && static_cast<double>(queued_symbol_count) < tick_symbol_count) {
+      std::tuple<std::size_t, std::uint32_t, std::uint32_t> best{SIZE_MAX, 0, 0};
+      visit_stripes(candidates, [&](std::uint32_t stripe) {
+        best = std::min(best, {count_roots(stripe), stripes_[stripe].confirmed_count, stripe});
+      });
+      const std::uint32_t stripe = std::get<2>(best);
+      if (add_root(now, stripe)) {
+        // The stripe now has several roots, so a stall is no evidence against any of them.
+        stripes_[stripe].latest_root.reset();
+        queued_symbol_count += state_.expected_position_counts.get_sum();
+      } else {
+        candidates &= ~(1U << stripe);
+      }
     }
   }
 

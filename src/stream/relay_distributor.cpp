@@ -10,17 +10,17 @@ class RelayDistributor final : public Distributor {
  public:
   explicit RelayDistributor(StreamState& state) : state_(state) {}
 
-  void plan_flows(TimePoint /*now*/, std::vector<Flow>& flows) override {
+  void plan_flows(TimePoint /*now*/, std::size_t /*queued_symbol_count*/,
+                  std::vector<Flow>& flows) override {
     const StripeMask rare = find_rare_stripes();
     make_offers();
     const bool can_flood = state_.get_capacity(state_.uplink_rate) >=
                            static_cast<double>(state_.geometry.stripe_count * state_.links.size());
-    const double path_weight = state_.announcement.uses_standing_trees ? 1 : kPathWeight;
     for (StreamLink& link : state_.links) {
       const auto add_flows = [&](std::uint32_t stripe, Duration penalty) {
         const Duration rank_offset =
             link.retry_rank_offset + penalty + link.rtt / 2 +
-            from_seconds(path_weight * to_seconds(state_.path_latencies[stripe]));
+            from_seconds(kPathWeight * to_seconds(state_.path_latencies[stripe]));
         visit_substreams(1U << stripe, [&](std::uint32_t substream) {
           flows.push_back(
               {&link, substream, state_.get_requested_positions(link, substream), rank_offset});

@@ -12,18 +12,19 @@ namespace {
 constexpr std::uint64_t kMaxBeaconLead = 16;
 /// A stream postpones the next round by this time, up to twice this time after the previous round.
 constexpr Duration kStreamDuration = 1s;
-/// Changes for a peer accumulate while its control channel has this much unsent.
-constexpr std::size_t kMaxUnsentTreeBytes = 4 << 10;
 /// The packet headers of a message and of its acknowledgement.
 constexpr std::size_t kTreeMessageOverheadBytes = 160;
 /// A claimed uplink counts as at most this multiple of the median, or of the claimed mean.
 constexpr double kMaxRelativeUplink = 2;
 
-/// Sets value only if the difference is worth a message to every peer. Returns whether it did.
-bool update_advertised_rate(std::uint32_t& value, double new_value) {
-  if (std::abs(new_value - value) <= std::max(1.0, value / 10.0)) return false;
-  value = std::min<double>(new_value, UINT32_MAX);
-  return true;
+int count_subscriptions(const TreeAdvertisement& advertisement) {
+  return std::min(std::popcount(advertisement.subscribed), kMaxStandingStripeCount);
+}
+
+/// Returns advertised_value unless its difference from value is worth a message.
+double select_advertised_value(double advertised_value, double value) {
+  const bool is_close = std::abs(value - advertised_value) <= std::max(1.0, advertised_value / 10);
+  return is_close ? advertised_value : value;
 }
 
 }  // namespace
@@ -160,14 +161,17 @@ void StandingTrees::handle_timeout(TimePoint now) {
     if (tree.needs_update) update_tree(now, tree);
     int& count = subscription_counts.emplace_back();
     peers_.visit_entries([&](LinkId, const Peer& peer) {
-      count += std::min(std::popcount(peer.get_advertisement(tree.beacon.producer_key).subscribed),
-                        kMaxStandingStripeCount);
+      count += count_subscriptions(peer.get_advertisement(tree.beacon.producer_key));
     });
   }
   double sent_bytes = 0;
+  bool has_blocked_peer = false;
   if (!trees_.empty()) {
     peers_.visit_entries([&](LinkId link_id, Peer& peer) {
-      sent_bytes += send_changes(link_id, peer, subscription_counts);
+      // Changes accumulate here, so a peer that does not read cannot make its channel grow.
+      const bool is_blocked = transport_.get_unsent_bytes(link_id, Channel::kControl) > 0;
+      has_blocked_peer |= is_blocked;
+      if (!is_blocked) sent_bytes += send_changes(link_id, peer, subscription_counts);
     });
   }
 
@@ -178,19 +182,19 @@ void StandingTrees::handle_timeout(TimePoint now) {
       now + std::max(kTreeRoundInterval, budget_.get_debt(now) - kTreeBudgetPeriod);
   last_round_time_ = now;
   round_deadline_ = kNoDeadline;
-  if (std::ranges::any_of(trees_, &Tree::needs_update)) schedule_round(now);
+  if (has_blocked_peer || std::ranges::any_of(trees_, &Tree::needs_update)) schedule_round(now);
 }
 
 void StandingTrees::update_uplinks() {
-  update_advertised_rate(uplink_, to_kilobytes_per_second(transport_.get_uplink_rate()));
+  uplink_ = select_advertised_value(uplink_, to_kilobytes_per_second(transport_.get_uplink_rate()));
   std::vector<double> uplinks{static_cast<double>(uplink_)};
   peers_.visit_entries([&](LinkId, const Peer& peer) {
     if (peer.uplink > 0) uplinks.push_back(peer.uplink);
   });
   const double max_uplink = kMaxRelativeUplink * find_median(uplinks);
   for (double& uplink : uplinks) uplink = std::min(uplink, max_uplink);
-  update_advertised_rate(mean_uplink_,
-                         std::reduce(uplinks.begin(), uplinks.end()) / uplinks.size());
+  mean_uplink_ = select_advertised_value(
+      mean_uplink_, std::reduce(uplinks.begin(), uplinks.end()) / uplinks.size());
 }
 
 void StandingTrees::update_tree(TimePoint now, Tree& tree) {
@@ -212,7 +216,6 @@ void StandingTrees::update_tree(TimePoint now, Tree& tree) {
 
 std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer,
                                         std::span<const int> subscription_counts) {
-  if (transport_.get_unsent_bytes(link_id, Channel::kControl) > kMaxUnsentTreeBytes) return 0;
   TreeMessage message{uplink_, mean_uplink_};
   peer.sent_slots.resize(trees_.size());
   for (std::size_t slot = 0; slot < trees_.size(); ++slot) {
@@ -225,13 +228,17 @@ std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer,
       visit_stripes(~selected, [&](std::uint32_t stripe) { advertisement.paths[stripe] = {}; });
     } else {
       advertisement.subscribed = selected;
-      advertisement.subscription_count =
-          subscription_counts[slot] -
-          std::min(std::popcount(peer.get_advertisement(key).subscribed), kMaxStandingStripeCount);
     }
     Slot& sent = peer.sent_slots[slot];
     if (sent.beacon.get_priority() != tree.beacon.get_priority()) update.beacon = tree.beacon;
+    const int subscription_count =
+        is_own_key(key)
+            ? 0
+            : subscription_counts[slot] - count_subscriptions(peer.get_advertisement(key));
+    advertisement.subscription_count =
+        select_advertised_value(sent.advertisement.subscription_count, subscription_count);
     if (!update.beacon && advertisement == sent.advertisement) continue;
+    advertisement.subscription_count = subscription_count;
     for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
       if (advertisement.paths[stripe] != sent.advertisement.paths[stripe])
         update.changed |= 1U << stripe;

@@ -44,8 +44,7 @@ void StreamPlanner::handle_status(TimePoint now, StreamLink& link, const StreamS
       status.routed != known.routed || status.subscribed != known.subscribed ||
       status.subscriptions != known.subscriptions ||
       status.required_body_symbol_count != known.required_body_symbol_count) {
-    plan_deadline_ = now;
-    schedule_tick(now);
+    schedule_plan(now);
   }
   const std::uint32_t retry_count = std::max(status.retry_count, known.retry_count);
   known = status;
@@ -73,6 +72,11 @@ void StreamPlanner::set_demand(TimePoint now, const std::optional<SymbolDemand>&
     demand_.clear_demand();
   }
   if (demand_.get_phase() != previous_phase) tick_deadline_ = now;
+}
+
+void StreamPlanner::schedule_plan(TimePoint now) {
+  plan_deadline_ = now;
+  schedule_tick(now);
 }
 
 void StreamPlanner::schedule_tick(TimePoint earliest_time) {
@@ -103,7 +107,6 @@ void StreamPlanner::run_tick(TimePoint now) {
 
   last_tick_time_ = now;
   tick_deadline_ = kNoDeadline;
-  control_.set_queued_symbol_count(send_queue_.count_queued_symbols());
   schedule_tick(control_.schedule_changed_statuses(now));
   const bool is_producing = state_.is_producer && !is_stale(now) &&
                             std::ranges::any_of(state_.links, [](const StreamLink& link) {
@@ -114,8 +117,10 @@ void StreamPlanner::run_tick(TimePoint now) {
 
 void StreamPlanner::update_flows(TimePoint now) {
   plan_deadline_ = kNoDeadline;
+  const std::size_t queued_symbol_count = send_queue_.count_queued_symbols();
+  control_.set_queued_symbol_count(queued_symbol_count);
   flows_.clear();
-  distributor_->plan_flows(now, flows_);
+  distributor_->plan_flows(now, queued_symbol_count, flows_);
   std::erase_if(flows_, [](const Flow& flow) {
     return flow.link->is_late && flow.link->peer_status.sequence_number == 0;
   });

@@ -25,7 +25,8 @@ class StreamPlanner {
   void handle_new_symbols(TimePoint now, StreamLink& link, StripeMask started_stripes);
   /// demand is empty if the node has the block, or needs no symbols for it.
   void set_demand(TimePoint now, const std::optional<SymbolDemand>& demand);
-  void schedule_tick(TimePoint earliest_time);
+  /// Makes the flows due now, and a tick as soon as possible.
+  void schedule_plan(TimePoint now);
   void handle_timeout(TimePoint now);
 
   TimePoint get_next_deadline() const { return std::min(plan_deadline_, tick_deadline_); }
@@ -37,6 +38,7 @@ class StreamPlanner {
   bool is_stale(TimePoint now) const { return now >= stale_time_; }
 
  private:
+  void schedule_tick(TimePoint earliest_time);
   void run_tick(TimePoint now);
   void update_flows(TimePoint now);
 

@@ -27,6 +27,12 @@ StripeMask StreamState::find_stripes_active_since(TimePoint time) const {
   return active;
 }
 
+StripeMask StreamState::find_failed_stripes() const {
+  StripeMask failed = 0;
+  for (const StreamLink& link : links) failed |= link.failed_stripes;
+  return failed;
+}
+
 bool StreamState::is_excessive_subscriber(const StreamLink& link) const {
   // A node with two links is the only parent of its subscriber.
   return links.size() > 2 && std::popcount(link.peer_status.subscribed) > kFairStripeCount;
@@ -58,8 +64,8 @@ Duration StreamState::get_nominal_time(SymbolAddress address) const {
 }
 
 Duration StreamState::get_tick_interval(TimePoint now) const {
-  return is_overloaded(now) ? kMaxTickInterval
-                            : std::clamp(position_interval, kMinTickInterval, kMaxTickInterval);
+  return is_overloaded(now) ? kLatencyMargin
+                            : std::clamp(position_interval, kMinTickInterval, kLatencyMargin);
 }
 
 double StreamState::find_status_median(std::uint32_t StreamStatus::*field, double own_value) {

@@ -59,6 +59,8 @@ struct StreamState {
 
   /// Returns the stripes of which a new symbol has arrived after time.
   StripeMask find_stripes_active_since(TimePoint time) const;
+  /// Returns the stripes that any peer has failed.
+  StripeMask find_failed_stripes() const;
   /// Returns true if the peer's subscriptions should get only the uplink that others leave idle.
   bool is_excessive_subscriber(const StreamLink& link) const;
   /// Returns true if at least half of the peers need no more symbols.

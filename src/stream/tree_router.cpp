@@ -92,10 +92,8 @@ bool TreeRouter::select_parents(std::span<const TreeNeighbor> neighbors, std::ui
     }
     if (parent != nullptr && best != parent) {
       const bool is_profitable = parent_cost - best_cost > to_milliseconds(kLatencyMargin);
-      if (!is_profitable || random() % 100 >= kTreeMovePercent) {
-        has_postponed_move |= is_profitable;
-        best = parent;
-      }
+      if (!is_profitable || random() % 100 >= kTreeMovePercent) best = parent;
+      has_postponed_move |= is_profitable && best == parent;
     }
     selected_links_[stripe].reset();
     paths_[stripe] = {};

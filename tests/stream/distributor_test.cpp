@@ -18,7 +18,7 @@ struct DistributorTest : PolicyFixture {
   /// Plans the flows, and returns that of the stripe's manifest.
   Flow plan_flow(LinkId link_id, std::uint32_t stripe) {
     std::vector<Flow> flows;
-    distributor->plan_flows(now, flows);
+    distributor->plan_flows(now, /*queued_symbol_count=*/1'000, flows);
     for (const Flow& flow : flows) {
       if (flow.link->link_id == link_id && flow.substream == stripe) return flow;
     }

@@ -163,6 +163,17 @@ TEST_F(ParentSelectorTest, TheBodysLimitsAddUpToLittleMoreThanItsEstimatedDefici
   EXPECT_NEAR(8 * (early_limit + late_limit), 1'490, 30);
 }
 
+TEST_F(ParentSelectorTest, AnOverloadedNodeRequestsHighIndexesOnlyOnceItHasStalled) {
+  const std::uint32_t body = get_substream(StreamObject::kBody, 0);
+  state.overload_end_time = now + 10s;
+  demand.set_demand({SymbolDemand::Phase::kAwaitingBody, 1'600});
+  deliver_symbols(0, body, 100);
+  advance_time(1ms);
+  EXPECT_EQ(demand.get_limit(body), 150U);
+  advance_time(kDataTimeout);
+  EXPECT_GE(demand.get_limit(body), 1'600U);
+}
+
 TEST_F(ParentSelectorTest, AnOverloadedNodeKeepsALateParentButReplacesAFaultyOne) {
   constexpr LinkId kLate = 0, kSilent = 1, kWithholding = 2, kCorrect = 3;
   state.overload_end_time = now + 10s;

@@ -17,7 +17,7 @@ struct TreeNode final : StubTransport {
     sent_bytes += message.bytes.size();
     outbox.emplace_back(link_id, std::move(message));
   }
-  std::size_t get_unsent_bytes(LinkId, Channel) const override { return 0; }
+  std::size_t get_unsent_bytes(LinkId, Channel) const override { return unsent_bytes; }
   const LinkStatistics& get_link_statistics(LinkId link_id) const override {
     return links.at(link_id);
   }
@@ -25,7 +25,7 @@ struct TreeNode final : StubTransport {
 
   std::map<LinkId, LinkStatistics> links;
   std::vector<std::pair<LinkId, SharedBytes>> outbox;
-  std::size_t sent_bytes = 0;
+  std::size_t sent_bytes = 0, unsent_bytes = 0;
   PeerHistory history;
   StandingTrees trees{*this, history};
 };
@@ -137,6 +137,16 @@ TEST_F(StandingTreesTest, ReachEveryNodeAndFallSilentAfterEachChange) {
   for (const LinkId index : {1, 3, 8, 20, 21}) disconnect_node(index);
   advance_time(60s);
   expect_converged_trees(0);
+}
+
+TEST_F(StandingTreesTest, ChangesWaitForAChannelWithUnsentBytes) {
+  create_network(1);
+  nodes[0].unsent_bytes = 1;
+  advance_time(2s);
+  EXPECT_EQ(nodes[0].sent_bytes, 0U);
+  nodes[0].unsent_bytes = 0;
+  advance_time(100ms);
+  EXPECT_GT(nodes[0].sent_bytes, 0U);
 }
 
 TEST_F(StandingTreesTest, AvoidAPeerThatClaimsToBeNextToEveryRoot) {
