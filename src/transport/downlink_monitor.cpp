@@ -30,7 +30,9 @@ void DownlinkMonitor::finish_period(TimePoint end_time) {
   const bool is_full = rate >= (1 - kRateTolerance) * max_rate_;
   if (is_full) max_rate_time_ = end_time;
   links_.visit_entries([&](LinkId, LinkState& link) {
-    if (is_full && link.skipped_count > kMaxRandomLossRate * std::max(link.packet_count + link.skipped_count, 2 * kMinIntervalBytes / kMaxWireBytes)) {
+    if (is_full &&
+        link.skipped_count > kMaxRandomLossRate * std::max(link.packet_count + link.skipped_count,
+                                                           2 * kMinIntervalBytes / kMaxWireBytes)) {
       link.overflow_rate = max_rate_;
       link.overflow_time = end_time;
     }
@@ -47,7 +49,7 @@ std::optional<double> DownlinkMonitor::get_reported_rate(TimePoint now, LinkId l
   const LinkState& link = links_.at(link_id);
   if (now - link.overflow_time > kPathMemoryTime) return std::nullopt;
   // A smaller increase can come from the token bucket of a policer.
-return max_rate_ > 2 * link.overflow_rate ? 0 : max_rate_;
+  return max_rate_ > 2 * link.overflow_rate ? 0 : max_rate_;
 }
 
 }  // namespace blockrelay

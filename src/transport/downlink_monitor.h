@@ -24,7 +24,7 @@ class DownlinkMonitor {
     /// max_rate_ at the link's last overflow.
     double overflow_rate = 0;
     TimePoint overflow_time = kDistantPast;
-TimePoint reordering_time = kDistantPast;
+    TimePoint reordering_time = kDistantPast;
   };
 
   void finish_period(TimePoint end_time);

@@ -2,10 +2,10 @@
 #pragma once
 
 #include "transport/ack_tracker.h"
-#include "transport/path_limiter.h"
 #include "transport/loss_detector.h"
 #include "transport/message_channel.h"
 #include "transport/mtu_validator.h"
+#include "transport/path_limiter.h"
 
 namespace blockrelay {
 
@@ -56,7 +56,8 @@ class TransportLink {
   bool is_responsive() const { return timeout_count_ < kUnresponsiveTimeoutCount; }
   bool has_window_space(std::size_t extra_window_bytes = 0) const {
     return is_responsive() && !mtu_validator_.is_failing() &&
-           loss_detector_.get_in_flight_bytes() < PathLimiter::kMaxInFlightBytes + extra_window_bytes;
+           loss_detector_.get_in_flight_bytes() <
+               PathLimiter::kMaxInFlightBytes + extra_window_bytes;
   }
   bool can_send_data(TimePoint now) const {
     return has_window_space() && limiter_.get_release_time() <= now;

@@ -99,8 +99,8 @@ void PacketTrain::confirm_departure(TimePoint now) {
 
 void PacketTrain::handle_outcome(const SentPacket& packet, const PacketOutcome& outcome) {
   // The packet may belong to an earlier train.
-if (packet.send_time < start_time_ || packet.measurement_number >= sent_count_) return;
-Outcome& result = outcomes_[packet.measurement_number];
+  if (packet.send_time < start_time_ || packet.measurement_number >= sent_count_) return;
+  Outcome& result = outcomes_[packet.measurement_number];
   ++outcome_count_;
   result.is_delivered = !outcome.is_lost;
   if (!outcome.delay) return;
@@ -115,15 +115,11 @@ bool PacketTrain::is_complete(TimePoint now) const {
 // A full queue still accepts an occasional packet, whose offset would include the dropped ones.
 // This finds the prefix in which deliveries most outweigh losses. Random loss hardly shortens it.
 std::size_t PacketTrain::count_accepted_packets() const {
-  std::vector<bool> has_answered(link_indexes_.size());
-  for (std::size_t index = 0; index < outcomes_.size(); ++index) {
-    if (outcomes_[index].is_delivered) has_answered[get_link_slot(index)] = true;
-  }
   std::size_t best_count = 0;
   int score = 0;
   int best_score = 0;
   for (std::size_t index = 0; index < shape_.head_length; ++index) {
-    if (has_answered[get_link_slot(index)]) score += outcomes_[index].is_delivered ? 2 : -3;
+    score += outcomes_[index].is_delivered ? 2 : -3;
     if (score < best_score) continue;
     best_score = score;
     best_count = index + 1;

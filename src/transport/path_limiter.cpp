@@ -19,10 +19,8 @@ void PathLimiter::handle_outcome(TimePoint now, const SentPacket& packet, bool i
   interval_.sent_bytes += packet.wire_bytes;
   if (is_lost) interval_.lost_bytes += packet.wire_bytes;
   if (queue_delay) {
-    if (!interval_.first_queue_delay)
-      interval_.first_queue_delay = interval_.min_queue_delay = *queue_delay;
-    interval_.last_queue_delay = *queue_delay;
-    interval_.min_queue_delay = std::min(interval_.min_queue_delay, *queue_delay);
+    interval_.min_queue_delay =
+        std::min(interval_.min_queue_delay.value_or(*queue_delay), *queue_delay);
   }
   // A fast uplink would lose megabytes within the usual duration.
   if (interval_.lost_bytes >= kLossSampleCount * kMaxWireBytes ||
@@ -42,10 +40,7 @@ void PathLimiter::finish_interval(TimePoint now, TimePoint last_send_time, doubl
   const double limit = congestion_limit_.get_rate(now);
   double rate = send_rate * (1 - lost_share);
   if (interval_.min_queue_delay > kMaxPathQueueDelay) {
-    // Less than the delivery rate, so that the queue empties.
-    const double growth_s = to_seconds(interval_.last_queue_delay - *interval_.first_queue_delay);
-    rate *= (1 - kMaxRateStep) / std::max(1 + growth_s / duration_s, 1 - kMaxRateStep);
-    rate = std::max(rate, kMinIntervalBytes / 2 / rtt_s);
+    rate = std::max((1 - kMaxRateStep) * rate, kMinIntervalBytes / 2 / rtt_s);
   } else if (std::min(lost_share, loss_rate) > kMaxRandomLossRate) {
     // The lower bound keeps a link with heavy random loss usable.
     rate = std::max(rate / (1 - kMaxRandomLossRate), 3 * kMinIntervalBytes / rtt_s);

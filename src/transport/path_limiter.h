@@ -44,9 +44,7 @@ class PathLimiter {
     TimePoint first_send_time;
     std::size_t sent_bytes = 0;
     std::size_t lost_bytes = 0;
-    std::optional<Duration> first_queue_delay;
-    Duration last_queue_delay{};
-    Duration min_queue_delay{};
+    std::optional<Duration> min_queue_delay;
   };
 
   void finish_interval(TimePoint now, TimePoint last_send_time, double loss_rate);

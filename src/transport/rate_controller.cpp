@@ -122,14 +122,10 @@ void RateController::reduce_rate(TimePoint now, const UplinkSample& sample, bool
 }
 
 void RateController::raise_rate(TimePoint now, const UplinkSample& sample, Duration tolerance) {
-  // A short queue drops the excess instead of delaying it.
-  if (burst_.available_share == 1 && sample.loss.share > 0 && burst_.state == State::kFollowing) {
-    burst_.gain = 1 - kMinExcessShare;
-    return burst_.uncongested_time.reset();
-  }
   double excess_share = std::max(burst_.gain - 1, kMinExcessShare);
   std::optional<TimePoint>& start_time = burst_.uncongested_time;
   if (!start_time) start_time = burst_.gain > 1 ? sample.end_time - sample.duration : now;
+  // A short queue drops the excess instead of delaying it.
   if (!sample.is_pacer_limited ||
       (burst_.available_share == 1 && 2 * sample.loss.share > excess_share)) {
     start_time = std::max(*start_time, sample.end_time);

@@ -32,15 +32,11 @@ void UplinkMonitor::add_packet(LinkId link_id, SentPacket& packet, double pacing
   Interval& last = intervals_.back();
   const bool has_gap = now - last.end_time > kMaxPacketGap;
   if (!has_gap) last.end_time = now;
-  const bool is_first_regular_packet =
-      last.links.empty() && packet.kind == PacketKind::kRegular && !is_in_burst(now);
-  if (has_gap || is_first_regular_packet ||
-      (is_complete(last) && last.links.size() >= min_quorum_) ||
+  if (has_gap || (is_complete(last) && last.links.size() >= min_quorum_) ||
       now - last.start_time >= kFeedbackTimeout - kMaxPacketGap) {
     intervals_.push_back({.start_time = now, .end_time = now, .pacing_rate = pacing_rate});
-    ++last_interval_number_;
   }
-  packet.measurement_number = last_interval_number_;
+  packet.measurement_number = first_interval_number_ + intervals_.size() - 1;
 
   Interval& interval = intervals_.back();
   interval.sent_bytes += packet.wire_bytes;
@@ -84,7 +80,6 @@ void UplinkMonitor::discard_intervals() {
 std::optional<UplinkSample> UplinkMonitor::poll_sample(TimePoint now) {
   if (!intervals_.back().links.empty() && now - intervals_.back().end_time > kMaxPacketGap) {
     intervals_.emplace_back();
-    ++last_interval_number_;
   }
   if (!is_in_burst(now)) min_burst_delay_ = {};
   while (evaluated_count_ > (is_in_burst(now) ? kSampleLength : 0) &&

@@ -107,7 +107,6 @@ class UplinkMonitor {
   std::size_t evaluated_count_ = 0;
   std::size_t measured_count_ = 0;
   std::uint32_t first_interval_number_ = 0;
-  std::uint32_t last_interval_number_ = 0;
   std::size_t min_quorum_ = 0;
   bool needs_another_link_ = false;
   /// The loss rate of keepalives between bursts, which the node's own rate cannot have caused.
