@@ -97,21 +97,21 @@ void CapacityProbe::start_train(TimePoint now, bool is_result_contradicted) {
 std::optional<Capacity> CapacityProbe::poll_result(TimePoint now, double current_rate) {
   if (!train_ || !train_->is_complete(now)) return std::nullopt;
   const TrainResult train = train_->compute_result();
-  const bool has_stalled = host_load_.get_last_stall_time() > train_->get_start_time();
+  const bool was_overloaded = host_load_.get_overload_end_time() > train_->get_start_time();
   train_.reset();
   last_train_time_ = now;
   // A train that has measured its sender gives only a lower bound of the capacity.
   const FitSummary fits = summarize_fits(train.fits);
   const double rate = train.tail_rate.value_or(fits.rate);
   const bool is_preempted =
-      (train.tail_rate && has_stalled) ||
+      (train.tail_rate && was_overloaded) ||
       (2 * rate > train.max_visible_rate && rate < (1 - kMaxRateStep) * current_rate);
   std::optional<Capacity> result;
   if (!is_preempted && (train.accepted_count > 0 || rate > 0))
     result = add_train(train, current_rate);
   if (result) result->rate = std::min(std::max(result->rate, kMinRate), max_rate_);
   if (state_ != State::kIdle) {
-    if (has_result_ || (has_stalled && !fits.is_precise)) result.reset();
+    if (has_result_ || (was_overloaded && !fits.is_precise)) result.reset();
     if (++train_count_ == kMaxTrainCount) state_ = State::kIdle;
   }
   if (state_ == State::kIdle && result) {
