@@ -70,6 +70,8 @@ void CongestionControl::handle_report(TimePoint now, LinkId link_id, const AckRe
     if (packet.kind != PacketKind::kRegular) continue;
     link.limiter.handle_outcome(now, packet, outcome.is_lost, path_delay, report.loss_rate);
   }
+  // The nearest links notice the uplink's overflow before the monitor can attribute it.
+  if (controller_.has_block_overflowed()) link.limiter.clear_congestion_limit();
   limited_links_[link_id] = link.limiter.has_limit(now);
   update_rates(now);
 }

@@ -49,7 +49,7 @@ std::optional<double> DownlinkMonitor::get_reported_rate(TimePoint now, LinkId l
   const LinkState& link = links_.at(link_id);
   if (now - link.overflow_time > kPathMemoryTime) return std::nullopt;
   // A smaller increase can come from the token bucket of a policer.
-  return max_rate_ > 2 * link.overflow_rate ? 0 : max_rate_;
+  return max_rate_ > 2 * link.overflow_rate ? 0 : link.overflow_rate;
 }
 
 }  // namespace blockrelay

@@ -15,7 +15,10 @@ constexpr double kGrowthAcceleration = 0.02;
 void PathLimiter::handle_outcome(TimePoint now, const SentPacket& packet, bool is_lost,
                                  std::optional<Duration> queue_delay, double loss_rate) {
   if (packet.send_time < reduction_time_) return;
-  if (interval_.sent_bytes == 0) interval_.first_send_time = packet.send_time;
+  // An interval that included an idle period would understate the link's rate.
+  const Duration gap = packet.send_time - last_send_time_;
+  last_send_time_ = std::max(last_send_time_, packet.send_time);
+  if (interval_.sent_bytes == 0 || gap > kMaxPacketGap) interval_ = {packet.send_time};
   interval_.sent_bytes += packet.wire_bytes;
   if (is_lost) interval_.lost_bytes += packet.wire_bytes;
   if (queue_delay) {

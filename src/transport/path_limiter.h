@@ -22,6 +22,7 @@ class PathLimiter {
                       std::optional<Duration> queue_delay, double loss_rate);
   /// Takes the bytes per second that the peer reports for its downlink, or 0.
   void set_downlink_rate(TimePoint now, double rate);
+  void clear_congestion_limit() { congestion_limit_ = {}; }
   bool has_limit(TimePoint now) const {
     return now < std::max(congestion_limit_.expiry_time, downlink_limit_.expiry_time);
   }
@@ -52,6 +53,7 @@ class PathLimiter {
   Limit congestion_limit_;
   Limit downlink_limit_;
   TimePoint reduction_time_ = kDistantPast;
+  TimePoint last_send_time_ = kDistantPast;
   TimePoint release_time_ = kDistantPast;
   Interval interval_;
 };

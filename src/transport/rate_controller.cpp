@@ -82,6 +82,7 @@ void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
       sample.loss.is_overflow ||
       (has_queue && sample.queue_growth > tolerance + kRateTolerance * sample.duration);
   needs_probe_ |= is_overloaded && burst_.state == State::kHolding && !is_queue_shared(now);
+  burst_.has_overflowed |= sample.loss.is_overflow;
   if (sample.duration == 0s) return;
   burst_.sampled_links = sample.loaded_links;
   burst_.unsampled_links &= ~sample.loaded_links;

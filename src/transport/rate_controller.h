@@ -34,6 +34,7 @@ class RateController {
   bool needs_probe() const { return needs_probe_; }
   /// Returns true during a burst that may be an ordinary block, which a probe would delay.
   bool is_sending_block() const { return burst_.state == State::kHolding && burst_.sent_bytes > 0; }
+  bool has_block_overflowed() const { return is_sending_block() && burst_.has_overflowed; }
   bool is_queue_shared(TimePoint now) const { return now < shared_queue_end_time_; }
   /// Returns how many packets the uplink's queue accepts in succession. A queue that another flow
   /// keeps full accepts only one.
@@ -60,6 +61,7 @@ class RateController {
     /// Since when the present gain has caused neither a queue nor loss.
     std::optional<TimePoint> uncongested_time;
     bool was_congested = false;
+    bool has_overflowed = false;
     TimePoint probe_request_time = kDistantPast;
     /// The time with unexplained loss or a refilled queue, less the time without.
     Duration contended_time{};
