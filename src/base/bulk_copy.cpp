@@ -22,7 +22,21 @@ void store_line(std::uint8_t* output, const std::uint8_t* input) {
 #endif
 }
 
+/// A release store alone does not order non-temporal stores.
+void order_stored_lines() {
+#ifdef __x86_64__
+  _mm_sfence();
+#endif
+}
+
 }  // namespace
+
+void copy_non_temporally(ByteSpan input, std::uint8_t* output) {
+  for (std::size_t offset = 0; offset < input.size(); offset += kCacheLineBytes) {
+    store_line(output + offset, &input[offset]);
+  }
+  order_stored_lines();
+}
 
 void copy_with_prefetch(ByteSpan input, std::uint8_t* output) {
   if (input.size() < kCacheLineBytes) {
@@ -31,7 +45,6 @@ void copy_with_prefetch(ByteSpan input, std::uint8_t* output) {
   }
   const auto copy_line = [&](std::size_t offset) {
     prefetch_line(&input[offset], kScanPrefetchBytes);
-    prefetch_line(output + offset, kScanPrefetchBytes);
     std::memcpy(output + offset, &input[offset], kCacheLineBytes);
   };
   const std::size_t last_offset = input.size() - kCacheLineBytes;
@@ -41,9 +54,7 @@ void copy_with_prefetch(ByteSpan input, std::uint8_t* output) {
 
 NonTemporalWriter::~NonTemporalWriter() {
   std::copy_n(buffer_.data(), buffered_bytes_, output_);
-#ifdef __x86_64__
-  _mm_sfence();  // A release store alone does not order non-temporal stores.
-#endif
+  order_stored_lines();
 }
 
 void NonTemporalWriter::flush_lines() {

@@ -9,8 +9,10 @@
 
 namespace blockrelay {
 
-/// Like memcpy, and prefetches beyond both ranges for the next call.
+/// Like memcpy, and prefetches beyond input for the next call.
 void copy_with_prefetch(ByteSpan input, std::uint8_t* output);
+/// output and the size of input are multiples of kCacheLineBytes.
+void copy_non_temporally(ByteSpan input, std::uint8_t* output);
 
 /// Fills memory from many short inputs with non-temporal stores, which do not first read the
 /// output's cache lines. The bytes are written when the object is destroyed, at the latest.

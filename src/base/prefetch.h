@@ -10,7 +10,7 @@ constexpr std::size_t kCacheLineBytes = 64;
 /// The distance for a sequential scan, because hardware prefetchers stop at each page boundary.
 constexpr std::size_t kScanPrefetchBytes = 4'096;
 /// The distance in iterations for a loop of independent table lookups.
-constexpr std::size_t kLookupPrefetchDistance = 24;
+constexpr std::size_t kLookupPrefetchDistance = 64;
 
 /// Loads base + offset, which may be any address, into the L2 cache. That has room for more
 /// outstanding misses than the L1 cache.

@@ -47,6 +47,8 @@ bool BlockGatherer::gather_transactions() {
   std::size_t remaining_count = body.get_transaction_count();
   const std::size_t mean_bytes = body.buffer.size() / std::max<std::size_t>(1, remaining_count);
   for (const ChunkMask& mask : gathered_masks_) remaining_count -= mask.count();
+  const bool is_complete =
+      std::ranges::all_of(partial_block_->get_chunks(), &PartialChunk::is_verified);
   std::atomic<bool> matches_layout = true;
   const auto gather_chunks = [&](std::size_t task_index) {
     const std::size_t first_index = task_index * kChunksPerGatherTask;
@@ -65,7 +67,8 @@ bool BlockGatherer::gather_transactions() {
     }
   };
   run_in_parallel(divide_rounding_up(chunk_count, kChunksPerGatherTask),
-                  remaining_count * mean_bytes, gather_chunks);
+                  remaining_count * mean_bytes / (is_complete ? 1 : kOverlappedWorkDivisor),
+                  gather_chunks);
   has_length_prefixes_ = true;
   return matches_layout;
 }

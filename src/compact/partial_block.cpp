@@ -206,8 +206,10 @@ bool PartialBlock::hash_chunks(std::span<const std::size_t> chunk_indexes,
   for (const std::size_t index : chunk_indexes) chunks_[index].prepare_hashing(decoded_body);
   std::vector<ChunkVerificationResult> task_results(
       divide_rounding_up(chunk_indexes.size(), kChunksPerHashTask));
-  const std::size_t list_bytes =
-      signed_header_.header.get_list_bytes() * chunk_indexes.size() / chunks_.size();
+  const bool is_precomputation =
+      !decoded_body && chunks_[chunk_indexes[0]].get_missing_mask().any();
+  const std::size_t list_bytes = signed_header_.header.get_list_bytes() * chunk_indexes.size() /
+                                 chunks_.size() / (is_precomputation ? kOverlappedWorkDivisor : 1);
   run_in_parallel(task_results.size(), list_bytes, [&](std::size_t task_index) {
     auto indexes = chunk_indexes.subspan(task_index * kChunksPerHashTask);
     indexes = indexes.first(std::min(indexes.size(), kChunksPerHashTask));

@@ -149,7 +149,8 @@ MatchedTransactions load_matches(const PoolSnapshot& pool, std::span<const PoolM
                       &check_values[begin]);
   };
   run_in_parallel(divide_rounding_up(matches.size(), kPoolEntriesPerTask),
-                  matches.size() * (kCacheLineBytes + sizeof(Hash)), load_part);
+                  matches.size() * (kCacheLineBytes + sizeof(Hash)) / kOverlappedWorkDivisor,
+                  load_part);
   return result;
 }
 

@@ -9,6 +9,11 @@ namespace blockrelay {
 /// An object is cut into rows of this size, the last one implicitly padded with zeros.
 constexpr std::size_t kSymbolBytes = 1'152;
 
+/// Divides run_in_parallel's byte_count for work that overlaps the arrival of symbols. There a
+/// further thread saves little time, and costs CPU time by competing for the caches
+/// (journal/reconstruction-passes.md).
+constexpr std::size_t kOverlappedWorkDivisor = 3;
+
 /// The half-open interval [begin, end).
 struct ByteRange {
   std::size_t begin, end;

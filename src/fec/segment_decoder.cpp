@@ -62,7 +62,7 @@ void SegmentDecoder::prepare_symbols(std::size_t index_limit) {
   grow_storage(previous_count);
   const auto [window_size, locator_size] = std::minmax({padded_row_count_, prepared_count_});
   run_with_scratch(
-      strip_indexes_.size(), locator_size * kSymbolBytes,
+      strip_indexes_.size(), locator_size * kSymbolBytes / kOverlappedWorkDivisor,
       std::max(window_size * kStripBytes, locator_size * sizeof(Logarithm)),
       [&, size = locator_size](std::size_t task_index, MutableByteSpan scratch) {
         const std::size_t strip_index = strip_indexes_[task_index];

@@ -21,16 +21,19 @@ class ExtentFileWriter {
   void finish_file(File& file, const Block& block, std::span<const ListExtent> extents);
 
  private:
+  std::size_t get_data_bytes() const { return written_bytes_ + staged_bytes_ + segment_bytes_; }
   void begin_staging(File& file);
   void stage_bytes(File& file, ByteSpan bytes);
   void write_staged_segments(File& file);
 
   std::size_t written_bytes_ = 0;
   std::vector<std::uint64_t> checksums_;
-  /// The data after written_bytes_ is here between calls, and in buffer_ during one.
-  Bytes partial_segment_;
+  /// The complete segments after written_bytes_. Empty between calls.
   PageBuffer buffer_;
   std::size_t staged_bytes_ = 0;
+  /// The segment after those, which stays in the L1 cache until it has its checksum.
+  Bytes segment_;
+  std::size_t segment_bytes_ = 0;
 };
 
 /// Every function, including the constructor, throws DamagedBlockError instead of returning bytes

@@ -76,9 +76,6 @@ void write_block_file(File& file, const Block& block) {
 void ExtentFileWriter::append_bytes(File& file, std::span<const ByteSpan> parts) {
   begin_staging(file);
   for (const ByteSpan part : parts) stage_bytes(file, part);
-  const std::size_t complete_bytes = staged_bytes_ - staged_bytes_ % kChecksumSegmentBytes;
-  partial_segment_.assign(buffer_.data() + complete_bytes, buffer_.data() + staged_bytes_);
-  staged_bytes_ = complete_bytes;
   write_staged_segments(file);
   buffer_ = PageBuffer();
 }
@@ -87,7 +84,7 @@ void ExtentFileWriter::finish_file(File& file, const Block& block,
                                    std::span<const ListExtent> extents) {
   begin_staging(file);
   const ByteSpan list = block.body.get_list();
-  const std::size_t early_bytes = written_bytes_ + staged_bytes_;
+  const std::size_t early_bytes = get_data_bytes();
   std::vector<std::array<std::uint32_t, 2>> table;
   table.reserve(2 * extents.size() + 1);
   std::size_t list_offset = 0;
@@ -98,7 +95,7 @@ void ExtentFileWriter::finish_file(File& file, const Block& block,
   const auto append_list_until = [&](std::size_t end) {
     BLOCKRELAY_CHECK(list_offset <= end && end <= list.size());
     const ByteSpan part = list.subspan(list_offset, end - list_offset);
-    add_extent(part.size(), written_bytes_ + staged_bytes_);
+    add_extent(part.size(), get_data_bytes());
     stage_bytes(file, part);
   };
   for (const ListExtent& extent : extents) {
@@ -107,7 +104,7 @@ void ExtentFileWriter::finish_file(File& file, const Block& block,
     add_extent(std::min(extent.byte_count, early_bytes - extent.data_offset), extent.data_offset);
   }
   append_list_until(list.size());
-  const std::size_t data_bytes = written_bytes_ + staged_bytes_;
+  const std::size_t data_bytes = get_data_bytes();
   BLOCKRELAY_CHECK(data_bytes <= UINT32_MAX);
 
   Bytes metadata = serialize_file_header(kExtentFileMagic, block);
@@ -118,11 +115,11 @@ void ExtentFileWriter::finish_file(File& file, const Block& block,
   static_assert(std::endian::native == std::endian::little);
   writer.write_bytes(
       {reinterpret_cast<const std::uint8_t*>(table.data()), std::span(table).size_bytes()});
-  append_checksums(
-      checksums_,
-      buffer_.get_span().first(staged_bytes_).last(staged_bytes_ % kChecksumSegmentBytes));
+  append_checksums(checksums_, {segment_.data(), segment_bytes_});
   append_tables(metadata, block.body, checksums_);
   stage_bytes(file, ByteSpan(metadata).subspan(header_bytes));
+  std::copy_n(segment_.data(), segment_bytes_, buffer_.data() + staged_bytes_);
+  staged_bytes_ += std::exchange(segment_bytes_, 0);
   buffer_.clear_page_remainder(staged_bytes_);
   file.write_bytes(PageBuffer::kPageBytes + written_bytes_,
                    {buffer_.data(), round_up_to_page(staged_bytes_)});
@@ -134,20 +131,19 @@ void ExtentFileWriter::begin_staging(File& file) {
     throw StorageError("another program has changed the file of an early write");
   }
   buffer_ = PageBuffer::allocate_recycled(kStagingBytes);
-  stage_bytes(file, std::exchange(partial_segment_, {}));
+  segment_.resize(kChecksumSegmentBytes);
 }
 
 void ExtentFileWriter::stage_bytes(File& file, ByteSpan bytes) {
   while (!bytes.empty()) {
-    const std::size_t byte_count =
-        std::min(bytes.size(), kChecksumSegmentBytes - staged_bytes_ % kChecksumSegmentBytes);
-    copy_with_prefetch(bytes.first(byte_count), buffer_.data() + staged_bytes_);
-    staged_bytes_ += byte_count;
+    const std::size_t byte_count = std::min(bytes.size(), segment_.size() - segment_bytes_);
+    copy_with_prefetch(bytes.first(byte_count), &segment_[segment_bytes_]);
+    segment_bytes_ += byte_count;
     bytes = bytes.subspan(byte_count);
-    if (staged_bytes_ % kChecksumSegmentBytes != 0) return;
-    // The segment is still in the L1 cache.
-    append_checksums(checksums_,
-                     buffer_.get_span().first(staged_bytes_).last(kChecksumSegmentBytes));
+    if (segment_bytes_ < segment_.size()) return;
+    checksums_.push_back(compute_checksum(segment_));
+    copy_non_temporally(segment_, buffer_.data() + staged_bytes_);
+    staged_bytes_ += std::exchange(segment_bytes_, 0);
     if (staged_bytes_ == kStagingBytes) write_staged_segments(file);
   }
 }

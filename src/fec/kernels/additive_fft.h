@@ -16,7 +16,7 @@ static_assert(kMinTransformSize >= kLeafSize);
 constexpr std::size_t kTileSize = 256;
 /// Those layers take one pass through the L2 cache for each factor of at most this radix. A
 /// higher one has more concurrent streams than one set of the L1 cache has ways.
-constexpr std::size_t kMaxTileRadix = 8;
+constexpr std::size_t kMaxTileRadix = kRegisterBytes == 64 ? 8 : 4;
 
 inline std::uint8_t* get_bytes(StripRow* rows) { return reinterpret_cast<std::uint8_t*>(rows); }
 
