@@ -1,5 +1,6 @@
 #include "fec/field.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "base/check.h"
@@ -50,6 +51,30 @@ constexpr ByteTables build_byte_tables() {
   return tables;
 }
 
+constexpr NibbleTables build_nibble_tables() {
+  std::uint8_t generator = 1;  // 3 generates GF(256), so its 17th power has order 15.
+  for (int index = 0; index < 17; ++index) generator = multiply_bytes(generator, 3);
+  std::uint8_t powers[15] = {1}, elements[16] = {};
+  for (int index = 1; index < 15; ++index)
+    powers[index] = multiply_bytes(powers[index - 1], generator);
+  for (unsigned nibble = 1; nibble < 16; ++nibble) {
+    elements[nibble] = elements[nibble & (nibble - 1)] ^ powers[std::countr_zero(nibble)];
+  }
+  NibbleTables tables{.logarithms = {255}};
+  for (unsigned pair = 0; pair < 256; ++pair) {
+    const unsigned byte = elements[pair % 16] ^ multiply_bytes(elements[pair / 16], 2);
+    if (byte < 16) tables.coordinates[0][byte] = pair;
+    if (byte % 16 == 0) tables.coordinates[1][byte / 16] = pair;
+  }
+  for (unsigned exponent = 0; exponent < 15; ++exponent) {
+    tables.logarithms[std::find(elements, elements + 16, powers[exponent]) - elements] = exponent;
+    tables.product_terms[0][exponent] = multiply_bytes(powers[exponent], 1 ^ 2);
+    tables.product_terms[1][exponent] = multiply_bytes(powers[exponent], 4 ^ 2);
+    tables.product_terms[2][exponent] = multiply_bytes(powers[exponent], 2);
+  }
+  return tables;
+}
+
 constexpr LogarithmTables build_logarithm_tables() {
   Element low_products[256], high_products[256];
   for (unsigned byte = 0; byte < 256; ++byte) {
@@ -69,6 +94,7 @@ constexpr LogarithmTables build_logarithm_tables() {
 }  // namespace
 
 constinit const ByteTables kByteTables = build_byte_tables();
+constinit const NibbleTables kNibbleTables = build_nibble_tables();
 constinit const LogarithmTables kLogarithmTables = build_logarithm_tables();
 
 Element invert_element(Element element) {

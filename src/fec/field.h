@@ -29,6 +29,19 @@ struct ByteTables {
 };
 extern const ByteTables kByteTables;
 
+/// GF(256) as an extension of its subfield GF(16), whose logarithms fit one byte shuffle. A byte is
+/// a_0 + a_1 * 0x02, where each coordinate a_i is a nibble that stands for a subfield element.
+struct alignas(16) NibbleTables {
+  /// coordinates[h][n] = a_0 + 16 * a_1 for the byte n << 4h.
+  std::uint8_t coordinates[2][16];
+  /// logarithms[0] is 255.
+  std::uint8_t logarithms[16];
+  /// For the logarithms of a_0 * b_0, a_1 * b_1 and (a_0 + a_1) * (b_0 + b_1), the three bytes
+  /// whose sum is a * b.
+  std::uint8_t product_terms[3][16];
+};
+extern const NibbleTables kNibbleTables;
+
 /// Returns the sum of the Cantor basis elements that the bits of index select. The polynomial s_m
 /// whose roots are the first 2^m points has derivative 1 and maps point i to point i >> m. The
 /// first 256 points are GF(256). Linkage is internal because the SIMD kernels call this function.

@@ -137,7 +137,49 @@ inline Register multiply_words_high(Register left, Register right) {
                     uint16x8_t(vmull_high_u16(left, right)));
 }
 
-#else
+#elif BLOCKRELAY_REGISTER_BYTES == 32
+
+inline Register multiply_words_high(Register left, Register right) {
+  return Register(_mm256_mulhi_epu16(__m256i(left), __m256i(right)));
+}
+
+/// An index byte with its high bit set gives 0.
+inline Register look_up_bytes(const std::uint8_t (&table)[16], Register indexes) {
+  const __m128i entries = _mm_load_si128(reinterpret_cast<const __m128i*>(table));
+  return Register(_mm256_shuffle_epi8(_mm256_broadcastsi128_si256(entries), __m256i(indexes)));
+}
+
+/// tables has the images of the low nibble and of the high nibble.
+inline Register apply_linear_map(const std::uint8_t (&tables)[2][16], Register bytes) {
+  return look_up_bytes(tables[0], bytes & 0x0f0f) ^ look_up_bytes(tables[1], bytes >> 4 & 0x0f0f);
+}
+
+/// Takes three products in GF(16) (Karatsuba), each by adding logarithms.
+[[gnu::always_inline]] inline Register multiply_registers(Register left, Register right) {
+  const auto compute_term = [](std::size_t index, Register first, Register second) {
+    const __m256i sum = _mm256_adds_epu8(__m256i(look_up_bytes(kNibbleTables.logarithms, first)),
+                                         __m256i(look_up_bytes(kNibbleTables.logarithms, second)));
+    return look_up_bytes(kNibbleTables.product_terms[index],
+                         Register(_mm256_min_epu8(sum, __m256i(ByteRegister(sum) - 15))));
+  };
+  left = apply_linear_map(kNibbleTables.coordinates, left);
+  right = apply_linear_map(kNibbleTables.coordinates, right);
+  const Register left_low = left & 0x0f0f, left_high = left >> 4 & 0x0f0f;
+  const Register right_low = right & 0x0f0f, right_high = right >> 4 & 0x0f0f;
+  return compute_term(0, left_low, right_low) ^ compute_term(1, left_high, right_high) ^
+         compute_term(2, left_low ^ left_high, right_low ^ right_high);
+}
+
+class ByteMultiplier {
+ public:
+  explicit ByteMultiplier(std::uint8_t factor) : tables_(kByteTables.nibble_products[factor]) {}
+  Register operator*(Register bytes) const { return apply_linear_map(tables_, bytes); }
+
+ private:
+  const std::uint8_t (&tables_)[2][16];
+};
+
+#elif BLOCKRELAY_REGISTER_BYTES == 16 && !defined(BLOCKRELAY_NEON)
 
 inline Register shift_bytes_left(Register bytes) {
   return Register(ByteRegister(bytes) + ByteRegister(bytes));
@@ -158,31 +200,6 @@ inline Register multiply_registers(Register left, Register right) {
   }
   return product;
 }
-
-#endif
-#if BLOCKRELAY_REGISTER_BYTES == 32
-
-inline Register multiply_words_high(Register left, Register right) {
-  return Register(_mm256_mulhi_epu16(__m256i(left), __m256i(right)));
-}
-
-class ByteMultiplier {
- public:
-  explicit ByteMultiplier(std::uint8_t factor) : tables_(kByteTables.nibble_products[factor]) {}
-  Register operator*(Register bytes) const {
-    return Register(_mm256_shuffle_epi8(load_table(tables_[0]), __m256i(bytes & 0x0f0f)) ^
-                    _mm256_shuffle_epi8(load_table(tables_[1]), __m256i(bytes >> 4 & 0x0f0f)));
-  }
-
- private:
-  static __m256i load_table(const std::uint8_t* table) {
-    return _mm256_broadcastsi128_si256(_mm_load_si128(reinterpret_cast<const __m128i*>(table)));
-  }
-
-  const std::uint8_t (*tables_)[16];
-};
-
-#elif BLOCKRELAY_REGISTER_BYTES == 16 && !defined(BLOCKRELAY_NEON)
 
 inline Register multiply_words_high(Register left, Register right) {
   std::uint16_t products[kWordCount];
