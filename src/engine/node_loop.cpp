@@ -25,6 +25,10 @@ TimePoint NodeLoop::get_timer_deadline() const {
 }
 
 NodeLoop::Wait NodeLoop::get_next_wait() const {
+  if (!is_socket_full_ && transport_->is_deadline_exact()) {
+    const TimePoint deadline = get_timer_deadline();
+    return {deadline, /*is_ended_by_packet=*/deadline > batch_time_};
+  }
   if (now_ < batch_time_) return {batch_time_, /*is_ended_by_packet=*/false};
   // The sum cannot overflow, because the engine always has a deadline.
   return {get_timer_deadline() + WakeupLimiter::get_timer_slack(transport_->get_uplink_rate())};

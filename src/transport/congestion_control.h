@@ -38,6 +38,10 @@ class CongestionControl {
     // A run would overflow the queue of a path that is slower than the uplink.
     return (links & limited_links_).any() ? 1 : pacer_.get_run_length();
   }
+  /// Returns true if a late timer would release more packets than the uplink's queue has room for.
+  bool needs_exact_timer(TimePoint now) const {
+    return controller_.get_queue_room(now) == 1 && !host_load_.is_overloaded(now);
+  }
   /// Call when a packet could have been sent, but none was available.
   void mark_idle() { pacer_.mark_idle(); }
 

@@ -99,6 +99,10 @@ class PacedTransport final : public Transport {
     return pacer_deadline_.value_or(get_timer_deadline());
   }
 
+  bool is_deadline_exact() const override {
+    return pacer_deadline_ && congestion_.needs_exact_timer(now_);
+  }
+
   // The uplink stays busy meanwhile, so there is no time to make up for.
   void handle_backpressure() override { congestion_.mark_idle(); }
 

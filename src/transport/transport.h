@@ -99,10 +99,13 @@ class Transport {
   /// or from the listener, means that the peer is faulty; the driver reports it to the engine.
   virtual void handle_packets(TimePoint now, TimePoint arrival_time, LinkId link_id,
                               std::span<const ByteSpan> packets) = 0;
-  /// Runs expired timers, then appends the due packets. Returns true if batch may lack room for
-  /// all.
+  /// Runs expired timers, then appends the due packets. Returns true if it needs another call, with
+  /// the
+  /// time after their sending: batch may lack room for all, or a probe measures that time.
   virtual bool fill_batch(TimePoint now, PacketBatch& batch) = 0;
   virtual TimePoint get_next_deadline() const = 0;
+  /// Returns true if postponing that deadline to save wake-ups would cause packet loss.
+  virtual bool is_deadline_exact() const { return false; }
   /// The socket's send buffer is full. The driver keeps the packets that it has polled, and neither
   /// calls fill_batch nor waits for get_next_deadline() until the socket has taken them.
   virtual void handle_backpressure() {}

@@ -43,6 +43,7 @@ class TransportDecorator : public Transport, protected TransportListener {
     return inner_->fill_batch(now, batch);
   }
   TimePoint get_next_deadline() const override { return inner_->get_next_deadline(); }
+  bool is_deadline_exact() const override { return inner_->is_deadline_exact(); }
   void handle_backpressure() override { inner_->handle_backpressure(); }
 
  protected:
