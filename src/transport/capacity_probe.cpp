@@ -25,7 +25,7 @@ constexpr double kMaxDeviationPerFit = 0.004;
 /// other traffic, which lowers the result, and wastes more packets.
 constexpr double kTailGain = 3;
 
-/// The medians of some fits. It is empty if they show no positive rate.
+/// The medians of some fits. It is empty if they show a negative rate.
 struct FitSummary {
   std::size_t count = 0;
   double rate = 0;
@@ -44,7 +44,8 @@ FitSummary summarize_fits(std::span<const TrainFit> fits) {
     return select_value(values, values.size() / 2);
   };
   const double slope = -select_median([](const TrainFit& fit) { return -fit.seconds_per_byte; });
-  if (slope <= 0) return {};
+  if (slope < 0) return {};
+  if (slope == 0) return {fits.size(), HUGE_VAL};
   const double deviation = select_median(
       [&](const TrainFit& fit) { return std::abs(fit.seconds_per_byte / slope - 1); });
   const double duration_s = slope * select_median(&TrainFit::span_bytes);

@@ -55,6 +55,7 @@ bool RateController::add_packet(LinkId link_id, const SentPacket& packet) {
     return false;
   const std::size_t link_count = burst_.unsampled_links.set(link_id).count();
   if (link_count < std::max(kQuorumLinkCount, burst_.sampled_links.count())) return false;
+  shared_queue_end_time_ = kDistantPast;
   finish_burst();
   return true;
 }
