@@ -104,9 +104,9 @@ std::optional<Capacity> CapacityProbe::poll_result(TimePoint now, double current
   // A train that has measured its sender gives only a lower bound of the capacity.
   const FitSummary fits = summarize_fits(train.fits);
   const double rate = train.tail_rate.value_or(fits.rate);
-  const bool is_preempted =
-      (train.tail_rate && was_overloaded) ||
-      (2 * rate > train.max_visible_rate && rate < (1 - kMaxRateStep) * current_rate);
+  const bool is_preempted = (train.tail_rate && was_overloaded) ||
+                            (2 * rate > train.max_visible_rate &&
+                             (was_overloaded || rate < (1 - kMaxRateStep) * current_rate));
   std::optional<Capacity> result;
   if (!is_preempted && (train.accepted_count > 0 || rate > 0))
     result = add_train(train, current_rate);
@@ -119,7 +119,9 @@ std::optional<Capacity> CapacityProbe::poll_result(TimePoint now, double current
     has_result_ = true;
     if (std::abs(result->rate / current_rate - 1) > kMaxRateStep) back_off_ = {};
   }
-  return result;
+  const double min_rate = std::min({rate, train.max_visible_rate, max_rate_});
+  if (!is_preempted || !fits.is_precise || min_rate <= current_rate) return result;
+  return Capacity{.rate = min_rate, .accepted_count = accepted_count_};
 }
 
 std::optional<Capacity> CapacityProbe::add_train(const TrainResult& train, double current_rate) {

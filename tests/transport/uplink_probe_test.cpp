@@ -155,22 +155,33 @@ TEST(UplinkProbe, IsNotRepeatedOnAnOverloadedHost) {
   EXPECT_NEAR(network.get_estimated_mbps(), 40, 2);
 }
 
-TEST(UplinkProbe, IgnoresTrainsThatTheSenderWasTooSlowFor) {
-  const HostLoad host_load;
+/// Each packet takes the sender 1 ms, which is 10 Mbit/s, and meets no queue.
+void send_slow_train(TimePoint& now, CapacityProbe& probe) {
+  probe.start_train(now, false);
+  for (PacketTrain& train = probe.get_train().value(); train.is_sending();) {
+    train.pop_packet(now);
+    SentPacket packet{.send_time = now};
+    train.add_packet(packet);
+    train.handle_outcome(packet, {.delay = DelaySample{}});
+    train.confirm_departure(now += 1ms);
+  }
+}
+
+TEST(UplinkProbe, TakesAPreemptedTrainOnlyAsALowerBound) {
+  HostLoad host_load;
   CapacityProbe probe(HUGE_VAL, host_load);
   probe.set_links(LinkSet(0b111));
   TimePoint now(1h);
   for (int index = 0; index < 5; ++index) {
-    probe.start_train(now, false);
-    // Each packet takes the sender 1 ms, which is 10 Mbit/s, and meets no queue.
-    for (PacketTrain& train = *probe.get_train(); train.is_sending();
-         train.confirm_departure(now += 1ms)) {
-      train.pop_packet(now);
-      SentPacket packet{.send_time = now};
-      train.add_packet(packet);
-      train.handle_outcome(packet, {.delay = DelaySample{}});
-    }
+    send_slow_train(now, probe);
     EXPECT_FALSE(probe.poll_result(now, testnet::from_mbps(100)));
+  }
+  for (int index = 0; index < 5; ++index) {
+    send_slow_train(now, probe);
+    host_load.add_scheduling_delay(now, 50ms);
+    EXPECT_NEAR(probe.poll_result(now, testnet::from_mbps(2)).value().rate, testnet::from_mbps(10),
+                2e4);
+    EXPECT_FALSE(probe.has_result());
   }
 }
 
