@@ -11,7 +11,7 @@ namespace blockrelay {
 /// - A stripe that is not arriving moves to a peer whose lead outweighs that peer's queue and RTT.
 ///   This one rule repairs congestion, withholding, crashes and cycles.
 /// - A peer's claims win it kUnearnedStripeCount stripes. Each further stripe is earned by
-/// delivered symbols.
+///   delivered symbols.
 /// - An overloaded node keeps each parent that responds. Rationale: a lead then mostly shows which
 ///   process ran last, and the duplicates of a switch add to the load.
 /// - A node that receives nothing asks its parents to repeat what it lacks.
