@@ -1,17 +1,14 @@
 #include "stream/block_stream.h"
 
-#include <algorithm>
-
 namespace blockrelay {
 
-BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink, bool is_producer)
-    : transport_(options.transport),
-      counters_(options.counters),
+BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink)
+    : counters_(options.counters),
       peer_history_(options.peer_history),
       sink_(sink),
-      state_(now, options.handle, options.announcement, is_producer),
+      state_(now, options.handle, options.announcement, options.is_producer),
       forwarder_(state_, send_queue_, options.batch_cache, counters_),
-      planner_(state_, send_queue_, transport_, options.previous_need_fraction) {
+      planner_(state_, send_queue_, options.transport, options.previous_need_fraction) {
   state_.announcement_latency = options.announcement_latency;
   if (sink_ == nullptr) {
     planner_.set_demand(now, std::nullopt);
@@ -20,29 +17,20 @@ BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink
   }
 }
 
-BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink)
-    : BlockStream(now, options, sink, /*is_producer=*/false) {}
-
-BlockStream::BlockStream(TimePoint now, const Options& options, JobRunner& job_runner,
-                         std::shared_ptr<const BlockEncoder> encoder, const SigningKey& stream_key)
-    : BlockStream(now, options, nullptr, /*is_producer=*/true) {
-  if (options.announcement.sample_hash != Hash{})
-    state_.sample = share_bytes(encoder->get_sample());
+void BlockStream::start_encoding(JobRunner& job_runner,
+                                 const std::shared_ptr<const BlockEncoder>& encoder,
+                                 const SigningKey& stream_key) {
+  if (state_.announcement.sample_hash != Hash{}) state_.sample = share_bytes(encoder->get_sample());
   for (const StreamObject object : kStreamObjects) {
-    generators_.try_emplace(object, job_runner, encoder, object, options.announcement, stream_key,
+    generators_.try_emplace(object, job_runner, encoder, object, state_.announcement, stream_key,
                             std::bind_front(&BlockStream::add_generated_batches, this));
   }
 }
 
 void BlockStream::add_link(TimePoint now, LinkId link_id, const StandingLink& standing) {
-  const Duration rtt = transport_.get_link_statistics(link_id).min_rtt;
-  const auto successor =
-      std::ranges::find_if(state_.links, [&](const StreamLink& link) { return link.rtt > rtt; });
-  StreamLink& link =
-      *state_.links.insert(successor, {.link_id = link_id,
-                                       .rtt = rtt,
-                                       .has_timed_out = peer_history_.is_suspect(link_id),
-                                       .is_late = now > state_.start_time});
+  StreamLink& link = state_.links.emplace_back(StreamLink{.link_id = link_id});
+  link.has_timed_out = peer_history_.is_suspect(link_id);
+  link.is_late = now > state_.start_time;
   links_by_id_.emplace(link_id, &link);
   planner_.add_link(now, link, standing);
 }
@@ -85,24 +73,14 @@ void BlockStream::handle_sample(TimePoint now, StreamLink& link, ByteSpan sample
 }
 
 DatagramResult BlockStream::handle_symbols(TimePoint now, StreamLink& link, DatagramRun run) {
-  const StripeMask earlier_stripes = state_.symbols.get_nonempty_stripes();
   SymbolForwarder::NewSymbols new_symbols;
   const DatagramResult result = forwarder_.handle_symbols(now, link, run, new_symbols);
-  if (new_symbols.empty()) return result;
-  link.delivered_symbol_count += new_symbols.size();
-  StripeMask started_stripes = 0;
   for (const auto& [address, path_code] : new_symbols) {
-    const std::uint32_t stripe = get_stripe(address.substream);
-    state_.last_symbol_times[stripe] = now;
-    if (!has_stripe(earlier_stripes | started_stripes, stripe)) {
-      started_stripes |= 1U << stripe;
-      state_.path_latencies[stripe] = decode_path_latency(path_code, link.rtt);
-    }
+    planner_.handle_new_symbol(now, link, get_stripe(address.substream), path_code);
     if (sink_ == nullptr) continue;
     sink_->add_symbol(now, get_object(address.substream), state_.geometry.get_symbol_index(address),
                       state_.symbols.share_symbol(address));
   }
-  planner_.handle_new_symbols(now, link, started_stripes);
   handle_demand_change(now);
   return result;
 }

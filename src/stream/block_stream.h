@@ -23,16 +23,17 @@ class BlockStream {
     /// The share of the body's rows that this node needed for earlier blocks.
     std::optional<double> previous_need_fraction;
     Duration announcement_latency;
+    bool is_producer;
   };
 
-  /// Creates a relay. sink is nullptr if the node needs no symbols.
+  /// sink is nullptr if the node needs no symbols.
   BlockStream(TimePoint now, const Options& options, SymbolSink* sink);
-  /// Creates the producer.
-  BlockStream(TimePoint now, const Options& options, JobRunner& job_runner,
-              std::shared_ptr<const BlockEncoder> encoder, const SigningKey& stream_key);
   BlockStream(const BlockStream&) = delete;
   BlockStream& operator=(const BlockStream&) = delete;
 
+  /// Call once, at the producer.
+  void start_encoding(JobRunner& job_runner, const std::shared_ptr<const BlockEncoder>& encoder,
+                      const SigningKey& stream_key);
   void add_link(TimePoint now, LinkId link_id, const StandingLink& standing = {});
   void remove_link(TimePoint now, LinkId link_id);
 
@@ -59,8 +60,6 @@ class BlockStream {
   std::size_t get_retained_bytes() const;
 
  private:
-  BlockStream(TimePoint now, const Options& options, SymbolSink* sink, bool is_producer);
-
   StreamLink* find_link(LinkId link_id) const {
     return links_by_id_.contains(link_id) ? links_by_id_.at(link_id) : nullptr;
   }
@@ -69,7 +68,6 @@ class BlockStream {
   void add_generated_batches(TimePoint now, std::uint32_t batch_index,
                              std::span<const std::shared_ptr<Batch>> batches);
 
-  const Transport& transport_;
   PropagationCounters& counters_;
   const PeerHistory& peer_history_;
   SymbolSink* sink_;

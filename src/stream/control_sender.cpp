@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "stream/parameters.h"
-
 namespace blockrelay {
 
 void ControlSender::set_queued_symbol_count(std::size_t symbol_count) {

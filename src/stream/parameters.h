@@ -95,7 +95,7 @@ constexpr Duration kGeneratorLead = 300ms;
 // stall, and competes with a stream that is merely slow.
 /// A fetch replaces no stream that is younger than this, or that will complete within this time.
 constexpr Duration kFetchDuration = 400ms;
-/// Replaces kDataTimeout at an overloaded node, whose peers may be short of CPU time too.
+/// The stall after which an overloaded node fetches, which adds to its load.
 constexpr Duration kOverloadedDataTimeout = 750ms;
 /// Bounds how long a slow stream can postpone an overloaded node's fetch.
 constexpr Duration kMaxOverloadedStreamDuration = 8s;

@@ -177,13 +177,13 @@ class ProducerDistributor final : public Distributor {
         best = std::min(best, {count_roots(stripe), stripes_[stripe].confirmed_count, stripe});
       });
       const std::uint32_t stripe = std::get<2>(best);
-      if (add_root(now, stripe)) {
-        // The stripe now has several roots, so a stall is no evidence against any of them.
-        stripes_[stripe].latest_root.reset();
-        queued_symbol_count += state_.expected_position_counts.get_sum();
-      } else {
+      if (!add_root(now, stripe)) {
         candidates &= ~(1U << stripe);
+        continue;
       }
+      // The stripe now has several roots, so a stall is no evidence against any of them.
+      stripes_[stripe].latest_root.reset();
+      queued_symbol_count += state_.expected_position_counts.get_sum();
     }
   }
 

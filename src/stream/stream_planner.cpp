@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "stream/parameters.h"
-
 namespace blockrelay {
 
 StreamPlanner::StreamPlanner(StreamState& state, SendQueue& send_queue, const Transport& transport,
@@ -19,6 +17,7 @@ StreamPlanner::StreamPlanner(StreamState& state, SendQueue& send_queue, const Tr
 }
 
 void StreamPlanner::add_link(TimePoint now, StreamLink& link, const StandingLink& standing) {
+  update_rtts();
   link.offered = link.peer_status.subscribed = standing.child_stripes;
   link.peer_status.routed = standing.peer_routed;
   visit_stripes(standing.parent_stripes, [&](std::uint32_t stripe) {
@@ -54,14 +53,15 @@ void StreamPlanner::handle_status(TimePoint now, StreamLink& link, const StreamS
   if (is_retry) parents_.handle_subscriber_retry(now, link);
 }
 
-void StreamPlanner::handle_new_symbols(TimePoint now, StreamLink& link,
-                                       StripeMask started_stripes) {
+void StreamPlanner::handle_new_symbol(TimePoint now, StreamLink& link, std::uint32_t stripe,
+                                      std::uint8_t path_code) {
+  ++link.delivered_symbol_count;
   demand_.handle_new_symbol(now);
-  visit_stripes(started_stripes, [&](std::uint32_t stripe) {
-    parents_.handle_first_symbol(now, link, stripe);
-    plan_deadline_ = now;
-  });
-  schedule_tick(now);
+  if (std::exchange(state_.last_symbol_times[stripe], now) != kDistantPast)
+    return schedule_tick(now);
+  state_.path_latencies[stripe] = decode_path_latency(path_code, link.rtt);
+  parents_.handle_first_symbol(now, link, stripe);
+  schedule_plan(now);
 }
 
 void StreamPlanner::set_demand(TimePoint now, const std::optional<SymbolDemand>& demand) {
@@ -89,15 +89,19 @@ void StreamPlanner::handle_timeout(TimePoint now) {
   if (now >= plan_deadline_) update_flows(now);
 }
 
-void StreamPlanner::run_tick(TimePoint now) {
-  state_.overload_end_time = std::min(transport_.get_host_load().get_overload_end_time(),
-                                      state_.start_time + kMaxOverloadedStreamDuration);
+void StreamPlanner::update_rtts() {
   for (StreamLink& link : state_.links) {
     link.rtt = transport_.get_link_statistics(link.link_id).min_rtt;
   }
   if (!std::ranges::is_sorted(state_.links, {}, &StreamLink::rtt)) {
     state_.links.sort([](const auto& first, const auto& second) { return first.rtt < second.rtt; });
   }
+}
+
+void StreamPlanner::run_tick(TimePoint now) {
+  state_.overload_end_time = std::min(transport_.get_host_load().get_overload_end_time(),
+                                      state_.start_time + kMaxOverloadedStreamDuration);
+  update_rtts();
   state_.update_rates(transport_.get_uplink_rate());
   demand_.update_limits(now);
   parents_.handle_tick(now);

@@ -21,8 +21,8 @@ class StreamPlanner {
   void add_link(TimePoint now, StreamLink& link, const StandingLink& standing);
   void remove_link(TimePoint now, const StreamLink& link);
   void handle_status(TimePoint now, StreamLink& link, const StreamStatus& status);
-  /// started_stripes has the stripes whose first symbol is among the new ones.
-  void handle_new_symbols(TimePoint now, StreamLink& link, StripeMask started_stripes);
+  void handle_new_symbol(TimePoint now, StreamLink& link, std::uint32_t stripe,
+                         std::uint8_t path_code);
   /// demand is empty if the node has the block, or needs no symbols for it.
   void set_demand(TimePoint now, const std::optional<SymbolDemand>& demand);
   /// Makes the flows due now, and a tick as soon as possible.
@@ -39,6 +39,7 @@ class StreamPlanner {
 
  private:
   void schedule_tick(TimePoint earliest_time);
+  void update_rtts();
   void run_tick(TimePoint now);
   void update_flows(TimePoint now);
 

@@ -212,17 +212,15 @@ class StreamPropagation final : public Propagation {
   const PropagationCounters& get_counters() const override { return counters_; }
 
  private:
-  /// role_arguments select the BlockStream constructor.
-  template <typename... Arguments>
   StreamEntry& add_stream(TimePoint now, const Announcement& announcement,
-                          Duration announcement_latency, Arguments&&... role_arguments) {
+                          Duration announcement_latency, SymbolSink* sink, bool is_producer) {
     std::optional<double> need_fraction;
     if (!need_fractions_.empty()) need_fraction = std::ranges::max(need_fractions_);
-    const BlockStream::Options options{next_handle_++, announcement,        transport_,
-                                       *batch_cache_,  counters_,           peer_history_,
-                                       need_fraction,  announcement_latency};
-    auto stream =
-        std::make_unique<BlockStream>(now, options, std::forward<Arguments>(role_arguments)...);
+    auto stream = std::make_unique<BlockStream>(
+        now,
+        BlockStream::Options{next_handle_++, announcement, transport_, *batch_cache_, counters_,
+                             peer_history_, need_fraction, announcement_latency, is_producer},
+        sink);
     const Header& header = announcement.signed_header.header;
     for (const LinkId link_id : router_.list_links()) {
       stream->add_link(now, link_id,
@@ -251,7 +249,8 @@ class StreamPropagation final : public Propagation {
 
   /// encoder is null for a block without transactions.
   void start_producer(TimePoint now, const SignedHeader& header,
-                      std::shared_ptr<const BlockEncoder> encoder, const SigningKey& stream_key) {
+                      const std::shared_ptr<const BlockEncoder>& encoder,
+                      const SigningKey& stream_key) {
     // After a restart, peers may have announced this node's own interrupted stream to it.
     release_block(header.block_id);
     Announcement announcement{header, encoder ? encoder->get_layout() : StreamLayout{},
@@ -261,9 +260,8 @@ class StreamPropagation final : public Propagation {
     }
     announcement.uses_standing_trees = should_use_trees(now, announcement);
     sign_announcement(announcement, stream_key);
-    StreamEntry& entry =
-        encoder ? add_stream(now, announcement, 0ms, job_runner_, std::move(encoder), stream_key)
-                : add_stream(now, announcement, 0ms, nullptr);
+    StreamEntry& entry = add_stream(now, announcement, 0ms, nullptr, encoder != nullptr);
+    if (encoder) entry.stream->start_encoding(job_runner_, encoder, stream_key);
     entry.finish_time = now;
     trees_.signal_turn(now, header.header);
     discard_old_streams(now);
@@ -309,7 +307,8 @@ class StreamPropagation final : public Propagation {
     if (announcement.code != AnnouncedCode::kReedSolomon) return;
     const bool is_empty = header.header.transaction_count == 0;
     if (!is_empty && index.is_retained && result.prefers_fetch) return;
-    add_stream(now, announcement, index.latency, is_empty ? nullptr : result.sink);
+    add_stream(now, announcement, index.latency, is_empty ? nullptr : result.sink,
+               /*is_producer=*/false);
     discard_old_streams(now);
   }
 
