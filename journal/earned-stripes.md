@@ -3,6 +3,8 @@
 This continues [false-claims.md](false-claims.md). Times are simulated t95 in ms. The seeds below 40 were used for
 tuning. The variants are in [experiments/false_claim_rules](../experiments/false_claim_rules/README.md).
 
+[surplus-symbols.md](surplus-symbols.md) replaces the earned limits of the body.
+
 ## Problem
 
 Two of 300 nodes that each claimed zero latency for eight stripes delayed blocks by up to a factor of two, and

@@ -47,6 +47,7 @@ cases, and it changed none of the last three rows by more than 2 ms, presumably 
 neighbour already holds enough symbols for an equal need. It completes a peer that can use only some of the
 holder's stripes. Serving an empty pool this way would need the signatures of rounds that nobody has
 requested, a round trip to the producer away, whereas the fetch starts at once; that was not built.
+Regeneration has since been [deleted](planner-rules.md).
 
 ## All faults at once
 
