@@ -7,6 +7,7 @@
 #include "base/logger.h"
 #include "base/page_buffer.h"
 #include "net/socket.h"
+#include "transport/packet_batch.h"
 
 namespace blockrelay {
 
@@ -48,8 +49,7 @@ class BatchedUdpSocket {
   std::uint64_t get_send_error_count() const { return send_error_count_; }
 
  private:
-  /// Keeps one segmented message below the 65,507 B limit of a UDP payload.
-  static constexpr std::size_t kMaxQueuedCount = 48;
+  static constexpr std::size_t kMaxQueuedCount = PacketBatch::kCapacity;
 
   /// Datagrams of one path that the kernel segments: only the last may be shorter than the first.
   struct SegmentGroup {

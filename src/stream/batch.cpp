@@ -96,12 +96,6 @@ ByteSpan Batch::write_slot(const Hash& stream_id, std::uint32_t slot, ByteSpan s
   return salted_symbols_[slot];
 }
 
-bool Batch::authenticate_symbol(const Hash& stream_id, std::uint32_t slot, ByteSpan symbol) {
-  Candidate candidate{this, slot, symbol};
-  authenticate_symbols(stream_id, {&candidate, 1});
-  return candidate.is_authentic;
-}
-
 void Batch::authenticate_symbols(const Hash& stream_id, std::span<Candidate> candidates) {
   boost::container::static_vector<ByteSpan, kBatchSymbolCount> inputs;
   std::array<Candidate*, kBatchSymbolCount> hashed_candidates;

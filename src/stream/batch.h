@@ -38,11 +38,8 @@ class Batch {
                                                         ByteSpan symbols);
 
   const Descriptor& get_descriptor() const { return descriptor_; }
-  /// Stores symbol and returns true if it matches the descriptor.
-  [[nodiscard]] bool authenticate_symbol(const Hash& stream_id, std::uint32_t slot,
-                                         ByteSpan symbol);
-  /// The same for up to kBatchSymbolCount symbols, which are hashed together. No two may have the
-  /// same batch and slot.
+  /// Stores the symbols that match their descriptors. There are at most kBatchSymbolCount, which
+  /// are hashed together, and no two may have the same batch and slot.
   static void authenticate_symbols(const Hash& stream_id, std::span<Candidate> candidates);
   ByteSpan get_symbol(std::uint32_t slot) const {
     BLOCKRELAY_DEBUG_CHECK(stored_mask_ >> slot & 1);

@@ -366,8 +366,11 @@ TEST_F(Stream, EqualSymbolsOfDifferentStreamsHaveDifferentHashes) {
   const Bytes symbols(kBatchSymbolCount * kSymbolBytes, 7);
   const Hash stream_id{1}, other_stream_id{2};
   Batch batch(Batch::sign_round(make_test_key(), stream_id, 0, symbols)[0]->get_descriptor());
-  EXPECT_FALSE(batch.authenticate_symbol(other_stream_id, 0, {symbols.data(), kSymbolBytes}));
-  EXPECT_TRUE(batch.authenticate_symbol(stream_id, 0, {symbols.data(), kSymbolBytes}));
+  std::array candidates{Batch::Candidate{&batch, 0, {symbols.data(), kSymbolBytes}}};
+  Batch::authenticate_symbols(other_stream_id, candidates);
+  EXPECT_FALSE(candidates[0].is_authentic);
+  Batch::authenticate_symbols(stream_id, candidates);
+  EXPECT_TRUE(candidates[0].is_authentic);
 }
 
 TEST_F(Stream, FewLargeTransactionsUseEveryStripe) {
