@@ -67,5 +67,21 @@ Seeds from 910001, f24ae9d against c7a76b4, which also has the new packet path a
 | `node-cost` | 12 | 388, 1.23 | 389, 1.12 |
 | Loss, jitter, competing TCP and misses of 1 to 9% | 100 | 700 (worst 1,414), 1.53 | 744 (1,030), 1.34 |
 
+With trees switched off, 1,000 nodes took a mean of 627 ms at a ratio of 1.34, against 616 and 1.47 at ced624f (six seeds). A path weight of 3.5
+would recover 4 ms of that, but a higher weight costs bytes in trees.
+
+On 155 processes and 5 cores, in three alternating runs (seeds from 920001), per node and block:
+
+| `stand-in-1000` | f24ae9d | c7a76b4 with the old planner | 61aec84 |
+| --- | --- | --- | --- |
+| Accepted symbols | 2,865 to 3,181 | 2,665 to 2,881 | 2,595 to 2,651 |
+| Duplicates | 337 to 400 | 175 to 431 | 67 to 90 |
+| Packets | 4,136 to 4,512 | 3,944 to 4,349 | 3,321 to 3,484 |
+| CPU ms | 70 to 77 | 42 to 63 | 40 to 44 |
+| Worst t95 | 2,815 to 4,320 | 1,840 to 3,568 | 1,603 to 1,766 |
+| Worst t95 of `scaled-1000-faults` | 1,171 to 1,280 | 1,068 to 1,204 | 1,089 to 1,322 |
+
+The planner's own functions take 0.66 ms per node and block in a profile of the simulator, instead of 0.85.
+
 About 300 body symbols still follow a node's completion, presumably for subscribers that finish later. Offers keep the
 duplicates of their pushes.
