@@ -50,6 +50,8 @@ Bounds assume 16 GB/s for copying (journal/erasure-code.md) and 5 ns for each ov
 | Add symbols | 1.7 MB | 0.2 | 0.8 |
 | After the last symbol | Recover (0.8); hash 1.6 MB (0.9) and 33,000 tree nodes (1.3) | 3 | 9 to 11 |
 
+[reconstruction-passes.md](reconstruction-passes.md) has the later changes and a newer roofline.
+
 Not tried: hashing the recovered transactions of several chunks in one batch (a chunk's 13 do not fill
 16 lanes), and preparing 2,048 indexes instead of 4,096, which would save about 1 ms and risk a second
 preparation after the last symbol.
