@@ -9,6 +9,7 @@ import os
 import sys
 import tempfile
 import time
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
@@ -52,12 +53,26 @@ def count_bytes(producer: RelayClient, receivers: list[RelayClient]) -> tuple[fl
     return read_metric(producer, "sent_bytes_total"), received_bytes
 
 
+def wait_for_block(
+    quantifier: Callable[[Iterable[bool]], bool],
+    nodes: list[RelayClient],
+    block_id: str,
+    timeout_s: float,
+) -> None:
+    wait_until(
+        lambda: quantifier(node.get_status()["tip_id"] == block_id for node in nodes),
+        f"block {block_id} was delivered",
+        timeout_s,
+    )
+
+
 def measure_row(arguments: argparse.Namespace, queue_ms: float) -> str:
     # The receivers' copies together take duration_s at half of the rate.
     block_bytes = arguments.mbps * 125_000 / 2 * arguments.duration_s / RECEIVER_COUNT
     transactions = [
         os.urandom(TRANSACTION_BYTES) for _ in range(round(block_bytes / TRANSACTION_BYTES))
     ]
+    timeout_s = TIMEOUT_S + 5 * arguments.duration_s
     with contextlib.ExitStack() as cleanup:
         cleanup.enter_context(loopback.shape_uplink(arguments.mbps, 8_000, queue_ms))
         producer, *receivers = start_nodes(arguments.bin_directory, cleanup)
@@ -67,13 +82,10 @@ def measure_row(arguments: argparse.Namespace, queue_ms: float) -> str:
         block = producer.publish_block(producer.get_status()["tip_id"], transactions)
         start_time, initial_tcp_bytes = time.monotonic(), get_tcp_bytes()
         initial_sent_bytes, initial_received_bytes = count_bytes(producer, receivers)
-        wait_until(
-            lambda: any(node.get_status()["tip_id"] == block["block_id"] for node in receivers),
-            "a receiver has delivered the block",
-            TIMEOUT_S + 5 * arguments.duration_s,
-        )
+        wait_for_block(any, receivers, block["block_id"], timeout_s)
         elapsed_s = time.monotonic() - start_time
         tcp_mbps = (get_tcp_bytes() - initial_tcp_bytes) * TCP_OVERHEAD_FACTOR * 8e-6 / elapsed_s
+        wait_for_block(all, receivers, block["block_id"], timeout_s)
         time.sleep(1)  # The queue empties.
         sent_bytes, received_bytes = count_bytes(producer, receivers)
     lost_share = 1 - (received_bytes - initial_received_bytes) / (sent_bytes - initial_sent_bytes)

@@ -8,7 +8,7 @@ namespace {
 /// Bulk messages and demoted links get what priority packets leave of one fifth of a contended
 /// uplink. More would speed up a peer's catch-up during a block, and let a flood slow that block.
 constexpr std::int64_t kDataBytesPerOtherByte = 4;
-/// Lets control messages pass a congestion window that other traffic has filled.
+/// Lets control messages exceed an in-flight limit that other traffic has reached.
 constexpr std::size_t kControlWindowBytes = 32 * kMaxWireBytes;
 
 }  // namespace

@@ -14,7 +14,7 @@ enum class PacketKind : std::uint8_t { kAckOnly, kKeepalive, kRegular, kTrain };
 
 struct SentPacket {
   TimePoint send_time;
-  /// Identifies a kTrain packet to the UplinkProber, and any other's interval to the UplinkMonitor.
+  /// Identifies a kTrain packet to the PacketTrain, and any other's interval to the UplinkMonitor.
   std::uint32_t measurement_number = 0;
   std::uint16_t wire_bytes = 0;
   PacketKind kind = PacketKind::kAckOnly;
