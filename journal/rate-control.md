@@ -110,6 +110,8 @@ was not tested.
 
 ## Open
 
+rate-control-states.md has the next design, and what became of these points.
+
 - During 16 MB blocks of 3.5 to 6 s, real CUBIC with almost no RTT got 43% at a 2 ms queue, 11 to 40% at 20 ms, and 30 to 35%
   at 200 ms. Drops were 4 to 5%, 3 to 8% and 2%. The first second of each burst is unfair by design; why the 20 ms case
   sometimes fails to yield is unknown.

@@ -43,7 +43,7 @@ void PathLimiter::finish_interval(TimePoint now, TimePoint last_send_time, doubl
   const double limit = congestion_limit_.get_rate(now);
   double rate = send_rate * (1 - lost_share);
   if (interval_.min_queue_delay > kMaxPathQueueDelay) {
-    rate = std::max((1 - kMaxRateStep) * rate, kMinIntervalBytes / 2 / rtt_s);
+    rate = std::max((1 - kMaxRateStep) * rate, kMinIntervalBytes / (2 * rtt_s));
   } else if (std::min(lost_share, loss_rate) > kMaxRandomLossRate) {
     // The lower bound keeps a link with heavy random loss usable.
     rate = std::max(rate / (1 - kMaxRandomLossRate), 3 * kMinIntervalBytes / rtt_s);

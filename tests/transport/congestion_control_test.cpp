@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include <map>
-#include <ranges>
 
 #include "tests/support/random.h"
 #include "tests/transport_support/star_network.h"
@@ -151,12 +150,13 @@ TEST(CongestionControl, SendsPacketsTogetherOnlyIntoAQueueWithRoom) {
     network.get_sender().transport->add_scheduling_delay(network.get_time(), scheduling_delay);
     network.send_burst(network.get_all_links(), 50ms);
     std::map<TimePoint, int> counts;
+    int max_count = 0;
     std::vector<int> max_counts;
     for (LinkId link_id = 0; link_id < options.rtts.size(); ++link_id) {
       for (const auto& datagram : network.get_peer(link_id).received_datagrams) {
-        ++counts[datagram.send_time];
+        max_count = std::max(max_count, ++counts[datagram.send_time]);
       }
-      max_counts.push_back(std::ranges::max(std::views::values(counts)));
+      max_counts.push_back(max_count);
     }
     return std::pair(max_counts.back(), max_counts.front());
   };

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from .shaper import create_token_bucket, redirect_packets
 
 CLONE_NEWNET = 0x40000000
+TCP_CONGESTION = 13
 SHAPED_ADDRESS = "127.0.0.2"
 
 
@@ -38,7 +39,7 @@ def run_cubic_upload() -> Iterator[Callable[[], int]]:
                 received_bytes += len(data)
 
     with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as sender:
-        sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+        sender.setsockopt(socket.IPPROTO_TCP, TCP_CONGESTION, b"cubic")
         sender.bind((SHAPED_ADDRESS, 0))
         sender.connect(listener.getsockname())
         with listener.accept()[0] as receiver:
