@@ -61,10 +61,10 @@ std::vector<Bytes> make_fetch_seeds() {
   const std::array chunks{make_chunk_payload(0), make_chunk_payload(1)};
   std::vector<Bytes> seeds;
   for (const FetchMessage& message : std::initializer_list<FetchMessage>{
-           FetchInterest{block_id, InterestLevel::kChunks},
-           ChunkAnnouncement{block_id, {{0, 2}}}, FetchReplyPart{0, roots, true},
-           FetchReplyPart{1, chunks[1], true}, FetchReplyPart{2, chunks[0], true},
-           FetchRequest{0, block_id}, FetchRequest{1, block_id, RequestKind::kShortIds, 1},
+           FetchInterest{block_id, InterestLevel::kChunks}, ChunkAnnouncement{block_id, {{0, 2}}},
+           FetchReplyPart{0, roots, true}, FetchReplyPart{1, chunks[1], true},
+           FetchReplyPart{2, chunks[0], true}, FetchRequest{0, block_id},
+           FetchRequest{1, block_id, RequestKind::kShortIds, 1},
            FetchRequest{2, block_id, RequestKind::kTransactions, 0, ~ChunkMask()},
            FetchRequest{3, block_id, RequestKind::kTransactions, 1, ChunkMask(5)},
            FetchCancellation{3}, FetchRefusal{2}}) {
