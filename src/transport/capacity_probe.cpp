@@ -87,8 +87,8 @@ void CapacityProbe::start_train(TimePoint now, bool is_result_contradicted) {
   if (samples_.train_count == 0) probed_link_count_ = link_count_;
   if (state_ == State::kFitting) shape_.tail_length = 0;
   const std::size_t packet_count = state_ == State::kFitting ? shape_.head_length : accepted_count_;
-  std::vector<std::size_t> link_indexes(
-      std::clamp<std::size_t>(packet_count / kMinPacketsPerLink, 1, link_count_));
+  std::vector<std::size_t> link_indexes(std::clamp<std::size_t>(
+      packet_count / kMinPacketsPerLink, std::min(link_count_, kQuorumLinkCount), link_count_));
   for (std::size_t& index : link_indexes) {
     index = previous_link_index_ = links_.find_next_index(previous_link_index_);
   }
@@ -175,7 +175,11 @@ std::optional<Capacity> CapacityProbe::add_train(const TrainResult& train, doubl
 }
 
 void CapacityProbe::plan_tail(double expected_rate) {
-  shape_.tail_send_rate = kTailGain * std::max(expected_rate, kMinRate);
+  // No link sends during a tail, so its duration is bounded whatever the peers report.
+  constexpr Duration kMaxTailDuration = 3 * kMaxPacketGap;
+  shape_.tail_send_rate =
+      std::max(kTailGain * std::max(expected_rate, kMinRate),
+               shape_.head_length * kMaxWireBytes / to_seconds(kMaxTailDuration));
   const double packet_rate = shape_.tail_send_rate / kMaxWireBytes;
   // An exact share needs many packets, but all other traffic waits for them.
   const double length = std::clamp<double>(kMinPacketsPerLink * kMinPacketsPerLink,

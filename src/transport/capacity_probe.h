@@ -20,8 +20,7 @@ struct Capacity {
 /// - kCounting: the queue has overflowed before that, as behind a policer or a short queue. Trains
 ///   get a tail, until two tails agree.
 /// - kIdle: another probe starts if links are added or traffic contradicts the result, with
-/// exponential
-///   back-off, but not on an overloaded host.
+///   exponential back-off, but not on an overloaded host.
 class CapacityProbe {
  public:
   /// Rates above max_rate need no exact value. host_load must outlive this object.

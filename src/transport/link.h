@@ -98,7 +98,6 @@ class TransportLink {
   bool has_new_fragment_ = false;
   MtuFailureState mtu_failure_state_ = MtuFailureState::kNone;
   std::optional<double> unsent_downlink_rate_;
-  TimePoint last_reordering_time_ = kDistantPast;
   unsigned timeout_count_ = 0;
   std::uint64_t keepalive_count_ = 0;
   TimePoint ack_timeout_deadline_ = kNoDeadline;

@@ -65,7 +65,6 @@ double compute_rate(double packet_count, Duration duration) {
 PacketTrain::PacketTrain(TimePoint now, const Shape& shape, std::vector<std::size_t> link_indexes)
     : shape_(shape),
       link_indexes_(std::move(link_indexes)),
-
       outcomes_(shape.head_length + shape.tail_length),
       start_time_(now) {}
 

@@ -103,13 +103,8 @@ bool SendScheduler::add_priority_run(const LinkSet& links) {
 }
 
 bool SendScheduler::add_data_run(const LinkSet& links) {
-  const std::size_t max_count = get_run_length(links);
-  auto run = poll_datagrams(DatagramClass::kData, links, max_count);
+  const auto run = poll_datagrams(DatagramClass::kData, links, get_run_length(links));
   if (run.empty()) return false;
-  for (OutgoingDatagram& datagram : run) add_datagram_packet(datagram);
-  // The selected link may allow a longer run than the others.
-  const LinkSet link = LinkSet().set(open_packet_->link_id);
-  run = poll_datagrams(DatagramClass::kData, link, get_run_length(link) - max_count);
   for (OutgoingDatagram& datagram : run) add_datagram_packet(datagram);
   append_datagrams(DatagramClass::kTrailing);
   return true;

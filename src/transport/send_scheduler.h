@@ -26,7 +26,7 @@ class SendScheduler {
   void update_all_links(TimePoint now);
   void remove_link(LinkId link_id);
 
-  /// Appends packets while the pacer allows. Returns true if it stops because batch is full.
+  /// Appends packets while the pacer allows. The result is that of Transport::fill_batch.
   bool fill_batch(TimePoint now, PacketBatch& batch);
   /// Returns at most the earliest deadline of any link.
   TimePoint get_link_deadline() const { return link_deadline_; }

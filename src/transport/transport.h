@@ -18,8 +18,8 @@ constexpr std::size_t kMaxMessageBytes = 512 << 10;
 /// kControl precedes other traffic, and kBulk yields to data datagrams but never starves.
 enum class Channel : std::uint8_t { kControl, kBulk };
 
-/// kUrgent datagrams are small, and do not wait for data datagrams or for a link's congestion
-/// window. kData datagrams are requested only at the moment at which the pacer can send them.
+/// kUrgent datagrams are small, and do not wait for data datagrams or for a link's rate
+/// limit. kData datagrams are requested only at the moment at which the pacer can send them.
 /// kTrailing datagrams are short and not due yet. They are requested after a run of data for the
 /// same link, whose message carries them through the kernel at no further cost.
 enum class DatagramClass : std::uint8_t { kUrgent, kData, kTrailing };
@@ -100,8 +100,7 @@ class Transport {
   virtual void handle_packets(TimePoint now, TimePoint arrival_time, LinkId link_id,
                               std::span<const ByteSpan> packets) = 0;
   /// Runs expired timers, then appends the due packets. Returns true if it needs another call, with
-  /// the
-  /// time after their sending: batch may lack room for all, or a probe measures that time.
+  /// the time after their sending: batch may lack room for all, or a probe measures that time.
   virtual bool fill_batch(TimePoint now, PacketBatch& batch) = 0;
   virtual TimePoint get_next_deadline() const = 0;
   /// Returns true if postponing that deadline to save wake-ups would cause packet loss.

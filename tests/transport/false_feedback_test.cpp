@@ -57,6 +57,37 @@ TEST_P(FalseFeedback, ChangesNeitherTheEstimateNorTheOtherLinksRate) {
   }
 }
 
+TEST(FalseTimestamps, LetNoProbeStopTheOtherLinksForLong) {
+  const Falsifier stretch_timestamps = [](Acknowledgement& ack) {
+    ack.timestamp *= 100;
+    for (PacketArrival& arrival : ack.arrivals) arrival.age *= 100;
+  };
+  StarOptions options = make_liar_options(stretch_timestamps, 4);
+  std::fill(options.rtts.begin() + 1, options.rtts.end(), 200ms);
+  options.has_policer = true;
+  options.burst_bytes = 800e3;
+  StarNetwork network(options);
+  network.advance_time(700ms);
+  TestEndpoint& sender = network.get_sender();
+  sender.target_links = LinkSet().set(1);
+  for (int index = 0; index < 200; ++index) {
+    sender.unsent_urgent_count = 1;
+    network.poll_endpoints();
+    ASSERT_TRUE(network.run_until([&] { return sender.unsent_urgent_count == 0; }, 500ms));
+    network.advance_time(50ms);
+  }
+}
+
+TEST(FalseRanges, DoNotDecideTheCapacityBehindASmallPolicer) {
+  StarOptions options = make_liar_options(deny_all_but_the_last_packet, 3);
+  options.uplink_mbps = 100;
+  options.has_policer = true;
+  options.burst_bytes = 16e3;
+  StarNetwork network(options);
+  network.advance_time(15s);
+  EXPECT_NEAR(network.get_estimated_mbps(), 100, 25);
+}
+
 TEST_P(FalseFeedback, DoesNotHideASlowerUplink) {
   StarNetwork network(make_liar_options(GetParam(), 4));
   network.send_continuously(network.get_all_links(), 3s);
