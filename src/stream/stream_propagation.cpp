@@ -253,6 +253,7 @@ class StreamPropagation final : public Propagation {
                       const SigningKey& stream_key) {
     // After a restart, peers may have announced this node's own interrupted stream to it.
     release_block(header.block_id);
+    if (!is_background_stream(header.header)) transport_.start_block();
     Announcement announcement{header, encoder ? encoder->get_layout() : StreamLayout{},
                               to_kilobytes_per_second(transport_.get_uplink_rate())};
     if (compute_geometry(announcement).row_counts.body >= kMinSampledRowCount) {
@@ -307,6 +308,7 @@ class StreamPropagation final : public Propagation {
     if (announcement.code != AnnouncedCode::kReedSolomon) return;
     const bool is_empty = header.header.transaction_count == 0;
     if (!is_empty && index.is_retained && result.prefers_fetch) return;
+    if (!index.is_retained && !is_background_stream(header.header)) transport_.start_block();
     add_stream(now, announcement, index.latency, is_empty ? nullptr : result.sink,
                /*is_producer=*/false);
     discard_old_streams(now);

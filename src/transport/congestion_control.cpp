@@ -33,9 +33,13 @@ void CongestionControl::add_sent_packet(LinkId link_id, SentPacket& packet, Dura
   pacer_.add_packet(packet.send_time, packet.wire_bytes);
   if (packet.kind != PacketKind::kRegular) return;
   if (limited_links_[link_id]) links_.at(link_id)->limiter.add_packet(packet, min_rtt);
-  if (monitor_.is_in_burst(packet.send_time) && controller_.add_packet(link_id, packet)) {
-    monitor_.discard_intervals();
-  }
+  if (monitor_.is_in_burst(packet.send_time)) controller_.add_sent_bytes(packet.wire_bytes);
+}
+
+void CongestionControl::start_block() {
+  if (controller_.is_sending_block()) return;
+  controller_.finish_burst();
+  monitor_.discard_intervals();
 }
 
 void CongestionControl::add_received_packet(TimePoint now, LinkId link_id,

@@ -42,8 +42,6 @@ void DownlinkMonitor::finish_period(TimePoint end_time) {
   period_bytes_ = 0;
 }
 
-void DownlinkMonitor::remove_link(LinkId link_id) { links_.erase(link_id); }
-
 std::optional<double> DownlinkMonitor::get_reported_rate(TimePoint now, LinkId link_id) const {
   if (!links_.contains(link_id)) return std::nullopt;
   const LinkState& link = links_.at(link_id);

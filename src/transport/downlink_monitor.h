@@ -11,7 +11,7 @@ namespace blockrelay {
 class DownlinkMonitor {
  public:
   void add_packet(LinkId link_id, const ReceivedPacket& packet);
-  void remove_link(LinkId link_id);
+  void remove_link(LinkId link_id) { links_.erase(link_id); }
   /// Returns the bytes per second to report to the link's peer, 0 to withdraw an earlier report, or
   /// std::nullopt if there is nothing to report.
   std::optional<double> get_reported_rate(TimePoint now, LinkId link_id) const;

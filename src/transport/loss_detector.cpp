@@ -14,26 +14,16 @@ constexpr int kReorderingDecayCallCount = 256;
 
 }  // namespace
 
-void LossDetector::add_frame(const SentFrame& frame) {
-  frames_.push_back(frame);
-  ++pending_frame_count_;
-}
-
 SentPacket& LossDetector::add_packet(const SentPacket& packet) {
-  records_.push_back({.packet = packet,
-                      .first_frame_number = next_frame_number_,
-                      .frame_count = pending_frame_count_,
-                      .is_resolved = packet.kind == PacketKind::kAckOnly});
-  ++next_packet_number_;
-  next_frame_number_ += pending_frame_count_;
-  pending_frame_count_ = 0;
+  records_.push_back({packet, pending_frames_, packet.kind == PacketKind::kAckOnly});
+  pending_frames_.clear();
   if (packet.is_in_flight()) in_flight_bytes_ += packet.wire_bytes;
   return records_.back().packet;
 }
 
 bool LossDetector::handle_ack(TimePoint now, TimePoint arrival_time, const Acknowledgement& ack,
                               AckReport& report) {
-  check_range("ack_end_number", ack.ranges.front().end, 0, next_packet_number_);
+  check_range("ack_end_number", ack.ranges.front().end, 0, get_next_packet_number());
   acknowledged_end_number_ = std::max(acknowledged_end_number_, ack.ranges.front().end);
   bool has_new_packet = false;
   bool has_late_packet = false;
@@ -100,19 +90,16 @@ void LossDetector::detect_losses(TimePoint now, AckReport& report) {
 
 void LossDetector::expire_packets(TimePoint now, AckReport& report) {
   reordering_time_ -= reordering_time_ / kReorderingDecayCallCount;
-  trim_history(next_packet_number_, now - kPacketExpiryTime, report);
+  trim_history(get_next_packet_number(), now - kPacketExpiryTime, report);
 }
 
 void LossDetector::trim_history(std::uint64_t end_number, TimePoint max_send_time,
                                 AckReport& report) {
   for (; !records_.empty(); records_.pop_front(), ++first_packet_number_) {
     Record& record = records_.front();
-    if (!record.is_resolved) {
-      if (first_packet_number_ >= end_number || record.packet.send_time > max_send_time) return;
-      resolve_record(record, {.is_lost = true}, report);
-    }
-    for (std::size_t index = 0; index < record.frame_count; ++index) frames_.pop_front();
-    first_frame_number_ += record.frame_count;
+    if (record.is_resolved) continue;
+    if (first_packet_number_ >= end_number || record.packet.send_time > max_send_time) return;
+    resolve_record(record, {.is_lost = true}, report);
   }
 }
 
@@ -120,9 +107,7 @@ void LossDetector::resolve_record(Record& record, const PacketOutcome& outcome, 
   record.is_resolved = true;
   if (record.packet.is_in_flight()) in_flight_bytes_ -= record.packet.wire_bytes;
   report.packets.emplace_back(record.packet, outcome);
-  const std::uint32_t first_index = record.first_frame_number - first_frame_number_;
-  for (std::size_t index = 0; index < record.frame_count; ++index) {
-    const SentFrame& frame = frames_[first_index + index];
+  for (const SentFrame& frame : record.frames) {
     if (frame.type != FrameType::kDatagram) {
       resolved_frames_.push_back({frame.type, frame.identifier, outcome.is_lost});
     } else if (outcome.is_lost) {

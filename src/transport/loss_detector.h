@@ -1,6 +1,7 @@
 // The sending side of acknowledgements: decides which packets were delivered and which were lost.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
 
 #include "transport/delay_estimator.h"
@@ -21,10 +22,9 @@ struct SentFrame {
 /// causes no retransmission.
 class LossDetector {
  public:
-  std::uint64_t get_next_packet_number() const { return next_packet_number_; }
+  std::uint64_t get_next_packet_number() const { return first_packet_number_ + records_.size(); }
   /// Records a frame of the packet that the next add_packet call completes.
-  void add_frame(const SentFrame& frame);
-  bool has_pending_frames() const { return pending_frame_count_ > 0; }
+  void add_frame(const SentFrame& frame) { pending_frames_.push_back(frame); }
   /// The result is valid until the next non-const call.
   SentPacket& add_packet(const SentPacket& packet);
 
@@ -45,9 +45,7 @@ class LossDetector {
  private:
   struct Record {
     SentPacket packet;
-    /// Frame numbers wrap; only their differences are used.
-    std::uint32_t first_frame_number = 0;
-    std::uint16_t frame_count = 0;
+    boost::container::small_vector<SentFrame, 1> frames;
     bool is_resolved = false;
   };
 
@@ -59,13 +57,9 @@ class LossDetector {
 
   std::vector<SentFrame> resolved_frames_;
   std::deque<Record> records_;
-  std::deque<SentFrame> frames_;
+  decltype(Record::frames) pending_frames_;
   std::uint64_t first_packet_number_ = 0;
-  std::uint64_t next_packet_number_ = 0;
   std::uint64_t acknowledged_end_number_ = 0;
-  std::uint32_t first_frame_number_ = 0;
-  std::uint32_t next_frame_number_ = 0;
-  std::uint16_t pending_frame_count_ = 0;
   std::size_t in_flight_bytes_ = 0;
   TimePoint loss_deadline_ = kNoDeadline;
   std::uint64_t largest_arrival_number_ = 0;

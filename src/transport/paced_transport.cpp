@@ -56,6 +56,7 @@ class PacedTransport final : public Transport {
   }
 
   double get_uplink_rate() const override { return congestion_.get_available_rate(); }
+  void start_block() override { congestion_.start_block(); }
   const HostLoad& get_host_load() const override { return host_load_; }
 
   void add_scheduling_delay(TimePoint now, Duration delay) override {

@@ -90,6 +90,8 @@ class Transport {
   virtual const LinkStatistics& get_link_statistics(LinkId link_id) const = 0;
   /// Returns the estimated capacity of the node's uplink in bytes per second.
   virtual double get_uplink_rate() const = 0;
+  /// A new block starts to spread. It gets the whole capacity, whatever earlier traffic has left.
+  virtual void start_block() {}
   virtual const HostLoad& get_host_load() const = 0;
 
   // Called by the driver.
