@@ -37,7 +37,6 @@ void CongestionControl::add_sent_packet(LinkId link_id, SentPacket& packet, Dura
 }
 
 void CongestionControl::start_block() {
-  if (controller_.is_sending_block()) return;
   controller_.finish_burst();
   monitor_.discard_intervals();
 }

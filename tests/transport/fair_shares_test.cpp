@@ -44,6 +44,18 @@ TEST(FairShares, CongestedPeersThatReceivedEverythingDoNotSlowABurstToTheOthers)
   EXPECT_NEAR(network.get_estimated_mbps(), 20, 1);
 }
 
+TEST(FairShares, ABlockKeepsTheCapacityThoughEarlierTrafficHasNearlyEndedItsHolding) {
+  StarNetwork network({.uplink_mbps = 20, .rtts = std::vector<Duration>(9, 2ms)});
+  network.advance_time(5s);
+  network.get_model().set_uplink_rate(0, testnet::from_mbps(12));
+  network.send_continuously(LinkSet(0b1'111), 900ms);
+  network.get_sender().transport->start_block();
+  network.send_continuously(network.get_all_links(), 800ms);
+  EXPECT_NEAR(network.get_estimated_mbps(), 20, 1);
+  network.advance_time(2s);
+  EXPECT_LT(network.get_estimated_mbps(), 13);
+}
+
 TEST(FairShares, ControlRepliesDoNotStarveBulkMessages) {
   StarNetwork network({.uplink_mbps = 20, .rtts = {2ms, 50ms}});
   network.advance_time(2s);
