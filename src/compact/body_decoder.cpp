@@ -82,9 +82,10 @@ void BodyDecoder::decode_symbols() {
   if (symbols_.size() < required_count_) {
     // A higher index would repeat the preparation. It waits, because lower ones may yet suffice.
     index_limit = estimate_index_limit(required_count_, gatherer_.get_list().size());
-    const auto deferred = std::ranges::partition(
-        new_symbols, [&](const IndexedSymbol& symbol) { return symbol.index < index_limit; });
-    new_symbols = {new_symbols.begin(), deferred.begin()};
+    const auto first_deferred =
+        std::partition(new_symbols.begin(), new_symbols.end(),
+                       [&](const IndexedSymbol& symbol) { return symbol.index < index_limit; });
+    new_symbols = {new_symbols.begin(), first_deferred};
   }
   prepare_for_symbols(*decoder_, new_symbols, added_symbol_count_, index_limit);
   for (const auto& [index, symbol] : new_symbols) {
