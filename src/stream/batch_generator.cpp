@@ -58,12 +58,11 @@ void BatchGenerator::encode_rounds() {
   // Each pass reads the whole object, so it at least doubles the number of rounds.
   const std::uint32_t end_round = std::clamp(2 * generated_round_count_, requested_round_count_,
                                              geometry.round_counts[inputs_->object]);
-  const std::size_t row_count = geometry.row_counts[inputs_->object];
   const auto symbols = std::make_shared<PageBuffer>();
   is_generating_ = true;
   job_runner_.submit_job(
       {.kind = JobKind::kEncodeSymbols,
-       .byte_count = row_count * kSymbolBytes,
+       .byte_count = geometry.row_counts[inputs_->object] * kSymbolBytes,
        .run = [inputs = inputs_, symbols, begin = generated_round_count_ * round_size,
                end = end_round * round_size] { *symbols = inputs->encode_range(begin, end); },
        .complete =

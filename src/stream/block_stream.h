@@ -36,6 +36,7 @@ class BlockStream {
                       const SigningKey& stream_key);
   void add_link(TimePoint now, LinkId link_id, const StandingLink& standing = {});
   void remove_link(TimePoint now, LinkId link_id);
+  bool has_link(LinkId link_id) const { return links_by_id_.contains(link_id); }
 
   [[nodiscard]] DatagramResult handle_datagrams(TimePoint now, LinkId link_id, DatagramRun run);
   void handle_loss(LinkId link_id, DatagramTag tag);
@@ -61,7 +62,7 @@ class BlockStream {
 
  private:
   StreamLink* find_link(LinkId link_id) const {
-    return links_by_id_.contains(link_id) ? links_by_id_.at(link_id) : nullptr;
+    return has_link(link_id) ? links_by_id_.at(link_id) : nullptr;
   }
   void handle_sample(TimePoint now, StreamLink& link, ByteSpan sample);
   DatagramResult handle_symbols(TimePoint now, StreamLink& link, DatagramRun run);

@@ -18,12 +18,6 @@ void DatagramRouter::remove_link(LinkId link_id) {
   std::erase_if(refusals_, [&](const Refusal& refusal) { return refusal.link_id == link_id; });
 }
 
-std::vector<LinkId> DatagramRouter::list_links() const {
-  std::vector<LinkId> link_ids;
-  peers_.visit_entries([&](LinkId link_id, const Peer&) { link_ids.push_back(link_id); });
-  return link_ids;
-}
-
 BlockStream* DatagramRouter::find_stream(LinkId link_id, StreamHandle handle) const {
   for (const Binding& binding : peers_.at(link_id).bindings) {
     if (binding.handle == handle) return binding.stream;
@@ -35,9 +29,7 @@ bool DatagramRouter::bind_handle(LinkId link_id, StreamHandle handle, BlockStrea
   std::vector<Binding>& bindings = peers_.at(link_id).bindings;
   if (std::ranges::count(bindings, &stream, &Binding::stream) > 0) return false;
   bindings.push_back({handle, &stream});
-  std::erase_if(refusals_, [&](const Refusal& refusal) {
-    return refusal.link_id == link_id && refusal.handle == handle;
-  });
+  std::erase(refusals_, Refusal{link_id, handle});
   return true;
 }
 

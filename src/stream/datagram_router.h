@@ -14,7 +14,9 @@ class DatagramRouter {
 
   void add_link(LinkId link_id);
   void remove_link(LinkId link_id);
-  std::vector<LinkId> list_links() const;
+  void visit_links(auto visit_link) const {
+    peers_.visit_entries([&](LinkId link_id, const Peer&) { visit_link(link_id); });
+  }
 
   /// Returns nullptr if the peer's handle is not bound.
   BlockStream* find_stream(LinkId link_id, StreamHandle handle) const;
@@ -52,6 +54,7 @@ class DatagramRouter {
   struct Refusal {
     LinkId link_id;
     StreamHandle handle;
+    bool operator==(const Refusal&) const = default;
   };
 
   DatagramResult dispatch_datagrams(TimePoint now, LinkId link_id, DatagramRun run) const;

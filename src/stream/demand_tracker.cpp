@@ -10,12 +10,6 @@ namespace blockrelay {
 
 using Phase = SymbolDemand::Phase;
 
-DemandTracker::DemandTracker(StreamState& state, std::optional<double> previous_need_fraction)
-    : state_(state),
-      previous_need_fraction_(previous_need_fraction),
-      last_progress_time_(state.start_time),
-      rate_sample_time_(state.start_time) {}
-
 void DemandTracker::set_demand(const SymbolDemand& demand) {
   demand_ = demand;
   if (demand.phase == Phase::kAwaitingBody || demand.phase == Phase::kDecoding) {
@@ -126,7 +120,8 @@ void DemandTracker::set_body_limits(TimePoint now) {
   const StreamGeometry& geometry = state_.geometry;
   // Relative to the latest progress, so that a pause of all stripes multiplies no limit by 16.
   const StripeMask active = state_.find_stripes_active_since(last_progress_time_ - kDataTimeout);
-  const StripeMask failed = state_.find_failed_stripes();
+  StripeMask failed = 0;
+  for (const StreamLink& link : state_.links) failed |= link.failed_stripes;
   // A silent stripe is probably still on its way, unless a parent has failed it.
   const StripeMask expected = (active | ~failed) & geometry.get_all_stripes();
   const double max_share = kNeedEstimateFactor / std::max(1, std::popcount(expected));

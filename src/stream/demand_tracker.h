@@ -17,7 +17,8 @@ class DemandTracker {
  public:
   /// previous_need_fraction is the share of the body's rows that earlier blocks required, if there
   /// were any. state must outlive this object.
-  DemandTracker(StreamState& state, std::optional<double> previous_need_fraction);
+  DemandTracker(StreamState& state, std::optional<double> previous_need_fraction)
+      : state_(state), previous_need_fraction_(previous_need_fraction) {}
 
   void set_demand(const SymbolDemand& demand);
   /// The node has the block, or needs no symbols for it. It still relays.
@@ -62,10 +63,10 @@ class DemandTracker {
   std::uint32_t estimated_need_ = 0;
   std::optional<std::uint32_t> measured_need_;
   bool is_outlier_ = false;
-  TimePoint last_progress_time_;
+  TimePoint last_progress_time_ = state_.start_time;
   /// Symbols per second, averaged over kDataTimeout.
   double symbol_rate_ = 0;
-  TimePoint rate_sample_time_;
+  TimePoint rate_sample_time_ = state_.start_time;
   std::uint32_t rate_sample_count_ = 0;
   std::array<std::uint32_t, kSubstreamCount> limits_{};
 };

@@ -18,6 +18,15 @@ void visit_stripes(StripeMask mask, Visitor visit_stripe) {
   for (; mask != 0; mask &= mask - 1) visit_stripe(std::uint32_t(std::countr_zero(mask)));
 }
 
+/// Returns the stripes below kMaxStripeCount for which predicate is true.
+StripeMask find_stripes(auto predicate) {
+  StripeMask mask = 0;
+  for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
+    if (predicate(stripe)) mask |= 1U << stripe;
+  }
+  return mask;
+}
+
 /// A substream is the symbols of one object within one stripe. Both substreams of a stripe have the
 /// same parent but their own limits, so either object can be extended.
 constexpr std::uint32_t kSubstreamCount = 2 * kMaxStripeCount;
@@ -54,6 +63,8 @@ struct ObjectCounts {
 
 struct SymbolAddress {
   std::uint32_t substream, position;
+
+  std::uint32_t get_batch_slot() const { return position % kBatchSymbolCount; }
 };
 
 /// An object's symbol i has stripe i % stripe_count and position i / stripe_count. A batch is

@@ -161,12 +161,11 @@ void ParentSelector::reset_subscriptions(StripeMask stripes) {
 
 std::uint32_t ParentSelector::get_lead(const StreamLink& link, std::uint32_t stripe) const {
   std::uint32_t lead = 0;
-  for (const StreamObject object : kStreamObjects) {
-    const std::uint32_t substream = get_substream(object, stripe);
+  visit_substreams(1U << stripe, [&](std::uint32_t substream) {
     const std::uint32_t peer_count =
         std::min(link.peer_status.held_counts[substream], demand_.get_limit(substream));
     lead += peer_count - std::min(peer_count, state_.symbols.get_held_count(substream));
-  }
+  });
   return lead;
 }
 

@@ -88,16 +88,15 @@ class ProducerDistributor final : public Distributor {
 
   void adopt_standing_roots(TimePoint now) {
     for (const StreamLink& link : state_.links) {
-      visit_stripes(link.offered, [&](std::uint32_t stripe) {
-        stripes_[stripe].latest_root = link.link_id;
-        stripes_[stripe].stall_deadline = now + get_confirmation_timeout();
-      });
+      visit_stripes(link.offered, [&](std::uint32_t stripe) { record_root(now, stripe, link); });
     }
   }
 
-  /// Returns an upper estimate of the time for a stripe to return from its root to another peer.
-  Duration get_confirmation_timeout() const {
-    return kDataTimeout + std::min<Duration>(2 * state_.links.back().rtt, 1s);
+  void record_root(TimePoint now, std::uint32_t stripe, const StreamLink& root) {
+    stripes_[stripe].latest_root = root.link_id;
+    // An upper estimate of the time for the stripe to return from its root to another peer.
+    stripes_[stripe].stall_deadline =
+        now + kDataTimeout + std::min<Duration>(2 * state_.links.back().rtt, 1s);
   }
 
   /// Returns the stripe's held counts at the peers that are not its roots, in descending order.
@@ -157,8 +156,7 @@ class ProducerDistributor final : public Distributor {
     if (root == nullptr) return false;
     root->offered |= 1U << stripe;
     stripes_[stripe].rank_offsets[root->link_id] = now - state_.start_time;
-    stripes_[stripe].latest_root = root->link_id;
-    stripes_[stripe].stall_deadline = now + get_confirmation_timeout();
+    record_root(now, stripe, *root);
     return true;
   }
 

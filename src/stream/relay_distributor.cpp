@@ -14,7 +14,7 @@ class RelayDistributor final : public Distributor {
                   std::vector<Flow>& flows) override {
     const StripeMask rare = find_rare_stripes();
     make_offers();
-    const bool can_flood = state_.get_capacity(state_.uplink_rate) >=
+    const bool can_flood = state_.get_capacity() >=
                            static_cast<double>(state_.geometry.stripe_count * state_.links.size());
     for (StreamLink& link : state_.links) {
       const auto add_flows = [&](std::uint32_t stripe, Duration penalty) {
@@ -50,7 +50,7 @@ class RelayDistributor final : public Distributor {
       std::uint32_t stripe;
     };
     std::vector<Candidate> candidates;
-    double budget = state_.get_capacity(state_.uplink_rate);
+    double budget = state_.get_capacity();
     for (StreamLink& link : state_.links) {
       // A subscription uses no uplink until its stripe arrives.
       const StripeMask served = link.peer_status.subscribed & state_.symbols.get_nonempty_stripes();

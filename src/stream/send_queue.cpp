@@ -63,7 +63,7 @@ void SendQueue::handle_retry(TimePoint now, StreamLink& link) {
 
 void SendQueue::handle_symbol_loss(StreamLink& link, SymbolAddress address) {
   link.batches[state_.geometry.get_batch_index(address)].transferred_mask &=
-      ~(1U << (address.position % kBatchSymbolCount));
+      ~(1U << address.get_batch_slot());
   update_symbol(address);
 }
 
@@ -98,7 +98,7 @@ SendQueue::SentRun SendQueue::poll_run(TimePoint now, const LinkSet& writable_li
       continue;
     }
     write_symbol(link, address, run[sent.datagram_count++]);
-    batch.transferred_mask |= 1U << (address.position % kBatchSymbolCount);
+    batch.transferred_mask |= 1U << address.get_batch_slot();
     link.last_send_time = now;
     entry->next_position = find_next_position(*entry, address.position + 1);
     ++sent.symbol_count;

@@ -156,13 +156,8 @@ void StandingTrees::handle_timeout(TimePoint now) {
   if (now < round_deadline_) return;
   if (own_beacon_) offer_beacon(now, *own_beacon_);
   update_uplinks();
-  std::vector<int> subscription_counts;
   for (Tree& tree : trees_) {
     if (tree.needs_update) update_tree(now, tree);
-    int& count = subscription_counts.emplace_back();
-    peers_.visit_entries([&](LinkId, const Peer& peer) {
-      count += count_subscriptions(peer.get_advertisement(tree.beacon.producer_key));
-    });
   }
   double sent_bytes = 0;
   bool has_blocked_peer = false;
@@ -171,7 +166,7 @@ void StandingTrees::handle_timeout(TimePoint now) {
       // Changes accumulate here, so a peer that does not read cannot make its channel grow.
       const bool is_blocked = transport_.get_unsent_bytes(link_id, Channel::kControl) > 0;
       has_blocked_peer |= is_blocked;
-      if (!is_blocked) sent_bytes += send_changes(link_id, peer, subscription_counts);
+      if (!is_blocked) sent_bytes += send_changes(link_id, peer);
     });
   }
 
@@ -200,12 +195,15 @@ void StandingTrees::update_uplinks() {
 void StandingTrees::update_tree(TimePoint now, Tree& tree) {
   const bool is_own_tree = is_own_key(tree.beacon.producer_key);
   std::vector<TreeNeighbor> neighbors;
+  tree.subscription_count = 0;
   peers_.visit_entries([&](LinkId link_id, const Peer& peer) {
+    const TreeAdvertisement& advertisement = peer.get_advertisement(tree.beacon.producer_key);
+    tree.subscription_count += count_subscriptions(advertisement);
     const double mean_uplink = std::max(1U, is_own_tree ? mean_uplink_ : peer.mean_uplink);
     neighbors.push_back(
         {link_id, to_milliseconds(transport_.get_link_statistics(link_id).min_rtt) / 2,
          peer.uplink == 0 ? 1 : std::min(peer.uplink / mean_uplink, kMaxRelativeUplink),
-         peer_history_.get_debt(link_id), &peer.get_advertisement(tree.beacon.producer_key)});
+         peer_history_.get_debt(link_id), &advertisement});
   });
   if (is_own_tree) {
     const int changed_count = tree.router.select_roots(neighbors);
@@ -214,8 +212,7 @@ void StandingTrees::update_tree(TimePoint now, Tree& tree) {
   tree.needs_update = !is_own_tree && tree.router.select_parents(neighbors, own_filter_, random_);
 }
 
-std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer,
-                                        std::span<const int> subscription_counts) {
+std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer) {
   TreeMessage message{uplink_, mean_uplink_};
   peer.sent_slots.resize(trees_.size());
   for (std::size_t slot = 0; slot < trees_.size(); ++slot) {
@@ -224,25 +221,23 @@ std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer,
     const StripeMask selected = tree.router.get_selected_stripes(link_id);
     TreeUpdate update{.slot = slot, .advertisement = {.paths = tree.router.get_paths()}};
     TreeAdvertisement& advertisement = update.advertisement;
+    int subscription_count = 0;
     if (is_own_key(key)) {
       visit_stripes(~selected, [&](std::uint32_t stripe) { advertisement.paths[stripe] = {}; });
     } else {
       advertisement.subscribed = selected;
+      subscription_count =
+          tree.subscription_count - count_subscriptions(peer.get_advertisement(key));
     }
     Slot& sent = peer.sent_slots[slot];
     if (sent.beacon.get_priority() != tree.beacon.get_priority()) update.beacon = tree.beacon;
-    const int subscription_count =
-        is_own_key(key)
-            ? 0
-            : subscription_counts[slot] - count_subscriptions(peer.get_advertisement(key));
     advertisement.subscription_count =
         select_advertised_value(sent.advertisement.subscription_count, subscription_count);
     if (!update.beacon && advertisement == sent.advertisement) continue;
     advertisement.subscription_count = subscription_count;
-    for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
-      if (advertisement.paths[stripe] != sent.advertisement.paths[stripe])
-        update.changed |= 1U << stripe;
-    }
+    update.changed = find_stripes([&](std::uint32_t stripe) {
+      return advertisement.paths[stripe] != sent.advertisement.paths[stripe];
+    });
     sent = {tree.beacon, advertisement};
     message.updates.push_back(update);
   }
@@ -268,11 +263,9 @@ StandingLink StandingTrees::get_link(const PublicKey& producer_key, LinkId link_
   const TreeAdvertisement& advertisement = peers_.at(link_id).get_advertisement(producer_key);
   const StripeMask selected = tree->router.get_selected_stripes(link_id);
   if (is_own_key(producer_key)) return {.child_stripes = selected};
-  StandingLink link{selected, advertisement.subscribed, 0, tree->router.get_paths()};
-  for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
-    if (advertisement.paths[stripe].is_reachable()) link.peer_routed |= 1U << stripe;
-  }
-  return link;
+  const StripeMask peer_routed = find_stripes(
+      [&](std::uint32_t stripe) { return advertisement.paths[stripe].is_reachable(); });
+  return {selected, advertisement.subscribed, peer_routed, tree->router.get_paths()};
 }
 
 }  // namespace blockrelay

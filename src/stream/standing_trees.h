@@ -55,6 +55,7 @@ class StandingTrees {
     /// When the trees will presumably have formed.
     TimePoint ready_time;
     TreeRouter router;
+    int subscription_count = 0;
     bool needs_update = true;
   };
   struct Slot {
@@ -79,7 +80,7 @@ class StandingTrees {
   void update_uplinks();
   void update_tree(TimePoint now, Tree& tree);
   /// Returns the bytes sent.
-  std::size_t send_changes(LinkId link_id, Peer& peer, std::span<const int> subscription_counts);
+  std::size_t send_changes(LinkId link_id, Peer& peer);
 
   Transport& transport_;
   const PeerHistory& peer_history_;

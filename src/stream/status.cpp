@@ -3,10 +3,8 @@
 namespace blockrelay {
 
 void write_status(WireWriter& writer, const StreamStatus& status) {
-  StripeMask nonempty = 0;
-  for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
-    if (status.get_stripe_held_count(stripe) > 0) nonempty |= 1U << stripe;
-  }
+  const StripeMask nonempty =
+      find_stripes([&](std::uint32_t stripe) { return status.get_stripe_held_count(stripe) > 0; });
   writer.write_varint(status.sequence_number);
   writer.write_varint(status.is_complete | status.is_producer << 1);
   for (const StripeMask mask : {status.routed, status.offered, status.subscribed, nonempty}) {

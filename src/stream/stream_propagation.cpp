@@ -26,8 +26,9 @@ bool continues_run(DatagramTag previous, DatagramTag tag) {
 /// that is announced to it.
 class StreamPropagation final : public Propagation {
  public:
-  StreamPropagation(const StreamConfig& config, Transport& transport, JobRunner& job_runner)
-      : batch_cache_(config.batch_cache ? config.batch_cache : create_batch_cache()),
+  StreamPropagation(std::shared_ptr<BatchCache> batch_cache, Transport& transport,
+                    JobRunner& job_runner)
+      : batch_cache_(batch_cache ? std::move(batch_cache) : std::make_shared<BatchCache>()),
         transport_(transport),
         job_runner_(job_runner) {}
 
@@ -222,12 +223,12 @@ class StreamPropagation final : public Propagation {
                              peer_history_, need_fraction, announcement_latency, is_producer},
         sink);
     const Header& header = announcement.signed_header.header;
-    for (const LinkId link_id : router_.list_links()) {
+    router_.visit_links([&](LinkId link_id) {
       stream->add_link(now, link_id,
                        announcement.uses_standing_trees
                            ? trees_.get_link(header.producer_key, link_id)
                            : StandingLink{});
-    }
+    });
     if (!is_background_stream(header)) trees_.postpone_round(now);
     schedule_cleanup(now);
     return streams_.add_stream(std::move(stream));
@@ -270,8 +271,7 @@ class StreamPropagation final : public Propagation {
 
   void handle_announcement(TimePoint now, LinkId link_id, ByteSpan datagram) {
     WireReader reader(datagram);
-    const DatagramTag tag = read_datagram_prefix(reader);
-    const StreamHandle handle = tag.handle;
+    const StreamHandle handle = read_datagram_prefix(reader).handle;
     if (router_.find_stream(link_id, handle) != nullptr) return;
     const Announcement announcement = read_announcement(reader);
     reader.expect_end();
@@ -291,9 +291,7 @@ class StreamPropagation final : public Propagation {
         !router_.bind_handle(link_id, handle, *entry->stream)) {
       return router_.queue_refusal(link_id, handle);
     }
-    if (std::ranges::count(entry->stream->get_state().links, link_id, &StreamLink::link_id) == 0) {
-      entry->stream->add_link(now, link_id);
-    }
+    if (!entry->stream->has_link(link_id)) entry->stream->add_link(now, link_id);
     router_.retry_deferred_datagrams(now, link_id);
   }
 
@@ -360,11 +358,9 @@ class StreamPropagation final : public Propagation {
 
 }  // namespace
 
-std::shared_ptr<BatchCache> create_batch_cache() { return std::make_shared<BatchCache>(); }
-
-PropagationFactory create_stream_factory(StreamConfig config) {
-  return [config = std::move(config)](Transport& transport, JobRunner& job_runner) {
-    return std::make_unique<StreamPropagation>(config, transport, job_runner);
+PropagationFactory create_stream_factory(std::shared_ptr<BatchCache> batch_cache) {
+  return [batch_cache = std::move(batch_cache)](Transport& transport, JobRunner& job_runner) {
+    return std::make_unique<StreamPropagation>(batch_cache, transport, job_runner);
   };
 }
 

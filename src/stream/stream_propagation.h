@@ -7,12 +7,8 @@ namespace blockrelay {
 
 class BatchCache;
 
-struct StreamConfig {
-  /// Optional. Simulated nodes share one cache, so that each batch is verified and stored once.
-  std::shared_ptr<BatchCache> batch_cache;
-};
-
-std::shared_ptr<BatchCache> create_batch_cache();
-PropagationFactory create_stream_factory(StreamConfig config);
+/// batch_cache may be null. Simulated nodes share one cache, so that each batch is verified and
+/// stored once.
+PropagationFactory create_stream_factory(std::shared_ptr<BatchCache> batch_cache);
 
 }  // namespace blockrelay

@@ -20,17 +20,7 @@ StreamState::StreamState(TimePoint now, StreamHandle stream_handle,
 }
 
 StripeMask StreamState::find_stripes_active_since(TimePoint time) const {
-  StripeMask active = 0;
-  for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
-    if (last_symbol_times[stripe] > time) active |= 1U << stripe;
-  }
-  return active;
-}
-
-StripeMask StreamState::find_failed_stripes() const {
-  StripeMask failed = 0;
-  for (const StreamLink& link : links) failed |= link.failed_stripes;
-  return failed;
+  return find_stripes([&](std::uint32_t stripe) { return last_symbol_times[stripe] > time; });
 }
 
 bool StreamState::is_excessive_subscriber(const StreamLink& link) const {
@@ -86,13 +76,13 @@ void StreamState::update_rates(double own_uplink_rate) {
                                          (1e3 * std::max(1.0, kilobytes_per_second)));
 }
 
-double StreamState::get_capacity(double rate) const {
+double StreamState::get_capacity() const {
   const Duration interval = std::max<Duration>(
       position_interval, kMinStreamDuration / expected_position_counts.get_sum());
-  return std::max(1.0, rate * to_seconds(interval) / kSymbolWireBytes);
+  return std::max(1.0, uplink_rate * to_seconds(interval) / kSymbolWireBytes);
 }
 
-double find_median(std::vector<double>& values) {
+double find_median(std::span<double> values) {
   const auto median = values.begin() + std::ssize(values) / 2;
   std::nth_element(values.begin(), median, values.end());
   return *median;

@@ -59,8 +59,6 @@ struct StreamState {
 
   /// Returns the stripes of which a new symbol has arrived after time.
   StripeMask find_stripes_active_since(TimePoint time) const;
-  /// Returns the stripes that any peer has failed.
-  StripeMask find_failed_stripes() const;
   /// Returns true if the peer's subscriptions should get only the uplink that others leave idle.
   bool is_excessive_subscriber(const StreamLink& link) const;
   /// Returns true if at least half of the peers need no more symbols.
@@ -80,8 +78,8 @@ struct StreamState {
   double find_status_median(std::uint32_t StreamStatus::*field, double own_value);
   /// Sets uplink_rate, and derives position_interval.
   void update_rates(double own_uplink_rate);
-  /// Returns the number of subscriptions that an uplink of rate bytes per second can serve.
-  double get_capacity(double rate) const;
+  /// Returns the number of subscriptions that uplink_rate can serve.
+  double get_capacity() const;
 
   const StreamHandle handle;
   const StreamGeometry geometry;
@@ -118,6 +116,6 @@ struct StreamState {
 };
 
 /// Returns the upper median, which a minority of lying peers cannot move far. Reorders values.
-double find_median(std::vector<double>& values);
+double find_median(std::span<double> values);
 
 }  // namespace blockrelay

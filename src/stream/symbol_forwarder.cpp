@@ -18,8 +18,8 @@ DatagramResult SymbolForwarder::handle_descriptor(StreamLink& link,
       link.batches[batch_index].peer_descriptor != PeerDescriptor::kUnknown) {
     return {};
   }
-  PeerDescriptor peer_descriptor = PeerDescriptor::kEqual;
-  if (known_batch == nullptr || known_batch->get_descriptor() != descriptor) {
+  const bool is_conflicting = known_batch != nullptr && known_batch->get_descriptor() != descriptor;
+  if (known_batch == nullptr || is_conflicting) {
     std::shared_ptr<Batch> batch =
         batch_cache_.verify_descriptor(state_.announcement.signed_header.header.stream_key,
                                        state_.stream_id, batch_index / state_.geometry.stripe_count,
@@ -27,13 +27,10 @@ DatagramResult SymbolForwarder::handle_descriptor(StreamLink& link,
     if (!batch) {
       throw InputError(fmt::format("batch_index={} has an invalid signature", batch_index));
     }
-    if (known_batch == nullptr) {
-      state_.symbols.add_batch(batch_index, std::move(batch));
-    } else {
-      peer_descriptor = PeerDescriptor::kConflicting;
-    }
+    if (!is_conflicting) state_.symbols.add_batch(batch_index, std::move(batch));
   }
-  link.batches[batch_index].peer_descriptor = peer_descriptor;
+  link.batches[batch_index].peer_descriptor =
+      is_conflicting ? PeerDescriptor::kConflicting : PeerDescriptor::kEqual;
   return {.is_new_descriptor = true};
 }
 
@@ -51,7 +48,7 @@ DatagramResult SymbolForwarder::handle_symbols(TimePoint now, StreamLink& link, 
     const SymbolAddress address = geometry.get_address(tag.index);
     symbols[candidates.size()] = {address, path_code};
     candidates.push_back({state_.symbols.find_batch(geometry.get_batch_index(address)),
-                          address.position % kBatchSymbolCount, symbol});
+                          address.get_batch_slot(), symbol});
   }
   Batch::authenticate_symbols(state_.stream_id, {candidates.data(), candidates.size()});
 
@@ -80,7 +77,7 @@ DatagramResult SymbolForwarder::handle_symbols(TimePoint now, StreamLink& link, 
 bool SymbolForwarder::accept_symbol(TimePoint now, StreamLink& link, SymbolAddress address) {
   std::uint16_t& transferred_mask =
       link.batches[state_.geometry.get_batch_index(address)].transferred_mask;
-  const std::uint32_t slot_mask = 1U << (address.position % kBatchSymbolCount);
+  const std::uint32_t slot_mask = 1U << address.get_batch_slot();
   // A peer cannot appear active by repeating a symbol, or by returning one that it was sent.
   if ((transferred_mask & slot_mask) == 0) {
     link.last_data_time = now;

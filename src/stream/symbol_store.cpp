@@ -8,7 +8,7 @@ void SymbolStore::add_batch(std::uint32_t batch_index, std::shared_ptr<Batch> ba
 
 void SymbolStore::mark_held(TimePoint now, SymbolAddress address) {
   const std::uint32_t batch_index = geometry_.get_batch_index(address);
-  const std::uint32_t slot = address.position % kBatchSymbolCount;
+  const std::uint32_t slot = address.get_batch_slot();
   BLOCKRELAY_DEBUG_CHECK(find_batch(batch_index) != nullptr && !has_symbol(address));
   held_masks_[batch_index] |= 1U << slot;
   batches_[batch_index]->arrival_times[slot] = now;
@@ -22,7 +22,7 @@ SharedBytes SymbolStore::share_symbol(SymbolAddress address) const {
   BLOCKRELAY_DEBUG_CHECK(has_symbol(address));
   const std::shared_ptr<Batch>& batch =
       batches_.get_value(geometry_.get_batch_index(address))->batch;
-  return {batch, batch->get_symbol(address.position % kBatchSymbolCount)};
+  return {batch, batch->get_symbol(address.get_batch_slot())};
 }
 
 }  // namespace blockrelay

@@ -26,9 +26,7 @@ class SymbolStore {
     return held_masks_.get_value(batch_index);
   }
   bool has_symbol(SymbolAddress address) const {
-    return get_held_mask(geometry_.get_batch_index(address)) >>
-               (address.position % kBatchSymbolCount) &
-           1;
+    return get_held_mask(geometry_.get_batch_index(address)) >> address.get_batch_slot() & 1;
   }
   /// The symbol must be stored in its Batch.
   void mark_held(TimePoint now, SymbolAddress address);
@@ -36,7 +34,7 @@ class SymbolStore {
   TimePoint get_arrival_time(SymbolAddress address) const {
     BLOCKRELAY_DEBUG_CHECK(has_symbol(address));
     return batches_.get_value(geometry_.get_batch_index(address))
-        ->arrival_times[address.position % kBatchSymbolCount];
+        ->arrival_times[address.get_batch_slot()];
   }
 
   StripeMask get_nonempty_stripes() const { return nonempty_stripes_; }

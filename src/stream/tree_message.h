@@ -3,7 +3,6 @@
 
 #include <optional>
 
-#include "base/clock.h"
 #include "stream/geometry.h"
 
 namespace blockrelay {

@@ -17,6 +17,7 @@ struct ParentCandidate {
   int stripe_count;
   double median_latency_ms;
   bool is_last_choice = false;
+  double stripe_cost_ms = 0;
 
   /// Returns the price of one further stripe. That of a last choice exceeds the latency of any
   /// path.
@@ -31,10 +32,9 @@ struct ParentCandidate {
 };
 
 double find_median_latency(const TreeAdvertisement& advertisement) {
-  std::array<std::uint16_t, kMaxStripeCount> latencies;
+  std::array<double, kMaxStripeCount> latencies;
   std::ranges::transform(advertisement.paths, latencies.begin(), &TreePath::latency_ms);
-  std::ranges::nth_element(latencies, latencies.begin() + kMaxStripeCount / 2);
-  return latencies[kMaxStripeCount / 2];
+  return find_median(latencies);
 }
 
 /// The stripes have different roots, so no correct peer is much nearer to most of them than the
@@ -69,7 +69,6 @@ bool TreeRouter::select_parents(std::span<const TreeNeighbor> neighbors, std::ui
     const std::uint32_t stripe = (first_stripe + step) % kMaxStripeCount;
     ParentCandidate *best = nullptr, *parent = nullptr;
     bool is_blocked = false;
-    double best_cost = 0, parent_cost = 0;
     for (ParentCandidate& candidate : candidates) {
       const TreeNeighbor& neighbor = *candidate.neighbor;
       const TreePath& path = neighbor.advertisement->paths[stripe];
@@ -84,14 +83,14 @@ bool TreeRouter::select_parents(std::span<const TreeNeighbor> neighbors, std::ui
       if (!path.is_reachable() || may_be_descendant ||
           has_stripe(neighbor.advertisement->subscribed, stripe))
         continue;
-      const double cost = path.latency_ms + neighbor.latency_ms + neighbor.debt * kStripeCostMs +
-                          candidate.get_price_ms();
-      if (is_parent) std::tie(parent, parent_cost) = std::pair(&candidate, cost);
-      if (best == nullptr || cost < best_cost)
-        std::tie(best, best_cost) = std::pair(&candidate, cost);
+      candidate.stripe_cost_ms = path.latency_ms + neighbor.latency_ms +
+                                 neighbor.debt * kStripeCostMs + candidate.get_price_ms();
+      if (is_parent) parent = &candidate;
+      if (best == nullptr || candidate.stripe_cost_ms < best->stripe_cost_ms) best = &candidate;
     }
     if (parent != nullptr && best != parent) {
-      const bool is_profitable = parent_cost - best_cost > to_milliseconds(kLatencyMargin);
+      const bool is_profitable =
+          parent->stripe_cost_ms - best->stripe_cost_ms > to_milliseconds(kLatencyMargin);
       if (!is_profitable || random() % 100 >= kTreeMovePercent) best = parent;
       has_postponed_move |= is_profitable && best == parent;
     }
@@ -142,11 +141,7 @@ int TreeRouter::select_roots(std::span<const TreeNeighbor> neighbors) {
 }
 
 StripeMask TreeRouter::get_selected_stripes(LinkId link_id) const {
-  StripeMask stripes = 0;
-  for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
-    if (selected_links_[stripe] == link_id) stripes |= 1U << stripe;
-  }
-  return stripes;
+  return find_stripes([&](std::uint32_t stripe) { return selected_links_[stripe] == link_id; });
 }
 
 }  // namespace blockrelay

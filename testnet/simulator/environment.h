@@ -22,7 +22,7 @@ struct Environment {
   std::vector<Producer> producers;
   /// If set, replaces the stream.
   std::optional<Baseline> baseline;
-  StreamConfig stream;
+  std::shared_ptr<BatchCache> batch_cache;
   ConfigOverride override_config;
   BlockCatalog catalog;
 

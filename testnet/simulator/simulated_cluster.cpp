@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "stream/batch.h"
 #include "testnet/simulator/identity.h"
 
 namespace blockrelay::testnet {
@@ -19,7 +20,7 @@ SimulatedCluster::SimulatedCluster(const Plan& plan, const Workload& workload,
                    .baseline = parse_baseline(run_options.protocol)},
       hosts_(plan.get_node_count()),
       nodes_(plan.get_node_count()) {
-  if (environment_.is_modelled()) environment_.stream.batch_cache = create_batch_cache();
+  if (environment_.is_modelled()) environment_.batch_cache = std::make_shared<BatchCache>();
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     if (plan.is_producer(node)) environment_.producers.push_back({get_producer_key(node)});
     wipe_node(node);

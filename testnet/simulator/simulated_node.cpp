@@ -66,7 +66,7 @@ ProcessResources SimulatedNode::make_process_resources() {
                                                host_.faulty_action_count),
           .create_propagation =
               baseline ? create_baseline_factory(*baseline, pool_->create_baseline_codec())
-                       : create_stream_factory(environment_.stream),
+                       : create_stream_factory(environment_.batch_cache),
           .max_job_delay = environment_.options.max_job_delay,
           .seed = derive_seed(seed_, "jobs"),
           .find_modelled_block = std::move(find_modelled_block)};
