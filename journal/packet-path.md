@@ -51,3 +51,8 @@ targets exclude each other on these hosts.
 
 The simulator now has the daemon's timer slack and batching. That alone makes its t95 about 5 ms longer on 400 nodes,
 although the daemon had the slack before.
+
+## The question for more machines
+
+The planner and rate control were tuned on at most 1,000 nodes. Do the rows of 8,000 nodes hold? Their 30 simulations need
+200 GB, so they ran on ten machines.
