@@ -26,18 +26,24 @@ void BlockMeter::start_measurement(BlockOrdinal block,
   record.publish_time = remote_publish_time.value_or(context_.cluster.get_time());
 }
 
+bool BlockMeter::is_in_measured_period(BlockOrdinal block) const {
+  const TimePoint publish_time = context_.record.blocks[block].publish_time;
+  return publish_time != kNoDeadline &&
+         context_.cluster.get_time() < publish_time + kMeasuredPeriod && !is_held_by_all(block);
+}
+
 bool BlockMeter::has_spread(BlockOrdinal block) const {
-  if (is_held_by_all(block)) return true;
-  const TimePoint min_progress_time = context_.cluster.get_time() - kMeasuredPeriod;
-  if (context_.record.blocks[block].publish_time > min_progress_time) return false;
-  const auto has_progressed = [&](NodeIndex node) {
-    const NodeRecord& record = context_.record.nodes[node];
-    return record.has_held(block) && record.get_held_time(block) > min_progress_time;
-  };
-  if (std::ranges::none_of(context_.local_nodes, has_progressed)) return true;
+  if (is_in_measured_period(block)) return false;
+  const Duration age = context_.cluster.get_time() - context_.record.blocks[block].publish_time;
+  const auto has_held = [&](NodeIndex node) { return context_.record.nodes[node].has_held(block); };
+  const bool is_unpublished =
+      !context_.has_other_hosts() && std::ranges::none_of(context_.local_nodes, has_held);
+  if (is_held_by_all(block) || is_unpublished || age >= context_.options.observation_timeout)
+    return true;
   const BlockCoverage coverage = compute_coverage(context_.plan, context_.record, block);
   return std::ranges::none_of(context_.local_nodes, [&](NodeIndex node) {
-    return coverage.is_eligible[node] && std::isinf(coverage.held_ms[node]);
+    return coverage.is_eligible[node] && std::isinf(coverage.held_ms[node]) &&
+           !context_.has_failed(node);
   });
 }
 

@@ -6,8 +6,7 @@
 namespace blockrelay::testnet {
 
 /// A block's measurement lasts from its publish call until every node without a fault holds it.
-/// After kMeasuredPeriod it waits only for eligible nodes, and ends if no node gets the block for
-/// as long.
+/// After kMeasuredPeriod it waits only for eligible nodes, up to the observation timeout.
 class BlockMeter {
  public:
   explicit BlockMeter(RunContext& context) : context_(context) {}
@@ -16,6 +15,8 @@ class BlockMeter {
   /// is the current time unless another host has published it.
   void start_measurement(BlockOrdinal block, std::optional<TimePoint> remote_publish_time);
   bool is_measuring() const { return active_count_ > 0; }
+  /// Returns true from the publish call until is_held_by_all, and for at most kMeasuredPeriod.
+  bool is_in_measured_period(BlockOrdinal block) const;
   /// Returns whether every local node without a fault holds block.
   bool is_held_by_all(BlockOrdinal block) const;
 

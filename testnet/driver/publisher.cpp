@@ -51,7 +51,9 @@ void Publisher::prepare_round(std::size_t round, TimePoint earliest_time) {
     const bool is_scheduled = context_.record.blocks[last_block].publish_time == kNoDeadline &&
                               !due_blocks_.contains(last_block);
     if (!has_time_to_fill(round)) return true;
-    if (is_scheduled || meter_.is_measuring()) return false;
+    const auto is_spreading = std::bind_front(&BlockMeter::is_in_measured_period, &meter_);
+    if (is_scheduled || std::ranges::any_of(context_.plan.rounds[round - 1].blocks, is_spreading))
+      return false;
     // Filling would take CPU time from a slow block. Waiting can delay the next round, which a
     // fault schedule does not permit.
     return !context_.plan.faults.empty() || meter_.is_held_by_all(last_block) ||

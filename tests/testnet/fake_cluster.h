@@ -133,7 +133,8 @@ class FakeCluster : public Cluster {
     }
     send_reply(callback, statistics);
   }
-  ResourceUsage get_resource_usage() override { return {}; }
+  /// All nodes together keep one core busy.
+  ResourceUsage get_resource_usage() override { return {.node_cpu_time = now_.time_since_epoch()}; }
 
  private:
   struct Node {

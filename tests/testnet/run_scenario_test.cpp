@@ -161,6 +161,11 @@ TEST(RunScenario, NodeThatNeverHoldsCountsAsInfinity) {
   EXPECT_TRUE(run.report["summary"]["worst_t95_ms"].is_null());
 }
 
+TEST(RunScenario, MeasuresCpuTimeUntilTheSlowestNodeHoldsTheBlock) {
+  const FakeRun run({"workload.block_count=1"}, Defect::kIsSlow);
+  EXPECT_NEAR(run.report["blocks"][0]["cpu_ms_per_node"], 700, 10);
+}
+
 TEST(RunScenario, SlowNodeMissesOnlyPromiseFive) {
   EXPECT_EQ(FakeRun({}, Defect::kIsSlow).result.exit_code, ExitCode::kLatencyMissed);
 }
