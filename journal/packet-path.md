@@ -52,7 +52,16 @@ targets exclude each other on these hosts.
 The simulator now has the daemon's timer slack and batching. That alone makes its t95 about 5 ms longer on 400 nodes,
 although the daemon had the slack before.
 
+## The whole node
+
+Against version 0.3.0 on EPYC with AVX2, the node takes 0.66 of the CPU time; docs/performance.md has the runs, and
+reconstruction-passes.md the other threads. The stand-in stays above 3 s. A node and its share of the emulator need about 80 ms, so
+the cores are busy for 2.5 s. All nodes then finish together, and the disk needs another second for the recovered bytes.
+
+A first version of the longer CPU measurement ended when no node had got the block for 3 s. On a host that had lost its cores
+to other tenants, it reported 55 ms for blocks that took up to 14 s.
+
 ## The question for more machines
 
 The planner and rate control were tuned on at most 1,000 nodes. Do the rows of 8,000 nodes hold? Their 30 simulations need
-200 GB, so they ran on ten machines.
+200 GB, so they ran on ten machines. They do: no median is worse, and the headline went from 583 to 572 ms.

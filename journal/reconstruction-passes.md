@@ -99,3 +99,7 @@ Three runs of 16 nodes now peak at 146, 146 and 150 MB, against a target of 148.
 time was mostly in the kernel. Its cause is unknown; a repetition with the same seed had 146 MB and no slow block.
 The figure includes the pool's garbage and spare table capacity, which grow with insertions: after
 ten blocks it was 172 MB, or 154 MB beyond the pool's arenas and table.
+
+Of nine later runs of 12 nodes on the Xeon, eight peaked at 142 to 147 MB. One had 197 MB after its first block and 131 MB after
+the second, probably because the prefaulter replaced its lists during that block. On EPYC, one run of three had 168 MB after its
+fifth block; that cause is unknown.
