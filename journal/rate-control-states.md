@@ -83,7 +83,7 @@ the rate instead of 56 to 69%. A clean probe at 200 Mbit/s costs 4.0 MB instead 
 
 | Fault | Effect | Fix |
 | --- | --- | --- |
-| A node takes its flooding peers' full downlinks for another flow. The flood also uses up the holding state, so the next block gets 47% of the rate, and probes in its middle. | `flood` was 19% slower than before the redesign (100 nodes, seeds 910001 to 910006), and 32% after the fixes below | The stream calls `start_block`: 0.1%. It replaces a guess from the number of loaded links. A first version that left a holding burst alone was 55% slower. |
+| A node takes its flooding peers' full downlinks for another flow. The flood also uses up the holding state, so the next block gets 47% of the rate, and probes in its middle. | `flood` was 19% slower than before the redesign (100 nodes, seeds 910001 to 910006), and 32% after the fixes below | The stream calls `start_block`: 0.1%. The guess from the number of loaded links remains for fetches. A first version that left a holding burst alone was 55% slower. |
 | One peer's stretched timestamps, behind a policer, give a train's tail a very low rate. | All links stop for up to 4.2 s | A tail lasts at most 300 ms |
 | A train of fewer than 16 packets uses one link. | That peer's false ranges gave 3 for 100 Mbit/s | At least three links |
 | A run is extended by a second poll for its link. | Drafts overtake other links' block symbols | One poll. While a writable link has a rate limit, all runs have one packet. |

@@ -33,7 +33,9 @@ void CongestionControl::add_sent_packet(LinkId link_id, SentPacket& packet, Dura
   pacer_.add_packet(packet.send_time, packet.wire_bytes);
   if (packet.kind != PacketKind::kRegular) return;
   if (limited_links_[link_id]) links_.at(link_id)->limiter.add_packet(packet, min_rtt);
-  if (monitor_.is_in_burst(packet.send_time)) controller_.add_sent_bytes(packet.wire_bytes);
+  if (monitor_.is_in_burst(packet.send_time) && controller_.add_packet(link_id, packet)) {
+    monitor_.discard_intervals();
+  }
 }
 
 void CongestionControl::start_block() {

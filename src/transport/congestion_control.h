@@ -24,8 +24,6 @@ class CongestionControl {
   void add_sent_packet(LinkId link_id, SentPacket& packet, Duration min_rtt);
   void add_received_packet(TimePoint now, LinkId link_id, const ReceivedPacket& packet);
   void handle_report(TimePoint now, LinkId link_id, const AckReport& report);
-  /// Ends a long transfer's burst. Rationale: while a few peers receive everything, their own
-  /// congestion looks like the uplink's, and must not slow a block for the others.
   void start_block();
   /// Call about once per second.
   void handle_keepalive_timer(TimePoint now) { update_rates(now); }

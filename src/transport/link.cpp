@@ -287,6 +287,8 @@ SentPacket& TransportLink::finish_packet(TimePoint now, bool has_recent_loss,
   } else if (header_.ack_policy == AckPolicy::kWithNextAck) {
     sent_packet.kind = PacketKind::kKeepalive;
   }
+  sent_packet.has_load =
+      loss_detector_.has_pending_frames() && sent_packet.wire_bytes > kMaxWireBytes / 2;
   SentPacket& recorded_packet = loss_detector_.add_packet(sent_packet);
   statistics_.sent_bytes += sent_packet.wire_bytes;
 

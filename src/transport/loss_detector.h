@@ -25,6 +25,7 @@ class LossDetector {
   std::uint64_t get_next_packet_number() const { return first_packet_number_ + records_.size(); }
   /// Records a frame of the packet that the next add_packet call completes.
   void add_frame(const SentFrame& frame) { pending_frames_.push_back(frame); }
+  bool has_pending_frames() const { return !pending_frames_.empty(); }
   /// The result is valid until the next non-const call.
   SentPacket& add_packet(const SentPacket& packet);
 

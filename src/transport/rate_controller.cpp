@@ -49,6 +49,17 @@ void RateController::set_capacity(const Capacity& capacity) {
 
 void RateController::finish_burst() { burst_ = {.gain = 1 + kMinExcessShare}; }
 
+bool RateController::add_packet(LinkId link_id, const SentPacket& packet) {
+  burst_.sent_bytes += packet.wire_bytes;
+  if (!packet.has_load || burst_.available_share == 1 || burst_.sampled_links[link_id])
+    return false;
+  const std::size_t link_count = burst_.unsampled_links.set(link_id).count();
+  if (link_count < std::max(kQuorumLinkCount, burst_.sampled_links.count())) return false;
+  shared_queue_end_time_ = kDistantPast;
+  finish_burst();
+  return true;
+}
+
 void RateController::mark_queue_shared(TimePoint now) {
   shared_queue_end_time_ = now + kSharingTime;
 }
@@ -74,6 +85,8 @@ void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
   needs_probe_ |= is_overloaded && burst_.state == State::kHolding && !is_queue_shared(now);
   burst_.has_overflowed |= sample.loss.is_overflow;
   if (sample.duration == 0s) return;
+  burst_.sampled_links = sample.loaded_links;
+  burst_.unsampled_links &= ~sample.loaded_links;
   burst_.lost_share.add_sample(sample.loss.share);
   if (burst_.state < State::kSharing) {
     has_queue || is_overloaded ? reduce_rate(now, sample, is_overloaded)

@@ -21,7 +21,10 @@ class RateController {
   RateController(double max_rate, const HostLoad& host_load);
 
   void set_capacity(const Capacity& capacity);
-  void add_sent_bytes(std::size_t wire_bytes) { burst_.sent_bytes += wire_bytes; }
+  /// Takes a packet of a burst. Returns true if that starts the burst anew, because the rate was
+  /// reduced by samples of at most half of the loaded links. Rationale: while a few peers receive
+  /// everything, their own congestion looks like the uplink's, and must not slow the others.
+  bool add_packet(LinkId link_id, const SentPacket& packet);
   void handle_sample(TimePoint now, const UplinkSample& sample);
   /// Notes that another flow is filling the uplink's queue.
   void mark_queue_shared(TimePoint now);
@@ -65,6 +68,9 @@ class RateController {
     double max_lost_share = 0;
     TimePoint test_end_time;
     double random_lost_share = 0;
+    /// The loaded links of the latest sample, and the others since.
+    LinkSet sampled_links;
+    LinkSet unsampled_links;
   };
 
   void reduce_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded);

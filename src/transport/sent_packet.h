@@ -18,6 +18,8 @@ struct SentPacket {
   std::uint32_t measurement_number = 0;
   std::uint16_t wire_bytes = 0;
   PacketKind kind = PacketKind::kAckOnly;
+  /// Fragments or datagrams, not padding, fill more than half of the packet.
+  bool has_load = false;
 
   bool is_in_flight() const { return kind >= PacketKind::kRegular; }
 };
@@ -51,7 +53,7 @@ struct ReceivedPacket {
   std::size_t wire_bytes = 0;
   /// The gap after the link's largest earlier packet number. Negative if the packet is reordered.
   std::int64_t skipped_count = 0;
-  /// Fragments or datagrams, not padding, fill more than half of the packet.
+  /// As in SentPacket.
   bool has_load = false;
   /// For FairShares::charge_input.
   std::size_t input_cost = 0;

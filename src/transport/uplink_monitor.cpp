@@ -44,6 +44,7 @@ void UplinkMonitor::add_packet(LinkId link_id, SentPacket& packet, double pacing
   if (packet.kind == PacketKind::kRegular) {
     interval.regular_bytes += packet.wire_bytes;
     interval.used_links.set(link_id);
+    if (packet.has_load) interval.loaded_links.set(link_id);
     auto link = std::ranges::find(interval.links, link_id, &LinkFeedback::link_id);
     if (link == interval.links.end()) link = interval.links.insert(link, {.link_id = link_id});
     ++link->sent_count;
@@ -156,6 +157,9 @@ UplinkSample UplinkMonitor::build_sample() const {
   sample.send_rate = sent_bytes / to_seconds(sample.duration);
   sample.is_pacer_limited = sent_bytes >= (1 - kRateTolerance) * paced_bytes;
   sample.loss = measure_loss(count);
+  for (std::size_t index = 0; index < evaluated_count_; ++index) {
+    sample.loaded_links |= intervals_[index].loaded_links;
+  }
   return sample;
 }
 

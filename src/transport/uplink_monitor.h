@@ -30,6 +30,8 @@ struct UplinkSample {
   Duration queue_growth{};
   /// Either of those can reach this value without any queue.
   Duration noise{};
+  /// The links that have recently carried a packet with has_load.
+  LinkSet loaded_links;
 };
 
 /// Divides the sent packets into intervals, and produces one sample after each.
@@ -82,6 +84,7 @@ class UplinkMonitor {
     std::size_t regular_bytes = 0;
     bool is_disturbed = false;
     LinkSet used_links;
+    LinkSet loaded_links;
     std::vector<LinkFeedback> links;
     /// Set when the interval is evaluated.
     Duration delay{};

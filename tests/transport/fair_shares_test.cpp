@@ -39,7 +39,6 @@ TEST(FairShares, CongestedPeersThatReceivedEverythingDoNotSlowABurstToTheOthers)
   network.send_continuously(LinkSet(0b1'111), 0s);
   ASSERT_TRUE(network.run_until([&] { return network.get_estimated_mbps() < 10; }, 2s));
   network.get_model().set_uplink_rate(0, testnet::from_mbps(20));
-  network.get_sender().transport->start_block();
   network.send_continuously(network.get_all_links(), 100ms);
   EXPECT_NEAR(network.get_estimated_mbps(), 20, 1);
 }
