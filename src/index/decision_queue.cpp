@@ -67,7 +67,8 @@ void DecisionQueue::prune_blocks(std::uint64_t below_height, DecisionCallback ca
     // An earlier decision may have lowered the limit since the check.
     const IndexTotals current_totals = store.get_totals();
     const std::uint64_t height = std::min(below_height, get_max_prune_height(current_totals));
-    if (height > current_totals.prune_height) store.set_prune_height(height);
+    // An unchanged height is written too, which cancels an earlier write that has failed.
+    store.set_prune_height(std::max(height, current_totals.prune_height));
   };
   enqueue_decision({apply, std::move(callback), below_height});
 }
@@ -82,6 +83,9 @@ void DecisionQueue::lower_prune_height(std::uint64_t below_height, DecisionCallb
         FinishedDecision{{DecisionResult::Status::kConflict, message}, std::move(callback)});
   }
   const auto apply = [below_height](BlockStore& store, Effects& effects) {
+    const std::uint64_t prune_height = store.get_totals().prune_height;
+    // As in prune_blocks, an unchanged height is written too.
+    if (below_height >= prune_height) return store.set_prune_height(prune_height);
     effects.lower_prune_height(store, below_height);
   };
   enqueue_decision({apply, std::move(callback)});

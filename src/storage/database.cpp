@@ -107,16 +107,42 @@ void Database::run_script(const char* sql) {
 }
 
 void Database::run_transaction(const std::function<void()>& body) {
+  if (has_failed_commit_) overwrite_failed_commit();
+  try {
+    commit_updates(body);
+  } catch (...) {
+    try {
+      // Even if its sync fails, this hides the failed commit from a restart of the process.
+      if (has_failed_commit_) overwrite_failed_commit();
+    } catch (const StorageError&) {
+      // The next transaction repeats it.
+    }
+    throw;
+  }
+}
+
+// A commit starts at the same log offset as the failed one, and each frame's checksum depends on
+// the preceding frames.
+void Database::overwrite_failed_commit() {
+  commit_updates([this] { increment_commit_count(); });
+}
+
+void Database::increment_commit_count() {
+  const auto commit_count = static_cast<std::int32_t>(read_integer("PRAGMA application_id") + 1);
+  run_script(fmt::format("PRAGMA application_id = {}", commit_count).c_str());
+}
+
+void Database::commit_updates(const std::function<void()>& body) {
   try {
     run_update("BEGIN IMMEDIATE");
     const sqlite3_int64 initial_change_count = sqlite3_total_changes64(connection_.get());
     body();
     if (sqlite3_total_changes64(connection_.get()) != initial_change_count) {
-      const auto commit_count =
-          static_cast<std::int32_t>(read_integer("PRAGMA application_id") + 1);
-      run_script(fmt::format("PRAGMA application_id = {}", commit_count).c_str());
+      increment_commit_count();
     }
+    has_failed_commit_ = true;
     run_update("COMMIT");
+    has_failed_commit_ = false;
   } catch (...) {
     // Fails harmlessly after the errors for which SQLite has already rolled back.
     sqlite3_exec(connection_.get(), "ROLLBACK", nullptr, nullptr, nullptr);

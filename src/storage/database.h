@@ -76,15 +76,21 @@ class Database {
 
   /// Commits the updates of body, or rolls them back if it throws. The header's application_id
   /// counts the commits that changed a row, so that recovery can match a log with its database.
+  /// A commit whose sync fails stays in the log, where a restart would find it. body therefore runs
+  /// only after a durable commit has overwritten the failed one.
   void run_transaction(const std::function<void()>& body);
 
  private:
+  void commit_updates(const std::function<void()>& body);
+  void overwrite_failed_commit();
+  void increment_commit_count();
   sqlite3_stmt* prepare_statement(const char* sql);
   int get_change_count() const;
 
   std::shared_ptr<sqlite3_io_methods> file_methods_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_;
   std::unordered_map<const char*, std::shared_ptr<sqlite3_stmt>> statements_;
+  bool has_failed_commit_ = false;
 };
 
 }  // namespace blockrelay
