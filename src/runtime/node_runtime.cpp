@@ -4,7 +4,6 @@
 
 #include "crypto/cpu_features.h"
 #include "crypto/random.h"
-#include "index/records.h"
 #include "runtime/buffer_prefaulter.h"
 #include "runtime/key_files.h"
 #include "runtime/network_driver.h"
@@ -73,15 +72,13 @@ NodeRuntime::NodeRuntime(const RelayConfig& config, const NodeExtensions& extens
 }
 
 void NodeRuntime::apply_producer_limits() {
-  const StoredState state = store_.load_state(/*max_event_count=*/0);
-  const ByteSpan record = get_record(state, kProducersRecord);
-  if (record.empty()) {
+  const auto ledger_producers = producer_limits_.recover_producers(store_);
+  if (!ledger_producers) {
     engine_config_.producers = producer_limits_.list_producers();
     return;
   }
   try {
-    // The file is behind the store after an upgrade, a crash or a full disk.
-    producer_limits_.save_limits(ProducerSet::parse_record(record).get_producers());
+    producer_limits_.save_limits(store_, *ledger_producers);
   } catch (const StorageError& error) {
     logger_.write_limited_log(LogSeverity::kError, "cannot save", {{"reason", error.what()}});
   }
@@ -89,10 +86,11 @@ void NodeRuntime::apply_producer_limits() {
 
 void NodeRuntime::set_producers(const std::vector<Producer>& producers) {
   const std::lock_guard lock(producer_mutex_);
+  producer_limits_.save_digest(store_);
   wait_for_write([&](Engine& engine, TimePoint now, WriteCallback callback) {
     engine.set_producers(now, producers, std::move(callback));
   });
-  producer_limits_.save_limits(producers);
+  producer_limits_.save_limits(store_, producers);
 }
 
 void NodeRuntime::start_engine() {

@@ -6,10 +6,15 @@
 #include <fmt/core.h>
 
 #include "base/whole_file.h"
-#include "index/block_store.h"
+#include "index/records.h"
 #include "storage/file_system.h"
 
 namespace blockrelay {
+namespace {
+
+constexpr std::string_view kLimitsDigestRecord = "producer_limits_digest";
+
+}  // namespace
 
 ProducerLimits::ProducerLimits(const std::string& data_directory,
                                std::vector<PublicKey> configured_keys)
@@ -44,7 +49,52 @@ std::vector<Producer> ProducerLimits::list_producers() const {
   return producers;
 }
 
-void ProducerLimits::save_limits(const std::vector<Producer>& ledger_producers) {
+std::optional<std::vector<Producer>> ProducerLimits::recover_producers(BlockStore& store) {
+  const StoredState state = store.load_state(/*max_event_count=*/0);
+  const ByteSpan digest = get_record(state, kLimitsDigestRecord);
+  saved_digest_.assign(digest.begin(), digest.end());
+  const ByteSpan record = get_record(state, kProducersRecord);
+  if (record.empty()) return std::nullopt;
+  std::vector<Producer> producers = ProducerSet::parse_record(record).get_producers();
+  if (saved_digest_ == compute_digest()) return producers;
+  std::vector<Producer> limited_producers = apply_limits(producers);
+  if (limited_producers != producers) {
+    store.write_record(kProducersRecord, ProducerSet(limited_producers).serialize_record());
+  }
+  return limited_producers;
+}
+
+std::vector<Producer> ProducerLimits::apply_limits(const std::vector<Producer>& producers) const {
+  std::vector<Producer> limited_producers;
+  for (const Producer& producer : producers) {
+    const auto entry = ranges_by_key_.find(producer.key);
+    if (entry == ranges_by_key_.end() || std::ranges::count(entry->second, producer) > 0) {
+      limited_producers.push_back(producer);
+      continue;
+    }
+    for (const Producer& limit : entry->second) {
+      const Producer range{producer.key, std::max(producer.first_height, limit.first_height),
+                           std::min(producer.last_height, limit.last_height)};
+      if (range.first_height <= range.last_height) limited_producers.push_back(range);
+    }
+  }
+  return limited_producers;
+}
+
+void ProducerLimits::save_digest(BlockStore& store) {
+  Bytes digest = compute_digest();
+  if (digest == saved_digest_) return;
+  saved_digest_.clear();  // A failed write may have taken effect.
+  store.write_record(kLimitsDigestRecord, digest);
+  saved_digest_ = std::move(digest);
+}
+
+Bytes ProducerLimits::compute_digest() const {
+  const Hash digest = compute_sha256({to_byte_span(format_limits(ranges_by_key_))});
+  return {digest.begin(), digest.end()};
+}
+
+void ProducerLimits::save_limits(BlockStore& store, const std::vector<Producer>& ledger_producers) {
   // A key keeps its entry while it is not configured, because an older config.toml may return.
   RangesByKey ranges_by_key;
   for (const auto& [key, ranges] : ranges_by_key_) ranges_by_key.try_emplace(key);
@@ -55,8 +105,26 @@ void ProducerLimits::save_limits(const std::vector<Producer>& ledger_producers) 
   std::erase_if(ranges_by_key, [](const auto& entry) {
     return std::ranges::count(entry.second, Producer{entry.first}) > 0;
   });
-  if (ranges_by_key == ranges_by_key_) return;
+  try {
+    if (has_failed_write_ || ranges_by_key != ranges_by_key_) write_file(std::move(ranges_by_key));
+    save_digest(store);
+  } catch (const std::runtime_error& error) {
+    throw StorageError(fmt::format(
+        "the producer set applies, but its limits would not survive a wipe; set it again: {}",
+        error.what()));
+  }
+}
 
+void ProducerLimits::write_file(RangesByKey ranges_by_key) {
+  write_synced_file(path_ + ".new", to_byte_span(format_limits(ranges_by_key)));
+  has_failed_write_ = true;
+  get_posix_file_system().rename_file(path_ + ".new", path_);
+  ranges_by_key_ = std::move(ranges_by_key);
+  get_posix_file_system().sync_directory(get_parent_directory(path_));
+  has_failed_write_ = false;
+}
+
+std::string ProducerLimits::format_limits(const RangesByKey& ranges_by_key) {
   std::string text;
   for (const auto& [key, ranges] : ranges_by_key) {
     if (ranges.empty()) text += to_hex(key) + "\n";
@@ -64,16 +132,7 @@ void ProducerLimits::save_limits(const std::vector<Producer>& ledger_producers) 
       text += fmt::format("{} {} {}\n", to_hex(key), range.first_height, range.last_height);
     }
   }
-  try {
-    write_synced_file(path_ + ".new", to_byte_span(text));
-    get_posix_file_system().rename_file(path_ + ".new", path_);
-    get_posix_file_system().sync_directory(get_parent_directory(path_));
-  } catch (const std::runtime_error& error) {
-    throw StorageError(fmt::format(
-        "the producer set applies, but its limits would not survive a wipe; set it again: {}",
-        error.what()));
-  }
-  ranges_by_key_ = std::move(ranges_by_key);
+  return text;
 }
 
 }  // namespace blockrelay

@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from block_format import CHAIN_ID, encode_list
-from disk_faults import wipe_storage
+from disk_faults import back_up_index, restore_index, wipe_storage
 from node_process import run_program
 
 OTHER_KEY = "ab" * 32
@@ -47,6 +47,35 @@ def test_retired_key_keeps_its_last_height(node, producer_key):
     set_producers(node, {"key": producer_key.public_key, "last_height": 2})
     wipe_and_restart(node)
     assert_publish_is_refused(node, node.publish_chain(2)[-1])
+
+
+@pytest.mark.parametrize("last_height", [0, 2])
+def test_restored_index_keeps_a_later_limit(node, producer_key, last_height):
+    set_producers(node, {"key": producer_key.public_key}, {"key": OTHER_KEY})
+    node.stop()
+    backup = back_up_index(node)
+    node.start()
+    ranges = [{"key": producer_key.public_key, "last_height": last_height}] if last_height else []
+    set_producers(node, *ranges, {"key": OTHER_KEY})
+    expected_producers = node.get_json("/v1/producers")
+    node.stop()
+    restore_index(node, backup)
+    for _ in range(2):
+        node.stop()
+        node.start()
+        assert node.get_json("/v1/producers") == expected_producers
+    wipe_and_restart(node)
+    assert_publish_is_refused(node, [CHAIN_ID, *node.publish_chain(last_height)][-1])
+
+
+def test_admission_survives_a_restart_with_an_outdated_limits_file(node, producer_key):
+    set_producers(node, {"key": OTHER_KEY})
+    (node.directory / "producer-limits.new").mkdir()
+    body = {"producers": [{"key": producer_key.public_key}]}
+    assert "set applies" in node.send_request("PUT", "/v1/producers", body).get_error_message(503)
+    node.stop(signal.SIGKILL)
+    node.start()
+    node.publish_chain(1)
 
 
 def test_malformed_limits_are_reported_at_start(node):
