@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "index/block_store.h"
+#include "storage/unreadable_data_error.h"
 
 namespace blockrelay {
 namespace {
@@ -21,7 +22,7 @@ constexpr std::size_t kMaxOpenBlockCount = 16;
 BlockDirectory::BlockDirectory(FileSystem& file_system, std::string path)
     : file_system_(file_system), path_(std::move(path)) {
   // Start-up acts on the names that it finds, so they must be durable.
-  if (!file_system_.create_directory(path_)) file_system_.sync_directory(path_);
+  file_system_.sync_directory(path_);
 }
 
 class BlockDirectory::EarlyFile final : public EarlyWrite,
@@ -157,23 +158,24 @@ std::vector<std::string> BlockDirectory::scan_files(
 }
 
 bool BlockDirectory::has_block_file(const BlockId& block_id) {
-  return file_system_.open_file(get_block_path(block_id), OpenMode::kRead) != nullptr;
+  try {
+    return file_system_.open_file(get_block_path(block_id), OpenMode::kRead) != nullptr;
+  } catch (const UnreadableDataError&) {
+    return true;
+  }
 }
 
-std::optional<BlockId> BlockDirectory::resolve_temporary_file(
-    const std::string& path, const std::function<bool(const BlockId&)>& is_held) {
+std::optional<BlockId> BlockDirectory::resolve_temporary_file(const std::string& path) {
   try {
     const BlockFileReader reader(open_existing_file(path), path);
     const BlockId& block_id = reader.get_signed_header().block_id;
-    if (is_held(block_id)) {
-      const bool was_missing = !has_block_file(block_id);
-      reader.verify_checksums();
-      open_existing_file(path)->sync_data();
-      file_system_.rename_file(path, get_block_path(block_id));
-      // The temporary name is about to be reused.
-      file_system_.sync_directory(path_);
-      return was_missing ? std::optional(block_id) : std::nullopt;
-    }
+    const bool was_missing = !has_block_file(block_id);
+    reader.verify_checksums();
+    open_existing_file(path)->sync_data();
+    file_system_.rename_file(path, get_block_path(block_id));
+    // The temporary name is about to be reused.
+    file_system_.sync_directory(path_);
+    return was_missing ? std::optional(block_id) : std::nullopt;
   } catch (const DamagedBlockError&) {
     // The file is unused, or its write was interrupted.
   }
@@ -187,9 +189,16 @@ void BlockDirectory::sync_block(const BlockId& block_id) {
 
 void BlockDirectory::create_temporary_files() {
   std::vector<std::string> paths;
-  for (std::size_t index = 0; index < kTemporaryBatchSize; ++index) {
-    paths.push_back(fmt::format("{}/{}{}", path_, temporary_file_count_ + index, kTemporarySuffix));
-    file_system_.open_file(paths.back(), OpenMode::kReadWrite);
+  try {
+    while (paths.size() < kTemporaryBatchSize) {
+      std::string path =
+          fmt::format("{}/{}{}", path_, temporary_file_count_ + paths.size(), kTemporarySuffix);
+      file_system_.open_file(path, OpenMode::kReadWrite);
+      paths.push_back(std::move(path));
+    }
+  } catch (const StorageError&) {
+    // A file system with few free inodes has room for only part of a batch.
+    if (paths.empty()) throw;
   }
   file_system_.sync_directory(path_);
   temporary_file_count_ += paths.size();
@@ -208,14 +217,14 @@ std::unique_ptr<File> BlockDirectory::open_existing_file(const std::string& path
 
 std::string BlockDirectory::take_temporary_path() {
   const std::lock_guard lock(temporary_mutex_);
-  // If an operator has deleted the file, recreating it would need a directory sync.
-  if (temporary_paths_.empty() ||
-      !file_system_.open_file(temporary_paths_.back(), OpenMode::kRead)) {
-    create_temporary_files();
+  while (true) {
+    if (temporary_paths_.empty()) create_temporary_files();
+    // The path is consumed first, so that a retry avoids a file that cannot be opened.
+    std::string path = std::move(temporary_paths_.back());
+    temporary_paths_.pop_back();
+    // If an operator has deleted the file, recreating it would need a directory sync.
+    if (file_system_.open_file(path, OpenMode::kRead)) return path;
   }
-  std::string path = std::move(temporary_paths_.back());
-  temporary_paths_.pop_back();
-  return path;
 }
 
 void BlockDirectory::close_block(const BlockId& block_id) {

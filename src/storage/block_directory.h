@@ -15,6 +15,7 @@ namespace blockrelay {
 /// Thread safety: all functions may run concurrently, except those marked start-up only.
 class BlockDirectory {
  public:
+  /// The directory must exist.
   BlockDirectory(FileSystem& file_system, std::string path);
 
   /// Creates or replaces the block's file.
@@ -35,11 +36,12 @@ class BlockDirectory {
   /// Calls visitor for each block file, and returns the paths of the temporary files. Ignores the
   /// files whose names this class does not generate.
   std::vector<std::string> scan_files(const std::function<void(const BlockId&)>& visitor);
+  /// An unreadable file counts as present.
   bool has_block_file(const BlockId& block_id);
-  /// Renames the temporary file if it is a complete copy of a held block, and otherwise removes it.
-  /// Returns the block's ID if it had no file.
-  std::optional<BlockId> resolve_temporary_file(const std::string& path,
-                                                const std::function<bool(const BlockId&)>& is_held);
+  /// Renames the temporary file if it is complete, because the block may have been held under an
+  /// index that is now deleted or replaced. Removes it if it is incomplete, and throws if it is
+  /// unreadable. Returns the block's ID if it had no file.
+  std::optional<BlockId> resolve_temporary_file(const std::string& path);
   /// Makes the contents of a file of unknown origin durable.
   void sync_block(const BlockId& block_id);
   /// Does the directory sync of the next saves in advance.

@@ -37,7 +37,8 @@ class ExtentFileWriter {
 };
 
 /// Every function, including the constructor, throws DamagedBlockError instead of returning bytes
-/// that fail a check. Thread safety: that of the file's read_bytes.
+/// that fail a check. A failed read is no evidence of damage, so its error passes unchanged.
+/// Thread safety: that of the file's read_bytes.
 class BlockFileReader {
  public:
   /// Reads and checks the metadata. path is used only in messages.
@@ -65,7 +66,7 @@ class BlockFileReader {
   void read_extents(std::size_t list_offset, MutableByteSpan output) const;
   /// Returns the extents of [begin, end), clipped to it and sorted by data_offset.
   std::vector<ListExtent> find_extents(std::size_t begin, std::size_t end) const;
-  /// Calls read, and converts its InputError or StorageError to a DamagedBlockError.
+  /// Calls read, and converts its InputError to a DamagedBlockError.
   template <typename Function>
   auto report_as_damage(Function read) const;
 

@@ -19,16 +19,11 @@ constexpr std::size_t kReadTaskBytes = 32 * kChecksumSegmentBytes;
 
 template <typename Function>
 auto BlockFileReader::report_as_damage(Function read) const {
-  const auto make_error = [&](const std::exception& cause) {
-    return DamagedBlockError(
-        fmt::format("block file {} is damaged: {}", quote_text(path_), cause.what()));
-  };
   try {
     return read();
   } catch (const InputError& error) {
-    throw make_error(error);
-  } catch (const StorageError& error) {
-    throw make_error(error);
+    throw DamagedBlockError(
+        fmt::format("block file {} is damaged: {}", quote_text(path_), error.what()));
   }
 }
 

@@ -5,27 +5,35 @@
 #include <fmt/core.h>
 
 #include "crypto/random.h"
+#include "storage/block_directory_binding.h"
 #include "storage/recovery.h"
 #include "storage/space_reserve.h"
+#include "storage/undo_log.h"
 #include "storage/unreadable_data_error.h"
 
 namespace blockrelay {
 namespace {
 
-std::shared_ptr<void> lock_data_directory(FileSystem& file_system, const std::string& path) {
+/// Creates the directory if necessary.
+std::shared_ptr<void> lock_directory(FileSystem& file_system, const std::string& path,
+                                     std::string_view description) {
   if (file_system.create_directory(path)) file_system.sync_directory(path + "/..");
   if (std::shared_ptr<void> lock = file_system.lock_directory(path)) return lock;
   throw StorageError(
-      fmt::format("data directory {} is in use by another process", quote_text(path)));
+      fmt::format("{} {} is in use by another process", description, quote_text(path)));
 }
 
 }  // namespace
 
 struct DiskBlockStore::State {
   State(const std::string& path, FileSystem& file_system)
-      : directory_lock(lock_data_directory(file_system, path)),
+      : directory_lock(lock_directory(file_system, path, "data directory")),
+        // It may be a link or a mount that another data directory shares.
+        block_directory_lock(lock_directory(file_system, path + "/blocks", "block directory")),
+        binding(file_system, path, path + "/blocks"),
         reserve(file_system, path + "/reserved-space"),
-        directory(file_system, path + "/blocks") {}
+        directory(file_system, path + "/blocks"),
+        undo_log(file_system, path + "/blocks") {}
 
   /// Calls a member function of the block's BlockFileReader.
   auto read_block_file(const BlockId& block_id, auto read_function, auto... arguments) {
@@ -42,25 +50,31 @@ struct DiskBlockStore::State {
   }
 
   /// For a decision after which deleted blocks can be saved again, which no removal may follow.
-  void commit_undo(const std::function<void(IndexUpdater&)>& update) {
+  void commit_undo(const UndoTarget& target) {
     const std::lock_guard lock(garbage_mutex);
     remove_garbage_files();
-    commit_decision(update);
+    reserve.run_with_reserve([&] { undo_log.commit_undo(*writer, target); });
   }
 
   void remove_garbage_files() {
     for (; !garbage_ids.empty(); garbage_ids.pop_back()) directory.remove_block(garbage_ids.back());
   }
 
-  /// No block may take the space that decisions need on a full disk.
-  void allocate_reserves() {
+  /// No block may be saved without the files that protect it from a later start-up, nor take the
+  /// space that decisions need on a full disk.
+  void prepare_save() {
+    binding.write_files();
+    undo_log.write_pending_files();
     writer->allocate_spare_space();
     reserve.allocate_space();
   }
 
   const std::shared_ptr<void> directory_lock;
+  const std::shared_ptr<void> block_directory_lock;
+  BlockDirectoryBinding binding;
   SpaceReserve reserve;
   BlockDirectory directory;
+  UndoLog undo_log;
   std::optional<IndexWriter> writer;
   std::optional<IndexReader> reader;
   /// The blocks whose files were missing at start-up.
@@ -81,10 +95,11 @@ DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file
                          options.event_epoch ? *options.event_epoch : generate_random_integer());
     file_system.sync_directory(options.data_directory);
     state.reader.emplace(index_path, file_system.get_sqlite_vfs_name());
+    state.undo_log.recover_undos(*state.writer, *state.reader);
     state.missing_blocks = recover_blocks(state.directory, *state.writer, *state.reader);
   });
   try {
-    state.allocate_reserves();
+    state.prepare_save();
     state.directory.create_temporary_files();
   } catch (const StorageError&) {
     // The node must start on a full disk. write_block repeats both steps and reports the error.
@@ -112,17 +127,17 @@ std::uint64_t DiskBlockStore::read_available_bytes() {
 void DiskBlockStore::write_block(const BlockPtr& block) {
   // This may be the retry of a save that failed before it adopted its early write.
   remove_abandoned_writes();
-  state_->allocate_reserves();
+  state_->prepare_save();
   state_->directory.write_block(*block);
 }
 
 std::shared_ptr<EarlyWrite> DiskBlockStore::begin_early_write() {
-  return state_->directory.begin_early_write([this] { state_->allocate_reserves(); });
+  return state_->directory.begin_early_write([this] { state_->prepare_save(); });
 }
 
 void DiskBlockStore::finish_early_write(const BlockPtr& block, EarlyWrite& early_write,
                                         std::span<const ListExtent> extents) {
-  state_->allocate_reserves();
+  state_->prepare_save();
   state_->directory.finish_early_write(*block, early_write, extents);
 }
 
@@ -159,13 +174,14 @@ bool DiskBlockStore::add_refused_blocks(std::span<const RefusedBlock> refused_bl
 }
 
 void DiskBlockStore::undo_rejection(const BlockId& block_id) {
-  state_->commit_undo([&](IndexUpdater& updater) { updater.undo_rejection(block_id); });
+  const std::optional<StoredBlock> entry = find_entry(block_id);
+  if (entry && entry->availability == Availability::kRejected) return state_->commit_undo(block_id);
+  state_->commit_decision([&](IndexUpdater& updater) { updater.undo_rejection(block_id); });
 }
 
 void DiskBlockStore::set_prune_height(std::uint64_t below_height) {
-  const auto update = [&](IndexUpdater& updater) { updater.set_prune_height(below_height); };
-  if (below_height < get_totals().prune_height) return state_->commit_undo(update);
-  state_->commit_decision(update);
+  if (below_height < get_totals().prune_height) return state_->commit_undo(below_height);
+  state_->commit_decision([&](IndexUpdater& updater) { updater.set_prune_height(below_height); });
 }
 
 void DiskBlockStore::set_root(const BlockReference& root) {

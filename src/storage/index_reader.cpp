@@ -91,6 +91,13 @@ StoredState IndexReader::load_state(std::size_t max_event_count) {
   return state;
 }
 
+std::string IndexReader::read_text_record(std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  Query query = database_.start_query("SELECT value FROM records WHERE name = ?", name);
+  const ByteSpan value = query.read_row() ? query.get_bytes(0) : ByteSpan();
+  return {value.begin(), value.end()};
+}
+
 std::optional<StoredBlock> IndexReader::find_entry(const BlockId& block_id) {
   const std::lock_guard lock(mutex_);
   Query query = database_.start_query("SELECT * FROM known_rows WHERE block_id = ?", block_id);

@@ -17,6 +17,8 @@ class IndexReader {
 
   /// Does not set damaged_blocks.
   StoredState load_state(std::size_t max_event_count);
+  /// Returns an empty string if the record is absent.
+  std::string read_text_record(std::string_view name);
   std::optional<StoredBlock> find_entry(const BlockId& block_id);
   std::vector<StoredBlock> find_waiting_children(const BlockId& parent_id, std::size_t max_count);
   std::vector<StoredBlock> find_due_blocks(std::size_t max_count);

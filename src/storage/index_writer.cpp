@@ -83,7 +83,8 @@ ProducerUsage IndexWriter::get_producer_usage(const PublicKey& producer_key) {
   return usage_.get_usage(producer_key);
 }
 
-void IndexWriter::update_index(UpdateKind kind, const std::function<void(IndexUpdater&)>& update) {
+void IndexWriter::update_index(UpdateKind kind, const std::function<void(IndexUpdater&)>& update,
+                               std::initializer_list<Record> records) {
   const std::lock_guard transaction_lock(transaction_mutex_);
   SqliteTables tables(database_);
   // A failed transaction discards the cache.
@@ -92,6 +93,7 @@ void IndexWriter::update_index(UpdateKind kind, const std::function<void(IndexUp
   const IndexTotals& new_totals = updater.get_totals();
   run_transaction(kind, [&] {
     update(updater);
+    for (const Record& record : records) replace_record(record);
     if (new_totals != totals_) write_index_totals(database_, new_totals);
     if (new_totals.event_sequence > totals_.event_sequence) {
       record_event_epoch(totals_.event_sequence + 1);
@@ -105,8 +107,11 @@ void IndexWriter::update_index(UpdateKind kind, const std::function<void(IndexUp
 
 void IndexWriter::write_record(std::string_view name, ByteSpan value) {
   const std::lock_guard lock(transaction_mutex_);
-  run_transaction(UpdateKind::kRecord,
-                  [&] { database_.run_update("REPLACE INTO records VALUES (?, ?)", name, value); });
+  run_transaction(UpdateKind::kRecord, [&] { replace_record({name, value}); });
+}
+
+void IndexWriter::replace_record(const Record& record) {
+  database_.run_update("REPLACE INTO records VALUES (?, ?)", record.name, record.value);
 }
 
 void IndexWriter::allocate_spare_space() {

@@ -22,6 +22,11 @@ class IndexWriter {
     kDecision,
   };
 
+  struct Record {
+    std::string_view name;
+    ByteSpan value;
+  };
+
   /// Creates the index, or checks its format version, structure and chain, and upgrades it.
   IndexWriter(FileSystem& file_system, const std::string& path, const Hash& chain_id,
               std::uint64_t event_epoch);
@@ -30,7 +35,9 @@ class IndexWriter {
 
   IndexTotals get_totals();
   ProducerUsage get_producer_usage(const PublicKey& producer_key);
-  void update_index(UpdateKind kind, const std::function<void(IndexUpdater&)>& update);
+  /// Writes records in the same transaction.
+  void update_index(UpdateKind kind, const std::function<void(IndexUpdater&)>& update,
+                    std::initializer_list<Record> records = {});
   void write_record(std::string_view name, ByteSpan value);
   /// Takes the disk space that decisions need. Throws StorageError if the disk lacks it.
   void allocate_spare_space();
@@ -41,6 +48,7 @@ class IndexWriter {
  private:
   void check_existing_index();
   void run_transaction(UpdateKind kind, const std::function<void()>& body);
+  void replace_record(const Record& record);
   void record_event_epoch(std::uint64_t first_sequence);
 
   const std::string path_;

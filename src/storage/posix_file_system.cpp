@@ -4,6 +4,7 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include <climits>
 #include <filesystem>
 
 #include <fmt/core.h>
@@ -28,6 +29,15 @@ Result check_errno(std::string_view operation, const std::string& path, Result r
   return result;
 }
 
+template <typename Result>
+Result check_read_errno(std::string_view operation, const std::string& path, Result result) {
+  // Replacing the file would not cure a lack of descriptors or memory.
+  if (result < 0 && errno != EMFILE && errno != ENFILE && errno != ENOMEM) {
+    throw_system_error<UnreadableDataError>(operation, path, errno);
+  }
+  return check_errno(operation, path, result);
+}
+
 class PosixFile final : public File {
  public:
   /// Takes ownership of descriptor, which is the result of open.
@@ -42,8 +52,7 @@ class PosixFile final : public File {
       const ssize_t result = TEMP_FAILURE_RETRY(pread(
           descriptor_, &output[total_bytes], output.size() - total_bytes, offset + total_bytes));
       if (result == 0) break;
-      if (result < 0 && errno == EIO) throw_system_error<UnreadableDataError>("read", path_, EIO);
-      total_bytes += check_errno("read", path_, result);
+      total_bytes += check_read_errno("read", path_, result);
     }
     return total_bytes;
   }
@@ -59,7 +68,7 @@ class PosixFile final : public File {
   }
 
   std::uint64_t get_size() override {
-    return check_errno("seek", path_, lseek(descriptor_, 0, SEEK_END));
+    return check_read_errno("seek", path_, lseek(descriptor_, 0, SEEK_END));
   }
 
   void set_size(std::uint64_t byte_count) override {
@@ -89,12 +98,30 @@ std::unique_ptr<PosixFile> open_directory(const std::string& path) {
   return std::make_unique<PosixFile>(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), path);
 }
 
+struct statx read_file_status(const std::string& path) {
+  struct statx status {};
+  check_errno("examine", path, statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE, &status));
+  return status;
+}
+
+bool is_mount_point(const std::string& path) {
+  const struct statx status = read_file_status(path);
+  const struct statx parent_status = read_file_status(path + "/..");
+  // The attribute also identifies a bind mount within one device, but needs Linux 5.8.
+  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 ||
+         status.stx_dev_major != parent_status.stx_dev_major ||
+         status.stx_dev_minor != parent_status.stx_dev_minor;
+}
+
 class PosixFileSystem final : public FileSystem {
  public:
   std::unique_ptr<File> open_file(const std::string& path, OpenMode mode) override {
     const int flags = mode == OpenMode::kRead ? O_RDONLY : O_RDWR | O_CREAT;
     const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0644);
-    if (descriptor < 0 && errno == ENOENT && mode == OpenMode::kRead) return nullptr;
+    if (mode == OpenMode::kRead) {
+      if (descriptor < 0 && errno == ENOENT) return nullptr;
+      check_read_errno("open", path, descriptor);
+    }
     auto file = std::make_unique<PosixFile>(descriptor, path);
     // A file system that refuses O_DIRECT is only slower.
     if (mode == OpenMode::kDirectWrite) fcntl(descriptor, F_SETFL, O_DIRECT);
@@ -142,6 +169,21 @@ class PosixFileSystem final : public FileSystem {
     if (result < 0 && errno == EWOULDBLOCK) return nullptr;
     check_errno("lock", path, result);
     return directory;
+  }
+
+  std::string resolve_path(const std::string& path) override {
+    std::array<char, PATH_MAX> resolved_path{};
+    if (realpath(path.c_str(), resolved_path.data())) return resolved_path.data();
+    if (errno != ENOENT && errno != ENOTDIR) throw_system_error("resolve", path, errno);
+    return {};
+  }
+
+  std::string find_mount_point(const std::string& path) override {
+    std::filesystem::path ancestor = resolve_path(path);
+    while (ancestor.has_relative_path() && !is_mount_point(ancestor)) {
+      ancestor = ancestor.parent_path();
+    }
+    return ancestor;
   }
 
   /// This VFS locks out other processes, and so keeps the log's hash table on the heap. A write to

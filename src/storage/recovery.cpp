@@ -4,6 +4,8 @@
 
 #include <fmt/core.h>
 
+#include "storage/unreadable_data_error.h"
+
 namespace blockrelay {
 namespace {
 
@@ -28,15 +30,16 @@ std::vector<BlockReference> find_missing_files(BlockDirectory& directory, IndexR
   return missing_blocks;
 }
 
-/// Returns the header if the file contains a valid block that is not below prune_height.
-std::optional<SignedHeader> verify_block_file(BlockDirectory& directory, const BlockId& block_id,
-                                              std::uint64_t prune_height) {
+/// Returns the header if the file contains a valid block that is not below the prune height.
+std::optional<SignedHeader> verify_block_file(BlockDirectory& directory, IndexWriter& writer,
+                                              const BlockId& block_id) {
   try {
     const auto file = directory.open_block(block_id);
     const SignedHeader& header = file->get_signed_header();
-    if (header.header.height < prune_height || !verify_header_signature(header)) {
-      return std::nullopt;
-    }
+    if (!verify_header_signature(header)) return std::nullopt;
+    // The prune height does not apply to the files of another chain.
+    writer.check_chain_id(header.header.chain_id);
+    if (header.header.height < writer.get_totals().prune_height) return std::nullopt;
     file->read_block();
     return header;
   } catch (const DamagedBlockError&) {
@@ -48,24 +51,24 @@ std::optional<SignedHeader> verify_block_file(BlockDirectory& directory, const B
 /// In the second case the block was reported as held, so it must not be removed.
 void adopt_block_files(BlockDirectory& directory, IndexWriter& writer, IndexReader& reader,
                        std::span<const BlockId> block_ids) {
-  const std::uint64_t prune_height = writer.get_totals().prune_height;
+  const std::optional<BlockReference> finalized = writer.get_totals().finalized;
   std::vector<SignedHeader> headers;
   for (const BlockId& block_id : block_ids) {
     const std::optional<StoredBlock> entry = reader.find_entry(block_id);
     std::optional<SignedHeader> header;
     try {
       if (!entry || entry->availability == Availability::kAbsent) {
-        header = verify_block_file(directory, block_id, prune_height);
+        header = verify_block_file(directory, writer, block_id);
       }
     } catch (const std::bad_alloc&) {
       continue;  // The file stays for a start with more memory.
     }
-    if (header) {
-      writer.check_chain_id(header->header.chain_id);
+    if (!header) {
+      directory.remove_block(block_id);
+    } else if (entry || !finalized || header->header.height > finalized->height) {
+      // Finality refuses any other block. Its file stays, because a checkpoint can reset finality.
       directory.sync_block(block_id);
       headers.push_back(std::move(*header));
-    } else {
-      directory.remove_block(block_id);
     }
   }
   std::stable_sort(headers.begin(), headers.end(), [](const auto& left, const auto& right) {
@@ -79,12 +82,9 @@ void adopt_block_files(BlockDirectory& directory, IndexWriter& writer, IndexRead
                       [&](IndexUpdater& updater) { updater.append_events(events, headers); });
 }
 
-}  // namespace
-
-std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexWriter& writer,
-                                           IndexReader& reader) {
+std::vector<BlockReference> reconcile_files(BlockDirectory& directory, IndexWriter& writer,
+                                            IndexReader& reader) {
   const IndexTotals totals = writer.get_totals();
-  const auto is_held = std::bind_front(&IndexReader::has_contents, &reader);
   // The XOR of the IDs in the directory and in the index. If all cancel, no file needs a lookup.
   BlockId difference{};
   const auto toggle_id = [&](const BlockId& block_id) {
@@ -92,14 +92,14 @@ std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexWrite
   };
   reader.visit_blocks_with_contents(toggle_id);
   for (const std::string& path : directory.scan_files(toggle_id)) {
-    if (const auto block_id = directory.resolve_temporary_file(path, is_held)) toggle_id(*block_id);
+    if (const auto block_id = directory.resolve_temporary_file(path)) toggle_id(*block_id);
   }
   if (difference == BlockId{}) return {};
 
   std::uint64_t held_file_count = 0;
   std::vector<BlockId> unindexed_ids;
   directory.scan_files([&](const BlockId& block_id) {
-    if (is_held(block_id)) {
+    if (reader.has_contents(block_id)) {
       ++held_file_count;
     } else {
       unindexed_ids.push_back(block_id);
@@ -109,6 +109,20 @@ std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexWrite
   adopt_block_files(directory, writer, reader, unindexed_ids);
   if (held_file_count == totals.held_count) return {};
   return find_missing_files(directory, reader, totals.log_end);
+}
+
+}  // namespace
+
+std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexWriter& writer,
+                                           IndexReader& reader) {
+  try {
+    return reconcile_files(directory, writer, reader);
+  } catch (const UnreadableDataError& error) {
+    throw StorageError(fmt::format(
+        "{}; the file may contain a held block, so make it readable, or move it out of the "
+        "directory to fetch that block from a peer",
+        error.what()));
+  }
 }
 
 }  // namespace blockrelay

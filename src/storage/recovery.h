@@ -9,7 +9,8 @@ namespace blockrelay {
 
 /// Completes or removes interrupted saves. Reads only the files that the index does not account
 /// for, and is itself safe to interrupt. Returns the stored blocks whose files are missing. Its
-/// memory grows only with such discrepancies.
+/// memory grows only with such discrepancies. Throws StorageError if a file that it must verify is
+/// unreadable, because it can neither remove that file nor report the block as absent.
 std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexWriter& writer,
                                            IndexReader& reader);
 

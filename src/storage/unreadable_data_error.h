@@ -1,12 +1,13 @@
-// The failure of a read at the storage medium.
+// The failure to read an existing file.
 #pragma once
 
 #include "index/block_store.h"
 
 namespace blockrelay {
 
-/// EIO, with which Linux reports a bad sector, and btrfs and ZFS a wrong checksum. It can also be
-/// transient, so it justifies replacing a file with a verified copy, but never deleting it.
+/// Opening or reading a file has failed for a reason that may be specific to it, such as a bad
+/// sector, a wrong btrfs checksum or a wrong owner. The failure can be transient, so it justifies
+/// replacing the file with a verified copy, but never deleting it.
 class UnreadableDataError : public StorageError {
  public:
   using StorageError::StorageError;

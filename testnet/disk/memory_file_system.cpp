@@ -243,6 +243,10 @@ std::shared_ptr<void> MemoryFileSystem::lock_directory(const std::string& path) 
   return lock;
 }
 
+std::string MemoryFileSystem::resolve_path(const std::string& path) {
+  return disk_->files.contains(path) || disk_->directories.contains(path) ? path : "";
+}
+
 const char* MemoryFileSystem::get_sqlite_vfs_name() { return sqlite_vfs_->get_name(); }
 
 }  // namespace blockrelay

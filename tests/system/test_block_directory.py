@@ -1,0 +1,100 @@
+"""A block directory that is a link or a mount."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from block_format import CHAIN_ID, encode_list
+from disk_faults import delete_index
+from ledger_requests import prune_blocks
+from node_process import run_program, wait_until
+from test_full_disk import run_or_skip
+
+
+def get_start_error(node, directory):
+    addresses = ["--listen", "127.0.0.1:0", "--api-listen", "127.0.0.1:0"]
+    options = ["--data-dir", directory, "--chain", node.options["chain"], *addresses]
+    return run_program("run", *options, expected_status=1).stderr.decode()
+
+
+@contextlib.contextmanager
+def mount_block_directory(node, *arguments):
+    if os.geteuid() != 0:
+        pytest.skip("mounting is impossible: it requires root")
+    run_or_skip("mount", *arguments, node.directory / "blocks")
+    try:
+        node.start()
+        yield
+    finally:
+        node.stop()
+        subprocess.run(["umount", "--lazy", node.directory / "blocks"], check=True)
+
+
+def empty_directory(path):
+    for file_path in path.iterdir():
+        file_path.unlink()
+
+
+def test_copy_cannot_use_the_linked_blocks_of_its_original(node, tmp_path):
+    node.stop()
+    directory, copy_directory = node.directory, tmp_path / "copy"
+    (directory / "blocks").symlink_to((directory / "blocks").rename(tmp_path / "disk"))
+    node.start()
+    block_id = node.publish_chain(1)[0]
+    node.stop()
+    shutil.copytree(directory, copy_directory, symlinks=True)
+    node.start()
+    assert "in use by another process" in get_start_error(node, copy_directory)
+    node.stop()
+    assert "in use by the data directory" in get_start_error(node, copy_directory)
+
+    # A backup with the blocks, a restore and a move all start.
+    backup_directory = tmp_path / "backup"
+    subprocess.run(["cp", "-aL", directory, backup_directory], check=True)
+    shutil.rmtree(directory)
+    for prepare_directory in (
+        lambda: copy_directory.rename(directory),
+        lambda: backup_directory,
+        lambda: directory.rename(tmp_path / "moved"),
+    ):
+        node.directory = prepare_directory()
+        node.start()
+        node.wait_for_transactions(block_id)
+        node.stop()
+
+
+def test_start_is_refused_while_the_block_directory_is_unmounted(node, tmp_path):
+    node.stop()
+    disk_directory = tmp_path / "disk"
+    disk_directory.mkdir()
+    with mount_block_directory(node, "--bind", disk_directory):
+        block_id = node.publish_chain(1)[0]
+    assert "mount it, or delete" in get_start_error(node, node.directory)
+    with mount_block_directory(node, "--bind", disk_directory):
+        node.wait_for_transactions(block_id)
+
+    empty_directory(disk_directory)
+    delete_index(node)
+    with mount_block_directory(node, "--bind", disk_directory):
+        node.publish_chain(1)
+    (node.directory / "blocks-mount").unlink()
+    node.start()
+
+
+def test_one_free_inode_is_enough_for_a_save(node):
+    node.stop()
+    with mount_block_directory(node, "-t", "tmpfs", "-o", "nr_inodes=20", "none"):
+        block_ids = [CHAIN_ID]
+
+        def publish_child():
+            target = f"/v1/blocks?parent={block_ids[-1]}"
+            return node.send_request("POST", target, encode_list([b"block"]))
+
+        while (response := publish_child()).status == 201:
+            block_ids.append(response.get_json(201)["block_id"])
+        assert b"No space left" in response.body
+        prune_blocks(node, 2).get_json()
+        wait_until(lambda: publish_child().status < 300, "a successful publish", timeout_s=20)

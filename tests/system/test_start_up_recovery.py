@@ -1,0 +1,144 @@
+"""Start-up keeps every block that may have been held."""
+
+import shutil
+import signal
+
+import pytest
+
+from disk_faults import back_up_index, delete_index, restore_index
+from ledger_requests import (
+    archive_block,
+    prune_blocks,
+    read_block,
+    reject_block,
+    set_head,
+    undo_rejection,
+    wait_for_block_files,
+)
+from node_process import PROGRAM, wait_until
+from system_call_faults import count_injections, inject_errors, make_strace_command
+
+
+def get_block_path(node, block_id):
+    return node.directory / f"blocks/{block_id}.block"
+
+
+def read_transactions(node, block_id):
+    return node.send_request("GET", f"/v1/blocks/{block_id}/transactions")
+
+
+def assert_blocks_are_readable(node, block_ids):
+    assert {read_transactions(node, block_id).status for block_id in block_ids} == {200}
+    node.wait_for_status(tip_id=block_ids[-1])
+
+
+def start_with_errors(node, path, system_calls, injection="error=EIO"):
+    # With -D, the node remains the child process.
+    node.launcher = (*make_strace_command(node, path, system_calls, injection), "-D", PROGRAM)
+    try:
+        node.start()
+    except AssertionError:
+        node.process = None
+        raise
+    finally:
+        node.launcher = (PROGRAM,)
+
+
+@pytest.mark.parametrize("is_incoming", [False, True])
+def test_read_error_at_start_up_deletes_no_block(node, is_incoming):
+    block_ids = node.publish_chain(3)
+    node.stop()
+    path = get_block_path(node, block_ids[1])
+    if is_incoming:  # A power loss has reverted the rename.
+        path = path.rename(path.with_name("99.incoming"))
+    else:
+        delete_index(node)
+    with pytest.raises(AssertionError, match=f"{path.name}.*Input/output error.*make it readable"):
+        start_with_errors(node, path, "pread64")
+    start_with_errors(node, path, "pread64", "error=EIO:when=1")
+    wait_until(lambda: count_injections(node), "the injected error")
+    node.stop()
+    node.start()
+    assert_blocks_are_readable(node, block_ids)
+
+
+def test_rebuilt_index_holds_a_block_whose_rename_was_reverted(node):
+    block_ids = node.publish_chain(3)
+    node.stop()
+    get_block_path(node, block_ids[2]).rename(node.directory / "blocks/99.incoming")
+    delete_index(node)
+    node.start()
+    assert_blocks_are_readable(node, block_ids)
+
+
+@pytest.mark.parametrize("has_missing_file", [False, True])
+def test_file_that_cannot_be_opened_is_fetched_again(start_node, has_missing_file):
+    producer = start_node()
+    node = start_node(producer)
+    block_ids = producer.publish_chain(3)
+    node.wait_for_status(tip_id=block_ids[-1])
+    node.stop()
+    path = get_block_path(node, block_ids[0])
+    path.unlink()
+    path.symlink_to(path)  # open fails with ELOOP, even for root.
+    if has_missing_file:
+        get_block_path(node, block_ids[1]).unlink()
+    node.start()
+    for block_id in block_ids:
+        assert node.wait_for_transactions(block_id) == producer.wait_for_transactions(block_id)
+
+
+def test_lack_of_descriptors_is_not_reported_as_damage(node):
+    block_id = node.publish_chain(2)[0]
+    node.stop()  # Empties the cache of recent blocks.
+    node.start()
+    with inject_errors(node, get_block_path(node, block_id), "openat", "error=EMFILE"):
+        assert read_transactions(node, block_id).get_json(503)["error"]["code"] == "storage_failure"
+
+
+@pytest.mark.parametrize("kind", ["prune", "reject"])
+def test_restored_index_keeps_the_blocks_of_a_later_undo(node, kind):
+    block_ids = node.publish_chain(4)
+    imports = [archive_block(node, block_id) for block_id in block_ids]
+    send_decision, send_undo = {
+        "prune": (
+            lambda: prune_blocks(node, 4),
+            lambda: node.send_request("POST", "/v1/prune/undo", {"from_height": 1}),
+        ),
+        "reject": (
+            lambda: reject_block(node, block_ids[1]),
+            lambda: undo_rejection(node, block_ids[1]),
+        ),
+    }[kind]
+    send_decision().get_json()
+    node.stop()
+    backup = back_up_index(node)
+    node.start()
+    send_undo().get_json()
+    for request in imports:
+        assert node.send_request(*request).status in (200, 201)
+    block_ids += node.publish_chain(2, block_ids[-1])
+    for _ in range(2):
+        node.stop()
+        restore_index(node, backup)
+        node.start()
+        assert_blocks_are_readable(node, block_ids)
+
+    send_decision().get_json()
+    node.stop(signal.SIGKILL)
+    node.start()
+    assert read_block(node, block_ids[1]).status == 410
+    wait_for_block_files(node, 3 if kind == "prune" else 1)
+
+
+def test_unindexed_competitor_of_a_finalized_block_is_not_held(start_node):
+    node, other_node = start_node(), start_node()
+    block_ids = node.publish_chain(2)
+    set_head(node, block_ids[1], block_ids[1]).get_json()
+    competitor_id = other_node.publish_block([b"competitor"])
+    node.stop()
+    shutil.copy(get_block_path(other_node, competitor_id), node.directory / "blocks")
+    node.start()
+    assert [block["block_id"] for block in node.get_json("/v1/blocks?height=1")["blocks"]] == [
+        block_ids[0]
+    ]
