@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <system_error>
 #include <thread>
 
 #include <fmt/core.h>
@@ -94,6 +95,16 @@ void populate_pages(const std::stop_token& stop_token, MutableByteSpan buffer) {
   }
 }
 
+/// At a limit of threads, returns a Thread that is not joinable. The threads only save time.
+template <typename Thread>
+Thread try_start_thread(auto... arguments) {
+  try {
+    return Thread(arguments...);
+  } catch (const std::system_error&) {
+    return {};
+  }
+}
+
 template <typename Value>
 void check_committed_field(std::string_view field_name, const Value& header_value,
                            const Value& body_value) {
@@ -150,7 +161,7 @@ struct BlockBodyBuilder::State {
       std::copy_n(body.buffer.data(), list_bytes, buffer.data());
       body.buffer = std::move(buffer);
       if (body.buffer.size() >= kMinPopulatedListBytes)
-        populate_thread = std::jthread(populate_pages, body.buffer.get_span());
+        populate_thread = try_start_thread<std::jthread>(populate_pages, body.buffer.get_span());
     }
     // The hash thread reads the offsets, so they must not be reallocated while it runs.
     const std::size_t max_transaction_count =
@@ -202,7 +213,8 @@ void BlockBodyBuilder::commit_bytes(std::size_t byte_count) {
       state.body.offsets.back() - state.body.offsets[ready_count] >= kHashTaskBytes;
   state.set_ready_count(has_full_task ? transaction_count : ready_count);
   if (!state.hash_thread.joinable()) {
-    state.hash_thread = std::thread(&State::hash_until_stopped, &state, state.body.offsets.data());
+    state.hash_thread = try_start_thread<std::thread>(&State::hash_until_stopped, &state,
+                                                      state.body.offsets.data());
   }
 }
 
