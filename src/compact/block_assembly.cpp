@@ -1,5 +1,6 @@
 #include "compact/block_assembly.h"
 
+#include "base/best_effort.h"
 #include "block/merkle.h"
 #include "compact/id_sample.h"
 #include "compact/symbol_queue.h"
@@ -102,12 +103,15 @@ void JobAssembly::allocate_chunk_states() {
 
 JobAssembly::~JobAssembly() {
   *self_ = nullptr;
-  auto memory =
-      std::tuple(std::move(worker_), std::move(symbols_), std::move(input_), std::move(snapshots_));
-  auto owner = std::make_shared<std::optional<decltype(memory)>>(std::move(memory));
-  context_.job_runner->submit_job({.kind = JobKind::kVerifyChunks,
-                                   .run = [owner] { owner->reset(); },
-                                   .complete = [](TimePoint) {}});
+  // Unmapping the buffers takes milliseconds, so a job does it unless that needs too much memory.
+  try_allocating([this] {
+    auto memory = std::tuple(std::move(worker_), std::move(symbols_), std::move(input_),
+                             std::move(snapshots_));
+    auto owner = std::make_shared<std::optional<decltype(memory)>>(std::move(memory));
+    context_.job_runner->submit_job({.kind = JobKind::kVerifyChunks,
+                                     .run = [owner] { owner->reset(); },
+                                     .complete = [](TimePoint) {}});
+  });
 }
 
 void JobAssembly::add_symbol(TimePoint now, StreamObject object, std::size_t symbol_index,

@@ -18,13 +18,16 @@ bool is_disk_job(JobKind kind) {
 void JobMonitor::submit_job(Job job) {
   const Duration timeout =
       kJobTimeout + from_seconds(static_cast<double>(job.byte_count) / kMinJobBytesPerSecond);
-  const auto entry = jobs_.insert(jobs_.end(), {is_disk_job(job.kind), elapsed_time_, timeout});
-  job.complete = [this, entry, complete = std::move(job.complete)](TimePoint now) {
+  std::list<PendingJob> new_jobs{{is_disk_job(job.kind), elapsed_time_, timeout}};
+  job.complete = [this, self = std::weak_ptr(self_), entry = new_jobs.begin(),
+                  complete = std::move(job.complete)](TimePoint now) {
+    if (self.expired()) return;
     jobs_.erase(entry);
     if (complete) complete(now);
     handle_completion_(now);
   };
   job_runner_.submit_job(std::move(job));
+  jobs_.splice(jobs_.end(), new_jobs);
 }
 
 std::optional<Duration> JobMonitor::find_stall_duration(bool uses_disk) const {

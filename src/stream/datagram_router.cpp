@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/best_effort.h"
+
 namespace blockrelay {
 namespace {
 
@@ -35,9 +37,11 @@ bool DatagramRouter::bind_handle(LinkId link_id, StreamHandle handle, BlockStrea
 
 void DatagramRouter::remove_stream(const BlockStream& stream) {
   for (const StreamLink& link : stream.get_state().links) {
-    if (link.peer_status.is_complete) continue;
+    // A destructor may call this, even after a failed allocation has interrupted a link's removal.
+    if (link.peer_status.is_complete || !peers_.contains(link.link_id)) continue;
     for (const Binding& binding : peers_.at(link.link_id).bindings) {
-      if (binding.stream == &stream) queue_refusal(link.link_id, binding.handle);
+      if (binding.stream != &stream) continue;
+      try_allocating([&] { queue_refusal(link.link_id, binding.handle); });
     }
   }
   peers_.visit_entries([&](LinkId, Peer& peer) {
