@@ -1,13 +1,13 @@
 // Error handling for OpenSSL calls that no input can make fail.
 #pragma once
 
-#include <stdexcept>
-#include <string>
+#include <new>
 
 namespace blockrelay {
 
-inline void check_evp_result(int result, const char* function_name) {
-  if (result != 1) throw std::runtime_error(std::string(function_name) + " failed");
+/// The only cause of a failure is a lack of memory, from which the node recovers.
+inline void check_evp_result(int result) {
+  if (result != 1) throw std::bad_alloc();
 }
 
 }  // namespace blockrelay

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <system_error>
 
 #include "crypto/cpu_features.h"
 #include "daemon/api_service.h"
@@ -78,10 +79,19 @@ void run_node(const NodeConfig& config, const NodeExtensions& extensions,
 
 void run_node_until_signal(NodeConfig config, const NodeExtensions& extensions) {
   configure_process();
-  const LogWriter log_writer(config.log_format);
-  config.log_sink = log_writer.get_sink();
-  run_node(config, extensions, log_writer);
-  if (!log_writer.flush_lines()) std::_Exit(0);
+  try {
+    const LogWriter log_writer(config.log_format);
+    config.log_sink = log_writer.get_sink();
+    run_node(config, extensions, log_writer);
+    if (!log_writer.flush_lines()) std::_Exit(0);
+  } catch (const std::bad_alloc&) {
+    throw std::runtime_error("out of memory; raise the memory limit of the process");
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::resource_unavailable_try_again) throw;
+    throw std::runtime_error(
+        std::string("out of memory or threads; raise those limits of the process: ") +
+        error.what());
+  }
 }
 
 }  // namespace blockrelay

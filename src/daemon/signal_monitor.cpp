@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "base/best_effort.h"
+
 namespace blockrelay {
 namespace {
 
@@ -38,15 +40,22 @@ void SignalMonitor::monitor_signals(const Logger& logger, const LogWriter& log_w
   int signal_number = 0;
   while (sigwait(&signals, &signal_number) == 0 && signal_number == SIGHUP) {
     if (is_destroyed_.wait_for(0s) == std::future_status::ready) return;
-    logger.write_log(LogSeverity::kWarning,
-                     "SIGHUP ignored; restart the node to change its configuration");
+    try_allocating([&] {
+      logger.write_log(LogSeverity::kWarning,
+                       "SIGHUP ignored; restart the node to change its configuration");
+    });
   }
-  logger.write_log(LogSeverity::kInfo, "node stopping",
-                   {{"signal", signal_number == SIGINT ? "SIGINT" : "SIGTERM"}});
+  try_allocating([&] {
+    logger.write_log(LogSeverity::kInfo, "node stopping",
+                     {{"signal", signal_number == SIGINT ? "SIGINT" : "SIGTERM"}});
+  });
   stop_signal_.set_value();
   if (is_destroyed_.wait_for(kShutdownTimeout) == std::future_status::ready) return;
-  logger.write_log(LogSeverity::kWarning, "shutdown timeout; exiting without the blocked threads");
-  log_writer.flush_lines();
+  try_allocating([&] {
+    logger.write_log(LogSeverity::kWarning,
+                     "shutdown timeout; exiting without the blocked threads");
+    log_writer.flush_lines();
+  });
   std::_Exit(0);
 }
 

@@ -364,11 +364,11 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session,
   fields.push_back({"node_id", to_hex(peer.node_id)});
   logger_.write_limited_log(LogSeverity::kInfo, "peer connected", std::move(fields));
   const LinkId link_id = link->link_id | (link - links_.begin());
+  link_ids_.emplace_back(address, link_id);  // First, because only this step can fail.
   *link = {std::move(session), now, is_outbound, link_id};
   link->address_change_count = address_change_count;
   // The end that dialled is first, so that the two ends do not both start a handshake.
   link->renewal_use_count = max_key_use_count_ / 8 * (is_outbound ? 6 : 7);
-  link_ids_.emplace_back(address, link_id);
   listener_.handle_link_up(link_id, peer);
 }
 

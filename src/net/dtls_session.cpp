@@ -24,7 +24,7 @@ DtlsSession::DtlsSession(const DtlsContext& context, const NetworkPath& path,
       expected_node_id_(expected_node_id),
       ssl_(SSL_new(context.ssl_context_.get()), SSL_free) {
   BIO* bio = ssl_ ? BIO_new(context.bio_method_.get()) : nullptr;
-  check_openssl_result(bio != nullptr, "create a DTLS session");
+  if (bio == nullptr) throw std::bad_alloc();
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);
@@ -37,6 +37,7 @@ bool DtlsSession::accept_client_hello(const NetworkPath& path, ByteSpan record) 
   path_ = path;
   input_ = record;
   const std::unique_ptr<BIO_ADDR, void (*)(BIO_ADDR*)> address(BIO_ADDR_new(), BIO_ADDR_free);
+  if (!address) throw std::bad_alloc();
   const bool has_cookie = DTLSv1_listen(ssl_.get(), address.get()) > 0;
   ERR_clear_error();
   return has_cookie;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/background_thread.h"
+#include "base/best_effort.h"
 
 namespace blockrelay {
 namespace {
@@ -14,6 +15,7 @@ constexpr Duration kResolverCacheTimeout = 5s;
 constexpr Duration kAddressRotationInterval = 1s;
 /// Four times the limit of configured peers, which are the only source of names.
 constexpr std::size_t kMaxCachedHostCount = 256;
+constexpr Duration kAllocationRetryDelay = 250ms;
 
 }  // namespace
 
@@ -36,9 +38,9 @@ void HostResolver::resolve_address(TimePoint now, const HostPort& host_port,
   }
   CacheEntry& entry = cache_[{host_port.host, host_port.port}];
   if (entry.expiry_time <= now) {
-    entry.expiry_time = kNoDeadline;
     try {
       start_query(host_port, callback);
+      entry.expiry_time = kNoDeadline;
     } catch (const std::system_error& error) {
       return handle_query_result(host_port, {}, error.what(), callback);
     }
@@ -57,17 +59,21 @@ void HostResolver::start_query(const HostPort& host_port, const AddressCallback&
   std::thread([this, host_port, callback, channel = channel_, query_addresses = query_addresses_,
                family = family_] {
     configure_background_thread("dns");
-    std::vector<SocketAddress> addresses;
-    std::string error_message;
-    try {
-      addresses = query_addresses(host_port, family);
-    } catch (const std::exception& error) {
-      error_message = error.what();
-    }
-    const std::lock_guard lock(channel->mutex);
-    if (!channel->post_task) return;
-    channel->post_task(
-        [=, this] { handle_query_result(host_port, addresses, error_message, callback); });
+    const auto run_query = [&] {
+      std::vector<SocketAddress> addresses;
+      std::string error_message;
+      try {
+        addresses = query_addresses(host_port, family);
+      } catch (const std::exception& error) {
+        error_message = error.what();
+      }
+      const std::lock_guard lock(channel->mutex);
+      if (!channel->post_task) return;
+      channel->post_task(
+          [=, this] { handle_query_result(host_port, addresses, error_message, callback); });
+    };
+    // No other query for this host starts before the result has arrived.
+    while (!try_allocating(run_query)) std::this_thread::sleep_for(kAllocationRetryDelay);
   }).detach();
 }
 
@@ -77,6 +83,7 @@ void HostResolver::handle_query_result(const HostPort& host_port,
                                        const AddressCallback& callback) {
   const TimePoint now = std::chrono::steady_clock::now();
   CacheEntry& entry = cache_[{host_port.host, host_port.port}];
+  entry.expiry_time = now + kResolverCacheTimeout;
   if (addresses.empty()) {
     logger_.write_limited_log(LogSeverity::kWarning, "cannot dial peer",
                               {{"reason", error_message}});
@@ -84,7 +91,6 @@ void HostResolver::handle_query_result(const HostPort& host_port,
     std::ranges::sort(addresses);
     entry.addresses = std::move(addresses);
   }
-  entry.expiry_time = now + kResolverCacheTimeout;
   resolve_address(now, host_port, callback);
 }
 

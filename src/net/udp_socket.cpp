@@ -133,9 +133,11 @@ BatchedUdpSocket::SegmentGroup& BatchedUdpSocket::select_group(const NetworkPath
     }
     break;
   }
-  SegmentGroup& group = groups_[group_count_++];
+  SegmentGroup& group = groups_[group_count_];
   group.path = path;
   group.segments.clear();
+  group.segments.reserve(1);  // A failed allocation must not leave an empty group in the queue.
+  ++group_count_;
   return group;
 }
 

@@ -3,6 +3,7 @@
 #include <condition_variable>
 
 #include "base/background_thread.h"
+#include "base/best_effort.h"
 #include "base/memory_reservation.h"
 #include "compact/buffer_sizes.h"
 #include "runtime/node_runtime.h"
@@ -72,22 +73,26 @@ class BufferPrefaulter {
 }  // namespace
 
 std::jthread start_buffer_prefaulter(NodeRuntime& node) {
-  return std::jthread([&node](const std::stop_token& stop_token) {
-    configure_background_thread("prefault");
-    BufferPrefaulter prefaulter(node);
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any stop_condition;
-    while (!stop_condition.wait_for(lock, stop_token, kPrefaultPollInterval,
-                                    [&] { return stop_token.stop_requested(); })) {
-      try {
-        prefaulter.update_reservation();
-      } catch (const std::exception& error) {
-        node.get_logger().write_log(LogSeverity::kWarning, "cannot reserve block buffers",
-                                    {{"error", std::string(error.what())}});
-      }
-    }
-  });
+  // Its constructor allocates, so a failure must reach the caller instead of leaving the thread.
+  auto stop_condition = std::make_unique<std::condition_variable_any>();
+  return std::jthread(
+      [&node, stop_condition = std::move(stop_condition)](const std::stop_token& stop_token) {
+        configure_background_thread("prefault");
+        BufferPrefaulter prefaulter(node);
+        std::mutex mutex;
+        std::unique_lock lock(mutex);
+        while (!stop_condition->wait_for(lock, stop_token, kPrefaultPollInterval,
+                                         [&] { return stop_token.stop_requested(); })) {
+          try {
+            prefaulter.update_reservation();
+          } catch (const std::exception& error) {
+            try_allocating([&] {
+              node.get_logger().write_log(LogSeverity::kWarning, "cannot reserve block buffers",
+                                          {{"error", std::string(error.what())}});
+            });
+          }
+        }
+      });
 }
 
 }  // namespace blockrelay
