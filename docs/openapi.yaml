@@ -43,7 +43,9 @@ paths:
         - {name: extra, in: query, schema: {$ref: "#/components/schemas/Hex"}}
         - name: draft
           in: query
-          description: The block is this whole draft followed by the body.
+          description: >-
+            The block is this whole draft followed by the body. The draft then accepts no further
+            transaction.
           schema: {$ref: "#/components/schemas/Hash"}
         - {name: header, in: query, schema: {$ref: "#/components/schemas/Hex"}}
         - {name: signature, in: query, schema: {$ref: "#/components/schemas/Hex"}}
@@ -98,11 +100,19 @@ paths:
       parameters:
         - {name: from_height, in: query, schema: {$ref: "#/components/schemas/Unsigned"}}
         - {name: Last-Event-ID, in: header, schema: {type: string}}
+        - name: Blockrelay-Replay-Start
+          in: header
+          description: When reconnecting, this header's value in the reader's first response.
+          schema: {type: string}
       responses:
         "200":
           description: >-
             Endless server-sent events of the types held, delivered, invalid and pruned. The data of
             each is an EventData.
+          headers:
+            Blockrelay-Replay-Start:
+              description: Identifies the prunes that this reader is not told of. Opaque.
+              schema: {type: string}
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
 

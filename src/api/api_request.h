@@ -9,6 +9,7 @@
 
 namespace blockrelay {
 
+class DraftSeals;
 class Relay;
 struct BlockBody;
 struct NodeReport;
@@ -20,6 +21,7 @@ struct ApiRequest {
   MetricsFormatter format_metrics;
   /// Held by the one request that may keep a large part of a stored block in memory.
   std::mutex& large_read_mutex;
+  DraftSeals& draft_seals;
   HttpExchange& exchange;
   /// The path segment that matches the route's wildcard.
   std::string_view path_parameter;

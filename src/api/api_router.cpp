@@ -73,6 +73,7 @@ HttpError make_unavailable_error(const BlockUnavailableError& error) {
 }  // namespace
 
 void ApiRouter::handle_request(HttpExchange& exchange, AccessLevel level) {
+  check_directory_id(exchange);
   if (exchange.get_head().target.starts_with("/v1")) check_access(exchange, level);
   try {
     route_request(exchange);
@@ -106,13 +107,16 @@ AccessLevel ApiRouter::authenticate_request(const HttpExchange& exchange) const 
   return other_token && matches_token(*other_token) ? AccessLevel::kReadOnly : AccessLevel::kNone;
 }
 
-void ApiRouter::check_access(HttpExchange& exchange, AccessLevel level) const {
+void ApiRouter::check_directory_id(const HttpExchange& exchange) const {
   const std::string_view directory_id = exchange.get_header("Blockrelay-Directory-Id");
   if (!directory_id.empty() && directory_id != credentials_.directory_id) {
     throw HttpError(421, "wrong_node",
                     "the node at this address runs in another data directory; the addresses.json "
                     "that names it is a copy, or was left by a crash");
   }
+}
+
+void ApiRouter::check_access(HttpExchange& exchange, AccessLevel level) const {
   if (level == AccessLevel::kNone) {
     exchange.add_response_header("WWW-Authenticate", "Bearer");
     throw HttpError(401, "unauthorized",
@@ -136,8 +140,13 @@ void ApiRouter::route_request(HttpExchange& exchange) {
     const auto path_parameter = match_route_pattern(route.pattern, path);
     if (!path_parameter) continue;
     if (route.method == (method == "HEAD" ? "GET" : method)) {
-      ApiRequest request{relay_,   format_metrics_, large_read_mutex_,
-                         exchange, *path_parameter, parse_query(query, route.parameter_names)};
+      ApiRequest request{relay_,
+                         format_metrics_,
+                         large_read_mutex_,
+                         draft_seals_,
+                         exchange,
+                         *path_parameter,
+                         parse_query(query, route.parameter_names)};
       return route.handler(request);
     }
     allowed_methods.append(allowed_methods.empty() ? "" : ", ").append(route.method);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/api_request.h"
+#include "api/draft_seals.h"
 #include "api/http_server.h"
 
 namespace blockrelay {
@@ -25,6 +26,7 @@ class ApiRouter final : public HttpHandler {
   void send_error(HttpExchange& exchange, const HttpError& error) override;
 
  private:
+  void check_directory_id(const HttpExchange& exchange) const;
   void check_access(HttpExchange& exchange, AccessLevel level) const;
   void route_request(HttpExchange& exchange);
 
@@ -32,6 +34,7 @@ class ApiRouter final : public HttpHandler {
   MetricsFormatter format_metrics_;
   ApiCredentials credentials_;
   std::mutex large_read_mutex_;
+  DraftSeals draft_seals_{relay_};
 };
 
 }  // namespace blockrelay

@@ -1,6 +1,7 @@
 // /v1/blocks and /v1/side-blocks.
 #include <fmt/core.h>
 
+#include "api/draft_seals.h"
 #include "api/handlers.h"
 #include "base/parse_number.h"
 #include "block/body_builder.h"
@@ -44,24 +45,29 @@ JsonArray make_block_array(const std::vector<HeldBlock>& blocks) {
   return array;
 }
 
-BlockBody receive_published_body(ApiRequest& request, const BlockId& parent_id) {
+/// Sets sealed_draft_id once it has sealed the request's draft.
+BlockBody receive_published_body(ApiRequest& request, const BlockId& parent_id,
+                                 std::optional<DraftId>& sealed_draft_id) {
   request.relay.prepare_publication(parent_id);
-  const auto draft_id = request.find_parameter("draft");
-  if (!draft_id) return receive_block_body(request.exchange);
-  TransactionSequence draft = request.relay.get_draft(parse_hex_array<32>("draft", *draft_id));
-  return concatenate_body(std::move(draft), receive_block_body(request.exchange));
+  const auto draft_parameter = request.find_parameter("draft");
+  if (!draft_parameter) return receive_block_body(request.exchange);
+  const DraftId draft_id = parse_hex_array<32>("draft", *draft_parameter);
+  BlockBody remainder = receive_block_body(request.exchange);
+  TransactionSequence draft = request.draft_seals.seal_draft(draft_id);
+  sealed_draft_id = draft_id;
+  return concatenate_body(std::move(draft), std::move(remainder));
 }
 
-Block receive_unsigned_block(ApiRequest& request) {
+Block receive_unsigned_block(ApiRequest& request, std::optional<DraftId>& sealed_draft_id) {
   Header header{.parent_id = parse_hex_array<32>("parent", request.get_parameter("parent")),
                 .extra = parse_hex("extra", request.find_parameter("extra").value_or(""))};
   check_range("extra_length", header.extra.size(), 0, kMaxExtraBytes);
-  BlockBody body = receive_published_body(request, header.parent_id);
+  BlockBody body = receive_published_body(request, header.parent_id, sealed_draft_id);
   set_header_commitment(header, body);
   return {request.relay.complete_header(header), std::move(body)};
 }
 
-Block receive_signed_block(ApiRequest& request) {
+Block receive_signed_block(ApiRequest& request, std::optional<DraftId>& sealed_draft_id) {
   if (request.query.contains("parent") || request.query.contains("extra")) {
     throw InputError(
         "the parameters parent and extra cannot be combined with header and signature");
@@ -76,7 +82,7 @@ Block receive_signed_block(ApiRequest& request) {
     throw InputError(
         fmt::format("header of {} bytes is malformed: {}", header_bytes.size(), error.what()));
   }
-  BlockBody body = receive_published_body(request, signed_header.header.parent_id);
+  BlockBody body = receive_published_body(request, signed_header.header.parent_id, sealed_draft_id);
   check_body_matches_header(body, signed_header.header);
   return {std::move(signed_header), std::move(body)};
 }
@@ -122,9 +128,18 @@ class ListReader {
 
 void handle_publish_block(ApiRequest& request) {
   const bool is_signed = request.query.contains("header") || request.query.contains("signature");
-  const BlockPtr block = std::make_shared<Block>(is_signed ? receive_signed_block(request)
-                                                           : receive_unsigned_block(request));
-  const PublishResult result = request.relay.publish_block(block);
+  std::optional<DraftId> sealed_draft_id;
+  BlockPtr block;
+  PublishResult result;
+  try {
+    block = std::make_shared<Block>(is_signed ? receive_signed_block(request, sealed_draft_id)
+                                              : receive_unsigned_block(request, sealed_draft_id));
+    result = request.relay.publish_block(block);
+  } catch (const InputError&) {
+    // A 4xx status changes nothing. After any other failure, peers may have the block.
+    if (sealed_draft_id) request.draft_seals.remove_seal(*sealed_draft_id);
+    throw;
+  }
   JsonObject object = make_block_object(*block, result.state);
   if (is_signed && result.is_new && !request.relay.has_stream_key(block->header.stream_key)) {
     object["warnings"] = JsonArray{report_foreign_stream_key(request.relay, *block)};

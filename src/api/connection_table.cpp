@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "api/http_connection.h"
 #include "base/check.h"
@@ -14,6 +15,10 @@ namespace {
 void evict_connection(ConnectionTable::Connection& connection) {
   connection.is_evicted = true;
   shutdown(connection.socket.get(), SHUT_RDWR);
+}
+
+auto get_eviction_rank(const ConnectionTable::Connection& connection) {
+  return std::tuple(connection.level, connection.activity, connection.activity_time);
 }
 
 }  // namespace
@@ -47,14 +52,14 @@ void ConnectionTable::remove_connection(Handle connection) {
 void ConnectionTable::begin_request(Handle connection, AccessLevel level) {
   const std::lock_guard lock(mutex_);
   if (connection->is_evicted) throw HttpConnectionError("a new connection has replaced this one");
-  connection->idle_start_time = kNoDeadline;
+  connection->activity = Activity::kRequest;
   if (level <= connection->level) return;
   const std::size_t other_count = std::ranges::count_if(connections_, [&](const Connection& other) {
     return other.level != AccessLevel::kNone && !other.is_evicted && &other != &*connection;
   });
   if (other_count >= max_authenticated_count_) {
     Connection& candidate = *find_eviction_candidate(/*is_authenticated=*/true);
-    if (std::pair(candidate.level, candidate.idle_start_time) >= std::pair(level, kNoDeadline)) {
+    if (std::pair(candidate.level, candidate.activity) >= std::pair(level, Activity::kRequest)) {
       throw HttpError(503, "too_many_connections",
                       fmt::format("all {} connections are in use", max_authenticated_count_));
     }
@@ -63,9 +68,10 @@ void ConnectionTable::begin_request(Handle connection, AccessLevel level) {
   connection->level = level;
 }
 
-void ConnectionTable::end_request(Handle connection) {
+void ConnectionTable::record_activity(Handle connection, Activity activity) {
   const std::lock_guard lock(mutex_);
-  connection->idle_start_time = std::chrono::steady_clock::now();
+  connection->activity = activity;
+  connection->activity_time = std::chrono::steady_clock::now();
 }
 
 void ConnectionTable::close_connections(Duration timeout) {
@@ -81,8 +87,7 @@ ConnectionTable::Connection* ConnectionTable::find_eviction_candidate(bool is_au
   Connection* candidate = nullptr;
   for (Connection& other : connections_) {
     if (other.is_evicted || (other.level != AccessLevel::kNone) != is_authenticated) continue;
-    if (candidate == nullptr || std::pair(other.level, other.idle_start_time) <
-                                    std::pair(candidate->level, candidate->idle_start_time)) {
+    if (candidate == nullptr || get_eviction_rank(other) < get_eviction_rank(*candidate)) {
       candidate = &other;
     }
   }

@@ -14,19 +14,24 @@ enum class AccessLevel { kNone, kReadOnly, kFull };
 
 /// A connection has the highest AccessLevel of its requests, and never displaces a higher one.
 /// - At most max_authenticated_count connections are above kNone. One more replaces a connection
-///   of a lower level, or else the longest idle one of its own level.
+///   of a lower level, or else the longest idle one of its own level, or else that level's stream
+///   whose last write is oldest. A stream has no timeout, and its client can resume it.
 /// - A quarter as many again may be open in total. One more replaces the longest idle at kNone.
 /// Eviction shuts the socket down, after which the connection's thread removes it.
 /// Thread safety: any thread.
 class ConnectionTable {
  public:
+  /// In the order of eviction.
+  enum class Activity { kIdle, kStream, kRequest };
+
   struct Connection {
     explicit Connection(UniqueDescriptor accepted_socket) : socket(std::move(accepted_socket)) {}
 
     const UniqueDescriptor socket;
     AccessLevel level = AccessLevel::kNone;
-    /// kNoDeadline during a request.
-    TimePoint idle_start_time = std::chrono::steady_clock::now();
+    Activity activity = Activity::kIdle;
+    /// When the last request ended, or the stream's last write did.
+    TimePoint activity_time = std::chrono::steady_clock::now();
     bool is_evicted = false;
   };
   using Handle = std::list<Connection>::iterator;
@@ -41,7 +46,8 @@ class ConnectionTable {
 
   /// Throws HttpError 503 if no connection yields.
   void begin_request(Handle connection, AccessLevel level);
-  void end_request(Handle connection);
+  /// Reports the end of a request (kIdle), or of a write of an unbounded response (kStream).
+  void record_activity(Handle connection, Activity activity);
 
   /// Ends all input at once and all output after timeout, and waits until the table is empty.
   void close_connections(Duration timeout);

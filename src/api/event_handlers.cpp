@@ -10,6 +10,8 @@ namespace blockrelay {
 namespace {
 
 constexpr Duration kEventCommentInterval = 15s;
+/// A ReplayStart, which a client copies from its first response to each later request.
+constexpr const char* kReplayStartHeader = "Blockrelay-Replay-Start";
 
 class EventStream {
  public:
@@ -68,6 +70,19 @@ class EventStream {
   TimePoint comment_time_ = std::chrono::steady_clock::now() + kEventCommentInterval;
 };
 
+std::string format_replay_start(const ReplayStart& start) {
+  return fmt::format("{}-{}", start.prune_height, start.event_sequence);
+}
+
+ReplayStart parse_replay_start(std::string_view text) {
+  const std::size_t separator = text.find('-');
+  if (separator == text.npos) {
+    throw_value_error(kReplayStartHeader, text, "the value from an earlier response");
+  }
+  return {parse_unsigned(kReplayStartHeader, text.substr(0, separator)),
+          parse_unsigned(kReplayStartHeader, text.substr(separator + 1))};
+}
+
 std::unique_ptr<EventReader> open_reader(ApiRequest& request, std::uint64_t from_height) {
   const std::string_view event_id = request.exchange.get_header("Last-Event-ID");
   if (auto reader = request.relay.open_event_reader(event_id, from_height)) return reader;
@@ -83,7 +98,13 @@ void handle_stream_events(ApiRequest& request) {
   const std::uint64_t from_height =
       parse_unsigned("from_height", request.find_parameter("from_height").value_or("0"));
   const auto reader = open_reader(request, from_height);
+  if (const std::string_view text = request.exchange.get_header(kReplayStartHeader);
+      !text.empty()) {
+    reader->set_replay_start(parse_replay_start(text));
+  }
   EventStream stream(*reader, request.exchange);
+  request.exchange.add_response_header(kReplayStartHeader,
+                                       format_replay_start(reader->get_replay_start()));
   request.exchange.add_response_header("Cache-Control", "no-store");
   request.exchange.add_response_header("X-Accel-Buffering", "no");  // Or nginx delays the events.
   request.exchange.begin_response("text/event-stream", std::nullopt);

@@ -80,7 +80,11 @@ void HttpExchange::send_response(int status, std::string_view content_type, Byte
 
 void HttpExchange::begin_response(std::string_view content_type,
                                   std::optional<std::size_t> body_bytes) {
-  if (!body_bytes) set_socket_option(connection_.get_socket(), SOL_SOCKET, SO_SNDTIMEO, timeval{});
+  is_stream_ = !body_bytes;
+  if (is_stream_) {
+    set_socket_option(connection_.get_socket(), SOL_SOCKET, SO_SNDTIMEO, timeval{});
+    report_stream_progress_();
+  }
   prepare_response(200, content_type, body_bytes);
   connection_.write_response_head();
 }
@@ -88,6 +92,7 @@ void HttpExchange::begin_response(std::string_view content_type,
 void HttpExchange::write_body(ByteSpan bytes) {
   if (bytes.empty() || head_.method == "HEAD") return;
   connection_.write_response_body(bytes, /*is_last=*/false);
+  if (is_stream_) report_stream_progress_();
 }
 
 HttpExchange::WaitResult HttpExchange::wait_until_readable(int descriptor, Duration timeout) const {

@@ -1,6 +1,8 @@
 // One request and its response, as a handler sees them.
 #pragma once
 
+#include <functional>
+
 #include "api/http_connection.h"
 #include "base/clock.h"
 
@@ -10,7 +12,10 @@ class HttpExchange {
  public:
   enum class WaitResult { kReadable, kTimeout, kDisconnected };
 
-  explicit HttpExchange(HttpConnection& connection) : connection_(connection) {}
+  /// report_stream_progress is called when a stream begins, and after each write of its body.
+  explicit HttpExchange(
+      HttpConnection& connection, std::function<void()> report_stream_progress = [] {})
+      : connection_(connection), report_stream_progress_(std::move(report_stream_progress)) {}
 
   void read_head() { head_ = connection_.read_head(); }
   const HttpHead& get_head() const { return head_; }
@@ -44,11 +49,13 @@ class HttpExchange {
   void check_body_size(std::uint64_t body_bytes) const;
 
   HttpConnection& connection_;
+  std::function<void()> report_stream_progress_;
   HttpHead head_;
   std::size_t max_body_bytes_ = 0;
   std::size_t received_body_bytes_ = 0;
   std::string response_headers_;
   bool has_begun_response_ = false;
+  bool is_stream_ = false;
   bool is_response_chunked_ = false;
   bool is_keep_alive_ = false;
 };

@@ -133,7 +133,9 @@ class HttpServer::State {
   }
 
   bool serve_request(ConnectionTable::Handle handle, HttpConnection& connection) {
-    HttpExchange exchange(connection);
+    using enum ConnectionTable::Activity;
+    HttpExchange exchange(connection,
+                          [this, handle] { connections_.record_activity(handle, kStream); });
     try {
       exchange.read_head();
       const AccessLevel level = handler_.authenticate_request(exchange);
@@ -146,7 +148,7 @@ class HttpServer::State {
       if (exchange.has_begun_response()) throw;  // The client sees a truncated response.
       handler_.send_error(exchange, error);
     }
-    connections_.end_request(handle);
+    connections_.record_activity(handle, kIdle);
     return exchange.finish_response();
   }
 

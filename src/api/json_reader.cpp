@@ -47,8 +47,8 @@ class JsonBodyHandler final : public Json::json_sax_t {
           fmt::format("{} has the unknown key {}", object->field_name, quote_text(name)));
     }
     object->key = name;
-    if (object->members.contains(name) && depth_ == kBodyDepth && is_in_array_member()) {
-      throw InputError(fmt::format("body repeats the key {}", name));
+    if (object->members.contains(name)) {
+      throw InputError(fmt::format("{} repeats the key {}", object->field_name, name));
     }
     return true;
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "block/body_builder.h"
 #include "index/decision_result.h"
 
@@ -42,8 +44,27 @@ DraftId DraftSender::create_draft(TimePoint now, const DraftOrigin& origin, cons
     return entry.second.is_used && entry.second.is_suspended &&
            entry.second.origin.height < origin.height;
   });
+  // Repeating a creation whose response was lost leaves an empty draft that no client can name.
+  const auto is_superseded = [&](const Draft& draft) {
+    const auto has_same_request = [&](const DraftOrigin& other) {
+      return other.height == draft.origin.height && other.stream_key == draft.origin.stream_key &&
+             other.authorization.producer_key == draft.origin.authorization.producer_key;
+    };
+    const auto is_later_repetition = [&](const auto& entry) {
+      return entry.second.append_time > draft.append_time && has_same_request(entry.second.origin);
+    };
+    return draft.parts.get_bodies().empty() && draft.pending.get_bodies().empty() &&
+           (has_same_request(origin) || std::ranges::any_of(drafts_, is_later_repetition));
+  };
   if (drafts_.size() >= kMaxDraftCount) {
-    throw ConflictError(fmt::format("draft_count={} is the limit; delete a draft", drafts_.size()));
+    const auto oldest = std::ranges::min_element(drafts_, {}, [&](const auto& entry) {
+      return is_superseded(entry.second) ? entry.second.append_time : kNoDeadline;
+    });
+    if (!is_superseded(oldest->second)) {
+      throw ConflictError(
+          fmt::format("draft_count={} is the limit; delete a draft", drafts_.size()));
+    }
+    drafts_.erase(oldest);
   }
   return drafts_.emplace(origin.compute_draft_id(), Draft{origin, &key, now}).first->first;
 }
@@ -237,7 +258,10 @@ void DraftSender::expire_drafts(TimePoint now) {
 
 const DraftSender::Draft& DraftSender::find_draft(const DraftId& draft_id) const {
   const auto entry = drafts_.find(draft_id);
-  if (entry != drafts_.end()) return entry->second;
+  // expire_drafts may not have run since the tip changed.
+  if (entry != drafts_.end() && table_.is_height_current(entry->second.origin.height)) {
+    return entry->second;
+  }
   throw UnknownDraftError(fmt::format("draft_id={} is unknown or has expired", to_hex(draft_id)));
 }
 

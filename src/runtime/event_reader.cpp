@@ -20,8 +20,11 @@ EventReader::EventReader(NodeRuntime& runtime, EventCursor cursor, std::uint64_t
     : runtime_(runtime),
       subscription_(runtime.get_event_notifier()),
       cursor_(cursor),
-      from_height_(from_height),
-      initial_totals_(cursor == 0 ? runtime.get_store().get_totals() : IndexTotals{}) {}
+      from_height_(from_height) {
+  if (cursor > 0) return;
+  const IndexTotals totals = runtime.get_store().get_totals();
+  replay_start_ = {totals.prune_height, totals.event_sequence};
+}
 
 EventBatch EventReader::poll_events() {
   subscription_.clear_notification();
@@ -29,22 +32,26 @@ EventBatch EventReader::poll_events() {
     if (!pending_page_) pending_page_ = runtime_.get_store().read_events(cursor_, from_height_);
     if (!pending_page_->events.empty() && !is_applied(*pending_page_)) return {};
     EventPage page = *std::exchange(pending_page_, std::nullopt);
-    EventBatch batch{.events = std::move(page.events)};
-    if (page.pruned && is_unreported(*page.pruned)) {
-      last_below_height_ = page.pruned->below_height;
-      batch.pruned = std::move(page.pruned);
+    cursor_ = page.next_cursor;
+    if (page.pruned && !precedes_replay(*page.pruned)) {
+      const std::uint64_t earlier_height = pending_pruned_ ? pending_pruned_->below_height : 0;
+      page.pruned->below_height = std::max(page.pruned->below_height, earlier_height);
+      pending_pruned_ = std::move(page.pruned);
+    }
+    if (page.events.empty() && !page.is_at_end) continue;
+    EventBatch batch{std::exchange(pending_pruned_, std::nullopt), std::move(page.events)};
+    if (batch.pruned) {
       batch.pruned->event_id += kPrunedIdInfix + std::to_string(batch.pruned->below_height);
     }
-    if (!batch.events.empty()) last_below_height_ = 0;
-    cursor_ = page.next_cursor;
-    if (!batch.is_empty() || page.is_at_end) return batch;
+    return batch;
   }
 }
 
-bool EventReader::is_unreported(const PrunedEvents& pruned) const {
-  const bool precedes_replay = pruned.below_height <= initial_totals_.prune_height &&
-                               cursor_ < initial_totals_.event_sequence;
-  return !precedes_replay && pruned.below_height != last_below_height_;
+bool EventReader::precedes_replay(const PrunedEvents& pruned) const {
+  if (pruned.below_height > replay_start_.prune_height) return false;
+  // After an undo, a prune to the same height can delete events that followed the replay's start.
+  const std::optional<EventCursor> end = runtime_.get_store().find_event_cursor(pruned.event_id);
+  return end && *end <= replay_start_.event_sequence;
 }
 
 /// An event is durable shortly before the engine learns of it. If it were returned in that

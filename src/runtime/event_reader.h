@@ -18,6 +18,13 @@ struct EventBatch {
   bool is_empty() const { return !pruned && events.empty(); }
 };
 
+/// The state of the log when a replay from its start began, which determines the deleted events
+/// that the replay omits without a report.
+struct ReplayStart {
+  std::uint64_t prune_height = 0;
+  EventCursor event_sequence = 0;
+};
+
 /// Created by Relay::open_event_reader. Thread safety: one thread.
 class EventReader {
  public:
@@ -31,18 +38,23 @@ class EventReader {
   EventBatch poll_events();
   int get_descriptor() const { return subscription_.get_descriptor(); }
 
+  /// Zero for a reader that resumes after an event ID.
+  const ReplayStart& get_replay_start() const { return replay_start_; }
+  /// Precedes poll_events, in a reader that replaces one with this replay_start. The two together
+  /// then report the same prunes as one reader, even if the first returned no event.
+  void set_replay_start(const ReplayStart& replay_start) { replay_start_ = replay_start; }
+
  private:
-  bool is_unreported(const PrunedEvents& pruned) const;
+  bool precedes_replay(const PrunedEvents& pruned) const;
   bool is_applied(const EventPage& page);
 
   NodeRuntime& runtime_;
   EventNotifier::Subscription subscription_;
   EventCursor cursor_;
   std::uint64_t from_height_;
-  /// The log when a replay from its start began. Zero for a reader that resumes.
-  IndexTotals initial_totals_;
-  /// Zero unless the last returned event was a pruned event.
-  std::uint64_t last_below_height_ = 0;
+  ReplayStart replay_start_;
+  /// The deleted events since the last returned event, which may continue in the next page.
+  std::optional<PrunedEvents> pending_pruned_;
   /// Read from the store, but not yet applied by the engine.
   std::optional<EventPage> pending_page_;
 };

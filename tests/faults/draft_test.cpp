@@ -170,7 +170,9 @@ TEST_F(Drafts, AppendIsSafeToRepeatAndLimitsAreErrors) {
   transactions[210][0] ^= 1;
   EXPECT_THROW(append_range(draft_id, 200, 250), ConflictError);
   EXPECT_THROW(engine.create_draft(events.get_time(), 17, {}), ConflictError);
-  for (std::size_t count = 1; count < kMaxDraftCount; ++count) create_draft();
+  for (std::uint64_t height = 2; height <= kMaxDraftCount; ++height) {
+    engine.create_draft(events.get_time(), height, {});
+  }
   EXPECT_THROW(create_draft(), ConflictError);
 }
 

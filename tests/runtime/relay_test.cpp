@@ -77,6 +77,22 @@ TEST(RelayTest, RelaysBlocksWhileOtherThreadsUseThePoolAndTheStore) {
   EXPECT_THROW(receiver.prune_blocks(100), ConflictError);
 }
 
+TEST(RelayTest, StalledReaderLearnsOfASecondPruneToTheSameHeight) {
+  const TemporaryDirectory directory;
+  Relay relay(make_loopback_config(directory));
+  const auto reader = relay.open_event_reader();
+  TestRandom random(1);
+  const BlockPtr competitor = make_next_block(relay, make_random_transactions(random, 1));
+  for (int count = 0; count < 2; ++count) relay.publish_block(make_next_block(relay, {}));
+  relay.prune_blocks(3);
+  EXPECT_TRUE(reader->poll_events().pruned);
+  EXPECT_TRUE(reader->poll_events().is_empty());
+  relay.undo_prune(0);
+  relay.publish_block(competitor);
+  relay.prune_blocks(3);
+  EXPECT_TRUE(reader->poll_events().pruned);
+}
+
 TEST(RelayTest, EachRelayOfAProcessLogsToItsOwnSink) {
   const std::array<TemporaryDirectory, 2> directories;
   std::array<std::atomic<int>, 2> held_line_counts{};

@@ -59,8 +59,16 @@ def test_read_only_streams_cannot_lock_the_ledger_out(limited_node):
     request = "GET", "/v1/events", None, {"Authorization": f"Bearer {token}"}
     with contextlib.ExitStack() as streams, node.follow_events() as events:
         statuses = {streams.enter_context(node.open_response(*request)).status for _ in range(70)}
-        assert statuses == {200, 503}
+        assert statuses == {200}
         assert node.publish_block([b"a"]) == next(events)["block_id"]
+
+
+def test_unread_streams_cannot_lock_the_ledger_out(limited_node):
+    node = limited_node
+    with contextlib.ExitStack() as streams:
+        for _ in range(40):
+            streams.enter_context(node.follow_events())
+        assert node.publish_block([b"a"]) == node.read_events(1)[0]["block_id"]
 
 
 @without_sanitizer
