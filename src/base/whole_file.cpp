@@ -1,6 +1,7 @@
 #include "base/whole_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <cstdio>
 #include <filesystem>
@@ -21,13 +22,13 @@ void write_descriptor(int descriptor, ByteSpan contents, const std::string& desc
 
 /// Passes a complete temporary file beside path to commit_file, and removes it on failure.
 void write_through_temporary_file(
-    const std::string& path, std::string_view contents,
+    const std::string& path, std::initializer_list<ByteSpan> parts,
     const std::function<int(int descriptor, const char* temporary_path)>& commit_file) {
   const std::string description = "cannot create " + path;
   std::string temporary_path = path + ".XXXXXX";
   const UniqueDescriptor file(check_errno(mkostemp(temporary_path.data(), O_CLOEXEC), description));
   try {
-    write_descriptor(file.get(), to_byte_span(contents), description);
+    for (const ByteSpan part : parts) write_descriptor(file.get(), part, description);
     check_errno(commit_file(file.get(), temporary_path.c_str()), description);
   } catch (const std::system_error&) {
     unlink(temporary_path.c_str());
@@ -87,18 +88,29 @@ void create_durable_directory(const std::string& path) {
 }
 
 void create_durable_file(const std::string& path, std::string_view contents) {
-  write_through_temporary_file(path, contents, [&](int descriptor, const char* temporary_path) {
-    // RENAME_NOREPLACE would fail on several file systems, such as ZFS before 2.2.
-    if (fsync(descriptor) < 0 || link(temporary_path, path.c_str()) < 0) return -1;
-    return unlink(temporary_path);
-  });
+  write_through_temporary_file(
+      path, {to_byte_span(contents)}, [&](int descriptor, const char* temporary_path) {
+        // RENAME_NOREPLACE would fail on several file systems, such as ZFS before 2.2.
+        if (fsync(descriptor) < 0 || link(temporary_path, path.c_str()) < 0) return -1;
+        return unlink(temporary_path);
+      });
   sync_parent_directory(path);
 }
 
 void replace_file(const std::string& path, std::string_view contents) {
-  write_through_temporary_file(path, contents, [&](int, const char* temporary_path) {
+  write_through_temporary_file(
+      path, {to_byte_span(contents)},
+      [&](int, const char* temporary_path) { return std::rename(temporary_path, path.c_str()); });
+}
+
+void replace_durable_file(const std::string& path, std::initializer_list<ByteSpan> parts,
+                          unsigned mode) {
+  write_through_temporary_file(path, parts, [&](int descriptor, const char* temporary_path) {
+    // FAT has no modes, and answers EPERM.
+    if ((fchmod(descriptor, mode) < 0 && errno != EPERM) || fsync(descriptor) < 0) return -1;
     return std::rename(temporary_path, path.c_str());
   });
+  sync_parent_directory(path);
 }
 
 void write_synced_file(const std::string& path, ByteSpan contents) {

@@ -23,6 +23,10 @@ void create_durable_directory(const std::string& path);
 void create_durable_file(const std::string& path, std::string_view contents);
 void replace_file(const std::string& path, std::string_view contents);
 
+/// Atomically and durably sets the contents of path to the concatenation of parts, and its mode.
+void replace_durable_file(const std::string& path, std::initializer_list<ByteSpan> parts,
+                          unsigned mode);
+
 /// Creates or truncates path, writes contents and calls fsync. It is not atomic.
 void write_synced_file(const std::string& path, ByteSpan contents);
 

@@ -5,11 +5,13 @@
 #include <sys/stat.h>
 
 #include <cstdio>
+#include <filesystem>
 #include <memory>
 
 #include "base/file_descriptor.h"
 #include "base/input_error.h"
 #include "base/page_buffer.h"
+#include "base/whole_file.h"
 
 namespace blockrelay {
 namespace {
@@ -20,6 +22,16 @@ void write_stream(std::FILE* stream, const std::string& path, ByteSpan bytes) {
       std::fflush(stream) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot write " + path);
   }
+}
+
+/// Keeps the mode of an existing file, and a symbolic link to it.
+void replace_regular_file(const std::string& path, std::initializer_list<ByteSpan> parts) {
+  const mode_t mask = umask(0);
+  umask(mask);
+  struct stat status {};
+  if (stat(path.c_str(), &status) < 0) return replace_durable_file(path, parts, 0666 & ~mask);
+  check_errno(access(path.c_str(), W_OK), "cannot write " + path);
+  replace_durable_file(std::filesystem::canonical(path), parts, status.st_mode & ACCESSPERMS);
 }
 
 }  // namespace
@@ -52,6 +64,10 @@ void write_standard_output(std::string_view text) {
 }
 
 void write_output_file(const std::string& path, std::initializer_list<ByteSpan> parts) {
+  const bool is_absent = !std::filesystem::exists(std::filesystem::symlink_status(path));
+  if (path != "-" && (is_absent || std::filesystem::is_regular_file(path))) {
+    return replace_regular_file(path, parts);
+  }
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
       path == "-" ? nullptr : std::fopen(path.c_str(), "wb"), std::fclose);
   std::FILE* stream = path == "-" ? stdout : file.get();

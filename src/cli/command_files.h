@@ -10,8 +10,8 @@ SharedBytes read_input_file(const std::string& path, std::size_t max_bytes);
 
 /// Writes and flushes text.
 void write_standard_output(std::string_view text);
-/// Writes the concatenation of parts. The path "-" is standard output. A regular file is synced,
-/// because it may become the only copy of a block.
+/// Writes the concatenation of parts. The path "-" is standard output. A regular file is replaced
+/// atomically and synced, because its old or new contents may be the only copy of a block.
 void write_output_file(const std::string& path, std::initializer_list<ByteSpan> parts);
 
 }  // namespace blockrelay

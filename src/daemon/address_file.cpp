@@ -56,7 +56,8 @@ std::string get_directory_id(const std::string& data_directory) {
 
 SocketAddress read_api_address(const std::string& data_directory) {
   const std::string path = get_addresses_path(data_directory);
-  if (!has_file(path)) {
+  // The file is not synced, so a power loss can leave it empty.
+  if (!has_file(path) || std::filesystem::is_empty(path)) {
     throw InputError(
         fmt::format("no node is running in {0}; start one with `blockrelay run --data-dir {0}`",
                     data_directory));
