@@ -9,8 +9,8 @@ from pathlib import Path
 from typing import Any, cast
 from urllib.parse import quote, urlencode
 
-from .connection import Endpoint, open_response, read_endpoint
-from .errors import RelayUnavailableError
+from .connection import Endpoint, open_response, read_endpoint, read_whole_body
+from .errors import MalformedDataError, RelayUnavailableError, convert_parse_errors
 from .event_stream import parse_events
 from .models import (
     Block,
@@ -29,6 +29,7 @@ from .transactions import decode_transaction_list, encode_transaction_list
 # Three times the interval of the comments that an idle stream carries.
 EVENT_STREAM_TIMEOUT_S = 45.0
 RECONNECT_INTERVAL_S = 0.2
+REPLAY_START_HEADER = "Blockrelay-Replay-Start"
 TRANSACTION_ID_BYTES = 32
 
 logger = logging.getLogger("blockrelay_client")
@@ -53,7 +54,7 @@ class RelayClient:
         transaction_ids = list(transaction_ids)
         for index, transaction_id in enumerate(transaction_ids):
             if len(transaction_id) != TRANSACTION_ID_BYTES:
-                raise ValueError(
+                raise MalformedDataError(
                     f"transaction_ids[{index}] has {len(transaction_id)} bytes, "
                     f"expected {TRANSACTION_ID_BYTES}"
                 )
@@ -70,7 +71,8 @@ class RelayClient:
     ) -> PublishedBlock:
         """Returns once the node has signed and saved the block. Equal arguments give one block.
 
-        With draft_id, the block is that whole draft followed by transactions.
+        With draft_id, the block is that whole draft followed by transactions, and the draft
+        then accepts no further transaction.
         """
         return self._post_block(transactions, draft_id, parent=parent_id, extra=extra.hex())
 
@@ -109,8 +111,8 @@ class RelayClient:
     ) -> int:
         """first_index is the draft's transaction count before the call. Returns the new count."""
         target = f"/v1/drafts/{quote(draft_id, safe='')}/transactions?first_index={first_index}"
-        result = self._request_json("POST", target, encode_transaction_list(transactions))
-        return cast(int, result["transaction_count"])
+        body = encode_transaction_list(transactions)
+        return cast(int, self._request_member("transaction_count", "POST", target, body))
 
     def delete_draft(self, draft_id: str) -> None:
         self._request_bytes("DELETE", f"/v1/drafts/{quote(draft_id, safe='')}")
@@ -123,13 +125,17 @@ class RelayClient:
         return decode_transaction_list(self._request_bytes("GET", target))
 
     def list_blocks(self, height: int) -> list[Block]:
-        return cast(list[Block], self._request_json("GET", f"/v1/blocks?height={height}")["blocks"])
+        return cast(
+            list[Block], self._request_member("blocks", "GET", f"/v1/blocks?height={height}")
+        )
 
     def list_side_blocks(self) -> Generator[Block, None, None]:
         """Yields the stored orphans and side branches, which reject_block can delete."""
         query = ""
         while True:
-            page = self._request_json("GET", f"/v1/side-blocks{query}")
+            page = self._request_json(
+                "GET", f"/v1/side-blocks{query}", required_keys=("blocks", "next_cursor")
+            )
             yield from page["blocks"]
             if not page["next_cursor"]:
                 return
@@ -151,12 +157,12 @@ class RelayClient:
     def prune_blocks(self, below_height: int) -> int:
         """Deletes the lower blocks and their events. Returns the prune height."""
         body = json.dumps({"below_height": below_height}).encode()
-        return cast(int, self._request_json("POST", "/v1/prune", body)["prune_height"])
+        return cast(int, self._request_member("prune_height", "POST", "/v1/prune", body))
 
     def undo_prune(self, from_height: int) -> int:
         """Lets the node fetch or import the blocks from from_height. Returns the prune height."""
         body = json.dumps({"from_height": from_height}).encode()
-        return cast(int, self._request_json("POST", "/v1/prune/undo", body)["prune_height"])
+        return cast(int, self._request_member("prune_height", "POST", "/v1/prune/undo", body))
 
     def list_peers(self) -> PeerList:
         return cast(PeerList, self._request_json("GET", "/v1/peers"))
@@ -170,7 +176,7 @@ class RelayClient:
         self._request_bytes("DELETE", f"/v1/peers/{quote(node_id, safe='')}")
 
     def get_producers(self) -> list[Producer]:
-        return cast(list[Producer], self._request_json("GET", "/v1/producers")["producers"])
+        return cast(list[Producer], self._request_member("producers", "GET", "/v1/producers"))
 
     def set_producers(self, producers: Iterable[Producer]) -> None:
         body = json.dumps({"producers": list(producers)}).encode()
@@ -184,7 +190,7 @@ class RelayClient:
 
     def get_metrics(self) -> str:
         """Returns the Prometheus text format."""
-        return self._request_bytes("GET", "/metrics").decode()
+        return self._request_bytes("GET", "/metrics").decode(errors="replace")
 
     def is_live(self) -> bool:
         return self._probe_health("/livez")
@@ -205,6 +211,9 @@ class RelayClient:
         Raises UnknownEventIdError if the log no longer has the last event, and
         RelayUnavailableError once attempts to connect have failed for reconnect_timeout_s.
         """
+        if last_event_id and not (last_event_id.isascii() and last_event_id.isprintable()):
+            raise MalformedDataError(f"last_event_id={last_event_id!r} is not an event ID")
+        headers = {"Last-Event-ID": last_event_id} if last_event_id else {}
         reconnect_deadline = None
         while True:
             try:
@@ -212,12 +221,14 @@ class RelayClient:
                     self._get_endpoint(),
                     "GET",
                     f"/v1/events?from_height={from_height}",
-                    headers={"Last-Event-ID": last_event_id} if last_event_id else None,
+                    headers=headers,
                     timeout_s=EVENT_STREAM_TIMEOUT_S,
                 ) as response:
                     reconnect_deadline = None
+                    if replay_start := response.getheader(REPLAY_START_HEADER):
+                        headers.setdefault(REPLAY_START_HEADER, replay_start)
                     for event in parse_events(response):
-                        last_event_id = event.id
+                        headers["Last-Event-ID"] = event.id
                         yield event
                 raise RelayUnavailableError("the node closed the event stream")
             except RelayUnavailableError as error:
@@ -235,10 +246,25 @@ class RelayClient:
         with open_response(
             self._get_endpoint(), method, target, body=body, timeout_s=self._timeout_s
         ) as response:
-            return response.read()
+            return read_whole_body(response)
 
-    def _request_json(self, method: str, target: str, body: bytes | None = None) -> Any:
-        return json.loads(self._request_bytes(method, target, body))
+    def _request_json(
+        self,
+        method: str,
+        target: str,
+        body: bytes | None = None,
+        *,
+        required_keys: tuple[str, ...] = (),
+    ) -> Any:
+        text = self._request_bytes(method, target, body)
+        with convert_parse_errors(f"the response to {method} {target}"):
+            result = json.loads(text)
+            if not isinstance(result, dict) or not result.keys() >= set(required_keys):
+                raise TypeError(f"expected an object with required_keys={required_keys}")
+        return result
+
+    def _request_member(self, key: str, method: str, target: str, body: bytes | None = None) -> Any:
+        return self._request_json(method, target, body, required_keys=(key,))[key]
 
     def _post_block(
         self, transactions: Iterable[bytes], draft_id: str | None, **parameters: str
@@ -246,8 +272,9 @@ class RelayClient:
         if draft_id:
             parameters["draft"] = draft_id
         body = encode_transaction_list(transactions)
-        block = cast(
-            PublishedBlock, self._request_json("POST", f"/v1/blocks?{urlencode(parameters)}", body)
+        target = f"/v1/blocks?{urlencode(parameters)}"
+        block: PublishedBlock = self._request_json(
+            "POST", target, body, required_keys=("block_id",)
         )
         for warning in block.get("warnings", []):
             logger.warning("block_id=%s: %s", block["block_id"], warning["message"])
@@ -255,7 +282,7 @@ class RelayClient:
 
     def _post_draft(self, **parameters: str | int) -> str:
         return cast(
-            str, self._request_json("POST", f"/v1/drafts?{urlencode(parameters)}")["draft_id"]
+            str, self._request_member("draft_id", "POST", f"/v1/drafts?{urlencode(parameters)}")
         )
 
     def _probe_health(self, target: str) -> bool:

@@ -1,14 +1,16 @@
 """Locates a node and sends it one HTTP request."""
 
 import contextlib
+import io
 import json
 import socket
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from pathlib import Path
+from typing import Any
 
-from .errors import RelayUnavailableError, parse_api_error
+from .errors import MalformedDataError, RelayError, RelayUnavailableError, parse_api_error
 
 UNIX_PREFIX = "unix:"
 
@@ -25,13 +27,35 @@ class Endpoint:
     directory_id: str | None = None
 
     def __post_init__(self) -> None:
+        if not (self.token.isascii() and self.token.strip().isprintable()):
+            raise MalformedDataError("token is not one line of ASCII text")
         if self.address.startswith(UNIX_PREFIX):
             return
         if "/" in self.address or not self.address.rpartition(":")[2].isdecimal():
-            raise ValueError(f"address={self.address!r} is not HOST:PORT or unix:PATH")
+            raise MalformedDataError(f"address={self.address!r} is not HOST:PORT or unix:PATH")
 
 
-class UnixConnection(HTTPConnection):
+class CompleteLineReader(io.BufferedReader):
+    def readline(self, size: int | None = -1, /) -> bytes:
+        line = super().readline(size)
+        if not line.endswith(b"\n"):
+            raise HTTPException(f"the response is truncated at line={line[:80]!r}")
+        return line
+
+
+class CompleteLineResponse(HTTPResponse):
+    """HTTPResponse itself takes the end of the connection for the end of the headers."""
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self.fp = CompleteLineReader(self.fp.detach())
+
+
+class NodeConnection(HTTPConnection):
+    response_class = CompleteLineResponse
+
+
+class UnixConnection(NodeConnection):
     def __init__(self, path: str, timeout_s: float) -> None:
         super().__init__("localhost", timeout=timeout_s)
         self._path = path
@@ -45,18 +69,34 @@ class UnixConnection(HTTPConnection):
 def create_connection(address: str, timeout_s: float) -> HTTPConnection:
     if address.startswith(UNIX_PREFIX):
         return UnixConnection(address.removeprefix(UNIX_PREFIX), timeout_s)
-    return HTTPConnection(address, timeout=timeout_s)
+    return NodeConnection(address, timeout=timeout_s)
 
 
 def read_endpoint(data_directory: Path) -> Endpoint:
     try:
         addresses = json.loads((data_directory / "addresses.json").read_bytes())
-        token = (data_directory / "api.token").read_text(encoding="utf-8-sig")
+        api_address = str(addresses["api_listen"])
+        token = (data_directory / "api.token").read_text(encoding="utf-8-sig", errors="replace")
         # A copy of a running node's directory has that node's address and token.
         metadata = data_directory.stat()
     except FileNotFoundError as error:
         raise RelayUnavailableError(f"no node is running: {error.filename} is absent") from error
-    return Endpoint(addresses["api_listen"], token, f"{metadata.st_dev}:{metadata.st_ino}")
+    except (PermissionError, NotADirectoryError) as error:
+        raise RelayError(f"cannot read data_directory={data_directory}: {error}") from error
+    except OSError as error:
+        raise RelayUnavailableError(f"cannot read {data_directory}: {error}") from error
+    except (ValueError, KeyError, TypeError) as error:
+        # A power loss can leave the file incomplete, and every start writes it again.
+        raise RelayUnavailableError(
+            f"no node is running: {data_directory}/addresses.json is incomplete"
+        ) from error
+    return Endpoint(api_address, token, f"{metadata.st_dev}:{metadata.st_ino}")
+
+
+def read_whole_body(response: HTTPResponse) -> bytes:
+    if response.length is None and not response.chunked:
+        raise HTTPException("the response has no Content-Length, so it may be truncated")
+    return response.read()
 
 
 @contextlib.contextmanager
@@ -75,6 +115,7 @@ def open_response(
         headers = {**headers, "Blockrelay-Directory-Id": endpoint.directory_id}
     try:
         with contextlib.closing(create_connection(endpoint.address, timeout_s)) as connection:
+            connection.connect()
             # The node may refuse a request and close the connection before the upload has ended.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
                 connection.request(method, target, body, headers)

@@ -1,6 +1,8 @@
 """The errors of API requests."""
 
+import contextlib
 import json
+from collections.abc import Iterator
 
 
 class RelayError(Exception):
@@ -8,7 +10,11 @@ class RelayError(Exception):
 
 
 class RelayUnavailableError(RelayError):
-    """The connection failed or the node answered 503. Every request is safe to repeat."""
+    """No complete response arrived, or a TemporaryApiError. Every request is safe to repeat."""
+
+
+class MalformedDataError(RelayError, ValueError):
+    """An argument, or a complete response, does not have the documented format."""
 
 
 class ApiError(RelayError):
@@ -29,7 +35,7 @@ class ConflictError(ApiError):
 
 
 class BlockPrunedError(ApiError):
-    """410: the node has deleted the block permanently."""
+    """410: a prune has deleted the block. After undo_prune, the node can obtain it again."""
 
 
 class BlockRejectedError(ApiError):
@@ -41,10 +47,19 @@ class UnknownEventIdError(ApiError):
 
 
 class TemporaryApiError(ApiError, RelayUnavailableError):
-    """503: the node is catching up, repairing a block, overloaded or unable to save.
+    """5xx: the node is catching up, repairing a block, overloaded, out of memory or unable to save.
 
     421: the data directory's node is not running, and another node has its address.
     """
+
+
+@contextlib.contextmanager
+def convert_parse_errors(description: str) -> Iterator[None]:
+    """Raises MalformedDataError for invalid text or JSON, or a missing JSON member."""
+    try:
+        yield
+    except (ValueError, KeyError, TypeError) as error:
+        raise MalformedDataError(f"{description} is malformed: {error!r}") from error
 
 
 def parse_api_error(status: int, body: bytes) -> ApiError:
@@ -59,6 +74,6 @@ def parse_api_error(status: int, body: bytes) -> ApiError:
         "block_rejected": BlockRejectedError,
         "unknown_event_id": UnknownEventIdError,
     }
-    if status in (421, 503):
+    if status == 421 or status >= 500:
         return TemporaryApiError(status, code, message)
     return error_types.get(code, ApiError)(status, code, message)

@@ -3,25 +3,31 @@
 import json
 from collections.abc import Iterable, Iterator
 
+from .errors import convert_parse_errors
 from .models import Event
+
+
+def parse_event(fields: dict[bytes, bytes]) -> Event:
+    with convert_parse_errors("an event"):
+        data = json.loads(fields[b"data"])
+        return Event(
+            fields[b"id"].decode(),
+            fields[b"event"].decode(),
+            data["block_id"],
+            data["parent_id"],
+            data["height"],
+            data.get("below_height", 0),
+        )
 
 
 def parse_events(lines: Iterable[bytes]) -> Iterator[Event]:
     """Yields an event only after its terminating empty line, so a truncated one is discarded."""
-    fields: dict[str, str] = {}
+    fields: dict[bytes, bytes] = {}
     for line in lines:
-        if text := line.decode().rstrip("\r\n"):
-            name, _, value = text.partition(":")
-            fields[name] = value.removeprefix(" ")
+        if text := line.rstrip(b"\r\n"):
+            name, _, value = text.partition(b":")
+            fields[name] = value.removeprefix(b" ")
             continue
-        if "data" in fields:
-            data = json.loads(fields["data"])
-            yield Event(
-                fields["id"],
-                fields["event"],
-                data["block_id"],
-                data["parent_id"],
-                data["height"],
-                data.get("below_height", 0),
-            )
+        if b"data" in fields:
+            yield parse_event(fields)
         fields = {}

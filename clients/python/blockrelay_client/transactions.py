@@ -3,6 +3,8 @@
 import hashlib
 from collections.abc import Iterable
 
+from .errors import MalformedDataError
+
 LENGTH_PREFIX_BYTES = 4
 
 
@@ -18,14 +20,16 @@ def encode_transaction_list(transactions: Iterable[bytes]) -> bytes:
 
 
 def decode_transaction_list(encoded: bytes) -> list[bytes]:
-    """Raises ValueError if the last transaction is truncated."""
+    """Raises MalformedDataError if the last transaction is truncated."""
     transactions = []
     offset = 0
     while offset < len(encoded):
         start = offset + LENGTH_PREFIX_BYTES
         end = start + int.from_bytes(encoded[offset:start], "little")
         if end > len(encoded):
-            raise ValueError(f"the transaction at offset={offset} exceeds {len(encoded)} bytes")
+            raise MalformedDataError(
+                f"the transaction at offset={offset} exceeds {len(encoded)} bytes"
+            )
         transactions.append(encoded[start:end])
         offset = end
     return transactions
