@@ -6,15 +6,14 @@ import time
 from typing import NoReturn
 
 from blockrelay_client import (
-    ApiError,
     BlockPrunedError,
     BlockRejectedError,
     Event,
     RelayClient,
-    RelayUnavailableError,
     UnknownEventIdError,
 )
 
+from .retry import suppress_transient_errors
 from .store import MAX_TRANSACTION_BYTES, LedgerStore
 
 RETRY_INTERVAL_S = 0.2
@@ -50,19 +49,14 @@ def consume_blocks(client: RelayClient, store: LedgerStore) -> NoReturn:
     cursor = store.get_event_cursor()
     while True:
         try:
-            for event in client.follow_events(cursor):
-                if event.type == "delivered":
-                    # If the chain needs a pruned block, its child raises MissingParentError.
-                    with contextlib.suppress(BlockRejectedError, BlockPrunedError):
-                        consume_block(client, store, event)
-                cursor = event.id
+            with suppress_transient_errors("consume a block"):
+                for event in client.follow_events(cursor):
+                    if event.type == "delivered":
+                        # If the chain needs a pruned block, its child raises MissingParentError.
+                        with contextlib.suppress(BlockRejectedError, BlockPrunedError):
+                            consume_block(client, store, event)
+                    cursor = event.id
         except UnknownEventIdError:
             logging.warning("the relay was wiped or restored; replaying its log")
             cursor = None
-        except RelayUnavailableError as error:
-            logging.warning("cannot read a block: %s", error)
-        except ApiError as error:
-            # A delivered block is absent if the relay was wiped after it sent the event.
-            if error.code != "block_not_found":
-                raise
         time.sleep(RETRY_INTERVAL_S)

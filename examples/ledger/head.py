@@ -1,11 +1,11 @@
 """Tells the relay which chain the ledger has executed, and imports the blocks that it lacks."""
 
-import logging
 import time
 from typing import NoReturn
 
-from blockrelay_client import ConflictError, RelayClient, RelayUnavailableError
+from blockrelay_client import RelayClient
 
+from .retry import suppress_transient_errors
 from .store import LedgerStore
 
 
@@ -24,8 +24,6 @@ def update_head(client: RelayClient, store: LedgerStore) -> None:
 
 def report_head(client: RelayClient, store: LedgerStore, interval_s: float) -> NoReturn:
     while True:
-        try:
+        with suppress_transient_errors("report the head"):
             update_head(client, store)
-        except (RelayUnavailableError, ConflictError) as error:
-            logging.warning("cannot report the head: %s", error)
         time.sleep(interval_s)

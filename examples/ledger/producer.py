@@ -1,19 +1,13 @@
 """Mirrors the pool into the relay and publishes this ledger's blocks."""
 
-import logging
 import time
 from dataclasses import dataclass
 from typing import NoReturn
 
-from blockrelay_client import (
-    ConflictError,
-    RelayClient,
-    RelayUnavailableError,
-    Status,
-    compute_transaction_id,
-)
+from blockrelay_client import RelayClient, Status, compute_transaction_id
 
 from .draft import DraftSender
+from .retry import suppress_transient_errors
 from .store import LedgerStore
 
 
@@ -54,7 +48,7 @@ def publish_next_block(client: RelayClient, store: LedgerStore, status: Status) 
 def produce_blocks(client: RelayClient, store: LedgerStore, schedule: Schedule) -> NoReturn:
     drafts = DraftSender(client)
     while True:
-        try:
+        with suppress_transient_errors("produce a block"):
             status = client.get_status()
             mirror_pool(client, store, status["pool_epoch"])
             height = schedule.get_next_own_height(status["tip_height"])
@@ -62,6 +56,4 @@ def produce_blocks(client: RelayClient, store: LedgerStore, schedule: Schedule) 
                 publish_next_block(client, store, status)
             else:
                 drafts.update_draft(height, store.list_pending_transactions())
-        except (RelayUnavailableError, ConflictError) as error:
-            logging.warning("retrying after an error: %s", error)
         time.sleep(schedule.interval_s)

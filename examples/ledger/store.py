@@ -43,7 +43,12 @@ class LedgerStore:
         self._database.executescript(SCHEMA)
 
     def submit_transactions(self, transactions: Iterable[bytes]) -> None:
-        self._write_each("INSERT OR IGNORE INTO pool (body) VALUES (?)", transactions)
+        """Ignores a transaction that is pending or executed, so a submission is safe to repeat."""
+        self._write_each(
+            "INSERT OR IGNORE INTO pool (body) SELECT body FROM (SELECT ? AS body) "
+            "WHERE body NOT IN (SELECT body FROM executions)",
+            transactions,
+        )
 
     def list_unmirrored_transactions(self, pool_epoch: str) -> list[bytes]:
         return self._read_pool("NOT is_executed AND pool_epoch IS NOT ?", pool_epoch)

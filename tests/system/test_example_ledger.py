@@ -170,3 +170,24 @@ def test_ledger_spreads_a_draft_before_its_turn(node, start_node, start_ledger):
     peer.publish_block([])
     peer.wait_for_status(tip_height=2)
     assert peer.wait_for_transactions(peer.get_status()["tip_id"]) == b"\5\0\0\0first\6\0\0\0second"
+
+
+def test_resubmitted_transaction_is_not_executed_again(node, start_ledger):
+    ledger = start_ledger(node, producer_index=0, producer_count=1)
+    ledger.submit_transactions([b"first"])
+    wait_until(lambda: not ledger.query_rows("SELECT 1 FROM pool"), "an empty pool")
+    ledger.submit_transactions([b"first", b"second"])
+    ledger.wait_for_executions([b"second"])
+    assert ledger.get_execution_counts() == {b"first": 1, b"second": 1}
+
+
+def test_ledger_survives_the_replacement_of_the_token(node, start_ledger, capfd):
+    ledger = start_ledger(node, producer_index=0, producer_count=1)
+    ledger.wait_for_height(1)
+    (node.directory / "api.token").write_text("ab" * 32)
+    wait_until(lambda: "401 unauthorized" in capfd.readouterr().err, "status 401")
+    node.stop()
+    node.start()
+    assert ledger.process.poll() is None
+    ledger.submit_transactions([b"first"])
+    ledger.wait_for_executions([b"first"])
