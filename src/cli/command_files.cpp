@@ -36,6 +36,15 @@ void replace_regular_file(const std::string& path, std::initializer_list<ByteSpa
 
 }  // namespace
 
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) >= 0) continue;
+    // open returns the lowest free number.
+    check_errno(open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY),
+                "cannot open /dev/null");
+  }
+}
+
 SharedBytes read_input_file(const std::string& path, std::size_t max_bytes) {
   const std::string name = path == "-" ? "standard input" : path;
   const std::string description = "cannot read " + name;

@@ -5,6 +5,10 @@
 
 namespace blockrelay {
 
+/// Keeps any other file from taking the number of a closed standard descriptor, and thereby the
+/// program's output. Using that descriptor still fails. Precedes the creation of any thread.
+void reserve_standard_descriptors();
+
 /// The path "-" is standard input. Throws InputError beyond max_bytes.
 SharedBytes read_input_file(const std::string& path, std::size_t max_bytes);
 

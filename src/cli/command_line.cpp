@@ -195,6 +195,7 @@ class CommandLine {
 
 int run_command_line(int argc, char** argv, const NodeExtensions& extensions) {
   try {
+    reserve_standard_descriptors();
     return CommandLine(extensions).run_command(argc, argv);
   } catch (const std::exception& error) {
     std::cerr << "blockrelay: " << error.what() << '\n';
