@@ -281,9 +281,7 @@ class DefaultPeerManager final : public PeerManager {
     const std::uint64_t group = get_network_group(address);
     const std::size_t dial_count = discovery_ ? discovery_->count_slot_dials() : 0;
     if (!slots_.has_inbound_slot(now, group, dial_count)) {
-      ManagedPeer* const evicted_peer = slots_.find_evictable_peer(now, address);
-      if (evicted_peer == nullptr) return PeerRole::kExchangeOnly;
-      slots_.evict_peer(now, *evicted_peer, "evicted for a new peer");
+      if (!slots_.evict_for_newcomer(now, address)) return PeerRole::kExchangeOnly;
       peer.has_evicted_peer = true;
     }
     return PeerRole::kInbound;

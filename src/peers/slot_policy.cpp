@@ -35,7 +35,19 @@ bool SlotPolicy::has_inbound_slot(TimePoint now, std::uint64_t group,
            admits_unproven_peer(now)));
 }
 
-ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, const AddressRecord& newcomer) const {
+bool SlotPolicy::evict_for_newcomer(TimePoint now, const AddressRecord& newcomer) {
+  const std::uint64_t group = get_network_group(newcomer);
+  const Penalty* penalty = find_penalty(eviction_penalties_, now, group);
+  ManagedPeer* peer = find_evictable_peer(
+      now, newcomer, penalty ? penalty->expiry_time - kPenaltyDuration : kDistantPast);
+  if (peer == nullptr) return false;
+  add_penalty(eviction_penalties_, now, group);
+  evict_peer(now, *peer, "evicted for a new peer");
+  return true;
+}
+
+ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, const AddressRecord& newcomer,
+                                             TimePoint min_connect_time) const {
   const std::uint64_t group = get_network_group(newcomer);
   if (!admits_group(now, group)) return nullptr;
   const double rank_limit = get_rank_limit(newcomer);
@@ -51,7 +63,8 @@ ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, const AddressRecord&
     const bool is_suspect = is_suspect_peer(now, peer);
     if (is_suspect != is_suspect_group(now, group)) return is_suspect;
     return count_group_peers(peer.group) > group_count + 1 ||
-           (is_newcomer_preferred && !is_preferred(peer.address) && !is_protected_leaf(peer));
+           (is_newcomer_preferred && peer.connect_time >= min_connect_time &&
+            !is_preferred(peer.address) && !is_protected_leaf(peer));
   });
 }
 
@@ -72,16 +85,25 @@ ManagedPeer* SlotPolicy::find_worst_peer(TimePoint now, const PeerFilter& filter
 }
 
 void SlotPolicy::evict_peer(TimePoint now, ManagedPeer& peer, std::string_view reason) {
-  if (is_suspect_peer(now, peer) && !is_penalized_group(now, peer.group)) {
-    if (penalties_.size() == kMaxPenaltyCount) penalties_.erase(penalties_.begin());
-    penalties_.push_back({peer.group, now + kPenaltyDuration});
-  }
+  if (is_suspect_peer(now, peer)) add_penalty(penalties_, now, peer.group);
   peers_.request_disconnect(peer, reason);
 }
 
+void SlotPolicy::add_penalty(std::vector<Penalty>& penalties, TimePoint now, std::uint64_t group) {
+  if (find_penalty(penalties, now, group) != nullptr) return;
+  if (penalties.size() == kMaxPenaltyCount) penalties.erase(penalties.begin());
+  penalties.push_back({group, now + kPenaltyDuration});
+}
+
+const SlotPolicy::Penalty* SlotPolicy::find_penalty(const std::vector<Penalty>& penalties,
+                                                    TimePoint now, std::uint64_t group) {
+  const auto first_active = std::ranges::upper_bound(penalties, now, {}, &Penalty::expiry_time);
+  const auto penalty = std::ranges::find(first_active, penalties.end(), group, &Penalty::group);
+  return penalty == penalties.end() ? nullptr : &*penalty;
+}
+
 bool SlotPolicy::is_penalized_group(TimePoint now, std::uint64_t group) const {
-  const auto first_active = std::ranges::upper_bound(penalties_, now, {}, &Penalty::expiry_time);
-  return std::ranges::count(first_active, penalties_.end(), group, &Penalty::group) > 0;
+  return find_penalty(penalties_, now, group) != nullptr;
 }
 
 bool SlotPolicy::is_suspect_group(TimePoint now, std::uint64_t group) const {

@@ -18,7 +18,9 @@ namespace blockrelay {
 /// - is suspect while the newcomer is not, or
 /// - is in a group with more than its share, or
 /// - contributes least, if the newcomer's link is preferred (LinkRanker). The preferred links are
-///   those with the lowest ranks, in at most half of the inbound slots.
+///   those with the lowest ranks, in at most half of the inbound slots. For an hour after an
+///   eviction, the group's rank evicts only peers that have connected since. Rationale: otherwise
+///   it could free one slot after another for its party, by reconnecting.
 ///
 /// Configured and outbound links are never evicted for a newcomer, nor is a contributing peer while
 /// a block is in transit. Rationale: anybody can be a newcomer, as often as they like.
@@ -34,8 +36,8 @@ class SlotPolicy {
 
   /// dial_count is the number of slots that running dials reserve.
   bool has_inbound_slot(TimePoint now, std::uint64_t group, std::size_t dial_count) const;
-  /// Returns the peer that newcomer may replace, or null.
-  ManagedPeer* find_evictable_peer(TimePoint now, const AddressRecord& newcomer) const;
+  /// Evicts the peer that newcomer may replace. Returns false if there is none.
+  bool evict_for_newcomer(TimePoint now, const AddressRecord& newcomer);
   /// Returns the unconfigured peer that passes filter and contributes least, or null.
   ManagedPeer* find_worst_peer(TimePoint now, const PeerFilter& filter) const;
   /// Disconnects peer, and penalizes its group if it is suspect.
@@ -57,6 +59,12 @@ class SlotPolicy {
     TimePoint expiry_time;
   };
 
+  /// A rank evicts only peers that connected at min_connect_time or later.
+  ManagedPeer* find_evictable_peer(TimePoint now, const AddressRecord& newcomer,
+                                   TimePoint min_connect_time) const;
+  static void add_penalty(std::vector<Penalty>& penalties, TimePoint now, std::uint64_t group);
+  static const Penalty* find_penalty(const std::vector<Penalty>& penalties, TimePoint now,
+                                     std::uint64_t group);
   std::size_t get_inbound_slot_count() const;
   std::size_t count_group_peers(std::uint64_t group) const;
   /// Returns true for the oldest inbound peers without discovery that took a free slot, in at most
@@ -76,6 +84,8 @@ class SlotPolicy {
   const LinkRanker& ranker_;
   /// The oldest is first.
   std::vector<Penalty> penalties_;
+  /// The groups whose newcomers have evicted a peer, in the same order.
+  std::vector<Penalty> eviction_penalties_;
   TimePoint transit_start_time_ = kDistantPast;
   TimePoint transit_end_time_ = kDistantPast;
 };

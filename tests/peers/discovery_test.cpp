@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/peers_support/discovery_mesh.h"
@@ -136,6 +137,18 @@ TEST(Discovery, RestartedNodesFindCorrectPeersAlthoughARelayingPartyFillsEverySl
         << "minute=" << minute;
   }
   EXPECT_EQ(mesh.get_peer_counts()[110 / 10], 12);
+}
+
+/// Expected to fail: README.md lists this under "Known issues".
+TEST(Discovery, KeepsCorrectMajoritiesAgainstSparseIdentitiesThatRelayCorrectly) {
+  DiscoveryMesh mesh({.node_count = 110,
+                      .first_ip_address = 0x20000001,
+                      .ip_address_step = 1 << 16,
+                      .sybil_subnet_count = 16,
+                      .sybil_service = SybilService::kEverything});
+  mesh.advance_time(90s);
+  for (std::uint32_t minute = 1; minute <= 4; ++minute) mesh.restart_nodes(minute);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(mesh.get_correct_majority_share(), 0.99), "majority_share");
 }
 
 TEST(Discovery, WholeNodesReplaceAPartyThatStartsToWithhold) {

@@ -49,6 +49,28 @@ TEST_F(PeerSlotTest, NewcomersTakeAtMostHalfOfTheSlotsAndNoneOfADeliveringPeer) 
   EXPECT_TRUE(std::ranges::includes(std::set<LinkId>{1, 3, 5, 7}, evicted_links));
 }
 
+TEST_F(PeerSlotTest, APreferredNodeThatReconnectsEvictsOnlyThePeerThatTookItsSlot) {
+  const LinkRanker ranker(make_test_node_id(0));
+  std::vector<LinkId> preferred_links, other_links;
+  for (LinkId index = 10; index < 90; ++index) {
+    const double rank = ranker.get_inbound_rank(make_record(index, "127.0.0.1"));
+    (rank < kPreferredRankLimit ? preferred_links : other_links).push_back(index);
+  }
+  const LinkId preferred_link = preferred_links.at(0);
+  ASSERT_TRUE(connect_peer(preferred_link));
+  ASSERT_EQ(close_requested_links().size(), 1);
+  for (const LinkId other_link : std::span(other_links).first(3)) {
+    manager_->handle_link_down(now_, preferred_link);
+    advance_time(1s);
+    ASSERT_TRUE(connect_peer(other_link));
+    advertise_peers(other_link, other_link);
+    manager_->record_delivery(now_, other_link);
+    advance_time(1s);
+    ASSERT_TRUE(connect_peer(preferred_link));
+    EXPECT_EQ(close_requested_links(), std::vector{other_link});
+  }
+}
+
 TEST_F(PeerSlotTest, NewcomersSpareTheOldestPeersWithoutDiscovery) {
   start_manager({.configured_peers = {make_address(kSeed)}});
   for (LinkId index = 1; index <= 8; ++index) ASSERT_TRUE(connect_peer(index));
