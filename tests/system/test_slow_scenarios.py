@@ -1,0 +1,33 @@
+"""Simulated conditions under which every block arrives, but too late."""
+
+import json
+import subprocess
+
+import pytest
+
+from node_process import BIN_DIRECTORY, REPOSITORY
+
+
+def simulate_scenario(name, output_directory):
+    """Raises an error other than AssertionError unless promises 1 to 4 hold."""
+    command = [BIN_DIRECTORY / "blockrelay-testnet", "simulate", "--output-dir", output_directory]
+    command += [REPOSITORY / f"scenarios/known-issues/{name}.toml", "--fidelity=modelled"]
+    result = subprocess.run([*command, "--observation-timeout-s=300"], timeout=600)
+    # Status 3 means that only promise 5 was missed.
+    if result.returncode != 3:
+        result.check_returncode()
+    return json.loads((output_directory / "report.json").read_text())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the links carry too many bytes")
+@pytest.mark.parametrize(
+    "name", ["empty-pools-symmetric-links", "unknown-transactions", "five-competitors"]
+)
+def test_t95_is_within_three_seconds(tmp_path, name):
+    assert simulate_scenario(name, tmp_path)["summary"]["worst_t95_ms"] <= 3000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nodes share only whole chunks")
+def test_peers_of_a_slow_sole_holder_recover_at_a_third_of_its_rate(tmp_path):
+    [fault] = simulate_scenario("slow-sole-holder", tmp_path)["faults"]
+    assert fault["catch_up_rate_percent"] >= 33
