@@ -63,7 +63,11 @@ void IndexUpdater::restore_block(const BlockRow& row, const SignedHeader& header
   if (!row.has_events) {
     tables_.restore_header(row, header);
     tables_.insert_event(row.held_sequence, BlockState::kHeld, row);
-    if (row.outcome_sequence != 0) tables_.insert_event(row.outcome_sequence, row.state, row);
+    if (row.outcome_sequence != 0) {
+      const bool is_revoked = row.state == BlockState::kHeld;
+      tables_.insert_event(row.outcome_sequence, is_revoked ? BlockState::kInvalid : row.state,
+                           row);
+    }
   }
   // A peer may have passed the previous entry while the block was unavailable.
   tables_.append_log_entry(row, totals_.log_end);
@@ -75,7 +79,10 @@ void IndexUpdater::restore_block(const BlockRow& row, const SignedHeader& header
 
 void IndexUpdater::set_outcome(const BlockEvent& event) {
   std::optional<BlockRow> row = tables_.find_row(event.block_id);
-  if (!row || row->outcome_sequence != 0 || !row->has_events || row->is_rejected) return;
+  if (!row || row->state != BlockState::kHeld || !row->has_events || row->is_rejected) return;
+  if (event.type == BlockState::kInvalid && row->outcome_sequence != 0) {
+    return set_state_without_event(*row, BlockState::kInvalid);
+  }
   row = update_row(*row, [&](BlockRow& block) {
     block.state = event.type;
     block.outcome_sequence = ++totals_.event_sequence;
@@ -121,6 +128,8 @@ void IndexUpdater::reject_block(const BlockId& block_id) {
         "block_id={} is the {} {} or its ancestor", to_hex(block_id),
         tip_ancestor == totals_.head ? "head" : "checkpoint", to_hex(tip_ancestor.block_id)));
   }
+  // The engine checks the ancestry of new blocks once this is nonzero.
+  totals_.max_refused_height = std::max(totals_.max_refused_height, row.height);
   if (row.is_on_main_chain) move_tip({row.height - 1, row.parent_id});
   reject_subtree(
       update_row(get_known_row(block_id), [](BlockRow& block) { block.is_rejection_root = true; }));
@@ -224,7 +233,15 @@ void IndexUpdater::set_root(const BlockReference& root) {
   const auto continues_root = [&](const BlockRow& child) {
     return child.is_on_main_chain && child.height == root.height + 1;
   };
-  if (std::ranges::any_of(tables_.find_children(root.block_id), continues_root)) return;
+  if (std::ranges::any_of(tables_.find_children(root.block_id), continues_root)) {
+    if (totals_.tip != previous_root) return;
+    // The marked blocks are only assumed to be the ancestors of the previous root.
+    const std::optional<BlockRow> row = tables_.find_row(previous_root.block_id);
+    if (row && row->state == BlockState::kDelivered) return;
+    if (totals_.finalized == previous_root) totals_.finalized.reset();
+    if (totals_.head == previous_root) totals_.head = totals_.finalized;
+    return move_tip(find_best_descendant(get_tip_ancestor()));
+  }
   move_tip(root);
   if (totals_.finalized && !is_ancestor(*totals_.finalized, root)) totals_.finalized.reset();
   if (totals_.head && !is_ancestor(*totals_.head, root)) totals_.head = totals_.finalized;
@@ -241,11 +258,17 @@ void IndexUpdater::revoke_invalid_verdicts(const BlockId& parent_id) {
   for (const BlockRow& child : tables_.find_children(parent_id)) {
     if (child.state != BlockState::kInvalid) continue;
     if (parent_height && child.height != *parent_height + 1) continue;
-    update_row(child, [](BlockRow& block) {
-      block.state = BlockState::kHeld;
-      block.outcome_sequence = 0;
-    });
+    set_state_without_event(child, BlockState::kHeld);
   }
+}
+
+void IndexUpdater::set_state_without_event(const BlockRow& row, BlockState state) {
+  // The tables store a state only together with a change of outcome_sequence.
+  update_row(update_row(row, [](BlockRow& block) { block.outcome_sequence = 0; }),
+             [&](BlockRow& block) {
+               block.state = state;
+               block.outcome_sequence = row.outcome_sequence;
+             });
 }
 
 std::vector<BlockId> IndexUpdater::release_garbage() {

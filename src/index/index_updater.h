@@ -46,7 +46,9 @@ class IndexUpdater {
   void set_outcome(const BlockEvent& event);
   /// Returns false if row is exempt or already rejected.
   bool reject_subtree(const BlockRow& row);
+  /// The blocks keep their outcome_sequence, so that the same verdict causes no second event.
   void revoke_invalid_verdicts(const BlockId& parent_id);
+  void set_state_without_event(const BlockRow& row, BlockState state);
 
   BlockRow get_known_row(const BlockId& block_id);
   BlockReference get_delivered_block(std::string_view field_name, const BlockId& block_id);

@@ -12,6 +12,34 @@ bool is_root_contradicted(BlockStore& store, const BlockReference& root) {
   return block && block->height == root.height + 1 && block->parent_id != root.block_id;
 }
 
+/// Returns true if the index shows that no chain has both root and main_block.
+bool is_on_another_branch(BlockStore& store, const BlockReference& root,
+                          const BlockReference& main_block) {
+  for (BlockReference block = root; block != main_block;) {
+    const std::optional<StoredBlock> entry = store.find_entry(block.block_id);
+    if (entry && entry->is_on_main_chain) return block != root && block.height < main_block.height;
+    if (block.height <= main_block.height) return true;
+    if (!entry) return false;
+    block = {block.height - 1, entry->parent_id};
+  }
+  return false;
+}
+
+/// A decision that names only the previous root is replaced with it.
+void check_root_keeps_decisions(BlockStore& store, const BlockReference& root,
+                                const IndexTotals& totals) {
+  const auto check_block = [&](const std::optional<BlockReference>& block, std::string_view name,
+                               std::string_view remedy) {
+    if (!block || *block == totals.root || !is_on_another_branch(store, root, *block)) return;
+    throw InputError(
+        fmt::format("checkpoint={} is not on the chain of {}={} at height={}; correct it, or {}",
+                    format_checkpoint(root), name, to_hex(block->block_id), block->height, remedy));
+  };
+  check_block(totals.finalized, "finalized_id", "rebuild the index");
+  check_block(totals.head, "head_id",
+              "start without it and set the head to a common ancestor first");
+}
+
 void check_new_root(BlockStore& store, const BlockReference& root,
                     const BlockReference& confirmed_root) {
   check_range("checkpoint_height", root.height, 1, kMaxHeight);
@@ -30,10 +58,12 @@ void check_new_root(BlockStore& store, const BlockReference& root,
 /// Returns true if the store has changed.
 bool update_root(BlockStore& store, const StoredState& state, const Hash& chain_id,
                  const std::optional<BlockReference>& checkpoint) {
-  const BlockReference saved_root =
-      state.totals.root == BlockReference()
-          ? parse_checkpoint_record(get_record(state, kCheckpointRecord), chain_id)
-          : state.totals.root;
+  // At height 0, the store has the chain ID of the previous start, which may have been mistyped.
+  const ByteSpan legacy_record =
+      state.totals.root == BlockReference() ? get_record(state, kCheckpointRecord) : ByteSpan();
+  const BlockReference saved_root = state.totals.root.height == 0
+                                        ? parse_checkpoint_record(legacy_record, chain_id)
+                                        : state.totals.root;
   const bool is_confirmed = saved_root.height == 0 || state.totals.tip.height > saved_root.height;
   const BlockReference confirmed_root =
       is_confirmed
@@ -43,7 +73,10 @@ bool update_root(BlockStore& store, const StoredState& state, const Hash& chain_
   if (!checkpoint && !is_confirmed && is_root_contradicted(store, root)) root = confirmed_root;
   if (root == state.totals.root) return false;
 
-  if (root != saved_root && root != confirmed_root) check_new_root(store, root, confirmed_root);
+  if (root != saved_root && root != confirmed_root) {
+    check_new_root(store, root, confirmed_root);
+    check_root_keeps_decisions(store, root, state.totals);
+  }
   if (confirmed_root.height > 0) {
     store.write_record(kConfirmedCheckpointRecord, serialize_checkpoint(confirmed_root));
   }
@@ -88,14 +121,15 @@ StoredState load_index_state(BlockStore& store, const Hash& chain_id,
   const bool has_new_root = update_root(store, state, chain_id, checkpoint);
   state.totals = store.get_totals();
   // The working set needs every event after its oldest one, and the store omits those of deleted
-  // blocks.
+  // blocks. A revoked kInvalid event does not give its block's state.
   std::vector<BlockEvent>& events = state.latest_events;
   auto begin = events.end();
   for (auto sequence = state.totals.event_sequence; !has_new_root && begin != events.begin();
        --begin, --sequence) {
     const StoredBlock entry = store.find_entry(std::prev(begin)->block_id).value();
     if ((entry.held_sequence != sequence && entry.outcome_sequence != sequence) ||
-        entry.availability != Availability::kStored) {
+        entry.availability != Availability::kStored ||
+        (entry.outcome_sequence == sequence && entry.state == BlockState::kHeld)) {
       break;
     }
   }
