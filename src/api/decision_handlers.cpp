@@ -6,30 +6,34 @@
 namespace blockrelay {
 namespace {
 
-void send_rejection(ApiRequest& request, const BlockId& block_id, bool is_rejected) {
-  const BlockReference tip = request.relay.get_status().tip;
+void send_rejection(ApiRequest& request, const BlockId& block_id, bool is_rejected,
+                    const BlockReference& tip) {
   send_json(request.exchange, {{"block_id", to_hex(block_id)},
                                {"rejected", is_rejected},
                                {"tip_id", to_hex(tip.block_id)},
                                {"tip_height", tip.height}});
 }
 
-void send_prune_height(ApiRequest& request) {
-  send_json(request.exchange, {{"prune_height", request.relay.get_status().prune_height}});
+void send_prune_height(ApiRequest& request, const ChainState& state) {
+  send_json(request.exchange, {{"prune_height", state.prune_height}});
 }
 
-}  // namespace
-
-JsonObject make_chain_object(const EngineStatus& status) {
+JsonObject make_chain_object(const ChainState& state) {
   JsonObject object;
   const auto add_block = [&](const std::string& name, const std::optional<BlockReference>& block) {
     object[name + "_id"] = block ? JsonText(to_hex(block->block_id)) : JsonText();
     object[name + "_height"] = block ? block->height : 0;
   };
-  add_block("tip", status.tip);
-  add_block("head", status.head);
-  add_block("finalized", status.finalized);
+  add_block("tip", state.tip);
+  add_block("head", state.head);
+  add_block("finalized", state.finalized);
   return object;
+}
+
+}  // namespace
+
+JsonObject make_chain_object(const EngineStatus& status) {
+  return make_chain_object(ChainState{status.tip, status.head, status.finalized});
 }
 
 void handle_set_head(ApiRequest& request) {
@@ -39,32 +43,32 @@ void handle_set_head(ApiRequest& request) {
   };
   std::optional<BlockId> finalized_id;
   if (!body["finalized_id"].is_null()) finalized_id = parse_id("finalized_id");
-  request.relay.set_head(parse_id("head_id"), finalized_id);
-  send_json(request.exchange, make_chain_object(request.relay.get_status()));
+  const ChainState state = request.relay.set_head(parse_id("head_id"), finalized_id);
+  send_json(request.exchange, make_chain_object(state));
 }
 
 void handle_reject_block(ApiRequest& request) {
   const BlockId block_id = parse_hex_array<32>("block_id", request.path_parameter);
-  request.relay.reject_block(block_id);
-  send_rejection(request, block_id, /*is_rejected=*/true);
+  const ChainState state = request.relay.reject_block(block_id);
+  send_rejection(request, block_id, /*is_rejected=*/true, state.tip);
 }
 
 void handle_undo_rejection(ApiRequest& request) {
   const BlockId block_id = parse_hex_array<32>("block_id", request.path_parameter);
-  request.relay.undo_rejection(block_id);
-  send_rejection(request, block_id, /*is_rejected=*/false);
+  const ChainState state = request.relay.undo_rejection(block_id);
+  send_rejection(request, block_id, /*is_rejected=*/false, state.tip);
 }
 
 void handle_prune_blocks(ApiRequest& request) {
-  request.relay.prune_blocks(
+  const ChainState state = request.relay.prune_blocks(
       get_json_unsigned("below_height", read_json_member(request.exchange, "below_height")));
-  send_prune_height(request);
+  send_prune_height(request, state);
 }
 
 void handle_undo_prune(ApiRequest& request) {
-  request.relay.undo_prune(
+  const ChainState state = request.relay.undo_prune(
       get_json_unsigned("from_height", read_json_member(request.exchange, "from_height")));
-  send_prune_height(request);
+  send_prune_height(request, state);
 }
 
 }  // namespace blockrelay

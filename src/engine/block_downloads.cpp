@@ -38,7 +38,7 @@ void BlockTracker::start_downloads(TimePoint now, const std::map<PublicKey, Bloc
       const bool raises_tip = is_first_pass && header.height == index_.get_tip().height + 1;
       if (!raises_tip && !window.has_capacity(header, record->holders)) continue;
       const std::optional<PublicKey> payer = find_payer(*record, /*must_be_idle=*/is_first_pass);
-      if (!payer || !has_save_capacity(header)) continue;
+      if (!payer || !can_save(*record)) continue;
       start_assembly(now, *record, HeaderSource::kHeldLog, *payer);
       window.add_download(header, record->holders, /*idle_duration=*/{}, /*has_data=*/false);
     }

@@ -158,8 +158,12 @@ void BlockTracker::publish_block(TimePoint now, const BlockPtr& block) {
   start_save(now, record, {block});
 }
 
+bool BlockTracker::can_save(const Record& record) const {
+  return has_save_capacity(record.get_header()) && is_ancestry_checked_(record.summary.header);
+}
+
 void BlockTracker::save_or_defer(TimePoint now, Record& record, SaveBlock save) {
-  if (has_save_capacity(record.get_header())) return start_save(now, record, std::move(save));
+  if (can_save(record)) return start_save(now, record, std::move(save));
   set_state(record, State::kVerified);
 }
 
@@ -200,7 +204,7 @@ void BlockTracker::update_verified_blocks(TimePoint now,
       if (!block && !has_stream(record.get_block_id())) erase_record(record);
     } else if (!block) {
       return_to_missing(record);
-    } else if (has_save_capacity(block->header)) {
+    } else if (can_save(record)) {
       start_save(now, record, {block});
     }
   }

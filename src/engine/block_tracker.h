@@ -63,10 +63,11 @@ struct ResolveBlock {
 ///   missing     Room in the DownloadWindow, or an announcement: assembling.
 ///               Its producer exceeds the GrowthLimit, and it has no sponsor: delayed.
 ///   delayed     The end of either condition: missing.
-///   assembling  Verification: saving, or verified if too much is unsaved.
+///   assembling  Verification: saving, or verified if too much is unsaved or the ancestry is
+///               unchecked.
 ///               A stall or a failed allocation: missing, behind all other blocks.
 ///               Invalid contents: erased.
-///   verified    Room among the unsaved blocks: saving. Eviction from the BlockCache: missing.
+///   verified    The end of both conditions: saving. Eviction from the BlockCache: missing.
 ///   saving      The commit: held. A published or composed block starts here.
 ///   held        The end of its streams and its eviction: erased. Damage: missing.
 ///
@@ -107,9 +108,16 @@ class BlockTracker
   /// The first stall's timeout; each stall of a block doubles it, so that a slow holder succeeds.
   static constexpr Duration kStallTimeout = 10s;
 
-  BlockTracker(const BlockIndex& index, const HeaderValidator& validator,
-               GrowthLimiter& growth_limiter)
-      : index_(index), validator_(validator), growth_limiter_(growth_limiter) {}
+  /// Returns false while a block must wait for the AncestryChecker.
+  using AncestryQuery = std::function<bool(const SignedHeader& header)>;
+
+  BlockTracker(
+      const BlockIndex& index, const HeaderValidator& validator, GrowthLimiter& growth_limiter,
+      AncestryQuery is_ancestry_checked = [](const SignedHeader&) { return true; })
+      : index_(index),
+        validator_(validator),
+        growth_limiter_(growth_limiter),
+        is_ancestry_checked_(std::move(is_ancestry_checked)) {}
 
   /// The only way in which a peer's header gets a record. An outcome that requires evidence has
   /// changed nothing.
@@ -213,6 +221,7 @@ class BlockTracker
   void start_assembly(TimePoint now, Record& record, HeaderSource source, const PublicKey& payer);
   void stall_assembly(TimePoint now, Record& record);
   void return_to_missing(Record& record);
+  bool can_save(const Record& record) const;
   void save_or_defer(TimePoint now, Record& record, SaveBlock save);
   void start_save(TimePoint now, Record& record, SaveBlock save);
   void record_fetch_time(Record& record, TimePoint fetch_time);
@@ -220,6 +229,7 @@ class BlockTracker
   const BlockIndex& index_;
   const HeaderValidator& validator_;
   GrowthLimiter& growth_limiter_;
+  AncestryQuery is_ancestry_checked_;
   std::map<BlockReference, Record> records_;
   /// Omits the held blocks.
   std::map<BlockId, Record*> records_by_id_;

@@ -54,7 +54,8 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       growth_limiter_(config.growth_limit,
                       std::bind_front(&StoreClient::get_producer_usage, &store_)),
       refusals_(index_, store_, growth_limiter_),
-      tracker_(index_, validator_, growth_limiter_),
+      tracker_(index_, validator_, growth_limiter_,
+               std::bind_front(&AncestryChecker::is_checked, &ancestry_checker_)),
       cache_(job_runner_),
       publisher_(config, index_, validator_, reader_),
       fetcher_(config.fetch, served_blocks_, transport_, job_runner_),
@@ -92,6 +93,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
   if (const ByteSpan book = get_record(state, kAddressBookRecord); !book.empty()) {
     peer_manager_->load_address_book(book);
   }
+  growth_limiter_.load_record(now, get_record(state, kGrowthLevelsRecord));
   for (const SignedHeader& header : state.waiting_headers) gap_finder_.add_waiting_block(header);
   // Nothing below throws, so no job outlives a failed construction.
   if (peer_manager_->has_known_peers()) readiness_.await_peers();
@@ -131,7 +133,8 @@ void NodeEngine::handle_timeout(TimePoint now) {
 void NodeEngine::run_update(TimePoint now) {
   while (const auto request = peer_manager_->poll_disconnect()) close_link(now, *request);
   update_time_ = kNoDeadline;
-  finish_undelivered_publishes(now);
+  finish_delivery_waits(now);
+  check_ancestries(now);
   tracker_.update_verified_blocks(now, std::bind_front(&BlockCache::find_block, &cache_),
                                   std::bind_front(&NodeEngine::has_stream, this));
   tracker_.start_downloads(now, gap_finder_.list_gaps());
@@ -151,6 +154,13 @@ void NodeEngine::run_update(TimePoint now) {
   readiness_.update_state(now, progress);
   if (!growth_limiter_.has_caught_up() && has_initial_chain()) growth_limiter_.finish_catch_up();
   sync_server_.set_sync_depth(now, readiness_.get_sync_depth());
+}
+
+void NodeEngine::check_ancestries(TimePoint now) {
+  const LinkSet links = links_.get_active_links();
+  ancestry_checker_.check_tracked_blocks(now, links);
+  orphan_checker_.check_orphans(now, links);
+  ancestor_search_.finish_polling();
 }
 
 bool NodeEngine::has_initial_chain() const {
@@ -189,6 +199,12 @@ void NodeEngine::run_maintenance(TimePoint now) {
   reporter_.report_warnings(now, list_warnings(now));
   if (auto book = peer_manager_->poll_address_book(now)) {
     save_record(kAddressBookRecord, std::move(*book));
+  }
+  if (auto levels = growth_limiter_.poll_record()) {
+    save_record(kGrowthLevelsRecord, std::move(*levels),
+                [this](TimePoint, const std::string& error) {
+                  if (!error.empty()) growth_limiter_.handle_failed_record();
+                });
   }
   // An index update in progress would delay the commit of a block.
   const bool is_idle = tracker_.get_count(BlockTracker::State::kAssembling) == 0 &&

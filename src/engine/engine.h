@@ -154,12 +154,18 @@ class Engine {
   /// another node's stream_key spreads by synchronisation and fetch. growth_limit does not apply.
   virtual void publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
                              PublishCallback callback) = 0;
+  /// Calls callback once no stored block with a delivered parent is undelivered, as after the
+  /// recovery at a start, or when a save fails.
+  virtual void await_due_deliveries(TimePoint now, WriteCallback callback) = 0;
   virtual bool has_stream_key(const PublicKey& stream_key) const = 0;
   /// Throws ConflictError if below_height exceeds the tip's height plus 1, which would stop
   /// deliveries, or the finalized height, or else the head's height plus 1. Lower blocks that are
-  /// being saved become held first. callback runs once the blocks are deleted.
-  virtual void prune_blocks(TimePoint now, std::uint64_t below_height, WriteCallback callback) = 0;
+  /// being saved become held first. callback runs once the blocks are deleted, or with
+  /// kConflict if an earlier decision has lowered the limit.
+  virtual void prune_blocks(TimePoint now, std::uint64_t below_height,
+                            DecisionCallback callback) = 0;
   /// Undoes an excessive prune: the blocks from below_height on are fetched and accepted again.
+  /// The result is kConflict for a height that the checkpoint or the retention excludes.
   virtual void lower_prune_height(TimePoint now, std::uint64_t below_height,
                                   DecisionCallback callback) = 0;
   // These three are as in BlockStore. A tip that falls below the pruned heights lowers the prune

@@ -26,7 +26,8 @@ void NodeEngine::run_actions(TimePoint now) {
          run_next_action(now, *propagation_) || run_next_action(now, sync_client_) ||
          run_next_action(now, fetcher_) || run_next_action(now, reader_) ||
          run_next_action(now, gap_finder_) || run_next_action(now, refusals_) ||
-         run_next_action(now, draft_sender_) || run_next_action(now, draft_receiver_)) {
+         run_next_action(now, draft_sender_) || run_next_action(now, draft_receiver_) ||
+         run_next_action(now, ancestor_search_) || run_next_action(now, orphan_checker_)) {
   }
   cached_deadline_.reset();
 }
@@ -47,6 +48,7 @@ void NodeEngine::execute_action(TimePoint now, const Fetcher::RelayedHeader& act
 }
 
 void NodeEngine::execute_action(TimePoint now, const ReceivedHeader& action) {
+  if (ancestor_search_.handle_header(action.header)) update_time_ = now;
   execute_action(now, HeaderOffer{action.link_id, action.header, HeaderSource::kHeldLog});
 }
 
@@ -95,13 +97,14 @@ void NodeEngine::execute_action(TimePoint now, const FoundHolder& action) {
   tracker_.add_holder(now, action.block_id, action.link_id);
 }
 
-void NodeEngine::execute_action(TimePoint, const LostHolder& action) {
+void NodeEngine::execute_action(TimePoint now, const LostHolder& action) {
   tracker_.remove_holder(action.block_id, action.link_id);
   if (!action.is_absent) return;
-  publisher_.handle_absent_block(action.block_id, [this](TimePoint now, const BlockPtr& block) {
+  if (ancestor_search_.handle_absence(action.link_id, action.block_id)) update_time_ = now;
+  publisher_.handle_absent_block(action.block_id, [this](TimePoint time, const BlockPtr& block) {
     if (!block || !tracker_.add_held_block(*block)) return;
-    propagation_->publish_block(now, block, *publisher_.find_stream_key(block->header.stream_key));
-    propagation_->handle_saved_block(now, block);
+    propagation_->publish_block(time, block, *publisher_.find_stream_key(block->header.stream_key));
+    propagation_->handle_saved_block(time, block);
     look_up_rejected_blocks();  // The ledger may have rejected the block during the read.
   });
 }
@@ -111,8 +114,12 @@ void NodeEngine::execute_action(TimePoint, const FoundGap& action) {
 }
 
 void NodeEngine::execute_action(TimePoint now, const SaveRefusal& action) {
-  refusals_.add_refused_block(now, action.header);
+  const Header& header = action.header.header;
+  refusals_.add_refused_block(now, header.producer_key,
+                              {get_block_reference(action.header), header.parent_id});
 }
+
+void NodeEngine::execute_action(TimePoint now, const AdvancedSearch&) { update_time_ = now; }
 
 void NodeEngine::execute_action(TimePoint now, const FinishedLookup&) { update_time_ = now; }
 
@@ -234,7 +241,8 @@ void NodeEngine::execute_action(TimePoint now, const CommittedEvents& action) {
   if (action.has_rejected_blocks) execute_action(now, RejectedOrphans());
 }
 
-void NodeEngine::execute_action(TimePoint, const RejectedOrphans&) {
+void NodeEngine::execute_action(TimePoint now, const RejectedOrphans&) {
+  update_time_ = now;
   decisions_.request_garbage_collection();
   look_up_rejected_blocks();
 }
@@ -260,6 +268,7 @@ void NodeEngine::execute_action(TimePoint now, const FinishedSave& action) {
 
 void NodeEngine::execute_action(TimePoint now, const FailedSave& action) {
   reporter_.report_save_failure(now, action.error);
+  finish_delivery_waits(now);
   for (const BlockId& block_id : action.block_ids)
     finish_publish_calls(now, block_id, {action.error});
   decisions_.start_next_decision();

@@ -26,7 +26,10 @@ void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups
     if (state != BlockState::kHeld || !index_.are_deliveries_due())
       return callback(now, {.state = state});
     // A start recovers a block as held, and the ledger's next request needs it delivered.
-    return undelivered_publishes_.push_back({block_id, std::move(callback)});
+    return await_due_deliveries(now, [=, this](TimePoint time, const std::string& error) {
+      const bool is_delivered = index_.find_delivered_height(block_id).has_value();
+      callback(time, {error, false, is_delivered ? BlockState::kDelivered : BlockState::kHeld});
+    });
   }
   if (block->header.height < decisions_.get_pending_prune_height()) {
     throw ConflictError(fmt::format("height={} is being pruned", block->header.height));
@@ -65,24 +68,34 @@ void NodeEngine::finish_publish_calls(TimePoint now, const BlockId& block_id,
   pending_publishes_.erase(block_id);
 }
 
-void NodeEngine::finish_undelivered_publishes(TimePoint now) {
-  const std::string error = index_.are_deliveries_due() ? writer_.get_storage_error() : "";
-  if (index_.are_deliveries_due() && error.empty()) return;
-  for (const auto& [block_id, callback] : std::exchange(undelivered_publishes_, {})) {
-    const bool is_delivered = index_.find_delivered_height(block_id).has_value();
-    callback(now, {error, false, is_delivered ? BlockState::kDelivered : BlockState::kHeld});
-  }
+void NodeEngine::await_due_deliveries(TimePoint now, WriteCallback callback) {
+  delivery_callbacks_.push_back(std::move(callback));
+  finish_delivery_waits(now);
 }
 
-void NodeEngine::prune_blocks(TimePoint, std::uint64_t below_height, WriteCallback callback) {
-  decisions_.prune_blocks(
-      below_height, [callback = std::move(callback)](TimePoint now, const DecisionResult& result) {
-        callback(now, result.message);
-      });
+void NodeEngine::finish_delivery_waits(TimePoint now) {
+  const std::string error = index_.are_deliveries_due() ? writer_.get_storage_error() : "";
+  if (index_.are_deliveries_due() && error.empty()) return;
+  for (const WriteCallback& callback : std::exchange(delivery_callbacks_, {})) callback(now, error);
+}
+
+void NodeEngine::prune_blocks(TimePoint, std::uint64_t below_height, DecisionCallback callback) {
+  decisions_.prune_blocks(below_height, std::move(callback));
 }
 
 void NodeEngine::lower_prune_height(TimePoint now, std::uint64_t below_height,
                                     DecisionCallback callback) {
+  if (const BlockReference& root = index_.get_root();
+      root.height > 0 && below_height <= root.height) {
+    return callback(
+        now,
+        {DecisionResult::Status::kConflict,
+         fmt::format(
+             "from_height={} must be above checkpoint={}, because the node neither fetches nor "
+             "imports lower blocks; to accept them, rebuild the index with a lower checkpoint or "
+             "none",
+             below_height, format_checkpoint(root))});
+  }
   decisions_.lower_prune_height(below_height, std::move(callback));
   run_actions(now);
 }
@@ -93,7 +106,10 @@ void NodeEngine::set_head(TimePoint, const BlockId& head_id,
 }
 
 void NodeEngine::reject_block(TimePoint, const BlockId& block_id, DecisionCallback callback) {
-  decisions_.reject_block(block_id, std::move(callback));
+  decisions_.reject_block(block_id, [=, this](TimePoint now, const DecisionResult& result) {
+    if (result.status != DecisionResult::Status::kSuccess) return callback(now, result);
+    orphan_checker_.await_pass(now, [=](TimePoint time) { callback(time, result); });
+  });
 }
 
 void NodeEngine::undo_rejection(TimePoint, const BlockId& block_id, DecisionCallback callback) {
@@ -102,7 +118,11 @@ void NodeEngine::undo_rejection(TimePoint, const BlockId& block_id, DecisionCall
 
 void NodeEngine::execute_action(TimePoint now, const AppliedDecision& action) {
   if (action.is_undo) tracker_.forget_rejections();
-  if (action.is_undo || action.is_rejection) look_up_rejected_blocks();
+  if (action.is_undo || action.is_rejection) {
+    look_up_rejected_blocks();
+    ancestry_checker_.forget_results();
+  }
+  if (action.is_rejection) orphan_checker_.restart_pass();
   tracker_.apply_decisions();
   writer_.commit_due_deliveries();
   sync_client_.set_policy_digest(compute_policy_digest());

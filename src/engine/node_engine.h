@@ -7,8 +7,9 @@
 #include "diagnostics/reporter.h"
 #include "draft/draft_receiver.h"
 #include "draft/draft_sender.h"
-#include "engine/block_tracker.h"
+#include "engine/ancestry_checker.h"
 #include "engine/job_monitor.h"
+#include "engine/orphan_checker.h"
 #include "engine/publisher.h"
 #include "index/block_cache.h"
 #include "index/decision_queue.h"
@@ -36,10 +37,11 @@ class NodeEngine final : public Engine, TransportListener {
   SignedHeader complete_header(Header header, const IndexLookups& lookups) const override;
   void publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
                      PublishCallback callback) override;
+  void await_due_deliveries(TimePoint now, WriteCallback callback) override;
   bool has_stream_key(const PublicKey& stream_key) const override {
     return publisher_.find_stream_key(stream_key) != nullptr;
   }
-  void prune_blocks(TimePoint now, std::uint64_t below_height, WriteCallback callback) override;
+  void prune_blocks(TimePoint now, std::uint64_t below_height, DecisionCallback callback) override;
   void lower_prune_height(TimePoint now, std::uint64_t below_height,
                           DecisionCallback callback) override;
   void set_head(TimePoint now, const BlockId& head_id, const std::optional<BlockId>& finalized_id,
@@ -133,6 +135,7 @@ class NodeEngine final : public Engine, TransportListener {
   void execute_action(TimePoint now, const SaveRefusal& action);
   void execute_action(TimePoint now, const RejectedOrphans& action);
   void execute_action(TimePoint now, const FoundGap& action);
+  void execute_action(TimePoint now, const AdvancedSearch& action);
   void execute_action(TimePoint now, const SaveBlock& action);
   void execute_action(TimePoint now, const ReportDelay& action);
   void execute_action(TimePoint now, const ResolveBlock& action);
@@ -174,7 +177,8 @@ class NodeEngine final : public Engine, TransportListener {
   void finish_assembly(TimePoint now, const AssemblyUpdate& update);
   void poll_supplies(TimePoint now);
   void finish_publish_calls(TimePoint now, const BlockId& block_id, PublishResult result);
-  void finish_undelivered_publishes(TimePoint now);
+  void finish_delivery_waits(TimePoint now);
+  void check_ancestries(TimePoint now);
   void look_up_rejected_blocks();
   void ban_peer(TimePoint now, LinkId link_id, std::string_view reason);
   void credit_peer(TimePoint now, LinkId link_id);
@@ -201,13 +205,16 @@ class NodeEngine final : public Engine, TransportListener {
   GrowthLimiter growth_limiter_;
   RefusalWriter refusals_;
   BlockTracker tracker_;
+  AncestorSearch ancestor_search_{tracker_, store_};
+  AncestryChecker ancestry_checker_{index_, tracker_, ancestor_search_, refusals_};
+  OrphanChecker orphan_checker_{index_, store_, writer_, ancestor_search_, refusals_};
   BlockCache cache_;
   Publisher publisher_;
   ServedBlocks served_blocks_{*this};
   Fetcher fetcher_;
   std::multimap<BlockId, PendingPublish> pending_publishes_;
-  /// The repeated requests for held blocks, which wait for the due deliveries.
-  std::vector<std::pair<BlockId, PublishCallback>> undelivered_publishes_;
+  /// The callbacks of await_due_deliveries.
+  std::vector<WriteCallback> delivery_callbacks_;
   DraftTable draft_table_;
   DraftSender draft_sender_;
   DraftReceiver draft_receiver_;

@@ -46,11 +46,13 @@ Presence BlockIndex::get_presence(const SignedHeader& header, const IndexLookups
   const Presence presence = get_presence(get_block_reference(header), lookups);
   if (presence != Presence::kUnknown) return presence;
   // Each child of a delivered block has an event after that delivery, and so is evicted later. The
-  // root is the exception.
+  // root and a block that was rejected before its parent's delivery are the exceptions.
   const Entry* parent = find_entry(header.header.parent_id);
   const bool has_all_siblings = parent != nullptr && parent->state == BlockState::kDelivered &&
                                 !are_deliveries_due_ && header.block_id != get_root().block_id;
-  if (!has_all_siblings || header.header.height <= get_finalized_height()) return presence;
+  if (!has_all_siblings ||
+      header.header.height <= std::max(get_finalized_height(), totals_.max_refused_height))
+    return presence;
   return is_height_obsolete(header.header.height) ? Presence::kObsolete : Presence::kNew;
 }
 

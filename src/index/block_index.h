@@ -46,7 +46,8 @@ class BlockIndex {
   BlockIndex(const BlockIndex&) = delete;
 
   /// The more fields are known, the rarer kUnknown is. It never applies to the header of a child of
-  /// a recent delivery. A lookup that precedes a commit can only cause a redundant download.
+  /// a recent delivery above all rejected heights. A lookup that precedes a commit can only cause a
+  /// redundant download.
   Presence get_presence(const BlockReference& block, const IndexLookups& lookups = {}) const;
   Presence get_presence(const SignedHeader& header, const IndexLookups& lookups = {}) const;
   /// The block's presence must be kStored with these lookups.

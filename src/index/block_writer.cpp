@@ -156,13 +156,21 @@ StoreOperation BlockWriter::create_commit() {
     headers.push_back(*save.block);
     failure.block_ids.push_back(save.block->block_id);
   }
-  auto run = [commit = commit_, save_indexes,
+  auto run = [commit = commit_, save_indexes, block_ids = failure.block_ids,
               request = CommitRequest(index_, headers)](BlockStore& store) {
     // A failed commit that has added events is repeated, so that they are reported.
     if (find_new_events(store, commit->plan, request.event_sequence).empty()) {
-      *commit = {save_indexes, plan_commit(store, request)};
+      *commit = {save_indexes, block_ids, plan_commit(store, request)};
     }
     commit->result = execute_commit(store, commit->plan, request.event_sequence);
+    for (const BlockId& block_id : commit->block_ids) {
+      const auto is_held_event = [&](const BlockEvent& event) {
+        return event.type == BlockState::kHeld && event.block_id == block_id;
+      };
+      if (std::ranges::none_of(commit->result.events, is_held_event)) {
+        add_lookup(store, block_id, commit->former_entries);
+      }
+    }
   };
   auto complete = [this, failure](TimePoint, const StoreResult& result) {
     commit_error_ = result.error;
@@ -191,8 +199,13 @@ void BlockWriter::finish_commit() {
       result.state = event.type;
       if (event.type == BlockState::kHeld) result.outcome = FinishedSave::Outcome::kHeld;
     }
-    if (std::ranges::count(commit.plan.discarded_ids, block_id) > 0) {
-      result.outcome = FinishedSave::Outcome::kDiscarded;
+    if (result.outcome == FinishedSave::Outcome::kRestored) {
+      const std::optional<StoredBlock>& entry = commit.former_entries.at(block_id);
+      if (entry && entry->availability == Availability::kStored) {
+        result.state = index_.get_view().get_state(*entry).value_or(BlockState::kHeld);
+      } else {
+        result.outcome = FinishedSave::Outcome::kDiscarded;
+      }
     }
     push_action(std::move(result));
   }

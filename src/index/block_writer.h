@@ -35,8 +35,8 @@ struct FinishedSave {
   BlockPtr block;
   Outcome outcome = Outcome::kHeld;
   TimePoint written_time;
-  /// That of the block's latest event in this commit.
-  BlockState state = BlockState::kDelivered;
+  /// The block's state after this commit.
+  BlockState state = BlockState::kHeld;
 };
 
 /// The blocks stay queued.
@@ -87,8 +87,11 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
   struct Commit {
     /// The keys of the written blocks, including those that need no event.
     std::vector<std::uint64_t> save_indexes;
+    std::vector<BlockId> block_ids;
     CommitPlan plan;
     CommitResult result;
+    /// The entries of the written blocks that have no kHeld event in result.
+    IndexLookups former_entries;
   };
 
   void start_writes();

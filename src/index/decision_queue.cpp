@@ -18,6 +18,17 @@ std::uint64_t get_max_prune_height(const IndexTotals& totals) {
   return totals.head.value_or(BlockIndex::get_tip(totals)).height + 1;
 }
 
+/// Returns an error message if below_height exceeds the limit.
+std::optional<std::string> find_prune_conflict(const IndexTotals& totals,
+                                               std::uint64_t below_height) {
+  const std::uint64_t max_height = get_max_prune_height(totals);
+  if (below_height <= std::max(max_height, totals.prune_height)) return std::nullopt;
+  if (totals.finalized)
+    return fmt::format("below_height={} exceeds finalized_height={}", below_height, max_height);
+  return fmt::format("below_height={} exceeds {}_height={} by more than 1", below_height,
+                     totals.head ? "head" : "tip", max_height - 1);
+}
+
 DecisionResult::Status get_decision_status(DecisionError::Reason reason) {
   if (reason == DecisionError::Reason::kNotHeld) return DecisionResult::Status::kNotHeld;
   return reason == DecisionError::Reason::kPruned ? DecisionResult::Status::kPruned
@@ -53,22 +64,16 @@ DecisionQueue::DecisionQueue(BlockIndex& index, StoreClient& store, const BlockW
 }
 
 void DecisionQueue::prune_blocks(std::uint64_t below_height, DecisionCallback callback) {
-  const IndexTotals& totals = index_.get_totals();
-  if (below_height > std::max(get_max_prune_height(totals), totals.prune_height)) {
-    if (totals.finalized) {
-      throw ConflictError(fmt::format("below_height={} exceeds finalized_height={}", below_height,
-                                      totals.finalized->height));
-    }
-    throw ConflictError(fmt::format("below_height={} exceeds {}_height={} by more than 1",
-                                    below_height, totals.head ? "head" : "tip",
-                                    get_max_prune_height(totals) - 1));
-  }
+  if (const auto conflict = find_prune_conflict(index_.get_totals(), below_height))
+    throw ConflictError(*conflict);
   const auto apply = [below_height](BlockStore& store, Effects&) {
     // An earlier decision may have lowered the limit since the check.
-    const IndexTotals current_totals = store.get_totals();
-    const std::uint64_t height = std::min(below_height, get_max_prune_height(current_totals));
+    const IndexTotals totals = store.get_totals();
+    if (const auto conflict = find_prune_conflict(totals, below_height)) {
+      throw DecisionError(DecisionError::Reason::kConflict, *conflict);
+    }
     // An unchanged height is written too, which cancels an earlier write that has failed.
-    store.set_prune_height(std::max(height, current_totals.prune_height));
+    store.set_prune_height(std::max(below_height, totals.prune_height));
   };
   enqueue_decision({apply, std::move(callback), below_height});
 }
@@ -169,6 +174,15 @@ void DecisionQueue::finish_decision(const Effects& effects) {
   if (is_undo || is_rejection) index_.invalidate_entries();
   push_action(AppliedDecision{is_rejection, is_undo});
 
+  // The callback may run after later decisions.
+  if (decision.callback) {
+    const IndexTotals& totals = index_.get_totals();
+    const ChainState state{index_.get_tip(), totals.head, totals.finalized, totals.prune_height};
+    decision.callback = [state, callback = std::move(decision.callback)](
+                            TimePoint now, const DecisionResult& result) {
+      callback(now, {result.status, result.message, state});
+    };
+  }
   const bool has_deleted_blocks = is_rejection || decision.below_height > 0;
   if (is_success && has_deleted_blocks) {
     deletion_callbacks_.push_back(std::move(decision.callback));

@@ -1,11 +1,17 @@
 #include "index/growth_limiter.h"
 
+#include <cmath>
+#include <utility>
+
 namespace blockrelay {
 namespace {
 
 /// A burst may exceed the free space that it leaves by this factor. A lower factor slows a catch-up
 /// on a disk with more room, and limits a faulty producer sooner.
 constexpr double kMaxBurstPerAvailableByte = 9;
+/// A saved level is rounded up by this share of the burst. A smaller one needs more writes, and a
+/// larger one delays a producer for longer after a restart.
+constexpr double kSavedLevelStep = 1.0 / 16;
 
 }  // namespace
 
@@ -28,11 +34,16 @@ void GrowthLimiter::update_levels(TimePoint now, const ProducerBudget& unsaved) 
     const auto growth_bytes = static_cast<double>(stored_bytes - bucket.stored_bytes);
     const double drained_bytes =
         static_cast<double>(limit_.bytes_per_s) * to_seconds(now - bucket.update_time);
-    bucket = {now, stored_bytes, std::max(0.0, bucket.level_bytes + growth_bytes - drained_bytes),
-              std::max(0.0, bucket.sponsored_bytes - drained_bytes)};
+    bucket.update_time = now;
+    bucket.stored_bytes = stored_bytes;
+    bucket.level_bytes = std::max(0.0, bucket.level_bytes + growth_bytes - drained_bytes);
+    bucket.sponsored_bytes = std::max(0.0, bucket.sponsored_bytes - drained_bytes);
   }
   std::erase_if(buckets_, [&](const auto& entry) {
-    return entry.second.level_bytes + entry.second.sponsored_bytes == 0 &&
+    const Bucket& bucket = entry.second;
+    return bucket.level_bytes + bucket.sponsored_bytes + bucket.saved_level_bytes +
+                   bucket.saved_sponsored_bytes ==
+               0 &&
            unsaved.get_usage(entry.first).block_count == 0;
   });
   if (is_idle()) available_bytes_ = UINT64_MAX;
@@ -40,23 +51,72 @@ void GrowthLimiter::update_levels(TimePoint now, const ProducerBudget& unsaved) 
 
 void GrowthLimiter::finish_catch_up() {
   has_caught_up_ = true;
-  for (auto& [producer_key, bucket] : buckets_) bucket.level_bytes = bucket.sponsored_bytes = 0;
+  for (auto& [producer_key, bucket] : buckets_) {
+    if (!bucket.is_loaded) bucket.level_bytes = bucket.sponsored_bytes = 0;
+  }
+}
+
+void GrowthLimiter::load_record(TimePoint now, ByteSpan record) {
+  for (WireReader reader(record); !reader.is_empty();) {
+    Bucket& bucket = get_bucket(now, reader.read_array<sizeof(PublicKey)>("producer_key"));
+    bucket.level_bytes = bucket.saved_level_bytes =
+        static_cast<double>(reader.read_varint("level_bytes"));
+    bucket.sponsored_bytes = bucket.saved_sponsored_bytes =
+        static_cast<double>(reader.read_varint("sponsored_bytes"));
+    bucket.is_loaded = true;
+  }
+}
+
+std::optional<Bytes> GrowthLimiter::poll_record() {
+  for (auto& [producer_key, bucket] : buckets_) {
+    if (!has_caught_up_ && !bucket.is_loaded) continue;
+    is_record_due_ |= update_saved_level(bucket, bucket.level_bytes, bucket.saved_level_bytes);
+    is_record_due_ |=
+        update_saved_level(bucket, bucket.sponsored_bytes, bucket.saved_sponsored_bytes);
+  }
+  if (!std::exchange(is_record_due_, false)) return std::nullopt;
+  Bytes record;
+  WireWriter writer(record);
+  for (const auto& [producer_key, bucket] : buckets_) {
+    if (bucket.saved_level_bytes + bucket.saved_sponsored_bytes == 0) continue;
+    writer.write_bytes(producer_key);
+    writer.write_varint(static_cast<std::uint64_t>(std::ceil(bucket.saved_level_bytes)));
+    writer.write_varint(static_cast<std::uint64_t>(std::ceil(bucket.saved_sponsored_bytes)));
+  }
+  return record;
+}
+
+bool GrowthLimiter::update_saved_level(const Bucket& bucket, double level_bytes,
+                                       double& saved_bytes) const {
+  const double burst_bytes = get_burst_bytes(bucket);
+  const double step_bytes = kSavedLevelStep * burst_bytes;
+  const bool has_risen = level_bytes > std::max(saved_bytes, step_bytes);
+  const bool has_fallen =
+      level_bytes < saved_bytes - 2 * step_bytes || (level_bytes == 0 && saved_bytes > 0);
+  if (!has_risen && !has_fallen) return false;
+  // Rounding must not limit a producer that is within its burst.
+  saved_bytes = level_bytes <= step_bytes
+                    ? 0
+                    : std::max(level_bytes, std::min(level_bytes + step_bytes, burst_bytes));
+  return true;
 }
 
 bool GrowthLimiter::is_limited(const PublicKey& producer_key) const {
   const auto entry = buckets_.find(producer_key);
-  return entry != buckets_.end() && exceeds_burst(entry->second.level_bytes);
+  return entry != buckets_.end() && entry->second.level_bytes > get_burst_bytes(entry->second);
 }
 
 bool GrowthLimiter::can_sponsor(const PublicKey& producer_key) const {
   const auto entry = buckets_.find(producer_key);
   return entry == buckets_.end() ||
-         !exceeds_burst(std::max(entry->second.level_bytes, entry->second.sponsored_bytes));
+         std::max(entry->second.level_bytes, entry->second.sponsored_bytes) <=
+             get_burst_bytes(entry->second);
 }
 
-bool GrowthLimiter::exceeds_burst(double level_bytes) const {
-  return level_bytes > kMaxBurstPerAvailableByte * static_cast<double>(available_bytes_) ||
-         (has_caught_up_ && level_bytes > static_cast<double>(limit_.burst_bytes));
+double GrowthLimiter::get_burst_bytes(const Bucket& bucket) const {
+  const double disk_bytes = kMaxBurstPerAvailableByte * static_cast<double>(available_bytes_);
+  if (!has_caught_up_ && !bucket.is_loaded) return disk_bytes;
+  return std::min(disk_bytes, static_cast<double>(limit_.burst_bytes));
 }
 
 GrowthLimiter::Bucket& GrowthLimiter::get_bucket(TimePoint now, const PublicKey& producer_key) {

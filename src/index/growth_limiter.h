@@ -24,6 +24,8 @@ struct GrowthLimit {
 /// - The blocks that a producer sponsors have a second level. Rationale: they must not delay its
 ///   own.
 /// - burst_bytes applies only from finish_catch_up on. Rationale: a new node lacks the whole chain.
+/// - A level above a sixteenth of the burst is saved, and its producer gets no such exemption after
+///   a start. Rationale: each restart would otherwise permit another burst.
 class GrowthLimiter {
  public:
   /// Added to each block's bytes for its file and its index entries.
@@ -41,8 +43,15 @@ class GrowthLimiter {
   void update_levels(TimePoint now, const ProducerBudget& unsaved);
   /// The value is forgotten when the limiter becomes idle.
   void set_available_bytes(std::uint64_t byte_count) { available_bytes_ = byte_count; }
-  /// Empties the buckets, and applies burst_bytes from now on.
+  /// Empties the buckets that were not loaded, and applies burst_bytes from now on.
   void finish_catch_up();
+
+  /// Throws InputError if record is malformed.
+  void load_record(TimePoint now, ByteSpan record);
+  /// Returns the serialized levels if they are to be saved. They are rounded up, so that few
+  /// changes need a write.
+  std::optional<Bytes> poll_record();
+  void handle_failed_record() { is_record_due_ = true; }
 
   /// As of the latest update_levels.
   bool is_limited(const PublicKey& producer_key) const;
@@ -56,9 +65,14 @@ class GrowthLimiter {
     std::int64_t stored_bytes = 0;
     double level_bytes = 0;
     double sponsored_bytes = 0;
+    double saved_level_bytes = 0;
+    double saved_sponsored_bytes = 0;
+    bool is_loaded = false;
   };
 
-  bool exceeds_burst(double level_bytes) const;
+  double get_burst_bytes(const Bucket& bucket) const;
+  /// Returns true if saved_bytes has changed.
+  bool update_saved_level(const Bucket& bucket, double level_bytes, double& saved_bytes) const;
   Bucket& get_bucket(TimePoint now, const PublicKey& producer_key);
   std::int64_t get_stored_bytes(const PublicKey& producer_key) const;
 
@@ -67,6 +81,7 @@ class GrowthLimiter {
   std::map<PublicKey, Bucket> buckets_;
   std::uint64_t available_bytes_ = UINT64_MAX;
   bool has_caught_up_ = false;
+  bool is_record_due_ = false;
 };
 
 }  // namespace blockrelay

@@ -12,6 +12,8 @@ constexpr std::string_view kAddressBookRecord = "address_book";
 constexpr std::string_view kCheckpointRecord = "checkpoint";
 /// The latest former root above which a block was delivered.
 constexpr std::string_view kConfirmedCheckpointRecord = "confirmed_checkpoint";
+/// The result of GrowthLimiter::poll_record.
+constexpr std::string_view kGrowthLevelsRecord = "growth_levels";
 /// The number of undone prunes and rejections.
 constexpr std::string_view kUndoCountRecord = "undo_count";
 

@@ -18,7 +18,10 @@ class RefusalWriter : public ActionQueue<RejectedOrphans> {
   RefusalWriter(BlockIndex& index, StoreClient& store, GrowthLimiter& growth_limiter)
       : index_(index), store_(store), growth_limiter_(growth_limiter) {}
 
-  void add_refused_block(TimePoint now, const SignedHeader& header);
+  void add_refused_block(TimePoint now, const PublicKey& producer_key, const RefusedBlock& refused);
+  /// For the missing ancestor of a held block, which has paid for it. Does not wait.
+  void add_refused_gap(TimePoint now, const RefusedBlock& refused);
+  bool has_unsaved_gaps() const { return !gaps_.empty(); }
   /// Call periodically, for the blocks that a failure or a limit has delayed.
   void start_update(TimePoint now);
   /// If so, a saved cursor could hide those blocks from the next start.
@@ -31,6 +34,7 @@ class RefusalWriter : public ActionQueue<RejectedOrphans> {
   std::list<std::pair<PublicKey, RefusedBlock>> queue_;
   /// The charged blocks of the running or failed update.
   std::vector<RefusedBlock> batch_;
+  std::vector<RefusedBlock> gaps_;
   bool is_update_running_ = false;
   /// Lasts until the next start, which then reads the dropped blocks in the peers' logs again.
   bool has_overflowed_ = false;

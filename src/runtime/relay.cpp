@@ -15,7 +15,7 @@ auto query_engine(NodeRuntime& runtime, const auto& function) {
 }
 
 /// Calls a decision function of Engine, and waits for its result.
-void apply_decision(NodeRuntime& runtime, auto function, const auto&... arguments) {
+ChainState apply_decision(NodeRuntime& runtime, auto function, const auto&... arguments) {
   DecisionResult result;
   runtime.wait_for_write([&](Engine& engine, TimePoint now, const WriteCallback& callback) {
     (engine.*function)(now, arguments...,
@@ -27,7 +27,7 @@ void apply_decision(NodeRuntime& runtime, auto function, const auto&... argument
   using Reason = BlockUnavailableError::Reason;
   switch (result.status) {
     case DecisionResult::Status::kSuccess:
-      return;
+      break;
     case DecisionResult::Status::kConflict:
       throw ConflictError(result.message);
     case DecisionResult::Status::kNotHeld:
@@ -36,6 +36,36 @@ void apply_decision(NodeRuntime& runtime, auto function, const auto&... argument
       throw BlockUnavailableError(Reason::kPruned, result.message);
     case DecisionResult::Status::kStorageError:
       throw StorageError(result.message);
+  }
+  return result.state;
+}
+
+PublishResult submit_published_block(NodeRuntime& runtime, const BlockPtr& block) {
+  PublishResult publish_result;
+  call_with_lookups(runtime.get_store(), [&](const IndexLookups& lookups) {
+    runtime.wait_for_write([&](Engine& engine, TimePoint now, const WriteCallback& callback) {
+      engine.publish_block(
+          now, block, lookups,
+          [&publish_result, callback](TimePoint time, const PublishResult& result) {
+            publish_result = result;
+            callback(time, result.storage_error);
+          });
+    });
+  });
+  return publish_result;
+}
+
+/// Reads the stored list, which reports any damage to the engine.
+bool detect_damage(Relay& relay, const SignedHeader& block) {
+  constexpr std::size_t kPartBytes = 2 << 20;
+  try {
+    for (std::size_t offset = 0; offset == 0 || offset < block.header.get_list_bytes();
+         offset += kPartBytes) {
+      relay.read_transaction_list(block.block_id, offset, kPartBytes);
+    }
+    return false;
+  } catch (const BlockUnavailableError& error) {
+    return error.reason == BlockUnavailableError::Reason::kDamaged;
   }
 }
 
@@ -56,7 +86,14 @@ std::vector<HeldBlock> to_held_blocks(NodeRuntime& runtime,
 Relay::Relay(const RelayConfig& config) : Relay(config, {}) {}
 
 Relay::Relay(const RelayConfig& config, const NodeExtensions& extensions)
-    : runtime_(std::make_unique<NodeRuntime>(config, extensions)) {}
+    : runtime_(std::make_unique<NodeRuntime>(config, extensions)) {
+  // Recovery adds only kHeld events, but the ledger may have seen those blocks delivered.
+  try {
+    runtime_->wait_for_write(&Engine::await_due_deliveries);
+  } catch (const StorageError&) {
+    // The node must start on a full disk. The engine reports the error and repeats the commit.
+  }
+}
 
 Relay::~Relay() = default;
 
@@ -79,40 +116,29 @@ void Relay::prepare_publication(const BlockId& parent_id) {
 }
 
 PublishResult Relay::publish_block(const BlockPtr& block) {
-  PublishResult publish_result;
-  call_with_lookups(runtime_->get_store(), [&](const IndexLookups& lookups) {
-    runtime_->wait_for_write([&](Engine& engine, TimePoint now, const WriteCallback& callback) {
-      engine.publish_block(
-          now, block, lookups,
-          [&publish_result, callback](TimePoint time, const PublishResult& result) {
-            publish_result = result;
-            callback(time, result.storage_error);
-          });
-    });
-  });
-  return publish_result;
+  const PublishResult result = submit_published_block(*runtime_, block);
+  if (result.is_new || !detect_damage(*this, *block)) return result;
+  return submit_published_block(*runtime_, block);
 }
 
-void Relay::set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) {
-  apply_decision(*runtime_, &Engine::set_head, head_id, finalized_id);
+ChainState Relay::set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) {
+  return apply_decision(*runtime_, &Engine::set_head, head_id, finalized_id);
 }
 
-void Relay::reject_block(const BlockId& block_id) {
-  apply_decision(*runtime_, &Engine::reject_block, block_id);
+ChainState Relay::reject_block(const BlockId& block_id) {
+  return apply_decision(*runtime_, &Engine::reject_block, block_id);
 }
 
-void Relay::undo_rejection(const BlockId& block_id) {
-  apply_decision(*runtime_, &Engine::undo_rejection, block_id);
+ChainState Relay::undo_rejection(const BlockId& block_id) {
+  return apply_decision(*runtime_, &Engine::undo_rejection, block_id);
 }
 
-void Relay::undo_prune(std::uint64_t from_height) {
-  apply_decision(*runtime_, &Engine::lower_prune_height, from_height);
+ChainState Relay::undo_prune(std::uint64_t from_height) {
+  return apply_decision(*runtime_, &Engine::lower_prune_height, from_height);
 }
 
-void Relay::prune_blocks(std::uint64_t below_height) {
-  runtime_->wait_for_write([&](Engine& engine, TimePoint now, WriteCallback callback) {
-    engine.prune_blocks(now, below_height, std::move(callback));
-  });
+ChainState Relay::prune_blocks(std::uint64_t below_height) {
+  return apply_decision(*runtime_, &Engine::prune_blocks, below_height);
 }
 
 void Relay::set_producers(const std::vector<Producer>& producers) {

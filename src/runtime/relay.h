@@ -41,7 +41,7 @@ class BlockUnavailableError : public std::runtime_error {
 /// Thread safety: any thread may call any function.
 class Relay {
  public:
-  /// Opens the store, binds the socket and starts the threads.
+  /// Opens the store, binds the socket, starts the threads and delivers the recovered blocks.
   explicit Relay(const RelayConfig& config);
   Relay(const RelayConfig& config, const NodeExtensions& extensions);
   /// Notifies the peers, and waits for the running jobs. No call may be in progress, and no
@@ -64,14 +64,14 @@ class Relay {
   PublishResult publish_block(const BlockPtr& block);
   /// The tip is then chosen among head_id and its descendants. Without finalized_id, the finalized
   /// block stays.
-  void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id = {});
+  ChainState set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id = {});
   /// Deletes a block and its descendants, and refuses them from now on. This and undo_rejection
   /// throw BlockUnavailableError for a block that was never held.
-  void reject_block(const BlockId& block_id);
-  void undo_rejection(const BlockId& block_id);
-  void prune_blocks(std::uint64_t below_height);
+  ChainState reject_block(const BlockId& block_id);
+  ChainState undo_rejection(const BlockId& block_id);
+  ChainState prune_blocks(std::uint64_t below_height);
   /// Fetches and accepts the pruned blocks from from_height on again.
-  void undo_prune(std::uint64_t from_height);
+  ChainState undo_prune(std::uint64_t from_height);
   void set_producers(const std::vector<Producer>& producers);
   std::vector<Producer> get_producers();
 

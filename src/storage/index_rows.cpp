@@ -92,11 +92,16 @@ IndexTotals read_index_totals(Database& database) {
   if (!query.read_row()) {
     throw StorageError(fmt::format("the index has no totals; {}", kIndexRepairAdvice));
   }
+  // Version 0.4.0 did not count the rejected blocks themselves in max_refused_height.
+  const std::uint64_t max_rejected_height = database.read_integer(
+      "SELECT ifnull(max(height), 0) FROM marks CROSS JOIN blocks USING (held_sequence) WHERE "
+      "flags & ?",
+      std::uint64_t{kRejectionRootMark});
   return {.event_sequence = query.get_integer(0),
           .log_end = {query.get_integer(1), query.get_integer(2)},
           .tip = {query.get_integer(3), query.get_hash(4)},
           .max_height = query.get_integer(5),
-          .max_refused_height = query.get_integer(15),
+          .max_refused_height = std::max(query.get_integer(15), max_rejected_height),
           .held_count = query.get_integer(6),
           .waiting_count = query.get_integer(7),
           .list_bytes = query.get_integer(8),

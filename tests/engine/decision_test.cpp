@@ -222,7 +222,7 @@ TEST_P(DecisionTest, OrphanIsDeletedOnceItsRejectedAncestorIsKnown) {
   set_rejected(node, chain.back());
   const auto branch = make_chain(3, {chain.back().get()});
   receive_block(node, branch.back());
-  ASSERT_TRUE(is_stored(node, branch.back()));
+  ASSERT_TRUE(run_until([&] { return is_stored(node, branch.back()); }, 3s));
   node.store.failure = MemoryStore::Failure::kBeforeCommit;
   publish_blocks(peer, branch);
   advance_time(1s);

@@ -167,7 +167,7 @@ TEST_F(DeliveryTest, PrunedParentCountsAsDeliveredAndIsNotAdmittedAgain) {
 
 TEST_F(DeliveryTest, BlockThatIsPrunedDuringItsWriteHasNoEventAndNoContents) {
   publish_block(node, chain[0]);
-  node.engine->prune_blocks(get_time(), 2, [](TimePoint, const std::string&) {});
+  node.engine->prune_blocks(get_time(), 2, [](TimePoint, const DecisionResult&) {});
   EXPECT_THROW(publish_block(node, make_chain(1)[0]), ConflictError);
   receive_block(node, make_chain(1)[0]);
   EXPECT_EQ(node.store.write_count, 2u);

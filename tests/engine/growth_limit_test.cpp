@@ -1,5 +1,6 @@
 // A producer fills the disk only at its GrowthLimit, and that limit stops no valid block.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/engine/test_network.h"
 
@@ -105,6 +106,30 @@ TEST_P(GrowthLimitTest, BacklogBeyondTheLogCreditArrivesAtTheRateAndStaysReporte
   EXPECT_FALSE(run_until(is_reading_log, 40s));
 }
 
+// Expected to fail: journal/bug-backlog-out-of-order.md.
+TEST_P(GrowthLimitTest, BacklogBeyondTheLogCreditArrivesInOrder) {
+  start_limited_node(/*blocks_per_s=*/150);
+  publish_chain(4 * kMaxLogCredit, {.key_index = 1});
+  std::uint64_t max_waiting_count = 0;
+  ASSERT_TRUE(run_until(
+      [&] {
+        max_waiting_count = std::max(max_waiting_count, node.store.get_totals().waiting_count);
+        return node.store.blocks.size() == peer.store.blocks.size();
+      },
+      60s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_waiting_count, ProducerBudget::kMaxBlockCount),
+                          "max_waiting_count");
+}
+
+// Expected to fail: journal/bug-branch-beyond-both-allowances.md.
+TEST_P(GrowthLimitTest, BranchBeyondBothAllowancesDoesNotDelayACorrectProducer) {
+  start_limited_node(/*blocks_per_s=*/0.001);
+  const auto branch = publish_chain(4 * kMaxInitialCount, {.key_index = 1});
+  const BlockPtr block = publish_chain(1, {branch.back().get()})[0];
+  const bool is_delivered = run_until_delivered(node, block, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
+}
+
 TEST_P(GrowthLimitTest, BacklogDoesNotSlowAnotherLimitedProducer) {
   start_limited_node(/*blocks_per_s=*/20);
   publish_faulty_competitors(2 * kMaxLogCredit);
@@ -141,6 +166,22 @@ TEST_P(GrowthLimitTest, FloodIsLimitedAfterARestart) {
   start_limited_node(/*blocks_per_s=*/0.001);
   advance_time(20s);
   EXPECT_LE(node.store.blocks.size(), 2 * kMaxInitialCount);
+}
+
+TEST_P(GrowthLimitTest, RestartPermitsNoNewBurst) {
+  start_limited_node(/*blocks_per_s=*/0.001);
+  publish_chain(5 * kMaxInitialCount, {.key_index = 1});
+  advance_time(5s);
+  const std::size_t block_count = node.store.blocks.size();
+  for (int count = 0; count < 3; ++count) {
+    start_node(node);
+    advance_time(20s);
+    EXPECT_EQ(node.store.blocks.size(), block_count);
+  }
+  EXPECT_TRUE(run_until_delivered(node, publish_chain(1, {})[0]));
+  node.config.growth_limit.burst_bytes *= 100;
+  start_node(node);
+  EXPECT_TRUE(run_until_complete(5s));
 }
 
 TEST_P(GrowthLimitTest, RefusedDescendantsCountAsBlocks) {

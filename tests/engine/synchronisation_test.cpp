@@ -15,6 +15,9 @@ class SynchronisationTest : public testing::TestWithParam<std::size_t>, public T
   static constexpr Duration kCursorSaveDuration = 35s;
 
   static void expect_success(TimePoint, const std::string& error) { EXPECT_EQ(error, ""); }
+  static void expect_applied_decision(TimePoint, const DecisionResult& result) {
+    EXPECT_EQ(result.message, "");
+  }
 
   void TearDown() override {
     if (producer.engine) {
@@ -199,7 +202,7 @@ TEST_P(SynchronisationTest, FetchesRefusedBlocksOnceTheProducerSetAdmitsThem) {
 
 TEST_P(SynchronisationTest, JoinsAPrunedPeerAtACheckpoint) {
   publish_blocks(producer, chain);
-  producer.engine->prune_blocks(get_time(), 3, expect_success);
+  producer.engine->prune_blocks(get_time(), 3, expect_applied_decision);
   TestNode& node = create_node({&producer});
   node.config.checkpoint = get_block_reference(*chain[2]);
   start_node(node);
@@ -215,7 +218,7 @@ TEST_P(SynchronisationTest, ForgetsABlockThatItsHolderPrunesDuringTheDownload) {
   start_node(producer);
   TestNode& node = start_new_node({&producer});
   ASSERT_TRUE(run_until([&] { return get_status(node).missing_block_count > 0; }));
-  producer.engine->prune_blocks(get_time(), 3, expect_success);
+  producer.engine->prune_blocks(get_time(), 3, expect_applied_decision);
   advance_time(15s);
   EXPECT_EQ(get_status(node).missing_block_count, 0u);
   EXPECT_EQ(get_status(node).held_block_count, 3u);

@@ -315,9 +315,7 @@ DecisionResult::Status TestNetwork::set_rejected(TestNode& node, const BlockPtr&
 
 void TestNetwork::prune_blocks(TestNode& node, std::uint64_t below_height) {
   const DecisionResult result = wait_for_decision([&](const DecisionCallback& callback) {
-    node.engine->prune_blocks(
-        now_, below_height,
-        [callback](TimePoint now, const std::string& error) { callback(now, {.message = error}); });
+    node.engine->prune_blocks(now_, below_height, callback);
   });
   if (!result.message.empty()) throw StorageError(result.message);
 }

@@ -270,7 +270,7 @@ TEST_F(DraftLimits, PruneStopsTheDeltaThatTheNodeHasSent) {
   ASSERT_TRUE(run_until_delivered(block));
   ASSERT_EQ(correct_nodes[0].get_engine().get_counters().composed_block_count, 1u);
   ASSERT_GT(count_symbols_for_new_peer(), 0u);
-  engine.prune_blocks(events.get_time(), 2, [](TimePoint, const std::string&) {});
+  engine.prune_blocks(events.get_time(), 2, [](TimePoint, const DecisionResult&) {});
   events.advance_time(100ms);
   EXPECT_EQ(count_symbols_for_new_peer(), 0u);
 }

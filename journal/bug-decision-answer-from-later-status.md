@@ -1,0 +1,11 @@
+# A decision's response showed another request's state
+
+**Found by** a review of the API.
+
+**Symptom.** Of concurrent `PUT /v1/head` requests, some were answered with another's `head_id`. Prunes and rejections had the same race.
+
+**Cause.** The handlers read the status after the decision had returned.
+
+**Fix.** The decision queue copies the state when it applies a decision, and `Relay` returns that copy. It saves one call to the engine.
+
+**Tests.** `test_concurrent_decisions_get_their_own_answers` and `DecisionOrderTest.AnswerIgnoresALaterDecision`.

@@ -1,0 +1,123 @@
+// A descendant of a rejected block is not held while the node has or can get the headers between.
+#include <gtest/gtest.h>
+
+#include "tests/engine/test_network.h"
+
+namespace blockrelay {
+namespace {
+
+/// The parameter is the working set's size. The node has chain and the first block of branch.
+class AncestryTest : public testing::TestWithParam<std::size_t>, public TestNetwork {
+ protected:
+  AncestryTest() : TestNetwork(GetParam()) {
+    publish_blocks(peer, chain);
+    publish_block(peer, branch[0]);
+    publish_blocks(node, chain);
+    publish_block(node, branch[0]);
+  }
+
+  void connect_to(const TestNode& other) {
+    node.engine->add_peer(get_time(), {other.get_node_id(), "127.0.0.1", 1});
+  }
+
+  bool is_rejected(const BlockPtr& block) const {
+    const std::optional<StoredBlock> entry = node.store.inspect_entry(block->block_id);
+    return entry && entry->availability == Availability::kRejected;
+  }
+
+  TestNode& peer = start_new_node();
+  TestNode& node = start_new_node();
+  const std::vector<BlockPtr> chain = make_chain(8);
+  const std::vector<BlockPtr> branch = make_chain(12, {chain[0].get(), 1});
+};
+
+INSTANTIATE_TEST_SUITE_P(WorkingSet, AncestryTest, testing::Values(1, kDefaultWorkingSetSize),
+                         testing::PrintToStringParamName());
+
+TEST_P(AncestryTest, DescendantThatOvertakesItsAncestorsIsNotHeld) {
+  set_rejected(node, branch[0]);
+  publish_blocks(peer, branch);
+  const std::size_t event_count = node.store.events.size();
+  receive_block(node, branch.back());
+  connect_to(peer);
+  advance_time(10s);
+  EXPECT_EQ(node.store.events.size(), event_count);
+  EXPECT_TRUE(is_rejected(branch.back()));
+}
+
+TEST_P(AncestryTest, HeadersBelowThePruneHeightConnectADescendant) {
+  set_rejected(node, branch[0]);
+  prune_blocks(node, 8);
+  publish_blocks(peer, branch);
+  const std::size_t event_count = node.store.events.size();
+  connect_to(peer);
+  advance_time(10s);
+  EXPECT_EQ(node.store.events.size(), event_count);
+  EXPECT_TRUE(is_rejected(branch.back()));
+
+  set_rejected(node, branch[0], false);
+  wait_for_decision(std::bind_front(&Engine::lower_prune_height, node.engine.get(), get_time(), 0));
+  EXPECT_TRUE(run_until_delivered(node, branch.back()));
+}
+
+TEST_P(AncestryTest, RejectionReachesHeldOrphansBeforeItsAnswer) {
+  set_head(node, chain.back(), chain.back());
+  publish_blocks(peer, branch);
+  connect_to(peer);
+  advance_time(10s);
+  ASSERT_TRUE(node.has_state(branch.back(), BlockState::kHeld));
+  set_rejected(node, branch[0]);
+  EXPECT_TRUE(is_rejected(branch.back()));
+}
+
+TEST_P(AncestryTest, HeldOrphanIsRejectedOnceAPeerHasTheHeaders) {
+  receive_block(node, branch.back());
+  prune_blocks(node, 9);
+  set_rejected(node, branch[0]);
+  start_node(node);
+  advance_time(40s);
+  ASSERT_FALSE(is_rejected(branch.back()));
+  publish_blocks(peer, std::span(branch).first(branch.size() - 1));
+  connect_to(peer);
+  EXPECT_TRUE(run_until([&] { return !node.store.blocks.contains(branch.back()->block_id); }));
+}
+
+TEST_P(AncestryTest, RejectionReachesMoreOrphansThanOneScanKeeps) {
+  std::vector<BlockPtr> orphans;
+  publish_blocks(peer, std::span(branch).first(6));
+  for (int count = 0; count < 600; ++count) {
+    const auto blocks = make_chain(2, {branch[5].get(), 1}, 1);
+    publish_block(peer, blocks[0]);
+    receive_block(node, orphans.emplace_back(blocks[1]));
+  }
+  prune_blocks(node, 9);
+  connect_to(peer);
+  advance_time(2s);
+  set_rejected(node, branch[0]);
+  advance_time(30s);
+  EXPECT_EQ(std::ranges::count_if(orphans, [&](const auto& block) { return is_rejected(block); }),
+            600);
+}
+
+TEST_P(AncestryTest, OrphanOfAnotherBranchIsHeldBesideASilentPeer) {
+  set_rejected(node, branch[0]);
+  TestNode& silent_peer = create_node();
+  silent_peer.script = [](LinkId, const SyncMessage&) {};
+  start_node(silent_peer);
+  connect_to(silent_peer);
+  advance_time(1s);
+  const BlockPtr orphan = make_chain(2, {chain.back().get()}).back();
+  receive_block(node, orphan);
+  EXPECT_TRUE(run_until([&] { return node.has_state(orphan, BlockState::kHeld); }, 6s));
+}
+
+TEST_P(AncestryTest, CatchUpAfterARejectionIsNotDelayed) {
+  set_rejected(node, branch[0]);
+  const auto blocks = make_chain(200, {chain.back().get()}, 1);
+  publish_blocks(peer, blocks);
+  connect_to(peer);
+  EXPECT_TRUE(run_until_delivered(node, blocks.back(), 1500ms));
+}
+
+}  // namespace
+}  // namespace blockrelay
