@@ -10,6 +10,7 @@ from pathlib import Path
 from blockrelay_client import Endpoint, RelayClient, RelayError
 
 from .bridge import Bridge
+from .errors import FinalityConflictError
 from .publisher import ChainOptions
 from .rpc import AuthenticationError, RpcClient
 
@@ -73,7 +74,14 @@ def main() -> None:
             create_relay_client(arguments),
             options,
         ).run_until_failure()
-    except (RelayError, AuthenticationError, InvalidURL, OSError, ValueError) as error:
+    except (
+        RelayError,
+        AuthenticationError,
+        FinalityConflictError,
+        InvalidURL,
+        OSError,
+        ValueError,
+    ) as error:
         sys.exit(f"bitcoin_bridge: {error}")
 
 

@@ -13,9 +13,13 @@ WITNESS_FLAG = 1
 EXTENSION_FLAG = 8
 
 
+def compute_hash(data: bytes) -> bytes:
+    return hashlib.sha256(hashlib.sha256(data).digest()).digest()
+
+
 def compute_native_id(header: bytes) -> str:
     """Returns the block hash in the byte order of the RPC interface."""
-    return hashlib.sha256(hashlib.sha256(header[:HEADER_BYTES]).digest()).digest()[::-1].hex()
+    return compute_hash(header[:HEADER_BYTES])[::-1].hex()
 
 
 def get_native_parent_id(header: bytes) -> str:
@@ -39,8 +43,13 @@ def skip_vector(data: bytes, offset: int, prefix_bytes: int = 0, suffix_bytes: i
     return offset
 
 
+def read_flags(data: bytes, offset: int = 0) -> int:
+    """Returns the serialization flags of the transaction at offset."""
+    return data[offset + 5] if data[offset + 4] == 0 else 0
+
+
 def find_transaction_end(data: bytes, offset: int) -> int:
-    flags = data[offset + 5] if data[offset + 4] == 0 else 0
+    flags = read_flags(data, offset)
     offset += 6 if flags else 4
     input_count, _ = read_compact_size(data, offset)
     offset = skip_vector(data, offset, prefix_bytes=OUTPOINT_BYTES, suffix_bytes=4)
@@ -51,7 +60,7 @@ def find_transaction_end(data: bytes, offset: int) -> int:
 
 
 def split_block(data: bytes) -> list[bytes]:
-    """data is a valid block."""
+    """data is a block that the node can decode."""
     transaction_count, offset = read_compact_size(data, HEADER_BYTES)
     entries = [data[:offset]]
     for _ in range(transaction_count):

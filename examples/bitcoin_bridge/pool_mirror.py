@@ -4,8 +4,8 @@ from blockrelay_client import RelayClient, compute_transaction_id
 
 from .rpc import RpcClient
 
-# Bounds a reply at 200 MB for transactions of the standard limit of 100 kB.
-BATCH_TRANSACTION_COUNT = 1_000
+# A batch occupies one of the node's RPC threads, and a block may confirm all its transactions.
+BATCH_TRANSACTION_COUNT = 100
 
 
 class PoolMirror:
@@ -19,9 +19,13 @@ class PoolMirror:
         pool_epoch = self._relay.get_status()["pool_epoch"]
         if pool_epoch != self._pool_epoch:
             self._pool_epoch, self._relay_ids = pool_epoch, {}
+        best_id = self._node.call_method("getbestblockhash")
         native_ids = set(self._node.call_method("getrawmempool"))
         added_ids = list(native_ids - self._relay_ids.keys())
         for index in range(0, len(added_ids), BATCH_TRANSACTION_COUNT):
+            # For each confirmed transaction, some nodes read its whole block from disk.
+            if self._node.call_method("getbestblockhash") != best_id:
+                break
             self._add_transactions(added_ids[index : index + BATCH_TRANSACTION_COUNT])
         if removed_ids := self._relay_ids.keys() - native_ids:
             self._relay.remove_transactions(self._relay_ids[key] for key in removed_ids)

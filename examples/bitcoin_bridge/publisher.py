@@ -1,19 +1,29 @@
-"""Publishes the node's best chain, and reports its head to the relay."""
+"""Publishes the blocks of the node's best chain that the relay lacks."""
 
 import logging
 import random
 import time
 from dataclasses import dataclass
+from typing import Any
 
 from blockrelay_client import RelayClient, Status
 
-from .native_block import split_block
-from .rpc import RpcClient
+from .copy_check import find_copy_defect
+from .errors import ChainBlockedError
+from .head_reporter import CommonBlock
+from .native_block import get_native_parent_id, split_block
+from .rpc import MAX_BLOCK_BYTES, RpcClient
 from .submitter import BlockSubmitter
 
 # Another miner's block waits this long for a copy from the relay. The delay is random, so that
 # usually only one bridge publishes it.
 FOREIGN_BLOCK_DELAY_RANGE_S = (2.0, 10.0)
+# A relay that dials no peers is ready at once after a restart or a wipe, although its former peers
+# may have the blocks that it lacks. They reconnect within this time.
+PEER_TIMEOUT_S = 20.0
+REFETCH_TIMEOUT_S = 5.0
+# Deliveries are processed between batches.
+BATCH_BLOCK_COUNT = 100
 
 
 @dataclass(frozen=True)
@@ -35,59 +45,87 @@ class ChainPublisher:
         self._submitter = submitter
         self._options = options
         self._best_id = ""
-        self._head_id: str | None = None
-        self._publish_time: float | None = None
+        # The time at which each height, and with it every lower one, is due for publication.
+        self._due_times: dict[int, float] = {}
+        self._pool_epoch = ""
+        self._peer_deadline: float | None = None
+        self._refetch_deadline = 0.0
 
-    def update_chain(self, status: Status) -> None:
-        best_id = self._node.call_method("getbestblockhash")
-        if best_id != self._best_id:
-            self._best_id, self._head_id, self._publish_time = best_id, None, None
-        if self._head_id and self._head_id == status["head_id"]:
-            return
-        head_id, head_height, unpublished_ids = self._find_common_block(status)
-        if unpublished_ids and status["ready"] and self._is_publication_due():
-            while unpublished_ids:
-                native_id = unpublished_ids.pop()
-                entries = split_block(self._node.read_block(native_id))
-                block = self._relay.publish_block(head_id, entries, bytes.fromhex(native_id))
-                head_id, head_height = block["block_id"], block["height"]
-                logging.info("published native_id=%s height=%d", native_id, head_height)
-        if head_height > 0 and head_id != status["head_id"]:
-            self._relay.set_head(head_id, self._find_finalized_id(head_id, head_height, status))
-        if not unpublished_ids:
-            self._head_id = head_id
+    def postpone_publication(self) -> None:
+        """Gives the relay time to fetch blocks whose rejection was undone."""
+        self._refetch_deadline = time.monotonic() + REFETCH_TIMEOUT_S
 
-    def _find_common_block(self, status: Status) -> tuple[str, int, list[str]]:
-        """Returns the highest relay block on the node's best chain, its height, and the native IDs
-        above it in descending order."""
-        native_ids = [self._best_id]
-        while True:
-            header = self._node.call_method("getblockheader", native_ids[-1])
-            height = header["height"] - self._options.base_height
-            if height <= 0:
-                return status["chain_id"], 0, native_ids[:-1]
-            # Several bridges may have published this native block. All prefer the lowest ID.
-            blocks = self._relay.list_blocks(height)
-            for block in sorted(blocks, key=lambda block: block["block_id"]):
-                is_copy = block["delivered"] and block["extra"] == native_ids[-1]
-                if is_copy and self._submitter.submit_chain(block["block_id"]):
-                    return block["block_id"], height, native_ids[:-1]
-            native_ids.append(header["previousblockhash"])
-
-    def _is_publication_due(self) -> bool:
-        if not self._options.is_publishing:
+    def publish_chain(self, status: Status, parent: CommonBlock, best_header: Any) -> bool:
+        """Returns whether the relay had the whole chain. status is older than parent."""
+        best_height: int = best_header["height"] - self._options.base_height
+        if status["pool_epoch"] != self._pool_epoch:
+            self._pool_epoch, self._peer_deadline = status["pool_epoch"], None
+            if parent.height < best_height:
+                self._peer_deadline = time.monotonic() + PEER_TIMEOUT_S
+                logging.info(
+                    "waiting up to %d s for the blocks of the relay's peers", PEER_TIMEOUT_S
+                )
+        if self._peer_deadline:
+            if time.monotonic() >= self._peer_deadline or self._has_peer_blocks():
+                self._peer_deadline = None
+            # parent may predate those blocks.
             return False
-        if self._publish_time is None:
-            self._publish_time = time.monotonic()
-            tag = self._options.coinbase_tag
-            if tag and tag not in split_block(self._node.read_block(self._best_id))[1]:
-                self._publish_time += random.uniform(*FOREIGN_BLOCK_DELAY_RANGE_S)
-        return time.monotonic() >= self._publish_time
+        due_height = self._find_due_height(parent.height, best_height, best_header["hash"])
+        if due_height == parent.height:
+            return parent.height == best_height
+        if best_height > parent.height + 1 and time.monotonic() < self._refetch_deadline:
+            return False
+        if not status["ready"]:
+            raise ChainBlockedError("publication waits until the relay is ready; see its status")
+        current_status = self._relay.get_status()
+        if current_status["ready"] and current_status["pool_epoch"] == self._pool_epoch:
+            self._publish_blocks(parent, min(due_height, parent.height + BATCH_BLOCK_COUNT))
+        return False
 
-    def _find_finalized_id(self, head_id: str, head_height: int, status: Status) -> str | None:
-        depth = self._options.finality_depth
-        if depth is None or head_height - depth <= status["finalized_height"]:
-            return None
-        for _ in range(depth):
-            head_id = self._relay.get_block(head_id)["parent_id"]
-        return head_id
+    def _has_peer_blocks(self) -> bool:
+        is_synchronised = any(peer["synchronised"] for peer in self._relay.list_peers()["peers"])
+        return is_synchronised and not self._relay.get_status()["missing_block_count"]
+
+    def _find_due_height(self, parent_height: int, best_height: int, best_id: str) -> int:
+        """A new best block does not postpone the blocks below it."""
+        now = time.monotonic()
+        self._due_times = {
+            height: due_time
+            for height, due_time in self._due_times.items()
+            if parent_height < height <= best_height
+        }
+        is_scheduled = best_id == self._best_id and best_height in self._due_times
+        if best_height > parent_height and not is_scheduled:
+            tag = self._options.coinbase_tag
+            is_foreign = tag and tag not in split_block(self._node.read_block(best_id))[1]
+            due_time = now + (random.uniform(*FOREIGN_BLOCK_DELAY_RANGE_S) if is_foreign else 0)
+            self._due_times[best_height] = min(due_time, self._due_times.get(best_height, due_time))
+            self._best_id = best_id
+        due_heights = (height for height, due_time in self._due_times.items() if due_time <= now)
+        return max(due_heights, default=parent_height)
+
+    def _publish_blocks(self, parent: CommonBlock, last_height: int) -> None:
+        for height in range(parent.height + 1, last_height + 1):
+            native_id = self._node.call_method("getblockhash", self._options.base_height + height)
+            data = self._read_complete_block(native_id)
+            if get_native_parent_id(data) != parent.native_id:
+                return  # The best chain has changed.
+            extra = bytes.fromhex(native_id)
+            block = self._relay.publish_block(parent.block_id, split_block(data), extra)
+            self._submitter.mark_checked(block)
+            parent = CommonBlock(block["block_id"], height, native_id)
+            logging.info("published native_id=%s height=%d", native_id, height)
+
+    def _read_complete_block(self, native_id: str) -> bytes:
+        """Raises ChainBlockedError instead of returning data that other bridges would reject."""
+        summary = self._node.find_block_summary(native_id)
+        if not summary:
+            reason = "the node has pruned it; a bridge whose node has it must publish it"
+        elif summary["size"] > MAX_BLOCK_BYTES:
+            reason = f"it exceeds the {MAX_BLOCK_BYTES} bytes that submitblock takes"
+        else:
+            data = self._node.read_block(native_id)
+            if len(data) == summary["size"] or not find_copy_defect(self._node, data):
+                return data
+            reason = "getblock omits parts of it; restart the node without -rpcserialversion"
+        raise ChainBlockedError(f"cannot publish native_id={native_id}: {reason}")

@@ -7,8 +7,14 @@ from http.client import HTTPConnection, HTTPException
 from pathlib import Path
 from typing import Any
 
+# getblock reports pruned data with this code.
+UNAVAILABLE_CODE = -1
 NOT_FOUND_CODE = -5
 DECODE_FAILED_CODE = -22
+VERIFY_FAILED_CODE = -25
+NATIVE_ID_LENGTH = 64
+# The node limits a request to 32 MiB, and submitblock takes hex.
+MAX_BLOCK_BYTES = 2**24 - 1024
 # Validating a large block can take minutes.
 TIMEOUT_S = 600
 
@@ -43,17 +49,31 @@ class RpcClient:
         calls = [{"method": method, "params": parameters} for parameters in parameter_lists]
         return [reply["result"] for reply in self._send_request(calls)]
 
+    def find_header(self, native_id: str) -> Any:
+        """Returns None if the node lacks the header. native_id may be any relay block's extra."""
+        if len(native_id) != NATIVE_ID_LENGTH:
+            return None
+        return self._call_optional(NOT_FOUND_CODE, "getblockheader", native_id)
+
     def has_block(self, native_id: str) -> bool:
         """Returns whether the node has received the block's transactions."""
-        try:
-            return bool(self.call_method("getblockheader", native_id)["nTx"])
-        except RpcError as error:
-            if error.code != NOT_FOUND_CODE:
-                raise
-            return False
+        header = self.find_header(native_id)
+        return bool(header and header["nTx"])
+
+    def find_block_summary(self, native_id: str) -> Any:
+        """Returns the decoded fields of a received block, or None if the node has pruned it."""
+        return self._call_optional(UNAVAILABLE_CODE, "getblock", native_id, 1)
 
     def read_block(self, native_id: str) -> bytes:
         return bytes.fromhex(self.call_method("getblock", native_id, 0))
+
+    def _call_optional(self, absent_code: int, method: str, *parameters: object) -> Any:
+        try:
+            return self.call_method(method, *parameters)
+        except RpcError as error:
+            if error.code != absent_code:
+                raise
+            return None
 
     def _read_authorization(self) -> str:
         credentials = self._cookie_path.read_text(encoding="utf-8-sig").strip()

@@ -1,7 +1,9 @@
 """A regtest litecoind without peers, with its relay and its bridge."""
 
+import contextlib
 import hashlib
 import os
+import shutil
 import signal
 import socket
 import struct
@@ -9,12 +11,14 @@ import subprocess
 import sys
 
 from bitcoin_bridge.rpc import RpcClient, RpcError
+from blockrelay_client import RelayClient
 from node_process import REPOSITORY, TIMEOUT_S, wait_until
 
 ENVIRONMENT = os.environ | {"PYTHONPATH": f"{REPOSITORY}/clients/python:{REPOSITORY}/examples"}
 # Pays to the hash of the witness script OP_TRUE, so spending needs no wallet.
 OUTPUT_SCRIPT = b"\x00\x20" + hashlib.sha256(b"\x51").digest()
 FEE = 100_000
+COINBASE_VALUE = 50 * 10**8
 
 
 def find_free_port():
@@ -34,20 +38,35 @@ class ChildProcess:
     def __init__(self, log_path, *command):
         self.log_path = log_path
         self.command = command
+        self.process = None
 
     def start(self):
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(self.command, env=ENVIRONMENT, stdout=log, stderr=log)
 
     def stop(self, stop_signal=signal.SIGKILL):
-        assert self.process.poll() is None, self.log_path.read_text()
-        self.process.send_signal(stop_signal)
-        self.process.wait(TIMEOUT_S)
+        process, self.process = self.process, None
+        if process:
+            assert process.poll() is None, self.read_log()
+            process.send_signal(stop_signal)
+            process.wait(TIMEOUT_S)
+
+    def wait_for_exit(self):
+        exit_status = self.process.wait(TIMEOUT_S)
+        self.process = None
+        return exit_status
+
+    def read_log(self):
+        return self.log_path.read_text()
+
+    def wait_for_log(self, text):
+        wait_until(lambda: text in self.read_log(), f"{text!r} in {self.log_path}")
 
 
 class LitecoinSite:
-    def __init__(self, relay, *bridge_options):
+    def __init__(self, relay, ledger_options):
         self.relay = relay
+        self.client = RelayClient(relay.directory)
         directory = relay.directory.with_suffix(".litecoin")
         directory.mkdir()
         port = find_free_port()
@@ -55,14 +74,29 @@ class LitecoinSite:
         self.ledger = ChildProcess(
             directory / "litecoind.log",
             *("litecoind", "-regtest", f"-datadir={directory}", f"-rpcport={port}", "-par=1"),
-            *("-listen=0", "-connect=0", "-dnsseed=0", "-disablewallet"),
+            *("-listen=0", "-connect=0", "-dnsseed=0", "-disablewallet", *ledger_options),
         )
-        self.bridge = ChildProcess(
-            directory / "bridge.log",
-            *(sys.executable, "-m", "bitcoin_bridge", f"--data-dir={relay.directory}"),
-            *("--rpc-address", self.rpc_arguments[0], "--rpc-cookie", self.rpc_arguments[1]),
-            *bridge_options,
+        self.bridge = ChildProcess(directory / "bridge.log")
+
+    def start_bridge(self, *options, rpc_address=None):
+        """Replaces a running bridge."""
+        self.bridge.stop()
+        self.bridge.command = (
+            *(sys.executable, "-m", "bitcoin_bridge", f"--data-dir={self.relay.directory}"),
+            *("--rpc-address", rpc_address or self.rpc_arguments[0]),
+            *("--rpc-cookie", self.rpc_arguments[1], *options),
         )
+        self.bridge.start()
+
+    def wipe_relay(self):
+        """Restarts the relay with the same identity and token, but without blocks."""
+        self.relay.stop()
+        for path in self.relay.directory.iterdir():
+            if path.name == "blocks":
+                shutil.rmtree(path)
+            elif path.name.startswith("index.sqlite"):
+                path.unlink()
+        self.relay.start()
 
     def call_method(self, method, *parameters):
         return RpcClient(*self.rpc_arguments).call_method(method, *parameters)
@@ -77,6 +111,19 @@ class LitecoinSite:
         wait_until(self.find_best_id, "litecoind's start")
         return self.call_method("generatetodescriptor", block_count, f"raw({script.hex()})")
 
+    def read_block(self, native_id):
+        return RpcClient(*self.rpc_arguments).read_block(native_id)
+
+    def copy_blocks(self, source, native_ids):
+        """Stands in for the native gossip."""
+        wait_until(self.find_best_id, "litecoind's start")
+        for native_id in native_ids:
+            self.call_method("submitblock", source.read_block(native_id).hex())
+
+    def wait_for_rejection(self, block_id):
+        target = f"/v1/blocks/{block_id}"
+        wait_until(lambda: self.relay.send_request("GET", target).status == 410, target)
+
     def find_relay_head(self):
         head_id = self.relay.get_status()["head_id"]
         return self.relay.get_json(f"/v1/blocks/{head_id}") if head_id else {}
@@ -84,3 +131,23 @@ class LitecoinSite:
     def wait_for_head(self, native_id):
         wait_until(lambda: self.find_best_id() == native_id, f"best block {native_id}")
         wait_until(lambda: self.find_relay_head().get("extra") == native_id, f"head {native_id}")
+
+
+@contextlib.contextmanager
+def open_sites(start_node):
+    """Yields a function that starts a site. relay_options are those of start_node."""
+    with contextlib.ExitStack() as cleanup:
+
+        def start_site(
+            peer_sites, *bridge_options, has_bridge=True, ledger_options=(), **relay_options
+        ):
+            relay = start_node(*(peer.relay for peer in peer_sites), **relay_options)
+            site = LitecoinSite(relay, ledger_options)
+            cleanup.callback(site.ledger.stop)
+            cleanup.callback(site.bridge.stop)
+            site.ledger.start()
+            if has_bridge:
+                site.start_bridge(*bridge_options)
+            return site
+
+        yield start_site

@@ -1,6 +1,5 @@
 """Runs examples/bitcoin_bridge between unmodified litecoind nodes that have no peers."""
 
-import contextlib
 import signal
 import time
 
@@ -8,24 +7,15 @@ import pytest
 
 from bitcoin_bridge.native_block import join_block, split_block
 from blockrelay_client import RelayClient
-from litecoin_site import FEE, OUTPUT_SCRIPT, LitecoinSite, make_transaction
+from litecoin_site import COINBASE_VALUE, FEE, OUTPUT_SCRIPT, make_transaction, open_sites
 from node_process import wait_until
 
-COINBASE_VALUE = 50 * 10**8
 OUTPUT_COUNT = 120
 
 
 @pytest.fixture
 def start_site(start_node):
-    with contextlib.ExitStack() as cleanup:
-
-        def start_processes(peer_sites, *bridge_options):
-            site = LitecoinSite(start_node(*(peer.relay for peer in peer_sites)), *bridge_options)
-            for process in (site.ledger, site.bridge):
-                process.start()
-                cleanup.callback(process.stop)
-            return site
-
+    with open_sites(start_node) as start_processes:
         yield start_processes
 
 
@@ -94,8 +84,8 @@ def test_six_unlinked_nodes_stay_on_one_chain(start_site):
 
 def test_invalid_blocks_are_rejected_and_the_valid_one_is_accepted(start_site):
     site, miner = start_site([]), start_site([])
-    native_ids = miner.mine_blocks(2)
-    entries, child_entries = (
+    native_ids = miner.mine_blocks(3)
+    entries, _, third_entries = (
         split_block(bytes.fromhex(miner.call_method("getblock", native_id, 0)))
         for native_id in native_ids
     )
@@ -104,16 +94,15 @@ def test_invalid_blocks_are_rejected_and_the_valid_one_is_accepted(start_site):
     for native_id, invalid_entries in (
         (native_ids[0], []),
         (native_ids[1], entries),
-        (native_ids[1], child_entries),
         (native_ids[0], entries[:1]),
         (native_ids[0], [entries[0], entries[1][:-1] + b"\1"]),
     ):
         block = client.publish_block(chain_id, invalid_entries, bytes.fromhex(native_id))
-        target = f"/v1/blocks/{block['block_id']}"
-        wait_until(
-            lambda target=target: site.relay.send_request("GET", target).status == 410, target
-        )
-    client.publish_block(chain_id, entries, bytes.fromhex(native_ids[0]))
+        site.wait_for_rejection(block["block_id"])
+    parent = client.publish_block(chain_id, entries, bytes.fromhex(native_ids[0]))
+    # The native parent of the third block is not the first.
+    block = client.publish_block(parent["block_id"], third_entries, bytes.fromhex(native_ids[2]))
+    site.wait_for_rejection(block["block_id"])
     site.wait_for_head(native_ids[0])
 
 

@@ -1,0 +1,108 @@
+"""Checks that a serialized block has the contents that its header commits to.
+
+submitblock does not examine the transactions of a block that the node already has. A comparison of
+bytes is no substitute: the node may have pruned the block, -rpcserialversion omits parts of it, and
+submitblock ignores trailing bytes and restores a missing coinbase witness.
+"""
+
+from .native_block import (
+    EXTENSION_FLAG,
+    OUTPOINT_BYTES,
+    WITNESS_FLAG,
+    compute_hash,
+    compute_native_id,
+    read_compact_size,
+    read_flags,
+    skip_vector,
+    split_block,
+)
+from .rpc import RpcClient
+
+HASH_BYTES = 32
+MERKLE_ROOT_OFFSET = 36
+# BIP 141: the start of the coinbase output that commits to the witnesses.
+COMMITMENT_PREFIX = bytes.fromhex("6a24aa21a9ed")
+# The coinbase witness is one element of 32 bytes. submitblock supplies zeros if it is missing.
+COINBASE_WITNESS_PREFIX = b"\x01\x20"
+
+
+class Transaction:
+    def __init__(self, data: bytes) -> None:
+        flags = read_flags(data)
+        self.has_extension = bool(flags & EXTENSION_FLAG)
+        start = 6 if flags else 4
+        outputs_start = skip_vector(data, start, prefix_bytes=OUTPOINT_BYTES, suffix_bytes=4)
+        end = skip_vector(data, outputs_start, prefix_bytes=8)
+        self.outputs = data[outputs_start:end]
+        self.witness = data[end : -5 if self.has_extension else -4]
+        version, body, lock_time = data[:4], data[start:end], data[-4:]
+        self.transaction_id = self.witness_id = compute_hash(version + body + lock_time)
+        if self.witness:
+            marker = bytes([0, WITNESS_FLAG])
+            self.witness_id = compute_hash(version + marker + body + self.witness + lock_time)
+
+    def find_witness_commitment(self) -> bytes | None:
+        commitment = None
+        output_count, offset = read_compact_size(self.outputs, 0)
+        for _ in range(output_count):
+            length, start = read_compact_size(self.outputs, offset + 8)
+            offset = start + length
+            script = self.outputs[start:offset]
+            if (
+                script.startswith(COMMITMENT_PREFIX)
+                and length >= len(COMMITMENT_PREFIX) + HASH_BYTES
+            ):
+                commitment = script.removeprefix(COMMITMENT_PREFIX)[:HASH_BYTES]
+        return commitment
+
+
+def compute_merkle_root(hashes: list[bytes]) -> bytes:
+    while len(hashes) > 1:
+        pairs = zip(hashes[::2], [*hashes[1::2], hashes[-1]], strict=False)
+        hashes = [compute_hash(left + right) for left, right in pairs]
+    return hashes[0]
+
+
+def has_committed_witnesses(transactions: list[Transaction]) -> bool:
+    coinbase, *payments = transactions
+    commitment = coinbase.find_witness_commitment()
+    if commitment is None:
+        return not any(transaction.witness for transaction in transactions)
+    witness = coinbase.witness or COINBASE_WITNESS_PREFIX + bytes(HASH_BYTES)
+    root = compute_merkle_root([bytes(HASH_BYTES), *(payment.witness_id for payment in payments)])
+    reserved_value = witness.removeprefix(COINBASE_WITNESS_PREFIX)
+    return witness != reserved_value and compute_hash(root + reserved_value) == commitment
+
+
+def find_copy_defect(node: RpcClient, data: bytes) -> str | None:
+    """Returns why a node that lacks the block would refuse data, or None.
+
+    node has received the block, and can decode data.
+    """
+    native_id = compute_native_id(data)
+    summary = node.find_block_summary(native_id)
+    node_data = node.read_block(native_id) if summary else b""
+    if summary and len(data) == summary["size"] and data == node_data:
+        return None
+    try:
+        prefix, *entries = split_block(data)
+        transactions = [Transaction(entry) for entry in entries]
+    except IndexError:
+        return "the transactions are malformed"
+    transaction_ids = [transaction.transaction_id for transaction in transactions]
+    # Repeating the last transactions leaves the Merkle root unchanged.
+    if len(set(transaction_ids)) != len(transaction_ids) or (
+        compute_merkle_root(transaction_ids) != prefix[MERKLE_ROOT_OFFSET:][:HASH_BYTES]
+    ):
+        return "the transactions do not match the Merkle root"
+    if not has_committed_witnesses(transactions):
+        return "the witnesses do not match the coinbase's commitment"
+    if any(transaction.has_extension for transaction in transactions[:-1]) or (
+        summary
+        and (
+            transactions[-1].has_extension != ("mweb" in summary)
+            or not prefix.startswith(split_block(node_data)[0])
+        )
+    ):
+        return "the extension block differs from the node's"
+    return None

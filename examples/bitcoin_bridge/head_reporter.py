@@ -1,0 +1,157 @@
+"""Reports the highest relay block on the node's best chain as the relay's head."""
+
+from dataclasses import dataclass
+
+from blockrelay_client import Block, ConflictError, RelayClient, Status
+
+from .errors import ChainBlockedError, FinalityConflictError
+from .rpc import RpcClient
+from .submitter import BlockSubmitter, find_block, find_parent
+
+NEW_DIRECTORY_REMEDY = (
+    "start the relay with a new data directory and a --checkpoint on the node's best chain"
+)
+
+
+@dataclass(frozen=True)
+class CommonBlock:
+    """A block on the node's best chain that the relay counts as delivered."""
+
+    block_id: str
+    height: int
+    native_id: str
+
+
+class HeadReporter:
+    def __init__(
+        self,
+        node: RpcClient,
+        relay: RelayClient,
+        submitter: BlockSubmitter,
+        base_height: int,
+        finality_depth: int | None,
+    ) -> None:
+        self._node = node
+        self._relay = relay
+        self._submitter = submitter
+        self._base_height = base_height
+        self._finality_depth = finality_depth
+
+    def report_head(self, status: Status, best_height: int) -> CommonBlock | None:
+        """Returns None while best_height, the node's, is below every possible head."""
+        self._check_finalized_block(status, best_height)
+        max_height = max(status["tip_height"], self._submitter.get_max_height())
+        top_height = min(best_height, max_height)
+        if top_height < status["finalized_height"]:
+            return None
+        children = self._list_delivered_blocks(top_height + 1)
+        for height in range(top_height, status["finalized_height"] - 1, -1):
+            native_id = self._node.call_method("getblockhash", self._base_height + height)
+            if height == 0:
+                for child in children:
+                    self._check_base_height(child)
+                return CommonBlock(status["chain_id"], 0, native_id)
+            blocks = self._list_delivered_blocks(height)
+            # Several bridges may have published this native block. All prefer the lowest ID.
+            for block in sorted(blocks, key=lambda block: block["block_id"]):
+                is_copy = block["extra"] == native_id and self._submitter.submit_chain(block)
+                if is_copy and self._try_set_head(block, status):
+                    return CommonBlock(block["block_id"], height, native_id)
+            if height <= status["tip_height"]:
+                if root_id := self._find_root_id(status, height, native_id, blocks, children):
+                    return CommonBlock(root_id, height, native_id)
+                if not blocks:
+                    if height == best_height:
+                        return None
+                    break
+            children = blocks
+        self._check_base_height(find_block(self._relay, status["tip_id"], status["tip_height"]))
+        raise ChainBlockedError(
+            "the node's best chain contains no block that the relay can use as its head; unless "
+            f"the node returns to the relay's chain, {NEW_DIRECTORY_REMEDY}"
+        )
+
+    def describe_split(self, status: Status, side_blocks: list[Block]) -> str | None:
+        """Returns a message if the relay cannot deliver its peers' copies of the node's chain."""
+        if not any(warning["kind"] == "chain_gap" for warning in status["warnings"]):
+            return None
+        for block in side_blocks:
+            if not block["delivered"] and block["height"] <= status["finalized_height"] + 1:
+                header = self._node.find_header(block["extra"])
+                if header and header["confirmations"] > 0:
+                    return (
+                        "the relay has finalized other copies of the node's blocks than its peers; "
+                        "start it with a new data directory and a --checkpoint from those peers"
+                    )
+        return None
+
+    def _list_delivered_blocks(self, height: int) -> list[Block]:
+        return [block for block in self._relay.list_blocks(height) if block["delivered"]]
+
+    def _find_root_id(
+        self,
+        status: Status,
+        height: int,
+        native_id: str,
+        blocks: list[Block],
+        children: list[Block],
+    ) -> str | None:
+        """Returns the checkpoint or the pruned block at height, whose extra the relay lacks.
+
+        It is taken for a copy of native_id unless the header of one of its children contradicts.
+        """
+        root_ids = {child["parent_id"] for child in children}
+        if height == status["tip_height"]:
+            root_ids = {status["tip_id"]}
+        root_ids -= {block["block_id"] for block in blocks}
+        for child in children:
+            header = self._node.find_header(child["extra"])
+            if header and header.get("previousblockhash") != native_id:
+                root_ids.discard(child["parent_id"])
+        return min(root_ids, default=None)
+
+    def _try_set_head(self, block: Block, status: Status) -> bool:
+        """Returns False if block does not descend from the finalized block or the checkpoint."""
+        finalized_id = self._find_finalized_id(block, status)
+        if finalized_id or block["block_id"] != status["head_id"]:
+            try:
+                self._relay.set_head(block["block_id"], finalized_id)
+            except ConflictError:
+                return False
+        return True
+
+    def _find_finalized_id(self, head: Block, status: Status) -> str | None:
+        depth = self._finality_depth
+        if depth is None or head["height"] - depth <= status["finalized_height"]:
+            return None
+        block: Block | None = head
+        while block and block["height"] > head["height"] - depth:
+            block = find_parent(self._relay, block)
+        return block["block_id"] if block else None
+
+    def _check_base_height(self, block: Block | None) -> None:
+        header = self._node.find_header(block["extra"]) if block else None
+        if block and header and header["confirmations"] > 0:
+            base_height = header["height"] - block["height"]
+            if base_height != self._base_height and base_height >= 0:
+                raise ChainBlockedError(
+                    f"--base-height={self._base_height} contradicts the relay's chain; restart the "
+                    f"bridge with --base-height={base_height}, or reject that chain's first block"
+                )
+
+    def _check_finalized_block(self, status: Status, best_height: int) -> None:
+        block = find_block(self._relay, status["finalized_id"], status["finalized_height"])
+        self._check_base_height(block)
+        header = self._node.find_header(block["extra"]) if block else None
+        if not block or not header or header["confirmations"] > 0:
+            return
+        # Until the node's chain is the longer one, the relay's blocks may still reverse this.
+        native_tip_height = header["height"] + status["tip_height"] - block["height"]
+        if self._base_height + best_height > native_tip_height and (
+            self._node.call_method("getblockhash", header["height"]) != block["extra"]
+        ):
+            raise FinalityConflictError(
+                f"a reorganisation deeper than --finality-depth has replaced the finalized block "
+                f"native_id={block['extra']} at relay height={block['height']}; "
+                f"{NEW_DIRECTORY_REMEDY}"
+            )

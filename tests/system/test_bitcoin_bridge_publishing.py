@@ -1,0 +1,177 @@
+"""The bridge's head, publications and pool mirror follow the current state of both processes."""
+
+import itertools
+import signal
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from bitcoin_bridge.native_block import split_block
+from bitcoin_bridge.pool_mirror import PoolMirror
+from block_format import CHAIN_ID
+from blockrelay_client import RelayClient
+from litecoin_site import open_sites
+from node_process import wait_until
+
+
+@pytest.fixture
+def start_site(start_node):
+    with open_sites(start_node) as start_processes:
+        yield start_processes
+
+
+def test_copy_with_a_lower_id_outside_the_finalized_chain_is_passed_over(start_site, start_node):
+    miner = start_site([], "--publish", "--finality-depth=1")
+    peer = start_node(miner.relay)
+    signer = RelayClient(start_node().directory)
+    parent_id = CHAIN_ID
+    for height in (1, 2, 3):
+        (native_id,) = miner.mine_blocks(1)
+        miner.wait_for_head(native_id)
+        head_id = miner.relay.get_status()["head_id"]
+        prefix, coinbase = split_block(miner.read_block(native_id))
+        # Each division of the coinbase gives another relay ID for the same native bytes.
+        for first, second in itertools.combinations(range(1, len(coinbase)), 2):
+            entries = [prefix, coinbase[:first], coinbase[first:second], coinbase[second:]]
+            copy = signer.publish_block(parent_id, entries, bytes.fromhex(native_id))
+            if (copy["block_id"] < head_id) == (height == 3):
+                break
+        if height < 3:
+            miner.client.import_block(copy, entries)
+        parent_id = copy["block_id"]
+    miner.bridge.stop()
+    miner.client.import_block(copy, entries)
+    (native_id,) = miner.mine_blocks(1)
+    miner.bridge.start()
+    miner.wait_for_head(native_id)
+    assert miner.find_relay_head()["parent_id"] == head_id
+    peer.wait_for_status(tip_height=4)
+
+
+def test_reorganisation_below_the_finalized_block_waits_and_then_ends_the_bridge(start_site):
+    miner = start_site([], "--publish", "--finality-depth=1")
+    site = start_site([miner])
+    native_ids = miner.mine_blocks(4)
+    miner.wait_for_head(native_ids[-1])
+    miner.call_method("invalidateblock", native_ids[1])
+    miner.mine_blocks(2, script=b"\x51")
+    miner.bridge.wait_for_log("unless the node returns to the relay's chain")
+    miner.call_method("reconsiderblock", native_ids[1])
+    site.wait_for_head(miner.mine_blocks(1)[0])
+
+    miner.call_method("invalidateblock", native_ids[1])
+    miner.mine_blocks(3, script=b"\x52")
+    assert miner.bridge.wait_for_exit() == 1
+    message = miner.bridge.read_log().splitlines()[-1]
+    assert "deeper than --finality-depth" in message
+    assert "new data directory" in message
+
+
+def test_relays_that_finalized_different_copies_cause_a_message_whose_remedy_works(start_site):
+    miner, site = start_site([], has_bridge=False), start_site([], has_bridge=False)
+    native_ids = miner.mine_blocks(3)
+    site.copy_blocks(miner, native_ids)
+    for publisher, convert_block in ((miner, split_block), (site, lambda data: [data])):
+        block_ids = [CHAIN_ID]
+        for native_id in native_ids:
+            entries, extra = convert_block(miner.read_block(native_id)), bytes.fromhex(native_id)
+            block = publisher.client.publish_block(block_ids[-1], entries, extra)
+            block_ids.append(block["block_id"])
+        publisher.client.set_head(block_ids[3], block_ids[2])
+    site.client.add_peer(miner.relay.address)
+    miner.start_bridge("--publish")
+    site.start_bridge()
+    miner.mine_blocks(1)
+    site.bridge.wait_for_log("a new data directory and a --checkpoint from those peers")
+
+    site.relay.options |= {
+        "checkpoint": f"2:{miner.relay.get_status()['finalized_id']}",
+        "peer": miner.relay.address,
+    }
+    site.wipe_relay()
+    site.wait_for_head(miner.mine_blocks(1)[0])
+
+
+def test_bridge_leaves_a_single_rpc_thread_free(start_site):
+    miner = start_site([], "--publish", ledger_options=["-rpcthreads=1"])
+    site = start_site([miner], ledger_options=["-rpcthreads=1"])
+    wait_until(miner.find_best_id, "litecoind's start")
+    # A long poll would delay each of these calls by its timeout.
+    call_counts = itertools.count(1)
+    wait_until(lambda: miner.find_best_id() and next(call_counts) == 200, "200 calls")
+    site.wait_for_head(miner.mine_blocks(1)[0])
+
+
+def test_publisher_builds_on_the_checkpoint(start_site):
+    miner = start_site([], "--publish")
+    site = start_site([miner])
+    native_ids = miner.mine_blocks(3)
+    site.wait_for_head(native_ids[-1])
+    checkpoint = f"3:{site.relay.get_status()['head_id']}"
+    late_miner = start_site([miner], has_bridge=False, checkpoint=checkpoint)
+    late_miner.copy_blocks(miner, native_ids)
+    late_miner.start_bridge("--publish", "--finality-depth=2")
+    for _ in range(3):
+        (native_id,) = late_miner.mine_blocks(1)
+        site.wait_for_head(native_id)
+        late_miner.wait_for_head(native_id)
+    assert late_miner.relay.get_status()["finalized_height"] == 4
+    assert site.relay.get_status()["held_block_count"] == 6
+
+
+def test_publisher_of_a_wiped_relay_waits_for_its_peer(start_site):
+    site = start_site([], has_bridge=False)
+    miner = start_site([site], has_bridge=False)
+    native_ids = miner.mine_blocks(3)
+    site.copy_blocks(miner, native_ids)
+    parent_id = CHAIN_ID
+    for native_id in native_ids:
+        # One entry, so that these copies differ from a bridge's as another producer's would.
+        entries, extra = [miner.read_block(native_id)], bytes.fromhex(native_id)
+        parent_id = miner.client.publish_block(parent_id, entries, extra)["block_id"]
+    site.relay.wait_for_status(tip_id=parent_id)
+    miner.relay.process.send_signal(signal.SIGSTOP)
+    try:
+        site.wipe_relay()
+        site.start_bridge("--publish", "--finality-depth=1")
+        wait_until(site.bridge.read_log, "the bridge's first step")
+    finally:
+        miner.relay.process.send_signal(signal.SIGCONT)
+    site.wait_for_head(native_ids[-1])
+    site.relay.wait_for_status(head_id=parent_id, held_block_count=3)
+
+
+def test_frequent_foreign_blocks_do_not_postpone_publication(start_site):
+    miner = start_site([], "--publish", "--coinbase-tag=f00df00df00d")
+    site = start_site([miner], has_bridge=False)
+
+    def mine_and_read_tip_height():
+        miner.mine_blocks(1)
+        time.sleep(0.2)
+        return site.relay.get_status()["tip_height"]
+
+    wait_until(mine_and_read_tip_height, "a publication")
+
+
+def test_pool_mirror_stops_reading_transactions_that_a_block_has_confirmed(node):
+    pool_ids = [f"{index:064x}" for index in range(5_000)]
+    confirmed_ids = []
+    requested_ids = []
+
+    def call_method(method):
+        return list(pool_ids) if method == "getrawmempool" else f"{len(confirmed_ids):064x}"
+
+    def call_batch(_method, parameter_lists):
+        native_ids = [native_id for (native_id,) in parameter_lists]
+        requested_ids.extend(native_ids)
+        confirmed_ids.extend(pool_ids)
+        pool_ids.clear()
+        return native_ids
+
+    ledger = SimpleNamespace(call_method=call_method, call_batch=call_batch)
+    mirror = PoolMirror(ledger, RelayClient(node.directory))
+    mirror.update_pool()
+    mirror.update_pool()
+    assert 0 < len(requested_ids) <= 100
+    assert node.get_status()["pool_transaction_count"] == 0

@@ -1,0 +1,193 @@
+"""The bridge's verdict on a relay block is the same everywhere, and holds up no other block."""
+
+import time
+
+import pytest
+
+from bitcoin_bridge.native_block import compute_native_id, split_block
+from bitcoin_bridge.rpc import RpcError
+from block_format import CHAIN_ID
+from litecoin_site import COINBASE_VALUE, make_transaction, open_sites
+from node_process import wait_until
+from rpc_proxy import run_rpc_proxy
+
+COINBASE_WITNESS_BYTES = 34
+
+
+@pytest.fixture
+def start_site(start_node):
+    with open_sites(start_node) as start_processes:
+        yield start_processes
+
+
+def publish_copy(site, parent_id, entries):
+    extra = bytes.fromhex(compute_native_id(entries[0]))
+    return site.client.publish_block(parent_id, entries, extra)["block_id"]
+
+
+def publish_copies(site, source, native_ids, parent_id=CHAIN_ID):
+    block_ids = [parent_id]
+    for native_id in native_ids:
+        entries = split_block(source.read_block(native_id))
+        block_ids.append(publish_copy(site, block_ids[-1], entries))
+    return block_ids[1:]
+
+
+def strip_coinbase_witness(coinbase):
+    return coinbase[:4] + coinbase[6 : -4 - COINBASE_WITNESS_BYTES] + coinbase[-4:]
+
+
+@pytest.mark.parametrize(
+    "change_entries",
+    [
+        pytest.param(lambda prefix, coinbase: [prefix + b"\0", coinbase], id="trailing_byte"),
+        pytest.param(
+            lambda prefix, coinbase: [prefix, strip_coinbase_witness(coinbase)], id="no_witness"
+        ),
+    ],
+)
+def test_copy_that_submitblock_accepts_is_accepted_with_and_without_gossip(
+    start_site, change_entries
+):
+    miner = start_site([])
+    site = start_site([miner])
+    (native_id,) = miner.mine_blocks(1)
+    publish_copy(miner, CHAIN_ID, change_entries(*split_block(miner.read_block(native_id))))
+    site.wait_for_head(native_id)
+    miner.wait_for_head(native_id)
+
+
+def test_node_that_omits_witnesses_checks_copies_and_publishes_no_stripped_block(start_site):
+    miner = start_site([], has_bridge=False)
+    site = start_site([miner], has_bridge=False, ledger_options=["-rpcserialversion=0"])
+    native_ids = miner.mine_blocks(101)
+    coinbase_id = miner.call_method("getblock", native_ids[0])["tx"][0]
+    payment = make_transaction(coinbase_id, 0, COINBASE_VALUE, 1)
+    miner.call_method("sendrawtransaction", payment.hex(), 0)
+    (native_id,) = miner.mine_blocks(1)
+    site.copy_blocks(miner, [*native_ids, native_id])
+    site.start_bridge("--base-height=101", "--publish")
+    site.bridge.wait_for_log("restart the node without -rpcserialversion")
+    assert site.relay.get_status()["held_block_count"] == 0
+
+    prefix, coinbase, _ = entries = split_block(miner.read_block(native_id))
+    for wrong_entries in (
+        split_block(site.read_block(native_id)),
+        [prefix, coinbase, payment[:-1] + b"\1"],
+        [prefix, coinbase, payment[:-5] + b"\x52" + payment[-4:]],
+        [prefix, coinbase[:-5] + b"\1" + coinbase[-4:], payment],
+        [prefix, coinbase, payment[:5] + b"\x09" + payment[6:-4] + b"\0" + payment[-4:], b"\0"],
+    ):
+        site.wait_for_rejection(publish_copy(site, CHAIN_ID, wrong_entries))
+    publish_copy(site, CHAIN_ID, entries)
+    site.wait_for_head(native_id)
+
+
+def test_node_that_has_pruned_old_blocks_checks_their_copies_and_gets_new_ones(start_site):
+    miner = start_site([], has_bridge=False)
+    site = start_site([miner], has_bridge=False)
+    *pruned_ids, native_id = miner.mine_blocks(3)
+    site.copy_blocks(miner, pruned_ids)
+
+    def refuse_pruned_blocks(method, parameters):
+        if method == "getblock" and parameters[0] in pruned_ids:
+            raise RpcError("Block not available (pruned data)", -1)
+
+    with run_rpc_proxy(site, refuse_pruned_blocks) as proxy:
+        site.start_bridge(rpc_address=proxy.address)
+        publish_copies(miner, miner, [*pruned_ids, native_id])
+        site.wait_for_head(native_id)
+        prefix, coinbase = split_block(miner.read_block(pruned_ids[0]))
+        site.wait_for_rejection(publish_copy(site, CHAIN_ID, [prefix, coinbase[:-1] + b"\1"]))
+
+
+def test_block_above_the_rpc_body_limit_is_rejected(start_site):
+    site, miner = start_site([]), start_site([], has_bridge=False)
+    block_id = publish_copy(site, CHAIN_ID, [bytes(80) + b"\1", *[bytes(1_000_000)] * 17])
+    native_ids = miner.mine_blocks(1)
+    publish_copies(site, miner, native_ids)
+    site.wait_for_head(native_ids[0])
+    site.wait_for_rejection(block_id)
+
+
+def test_blocks_arrive_without_gossip_after_reconsiderblock(start_site):
+    miner = start_site([], "--publish")
+    site = start_site([miner])
+    (native_id,) = miner.mine_blocks(1)
+    site.wait_for_head(native_id)
+    site.call_method("invalidateblock", native_id)
+    native_ids = miner.mine_blocks(2)
+    site.bridge.wait_for_log("bad-prevblk")
+    site.call_method("reconsiderblock", native_id)
+    site.wait_for_head(native_ids[-1])
+    assert "rejected" not in site.bridge.read_log()
+
+
+def test_rejection_is_undone_once_the_node_accepts_the_block(start_site):
+    miner = start_site([], has_bridge=False)
+    site = start_site([miner], has_bridge=False)
+    native_ids = miner.mine_blocks(3)
+    block_ids = publish_copies(miner, miner, native_ids)
+    site.relay.wait_for_status(tip_id=block_ids[-1])
+    site.client.reject_block(block_ids[0])
+    site.start_bridge()
+    site.copy_blocks(miner, native_ids[:1])
+    site.wait_for_head(native_ids[-1])
+
+
+def test_wrong_base_height_rejects_and_publishes_nothing(start_site):
+    miner = start_site([], has_bridge=False)
+    site = start_site([miner], has_bridge=False)
+    native_ids = miner.mine_blocks(4)
+    site.copy_blocks(miner, native_ids[:2])
+    block_ids = publish_copies(miner, miner, native_ids[2:])
+    site.relay.wait_for_status(tip_id=block_ids[-1])
+    site.start_bridge("--publish")
+    site.bridge.wait_for_log("restart the bridge with --base-height=2")
+    assert site.relay.get_status()["held_block_count"] == 2
+    site.start_bridge("--base-height=2")
+    site.wait_for_head(native_ids[-1])
+
+
+def test_failing_block_neither_holds_up_nor_drops_other_blocks(start_site):
+    """The node refuses the first block with an RPC error until 101 later deliveries are done."""
+    miner = start_site([], has_bridge=False)
+    site = start_site([], has_bridge=False)
+    (failing_id,) = miner.mine_blocks(1, script=b"\x51")
+    failing_block = miner.read_block(failing_id)
+    miner.call_method("invalidateblock", failing_id)
+    native_ids = miner.mine_blocks(101)
+    failing_blocks = {failing_block.hex()}
+
+    def fail_submission(method, parameters):
+        if method == "submitblock" and parameters[0] in failing_blocks:
+            raise RpcError("injected error", -1)
+
+    with run_rpc_proxy(site, fail_submission) as proxy:
+        publish_copy(site, CHAIN_ID, split_block(failing_block))
+        site.start_bridge(rpc_address=proxy.address)
+        site.bridge.wait_for_log("injected error")
+        publish_copies(site, miner, native_ids)
+        wait_until(lambda: site.find_best_id() == native_ids[-1], "the other branch")
+        assert site.bridge.read_log().count("injected error") == 1
+        failing_blocks.clear()
+        wait_until(lambda: failing_id in str(site.call_method("getchaintips")), "the failed block")
+
+
+def test_node_below_the_prune_height_causes_one_message_and_no_repeated_upload(start_site):
+    miner = start_site([], has_bridge=False)
+    site = start_site([], has_bridge=False)
+    native_ids = miner.mine_blocks(12)
+    block_ids = publish_copies(site, miner, native_ids)
+    site.client.set_head(block_ids[-1], block_ids[-2])
+    site.client.prune_blocks(3)
+    wait_until(site.find_best_id, "litecoind's start")
+    with run_rpc_proxy(site) as proxy:
+        site.start_bridge(rpc_address=proxy.address)
+        wait_until(lambda: "submitblock" in proxy.methods, "the first submission")
+        time.sleep(3)
+        assert proxy.methods.count("submitblock") <= 2
+        (message,) = site.bridge.read_log().splitlines()
+        assert "prev-blk-not-found" in message
+        site.copy_blocks(miner, native_ids[:2])
+        site.wait_for_head(native_ids[-1])
