@@ -17,6 +17,8 @@ constexpr Duration kMinPartInterval = 400ms;
 constexpr std::size_t kMaxPendingAppendCount = 4'096;
 /// Parts do not all take equally long, so the sender keeps this far inside the receivers' limits.
 constexpr Duration kPartRateMargin = 2s;
+/// Abandoning a draft ends the transfers of its deltas, so it waits this long after the last one.
+constexpr Duration kUsedDraftRetention = 10s;
 /// Comparing IDs takes about as long as a JobKind::kBuildManifest of their size, and searching for
 /// them this many times as long (journal/drafts.md).
 constexpr std::size_t kSearchCostFactor = 30;
@@ -38,12 +40,12 @@ BlockPtr make_draft_object(BlockBody body, const DraftObject& object, const Sign
 
 DraftId DraftSender::create_draft(TimePoint now, const DraftOrigin& origin, const SigningKey& key) {
   if (table_.get_producer_limit() == 0) throw ConflictError("max_draft_bytes=0 disables drafts");
-  expire_drafts(now);
-  // A used draft is kept only so that its publish request can be repeated.
-  std::erase_if(drafts_, [&](const auto& entry) {
-    return entry.second.is_used && entry.second.is_suspended &&
-           entry.second.origin.height < origin.height;
-  });
+  erase_expired_drafts(now);
+  if (drafts_.size() >= kMaxDraftCount) free_draft_slot(origin);
+  return drafts_.emplace(origin.compute_draft_id(), Draft{origin, &key, now}).first->first;
+}
+
+void DraftSender::free_draft_slot(const DraftOrigin& origin) {
   // Repeating a creation whose response was lost leaves an empty draft that no client can name.
   const auto is_superseded = [&](const Draft& draft) {
     const auto has_same_request = [&](const DraftOrigin& other) {
@@ -56,17 +58,16 @@ DraftId DraftSender::create_draft(TimePoint now, const DraftOrigin& origin, cons
     return draft.parts.get_bodies().empty() && draft.pending.get_bodies().empty() &&
            (has_same_request(origin) || std::ranges::any_of(drafts_, is_later_repetition));
   };
-  if (drafts_.size() >= kMaxDraftCount) {
-    const auto oldest = std::ranges::min_element(drafts_, {}, [&](const auto& entry) {
-      return is_superseded(entry.second) ? entry.second.append_time : kNoDeadline;
-    });
-    if (!is_superseded(oldest->second)) {
-      throw ConflictError(
-          fmt::format("draft_count={} is the limit; delete a draft", drafts_.size()));
-    }
-    drafts_.erase(oldest);
+  const auto get_eviction_time = [&](const auto& entry) {
+    const Draft& draft = entry.second;
+    return is_superseded(draft) || draft.is_reclaimable(origin.height) ? draft.append_time
+                                                                       : kNoDeadline;
+  };
+  const auto oldest = std::ranges::min_element(drafts_, {}, get_eviction_time);
+  if (get_eviction_time(*oldest) == kNoDeadline) {
+    throw ConflictError(fmt::format("draft_count={} is the limit; delete a draft", drafts_.size()));
   }
-  return drafts_.emplace(origin.compute_draft_id(), Draft{origin, &key, now}).first->first;
+  drafts_.erase(oldest);
 }
 
 std::size_t DraftSender::append_to_draft(TimePoint now, const DraftId& draft_id,
@@ -87,8 +88,10 @@ std::size_t DraftSender::append_to_draft(TimePoint now, const DraftId& draft_id,
   check_range("transaction_bytes", list_bytes - kLengthPrefixBytes * new_count, 0, kMaxBlockBytes);
   std::uint64_t total_bytes =
       DraftTable::get_part_bytes(body->get_transaction_count(), body->get_list().size());
+  std::uint64_t reclaimable_bytes = 0;
   for (const auto& [other_id, other] : drafts_) {
-    total_bytes += get_sequence_bytes(other.parts) + get_sequence_bytes(other.pending);
+    (other.is_reclaimable(draft.origin.height) ? reclaimable_bytes : total_bytes) +=
+        get_sequence_bytes(other.parts) + get_sequence_bytes(other.pending);
   }
   if (total_bytes > table_.get_producer_limit()) {
     throw ConflictError(
@@ -100,6 +103,11 @@ std::size_t DraftSender::append_to_draft(TimePoint now, const DraftId& draft_id,
         fmt::format("{} appends are waiting to be sent; append more transactions per request",
                     kMaxPendingAppendCount));
   }
+  if (total_bytes + reclaimable_bytes > table_.get_producer_limit()) {
+    std::erase_if(drafts_, [&](const auto& entry) {
+      return entry.second.is_reclaimable(draft.origin.height);
+    });
+  }
   draft.append_time = now;
   draft.pending.append_body(std::move(body));
   handle_timeout(now);
@@ -108,13 +116,26 @@ std::size_t DraftSender::append_to_draft(TimePoint now, const DraftId& draft_id,
 
 void DraftSender::delete_draft(TimePoint now, const DraftId& draft_id) {
   const Draft& draft = find_draft(draft_id);
-  // The delta of a used draft may still be on its way.
-  if (!draft.start_times.empty() && !draft.is_used) {
-    if (const TransferPtr transfer = table_.abandon_draft(now, draft.origin)) {
-      start_stream(*transfer, make_draft_object({}, {draft.origin}, *draft.key), *draft.key);
-    }
+  if (!draft.start_times.empty()) {
+    deleted_drafts_.push_back(
+        {draft.origin, draft.key, draft.use_time ? *draft.use_time + kUsedDraftRetention : now});
   }
   drafts_.erase(draft_id);
+  abandon_deleted_drafts(now);
+}
+
+void DraftSender::abandon_deleted_drafts(TimePoint now) {
+  std::erase_if(deleted_drafts_, [&](const DeletedDraft& draft) {
+    if (now < draft.abandon_time) return false;
+    if (!table_.is_height_current(draft.origin.height) ||
+        now - draft.abandon_time >= kDraftLifetime)
+      return true;
+    // Null at the limit of the part rate.
+    const TransferPtr transfer = table_.abandon_draft(now, draft.origin);
+    if (transfer)
+      start_stream(*transfer, make_draft_object({}, {draft.origin}, *draft.key), *draft.key);
+    return transfer != nullptr;
+  });
 }
 
 TransactionSequence DraftSender::get_draft(const DraftId& draft_id) const {
@@ -222,7 +243,7 @@ void DraftSender::send_delta(TimePoint now, const DeltaPlan& plan, const BlockPt
   for (const DraftPrefix& prefix : prefixes) {
     const auto draft = drafts_.find(prefix.draft_id);
     if (draft == drafts_.end()) continue;
-    draft->second.is_used = true;
+    draft->second.use_time = now;
     draft->second.is_suspended |= draft->second.origin.height <= plan.block->header.height;
   }
   start_stream(*table_.add_transfer(now, parse_draft_object(delta->header)), delta,
@@ -249,6 +270,11 @@ TimePoint DraftSender::get_next_deadline() const {
 }
 
 void DraftSender::expire_drafts(TimePoint now) {
+  erase_expired_drafts(now);
+  abandon_deleted_drafts(now);
+}
+
+void DraftSender::erase_expired_drafts(TimePoint now) {
   std::erase_if(drafts_, [&](const auto& entry) {
     const Draft& draft = entry.second;
     return now - draft.append_time >= kDraftLifetime ||

@@ -39,6 +39,7 @@ class DraftSender : public ActionQueue<StartStream> {
   /// Sends the parts that are due.
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
+  /// Also abandons the deleted drafts that are due.
   void expire_drafts(TimePoint now);
 
  private:
@@ -56,7 +57,21 @@ class DraftSender : public ActionQueue<StartStream> {
     bool is_building = false;
     /// A block has used the draft, or a limit has refused a part, so no further part is useful.
     bool is_suspended = false;
-    bool is_used = false;
+    /// When a block's delta last used the draft.
+    std::optional<TimePoint> use_time;
+
+    /// The draft is kept only so that its publish request can be repeated, and a draft at height
+    /// may take its slot or its memory.
+    bool is_reclaimable(std::uint64_t height) const {
+      return use_time && is_suspended && origin.height < height;
+    }
+  };
+
+  /// A deleted draft whose parts other nodes still have.
+  struct DeletedDraft {
+    DraftOrigin origin;
+    const SigningKey* key = nullptr;
+    TimePoint abandon_time;
   };
 
   struct DeltaPlan {
@@ -68,6 +83,10 @@ class DraftSender : public ActionQueue<StartStream> {
     PartTraffic traffic;
   };
 
+  void erase_expired_drafts(TimePoint now);
+  /// Erases one draft in favor of a new one at origin, or throws ConflictError.
+  void free_draft_slot(const DraftOrigin& origin);
+  void abandon_deleted_drafts(TimePoint now);
   PartTraffic estimate_traffic(TimePoint now) const;
   void build_delta(const DeltaPlan& plan, std::size_t job_bytes);
   /// Streams the block itself if delta is null, or if one of its drafts has ended meanwhile.
@@ -83,6 +102,7 @@ class DraftSender : public ActionQueue<StartStream> {
   const Transport& transport_;
   JobRunner& job_runner_;
   std::map<DraftId, Draft> drafts_;
+  std::vector<DeletedDraft> deleted_drafts_;
   /// The blocks whose deltas are being encoded.
   std::set<BlockId> encoded_block_ids_;
 };

@@ -1,0 +1,53 @@
+"""When a draft that a block has used ends."""
+
+import time
+
+import pytest
+
+import blockrelay_client as relay
+from block_format import CHAIN_ID, encode_list
+from node_process import wait_until
+from test_draft_requests import get_received_bytes
+
+TRANSACTIONS = [index.to_bytes(4, "little") * 250 for index in range(600)]
+
+
+@pytest.fixture
+def nodes(start_node):
+    """The memory for drafts suffices for TRANSACTIONS once."""
+    producer = start_node(max_draft_bytes=2_000_000)
+    receiver = start_node(producer)
+    receiver.wait_for_status(ready=True)
+    return producer, receiver
+
+
+def publish_spread_draft(nodes, height):
+    """Returns the ID of a draft at height, whose transactions are the block at height 1."""
+    producer, receiver = nodes
+    client = relay.RelayClient(producer.directory)
+    draft_id = client.create_draft(height)
+    client.append_to_draft(draft_id, 0, TRANSACTIONS)
+    list_bytes = len(encode_list(TRANSACTIONS))
+    wait_until(lambda: get_received_bytes(receiver) >= list_bytes, "the draft's symbols")
+    # A block does not use a part that its producer estimates to be in transit.
+    time.sleep(2)
+    block_id = client.publish_block(CHAIN_ID, [], draft_id=draft_id)["block_id"]
+    assert receiver.wait_for_transactions(block_id) == encode_list(TRANSACTIONS)
+    assert receiver.get_json("/v1/diagnostics")["blocks"][-1]["missing_transaction_count"] < 100
+    return draft_id
+
+
+def test_published_draft_ends_only_when_the_next_needs_its_memory(nodes):
+    client = relay.RelayClient(nodes[0].directory)
+    published_id = publish_spread_draft(nodes, 1)
+    draft_id = client.create_draft(2)
+    client.append_to_draft(draft_id, 0, [b"small"])
+    assert client.publish_block(CHAIN_ID, [], draft_id=published_id)["height"] == 1
+    assert client.append_to_draft(draft_id, 1, TRANSACTIONS) == 1 + len(TRANSACTIONS)
+    with pytest.raises(relay.ApiError, match="404 draft_not_found"):
+        client.publish_block(CHAIN_ID, [], draft_id=published_id)
+
+
+def test_deletion_of_a_used_draft_releases_it_on_every_node(nodes):
+    relay.RelayClient(nodes[0].directory).delete_draft(publish_spread_draft(nodes, 2))
+    wait_until(lambda: all(node.get_status()["draft_bytes"] == 0 for node in nodes), "release")
