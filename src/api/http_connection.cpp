@@ -24,8 +24,10 @@ namespace http = beast::http;
 /// ignore SO_RCVTIMEO and SO_SNDTIMEO, and wake their reactor for each packet (journal/api.md).
 class BlockingStream {
  public:
-  BlockingStream(int descriptor, std::size_t max_receive_bytes)
-      : descriptor_(descriptor), max_receive_bytes_(max_receive_bytes) {}
+  BlockingStream(int descriptor, std::size_t max_receive_bytes, Duration send_timeout)
+      : descriptor_(descriptor),
+        max_receive_bytes_(max_receive_bytes),
+        send_timeout_(send_timeout) {}
 
   std::size_t read_some(const auto& buffers, auto&... error) {
     (error.clear(), ...);
@@ -42,16 +44,20 @@ class BlockingStream {
     }
     if (vectors.empty()) return 0;
     const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    return transfer_bytes([&] { return sendmsg(descriptor_, &message, MSG_NOSIGNAL); });
+    return transfer_bytes([&] { return sendmsg(descriptor_, &message, MSG_NOSIGNAL); },
+                          std::chrono::steady_clock::now() + send_timeout_);
   }
 
  private:
-  /// Returns the positive result of a socket call, which it repeats after a signal.
-  static std::size_t transfer_bytes(const auto& call_socket) {
+  /// Returns the positive result of a socket call, which it repeats after a signal, and after a
+  /// timeout before retry_deadline.
+  static std::size_t transfer_bytes(const auto& call_socket,
+                                    TimePoint retry_deadline = kDistantPast) {
     while (true) {
       const ssize_t byte_count = call_socket();
       if (byte_count > 0) return byte_count;
       if (byte_count == 0) throw HttpConnectionError("the connection was closed");
+      if (errno == EAGAIN && std::chrono::steady_clock::now() < retry_deadline) continue;
       if (errno == EAGAIN) throw HttpConnectionError("the connection timed out");
       if (errno != EINTR) throw HttpConnectionError(std::generic_category().message(errno));
     }
@@ -59,6 +65,7 @@ class BlockingStream {
 
   int descriptor_;
   std::size_t max_receive_bytes_;
+  Duration send_timeout_;
 };
 
 /// A server must also accept a target with a scheme and a host (RFC 9112, section 3.2.2).
@@ -98,8 +105,9 @@ void check_request_fields(const http::request_header<>& header) {
 
 class BeastConnection final : public HttpConnection {
  public:
-  BeastConnection(const UniqueDescriptor& socket, std::size_t max_receive_bytes)
-      : HttpConnection(socket), stream_(socket.get(), max_receive_bytes) {}
+  BeastConnection(const UniqueDescriptor& socket, std::size_t max_receive_bytes,
+                  Duration send_timeout)
+      : HttpConnection(socket), stream_(socket.get(), max_receive_bytes, send_timeout) {}
 
   HttpHead read_head() override {
     BLOCKRELAY_CHECK(is_body_complete());
@@ -211,8 +219,9 @@ bool equals_ignoring_case(std::string_view left, std::string_view right) {
 }
 
 std::unique_ptr<HttpConnection> create_server_connection(const UniqueDescriptor& socket,
-                                                         std::size_t max_receive_bytes) {
-  return std::make_unique<BeastConnection>(socket, max_receive_bytes);
+                                                         std::size_t max_receive_bytes,
+                                                         Duration send_timeout) {
+  return std::make_unique<BeastConnection>(socket, max_receive_bytes, send_timeout);
 }
 
 }  // namespace blockrelay

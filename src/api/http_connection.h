@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "base/file_descriptor.h"
 
 namespace blockrelay {
@@ -71,8 +72,10 @@ class HttpConnection {
 };
 
 /// socket must outlive the result. max_receive_bytes limits each socket read, so that a test can
-/// split the input.
+/// split the input. A write that the socket's own timeout interrupts is repeated until it has made
+/// no progress for send_timeout.
 std::unique_ptr<HttpConnection> create_server_connection(const UniqueDescriptor& socket,
-                                                         std::size_t max_receive_bytes = SIZE_MAX);
+                                                         std::size_t max_receive_bytes = SIZE_MAX,
+                                                         Duration send_timeout = {});
 
 }  // namespace blockrelay

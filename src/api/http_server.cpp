@@ -21,7 +21,9 @@ using Acceptor = boost::asio::basic_socket_acceptor<StreamProtocol>;
 /// Ten block intervals, so that a ledger's connection survives between blocks.
 constexpr timeval kHttpReceiveTimeout{600};
 /// A longer timeout tolerates longer pauses of a reader, which occupies a connection meanwhile.
-constexpr timeval kHttpSendTimeout{60};
+constexpr Duration kHttpSendTimeout = 60s;
+/// A send call reports partial progress only when it ends, which postpones kHttpSendTimeout.
+constexpr timeval kSendCallTimeout{1};
 /// Enough for the rest of the largest upload at 250 Mbit/s.
 constexpr std::chrono::seconds kLingerTimeout = 20s;
 /// Each connection costs a thread and up to 1 MiB of buffers.
@@ -99,7 +101,7 @@ class HttpServer::State {
 
   void start_connection_thread(UniqueDescriptor socket) {
     set_socket_option(socket, SOL_SOCKET, SO_RCVTIMEO, kHttpReceiveTimeout);
-    set_socket_option(socket, SOL_SOCKET, SO_SNDTIMEO, kHttpSendTimeout);
+    set_socket_option(socket, SOL_SOCKET, SO_SNDTIMEO, kSendCallTimeout);
     const auto thread = std::make_shared<std::thread>();
     const ConnectionTable::Handle handle = connections_.add_connection(std::move(socket));
     try {
@@ -124,7 +126,7 @@ class HttpServer::State {
 
   void serve_connection(ConnectionTable::Handle handle) {
     try {
-      const auto connection = create_server_connection(handle->socket);
+      const auto connection = create_server_connection(handle->socket, SIZE_MAX, kHttpSendTimeout);
       while (serve_request(handle, *connection) && !io_context_.stopped()) continue;
       discard_remaining_input(handle->socket);
     } catch (const std::exception& exception) {

@@ -253,9 +253,13 @@ EventPage IndexReader::read_events(EventCursor cursor, std::uint64_t from_height
 
 PrunedEvents IndexReader::describe_pruned_events(EventCursor begin, EventCursor end) {
   // After a prune is undone, a block that has not been restored is above the prune height.
+  // The last event's block counts separately, because its held event may precede begin.
   const std::uint64_t below_height = database_.read_integer(
       "SELECT max(below_height, ifnull((SELECT max(height) + 1 FROM (SELECT height FROM blocks"
-      " WHERE held_sequence > ? AND held_sequence <= ? ORDER BY held_sequence DESC LIMIT ?)), 0))"
+      " WHERE held_sequence > ?1 AND held_sequence <= ?2 ORDER BY held_sequence DESC LIMIT ?3)), "
+      "0),"
+      " ifnull((SELECT height + 1 FROM blocks WHERE held_sequence <= ?2"
+      " AND ?2 IN (held_sequence, outcome_sequence) ORDER BY held_sequence DESC LIMIT 1), 0))"
       " FROM pruning",
       begin, end, kEventPageSize);
   const std::uint64_t epoch = database_.read_integer(

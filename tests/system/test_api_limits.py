@@ -1,9 +1,11 @@
 """Clients of the API cannot exhaust the node's descriptors or memory."""
 
 import contextlib
+import os
 import re
 import resource
 import socket
+import time
 from pathlib import Path
 
 import pytest
@@ -69,6 +71,23 @@ def test_unread_streams_cannot_lock_the_ledger_out(limited_node):
         for _ in range(40):
             streams.enter_context(node.follow_events())
         assert node.publish_block([b"a"]) == node.read_events(1)[0]["block_id"]
+
+
+def test_connection_ends_after_one_minute_of_blocked_output(node):
+    block_id = node.publish_block([bytes(4_000_000)] * 8)
+    descriptor_directory = Path(f"/proc/{node.process.pid}/fd")
+
+    def list_sockets():
+        targets = map(os.path.realpath, descriptor_directory.iterdir())
+        return {target for target in targets if "socket:" in target}
+
+    initial_sockets = list_sockets()
+    start_time = time.monotonic()
+    with node.open_response("GET", f"/v1/blocks/{block_id}/transactions"):
+        while list_sockets() - initial_sockets:
+            assert time.monotonic() - start_time < 110
+            time.sleep(0.5)
+    assert time.monotonic() - start_time >= 60
 
 
 @without_sanitizer

@@ -5,7 +5,7 @@ import pytest
 import blockrelay_client as relay
 from blockrelay_client import client as client_module
 from blockrelay_client.event_stream import parse_events
-from ledger_requests import prune_blocks
+from ledger_requests import prune_blocks, wait_for_block_files
 
 
 def follow_with_disconnection(node, monkeypatch, event_count, change_log):
@@ -61,6 +61,17 @@ def test_prune_after_an_undo_is_reported_to_a_replay(node, monkeypatch):
 
     events = follow_with_disconnection(node, monkeypatch, 0, change_log)
     assert read_event_keys(events, 2) == [("pruned", 3), ("held", 3)]
+
+
+def test_deleted_delivery_is_reported_after_an_undo(node):
+    head_id = node.publish_block([])
+    node.publish_block([], head_id)
+    held_event = node.read_events(1)[0]
+    prune_blocks(node, 2).get_json()
+    wait_for_block_files(node, 1)
+    undo_prune(node)
+    (event,) = node.read_events(1, last_event_id=held_event["id"])
+    assert (event["event"], event.get("below_height")) == ("pruned", 2)
 
 
 @pytest.mark.parametrize("text", ["1", "1-", "a-1", "1-1-1"])
