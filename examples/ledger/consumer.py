@@ -30,14 +30,16 @@ def consume_block(client: RelayClient, store: LedgerStore, event: Event) -> None
         return
     # This fails for the descendants of a rejected block, so they never appear to be a gap.
     block = client.get_block(event.block_id)
-    if event.height > 1 and not store.has_block(event.parent_id):
+    tip_height = store.get_tip_height()
+    if event.height > tip_height + 1:
         raise MissingParentError(
             f"parent_id={event.parent_id} of the block at height={event.height} was never "
             "consumed; the relay has pruned it or started at a checkpoint"
         )
     transactions = client.get_block_transactions(event.block_id)
     is_valid = all(len(transaction) <= MAX_TRANSACTION_BYTES for transaction in transactions)
-    if not is_valid or event.height <= store.get_tip_height():
+    tip_id = store.find_block_id(tip_height) or block["chain_id"]
+    if not is_valid or event.parent_id != tip_id:
         client.reject_block(event.block_id)
         logging.warning("rejected height=%d block_id=%s", event.height, event.block_id)
         return

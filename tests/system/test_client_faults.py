@@ -2,9 +2,11 @@
 
 import http.client
 import json
+import socket
 import socketserver
 import subprocess
 import threading
+import time
 
 import pytest
 
@@ -154,3 +156,17 @@ def test_failed_export_keeps_the_earlier_file(node, tmp_path):
     run_program(*arguments, link_path, large_id)
     assert path.read_bytes().endswith(encode_list([bytes(100_000)]))
     assert path.stat().st_mode & 0o777 == 0o640
+
+
+def test_reconnect_timeout_also_limits_an_unanswered_attempt(node):
+    node.publish_block([])
+    events = relay.RelayClient(node.directory).follow_events(reconnect_timeout_s=0.5)
+    assert [next(events).type for _ in range(2)] == ["held", "delivered"]
+    node.stop()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        addresses = {"api_listen": f"127.0.0.1:{listener.getsockname()[1]}"}
+        (node.directory / "addresses.json").write_text(json.dumps(addresses))
+        start_time = time.monotonic()
+        with pytest.raises(relay.RelayUnavailableError, match="timed out"):
+            next(events)
+    assert time.monotonic() - start_time < 30

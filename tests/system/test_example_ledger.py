@@ -191,3 +191,20 @@ def test_ledger_survives_the_replacement_of_the_token(node, start_ledger, capfd)
     assert ledger.process.poll() is None
     ledger.submit_transactions([b"first"])
     ledger.wait_for_executions([b"first"])
+
+
+def test_ledger_rejects_a_side_branch_whose_start_is_pruned(node, start_ledger):
+    block_ids = node.publish_chain(3)
+    ledger = start_ledger(node, producer_index=9, producer_count=10)
+    ledger.wait_for_height(3)
+    ledger.stop()
+    node.stop(signal.SIGKILL)
+    wipe_storage(node)
+    node.start()
+    assert node.publish_chain(3) == block_ids
+    side_id = node.publish_block([], node.publish_block([b"competitor"]))
+    node.send_request("POST", "/v1/prune", {"below_height": 2}).get_json()
+    ledger.start()
+    wait_until(lambda: node.send_request("GET", f"/v1/blocks/{side_id}").status == 410, "rejection")
+    node.publish_block([b"first"], block_ids[-1])
+    ledger.wait_for_executions([b"first"])

@@ -29,6 +29,7 @@ from .transactions import decode_transaction_list, encode_transaction_list
 # Three times the interval of the comments that an idle stream carries.
 EVENT_STREAM_TIMEOUT_S = 45.0
 RECONNECT_INTERVAL_S = 0.2
+MIN_CONNECT_TIMEOUT_S = 1.0
 REPLAY_START_HEADER = "Blockrelay-Replay-Start"
 TRANSACTION_ID_BYTES = 32
 
@@ -214,15 +215,17 @@ class RelayClient:
         if last_event_id and not (last_event_id.isascii() and last_event_id.isprintable()):
             raise MalformedDataError(f"last_event_id={last_event_id!r} is not an event ID")
         headers = {"Last-Event-ID": last_event_id} if last_event_id else {}
-        reconnect_deadline = None
+        reconnect_deadline: float | None = None
         while True:
+            remaining_s = reconnect_deadline - time.monotonic() if reconnect_deadline else math.inf
             try:
                 with open_response(
                     self._get_endpoint(),
                     "GET",
                     f"/v1/events?from_height={from_height}",
                     headers=headers,
-                    timeout_s=EVENT_STREAM_TIMEOUT_S,
+                    timeout_s=min(EVENT_STREAM_TIMEOUT_S, max(remaining_s, MIN_CONNECT_TIMEOUT_S)),
+                    body_timeout_s=EVENT_STREAM_TIMEOUT_S,
                 ) as response:
                     reconnect_deadline = None
                     if replay_start := response.getheader(REPLAY_START_HEADER):

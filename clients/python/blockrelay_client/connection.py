@@ -106,22 +106,28 @@ def open_response(
     target: str,
     *,
     timeout_s: float,
+    body_timeout_s: float | None = None,
     body: bytes | None = None,
     headers: Mapping[str, str] | None = None,
 ) -> Iterator[HTTPResponse]:
-    """Yields a 2xx response. Network errors, even in its body, become RelayUnavailableError."""
+    """Yields a 2xx response. Network errors, even in its body, become RelayUnavailableError.
+
+    body_timeout_s replaces timeout_s while the caller reads the response.
+    """
     headers = {"Authorization": f"Bearer {endpoint.token.strip()}", **(headers or {})}
     if endpoint.directory_id:
         headers = {**headers, "Blockrelay-Directory-Id": endpoint.directory_id}
     try:
         with contextlib.closing(create_connection(endpoint.address, timeout_s)) as connection:
             connection.connect()
+            connected_socket = connection.sock
             # The node may refuse a request and close the connection before the upload has ended.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
                 connection.request(method, target, body, headers)
             with connection.getresponse() as response:
                 if response.status >= 300:
                     raise parse_api_error(response.status, response.read())
+                connected_socket.settimeout(body_timeout_s or timeout_s)
                 yield response
     except (OSError, HTTPException) as error:
         raise RelayUnavailableError(f"{method} {endpoint.address}{target}: {error!r}") from error
