@@ -21,31 +21,30 @@ def start_site(start_node):
         yield start_processes
 
 
+def publish_copies(site, native_ids, convert_block):
+    block_ids = [CHAIN_ID]
+    for native_id in native_ids:
+        entries, extra = convert_block(site.read_block(native_id)), bytes.fromhex(native_id)
+        block_ids.append(site.client.publish_block(block_ids[-1], entries, extra)["block_id"])
+    return block_ids[1:]
+
+
+def make_single_entry(data):
+    """Gives other relay IDs than split_block, as another producer's key would."""
+    return [data]
+
+
 def test_copy_with_a_lower_id_outside_the_finalized_chain_is_passed_over(start_site, start_node):
-    miner = start_site([], "--publish", "--finality-depth=1")
+    miner = start_site([], has_bridge=False)
     peer = start_node(miner.relay)
-    signer = RelayClient(start_node().directory)
-    parent_id = CHAIN_ID
-    for height in (1, 2, 3):
-        (native_id,) = miner.mine_blocks(1)
-        miner.wait_for_head(native_id)
-        head_id = miner.relay.get_status()["head_id"]
-        prefix, coinbase = split_block(miner.read_block(native_id))
-        # Each division of the coinbase gives another relay ID for the same native bytes.
-        for first, second in itertools.combinations(range(1, len(coinbase)), 2):
-            entries = [prefix, coinbase[:first], coinbase[first:second], coinbase[second:]]
-            copy = signer.publish_block(parent_id, entries, bytes.fromhex(native_id))
-            if (copy["block_id"] < head_id) == (height == 3):
-                break
-        if height < 3:
-            miner.client.import_block(copy, entries)
-        parent_id = copy["block_id"]
-    miner.bridge.stop()
-    miner.client.import_block(copy, entries)
+    native_ids = miner.mine_blocks(3)
+    chains = [publish_copies(miner, native_ids, item) for item in (split_block, make_single_entry)]
+    block_ids = max(chains, key=lambda chain: chain[-1])
+    miner.client.set_head(block_ids[-1], block_ids[0])
     (native_id,) = miner.mine_blocks(1)
-    miner.bridge.start()
+    miner.start_bridge("--publish")
     miner.wait_for_head(native_id)
-    assert miner.find_relay_head()["parent_id"] == head_id
+    assert miner.find_relay_head()["parent_id"] == block_ids[-1]
     peer.wait_for_status(tip_height=4)
 
 
@@ -72,13 +71,9 @@ def test_relays_that_finalized_different_copies_cause_a_message_whose_remedy_wor
     miner, site = start_site([], has_bridge=False), start_site([], has_bridge=False)
     native_ids = miner.mine_blocks(3)
     site.copy_blocks(miner, native_ids)
-    for publisher, convert_block in ((miner, split_block), (site, lambda data: [data])):
-        block_ids = [CHAIN_ID]
-        for native_id in native_ids:
-            entries, extra = convert_block(miner.read_block(native_id)), bytes.fromhex(native_id)
-            block = publisher.client.publish_block(block_ids[-1], entries, extra)
-            block_ids.append(block["block_id"])
-        publisher.client.set_head(block_ids[3], block_ids[2])
+    for publisher, convert_block in ((miner, split_block), (site, make_single_entry)):
+        block_ids = publish_copies(publisher, native_ids, convert_block)
+        publisher.client.set_head(block_ids[2], block_ids[1])
     site.client.add_peer(miner.relay.address)
     miner.start_bridge("--publish")
     site.start_bridge()
@@ -125,12 +120,8 @@ def test_publisher_of_a_wiped_relay_waits_for_its_peer(start_site):
     miner = start_site([site], has_bridge=False)
     native_ids = miner.mine_blocks(3)
     site.copy_blocks(miner, native_ids)
-    parent_id = CHAIN_ID
-    for native_id in native_ids:
-        # One entry, so that these copies differ from a bridge's as another producer's would.
-        entries, extra = [miner.read_block(native_id)], bytes.fromhex(native_id)
-        parent_id = miner.client.publish_block(parent_id, entries, extra)["block_id"]
-    site.relay.wait_for_status(tip_id=parent_id)
+    tip_id = publish_copies(miner, native_ids, make_single_entry)[-1]
+    site.relay.wait_for_status(tip_id=tip_id)
     miner.relay.process.send_signal(signal.SIGSTOP)
     try:
         site.wipe_relay()
@@ -139,7 +130,7 @@ def test_publisher_of_a_wiped_relay_waits_for_its_peer(start_site):
     finally:
         miner.relay.process.send_signal(signal.SIGCONT)
     site.wait_for_head(native_ids[-1])
-    site.relay.wait_for_status(head_id=parent_id, held_block_count=3)
+    site.relay.wait_for_status(head_id=tip_id, held_block_count=3)
 
 
 def test_frequent_foreign_blocks_do_not_postpone_publication(start_site):

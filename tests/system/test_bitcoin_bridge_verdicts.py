@@ -103,8 +103,10 @@ def test_node_that_has_pruned_old_blocks_checks_their_copies_and_gets_new_ones(s
 
 def test_block_above_the_rpc_body_limit_is_rejected(start_site):
     site, miner = start_site([]), start_site([], has_bridge=False)
-    block_id = publish_copy(site, CHAIN_ID, [bytes(80) + b"\1", *[bytes(1_000_000)] * 17])
     native_ids = miner.mine_blocks(1)
+    # The header has the correct native parent, but no proof of work.
+    header = miner.read_block(native_ids[0])[:36] + bytes(44)
+    block_id = publish_copy(site, CHAIN_ID, [header + b"\1", *[bytes(1_000_000)] * 17])
     publish_copies(site, miner, native_ids)
     site.wait_for_head(native_ids[0])
     site.wait_for_rejection(block_id)
@@ -169,9 +171,9 @@ def test_failing_block_neither_holds_up_nor_drops_other_blocks(start_site):
         site.bridge.wait_for_log("injected error")
         publish_copies(site, miner, native_ids)
         wait_until(lambda: site.find_best_id() == native_ids[-1], "the other branch")
-        assert site.bridge.read_log().count("injected error") == 1
         failing_blocks.clear()
         wait_until(lambda: failing_id in str(site.call_method("getchaintips")), "the failed block")
+        assert site.bridge.read_log().count("injected error") == 1
 
 
 def test_node_below_the_prune_height_causes_one_message_and_no_repeated_upload(start_site):
