@@ -22,6 +22,10 @@ class File {
   /// Makes the contents and size durable, but not the directory entry. After a failure, earlier
   /// writes may remain readable and yet never become durable.
   virtual void sync_data() = 0;
+  /// Whether overwriting allocated space needs free space until disable_copy_on_write succeeds.
+  virtual bool is_copy_on_write() { return false; }
+  /// The file must be empty. Also disables the file system's checksums of its contents.
+  virtual void disable_copy_on_write() {}
 };
 
 enum class OpenMode {

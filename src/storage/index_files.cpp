@@ -70,6 +70,17 @@ IndexFiles::~IndexFiles() {
   }
 }
 
+void IndexFiles::disable_log_copy_on_write(const std::function<bool()>& truncate_log) {
+  try {
+    const std::unique_ptr<File> log = open_log();
+    if (!log->is_copy_on_write() || !truncate_log()) return;
+    log->disable_copy_on_write();
+    log->allocate_space(kLogBytes);
+  } catch (const StorageError&) {
+    // The node must start on a full disk. The next start or allocate_spare_space repeats the step.
+  }
+}
+
 void IndexFiles::allocate_spare_space(std::uint64_t page_count) {
   const std::unique_ptr<File> log = open_log();
   log->allocate_space(kLogBytes);

@@ -22,6 +22,9 @@ class IndexFiles {
   IndexFiles(FileSystem& file_system, std::string path);
   ~IndexFiles();
 
+  /// Makes the log's allocated space usable on a full btrfs. The log has checksums of its own. If
+  /// a change is needed, calls truncate_log, which returns whether the log is now empty.
+  void disable_log_copy_on_write(const std::function<bool()>& truncate_log);
   /// Allocates the log, and extends the database file beyond page_count by the spare space.
   void allocate_spare_space(std::uint64_t page_count);
   /// Call before committing a larger database, since a checkpoint that cannot extend the file

@@ -36,11 +36,10 @@ IndexWriter::IndexWriter(FileSystem& file_system, const std::string& path, const
   // The log then starts with the database header, where IndexFiles reads it.
   database_.run_script("PRAGMA cache_spill = OFF");
   if (format_version != 0) check_existing_index();
+  files_.disable_log_copy_on_write(
+      [this] { return database_.read_integer("PRAGMA wal_checkpoint(TRUNCATE)") == 0; });
   if (format_version < kFormatVersion) upgrade_index(database_, format_version);
-  totals_ = read_index_totals(database_);
-  Query rows = database_.start_query(
-      "SELECT * FROM block_rows WHERE signed_header IS NOT NULL AND flags & 4 = 0");
-  while (rows.read_row()) usage_.add_block(get_block_row(rows), 1);
+  load_totals();
   // Shrinks the log after a large transaction, such as an upgrade.
   database_.run_script(
       fmt::format("PRAGMA journal_size_limit = {}", IndexFiles::kLogBytes).c_str());
@@ -63,6 +62,25 @@ void IndexWriter::check_existing_index() {
   }
   Query query = database_.start_query("SELECT chain_id FROM chain");
   if (query.read_row()) check_chain_id(query.get_hash(0));
+}
+
+// Formats 1 and 2 subtracted a pruned block before deleting it, and format 3 does so afterwards.
+// The saved counts of an index that was upgraded during a prune are therefore too low.
+void IndexWriter::load_totals() {
+  const IndexTotals saved_totals = read_index_totals(database_);
+  totals_ = saved_totals;
+  totals_.held_count = totals_.waiting_count = totals_.list_bytes = 0;
+  for (Query rows = database_.start_query(
+           "SELECT * FROM block_rows WHERE signed_header IS NOT NULL AND flags & 4 = 0");
+       rows.read_row();) {
+    const BlockRow row = get_block_row(rows);
+    usage_.add_block(row, 1);
+    ++totals_.held_count;
+    totals_.waiting_count += row.state == BlockState::kHeld;
+    totals_.list_bytes += row.list_bytes;
+  }
+  if (totals_ == saved_totals) return;
+  run_transaction(UpdateKind::kDecision, [&] { write_index_totals(database_, totals_); });
 }
 
 void IndexWriter::check_chain_id(const Hash& stored_chain_id) const {

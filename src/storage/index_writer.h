@@ -47,6 +47,7 @@ class IndexWriter {
 
  private:
   void check_existing_index();
+  void load_totals();
   void run_transaction(UpdateKind kind, const std::function<void()>& body);
   void replace_record(const Record& record);
   void record_event_epoch(std::uint64_t first_sequence);

@@ -1,6 +1,10 @@
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -82,9 +86,26 @@ class PosixFile final : public File {
 
   void sync_data() override { check_errno("sync", path_, fdatasync(descriptor_)); }
 
+  bool is_copy_on_write() override {
+    struct statfs disk {};
+    check_errno("examine", path_, fstatfs(descriptor_, &disk));
+    return disk.f_type == BTRFS_SUPER_MAGIC && (read_attributes() & FS_NOCOW_FL) == 0;
+  }
+
+  void disable_copy_on_write() override {
+    const int attributes = read_attributes() | FS_NOCOW_FL;
+    check_errno("set the attributes of", path_, ioctl(descriptor_, FS_IOC_SETFLAGS, &attributes));
+  }
+
   int get_descriptor() const { return descriptor_; }
 
  private:
+  int read_attributes() const {
+    int attributes = 0;
+    check_errno("examine", path_, ioctl(descriptor_, FS_IOC_GETFLAGS, &attributes));
+    return attributes;
+  }
+
   /// Returns false if they were disabled already.
   bool disable_direct_writes() const {
     return (fcntl(descriptor_, F_GETFL) & O_DIRECT) != 0 && fcntl(descriptor_, F_SETFL, 0) == 0;

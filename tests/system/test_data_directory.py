@@ -50,6 +50,26 @@ def test_old_directory_keeps_every_block_event_id_and_decision(node, format_vers
     assert node.get_status()["tip_id"] == competitor["block_id"]
 
 
+@pytest.mark.parametrize("format_version", [1, 2, 3])
+def test_upgrade_counts_the_blocks_of_an_unfinished_prune_once(node, format_version):
+    """Format 3 stands for a directory whose counts an earlier upgrade has left too low."""
+    node.stop()
+    fixture_directory = REPOSITORY / f"tests/storage/format-{format_version}/data"
+    shutil.copytree(fixture_directory, node.directory, dirs_exist_ok=True)
+    with contextlib.closing(sqlite3.connect(node.directory / "index.sqlite")) as index, index:
+        index.execute("UPDATE pruning SET below_height = 4")
+        if format_version > 1:
+            index.execute(
+                "UPDATE totals SET held_count = held_count - (SELECT count(*) FROM blocks"
+                " WHERE signed_header IS NOT NULL AND height < 4)"
+            )
+    file_count = len(list(node.directory.glob("blocks/*.block")))
+    node.start()
+    node.send_request("POST", "/v1/prune", {"below_height": 4}).get_json()
+    remaining_count = len(list(node.directory.glob("blocks/*.block")))
+    assert node.get_status()["held_block_count"] == remaining_count < file_count
+
+
 def add_prunable_blocks(directory, block_count):
     """Adds invalid blocks at height 3 to a format 2 index. A prune reads no header or file."""
     block_ids = [hashlib.sha256(b"%d" % index).digest() for index in range(block_count)]

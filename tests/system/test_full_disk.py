@@ -161,6 +161,22 @@ def test_restart_rejection_and_prune_on_a_full_disk(public_directory, file_syste
         )
 
 
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_restarts_on_btrfs_after_another_program_took_the_reserve(public_directory, stop_signal):
+    with (
+        mount_file_system(public_directory, "btrfs") as mount_path,
+        run_node(public_directory, mount_path / "node") as node,
+    ):
+        block_ids = node.publish_large_chain(8)
+        # As an upgrade or a decision on a full disk does.
+        (node.directory / "reserved-space").unlink()
+        for block_id in block_ids[:3]:
+            node.restart_on_same_addresses(stop_signal, lambda: fill_disk(mount_path))
+            assert node.wait_for_transactions(block_id) == encode_list(TRANSACTIONS)
+            node.send_request("PUT", "/v1/head", {"head_id": block_id}).get_json()
+        node.send_request("POST", "/v1/prune", {"below_height": 3}).get_json()
+
+
 def test_available_bytes_follow_a_linked_blocks_directory(public_directory):
     with (
         mount_file_system(public_directory, "tmpfs") as mount_path,

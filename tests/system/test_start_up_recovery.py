@@ -88,6 +88,19 @@ def test_file_that_cannot_be_opened_is_fetched_again(start_node, has_missing_fil
         assert node.wait_for_transactions(block_id) == producer.wait_for_transactions(block_id)
 
 
+@pytest.mark.xfail(strict=True, reason="only a save or a restart clears the damage mark")
+@pytest.mark.parametrize("system_call", ["openat", "pread64"])
+def test_only_holder_serves_a_block_again_after_a_transient_error(start_node, system_call):
+    holder = start_node()
+    block_ids = holder.publish_chain(3)
+    holder.stop()  # Empties the cache of recent blocks.
+    holder.start()
+    with inject_errors(holder, get_block_path(holder, block_ids[0]), system_call):
+        assert read_transactions(holder, block_ids[0]).status == 503
+    peer = start_node(holder)
+    wait_until(lambda: peer.get_status()["tip_id"] == block_ids[-1], "the tip", timeout_s=20)
+
+
 def test_lack_of_descriptors_is_not_reported_as_damage(node):
     block_id = node.publish_chain(2)[0]
     node.stop()  # Empties the cache of recent blocks.
@@ -129,6 +142,24 @@ def test_restored_index_keeps_the_blocks_of_a_later_undo(node, kind):
     node.start()
     assert read_block(node, block_ids[1]).status == 410
     wait_for_block_files(node, 3 if kind == "prune" else 1)
+
+
+@pytest.mark.xfail(strict=True, reason="a rejection does not change the held log's digest")
+def test_peer_fetches_a_side_block_that_a_restore_brings_back(start_node, tmp_path):
+    source = start_node()
+    side_id = source.publish_block([b"side"])  # Not the latest block, which a start streams again.
+    block_ids = source.publish_chain(2)
+    source.stop()
+    shutil.copytree(source.directory, tmp_path / "backup")
+    source.start()
+    reject_block(source, side_id).get_json()
+    peer = start_node(source)
+    peer.wait_for_status(tip_id=block_ids[-1], ready=True)
+    source.stop()
+    source.directory = tmp_path / "backup"
+    source.start()
+    peer.wait_for_transactions(source.publish_block([b"new"], block_ids[-1]))
+    wait_until(lambda: read_block(peer, side_id).status == 200, "the side block", timeout_s=10)
 
 
 def test_unindexed_competitor_of_a_finalized_block_is_not_held(start_node):
