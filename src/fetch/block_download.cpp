@@ -72,9 +72,9 @@ void BlockDownload::handle_refusal(TimePoint now, LinkId link_id, const FetchReq
 }
 
 void BlockDownload::update_chunk(std::size_t chunk_index) {
-  if (claims_.empty()) return;
+  if (requestable_chunks_.empty()) return;
   const ChunkStatus status = assembly_.get_chunk_status(chunk_index);
-  const ChunkClaims& claims = claims_[chunk_index];
+  const ChunkClaims claims = get_claims(chunk_index);
   const bool waits_for_claim =
       claims.has_short_id_claim || (status.needs_single_source && claims.transactions.any());
   requestable_chunks_[chunk_index] =
@@ -141,7 +141,7 @@ std::size_t BlockDownload::estimate_reply_bytes(const FetchRequest& request) con
 
 bool BlockDownload::claim_request(const FetchRequest& request) {
   allocate_chunk_state();
-  const ChunkClaims& claims = claims_[request.chunk_index];
+  const ChunkClaims claims = get_claims(request.chunk_index);
   if (request.kind == RequestKind::kChunkRoots
           ? has_chunk_roots_claim_
           : claims.has_short_id_claim || (claims.transactions & request.mask).any()) {
@@ -167,11 +167,15 @@ BlockDownload::Source& BlockDownload::get_source(LinkId link_id) {
 }
 
 void BlockDownload::allocate_chunk_state() {
-  if (!claims_.empty()) return;
-  claims_.resize(chunk_count_);
+  if (!requestable_chunks_.empty()) return;
   requestable_chunks_.resize(chunk_count_);
   started_chunks_.resize(chunk_count_);
   for (std::size_t index = 0; index < chunk_count_; ++index) update_chunk(index);
+}
+
+BlockDownload::ChunkClaims BlockDownload::get_claims(std::size_t chunk_index) const {
+  const auto entry = claims_.find(chunk_index);
+  return entry == claims_.end() ? ChunkClaims() : entry->second;
 }
 
 void BlockDownload::set_claim(const FetchRequest& request, bool is_claimed) {
@@ -195,7 +199,7 @@ FetchRequest BlockDownload::build_chunk_request(std::size_t chunk_index,
                        .kind = RequestKind::kTransactions,
                        .chunk_index = static_cast<std::uint32_t>(chunk_index)};
   const ChunkStatus status = assembly_.get_chunk_status(chunk_index);
-  const ChunkClaims& claims = claims_[chunk_index];
+  const ChunkClaims claims = get_claims(chunk_index);
   const Header& header = get_header();
   if (status.needs_single_source) {
     request.mask = get_full_chunk_mask(header.transaction_count, chunk_index);

@@ -80,6 +80,7 @@ class BlockDownload {
   std::size_t choose_chunk(const ChunkSet& chunks, const Source& source);
   /// A block that only the stream supplies never allocates the per-chunk state.
   void allocate_chunk_state();
+  ChunkClaims get_claims(std::size_t chunk_index) const;
   void set_claim(const FetchRequest& request, bool is_claimed);
   FetchRequest build_chunk_request(std::size_t chunk_index, std::size_t target_reply_bytes) const;
 
@@ -90,7 +91,8 @@ class BlockDownload {
   bool uses_short_ids_ = false;
   std::map<LinkId, Source> sources_;
   bool has_chunk_roots_claim_ = false;
-  std::vector<ChunkClaims> claims_;
+  /// Has only the requested chunks, so that its size does not follow from the header.
+  std::map<std::size_t, ChunkClaims> claims_;
   /// The chunks that have missing transactions without a claim.
   ChunkSet requestable_chunks_;
   /// The chunks of which transactions have been requested.

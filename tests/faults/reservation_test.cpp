@@ -4,6 +4,7 @@
 #include "block/body_builder.h"
 #include "compact/id_sample.h"
 #include "draft/composition.h"
+#include "fetch/block_download.h"
 #include "tests/compact/harness/assembly_harness.h"
 #include "tests/faults/allocation_counter.h"
 
@@ -21,6 +22,18 @@ TEST(Reservation, HeaderAndSampleOfTheLargestBlockTakeNoMemoryPerTransaction) {
   harness.assembly->add_sample(harness.now, Bytes(kSampledIdCount * kSampledIdBytes));
   harness.run_jobs();
   ASSERT_EQ(harness.assembly->get_symbol_demand().sampled_miss_fraction, 1.0);
+  EXPECT_LT(measure_allocated_bytes() - initial_bytes, 20'000);
+}
+
+TEST(Reservation, FetchOfTheLargestBlockTakesOnlyBitsPerChunk) {
+  AssemblyHarness harness(make_bodyless_block(kMaxTransactionCount), {});
+  const std::int64_t initial_bytes = measure_allocated_bytes();
+  BlockDownload download(*harness.assembly, /*seed=*/1);
+  download.add_holder(0);
+  download.start_fetch(FetchPriority::kNew);
+  for (int count = 0; count < 8; ++count) {
+    ASSERT_TRUE(download.claim_request(download.select_request(harness.now, 0, 1 << 20).value()));
+  }
   EXPECT_LT(measure_allocated_bytes() - initial_bytes, 20'000);
 }
 
