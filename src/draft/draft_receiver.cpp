@@ -44,9 +44,11 @@ AdmissionResult DraftReceiver::admit_object(TimePoint now, const SignedHeader& s
 
   table.attach_stream(*transfer, object_id);
   // A rebuilt draft repeats the transactions of its predecessor.
-  const auto get_known_transactions = [this, header, draft_id = transfer->draft_id] {
+  const auto get_known_transactions = [this, header, draft_id = transfer->draft_id,
+                                       user = std::make_shared<PartUser>()] {
     PoolSnapshot snapshot = dependencies_.get_pool_snapshot();
-    dependencies_.table.append_segments(header.producer_key, header.height, snapshot, draft_id);
+    dependencies_.table.append_segments(header.producer_key, header.height, user, snapshot,
+                                        draft_id);
     return snapshot;
   };
   try {
@@ -240,8 +242,9 @@ bool DraftReceiver::is_supplying_block(TimePoint now, const SignedHeader& header
   return !dependencies_.table.find_transfers(is_supplying).empty();
 }
 
-void DraftReceiver::append_segments(const Header& header, PoolSnapshot& snapshot) const {
-  dependencies_.table.append_segments(header.producer_key, header.height, snapshot);
+void DraftReceiver::append_segments(const Header& header, const PartUserPtr& user,
+                                    PoolSnapshot& snapshot) {
+  dependencies_.table.append_segments(header.producer_key, header.height, user, snapshot);
   const auto has_delta = [&](const DraftTransfer& transfer) {
     return transfer.delta && transfer.get_producer_key() == header.producer_key;
   };

@@ -63,7 +63,7 @@ class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDe
   /// Returns true while a delta is expected to complete the block.
   bool is_supplying_block(TimePoint now, const SignedHeader& header) const;
   /// Appends the parts and deltas that header's block may use.
-  void append_segments(const Header& header, PoolSnapshot& snapshot) const;
+  void append_segments(const Header& header, const PartUserPtr& user, PoolSnapshot& snapshot);
 
  private:
   bool has_transfer_capacity(const DraftObject& object) const;

@@ -31,6 +31,13 @@ bool has_transfer_expired(TimePoint now, const DraftTransfer& transfer,
   return idle_duration >= kTransferStallTimeout || now - transfer.start_time >= kDraftLifetime;
 }
 
+ReleaseGuard charge_bytes(std::vector<std::uint64_t*> totals, std::uint64_t byte_count) {
+  for (std::uint64_t* total : totals) *total += byte_count;
+  return ReleaseGuard([totals = std::move(totals), byte_count] {
+    for (std::uint64_t* total : totals) *total -= byte_count;
+  });
+}
+
 }  // namespace
 
 std::uint64_t DraftTable::get_part_bytes(std::size_t transaction_count, std::size_t list_bytes) {
@@ -66,6 +73,7 @@ TransferPtr DraftTable::reserve_part(TimePoint now, const DraftObject& part,
     return nullptr;
   }
   const DraftId draft_id = origin.compute_draft_id();
+  release_unused_parts();
   ProducerState& producer = producers_[producer_key];
   while (producer.byte_count + part_bytes > get_producer_limit()) {
     if (!evict_draft(producer_key, draft_id)) return nullptr;
@@ -79,12 +87,8 @@ TransferPtr DraftTable::reserve_part(TimePoint now, const DraftObject& part,
   producer.part_bucket.take_tokens(now, get_refill_duration(part_bytes));
   TransferPtr transfer = add_transfer(now, part);
   if (part_bytes == 0) return transfer;
-  const std::array totals = {&drafts_.at(draft_id)->byte_count, &producer.byte_count,
-                             &total_bytes_};
-  for (std::uint64_t* total : totals) *total += part_bytes;
-  transfer->reservation = ReleaseGuard([totals, part_bytes] {
-    for (std::uint64_t* total : totals) *total -= part_bytes;
-  });
+  transfer->reservation = charge_bytes(
+      {&drafts_.at(draft_id)->byte_count, &producer.byte_count, &total_bytes_}, part_bytes);
   return transfer;
 }
 
@@ -201,11 +205,27 @@ void DraftTable::erase_draft(const DraftId& draft_id) {
   if (entry == drafts_.end()) return;
   // Unmapping the buffers takes milliseconds, so a job gets their last references.
   std::vector<std::shared_ptr<const void>> buffers{entry->second->prepared_body};
-  for (const auto& [first_index, part] : entry->second->parts) buffers.push_back(part.object);
+  for (auto& [first_index, part] : entry->second->parts) {
+    buffers.push_back(part.object);
+    if (part.users.empty()) continue;
+    const Header& header = part.object->header;
+    retained_parts_.push_back(
+        {nullptr,
+         charge_bytes({&producers_[entry->second->producer_key].byte_count, &total_bytes_},
+                      get_part_bytes(header.transaction_count, header.get_list_bytes())),
+         std::move(part.users)});
+  }
   drafts_.erase(entry);
+  release_unused_parts();
   early_writes_.remove_unused_data();
   job_runner_.submit_job(
       {JobKind::kServeChunks, 0, [buffers = std::move(buffers)]() mutable { buffers.clear(); }});
+}
+
+void DraftTable::release_unused_parts() {
+  std::erase_if(retained_parts_, [](const Part& part) {
+    return std::ranges::all_of(part.users, [](const auto& user) { return user.expired(); });
+  });
 }
 
 void DraftTable::expire_drafts(TimePoint now) {
@@ -224,6 +244,7 @@ void DraftTable::expire_drafts(TimePoint now) {
       erase_draft(draft_id);
     }
   }
+  release_unused_parts();
   std::erase_if(producers_, [&](const auto& entry) {
     const ProducerState& producer = entry.second;
     return producer.byte_count == 0 && producer.part_bucket.get_full_time() <= now &&
@@ -276,13 +297,17 @@ std::optional<TransactionSequence> DraftTable::concatenate_prefixes(
 }
 
 void DraftTable::append_segments(const PublicKey& producer_key, std::uint64_t height,
-                                 PoolSnapshot& snapshot, const DraftId& excluded_id) const {
+                                 const PartUserPtr& user, PoolSnapshot& snapshot,
+                                 const DraftId& excluded_id) {
   for (const auto& [draft_id, draft] : drafts_) {
     if (draft->producer_key != producer_key || draft->height < height || draft_id == excluded_id) {
       continue;
     }
-    for (const auto& [first_index, part] : draft->parts)
+    for (auto& [first_index, part] : draft->parts) {
+      std::erase_if(part.users, [](const auto& other) { return other.expired(); });
+      part.users.insert(user);
       snapshot.push_back(make_block_segment(part.object));
+    }
   }
 }
 

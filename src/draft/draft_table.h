@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/jobs.h"
 #include "base/token_bucket.h"
@@ -24,6 +25,10 @@ constexpr std::uint64_t kMaxDraftHeightLead = 16;
 /// waste more compositions.
 constexpr int kMaxWastedDeltaCount = 4;
 
+/// Identifies a reconstruction that may refer to parts, and is destroyed with its BlockAssembly.
+struct PartUser {};
+using PartUserPtr = std::shared_ptr<const PartUser>;
+
 /// Has one record per draft, which owns its parts, transfers, early write, prepared copy and
 /// reservations. erase_draft is the only way in which a draft ends.
 ///
@@ -36,6 +41,7 @@ constexpr int kMaxWastedDeltaCount = 4;
 /// - A producer may send kMaxWastedDeltaCount deltas per minute that yield no saved block. The
 ///   admission of blocks limits the others.
 /// - A draft ends kDraftLifetime after its last part or delta, or once the tip is above its height.
+///   A part that a PartUser still has remains charged to its producer.
 /// As soon as the preceding parts are there, a part is added to its draft's PreparedBody, and a
 /// received one is written to disk. The prepared copies may take another half of max_bytes.
 class DraftTable {
@@ -98,8 +104,8 @@ class DraftTable {
   std::optional<TransactionSequence> concatenate_prefixes(
       std::span<const DraftPrefix> prefixes) const;
   /// Appends the parts of the producer's drafts from height on, except those of excluded_id.
-  void append_segments(const PublicKey& producer_key, std::uint64_t height, PoolSnapshot& snapshot,
-                       const DraftId& excluded_id = {}) const;
+  void append_segments(const PublicKey& producer_key, std::uint64_t height, const PartUserPtr& user,
+                       PoolSnapshot& snapshot, const DraftId& excluded_id = {});
   /// Counts the drafts that have or expect a part.
   std::size_t get_draft_count() const;
   std::uint64_t get_total_bytes() const { return total_bytes_; }
@@ -108,6 +114,7 @@ class DraftTable {
   struct Part {
     BlockPtr object;
     ReleaseGuard reservation;
+    std::set<std::weak_ptr<const PartUser>, std::owner_less<>> users;
   };
 
   struct Draft {
@@ -136,6 +143,7 @@ class DraftTable {
   Duration get_refill_duration(std::uint64_t part_bytes) const;
   /// Returns false if the producer has no draft other than excluded_id.
   bool evict_draft(const PublicKey& producer_key, const DraftId& excluded_id);
+  void release_unused_parts();
   void prepare_parts(const std::shared_ptr<Draft>& draft);
 
   const BlockIndex& index_;
@@ -147,7 +155,9 @@ class DraftTable {
   std::uint64_t total_bytes_ = 0;
   RecentIds streamed_ids_;
   std::map<PublicKey, ProducerState> producers_;
-  /// Last, because the reservations refer to the other members.
+  // These two are last, because the reservations refer to the other members.
+  /// The parts of erased drafts that still have a user, without their objects.
+  std::list<Part> retained_parts_;
   std::map<DraftId, std::shared_ptr<Draft>> drafts_;
 };
 

@@ -133,9 +133,10 @@ void NodeEngine::execute_action(TimePoint now, const ReportDelay& action) {
 void NodeEngine::execute_action(TimePoint now, const StartAssembly& action) {
   peer_manager_->record_block_start(now);
   const BlockId block_id = action.header.block_id;
-  const auto get_known_transactions = [this, header = action.header.header] {
+  const auto get_known_transactions = [this, header = action.header.header,
+                                       user = std::make_shared<PartUser>()] {
     PoolSnapshot snapshot = get_pool_snapshot_();
-    draft_receiver_.append_segments(header, snapshot);
+    draft_receiver_.append_segments(header, user, snapshot);
     cache_.append_competitors(header, snapshot);
     return snapshot;
   };

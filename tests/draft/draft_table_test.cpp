@@ -78,6 +78,23 @@ TEST_F(DraftTableTest, FinishedTransferLastsAsLongAsItsStream) {
   EXPECT_TRUE(transfer.expired());
 }
 
+TEST_F(DraftTableTest, PartOfAnErasedDraftIsChargedWhileAReconstructionHasIt) {
+  const BlockPtr part = make_test_block(std::vector(1, Bytes(kPartBytes)));
+  const std::uint64_t part_bytes = DraftTable::get_part_bytes(1, part->header.get_list_bytes());
+  const DraftOrigin origin = make_origin(1);
+  table.add_part(*table.reserve_part(now, {origin}, part_bytes), part, /*is_received=*/false);
+  auto user = std::make_shared<PartUser>();
+  PoolSnapshot snapshot;
+  table.append_segments(origin.authorization.producer_key, origin.height, user, snapshot);
+  table.expire_drafts(now += kDraftLifetime);
+  EXPECT_EQ(table.get_draft_count(), 0u);
+  EXPECT_EQ(table.get_total_bytes(), part_bytes);
+  EXPECT_EQ(reserve_parts(make_origin(1, 1), 1, table.get_producer_limit()), 0);
+  user.reset();
+  table.expire_drafts(now);
+  EXPECT_EQ(table.get_total_bytes(), 0u);
+}
+
 TEST_F(DraftTableTest, DraftEndsAfterItsLifetimeOrBelowTheTip) {
   reserve_parts(make_origin(1), 1);
   table.expire_drafts(now += kDraftLifetime);
