@@ -14,9 +14,10 @@ A restart of the protocol replaces only the engine and the transport, so every o
 | UDP socket | An empty group stayed in the queue: SIGSEGV at the next datagram | The group is queued after its allocation. |
 | DTLS endpoint | A session without a link ID kept its slot | The ID is stored first. |
 | OpenSSL (short IDs, a new session) | A `std::runtime_error` left a job or the network thread: SIGABRT | It is a `std::bad_alloc`. |
+| Stop | Posting the request allocated in a destructor | The request is an atomic flag. |
 | Start | Exit status 1 with `std::bad_alloc` or `Resource temporarily unavailable` | The message names the limit. |
 
 **Cost.** None.
 
 **Tests.** `tests/runtime/allocation_failure_test.cpp` and `test_start_under_any_address_space_limit_works_or_names_it`.
-The signal thread has none.
+The signal thread and the stop have none.

@@ -13,12 +13,14 @@ void EventLoop::post_task(std::function<void()> task) {
   tasks_.push_back(std::move(task));
   if (tasks_.size() > 1) return;
   lock.unlock();
-  eventfd_write(wakeup_event_.get(), 1);
+  wake_loop();
 }
+
+void EventLoop::wake_loop() { eventfd_write(wakeup_event_.get(), 1); }
 
 void EventLoop::report_allocation_failure() {
   has_allocation_failure_ = true;
-  eventfd_write(wakeup_event_.get(), 1);
+  wake_loop();
 }
 
 TimePoint EventLoop::process_events(int descriptor, short poll_events, TimePoint deadline) {

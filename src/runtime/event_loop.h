@@ -17,6 +17,8 @@ class EventLoop {
 
   /// Queues task for the loop's thread. Thread safety: any thread.
   void post_task(std::function<void()> task);
+  /// Ends the current or next wait. Allocates nothing. Thread safety: any thread.
+  void wake_loop();
   /// Makes process_events throw std::bad_alloc. Allocates nothing. Thread safety: any thread.
   void report_allocation_failure();
   /// Waits with one system call until descriptor has one of poll_events, a task is posted or

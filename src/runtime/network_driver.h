@@ -18,11 +18,15 @@ class NetworkDriver final : public Connector, private NodeLoop {
   NetworkDriver(const SocketAddress& listen_address, const NodeKey& key, const Hash& chain_id,
                 EventLoop& event_loop, Logger& logger);
 
-  /// Runs the event loop until a task calls request_stop.
+  /// Runs the event loop until request_stop is called.
   void run_engine(Engine& engine, Transport& transport);
   /// Notifies every peer, but not the engine.
   void close_all_links();
-  void request_stop() { is_stop_requested_ = true; }
+  /// Allocates nothing. Thread safety: any thread.
+  void request_stop() {
+    is_stop_requested_ = true;
+    event_loop_.wake_loop();
+  }
 
   void dial_peer(const PeerAddress& address) override;
   void close_link(LinkId link_id) override { endpoint_.close_link(link_id); }
@@ -48,7 +52,7 @@ class NetworkDriver final : public Connector, private NodeLoop {
   WorkerPool handshake_pool_{"handshake", 1};
   HostResolver resolver_;
   NetworkCounters counters_;
-  bool is_stop_requested_ = false;
+  std::atomic<bool> is_stop_requested_ = false;
 };
 
 }  // namespace blockrelay

@@ -150,7 +150,7 @@ bool NodeRuntime::restart_engine() {
 
 NodeRuntime::~NodeRuntime() {
   is_stopping_ = true;
-  event_loop_.post_task([this] { driver_->request_stop(); });
+  driver_->request_stop();
   network_thread_.join();
   job_runner_.stop_workers();
 }
