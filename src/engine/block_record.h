@@ -46,6 +46,11 @@ struct BlockRecord {
   const Header& get_header() const { return summary.header.header; }
   const BlockId& get_block_id() const { return summary.header.block_id; }
   BlockReference get_reference() const { return get_block_reference(summary.header); }
+  /// Returns true if the current attempt has fetched data, or has verified the block.
+  bool has_data() const {
+    return state > State::kAssembling ||
+           (state == State::kAssembling && summary.first_fetched_time);
+  }
   LinkSet get_holder_set() const {
     LinkSet links;
     for (const LinkId link_id : holders) links.set(link_id);

@@ -263,9 +263,8 @@ BlockProgress BlockTracker::get_progress(const BlockId& block_id) const {
     return rejected_ids_.contains(block_id) ? BlockProgress::kRejected : BlockProgress::kNone;
   }
   if (record->state == State::kDelayed) return BlockProgress::kDelayed;
-  const bool has_data = record->state > State::kAssembling ||
-                        (record->state == State::kAssembling && record->summary.first_fetched_time);
-  return record->stall_time && !has_data ? BlockProgress::kStalled : BlockProgress::kActive;
+  return record->stall_time && !record->has_data() ? BlockProgress::kStalled
+                                                   : BlockProgress::kActive;
 }
 
 std::uint64_t BlockTracker::get_max_missing_height() const {
@@ -273,13 +272,28 @@ std::uint64_t BlockTracker::get_max_missing_height() const {
   for (const auto& [block, record] : records_) {
     if (record.stall_time) stalled_links |= record.get_holder_set();
   }
-  for (auto entry = records_.rbegin(); entry != records_.rend(); ++entry) {
-    const Record& record = entry->second;
-    if (record.state != State::kDelayed && (record.get_holder_set() & ~stalled_links).any()) {
-      return entry->first.height;
+  // A correct peer may lack the data of one block and supply all others.
+  std::set<BlockId> arriving_ids;
+  std::uint64_t max_height = 0;
+  for (const auto& [block, record] : records_) {
+    if (record.state == State::kDelayed || record.holders.empty()) continue;
+    const BlockId& parent_id = record.get_header().parent_id;
+    if (stalled_links.any() &&
+        (record.has_data() ||
+         (!record.stall_time && (arriving_ids.contains(parent_id) || index_.is_held(parent_id))))) {
+      arriving_ids.insert(block.block_id);
+    } else if ((record.get_holder_set() & ~stalled_links).none()) {
+      continue;
     }
+    max_height = block.height;
   }
-  return 0;
+  return max_height;
+}
+
+bool BlockTracker::is_repairing() const {
+  return std::ranges::any_of(records_by_id_, [this](const auto& entry) {
+    return index_.is_damaged(entry.first) && get_progress(entry.first) == BlockProgress::kActive;
+  });
 }
 
 bool BlockTracker::has_save_capacity(const Header& header) const {

@@ -178,8 +178,10 @@ class BlockTracker
   std::optional<PublicKey> find_producer(const BlockId& block_id) const;
   BlockProgress get_progress(const BlockId& block_id) const;
   /// Returns the greatest height that the node expects to fetch, or 0. Ignores delayed blocks, and
-  /// the holders of stalled ones.
+  /// the holders of stalled ones except on a branch that is arriving.
   std::uint64_t get_max_missing_height() const;
+  /// Returns true if a damaged block is queued for a download, or is being assembled or saved.
+  bool is_repairing() const;
   /// Bounds the memory of a node whose disk is slow or failing.
   bool has_save_capacity(const Header& header) const;
   std::size_t get_unsaved_bytes() const { return save_budget_.get_total_usage().byte_count; }

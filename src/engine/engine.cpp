@@ -77,6 +77,8 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       readiness_(now),
       chain_monitor_(config.chain_id, index_,
                      std::bind_front(&BlockTracker::get_progress, &tracker_), store_),
+      waiting_branch_monitor_(index_, std::bind_front(&BlockTracker::get_progress, &tracker_),
+                              store_, [this](TimePoint time) { update_time_ = time; }),
       gap_finder_(std::bind_front(&BlockTracker::get_progress, &tracker_), store_),
       configured_producers_(config.producers),
       has_ledger_producers_(!get_record(state, kProducersRecord).empty()),
@@ -141,16 +143,14 @@ void NodeEngine::run_update(TimePoint now) {
   run_actions(now);
 
   SyncProgress progress{.are_connected_peers_synchronised = sync_client_.are_all_synchronised(),
-                        .peer_sync_depth = sync_client_.get_peer_sync_depth(),
                         .tip_height = index_.get_tip().height,
-                        .target_height = tracker_.get_max_missing_height(),
+                        .target_height = poll_target_height(),
                         .last_fetch_time = tracker_.get_last_fetch_time(),
                         .last_transfer_time = tracker_.get_last_transfer_time()};
-  if (index_.are_deliveries_due() ||
-      (progress.target_height > 0 && index_.get_waiting_count() > 0)) {
-    progress.target_height = std::max(progress.target_height, index_.get_totals().max_height);
+  if (readiness_.is_catching_up()) {
+    progress.peers = sync_client_.get_peer_readiness(links_.get_chosen_links());
   }
-  progress.are_peers_connected = !readiness_.is_catching_up() || links_.are_peers_connected();
+  progress.are_peers_connected = !readiness_.is_catching_up() || links_.are_peers_connected(now);
   readiness_.update_state(now, progress);
   if (!growth_limiter_.has_caught_up() && has_initial_chain()) growth_limiter_.finish_catch_up();
   sync_server_.set_sync_depth(now, readiness_.get_sync_depth());
@@ -161,6 +161,19 @@ void NodeEngine::check_ancestries(TimePoint now) {
   ancestry_checker_.check_tracked_blocks(now, links);
   orphan_checker_.check_orphans(now, links);
   ancestor_search_.finish_polling();
+}
+
+std::uint64_t NodeEngine::poll_target_height() {
+  const std::uint64_t missing_height = tracker_.get_max_missing_height();
+  const std::uint64_t next_height = index_.get_tip().height + 1;
+  if (missing_height > next_height) return missing_height;
+  // Polled while nothing is missing too, so that the answer is known when a short fetch begins.
+  const std::optional<bool> is_connected = waiting_branch_monitor_.poll_is_connected();
+  if (missing_height == 0 && !index_.are_deliveries_due()) return 0;
+  // A running lookup neither starts nor ends a catch-up.
+  if (is_connected.value_or(readiness_.is_catching_up())) return index_.get_totals().max_height;
+  return missing_height > 0 ? missing_height
+                            : std::min(next_height, index_.get_totals().max_height);
 }
 
 bool NodeEngine::has_initial_chain() const {
@@ -178,6 +191,7 @@ bool NodeEngine::has_initial_chain() const {
 void NodeEngine::run_maintenance(TimePoint now) {
   while (const auto request = links_.find_unresponsive_link(now)) close_link(now, *request);
   if (links_.get_active_links().any()) last_connected_time_ = now;
+  if (index_.get_damaged_blocks().empty() || tracker_.is_repairing()) last_repair_time_ = now;
   job_runner_.add_elapsed_time(kMaintenanceInterval);
   draft_sender_.expire_drafts(now);
   draft_table_.expire_drafts(now);
@@ -192,7 +206,9 @@ void NodeEngine::run_maintenance(TimePoint now) {
   sync_server_.send_pending_replies(now);
   sync_client_.run_maintenance(now);
   run_actions(now);
-  if (!readiness_.is_catching_up()) {
+  if (readiness_.is_catching_up()) {
+    chain_monitor_.handle_catch_up();
+  } else {
     chain_monitor_.update_state(now, sync_client_.get_peer_tips(),
                                 [this] { return links_.get_chosen_links(); });
   }

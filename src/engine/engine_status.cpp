@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "engine/node_engine.h"
+#include "index/records.h"
 
 namespace blockrelay {
 namespace {
@@ -66,6 +67,16 @@ std::vector<OperatorWarning> NodeEngine::list_warnings(TimePoint now) const {
   if (const OperatorWarning* stall = chain_monitor_.find_stall();
       stall != nullptr && std::ranges::count(warnings, stall->kind, &OperatorWarning::kind) == 0) {
     warnings.push_back(*stall);
+  }
+  if (const auto& blocks = index_.get_damaged_blocks();
+      !blocks.empty() && now - last_repair_time_ >= ReadinessTracker::kCatchUpTimeout &&
+      std::ranges::count(warnings, WarningKind::kChainGap, &OperatorWarning::kind) == 0) {
+    warnings.push_back(
+        {WarningKind::kChainGap,
+         fmt::format(
+             "no peer supplies the {} held blocks whose files are damaged or missing, from block "
+             "{} on; run `blockrelay import` with them, add a peer that holds them, or prune them",
+             blocks.size(), format_checkpoint(*blocks.begin()))});
   }
   if (const auto height_count = decisions_.find_retention_lag();
       height_count && !readiness_.is_catching_up()) {

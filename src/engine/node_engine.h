@@ -109,6 +109,8 @@ class NodeEngine final : public Engine, TransportListener {
   void close_link(TimePoint now, const DisconnectRequest& request);
   /// Closes the links that the PeerManager names, starts downloads and updates the readiness.
   void run_update(TimePoint now);
+  /// See SyncProgress::target_height.
+  std::uint64_t poll_target_height();
   /// Returns true if the node has the chain that its peers had when they connected.
   bool has_initial_chain() const;
   void run_maintenance(TimePoint now);
@@ -224,6 +226,7 @@ class NodeEngine final : public Engine, TransportListener {
   SyncClient sync_client_;
   ReadinessTracker readiness_;
   ChainMonitor chain_monitor_;
+  WaitingBranchMonitor waiting_branch_monitor_;
   GapFinder gap_finder_;
 
   std::vector<Producer> configured_producers_;
@@ -240,6 +243,8 @@ class NodeEngine final : public Engine, TransportListener {
   TimePoint last_maintenance_time_;
   TimePoint last_cursor_save_time_;
   TimePoint last_connected_time_;
+  /// When the node last had no damaged block, or was fetching one.
+  TimePoint last_repair_time_ = last_maintenance_time_;
 };
 
 }  // namespace blockrelay

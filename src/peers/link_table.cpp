@@ -16,6 +16,8 @@ constexpr std::size_t kMaxQueuedControlBytes = 8 << 20;
 /// A node ID costs nothing, so a longer ban would delay only a peer whose fault has ended, and the
 /// blocks that it alone holds.
 constexpr Duration kBanDuration = 8s;
+/// Exceeds a handshake at a round trip of 250 ms. A node with one reachable peer waits this long.
+constexpr Duration kDialDuration = 2s;
 
 }  // namespace
 
@@ -75,14 +77,18 @@ TimePoint LinkTable::get_median_connect_time() const {
   return times.empty() ? kNoDeadline : times[times.size() / 2];
 }
 
-bool LinkTable::are_peers_connected() const {
-  for (const PeerAddress& address : peer_manager_.get_configured_peers()) {
+bool LinkTable::are_peers_connected(TimePoint now) const {
+  if (active_links_.none()) return false;
+  const std::vector<PeerAddress> addresses = peer_manager_.get_configured_peers();
+  for (const PeerAddress& address : addresses) {
     const auto is_peer = [&](const auto& entry) {
       return entry.second.peer.node_id == address.node_id;
     };
     if (std::ranges::none_of(links_, is_peer)) return false;
   }
-  return active_links_.any();
+  // The first peer to connect may be any host.
+  return !addresses.empty() || get_chosen_links().count() > 1 ||
+         now - get_median_connect_time() >= kDialDuration;
 }
 
 }  // namespace blockrelay

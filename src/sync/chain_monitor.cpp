@@ -21,60 +21,92 @@ void ChainMonitor::update_state(TimePoint now, std::vector<PeerTip> tips,
   const bool has_all_tips = std::ranges::all_of(tips, [&](const PeerTip& tip) {
     return index_.find_delivered_height(tip.block.block_id).has_value();
   });
-  if (std::exchange(tip_, index_.get_tip()) != index_.get_tip() || has_all_tips) {
+  if (has_all_tips) {
     stall_.reset();
     check_time_ = kNoDeadline;
+    return;
   }
-  if (has_all_tips) return;
-  check_time_ = std::min(check_time_, now + kChainCheckInterval);
+  if (find_stall() == nullptr) stall_.reset();
+  if (check_time_ == kNoDeadline) {
+    snapshot_ = {index_.get_tip(), tips};
+    check_time_ = now + kChainCheckInterval;
+  }
   if (now < check_time_ || std::exchange(is_check_running_, true)) return;
-  check_time_ = now + kChainCheckInterval;
 
   const auto evidence = std::make_shared<Evidence>();
-  auto run = [evidence, tips, tip_height = tip_.height](BlockStore& store) {
+  auto run = [evidence, tips, previous_tips = snapshot_.peer_tips,
+              tip_height = index_.get_tip().height](BlockStore& store) {
     for (const PeerTip& tip : tips) add_lookup(store, tip.block.block_id, evidence->lookups);
-    evidence->waiting_block = store.find_lowest_waiting_block(tip_height + 1);
-    // The gap of a side branch may be below the tip.
-    for (std::size_t count = 0; evidence->waiting_block && count < kMaxLogCredit; ++count) {
-      const auto parent = store.find_entry(evidence->waiting_block->parent_id);
-      evidence->has_gap_entry = parent.has_value();
-      if (!parent || parent->state != BlockState::kHeld) break;
-      evidence->waiting_block = parent;
-    }
+    for (const PeerTip& tip : previous_tips)
+      add_lookup(store, tip.block.block_id, evidence->lookups);
+    evidence->branch = find_waiting_branch(store, tip_height + 1);
   };
   auto complete = [this, evidence, tips = std::move(tips), chosen_links = get_chosen_links(),
-                   own_tip = tip_](TimePoint, const StoreResult& result) {
+                   own_tip = index_.get_tip(), now,
+                   check_time = check_time_](TimePoint, const StoreResult& result) {
     is_check_running_ = false;
-    const bool is_current = own_tip == index_.get_tip();
-    if (!is_current || check_time_ == kNoDeadline) return;
+    if (own_tip != index_.get_tip() || check_time != check_time_) return;
     stall_ = result.is_success()
                  ? count_votes(tips, chosen_links, *evidence)
-                 : OperatorWarning{
-                       WarningKind::kStorageFailure,
-                       fmt::format("cannot read the index: {}; check the disk", result.error)};
+                 : Stall{{WarningKind::kStorageFailure,
+                          fmt::format("cannot read the index: {}; check the disk", result.error)},
+                         own_tip};
+    snapshot_ = {own_tip, tips};
+    check_time_ = now + kChainCheckInterval;
   };
   store_.submit_operation(JobKind::kReadBlock, sizeof(StoredBlock),
                           {std::move(run), std::move(complete)});
 }
 
-std::optional<OperatorWarning> ChainMonitor::count_votes(std::span<const PeerTip> tips,
-                                                         const LinkSet& chosen_links,
-                                                         const Evidence& evidence) const {
-  const std::optional<StoredBlock>& waiting_block = evidence.waiting_block;
+void ChainMonitor::handle_catch_up() {
+  // A node that is limited by the disk rate alternates between catching up and waiting.
+  if (stall_ && stall_->own_tip != index_.get_tip() &&
+      stall_->warning.kind != WarningKind::kStorageBudget) {
+    stall_.reset();
+  }
+}
+
+const OperatorWarning* ChainMonitor::find_stall() const {
+  if (!stall_) return nullptr;
+  const bool has_ended = stall_->peer_tip
+                             ? index_.find_delivered_height(stall_->peer_tip->block_id).has_value()
+                             : stall_->own_tip != index_.get_tip();
+  return has_ended ? nullptr : &stall_->warning;
+}
+
+bool ChainMonitor::is_claim(const BlockReference& tip, const Evidence& evidence) const {
+  return !evidence.lookups.at(tip.block_id) && get_progress_(tip.block_id) == BlockProgress::kNone;
+}
+
+bool ChainMonitor::has_kept_up(const PeerTip& tip, const Evidence& evidence) const {
+  if (snapshot_.own_tip == index_.get_tip()) return false;
+  const auto previous = std::ranges::find(snapshot_.peer_tips, tip.link_id, &PeerTip::link_id);
+  if (previous == snapshot_.peer_tips.end()) return !stall_;
+  const std::optional<StoredBlock>& entry = evidence.lookups.at(previous->block.block_id);
+  if (entry && entry->state == BlockState::kDelivered) return true;
+  return previous->block == tip.block &&
+         (tip.block.height + 1 < index_.get_tip().height || is_claim(tip.block, evidence));
+}
+
+std::optional<ChainMonitor::Stall> ChainMonitor::count_votes(std::span<const PeerTip> tips,
+                                                             const LinkSet& chosen_links,
+                                                             const Evidence& evidence) const {
+  std::optional<StoredBlock> waiting_block;
+  if (evidence.branch) waiting_block = evidence.branch->first_block;
   const BlockProgress gap_progress =
       waiting_block ? get_progress_(waiting_block->parent_id) : BlockProgress::kNone;
   // A block may have become held since the lookups.
-  const bool is_gap_held =
-      waiting_block && index_.is_held(waiting_block->parent_id) && !evidence.has_gap_entry;
+  const bool is_gap_held = waiting_block && index_.is_held(waiting_block->parent_id) &&
+                           !evidence.branch->has_parent_entry;
   std::vector<BlockReference> stalled_tips;
   std::size_t voter_count = 0;
   for (const PeerTip& tip : tips) {
     const std::optional<StoredBlock>& entry = evidence.lookups.at(tip.block.block_id);
     const BlockProgress progress = entry ? gap_progress : get_progress_(tip.block.block_id);
-    const bool is_claim = !entry && progress == BlockProgress::kNone;
-    if (is_claim && !chosen_links[tip.link_id]) continue;
+    const bool is_only_claim = is_claim(tip.block, evidence);
+    if (is_only_claim && !chosen_links[tip.link_id]) continue;
     ++voter_count;
-    const bool is_settled = tip.block == index_.get_root() ||
+    const bool is_settled = has_kept_up(tip, evidence) || tip.block == index_.get_root() ||
                             tip.block.height <= index_.get_finalized_height() ||
                             progress == BlockProgress::kRejected ||
                             (entry && (entry->state == BlockState::kDelivered ||
@@ -83,14 +115,19 @@ std::optional<OperatorWarning> ChainMonitor::count_votes(std::span<const PeerTip
     const bool is_active = (progress == BlockProgress::kActive && (entry || !stall_)) ||
                            (!stall_ && (tip.has_pending_headers || is_gap_held ||
                                         (!entry && index_.is_held(tip.block.block_id))));
-    if (!is_settled && !is_active && (!is_claim || tip.has_advanced)) {
+    if (!is_settled && !is_active && (!is_only_claim || tip.has_advanced)) {
       stalled_tips.push_back(tip.block);
     }
   }
   if (2 * stalled_tips.size() <= voter_count) return std::nullopt;
   std::ranges::sort(stalled_tips);
-  return describe_stall(stalled_tips[stalled_tips.size() / 2], waiting_block,
-                        std::ranges::any_of(tips, &PeerTip::has_skipped_delayed_blocks));
+  const BlockReference& peer_tip = stalled_tips[stalled_tips.size() / 2];
+  Stall stall{describe_stall(peer_tip, waiting_block,
+                             std::ranges::any_of(tips, &PeerTip::has_skipped_delayed_blocks)),
+              index_.get_tip()};
+  if (!is_claim(peer_tip, evidence) || snapshot_.own_tip != index_.get_tip())
+    stall.peer_tip = peer_tip;
+  return stall;
 }
 
 OperatorWarning ChainMonitor::describe_stall(const BlockReference& peer_tip,

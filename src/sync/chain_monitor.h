@@ -3,11 +3,15 @@
 
 #include "diagnostics/engine_observer.h"
 #include "sync/sync_client.h"
+#include "sync/waiting_branch.h"
 
 namespace blockrelay {
 
-/// Each peer that is not catching up votes with its tip. The node is stalled if, for a few seconds
-/// in which its own tip stays, it has not delivered the tips of more than half of the voters.
+/// Each peer that is not catching up votes with its tip. The node is stalled if, for a few seconds,
+/// it has not delivered the tips of more than half of the voters.
+/// - A move of its own tip answers only the peers that it follows or has left behind. Rationale:
+/// the
+///   tip also moves on a minority branch, and while the node falls further behind.
 /// - A block in progress does not start a stall, and a rejected or finalized height never counts.
 /// - A tip that the node does not hold is only a claim. It counts only after it has advanced, and
 ///   only from a peer that the node has chosen. Rationale: anyone can open inbound links.
@@ -22,23 +26,37 @@ class ChainMonitor {
   /// configured and the outbound peers.
   void update_state(TimePoint now, std::vector<PeerTip> tips,
                     const std::function<LinkSet()>& get_chosen_links);
+  /// Call instead of update_state while the node is catching up.
+  void handle_catch_up();
   /// Returns null if the node is not stalled.
-  const OperatorWarning* find_stall() const {
-    return stall_ && index_.get_tip() == tip_ ? &*stall_ : nullptr;
-  }
+  const OperatorWarning* find_stall() const;
 
  private:
   struct Evidence {
     IndexLookups lookups;
-    /// The lowest waiting block above the tip.
-    std::optional<StoredBlock> waiting_block;
-    /// The store has its parent, which is therefore invalid or about to deliver it.
-    bool has_gap_entry = false;
+    /// That of the lowest waiting block above the tip.
+    std::optional<WaitingBranch> branch;
+  };
+  /// The tips at the start of the interval that a check ends.
+  struct TipSnapshot {
+    BlockReference own_tip;
+    std::vector<PeerTip> peer_tips;
+  };
+  struct Stall {
+    OperatorWarning warning;
+    BlockReference own_tip;
+    /// The median of the undelivered tips, whose delivery ends the stall. Empty if a move of
+    /// own_tip does, as for a claim that has not advanced beside such a move.
+    std::optional<BlockReference> peer_tip;
   };
 
-  std::optional<OperatorWarning> count_votes(std::span<const PeerTip> tips,
-                                             const LinkSet& chosen_links,
-                                             const Evidence& evidence) const;
+  /// Returns true if the node has neither the block nor its header.
+  bool is_claim(const BlockReference& tip, const Evidence& evidence) const;
+  /// Returns true if the node's tip has moved since snapshot_, and the peer's tip of that time is
+  /// delivered, or has stayed and is lower or only a claim.
+  bool has_kept_up(const PeerTip& tip, const Evidence& evidence) const;
+  std::optional<Stall> count_votes(std::span<const PeerTip> tips, const LinkSet& chosen_links,
+                                   const Evidence& evidence) const;
   OperatorWarning describe_stall(const BlockReference& peer_tip,
                                  const std::optional<StoredBlock>& waiting_block,
                                  bool has_skipped_delayed_blocks) const;
@@ -47,11 +65,11 @@ class ChainMonitor {
   const BlockIndex& index_;
   BlockProgressQuery get_progress_;
   StoreClient& store_;
-  BlockReference tip_;
+  TipSnapshot snapshot_;
   /// kNoDeadline while every peer's tip is known to be delivered.
   TimePoint check_time_ = kNoDeadline;
   bool is_check_running_ = false;
-  std::optional<OperatorWarning> stall_;
+  std::optional<Stall> stall_;
 };
 
 }  // namespace blockrelay

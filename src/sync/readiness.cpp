@@ -22,6 +22,7 @@ constexpr Duration kPeerCatchUpTimeout = 60s;
 void ReadinessTracker::handle_link_up(TimePoint now) {
   if (std::exchange(has_connected_, true)) return;
   start_deadline_ = now + kCatchUpTimeout;
+  last_unconfirmed_time_ = now;
   start_sync_depth_ = 0;
   is_starting_ = had_known_peers_;
 }
@@ -30,6 +31,7 @@ void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress)
   const bool has_fetched = progress.last_fetch_time > progress_.last_fetch_time;
   if (is_awaiting_peers(now)) last_wait_time_ = now;
   progress_ = progress;
+  if (has_fetched && !progress.peers.is_ready_peer_ahead) last_unconfirmed_time_ = now;
   const Duration idle_duration = now - std::max(progress.last_transfer_time, last_wait_time_);
   const bool is_stalled = idle_duration >= kCatchUpTimeout;
   const bool are_headers_complete =
@@ -45,14 +47,23 @@ void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress)
       has_timed_out ? are_headers_complete
                     : progress.are_peers_connected && progress.are_connected_peers_synchronised;
   if (has_all_blocks && are_logs_read) {
-    start_sync_depth_ = std::max(start_sync_depth_, progress.peer_sync_depth + 1);
+    start_sync_depth_ = std::max(start_sync_depth_, get_peer_sync_depth(now) + 1);
   }
   if (start_sync_depth_ >= kMaxSyncDepth || (has_timed_out && is_stalled)) is_starting_ = false;
 }
 
+std::size_t ReadinessTracker::get_peer_sync_depth(TimePoint now) const {
+  const PeerReadiness& peers = progress_.peers;
+  // If only one voter is catching up, its claim may be the false one.
+  const Duration timeout = peers.catching_up_count > 1 ? kPeerCatchUpTimeout : kCatchUpTimeout;
+  const bool is_trusted = peers.catching_up_count == 0 || peers.ready_count > 1 ||
+                          (peers.ready_count == 1 && now >= last_unconfirmed_time_ + timeout);
+  return is_trusted ? kMaxSyncDepth : peers.min_sync_depth;
+}
+
 bool ReadinessTracker::is_awaiting_peers(TimePoint now) const {
   return is_starting_ && progress_.target_height == 0 &&
-         progress_.are_connected_peers_synchronised && progress_.peer_sync_depth < kMaxSyncDepth &&
+         progress_.are_connected_peers_synchronised && get_peer_sync_depth(now) < kMaxSyncDepth &&
          now < std::max(start_deadline_, progress_.last_fetch_time) + kPeerCatchUpTimeout;
 }
 
@@ -68,8 +79,10 @@ std::string ReadinessTracker::describe_state() const {
                        progress_.target_height, progress_.tip_height);
   }
   if (!progress_.are_peers_connected) return "catching up: connecting to peers";
-  return progress_.are_connected_peers_synchronised ? "catching up: every peer is catching up too"
-                                                    : "catching up: reading the peers' held logs";
+  if (!progress_.are_connected_peers_synchronised)
+    return "catching up: reading the peers' held logs";
+  return progress_.peers.ready_count == 0 ? "catching up: every peer is catching up too"
+                                          : "catching up: every peer but one is catching up too";
 }
 
 }  // namespace blockrelay

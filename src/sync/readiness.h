@@ -8,12 +8,21 @@
 
 namespace blockrelay {
 
+/// What the peers claim in sync_depth. Only the voters are counted.
+struct PeerReadiness {
+  std::size_t ready_count = 0;
+  std::size_t catching_up_count = 0;
+  /// Of all peers.
+  std::size_t min_sync_depth = 0;
+  /// A ready voter holds a block that the node is obtaining.
+  bool is_ready_peer_ahead = false;
+};
+
 struct SyncProgress {
-  /// At least one peer, and every configured peer, is connected.
+  /// See LinkTable::are_peers_connected.
   bool are_peers_connected = false;
   bool are_connected_peers_synchronised = false;
-  /// See SyncClient::get_peer_sync_depth.
-  std::size_t peer_sync_depth = 0;
+  PeerReadiness peers;
   std::uint64_t tip_height = 0;
   /// The greatest height of the chain being fetched, or 0 if no block is missing.
   std::uint64_t target_height = 0;
@@ -25,8 +34,10 @@ struct SyncProgress {
 /// A node with known peers is catching up from its start until it holds what they hold, and later
 /// while it fetches a chain more than one height beyond its tip. Only the data of blocks with valid
 /// headers extends either state, so no claim of a peer can keep a node unready.
-/// Peers that are catching up may all lack the same blocks, so the first state also lasts until one
-/// peer is ready, or until every node within kMaxSyncDepth hops is synchronised.
+/// Peers that are catching up may all lack the same blocks, so the first state also lasts until all
+/// voters or two of them are ready, or until every node within kMaxSyncDepth hops is synchronised.
+/// One ready voter among others may lie, so it suffices only after a timeout in which the node has
+/// fetched nothing that this voter lacks.
 class ReadinessTracker {
  public:
   /// For an unreachable peer, and for a block that no peer supplies.
@@ -47,7 +58,9 @@ class ReadinessTracker {
   std::string describe_state() const;
 
  private:
-  /// Returns true while the node holds what its peers hold, and all of them are catching up.
+  /// Returns kMaxSyncDepth if the node trusts the ready voters, and otherwise the lowest claim.
+  std::size_t get_peer_sync_depth(TimePoint now) const;
+  /// Returns true while the node holds what its peers hold, and they are catching up.
   bool is_awaiting_peers(TimePoint now) const;
 
   bool had_known_peers_ = false;
@@ -58,6 +71,8 @@ class ReadinessTracker {
   TimePoint start_deadline_;
   /// The timeouts for headers and blocks do not run while the node awaits its peers.
   TimePoint last_wait_time_ = kDistantPast;
+  /// The first connection, or the latest fetch of a block that no ready voter held.
+  TimePoint last_unconfirmed_time_ = kDistantPast;
   SyncProgress progress_;
 };
 

@@ -191,13 +191,24 @@ bool SyncClient::has_skipped_delayed_blocks() const {
       peers_, [](const auto& entry) { return entry.second.has_skipped_delayed_blocks; });
 }
 
-std::size_t SyncClient::get_peer_sync_depth() const {
-  std::size_t min_depth = kMaxSyncDepth;
+PeerReadiness SyncClient::get_peer_readiness(const LinkSet& chosen_links) const {
+  const bool has_chosen_peer =
+      std::ranges::any_of(peers_, [&](const auto& entry) { return chosen_links[entry.first]; });
+  const auto is_active = [this](const auto& entry) {
+    return get_progress_(entry.first) == BlockProgress::kActive;
+  };
+  PeerReadiness readiness{.min_sync_depth = kMaxSyncDepth};
   for (const auto& [link_id, peer] : peers_) {
-    if (peer.sync_depth == kMaxSyncDepth) return kMaxSyncDepth;
-    min_depth = std::min(min_depth, peer.sync_depth);
+    readiness.min_sync_depth = std::min(readiness.min_sync_depth, peer.sync_depth);
+    if (has_chosen_peer && !chosen_links[link_id]) continue;
+    if (peer.sync_depth < kMaxSyncDepth) {
+      ++readiness.catching_up_count;
+    } else {
+      ++readiness.ready_count;
+      readiness.is_ready_peer_ahead |= std::ranges::any_of(peer.unresolved_entries, is_active);
+    }
   }
-  return min_depth;
+  return readiness;
 }
 
 std::vector<PeerTip> SyncClient::get_peer_tips() const {

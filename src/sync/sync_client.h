@@ -5,6 +5,7 @@
 #include "sync/block_progress.h"
 #include "sync/cursor_table.h"
 #include "sync/peer_work_queue.h"
+#include "sync/readiness.h"
 #include "transport/transport.h"
 
 namespace blockrelay {
@@ -78,9 +79,8 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   bool are_all_synchronised() const;
   bool is_any_synchronised() const;
   bool has_skipped_delayed_blocks() const;
-  /// Returns the lowest sync_depth of the peers if all are catching up, and otherwise
-  /// kMaxSyncDepth.
-  std::size_t get_peer_sync_depth() const;
+  /// The voters are the peers in chosen_links, or all peers if there is none.
+  PeerReadiness get_peer_readiness(const LinkSet& chosen_links) const;
   /// Returns the claims of the peers that are not catching up.
   std::vector<PeerTip> get_peer_tips() const;
   /// Returns the median of the first tip heights that the peers in links reported while ready.
