@@ -107,6 +107,7 @@ void NodeEngine::set_head(TimePoint, const BlockId& head_id,
 
 void NodeEngine::reject_block(TimePoint, const BlockId& block_id, DecisionCallback callback) {
   decisions_.reject_block(block_id, [=, this](TimePoint now, const DecisionResult& result) {
+    if (!callback) return;
     if (result.status != DecisionResult::Status::kSuccess) return callback(now, result);
     orphan_checker_.await_pass(now, [=](TimePoint time) { callback(time, result); });
   });
