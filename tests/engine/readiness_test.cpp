@@ -94,14 +94,16 @@ TEST_P(ReadinessTest, OnePeersFalseCatchUpCostsOneTimeoutBesideOneReadyPeer) {
 }
 
 TEST_P(ReadinessTest, StalledBlockOfAPeerHidesNoCatchUpFromThatPeer) {
-  const BlockPtr lost_block = make_chain(1, {.key_index = 1})[0];
-  publish_block(producer, lost_block);
-  start_node(producer);
-  TestNode& node = start_new_node({&producer});
-  ASSERT_TRUE(run_until([&] { return get_status(node).missing_block_count == 1; }));
-  producer.store.damaged_ids = {lost_block->block_id};
-  ASSERT_TRUE(run_until([&] { return node.engine->get_counters().released_block_count > 0; }, 15s));
-  ASSERT_TRUE(run_until([&] { return !get_status(node).is_catching_up; }));
+  const BlockPtr large_block = make_chain(1, {.key_index = 1})[0];
+  TestNode& node = create_node({&producer});
+  node.create_assembly = [=](const SignedHeader& header, AssemblyContext context) {
+    if (header.block_id == large_block->block_id) throw std::bad_alloc();
+    return create_block_assembly(header, std::move(context));
+  };
+  start_node(node);
+  ASSERT_TRUE(run_until_ready(node));
+  publish_block(producer, large_block);
+  ASSERT_TRUE(run_until([&] { return node.engine->get_counters().released_block_count > 0; }));
   const auto chain = make_chain(20, {}, 2'000);
   producer.upload_rate = 200e3;
   publish_blocks(producer, chain);
