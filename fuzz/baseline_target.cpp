@@ -54,7 +54,7 @@ void check_baseline_input(ByteSpan input) {
   const TimePoint now{1h};
   BaselineHost host;
   host.endpoint.transport->add_link(now, 0);
-  host.propagation->add_peer(now, 0);
+  host.propagation->add_peer(now, 0, /*network_group=*/0);
   for (const FuzzOperation& operation : parse_operations(input)) {
     host.propagation->handle_message(now, 0, operation.payload);
     host.apply_actions(now);

@@ -6,7 +6,7 @@ namespace blockrelay {
 
 void NodeEngine::handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& peer) {
   if (const LinkTable::Link& link = links_.add_link(now, link_id, peer); link.is_accepted) {
-    propagation_->add_peer(now, link_id);
+    propagation_->add_peer(now, link_id, link.network_group);
     fetcher_.add_peer(now, link_id, link.network_group);
     work_queue_.add_peer(link_id, link.network_group);
     sync_server_.add_peer(link_id);

@@ -103,8 +103,9 @@ class Propagation : public TransportListener {
 
   /// Called once, before add_peer.
   virtual void set_producer_context(ProducerContext /*context*/) {}
-  /// Called for each accepted peer. Input from other links is not passed on.
-  virtual void add_peer(TimePoint now, LinkId link_id) = 0;
+  /// Called for each accepted peer. Input from other links is not passed on. network_group is the
+  /// result of get_network_group.
+  virtual void add_peer(TimePoint now, LinkId link_id, std::uint64_t network_group) = 0;
   virtual void remove_peer(TimePoint now, LinkId link_id) = 0;
 
   /// Starts to spread a local block, which may not be saved yet. stream_key matches its header.

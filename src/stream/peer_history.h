@@ -1,6 +1,8 @@
 // What a node remembers of its peers' deliveries from one block to the next.
 #pragma once
 
+#include <map>
+
 #include "stream/stream_state.h"
 
 namespace blockrelay {
@@ -12,6 +14,8 @@ namespace blockrelay {
 ///   hide withheld stripes behind one that it delivers, or behind its earlier blocks.
 /// - The median debt is cancelled after each stream, so at most half of the peers have any.
 ///   Rationale: a fault further upstream makes correct peers fail too.
+/// - A new link starts with the debt that closed links of its network group have left. Rationale:
+///   reconnections and node IDs cost nothing.
 class PeerHistory {
  public:
   /// The share of a debt that remains after a stream. Higher values expose fewer blocks to a faulty
@@ -20,9 +24,10 @@ class PeerHistory {
   /// One failed stripe is common without any fault.
   static constexpr double kSuspectDebt = 1.5;
 
-  void add_link(LinkId link_id) { debts_.emplace(link_id); }
-  void remove_link(LinkId link_id) { debts_.erase(link_id); }
-  double get_debt(LinkId link_id) const { return debts_.at(link_id); }
+  void add_link(LinkId link_id, std::uint64_t network_group);
+  /// unrecorded_states are the streams that record_stream will see only without the link.
+  void remove_link(LinkId link_id, std::span<const StreamState* const> unrecorded_states = {});
+  double get_debt(LinkId link_id) const { return accounts_.at(link_id).debt; }
   /// A suspect peer starts a stream as if it had timed out.
   bool is_suspect(LinkId link_id) const { return get_debt(link_id) > kSuspectDebt; }
 
@@ -30,7 +35,14 @@ class PeerHistory {
   std::vector<LinkId> record_stream(const StreamState& state);
 
  private:
-  LinkMap<double> debts_;
+  struct Account {
+    std::uint64_t network_group = 0;
+    double debt = 0;
+  };
+
+  LinkMap<Account> accounts_;
+  /// The highest remaining debt of a closed link, by network group.
+  std::map<std::uint64_t, double> group_debts_;
 };
 
 }  // namespace blockrelay

@@ -37,9 +37,9 @@ class StreamPropagation final : public Propagation {
     trees_.set_context(std::move(context));
   }
 
-  void add_peer(TimePoint now, LinkId link_id) override {
+  void add_peer(TimePoint now, LinkId link_id, std::uint64_t network_group) override {
     router_.add_link(link_id);
-    peer_history_.add_link(link_id);
+    peer_history_.add_link(link_id, network_group);
     trees_.add_link(now, link_id);
     for (StreamEntry& entry : streams_.get_entries()) {
       // Announcing a stalled stream would restart it on the nodes that have released it, for ever.
@@ -50,7 +50,12 @@ class StreamPropagation final : public Propagation {
 
   void remove_peer(TimePoint now, LinkId link_id) override {
     router_.remove_link(link_id);
-    peer_history_.remove_link(link_id);
+    std::vector<const StreamState*> unrecorded_states;
+    for (const StreamEntry& entry : streams_.get_entries()) {
+      const StreamState& state = entry.stream->get_state();
+      if (!entry.is_recorded && !state.is_background) unrecorded_states.push_back(&state);
+    }
+    peer_history_.remove_link(link_id, unrecorded_states);
     trees_.remove_link(now, link_id);
     for (StreamEntry& entry : streams_.get_entries()) entry.stream->remove_link(now, link_id);
   }

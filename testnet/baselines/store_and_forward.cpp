@@ -21,7 +21,7 @@ class StoreAndForward final : public Propagation {
             first_payload, codec, [this](Action action) { push_action(std::move(action)); },
             transport, job_runner) {}
 
-  void add_peer(TimePoint now, LinkId link_id) override {
+  void add_peer(TimePoint now, LinkId link_id, std::uint64_t /*network_group*/) override {
     sender_.add_peer(link_id);
     if (is_compact_) selection_time_ = now + kPeerSelectionDelay;
   }

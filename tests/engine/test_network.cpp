@@ -27,7 +27,7 @@ class RecordingPropagation final : public Propagation {
                              std::span<OutgoingDatagram>) override {
     return 0;
   }
-  void add_peer(TimePoint, LinkId) override {}
+  void add_peer(TimePoint, LinkId, std::uint64_t) override {}
   void remove_peer(TimePoint, LinkId) override {}
   void handle_demand_change(TimePoint, const BlockId&) override {}
   void handle_verified_block(TimePoint, const BlockPtr&) override {}

@@ -14,7 +14,7 @@ struct BlockStreamTest : PolicyFixture, StubTransport {
 
   void add_peer(LinkId link_id, Duration rtt, const StandingLink& standing = {}) {
     statistics[link_id].min_rtt = rtt;
-    history.add_link(link_id);
+    history.add_link(link_id, /*network_group=*/link_id);
     stream.add_link(now, link_id, standing);
   }
 

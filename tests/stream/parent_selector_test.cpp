@@ -84,7 +84,7 @@ TEST_F(ParentSelectorTest, ASilentParentLosesItsStripeAndIsRemembered) {
   EXPECT_EQ(get_status(1).subscribed, 1);
 
   PeerHistory history;
-  for (const StreamLink& link : state.links) history.add_link(link.link_id);
+  for (const StreamLink& link : state.links) history.add_link(link.link_id, link.link_id);
   EXPECT_EQ(history.record_stream(state), std::vector<LinkId>{1});
   EXPECT_EQ(history.get_debt(1) + history.get_debt(2), 0);
   for (StreamLink& link : state.links) link.failed_stripes = 0;
@@ -100,7 +100,7 @@ TEST_F(ParentSelectorTest, AParentThatFailsSeveralStripesIsSuspect) {
   deliver_symbols(1, 0, 1);
   advance_time(2 * kRtt);
   PeerHistory history;
-  for (const StreamLink& link : state.links) history.add_link(link.link_id);
+  for (const StreamLink& link : state.links) history.add_link(link.link_id, link.link_id);
   history.record_stream(state);
   EXPECT_TRUE(history.is_suspect(0));
   EXPECT_EQ(history.get_debt(0), 3);

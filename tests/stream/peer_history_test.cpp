@@ -8,7 +8,7 @@ namespace {
 /// A stripe's worth is 10 symbols.
 struct PeerHistoryTest : PolicyFixture {
   PeerHistoryTest() {
-    for (const StreamLink& link : state.links) history.add_link(link.link_id);
+    for (const StreamLink& link : state.links) history.add_link(link.link_id, link.link_id);
     store_symbols(0, 0, 10 * kMaxStripeCount);
   }
 
@@ -46,6 +46,28 @@ TEST_F(PeerHistoryTest, FailuresOfMostPeersCountOnlyAgainstTheWorst) {
   history.record_stream(state);
   EXPECT_EQ(history.get_debt(0) + history.get_debt(1) + history.get_debt(3), 0);
   EXPECT_EQ(history.get_debt(2), 5);
+}
+
+TEST_F(PeerHistoryTest, ADebtOutlastsItsLinkAndDecaysInItsNetworkGroup) {
+  get_link(0).failed_stripes = 0x00ff;
+  history.record_stream(state);
+  history.remove_link(0);
+  state.links.pop_front();
+  history.add_link(4, /*network_group=*/0);
+  history.add_link(5, /*network_group=*/5);
+  EXPECT_EQ(history.get_debt(4), 8);
+  EXPECT_EQ(history.get_debt(5), 0);
+  history.record_stream(state);
+  history.add_link(6, /*network_group=*/0);
+  EXPECT_EQ(history.get_debt(6), 8 * PeerHistory::kDebtRetention);
+}
+
+TEST_F(PeerHistoryTest, ADisconnectionDuringAStreamHidesNoFailure) {
+  get_link(0).failed_stripes = 0x00ff;
+  get_link(0).delivered_symbol_count = 20;
+  history.remove_link(0, std::array{&std::as_const(state)});
+  history.add_link(4, /*network_group=*/0);
+  EXPECT_DOUBLE_EQ(history.get_debt(4), 6);
 }
 
 }  // namespace

@@ -56,7 +56,7 @@ struct StandingTreesTest : testing::Test {
     const Duration rtt = (20 + random() % 230) * 1ms;
     for (const auto& [index, peer] : {std::pair{first, second}, {second, first}}) {
       nodes[index].links[peer].min_rtt = rtt;
-      nodes[index].history.add_link(peer);
+      nodes[index].history.add_link(peer, /*network_group=*/peer);
       nodes[index].trees.add_link(now, peer);
     }
   }

@@ -29,7 +29,7 @@ AdmissionResult MeshNode::admit_header(const SignedHeader& header) {
 void StreamMesh::connect_nodes(LinkId first, LinkId second) {
   for (const auto& [index, peer] : {std::pair{first, second}, {second, first}}) {
     nodes[index].links.set(peer);
-    nodes[index].stream->add_peer(now, peer);
+    nodes[index].stream->add_peer(now, peer, /*network_group=*/peer);
   }
 }
 
