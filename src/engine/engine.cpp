@@ -198,6 +198,8 @@ void NodeEngine::run_maintenance(TimePoint now) {
   draft_receiver_.run_maintenance(now);
   writer_.retry_failed_saves(std::bind_front(&BlockTracker::is_discarded, &tracker_));
   decisions_.run_maintenance();
+  reader_.recheck_damaged_blocks(
+      [this](const BlockId& block_id) { return tracker_.find_record(block_id) != nullptr; });
   refusals_.start_update(now);
   if (std::exchange(has_rejection_lookup_failed_, false)) look_up_rejected_blocks();
   if (!growth_limiter_.is_idle()) read_available_bytes();

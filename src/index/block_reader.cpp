@@ -6,6 +6,8 @@ namespace {
 // A job declares its size before the read reveals it, so these are a nominal block's sizes.
 constexpr std::size_t kNominalChunkRootsBytes = 19'000;
 constexpr std::size_t kNominalChunkBytes = 56'000;
+/// About a minute. Bounds the reads that a permanently damaged block causes.
+constexpr std::uint64_t kMaxRecheckIntervalCount = 128;
 
 }  // namespace
 
@@ -16,7 +18,33 @@ std::optional<std::uint64_t> find_stored_height(BlockStore& store, const BlockId
 }
 
 void BlockReader::report_damaged_block(const BlockReference& block) {
-  if (index_.mark_damaged(block)) push_action(DetectedDamage{block.block_id});
+  if (!index_.mark_damaged(block)) return;
+  push_action(DetectedDamage{block.block_id});
+  schedule_recheck({block.block_id, /*interval_count=*/2});
+}
+
+void BlockReader::schedule_recheck(const Recheck& recheck) {
+  rechecks_.emplace(interval_index_ + recheck.interval_count, recheck);
+}
+
+void BlockReader::recheck_damaged_blocks(
+    const std::function<bool(const BlockId&)>& is_being_replaced) {
+  ++interval_index_;
+  while (!is_rechecking_ && !rechecks_.empty() && rechecks_.begin()->first <= interval_index_) {
+    const Recheck recheck = rechecks_.extract(rechecks_.begin()).mapped();
+    const BlockId block_id = recheck.block_id;
+    if (!index_.is_damaged(block_id)) continue;
+    schedule_recheck({block_id, std::min(2 * recheck.interval_count, kMaxRecheckIntervalCount)});
+    if (is_being_replaced(block_id)) continue;
+    is_rechecking_ = true;
+    const auto complete = [=, this](TimePoint, const BlockPtr& block) {
+      is_rechecking_ = false;
+      if (block && !is_being_replaced(block_id)) index_.clear_damage(block_id);
+    };
+    read_header(block_id, [=, this](TimePoint now, const std::optional<SignedHeader>& header) {
+      header ? read_block(*header, complete) : complete(now, nullptr);
+    });
+  }
 }
 
 template <typename Value>

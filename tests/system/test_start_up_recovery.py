@@ -88,7 +88,6 @@ def test_file_that_cannot_be_opened_is_fetched_again(start_node, has_missing_fil
         assert node.wait_for_transactions(block_id) == producer.wait_for_transactions(block_id)
 
 
-@pytest.mark.xfail(strict=True, reason="only a save or a restart clears the damage mark")
 @pytest.mark.parametrize("system_call", ["openat", "pread64"])
 def test_only_holder_serves_a_block_again_after_a_transient_error(start_node, system_call):
     holder = start_node()
