@@ -83,7 +83,6 @@ Block receive_signed_block(ApiRequest& request, std::optional<DraftId>& sealed_d
         fmt::format("header of {} bytes is malformed: {}", header_bytes.size(), error.what()));
   }
   BlockBody body = receive_published_body(request, signed_header.header.parent_id, sealed_draft_id);
-  check_body_matches_header(body, signed_header.header);
   return {std::move(signed_header), std::move(body)};
 }
 

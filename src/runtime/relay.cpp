@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "block/body_builder.h"
 #include "runtime/node_runtime.h"
 
 namespace blockrelay {
@@ -116,6 +117,13 @@ void Relay::prepare_publication(const BlockId& parent_id) {
 }
 
 PublishResult Relay::publish_block(const BlockPtr& block) {
+  const BlockId block_id =
+      parse_signed_header(serialize_header(block->header), block->signature).block_id;
+  if (block->block_id != block_id) {
+    throw InputError(fmt::format("block_id={} is not the header's hash, {}",
+                                 to_hex(block->block_id), to_hex(block_id)));
+  }
+  check_body_matches_header(block->body, block->header);
   const PublishResult result = submit_published_block(*runtime_, block);
   if (result.is_new || !detect_damage(*this, *block)) return result;
   return submit_published_block(*runtime_, block);

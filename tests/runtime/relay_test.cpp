@@ -93,6 +93,24 @@ TEST(RelayTest, StalledReaderLearnsOfASecondPruneToTheSameHeight) {
   EXPECT_TRUE(reader->poll_events().pruned);
 }
 
+TEST(RelayTest, RefusesToPublishABlockWhosePartsDisagree) {
+  const TemporaryDirectory directory;
+  Relay relay(make_loopback_config(directory));
+  const BlockPtr block = make_next_block(relay, std::array<Bytes, 1>{Bytes{1}});
+  const auto publish_parts = [&](const SignedHeader& header, std::uint8_t transaction_byte) {
+    relay.publish_block(std::make_shared<Block>(Block{
+        header,
+        build_block_body(make_transaction_list(std::array<Bytes, 1>{Bytes{transaction_byte}}))}));
+  };
+  EXPECT_THROW(publish_parts(*block, 2), InputError);
+  SignedHeader altered_header = *block;
+  altered_header.header.extra = {1};
+  EXPECT_THROW(publish_parts(altered_header, 1), InputError);
+  EXPECT_EQ(relay.get_status().held_block_count, 0);
+  publish_parts(*block, 1);
+  EXPECT_EQ(relay.get_status().held_block_count, 1);
+}
+
 TEST(RelayTest, EachRelayOfAProcessLogsToItsOwnSink) {
   const std::array<TemporaryDirectory, 2> directories;
   std::array<std::atomic<int>, 2> held_line_counts{};
