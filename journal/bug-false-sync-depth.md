@@ -14,7 +14,8 @@ without configured peers also waits up to 2 s for a second outbound link.
 **What no rule can give.** The promises said that one unreachable or lying peer does not prolong a catch-up, and also that
 the node then has its peers' blocks. A silent peer cannot be told from a slow one that alone holds a block, nor a false
 claim to be catching up from a true one beside a false claim to be ready. Ending the wait at once would trade a bounded
-delay for a false 404, so the timeouts remain. A node with one voter has nothing to compare it with.
+delay for a false 404, so the timeouts remain. A node with one voter has nothing to compare it with. The promise is unchanged,
+and the delay is an open bug: `test_unreachable_peer_does_not_prolong_the_catch_up` is expected to fail.
 
 **Tests.** `OnePeersFalseReadinessEndsNoCatchUp` and `InboundPeersFalseReadinessEndsNoCatchUp`. The two
 `OnePeersFalseCatchUp` tests bound the cost.

@@ -44,3 +44,11 @@ def test_lost_blocks_that_the_peers_have_pruned_get_503_and_not_404(node, start_
     for block_id in block_ids[:3]:
         response = receiver.send_request("GET", f"/v1/blocks/{block_id}/transactions")
         assert response.get_json(503)["error"]["code"] == "block_damaged"
+
+
+@pytest.mark.xfail(strict=True, reason="a start waits 10 s for a peer that may hold more blocks")
+def test_unreachable_peer_does_not_prolong_the_catch_up(node, start_node):
+    stopped_peer = start_node()
+    stopped_peer.stop()
+    receiver = start_node(node, stopped_peer)
+    wait_until(lambda: receiver.get_json("/v1/status")["ready"], "readiness", timeout_s=3)
