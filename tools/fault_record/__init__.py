@@ -1,0 +1,1 @@
+"""Records requests to node processes under faults, and checks them against the promises."""

@@ -1,0 +1,117 @@
+"""Faults that stop a node, change its data directory or its checkpoint, and start it."""
+
+import os
+import random
+import shutil
+import time
+
+from .cluster import Cluster
+from .decisions import execute_decision
+from .node import CHAIN_ID, Node
+
+
+def change_directory(cluster: Cluster, node: Node, kind: str) -> None:
+    with node.decision_lock:
+        if kind in ("restore", "index_restore") and not node.backup_directory.exists():
+            kind = "backup"
+        cluster.stop_node(node, is_graceful=random.random() < 0.3)
+        previous_ids, start = node.list_block_files(), time.monotonic()
+        if kind == "backup":
+            shutil.rmtree(node.backup_directory, ignore_errors=True)
+            shutil.copytree(node.directory, node.backup_directory)
+            cluster.add_entry("backup", node)
+        elif kind == "damage":
+            damage_blocks(cluster, node)
+        elif kind not in ("checkpoint", "kill"):
+            replace_index(cluster, node, kind)
+        if node.name == "n4" and kind in ("checkpoint", "wipe"):
+            raise_checkpoint(cluster, node)
+        keeps_files = kind not in ("wipe", "restore")
+        if keeps_files:  # Without peers, the node cannot refetch a block that its start deletes.
+            cluster.firewall.set_rules(node.name, [f"udp dport {node.peer_port} drop"])
+        if kind == "rebuild_read_error" and previous_ids:
+            start_with_read_error(node, random.choice(previous_ids))
+        cluster.start_node(node, kind)
+        if keeps_files:
+            cluster.add_entry(
+                "files",
+                node,
+                start=start,
+                cause=kind,
+                previous_ids=previous_ids,
+                block_ids=node.list_block_files(),
+            )
+            cluster.firewall.set_rules(node.name, [])
+        for block_id in random.sample(cluster.published_ids, min(12, len(cluster.published_ids))):
+            cluster.read_block(node, block_id)
+        cluster.read_producers(node)
+        finalize_checkpoint(cluster, node, kind)
+
+
+def damage_blocks(cluster: Cluster, node: Node) -> None:
+    """Deletes, corrupts or truncates up to three files that the archive also has."""
+    candidates = sorted(set(node.list_block_files()) & set(cluster.archive.list_block_files()))
+    for block_id in random.sample(candidates, min(3, len(candidates))):
+        cluster.add_entry("damage", node, block_id=block_id)
+        path = node.get_block_path(block_id)
+        data = bytearray(path.read_bytes())
+        data[random.randrange(len(data))] ^= 1
+        if contents := random.choice([None, data, data[: len(data) // 2]]):
+            path.write_bytes(contents)
+        else:
+            path.unlink()
+
+
+def replace_index(cluster: Cluster, node: Node, kind: str) -> None:
+    node.generation += 1
+    cluster.add_entry("generation", node, cause=kind)
+    for path in node.directory.glob("index.sqlite*"):
+        path.unlink()
+    if kind in ("wipe", "restore"):
+        shutil.rmtree(node.directory / "blocks")
+    if kind == "restore":
+        (node.directory / "producer-limits").unlink(missing_ok=True)
+        shutil.copytree(node.backup_directory, node.directory, dirs_exist_ok=True)
+    elif kind == "index_restore":
+        for path in node.backup_directory.glob("index.sqlite*"):
+            shutil.copy(path, node.directory)
+    node.rejected_ids = set(node.all_rejected_ids) if "restore" in kind else set()
+
+
+def start_with_read_error(node: Node, block_id: str) -> None:
+    """Runs one start in which the first read of the block's file fails."""
+    strace = [
+        "strace",
+        "-D",
+        "-f",
+        "-qq",
+        "-o",
+        os.devnull,
+        "-P",
+        str(node.get_block_path(block_id)),
+    ]
+    node.start_process(*strace, "-e", "trace=pread64", "-e", "inject=pread64:error=EIO:when=1")
+    node.kill_process()
+
+
+def raise_checkpoint(cluster: Cluster, node: Node) -> None:
+    block_id = cluster.finalized_ids[-1]
+    if block_id == CHAIN_ID or node.rejected_ids & cluster.chain.get_ancestors(block_id):
+        return
+    node.checkpoint_id = block_id
+    node.options = [option for option in node.options if not option.startswith("--checkpoint=")]
+    node.options.append(f"--checkpoint={cluster.chain.get_height(block_id)}:{block_id}")
+    cluster.add_entry("checkpoint", node, block_id=block_id)
+
+
+def finalize_checkpoint(cluster: Cluster, node: Node, kind: str) -> None:
+    """Sets the head, which the checker does not know after a new checkpoint."""
+    if not (block_id := node.checkpoint_id):
+        return
+    status = node.get_status()
+    if kind == "checkpoint" or status.get("finalized_height", 0) < cluster.chain.get_height(
+        block_id
+    ):
+        if block_id != cluster.finalized_ids[-1]:
+            block_id = status.get("finalized_id") or block_id
+        execute_decision(cluster, node, "head", {"head_id": block_id, "finalized_id": block_id})

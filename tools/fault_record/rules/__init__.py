@@ -1,0 +1,1 @@
+"""The rules. Each is named after its violation, and has a mutation in mutations.py."""
