@@ -1,6 +1,7 @@
 """Clients of the API cannot exhaust the node's descriptors or memory."""
 
 import contextlib
+import http.client
 import os
 import re
 import resource
@@ -60,8 +61,11 @@ def test_read_only_streams_cannot_lock_the_ledger_out(limited_node):
     token = (node.directory / "api-read.token").read_text().strip()
     request = "GET", "/v1/events", None, {"Authorization": f"Bearer {token}"}
     with contextlib.ExitStack() as streams, node.follow_events() as events:
-        statuses = {streams.enter_context(node.open_response(*request)).status for _ in range(70)}
-        assert statuses == {200}
+        responses = [streams.enter_context(node.open_response(*request)) for _ in range(70)]
+        assert {response.status for response in responses} == {200}
+        # The limit has ended the oldest stream.
+        with pytest.raises(http.client.IncompleteRead):
+            responses[0].read()
         assert node.publish_block([b"a"]) == next(events)["block_id"]
 
 
