@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <climits>
 #include <cstdio>
 #include <filesystem>
 #include <functional>
@@ -25,7 +26,10 @@ void write_through_temporary_file(
     const std::string& path, std::initializer_list<ByteSpan> parts,
     const std::function<int(int descriptor, const char* temporary_path)>& commit_file) {
   const std::string description = "cannot create " + path;
-  std::string temporary_path = path + ".XXXXXX";
+  constexpr std::string_view kSuffix = ".XXXXXX";
+  const std::size_t name_offset = path.rfind('/') + 1;
+  std::string temporary_path =
+      path.substr(0, name_offset + NAME_MAX - kSuffix.size()).append(kSuffix);
   const UniqueDescriptor file(check_errno(mkostemp(temporary_path.data(), O_CLOEXEC), description));
   try {
     for (const ByteSpan part : parts) write_descriptor(file.get(), part, description);
@@ -106,6 +110,10 @@ void replace_file(const std::string& path, std::string_view contents) {
 void replace_durable_file(const std::string& path, std::initializer_list<ByteSpan> parts,
                           unsigned mode) {
   write_through_temporary_file(path, parts, [&](int descriptor, const char* temporary_path) {
+    // Only root may keep another user's ownership.
+    if (struct stat status{}; stat(path.c_str(), &status) == 0) {
+      if (fchown(descriptor, status.st_uid, status.st_gid) < 0 && errno != EPERM) return -1;
+    }
     // FAT has no modes, and answers EPERM.
     if ((fchmod(descriptor, mode) < 0 && errno != EPERM) || fsync(descriptor) < 0) return -1;
     return std::rename(temporary_path, path.c_str());

@@ -1,8 +1,10 @@
 #include "cli/command_files.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <cstdio>
 #include <filesystem>
@@ -24,7 +26,16 @@ void write_stream(std::FILE* stream, const std::string& path, ByteSpan bytes) {
   }
 }
 
-/// Keeps the mode of an existing file, and a symbolic link to it.
+/// Returns true for a path such as /dev/stdout, whose open file a rename would not change.
+bool is_descriptor_path(const std::string& path) {
+  const open_how options{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_MAGICLINKS};
+  const long descriptor = syscall(SYS_openat2, AT_FDCWD, path.c_str(), &options, sizeof(options));
+  if (descriptor < 0) return errno == ELOOP;
+  close(static_cast<int>(descriptor));
+  return false;
+}
+
+/// Keeps the mode and owner of an existing file, and a symbolic link to it.
 void replace_regular_file(const std::string& path, std::initializer_list<ByteSpan> parts) {
   const mode_t mask = umask(0);
   umask(mask);
@@ -74,7 +85,8 @@ void write_standard_output(std::string_view text) {
 
 void write_output_file(const std::string& path, std::initializer_list<ByteSpan> parts) {
   const bool is_absent = !std::filesystem::exists(std::filesystem::symlink_status(path));
-  if (path != "-" && (is_absent || std::filesystem::is_regular_file(path))) {
+  if (path != "-" &&
+      (is_absent || (std::filesystem::is_regular_file(path) && !is_descriptor_path(path)))) {
     return replace_regular_file(path, parts);
   }
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
