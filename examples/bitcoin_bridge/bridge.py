@@ -56,6 +56,7 @@ class Bridge:
         self._publisher = ChainPublisher(self._node, relay, self._submitter, options)
         self._chain_log = ConditionLog()
         self._split_log = ConditionLog()
+        self._repair_log = ConditionLog()
         # The state of both chains at the last update that left nothing to do.
         self._settled_state: list[object] = []
         self._rescan_time = 0.0
@@ -116,6 +117,7 @@ class Bridge:
             self._split_log.report_condition(
                 self._head_reporter.describe_split(status, side_blocks)
             )
+            self._repair_log.report_condition(self._publisher.repair_damaged_block(status))
 
         status, best_id = self._relay.get_status(), self._node.call_method("getbestblockhash")
         state = [best_id, *(status.get(name) for name in CHAIN_FIELDS)]

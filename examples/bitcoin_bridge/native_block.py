@@ -7,6 +7,7 @@ the last transaction, such as Litecoin's extension block. The other entries are 
 import hashlib
 
 HEADER_BYTES = 80
+NONCE_OFFSET = 76
 OUTPOINT_BYTES = 36
 WITNESS_FLAG = 1
 # Litecoin: one byte, which is 0 inside a block, precedes the lock time.
@@ -24,6 +25,11 @@ def compute_native_id(header: bytes) -> str:
 
 def get_native_parent_id(header: bytes) -> str:
     return header[4:36][::-1].hex()
+
+
+def invert_nonce(data: bytes) -> bytes:
+    nonce = bytes(byte ^ 0xFF for byte in data[NONCE_OFFSET:HEADER_BYTES])
+    return data[:NONCE_OFFSET] + nonce + data[HEADER_BYTES:]
 
 
 def read_compact_size(data: bytes, offset: int) -> tuple[int, int]:

@@ -2,18 +2,19 @@
 
 import logging
 import random
+import re
 import time
 from dataclasses import dataclass
 from typing import Any
 
-from blockrelay_client import RelayClient, Status
+from blockrelay_client import ApiError, RelayClient, Status
 
 from .copy_check import find_copy_defect
 from .errors import ChainBlockedError
 from .head_reporter import CommonBlock
 from .native_block import get_native_parent_id, split_block
 from .rpc import MAX_BLOCK_BYTES, RpcClient
-from .submitter import BlockSubmitter
+from .submitter import BlockSubmitter, find_block
 
 # Another miner's block waits this long for a copy from the relay. The delay is random, so that
 # usually only one bridge publishes it.
@@ -24,6 +25,8 @@ PEER_TIMEOUT_S = 20.0
 REFETCH_TIMEOUT_S = 5.0
 # Deliveries are processed between batches.
 BATCH_BLOCK_COUNT = 100
+# Only this chain_gap warning names the lowest damaged block that no peer supplies.
+DAMAGED_BLOCK_PATTERN = re.compile(r"damaged or missing, from block (\d+):([0-9a-f]{64})")
 
 
 @dataclass(frozen=True)
@@ -81,6 +84,22 @@ class ChainPublisher:
         if current_status["ready"] and current_status["pool_epoch"] == self._pool_epoch:
             self._publish_blocks(parent, min(due_height, parent.height + BATCH_BLOCK_COUNT))
         return False
+
+    def repair_damaged_block(self, status: Status) -> str | None:
+        """Restores a relay block from the node's data. Returns a message if that fails."""
+        messages = " ".join(warning["message"] for warning in status["warnings"])
+        match = DAMAGED_BLOCK_PATTERN.search(messages)
+        block = find_block(self._relay, match[2], int(match[1])) if match else None
+        if not block or not self._node.has_block(block["extra"]):
+            return None
+        header, signature = bytes.fromhex(block["header"]), bytes.fromhex(block["signature"])
+        try:
+            entries = split_block(self._read_complete_block(block["extra"]))
+            self._relay.publish_signed_block(header, signature, entries)
+        except (ApiError, ChainBlockedError) as error:
+            return f"cannot repair block_id={block['block_id']}: {error}"
+        logging.info("repaired block_id=%s from native_id=%s", block["block_id"], block["extra"])
+        return None
 
     def _has_peer_blocks(self) -> bool:
         is_synchronised = any(peer["synchronised"] for peer in self._relay.list_peers()["peers"])

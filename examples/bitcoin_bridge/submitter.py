@@ -19,7 +19,13 @@ from blockrelay_client import (
 from .condition_log import ConditionLog
 from .copy_check import find_copy_defect
 from .errors import is_retriable
-from .native_block import HEADER_BYTES, compute_native_id, get_native_parent_id, join_block
+from .native_block import (
+    HEADER_BYTES,
+    compute_native_id,
+    get_native_parent_id,
+    invert_nonce,
+    join_block,
+)
 from .rpc import DECODE_FAILED_CODE, MAX_BLOCK_BYTES, VERIFY_FAILED_CODE, RpcClient, RpcError
 
 # The results of submitblock. "inconclusive" means stored on a side branch.
@@ -31,6 +37,14 @@ TEMPORARY_RESULTS = {
     "duplicate-invalid": "reconsiderblock, if invalidateblock marked the block",
     "bad-prevblk": "reconsiderblock, if invalidateblock marked an ancestor",
 }
+# The results of a getblocktemplate proposal that are no verdict. A proposal must extend the node's
+# best block and, unlike submitblock's argument, must have the coinbase witness.
+INCONCLUSIVE_PROPOSAL_RESULTS = (
+    "inconclusive-not-best-prevblk",
+    "duplicate",
+    "duplicate-inconclusive",
+    "bad-witness-nonce-size",
+)
 # While neither chain changes, a retry waits for a quarter of the deferral's age, within this range.
 MIN_RETRY_INTERVAL_S = 0.5
 MAX_RETRY_INTERVAL_S = 30.0
@@ -83,6 +97,8 @@ class BlockSubmitter:
         self._delivered_ids: defaultdict[int, set[str]] = defaultdict(set)
         # For each block rejected here: the native ID that the node refused; None for a wrong copy.
         self._refused_native_ids: dict[str, str | None] = {}
+        # For each undone rejection: the height, and the native ID that the block might carry.
+        self._undone_rejections: dict[str, tuple[int, str]] = {}
         self._max_height = 0
 
     def get_max_height(self) -> int:
@@ -110,9 +126,11 @@ class BlockSubmitter:
             if height < status["head_height"] - REPLAYED_HEIGHT_COUNT:
                 for block_id in self._delivered_ids.pop(height):
                     self._refused_native_ids.pop(block_id, None)
+                    self._undone_rejections.pop(block_id, None)
 
     def submit_blocks(self, status: Status) -> None:
         """Submits the tip's chain and the added blocks, apart from those that must wait."""
+        self._restore_rejections()
         self._chain_ids = (self._node.call_method("getbestblockhash"), status["tip_id"])
         self._add_chain(find_block(self._relay, status["tip_id"], status["tip_height"]))
         while self._unread_deliveries:
@@ -137,7 +155,7 @@ class BlockSubmitter:
     def undo_rejections(self, height: int, native_id: str) -> bool:
         """Undoes each rejection of a possible copy of native_id, which the node has accepted.
 
-        Returns whether there was one. A block that is still invalid is rejected again on arrival.
+        Returns whether there was one. A block that is no copy is rejected again on arrival.
         """
         has_undone = False
         for block_id in self._delivered_ids.get(height, ()):
@@ -146,9 +164,21 @@ class BlockSubmitter:
                 # The relay refuses while an ancestor is rejected.
                 with contextlib.suppress(ConflictError):
                     self._relay.undo_rejection(block_id)
+                    self._undone_rejections[block_id] = (height, native_id)
                     logging.info("undid the rejection of block_id=%s", block_id)
                     has_undone = True
         return has_undone
+
+    def _restore_rejections(self) -> None:
+        """The relay hides a rejected block's extra, so it is compared only after the refetch."""
+        for block_id, (height, native_id) in list(self._undone_rejections.items()):
+            if block := find_block(self._relay, block_id, height):
+                if block["extra"] != native_id:
+                    reason = f"it was rejected before, and is no copy of native_id={native_id}"
+                    # The relay refuses if the block has joined the head's chain.
+                    with contextlib.suppress(ConflictError):
+                        self._reject_block(block, reason, block["extra"])
+                del self._undone_rejections[block_id]
 
     def _is_rejected(self, block_id: str) -> bool:
         try:
@@ -225,6 +255,8 @@ class BlockSubmitter:
             if error.code != DECODE_FAILED_CODE:
                 raise
             return self._reject_block(block, str(error))
+        if result == "duplicate-invalid":
+            result = self._find_consensus_failure(data) or result
         if result in TEMPORARY_RESULTS:
             deferral.header = data[:HEADER_BYTES]
             deferral.log.report_condition(
@@ -241,6 +273,15 @@ class BlockSubmitter:
             return self._reject_block(block, reason)
         self.mark_checked(block)
         return True
+
+    def _find_consensus_failure(self, data: bytes) -> str | None:
+        """Distinguishes an invalid block from a valid one that invalidateblock has marked.
+
+        With another nonce, the node has no cached verdict. A proposal needs no proof of work.
+        """
+        proposal = {"mode": "proposal", "data": invert_nonce(data).hex()}
+        result: str | None = self._node.call_method("getblocktemplate", proposal)
+        return None if result in INCONCLUSIVE_PROPOSAL_RESULTS else result
 
     def _is_header_still_refused(self, deferral: Deferral) -> bool:
         """Spares the node a repeated upload of the whole block."""

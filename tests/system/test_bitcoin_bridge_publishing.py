@@ -34,6 +34,21 @@ def make_single_entry(data):
     return [data]
 
 
+def test_block_whose_only_relay_copy_is_lost_is_restored_from_the_node(start_site):
+    miner = start_site([], has_bridge=False)
+    native_ids = miner.mine_blocks(3)
+    block_ids = publish_copies(miner, native_ids, split_block)
+    miner.client.set_head(block_ids[-1])
+    miner.relay.stop()
+    (path,) = (miner.relay.directory / "blocks").rglob(f"*{block_ids[1]}*")
+    path.unlink()
+    miner.relay.start()
+    site = start_site([miner])
+    miner.start_bridge("--publish")
+    wait_until(lambda: site.find_best_id() == native_ids[-1], "the chain", timeout_s=60)
+    assert miner.relay.get_status()["held_block_count"] == 3
+
+
 def test_copy_with_a_lower_id_outside_the_finalized_chain_is_passed_over(start_site, start_node):
     miner = start_site([], has_bridge=False)
     peer = start_node(miner.relay)

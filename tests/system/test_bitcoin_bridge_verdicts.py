@@ -1,10 +1,14 @@
 """The bridge's verdict on a relay block is the same everywhere, and holds up no other block."""
 
+import hashlib
+import itertools
+import re
+import struct
 import time
 
 import pytest
 
-from bitcoin_bridge.native_block import compute_native_id, split_block
+from bitcoin_bridge.native_block import compute_hash, compute_native_id, split_block
 from bitcoin_bridge.rpc import RpcError
 from block_format import CHAIN_ID
 from litecoin_site import COINBASE_VALUE, make_transaction, open_sites
@@ -35,6 +39,17 @@ def publish_copies(site, source, native_ids, parent_id=CHAIN_ID):
 
 def strip_coinbase_witness(coinbase):
     return coinbase[:4] + coinbase[6 : -4 - COINBASE_WITNESS_BYTES] + coinbase[-4:]
+
+
+def make_overpaying_entries(data):
+    """Returns a block with proof of work that the node refuses with bad-cb-amount."""
+    prefix, coinbase = split_block(data)
+    coinbase = coinbase.replace(*(struct.pack("<q", COINBASE_VALUE + excess) for excess in (0, 1)))
+    merkle_root = compute_hash(strip_coinbase_witness(coinbase))
+    for nonce in itertools.count():
+        header = prefix[:36] + merkle_root + prefix[68:76] + struct.pack("<I", nonce)
+        if hashlib.scrypt(header, salt=header, n=1024, r=1, p=1, dklen=32)[-1] < 0x7F:
+            return [header + prefix[80:], coinbase]
 
 
 @pytest.mark.parametrize(
@@ -135,6 +150,74 @@ def test_rejection_is_undone_once_the_node_accepts_the_block(start_site):
     site.start_bridge()
     site.copy_blocks(miner, native_ids[:1])
     site.wait_for_head(native_ids[-1])
+
+
+def test_restarted_bridge_restores_the_rejection_of_a_block_that_is_no_copy(start_site):
+    miner = start_site([], has_bridge=False)
+    site = start_site([miner])
+    native_ids = miner.mine_blocks(1)
+    entries = make_overpaying_entries(miner.read_block(native_ids[0]))
+    block_id = publish_copy(miner, CHAIN_ID, entries)
+    site.wait_for_rejection(block_id)
+    site.bridge.stop()
+    site.copy_blocks(miner, native_ids)
+    site.start_bridge()
+    site.bridge.wait_for_log("undid the rejection")
+    site.wait_for_rejection(block_id)
+    publish_copies(miner, miner, native_ids)
+    site.wait_for_head(native_ids[0])
+    assert site.bridge.read_log().count("undid the rejection") == 1
+
+
+@pytest.mark.parametrize(
+    "has_competitor",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, reason="the node validates only a child of its best block again"
+            ),
+        ),
+    ],
+)
+def test_invalid_block_that_the_node_saw_first_is_rejected(start_site, has_competitor):
+    miner, site = start_site([], has_bridge=False), start_site([], has_bridge=False)
+    native_ids = miner.mine_blocks(1)
+    entries = make_overpaying_entries(miner.read_block(native_ids[0]))
+    wait_until(site.find_best_id, "litecoind's start")
+    assert site.call_method("submitblock", b"".join(entries).hex()) == "bad-cb-amount"
+    site.copy_blocks(miner, native_ids if has_competitor else [])
+    block_id = publish_copy(site, CHAIN_ID, entries)
+    site.start_bridge()
+    site.bridge.wait_for_log("result=")
+    assert "deferred" not in site.bridge.read_log()
+    site.wait_for_rejection(block_id)
+
+
+@pytest.mark.parametrize("change_coinbase", [bytes, strip_coinbase_witness])
+def test_valid_block_that_invalidateblock_marked_is_deferred(start_site, change_coinbase):
+    site = start_site([], has_bridge=False)
+    (native_id,) = site.mine_blocks(1)
+    prefix, coinbase = split_block(site.read_block(native_id))
+    publish_copy(site, CHAIN_ID, [prefix, change_coinbase(coinbase)])
+    site.call_method("invalidateblock", native_id)
+    site.start_bridge()
+    site.bridge.wait_for_log("duplicate-invalid")
+    site.call_method("reconsiderblock", native_id)
+    site.wait_for_head(native_id)
+    assert "rejected" not in site.bridge.read_log()
+
+
+@pytest.mark.xfail(strict=True, reason="the relay's first block determines the base height")
+def test_chain_with_a_wrong_base_height_does_not_stop_a_correct_publisher(start_site):
+    site = start_site([], has_bridge=False)
+    native_ids = site.mine_blocks(2)
+    publish_copies(site, site, native_ids)
+    site.start_bridge("--publish", "--base-height=2")
+    (native_id,) = site.mine_blocks(1)
+    wait_until(lambda: re.search("published|contradicts", site.bridge.read_log()), "a decision")
+    assert f"published native_id={native_id}" in site.bridge.read_log()
 
 
 def test_wrong_base_height_rejects_and_publishes_nothing(start_site):
