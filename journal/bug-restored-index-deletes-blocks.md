@@ -8,6 +8,6 @@
 - **Fix:** Each undo leaves an empty file in `blocks/`, and start-up repeats the undos that the
   index lacks (`UndoLog`). Keeping all such files instead would have stopped interrupted deletions
   from completing.
-- **Cost:** One inode for each undo, never freed; one directory sync per undo; one more directory
+- **Cost:** One inode for each undo until it is superseded; one directory sync per undo; one more directory
   listing at start-up. Undos made by version 0.4.0 left no file, so they are not protected.
 - **Test:** `test_restored_index_keeps_the_blocks_of_a_later_undo`

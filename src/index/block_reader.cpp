@@ -6,6 +6,7 @@ namespace {
 // A job declares its size before the read reveals it, so these are a nominal block's sizes.
 constexpr std::size_t kNominalChunkRootsBytes = 19'000;
 constexpr std::size_t kNominalChunkBytes = 56'000;
+constexpr std::uint64_t kFirstRecheckIntervalCount = 2;
 /// About a minute. Bounds the reads that a permanently damaged block causes.
 constexpr std::uint64_t kMaxRecheckIntervalCount = 128;
 
@@ -20,7 +21,7 @@ std::optional<std::uint64_t> find_stored_height(BlockStore& store, const BlockId
 void BlockReader::report_damaged_block(const BlockReference& block) {
   if (!index_.mark_damaged(block)) return;
   push_action(DetectedDamage{block.block_id});
-  schedule_recheck({block.block_id, /*interval_count=*/2});
+  schedule_recheck({block.block_id, kFirstRecheckIntervalCount});
 }
 
 void BlockReader::schedule_recheck(const Recheck& recheck) {
@@ -29,6 +30,13 @@ void BlockReader::schedule_recheck(const Recheck& recheck) {
 
 void BlockReader::recheck_damaged_blocks(
     const std::function<bool(const BlockId&)>& is_being_replaced) {
+  if (interval_index_ == 0) {
+    // The index also lists the blocks whose files were missing at start-up.
+    rechecks_.clear();
+    for (const BlockReference& block : index_.get_damaged_blocks()) {
+      schedule_recheck({block.block_id, kFirstRecheckIntervalCount});
+    }
+  }
   ++interval_index_;
   while (!is_rechecking_ && !rechecks_.empty() && rechecks_.begin()->first <= interval_index_) {
     const Recheck recheck = rechecks_.extract(rechecks_.begin()).mapped();

@@ -28,6 +28,8 @@ class BlockDirectory {
 
   /// Throws DamagedBlockError if the file is missing or belongs to another block.
   std::shared_ptr<const BlockFileReader> open_block(const BlockId& block_id);
+  /// Makes the next open_block open the path again, which may name a replaced file.
+  void close_block(const BlockId& block_id);
   /// Not durable: start-up removes the file again if a power loss restores it.
   void remove_block(const BlockId& block_id);
   std::uint64_t read_available_bytes() { return file_system_.read_available_bytes(path_); }
@@ -56,7 +58,6 @@ class BlockDirectory {
   std::string get_block_path(const BlockId& block_id) const;
   std::unique_ptr<File> open_existing_file(const std::string& path);
   std::string take_temporary_path();
-  void close_block(const BlockId& block_id);
 
   FileSystem& file_system_;
   const std::string path_;

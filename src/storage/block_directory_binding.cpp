@@ -7,13 +7,18 @@
 #include "index/block_store.h"
 
 namespace blockrelay {
+namespace {
+
+constexpr const char* kMountFileName = "blocks-mount";
+
+}  // namespace
 
 BlockDirectoryBinding::BlockDirectoryBinding(FileSystem& file_system,
                                              const std::string& data_directory,
                                              const std::string& block_directory)
     : file_system_(file_system),
       owner_file_{block_directory, "owner"},
-      mount_file_{data_directory, "blocks-mount"} {
+      mount_file_{data_directory, kMountFileName} {
   read_file(owner_file_);
   read_file(mount_file_);
   const std::string resolved_data_directory = file_system.resolve_path(data_directory);
@@ -40,6 +45,12 @@ BlockDirectoryBinding::BlockDirectoryBinding(FileSystem& file_system,
   if (is_separate_mount || resolved_block_directory != resolved_data_directory + "/blocks") {
     owner_file_.expected_contents = resolved_data_directory;
   }
+}
+
+void BlockDirectoryBinding::remove_mount_file(FileSystem& file_system,
+                                              const std::string& data_directory) {
+  const std::string path = data_directory + "/" + kMountFileName;
+  if (!file_system.resolve_path(path).empty()) file_system.remove_file(path);
 }
 
 bool BlockDirectoryBinding::has_other_owner(const std::string& resolved_data_directory,

@@ -19,6 +19,9 @@ class BlockDirectoryBinding {
   BlockDirectoryBinding(FileSystem& file_system, const std::string& data_directory,
                         const std::string& block_directory);
 
+  /// Call after a wipe of the blocks and the index, which leaves nothing on the file system in use.
+  static void remove_mount_file(FileSystem& file_system, const std::string& data_directory);
+
   /// Brings the files up to date. Must succeed before a block is saved. Throws StorageError.
   void write_files();
 

@@ -14,6 +14,8 @@
 namespace blockrelay {
 namespace {
 
+constexpr const char* kIndexSuffix = "/index.sqlite";
+
 /// Creates the directory if necessary.
 std::shared_ptr<void> lock_directory(FileSystem& file_system, const std::string& path,
                                      std::string_view description) {
@@ -23,24 +25,38 @@ std::shared_ptr<void> lock_directory(FileSystem& file_system, const std::string&
       fmt::format("{} {} is in use by another process", description, quote_text(path)));
 }
 
+/// It may be a link or a mount that another data directory shares.
+std::shared_ptr<void> lock_block_directory(FileSystem& file_system,
+                                           const std::string& data_directory) {
+  const std::string path = data_directory + "/blocks";
+  if (file_system.resolve_path(path).empty() &&
+      file_system.resolve_path(data_directory + kIndexSuffix).empty()) {
+    BlockDirectoryBinding::remove_mount_file(file_system, data_directory);
+  }
+  return lock_directory(file_system, path, "block directory");
+}
+
 }  // namespace
 
 struct DiskBlockStore::State {
   State(const std::string& path, FileSystem& file_system)
       : directory_lock(lock_directory(file_system, path, "data directory")),
-        // It may be a link or a mount that another data directory shares.
-        block_directory_lock(lock_directory(file_system, path + "/blocks", "block directory")),
+        block_directory_lock(lock_block_directory(file_system, path)),
         binding(file_system, path, path + "/blocks"),
         reserve(file_system, path + "/reserved-space"),
         directory(file_system, path + "/blocks"),
-        undo_log(file_system, path + "/blocks") {}
+        undo_log(file_system, path, path + "/blocks") {}
 
   /// Calls a member function of the block's BlockFileReader.
   auto read_block_file(const BlockId& block_id, auto read_function, auto... arguments) {
     try {
       return std::invoke(read_function, directory.open_block(block_id), arguments...);
     } catch (const UnreadableDataError& error) {
+      directory.close_block(block_id);
       throw DamagedBlockError(error.what());
+    } catch (const DamagedBlockError&) {
+      directory.close_block(block_id);
+      throw;
     }
   }
 
@@ -87,7 +103,7 @@ struct DiskBlockStore::State {
 DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file_system)
     : state_(std::make_unique<State>(options.data_directory, file_system)) {
   State& state = *state_;
-  const std::string index_path = options.data_directory + "/index.sqlite";
+  const std::string index_path = options.data_directory + kIndexSuffix;
   state.reserve.run_with_reserve([&] {
     state.reader.reset();
     state.writer.reset();
@@ -95,7 +111,7 @@ DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file
                          options.event_epoch ? *options.event_epoch : generate_random_integer());
     file_system.sync_directory(options.data_directory);
     state.reader.emplace(index_path, file_system.get_sqlite_vfs_name());
-    state.undo_log.recover_undos(*state.writer, *state.reader);
+    state.undo_log.recover_undos(state.directory, *state.writer, *state.reader);
     state.missing_blocks = recover_blocks(state.directory, *state.writer, *state.reader);
   });
   try {
@@ -161,7 +177,8 @@ void DiskBlockStore::set_head(const BlockId& head_id, const std::optional<BlockI
 }
 
 void DiskBlockStore::reject_block(const BlockId& block_id) {
-  state_->commit_decision([&](IndexUpdater& updater) { updater.reject_block(block_id); });
+  state_->reserve.run_with_reserve(
+      [&] { state_->undo_log.commit_rejection(*state_->writer, block_id); });
 }
 
 bool DiskBlockStore::add_refused_blocks(std::span<const RefusedBlock> refused_blocks) {
@@ -181,7 +198,8 @@ void DiskBlockStore::undo_rejection(const BlockId& block_id) {
 
 void DiskBlockStore::set_prune_height(std::uint64_t below_height) {
   if (below_height < get_totals().prune_height) return state_->commit_undo(below_height);
-  state_->commit_decision([&](IndexUpdater& updater) { updater.set_prune_height(below_height); });
+  state_->reserve.run_with_reserve(
+      [&] { state_->undo_log.commit_prune(*state_->writer, below_height); });
 }
 
 void DiskBlockStore::set_root(const BlockReference& root) {

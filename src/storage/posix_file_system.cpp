@@ -93,8 +93,10 @@ class PosixFile final : public File {
   }
 
   void disable_copy_on_write() override {
-    const int attributes = read_attributes() | FS_NOCOW_FL;
-    check_errno("set the attributes of", path_, ioctl(descriptor_, FS_IOC_SETFLAGS, &attributes));
+    // btrfs refuses FS_NOCOW_FL if the old or the new attributes have a compression flag.
+    const int attributes = read_attributes() & ~(FS_COMPR_FL | FS_NOCOMP_FL);
+    write_attributes(attributes);
+    write_attributes(attributes | FS_NOCOW_FL);
   }
 
   int get_descriptor() const { return descriptor_; }
@@ -104,6 +106,10 @@ class PosixFile final : public File {
     int attributes = 0;
     check_errno("examine", path_, ioctl(descriptor_, FS_IOC_GETFLAGS, &attributes));
     return attributes;
+  }
+
+  void write_attributes(int attributes) const {
+    check_errno("set the attributes of", path_, ioctl(descriptor_, FS_IOC_SETFLAGS, &attributes));
   }
 
   /// Returns false if they were disabled already.

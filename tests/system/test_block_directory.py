@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+import tempfile
 
 import pytest
 
@@ -82,6 +83,23 @@ def test_start_is_refused_while_the_block_directory_is_unmounted(node, tmp_path)
         node.publish_chain(1)
     (node.directory / "blocks-mount").unlink()
     node.start()
+
+
+def test_wipe_may_remove_a_link_to_another_file_system(node):
+    node.stop()
+    link_path = node.directory / "blocks"
+    shutil.rmtree(link_path)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as disk_directory:
+        link_path.symlink_to(disk_directory)
+        node.start()
+        node.publish_chain(1)
+        node.stop()
+    link_path.unlink()
+    assert "mount it, or delete" in get_start_error(node, node.directory)
+    shutil.rmtree(link_path)
+    delete_index(node)
+    node.start()
+    node.wait_for_transactions(node.publish_chain(1)[0])
 
 
 def test_one_free_inode_is_enough_for_a_save(node):

@@ -177,6 +177,17 @@ def test_restarts_on_btrfs_after_another_program_took_the_reserve(public_directo
         node.send_request("POST", "/v1/prune", {"below_height": 3}).get_json()
 
 
+def test_restarts_on_a_full_btrfs_with_compression(public_directory):
+    with mount_file_system(public_directory, "btrfs") as mount_path:
+        run_or_skip("chattr", "+c", mount_path)
+        with run_node(public_directory, mount_path / "node") as node:
+            node.publish_chain(6)
+            (node.directory / "reserved-space").unlink()
+            for height in (2, 3):
+                node.restart_on_same_addresses(signal.SIGKILL, lambda: fill_disk(mount_path))
+                node.send_request("POST", "/v1/prune", {"below_height": height}).get_json()
+
+
 def test_available_bytes_follow_a_linked_blocks_directory(public_directory):
     with (
         mount_file_system(public_directory, "tmpfs") as mount_path,

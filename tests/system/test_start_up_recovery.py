@@ -100,6 +100,32 @@ def test_only_holder_serves_a_block_again_after_a_transient_error(start_node, sy
     wait_until(lambda: peer.get_status()["tip_id"] == block_ids[-1], "the tip", timeout_s=20)
 
 
+def test_only_holder_serves_a_file_that_was_missing_at_start_up(start_node, tmp_path):
+    holder = start_node()
+    block_ids = holder.publish_chain(3)
+    holder.stop()
+    path = get_block_path(holder, block_ids[1])
+    moved_path = path.rename(tmp_path / "moved")
+    holder.start()
+    moved_path.rename(path)
+    peer = start_node(holder)
+    wait_until(lambda: peer.get_status()["tip_id"] == block_ids[-1], "the tip", timeout_s=20)
+
+
+def test_damaged_file_can_be_replaced_by_a_rename(node, tmp_path):
+    block_id = node.publish_chain(3)[1]
+    node.stop()
+    path = get_block_path(node, block_id)
+    copy_path = shutil.copy(path, tmp_path / "copy")
+    with path.open("r+b") as file:
+        file.seek(4096)  # The start of the transaction list.
+        file.write(b"xxxx")
+    node.start()
+    assert read_transactions(node, block_id).status == 503
+    copy_path.rename(path)
+    wait_until(lambda: read_transactions(node, block_id).status == 200, "a read", timeout_s=20)
+
+
 def test_lack_of_descriptors_is_not_reported_as_damage(node):
     block_id = node.publish_chain(2)[0]
     node.stop()  # Empties the cache of recent blocks.
