@@ -43,7 +43,8 @@ void AncestorSearch::Search::follow_entries(BlockStore& store) {
 std::optional<AncestorSearch::Result> AncestorSearch::poll_search(TimePoint now,
                                                                   const BlockReference& block,
                                                                   const LinkSet& links,
-                                                                  Duration min_query_duration) {
+                                                                  Duration min_query_duration,
+                                                                  TimePoint deadline) {
   using enum Search::Stage;
   Search& search = searches_.try_emplace(block.block_id, Search{block}).first->second;
   search.is_polled = true;
@@ -56,6 +57,10 @@ std::optional<AncestorSearch::Result> AncestorSearch::poll_search(TimePoint now,
     }
   }
   if (search.result) return search.result;
+  // The result is not stored, because a caller with a later deadline may share the search.
+  if (now >= deadline && (search.stage == kQueryDue || search.stage == kQueryRunning)) {
+    return Result{Result::Outcome::kUnavailable};
+  }
   if (search.stage == kQueryDue) {
     search.stage = kQueryRunning;
     search.query_time = now;

@@ -35,8 +35,10 @@ class AncestorSearch : public ActionQueue<FoundGap, AdvancedSearch> {
 
   /// Starts or continues the search from block, and returns its result once it has one. If all of
   /// links lack a header, the search still waits until min_query_duration after its query.
+  /// From deadline on, it returns kUnavailable while the search waits for a peer.
   std::optional<Result> poll_search(TimePoint now, const BlockReference& block,
-                                    const LinkSet& links, Duration min_query_duration);
+                                    const LinkSet& links, Duration min_query_duration,
+                                    TimePoint deadline = kNoDeadline);
   /// Ends the searches that were not polled since the last call, and starts the due lookups.
   void finish_polling();
   void cancel_searches();

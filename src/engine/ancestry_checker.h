@@ -7,7 +7,7 @@
 namespace blockrelay {
 
 /// Once the ledger has rejected a block, a tracked block is neither downloaded nor saved until it
-/// is known to have no rejected ancestor, or no peer supplies the header that would decide it.
+/// is known to have no rejected ancestor, or the peers do not supply the deciding headers in time.
 /// Rationale for the exception: the block may be valid, and must then be held.
 class AncestryChecker {
  public:
@@ -28,6 +28,9 @@ class AncestryChecker {
   RefusalWriter& refusals_;
   /// The tracked blocks that have passed, and their parents.
   std::set<BlockId> checked_ids_;
+  /// By the parent ID of a tracked block whose search is undecided. forget_results keeps them, so
+  /// that repeated rejections do not prolong the wait.
+  std::map<BlockId, TimePoint> deadlines_;
 };
 
 }  // namespace blockrelay

@@ -1,6 +1,8 @@
 // A descendant of a rejected block is not held while the node has or can get the headers between.
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "tests/engine/test_network.h"
 
 namespace blockrelay {
@@ -117,6 +119,43 @@ TEST_P(AncestryTest, CatchUpAfterARejectionIsNotDelayed) {
   publish_blocks(peer, blocks);
   connect_to(peer);
   EXPECT_TRUE(run_until_delivered(node, blocks.back(), 1500ms));
+}
+
+TEST_P(AncestryTest, LongSearchBelowTheCheckpointDelaysNoBlockBeyondItsTimeout) {
+  // The search to height 1 takes 500 round trips, which is more than 20 s.
+  const auto long_chain = make_chain(500, {chain.back().get()}, 1);
+  publish_blocks(peer, long_chain);
+  node.config.checkpoint = get_block_reference(*long_chain.back());
+  start_node(node);
+  std::array<BlockPtr, 3> invalid_blocks;
+  for (BlockPtr& block : invalid_blocks) {
+    block = make_chain(1, {long_chain.back().get()})[0];
+    receive_block(node, block);
+  }
+  const auto fork = make_chain(kMaxLogCredit + 20, {long_chain[498].get(), 1}, 1);
+  publish_blocks(peer, fork);
+  const BlockPtr valid_block = make_chain(1, {long_chain.back().get()})[0];
+  publish_block(peer, valid_block);
+  set_rejected(node, invalid_blocks[0]);
+  connect_to(peer);
+  for (const BlockPtr& block : std::span(invalid_blocks).subspan(1)) {
+    advance_time(2s);
+    set_rejected(node, block);
+  }
+  EXPECT_TRUE(run_until([&] { return node.has_state(fork[1], BlockState::kHeld); }, 3s));
+  EXPECT_TRUE(run_until_delivered(node, valid_block, 5s));
+}
+
+TEST_P(AncestryTest, DescendantBeyondTheSearchTimeoutIsRejectedLater) {
+  set_rejected(node, branch[0]);
+  const auto descendants = make_chain(200, {branch.back().get(), 1}, 1);
+  publish_blocks(peer, branch);
+  publish_blocks(peer, descendants);
+  const auto main_chain = make_chain(205, {chain.back().get()}, 1);
+  publish_blocks(node, main_chain);
+  prune_blocks(node, descendants.back()->header.height);
+  connect_to(peer);
+  EXPECT_TRUE(run_until([&] { return is_rejected(descendants.back()); }, 1min));
 }
 
 }  // namespace
