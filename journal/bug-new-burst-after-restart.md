@@ -6,7 +6,7 @@
 
 **Cause.** The levels were only in memory, and the burst limit did not apply until the node had caught up.
 
-**Fix.** A level above a sixteenth of the burst is saved as a record, rounded up by that much so that few changes need a write. After a start,
+**Fix.** A level above a sixteenth of the burst is saved as a record, [rounded](bug-restarts-raise-disk-level.md) so that few changes need a write. After a start,
 the limit applies to such a producer at once.
 
 **Cost.** The engine has no wall clock, so a level does not fall while the node is down. A correct producer that had used part of its

@@ -9,8 +9,8 @@ namespace {
 /// A burst may exceed the free space that it leaves by this factor. A lower factor slows a catch-up
 /// on a disk with more room, and limits a faulty producer sooner.
 constexpr double kMaxBurstPerAvailableByte = 9;
-/// A saved level is rounded up by this share of the burst. A smaller one needs more writes, and a
-/// larger one delays a producer for longer after a restart.
+/// A saved level differs from the level by at most this share of the burst. A smaller one needs
+/// more writes, and a larger one lets a producer store more after a restart.
 constexpr double kSavedLevelStep = 1.0 / 16;
 
 }  // namespace
@@ -90,14 +90,16 @@ bool GrowthLimiter::update_saved_level(const Bucket& bucket, double level_bytes,
                                        double& saved_bytes) const {
   const double burst_bytes = get_burst_bytes(bucket);
   const double step_bytes = kSavedLevelStep * burst_bytes;
-  const bool has_risen = level_bytes > std::max(saved_bytes, step_bytes);
-  const bool has_fallen =
-      level_bytes < saved_bytes - 2 * step_bytes || (level_bytes == 0 && saved_bytes > 0);
-  if (!has_risen && !has_fallen) return false;
-  // Rounding must not limit a producer that is within its burst.
-  saved_bytes = level_bytes <= step_bytes
-                    ? 0
-                    : std::max(level_bytes, std::min(level_bytes + step_bytes, burst_bytes));
+  if (level_bytes > burst_bytes) {
+    // Not rounded down, so that a restart ends no delay.
+    if (level_bytes <= saved_bytes && saved_bytes <= level_bytes + step_bytes) return false;
+    saved_bytes = level_bytes;
+    return true;
+  }
+  // Rounded down, because the next start takes the saved level as the level, so that an excess
+  // would accumulate.
+  if (saved_bytes <= level_bytes && level_bytes <= saved_bytes + step_bytes) return false;
+  saved_bytes = level_bytes <= step_bytes ? 0 : level_bytes - step_bytes / 2;
   return true;
 }
 

@@ -48,7 +48,7 @@ class GrowthLimiter {
 
   /// Throws InputError if record is malformed.
   void load_record(TimePoint now, ByteSpan record);
-  /// Returns the serialized levels if they are to be saved. They are rounded up, so that few
+  /// Returns the serialized levels if they are to be saved. They are rounded, so that few
   /// changes need a write.
   std::optional<Bytes> poll_record();
   void handle_failed_record() { is_record_due_ = true; }

@@ -252,5 +252,25 @@ TEST(GrowthLimiter, DefaultsAdmitADayOfNominalBlocksAtOnceAndTheLargestBlockEver
   EXPECT_LT(count_admitted_blocks(10'000, kMaxListBytes, 1s), 300);
 }
 
+TEST(GrowthLimiter, RestartsDoNotLimitAProducerWithinItsRate) {
+  constexpr std::uint64_t kChargeBytes = GrowthLimiter::kBlockOverheadBytes;
+  ProducerUsage usage;
+  Bytes record;
+  TimePoint now{1h};
+  for (int start_count = 0; start_count < 100; ++start_count) {
+    GrowthLimiter limiter({2 * kChargeBytes, 160 * kChargeBytes},
+                          [&](const PublicKey&) { return usage; });
+    limiter.load_record(now, record);
+    limiter.finish_catch_up();
+    limiter.begin_save(now, {}, {});
+    usage.block_count += start_count == 0 ? 40 : 2;
+    for (const Duration interval : {0s, 1s}) {
+      limiter.update_levels(now += interval, {});
+      ASSERT_FALSE(limiter.is_limited({})) << start_count;
+      record = limiter.poll_record().value_or(record);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace blockrelay
