@@ -1,5 +1,6 @@
 // Readiness beside orphans, lying peers, lost blocks and minority branches.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/engine/test_network.h"
 
@@ -12,18 +13,36 @@ class ReadinessTest : public testing::TestWithParam<std::size_t>, public TestNet
   ReadinessTest() : TestNetwork(GetParam()) {}
 
   /// The peer holds nothing.
-  TestNode& start_lying_peer(std::size_t sync_depth) {
+  TestNode& start_lying_peer(std::size_t sync_depth, std::optional<BlockReference> tip = {}) {
     TestNode& peer = start_withholding_peer({});
-    peer.script = [&peer, sync_depth](LinkId link_id, const SyncMessage&) {
-      peer.send_sync_message(
-          link_id,
-          LogEntriesMessage{.subscription_id = 1, .is_log_end = true, .sync_depth = sync_depth});
+    peer.script = [&peer, sync_depth, tip](LinkId link_id, const SyncMessage&) {
+      LogEntriesMessage message{.subscription_id = 1, .is_log_end = true, .sync_depth = sync_depth};
+      message.tip = tip;
+      peer.send_sync_message(link_id, message);
     };
     return peer;
   }
 
   bool run_until_unready(const TestNode& node, Duration timeout) {
     return run_until([&] { return !get_status(node).is_ready(); }, timeout);
+  }
+
+  /// Restarts a node with 10 blocks, whose configured peers are catching_up_peer and a ready peer
+  /// that gets its blocks from the node. The node then fetches a block every 3 s from producer.
+  bool restart_until_ready_while_fetching(const TestNode& catching_up_peer,
+                                          std::span<const BlockPtr> chain) {
+    TestNode& ready_peer = start_new_node();
+    TestNode& node = start_new_node();
+    for (TestNode* holder : {&producer, &ready_peer, &node})
+      publish_blocks(*holder, chain.first(10));
+    node.config.peers.configured_peers = {{ready_peer.get_node_id(), "127.0.0.1", 1},
+                                          {catching_up_peer.get_node_id(), "127.0.0.1", 1}};
+    start_node(node);
+    producer.engine->add_peer(get_time(), {node.get_node_id(), "127.0.0.1", 1});
+    return std::ranges::any_of(chain.subspan(10), [&](const BlockPtr& block) {
+      publish_block(producer, block);
+      return run_until_ready(node, 3s);
+    });
   }
 
   TestNode& producer = start_new_node();
@@ -77,6 +96,53 @@ TEST_P(ReadinessTest, InboundPeersFalseReadinessEndsNoCatchUp) {
   ASSERT_TRUE(run_until_ready(node, 2min));
   EXPECT_EQ(get_status(node).peer_count, 2u);
   EXPECT_EQ(get_status(node).tip.height, 1u);
+}
+
+TEST_P(ReadinessTest, WipedConfiguredPeerDelaysNoRestartBesideAReadyInboundPeer) {
+  const auto chain = make_chain(10, {}, 1'000);
+  TestNode& wiped_peer = start_new_node();
+  TestNode& node = create_node({&wiped_peer});
+  node.upload_rate = 50e3;
+  stop_node(wiped_peer);
+  start_node(node);
+  publish_blocks(node, chain);
+  publish_blocks(producer, chain);
+  wiped_peer.config.peers.configured_peers = {{node.get_node_id(), "127.0.0.1", 1}};
+  start_node(node);
+  start_node(wiped_peer);
+  EXPECT_FALSE(run_until_ready(node, 3s));
+  producer.engine->add_peer(get_time(), {node.get_node_id(), "127.0.0.1", 1});
+  EXPECT_TRUE(run_until_ready(node, 3s));
+  EXPECT_FALSE(get_status(wiped_peer).is_ready());
+}
+
+// Expected to fail: journal/bug-restart-beside-wiped-peer.md.
+TEST_P(ReadinessTest, InboundPeersFalseReadinessEndsNoRestartBesideAWipedPeer) {
+  const auto chain = make_chain(6, {}, 1'000);
+  publish_blocks(producer, chain);
+  TestNode& node = start_new_node();
+  publish_blocks(node, std::span(chain).first(4));
+  stop_node(node);
+  producer.upload_rate = node.upload_rate = 100e3;
+  node.config.peers.configured_peers = {
+      {start_new_node({&producer}).get_node_id(), "127.0.0.1", 1}};
+  start_node(node);
+  start_new_node().engine->add_peer(get_time(), {node.get_node_id(), "127.0.0.1", 1});
+  ASSERT_TRUE(run_until_ready(node, 2min));
+  const std::uint64_t tip_height = get_status(node).tip.height;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tip_height, 6u), "tip_height");
+}
+
+TEST_P(ReadinessTest, FetchedBlocksProlongNoRestartBesideAWipedPeer) {
+  EXPECT_TRUE(restart_until_ready_while_fetching(start_lying_peer(0), make_chain(15)));
+}
+
+// Expected to fail: journal/bug-fetched-blocks-prolong-start.md.
+TEST_P(ReadinessTest, FetchedBlocksProlongNoRestartBesideAFalseCatchUp) {
+  const auto chain = make_chain(40);
+  const bool is_ready = restart_until_ready_while_fetching(
+      start_lying_peer(0, get_block_reference(*chain[9])), chain);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ready), "is_ready");
 }
 
 TEST_P(ReadinessTest, OnePeersFalseCatchUpDelaysNoStartBesideTwoReadyPeers) {
