@@ -6,6 +6,7 @@
 
 **Cause.** The handlers read the status after the decision had returned.
 
-**Fix.** The decision queue copies the state when it applies a decision, and `Relay` returns that copy. It saves one call to the engine.
+**Fix.** The decision queue copies the state when it applies a decision, and `Relay` passes that copy on through an optional
+parameter. It saves one call to the engine. Returning the copy broke programs that return these calls from a `void` function, among them the example.
 
 **Tests.** `test_concurrent_decisions_get_their_own_answers` and `DecisionOrderTest.AnswerIgnoresALaterDecision`.

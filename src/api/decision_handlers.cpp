@@ -43,31 +43,37 @@ void handle_set_head(ApiRequest& request) {
   };
   std::optional<BlockId> finalized_id;
   if (!body["finalized_id"].is_null()) finalized_id = parse_id("finalized_id");
-  const ChainState state = request.relay.set_head(parse_id("head_id"), finalized_id);
+  ChainState state;
+  request.relay.set_head(parse_id("head_id"), finalized_id, &state);
   send_json(request.exchange, make_chain_object(state));
 }
 
 void handle_reject_block(ApiRequest& request) {
   const BlockId block_id = parse_hex_array<32>("block_id", request.path_parameter);
-  const ChainState state = request.relay.reject_block(block_id);
+  ChainState state;
+  request.relay.reject_block(block_id, &state);
   send_rejection(request, block_id, /*is_rejected=*/true, state.tip);
 }
 
 void handle_undo_rejection(ApiRequest& request) {
   const BlockId block_id = parse_hex_array<32>("block_id", request.path_parameter);
-  const ChainState state = request.relay.undo_rejection(block_id);
+  ChainState state;
+  request.relay.undo_rejection(block_id, &state);
   send_rejection(request, block_id, /*is_rejected=*/false, state.tip);
 }
 
 void handle_prune_blocks(ApiRequest& request) {
-  const ChainState state = request.relay.prune_blocks(
-      get_json_unsigned("below_height", read_json_member(request.exchange, "below_height")));
+  ChainState state;
+  request.relay.prune_blocks(
+      get_json_unsigned("below_height", read_json_member(request.exchange, "below_height")),
+      &state);
   send_prune_height(request, state);
 }
 
 void handle_undo_prune(ApiRequest& request) {
-  const ChainState state = request.relay.undo_prune(
-      get_json_unsigned("from_height", read_json_member(request.exchange, "from_height")));
+  ChainState state;
+  request.relay.undo_prune(
+      get_json_unsigned("from_height", read_json_member(request.exchange, "from_height")), &state);
   send_prune_height(request, state);
 }
 

@@ -16,7 +16,8 @@ auto query_engine(NodeRuntime& runtime, const auto& function) {
 }
 
 /// Calls a decision function of Engine, and waits for its result.
-ChainState apply_decision(NodeRuntime& runtime, auto function, const auto&... arguments) {
+void apply_decision(NodeRuntime& runtime, ChainState* state, auto function,
+                    const auto&... arguments) {
   DecisionResult result;
   runtime.wait_for_write([&](Engine& engine, TimePoint now, const WriteCallback& callback) {
     (engine.*function)(now, arguments...,
@@ -38,7 +39,7 @@ ChainState apply_decision(NodeRuntime& runtime, auto function, const auto&... ar
     case DecisionResult::Status::kStorageError:
       throw StorageError(result.message);
   }
-  return result.state;
+  if (state != nullptr) *state = result.state;
 }
 
 PublishResult submit_published_block(NodeRuntime& runtime, const BlockPtr& block) {
@@ -129,24 +130,25 @@ PublishResult Relay::publish_block(const BlockPtr& block) {
   return submit_published_block(*runtime_, block);
 }
 
-ChainState Relay::set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) {
-  return apply_decision(*runtime_, &Engine::set_head, head_id, finalized_id);
+void Relay::set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id,
+                     ChainState* state) {
+  apply_decision(*runtime_, state, &Engine::set_head, head_id, finalized_id);
 }
 
-ChainState Relay::reject_block(const BlockId& block_id) {
-  return apply_decision(*runtime_, &Engine::reject_block, block_id);
+void Relay::reject_block(const BlockId& block_id, ChainState* state) {
+  apply_decision(*runtime_, state, &Engine::reject_block, block_id);
 }
 
-ChainState Relay::undo_rejection(const BlockId& block_id) {
-  return apply_decision(*runtime_, &Engine::undo_rejection, block_id);
+void Relay::undo_rejection(const BlockId& block_id, ChainState* state) {
+  apply_decision(*runtime_, state, &Engine::undo_rejection, block_id);
 }
 
-ChainState Relay::undo_prune(std::uint64_t from_height) {
-  return apply_decision(*runtime_, &Engine::lower_prune_height, from_height);
+void Relay::undo_prune(std::uint64_t from_height, ChainState* state) {
+  apply_decision(*runtime_, state, &Engine::lower_prune_height, from_height);
 }
 
-ChainState Relay::prune_blocks(std::uint64_t below_height) {
-  return apply_decision(*runtime_, &Engine::prune_blocks, below_height);
+void Relay::prune_blocks(std::uint64_t below_height, ChainState* state) {
+  apply_decision(*runtime_, state, &Engine::prune_blocks, below_height);
 }
 
 void Relay::set_producers(const std::vector<Producer>& producers) {

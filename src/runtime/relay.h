@@ -59,19 +59,21 @@ class Relay {
   SignedHeader complete_header(const Header& header);
   /// Returns true if the node can stream a block whose header names stream_key.
   bool has_stream_key(const PublicKey& stream_key);
-  // Each change is durable when its function returns, and is safe to repeat.
+  // Each change is durable when its function returns, and is safe to repeat. A decision stores
+  // the resulting ChainState in state, unless that is null.
   /// Also imports a block that another node has published.
   PublishResult publish_block(const BlockPtr& block);
   /// The tip is then chosen among head_id and its descendants. Without finalized_id, the finalized
   /// block stays.
-  ChainState set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id = {});
+  void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id = {},
+                ChainState* state = nullptr);
   /// Deletes a block and its descendants, and refuses them from now on. This and undo_rejection
   /// throw BlockUnavailableError for a block that was never held.
-  ChainState reject_block(const BlockId& block_id);
-  ChainState undo_rejection(const BlockId& block_id);
-  ChainState prune_blocks(std::uint64_t below_height);
+  void reject_block(const BlockId& block_id, ChainState* state = nullptr);
+  void undo_rejection(const BlockId& block_id, ChainState* state = nullptr);
+  void prune_blocks(std::uint64_t below_height, ChainState* state = nullptr);
   /// Fetches and accepts the pruned blocks from from_height on again.
-  ChainState undo_prune(std::uint64_t from_height);
+  void undo_prune(std::uint64_t from_height, ChainState* state = nullptr);
   void set_producers(const std::vector<Producer>& producers);
   std::vector<Producer> get_producers();
 
