@@ -1,17 +1,15 @@
-# A current node stayed unready after a restart beside a wiped peer
+# A current node stays unready after a restart beside a wiped peer (open)
 
 **Found by** an independent test of the fixes in the engine.
 
-**Symptom.** A node restarted while its only configured peer downloaded the chain from it. It was unready for 80 s or more, although it had the tip
-of a ready inbound peer.
+**Symptom.** A node restarts while its only configured peer downloads the chain from it. It is unready for 80 s or more, although it has the tip
+of a ready inbound peer. Version 0.4.0 was ready after 0.5 s.
 
-**Cause.** [Inbound peers had no vote](bug-false-sync-depth.md) while any configured or outbound peer was connected.
+**Cause.** [Inbound peers have no vote](bug-false-sync-depth.md) while any configured or outbound peer is connected.
 
-**Fix.** A configured or outbound peer that is catching up more than one height below the tip with which the node started votes only if all
-peers are like it. Such a peer must download the node's own chain before it can confirm anything. A node that started without blocks is not affected.
+**Failed attempt.** A configured or outbound peer that was catching up below the node's starting tip voted last. The node was then ready in 0.5 s. But an
+independent test showed a wrong answer without any liar: an outdated node trusted an equally outdated downstream peer, and answered 404 for a block that it had
+missed. A late 503 is the lesser fault, so that rule was removed. A fix needs evidence that the inbound peer has another source.
 
-**Test.** `WipedConfiguredPeerDelaysNoRestartBesideAReadyInboundPeer`.
-
-**Cost, and an open bug.** If the restarted node lacks blocks, and its only remaining voter, which may be an inbound peer, falsely claims to be ready, the node is ready early, as in
-0.4.0. It cannot tell that peer from a correct one until the wiped peer has caught up.
-`InboundPeersFalseReadinessEndsNoRestartBesideAWipedPeer` is expected to fail.
+**Tests.** `WipedConfiguredPeerDelaysNoRestartBesideAReadyInboundPeer` is expected to fail.
+`InboundPeersFalseReadinessEndsNoRestartBesideAWipedPeer` fails with the removed rule.

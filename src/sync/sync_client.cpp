@@ -49,9 +49,7 @@ SyncClient::SyncClient(const BlockIndex& index, BlockProgressQuery get_progress,
       get_producer_(std::move(get_producer)),
       work_queue_(work_queue),
       transport_(transport),
-      cursors_(std::move(cursors)),
-      start_tip_height_(index.get_tip().height > index.get_root().height ? index.get_tip().height
-                                                                         : 0) {}
+      cursors_(std::move(cursors)) {}
 
 void SyncClient::add_peer(LinkId link_id, const NodeId& node_id) {
   subscribe_to_log(link_id, peers_[link_id] = {node_id}, cursors_.get_cursor(node_id));
@@ -194,24 +192,15 @@ bool SyncClient::has_skipped_delayed_blocks() const {
 }
 
 PeerReadiness SyncClient::get_peer_readiness(const LinkSet& chosen_links) const {
-  enum class Rank { kChosen, kOther, kChosenButFarBehind };
-  const auto get_rank = [&](LinkId link_id, const Peer& peer) {
-    if (!chosen_links[link_id]) return Rank::kOther;
-    // Such a peer must download the node's own chain before it can confirm the tip.
-    const bool is_far_behind = peer.page_count > 0 && peer.sync_depth < kMaxSyncDepth &&
-                               (peer.tip ? peer.tip->block.height : 0) + 1 < start_tip_height_;
-    return is_far_behind ? Rank::kChosenButFarBehind : Rank::kChosen;
-  };
-  Rank voter_rank = Rank::kChosenButFarBehind;
-  for (const auto& [link_id, peer] : peers_)
-    voter_rank = std::min(voter_rank, get_rank(link_id, peer));
+  const bool has_chosen_peer =
+      std::ranges::any_of(peers_, [&](const auto& entry) { return chosen_links[entry.first]; });
   const auto is_active = [this](const auto& entry) {
     return get_progress_(entry.first) == BlockProgress::kActive;
   };
   PeerReadiness readiness{.min_sync_depth = kMaxSyncDepth};
   for (const auto& [link_id, peer] : peers_) {
     readiness.min_sync_depth = std::min(readiness.min_sync_depth, peer.sync_depth);
-    if (get_rank(link_id, peer) != voter_rank) continue;
+    if (has_chosen_peer && !chosen_links[link_id]) continue;
     if (peer.sync_depth < kMaxSyncDepth) {
       ++readiness.catching_up_count;
     } else {

@@ -79,9 +79,7 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   bool are_all_synchronised() const;
   bool is_any_synchronised() const;
   bool has_skipped_delayed_blocks() const;
-  /// The voters are the peers in chosen_links, or the other peers if there is none. A peer in
-  /// chosen_links that is catching up far below the node's tip at its start votes only if no other
-  /// peer can.
+  /// The voters are the peers in chosen_links, or all peers if there is none.
   PeerReadiness get_peer_readiness(const LinkSet& chosen_links) const;
   /// Returns the claims of the peers that are not catching up.
   std::vector<PeerTip> get_peer_tips() const;
@@ -166,8 +164,6 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   PeerWorkQueue& work_queue_;
   Transport& transport_;
   CursorTable cursors_;
-  /// The tip's height at the start, or 0 if the tip was the root.
-  std::uint64_t start_tip_height_;
   std::map<LinkId, Peer> peers_;
   /// The start of the batch of damaged blocks that is being queried.
   BlockReference next_damaged_block_;
