@@ -110,9 +110,9 @@ void replace_file(const std::string& path, std::string_view contents) {
 void replace_durable_file(const std::string& path, std::initializer_list<ByteSpan> parts,
                           unsigned mode) {
   write_through_temporary_file(path, parts, [&](int descriptor, const char* temporary_path) {
-    // Only root may keep another user's ownership.
+    // Only root may keep another user's ownership, and only if its user namespace maps the IDs.
     if (struct stat status{}; stat(path.c_str(), &status) == 0) {
-      if (fchown(descriptor, status.st_uid, status.st_gid) < 0 && errno != EPERM) return -1;
+      [[maybe_unused]] const int result = fchown(descriptor, status.st_uid, status.st_gid);
     }
     // FAT has no modes, and answers EPERM.
     if ((fchmod(descriptor, mode) < 0 && errno != EPERM) || fsync(descriptor) < 0) return -1;
