@@ -165,12 +165,18 @@ void UndoLog::recover_undos(BlockDirectory& directory, IndexWriter& writer, Inde
   if (get_last_sequence(undos_) == index_sequence) return;
 
   const auto repeat_undos = [&](IndexUpdater& updater) {
-    for (const UndoTarget& target : targets) {
+    const auto try_undo = [&](const UndoTarget& target) {
       try {
         apply_undo(updater, target);
+        return true;
       } catch (const DecisionError&) {
-        // This index is older than the block, or an ancestor was rejected again.
+        // This index is older than the block, or an ancestor is still rejected.
+        return false;
       }
+    };
+    // An ancestor's latest undo may follow that of its descendant.
+    std::vector<UndoTarget> remaining_targets = targets;
+    while (std::erase_if(remaining_targets, try_undo) > 0) {
     }
   };
   const std::string new_record = format_record(undos_);
