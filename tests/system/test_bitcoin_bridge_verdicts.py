@@ -276,3 +276,19 @@ def test_node_below_the_prune_height_causes_one_message_and_no_repeated_upload(s
         assert "prev-blk-not-found" in message
         site.copy_blocks(miner, native_ids[:2])
         site.wait_for_head(native_ids[-1])
+
+
+@pytest.mark.xfail(strict=True, reason="the relay names only its lowest damaged block")
+def test_lost_side_block_prevents_no_repair_of_the_main_chain(start_site):
+    miner, other_miner = start_site([], has_bridge=False), start_site([], has_bridge=False)
+    native_ids = miner.mine_blocks(3)
+    block_ids = publish_copies(miner, miner, native_ids)
+    side_ids = publish_copies(miner, other_miner, other_miner.mine_blocks(1, script=b"\x51"))
+    miner.client.set_head(block_ids[-1])
+    miner.relay.stop()
+    for block_id in [block_ids[1], *side_ids]:
+        (miner.relay.directory / f"blocks/{block_id}.block").unlink()
+    miner.relay.start()
+    site = start_site([miner])
+    miner.start_bridge("--publish")
+    wait_until(lambda: site.find_best_id() == native_ids[-1], "the chain", timeout_s=40)

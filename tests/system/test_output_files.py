@@ -27,3 +27,15 @@ def test_output_keeps_the_owner_of_a_file_with_the_longest_name(node, tmp_path):
     os.chown(path, expected_owner, -1)
     write_block(node, path)
     assert (path.read_bytes(), path.stat().st_uid) == (encode_list([b"a"]), expected_owner)
+
+
+def test_output_replaces_a_file_with_an_unmapped_group(node, tmp_path):
+    """As in a rootless container, the namespace maps only the caller's IDs."""
+    block_id = node.publish_block([b"a"])
+    path = tmp_path / "output"
+    path.touch()
+    os.chown(path, -1, os.getegid() or 12345)
+    command = ["unshare", "-Ur", PROGRAM, "get-block", "--data-dir", node.directory, block_id]
+    result = subprocess.run([*command, "--output", path], capture_output=True, timeout=TIMEOUT_S)
+    assert result.returncode == 0, result.stderr
+    assert path.read_bytes() == encode_list([b"a"])
