@@ -15,11 +15,13 @@ from .errors import ChainBlockedError, is_retriable
 from .head_reporter import HeadReporter
 from .pool_mirror import PoolMirror
 from .publisher import ChainOptions, ChainPublisher
+from .repairer import BlockRepairer
 from .rpc import RpcClient
 from .submitter import REPLAYED_HEIGHT_COUNT, BlockSubmitter
 
 RETRY_INTERVAL_S = 0.5
 POOL_INTERVAL_S = 1.0
+REPAIR_INTERVAL_S = 2.0
 # A long poll such as waitfornewblock would occupy one of the node's few RPC threads.
 NODE_POLL_INTERVAL_S = 0.05
 # Finds changes without an event, such as an undone rejection or a side branch that the node lost.
@@ -56,7 +58,6 @@ class Bridge:
         self._publisher = ChainPublisher(self._node, relay, self._submitter, options)
         self._chain_log = ConditionLog()
         self._split_log = ConditionLog()
-        self._repair_log = ConditionLog()
         # The state of both chains at the last update that left nothing to do.
         self._settled_state: list[object] = []
         self._rescan_time = 0.0
@@ -64,6 +65,7 @@ class Bridge:
     def run_until_failure(self) -> NoReturn:
         steps: list[tuple[Callable[[], None], float]] = [
             (PoolMirror(self._connect_to_node(), self._relay).update_pool, POOL_INTERVAL_S),
+            (BlockRepairer(self._connect_to_node(), self._relay).repair_blocks, REPAIR_INTERVAL_S),
             (self._watch_relay, 0),
             (self._exchange_blocks, 0),
         ]
@@ -117,7 +119,6 @@ class Bridge:
             self._split_log.report_condition(
                 self._head_reporter.describe_split(status, side_blocks)
             )
-            self._repair_log.report_condition(self._publisher.repair_damaged_block(status))
 
         status, best_id = self._relay.get_status(), self._node.call_method("getbestblockhash")
         state = [best_id, *(status.get(name) for name in CHAIN_FIELDS)]

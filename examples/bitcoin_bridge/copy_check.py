@@ -5,6 +5,7 @@ bytes is no substitute: the node may have pruned the block, -rpcserialversion om
 submitblock ignores trailing bytes and restores a missing coinbase witness.
 """
 
+from .errors import ChainBlockedError
 from .native_block import (
     EXTENSION_FLAG,
     OUTPOINT_BYTES,
@@ -16,7 +17,7 @@ from .native_block import (
     skip_vector,
     split_block,
 )
-from .rpc import RpcClient
+from .rpc import MAX_BLOCK_BYTES, RpcClient
 
 HASH_BYTES = 32
 MERKLE_ROOT_OFFSET = 36
@@ -106,3 +107,18 @@ def find_copy_defect(node: RpcClient, data: bytes) -> str | None:
     ):
         return "the extension block differs from the node's"
     return None
+
+
+def read_complete_block(node: RpcClient, native_id: str) -> bytes:
+    """Raises ChainBlockedError instead of returning data that other bridges would reject."""
+    summary = node.find_block_summary(native_id)
+    if not summary:
+        reason = "the node has pruned it; a bridge whose node has it must publish it"
+    elif summary["size"] > MAX_BLOCK_BYTES:
+        reason = f"it exceeds the {MAX_BLOCK_BYTES} bytes that submitblock takes"
+    else:
+        data = node.read_block(native_id)
+        if len(data) == summary["size"] or not find_copy_defect(node, data):
+            return data
+        reason = "getblock omits parts of it; restart the node without -rpcserialversion"
+    raise ChainBlockedError(f"cannot publish native_id={native_id}: {reason}")

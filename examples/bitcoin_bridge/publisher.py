@@ -2,19 +2,18 @@
 
 import logging
 import random
-import re
 import time
 from dataclasses import dataclass
 from typing import Any
 
-from blockrelay_client import ApiError, RelayClient, Status
+from blockrelay_client import RelayClient, Status
 
-from .copy_check import find_copy_defect
+from .copy_check import read_complete_block
 from .errors import ChainBlockedError
 from .head_reporter import CommonBlock
 from .native_block import get_native_parent_id, split_block
-from .rpc import MAX_BLOCK_BYTES, RpcClient
-from .submitter import BlockSubmitter, find_block
+from .rpc import RpcClient
+from .submitter import BlockSubmitter
 
 # Another miner's block waits this long for a copy from the relay. The delay is random, so that
 # usually only one bridge publishes it.
@@ -25,8 +24,6 @@ PEER_TIMEOUT_S = 20.0
 REFETCH_TIMEOUT_S = 5.0
 # Deliveries are processed between batches.
 BATCH_BLOCK_COUNT = 100
-# Only this chain_gap warning names the lowest damaged block that no peer supplies.
-DAMAGED_BLOCK_PATTERN = re.compile(r"damaged or missing, from block (\d+):([0-9a-f]{64})")
 
 
 @dataclass(frozen=True)
@@ -85,22 +82,6 @@ class ChainPublisher:
             self._publish_blocks(parent, min(due_height, parent.height + BATCH_BLOCK_COUNT))
         return False
 
-    def repair_damaged_block(self, status: Status) -> str | None:
-        """Restores a relay block from the node's data. Returns a message if that fails."""
-        messages = " ".join(warning["message"] for warning in status["warnings"])
-        match = DAMAGED_BLOCK_PATTERN.search(messages)
-        block = find_block(self._relay, match[2], int(match[1])) if match else None
-        if not block or not self._node.has_block(block["extra"]):
-            return None
-        header, signature = bytes.fromhex(block["header"]), bytes.fromhex(block["signature"])
-        try:
-            entries = split_block(self._read_complete_block(block["extra"]))
-            self._relay.publish_signed_block(header, signature, entries)
-        except (ApiError, ChainBlockedError) as error:
-            return f"cannot repair block_id={block['block_id']}: {error}"
-        logging.info("repaired block_id=%s from native_id=%s", block["block_id"], block["extra"])
-        return None
-
     def _has_peer_blocks(self) -> bool:
         is_synchronised = any(peer["synchronised"] for peer in self._relay.list_peers()["peers"])
         return is_synchronised and not self._relay.get_status()["missing_block_count"]
@@ -126,7 +107,7 @@ class ChainPublisher:
     def _publish_blocks(self, parent: CommonBlock, last_height: int) -> None:
         for height in range(parent.height + 1, last_height + 1):
             native_id = self._node.call_method("getblockhash", self._options.base_height + height)
-            data = self._read_complete_block(native_id)
+            data = read_complete_block(self._node, native_id)
             if get_native_parent_id(data) != parent.native_id:
                 return  # The best chain has changed.
             extra = bytes.fromhex(native_id)
@@ -134,17 +115,3 @@ class ChainPublisher:
             self._submitter.mark_checked(block)
             parent = CommonBlock(block["block_id"], height, native_id)
             logging.info("published native_id=%s height=%d", native_id, height)
-
-    def _read_complete_block(self, native_id: str) -> bytes:
-        """Raises ChainBlockedError instead of returning data that other bridges would reject."""
-        summary = self._node.find_block_summary(native_id)
-        if not summary:
-            reason = "the node has pruned it; a bridge whose node has it must publish it"
-        elif summary["size"] > MAX_BLOCK_BYTES:
-            reason = f"it exceeds the {MAX_BLOCK_BYTES} bytes that submitblock takes"
-        else:
-            data = self._node.read_block(native_id)
-            if len(data) == summary["size"] or not find_copy_defect(self._node, data):
-                return data
-            reason = "getblock omits parts of it; restart the node without -rpcserialversion"
-        raise ChainBlockedError(f"cannot publish native_id={native_id}: {reason}")

@@ -49,6 +49,23 @@ def test_block_whose_only_relay_copy_is_lost_is_restored_from_the_node(start_sit
     assert miner.relay.get_status()["held_block_count"] == 3
 
 
+def test_block_in_another_encoding_prevents_no_other_repair(start_site):
+    miner = start_site([], has_bridge=False)
+    native_ids = miner.mine_blocks(3)
+    block_ids = publish_copies(miner, native_ids, split_block)
+    other_ids = publish_copies(miner, native_ids, make_single_entry)
+    miner.client.set_head(block_ids[-1])
+    miner.relay.stop()
+    for block_id in block_ids + other_ids:
+        (miner.relay.directory / f"blocks/{block_id}.block").unlink()
+    miner.relay.start()
+    miner.start_bridge()
+    miner.bridge.wait_for_log("cannot repair")
+    for block_id, native_id in zip(block_ids, native_ids, strict=True):
+        entries = miner.client.get_block_transactions(block_id)
+        assert entries == split_block(miner.read_block(native_id))
+
+
 def test_copy_with_a_lower_id_outside_the_finalized_chain_is_passed_over(start_site, start_node):
     miner = start_site([], has_bridge=False)
     peer = start_node(miner.relay)

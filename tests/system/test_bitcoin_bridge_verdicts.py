@@ -278,7 +278,6 @@ def test_node_below_the_prune_height_causes_one_message_and_no_repeated_upload(s
         site.wait_for_head(native_ids[-1])
 
 
-@pytest.mark.xfail(strict=True, reason="the relay names only its lowest damaged block")
 def test_lost_side_block_prevents_no_repair_of_the_main_chain(start_site):
     miner, other_miner = start_site([], has_bridge=False), start_site([], has_bridge=False)
     native_ids = miner.mine_blocks(3)
