@@ -123,6 +123,10 @@ class JsonBodyHandler final : public Json::json_sax_t {
 JsonMembers read_json_object(HttpExchange& exchange, const JsonSchema& schema,
                              const JsonArraySchema* array_schema) {
   const SharedBytes text = exchange.read_whole_body(kMaxJsonBytes);
+  // The parser would take a NUL byte for the end of the body.
+  if (std::ranges::count(text.bytes, 0) > 0) {
+    throw InputError("the body is not valid JSON: it contains a NUL byte");
+  }
   JsonBodyHandler handler(schema, array_schema);
   Json::sax_parse(text.bytes.data(), text.bytes.data() + text.bytes.size(), &handler);
   return handler.take_members();

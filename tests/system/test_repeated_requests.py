@@ -62,6 +62,13 @@ def test_draft_ends_as_soon_as_the_tip_passes_it(client):
             client.append_to_draft(draft_id, 0, [b"first"])
 
 
+def test_json_followed_by_a_nul_byte_is_refused(node):
+    node.publish_chain(3)
+    response = node.send_request("POST", "/v1/prune", b'{"below_height":3}\0{"below_height":1}')
+    assert "NUL byte" in response.get_error_message(400)
+    assert node.get_status()["held_block_count"] == 3
+
+
 def test_repeated_json_key_is_refused(node, producer_key):
     node.publish_chain(3)
     key = producer_key.public_key
