@@ -20,7 +20,7 @@ constexpr Duration kClientTimeout = 120s;
   const auto body = nlohmann::json::parse(response.body, nullptr, false);
   const std::string message =
       body.contains("error") ? body["error"].value("message", "") : quote_text(response.body);
-  throw std::runtime_error(fmt::format("{} (HTTP {})", message, response.status));
+  throw ApiResponseError(response.status, fmt::format("{} (HTTP {})", message, response.status));
 }
 
 ApiEndpoint make_tcp_endpoint(const SocketAddress& address) {

@@ -23,7 +23,14 @@ struct ApiCall {
   std::string last_event_id;
 };
 
-/// A failure or an error response throws std::runtime_error.
+struct ApiResponseError : std::runtime_error {
+  ApiResponseError(unsigned status, const std::string& message)
+      : std::runtime_error(message), http_status(status) {}
+
+  unsigned http_status;
+};
+
+/// An error response throws ApiResponseError, and any other failure std::runtime_error.
 class NodeApiClient {
  public:
   explicit NodeApiClient(const ApiLocation& location);

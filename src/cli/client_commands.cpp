@@ -97,6 +97,25 @@ void read_archive(const std::string& path,
   }
 }
 
+/// Returns false, and prints the reason to stderr, if the node refuses this particular block.
+bool import_block(NodeApiClient& client, const ClientArguments& arguments, const std::string& path,
+                  const SignedHeader& block, ByteSpan list,
+                  std::set<std::string>& printed_messages) {
+  const std::string target =
+      fmt::format("/v1/blocks?header={}&signature={}", to_hex(serialize_header(block.header)),
+                  to_hex(block.signature));
+  try {
+    print_published_block(arguments, client.request_json({"POST", target, list}), printed_messages);
+    return true;
+  } catch (const ApiResponseError& error) {
+    constexpr unsigned kRefusalStatuses[] = {400, 409, 410};
+    if (std::ranges::count(kRefusalStatuses, error.http_status) == 0) throw;
+    fmt::print(stderr, "blockrelay: {}: cannot import block_id={}: {}\n", path,
+               to_hex(block.block_id), error.what());
+    return false;
+  }
+}
+
 }  // namespace
 
 void run_publish_command(const ClientArguments& arguments) {
@@ -175,17 +194,18 @@ void run_import_command(const ClientArguments& arguments) {
     paths_by_height.emplace(height, path);
   }
   std::set<std::string> printed_messages;
+  std::size_t refused_count = 0;
   for (const auto& [height, path] : paths_by_height) {
     read_archive(path, [&](ArchiveReader& reader) {
       while (const std::optional<SignedHeader> block = reader.read_header()) {
         const SharedBytes list = reader.read_list(block->header);
-        const std::string target =
-            fmt::format("/v1/blocks?header={}&signature={}",
-                        to_hex(serialize_header(block->header)), to_hex(block->signature));
-        print_published_block(arguments, client.request_json({"POST", target, list.bytes}),
-                              printed_messages);
+        refused_count +=
+            !import_block(client, arguments, path, *block, list.bytes, printed_messages);
       }
     });
+  }
+  if (refused_count > 0) {
+    throw std::runtime_error(fmt::format("the node refused {} of the blocks", refused_count));
   }
 }
 
