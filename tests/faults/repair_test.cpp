@@ -14,5 +14,16 @@ TEST_F(Repair, RetainedStreamDoesNotPostponeTheFetchOfADamagedBlock) {
   EXPECT_TRUE(events.run_until([&] { return node.get_status().damaged_block_count == 0; }, 3s));
 }
 
+TEST_F(Repair, FetchSuppliesABlockWhoseHopsCarryDisjointStripes) {
+  for (FaultNode& node : correct_nodes) {
+    node.datagram_filter = [is_producer = &node == &correct_nodes[3]](OutgoingDatagram& datagram) {
+      const auto tag = std::bit_cast<DatagramTag>(datagram.tag);
+      return tag.type != DatagramType::kSymbol || (tag.index % kMaxStripeCount >= 5) == is_producer;
+    };
+  }
+  EXPECT_TRUE(run_until_delivered(publish_correct_block()));
+  EXPECT_GT(correct_nodes[0].get_engine().get_counters().fetch_fallback_count, 0);
+}
+
 }  // namespace
 }  // namespace blockrelay

@@ -7,6 +7,7 @@ import socket
 import pytest
 
 from block_format import CHAIN_ID, encode_list, make_transactions
+from udp_proxy import open_delaying_proxy
 
 
 def test_extreme_blocks_cross_two_hops_and_survive_a_crash(start_node):
@@ -26,9 +27,16 @@ def test_extreme_blocks_cross_two_hops_and_survive_a_crash(start_node):
         assert receiver.wait_for_transactions(block_id) == expected_list
 
 
-def test_streamed_block_appears_in_diagnostics_metrics_and_log(start_node):
-    producer = start_node()
-    receiver = start_node(producer, log_format="json")
+@pytest.fixture
+def distant_producer(node):
+    """Without a round-trip time, a fetch outruns the symbols of a sanitized build."""
+    with open_delaying_proxy(node, rtt_s=0.25) as address:
+        yield node, address
+
+
+def test_streamed_block_appears_in_diagnostics_metrics_and_log(start_node, distant_producer):
+    producer, address = distant_producer
+    receiver = start_node(peer=address, log_format="json")
     transactions = make_transactions(5000)
     receiver.add_transactions([item for index, item in enumerate(transactions) if index % 20])
     receiver.wait_for_status(peer_count=1, ready=True)

@@ -145,6 +145,16 @@ TEST(Delivery, DividesAFifthOfAContendedUplinkAmongBulkLinks) {
   EXPECT_NEAR(transport.get_unsent_bytes(2, Channel::kBulk), 4 * kMaxMessageBytes - 470e3, 20e3);
 }
 
+// A request for one link would let a draft for that link overtake a block for another.
+TEST(Delivery, OffersEveryWritableLinkForDataBesideARateLimitedLink) {
+  StarNetwork network({.rtts = {20ms, 20ms, 20ms}, .downlink_mbps = {5}});
+  network.advance_time(2s);
+  network.send_continuously(network.get_all_links(), 1s);
+  network.get_sender().omitted_links = {};
+  network.send_continuously(network.get_all_links(), 200ms);
+  EXPECT_TRUE(network.get_sender().omitted_links == LinkSet().set(0));
+}
+
 TEST(Delivery, SendsBulkPacketsInRunsPerLink) {
   StarNetwork network({.uplink_mbps = 500, .rtts = {20ms, 20ms, 20ms}});
   network.advance_time(2200ms);

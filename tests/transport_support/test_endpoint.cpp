@@ -31,6 +31,7 @@ std::size_t TestEndpoint::poll_datagrams(TimePoint now, DatagramClass datagram_c
   const bool is_data = datagram_class == DatagramClass::kData;
   std::size_t& unsent_count = is_data ? unsent_data_count : unsent_urgent_count;
   const LinkSet links = target_links & writable_links;
+  if (is_data) omitted_links |= target_links & ~writable_links;
   if (unsent_count == 0 || links.none() || datagram_class == DatagramClass::kTrailing) return 0;
   run = run.first(std::min(run.size(), unsent_count));
   unsent_count -= run.size();

@@ -28,6 +28,8 @@ class TestEndpoint final : public TransportListener {
   LinkSet target_links;
   std::size_t unsent_data_count = 0;
   std::size_t unsent_urgent_count = 0;
+  /// The target links that some request for data datagrams did not offer.
+  LinkSet omitted_links;
 
   std::vector<Bytes> received_messages;
   std::vector<DatagramEvent> received_datagrams;
