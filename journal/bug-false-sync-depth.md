@@ -19,3 +19,10 @@ and the delay is an open bug: `test_unreachable_peer_does_not_prolong_the_catch_
 
 **Tests.** `OnePeersFalseReadinessEndsNoCatchUp` and `InboundPeersFalseReadinessEndsNoCatchUp`. The two
 `OnePeersFalseCatchUp` tests bound the cost.
+
+## Why the wait for an unreachable peer stays open
+
+A node has the configured peers R and U. R is ready, and nothing arrives from U for t seconds. In one execution U is stopped.
+In another U is correct and alone holds a block, and its packets are lost for t seconds. Until t the node receives the same messages in both, and so does R, which
+need not know U; no added message helps. A node that is ready before t in the first execution therefore answers 404 in the second, without having
+its peers' blocks. Any timeout chooses between the two faults, and the delay is the lesser one.

@@ -1,13 +1,19 @@
-# Fetched blocks prolong a start beside one ready voter (open)
+# Fetched blocks prolonged a start without limit
 
 **Found by** an independent test of the fixes in the engine.
 
-**Symptom.** A current node restarts beside a wiped peer and a ready peer that gets its blocks through the node. It stays unready for as long as it
-fetches a new block every 3 s from an inbound producer. Version 0.4.0 was ready after 0.5 s.
+**Symptom.** A current node restarted beside a wiped peer and a ready peer that gets its blocks through the node. It stayed unready for as long as it
+fetched a new block every 3 s from an inbound producer. Version 0.4.0 was ready after 0.5 s.
 
-**Cause.** One ready voter among others suffices after 10 s in which the node has fetched nothing that this voter lacks. A downstream voter lacks every new block at first.
+**Cause.** Each fetch of a block that no ready voter held restarted the timeouts for the peers that are catching up. A downstream voter lacks every new block at first.
 
 **Attempts.** Denying the wiped peer its vote [caused wrong answers](bug-restart-beside-wiped-peer.md). A limit on the total wait was not built: a false claim to be
 ready would then end any catch-up that lasts longer.
 
-**Tests.** `FetchedBlocksProlongNoRestartBesideAWipedPeer` and `FetchedBlocksProlongNoRestartBesideAFalseCatchUp` are expected to fail.
+**Fix.** A fetch restarts no timeout if the node lacks only the next height and only ready peers hold it. Such a block is no evidence that a peer
+which is catching up has more to supply.
+
+**Limit.** A peer that claims to be catching up, and keeps holding new blocks before the node and its ready voter do, still prolongs the start. The node receives the
+same messages as in `OnePeersFalseReadinessEndsNoCatchUp`, where those blocks are old and the ready voter lies.
+
+**Tests.** `FetchedBlocksProlongNoRestartBesideAWipedPeer`, `FetchedBlocksProlongNoRestartBesideAFalseCatchUp` and `FetchedBlocksProlongNoFalseCatchUpOfTheOnlyVoter`.

@@ -1,15 +1,25 @@
-# A current node stays unready after a restart beside a wiped peer (open)
+# A current node stayed unready after a restart beside a wiped peer
 
 **Found by** an independent test of the fixes in the engine.
 
-**Symptom.** A node restarts while its only configured peer downloads the chain from it. It is unready for 80 s or more, although it has the tip
+**Symptom.** A node restarted while its only configured peer downloaded the chain from it. It was unready for 80 s or more, although it had the tip
 of a ready inbound peer. Version 0.4.0 was ready after 0.5 s.
 
 **Cause.** [Inbound peers have no vote](bug-false-sync-depth.md) while any configured or outbound peer is connected.
 
-**Failed attempt.** A configured or outbound peer that was catching up below the node's starting tip voted last. The node was then ready in 0.5 s. But an
+**Failed attempt.** A configured or outbound peer that was catching up below the node's starting tip voted last. An
 independent test showed a wrong answer without any liar: an outdated node trusted an equally outdated downstream peer, and answered 404 for a block that it had
-missed. A late 503 is the lesser fault, so that rule was removed. A fix needs evidence that the inbound peer has another source.
+missed. That rule was removed.
 
-**Tests.** `WipedConfiguredPeerDelaysNoRestartBesideAReadyInboundPeer` is expected to fail.
-`InboundPeersFalseReadinessEndsNoRestartBesideAWipedPeer` fails with the removed rule.
+**What the node can know.** In both cases it sees one wiped peer and one ready inbound peer with its own tip, so no rule on those inputs separates them.
+Only the wiped peer knows whether its other peers hold more.
+
+**Fix.** A node that is catching up tells a peer that it is *redundant* if it has read all logs, that peer holds every block that it lacks, and its other peers are ready or redundant.
+A node needs no further wait if one peer is ready and all others are ready or redundant. Waiting for the download would have ended with the same blocks.
+The script that showed the bug now measures 0.5 s.
+
+**Limit.** A wiped peer reads only 512 entries ahead. While more remain, or another of its peers is catching up too, it cannot exclude a block that the node
+lacks, and the node waits for up to 80 s. Comparing tips instead would miss side blocks.
+
+**Tests.** `WipedConfiguredPeerDelaysNoRestartBesideAReadyInboundPeer`. For the opposite case,
+`InboundPeersFalseReadinessEndsNoRestartBesideAWipedPeer` and `OutdatedInboundPeerEndsNoRestartBehindWipedPeers`.

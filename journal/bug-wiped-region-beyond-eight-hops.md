@@ -1,14 +1,20 @@
-# A node behind eight wiped nodes is ready early (open)
+# A node behind eight wiped nodes was ready early
 
-**Found by** a review of the readiness rules, and reproduced on a line of ten processes: the last one answers 404 for a
-block that the first wiped node is still fetching.
+**Found by** a review of the readiness rules, and reproduced on a line of ten processes: the last one answered 404 for a
+block that the first wiped node was still fetching.
 
 **Cause.** `sync_depth` counts the hops within which all nodes are synchronised, and 8 also means ready. Nine hops from
-the data, a wiped region looks like a new network.
+the data, a wiped region looked like a new network.
 
-**No fix yet.** A node that is ready after a bounded number of round trips in a new network cannot have heard from farther
-nodes. A larger count only moves the limit, and version 0.4.0 bans a peer that sends one. Termination detection has no such
-limit, but needs a new wire version. The early readiness no longer spreads back at once, because
-[one ready peer does not suffice](bug-false-sync-depth.md).
+**Rejected designs.** A larger count only moves the limit, and version 0.4.0 bans a peer that sends one. Flooding the missing
+height loses the race if all nodes start together. Flooding the set of unsynchronised nodes costs each link one entry per node.
 
-**Test.** `test_node_behind_eight_wiped_nodes_does_not_deny_a_block`, expected to fail.
+**Fix.** The nodes that are catching up run the echo algorithm with extinction (`CatchUpCoordinator`), and without a ready voter
+the count stops at 7 until it terminates. Its state travels in a LogEntries message with `subscription_id` 0, which 0.4.0 ignores.
+The echo only adds a condition, so a false status ends no start sooner than a false `sync_depth` can, and the same 80 s bound it.
+
+**Cost.** A new network is ready after about three times its diameter in one-way delays, and at least eight. Each change of a status
+sends two small messages on its link. A false claim to be catching up now also delays nodes beyond eight hops that have no ready voter.
+Nodes of version 0.4.0 still count eight hops.
+
+**Tests.** `test_node_behind_eight_wiped_nodes_does_not_deny_a_block`, the three `LongLineOf` tests and `FalseEchoDelaysAStartByAtMost80Seconds`.

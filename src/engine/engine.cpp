@@ -74,7 +74,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
                    std::bind_front(&BlockTracker::find_producer, &tracker_), work_queue_,
                    transport_,
                    CursorTable(compute_policy_digest(), get_record(state, kCursorsRecord))),
-      readiness_(now),
+      readiness_(now, config.peers.local_node_id),
       chain_monitor_(config.chain_id, index_,
                      std::bind_front(&BlockTracker::get_progress, &tracker_), store_),
       waiting_branch_monitor_(index_, std::bind_front(&BlockTracker::get_progress, &tracker_),
@@ -99,7 +99,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
   for (const SignedHeader& header : state.waiting_headers) gap_finder_.add_waiting_block(header);
   // Nothing below throws, so no job outlives a failed construction.
   if (peer_manager_->has_known_peers()) readiness_.await_peers();
-  sync_server_.set_sync_depth(now, readiness_.get_sync_depth());
+  announce_readiness(now);
   transport_.set_listener(*this);
   writer_.commit_due_deliveries();
   if (state.latest_block_id) publisher_.load_latest_block(*state.latest_block_id);
@@ -147,13 +147,31 @@ void NodeEngine::run_update(TimePoint now) {
                         .target_height = poll_target_height(),
                         .last_fetch_time = tracker_.get_last_fetch_time(),
                         .last_transfer_time = tracker_.get_last_transfer_time()};
-  if (readiness_.is_catching_up()) {
-    progress.peers = sync_client_.get_peer_readiness(links_.get_chosen_links());
-  }
   progress.are_peers_connected = !readiness_.is_catching_up() || links_.are_peers_connected(now);
+  if (readiness_.is_catching_up()) add_peer_progress(progress);
   readiness_.update_state(now, progress);
   if (!growth_limiter_.has_caught_up() && has_initial_chain()) growth_limiter_.finish_catch_up();
-  sync_server_.set_sync_depth(now, readiness_.get_sync_depth());
+  announce_readiness(now);
+}
+
+void NodeEngine::add_peer_progress(SyncProgress& progress) const {
+  progress.peers = sync_client_.get_peer_readiness(links_.get_chosen_links());
+  if (progress.are_peers_connected && progress.are_connected_peers_synchronised &&
+      !sync_client_.has_skipped_delayed_blocks()) {
+    progress.complete_holders = links_.get_active_links();
+  }
+  for (const auto& [block, record] : tracker_.get_records()) {
+    if (record.holders.empty()) continue;
+    const LinkSet holders = record.get_holder_set();
+    progress.complete_holders &= holders;
+    if (tracker_.get_progress(block.block_id) == BlockProgress::kActive) {
+      progress.active_holders |= holders;
+    }
+  }
+}
+
+void NodeEngine::announce_readiness(TimePoint now) {
+  sync_server_.set_readiness(now, readiness_.get_sync_depth(), readiness_.list_statuses());
 }
 
 void NodeEngine::check_ancestries(TimePoint now) {

@@ -11,8 +11,8 @@ void NodeEngine::handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& p
     work_queue_.add_peer(link_id, link.network_group);
     sync_server_.add_peer(link_id);
     sync_client_.add_peer(link_id, peer.node_id);
-    readiness_.handle_link_up(now);
-    sync_server_.set_sync_depth(now, readiness_.get_sync_depth());
+    readiness_.handle_link_up(now, link_id);
+    announce_readiness(now);
     if (const auto block = publisher_.poll_latest_block(now)) {
       sync_client_.query_block(*block, LinkSet().set(link_id));
     }
@@ -31,6 +31,7 @@ void NodeEngine::handle_link_down(TimePoint now, LinkId link_id) {
     header_checker_.remove_peer(link_id);
     sync_server_.remove_peer(link_id);
     sync_client_.remove_peer(link_id);
+    readiness_.handle_link_down(link_id);
     tracker_.remove_peer(link_id);
   }
   links_.remove_link(now, link_id);
@@ -102,6 +103,9 @@ void NodeEngine::handle_sync_message(TimePoint now, LinkId link_id, const SyncMe
     }
   };
   std::visit(route_message, message);
+  if (const auto* entries = std::get_if<LogEntriesMessage>(&message)) {
+    readiness_.handle_message(link_id, *entries);
+  }
 }
 
 void NodeEngine::execute_action(TimePoint now, const Propagation::BanPeer& action) {

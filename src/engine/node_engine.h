@@ -109,6 +109,9 @@ class NodeEngine final : public Engine, TransportListener {
   void close_link(TimePoint now, const DisconnectRequest& request);
   /// Closes the links that the PeerManager names, starts downloads and updates the readiness.
   void run_update(TimePoint now);
+  /// Sets progress.peers and the holders.
+  void add_peer_progress(SyncProgress& progress) const;
+  void announce_readiness(TimePoint now);
   /// See SyncProgress::target_height.
   std::uint64_t poll_target_height();
   /// Returns true if the node has the chain that its peers had when they connected.

@@ -19,7 +19,9 @@ constexpr Duration kPeerCatchUpTimeout = 60s;
 
 }  // namespace
 
-void ReadinessTracker::handle_link_up(TimePoint now) {
+void ReadinessTracker::handle_link_up(TimePoint now, LinkId link_id) {
+  coordinator_.add_peer(link_id);
+  progress_.complete_holders = {};
   if (std::exchange(has_connected_, true)) return;
   start_deadline_ = now + kCatchUpTimeout;
   last_unconfirmed_time_ = now;
@@ -27,11 +29,23 @@ void ReadinessTracker::handle_link_up(TimePoint now) {
   is_starting_ = had_known_peers_;
 }
 
+void ReadinessTracker::handle_link_down(LinkId link_id) {
+  coordinator_.remove_peer(link_id);
+  if (progress_.active_holders[link_id] && progress_.active_holders.reset(link_id).none()) {
+    holder_deadline_ = progress_.last_transfer_time + kCatchUpTimeout;
+  }
+}
+
 void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress) {
   const bool has_fetched = progress.last_fetch_time > progress_.last_fetch_time;
   if (is_awaiting_peers(now)) last_wait_time_ = now;
+  // A block that was fetched since the last update may be saved already.
+  const bool was_following = is_following_ready_peers();
   progress_ = progress;
-  if (has_fetched && !progress.peers.is_ready_peer_ahead) last_unconfirmed_time_ = now;
+  if (has_fetched && !(was_following && is_following_ready_peers())) {
+    last_catch_up_fetch_time_ = now;
+    if (!progress.peers.is_ready_peer_ahead) last_unconfirmed_time_ = now;
+  }
   const Duration idle_duration = now - std::max(progress.last_transfer_time, last_wait_time_);
   const bool is_stalled = idle_duration >= kCatchUpTimeout;
   const bool are_headers_complete =
@@ -41,15 +55,20 @@ void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress)
   if (is_target_far && has_fetched) is_behind_ = true;
   if (is_stalled || (!is_target_far && are_headers_complete)) is_behind_ = false;
 
-  const bool has_all_blocks = progress.target_height == 0;
+  if (progress.active_holders.any()) holder_deadline_ = kDistantPast;
+  const bool is_awaiting_holder = now < holder_deadline_;
+  if (is_awaiting_holder) progress_.complete_holders = {};
+  const bool has_all_blocks = progress.target_height == 0 && !is_awaiting_holder;
   const bool has_timed_out = now >= start_deadline_;
   const bool are_logs_read =
       has_timed_out ? are_headers_complete
                     : progress.are_peers_connected && progress.are_connected_peers_synchronised;
+  if (is_catching_up()) coordinator_.update_echo(has_all_blocks && are_logs_read);
   if (has_all_blocks && are_logs_read) {
     start_sync_depth_ = std::max(start_sync_depth_, get_peer_sync_depth(now) + 1);
   }
   if (start_sync_depth_ >= kMaxSyncDepth || (has_timed_out && is_stalled)) is_starting_ = false;
+  if (!is_catching_up()) coordinator_.reset_echo();
 }
 
 std::size_t ReadinessTracker::get_peer_sync_depth(TimePoint now) const {
@@ -58,13 +77,33 @@ std::size_t ReadinessTracker::get_peer_sync_depth(TimePoint now) const {
   const Duration timeout = peers.catching_up_count > 1 ? kPeerCatchUpTimeout : kCatchUpTimeout;
   const bool is_trusted = peers.catching_up_count == 0 || peers.ready_count > 1 ||
                           (peers.ready_count == 1 && now >= last_unconfirmed_time_ + timeout);
-  return is_trusted ? kMaxSyncDepth : peers.min_sync_depth;
+  const bool are_others_redundant =
+      coordinator_.get_ready_links().any() && coordinator_.get_pending_links().none();
+  if (is_trusted || are_others_redundant || now >= get_peer_deadline() + kCatchUpTimeout) {
+    return kMaxSyncDepth;
+  }
+  const bool has_terminated = peers.ready_count > 0 || coordinator_.has_terminated();
+  return has_terminated ? peers.min_sync_depth : std::min(peers.min_sync_depth, kMaxSyncDepth - 2);
 }
 
 bool ReadinessTracker::is_awaiting_peers(TimePoint now) const {
   return is_starting_ && progress_.target_height == 0 &&
          progress_.are_connected_peers_synchronised && get_peer_sync_depth(now) < kMaxSyncDepth &&
-         now < std::max(start_deadline_, progress_.last_fetch_time) + kPeerCatchUpTimeout;
+         now < get_peer_deadline();
+}
+
+TimePoint ReadinessTracker::get_peer_deadline() const {
+  return std::max(start_deadline_, last_catch_up_fetch_time_) + kPeerCatchUpTimeout;
+}
+
+bool ReadinessTracker::is_following_ready_peers() const {
+  return progress_.target_height <= progress_.tip_height + 1 &&
+         (progress_.active_holders & ~coordinator_.get_ready_links()).none();
+}
+
+std::map<LinkId, CatchUpStatus> ReadinessTracker::list_statuses() const {
+  if (!is_catching_up()) return {};
+  return coordinator_.list_statuses(progress_.complete_holders);
 }
 
 std::size_t ReadinessTracker::get_sync_depth() const {

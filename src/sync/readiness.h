@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/clock.h"
+#include "sync/catch_up_coordinator.h"
 
 namespace blockrelay {
 
@@ -23,6 +24,10 @@ struct SyncProgress {
   bool are_peers_connected = false;
   bool are_connected_peers_synchronised = false;
   PeerReadiness peers;
+  /// The peers that hold a block that the node is obtaining.
+  LinkSet active_holders;
+  /// The peers that hold all blocks that the node lacks. Empty until it has read every peer's log.
+  LinkSet complete_holders;
   std::uint64_t tip_height = 0;
   /// The greatest height of the chain being fetched, or 0 if no block is missing.
   std::uint64_t target_height = 0;
@@ -35,43 +40,62 @@ struct SyncProgress {
 /// while it fetches a chain more than one height beyond its tip. Only the data of blocks with valid
 /// headers extends either state, so no claim of a peer can keep a node unready.
 /// Peers that are catching up may all lack the same blocks, so the first state also lasts until all
-/// voters or two of them are ready, or until every node within kMaxSyncDepth hops is synchronised.
+/// voters or two of them are ready, or one peer is ready and the others are redundant, or all nodes
+/// that are catching up have synchronised. sync_depth shows that for kMaxSyncDepth hops, including
+/// nodes that send no CatchUpStatus, and the CatchUpCoordinator for any distance.
 /// One ready voter among others may lie, so it suffices only after a timeout in which the node has
-/// fetched nothing that this voter lacks.
+/// fetched nothing that this voter lacks. Following the tip of ready peers restarts no timeout.
 class ReadinessTracker {
  public:
   /// For an unreachable peer, and for a block that no peer supplies.
   static constexpr Duration kCatchUpTimeout = 10s;
 
-  explicit ReadinessTracker(TimePoint now) : start_deadline_(now + kCatchUpTimeout) {}
+  ReadinessTracker(TimePoint now, const NodeId& node_id)
+      : coordinator_(node_id), start_deadline_(now + kCatchUpTimeout) {}
 
   /// Called at the start of a node with known peers.
   void await_peers() { is_starting_ = had_known_peers_ = true; }
   /// The first peer starts the catch-up with a full timeout, however late it connects.
-  void handle_link_up(TimePoint now);
+  void handle_link_up(TimePoint now, LinkId link_id);
+  /// Blocks whose last holder disconnects stay missing until kCatchUpTimeout after the last data.
+  void handle_link_down(LinkId link_id);
+  void handle_message(LinkId link_id, const LogEntriesMessage& message) {
+    coordinator_.handle_message(link_id, message);
+  }
   void update_state(TimePoint now, const SyncProgress& progress);
 
   bool is_catching_up() const { return is_starting_ || is_behind_; }
   /// See LogEntriesMessage::sync_depth.
   std::size_t get_sync_depth() const;
+  /// Returns the status for each peer while the node is catching up.
+  std::map<LinkId, CatchUpStatus> list_statuses() const;
   /// Returns why the node is catching up.
   std::string describe_state() const;
 
  private:
-  /// Returns kMaxSyncDepth if the node trusts the ready voters, and otherwise the lowest claim.
+  /// Returns kMaxSyncDepth if the node need not wait for the peers that are catching up. Otherwise
+  /// returns the lowest claim, limited so that it ends no start before the echo has terminated.
   std::size_t get_peer_sync_depth(TimePoint now) const;
   /// Returns true while the node holds what its peers hold, and they are catching up.
   bool is_awaiting_peers(TimePoint now) const;
+  TimePoint get_peer_deadline() const;
+  /// Returns true if the node lacks at most the next height, and only ready peers hold that.
+  bool is_following_ready_peers() const;
 
+  CatchUpCoordinator coordinator_;
   bool had_known_peers_ = false;
   bool is_starting_ = false;
   bool is_behind_ = false;
   bool has_connected_ = false;
   std::size_t start_sync_depth_ = 0;
   TimePoint start_deadline_;
+  /// The end of the wait for a new holder; see handle_link_down.
+  TimePoint holder_deadline_ = kDistantPast;
   /// The timeouts for headers and blocks do not run while the node awaits its peers.
   TimePoint last_wait_time_ = kDistantPast;
-  /// The first connection, or the latest fetch of a block that no ready voter held.
+  /// The latest fetch, unless is_following_ready_peers was true.
+  TimePoint last_catch_up_fetch_time_ = kDistantPast;
+  /// The first connection, or the latest such fetch of a block that no ready voter held.
   TimePoint last_unconfirmed_time_ = kDistantPast;
   SyncProgress progress_;
 };

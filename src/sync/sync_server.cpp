@@ -38,11 +38,17 @@ void SyncServer::handle_message(TimePoint now, LinkId link_id, const GetHeadersM
   send_replies(now, link_id, peer);
 }
 
-void SyncServer::set_sync_depth(TimePoint now, std::size_t sync_depth) {
-  if (sync_depth == sync_depth_) return;
-  sync_depth_ = sync_depth;
-  for (auto& [link_id, peer] : peers_) peer.is_message_due = true;
-  send_pending_replies(now);
+void SyncServer::set_readiness(TimePoint now, std::size_t sync_depth,
+                               const std::map<LinkId, CatchUpStatus>& statuses) {
+  const bool has_depth_changed = std::exchange(sync_depth_, sync_depth) != sync_depth;
+  for (auto& [link_id, peer] : peers_) {
+    const auto entry = statuses.find(link_id);
+    const auto status = entry == statuses.end() ? std::nullopt : std::optional(entry->second);
+    if (!has_depth_changed && status == peer.status) continue;
+    peer.status = status;
+    peer.is_message_due = true;
+    send_replies(now, link_id, peer);
+  }
 }
 
 void SyncServer::send_pending_replies(TimePoint now) {
@@ -96,6 +102,10 @@ void SyncServer::read_entries(TimePoint now, LinkId link_id, Peer& peer) {
 }
 
 void SyncServer::send_entries(LinkId link_id, Peer& peer, LogPage page) {
+  if (std::exchange(peer.sent_status, peer.status) != peer.status && peer.status) {
+    transport_.send_message(link_id, Channel::kControl,
+                            serialize_sync_message(encode_catch_up_status(*peer.status)));
+  }
   peer.subscription->cursor = page.cursor;
   peer.is_message_due = false;
   peer.credit -= page.entries.size();

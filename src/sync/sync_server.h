@@ -1,6 +1,7 @@
 // Tells peers which blocks this node holds.
 #pragma once
 
+#include "sync/catch_up_status.h"
 #include "sync/peer_work_queue.h"
 #include "sync/sync_messages.h"
 #include "transport/transport.h"
@@ -24,8 +25,9 @@ class SyncServer {
   void handle_message(TimePoint now, LinkId link_id, const LogCreditMessage& message);
   void handle_message(TimePoint now, LinkId link_id, const GetHeadersMessage& message);
 
-  /// Tells the subscribers if sync_depth has changed.
-  void set_sync_depth(TimePoint now, std::size_t sync_depth);
+  /// Tells the subscribers if sync_depth or their entry in statuses has changed.
+  void set_readiness(TimePoint now, std::size_t sync_depth,
+                     const std::map<LinkId, CatchUpStatus>& statuses);
   /// Sends the new entries of the held log, a new tip, and the replies that a limit has delayed.
   void send_pending_replies(TimePoint now);
 
@@ -35,9 +37,11 @@ class SyncServer {
     /// The subscription has had no answer yet.
     bool is_subscription_new = false;
     TokenBucket subscription_bucket;
-    /// A new subscription or sync_depth causes a message even if it has no entries.
+    /// A new subscription, sync_depth or status causes a message even if it has no entries.
     bool is_message_due = false;
     BlockReference sent_tip;
+    std::optional<CatchUpStatus> status;
+    std::optional<CatchUpStatus> sent_status;
     std::size_t credit = 0;
     bool is_reading_log = false;
     std::optional<GetHeadersMessage> header_request;

@@ -1,7 +1,7 @@
 // Readiness beside orphans, lying peers, lost blocks and minority branches.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "sync/catch_up_status.h"
 #include "tests/engine/test_network.h"
 
 namespace blockrelay {
@@ -43,6 +43,37 @@ class ReadinessTest : public testing::TestWithParam<std::size_t>, public TestNet
       publish_block(producer, block);
       return run_until_ready(node, 3s);
     });
+  }
+
+  /// Returns stopped nodes, each with its neighbours as configured peers. The nodes are created in
+  /// the order of their IDs, and the line starts at the one with first_index.
+  std::vector<TestNode*> create_line(std::size_t node_count, std::ptrdiff_t first_index = 0) {
+    std::vector<TestNode*> nodes(node_count);
+    for (TestNode*& node : nodes) node = &create_node();
+    std::ranges::rotate(nodes, nodes.begin() + first_index);
+    for (std::size_t index = 1; index < node_count; ++index) {
+      configure_peer(*nodes[index], *nodes[index - 1]);
+      configure_peer(*nodes[index - 1], *nodes[index]);
+    }
+    return nodes;
+  }
+
+  static void configure_peer(TestNode& node, const TestNode& peer) {
+    node.config.peers.configured_peers.push_back({peer.get_node_id(), "127.0.0.1", 1});
+  }
+
+  /// Expects that all nodes become ready, and none of them below tip_height.
+  void expect_readiness(std::vector<TestNode*> nodes, std::uint64_t tip_height, Duration timeout) {
+    const auto is_ready = [&](const TestNode* node) {
+      const EngineStatus status = get_status(*node);
+      EXPECT_TRUE(!status.is_ready() || status.tip.height == tip_height) << status.tip.height;
+      return status.is_ready();
+    };
+    const auto are_all_ready = [&] {
+      std::erase_if(nodes, is_ready);
+      return nodes.empty();
+    };
+    EXPECT_TRUE(run_until(are_all_ready, timeout)) << nodes.size();
   }
 
   TestNode& producer = start_new_node();
@@ -98,7 +129,6 @@ TEST_P(ReadinessTest, InboundPeersFalseReadinessEndsNoCatchUp) {
   EXPECT_EQ(get_status(node).tip.height, 1u);
 }
 
-// Expected to fail: journal/bug-restart-beside-wiped-peer.md.
 TEST_P(ReadinessTest, WipedConfiguredPeerDelaysNoRestartBesideAReadyInboundPeer) {
   const auto chain = make_chain(10, {}, 1'000);
   TestNode& wiped_peer = start_new_node();
@@ -114,7 +144,7 @@ TEST_P(ReadinessTest, WipedConfiguredPeerDelaysNoRestartBesideAReadyInboundPeer)
   EXPECT_FALSE(run_until_ready(node, 3s));
   producer.engine->add_peer(get_time(), {node.get_node_id(), "127.0.0.1", 1});
   const bool is_ready = run_until_ready(node, 3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ready), "is_ready");
+  EXPECT_TRUE(is_ready);
   EXPECT_FALSE(get_status(wiped_peer).is_ready());
 }
 
@@ -133,18 +163,103 @@ TEST_P(ReadinessTest, InboundPeersFalseReadinessEndsNoRestartBesideAWipedPeer) {
   EXPECT_EQ(get_status(node).tip.height, 6u);
 }
 
-// Expected to fail: journal/bug-fetched-blocks-prolong-start.md.
 TEST_P(ReadinessTest, FetchedBlocksProlongNoRestartBesideAWipedPeer) {
   const bool is_ready = restart_until_ready_while_fetching(start_lying_peer(0), make_chain(15));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ready), "is_ready");
+  EXPECT_TRUE(is_ready);
 }
 
-// Expected to fail: journal/bug-fetched-blocks-prolong-start.md.
 TEST_P(ReadinessTest, FetchedBlocksProlongNoRestartBesideAFalseCatchUp) {
   const auto chain = make_chain(40);
   const bool is_ready = restart_until_ready_while_fetching(
       start_lying_peer(0, get_block_reference(*chain[9])), chain);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_ready), "is_ready");
+  EXPECT_TRUE(is_ready);
+}
+
+TEST_P(ReadinessTest, FetchedBlocksProlongNoFalseCatchUpOfTheOnlyVoter) {
+  TestNode& node = start_new_node({&start_lying_peer(0)});
+  producer.engine->add_peer(get_time(), {node.get_node_id(), "127.0.0.1", 1});
+  for (const BlockPtr& block : make_chain(16)) {
+    publish_block(producer, block);
+    advance_time(5s);
+  }
+  EXPECT_TRUE(run_until_ready(node, 1s));
+}
+
+TEST_P(ReadinessTest, OutdatedInboundPeerEndsNoRestartBehindWipedPeers) {
+  const auto chain = make_chain(6, {}, 300);
+  publish_blocks(producer, chain);
+  producer.upload_rate = 100e3;
+  for (const std::size_t wiped_count : {1, 2}) {
+    TestNode& node = start_new_node();
+    TestNode& outdated_peer = start_new_node();
+    for (TestNode* holder : {&node, &outdated_peer})
+      publish_blocks(*holder, std::span(chain).first(4));
+    const auto wiped_nodes = create_line(wiped_count);
+    configure_peer(*wiped_nodes.front(), producer);
+    configure_peer(node, *wiped_nodes.back());
+    node.upload_rate = 100e3;
+    for (TestNode* wiped_node : wiped_nodes) start_node(*wiped_node);
+    start_node(node);
+    outdated_peer.engine->add_peer(get_time(), {node.get_node_id(), "127.0.0.1", 1});
+    expect_readiness({&node}, chain.size(), 1min);
+  }
+}
+
+TEST_P(ReadinessTest, LongLineOfWipedNodesWaitsForTheBlockWhereverTheInitiatorIs) {
+  publish_blocks(producer, make_chain(1, {}, 300));
+  producer.upload_rate = 30e3;
+  for (const std::ptrdiff_t first_index : {0, 2, 11}) {
+    const auto nodes = create_line(12, first_index);
+    configure_peer(*nodes.front(), producer);
+    for (TestNode* node : nodes) start_node(*node);
+    expect_readiness(nodes, 1, 15s);
+    for (TestNode* node : nodes) stop_node(*node);
+  }
+}
+
+TEST_P(ReadinessTest, LongLineOfWipedNodesToleratesTheLossOfTheInitiator) {
+  publish_blocks(producer, make_chain(1, {}, 300));
+  producer.upload_rate = 15e3;
+  const auto nodes = create_line(12);
+  configure_peer(*nodes.front(), producer);
+  for (TestNode* node : nodes) start_node(*node);
+  TestNode& initiator = start_new_node({nodes.back()});
+  advance_time(2s);
+  stop_node(initiator);
+  expect_readiness(nodes, 1, 20s);
+}
+
+TEST_P(ReadinessTest, RestartOfTheOnlyHolderEndsNoCatchUp) {
+  publish_blocks(producer, make_chain(5, {}, 300));
+  producer.upload_rate = 20e3;
+  const auto nodes = create_line(2);
+  configure_peer(*nodes.front(), producer);
+  for (TestNode* node : nodes) start_node(*node);
+  ASSERT_FALSE(run_until_ready(*nodes.front(), 11s));
+  stop_node(producer);
+  EXPECT_FALSE(run_until_ready(*nodes.front(), 2s));
+  producer.upload_rate = 1e6;
+  start_node(producer);
+  expect_readiness(nodes, 5, 5s);
+}
+
+TEST_P(ReadinessTest, LongLineOfNewNodesIsReadyWithoutATimeout) {
+  const auto nodes = create_line(12);
+  for (TestNode* node : nodes) start_node(*node);
+  expect_readiness(nodes, 0, 2s);
+}
+
+TEST_P(ReadinessTest, FalseEchoDelaysAStartByAtMost80Seconds) {
+  TestNode& peer = start_withholding_peer({});
+  peer.script = [&peer](LinkId link_id, const SyncMessage&) {
+    peer.send_sync_message(link_id, encode_catch_up_status({.echo_id = {UINT64_MAX}}));
+    peer.send_sync_message(
+        link_id, LogEntriesMessage{
+                     .subscription_id = 1, .is_log_end = true, .sync_depth = kMaxSyncDepth - 1});
+  };
+  TestNode& node = start_new_node({&peer});
+  EXPECT_FALSE(run_until_ready(node, 65s));
+  EXPECT_TRUE(run_until_ready(node, 16s));
 }
 
 TEST_P(ReadinessTest, OnePeersFalseCatchUpDelaysNoStartBesideTwoReadyPeers) {
