@@ -7,7 +7,7 @@
   `duplicate-invalid`, which only deferred the block.
 - **Fix:** The bridge records each undone rejection, and restores it if the refetched block's `extra` is not
   the native ID that caused the undo.
-- **Cost:** The relay serves the block until the bridge's next step. If the bridge is killed in that
-  interval, the block stays held, as in `bug-bridge-gossiped-invalid-block.md`.
-- **Test:** `test_restarted_bridge_restores_the_rejection_of_a_block_that_is_no_copy` in
-  `tests/system/test_bitcoin_bridge_verdicts.py`.
+- **Cost:** The relay serves the block until the bridge's next step. `bug-bridge-kill-after-undo.md` covers a
+  kill in that interval.
+- **Test:** `test_restarted_bridge_keeps_the_rejection_of_an_invalid_block` and
+  `test_unidentified_block_is_rejected_again_after_its_undo` in `tests/system/test_bitcoin_bridge_verdicts.py`.

@@ -15,6 +15,7 @@ from .errors import ChainBlockedError, is_retriable
 from .head_reporter import HeadReporter
 from .pool_mirror import PoolMirror
 from .publisher import ChainOptions, ChainPublisher
+from .rejections import RejectionTracker
 from .repairer import BlockRepairer
 from .rpc import RpcClient
 from .submitter import REPLAYED_HEIGHT_COUNT, BlockSubmitter
@@ -51,7 +52,8 @@ class Bridge:
         self._best_id = ""
 
         self._node = connect_to_node()
-        self._submitter = BlockSubmitter(self._node, relay)
+        self._rejections = RejectionTracker(self._node, relay)
+        self._submitter = BlockSubmitter(self._node, relay, self._rejections)
         self._head_reporter = HeadReporter(
             self._node, relay, self._submitter, options.base_height, options.finality_depth
         )
@@ -109,11 +111,14 @@ class Bridge:
             while True:
                 if event:
                     self._submitter.add_delivery(event.block_id, event.height)
+                    self._rejections.add_delivery(event.block_id, event.parent_id, event.height)
                 event = self._notifications.get_nowait()
         status = self._relay.get_status()
+        self._rejections.restore_rejections()
         self._submitter.submit_blocks(status)
         if time.monotonic() >= self._rescan_time:
             self._rescan_time, self._settled_state = time.monotonic() + RESCAN_INTERVAL_S, []
+            self._rejections.remove_deliveries(status["head_height"] - REPLAYED_HEIGHT_COUNT)
             side_blocks = list(self._relay.list_side_blocks())
             self._submitter.add_side_blocks(status, side_blocks)
             self._split_log.report_condition(
@@ -140,8 +145,7 @@ class Bridge:
             return True
         if head.height < best_height:
             native_height = self._options.base_height + head.height + 1
-            native_id = self._node.call_method("getblockhash", native_height)
-            if self._submitter.undo_rejections(head.height + 1, native_id):
+            if self._rejections.undo_rejections(head.height + 1, native_height):
                 self._publisher.postpone_publication()
         return not self._options.is_publishing or self._publisher.publish_chain(
             status, head, best_header

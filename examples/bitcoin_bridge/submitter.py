@@ -1,20 +1,11 @@
 """Submits delivered blocks to the node, and rejects those that it finds invalid."""
 
-import contextlib
 import logging
 import time
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from blockrelay_client import (
-    ApiError,
-    Block,
-    BlockPrunedError,
-    BlockRejectedError,
-    ConflictError,
-    RelayClient,
-    Status,
-)
+from blockrelay_client import Block, BlockPrunedError, BlockRejectedError, RelayClient, Status
 
 from .condition_log import ConditionLog
 from .copy_check import find_copy_defect
@@ -26,6 +17,7 @@ from .native_block import (
     invert_nonce,
     join_block,
 )
+from .rejections import RejectionTracker
 from .rpc import DECODE_FAILED_CODE, MAX_BLOCK_BYTES, VERIFY_FAILED_CODE, RpcClient, RpcError
 
 # The results of submitblock. "inconclusive" means stored on a side branch.
@@ -81,9 +73,10 @@ def find_parent(relay: RelayClient, block: Block) -> Block | None:
 class BlockSubmitter:
     """Caches only verdicts on the contents of relay blocks, which no restart changes."""
 
-    def __init__(self, node: RpcClient, relay: RelayClient) -> None:
+    def __init__(self, node: RpcClient, relay: RelayClient, rejections: RejectionTracker) -> None:
         self._node = node
         self._relay = relay
+        self._rejections = rejections
         # The relay blocks that are correct copies of native blocks, as are all their ancestors.
         self._checked_ids: set[str] = set()
         # The head was checked before it was reported. Its ancestors are added on demand.
@@ -93,12 +86,6 @@ class BlockSubmitter:
         self._pending_blocks: dict[str, Block] = {}
         self._deferrals: defaultdict[str, Deferral] = defaultdict(Deferral)
         self._chain_ids: tuple[str, ...] = ()
-        # By height. The relay lists no rejected blocks, so only their events name them.
-        self._delivered_ids: defaultdict[int, set[str]] = defaultdict(set)
-        # For each block rejected here: the native ID that the node refused; None for a wrong copy.
-        self._refused_native_ids: dict[str, str | None] = {}
-        # For each undone rejection: the height, and the native ID that the block might carry.
-        self._undone_rejections: dict[str, tuple[int, str]] = {}
         self._max_height = 0
 
     def get_max_height(self) -> int:
@@ -110,27 +97,21 @@ class BlockSubmitter:
         self._max_height = max(self._max_height, block["height"])
 
     def add_delivery(self, block_id: str, height: int) -> None:
-        self._delivered_ids[height].add(block_id)
         self._unread_deliveries.append((block_id, height))
 
     def add_side_blocks(self, status: Status, side_blocks: list[Block]) -> None:
-        """Adds the branches that the node lacks, whether or not an event has named them."""
+        """Adds the recent branches and those that the node lacks. An undo causes no event."""
         blocks = [block for block in side_blocks if block["delivered"]]
         parent_ids = {block["parent_id"] for block in blocks}
         for block in blocks:
             if block["height"] > status["finalized_height"] and block["block_id"] not in parent_ids:
                 self._max_height = max(self._max_height, block["height"])
-                if not self._node.has_block(block["extra"]):
+                is_recent = block["height"] >= status["head_height"] - REPLAYED_HEIGHT_COUNT
+                if is_recent or not self._node.has_block(block["extra"]):
                     self._add_chain(block)
-        for height in list(self._delivered_ids):
-            if height < status["head_height"] - REPLAYED_HEIGHT_COUNT:
-                for block_id in self._delivered_ids.pop(height):
-                    self._refused_native_ids.pop(block_id, None)
-                    self._undone_rejections.pop(block_id, None)
 
     def submit_blocks(self, status: Status) -> None:
         """Submits the tip's chain and the added blocks, apart from those that must wait."""
-        self._restore_rejections()
         self._chain_ids = (self._node.call_method("getbestblockhash"), status["tip_id"])
         self._add_chain(find_block(self._relay, status["tip_id"], status["tip_height"]))
         while self._unread_deliveries:
@@ -151,41 +132,6 @@ class BlockSubmitter:
             self._deferrals[ancestor["block_id"]].attempt_time = 0.0
             self._submit_pending_blocks()
         return block["block_id"] in self._checked_ids
-
-    def undo_rejections(self, height: int, native_id: str) -> bool:
-        """Undoes each rejection of a possible copy of native_id, which the node has accepted.
-
-        Returns whether there was one. A block that is no copy is rejected again on arrival.
-        """
-        has_undone = False
-        for block_id in self._delivered_ids.get(height, ()):
-            could_be_copy = self._refused_native_ids.get(block_id, native_id) == native_id
-            if could_be_copy and self._is_rejected(block_id):
-                # The relay refuses while an ancestor is rejected.
-                with contextlib.suppress(ConflictError):
-                    self._relay.undo_rejection(block_id)
-                    self._undone_rejections[block_id] = (height, native_id)
-                    logging.info("undid the rejection of block_id=%s", block_id)
-                    has_undone = True
-        return has_undone
-
-    def _restore_rejections(self) -> None:
-        """The relay hides a rejected block's extra, so it is compared only after the refetch."""
-        for block_id, (height, native_id) in list(self._undone_rejections.items()):
-            if block := find_block(self._relay, block_id, height):
-                if block["extra"] != native_id:
-                    reason = f"it was rejected before, and is no copy of native_id={native_id}"
-                    # The relay refuses if the block has joined the head's chain.
-                    with contextlib.suppress(ConflictError):
-                        self._reject_block(block, reason, block["extra"])
-                del self._undone_rejections[block_id]
-
-    def _is_rejected(self, block_id: str) -> bool:
-        try:
-            self._relay.get_block(block_id)
-        except ApiError as error:
-            return isinstance(error, BlockRejectedError)
-        return False
 
     def _add_chain(self, block: Block | None) -> bool:
         """Adds block and its ancestors, unless they are pending or done. Returns whether it did."""
@@ -299,8 +245,5 @@ class BlockSubmitter:
     def _reject_block(self, block: Block, reason: str, native_id: str | None = None) -> bool:
         # The head cannot be rejected. Once it is unchecked, it is replaced, and a retry succeeds.
         self._checked_ids.discard(block["block_id"])
-        self._refused_native_ids[block["block_id"]] = native_id
-        self._delivered_ids[block["height"]].add(block["block_id"])
-        self._relay.reject_block(block["block_id"])
-        logging.warning("rejected block_id=%s reason=%r", block["block_id"], reason)
+        self._rejections.reject_block(block, reason, native_id)
         return True

@@ -9,6 +9,7 @@ import time
 import pytest
 
 from bitcoin_bridge.native_block import compute_hash, compute_native_id, split_block
+from bitcoin_bridge.rejections import compute_transaction_root
 from bitcoin_bridge.rpc import RpcError
 from block_format import CHAIN_ID
 from litecoin_site import COINBASE_VALUE, make_transaction, open_sites
@@ -152,7 +153,8 @@ def test_rejection_is_undone_once_the_node_accepts_the_block(start_site):
     site.wait_for_head(native_ids[-1])
 
 
-def test_restarted_bridge_restores_the_rejection_of_a_block_that_is_no_copy(start_site):
+def test_restarted_bridge_keeps_the_rejection_of_an_invalid_block(start_site):
+    """Without an undo, a kill at any time leaves the block rejected. A copy's is undone."""
     miner = start_site([], has_bridge=False)
     site = start_site([miner])
     native_ids = miner.mine_blocks(1)
@@ -160,13 +162,46 @@ def test_restarted_bridge_restores_the_rejection_of_a_block_that_is_no_copy(star
     block_id = publish_copy(miner, CHAIN_ID, entries)
     site.wait_for_rejection(block_id)
     site.bridge.stop()
+    (copy_id,) = publish_copies(miner, miner, native_ids)
+    site.relay.wait_for_status(tip_id=copy_id)
+    site.client.reject_block(copy_id)
+    miner.relay.stop()
     site.copy_blocks(miner, native_ids)
     site.start_bridge()
-    site.bridge.wait_for_log("undid the rejection")
-    site.wait_for_rejection(block_id)
-    publish_copies(miner, miner, native_ids)
+    site.bridge.wait_for_log(f"undid the rejection of block_id={copy_id}")
+    site.bridge.wait_for_log(f"the rejection of block_id={block_id}")
+    site.start_bridge()
+    miner.relay.options["peer"] = site.relay.address
+    miner.relay.start()
     site.wait_for_head(native_ids[0])
+    assert site.relay.send_request("GET", f"/v1/blocks/{block_id}").status == 410
     assert site.bridge.read_log().count("undid the rejection") == 1
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_unidentified_block_is_rejected_again_after_its_undo(start_site, is_killed):
+    site = start_site([], has_bridge=False)
+    native_ids = site.mine_blocks(2)
+    # The node has the block that extra names.
+    block = site.client.publish_block(CHAIN_ID, [b"invalid"], bytes.fromhex(native_ids[1]))
+    site.client.reject_block(block["block_id"])
+    site.start_bridge()
+    site.bridge.wait_for_log("undid the rejection")
+    if is_killed:
+        site.start_bridge()
+    publish_copies(site, site, native_ids)
+    site.wait_for_head(native_ids[1])
+    site.client.import_block(block, [b"invalid"])
+    site.wait_for_rejection(block["block_id"])
+    site.bridge.wait_for_log("extra is not" if is_killed else "it was rejected before")
+    assert site.bridge.read_log().count("undid the rejection") == 1
+
+
+def test_transaction_root_equals_that_of_the_relay(node):
+    for entry_count in range(1, 10):
+        entries = [bytes([index]) for index in range(entry_count)]
+        block = node.get_json(f"/v1/blocks/{node.publish_block(entries)}")
+        assert compute_transaction_root(entries).hex() == block["transaction_root"]
 
 
 @pytest.mark.parametrize(
