@@ -33,8 +33,8 @@ def parse_arguments() -> argparse.Namespace:
     add_option(
         "--base-height",
         type=parse_block_count,
-        default=0,
-        help="the native height below the relay's first block; equal on all bridges",
+        help="the native height below the relay's first block; equal on all bridges; "
+        "default 0, unless the relay's chain contradicts that",
     )
     add_option("--publish", action="store_true", help="publish blocks with the relay's key")
     add_option(
@@ -66,7 +66,11 @@ def main() -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     options = ChainOptions(
-        arguments.base_height, arguments.publish, arguments.coinbase_tag, arguments.finality_depth
+        base_height=arguments.base_height or 0,
+        has_explicit_base_height=arguments.base_height is not None,
+        is_publishing=arguments.publish,
+        coinbase_tag=arguments.coinbase_tag,
+        finality_depth=arguments.finality_depth,
     )
     try:
         Bridge(

@@ -130,7 +130,8 @@ class Bridge:
         if state == self._settled_state:
             return
         try:
-            is_settled, condition = self._update_chain(status, best_id), None
+            is_settled = self._update_chain(status, best_id)
+            condition = self._head_reporter.describe_other_chain()
         except ChainBlockedError as error:
             is_settled, condition = True, str(error)
         self._chain_log.report_condition(condition)
@@ -143,6 +144,8 @@ class Bridge:
         head = self._head_reporter.report_head(status, best_height)
         if not head:
             return True
+        if head.height == 0 and not self._options.has_explicit_base_height:
+            self._head_reporter.check_first_blocks()
         if head.height < best_height:
             native_height = self._options.base_height + head.height + 1
             if self._rejections.undo_rejections(head.height + 1, native_height):

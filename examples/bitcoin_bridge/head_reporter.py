@@ -48,8 +48,6 @@ class HeadReporter:
         for height in range(top_height, status["finalized_height"] - 1, -1):
             native_id = self._node.call_method("getblockhash", self._base_height + height)
             if height == 0:
-                for child in children:
-                    self._check_base_height(child)
                 return CommonBlock(status["chain_id"], 0, native_id)
             blocks = self._list_delivered_blocks(height)
             # Several bridges may have published this native block. All prefer the lowest ID.
@@ -83,6 +81,24 @@ class HeadReporter:
                         "the relay has finalized other copies of the node's blocks than its peers; "
                         "start it with a new data directory and a --checkpoint from those peers"
                     )
+        return None
+
+    def check_first_blocks(self) -> None:
+        """Raises ChainBlockedError if one of the relay's chains has another base height."""
+        for block in self._list_delivered_blocks(1):
+            self._check_base_height(
+                block, f"with --base-height={self._base_height} if that chain is wrong"
+            )
+
+    def describe_other_chain(self) -> str | None:
+        """Returns a message if one of the relay's chains has another base height."""
+        for block in self._list_delivered_blocks(1):
+            if (base_height := self._find_other_base_height(block)) is not None:
+                return (
+                    f"ignoring a relay chain with base_height={base_height}; give all bridges the "
+                    f"same --base-height, and if {self._base_height} is correct, run "
+                    f"`blockrelay reject {block['block_id']}`"
+                )
         return None
 
     def _list_delivered_blocks(self, height: int) -> list[Block]:
@@ -129,15 +145,21 @@ class HeadReporter:
             block = find_parent(self._relay, block)
         return block["block_id"] if block else None
 
-    def _check_base_height(self, block: Block | None) -> None:
+    def _find_other_base_height(self, block: Block | None) -> int | None:
         header = self._node.find_header(block["extra"]) if block else None
-        if block and header and header["confirmations"] > 0:
-            base_height = header["height"] - block["height"]
-            if base_height != self._base_height and base_height >= 0:
-                raise ChainBlockedError(
-                    f"--base-height={self._base_height} contradicts the relay's chain; restart the "
-                    f"bridge with --base-height={base_height}, or reject that chain's first block"
-                )
+        if not block or not header or header["confirmations"] <= 0:
+            return None
+        base_height: int = header["height"] - block["height"]
+        return base_height if base_height != self._base_height and base_height >= 0 else None
+
+    def _check_base_height(
+        self, block: Block | None, other_remedy: str = NEW_DIRECTORY_REMEDY
+    ) -> None:
+        if (base_height := self._find_other_base_height(block)) is not None:
+            raise ChainBlockedError(
+                f"--base-height={self._base_height} contradicts the relay's chain; restart the "
+                f"bridge with --base-height={base_height}, or {other_remedy}"
+            )
 
     def _check_finalized_block(self, status: Status, best_height: int) -> None:
         block = find_block(self._relay, status["finalized_id"], status["finalized_height"])

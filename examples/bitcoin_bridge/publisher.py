@@ -30,6 +30,8 @@ BATCH_BLOCK_COUNT = 100
 class ChainOptions:
     # The native height of the parent of the relay's height 1.
     base_height: int
+    # If False, a relay chain with another base height prevents the publication of a first block.
+    has_explicit_base_height: bool
     is_publishing: bool
     # A block is this node's own if its coinbase transaction contains these bytes.
     coinbase_tag: bytes

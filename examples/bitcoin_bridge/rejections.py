@@ -83,6 +83,7 @@ class RejectionTracker:
                     block_id,
                     native_id,
                 )
+        has_undone = False
         for block_id in parent_ids:
             # The undo may take effect although its response is lost.
             self._expected_native_ids[block_id] = native_id
@@ -90,7 +91,8 @@ class RejectionTracker:
             with contextlib.suppress(ConflictError):
                 self._relay.undo_rejection(block_id)
                 logging.info("undid the rejection of block_id=%s", block_id)
-        return bool(parent_ids)
+                has_undone = True
+        return has_undone
 
     def restore_rejections(self) -> None:
         """Rejects each refetched block whose extra is not the expected native ID."""

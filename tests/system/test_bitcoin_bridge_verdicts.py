@@ -244,15 +244,32 @@ def test_valid_block_that_invalidateblock_marked_is_deferred(start_site, change_
     assert "rejected" not in site.bridge.read_log()
 
 
-@pytest.mark.xfail(strict=True, reason="the relay's first block determines the base height")
-def test_chain_with_a_wrong_base_height_does_not_stop_a_correct_publisher(start_site):
+def test_chain_with_a_wrong_base_height_does_not_stop_a_correct_publisher(start_site, start_node):
     site = start_site([], has_bridge=False)
+    start_node(site.relay)  # Without a peer, publication waits for PEER_TIMEOUT_S.
     native_ids = site.mine_blocks(2)
     publish_copies(site, site, native_ids)
     site.start_bridge("--publish", "--base-height=2")
     (native_id,) = site.mine_blocks(1)
     wait_until(lambda: re.search("published|contradicts", site.bridge.read_log()), "a decision")
     assert f"published native_id={native_id}" in site.bridge.read_log()
+
+
+@pytest.mark.parametrize(("base_height", "wrong_base_height"), [(0, 2), (2, 0)])
+def test_corrected_bridge_leaves_its_chain_with_a_wrong_base_height(
+    start_site, base_height, wrong_base_height
+):
+    miner = start_site([], has_bridge=False)
+    site = start_site([miner], "--publish", f"--base-height={wrong_base_height}")
+    native_ids = miner.mine_blocks(3)
+    site.copy_blocks(miner, native_ids)
+    site.wait_for_head(native_ids[-1])
+    miner.relay.wait_for_status(tip_height=3 - wrong_base_height)
+    site.start_bridge(f"--base-height={base_height}")
+    miner.start_bridge("--publish", f"--base-height={base_height}")
+    site.wait_for_head(miner.mine_blocks(1)[0])
+    assert site.find_relay_head()["height"] == 4 - base_height
+    miner.bridge.wait_for_log(f"ignoring a relay chain with base_height={wrong_base_height}")
 
 
 def test_wrong_base_height_rejects_and_publishes_nothing(start_site):
