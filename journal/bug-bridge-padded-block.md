@@ -7,7 +7,7 @@
   `getblock`.
 - **Fix:** `copy_check.py` runs after every result that stores a block. Unless the bytes equal the node's
   complete block, it checks the Merkle root, the witness commitment and the extension block.
-- **Cost:** Two `getblock` calls after each submission. A node that has pruned a block, or omits its extension
-  block, cannot check that extension.
+- **Cost:** Two `getblock` calls after each submission. `bug-bridge-extension-block.md` covers a node that does
+  not return the extension block.
 - **Test:** `test_copy_that_submitblock_accepts_is_accepted_with_and_without_gossip` in
   `tests/system/test_bitcoin_bridge_verdicts.py`.

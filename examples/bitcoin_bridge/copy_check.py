@@ -5,9 +5,13 @@ bytes is no substitute: the node may have pruned the block, -rpcserialversion om
 submitblock ignores trailing bytes and restores a missing coinbase witness.
 """
 
+from typing import Any
+
 from .errors import ChainBlockedError
+from .extension_check import encode_extension_header, matches_decoded_extension
 from .native_block import (
     EXTENSION_FLAG,
+    HEADER_BYTES,
     OUTPOINT_BYTES,
     WITNESS_FLAG,
     compute_hash,
@@ -25,6 +29,8 @@ MERKLE_ROOT_OFFSET = 36
 COMMITMENT_PREFIX = bytes.fromhex("6a24aa21a9ed")
 # The coinbase witness is one element of 32 bytes. submitblock supplies zeros if it is missing.
 COINBASE_WITNESS_PREFIX = b"\x01\x20"
+# That witness, and the marker and flags that it requires.
+COINBASE_WITNESS_BYTES = 36
 
 
 class Transaction:
@@ -75,6 +81,38 @@ def has_committed_witnesses(transactions: list[Transaction]) -> bool:
     return witness != reserved_value and compute_hash(root + reserved_value) == commitment
 
 
+def get_extension(data: bytes) -> bytes:
+    """Returns all bytes after the last transaction of the block data."""
+    prefix = split_block(data)[0]
+    return prefix[read_compact_size(prefix, HEADER_BYTES)[1] :]
+
+
+def has_matching_extension(
+    node: RpcClient, data: bytes, transactions: list[Transaction], summary: Any, node_data: bytes
+) -> bool:
+    """transactions are those of data, and match its header. summary is None for a pruned block."""
+    if any(transaction.has_extension for transaction in transactions[:-1]):
+        return False
+    native_id, extension = compute_native_id(data), get_extension(data)
+    has_extension = transactions[-1].has_extension
+    if not summary:
+        fields = node.call_method("getblockheader", native_id).get("mweb_header")
+        return not fields or (
+            has_extension and extension.startswith(encode_extension_header(fields))
+        )
+    if has_extension != ("mweb" in summary):
+        return False
+    node_extension = get_extension(node_data)
+    if node_extension or not has_extension:
+        return extension.startswith(node_extension)
+    extension_bytes = summary["size"] - (len(data) - len(extension))
+    if transactions[0].find_witness_commitment() and not transactions[0].witness:
+        extension_bytes -= COINBASE_WITNESS_BYTES
+    return len(extension) >= extension_bytes and matches_decoded_extension(
+        node, native_id, extension[:extension_bytes]
+    )
+
+
 def find_copy_defect(node: RpcClient, data: bytes) -> str | None:
     """Returns why a node that lacks the block would refuse data, or None.
 
@@ -98,13 +136,7 @@ def find_copy_defect(node: RpcClient, data: bytes) -> str | None:
         return "the transactions do not match the Merkle root"
     if not has_committed_witnesses(transactions):
         return "the witnesses do not match the coinbase's commitment"
-    if any(transaction.has_extension for transaction in transactions[:-1]) or (
-        summary
-        and (
-            transactions[-1].has_extension != ("mweb" in summary)
-            or not prefix.startswith(split_block(node_data)[0])
-        )
-    ):
+    if not has_matching_extension(node, data, transactions, summary, node_data):
         return "the extension block differs from the node's"
     return None
 

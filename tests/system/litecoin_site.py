@@ -19,6 +19,7 @@ ENVIRONMENT = os.environ | {"PYTHONPATH": f"{REPOSITORY}/clients/python:{REPOSIT
 OUTPUT_SCRIPT = b"\x00\x20" + hashlib.sha256(b"\x51").digest()
 FEE = 100_000
 COINBASE_VALUE = 50 * 10**8
+COINBASE_WITNESS_BYTES = 34
 
 
 def find_free_port():
@@ -32,6 +33,10 @@ def make_transaction(input_id, input_index, input_value, output_count):
     inputs = b"\1" + outpoint + b"\0\xff\xff\xff\xff"
     outputs = bytes([output_count]) + output * output_count
     return b"\2\0\0\0\0\1" + inputs + outputs + b"\1\1\x51" + bytes(4)
+
+
+def strip_coinbase_witness(coinbase):
+    return coinbase[:4] + coinbase[6 : -4 - COINBASE_WITNESS_BYTES] + coinbase[-4:]
 
 
 class ChildProcess:

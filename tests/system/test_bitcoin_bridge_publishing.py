@@ -34,6 +34,21 @@ def make_single_entry(data):
     return [data]
 
 
+def start_split_sites(start_site):
+    """Connects two sites that have finalized different copies. The first then mines a block."""
+    miner, site = start_site([], has_bridge=False), start_site([], has_bridge=False)
+    native_ids = miner.mine_blocks(3)
+    site.copy_blocks(miner, native_ids)
+    for publisher, convert_block in ((miner, split_block), (site, make_single_entry)):
+        block_ids = publish_copies(publisher, native_ids, convert_block)
+        publisher.client.set_head(block_ids[2], block_ids[1])
+    site.client.add_peer(miner.relay.address)
+    miner.start_bridge("--publish")
+    site.start_bridge()
+    miner.mine_blocks(1)
+    return miner, site
+
+
 def test_block_whose_only_relay_copy_is_lost_is_restored_from_the_node(start_site):
     miner = start_site([], has_bridge=False)
     native_ids = miner.mine_blocks(3)
@@ -100,16 +115,7 @@ def test_reorganisation_below_the_finalized_block_waits_and_then_ends_the_bridge
 
 
 def test_relays_that_finalized_different_copies_cause_a_message_whose_remedy_works(start_site):
-    miner, site = start_site([], has_bridge=False), start_site([], has_bridge=False)
-    native_ids = miner.mine_blocks(3)
-    site.copy_blocks(miner, native_ids)
-    for publisher, convert_block in ((miner, split_block), (site, make_single_entry)):
-        block_ids = publish_copies(publisher, native_ids, convert_block)
-        publisher.client.set_head(block_ids[2], block_ids[1])
-    site.client.add_peer(miner.relay.address)
-    miner.start_bridge("--publish")
-    site.start_bridge()
-    miner.mine_blocks(1)
+    miner, site = start_split_sites(start_site)
     site.bridge.wait_for_log("a new data directory and a --checkpoint from those peers")
 
     site.relay.options |= {
@@ -118,6 +124,36 @@ def test_relays_that_finalized_different_copies_cause_a_message_whose_remedy_wor
     }
     site.wipe_relay()
     site.wait_for_head(miner.mine_blocks(1)[0])
+
+
+@pytest.mark.xfail(strict=True, reason="the relay's finality is irreversible")
+def test_bridge_follows_a_reorganisation_below_the_finalized_block(start_site):
+    miner = start_site([], has_bridge=False)
+    native_ids = miner.mine_blocks(2)
+    block_ids = publish_copies(miner, native_ids, split_block)
+    miner.client.set_head(block_ids[1], block_ids[0])
+    miner.call_method("invalidateblock", native_ids[0])
+    native_id = miner.mine_blocks(3, script=b"\x51")[-1]
+    miner.start_bridge("--publish", "--finality-depth=1")
+
+    def has_new_head():
+        return miner.find_relay_head()["extra"] == native_id
+
+    wait_until(lambda: has_new_head() or miner.bridge.process.poll(), "a new head or an exit")
+    if miner.bridge.process.poll():
+        miner.bridge.wait_for_exit()
+    assert has_new_head()
+
+
+@pytest.mark.xfail(strict=True, reason="the relay's finality is irreversible")
+def test_block_crosses_relays_that_finalized_different_copies(start_site):
+    miner, site = start_split_sites(start_site)
+    native_id = miner.find_best_id()
+    wait_until(
+        lambda: site.find_best_id() == native_id or "other copies" in site.bridge.read_log(),
+        "the block or the report of a split",
+    )
+    assert site.find_best_id() == native_id
 
 
 def test_bridge_leaves_a_single_rpc_thread_free(start_site):

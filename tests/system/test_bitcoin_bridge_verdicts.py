@@ -12,11 +12,9 @@ from bitcoin_bridge.native_block import compute_hash, compute_native_id, split_b
 from bitcoin_bridge.rejections import compute_transaction_root
 from bitcoin_bridge.rpc import RpcError
 from block_format import CHAIN_ID
-from litecoin_site import COINBASE_VALUE, make_transaction, open_sites
+from litecoin_site import COINBASE_VALUE, make_transaction, open_sites, strip_coinbase_witness
 from node_process import wait_until
 from rpc_proxy import run_rpc_proxy
-
-COINBASE_WITNESS_BYTES = 34
 
 
 @pytest.fixture
@@ -36,10 +34,6 @@ def publish_copies(site, source, native_ids, parent_id=CHAIN_ID):
         entries = split_block(source.read_block(native_id))
         block_ids.append(publish_copy(site, block_ids[-1], entries))
     return block_ids[1:]
-
-
-def strip_coinbase_witness(coinbase):
-    return coinbase[:4] + coinbase[6 : -4 - COINBASE_WITNESS_BYTES] + coinbase[-4:]
 
 
 def make_overpaying_entries(data):
@@ -230,16 +224,23 @@ def test_invalid_block_that_the_node_saw_first_is_rejected(start_site, has_compe
     site.wait_for_rejection(block_id)
 
 
-@pytest.mark.parametrize("change_coinbase", [bytes, strip_coinbase_witness])
-def test_valid_block_that_invalidateblock_marked_is_deferred(start_site, change_coinbase):
+@pytest.mark.parametrize(
+    ("change_coinbase", "competitor_count"), [(bytes, 0), (strip_coinbase_witness, 0), (bytes, 1)]
+)
+def test_valid_block_that_invalidateblock_marked_is_deferred(
+    start_site, change_coinbase, competitor_count
+):
     site = start_site([], has_bridge=False)
     (native_id,) = site.mine_blocks(1)
     prefix, coinbase = split_block(site.read_block(native_id))
     publish_copy(site, CHAIN_ID, [prefix, change_coinbase(coinbase)])
     site.call_method("invalidateblock", native_id)
+    site.mine_blocks(competitor_count, script=b"\x51")
     site.start_bridge()
     site.bridge.wait_for_log("duplicate-invalid")
+    assert "deferred" in site.bridge.read_log()
     site.call_method("reconsiderblock", native_id)
+    site.call_method("preciousblock", native_id)
     site.wait_for_head(native_id)
     assert "rejected" not in site.bridge.read_log()
 
