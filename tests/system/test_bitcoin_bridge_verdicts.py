@@ -191,6 +191,19 @@ def test_unidentified_block_is_rejected_again_after_its_undo(start_site, is_kill
     assert site.bridge.read_log().count("undid the rejection") == 1
 
 
+@pytest.mark.xfail(strict=True, reason="the relay hides a rejected block's extra")
+def test_kill_after_an_undo_keeps_the_rejection_of_a_valid_side_block(start_site):
+    miner, site = start_site([], has_bridge=False), start_site([], has_bridge=False)
+    native_ids = miner.mine_blocks(1, script=b"\x51")
+    (block_id,) = publish_copies(site, miner, native_ids)
+    site.client.reject_block(block_id)
+    site.mine_blocks(1)
+    site.start_bridge()
+    site.bridge.wait_for_log(f"the rejection of block_id={block_id}")
+    site.bridge.stop()
+    assert site.relay.send_request("GET", f"/v1/blocks/{block_id}").status == 410
+
+
 def test_transaction_root_equals_that_of_the_relay(node):
     for entry_count in range(1, 10):
         entries = [bytes([index]) for index in range(entry_count)]
