@@ -11,9 +11,13 @@
 
 **Cause.** In the first two cases and the last, the floor is within a quarter of the result, or the sum of two overlapping stages exceeds it. In
 the third, the slowest links force a miss for some nodes, but not the whole 3.9 s: those nodes fetch what the stream has not
-supplied, and their downlinks drop packets. The reports show no timeout or idle period, but no packet trace was examined.
+supplied, and their downlinks drop packets. No packet trace was examined.
 
 One block on 16 processes once took 5.9 s, mostly in the kernel ([reconstruction-passes.md](reconstruction-passes.md)). It has not recurred, so it has no test.
+
+**Attempt.** In the third case, 17 of the 55 MB fetched at scale 8 were duplicates, after 104 progress timeouts. The two changes that reduce such waste
+behind a [slow holder](bug-slow-sole-holder.md) (12 reply parts) left both figures unchanged. t95 was 3.6 s against 3.8 s, in one run each. The duplicates'
+source is unknown. No change was tried for the other cases.
 
 **Fix.** None.
 

@@ -77,8 +77,8 @@ keeps 128 entries in equal shares per producer, and reads again when a producer 
 | 3,000 blocks for which the rate needs 50 s | About 140 s | 50 to 60 s |
 | A second limited producer's chain behind 3,000 blocks (alone: 3.1 s) | 21 s | 3.1 s |
 
-Each pass still reads the whole backlog, and its blocks take the rate when the lowest are used up. A second cursor per
-peer would avoid that. It was not built, because only a producer that exceeds the rate for good has such a backlog.
+Each pass still read the whole backlog, and its blocks took the rate when the lowest were used up.
+[A later fix](bug-backlog-out-of-order.md) ended that.
 
 The refusals of a limited producer wait in memory. After a restart, the peers' retained streams can overtake the headers
 that connect them to the rejected block, so up to 32 descendants were held and then deleted. None was delivered.

@@ -14,19 +14,19 @@ constexpr std::size_t kExhaustedCreditStep = 16;
 constexpr std::size_t kMaxQueuedQueryCount = 2 * kMaxLogCredit;
 /// A shorter interval obtains a block that was skipped sooner, and reads the log more often.
 constexpr Duration kLogRereadInterval = 30s;
-/// The blocked entries that are not skipped, in equal shares per producer. A higher count reads the
-/// log less often, and leaves less credit to pass the skipped entries.
-constexpr std::size_t kRetainedBlockedEntryCount = kMaxLogCredit / 4;
+/// A subscription grants kMaxLogCredit, so it waits while a peer has more unresolved entries.
+constexpr std::size_t kMaxEntryCountAtSubscription =
+    SyncClient::kRetainedEntryCount + kMaxLogCredit;
+constexpr std::size_t kMaxEntryCount = kMaxEntryCountAtSubscription + kMaxLogCredit;
 
 }  // namespace
 
-LogCursor SyncClient::Peer::get_resolved_cursor() const {
-  // Cursors are not comparable, because a log restarts after a cursor that it does not know.
-  UnresolvedEntry first = skipped_entry.value_or(UnresolvedEntry{0, page_count, read_cursor});
-  for (const auto& [block_id, entry] : unresolved_entries) {
-    if (entry.page_index < first.page_index) first = entry;
-  }
-  return first.preceding_cursor;
+LogPosition SyncClient::Peer::get_resolved_position() const {
+  LogPosition first = resume_position.value_or(read_position);
+  for (const auto& [producer, range] : skipped.get_ranges()) first = std::min(first, range.begin);
+  for (const auto& [block_id, entry] : unresolved_entries)
+    first = std::min(first, entry.page.begin);
+  return first;
 }
 
 bool SyncClient::Peer::has_pending_headers() const {
@@ -52,31 +52,32 @@ SyncClient::SyncClient(const BlockIndex& index, BlockProgressQuery get_progress,
       cursors_(std::move(cursors)) {}
 
 void SyncClient::add_peer(LinkId link_id, const NodeId& node_id) {
-  subscribe_to_log(link_id, peers_[link_id] = {node_id}, cursors_.get_cursor(node_id));
+  restart_log(link_id, peers_[link_id] = {node_id}, cursors_.get_cursor(node_id));
 }
 
 void SyncClient::remove_peer(LinkId link_id) {
   const Peer& peer = peers_.at(link_id);
-  cursors_.set_cursor(peer.node_id, peer.get_resolved_cursor());
+  cursors_.set_cursor(peer.node_id, peer.get_resolved_position().cursor);
   peers_.erase(link_id);
 }
 
 void SyncClient::set_policy_digest(const Hash& policy_digest) {
   if (policy_digest == cursors_.get_policy_digest()) return;
   cursors_ = CursorTable(policy_digest, {});
-  for (auto& [link_id, peer] : peers_) subscribe_to_log(link_id, peer, {});
+  for (auto& [link_id, peer] : peers_) restart_log(link_id, peer, {});
 }
 
 void SyncClient::handle_message(TimePoint now, LinkId link_id, const LogEntriesMessage& message) {
   Peer& peer = peers_.at(link_id);
   if (message.subscription_id != peer.subscription_id) return;
   peer.credit -= check_range("entry_count", message.entries.size(), 0, peer.credit);
+  const LogPosition end{message.cursor.entry_count & UINT32_MAX, message.cursor};
   for (const BlockReference& block : message.entries) {
     if (index_.is_height_obsolete(block.height)) continue;
-    const UnresolvedEntry entry{block.height, peer.page_count, peer.read_cursor};
-    if (peer.unresolved_entries.emplace(block.block_id, entry).second) {
-      advance_entry(link_id, peer, block.block_id, {});
-    }
+    const auto [entry, is_new] = peer.unresolved_entries.emplace(
+        block.block_id, UnresolvedEntry{block.height, peer.page_count});
+    entry->second.page = {peer.read_position, end.offset};
+    if (is_new) advance_entry(link_id, peer, block.block_id, {});
   }
   if (message.tip && (!peer.tip || peer.tip->block != *message.tip)) {
     peer.tip = PeerTip{link_id, *message.tip, peer.page_count > 0};
@@ -85,7 +86,12 @@ void SyncClient::handle_message(TimePoint now, LinkId link_id, const LogEntriesM
     peer.initial_tip_height = peer.tip ? peer.tip->block.height : 0;
   }
   ++peer.page_count;
-  peer.read_cursor = message.cursor;
+  peer.skipped.remove_page(peer.read_position, end, message.is_log_end);
+  if (peer.resume_position && (message.is_log_end || !(end < *peer.resume_position))) {
+    peer.resume_position.reset();
+  }
+  peer.read_position = end;
+  peer.is_subscription_pending = false;
   peer.is_at_log_end = message.is_log_end;
   peer.sync_depth = message.sync_depth;
   if (!message.entries.empty()) start_lookup(now, link_id, peer);
@@ -157,12 +163,12 @@ void SyncClient::run_maintenance(TimePoint now) {
   query_damaged_blocks();
   for (auto& [link_id, peer] : peers_) {
     skip_blocked_entries(now, link_id, peer);
-    if (!peer.skipped_entry && !peer.has_pending_headers()) peer.has_skipped_delayed_blocks = false;
-    // A subscription discards the entries, so the last ones must have had their turn.
-    if (peer.is_at_log_end &&
-        (now >= peer.reread_time || (!peer.has_pending_headers() && needs_skipped_entry(peer)))) {
-      subscribe_to_log(link_id, peer, peer.get_resolved_cursor());
+    if (peer.skipped.get_ranges().empty()) {
+      peer.reread_time = kNoDeadline;
+      peer.has_skipped_delayed_blocks &=
+          peer.has_pending_headers() || peer.unresolved_entries.size() >= kMaxLogCredit;
     }
+    update_subscription(now, link_id, peer);
     retry_unanswered_entries(peer);
     start_lookup(now, link_id, peer);
     send_requests(link_id, peer);
@@ -225,7 +231,12 @@ std::vector<PeerTip> SyncClient::get_peer_tips() const {
 std::optional<std::uint64_t> SyncClient::find_initial_tip_height(const LinkSet& links) const {
   std::vector<std::uint64_t> heights;
   for (const auto& [link_id, peer] : peers_) {
-    if (links[link_id] && peer.initial_tip_height) heights.push_back(*peer.initial_tip_height);
+    if (!links[link_id]) continue;
+    if (peer.initial_tip_height || peer.page_count == 0) {
+      heights.push_back(peer.initial_tip_height.value_or(UINT64_MAX));
+    } else if (peer.tip && peer.tip->block.height > index_.get_tip().height) {
+      heights.push_back(peer.tip->block.height);
+    }
   }
   if (heights.empty()) return std::nullopt;
   std::ranges::sort(heights);
@@ -234,15 +245,15 @@ std::optional<std::uint64_t> SyncClient::find_initial_tip_height(const LinkSet& 
 
 std::optional<Bytes> SyncClient::poll_cursor_record() {
   for (const auto& [link_id, peer] : peers_) {
-    cursors_.set_cursor(peer.node_id, peer.get_resolved_cursor());
+    cursors_.set_cursor(peer.node_id, peer.get_resolved_position().cursor);
   }
   return cursors_.poll_record();
 }
 
 void SyncClient::check_invariants() const {
   for (const auto& [link_id, peer] : peers_) {
-    BLOCKRELAY_CHECK(peer.credit + peer.unresolved_entries.size() <= kMaxLogCredit);
-    BLOCKRELAY_CHECK(peer.queued_requests.size() <= kMaxQueuedQueryCount + kMaxLogCredit);
+    BLOCKRELAY_CHECK(peer.credit + peer.unresolved_entries.size() <= kMaxEntryCount);
+    BLOCKRELAY_CHECK(peer.queued_requests.size() <= kMaxQueuedQueryCount + kMaxEntryCount);
     BLOCKRELAY_CHECK(peer.unchecked_header_count <= 2 * kMaxRequestedHeaderCount);
     for (const auto& [block_id, entry] : peer.unresolved_entries) {
       BLOCKRELAY_CHECK(entry.stage != Stage::kTracked || is_tracked(get_progress_(block_id)));
@@ -250,18 +261,23 @@ void SyncClient::check_invariants() const {
   }
 }
 
-void SyncClient::subscribe_to_log(LinkId link_id, Peer& peer, const LogCursor& cursor) {
+void SyncClient::restart_log(LinkId link_id, Peer& peer, const LogCursor& cursor) {
   for (const auto& [block_id, entry] : std::exchange(peer.unresolved_entries, {})) {
     if (entry.stage == Stage::kTracked) push_action(LostHolder{link_id, block_id});
   }
-  peer.read_cursor = cursor;
-  peer.is_at_log_end = false;
-  peer.credit = kMaxLogCredit;
-  peer.skipped_entry.reset();
-  peer.lowest_skipped_blocks.clear();
-  peer.reread_time = kNoDeadline;
+  peer.resume_position.reset();
+  peer.retained_count = 0;
+  peer.skipped = {};
   peer.queued_requests.clear();
-  const SubscribeLogMessage message{++peer.subscription_id, cursor};
+  subscribe_to_log(link_id, peer, {.cursor = cursor});
+}
+
+void SyncClient::subscribe_to_log(LinkId link_id, Peer& peer, const LogPosition& position) {
+  peer.read_position = position;
+  peer.is_at_log_end = false;
+  peer.is_subscription_pending = true;
+  peer.credit = kMaxLogCredit;
+  const SubscribeLogMessage message{++peer.subscription_id, position.cursor};
   transport_.send_message(link_id, Channel::kControl, serialize_sync_message(message));
 }
 
@@ -351,58 +367,77 @@ void SyncClient::retry_unanswered_entries(Peer& peer) {
 }
 
 void SyncClient::skip_blocked_entries(TimePoint now, LinkId link_id, Peer& peer) {
-  if (peer.credit > 0) return;
-  // Unanswered entries have no known producer, and count as one.
-  std::map<std::optional<PublicKey>, std::set<BlockReference>> blocks_by_producer;
+  // Each producer's blocks, in the order of their pages.
+  std::map<SkippedRanges::Producer, std::set<std::pair<std::uint64_t, BlockReference>>>
+      blocks_by_producer;
   std::size_t blocked_count = 0;
+  bool has_delayed_block = false;
   for (const auto& [block_id, entry] : peer.unresolved_entries) {
     const bool is_blocked =
         entry.stage == Stage::kTracked && get_progress_(block_id) != BlockProgress::kActive;
     if (!is_blocked && entry.stage != Stage::kUnanswered) continue;
     const auto producer_key = is_blocked ? get_producer_(block_id) : std::nullopt;
-    blocks_by_producer[producer_key].insert({entry.height, block_id});
+    blocks_by_producer[producer_key].insert({entry.page.begin.offset, {entry.height, block_id}});
     ++blocked_count;
+    has_delayed_block |= get_progress_(block_id) == BlockProgress::kDelayed;
   }
-  for (; blocked_count > kRetainedBlockedEntryCount; --blocked_count) {
-    auto& [producer_key, blocks] =
-        *std::ranges::max_element(blocks_by_producer, {}, [](const auto& entry) {
-          const std::set<BlockReference>& candidates = entry.second;
-          return std::pair(candidates.size(), candidates.empty() ? 0 : candidates.rbegin()->height);
-        });
-    const BlockReference block = blocks.extract(std::prev(blocks.end())).value();
-    const UnresolvedEntry& entry = peer.unresolved_entries.at(block.block_id);
-    if (!peer.skipped_entry || entry.page_index < peer.skipped_entry->page_index) {
-      peer.skipped_entry = entry;
-    }
-    if (producer_key && blocks.empty()) {
-      peer.lowest_skipped_blocks.erase(*producer_key);  // Reading again would retain none either.
-    } else if (producer_key) {
-      BlockReference& lowest =
-          peer.lowest_skipped_blocks.emplace(*producer_key, block).first->second;
-      lowest = std::min(lowest, block);
-    }
-    peer.has_skipped_delayed_blocks |= get_progress_(block.block_id) == BlockProgress::kDelayed;
+  peer.has_skipped_delayed_blocks |= has_delayed_block && blocked_count >= kMaxLogCredit;
+  peer.retained_count = std::min(blocked_count, kRetainedEntryCount);
+  for (; blocked_count > kRetainedEntryCount; --blocked_count) {
+    auto& [producer_key, blocks] = *std::ranges::max_element(
+        blocks_by_producer, {}, [](const auto& entry) { return entry.second.size(); });
+    const BlockReference block = blocks.extract(std::prev(blocks.end())).value().second;
+    peer.skipped.add_page(producer_key, peer.unresolved_entries.at(block.block_id).page);
     peer.reread_time = std::min(peer.reread_time, now + kLogRereadInterval);
     peer.resolve_entry(block.block_id);
     push_action(LostHolder{link_id, block.block_id});
   }
 }
 
-bool SyncClient::needs_skipped_entry(const Peer& peer) const {
-  const auto& skipped_blocks = peer.lowest_skipped_blocks;
-  if (skipped_blocks.empty()) return false;
-  std::set<PublicKey> supplied_producers;
+void SyncClient::update_subscription(TimePoint now, LinkId link_id, Peer& peer) {
+  if (peer.is_subscription_pending ||
+      peer.unresolved_entries.size() > kMaxEntryCountAtSubscription) {
+    return;
+  }
+  const std::optional<LogPosition> refill_position = find_refill_position(peer);
+  if (peer.resume_position) {
+    if (refill_position) return;
+    subscribe_to_log(link_id, peer, *peer.resume_position);
+    peer.resume_position.reset();
+  } else if (peer.is_at_log_end && now >= peer.reread_time) {
+    peer.reread_time = now + kLogRereadInterval;
+    subscribe_to_log(link_id, peer, peer.get_resolved_position());
+  } else if (refill_position) {
+    peer.resume_position = peer.read_position;
+    subscribe_to_log(link_id, peer, *refill_position);
+  }
+}
+
+std::optional<LogPosition> SyncClient::find_refill_position(const Peer& peer) const {
+  const auto& ranges = peer.skipped.get_ranges();
+  if (ranges.empty()) return std::nullopt;
+  std::map<SkippedRanges::Producer, std::size_t> preceding_counts;
+  for (const auto& [producer, range] : ranges) preceding_counts[producer] = 0;
   for (const auto& [block_id, entry] : peer.unresolved_entries) {
-    const std::optional<PublicKey> producer_key = get_producer_(block_id);
-    if (!producer_key) continue;
-    const auto skipped = skipped_blocks.find(*producer_key);
-    if (skipped == skipped_blocks.end()) {
-      if (get_progress_(block_id) == BlockProgress::kActive) return false;
-    } else if (BlockReference{entry.height, block_id} < skipped->second) {
-      supplied_producers.insert(skipped->first);
+    if (entry.stage <= Stage::kRequested) continue;
+    const SkippedRanges::Producer producer =
+        entry.stage == Stage::kTracked ? get_producer_(block_id) : std::nullopt;
+    const auto range = ranges.find(producer);
+    preceding_counts[producer] +=
+        range != ranges.end() && !(range->second.begin < entry.page.begin);
+  }
+  const std::size_t share_count = kRetainedEntryCount / preceding_counts.size();
+  std::size_t min_count = peer.resume_position ? share_count : (share_count + 1) / 2;
+  std::optional<LogPosition> position;
+  for (const auto& [producer, range] : ranges) {
+    const bool is_candidate = peer.resume_position ? range.begin.offset == peer.read_position.offset
+                                                   : range.begin < peer.read_position;
+    if (is_candidate && preceding_counts[producer] < min_count) {
+      min_count = preceding_counts[producer];
+      position = range.begin;
     }
   }
-  return supplied_producers.size() < skipped_blocks.size();
+  return position;
 }
 
 void SyncClient::send_requests(LinkId link_id, Peer& peer) {
@@ -417,7 +452,10 @@ void SyncClient::send_requests(LinkId link_id, Peer& peer) {
     peer.request_page_count = peer.page_count;
     transport_.send_message(link_id, Channel::kControl, serialize_sync_message(std::move(message)));
   }
-  const std::size_t free_count = kMaxLogCredit - peer.credit - peer.unresolved_entries.size();
+  const std::size_t entry_count = peer.unresolved_entries.size();
+  const std::size_t used_count =
+      peer.credit + entry_count - std::min(entry_count, peer.retained_count);
+  const std::size_t free_count = kMaxLogCredit - std::min(kMaxLogCredit, used_count);
   if (free_count < (peer.credit == 0 ? kExhaustedCreditStep : kCreditStep)) return;
   peer.credit += free_count;
   transport_.send_message(link_id, Channel::kControl,

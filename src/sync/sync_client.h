@@ -6,6 +6,7 @@
 #include "sync/cursor_table.h"
 #include "sync/peer_work_queue.h"
 #include "sync/readiness.h"
+#include "sync/skipped_ranges.h"
 #include "transport/transport.h"
 
 namespace blockrelay {
@@ -36,22 +37,29 @@ struct PeerTip {
   bool has_advanced = false;
   /// The peer may yet supply the header of a missing block.
   bool has_pending_headers = false;
-  /// The peer holds delayed blocks of which the node keeps no header.
+  /// The peer holds a backlog of delayed blocks, of which the node may not keep every header.
   bool has_skipped_delayed_blocks = false;
 };
 
 /// Reads each peer's held log, and obtains the header of each needed entry from that peer. An entry
 /// is unresolved until its block is durable, refused, pruned, or absent from the peer, and the
 /// peer's saved cursor never passes an unresolved entry.
-/// - When entries that cannot progress have used all of a peer's credit, all but the lowest of each
-///   producer are skipped. The log is read again when a producer has none of those left, or after
-///   an interval. Rationale: lost or delayed blocks must neither hide the blocks after them nor be
-///   forgotten, and memory must stay bounded.
+/// - Up to kRetainedEntryCount blocked entries use no credit, and further ones are skipped.
+///   Rationale: lost or delayed blocks must neither hide the blocks after them nor be forgotten,
+///   and memory must stay bounded.
+/// - Before a producer has used up its retained entries, the reader returns to its first skipped
+///   one, refills its share, and resumes where it was. Rationale: later blocks would otherwise take
+///   the producer's disk rate. All skipped entries are also read again after an interval.
 /// - All limits are per peer, and nothing is shared before a header has passed its checks, so a
 ///   lying peer delays only its own log.
 /// Handlers throw InputError if the peer violates the protocol.
 class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, FinishedLookup> {
  public:
+  /// The blocked entries of a peer that are not skipped, in equal shares per producer. A refill
+  /// takes two subscriptions, of which a peer answers one per second, and half of this count lasts
+  /// 2.5 s at the default disk rate.
+  static constexpr std::size_t kRetainedEntryCount = 768;
+
   /// Returns nothing unless the block is tracked.
   using ProducerQuery = std::function<std::optional<PublicKey>(const BlockId& block_id)>;
 
@@ -84,6 +92,7 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   /// Returns the claims of the peers that are not catching up.
   std::vector<PeerTip> get_peer_tips() const;
   /// Returns the median of the first tip heights that the peers in links reported while ready.
+  /// The other peers count too if they are ahead of this node, or have not reported yet.
   std::optional<std::uint64_t> find_initial_tip_height(const LinkSet& links) const;
   /// Returns the serialized cursors if they have changed since the last call.
   std::optional<Bytes> poll_cursor_record();
@@ -103,8 +112,8 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
     std::uint64_t height = 0;
     /// Identifies the LogEntriesMessage that contained the entry.
     std::uint64_t page_index = 0;
-    /// The position before that message.
-    LogCursor preceding_cursor;
+    /// The range of the latest message that contained the entry.
+    LogRange page;
     Stage stage = Stage::kLookup;
   };
 
@@ -112,7 +121,11 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
     NodeId node_id{};
     std::uint64_t subscription_id = 0;
     std::uint64_t page_count = 0;
-    LogCursor read_cursor;
+    LogPosition read_position;
+    /// Set during a refill: where reading continues afterwards.
+    std::optional<LogPosition> resume_position;
+    /// No message has answered the latest subscription.
+    bool is_subscription_pending = false;
     bool is_at_log_end = false;
     std::size_t sync_depth = 0;
     std::optional<PeerTip> tip;
@@ -120,12 +133,12 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
     std::optional<std::uint64_t> initial_tip_height;
     std::size_t credit = 0;
     std::map<BlockId, UnresolvedEntry> unresolved_entries;
-    /// The first entry that was skipped, and when the log is read again from there.
-    std::optional<UnresolvedEntry> skipped_entry;
+    /// The unresolved entries that use no credit, as of the latest maintenance.
+    std::size_t retained_count = 0;
+    SkippedRanges skipped;
+    /// When the log is read again from the first skipped entry to its end.
     TimePoint reread_time = kNoDeadline;
-    /// By producer, since the last subscription.
-    std::map<PublicKey, BlockReference> lowest_skipped_blocks;
-    /// Lasts until the log has been read to its end without skipping.
+    /// Lasts until no entry is skipped, and the unresolved ones are fewer than kMaxLogCredit.
     bool has_skipped_delayed_blocks = false;
     bool is_lookup_running = false;
     std::set<BlockReference> queued_requests;
@@ -136,14 +149,16 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
     /// The retries of kUnanswered entries continue at this ID.
     BlockId next_retry_id{};
 
-    LogCursor get_resolved_cursor() const;
+    LogPosition get_resolved_position() const;
     bool has_pending_headers() const;
     void resolve_entry(const BlockId& block_id);
   };
 
   using Stage = UnresolvedEntry::Stage;
 
-  void subscribe_to_log(LinkId link_id, Peer& peer, const LogCursor& cursor);
+  /// Discards the peer's entries, and subscribes from cursor.
+  void restart_log(LinkId link_id, Peer& peer, const LogCursor& cursor);
+  void subscribe_to_log(LinkId link_id, Peer& peer, const LogPosition& position);
   /// Moves an entry on from Stage::kLookup, unless it needs a lookup that is not in lookups.
   void advance_entry(LinkId link_id, Peer& peer, const BlockId& block_id,
                      const IndexLookups& lookups);
@@ -152,9 +167,12 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   void query_damaged_blocks();
   static void retry_unanswered_entries(Peer& peer);
   void skip_blocked_entries(TimePoint now, LinkId link_id, Peer& peer);
-  /// Returns true if some producer's lowest unresolved block is a skipped one, and no producer
-  /// without skipped blocks has a download that a subscription could discard.
-  bool needs_skipped_entry(const Peer& peer) const;
+  /// Starts or ends a refill, or reads all skipped entries again, if that is due.
+  void update_subscription(TimePoint now, LinkId link_id, Peer& peer);
+  /// Returns the start of the skipped range whose producer has the fewest entries before it, if
+  /// they are fewer than half of its share. During a refill, returns read_position while a range
+  /// that starts there has less than a whole share before it.
+  std::optional<LogPosition> find_refill_position(const Peer& peer) const;
   /// Sends the next header request and new credit, if they are due.
   void send_requests(LinkId link_id, Peer& peer);
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "sync/sync_client.h"
 #include "tests/engine/test_network.h"
 
 namespace blockrelay {
@@ -76,7 +77,7 @@ TEST_P(GrowthLimitTest, RejectionEndsTheDelayAtOnce) {
 TEST_P(GrowthLimitTest, DelayedBlocksHideNoLaterBlockAndAreNotForgotten) {
   start_limited_node(/*blocks_per_s=*/5);
   const TimePoint start_time = get_time();
-  publish_faulty_competitors(kMaxLogCredit + 2 * kMaxInitialCount);
+  publish_faulty_competitors(SyncClient::kRetainedEntryCount + 2 * kMaxInitialCount);
   EXPECT_TRUE(run_until_delivered(node, publish_chain(3, {}).back(), 2s));
   EXPECT_GT(get_status(node).delayed_block_count, 0u);
   EXPECT_LE(node.store.blocks.size(),
@@ -106,7 +107,6 @@ TEST_P(GrowthLimitTest, BacklogBeyondTheLogCreditArrivesAtTheRateAndStaysReporte
   EXPECT_FALSE(run_until(is_reading_log, 40s));
 }
 
-// Expected to fail: journal/bug-backlog-out-of-order.md.
 TEST_P(GrowthLimitTest, BacklogBeyondTheLogCreditArrivesInOrder) {
   start_limited_node(/*blocks_per_s=*/150);
   publish_chain(4 * kMaxLogCredit, {.key_index = 1});
@@ -117,8 +117,7 @@ TEST_P(GrowthLimitTest, BacklogBeyondTheLogCreditArrivesInOrder) {
         return node.store.blocks.size() == peer.store.blocks.size();
       },
       60s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_waiting_count, ProducerBudget::kMaxBlockCount),
-                          "max_waiting_count");
+  EXPECT_LE(max_waiting_count, ProducerBudget::kMaxBlockCount);
 }
 
 // Expected to fail: journal/bug-branch-beyond-both-allowances.md.
@@ -140,10 +139,10 @@ TEST_P(GrowthLimitTest, BacklogDoesNotSlowAnotherLimitedProducer) {
 
 TEST_P(GrowthLimitTest, LimitedProducerCannotStopTheChainThatBuildsOnItsBlocks) {
   start_limited_node(/*blocks_per_s=*/0.001);
-  publish_faulty_competitors(2 * kMaxInitialCount);
-  const auto winning_blocks = publish_chain(3, {.key_index = 1});
   // These make the node skip the winning blocks in the peer's log.
-  publish_faulty_competitors(kMaxLogCredit);
+  publish_faulty_competitors(SyncClient::kRetainedEntryCount + 2 * kMaxInitialCount);
+  const auto winning_blocks = publish_chain(3, {.key_index = 1});
+  publish_faulty_competitors(1);
   ASSERT_FALSE(node.has_delivered(winning_blocks[0]));
   EXPECT_TRUE(run_until_delivered(node, publish_chain(2, {winning_blocks.back().get()}).back()));
 }

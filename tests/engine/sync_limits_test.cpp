@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "sync/peer_work_queue.h"
+#include "sync/sync_client.h"
 #include "tests/engine/test_network.h"
 
 namespace blockrelay {
@@ -107,12 +108,15 @@ TEST_F(SyncLimitsTest, LogIsReadAgainAlthoughEntriesAreStillBeingSkipped) {
       faulty_peer.send_sync_message(link_id, HeadersMessage());
     }
   };
-  for (std::uint64_t height = 1'000; height < 1'003; ++height) {
+  // Skipping starts with the second message.
+  std::uint64_t entry_count = 0;
+  for (std::uint64_t height = 1'000; height < 1'004; ++height) {
     LogEntriesMessage message{.subscription_id = 1, .is_log_end = true};
     for (; credit > 0; --credit) {
       const std::string name = std::to_string(height * kMaxLogCredit + credit);
       message.entries.push_back({height, compute_chain_id(name)});
     }
+    message.cursor.entry_count = entry_count += message.entries.size();
     faulty_peer.send_sync_message(0, message);
     advance_time(12s);
   }
@@ -134,7 +138,7 @@ TEST_F(SyncLimitsTest, FalseAbsenceRemovesOnlyItsSenderFromTheHolders) {
 
 TEST_F(SyncLimitsTest, LostBlocksOfTheOnlyHolderHideNoIntactBlock) {
   stop_node(node);
-  const auto lost_blocks = make_chain(kMaxLogCredit + 8, {.key_index = 1}, 1);
+  const auto lost_blocks = make_chain(SyncClient::kRetainedEntryCount + 8, {.key_index = 1}, 1);
   const auto intact_blocks = make_chain(5, {chain.back().get()});
   publish_blocks(correct_peer, lost_blocks);
   publish_blocks(correct_peer, intact_blocks);
