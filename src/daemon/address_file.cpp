@@ -59,7 +59,8 @@ SocketAddress read_api_address(const std::string& data_directory) {
   // The file is not synced, so a power loss can leave it empty.
   if (!has_file(path) || std::filesystem::is_empty(path)) {
     throw InputError(
-        fmt::format("no node is running in {0}; start one with `blockrelay run --data-dir {0}`",
+        fmt::format("no node is running in {0}, or it is still starting; start one with its "
+                    "service or `blockrelay run --data-dir {0}`",
                     data_directory));
   }
   const auto addresses = nlohmann::json::parse(read_text_file(path), nullptr, false);
