@@ -9,8 +9,9 @@
 namespace blockrelay {
 namespace {
 
-/// Exceeds the time that the API gives its responses in progress.
-constexpr Duration kShutdownTimeout = 4s;
+/// Exceeds the time that the API gives its responses in progress. A blocked log adds 1 s, and
+/// the process must exit within 5 s.
+constexpr Duration kShutdownTimeout = 3s;
 
 sigset_t get_monitored_signals() {
   sigset_t signals;
