@@ -3,6 +3,7 @@
 import contextlib
 import io
 import json
+import os
 import socket
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
@@ -10,9 +11,16 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse
 from pathlib import Path
 from typing import Any
 
-from .errors import MalformedDataError, RelayError, RelayUnavailableError, parse_api_error
+from .errors import (
+    MalformedDataError,
+    RelayError,
+    RelayUnavailableError,
+    convert_parse_errors,
+    parse_api_error,
+)
 
 UNIX_PREFIX = "unix:"
+MAX_PORT = 65535
 
 
 @dataclass(frozen=True)
@@ -30,8 +38,14 @@ class Endpoint:
         if not (self.token.isascii() and self.token.strip().isprintable()):
             raise MalformedDataError("token is not one line of ASCII text")
         if self.address.startswith(UNIX_PREFIX):
+            with convert_parse_errors(f"address={self.address!r}"):
+                os.fsencode(self.address)
             return
-        if "/" in self.address or not self.address.rpartition(":")[2].isdecimal():
+        host, _, port = self.address.rpartition(":")
+        with convert_parse_errors(f"address={self.address!r}"):
+            host.encode("idna")  # As the socket module does.
+            has_valid_port = port.isdecimal() and int(port) <= MAX_PORT
+        if "/" in host or not host or not has_valid_port:
             raise MalformedDataError(f"address={self.address!r} is not HOST:PORT or unix:PATH")
 
 
