@@ -28,8 +28,9 @@ std::string describe_refusal(const SignedHeader& signed_header, RefusalReason re
     case RefusalReason::kStorageBudget:
       return fmt::format(
           "block_id={} is delayed, because the blocks of producer_key={} fill the disk faster than "
-          "max_producer_bytes_per_s; if they are invalid, reject them and revoke the key, and "
-          "otherwise wait, free disk space, or raise that limit",
+          "max_producer_bytes_per_s; if they are invalid, revoke the key with last_height in PUT "
+          "/v1/producers, which drops the delayed blocks, and reject the lowest invalid block that "
+          "is held; otherwise wait, free disk space, or raise that limit",
           to_hex(signed_header.block_id), to_hex(header.producer_key));
     case RefusalReason::kProducerBudget:
       break;
