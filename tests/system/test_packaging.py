@@ -93,6 +93,18 @@ def test_packaged_bridge_runs_as_documented(package_prefix, tmp_path):
     assert mined_id == received_id
 
 
+def test_packaged_ledger_is_found_as_documented(package_prefix, tmp_path):
+    page = (package_prefix / "share/doc/blockrelay/clients.md").read_text()
+    export_line, submit_line, _ = page.partition("```sh\n")[2].split("\n", 2)
+    script = (
+        f"unset PYTHONPATH; {export_line.replace('/usr', str(package_prefix))}\n"
+        f"PYTHONPATH+=:{package_prefix}/lib/python3/dist-packages\n"
+        f"export PYTHONDONTWRITEBYTECODE=1 PATH=/usr/bin; {submit_line}"
+    )
+    run_command("bash", "-ec", script, cwd=tmp_path)
+    assert (tmp_path / "ledger.sqlite").exists()
+
+
 def test_embedded_ledger_builds_against_the_cmake_package(package_prefix, tmp_path):
     run_command(
         "cmake", "--install", BUILD_DIRECTORY, "--component=development", "--prefix", tmp_path
@@ -130,6 +142,11 @@ def test_unit_is_valid_and_hardened(package_prefix, tmp_path):
     run_command("systemd-analyze", "verify", "--man=no", "--recursive-errors=no", unit_path)
     # Fails if the exposure is above 2.0 on systemd's scale from 0 to 10.
     run_command("systemd-analyze", "security", "--offline=yes", "--threshold=20", unit_path)
+
+
+def test_unit_permits_writes_outside_the_data_directory(package_prefix):
+    lines = (package_prefix / UNIT_PATH).read_text().splitlines()
+    assert {"ProtectSystem=full", "User=blockrelay", "CapabilityBoundingSet="} <= set(lines)
 
 
 def test_client_wheel_needs_only_the_standard_library(node, tmp_path):
