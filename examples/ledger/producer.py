@@ -38,6 +38,8 @@ def publish_next_block(client: RelayClient, store: LedgerStore, status: Status) 
     one height, and a block that was lost with the relay's disk is published again unchanged.
     """
     height = status["tip_height"] + 1
+    if height <= store.get_tip_height():
+        return  # update_head imports the executed block. The relay may now sign with another key.
     ledger_tip_id = store.find_block_id(store.get_tip_height()) or status["chain_id"]
     if status["ready"] and ledger_tip_id == status["tip_id"]:
         store.create_proposal(height, status["tip_id"])

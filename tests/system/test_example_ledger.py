@@ -9,8 +9,11 @@ import sys
 
 import pytest
 
+from blockrelay_client import RelayClient
 from disk_faults import wipe_storage
-from node_process import REPOSITORY, TIMEOUT_S, wait_until
+from ledger.producer import publish_next_block
+from ledger.store import LedgerStore
+from node_process import REPOSITORY, TIMEOUT_S, get_program_output, wait_until
 
 ENVIRONMENT = os.environ | {"PYTHONPATH": f"{REPOSITORY}/clients/python:{REPOSITORY}/examples"}
 
@@ -129,6 +132,25 @@ def test_wiped_relay_without_peers_regains_its_block_and_pool(node, start_ledger
     node.publish_block([b"second"], tip_id)
     node.wait_for_status(pool_transaction_count=2)
     assert ledger.get_execution_counts() == {b"second": 1}
+
+
+def test_replaced_key_signs_no_second_block_at_an_executed_height(node, start_ledger, tmp_path):
+    ledger = start_ledger(node, producer_index=0, producer_count=3)
+    ledger.wait_for_height(1)
+    tip_id = node.get_status()["tip_id"]
+    ledger.stop()
+    node.stop()
+    wipe_storage(node)
+    node.options["producer_key"] = tmp_path / "second.key"
+    public_key = get_program_output("keygen", "--output", node.options["producer_key"])
+    node.options["producer"] = [node.options["producer"], public_key]
+    node.start()
+    # The producer's thread may run before the one that imports the executed blocks.
+    client = RelayClient(node.directory)
+    publish_next_block(client, LedgerStore(ledger.database_path), client.get_status())
+    assert node.get_status()["held_block_count"] == 0
+    ledger.start()
+    node.wait_for_status(finalized_id=tip_id)
 
 
 def test_ledger_stops_instead_of_skipping_pruned_blocks(node, start_ledger, capfd):
