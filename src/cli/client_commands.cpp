@@ -239,13 +239,14 @@ void run_reject_command(const ClientArguments& arguments) {
 
 void run_prune_command(const ClientArguments& arguments) {
   NodeApiClient client(arguments);
-  const json result =
-      arguments.undo_height
-          ? client.send_json("POST", "/v1/prune/undo",
-                             {{"from_height", parse_unsigned("--undo", *arguments.undo_height)}})
-          : client.send_json("POST", "/v1/prune",
-                             {{"below_height", compute_below_height(client, arguments)}});
-  print_result(arguments, result, format_prune_text);
+  json body;
+  if (arguments.undo_height) {
+    body["from_height"] = parse_unsigned("--undo", *arguments.undo_height);
+  } else {
+    body["below_height"] = compute_below_height(client, arguments);
+  }
+  const std::string target = arguments.undo_height ? "/v1/prune/undo" : "/v1/prune";
+  print_result(arguments, client.send_json("POST", target, body), format_prune_text);
 }
 
 }  // namespace blockrelay
