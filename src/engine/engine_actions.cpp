@@ -231,7 +231,11 @@ void NodeEngine::execute_action(TimePoint, const ReportStall& action) {
 
 void NodeEngine::execute_action(TimePoint now, const SaveBlock& action) {
   peer_manager_->record_verified_block(now, action.block);
-  writer_.save_block(action.block, action.early_offer);
+  // A publish call that still waits for its answer precedes any decision since its check.
+  writer_.save_block(action.block, action.early_offer, [this, block = action.block] {
+    return !pending_publishes_.contains(block->block_id) &&
+           validator_.check_policy(block->header).has_value();
+  });
   cache_.add_block(action.block);
 }
 
@@ -261,7 +265,7 @@ void NodeEngine::execute_action(TimePoint now, const FinishedSave& action) {
   sync_server_.send_pending_replies(now);
   PublishResult result{.state = action.state};
   if (action.outcome == FinishedSave::Outcome::kDiscarded) {
-    result.storage_error = "the block was pruned or rejected while its save was failing";
+    result.storage_error = "the block was pruned, rejected or refused while its save was failing";
   }
   finish_publish_calls(now, action.block->block_id, result);
   decisions_.start_next_decision();

@@ -51,9 +51,14 @@ EarlyBytes BlockWriter::take_early_bytes(Save& save) {
   return early_writes_.take_bytes(*data, std::move(extents), block.header.get_list_bytes());
 }
 
-void BlockWriter::save_block(const BlockPtr& block, EarlyOffer early_offer) {
-  saves_.emplace(save_count_++, Save{block, std::move(early_offer)});
+void BlockWriter::save_block(const BlockPtr& block, EarlyOffer early_offer,
+                             std::function<bool()> is_refused) {
+  saves_.emplace(save_count_++, Save{block, std::move(early_offer), std::move(is_refused)});
   start_writes();
+}
+
+void BlockWriter::invalidate_written_contents() {
+  for (auto& [save_index, save] : saves_) save.may_be_deleted = true;
 }
 
 void BlockWriter::commit_due_deliveries() {
@@ -111,6 +116,7 @@ void BlockWriter::start_writes() {
 
 void BlockWriter::start_write(Save& save) {
   save.stage = Stage::kWriting;
+  save.may_be_deleted = false;
   const auto producer = writing_producers_.insert(save.block->header.producer_key);
   const auto complete = [this, &save, producer](TimePoint now, const StoreResult& result) {
     writing_producers_.erase(producer);
@@ -149,15 +155,22 @@ StoreOperation BlockWriter::create_commit() {
   is_commit_requested_ = false;
   std::vector<std::uint64_t> save_indexes;
   std::vector<SignedHeader> headers;
+  std::set<BlockId> refused_ids;
+  std::vector<BlockPtr> rewritten_blocks;
   FailedSave failure;
   for (const auto& [save_index, save] : saves_) {
     if (save.stage != Stage::kWritten) continue;
     save_indexes.push_back(save_index);
     headers.push_back(*save.block);
     failure.block_ids.push_back(save.block->block_id);
+    if (save.is_refused()) refused_ids.insert(save.block->block_id);
+    if (save.may_be_deleted) rewritten_blocks.push_back(save.block);
   }
-  auto run = [commit = commit_, save_indexes, block_ids = failure.block_ids,
-              request = CommitRequest(index_, headers)](BlockStore& store) {
+  CommitRequest request(index_, headers);
+  request.refused_ids = std::move(refused_ids);
+  auto run = [commit = commit_, save_indexes, block_ids = failure.block_ids, rewritten_blocks,
+              request = std::move(request)](BlockStore& store) {
+    for (const BlockPtr& block : rewritten_blocks) store.write_block(block);
     // A failed commit that has added events is repeated, so that they are reported.
     if (find_new_events(store, commit->plan, request.event_sequence).empty()) {
       *commit = {save_indexes, block_ids, plan_commit(store, request)};
@@ -175,6 +188,11 @@ StoreOperation BlockWriter::create_commit() {
   auto complete = [this, failure](TimePoint, const StoreResult& result) {
     commit_error_ = result.error;
     if (result.is_success()) return finish_commit();
+    // The next plan may keep a block that this one has deleted.
+    for (auto& [save_index, save] : saves_) {
+      save.may_be_deleted |=
+          std::ranges::count(commit_->plan.discarded_ids, save.block->block_id) > 0;
+    }
     push_action(FailedSave{failure.block_ids, result.error});
   };
   return {std::move(run), std::move(complete)};

@@ -29,7 +29,7 @@ struct FinishedSave {
   enum class Outcome {
     kHeld,       ///< The block has a new kHeld event.
     kRestored,   ///< The block has replaced damaged or deleted contents.
-    kDiscarded,  ///< The block was pruned or rejected before its commit.
+    kDiscarded,  ///< The block was pruned, rejected or refused before its commit.
   };
 
   BlockPtr block;
@@ -58,7 +58,11 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
   EarlyWriteQueue& get_early_writes() { return early_writes_; }
   std::size_t get_early_write_count() const { return early_writes_.get_data_count(); }
 
-  void save_block(const BlockPtr& block, EarlyOffer early_offer);
+  /// A new block is discarded if is_refused holds when its commit starts.
+  void save_block(const BlockPtr& block, EarlyOffer early_offer, std::function<bool()> is_refused);
+  /// Call on an undo, before the next index update: the undone decision may have deleted the
+  /// contents of any unfinished save.
+  void invalidate_written_contents();
   /// Commits the deliveries that the stored blocks are due, such as those of a new checkpoint.
   void commit_due_deliveries();
   /// Call periodically. Ends the failed writes of the blocks for which is_discarded holds, and
@@ -79,7 +83,10 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
   struct Save {
     BlockPtr block;
     EarlyOffer early_offer;
+    std::function<bool()> is_refused;
     Stage stage = Stage::kQueued;
+    /// The commit must write the contents again.
+    bool may_be_deleted = false;
     std::string write_error;
     TimePoint written_time;
   };

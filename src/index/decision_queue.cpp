@@ -39,8 +39,10 @@ DecisionResult::Status get_decision_status(DecisionError::Reason reason) {
 
 void DecisionQueue::Effects::record_undo(BlockStore& store) {
   Bytes record;
-  WireWriter(record).write_varint(++undo_count);
+  WireWriter(record).write_varint(undo_count + 1);
   store.write_record(kUndoCountRecord, record);
+  // Cursors that were saved under a count that is not durable would survive the next undo.
+  ++undo_count;
 }
 
 void DecisionQueue::Effects::lower_prune_height(BlockStore& store, std::uint64_t below_height) {
@@ -49,7 +51,7 @@ void DecisionQueue::Effects::lower_prune_height(BlockStore& store, std::uint64_t
   store.set_prune_height(below_height);
 }
 
-DecisionQueue::DecisionQueue(BlockIndex& index, StoreClient& store, const BlockWriter& writer,
+DecisionQueue::DecisionQueue(BlockIndex& index, StoreClient& store, BlockWriter& writer,
                              const StoredState& state,
                              std::optional<std::uint64_t> retain_height_count)
     : index_(index),
@@ -172,6 +174,7 @@ void DecisionQueue::finish_decision(const Effects& effects) {
   }
   const bool is_undo = std::exchange(undo_count_, effects.undo_count) != effects.undo_count;
   if (is_undo || is_rejection) index_.invalidate_entries();
+  if (is_undo) writer_.invalidate_written_contents();
   push_action(AppliedDecision{is_rejection, is_undo});
 
   // The callback may run after later decisions.

@@ -28,7 +28,7 @@ struct FinishedDecision {
 class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
  public:
   /// Throws InputError if the undo count in state is malformed.
-  DecisionQueue(BlockIndex& index, StoreClient& store, const BlockWriter& writer,
+  DecisionQueue(BlockIndex& index, StoreClient& store, BlockWriter& writer,
                 const StoredState& state, std::optional<std::uint64_t> retain_height_count);
 
   // As in Engine.
@@ -81,7 +81,7 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
 
   BlockIndex& index_;
   StoreClient& store_;
-  const BlockWriter& writer_;
+  BlockWriter& writer_;
   std::optional<std::uint64_t> retain_height_count_;
   /// The tip's height at the start, or when the finalized block last moved.
   std::uint64_t finality_tip_height_;

@@ -18,8 +18,10 @@ class CommitPlanner {
     for (const CommitRequest::WrittenBlock& block : request_.blocks) {
       const auto& [header, block_id, signature] = block.header;
       const auto entry = block.requires_lookup ? store_.find_entry(block_id) : std::nullopt;
-      if (entry && entry->availability != Availability::kAbsent) {
-        if (entry->availability != Availability::kStored) plan_.discarded_ids.push_back(block_id);
+      if (entry && entry->availability == Availability::kStored) continue;
+      if (entry ? entry->availability != Availability::kAbsent
+                : request_.refused_ids.contains(block_id)) {
+        plan_.discarded_ids.push_back(block_id);
         continue;
       }
       new_blocks.push_back(&block);

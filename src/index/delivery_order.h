@@ -20,6 +20,8 @@ struct CommitRequest {
   std::vector<WrittenBlock> blocks;
   /// Written blocks whose heights have become obsolete.
   std::vector<BlockId> discarded_ids;
+  /// Written blocks that the producer set or the finalized height excludes if they are new.
+  std::set<BlockId> refused_ids;
   /// That of the latest event that the index has reported.
   std::uint64_t event_sequence;
   BlockReference root;
@@ -33,7 +35,7 @@ struct CommitRequest {
 struct CommitPlan {
   std::vector<BlockEvent> events;
   std::vector<SignedHeader> held_headers;
-  /// Written blocks that are pruned or rejected, and must be deleted.
+  /// Written blocks that are pruned, rejected or refused, and must be deleted.
   std::vector<BlockId> discarded_ids;
   /// A block of held_headers has a rejected parent, so the store rejects it too.
   bool has_rejected_blocks = false;

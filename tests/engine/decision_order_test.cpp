@@ -36,5 +36,26 @@ TEST_F(DecisionOrderTest, AnswerIgnoresALaterDecision) {
   EXPECT_EQ(second_result.state.prune_height, 2u);
 }
 
+TEST_F(DecisionOrderTest, UndoAfterAFailedUndoAndARestartDiscardsTheSavedCursors) {
+  TestNode& follower = start_new_node({&node});
+  ASSERT_TRUE(run_until_delivered(follower, chain.back()));
+  const auto undo_prune = [&] {
+    return wait_for_decision([&](DecisionCallback callback) {
+      follower.engine->lower_prune_height(get_time(), 0, std::move(callback));
+    });
+  };
+  prune_blocks(follower, 5);
+  follower.store.failure = MemoryStore::Failure::kBeforeCommit;
+  ASSERT_EQ(undo_prune().status, DecisionResult::Status::kStorageError);
+  follower.store.failure = MemoryStore::Failure::kNone;
+  advance_time(40s);
+  stop_node(node);
+  start_node(follower);
+  ASSERT_EQ(undo_prune().status, DecisionResult::Status::kSuccess);
+  start_node(follower);
+  start_node(node);
+  EXPECT_TRUE(run_until([&] { return follower.store.blocks.size() == chain.size(); }));
+}
+
 }  // namespace
 }  // namespace blockrelay

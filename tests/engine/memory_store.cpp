@@ -11,6 +11,7 @@ void MemoryStore::write_block(const BlockPtr& block) {
 
 void MemoryStore::append_events(std::span<const BlockEvent> new_events,
                                 std::span<const SignedHeader> held_headers) {
+  throw_if_failing(Failure::kAppend);
   throw_if_failing(Failure::kBeforeCommit);
   for (const SignedHeader& header : held_headers) {
     if (!inspect_entry(header.block_id)) read_block(header.block_id);

@@ -9,7 +9,8 @@ namespace blockrelay {
 
 class MemoryStore final : public MemoryBlockStore {
  public:
-  enum class Failure { kNone, kWrite, kBeforeCommit, kAfterCommit, kQuery };
+  /// With kAppend, decisions succeed, as they do on a full disk.
+  enum class Failure { kNone, kWrite, kAppend, kBeforeCommit, kAfterCommit, kQuery };
 
   void write_block(const BlockPtr& block) override;
   void append_events(std::span<const BlockEvent> new_events,
