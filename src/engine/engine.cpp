@@ -150,7 +150,14 @@ void NodeEngine::run_update(TimePoint now) {
   progress.are_peers_connected = !readiness_.is_catching_up() || links_.are_peers_connected(now);
   if (readiness_.is_catching_up()) add_peer_progress(progress);
   readiness_.update_state(now, progress);
-  if (!growth_limiter_.has_caught_up() && has_initial_chain()) growth_limiter_.finish_catch_up();
+  // The first peer to connect may be stale, so the other peers get kCatchUpTimeout to follow.
+  const auto is_old_link = [&](const auto& entry) {
+    return now - entry.second.connect_time >= ReadinessTracker::kCatchUpTimeout;
+  };
+  if (!growth_limiter_.has_caught_up() && has_initial_chain() &&
+      (progress.are_peers_connected || std::ranges::any_of(links_.get_links(), is_old_link))) {
+    growth_limiter_.finish_catch_up();
+  }
   announce_readiness(now);
 }
 

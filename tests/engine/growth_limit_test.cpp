@@ -210,6 +210,19 @@ TEST_P(GrowthLimitTest, CatchUpWithForksIgnoresTheBurstLimit) {
   EXPECT_TRUE(node.warnings.empty());
 }
 
+TEST_P(GrowthLimitTest, StaleFirstPeerDoesNotEndTheCatchUp) {
+  publish_chain(3 * kMaxInitialCount, {});
+  stop_node(peer);
+  const TestNode& stale_peer = start_new_node();
+  TestNode& new_node = create_node({&stale_peer, &peer});
+  new_node.config.growth_limit = {1, kBurstCount * kChargeBytes};
+  start_node(new_node);
+  advance_time(1s);
+  start_node(peer);
+  advance_time(9s);
+  EXPECT_EQ(new_node.store.blocks.size(), peer.store.blocks.size());
+}
+
 TEST_P(GrowthLimitTest, PrunedChainMayExceedTheRate) {
   node.config.retain_height_count = 3;
   start_limited_node(/*blocks_per_s=*/0.001);
