@@ -24,8 +24,9 @@ std::unique_ptr<DtlsSession> create_client_session(const DtlsContext& context,
 void DtlsEndpoint::dial_peer(TimePoint now, const SocketAddress& address, const NodeId& node_id) {
   if (find_link(node_id)) return;
   if (const auto entry = handshakes_.find(address); entry != handshakes_.end()) {
-    const Handshake& handshake = entry->second;
+    Handshake& handshake = entry->second;
     if (!handshake.session->is_unanswered_dial() || now - handshake.start_time < kDialRenewalAge) {
+      handshake.waiting_node_ids.insert(node_id);
       return;
     }
     report_handshake_failure(*handshake.session);
@@ -209,10 +210,13 @@ bool DtlsEndpoint::admit_handshake(TimePoint now, const SocketAddress& address) 
     handshake.yield_time = std::min(handshake.yield_time, now + kSimultaneousDialInterval);
     return now >= handshake.yield_time;
   }
-  if (handshakes_.size() < kMaxInboundHandshakeCount / 2) return true;
-  return handshakes_.size() < kMaxInboundHandshakeCount &&
+  const auto is_inbound = [](const auto& entry) { return !entry.second.session->is_client(); };
+  const std::size_t inbound_count = std::ranges::count_if(handshakes_, is_inbound);
+  if (inbound_count < kMaxInboundHandshakeCount / 2) return true;
+  return inbound_count < kMaxInboundHandshakeCount &&
          std::ranges::none_of(handshakes_, [&](const auto& entry) {
-           return get_subnet_id(entry.first.ip_address) == get_subnet_id(address.ip_address);
+           return is_inbound(entry) &&
+                  get_subnet_id(entry.first.ip_address) == get_subnet_id(address.ip_address);
          });
 }
 
@@ -225,6 +229,19 @@ void DtlsEndpoint::start_handshake(TimePoint now, std::unique_ptr<DtlsSession> s
 
 void DtlsEndpoint::restart_dial(Handshake& handshake) {
   handshake.session = create_client_session(context_, *handshake.session);
+}
+
+void DtlsEndpoint::start_waiting_dial(TimePoint now, const Handshake& failed_handshake) {
+  const DtlsSession& session = *failed_handshake.session;
+  const NodeId& node_id = session.get_presented_node_id();
+  if (node_id == session.get_peer_node_id() ||
+      !failed_handshake.waiting_node_ids.contains(node_id)) {
+    return;
+  }
+  const auto link_id = find_link(node_id);
+  if (link_id && link_id != find_link(session.get_path().remote_address)) return;
+  start_handshake(now, std::make_unique<DtlsSession>(context_, session.get_path(), node_id),
+                  /*is_outbound=*/true);
 }
 
 bool DtlsEndpoint::handle_handshake_record(TimePoint now, const SocketAddress& address,
@@ -298,7 +315,9 @@ void DtlsEndpoint::complete_handshake_step(TimePoint now, const SocketAddress& a
   for (const Bytes& datagram : step.flight) context_.send_datagram(session.get_path(), datagram);
   next_deadline_ = std::min(next_deadline_, now);
   if (session.get_state() == DtlsSession::State::kClosed) {
-    report_handshake_failure(*handshakes_.extract(address).mapped().session);
+    const Handshake handshake = std::move(handshakes_.extract(address).mapped());
+    report_handshake_failure(*handshake.session);
+    start_waiting_dial(now, handshake);
   } else if (session.get_state() == DtlsSession::State::kEstablished) {
     Handshake handshake = std::move(handshakes_.extract(address).mapped());
     add_link(now, std::move(handshake.session), handshake.is_outbound);
@@ -404,7 +423,11 @@ TimePoint DtlsEndpoint::redial_due_links(TimePoint now) {
       continue;
     }
     link.redial_time = kNoDeadline;
-    if (handshakes_.contains(link.session->get_path().remote_address)) continue;
+    if (const auto entry = handshakes_.find(link.session->get_path().remote_address);
+        entry != handshakes_.end()) {
+      entry->second.waiting_node_ids.insert(link.session->get_peer_node_id());
+      continue;
+    }
     start_handshake(now, create_client_session(context_, *link.session), link.is_outbound);
   }
   return deadline;

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/logger.h"
 #include "net/dtls_record.h"
@@ -24,13 +25,15 @@ namespace blockrelay {
 /// - If both nodes dial, the one with the lower node ID stays the client, unless its dial is
 ///   still unanswered.
 /// - A dial starts again if the server shows that it has lost the handshake.
+/// - If several node IDs are dialled at one address, the certificate that fails one dial selects
+///   the next. Rationale: an outdated ID must not occupy the address's only handshake.
 /// - Application data without a session is answered with an unknown-session alert, which starts a
 ///   handshake. The alert is not authenticated, so it must quote a recently sent record, and an
 ///   authentic packet within kLostSessionTimeout cancels it.
 /// Thread safety: one thread.
 class DtlsEndpoint {
  public:
-  /// Beyond half of this count, each subnet may have only one pending handshake.
+  /// Beyond half of this count, each subnet may have only one pending inbound handshake.
   static constexpr std::size_t kMaxInboundHandshakeCount = 256;
   /// A dial has this long to be answered, and as long again to complete, so a client expires before
   /// its server. The value is below the 3.9 s after which OpenSSL abandons a flight.
@@ -65,8 +68,8 @@ class DtlsEndpoint {
         execute_step_(std::move(execute_step)),
         max_key_use_count_(max_key_use_count) {}
 
-  /// Does nothing if node_id has a link, or if address has a pending handshake other than an
-  /// unanswered dial of at least kDialRenewalAge.
+  /// Does nothing if node_id has a link. If address has a pending handshake other than an
+  /// unanswered dial of at least kDialRenewalAge, dials only if that finds node_id unexpectedly.
   void dial_peer(TimePoint now, const SocketAddress& address, const NodeId& node_id);
   /// Notifies the peer. Ignores an unused link_id.
   void close_link(LinkId link_id);
@@ -114,6 +117,8 @@ class DtlsEndpoint {
     bool was_answered = false;
     /// Until this expires, the executor uses session.
     std::weak_ptr<HandshakeStep> running_step;
+    /// The IDs whose dials this handshake has suppressed.
+    std::set<NodeId> waiting_node_ids;
   };
   struct Link {
     std::unique_ptr<DtlsSession> session;
@@ -151,6 +156,7 @@ class DtlsEndpoint {
   bool admit_handshake(TimePoint now, const SocketAddress& address);
   void start_handshake(TimePoint now, std::unique_ptr<DtlsSession> session, bool is_outbound);
   void restart_dial(Handshake& handshake);
+  void start_waiting_dial(TimePoint now, const Handshake& failed_handshake);
   /// Returns false if no handshake expects the record.
   bool handle_handshake_record(TimePoint now, const SocketAddress& address,
                                const DtlsRecord& record);

@@ -106,6 +106,8 @@ class DtlsSession {
   const NodeId& get_peer_node_id() const {
     return is_client() ? *expected_node_id_ : peer_node_id_;
   }
+  /// Returns the ID in the peer's certificate, or zeros. It is unauthenticated until established.
+  const NodeId& get_presented_node_id() const { return peer_node_id_; }
   /// Returns the number of records that the keys have protected. A rejected record counts as 1/16,
   /// because RFC 9325 permits 2^28 of those.
   std::uint64_t get_key_use_count() const { return key_use_count_ + rejected_record_count_ / 16; }
