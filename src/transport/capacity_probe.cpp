@@ -25,6 +25,13 @@ constexpr double kMaxDeviationPerFit = 0.004;
 /// other traffic, which lowers the result, and wastes more packets.
 constexpr double kTailGain = 3;
 
+/// Bounds a head or a tail, and thus the burst above max_rate and the pause that compensates for
+/// it.
+std::size_t get_max_train_length(double max_rate) {
+  return static_cast<std::size_t>(std::clamp<double>(
+      max_rate * to_seconds(kMaxPacketGap) / kMaxWireBytes, kMinPacketsPerLink, kMaxTrainLength));
+}
+
 /// The medians of some fits. It is empty if they show a negative rate.
 struct FitSummary {
   std::size_t count = 0;
@@ -126,7 +133,14 @@ std::optional<Capacity> CapacityProbe::poll_result(TimePoint now, double current
 
 std::optional<Capacity> CapacityProbe::add_train(const TrainResult& train, double current_rate) {
   accepted_count_ = train.accepted_count;
-  samples_.fits.insert(samples_.fits.end(), train.fits.begin(), train.fits.end());
+  const std::size_t max_length = get_max_train_length(max_rate_);
+  for (TrainFit fit : train.fits) {
+    // The trains are too short to resolve rates far above max_rate_, so such fits count as equal.
+    if (std::isfinite(max_rate_)) {
+      fit.seconds_per_byte = std::max(fit.seconds_per_byte, 1 / (kTailGain * max_rate_));
+    }
+    samples_.fits.push_back(fit);
+  }
   samples_.links |= train.fitted_links;
   samples_.train_count += !train.fits.empty();
   const FitSummary fits = summarize_fits(samples_.fits);
@@ -134,17 +148,17 @@ std::optional<Capacity> CapacityProbe::add_train(const TrainResult& train, doubl
   const double length_rate = accepted_count_ * kMaxWireBytes / kMinMeasurementSeconds;
   const Capacity capacity{std::min(fits.rate, kTailGain * length_rate), fits.bucket_time,
                           accepted_count_};
-  const bool is_long =
-      fits.duration_s >= kMinMeasurementSeconds || capacity.rate > kTailGain * max_rate_;
+  const bool is_long = fits.duration_s >= kMinMeasurementSeconds;
   const bool is_sufficient = (is_long && fits.is_precise && fits.do_agree) ||
-                             (shape_.head_length == kMaxTrainLength && !train.has_overflowed);
+                             (shape_.head_length == max_length && !train.has_overflowed);
   state_ = train.has_overflowed ? State::kCounting : State::kFitting;
   if (is_sufficient && fits.do_agree && samples_.train_count > 1 &&
       samples_.links.count() >= std::min(probed_link_count_, kQuorumLinkCount)) {
     state_ = State::kIdle;
   } else if (train.tail_rate) {
     const double expected_rate = shape_.tail_send_rate / kTailGain;
-    const double rate = std::max(*train.tail_rate, expected_rate / (kTailGain * kTailGain));
+    const double rate =
+        std::min(std::max(*train.tail_rate, expected_rate / (kTailGain * kTailGain)), max_rate_);
     // Random loss and other traffic take a part of the tail. Behind a policer, the fits are far
     // higher: they show the rate of the local network or of the peers' downlinks.
     if (fits.is_precise && samples_.fits.size() > 1 && fits.rate > (1 - kMaxRateStep) * rate &&
@@ -165,7 +179,7 @@ std::optional<Capacity> CapacityProbe::add_train(const TrainResult& train, doubl
     const double factor = (1 + kMaxRateStep) * kMinMeasurementSeconds / fits.duration_s;
     const double length =
         shape_.head_length * (fits.is_precise && !is_long ? std::min(factor, 8.0) : 4);
-    shape_.head_length = std::min(static_cast<std::size_t>(length), kMaxTrainLength);
+    shape_.head_length = std::min(static_cast<std::size_t>(length), max_length);
     samples_ = {};
   }
   // A lone fit can be precise by chance, and a low rate would delay acknowledgements.
@@ -185,8 +199,8 @@ void CapacityProbe::plan_tail(double expected_rate) {
   const double length = std::clamp<double>(kMinPacketsPerLink * kMinPacketsPerLink,
                                            packet_rate * kMinMeasurementSeconds,
                                            packet_rate * to_seconds(kMaxPacketGap));
-  shape_.tail_length =
-      std::clamp(static_cast<std::size_t>(length), shape_.head_length, kMaxTrainLength);
+  shape_.tail_length = std::clamp(static_cast<std::size_t>(length), shape_.head_length,
+                                  get_max_train_length(max_rate_));
 }
 
 }  // namespace blockrelay

@@ -23,7 +23,8 @@ struct Capacity {
 ///   exponential back-off, but not on an overloaded host.
 class CapacityProbe {
  public:
-  /// Rates above max_rate need no exact value. host_load must outlive this object.
+  /// max_rate bounds the length of a train, and higher rates need no exact value.
+  /// host_load must outlive this object.
   CapacityProbe(double max_rate, const HostLoad& host_load)
       : max_rate_(max_rate), host_load_(host_load) {}
 

@@ -4,6 +4,7 @@ namespace blockrelay {
 
 CongestionControl::CongestionControl(std::optional<double> max_rate, const HostLoad& host_load)
     : host_load_(host_load),
+      pacer_(max_rate.value_or(HUGE_VAL)),
       controller_(max_rate.value_or(HUGE_VAL), host_load),
       probe_(max_rate.value_or(HUGE_VAL), host_load) {}
 

@@ -12,6 +12,9 @@ namespace blockrelay {
 /// neither overtaken nor merged with another.
 class Pacer {
  public:
+  /// max_rate is the upload limit, and is infinite if there is none.
+  explicit Pacer(double max_rate) : max_rate_(max_rate) {}
+
   /// Decides how many packets leave together. A large quantum saves wake-ups, but must fit in the
   /// router's queue. Its runs, each for one link, save system calls, but delay the other links.
   void set_rate(double rate, std::size_t queue_room, bool is_host_overloaded) {
@@ -36,9 +39,12 @@ class Pacer {
     if (drain_time_ >= now + quantum_) release_time_ = drain_time_;
   }
 
-  /// An ordinary queue has sent or dropped a train within kMaxPacketGap at any rate.
+  /// An ordinary queue has sent or dropped a train within kMaxPacketGap at any rate. The upload
+  /// limit applies to the rest of the train too.
   void add_train_packet(TimePoint now) {
-    if (drain_time_ < now + kMaxPacketGap) add_packet(now, kMaxWireBytes);
+    if (drain_time_ < now + kMaxPacketGap) return add_packet(now, kMaxWireBytes);
+    drain_time_ += from_seconds(kMaxWireBytes / max_rate_);
+    release_time_ = drain_time_;
   }
 
   /// Call when a packet could have been sent, but none was available.
@@ -57,6 +63,7 @@ class Pacer {
     return std::max(drain_time_, is_idle_ ? now : now - kMaxLateness);
   }
 
+  double max_rate_;
   double seconds_per_byte_ = 0;
   std::size_t run_length_ = 1;
   Duration quantum_{};
