@@ -21,8 +21,13 @@ constexpr std::ptrdiff_t kMaxEntriesPerGroup = 8;
 /// more groups of independent nodes; a higher one would need more addresses to detect a party.
 constexpr std::size_t kDenseGroupFactor = 2;
 constexpr Duration kInitialDialBackoff = 10s;
+/// Bounds the time for which a node that lacks peers ignores a healed partition.
+constexpr Duration kMaxDialBackoff = 5min;
 /// An address that has worked is kept for about 3 hours of failures.
-constexpr unsigned kMaxVerifiedFailureCount = 11;
+constexpr unsigned kMaxVerifiedFailureCount = 40;
+/// This many such addresses survive any number of failures, since a partition can outlast those.
+/// Trades the chance that one of them is still in use against dials to stopped nodes.
+constexpr std::ptrdiff_t kMinVerifiedEntryCount = 24;
 constexpr unsigned kMaxUnverifiedFailureCount = 2;
 constexpr AddressBook::Origin kSavedOriginOrder[] = {AddressBook::Origin::kOutboundLink,
                                                      AddressBook::Origin::kInboundLink,
@@ -113,10 +118,15 @@ void AddressBook::defer_dial(const NodeId& node_id, TimePoint next_dial_time) {
 void AddressBook::record_dial_failure(TimePoint now, const NodeId& node_id) {
   Entry* const entry = find_entry(node_id);
   if (entry == nullptr) return;
-  defer_dial(node_id, now + kInitialDialBackoff * (1 << entry->failure_count));
+  const int exponent = std::min<int>(entry->failure_count, 16);  // Prevents an overflow.
+  defer_dial(node_id, now + std::min(kInitialDialBackoff * (1 << exponent), kMaxDialBackoff));
   const bool is_verified = entry->origin == Origin::kOutboundLink;
-  if (++entry->failure_count >=
-      (is_verified ? kMaxVerifiedFailureCount : kMaxUnverifiedFailureCount)) {
+  const unsigned max_failure_count =
+      is_verified ? kMaxVerifiedFailureCount : kMaxUnverifiedFailureCount;
+  if (entry->failure_count + 1U < max_failure_count) {
+    ++entry->failure_count;
+  } else if (!is_verified || std::ranges::count(entries_, Origin::kOutboundLink, &Entry::origin) >
+                                 kMinVerifiedEntryCount) {
     remove_address(node_id);
   }
 }

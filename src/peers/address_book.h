@@ -36,7 +36,8 @@ class AddressBook {
   void set_audience(const NodeId& node_id, Audience audience);
   void remove_address(const NodeId& node_id);
   void defer_dial(const NodeId& node_id, TimePoint next_dial_time);
-  /// Backs off exponentially, and removes the address after repeated failures.
+  /// Backs off exponentially up to 5 minutes, and removes the address after repeated failures,
+  /// unless it is among the last that were dialled successfully.
   void record_dial_failure(TimePoint now, const NodeId& node_id);
 
   /// Gives one chance to each network group that contains candidates, or to each that supplied

@@ -132,8 +132,14 @@ std::size_t Discovery::count_links_and_dials(PeerRole role) const {
 bool Discovery::start_dial(TimePoint now, PeerRole role, Urgency urgency) {
   std::vector<std::uint64_t> used_groups;
   for (const Dial& dial : dials_) used_groups.push_back(get_network_group(dial.address));
+  const auto has_room = [&](std::uint64_t group) {
+    return !slots_.is_full_group(group) ||
+           (urgency == Urgency::kRequired &&
+            slots_.find_evictable_group_peer(now, group) != nullptr);
+  };
   for (const auto& [link_id, peer] : peers_) {
-    if (peer.role == PeerRole::kRandom || peer.role == PeerRole::kLowLatency) {
+    if (peer.role == PeerRole::kRandom || peer.role == PeerRole::kLowLatency ||
+        (role != PeerRole::kExchangeOnly && !has_room(peer.group))) {
       used_groups.push_back(peer.group);
     }
   }

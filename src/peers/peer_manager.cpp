@@ -273,7 +273,11 @@ class DefaultPeerManager final : public PeerManager {
     if (is_banned(now, address.node_id)) return PeerRole::kExchangeOnly;
     if (configured_peers_.contains_peer(address.node_id)) return PeerRole::kConfigured;
     if (discovery_) {
-      if (const auto dialled_role = discovery_->finish_dial(address)) return *dialled_role;
+      if (const auto dialled_role = discovery_->finish_dial(address)) {
+        const bool has_slot =
+            *dialled_role != PeerRole::kExchangeOnly && slots_.make_room_in_group(now, peer.group);
+        return has_slot ? *dialled_role : PeerRole::kExchangeOnly;
+      }
     } else if (config_.is_private || peer.is_outbound) {
       // An outbound link belongs to a peer that was removed during the handshake.
       return PeerRole::kExchangeOnly;

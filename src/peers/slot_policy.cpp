@@ -59,13 +59,33 @@ ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, const AddressRecord&
   return find_worst_peer(now, [&](const ManagedPeer& peer) {
     if (peer.role != PeerRole::kInbound) return false;
     if (peer.audit.has_failed(now)) return true;
-    if (peer.audit.has_ever_passed && is_block_in_transit(now)) return false;
+    if (is_protected_by_transit(now, peer)) return false;
     const bool is_suspect = is_suspect_peer(now, peer);
     if (is_suspect != is_suspect_group(now, group)) return is_suspect;
     return count_group_peers(peer.group) > group_count + 1 ||
            (is_newcomer_preferred && peer.connect_time >= min_connect_time &&
             !is_preferred(peer.address) && !is_protected_leaf(peer));
   });
+}
+
+bool SlotPolicy::is_full_group(std::uint64_t group) const {
+  return count_group_peers(group) >= kMaxPeersPerGroup;
+}
+
+ManagedPeer* SlotPolicy::find_evictable_group_peer(TimePoint now, std::uint64_t group) const {
+  return find_worst_peer(now, [&](const ManagedPeer& peer) {
+    if (peer.role != PeerRole::kInbound || peer.group != group) return false;
+    if (peer.audit.has_failed(now)) return true;
+    return !is_protected_by_transit(now, peer) && !is_protected_leaf(peer);
+  });
+}
+
+bool SlotPolicy::make_room_in_group(TimePoint now, std::uint64_t group) {
+  if (!is_full_group(group)) return true;
+  ManagedPeer* peer = find_evictable_group_peer(now, group);
+  if (peer == nullptr) return false;
+  evict_peer(now, *peer, "evicted for an outbound peer of the same subnet");
+  return true;
 }
 
 ManagedPeer* SlotPolicy::find_worst_peer(TimePoint now, const PeerFilter& filter) const {
@@ -146,6 +166,10 @@ std::size_t SlotPolicy::get_inbound_slot_count() const {
   return config_.max_inbound_peer_count.value_or(config_.max_peer_count - outbound_count);
 }
 
+bool SlotPolicy::is_protected_by_transit(TimePoint now, const ManagedPeer& peer) const {
+  return peer.audit.has_ever_passed && is_block_in_transit(now);
+}
+
 bool SlotPolicy::is_protected_leaf(const ManagedPeer& peer) const {
   const auto is_leaf = [](const ManagedPeer& other) {
     return other.role == PeerRole::kInbound && !other.has_advertised && !other.has_evicted_peer;
@@ -167,7 +191,7 @@ std::size_t SlotPolicy::count_group_peers(std::uint64_t group) const {
 /// Without discovery, the operators choose the topology, which may lie in one subnet.
 bool SlotPolicy::admits_group(TimePoint now, std::uint64_t group) const {
   if (!config_.is_discovery_enabled) return true;
-  return count_group_peers(group) < kMaxPeersPerGroup &&
+  return !is_full_group(group) &&
          (!is_suspect_group(now, group) || count_free_suspect_slots(now) > 0 ||
           peers_.count_accepted_peers() < config_.min_peer_count);
 }

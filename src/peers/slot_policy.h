@@ -38,6 +38,13 @@ class SlotPolicy {
   bool has_inbound_slot(TimePoint now, std::uint64_t group, std::size_t dial_count) const;
   /// Evicts the peer that newcomer may replace. Returns false if there is none.
   bool evict_for_newcomer(TimePoint now, const AddressRecord& newcomer);
+  /// Returns true if group has reached its limit of links, in both directions together.
+  bool is_full_group(std::uint64_t group) const;
+  /// Returns the inbound peer that an outbound link to a full group may replace, or null.
+  /// Rationale: inbound peers must not prevent the node from choosing a peer in their group.
+  ManagedPeer* find_evictable_group_peer(TimePoint now, std::uint64_t group) const;
+  /// Evicts that peer if group is full. Returns false if it is full and has no such peer.
+  bool make_room_in_group(TimePoint now, std::uint64_t group);
   /// Returns the unconfigured peer that passes filter and contributes least, or null.
   ManagedPeer* find_worst_peer(TimePoint now, const PeerFilter& filter) const;
   /// Disconnects peer, and penalizes its group if it is suspect.
@@ -67,6 +74,7 @@ class SlotPolicy {
                                      std::uint64_t group);
   std::size_t get_inbound_slot_count() const;
   std::size_t count_group_peers(std::uint64_t group) const;
+  bool is_protected_by_transit(TimePoint now, const ManagedPeer& peer) const;
   /// Returns true for the oldest inbound peers without discovery that took a free slot, in at most
   /// half of the inbound slots. No rank evicts them, because they cannot dial any other node.
   bool is_protected_leaf(const ManagedPeer& peer) const;

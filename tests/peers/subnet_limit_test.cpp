@@ -1,0 +1,68 @@
+// The limit of three links for each public subnet includes the links that the node dials.
+#include "tests/peers/peer_manager_fixture.h"
+
+namespace blockrelay {
+namespace {
+
+/// The node knows the addresses of the nodes 10 to 19, and has the inbound peers 1 to 3. All are in
+/// one subnet.
+class SubnetLimitTest : public PeerManagerTest {
+ protected:
+  static constexpr LinkId kSeed = 99;
+
+  SubnetLimitTest() {
+    start_manager({.configured_peers = {make_address(kSeed)}});
+    EXPECT_TRUE(connect_peer(kSeed, "192.0.2.1"));
+    PeerMessage message{PeerMessage::Type::kAddresses};
+    for (LinkId index = 10; index < 20; ++index) {
+      message.records.push_back(make_record(index, get_host(index)));
+    }
+    receive_message(kSeed, message);
+    for (LinkId index = 1; index <= 3; ++index) EXPECT_TRUE(connect_peer(index, get_host(index)));
+  }
+
+  static std::string get_host(LinkId index) { return "203.0.113." + std::to_string(index); }
+
+  /// Returns true if the link is accepted.
+  bool complete_last_dial() {
+    const PeerAddress address = driver_.dials.at(driver_.dials.size() - 1);
+    return connect_peer(address.node_id[0], address.host, /*is_outbound=*/true);
+  }
+};
+
+TEST_F(SubnetLimitTest, AnOutboundLinkReplacesTheLeastUsefulInboundPeer) {
+  advertise_peers(1, 3);
+  for (const LinkId index : {1, 3}) manager_->record_delivery(now_, index);
+  advance_time(1s);
+  EXPECT_TRUE(complete_last_dial());
+  EXPECT_EQ(close_requested_links(), std::vector<LinkId>{2});
+}
+
+TEST_F(SubnetLimitTest, WithholdingEarnsNoFurtherLink) {
+  for (LinkId index = 1; index < 20; ++index) withholding_links_.insert(index);
+  verify_block();
+  for (int round = 0; round < 3; ++round) {
+    advance_time(12s);
+    for (int second = 0; second < 5; ++second) {
+      if (advance_time(1s) > 0) break;
+    }
+    EXPECT_TRUE(complete_last_dial());
+    EXPECT_EQ(close_requested_links().size(), 1);
+  }
+}
+
+TEST_F(SubnetLimitTest, ADialThatCompletesDuringATransferGetsNoSlot) {
+  advertise_peers(1, 3);
+  for (LinkId index = 1; index <= 3; ++index) manager_->record_delivery(now_, index);
+  advance_time(1s);
+  manager_->record_block_start(now_);
+  EXPECT_FALSE(complete_last_dial());
+  EXPECT_TRUE(close_requested_links().empty());
+}
+
+TEST_F(SubnetLimitTest, ASubnetFullOfPeersWithoutDiscoveryIsNotDialled) {
+  EXPECT_EQ(advance_time(3s), 0);
+}
+
+}  // namespace
+}  // namespace blockrelay
