@@ -143,9 +143,17 @@ void FaultInjector::check_faulty_actions(std::size_t index) {
 
 void FaultInjector::record_ineffective_faults() {
   for (std::size_t index = 0; index < context_.plan.faults.size(); ++index) {
-    const FaultKind kind = context_.plan.faults[index].kind;
+    const PlannedFault& fault = context_.plan.faults[index];
+    const FaultKind kind = fault.kind;
     const FaultEffect& effect = context_.record.fault_effects[index];
     if (!effect.has_running_node) record_ineffective_fault(index, "it selected no running node");
+    if ((kind == FaultKind::kPartition || kind == FaultKind::kPause) &&
+        fault.duration == Duration::zero()) {
+      record_ineffective_fault(index, "its duration_s is 0");
+    }
+    if (kind == FaultKind::kPartition && fault.nodes.size() == nodes_.size()) {
+      record_ineffective_fault(index, "it selected every node");
+    }
     if (!is_misbehavior(kind) || effect.has_faulty_action) continue;
     record_ineffective_fault(index,
                              kind == FaultKind::kFlood

@@ -152,6 +152,8 @@ class ScenarioGenerator {
         .duration_s = draw_log_uniform(0.05, 20)};
     if (fault.kind == FaultKind::kPartition) {
       fault.direction = draw_enumerator(PartitionDirection::kInbound);
+      // A partition of every node would have no effect, which fails the run.
+      fault.node_percent = std::min(fault.node_percent, 100 - 100.0 / scenario_.network.node_count);
     }
     return scenario_.faults.emplace_back(fault);
   }
