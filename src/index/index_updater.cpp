@@ -19,6 +19,19 @@ constexpr std::size_t kMaxDetachedBlockCount = 1'024;
   throw DecisionError(DecisionError::Reason::kConflict, message);
 }
 
+/// Returns a side block that is stored if min_height is the prune height.
+std::optional<BlockRow> find_side_block(IndexTables& tables, std::uint64_t min_height,
+                                        std::uint64_t max_height) {
+  std::optional<BlockRow> side_row;
+  tables.visit_rows_downwards(max_height, [&](const BlockRow& row) {
+    if (!row.is_on_main_chain && row.get_availability(min_height) == Availability::kStored) {
+      side_row = row;
+    }
+    return !side_row && row.height >= min_height;
+  });
+  return side_row;
+}
+
 }  // namespace
 
 std::vector<BlockId> IndexUpdater::append_events(std::span<const BlockEvent> events,
@@ -133,6 +146,9 @@ void IndexUpdater::reject_block(const BlockId& block_id) {
   if (row.is_on_main_chain) move_tip({row.height - 1, row.parent_id});
   reject_subtree(
       update_row(get_known_row(block_id), [](BlockRow& block) { block.is_rejection_root = true; }));
+  // Readers skip this entry. A log that is restored from before the rejection lacks it, and so
+  // refuses the cursors that have skipped the rejected blocks.
+  if (!row.is_rejected) tables_.append_log_entry(row, totals_.log_end);
   if (!row.is_on_main_chain) return;
   // Only a block at the new tip's height or above can be better.
   std::vector<BlockId> candidate_ids;
@@ -204,7 +220,16 @@ void IndexUpdater::undo_rejection(const BlockId& block_id) {
 void IndexUpdater::set_prune_height(std::uint64_t below_height) {
   const std::uint64_t previous_height =
       std::exchange(totals_.prune_height, std::min<std::uint64_t>(below_height, INT64_MAX));
-  if (below_height >= previous_height) return;
+  if (below_height == previous_height) return;
+  if (below_height > previous_height) {
+    // As in reject_block. A peer finds a skipped main block through its descendants.
+    if (const auto row = find_side_block(tables_, previous_height, below_height - 1)) {
+      // Another decision may append the same block and delete different ones.
+      totals_.log_end.digest ^= below_height;
+      tables_.append_log_entry(*row, totals_.log_end);
+    }
+    return;
+  }
   std::vector<BlockId> undeleted_ids;
   tables_.visit_rows_downwards(previous_height - 1, [&](const BlockRow& row) {
     if (row.get_availability(below_height) == Availability::kStored) {

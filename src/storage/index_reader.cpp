@@ -5,6 +5,7 @@
 
 #include <fmt/core.h>
 
+#include "index/log_page_builder.h"
 #include "storage/index_rows.h"
 
 namespace blockrelay {
@@ -139,26 +140,22 @@ std::optional<StoredBlock> IndexReader::find_lowest_waiting_block(std::uint64_t 
 LogPage IndexReader::read_log(const LogCursor& cursor, const LogCursor& end,
                               std::size_t max_entry_count) {
   const std::lock_guard lock(mutex_);
-  const bool is_known =
-      cursor.entry_count <= end.entry_count &&
-      database_.read_integer("SELECT digest = ? FROM held_log WHERE entry_count = ?", cursor.digest,
-                             cursor.entry_count) != 0;
-  LogPage page{.cursor = is_known ? cursor : LogCursor()};
+  LogPageBuilder page(cursor, end, max_entry_count, [this](const LogCursor& position) {
+    return database_.read_integer("SELECT digest = ? FROM held_log WHERE entry_count = ?",
+                                  position.digest, position.entry_count) != 0;
+  });
   Query query = database_.start_query(
       "SELECT entry_count, digest, height, block_id,"
       " signed_header IS NOT NULL AND flags & 6 = 0 AND height >= prune_height"
       " FROM held_log JOIN block_rows USING (held_sequence)"
       " WHERE entry_count > ? AND entry_count <= ? ORDER BY entry_count",
-      page.cursor.entry_count,
-      std::min(end.entry_count, page.cursor.entry_count + kMaxLogScanCount));
+      page.get_position(), std::min(end.entry_count, page.get_position() + kMaxLogScanCount));
   while (query.read_row()) {
-    if (const bool is_stored = query.get_integer(4) != 0; is_stored) {
-      if (page.entries.size() == max_entry_count) break;
-      page.entries.push_back({query.get_integer(2), query.get_hash(3)});
-    }
-    page.cursor = {query.get_integer(0), query.get_integer(1)};
+    std::optional<BlockReference> stored_block;
+    if (query.get_integer(4) != 0) stored_block = {query.get_integer(2), query.get_hash(3)};
+    if (!page.add_entry(stored_block, {query.get_integer(0), query.get_integer(1)})) break;
   }
-  return page;
+  return page.take_page();
 }
 
 std::optional<IndexedBlock> IndexReader::find_block(const BlockId& block_id) {

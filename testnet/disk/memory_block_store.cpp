@@ -1,6 +1,7 @@
 #include "testnet/disk/memory_block_store.h"
 
 #include "block/merkle.h"
+#include "index/log_page_builder.h"
 
 namespace blockrelay {
 
@@ -154,18 +155,15 @@ std::optional<StoredBlock> MemoryBlockStore::find_lowest_waiting_block(std::uint
 
 LogPage MemoryBlockStore::read_log(const LogCursor& cursor, const LogCursor& end,
                                    std::size_t max_entry_count) {
-  const bool is_known =
-      cursor.entry_count <= end.entry_count && cursors_[cursor.entry_count] == cursor;
-  std::size_t index = is_known ? cursor.entry_count : 0;
-  LogPage page;
-  for (; index < end.entry_count; ++index) {
+  LogPageBuilder page(cursor, end, max_entry_count, [this](const LogCursor& position) {
+    return cursors_[position.entry_count] == position;
+  });
+  for (std::size_t index = page.get_position(); index < end.entry_count; ++index) {
     const BlockRow& row = get_row(held_log_[index]);
-    if (!is_stored(row)) continue;
-    if (page.entries.size() == max_entry_count) break;
-    page.entries.push_back(row.get_reference());
+    const auto stored_block = is_stored(row) ? std::optional(row.get_reference()) : std::nullopt;
+    if (!page.add_entry(stored_block, cursors_[index + 1])) break;
   }
-  page.cursor = cursors_[index];
-  return page;
+  return page.take_page();
 }
 
 SignedHeader MemoryBlockStore::read_header(const BlockId& block_id) {

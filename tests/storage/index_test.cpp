@@ -37,8 +37,15 @@ TEST(StoredLog, CursorsOutliveAPruneOfSeveralBatches) {
   EXPECT_EQ(read_whole_log(store, cursors[7]), std::vector{get_block_reference(headers.back())});
   EXPECT_EQ(store.read_events(0).next_cursor, kBlockCount);
   EXPECT_EQ(store.find_waiting_children(headers[0].header.parent_id, 9).size(), 1U);
+  // The blocks are undelivered, so the prune appends an entry.
+  const LogCursor pruned_end = advance_log_cursor({end.entry_count, end.digest ^ kBlockCount},
+                                                  headers[kBlockCount - 2].block_id);
+  // A cursor that has skipped entries is valid only in a log that has the prune's entry.
+  const LogCursor skipping_cursor = store.read_log(cursors[kBlockCount - 3], pruned_end, 0).cursor;
+  EXPECT_EQ(store.read_log(skipping_cursor, pruned_end, 1).cursor, pruned_end);
+  EXPECT_EQ(store.read_log(skipping_cursor, end, 1).cursor, store.read_log({}, end, 1).cursor);
   const IndexTotals expected{.event_sequence = kBlockCount,
-                             .log_end = end,
+                             .log_end = pruned_end,
                              .max_height = kBlockCount,
                              .held_count = 1,
                              .waiting_count = 1,

@@ -169,16 +169,18 @@ def test_restored_index_keeps_the_blocks_of_a_later_undo(node, kind):
     wait_for_block_files(node, 3 if kind == "prune" else 1)
 
 
-@pytest.mark.xfail(strict=True, reason="a rejection does not change the held log's digest")
-def test_peer_fetches_a_side_block_that_a_restore_brings_back(start_node, tmp_path):
+@pytest.mark.parametrize("kind", ["prune", "reject"])
+def test_peer_fetches_a_side_block_that_a_restore_brings_back(start_node, tmp_path, kind):
     source = start_node()
     side_id = source.publish_block([b"side"])  # Not the latest block, which a start streams again.
     block_ids = source.publish_chain(2)
     source.stop()
     shutil.copytree(source.directory, tmp_path / "backup")
     source.start()
-    reject_block(source, side_id).get_json()
+    first_import = archive_block(source, block_ids[0])
+    (prune_blocks(source, 2) if kind == "prune" else reject_block(source, side_id)).get_json()
     peer = start_node(source)
+    assert peer.send_request(*first_import).status in (200, 201)
     peer.wait_for_status(tip_id=block_ids[-1], ready=True)
     source.stop()
     source.directory = tmp_path / "backup"
