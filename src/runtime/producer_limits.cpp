@@ -99,14 +99,22 @@ void ProducerLimits::save_limits(BlockStore& store, const std::vector<Producer>&
   RangesByKey ranges_by_key;
   for (const auto& [key, ranges] : ranges_by_key_) ranges_by_key.try_emplace(key);
   for (const PublicKey& key : configured_keys_) ranges_by_key.try_emplace(key);
-  for (const Producer& producer : ledger_producers) {
-    if (ranges_by_key.contains(producer.key)) ranges_by_key[producer.key].push_back(producer);
+  RangesByKey ledger_ranges;
+  for (const Producer& producer : ledger_producers) ledger_ranges[producer.key].push_back(producer);
+  // A restored index may have a range that the ledger has removed, also for an unconfigured key.
+  for (const Producer& producer : previous_producers_) {
+    if (std::ranges::count(ledger_ranges[producer.key], producer) == 0) {
+      ranges_by_key.try_emplace(producer.key);
+    }
   }
+  std::ranges::copy(ledger_producers, std::back_inserter(previous_producers_));
+  for (auto& [key, ranges] : ranges_by_key) ranges = ledger_ranges[key];
   std::erase_if(ranges_by_key, [](const auto& entry) {
     return std::ranges::count(entry.second, Producer{entry.first}) > 0;
   });
   try {
     if (has_failed_write_ || ranges_by_key != ranges_by_key_) write_file(std::move(ranges_by_key));
+    previous_producers_ = ledger_producers;
     save_digest(store);
   } catch (const std::runtime_error& error) {
     throw StorageError(fmt::format(

@@ -1,4 +1,5 @@
-// The ledger's limits on the configured producers, in a file that outlives a wipe of the storage.
+// The ledger's limits on configured and former producers, in a file that outlives a wipe of the
+// storage.
 #pragma once
 
 #include <map>
@@ -42,6 +43,8 @@ class ProducerLimits {
   const std::string path_;
   const std::vector<PublicKey> configured_keys_;
   RangesByKey ranges_by_key_;
+  /// The ledger's producer sets since the latest successful save_limits, that one included.
+  std::vector<Producer> previous_producers_;
   /// After a failed write, a power loss may leave the file with either version.
   bool has_failed_write_ = false;
   Bytes saved_digest_;

@@ -68,6 +68,20 @@ def test_restored_index_keeps_a_later_limit(node, producer_key, last_height):
     assert_publish_is_refused(node, [CHAIN_ID, *node.publish_chain(last_height)][-1])
 
 
+@pytest.mark.parametrize("ranges", [[], [{"key": OTHER_KEY, "last_height": 2}]])
+def test_restored_index_keeps_a_later_limit_of_an_unconfigured_key(node, producer_key, ranges):
+    set_producers(node, {"key": producer_key.public_key}, {"key": OTHER_KEY})
+    node.stop()
+    backup = back_up_index(node)
+    node.start()
+    set_producers(node, {"key": producer_key.public_key}, *ranges)
+    expected_producers = node.get_json("/v1/producers")
+    node.stop()
+    restore_index(node, backup)
+    node.start()
+    assert node.get_json("/v1/producers") == expected_producers
+
+
 def test_admission_survives_a_restart_with_an_outdated_limits_file(node, producer_key):
     set_producers(node, {"key": OTHER_KEY})
     (node.directory / "producer-limits.new").mkdir()
