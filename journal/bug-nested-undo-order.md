@@ -9,3 +9,5 @@
 **Fix.** Start-up repeats the refused undos until a pass applies none. It costs one more pass after a restore.
 
 **Test.** `test_restored_index_repeats_the_undo_of_a_nested_rejection`.
+
+[Generations](bug-index-from-before-wipe.md) have since replaced this fix and its cost. The test remains.

@@ -9,3 +9,5 @@
 - **Cost:** One more directory listing when the index is empty. Such a restore also keeps the files
   of an interrupted deletion.
 - **Test:** `test_index_from_before_a_rebuild_deletes_no_block`
+
+[Generations](bug-index-from-before-wipe.md) have since replaced this fix and its cost. The test remains.

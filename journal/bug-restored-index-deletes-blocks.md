@@ -11,3 +11,5 @@
 - **Cost:** One inode for each undo until it is superseded; one directory sync per undo; one more directory
   listing at start-up. Undos made by version 0.4.0 left no file, so they are not protected.
 - **Test:** `test_restored_index_keeps_the_blocks_of_a_later_undo`
+
+[Generations](bug-index-from-before-wipe.md) have since replaced this fix and its cost. The test remains.

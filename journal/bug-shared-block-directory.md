@@ -8,4 +8,8 @@
   refused while the named one still leads to it, so restores and moves work. The documented backup
   uses `cp -aL`.
 - **Cost:** After a migration by `cp -a`, the old data directory or `blocks/owner` must be deleted.
+- **Open:** Until the original has started with the link, there is no `blocks/owner`, and the first
+  directory to start takes it. The copy has the same contents, so nothing distinguishes it. Refusing
+  both would stop every upgrade with linked blocks.
+  `test_copy_that_starts_first_cannot_take_the_linked_blocks` is expected to fail.
 - **Test:** `test_copy_cannot_use_the_linked_blocks_of_its_original`

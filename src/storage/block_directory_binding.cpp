@@ -15,7 +15,7 @@ constexpr const char* kMountFileName = "blocks-mount";
 
 BlockDirectoryBinding::BlockDirectoryBinding(FileSystem& file_system,
                                              const std::string& data_directory,
-                                             const std::string& block_directory)
+                                             const std::string& block_directory, bool has_index)
     : file_system_(file_system),
       owner_file_{block_directory, "owner"},
       mount_file_{data_directory, kMountFileName} {
@@ -31,8 +31,11 @@ BlockDirectoryBinding::BlockDirectoryBinding(FileSystem& file_system,
         quote_text(owner_file_.get_path())));
   }
   const std::string mount_point = file_system.find_mount_point(block_directory);
-  // Blocks that were moved or copied have the owner file. A wiped file system has its mount point.
-  if (!mount_file_.saved_contents.empty() && mount_file_.saved_contents != mount_point &&
+  // Blocks that were moved or copied have the owner file. A wiped node has its mount point and no
+  // index. The mount point alone is not sufficient, because a service manager or a container may
+  // bind-mount the underlying directory at that path.
+  if (!mount_file_.saved_contents.empty() &&
+      (has_index || mount_file_.saved_contents != mount_point) &&
       owner_file_.saved_contents.empty()) {
     throw StorageError(fmt::format(
         "block directory {} is no longer on the file system at {}; mount it, or delete {} to start "

@@ -17,7 +17,7 @@ class BlockDirectoryBinding {
   /// Both directories must be locked. Throws StorageError if another data directory still uses the
   /// block directory, or if the block directory's file system is not mounted.
   BlockDirectoryBinding(FileSystem& file_system, const std::string& data_directory,
-                        const std::string& block_directory);
+                        const std::string& block_directory, bool has_index);
 
   /// Call after a wipe of the blocks and the index, which leaves nothing on the file system in use.
   static void remove_mount_file(FileSystem& file_system, const std::string& data_directory);

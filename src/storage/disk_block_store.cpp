@@ -8,7 +8,6 @@
 #include "storage/block_directory_binding.h"
 #include "storage/recovery.h"
 #include "storage/space_reserve.h"
-#include "storage/undo_log.h"
 #include "storage/unreadable_data_error.h"
 
 namespace blockrelay {
@@ -25,12 +24,15 @@ std::shared_ptr<void> lock_directory(FileSystem& file_system, const std::string&
       fmt::format("{} {} is in use by another process", description, quote_text(path)));
 }
 
+bool has_index_file(FileSystem& file_system, const std::string& data_directory) {
+  return !file_system.resolve_path(data_directory + kIndexSuffix).empty();
+}
+
 /// It may be a link or a mount that another data directory shares.
 std::shared_ptr<void> lock_block_directory(FileSystem& file_system,
                                            const std::string& data_directory) {
   const std::string path = data_directory + "/blocks";
-  if (file_system.resolve_path(path).empty() &&
-      file_system.resolve_path(data_directory + kIndexSuffix).empty()) {
+  if (file_system.resolve_path(path).empty() && !has_index_file(file_system, data_directory)) {
     BlockDirectoryBinding::remove_mount_file(file_system, data_directory);
   }
   return lock_directory(file_system, path, "block directory");
@@ -42,10 +44,10 @@ struct DiskBlockStore::State {
   State(const std::string& path, FileSystem& file_system)
       : directory_lock(lock_directory(file_system, path, "data directory")),
         block_directory_lock(lock_block_directory(file_system, path)),
-        binding(file_system, path, path + "/blocks"),
+        binding(file_system, path, path + "/blocks", has_index_file(file_system, path)),
         reserve(file_system, path + "/reserved-space"),
         directory(file_system, path + "/blocks"),
-        undo_log(file_system, path, path + "/blocks") {}
+        generation(file_system, path, path + "/blocks") {}
 
   /// Calls a member function of the block's BlockFileReader.
   auto read_block_file(const BlockId& block_id, auto read_function, auto... arguments) {
@@ -66,23 +68,32 @@ struct DiskBlockStore::State {
   }
 
   /// For a decision after which deleted blocks can be saved again, which no removal may follow.
-  void commit_undo(const UndoTarget& target) {
+  void commit_undo(const std::function<void(IndexUpdater&)>& update) {
     const std::lock_guard lock(garbage_mutex);
     remove_garbage_files();
-    reserve.run_with_reserve([&] { undo_log.commit_undo(*writer, target); });
+    commit_decision(update);
+    generation.end_generation();
+    try {
+      garbage_files.cancel_obsolete_removals(*reader);
+      generation.write_generation(*writer);
+    } catch (const StorageError&) {
+      // The undo has taken effect. The next save repeats the write and reports the error.
+    }
   }
 
   void remove_garbage_files() {
-    for (; !garbage_ids.empty(); garbage_ids.pop_back()) directory.remove_block(garbage_ids.back());
+    for (; !garbage_ids.empty(); garbage_ids.pop_back()) {
+      garbage_files.remove_block(garbage_ids.back());
+    }
   }
 
   /// No block may be saved without the files that protect it from a later start-up, nor take the
   /// space that decisions need on a full disk.
   void prepare_save() {
     binding.write_files();
-    undo_log.write_pending_files();
     writer->allocate_spare_space();
     reserve.allocate_space();
+    generation.write_generation(*writer);
   }
 
   const std::shared_ptr<void> directory_lock;
@@ -90,7 +101,7 @@ struct DiskBlockStore::State {
   BlockDirectoryBinding binding;
   SpaceReserve reserve;
   BlockDirectory directory;
-  UndoLog undo_log;
+  IndexGeneration generation;
   std::optional<IndexWriter> writer;
   std::optional<IndexReader> reader;
   /// The blocks whose files were missing at start-up.
@@ -98,21 +109,24 @@ struct DiskBlockStore::State {
   std::mutex garbage_mutex;
   /// Deleted in the index, but not yet in the directory. After a crash, start-up removes them.
   std::vector<BlockId> garbage_ids;
+  GarbageFiles garbage_files{directory};
 };
 
 DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file_system)
     : state_(std::make_unique<State>(options.data_directory, file_system)) {
   State& state = *state_;
   const std::string index_path = options.data_directory + kIndexSuffix;
+  const std::uint64_t event_epoch =
+      options.event_epoch ? *options.event_epoch : generate_random_integer();
   state.reserve.run_with_reserve([&] {
     state.reader.reset();
     state.writer.reset();
-    state.writer.emplace(file_system, index_path, options.chain_id,
-                         options.event_epoch ? *options.event_epoch : generate_random_integer());
+    state.writer.emplace(file_system, index_path, options.chain_id, event_epoch);
     file_system.sync_directory(options.data_directory);
     state.reader.emplace(index_path, file_system.get_sqlite_vfs_name());
-    state.undo_log.recover_undos(state.directory, *state.writer, *state.reader);
-    state.missing_blocks = recover_blocks(state.directory, *state.writer, *state.reader);
+    state.generation.load_generations(*state.reader, event_epoch);
+    state.missing_blocks = recover_blocks(state.directory, state.generation, state.garbage_files,
+                                          *state.writer, *state.reader);
   });
   try {
     state.prepare_save();
@@ -177,8 +191,7 @@ void DiskBlockStore::set_head(const BlockId& head_id, const std::optional<BlockI
 }
 
 void DiskBlockStore::reject_block(const BlockId& block_id) {
-  state_->reserve.run_with_reserve(
-      [&] { state_->undo_log.commit_rejection(*state_->writer, block_id); });
+  state_->commit_decision([&](IndexUpdater& updater) { updater.reject_block(block_id); });
 }
 
 bool DiskBlockStore::add_refused_blocks(std::span<const RefusedBlock> refused_blocks) {
@@ -192,14 +205,15 @@ bool DiskBlockStore::add_refused_blocks(std::span<const RefusedBlock> refused_bl
 
 void DiskBlockStore::undo_rejection(const BlockId& block_id) {
   const std::optional<StoredBlock> entry = find_entry(block_id);
-  if (entry && entry->availability == Availability::kRejected) return state_->commit_undo(block_id);
-  state_->commit_decision([&](IndexUpdater& updater) { updater.undo_rejection(block_id); });
+  const auto update = [&](IndexUpdater& updater) { updater.undo_rejection(block_id); };
+  if (entry && entry->availability == Availability::kRejected) return state_->commit_undo(update);
+  state_->commit_decision(update);
 }
 
 void DiskBlockStore::set_prune_height(std::uint64_t below_height) {
-  if (below_height < get_totals().prune_height) return state_->commit_undo(below_height);
-  state_->reserve.run_with_reserve(
-      [&] { state_->undo_log.commit_prune(*state_->writer, below_height); });
+  const auto update = [&](IndexUpdater& updater) { updater.set_prune_height(below_height); };
+  if (below_height < get_totals().prune_height) return state_->commit_undo(update);
+  state_->commit_decision(update);
 }
 
 void DiskBlockStore::set_root(const BlockReference& root) {
@@ -212,7 +226,10 @@ bool DiskBlockStore::collect_garbage() {
   if (state.garbage_ids.empty()) {
     std::vector<BlockId> block_ids;
     state.commit_decision([&](IndexUpdater& updater) { block_ids = updater.release_garbage(); });
-    if (block_ids.empty()) return false;
+    if (block_ids.empty()) {
+      state.garbage_files.retry_removals();
+      return false;
+    }
     state.garbage_ids = std::move(block_ids);
   }
   state.remove_garbage_files();

@@ -30,6 +30,50 @@ std::vector<BlockReference> find_missing_files(BlockDirectory& directory, IndexR
   return missing_blocks;
 }
 
+/// Any file may have been saved after an undo, a rebuild or a restore that a stale index lacks, so
+/// that index loses the prunes and rejections that would delete one.
+void undo_stale_decisions(BlockDirectory& directory, IndexGeneration& generation,
+                          IndexWriter& writer, IndexReader& reader) {
+  const IndexTotals totals = writer.get_totals();
+  std::uint64_t prune_height = totals.prune_height;
+  // Each block follows its ancestors.
+  std::vector<BlockId> rejected_ids;
+  std::set<BlockId> visited_ids;
+  const auto add_rejected_ancestry = [&](const BlockId& block_id) {
+    std::vector<BlockId> ancestor_ids;
+    for (auto entry = reader.find_entry(block_id);
+         entry && entry->availability == Availability::kRejected &&
+         visited_ids.insert(entry->block_id).second;
+         entry = reader.find_entry(entry->parent_id)) {
+      // The undo of an ancestor erases the entry of a RefusedBlock.
+      if (entry->held_sequence != 0) ancestor_ids.push_back(entry->block_id);
+    }
+    rejected_ids.insert(rejected_ids.end(), ancestor_ids.rbegin(), ancestor_ids.rend());
+  };
+  const auto protect_file = [&](const BlockId& block_id) {
+    const std::optional<StoredBlock> entry = reader.find_entry(block_id);
+    if (entry && entry->availability == Availability::kStored) return;
+    try {
+      const Header header = directory.open_block(block_id)->get_signed_header().header;
+      writer.check_chain_id(header.chain_id);
+      prune_height = std::min(prune_height, header.height);
+      add_rejected_ancestry(entry ? block_id : header.parent_id);
+    } catch (const DamagedBlockError&) {
+      // The file contains no block to protect.
+    }
+  };
+  if (totals.prune_height > 0 || totals.max_refused_height > 0) {
+    for (const std::string& path : directory.scan_files([](const BlockId&) {})) {
+      directory.resolve_temporary_file(path);
+    }
+    directory.scan_files(protect_file);
+  }
+  generation.adopt_stale_index(writer, [&](IndexUpdater& updater) {
+    updater.set_prune_height(prune_height);
+    for (const BlockId& block_id : rejected_ids) updater.undo_rejection(block_id);
+  });
+}
+
 /// Returns the header if the file contains a valid block that is not below the prune height.
 std::optional<SignedHeader> verify_block_file(BlockDirectory& directory, IndexWriter& writer,
                                               const BlockId& block_id) {
@@ -49,8 +93,8 @@ std::optional<SignedHeader> verify_block_file(BlockDirectory& directory, IndexWr
 
 /// A file without an index entry comes from an interrupted save, or is newer than a restored index.
 /// In the second case the block was reported as held, so it must not be removed.
-void adopt_block_files(BlockDirectory& directory, IndexWriter& writer, IndexReader& reader,
-                       std::span<const BlockId> block_ids) {
+void adopt_block_files(BlockDirectory& directory, GarbageFiles& garbage_files, IndexWriter& writer,
+                       IndexReader& reader, std::span<const BlockId> block_ids) {
   const std::optional<BlockReference> finalized = writer.get_totals().finalized;
   std::vector<SignedHeader> headers;
   for (const BlockId& block_id : block_ids) {
@@ -64,7 +108,7 @@ void adopt_block_files(BlockDirectory& directory, IndexWriter& writer, IndexRead
       continue;  // The file stays for a start with more memory.
     }
     if (!header) {
-      directory.remove_block(block_id);
+      garbage_files.remove_block(block_id);
     } else if (entry || !finalized || header->header.height > finalized->height) {
       // Finality refuses any other block. Its file stays, because a checkpoint can reset finality.
       directory.sync_block(block_id);
@@ -82,8 +126,8 @@ void adopt_block_files(BlockDirectory& directory, IndexWriter& writer, IndexRead
                       [&](IndexUpdater& updater) { updater.append_events(events, headers); });
 }
 
-std::vector<BlockReference> reconcile_files(BlockDirectory& directory, IndexWriter& writer,
-                                            IndexReader& reader) {
+std::vector<BlockReference> reconcile_files(BlockDirectory& directory, GarbageFiles& garbage_files,
+                                            IndexWriter& writer, IndexReader& reader) {
   const IndexTotals totals = writer.get_totals();
   // The XOR of the IDs in the directory and in the index. If all cancel, no file needs a lookup.
   BlockId difference{};
@@ -106,17 +150,20 @@ std::vector<BlockReference> reconcile_files(BlockDirectory& directory, IndexWrit
     }
   });
   std::sort(unindexed_ids.begin(), unindexed_ids.end());
-  adopt_block_files(directory, writer, reader, unindexed_ids);
+  adopt_block_files(directory, garbage_files, writer, reader, unindexed_ids);
+  garbage_files.cancel_obsolete_removals(reader);
   if (held_file_count == totals.held_count) return {};
   return find_missing_files(directory, reader, totals.log_end);
 }
 
 }  // namespace
 
-std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexWriter& writer,
+std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexGeneration& generation,
+                                           GarbageFiles& garbage_files, IndexWriter& writer,
                                            IndexReader& reader) {
   try {
-    return reconcile_files(directory, writer, reader);
+    if (generation.is_index_stale()) undo_stale_decisions(directory, generation, writer, reader);
+    return reconcile_files(directory, garbage_files, writer, reader);
   } catch (const UnreadableDataError& error) {
     throw StorageError(fmt::format(
         "{}; the file may contain a held block, so make it readable, or move it out of the "

@@ -67,6 +67,19 @@ def test_copy_cannot_use_the_linked_blocks_of_its_original(node, tmp_path):
         node.stop()
 
 
+@pytest.mark.xfail(strict=True, reason="no file names the original before its first start")
+def test_copy_that_starts_first_cannot_take_the_linked_blocks(node, tmp_path):
+    node.publish_chain(1)
+    node.stop()
+    directory = node.directory
+    (directory / "blocks").symlink_to((directory / "blocks").rename(tmp_path / "disk"))
+    node.directory = shutil.copytree(directory, tmp_path / "copy", symlinks=True)
+    with contextlib.suppress(AssertionError):
+        node.start()
+    owner_paths = [path.read_text() for path in directory.glob("blocks/owner")]
+    assert str(node.directory) not in owner_paths
+
+
 def test_start_is_refused_while_the_block_directory_is_unmounted(node, tmp_path):
     node.stop()
     disk_directory = tmp_path / "disk"
@@ -74,6 +87,13 @@ def test_start_is_refused_while_the_block_directory_is_unmounted(node, tmp_path)
     with mount_block_directory(node, "--bind", disk_directory):
         block_id = node.publish_chain(1)[0]
     assert "mount it, or delete" in get_start_error(node, node.directory)
+    # systemd's ReadWritePaths makes the underlying directory a mount point too.
+    block_directory = node.directory / "blocks"
+    run_or_skip("mount", "--bind", block_directory, block_directory)
+    try:
+        assert "mount it, or delete" in get_start_error(node, node.directory)
+    finally:
+        subprocess.run(["umount", "--lazy", block_directory], check=True)
     with mount_block_directory(node, "--bind", disk_directory):
         node.wait_for_transactions(block_id)
 

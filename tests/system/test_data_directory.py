@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from block_format import encode_list, make_transactions
+from disk_faults import wipe_storage
 from node_process import REPOSITORY, wait_until
 
 FORMAT_2_DIRECTORY = REPOSITORY / "tests/storage/format-2"
@@ -54,6 +55,7 @@ def test_old_directory_keeps_every_block_event_id_and_decision(node, format_vers
 def test_upgrade_counts_the_blocks_of_an_unfinished_prune_once(node, format_version):
     """Format 3 stands for a directory whose counts an earlier upgrade has left too low."""
     node.stop()
+    wipe_storage(node)  # Beside this node's undo file, the fixture would be a restored index.
     fixture_directory = REPOSITORY / f"tests/storage/format-{format_version}/data"
     shutil.copytree(fixture_directory, node.directory, dirs_exist_ok=True)
     with contextlib.closing(sqlite3.connect(node.directory / "index.sqlite")) as index, index:

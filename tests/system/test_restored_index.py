@@ -1,19 +1,27 @@
 """An older index beside the blocks of a longer history of decisions."""
 
+import shutil
+
 import pytest
 
-from disk_faults import back_up_index, delete_index, wipe_storage
+from disk_faults import back_up_index, delete_index, restore_index, wipe_storage
 from ledger_requests import (
     archive_block,
     prune_blocks,
+    read_block,
     reject_block,
     undo_rejection,
     wait_for_block_files,
 )
 from test_start_up_recovery import assert_blocks_are_readable
-from test_undo_files import back_up_running_node, import_blocks, restart_with_index
-
-OPEN_BUG = pytest.mark.xfail(strict=True, reason="a start without block files records no rebuild")
+from test_undo_files import (
+    DECISION_KINDS,
+    back_up_running_node,
+    delete_block,
+    import_blocks,
+    restart_with_index,
+    undo_deletion,
+)
 
 
 @pytest.mark.parametrize("is_parent_rejected_again", [False, True])
@@ -37,12 +45,7 @@ def test_restored_index_repeats_the_undo_of_a_nested_rejection(node, is_parent_r
 
 
 @pytest.mark.parametrize(
-    ("prune_height", "delete_files"),
-    [
-        (3, delete_index),
-        pytest.param(4, delete_index, marks=OPEN_BUG),
-        pytest.param(3, wipe_storage, marks=OPEN_BUG),
-    ],
+    ("prune_height", "delete_files"), [(3, delete_index), (4, delete_index), (3, wipe_storage)]
 )
 def test_index_from_before_a_start_without_blocks_deletes_no_block(
     node, prune_height, delete_files
@@ -57,4 +60,55 @@ def test_index_from_before_a_start_without_blocks_deletes_no_block(
     node.start()
     import_blocks(node, imports)
     restart_with_index(node, backup)
+    assert_blocks_are_readable(node, block_ids)
+
+
+def copy_running_node(node, backup_directory):
+    node.stop()
+    shutil.copytree(node.directory, backup_directory)
+    node.start()
+
+
+@pytest.mark.parametrize("kind", DECISION_KINDS)
+def test_index_from_before_a_full_restore_deletes_no_block(node, kind, tmp_path):
+    block_ids = node.publish_chain(3)
+    copy_running_node(node, tmp_path / "backup")
+    delete_block(node, kind, block_ids)
+    node.stop()
+    backup = back_up_index(node)
+    shutil.rmtree(node.directory)
+    (tmp_path / "backup").rename(node.directory)
+    node.start()
+    block_ids += node.publish_chain(1, block_ids[-1])
+    restart_with_index(node, backup)
+    assert_blocks_are_readable(node, block_ids)
+
+
+@pytest.mark.parametrize("kind", DECISION_KINDS)
+def test_older_block_directory_reverses_no_decision(node, kind, tmp_path):
+    block_ids = node.publish_chain(3)
+    copy_running_node(node, tmp_path / "backup")
+    delete_block(node, kind, block_ids)
+    node.stop()
+    shutil.copytree(tmp_path / "backup/blocks", node.directory / "blocks", dirs_exist_ok=True)
+    node.start()
+    assert read_block(node, block_ids[1]).status == 410
+    wait_for_block_files(node, 1)
+    assert len(list(node.directory.glob("blocks/*.undo"))) == 1
+
+
+@pytest.mark.parametrize("kind", DECISION_KINDS)
+def test_snapshot_from_before_an_undo_keeps_blocks_with_temporary_names(node, kind):
+    block_ids = node.publish_chain(3)
+    imports = [archive_block(node, block_id) for block_id in block_ids]
+    delete_block(node, kind, block_ids)
+    backup = back_up_index(node)  # The node is idle.
+    undo_deletion(node, kind, block_ids)
+    import_blocks(node, imports)
+    node.stop()
+    # A power loss may revert the renames.
+    for index, path in enumerate(sorted(node.directory.glob("blocks/*.block"))):
+        path.rename(path.with_name(f"{index}.incoming"))
+    restore_index(node, backup)
+    node.start()
     assert_blocks_are_readable(node, block_ids)

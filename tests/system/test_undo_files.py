@@ -1,4 +1,4 @@
-"""Start-up repeats only this node's undos, and only those that no later decision superseded."""
+"""Start-up undoes only the decisions of a stale index, and only those that would delete a file."""
 
 import shutil
 import signal
@@ -104,7 +104,6 @@ def test_index_from_before_a_rebuild_deletes_no_block(node, kind, is_saved_again
         assert read_block(node, block_ids[1]).status == 410
 
 
-@pytest.mark.xfail(strict=True, reason="version 0.4.0 does not update the undo files")
 def test_decision_during_a_downgrade_supersedes_an_undo(node, tmp_path):
     block_ids = node.publish_chain(3)
     backup = back_up_running_node(node)
