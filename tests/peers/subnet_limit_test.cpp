@@ -1,4 +1,6 @@
 // The limit of three links for each public subnet includes the links that the node dials.
+#include <gtest/gtest-spi.h>
+
 #include "tests/peers/peer_manager_fixture.h"
 
 namespace blockrelay {
@@ -62,6 +64,15 @@ TEST_F(SubnetLimitTest, ADialThatCompletesDuringATransferGetsNoSlot) {
 
 TEST_F(SubnetLimitTest, ASubnetFullOfPeersWithoutDiscoveryIsNotDialled) {
   EXPECT_EQ(advance_time(3s), 0);
+}
+
+// Expected to fail: journal/bug-single-subnet-network-splits.md.
+TEST_F(SubnetLimitTest, ANodeThatKnowsOneSubnetStillMakesRandomDials) {
+  for (LinkId index = 1; index <= 3; ++index) manager_->handle_link_down(now_, index);
+  advance_time(1s);
+  ASSERT_TRUE(complete_last_dial());
+  const std::size_t dial_count = advance_time(20min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(dial_count, 0U), "dial_count");
 }
 
 }  // namespace
