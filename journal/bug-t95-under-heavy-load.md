@@ -16,8 +16,9 @@ supplied, and their downlinks drop packets. No packet trace was examined.
 One block on 16 processes once took 5.9 s, mostly in the kernel ([reconstruction-passes.md](reconstruction-passes.md)). It has not recurred, so it has no test.
 
 **Attempt.** In the third case, 17 of the 55 MB fetched at scale 8 were duplicates, after 104 progress timeouts. The two changes that reduce such waste
-behind a [slow holder](bug-slow-sole-holder.md) (12 reply parts) left both figures unchanged. t95 was 3.6 s against 3.8 s, in one run each. The duplicates'
-source is unknown. No change was tried for the other cases.
+behind a [slow holder](bug-slow-sole-holder.md) (12 reply parts) left both figures unchanged. t95 was 3.6 s against 3.8 s, in one run each. Without the
+endgame's copies of slow requests, t95 stayed at 3.9 s. Without stall detection and request balancing as well, the duplicates fell to 3 MB, but t95 rose
+from 3.9 to 4.6 s, so they save more time than they cost. No change was tried for the other cases.
 
 **Fix.** None.
 
