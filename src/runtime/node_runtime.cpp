@@ -93,6 +93,14 @@ void NodeRuntime::set_producers(const std::vector<Producer>& producers) {
   producer_limits_.save_limits(store_, producers);
 }
 
+void NodeRuntime::change_peers(const std::function<void(Engine&, TimePoint)>& function) {
+  call_engine([&](Engine& engine, TimePoint now) {
+    function(engine, now);
+    // restart_engine may be unable to allocate this copy.
+    engine_config_.peers.configured_peers = engine.get_configured_peers();
+  });
+}
+
 void NodeRuntime::start_engine() {
   transport_ = create_node_transport(config_, extensions_);
   engine_ = create_engine(std::chrono::steady_clock::now(), engine_config_,
@@ -129,9 +137,7 @@ bool NodeRuntime::restart_engine() {
   while (!is_stopping_) {
     job_runner_.cancel_jobs();
     try {
-      if (const auto engine = std::move(engine_)) {
-        engine_config_.peers.configured_peers = engine->get_configured_peers();
-      }
+      engine_.reset();
       transport_.reset();
       driver_->close_all_links();
       logger_.write_limited_log(

@@ -32,6 +32,8 @@ class NodeRuntime {
   /// Saves the set, and then its limits on the configured producers. In that order, a full disk
   /// cannot prevent a revocation.
   void set_producers(const std::vector<Producer>& producers);
+  /// Like call_engine, for a function that changes the configured peers.
+  void change_peers(const std::function<void(Engine& engine, TimePoint now)>& function);
   NodeReport collect_report();
 
   const RelayConfig& get_config() const { return config_; }

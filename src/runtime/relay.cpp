@@ -253,12 +253,12 @@ std::unique_ptr<EventReader> Relay::open_event_reader(std::string_view last_even
 }
 
 void Relay::add_peer(const PeerAddress& address) {
-  runtime_->call_engine([&](Engine& engine, TimePoint now) { engine.add_peer(now, address); });
+  runtime_->change_peers([&](Engine& engine, TimePoint now) { engine.add_peer(now, address); });
 }
 
 bool Relay::remove_peer(const NodeId& node_id) {
   bool is_removed = false;
-  runtime_->call_engine(
+  runtime_->change_peers(
       [&](Engine& engine, TimePoint now) { is_removed = engine.remove_peer(now, node_id); });
   return is_removed;
 }

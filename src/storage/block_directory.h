@@ -33,13 +33,13 @@ class BlockDirectory {
   /// Not durable: start-up removes the file again if a power loss restores it.
   void remove_block(const BlockId& block_id);
   std::uint64_t read_available_bytes() { return file_system_.read_available_bytes(path_); }
+  /// An unreadable file counts as present.
+  bool has_block_file(const BlockId& block_id);
 
   // Start-up only.
   /// Calls visitor for each block file, and returns the paths of the temporary files. Ignores the
   /// files whose names this class does not generate.
   std::vector<std::string> scan_files(const std::function<void(const BlockId&)>& visitor);
-  /// An unreadable file counts as present.
-  bool has_block_file(const BlockId& block_id);
   /// Renames the temporary file if it is complete, because the block may have been held under an
   /// index that is now deleted or replaced. Removes it if it is incomplete, and throws if it is
   /// unreadable. Returns the block's ID if it had no file.

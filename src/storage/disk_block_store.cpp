@@ -140,7 +140,13 @@ DiskBlockStore::~DiskBlockStore() = default;
 
 StoredState DiskBlockStore::load_state(std::size_t max_event_count) {
   StoredState stored_state = state_->reader->load_state(max_event_count);
-  stored_state.damaged_blocks = state_->missing_blocks;
+  // A restart of the engine calls this again, after blocks may have been replaced or deleted.
+  for (const BlockReference& block : state_->missing_blocks) {
+    if (state_->reader->has_contents(block.block_id) &&
+        !state_->directory.has_block_file(block.block_id)) {
+      stored_state.damaged_blocks.push_back(block);
+    }
+  }
   return stored_state;
 }
 

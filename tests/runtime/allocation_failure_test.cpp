@@ -218,6 +218,7 @@ TEST(AllocationFailureTest, RelaysContinueAfterAllAllocationsOfTheirThreadsHaveF
     return status.assembling_block_count + status.held_block_count > 0;
   }));
 
+  producer.add_peer({receiver.get_node_id(), "127.0.0.1", receiver.get_listen_address().port});
   are_other_threads_failing = true;
   // A growing pool makes the prefaulter allocate.
   receiver.get_pool().add_transactions(
@@ -226,6 +227,7 @@ TEST(AllocationFailureTest, RelaysContinueAfterAllAllocationsOfTheirThreadsHaveF
   are_other_threads_failing = false;
   ASSERT_TRUE(wait_until([&] { return receiver.get_status().tip.block_id == block->block_id; }));
   EXPECT_GE(receiver.collect_report().engine_restart_count, 1U);
+  EXPECT_EQ(producer.collect_report().configured_peer_count, 1U);
 }
 
 }  // namespace

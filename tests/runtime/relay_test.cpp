@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <thread>
 
 #include "block/body_builder.h"
@@ -145,6 +146,35 @@ TEST(RelayTest, ContinuesAfterAFailedAllocationOnTheNetworkThread) {
       return report.status.tip.height == height && report.engine_restart_count == height;
     }));
   }
+}
+
+TEST(RelayTest, RestartOfTheEngineMarksNoRepairedOrRejectedBlockAsDamaged) {
+  const TemporaryDirectory directory;
+  RelayConfig config = make_loopback_config(directory);
+  std::atomic<bool> is_failure_due = false;
+  config.log_sink = [&](LogSeverity, std::string_view message, const auto&) {
+    if (message == "block held" && is_failure_due.exchange(false)) throw std::bad_alloc();
+  };
+  std::optional<Relay> relay(std::in_place, config);
+  std::array<BlockPtr, 2> blocks;
+  for (BlockPtr& block : blocks) relay->publish_block(block = make_next_block(*relay, {}));
+  relay.reset();
+  for (const BlockPtr& block : blocks) {
+    ASSERT_TRUE(std::filesystem::remove(config.data_directory + "/blocks/" +
+                                        to_hex(block->block_id) + ".block"));
+  }
+  relay.emplace(config);
+  relay->publish_block(blocks[0]);
+  relay->reject_block(blocks[1]->block_id);
+
+  const TemporaryDirectory peer_directory;
+  Relay peer(make_loopback_config(peer_directory));
+  peer.add_peer({relay->get_node_id(), "127.0.0.1", relay->get_listen_address().port});
+  is_failure_due = true;
+  peer.publish_block(make_next_block(peer, std::array{Bytes{1}}));
+  ASSERT_TRUE(wait_for_report(
+      *relay, [](const NodeReport& report) { return report.engine_restart_count == 1; }));
+  EXPECT_EQ(relay->get_status().damaged_block_count, 0U);
 }
 
 TEST(DurationHistogramTest, QuantileIsTheInclusiveUpperBound) {
