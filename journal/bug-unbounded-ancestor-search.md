@@ -12,6 +12,6 @@ all of the peer's log credit.
 node's own index have no timeout. `OrphanChecker` then searches from the held block, and deletes it if an ancestor is rejected.
 
 **Cost.** A descendant whose gap to the rejected block takes more than 5 s of round trips is held until that second search ends. The second search
-still goes below the checkpoint, because a rejected block may be there, and the next pass over the orphans waits for it, unless a rejection restarts the pass.
+still goes below the checkpoint, because a rejected block may be there.
 
 **Tests.** `LongSearchBelowTheCheckpointDelaysNoBlockBeyondItsTimeout` and `DescendantBeyondTheSearchTimeoutIsRejectedLater`.

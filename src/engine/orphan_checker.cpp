@@ -34,6 +34,7 @@ void OrphanChecker::Scan::read_entries(BlockStore& store, const LogCursor& log_e
     parents.clear();
     is_incomplete = true;
   }
+  if (parents.empty() && !is_incomplete) first_cursor = cursor;
   const LogPage page = store.read_log(cursor, log_end, kScanEntryCount);
   for (const BlockReference& block : page.entries) {
     const std::optional<StoredBlock> entry = store.find_entry(block.block_id);
@@ -61,18 +62,17 @@ void OrphanChecker::await_pass(TimePoint now, Callback callback) {
 void OrphanChecker::check_orphans(TimePoint now, const LinkSet& links) {
   const IndexTotals& totals = index_.get_totals();
   if ((links & ~std::exchange(previous_links_, links)).any()) next_pass_time_ = now;
-  if (!is_pass_running_ && now >= next_pass_time_) {
-    for (auto& [parent, status] : scan_.parents) {
-      if (status == Scan::Status::kUnavailable) status = Scan::Status::kDue;
-    }
-    is_pass_running_ = true;
-    log_end_.reset();
-    next_pass_time_ = now + kPassInterval;
-  }
+  start_due_pass(now);
   if (!is_scan_running_ && !writer_.has_pending_save(preceding_save_count_, UINT64_MAX)) {
     if (totals.waiting_count == 0) scan_ = {totals.log_end};
     if (totals.waiting_count == 0 || !has_had_rejections(index_)) is_pass_running_ = false;
     if (is_pass_running_) continue_pass(now, links);
+  }
+  if (is_scan_running_) {
+    // AncestorSearch discards a search that is not polled, and keeps the result of one that is.
+    for (const auto& [parent, status] : scan_.parents) {
+      if (status == Scan::Status::kDue) search_.poll_search(now, parent, links, {});
+    }
   }
   const bool is_finished = !is_pass_running_ && !refusals_.has_unsaved_gaps();
   while (!callbacks_.empty() && (is_finished || now >= callbacks_.front().first)) {
@@ -80,6 +80,23 @@ void OrphanChecker::check_orphans(TimePoint now, const LinkSet& links) {
     callbacks_.pop_front();
     callback(now);
   }
+}
+
+void OrphanChecker::start_due_pass(TimePoint now) {
+  if (is_pass_running_) {
+    // An interruption must not prevent the pass from reaching the remaining parents.
+    const bool has_all_parents = log_end_ == scan_.cursor && !scan_.is_incomplete;
+    if (now < next_pass_time_ || !has_all_parents) return;
+  } else if (now < next_pass_time_ && !has_inherited_searches_) {
+    return;
+  }
+  if (scan_.is_incomplete) scan_ = {scan_.first_cursor};
+  for (auto& [parent, status] : scan_.parents) {
+    if (status == Scan::Status::kUnavailable) status = Scan::Status::kDue;
+  }
+  has_inherited_searches_ = std::exchange(is_pass_running_, true);
+  log_end_.reset();
+  next_pass_time_ = now + kPassInterval;
 }
 
 void OrphanChecker::continue_pass(TimePoint now, const LinkSet& links) {

@@ -8,7 +8,8 @@ namespace blockrelay {
 
 /// A pass searches from each missing parent of a waiting block. It runs after a rejection and
 /// after a start. While a search has found no peer with a header, passes repeat at an interval and
-/// for each new peer. The held log is read once, in pages, so memory is bounded.
+/// for each new peer, without waiting for a long search. The held log is read in pages, so memory
+/// is bounded.
 class OrphanChecker : public ActionQueue<AdvancedSearch> {
  public:
   using Callback = std::function<void(TimePoint now)>;
@@ -34,10 +35,13 @@ class OrphanChecker : public ActionQueue<AdvancedSearch> {
     std::map<BlockReference, Status> parents;
     /// parents was full, and was emptied.
     bool is_incomplete = false;
+    /// No block before this position has a missing parent.
+    LogCursor first_cursor;
 
     void read_entries(BlockStore& store, const LogCursor& log_end);
   };
 
+  void start_due_pass(TimePoint now);
   void continue_pass(TimePoint now, const LinkSet& links);
   void start_scan();
 
@@ -49,6 +53,8 @@ class OrphanChecker : public ActionQueue<AdvancedSearch> {
   Scan scan_;
   bool is_scan_running_ = false;
   bool is_pass_running_ = true;
+  /// The pass has continued searches of the previous one, which may not have queried a new peer.
+  bool has_inherited_searches_ = false;
   /// Where the pass ends. Set by its first scan.
   std::optional<LogCursor> log_end_;
   /// The saves that began before the rejection.

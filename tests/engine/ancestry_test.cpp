@@ -101,6 +101,40 @@ TEST_P(AncestryTest, RejectionReachesMoreOrphansThanOneScanKeeps) {
             600);
 }
 
+TEST_P(AncestryTest, FailedSearchesAreRepeatedForMoreOrphansThanOneScanKeeps) {
+  std::vector<BlockPtr> orphans;
+  for (int count = 0; count < 520; ++count) {
+    const auto blocks = make_chain(2, {branch[0].get(), 1}, 1);
+    publish_block(peer, blocks[0]);
+    receive_block(node, orphans.emplace_back(blocks[1]));
+  }
+  prune_blocks(node, 4);
+  set_rejected(node, branch[0]);
+  advance_time(10s);
+  connect_to(peer);
+  advance_time(40s);
+  EXPECT_EQ(std::ranges::count_if(orphans, [&](const auto& block) { return is_rejected(block); }),
+            520);
+}
+
+TEST_P(AncestryTest, LongSearchDelaysNoRepetitionOfAnotherSearch) {
+  // The search from the last block takes 200 round trips, which is more than 8 s.
+  const auto fork = make_chain(200, {chain.back().get()}, 1);
+  publish_blocks(peer, fork);
+  node.config.checkpoint = BlockReference{fork.back()->header.height - 1, {1}};
+  start_node(node);
+  SignedHeader parent = *branch[0];
+  parent.header.height = node.config.checkpoint->height - 1;
+  const auto descendants = make_chain(2, {&parent, 1}, 1);
+  receive_block(node, descendants[1]);
+  connect_to(peer);
+  ASSERT_TRUE(run_until([&] { return node.has_state(fork.back(), BlockState::kHeld); }));
+  ASSERT_EQ(set_rejected(node, branch[0]), DecisionResult::Status::kSuccess);
+  ASSERT_FALSE(is_rejected(descendants[1]));
+  connect_to(start_withholding_peer({*descendants[0]}));
+  EXPECT_TRUE(run_until([&] { return is_rejected(descendants[1]); }, 2s));
+}
+
 TEST_P(AncestryTest, OrphanOfAnotherBranchIsHeldBesideASilentPeer) {
   set_rejected(node, branch[0]);
   TestNode& silent_peer = create_node();
