@@ -39,7 +39,16 @@ void ChainMonitor::update_state(TimePoint now, std::vector<PeerTip> tips,
     for (const PeerTip& tip : tips) add_lookup(store, tip.block.block_id, evidence->lookups);
     for (const PeerTip& tip : previous_tips)
       add_lookup(store, tip.block.block_id, evidence->lookups);
-    evidence->branch = find_waiting_branch(store, tip_height + 1);
+    for (const auto& [block_id, entry] : evidence->lookups) {
+      if (!entry || entry->state == BlockState::kDelivered ||
+          entry->availability != Availability::kStored) {
+        continue;
+      }
+      WaitingBranch branch = follow_waiting_branch(store, *entry);
+      if (branch.has_parent_entry)
+        branch = find_waiting_branch(store, tip_height + 1).value_or(branch);
+      evidence->branches.emplace(block_id, branch);
+    }
   };
   auto complete = [this, evidence, tips = std::move(tips), chosen_links = get_chosen_links(),
                    own_tip = index_.get_tip(), now,
@@ -88,20 +97,28 @@ bool ChainMonitor::has_kept_up(const PeerTip& tip, const Evidence& evidence) con
          (tip.block.height + 1 < index_.get_tip().height || is_claim(tip.block, evidence));
 }
 
+std::optional<WaitingBranch> ChainMonitor::find_peer_branch(const PeerTip& tip,
+                                                            const Evidence& evidence) const {
+  const auto previous = std::ranges::find(snapshot_.peer_tips, tip.link_id, &PeerTip::link_id);
+  const bool uses_previous =
+      !evidence.lookups.at(tip.block.block_id) && previous != snapshot_.peer_tips.end();
+  const auto branch = evidence.branches.find((uses_previous ? *previous : tip).block.block_id);
+  return branch == evidence.branches.end() ? std::nullopt : std::optional(branch->second);
+}
+
 std::optional<ChainMonitor::Stall> ChainMonitor::count_votes(std::span<const PeerTip> tips,
                                                              const LinkSet& chosen_links,
                                                              const Evidence& evidence) const {
-  std::optional<StoredBlock> waiting_block;
-  if (evidence.branch) waiting_block = evidence.branch->first_block;
-  const BlockProgress gap_progress =
-      waiting_block ? get_progress_(waiting_block->parent_id) : BlockProgress::kNone;
-  // A block may have become held since the lookups.
-  const bool is_gap_held = waiting_block && index_.is_held(waiting_block->parent_id) &&
-                           !evidence.branch->has_parent_entry;
-  std::vector<BlockReference> stalled_tips;
+  std::vector<PeerTip> stalled_tips;
   std::size_t voter_count = 0;
   for (const PeerTip& tip : tips) {
     const std::optional<StoredBlock>& entry = evidence.lookups.at(tip.block.block_id);
+    const std::optional<WaitingBranch> branch = find_peer_branch(tip, evidence);
+    const BlockProgress gap_progress =
+        branch ? get_progress_(branch->first_block.parent_id) : BlockProgress::kNone;
+    // A block may have become held since the lookups.
+    const bool is_gap_held =
+        branch && index_.is_held(branch->first_block.parent_id) && !branch->has_parent_entry;
     const BlockProgress progress = entry ? gap_progress : get_progress_(tip.block.block_id);
     const bool is_only_claim = is_claim(tip.block, evidence);
     if (is_only_claim && !chosen_links[tip.link_id]) continue;
@@ -116,12 +133,16 @@ std::optional<ChainMonitor::Stall> ChainMonitor::count_votes(std::span<const Pee
                            (!stall_ && (tip.has_pending_headers || is_gap_held ||
                                         (!entry && index_.is_held(tip.block.block_id))));
     if (!is_settled && !is_active && (!is_only_claim || tip.has_advanced)) {
-      stalled_tips.push_back(tip.block);
+      stalled_tips.push_back(tip);
     }
   }
   if (2 * stalled_tips.size() <= voter_count) return std::nullopt;
-  std::ranges::sort(stalled_tips);
-  const BlockReference& peer_tip = stalled_tips[stalled_tips.size() / 2];
+  std::ranges::sort(stalled_tips, {}, &PeerTip::block);
+  const PeerTip& median_tip = stalled_tips[stalled_tips.size() / 2];
+  const BlockReference& peer_tip = median_tip.block;
+  std::optional<StoredBlock> waiting_block;
+  if (const auto branch = find_peer_branch(median_tip, evidence))
+    waiting_block = branch->first_block;
   Stall stall{describe_stall(peer_tip, waiting_block,
                              std::ranges::any_of(tips, &PeerTip::has_skipped_delayed_blocks)),
               index_.get_tip()};

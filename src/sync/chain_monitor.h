@@ -34,8 +34,9 @@ class ChainMonitor {
  private:
   struct Evidence {
     IndexLookups lookups;
-    /// That of the lowest waiting block above the tip.
-    std::optional<WaitingBranch> branch;
+    /// Keyed by each undelivered block in lookups. If no missing ancestor was found, the branch is
+    /// that of the lowest waiting block above the node's tip.
+    std::map<BlockId, WaitingBranch> branches;
   };
   /// The tips at the start of the interval that a check ends.
   struct TipSnapshot {
@@ -55,6 +56,8 @@ class ChainMonitor {
   /// Returns true if the node's tip has moved since snapshot_, and the peer's tip of that time is
   /// delivered, or has stayed and is lower or only a claim.
   bool has_kept_up(const PeerTip& tip, const Evidence& evidence) const;
+  /// Returns the branch of the peer's tip, or of its tip in snapshot_ if the node lacks the former.
+  std::optional<WaitingBranch> find_peer_branch(const PeerTip& tip, const Evidence& evidence) const;
   std::optional<Stall> count_votes(std::span<const PeerTip> tips, const LinkSet& chosen_links,
                                    const Evidence& evidence) const;
   OperatorWarning describe_stall(const BlockReference& peer_tip,

@@ -9,7 +9,11 @@ namespace blockrelay {
 std::optional<WaitingBranch> find_waiting_branch(BlockStore& store, std::uint64_t min_height) {
   const std::optional<StoredBlock> block = store.find_lowest_waiting_block(min_height);
   if (!block) return std::nullopt;
-  WaitingBranch branch{*block};
+  return follow_waiting_branch(store, *block);
+}
+
+WaitingBranch follow_waiting_branch(BlockStore& store, const StoredBlock& block) {
+  WaitingBranch branch{block};
   for (std::size_t count = 0; count < kMaxLogCredit; ++count) {
     const std::optional<StoredBlock> parent = store.find_entry(branch.first_block.parent_id);
     branch.has_parent_entry = parent.has_value();

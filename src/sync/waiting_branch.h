@@ -7,15 +7,19 @@
 
 namespace blockrelay {
 
-/// The start of the branch of the lowest waiting block from some height on.
+/// The start of a branch of waiting blocks.
 struct WaitingBranch {
-  /// Its lowest waiting block, which may be below that height.
+  /// Its lowest waiting block.
   StoredBlock first_block;
-  /// The store has its parent, which is therefore invalid or about to deliver it.
+  /// The store has its parent, which is therefore invalid, about to deliver it, or beyond the
+  /// limit of the lookups.
   bool has_parent_entry = false;
 };
 
-/// Returns nothing if no block waits at min_height or above.
+/// Returns the branch of a waiting block.
+WaitingBranch follow_waiting_branch(BlockStore& store, const StoredBlock& block);
+
+/// Returns the branch of the lowest block that waits at min_height or above, if there is one.
 std::optional<WaitingBranch> find_waiting_branch(BlockStore& store, std::uint64_t min_height);
 
 /// Follows the waiting branch that reaches more than one height beyond the tip.

@@ -96,6 +96,22 @@ TEST_P(ReadinessTest, HighOrphanLeavesTheNodeReadyWhileItFetchesTheNextBlock) {
   }
 }
 
+TEST_P(ReadinessTest, UnrelatedOrphanCausesNoChainGapDuringAFetch) {
+  const auto chain = make_chain(3, {}, 300);
+  TestNode& node = start_new_node({&producer});
+  ASSERT_TRUE(run_until_ready(node));
+  BlockPtr orphan;
+  // The index returns the orphan first, whether it orders by ID or by arrival.
+  while (!orphan || orphan->block_id > chain[1]->block_id) orphan = make_chain(2)[1];
+  for (const BlockPtr& block : {orphan, chain[1], chain[2]}) receive_block(node, block);
+  advance_time(1s);
+  producer.upload_rate = 12e3;
+  publish_block(producer, chain[0]);
+  ASSERT_FALSE(run_until_delivered(node, chain[2], 5s));
+  ASSERT_TRUE(run_until_delivered(node, chain[2], 1min));
+  EXPECT_TRUE(node.warnings.empty()) << node.warnings.at(0).message;
+}
+
 TEST_P(ReadinessTest, FetchOfTheNextBlockIsACatchUpIfHeldBlocksWaitForIt) {
   const auto chain = make_chain(3, {}, 2'000);
   TestNode& node = start_new_node({&producer});
