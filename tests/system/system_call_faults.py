@@ -10,7 +10,9 @@ from node_process import TIMEOUT_S, wait_until
 def make_strace_command(node, path, system_calls, injection):
     output = ["-o", node.directory.with_suffix(".trace")]
     expressions = ["-e", f"trace={system_calls}", "-e", f"inject={system_calls}:{injection}"]
-    return ["strace", "-f", "-qq", *output, "-P", path, *expressions]
+    # LeakSanitizer cannot run under strace.
+    environment = ["-E", "LSAN_OPTIONS=detect_leaks=0"]
+    return ["strace", "-f", "-qq", *environment, *output, "-P", path, *expressions]
 
 
 def count_injections(node):
