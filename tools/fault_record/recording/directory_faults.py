@@ -14,6 +14,9 @@ def change_directory(cluster: Cluster, node: Node, kind: str) -> None:
     with node.decision_lock:
         if kind in ("restore", "index_restore") and not node.backup_directory.exists():
             kind = "backup"
+        checkpoint_id = cluster.finalized_ids[-1]
+        if kind == "checkpoint" and not is_on_head_chain(cluster, node, checkpoint_id):
+            kind = "kill"
         cluster.stop_node(node, is_graceful=random.random() < 0.3)
         previous_ids, start = node.list_block_files(), time.monotonic()
         if kind == "backup":
@@ -25,7 +28,7 @@ def change_directory(cluster: Cluster, node: Node, kind: str) -> None:
         elif kind not in ("checkpoint", "kill"):
             replace_index(cluster, node, kind)
         if node.name == "n4" and kind in ("checkpoint", "wipe"):
-            raise_checkpoint(cluster, node)
+            raise_checkpoint(cluster, node, checkpoint_id)
         keeps_files = kind not in ("wipe", "restore")
         if keeps_files:  # Without peers, the node cannot refetch a block that its start deletes.
             cluster.firewall.set_rules(node.name, [f"udp dport {node.peer_port} drop"])
@@ -94,8 +97,16 @@ def start_with_read_error(node: Node, block_id: str) -> None:
     node.kill_process()
 
 
-def raise_checkpoint(cluster: Cluster, node: Node) -> None:
-    block_id = cluster.finalized_ids[-1]
+def is_on_head_chain(cluster: Cluster, node: Node, block_id: str) -> bool:
+    """A start refuses a checkpoint on another branch than the head."""
+    if "head_id" not in (status := node.get_status()):
+        return False
+    head_id = status["head_id"]
+    has_ancestor = cluster.chain.has_ancestor
+    return not head_id or has_ancestor(block_id, head_id) or has_ancestor(head_id, block_id)
+
+
+def raise_checkpoint(cluster: Cluster, node: Node, block_id: str) -> None:
     if block_id == CHAIN_ID or node.rejected_ids & cluster.chain.get_ancestors(block_id):
         return
     node.checkpoint_id = block_id
