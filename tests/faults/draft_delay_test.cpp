@@ -1,4 +1,5 @@
 // A draft in transit must not make a block slower than it is without drafts.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/faults/harness/fault_network.h"
@@ -61,6 +62,23 @@ struct DraftDelay : testing::Test, FaultNetwork {
 /// The parameter is the age of the last part at the publish call, in ms.
 struct DraftDelayByAge : DraftDelay, testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(, DraftDelayByAge, testing::Values(0, 300, 900));
+
+TEST_F(DraftDelay, FetchedBlockDoesNotWaitForAnUnrelatedDraft) {
+  // The last node has no stream, so it fetches the block while its peers exchange the draft.
+  const auto measure_fetch_ms = [&](FaultNetwork& network) {
+    network.correct_nodes[2].disconnect_from_node(network.correct_nodes[1]);
+    network.correct_nodes[2].exchanges_datagrams = false;
+    network.correct_nodes[2].pool = {};
+    return measure_delivery_ms(network);
+  };
+  FaultNetwork network(correct_nodes.size());
+  for (FaultNode& node : network.correct_nodes) node.pool = correct_nodes[0].pool;
+  network.events.advance_time(3s);
+  const double undrafted_ms = measure_fetch_ms(network);
+  create_draft(2, unrelated_transactions);
+  const double drafted_ms = measure_fetch_ms(*this);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(drafted_ms, kMaxDelayFactor * undrafted_ms), "drafted_ms");
+}
 
 TEST_F(DraftDelay, BlockDoesNotWaitForAnUnrelatedDraft) {
   const double undrafted_ms = measure_undrafted_ms();
