@@ -12,7 +12,7 @@ constexpr Duration kStallRetryDelay = 1s;
 
 }  // namespace
 
-void BlockTracker::start_downloads(TimePoint now, const std::map<PublicKey, BlockId>& gaps) {
+void BlockTracker::start_downloads(TimePoint now, const std::multimap<PublicKey, BlockId>& gaps) {
   if (has_new_rejections_) apply_decisions();
   growth_limiter_.update_levels(now, save_budget_);
   assign_sponsors(gaps);
@@ -57,7 +57,7 @@ std::optional<PublicKey> BlockTracker::find_payer(const Record& record, bool mus
   return record.sponsor && has_capacity(*record.sponsor) ? record.sponsor : std::nullopt;
 }
 
-void BlockTracker::assign_sponsors(const std::map<PublicKey, BlockId>& gaps) {
+void BlockTracker::assign_sponsors(const std::multimap<PublicKey, BlockId>& gaps) {
   const auto offer_sponsor = [&](const BlockId& block_id, const PublicKey& key) {
     Record* record = find_mutable_record(block_id);
     if (record == nullptr || !growth_limiter_.can_sponsor(key)) return;

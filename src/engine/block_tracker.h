@@ -128,7 +128,7 @@ class BlockTracker
   void remove_peer(LinkId link_id);
   /// Applies the GrowthLimit to the missing and delayed blocks, and starts what fits the window.
   /// gaps is the result of GapFinder::list_gaps.
-  void start_downloads(TimePoint now, const std::map<PublicKey, BlockId>& gaps);
+  void start_downloads(TimePoint now, const std::multimap<PublicKey, BlockId>& gaps);
 
   // These require an assembling block.
   BlockAssembly& set_assembly(const BlockId& block_id, std::unique_ptr<BlockAssembly> assembly);
@@ -204,7 +204,7 @@ class BlockTracker
   bool exceeds_growth_limit(const SignedHeader& header) const;
   void refuse_descendant(const SignedHeader& header);
 
-  void assign_sponsors(const std::map<PublicKey, BlockId>& gaps);
+  void assign_sponsors(const std::multimap<PublicKey, BlockId>& gaps);
   void update_delay(Record& record);
   /// Returns the producer or else the sponsor, if its limits admit the download.
   std::optional<PublicKey> find_payer(const Record& record, bool must_be_idle) const;

@@ -117,6 +117,9 @@ struct IndexTotals {
   bool operator==(const IndexTotals&) const = default;
 };
 
+/// Bounds the queries that one producer's waiting blocks can cause.
+constexpr std::size_t kMaxGapCountPerProducer = 16;
+
 struct StoredState {
   IndexTotals totals;
   /// The end of the event log, oldest first. Omits revoked kInvalid events and the events of
@@ -124,7 +127,7 @@ struct StoredState {
   std::vector<BlockEvent> latest_events;
   /// The block with the latest kHeld event, if it is kStored.
   std::optional<BlockId> latest_block_id;
-  /// The latest waiting block of each producer that has one.
+  /// The latest kMaxGapCountPerProducer waiting blocks of each producer, oldest first.
   std::vector<SignedHeader> waiting_headers;
   /// Start-up found the contents of these unpruned blocks missing, so the engine fetches them
   /// again.

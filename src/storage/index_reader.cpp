@@ -70,12 +70,13 @@ StoredState IndexReader::load_state(std::size_t max_event_count) {
       "SELECT block_id FROM stored_blocks"
       " WHERE held_sequence = (SELECT max(held_sequence) FROM blocks)");
   if (latest_block.read_row()) state.latest_block_id = latest_block.get_hash(0);
-  // The other columns are those of the row with the maximum. The substring is the producer key.
+  // The substring is the producer key.
   Query waiting_blocks = database_.start_query(
-      "SELECT stored_blocks.*, max(waiting.held_sequence) FROM blocks AS waiting"
-      " INDEXED BY waiting_blocks CROSS JOIN stored_blocks USING (held_sequence)"
-      " WHERE waiting.state = 0 AND waiting.signed_header IS NOT NULL"
-      " GROUP BY substr(waiting.signed_header, 121, 32)");
+      "SELECT stored_blocks.* FROM (SELECT held_sequence, row_number() OVER ("
+      " PARTITION BY substr(signed_header, 121, 32) ORDER BY held_sequence DESC) AS age"
+      " FROM blocks INDEXED BY waiting_blocks WHERE state = 0 AND signed_header IS NOT NULL)"
+      " CROSS JOIN stored_blocks USING (held_sequence) WHERE age <= ?1 ORDER BY held_sequence",
+      std::uint64_t{kMaxGapCountPerProducer});
   while (waiting_blocks.read_row()) {
     try {
       state.waiting_headers.push_back(get_signed_header(waiting_blocks));

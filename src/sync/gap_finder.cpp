@@ -12,10 +12,29 @@ constexpr Duration kGapQueryInterval = 30s;
 
 void GapFinder::add_waiting_block(const SignedHeader& header) {
   const Gap new_gap{header.block_id, {header.header.height - 1, header.header.parent_id}};
-  for (auto& [producer_key, gap] : gaps_) {
-    if (gap.block.block_id == header.block_id) gap = new_gap;
+  for (auto& [producer_key, gaps] : gaps_) {
+    replace_gaps(
+        gaps, [&](const Gap& gap) { return gap.block.block_id == header.block_id; }, new_gap);
   }
-  gaps_[header.header.producer_key] = new_gap;
+  std::vector<Gap>& gaps = gaps_[header.header.producer_key];
+  std::erase_if(gaps, [&](const Gap& gap) { return gap.child_id == header.block_id; });
+  if (gaps.size() == kMaxGapCountPerProducer) gaps.erase(gaps.begin());
+  gaps.push_back(new_gap);
+}
+
+void GapFinder::replace_gaps(std::vector<Gap>& gaps,
+                             const std::function<bool(const Gap&)>& is_replaced,
+                             const std::optional<Gap>& new_gap) {
+  if (std::ranges::none_of(gaps, is_replaced)) return;
+  std::vector<Gap> remaining_gaps;
+  for (const Gap& old_gap : gaps) {
+    const std::optional<Gap> gap = is_replaced(old_gap) ? new_gap : old_gap;
+    if (!gap) continue;
+    std::erase_if(remaining_gaps,
+                  [&](const Gap& other) { return other.child_id == gap->child_id; });
+    remaining_gaps.push_back(*gap);
+  }
+  gaps = std::move(remaining_gaps);
 }
 
 void GapFinder::run_maintenance(TimePoint now) {
@@ -26,9 +45,11 @@ void GapFinder::run_maintenance(TimePoint now) {
     std::optional<Gap> result;
   };
   std::vector<Search> due_searches;
-  for (const auto& [producer_key, gap] : gaps_) {
-    if (now >= gap.search_time && !is_tracked(get_progress_(gap.block.block_id))) {
-      due_searches.push_back({producer_key, gap});
+  for (const auto& [producer_key, gaps] : gaps_) {
+    for (const Gap& gap : gaps) {
+      if (now >= gap.search_time && !is_tracked(get_progress_(gap.block.block_id))) {
+        due_searches.push_back({producer_key, gap});
+      }
     }
   }
   if (due_searches.empty()) return;
@@ -45,10 +66,12 @@ void GapFinder::run_maintenance(TimePoint now) {
           !is_tracked(get_progress_(result->block.block_id))) {
         push_action(FoundGap{result->block});
       }
-      if (gaps_.at(producer_key).child_id != gap.child_id) continue;
-      gaps_.erase(producer_key);
-      if (result) gaps_[producer_key] = *result;
+      const auto is_searched = [child_id = gap.child_id](const Gap& other) {
+        return other.child_id == child_id;
+      };
+      replace_gaps(gaps_.at(producer_key), is_searched, result);
     }
+    std::erase_if(gaps_, [](const auto& entry) { return entry.second.empty(); });
   };
   store_.submit_operation(JobKind::kReadBlock, searches->size() * sizeof(StoredBlock),
                           {run, complete});
@@ -68,9 +91,11 @@ std::optional<GapFinder::Gap> GapFinder::search_store(BlockStore& store, TimePoi
   return gap;
 }
 
-std::map<PublicKey, BlockId> GapFinder::list_gaps() const {
-  std::map<PublicKey, BlockId> block_ids;
-  for (const auto& [producer_key, gap] : gaps_) block_ids[producer_key] = gap.block.block_id;
+std::multimap<PublicKey, BlockId> GapFinder::list_gaps() const {
+  std::multimap<PublicKey, BlockId> block_ids;
+  for (const auto& [producer_key, gaps] : gaps_) {
+    for (const Gap& gap : gaps) block_ids.emplace(producer_key, gap.block.block_id);
+  }
   return block_ids;
 }
 

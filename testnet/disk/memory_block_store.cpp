@@ -16,13 +16,14 @@ StoredState MemoryBlockStore::load_state(std::size_t max_event_count) {
     }
   }
   if (!rows_.empty() && is_stored(rows_.back())) state.latest_block_id = rows_.back().block_id;
-  std::set<PublicKey> producer_keys;
+  std::map<PublicKey, std::size_t> waiting_counts;
   for (auto row = rows_.rbegin(); row != rows_.rend(); ++row) {
     if (is_waiting(*row) && blocks.contains(row->block_id) &&
-        producer_keys.insert(row->producer_key).second) {
+        ++waiting_counts[row->producer_key] <= kMaxGapCountPerProducer) {
       state.waiting_headers.push_back(*blocks.at(row->block_id));
     }
   }
+  std::ranges::reverse(state.waiting_headers);
   return state;
 }
 

@@ -158,6 +158,20 @@ TEST_P(GrowthLimitTest, BlockThatWasHeldBeforeARestartSponsorsItsAncestors) {
   EXPECT_TRUE(run_until_delivered(node, child));
 }
 
+TEST_P(GrowthLimitTest, ProducerSponsorsEachBranchThatItBuildsOn) {
+  start_limited_node(/*blocks_per_s=*/0.001);
+  const std::array branches{make_chain(2, {.key_index = 1}), make_chain(2, {.key_index = 1})};
+  std::vector<BlockPtr> children;
+  for (const auto& branch : branches) {
+    children.push_back(make_chain(1, {branch.back().get()})[0]);
+    receive_block(node, children.back());
+  }
+  start_limited_node(/*blocks_per_s=*/0.001);
+  publish_faulty_competitors(2 * kMaxInitialCount);
+  for (const auto& branch : branches) publish_blocks(peer, branch);
+  for (const BlockPtr& child : children) EXPECT_TRUE(run_until_delivered(node, child));
+}
+
 TEST_P(GrowthLimitTest, FloodIsLimitedAfterARestart) {
   publish_faulty_competitors(1);
   start_limited_node(/*blocks_per_s=*/0.001);

@@ -85,7 +85,7 @@ class TrackerHarness : private JobRunner {
     }
   }
 
-  void run_update(const std::map<PublicKey, BlockId>& gaps = {}) {
+  void run_update(const std::multimap<PublicKey, BlockId>& gaps = {}) {
     const auto find_block = [&](const BlockId& block_id) {
       return verified_blocks.contains(block_id) ? verified_blocks.at(block_id) : nullptr;
     };

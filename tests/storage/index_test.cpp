@@ -53,6 +53,21 @@ TEST(StoredLog, CursorsOutliveAPruneOfSeveralBatches) {
   EXPECT_EQ(store.get_totals(), expected);
 }
 
+TEST(StoredState, HasTheLatestWaitingBlocksOfEachProducer) {
+  MemoryFileSystem disk(1);
+  DiskBlockStore store(make_store_options(), disk);
+  TestRandom random(1);
+  std::vector<BlockId> block_ids;
+  for (std::size_t index = 0; index < kMaxGapCountPerProducer + 2; ++index) {
+    const SignedHeader header = *make_random_block(random, 1, {.key_index = index > 0});
+    store.append_events(std::array{make_event(BlockState::kHeld, header)}, {&header, 1});
+    block_ids.push_back(header.block_id);
+  }
+  block_ids.erase(block_ids.begin() + 1);
+  EXPECT_TRUE(std::ranges::equal(store.load_state(0).waiting_headers, block_ids, {},
+                                 &SignedHeader::block_id));
+}
+
 /// Each directory's README.md has the origin of the expected values.
 struct FormatFixture {
   const char* path;
