@@ -196,7 +196,7 @@ void run_import_command(const ClientArguments& arguments) {
   std::set<std::string> printed_messages;
   std::size_t refused_count = 0;
   for (const auto& [height, path] : paths_by_height) {
-    read_archive(path, [&](ArchiveReader& reader) {
+    read_archive(path, [&, &path = path](ArchiveReader& reader) {
       while (const std::optional<SignedHeader> block = reader.read_header()) {
         const SharedBytes list = reader.read_list(block->header);
         refused_count +=

@@ -50,7 +50,7 @@ class ReadinessTest : public testing::TestWithParam<std::size_t>, public TestNet
   std::vector<TestNode*> create_line(std::size_t node_count, std::ptrdiff_t first_index = 0) {
     std::vector<TestNode*> nodes(node_count);
     for (TestNode*& node : nodes) node = &create_node();
-    std::ranges::rotate(nodes, nodes.begin() + first_index);
+    std::rotate(nodes.begin(), nodes.begin() + first_index, nodes.end());
     for (std::size_t index = 1; index < node_count; ++index) {
       configure_peer(*nodes[index], *nodes[index - 1]);
       configure_peer(*nodes[index - 1], *nodes[index]);
