@@ -86,3 +86,10 @@ were engine sequences. Three targets stopped.
 |---|---|---|
 | `scenario`, `scenario_override` | An integer key with the value 2e32 was an undefined conversion inside toml++ | The range is checked first. The scenario tests have the value, and the `asan` preset now checks such conversions |
 | `block_file` | libFuzzer changed the header and, from the comparison's operands, wrote the matching checksum | The property was wrong: such a file is valid, and the store refuses it because its block ID is not the requested one. The target now recomputes the checksum of every accepted file, and requires the equalities whenever the metadata is unchanged |
+
+## After the rewrite of the record layer, the cipher and the decoder
+
+All 39 targets of 1b6b454 ran for up to 150 s each. 37 found nothing. `api_request` and `api_json` stopped after about 40 s,
+because the leak check between inputs reported 80 B operations of `WorkerPool`, which Asio recycles through its threads.
+With `-detect_leaks=0`, which leaves only the check at exit, four runs of 100 s each of both targets (890,000 inputs)
+reported nothing. So the memory is probably not leaked; why the check misses its reference was not established.
