@@ -84,7 +84,7 @@ class CommandLine {
   void add_setup_commands() {
     add_node_command("init", "Create a node's keys and configuration, and print its ID")
         ->callback([this] {
-          switch_to_directory_owner(arguments_.data_directory);
+          check_directory_owner(arguments_.data_directory, DirectoryUse::kInitialize);
           write_standard_output(to_hex(initialize_data_directory(arguments_.data_directory)) +
                                 "\n");
         });
@@ -114,7 +114,7 @@ class CommandLine {
         "Each option overrides the key in config.toml that has its name with "
         "underscores.\n--peer and --producer are repeatable.");
     command->callback([this, &extensions] {
-      switch_to_directory_owner(arguments_.data_directory);
+      check_directory_owner(arguments_.data_directory, DirectoryUse::kRun);
       run_node_until_signal(load_config(arguments_.data_directory, overrides_, config_path_),
                             extensions);
     });

@@ -5,9 +5,10 @@
 
 namespace blockrelay {
 
-/// If the process is root, permanently takes the user and group of data_directory, unless node.key
-/// belongs to root. Then throws InputError for a node's file that is inaccessible because it
-/// belongs to another user.
-void switch_to_directory_owner(const std::string& data_directory);
+enum class DirectoryUse { kInitialize, kRun };
+
+/// Throws InputError if root would create files in another user's node, or if a node's file is
+/// inaccessible because it belongs to another user.
+void check_directory_owner(const std::string& data_directory, DirectoryUse use);
 
 }  // namespace blockrelay

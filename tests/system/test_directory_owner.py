@@ -1,14 +1,14 @@
 """Root's commands on the data directory of an unprivileged service."""
 
 import os
-import re
+import shutil
 import subprocess
 import tempfile
 from pathlib import Path
 
 import pytest
 
-from node_process import NodeProcess, run_program
+from node_process import PROGRAM, NodeProcess, get_program_output, run_program
 
 SERVICE_ID = 12345
 
@@ -17,40 +17,48 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="changing a file's own
 
 @pytest.fixture
 def service_node():
-    """A stopped node whose directory belonged to SERVICE_ID before root ran `init`."""
+    """A node of SERVICE_ID that has never run."""
     with tempfile.TemporaryDirectory() as name:
-        directory = Path(name) / "node"
-        directory.parent.chmod(0o755)
-        directory.mkdir(0o700)
-        os.chown(directory, SERVICE_ID, SERVICE_ID)
-        node = NodeProcess(directory, {"no_discovery": True})
+        Path(name).chmod(0o755)
+        user_options = f"--reuid={SERVICE_ID}", f"--regid={SERVICE_ID}", "--clear-groups"
+        launcher = ("setpriv", *user_options, shutil.copy(PROGRAM, name))
+        node = NodeProcess(Path(name) / "node", {"no_discovery": True}, launcher)
+        for path in node.directory, *node.directory.iterdir():
+            os.chown(path, SERVICE_ID, SERVICE_ID)
         yield node
         node.stop()
 
 
-def list_owners(directory):
-    return {(path.stat().st_uid, path.stat().st_gid) for path in directory.rglob("*")}
+@pytest.mark.parametrize("command", ["init", "run"])
+def test_root_creates_no_file_in_the_node_of_another_user(service_node, command):
+    directory = service_node.directory
+    if command == "init":
+        assert get_program_output("init", "--data-dir", directory) == service_node.node_id
+        (directory / "node.key").unlink()
+    options = ["--listen=127.0.0.1:0", "--api-listen=127.0.0.1:0"] if command == "run" else []
+    result = run_program(command, "--data-dir", directory, *options, expected_status=1)
+    assert f"sudo -u '#{SERVICE_ID}'" in result.stderr.decode()
+    assert {path.stat().st_uid for path in directory.rglob("*")} == {SERVICE_ID}
 
 
-def test_root_creates_files_as_the_directory_owner(service_node):
-    service_node.start()
-    service_node.stop()
-    assert list_owners(service_node.directory) == {(SERVICE_ID, SERVICE_ID)}
-
-
-def test_node_of_root_runs_in_the_directory_of_another_user(service_node):
-    for path in service_node.directory.iterdir():
-        os.chown(path, 0, 0)
-    service_node.start()
-    service_node.stop()
-    assert list_owners(service_node.directory) == {(0, 0)}
+@pytest.mark.parametrize("key_owner", [0, SERVICE_ID])
+def test_node_of_root_runs_in_the_directory_of_another_user(node, key_owner):
+    block_id = node.publish_block([])
+    node.stop()
+    os.chown(node.directory, SERVICE_ID, SERVICE_ID)
+    os.chown(node.directory / "stream.key", key_owner, key_owner)
+    (node.directory / "node.key").unlink()
+    run_program("init", "--data-dir", node.directory)
+    node.start()
+    assert node.get_status()["tip_id"] == block_id
 
 
 @pytest.mark.parametrize("name", ["api.token", "blocks", "index.sqlite"])
-def test_error_for_a_file_of_root_has_a_working_remedy(service_node, name):
+def test_error_for_a_file_of_root_names_its_owner(service_node, name):
     service_node.start()
     service_node.stop()
     os.chown(service_node.directory / name, 0, 0)
-    result = run_program("init", "--data-dir", service_node.directory, expected_status=1)
-    subprocess.run(re.search("`(chown .*)`", result.stderr.decode())[1].split(), check=True)
-    service_node.start()
+    command = [*service_node.launcher, "init", "--data-dir", service_node.directory]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == 1
+    assert f"{name}: Permission denied; it belongs to uid=0" in result.stderr
