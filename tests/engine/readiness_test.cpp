@@ -1,5 +1,6 @@
 // Readiness beside orphans, lying peers, lost blocks and minority branches.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sync/catch_up_status.h"
 #include "tests/engine/test_network.h"
@@ -199,6 +200,16 @@ TEST_P(ReadinessTest, FetchedBlocksProlongNoFalseCatchUpOfTheOnlyVoter) {
     advance_time(5s);
   }
   EXPECT_TRUE(run_until_ready(node, 1s));
+}
+
+TEST_P(ReadinessTest, FalseReadinessOfTheOnlyVoterEndsNoStart) {
+  const auto chain = make_chain(3);
+  publish_blocks(producer, chain);
+  TestNode& node = start_new_node({&start_lying_peer(8)});
+  const bool is_ready_early = run_until_ready(node, 3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_ready_early), "is_ready_early");
+  producer.engine->add_peer(get_time(), {node.get_node_id(), "127.0.0.1", 1});
+  EXPECT_TRUE(run_until_delivered(node, chain.back()));
 }
 
 TEST_P(ReadinessTest, OutdatedInboundPeerEndsNoRestartBehindWipedPeers) {
