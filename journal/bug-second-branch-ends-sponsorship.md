@@ -5,9 +5,13 @@ left, although both branches fitted the sponsor's allowance.
 
 **Cause.** `GapFinder` kept one gap for each producer, and a start loaded only each producer's latest waiting block.
 
-**Fix.** It keeps each producer's latest 16 distinct gaps, and a start loads its latest 16 waiting blocks. Some bound must
+**Fix.** It keeps each producer's latest 16 distinct gaps, also across a restart. Some bound must
 remain, because each gap causes a query to every peer. A gap beyond it is filled at the limited producer's own rate.
+
+A first version loaded the latest 16 waiting blocks at a start. An independent test of the fix showed that these can all share
+one gap, so the query now groups them by their missing ancestor.
 
 **Cost.** A faulty producer can cause 16 queries per link every 30 s, instead of one.
 
-**Test.** `ProducerSponsorsEachBranchThatItBuildsOn` in `tests/engine/growth_limit_test.cpp`.
+**Tests.** `HasTheLatestWaitingBlockOfEachProducerAndGap`, and
+`ProducerSponsorsEachBranchThatItBuildsOn` in `tests/engine/growth_limit_test.cpp`.

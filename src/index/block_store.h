@@ -127,7 +127,7 @@ struct StoredState {
   std::vector<BlockEvent> latest_events;
   /// The block with the latest kHeld event, if it is kStored.
   std::optional<BlockId> latest_block_id;
-  /// The latest kMaxGapCountPerProducer waiting blocks of each producer, oldest first.
+  /// The latest waiting block for each of a producer's latest gaps, oldest first.
   std::vector<SignedHeader> waiting_headers;
   /// Start-up found the contents of these unpruned blocks missing, so the engine fetches them
   /// again.

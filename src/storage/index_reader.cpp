@@ -72,9 +72,17 @@ StoredState IndexReader::load_state(std::size_t max_event_count) {
   if (latest_block.read_row()) state.latest_block_id = latest_block.get_hash(0);
   // The substring is the producer key.
   Query waiting_blocks = database_.start_query(
-      "SELECT stored_blocks.* FROM (SELECT held_sequence, row_number() OVER ("
-      " PARTITION BY substr(signed_header, 121, 32) ORDER BY held_sequence DESC) AS age"
-      " FROM blocks INDEXED BY waiting_blocks WHERE state = 0 AND signed_header IS NOT NULL)"
+      "WITH RECURSIVE waiting AS NOT MATERIALIZED ("
+      " SELECT held_sequence, block_id, parent_id, substr(signed_header, 121, 32) AS producer_key"
+      " FROM blocks INDEXED BY waiting_blocks WHERE state = 0 AND signed_header IS NOT NULL),"
+      " branches AS (SELECT *, parent_id AS gap_id FROM waiting WHERE NOT EXISTS ("
+      " SELECT 1 FROM blocks WHERE block_id = waiting.parent_id"
+      " AND state = 0 AND signed_header IS NOT NULL)"
+      " UNION ALL SELECT waiting.*, gap_id FROM branches"
+      " CROSS JOIN waiting ON waiting.parent_id = branches.block_id)"
+      " SELECT stored_blocks.* FROM (SELECT max(held_sequence) AS held_sequence, row_number()"
+      " OVER (PARTITION BY producer_key ORDER BY max(held_sequence) DESC) AS age"
+      " FROM branches GROUP BY producer_key, gap_id)"
       " CROSS JOIN stored_blocks USING (held_sequence) WHERE age <= ?1 ORDER BY held_sequence",
       std::uint64_t{kMaxGapCountPerProducer});
   while (waiting_blocks.read_row()) {

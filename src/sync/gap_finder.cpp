@@ -17,7 +17,10 @@ void GapFinder::add_waiting_block(const SignedHeader& header) {
         gaps, [&](const Gap& gap) { return gap.block.block_id == header.block_id; }, new_gap);
   }
   std::vector<Gap>& gaps = gaps_[header.header.producer_key];
-  std::erase_if(gaps, [&](const Gap& gap) { return gap.child_id == header.block_id; });
+  // The search from the new gap leads to that of the block's parent.
+  std::erase_if(gaps, [&](const Gap& gap) {
+    return gap.child_id == header.block_id || gap.child_id == header.header.parent_id;
+  });
   if (gaps.size() == kMaxGapCountPerProducer) gaps.erase(gaps.begin());
   gaps.push_back(new_gap);
 }

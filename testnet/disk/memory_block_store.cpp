@@ -16,10 +16,21 @@ StoredState MemoryBlockStore::load_state(std::size_t max_event_count) {
     }
   }
   if (!rows_.empty() && is_stored(rows_.back())) state.latest_block_id = rows_.back().block_id;
-  std::map<PublicKey, std::size_t> waiting_counts;
+  // Pointer jumping leads from each waiting block to its first ancestor that is not waiting.
+  std::map<BlockId, BlockId> ancestor_ids;
+  for (const BlockRow& row : rows_) {
+    if (is_waiting(row)) ancestor_ids[row.block_id] = row.parent_id;
+  }
+  for (auto& [block_id, ancestor_id] : ancestor_ids) {
+    while (ancestor_ids.contains(ancestor_id)) ancestor_id = ancestor_ids.at(ancestor_id);
+  }
+  std::map<PublicKey, std::set<BlockId>> gap_ids;
   for (auto row = rows_.rbegin(); row != rows_.rend(); ++row) {
-    if (is_waiting(*row) && blocks.contains(row->block_id) &&
-        ++waiting_counts[row->producer_key] <= kMaxGapCountPerProducer) {
+    if (!is_waiting(*row) || !blocks.contains(row->block_id)) continue;
+    const BlockId& gap_id = ancestor_ids.at(row->block_id);
+    std::set<BlockId>& producer_gap_ids = gap_ids[row->producer_key];
+    if (producer_gap_ids.size() < kMaxGapCountPerProducer &&
+        producer_gap_ids.insert(gap_id).second) {
       state.waiting_headers.push_back(*blocks.at(row->block_id));
     }
   }

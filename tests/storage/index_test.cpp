@@ -53,14 +53,17 @@ TEST(StoredLog, CursorsOutliveAPruneOfSeveralBatches) {
   EXPECT_EQ(store.get_totals(), expected);
 }
 
-TEST(StoredState, HasTheLatestWaitingBlocksOfEachProducer) {
+TEST(StoredState, HasTheLatestWaitingBlockOfEachProducerAndGap) {
   MemoryFileSystem disk(1);
   DiskBlockStore store(make_store_options(), disk);
   TestRandom random(1);
   std::vector<BlockId> block_ids;
   for (std::size_t index = 0; index < kMaxGapCountPerProducer + 2; ++index) {
-    const SignedHeader header = *make_random_block(random, 1, {.key_index = index > 0});
-    store.append_events(std::array{make_event(BlockState::kHeld, header)}, {&header, 1});
+    SignedHeader header = *make_random_block(random, 1);
+    for (std::size_t count = 0; count <= index; ++count) {
+      header = *make_test_block({}, {.parent = &header, .key_index = index > 0});
+      store.append_events(std::array{make_event(BlockState::kHeld, header)}, {&header, 1});
+    }
     block_ids.push_back(header.block_id);
   }
   block_ids.erase(block_ids.begin() + 1);
