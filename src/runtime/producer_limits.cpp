@@ -1,6 +1,7 @@
 #include "runtime/producer_limits.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <sstream>
 
 #include <fmt/core.h>
@@ -20,7 +21,8 @@ ProducerLimits::ProducerLimits(const std::string& data_directory,
                                std::vector<PublicKey> configured_keys)
     : path_(data_directory + "/producer-limits"), configured_keys_(std::move(configured_keys)) {
   if (!has_file(path_)) return;
-  std::istringstream lines(read_text_file(path_));
+  // write_file has no size limit, because each removed key keeps its line.
+  std::istringstream lines(read_whole_file(path_, std::filesystem::file_size(path_)));
   for (std::string line; std::getline(lines, line);) {
     std::istringstream fields(line);
     std::string key;

@@ -43,6 +43,9 @@ BlockDirectoryBinding::BlockDirectoryBinding(FileSystem& file_system,
         quote_text(block_directory), quote_text(mount_file_.saved_contents),
         quote_text(mount_file_.get_path())));
   }
+  // Removes the mount file of a wiped node before the index is created. Otherwise, a start that
+  // cannot write the owner file would leave the state that is refused above.
+  if (owner_file_.saved_contents.empty()) write_file(mount_file_);
   const bool is_separate_mount = mount_point != file_system.find_mount_point(data_directory);
   if (is_separate_mount) mount_file_.expected_contents = mount_point;
   if (is_separate_mount || resolved_block_directory != resolved_data_directory + "/blocks") {
