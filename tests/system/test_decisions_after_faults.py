@@ -1,0 +1,94 @@
+"""Revocations and rejections that coincide with a failed write or a replaced index."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from block_format import encode_list
+from disk_faults import delete_index
+from ledger_requests import read_block, reject_block
+from node_process import wait_until
+from test_full_disk import fill_disk, mount_file_system
+from test_producer_limits import OTHER_KEY, set_producers
+from test_start_up_recovery import get_block_path
+from test_undo_files import back_up_running_node, restart_with_index
+
+
+@pytest.mark.xfail(strict=True, reason="no file lists an unconfigured key that has no limit")
+def test_revocation_after_a_rebuild_survives_an_index_restore(node, producer_key):
+    set_producers(node, {"key": producer_key.public_key}, {"key": OTHER_KEY})
+    backup = back_up_running_node(node)
+    node.stop()
+    delete_index(node)
+    node.start()
+    set_producers(node, {"key": producer_key.public_key})
+    expected_producers = node.get_json("/v1/producers")
+    restart_with_index(node, backup)
+    assert node.get_json("/v1/producers") == expected_producers
+
+
+@pytest.mark.xfail(strict=True, reason="start-up cannot identify the file of an uncommitted block")
+def test_uncommitted_block_of_a_revoked_key_is_not_held_at_start(node, start_node):
+    producer = start_node()
+    (block_id,) = producer.publish_chain(1)
+    producer.stop()
+    set_producers(node, {"key": OTHER_KEY})
+    node.stop()
+    # A crash between the write and the commit leaves this file.
+    shutil.copy(get_block_path(producer, block_id), get_block_path(node, block_id))
+    node.start()
+    assert read_block(node, block_id).status == 404
+
+
+@pytest.mark.xfail(strict=True, reason="version 0.4.0 does not update the generation file")
+def test_unfinished_rejection_during_a_downgrade_survives_the_upgrade(node, tmp_path):
+    (block_id,) = node.publish_chain(1)
+    backup = back_up_running_node(node)
+    contents = get_block_path(node, block_id).read_bytes()
+    (generation_path,) = node.directory.glob("blocks/*.undo")
+    # Without the file, the node behaves like version 0.4.0.
+    moved_path = generation_path.rename(tmp_path / "generation")
+    restart_with_index(node, backup)
+    reject_block(node, block_id).get_json()
+    node.stop()
+    # A crash between the commit and the deletion leaves this file.
+    get_block_path(node, block_id).write_bytes(contents)
+    moved_path.rename(generation_path)
+    node.start()
+    assert read_block(node, block_id).status == 410
+
+
+@pytest.mark.xfail(strict=False, reason="a pending save keeps its block available to peers")
+def test_uncommitted_child_of_a_rejected_block_is_not_relayed(node, start_node, tmp_path):
+    receiver = start_node(node)
+    receiver.stop()
+    block_directory = (receiver.directory / "blocks").rename(tmp_path / "blocks")
+    with mount_file_system(tmp_path, "tmpfs") as mount_path, contextlib.ExitStack() as cleanup:
+        cleanup.callback(receiver.stop)
+        receiver.directory = shutil.copytree(receiver.directory, mount_path / "receiver")
+        (receiver.directory / "blocks").symlink_to(block_directory)
+        receiver.start()
+        parent_id = node.publish_block([b"side"])
+        (tip_id,) = node.publish_chain(1)
+        receiver.wait_for_transactions(parent_id)
+        fill_disk(mount_path)
+
+        def publish_and_check_failure():
+            nonlocal tip_id
+            has_failure = "storage_failure" in str(receiver.get_status()["warnings"])
+            for _ in range(20):
+                target = f"/v1/blocks?parent={tip_id}&extra={'00' * 512}"
+                response = node.send_request("POST", target, encode_list([b"main"]))
+                tip_id = response.get_json(201)["block_id"]
+            return has_failure
+
+        wait_until(publish_and_check_failure, "a failed commit", timeout_s=60)
+        (child_id,) = node.publish_chain(1, parent_id)
+        wait_until(get_block_path(receiver, child_id).exists, "the file of the child")
+        node.stop()
+        reject_block(receiver, parent_id).get_json()
+        peer = start_node(receiver)
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: read_block(peer, child_id).status == 200, "a relay", timeout_s=5)
+        assert read_block(peer, child_id).status == 404
