@@ -16,6 +16,8 @@ constexpr Duration kNextHeadersTimeout = 1s;
 /// For peers that are all catching up to obtain their next block, which may be large. Correct peers
 /// end that state by their own timeouts, so this one bounds only a false claim or a very slow link.
 constexpr Duration kPeerCatchUpTimeout = 60s;
+/// After the first connection, the time in which duplicate and surplus links routinely close.
+constexpr Duration kLinkSetupDuration = 3s;
 
 }  // namespace
 
@@ -30,10 +32,23 @@ void ReadinessTracker::handle_link_up(TimePoint now, LinkId link_id) {
 }
 
 void ReadinessTracker::handle_link_down(LinkId link_id) {
-  coordinator_.remove_peer(link_id);
-  if (progress_.active_holders[link_id] && progress_.active_holders.reset(link_id).none()) {
-    holder_deadline_ = progress_.last_transfer_time + kCatchUpTimeout;
+  const TimePoint activity_time = std::max(progress_.last_transfer_time, last_wait_time_);
+  const LinkSet link = LinkSet().set(link_id);
+  const bool is_needed_holder =
+      progress_.active_holders[link_id] && (progress_.complete_holders & ~link).none();
+  const bool is_sole_holder =
+      is_needed_holder && (progress_.active_holders == link || progress_.complete_holders == link);
+  const bool is_awaited = is_needed_holder || (coordinator_.get_pending_links()[link_id] &&
+                                               get_peer_sync_depth(activity_time) < kMaxSyncDepth);
+  const TimePoint setup_deadline = start_deadline_ - kCatchUpTimeout + kLinkSetupDuration;
+  // The loss of an awaited peer is no evidence that the node is current. get_peer_deadline bounds
+  // the wait for a peer that reconnects repeatedly.
+  if (is_sole_holder || (is_awaited && activity_time >= setup_deadline)) {
+    holder_deadline_ = std::min(activity_time, get_peer_deadline()) + kCatchUpTimeout;
   }
+  coordinator_.remove_peer(link_id);
+  progress_.active_holders.reset(link_id);
+  progress_.complete_holders.reset(link_id);
 }
 
 void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress) {
@@ -41,6 +56,10 @@ void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress)
   if (is_awaiting_peers(now)) last_wait_time_ = now;
   // A block that was fetched since the last update may be saved already.
   const bool was_following = is_following_ready_peers();
+  // A remaining holder of lower blocks does not replace a disconnected peer.
+  if (progress.active_holders.any() && progress.target_height > progress_.target_height) {
+    holder_deadline_ = kDistantPast;
+  }
   progress_ = progress;
   if (has_fetched && !(was_following && is_following_ready_peers())) {
     last_catch_up_fetch_time_ = now;
@@ -55,7 +74,6 @@ void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress)
   if (is_target_far && has_fetched) is_behind_ = true;
   if (is_stalled || (!is_target_far && are_headers_complete)) is_behind_ = false;
 
-  if (progress.active_holders.any()) holder_deadline_ = kDistantPast;
   const bool is_awaiting_holder = now < holder_deadline_;
   if (is_awaiting_holder) progress_.complete_holders = {};
   const bool has_all_blocks = progress.target_height == 0 && !is_awaiting_holder;

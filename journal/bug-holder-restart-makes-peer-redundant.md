@@ -1,0 +1,14 @@
+# A restart of the only current holder made an outdated node ready
+
+**Found by** an independent test of synchronisation.
+
+**Symptom.** A wiped node downloaded from a current holder and from an outdated node that was starting. When the holder restarted, the outdated node became ready and answered 404.
+
+**Cause.** [The wait for a holder](bug-holder-restart-ends-catch-up.md) ran only while no block had a holder. The wiped node still fetched older blocks, so it forgot the
+newer ones at once and reported that it was [redundant](bug-restart-beside-wiped-peer.md).
+
+**Fix.** The wait starts unless a remaining peer holds all missing blocks, and only a rise of the target height ends it early.
+
+**Cost.** A start during which such a holder leaves lasts up to 10 s longer.
+
+**Test.** `test_loss_of_the_current_holder_does_not_make_a_wiped_peer_redundant`.
