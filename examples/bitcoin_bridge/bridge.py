@@ -57,7 +57,9 @@ class Bridge:
         self._head_reporter = HeadReporter(
             self._node, relay, self._submitter, options.base_height, options.finality_depth
         )
-        self._publisher = ChainPublisher(self._node, relay, self._submitter, options)
+        self._publisher = ChainPublisher(
+            self._node, relay, self._submitter, self._head_reporter, options
+        )
         self._chain_log = ConditionLog()
         self._split_log = ConditionLog()
         # The state of both chains at the last update that left nothing to do.
@@ -131,7 +133,7 @@ class Bridge:
             return
         try:
             is_settled = self._update_chain(status, best_id)
-            condition = self._head_reporter.describe_other_chain()
+            condition = self._head_reporter.describe_other_chain(status)
         except ChainBlockedError as error:
             is_settled, condition = True, str(error)
         self._chain_log.report_condition(condition)

@@ -1,5 +1,6 @@
 """Reports the highest relay block on the node's best chain as the relay's head."""
 
+import re
 from dataclasses import dataclass
 
 from blockrelay_client import Block, ConflictError, RelayClient, Status
@@ -11,6 +12,11 @@ from .submitter import BlockSubmitter, find_block, find_parent
 NEW_DIRECTORY_REMEDY = (
     "start the relay with a new data directory and a --checkpoint on the node's best chain"
 )
+# The relay's not_ready_reason while most of its peers follow a chain that its finality excludes.
+FINALITY_STALL_PATTERN = re.compile(
+    r"peers' tip (?P<height>\d+):(?P<block_id>\w+): their chain does not contain the finalized"
+)
+MAX_PEER_CHAIN_DEPTH = 16
 
 
 @dataclass(frozen=True)
@@ -76,7 +82,8 @@ class HeadReporter:
         for block in side_blocks:
             if not block["delivered"] and block["height"] <= status["finalized_height"] + 1:
                 header = self._node.find_header(block["extra"])
-                if header and header["confirmations"] > 0:
+                native_height = self._base_height + block["height"]
+                if header and header["confirmations"] > 0 and header["height"] == native_height:
                     return (
                         "the relay has finalized other copies of the node's blocks than its peers; "
                         "start it with a new data directory and a --checkpoint from those peers"
@@ -90,8 +97,21 @@ class HeadReporter:
                 block, f"with --base-height={self._base_height} if that chain is wrong"
             )
 
-    def describe_other_chain(self) -> str | None:
-        """Returns a message if one of the relay's chains has another base height."""
+    def find_peer_base_height(self, status: Status) -> int | None:
+        """Returns the other base height of a peers' chain that makes the relay unready, if any."""
+        match = FINALITY_STALL_PATTERN.search(status["not_ready_reason"] or "")
+        block = find_block(self._relay, match["block_id"], int(match["height"])) if match else None
+        # The node may lack the latest blocks of that chain, or have replaced them.
+        for _ in range(MAX_PEER_CHAIN_DEPTH):
+            if not block:
+                break
+            if (base_height := self._find_other_base_height(block)) is not None:
+                return base_height
+            block = find_parent(self._relay, block)
+        return None
+
+    def describe_other_chain(self, status: Status) -> str | None:
+        """Returns a message if a chain of the relay or its peers has another base height."""
         for block in self._list_delivered_blocks(1):
             if (base_height := self._find_other_base_height(block)) is not None:
                 return (
@@ -99,6 +119,11 @@ class HeadReporter:
                     f"same --base-height, and if {self._base_height} is correct, run "
                     f"`blockrelay reject {block['block_id']}`"
                 )
+        if (base_height := self.find_peer_base_height(status)) is not None:
+            return (
+                f"ignoring a relay chain with base_height={base_height}; the relay is unready "
+                "while most of its peers follow that chain; give all bridges the same --base-height"
+            )
         return None
 
     def _list_delivered_blocks(self, height: int) -> list[Block]:

@@ -10,7 +10,7 @@ from blockrelay_client import RelayClient, Status
 
 from .copy_check import read_complete_block
 from .errors import ChainBlockedError
-from .head_reporter import CommonBlock
+from .head_reporter import CommonBlock, HeadReporter
 from .native_block import get_native_parent_id, split_block
 from .rpc import RpcClient
 from .submitter import BlockSubmitter
@@ -40,11 +40,17 @@ class ChainOptions:
 
 class ChainPublisher:
     def __init__(
-        self, node: RpcClient, relay: RelayClient, submitter: BlockSubmitter, options: ChainOptions
+        self,
+        node: RpcClient,
+        relay: RelayClient,
+        submitter: BlockSubmitter,
+        head_reporter: HeadReporter,
+        options: ChainOptions,
     ) -> None:
         self._node = node
         self._relay = relay
         self._submitter = submitter
+        self._head_reporter = head_reporter
         self._options = options
         self._best_id = ""
         # The time at which each height, and with it every lower one, is due for publication.
@@ -77,16 +83,23 @@ class ChainPublisher:
             return parent.height == best_height
         if best_height > parent.height + 1 and time.monotonic() < self._refetch_deadline:
             return False
-        if not status["ready"]:
+        if not self._can_publish(status):
             raise ChainBlockedError("publication waits until the relay is ready; see its status")
         current_status = self._relay.get_status()
-        if current_status["ready"] and current_status["pool_epoch"] == self._pool_epoch:
+        if self._can_publish(current_status) and current_status["pool_epoch"] == self._pool_epoch:
             self._publish_blocks(parent, min(due_height, parent.height + BATCH_BLOCK_COUNT))
         return False
 
+    def _can_publish(self, status: Status) -> bool:
+        """A chain with another base height has no copy that a publication would duplicate."""
+        return status["ready"] or self._head_reporter.find_peer_base_height(status) is not None
+
     def _has_peer_blocks(self) -> bool:
         is_synchronised = any(peer["synchronised"] for peer in self._relay.list_peers()["peers"])
-        return is_synchronised and not self._relay.get_status()["missing_block_count"]
+        status = self._relay.get_status()
+        # An undelivered block may have ancestors that the relay refuses, and so does not count.
+        pending_count = status["missing_block_count"] + status["undelivered_block_count"]
+        return is_synchronised and not pending_count
 
     def _find_due_height(self, parent_height: int, best_height: int, best_id: str) -> int:
         """A new best block does not postpone the blocks below it."""

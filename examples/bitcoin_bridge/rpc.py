@@ -2,6 +2,7 @@
 
 import base64
 import json
+import select
 from collections.abc import Iterable, Sequence
 from http.client import HTTPConnection, HTTPException
 from pathlib import Path
@@ -32,7 +33,7 @@ class AuthenticationError(Exception):
 
 
 class RpcClient:
-    """One connection, for use by one thread. A restart of the node makes one call fail."""
+    """One connection, for use by one thread."""
 
     def __init__(self, address: str, cookie_path: Path) -> None:
         self._connection = HTTPConnection(address, timeout=TIMEOUT_S)
@@ -80,6 +81,9 @@ class RpcClient:
         return "Basic " + base64.b64encode(credentials.encode()).decode()
 
     def _send_request(self, request: object) -> Any:
+        # The node closes an idle connection, which makes its socket readable.
+        if self._connection.sock and select.select([self._connection.sock], [], [], 0)[0]:
+            self._connection.close()
         try:
             # The node writes a new cookie at each start.
             authorization = self._read_authorization()

@@ -1,0 +1,79 @@
+"""The bridge beside peers whose blocks its relay cannot deliver, and beside an idle node."""
+
+import select
+
+import pytest
+
+from bitcoin_bridge.native_block import split_block
+from bitcoin_bridge.rpc import RpcClient
+from block_format import CHAIN_ID
+from litecoin_site import open_sites
+from node_process import TIMEOUT_S, get_program_output, wait_until
+
+
+@pytest.fixture
+def start_site(start_node):
+    with open_sites(start_node) as start_processes:
+        yield start_processes
+
+
+def test_late_publisher_with_a_wrong_base_height_does_not_stop_a_finalizing_miner(start_site):
+    miner = start_site([], has_bridge=False)
+    site = start_site([miner], has_bridge=False)
+    native_ids = miner.mine_blocks(12)
+    site.copy_blocks(miner, native_ids)
+    miner_options = ("--publish", "--base-height=8", "--finality-depth=2")
+    miner.start_bridge(*miner_options)
+    miner.relay.wait_for_status(finalized_height=2)
+    miner.bridge.stop()
+    site.start_bridge("--publish", "--base-height=0")
+    wait_until(
+        lambda: "cannot deliver" in str(miner.relay.get_status()["not_ready_reason"]), "a stall"
+    )
+    miner.start_bridge(*miner_options)  # A start checks for a split at once.
+    miner.bridge.wait_for_log("ignoring a relay chain with base_height=0")
+    miner.wait_for_head(miner.mine_blocks(1)[0])
+    assert "finalized other copies" not in miner.bridge.read_log()
+
+
+def test_relay_that_refuses_the_first_copies_gets_no_second_chain(
+    start_site, producer_key, tmp_path
+):
+    key_path = tmp_path / "second.key"
+    second_key = get_program_output("keygen", "--output", key_path)
+    keys = [producer_key.public_key, second_key]
+    miner = start_site([], has_bridge=False, producer=keys)
+    native_ids = miner.mine_blocks(2)
+    parent_id = CHAIN_ID
+    for native_id in native_ids:
+        entries = split_block(miner.read_block(native_id))
+        block = miner.client.publish_block(parent_id, entries, bytes.fromhex(native_id))
+        parent_id = block["block_id"]
+        miner.relay.stop()
+        miner.relay.options["producer_key"] = key_path
+        miner.relay.start()
+    site = start_site([], has_bridge=False, producer=second_key, producer_key=key_path)
+    site.copy_blocks(miner, native_ids)
+    site.start_bridge("--publish")
+    site.bridge.wait_for_log("waiting up to")
+    status = miner.relay.get_status()
+    site.client.add_peer(f"{status['node_id']}@{status['listen']}")
+
+    def has_stalled_or_published():
+        status = site.relay.get_status()
+        return status["tip_height"] or "cannot deliver" in str(status["not_ready_reason"])
+
+    wait_until(has_stalled_or_published, "a stall or a publication")
+    assert site.relay.get_status()["tip_height"] == 0
+    site.client.set_producers([{"key": key} for key in keys])
+    site.relay.wait_for_status(head_id=parent_id)
+    assert "published" not in site.bridge.read_log()
+
+
+def test_call_succeeds_after_the_node_has_closed_an_idle_connection(start_site):
+    site = start_site([], has_bridge=False, ledger_options=["-rpcservertimeout=1"])
+    site.mine_blocks(1)
+    client = RpcClient(*site.rpc_arguments)
+    client.call_method("getblockcount")
+    assert select.select([client._connection.sock], [], [], TIMEOUT_S)[0]
+    assert client.call_method("getblockcount") == 1
