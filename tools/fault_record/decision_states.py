@@ -81,9 +81,7 @@ class StateBuilder:
         get_height = self._model.chain.get_height
         if action == "head":
             state.update(value, is_head_known=True)
-            if self._retain_count:
-                retained_height = get_height(state["finalized_id"]) - self._retain_count
-                state["max_prune"] = max(state["max_prune"], retained_height)
+            self._apply_retention(state)
         elif action == "reject":
             state["rejected_ids"] = state["rejected_ids"] | {value}
         elif action == "undo_rejection":
@@ -115,12 +113,39 @@ class StateBuilder:
     def _add_generation(self, entry: Entry) -> None:
         self._cause = cause = entry["cause"]
         base = self._backup if "restore" in cause else INITIAL_STATE
+        if cause == "index_restore":
+            base = self._remove_contradicted_decisions(base, entry)
         limits = (self._backup if cause == "restore" else self._state)["limits"]
         self._set_state(
             {**base, "checkpoint_id": self._state["checkpoint_id"], "limits": limits}, entry
         )
         if cause == "index_restore":
             self._add_possible_state({**self._state, "limits": self._backup["limits"]}, entry)
+
+    def _remove_contradicted_decisions(self, state: State, restore: Entry) -> State:
+        """A restored index loses the prunes and rejections that would delete a block file."""
+        model, get_height = self._model, self._model.chain.get_height
+        block_ids = [
+            block_id
+            for entry in model.entries_by_kind["files"]
+            if (entry["node"], entry["generation"], entry["cause"])
+            == (self._name, restore["generation"], restore["cause"])
+            for block_id in entry["previous_ids"]
+        ]
+        state = dict(state)
+        for block_id in block_ids:
+            state["rejected_ids"] = state["rejected_ids"] - model.chain.get_ancestors(block_id)
+            state["min_prune"] = min(state["min_prune"], get_height(block_id))
+            # The node ignores a file whose header is damaged.
+            if not model.was_damaged(restore, block_id):
+                state["max_prune"] = min(state["max_prune"], get_height(block_id))
+        self._apply_retention(state)
+        return state
+
+    def _apply_retention(self, state: State) -> None:
+        if self._retain_count:
+            finalized_height = self._model.chain.get_height(state["finalized_id"])
+            state["max_prune"] = max(state["max_prune"], finalized_height - self._retain_count)
 
     def _add_producers(self, entry: Entry) -> None:
         last_heights = {
