@@ -153,6 +153,25 @@ def test_replaced_key_signs_no_second_block_at_an_executed_height(node, start_le
     node.wait_for_status(finalized_id=tip_id)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the API does not report the relay's producer key"
+)
+def test_replaced_key_does_not_sign_an_unexecuted_proposal(node, tmp_path):
+    store, client = LedgerStore(tmp_path / "ledger.sqlite"), RelayClient(node.directory)
+    node.wait_for_status(ready=True)
+    publish_next_block(client, store, client.get_status())
+    block_id = node.get_status()["tip_id"]
+    node.stop()
+    wipe_storage(node)
+    node.options["producer_key"] = tmp_path / "second.key"
+    public_key = get_program_output("keygen", "--output", node.options["producer_key"])
+    node.options["producer"] = [node.options["producer"], public_key]
+    node.start()
+    client = RelayClient(node.directory)
+    publish_next_block(client, store, client.get_status())
+    assert {block["block_id"] for block in client.list_blocks(1)} <= {block_id}
+
+
 def test_ledger_stops_instead_of_skipping_pruned_blocks(node, start_ledger, capfd):
     node.publish_chain(2)
     node.send_request("POST", "/v1/prune", {"below_height": 2}).get_json()
