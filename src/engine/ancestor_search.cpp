@@ -27,6 +27,9 @@ void AncestorSearch::Search::follow_entries(BlockStore& store) {
     if (entry && entry->availability == Availability::kRejected) {
       result = {Result::Outcome::kRejected};
       if (unindexed_block) result->refusal = RefusedBlock{*unindexed_block, ancestor.block_id};
+      if (first_unindexed_block && first_unindexed_block != unindexed_block) {
+        result->upper_refusal = RefusedBlock{*first_unindexed_block, ancestor.block_id};
+      }
     } else if (ancestor.block_id == root_id || (entry && entry->state == BlockState::kDelivered)) {
       result = {Result::Outcome::kConnected};
     } else if (entry) {
@@ -34,6 +37,7 @@ void AncestorSearch::Search::follow_entries(BlockStore& store) {
       move_to_parent(entry->height, entry->parent_id);
     } else {
       if (!unindexed_block) unindexed_block = ancestor;
+      if (!first_unindexed_block) first_unindexed_block = ancestor;
       stage = Stage::kQueryDue;
       return;
     }

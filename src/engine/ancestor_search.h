@@ -28,6 +28,9 @@ class AncestorSearch : public ActionQueue<FoundGap, AdvancedSearch> {
     Outcome outcome{};
     /// For kRejected: the entry that makes the index reject the block, unless it does so already.
     std::optional<RefusedBlock> refusal;
+    /// If entries divide the path into several gaps, refusal is for the lowest and this for the
+    /// highest.
+    std::optional<RefusedBlock> upper_refusal;
   };
 
   AncestorSearch(const BlockTracker& tracker, StoreClient& store)
@@ -55,6 +58,7 @@ class AncestorSearch : public ActionQueue<FoundGap, AdvancedSearch> {
     BlockReference ancestor;
     /// The highest block above ancestor such that none of those from it down has an index entry.
     std::optional<BlockReference> unindexed_block;
+    std::optional<BlockReference> first_unindexed_block;
     Stage stage = Stage::kLookupDue;
     TimePoint query_time;
     LinkSet unanswered_links;

@@ -111,6 +111,7 @@ void OrphanChecker::continue_pass(TimePoint now, const LinkSet& links) {
     const bool is_unavailable = result->outcome == AncestorSearch::Result::Outcome::kUnavailable;
     status = is_unavailable ? Scan::Status::kUnavailable : Scan::Status::kFinished;
     if (result->refusal) refusals_.add_refused_gap(now, *result->refusal);
+    if (result->upper_refusal) refusals_.add_refused_gap(now, *result->upper_refusal);
   }
   if (is_searching) return;
   if (scan_.cursor != *log_end_) return start_scan();

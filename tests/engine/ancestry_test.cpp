@@ -72,6 +72,18 @@ TEST_P(AncestryTest, RejectionReachesHeldOrphansBeforeItsAnswer) {
   EXPECT_TRUE(is_rejected(branch.back()));
 }
 
+TEST_P(AncestryTest, RejectionReachesOrphansAboveSeveralGapsBeforeItsAnswer) {
+  // Finality leaves a gap of four blocks below this one, and of one block above it.
+  receive_block(node, branch[5]);
+  set_head(node, chain.back(), chain.back());
+  publish_blocks(peer, branch);
+  connect_to(peer);
+  advance_time(10s);
+  ASSERT_TRUE(node.has_state(branch.back(), BlockState::kHeld));
+  set_rejected(node, branch[0]);
+  for (const std::size_t index : {5, 11}) EXPECT_TRUE(is_rejected(branch[index])) << index;
+}
+
 TEST_P(AncestryTest, HeldOrphanIsRejectedOnceAPeerHasTheHeaders) {
   receive_block(node, branch.back());
   prune_blocks(node, 9);
