@@ -1,8 +1,9 @@
-# A restored index's rejection deletes held blocks above a gap (open)
+# A restored index's rejection deletes held blocks above a gap
 
 - **Found by:** the record checker, in two runs.
 - **Symptom:** After a restore of only the index, the node serves its block files, and deletes them once peers connect.
 - **Cause:** `undo_stale_decisions` finds a rejection only through the index entry of a file's block or its parent. If the
   blocks between them were pruned, the rejection stays, and the peers' headers later connect the files to it.
-- **Fix:** None yet. The start would have to undo every rejection below a file whose ancestry it cannot follow.
-- **Test:** `test_restored_rejection_deletes_no_block_above_a_pruned_range`, an expected failure.
+- **Fix:** The start undoes every rejection below a file whose ancestry it cannot follow.
+- **Cost:** That includes unrelated rejections, which the ledger must repeat.
+- **Test:** `test_restored_rejection_deletes_no_block_above_a_pruned_range`.

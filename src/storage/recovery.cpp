@@ -50,14 +50,27 @@ void undo_stale_decisions(BlockDirectory& directory, IndexGeneration& generation
     }
     rejected_ids.insert(rejected_ids.end(), ancestor_ids.rbegin(), ancestor_ids.rend());
   };
+  // The peers' headers may connect a file above a gap to any lower rejection.
+  std::uint64_t gap_height = 0;
+  const auto add_gap_below = [&](std::uint64_t height, const BlockId& parent_id) {
+    if (height == 0 || parent_id == totals.root.block_id || directory.has_block_file(parent_id))
+      return;
+    const std::optional<StoredBlock> parent = reader.find_entry(parent_id);
+    if (!parent || parent->state == BlockState::kHeld)
+      gap_height = std::max(gap_height, height - 1);
+  };
   const auto protect_file = [&](const BlockId& block_id) {
     const std::optional<StoredBlock> entry = reader.find_entry(block_id);
-    if (entry && entry->availability == Availability::kStored) return;
+    if (entry && entry->availability == Availability::kStored) {
+      if (entry->state == BlockState::kHeld) add_gap_below(entry->height, entry->parent_id);
+      return;
+    }
     try {
       const Header header = directory.open_block(block_id)->get_signed_header().header;
       writer.check_chain_id(header.chain_id);
       prune_height = std::min(prune_height, header.height);
       add_rejected_ancestry(entry ? block_id : header.parent_id);
+      add_gap_below(header.height, header.parent_id);
     } catch (const DamagedBlockError&) {
       // The file contains no block to protect.
     }
@@ -68,6 +81,7 @@ void undo_stale_decisions(BlockDirectory& directory, IndexGeneration& generation
     }
     directory.scan_files(protect_file);
   }
+  std::ranges::for_each(reader.list_rejection_roots(gap_height), add_rejected_ancestry);
   generation.adopt_stale_index(writer, [&](IndexUpdater& updater) {
     updater.set_prune_height(prune_height);
     for (const BlockId& block_id : rejected_ids) updater.undo_rejection(block_id);

@@ -1,14 +1,11 @@
 """A restored index loses the decisions that would delete a block file, and keeps the others."""
 
-import pytest
-
 from blockrelay_client import RelayClient
 from disk_faults import back_up_index, restore_index
 from fault_record.decision_states import build_model
 from ledger_requests import wait_for_block_files
 
 
-@pytest.mark.xfail(strict=True, reason="the start does not connect a file to a distant rejection")
 def test_restored_rejection_deletes_no_block_above_a_pruned_range(start_node):
     peer = start_node()
     node = start_node(peer)

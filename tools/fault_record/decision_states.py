@@ -32,6 +32,7 @@ class StateBuilder:
         self._name = name
         self._retain_count = model.record["nodes"][name]["retain_count"]
         self._state = self._backup = INITIAL_STATE
+        self._backup_entry: Entry = {}
         # The last certain state, and the states after requests with an unknown outcome.
         self._possible_states: list[State] = []
         # The cause of the current generation, until the producer set is read.
@@ -43,7 +44,7 @@ class StateBuilder:
         if kind == "decision":
             self._add_decision(entry)
         elif kind == "backup":
-            self._backup = self._state
+            self._backup, self._backup_entry = self._state, entry
         elif kind == "checkpoint":
             changes = dict(
                 checkpoint_id=entry["block_id"],
@@ -135,6 +136,15 @@ class StateBuilder:
         state = dict(state)
         for block_id in block_ids:
             state["rejected_ids"] = state["rejected_ids"] - model.chain.get_ancestors(block_id)
+            parent_id = model.blocks[block_id]["parent_id"]
+            if parent_id not in [*block_ids, state["checkpoint_id"]] and not model.was_delivered(
+                self._backup_entry, parent_id
+            ):
+                state["rejected_ids"] = frozenset(
+                    rejected_id
+                    for rejected_id in state["rejected_ids"]
+                    if get_height(rejected_id) >= get_height(parent_id)
+                )
             state["min_prune"] = min(state["min_prune"], get_height(block_id))
             # The node ignores a file whose header is damaged.
             if not model.was_damaged(restore, block_id):
