@@ -13,4 +13,4 @@
 **Limit.** `ReadinessTracker` knows links, not node IDs, so it cannot distinguish a restart from the closing of a duplicate link. In the first 3 s it therefore
 waits only for a sole holder and for configured peers. A rise of the target height ends the wait, whichever peer causes it.
 
-**Test.** `test_loss_of_a_wiped_relay_does_not_end_the_start_behind_it`.
+**Tests.** `test_loss_of_a_wiped_relay_does_not_end_the_start_behind_it`. `ReconnectingPeerDelaysAStartByAtMost80Seconds` bounds the cost.

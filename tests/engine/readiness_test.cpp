@@ -289,6 +289,23 @@ TEST_P(ReadinessTest, FalseEchoDelaysAStartByAtMost80Seconds) {
   EXPECT_TRUE(run_until_ready(node, 16s));
 }
 
+TEST_P(ReadinessTest, ReconnectingPeerDelaysAStartByAtMost80Seconds) {
+  TestNode& peer = start_lying_peer(0);
+  TestNode& node = start_new_node({&start_lying_peer(0), &peer});
+  producer.engine->add_peer(get_time(), {node.get_node_id(), "127.0.0.1", 1});
+  for (const BlockPtr& block : make_chain(16)) {
+    EXPECT_FALSE(get_status(node).is_ready());
+    publish_block(producer, block);
+    advance_time(4s);
+    ASSERT_EQ(get_status(node).peer_count, 3u);
+    node.engine->remove_peer(get_time(), peer.get_node_id());
+    advance_time(1s);
+    ASSERT_EQ(get_status(node).peer_count, 2u);
+    node.engine->add_peer(get_time(), {peer.get_node_id(), "127.0.0.1", 1});
+  }
+  EXPECT_TRUE(run_until_ready(node, 1s));
+}
+
 TEST_P(ReadinessTest, OnePeersFalseCatchUpDelaysNoStartBesideTwoReadyPeers) {
   EXPECT_TRUE(
       run_until_ready(start_new_node({&producer, &start_new_node(), &start_lying_peer(0)}), 1s));
