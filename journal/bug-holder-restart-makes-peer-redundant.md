@@ -12,3 +12,6 @@ newer ones at once and reported that it was [redundant](bug-restart-beside-wiped
 **Cost.** A start during which such a holder leaves lasts up to 10 s longer.
 
 **Test.** `test_loss_of_the_current_holder_does_not_make_a_wiped_peer_redundant`.
+
+**Open.** With `delay_s=1` the test has failed once in six runs, so that case is expected to fail. The probable cause is the
+[exemption of the first 3 s](bug-wiped-relay-restart-ends-start.md), in which a sole holder is recognised only after all logs have been read.

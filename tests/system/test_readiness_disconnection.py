@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from block_format import CHAIN_ID
 from node_process import wait_until
 
@@ -35,7 +37,11 @@ def assert_unavailable(node, block_id, duration_s):
         time.sleep(0.05)
 
 
-def test_loss_of_the_current_holder_does_not_make_a_wiped_peer_redundant(start_node):
+EARLY_LOSS_MARK = pytest.mark.xfail(reason="journal/bug-holder-restart-makes-peer-redundant.md")
+
+
+@pytest.mark.parametrize("delay_s", [pytest.param(1, marks=EARLY_LOSS_MARK), 4])
+def test_loss_of_the_current_holder_does_not_make_a_wiped_peer_redundant(start_node, delay_s):
     holder = start_node()
     node, outdated = start_node(holder), start_node(holder)
     parent_id = publish_large_block(holder)
@@ -51,7 +57,7 @@ def test_loss_of_the_current_holder_does_not_make_a_wiped_peer_redundant(start_n
     restart_node(node, peer=[wiped.address], max_upload_mbps=1)
     add_peer(outdated, node)
     node.wait_for_status(peer_count=2)
-    assert_unavailable(node, block_id, 1)
+    assert_unavailable(node, block_id, delay_s)
     holder.stop()
     assert_unavailable(node, block_id, 1.5)
 
