@@ -10,6 +10,7 @@ from ledger_requests import (
     prune_blocks,
     read_block,
     reject_block,
+    set_head,
     undo_rejection,
     wait_for_block_files,
 )
@@ -112,3 +113,18 @@ def test_snapshot_from_before_an_undo_keeps_blocks_with_temporary_names(node, ki
     restore_index(node, backup)
     node.start()
     assert_blocks_are_readable(node, block_ids)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-restored-finality-hides-block.md")
+def test_restored_index_holds_a_later_block_below_its_finalized_height(node):
+    head_id = node.publish_chain(2)[-1]
+    set_head(node, head_id, head_id).get_json()
+    node.stop()
+    backup = back_up_index(node)
+    delete_index(node)
+    node.start()
+    side_id = node.publish_block([b"side"])
+    node.stop()
+    restore_index(node, backup)
+    node.start()
+    assert read_block(node, side_id).status == 200
