@@ -26,3 +26,5 @@ A node has the configured peers R and U. R is ready, and nothing arrives from U 
 In another U is correct and alone holds a block, and its packets are lost for t seconds. Until t the node receives the same messages in both, and so does R, which
 need not know U; no added message helps. A node that is ready before t in the first execution therefore answers 404 in the second, without having
 its peers' blocks. Any timeout chooses between the two faults, and the delay is the lesser one.
+
+`FalseReadinessOfTheOnlyVoterEndsNoStart` shows that a node trusts its only voter, and is expected to fail.

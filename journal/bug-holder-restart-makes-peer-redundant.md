@@ -15,3 +15,8 @@ newer ones at once and reported that it was [redundant](bug-restart-beside-wiped
 
 **Open.** With `delay_s=1` the test has failed once in six runs, so that case is expected to fail. The probable cause is the
 [exemption of the first 3 s](bug-wiped-relay-restart-ends-start.md), in which a sole holder is recognised only after all logs have been read.
+
+On 32 cores that case failed 47 of 50 runs, and the case with `delay_s=4` none.
+
+**A regression of the fix.** An independent test found that the new bound of 80 s also ended the wait for the sole holder of
+a longer download. That wait again lasts until 10 s after the last data (`LossOfTheHolderAfterALongDownloadEndsNoStart`).

@@ -44,7 +44,10 @@ void ReadinessTracker::handle_link_down(LinkId link_id) {
   // The loss of an awaited peer is no evidence that the node is current. get_peer_deadline bounds
   // the wait for a peer that reconnects repeatedly.
   if (is_sole_holder || (is_awaited && activity_time >= setup_deadline)) {
-    holder_deadline_ = std::min(activity_time, get_peer_deadline()) + kCatchUpTimeout;
+    // A download from the sole holder may outlast that deadline.
+    const TimePoint latest_time =
+        std::max(get_peer_deadline(), is_sole_holder ? progress_.last_transfer_time : kDistantPast);
+    holder_deadline_ = std::min(activity_time, latest_time) + kCatchUpTimeout;
   }
   coordinator_.remove_peer(link_id);
   progress_.active_holders.reset(link_id);

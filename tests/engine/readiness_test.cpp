@@ -202,6 +202,17 @@ TEST_P(ReadinessTest, FetchedBlocksProlongNoFalseCatchUpOfTheOnlyVoter) {
   EXPECT_TRUE(run_until_ready(node, 1s));
 }
 
+TEST_P(ReadinessTest, LossOfTheHolderAfterALongDownloadEndsNoStart) {
+  publish_blocks(producer, make_chain(1, {}, 10'000));
+  producer.upload_rate = 15e3;
+  TestNode& node = start_new_node({&producer});
+  ASSERT_FALSE(run_until_ready(node, 90s));
+  stop_node(producer);
+  advance_time(1500ms);
+  start_node(producer);
+  EXPECT_FALSE(run_until_ready(node, 5s));
+}
+
 TEST_P(ReadinessTest, FalseReadinessOfTheOnlyVoterEndsNoStart) {
   const auto chain = make_chain(3);
   publish_blocks(producer, chain);
