@@ -23,9 +23,13 @@ std::optional<uid_t> find_file_owner(const std::string& path) {
 void check_use_by_root(const std::string& data_directory, DirectoryUse use) {
   // Root may have been running a node that another user initialized.
   if (find_file_owner(data_directory + "/index.sqlite") == 0U) return;
-  const std::vector<std::string> paths = get_secret_paths(data_directory);
+  std::vector<std::string> paths = get_secret_paths(data_directory);
   const auto has_owner = [](const std::string& path) { return find_file_owner(path).has_value(); };
-  if (use == DirectoryUse::kInitialize && std::ranges::all_of(paths, has_owner)) return;
+  if (use == DirectoryUse::kInitialize && std::ranges::all_of(paths, has_owner) &&
+      has_owner(get_config_path(data_directory))) {
+    return;
+  }
+  paths.push_back(data_directory + "/index.sqlite");
   for (const std::string& path : paths) {
     if (const uid_t owner = find_file_owner(path).value_or(0); owner != 0) {
       throw InputError(fmt::format(

@@ -62,3 +62,15 @@ def test_error_for_a_file_of_root_names_its_owner(service_node, name):
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert result.returncode == 1
     assert f"{name}: Permission denied; it belongs to uid=0" in result.stderr
+
+
+@pytest.mark.parametrize("patterns", [["config.toml"], ["*.key", "*.token"]], ids=str)
+def test_init_by_root_creates_no_file_of_root(service_node, patterns):
+    directory = service_node.directory
+    service_node.start()
+    service_node.stop()
+    for pattern in patterns:
+        for path in directory.glob(pattern):
+            path.unlink()
+    subprocess.run([PROGRAM, "init", "--data-dir", directory], check=False, capture_output=True)
+    assert [path.name for path in directory.iterdir() if path.stat().st_uid != SERVICE_ID] == []
