@@ -7,3 +7,6 @@
 - **Fix:** The start undoes every rejection below a file whose ancestry it cannot follow.
 - **Cost:** That includes unrelated rejections, which the ledger must repeat.
 - **Test:** `test_restored_rejection_deletes_no_block_above_a_pruned_range`.
+
+An independent test of the fix found that a damaged lowest file hid the gap. Such a file now counts as a gap itself
+(`test_restored_rejection_deletes_no_block_above_a_damaged_file`). It also found [an open regression](bug-restore-readmits-revoked-blocks.md).

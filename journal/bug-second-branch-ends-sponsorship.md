@@ -15,3 +15,6 @@ one gap, so the query now groups them by their missing ancestor.
 
 **Tests.** `HasTheLatestWaitingBlockOfEachProducerAndGap`, and
 `ProducerSponsorsEachBranchThatItBuildsOn` in `tests/engine/growth_limit_test.cpp`.
+
+Another independent test found that the query dropped a gap whose latest block was rejected. It now omits such blocks before it
+groups them (`test_sponsorship_survives_a_restart_after_a_rejection`).

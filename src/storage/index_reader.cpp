@@ -82,7 +82,9 @@ StoredState IndexReader::load_state(std::size_t max_event_count) {
       " CROSS JOIN waiting ON waiting.parent_id = branches.block_id)"
       " SELECT stored_blocks.* FROM (SELECT max(held_sequence) AS held_sequence, row_number()"
       " OVER (PARTITION BY producer_key ORDER BY max(held_sequence) DESC) AS age"
-      " FROM branches GROUP BY producer_key, gap_id)"
+      " FROM branches WHERE EXISTS ("
+      " SELECT 1 FROM stored_blocks WHERE held_sequence = branches.held_sequence)"
+      " GROUP BY producer_key, gap_id)"
       " CROSS JOIN stored_blocks USING (held_sequence) WHERE age <= ?1 ORDER BY held_sequence",
       std::uint64_t{kMaxGapCountPerProducer});
   while (waiting_blocks.read_row()) {

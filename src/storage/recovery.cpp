@@ -53,11 +53,19 @@ void undo_stale_decisions(BlockDirectory& directory, IndexGeneration& generation
   // The peers' headers may connect a file above a gap to any lower rejection.
   std::uint64_t gap_height = 0;
   const auto add_gap_below = [&](std::uint64_t height, const BlockId& parent_id) {
-    if (height == 0 || parent_id == totals.root.block_id || directory.has_block_file(parent_id))
-      return;
+    if (height == 0 || parent_id == totals.root.block_id) return;
     const std::optional<StoredBlock> parent = reader.find_entry(parent_id);
-    if (!parent || parent->state == BlockState::kHeld)
-      gap_height = std::max(gap_height, height - 1);
+    if (parent && parent->state != BlockState::kHeld) return;
+    if (directory.has_block_file(parent_id)) {
+      try {
+        if (!parent || parent->availability != Availability::kStored)
+          directory.open_block(parent_id);
+        return;  // The parent's file adds any gap below it.
+      } catch (const DamagedBlockError&) {
+        // The file names no parent, so it is a gap itself.
+      }
+    }
+    gap_height = std::max(gap_height, height - 1);
   };
   const auto protect_file = [&](const BlockId& block_id) {
     const std::optional<StoredBlock> entry = reader.find_entry(block_id);

@@ -1,9 +1,19 @@
 """A restored index loses the decisions that would delete a block file, and keeps the others."""
 
+import pytest
+
 from blockrelay_client import RelayClient
 from disk_faults import back_up_index, restore_index
 from fault_record.decision_states import build_model
-from ledger_requests import wait_for_block_files
+from ledger_requests import (
+    prune_blocks,
+    read_block,
+    reject_block,
+    undo_rejection,
+    wait_for_block_files,
+)
+from node_process import get_program_output
+from test_producer_limits import set_producers
 
 
 def test_restored_rejection_deletes_no_block_above_a_pruned_range(start_node):
@@ -53,3 +63,55 @@ def test_record_checker_keeps_the_decisions_that_no_block_file_contradicts():
         (state["rejected_ids"], state["min_prune"], state["max_prune"])
         for state in model.states["n0", 1]
     } == {(frozenset({"side"}), 2, 2)}
+
+
+def test_restored_rejection_deletes_no_block_above_a_damaged_file(start_node):
+    peer = start_node()
+    node = start_node(peer)
+    (rejected_id,) = peer.publish_chain(1)
+    node.wait_for_status(tip_height=1)
+    reject_block(node, rejected_id).get_json()
+    node.stop()
+    backup = back_up_index(node)
+    node.start()
+    undo_rejection(node, rejected_id).get_json()
+    *_, lowest_id, tip_id = peer.publish_chain(5, rejected_id)
+    node.wait_for_status(tip_id=tip_id)
+    prune_blocks(node, 5).get_json()
+    wait_for_block_files(node, 2)
+    node.stop()
+    (path,) = (node.directory / "blocks").glob(f"{lowest_id}*")
+    path.write_bytes(bytes(path.stat().st_size))
+    restore_index(node, backup)
+    node.start()
+    node.wait_for_status(peer_count=1, ready=True)
+    assert read_block(node, tip_id).status == 200
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-restore-readmits-revoked-blocks.md")
+def test_restored_index_does_not_fetch_the_blocks_of_a_revoked_key(
+    start_node, producer_key, tmp_path
+):
+    key_path = tmp_path / "second.key"
+    keys = [producer_key.public_key, get_program_output("keygen", "--output", key_path)]
+    peer = start_node(producer=keys)
+    node = start_node(peer, producer=keys, producer_key=key_path)
+    valid_id, *revoked_ids = peer.publish_chain(6)
+    node.wait_for_status(tip_height=6)
+    set_producers(node, {"key": keys[0], "last_height": 1}, {"key": keys[1]})
+    reject_block(node, revoked_ids[0]).get_json()
+    wait_for_block_files(node, 1)
+    node.stop()
+    backup = back_up_index(node)
+    node.start()
+    node.wait_for_status(ready=True)
+    tip_id = node.publish_chain(3, valid_id)[-1]
+    peer.wait_for_transactions(tip_id)
+    prune_blocks(node, 4).get_json()
+    wait_for_block_files(node, 1)
+    node.stop()
+    restore_index(node, backup)
+    node.start()
+    node.wait_for_status(peer_count=1, ready=True)
+    is_held = read_block(node, revoked_ids[-1]).status == 200
+    assert (is_held, node.get_status()["tip_height"]) == (False, 4)
