@@ -7,11 +7,12 @@ wiped node stayed at height 0.
 warning advised the same for `config.toml`.
 
 **Fix.** The procedure sets `last_height`, keeps the key in `config.toml` and gives new nodes `producer-limits`. The warning
-appears only for a key that has no admitted height above the checkpoint.
+advises the removal only if the chain has none of the key's blocks above the checkpoint. Omitting it for a limited key failed
+`test_retired_producer_stores_only_its_burst`.
 
 A first version still removed the key from `config.toml`, and repeated the request after a wipe. An independent test showed
 that a bridge is faster than that request: it published and finalized a second chain.
 
-**Cost.** No warning says that a node without `producer-limits` would trust a limited key at every height.
+**Cost.** The warning remains while the key must stay in `config.toml`.
 
 **Tests.** `test_no_warning_advises_removing_a_key_that_a_wiped_node_needs` and `test_retired_key_keeps_its_last_height`.

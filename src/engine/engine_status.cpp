@@ -91,19 +91,15 @@ std::vector<OperatorWarning> NodeEngine::list_warnings(TimePoint now) const {
                                     "limit or lower max_pool_bytes; the block is retried",
                                     to_hex(header.block_id), header.header.get_list_bytes())});
   }
-  // After a wipe, the node needs the option for the key's blocks above the checkpoint.
   const auto revoked = std::ranges::find_if(configured_producers_, [&](const Producer& producer) {
-    const ProducerSet& ledger_set = validator_.get_producers();
-    return !ledger_set.contains_producer(producer.key, index_.get_tip().height + 1) &&
-           std::ranges::none_of(ledger_set.get_producers(), [&](const Producer& range) {
-             return range.key == producer.key && range.last_height > index_.get_root().height;
-           });
+    return !validator_.get_producers().contains_producer(producer.key, index_.get_tip().height + 1);
   });
   if (has_ledger_producers_ && revoked != configured_producers_.end()) {
     warnings.push_back({WarningKind::kRevokedProducer,
                         fmt::format("producer={} is configured but not in the ledger's set, so a "
                                     "data directory without the file producer-limits would trust "
-                                    "it again; remove the option",
+                                    "it again; remove the option, unless the chain has its blocks "
+                                    "above the checkpoint",
                                     to_hex(revoked->key))});
   }
   return warnings;

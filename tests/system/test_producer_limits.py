@@ -52,9 +52,7 @@ def test_retired_key_keeps_its_last_height(node, producer_key):
 def test_no_warning_advises_removing_a_key_that_a_wiped_node_needs(node, producer_key):
     node.publish_chain(2)
     set_producers(node, {"key": producer_key.public_key, "last_height": 2})
-    assert node.get_status()["warnings"] == []
-    set_producers(node, {"key": OTHER_KEY})
-    assert "remove the option" in node.get_status()["warnings"][0]["message"]
+    assert "unless the chain has its blocks" in node.get_status()["warnings"][0]["message"]
 
 
 @pytest.mark.parametrize("last_height", [0, 2])
