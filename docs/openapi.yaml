@@ -41,6 +41,10 @@ paths:
       parameters:
         - {name: parent, in: query, schema: {$ref: "#/components/schemas/Hash"}}
         - {name: extra, in: query, schema: {$ref: "#/components/schemas/Hex"}}
+        - name: producer_key
+          in: query
+          description: With parent, the status is 409 unless the node signs with this key.
+          schema: {$ref: "#/components/schemas/Hash"}
         - name: draft
           in: query
           description: >-
@@ -514,10 +518,12 @@ components:
                  warnings, peer_count, tip_id, tip_height, head_id, head_height, finalized_id,
                  finalized_height, prune_height, has_ledger_producers, held_block_count,
                  undelivered_block_count, missing_block_count, delayed_block_count, stored_bytes,
-                 draft_count, draft_bytes, pool_transaction_count, pool_bytes, pool_epoch]
+                 draft_count, draft_bytes, pool_transaction_count, pool_bytes, pool_epoch,
+                 producer_key]
       properties:
         node_id: {$ref: "#/components/schemas/Hash"}
         stream_key: {$ref: "#/components/schemas/Hash"}
+        producer_key: {type: [string, "null"], description: The key with which the node signs.}
         chain: {type: string}
         chain_id: {$ref: "#/components/schemas/Hash"}
         listen: {type: string}

@@ -4,7 +4,7 @@ import time
 from dataclasses import dataclass
 from typing import NoReturn
 
-from blockrelay_client import RelayClient, Status, compute_transaction_id
+from blockrelay_client import ApiError, RelayClient, RelayError, Status, compute_transaction_id
 
 from .draft import DraftSender
 from .retry import suppress_transient_errors
@@ -31,6 +31,31 @@ def mirror_pool(client: RelayClient, store: LedgerStore, pool_epoch: str) -> Non
         store.set_pool_epoch(unmirrored, client.add_transactions(unmirrored)["pool_epoch"])
 
 
+def is_request_refused(error: RelayError) -> bool:
+    """Returns True if the failed request certainly had no effect."""
+    if isinstance(error, ApiError):
+        return error.status < 500
+    return isinstance(error.__cause__, ConnectionRefusedError | FileNotFoundError)
+
+
+def publish_proposal(client: RelayClient, store: LedgerStore, height: int, status: Status) -> None:
+    """Lets only one key sign the proposal at height, because another key gives another block."""
+    proposal = store.find_proposal(height)
+    if not proposal:
+        return
+    # A relay of version 0.4.0 reports no key.
+    key = proposal.producer_key or status.get("producer_key")
+    is_first_attempt = key != proposal.producer_key
+    if is_first_attempt:
+        store.set_proposal_key(height, key)
+    try:
+        client.publish_block(proposal.parent_id, proposal.transactions, producer_key=key)
+    except RelayError as error:
+        if is_first_attempt and is_request_refused(error):
+            store.set_proposal_key(height, None)
+        raise
+
+
 def publish_next_block(client: RelayClient, store: LedgerStore, status: Status) -> None:
     """Publishes the block after the relay's tip.
 
@@ -43,8 +68,7 @@ def publish_next_block(client: RelayClient, store: LedgerStore, status: Status) 
     ledger_tip_id = store.find_block_id(store.get_tip_height()) or status["chain_id"]
     if status["ready"] and ledger_tip_id == status["tip_id"]:
         store.create_proposal(height, status["tip_id"])
-    if proposal := store.find_proposal(height):
-        client.publish_block(proposal.parent_id, proposal.transactions)
+    publish_proposal(client, store, height, status)
 
 
 def produce_blocks(client: RelayClient, store: LedgerStore, schedule: Schedule) -> NoReturn:

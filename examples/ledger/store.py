@@ -19,6 +19,8 @@ CREATE INDEX IF NOT EXISTS blocks_by_height ON blocks (height);
 CREATE TABLE IF NOT EXISTS archive (height INTEGER PRIMARY KEY, block TEXT, list BLOB);
 CREATE TABLE IF NOT EXISTS event_cursor (singleton INTEGER PRIMARY KEY, event_id TEXT);
 CREATE TABLE IF NOT EXISTS proposals (height INTEGER PRIMARY KEY, parent_id TEXT, list BLOB);
+-- The key with which a relay may have signed the proposal.
+CREATE TABLE IF NOT EXISTS proposal_keys (height INTEGER PRIMARY KEY, producer_key TEXT);
 -- pool_epoch identifies the relay pool that has the transaction. An executed transaction keeps its
 -- row until the relay has confirmed the removal.
 CREATE TABLE IF NOT EXISTS pool (body BLOB PRIMARY KEY, pool_epoch TEXT, is_executed DEFAULT 0);
@@ -33,6 +35,7 @@ MAX_BATCH_COUNT = 150_000
 class Proposal(NamedTuple):
     parent_id: str
     transactions: list[bytes]
+    producer_key: str | None
 
 
 class LedgerStore:
@@ -114,9 +117,16 @@ class LedgerStore:
             )
 
     def find_proposal(self, height: int) -> Proposal | None:
-        query = "SELECT parent_id, list FROM proposals WHERE height = ?"
+        query = (
+            "SELECT parent_id, list, producer_key FROM proposals "
+            "LEFT JOIN proposal_keys USING (height) WHERE height = ?"
+        )
         row = self._database.execute(query, (height,)).fetchone()
-        return Proposal(row[0], decode_transaction_list(row[1])) if row else None
+        return Proposal(row[0], decode_transaction_list(row[1]), row[2]) if row else None
+
+    def set_proposal_key(self, height: int, producer_key: str | None) -> None:
+        with self._database as database:
+            database.execute("REPLACE INTO proposal_keys VALUES (?, ?)", (height, producer_key))
 
     def _read_pool(self, condition: str, *parameters: str) -> list[bytes]:
         query = f"SELECT body FROM pool WHERE {condition} ORDER BY rowid LIMIT {MAX_BATCH_COUNT}"

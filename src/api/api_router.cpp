@@ -23,7 +23,7 @@ const ApiRoute kApiRoutes[] = {
     {"POST",
      "/v1/blocks",
      handle_publish_block,
-     {"parent", "extra", "header", "signature", "draft"}},
+     {"parent", "extra", "producer_key", "header", "signature", "draft"}},
     {"POST", "/v1/drafts", handle_create_draft, {"height", "producer_key", "signature"}},
     {"POST", "/v1/drafts/*/transactions", handle_append_to_draft, {"first_index"}},
     {"DELETE", "/v1/drafts/*", handle_delete_draft},

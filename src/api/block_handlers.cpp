@@ -62,15 +62,22 @@ Block receive_unsigned_block(ApiRequest& request, std::optional<DraftId>& sealed
   Header header{.parent_id = parse_hex_array<32>("parent", request.get_parameter("parent")),
                 .extra = parse_hex("extra", request.find_parameter("extra").value_or(""))};
   check_range("extra_length", header.extra.size(), 0, kMaxExtraBytes);
+  if (const auto key = request.find_parameter("producer_key");
+      key && parse_hex_array<sizeof(PublicKey)>("producer_key", *key) !=
+                 request.relay.find_producer_key()) {
+    throw ConflictError(fmt::format("the node does not sign with producer_key={}", *key));
+  }
   BlockBody body = receive_published_body(request, header.parent_id, sealed_draft_id);
   set_header_commitment(header, body);
   return {request.relay.complete_header(header), std::move(body)};
 }
 
 Block receive_signed_block(ApiRequest& request, std::optional<DraftId>& sealed_draft_id) {
-  if (request.query.contains("parent") || request.query.contains("extra")) {
+  if (request.query.contains("parent") || request.query.contains("extra") ||
+      request.query.contains("producer_key")) {
     throw InputError(
-        "the parameters parent and extra cannot be combined with header and signature");
+        "the parameters parent, extra and producer_key cannot be combined with header and "
+        "signature");
   }
   const Bytes header_bytes = parse_hex("header", request.get_parameter("header"));
   const auto signature =

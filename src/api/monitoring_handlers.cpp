@@ -52,10 +52,12 @@ void handle_get_status(ApiRequest& request) {
     warnings.emplace_back(
         JsonObject{{"kind", get_warning_name(warning.kind)}, {"message", warning.message}});
   }
+  const std::optional<PublicKey> producer_key = relay.find_producer_key();
   JsonObject body = make_chain_object(status);
   body.insert(
       {{"node_id", to_hex(relay.get_node_id())},
        {"stream_key", to_hex(relay.get_stream_key())},
+       {"producer_key", producer_key ? JsonText(to_hex(*producer_key)) : JsonText()},
        {"chain", relay.get_config().chain},
        {"chain_id", to_hex(compute_chain_id(relay.get_config().chain))},
        {"listen", format_socket_address(relay.get_listen_address())},

@@ -40,6 +40,7 @@ class NodeRuntime {
   Logger& get_logger() { return logger_; }
   const NodeId& get_node_id() const;
   const PublicKey& get_stream_key() const { return stream_key_.get_public_key(); }
+  const std::optional<SigningKey>& get_producer_key() const { return engine_config_.producer_key; }
   SocketAddress get_listen_address() const;
   const std::string& get_pool_epoch() const { return pool_epoch_; }
   TransactionPool& get_pool() { return pool_; }

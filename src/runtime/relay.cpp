@@ -279,6 +279,12 @@ const RelayConfig& Relay::get_config() const { return runtime_->get_config(); }
 Logger& Relay::get_logger() { return runtime_->get_logger(); }
 const NodeId& Relay::get_node_id() const { return runtime_->get_node_id(); }
 const PublicKey& Relay::get_stream_key() const { return runtime_->get_stream_key(); }
+
+std::optional<PublicKey> Relay::find_producer_key() const {
+  const std::optional<SigningKey>& key = runtime_->get_producer_key();
+  return key ? std::optional(key->get_public_key()) : std::nullopt;
+}
+
 SocketAddress Relay::get_listen_address() const { return runtime_->get_listen_address(); }
 
 }  // namespace blockrelay

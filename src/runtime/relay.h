@@ -116,6 +116,8 @@ class Relay {
   Logger& get_logger();
   const NodeId& get_node_id() const;
   const PublicKey& get_stream_key() const;
+  /// The key with which complete_header signs, if one is configured.
+  std::optional<PublicKey> find_producer_key() const;
   SocketAddress get_listen_address() const;
 
  private:

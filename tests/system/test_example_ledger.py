@@ -9,7 +9,7 @@ import sys
 
 import pytest
 
-from blockrelay_client import RelayClient
+from blockrelay_client import ApiError, ConflictError, RelayClient, RelayError
 from disk_faults import wipe_storage
 from ledger.producer import publish_next_block
 from ledger.store import LedgerStore
@@ -71,6 +71,18 @@ def start_ledger(start_node):
             return ledger
 
         yield start_process
+
+
+def wipe_and_replace_key(node, key_path):
+    """Restarts node with a new, additional producer. Returns its public key."""
+    node.stop()
+    wipe_storage(node)
+    public_key = get_program_output("keygen", "--output", key_path)
+    producers = node.options["producer"]
+    producers = producers if isinstance(producers, list) else [producers]
+    node.options |= {"producer_key": key_path, "producer": [*producers, public_key]}
+    node.start()
+    return public_key
 
 
 def test_each_block_is_consumed_once_across_restarts(start_node, start_ledger):
@@ -139,12 +151,7 @@ def test_replaced_key_signs_no_second_block_at_an_executed_height(node, start_le
     ledger.wait_for_height(1)
     tip_id = node.get_status()["tip_id"]
     ledger.stop()
-    node.stop()
-    wipe_storage(node)
-    node.options["producer_key"] = tmp_path / "second.key"
-    public_key = get_program_output("keygen", "--output", node.options["producer_key"])
-    node.options["producer"] = [node.options["producer"], public_key]
-    node.start()
+    wipe_and_replace_key(node, tmp_path / "second.key")
     # The producer's thread may run before the one that imports the executed blocks.
     client = RelayClient(node.directory)
     publish_next_block(client, LedgerStore(ledger.database_path), client.get_status())
@@ -153,23 +160,48 @@ def test_replaced_key_signs_no_second_block_at_an_executed_height(node, start_le
     node.wait_for_status(finalized_id=tip_id)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the API does not report the relay's producer key"
-)
 def test_replaced_key_does_not_sign_an_unexecuted_proposal(node, tmp_path):
     store, client = LedgerStore(tmp_path / "ledger.sqlite"), RelayClient(node.directory)
     node.wait_for_status(ready=True)
     publish_next_block(client, store, client.get_status())
-    block_id = node.get_status()["tip_id"]
+    block_id, first_key_path = node.get_status()["tip_id"], node.options["producer_key"]
+    wipe_and_replace_key(node, tmp_path / "second.key")
+    for _ in range(2):
+        with pytest.raises(ConflictError, match="does not sign with producer_key"):
+            publish_next_block(client, store, client.get_status())
+    assert not client.list_blocks(1)
     node.stop()
-    wipe_storage(node)
-    node.options["producer_key"] = tmp_path / "second.key"
-    public_key = get_program_output("keygen", "--output", node.options["producer_key"])
-    node.options["producer"] = [node.options["producer"], public_key]
+    node.options["producer_key"] = first_key_path
     node.start()
-    client = RelayClient(node.directory)
     publish_next_block(client, store, client.get_status())
-    assert {block["block_id"] for block in client.list_blocks(1)} <= {block_id}
+    assert node.get_status()["tip_id"] == block_id
+
+
+@pytest.mark.parametrize("fault", ["revocation", "stop", "kill", "replacement"])
+def test_replaced_key_signs_a_proposal_whose_only_request_was_refused(node, tmp_path, fault):
+    store, client = LedgerStore(tmp_path / "ledger.sqlite"), RelayClient(node.directory)
+    node.wait_for_status(ready=True)
+    status = client.get_status()
+    if fault == "revocation":
+        client.set_producers([{"key": status["producer_key"], "first_height": 2}])
+    elif fault == "replacement":
+        wipe_and_replace_key(node, tmp_path / "second.key")
+    else:
+        node.stop(signal.SIGKILL if fault == "kill" else signal.SIGTERM)
+    with pytest.raises(RelayError):
+        publish_next_block(client, store, status)
+    public_key = wipe_and_replace_key(node, tmp_path / "third.key")
+    publish_next_block(client, store, client.get_status())
+    assert [block["producer_key"] for block in client.list_blocks(1)] == [public_key]
+
+
+def test_node_without_a_key_refuses_every_expected_producer_key(start_node, producer_key):
+    client = RelayClient(start_node(producer_key=None).directory)
+    status = client.get_status()
+    assert status["producer_key"] is None
+    for key, message in ((producer_key.public_key, "409"), ("ab", "400"), ("", "400")):
+        with pytest.raises(ApiError, match=f"^{message} .*producer_key"):
+            client.publish_block(status["tip_id"], [], producer_key=key)
 
 
 def test_ledger_stops_instead_of_skipping_pruned_blocks(node, start_ledger, capfd):

@@ -69,13 +69,18 @@ class RelayClient:
         extra: bytes = b"",
         *,
         draft_id: str | None = None,
+        producer_key: str | None = None,
     ) -> PublishedBlock:
         """Returns once the node has signed and saved the block. Equal arguments give one block.
 
         With draft_id, the block is that whole draft followed by transactions, and the draft
-        then accepts no further transaction.
+        then accepts no further transaction. With producer_key, raises ConflictError if the node
+        signs with another key, which would give another block.
         """
-        return self._post_block(transactions, draft_id, parent=parent_id, extra=extra.hex())
+        parameters = {"parent": parent_id, "extra": extra.hex()}
+        if producer_key is not None:
+            parameters["producer_key"] = producer_key
+        return self._post_block(transactions, draft_id, **parameters)
 
     def publish_signed_block(
         self,

@@ -58,6 +58,7 @@ class ChainState(TypedDict):
 class Status(ChainState):
     node_id: str
     stream_key: str
+    producer_key: str | None
     chain: str
     chain_id: str
     listen: str
