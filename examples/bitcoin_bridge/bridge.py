@@ -116,7 +116,6 @@ class Bridge:
                     self._rejections.add_delivery(event.block_id, event.parent_id, event.height)
                 event = self._notifications.get_nowait()
         status = self._relay.get_status()
-        self._rejections.restore_rejections()
         self._submitter.submit_blocks(status)
         if time.monotonic() >= self._rescan_time:
             self._rescan_time, self._settled_state = time.monotonic() + RESCAN_INTERVAL_S, []

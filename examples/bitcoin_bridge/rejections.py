@@ -1,7 +1,7 @@
 """Rejects relay blocks, and undoes the rejection of a copy of a block that the node has accepted.
 
 The relay hides a rejected block's header until a peer has supplied the block again. A bridge that
-is killed in that interval cannot restore the rejection, so the decision precedes the undo.
+is killed in that interval cannot restore the rejection, so only an identified copy's is undone.
 """
 
 import contextlib
@@ -40,8 +40,6 @@ class RejectionTracker:
         self._refused_native_ids: dict[str, str | None] = {}
         # For each other rejected block: the latest native ID for which the rejection was kept.
         self._compared_native_ids: dict[str, str] = {}
-        # For each undone rejection: the native ID that the block might carry.
-        self._expected_native_ids: dict[str, str] = {}
 
     def add_delivery(self, block_id: str, parent_id: str, height: int) -> None:
         self._parent_ids[height][block_id] = parent_id
@@ -51,7 +49,6 @@ class RejectionTracker:
             for block_id in self._parent_ids.pop(height):
                 self._refused_native_ids.pop(block_id, None)
                 self._compared_native_ids.pop(block_id, None)
-                self._expected_native_ids.pop(block_id, None)
 
     def reject_block(self, block: Block, reason: str, native_id: str | None) -> None:
         self._refused_native_ids[block["block_id"]] = native_id
@@ -60,7 +57,7 @@ class RejectionTracker:
         logging.warning("rejected block_id=%s reason=%r", block["block_id"], reason)
 
     def undo_rejections(self, height: int, native_height: int) -> bool:
-        """Returns whether it undid the rejection of a possible copy of the best chain's block."""
+        """Returns whether it undid the rejection of a copy of the best chain's block."""
         native_id = self._node.call_method("getblockhash", native_height)
         parent_ids = {
             block_id: parent_id
@@ -73,40 +70,23 @@ class RejectionTracker:
         unknown_ids = parent_ids.keys() - self._refused_native_ids.keys()
         if unknown_ids:
             unknown_ids -= self._compute_copy_ids(height, set(parent_ids.values()), native_id)
-        if unknown_ids and self._has_competitor(native_height):
-            for block_id in unknown_ids:
-                del parent_ids[block_id]
-                self._compared_native_ids[block_id] = native_id
-                logging.info(
-                    "kept the rejection of block_id=%s; run `blockrelay reject --undo` if it is a "
-                    "copy of native_id=%s",
-                    block_id,
-                    native_id,
-                )
+        for block_id in unknown_ids:
+            del parent_ids[block_id]
+            self._compared_native_ids[block_id] = native_id
+            logging.info(
+                "kept the rejection of block_id=%s; run `blockrelay reject --undo` if it is a "
+                "copy of native_id=%s",
+                block_id,
+                native_id,
+            )
         has_undone = False
         for block_id in parent_ids:
-            # The undo may take effect although its response is lost.
-            self._expected_native_ids[block_id] = native_id
             # The relay refuses while an ancestor is rejected.
             with contextlib.suppress(ConflictError):
                 self._relay.undo_rejection(block_id)
                 logging.info("undid the rejection of block_id=%s", block_id)
                 has_undone = True
         return has_undone
-
-    def restore_rejections(self) -> None:
-        """Rejects each refetched block whose extra is not the expected native ID."""
-        for block_id, native_id in list(self._expected_native_ids.items()):
-            try:
-                block = self._relay.get_block(block_id)
-            except ApiError:
-                continue
-            if block["extra"] != native_id:
-                reason = f"it was rejected before, and is no copy of native_id={native_id}"
-                # The relay refuses if the block has joined the head's chain.
-                with contextlib.suppress(ConflictError):
-                    self.reject_block(block, reason, block["extra"])
-            del self._expected_native_ids[block_id]
 
     def _is_rejected(self, block_id: str) -> bool:
         try:
@@ -137,8 +117,3 @@ class RejectionTracker:
                 )
                 block_ids.add(hashlib.sha256(header + extra).hexdigest())
         return block_ids
-
-    def _has_competitor(self, native_height: int) -> bool:
-        """Returns whether the node knows a block at native_height outside its best chain."""
-        tips = self._node.call_method("getchaintips")
-        return any(0 <= tip["height"] - native_height < tip["branchlen"] for tip in tips)

@@ -172,26 +172,40 @@ def test_restarted_bridge_keeps_the_rejection_of_an_invalid_block(start_site):
     assert site.bridge.read_log().count("undid the rejection") == 1
 
 
-@pytest.mark.parametrize("is_killed", [False, True])
-def test_unidentified_block_is_rejected_again_after_its_undo(start_site, is_killed):
+def test_unidentified_block_stays_rejected_and_is_rejected_again_after_an_undo(start_site):
     site = start_site([], has_bridge=False)
     native_ids = site.mine_blocks(2)
     # The node has the block that extra names.
     block = site.client.publish_block(CHAIN_ID, [b"invalid"], bytes.fromhex(native_ids[1]))
     site.client.reject_block(block["block_id"])
     site.start_bridge()
-    site.bridge.wait_for_log("undid the rejection")
-    if is_killed:
-        site.start_bridge()
+    site.bridge.wait_for_log("the rejection of")
+    assert "kept the rejection" in site.bridge.read_log()
     publish_copies(site, site, native_ids)
     site.wait_for_head(native_ids[1])
+    assert site.relay.send_request("GET", f"/v1/blocks/{block['block_id']}").status == 410
+    site.client.undo_rejection(block["block_id"])
     site.client.import_block(block, [b"invalid"])
     site.wait_for_rejection(block["block_id"])
-    site.bridge.wait_for_log("extra is not" if is_killed else "it was rejected before")
-    assert site.bridge.read_log().count("undid the rejection") == 1
+    site.bridge.wait_for_log("extra is not")
+    assert "undid the rejection" not in site.bridge.read_log()
 
 
-@pytest.mark.xfail(strict=True, reason="the relay hides a rejected block's extra")
+def test_rejected_copy_in_another_encoding_causes_a_message_whose_remedy_works(start_site):
+    miner = start_site([], has_bridge=False)
+    site = start_site([miner], has_bridge=False)
+    native_ids = miner.mine_blocks(2)
+    block_id = publish_copy(miner, CHAIN_ID, [miner.read_block(native_ids[0])])
+    publish_copies(miner, miner, native_ids[1:], block_id)
+    site.relay.wait_for_status(tip_height=2)
+    site.client.reject_block(block_id)
+    site.copy_blocks(miner, native_ids[:1])
+    site.start_bridge()
+    site.bridge.wait_for_log(f"block_id={block_id}; run `blockrelay reject --undo`")
+    site.client.undo_rejection(block_id)
+    site.wait_for_head(native_ids[1])
+
+
 def test_kill_after_an_undo_keeps_the_rejection_of_a_valid_side_block(start_site):
     miner, site = start_site([], has_bridge=False), start_site([], has_bridge=False)
     native_ids = miner.mine_blocks(1, script=b"\x51")
