@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from bitcoin_bridge.errors import FinalityConflictError
 from bitcoin_bridge.native_block import split_block
 from bitcoin_bridge.pool_mirror import PoolMirror
 from block_format import CHAIN_ID
@@ -126,7 +127,9 @@ def test_relays_that_finalized_different_copies_cause_a_message_whose_remedy_wor
     site.wait_for_head(miner.mine_blocks(1)[0])
 
 
-@pytest.mark.xfail(strict=True, reason="the relay's finality is irreversible")
+@pytest.mark.xfail(
+    strict=True, raises=FinalityConflictError, reason="the relay's finality is irreversible"
+)
 def test_bridge_follows_a_reorganisation_below_the_finalized_block(start_site):
     miner = start_site([], has_bridge=False)
     native_ids = miner.mine_blocks(2)
@@ -139,9 +142,16 @@ def test_bridge_follows_a_reorganisation_below_the_finalized_block(start_site):
     def has_new_head():
         return miner.find_relay_head()["extra"] == native_id
 
-    wait_until(lambda: has_new_head() or miner.bridge.process.poll(), "a new head or an exit")
-    if miner.bridge.process.poll():
-        miner.bridge.wait_for_exit()
+    def has_exited():
+        return miner.bridge.process.poll() is not None
+
+    wait_until(lambda: has_new_head() or has_exited(), "a new head or an exit")
+    if has_exited():
+        # Only the documented exit is the expected failure. A traceback also gives status 1.
+        assert miner.bridge.wait_for_exit() == 1
+        message = miner.bridge.read_log().splitlines()[-1]
+        assert message.startswith("bitcoin_bridge: a reorganisation deeper than --finality-depth")
+        raise FinalityConflictError(message)
     assert has_new_head()
 
 
