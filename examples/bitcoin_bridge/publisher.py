@@ -21,6 +21,8 @@ FOREIGN_BLOCK_DELAY_RANGE_S = (2.0, 10.0)
 # A relay that dials no peers is ready at once after a restart or a wipe, although its former peers
 # may have the blocks that it lacks. They reconnect within this time.
 PEER_TIMEOUT_S = 20.0
+# Within this time after a peer connects, the relay has that peer's blocks or is unready.
+PEER_SYNC_TIMEOUT_S = 10.0
 REFETCH_TIMEOUT_S = 5.0
 # Deliveries are processed between batches.
 BATCH_BLOCK_COUNT = 100
@@ -74,7 +76,7 @@ class ChainPublisher:
                     "waiting up to %d s for the blocks of the relay's peers", PEER_TIMEOUT_S
                 )
         if self._peer_deadline:
-            if time.monotonic() >= self._peer_deadline or self._has_peer_blocks():
+            if self._has_peer_timeout_expired(self._peer_deadline) or self._has_peer_blocks():
                 self._peer_deadline = None
             # parent may predate those blocks.
             return False
@@ -93,6 +95,14 @@ class ChainPublisher:
     def _can_publish(self, status: Status) -> bool:
         """A chain with another base height has no copy that a publication would duplicate."""
         return status["ready"] or self._head_reporter.find_peer_base_height(status) is not None
+
+    def _has_peer_timeout_expired(self, deadline: float) -> bool:
+        """New connections extend deadline by at most PEER_SYNC_TIMEOUT_S in total."""
+        overdue_s = time.monotonic() - deadline
+        if not 0 <= overdue_s < PEER_SYNC_TIMEOUT_S:
+            return overdue_s >= 0
+        peers = self._relay.list_peers()["peers"]
+        return all(peer["connected_s"] >= PEER_SYNC_TIMEOUT_S for peer in peers)
 
     def _has_peer_blocks(self) -> bool:
         is_synchronised = any(peer["synchronised"] for peer in self._relay.list_peers()["peers"])

@@ -1,14 +1,20 @@
 """The bridge beside peers whose blocks its relay cannot deliver, and beside an idle node."""
 
 import select
+import signal
+from types import SimpleNamespace
 
 import pytest
 
+from bitcoin_bridge import publisher
+from bitcoin_bridge.bridge import Bridge
 from bitcoin_bridge.native_block import split_block
 from bitcoin_bridge.rpc import RpcClient
 from block_format import CHAIN_ID
+from blockrelay_client import RelayClient
 from litecoin_site import open_sites
 from node_process import TIMEOUT_S, get_program_output, wait_until
+from udp_proxy import open_delaying_proxy
 
 
 @pytest.fixture
@@ -68,6 +74,46 @@ def test_relay_that_refuses_the_first_copies_gets_no_second_chain(
     site.client.set_producers([{"key": key} for key in keys])
     site.relay.wait_for_status(head_id=parent_id)
     assert "published" not in site.bridge.read_log()
+
+
+@pytest.mark.parametrize("is_peer_resumed", [True, False])
+def test_peer_that_connects_just_before_the_timeout_gets_limited_time(
+    start_site, start_node, monkeypatch, is_peer_resumed
+):
+    site, peer = start_site([], has_bridge=False), start_node()
+    peer_client, tip_id = RelayClient(peer.directory), CHAIN_ID
+    for native_id in site.mine_blocks(3):
+        entries, extra = [site.read_block(native_id)], bytes.fromhex(native_id)
+        tip_id = peer_client.publish_block(tip_id, entries, extra)["block_id"]
+    options = publisher.ChainOptions(
+        base_height=0,
+        has_explicit_base_height=True,
+        is_publishing=True,
+        coinbase_tag=b"",
+        finality_depth=1,
+    )
+    bridge = Bridge(lambda: RpcClient(*site.rpc_arguments), site.client, options)
+
+    def update_chain(elapsed_s):
+        monkeypatch.setattr(publisher, "time", SimpleNamespace(monotonic=lambda: elapsed_s))
+        for _ in range(3):
+            bridge._update_chain(site.client.get_status(), native_id)
+
+    update_chain(0)
+    with open_delaying_proxy(site.relay, rtt_s=0.6) as address:
+        peer_client.add_peer(address)
+        site.relay.wait_for_status(peer_count=1)
+        peer.process.send_signal(signal.SIGSTOP)
+        try:
+            update_chain(publisher.PEER_TIMEOUT_S)
+            if not is_peer_resumed:
+                update_chain(publisher.PEER_TIMEOUT_S + 10)
+                assert site.find_relay_head()["extra"] == native_id
+                return
+        finally:
+            peer.process.send_signal(signal.SIGCONT)
+        site.relay.wait_for_status(tip_height=3)
+        assert [block["block_id"] for block in site.client.list_blocks(3)] == [tip_id]
 
 
 def test_call_succeeds_after_the_node_has_closed_an_idle_connection(start_site):
