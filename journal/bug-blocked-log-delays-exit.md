@@ -6,6 +6,8 @@
 
 **Cause.** It waited 4 s for its threads, and then 1 s for the log.
 
-**Fix.** It waits 3 s for its threads, so a slow shutdown is cut short 1 s earlier.
+**Fix.** It waits 3 s for its threads.
+
+**Cost.** A shutdown that needs 3 to 4 s no longer completes, and the next start recovers as after a kill.
 
 **Test.** `test_blocked_disk_and_blocked_log_delay_the_exit_by_under_5_s`.

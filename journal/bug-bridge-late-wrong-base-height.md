@@ -7,4 +7,5 @@
 - **Fix:** The bridge compares native and relay heights. It logs such a chain and keeps publishing.
 - **Cost:** The bridge parses `not_ready_reason`. The relay stays unready until the peers are corrected, as in 0.4.0, and
   publication still waits while the relay reports a catch-up.
-- **Test:** `test_late_publisher_with_a_wrong_base_height_does_not_stop_a_finalizing_miner`.
+- **Test:** `test_late_publisher_with_a_wrong_base_height_does_not_stop_a_finalizing_miner`, which also fails if the
+  bridge's pattern no longer matches the relay's text.

@@ -6,4 +6,6 @@
 
 **Fix.** Each change of the peers makes that copy before it is confirmed, so a restart needs none.
 
+**Cost.** Each addition or removal of a peer copies the list of at most 64 configured peers.
+
 **Test.** `RelaysContinueAfterAllAllocationsOfTheirThreadsHaveFailed`.

@@ -6,6 +6,8 @@
 
 **Cause.** clients.md set `PYTHONPATH` for a checkout.
 
-**Fix.** It defaults to the package's directory, as in bridge.md. A checkout needs one more step.
+**Fix.** It defaults to the package's directory, as in bridge.md.
+
+**Cost.** In a checkout, the reader must first set `PYTHONPATH`.
 
 **Test.** `test_packaged_ledger_is_found_as_documented`.

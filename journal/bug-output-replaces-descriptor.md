@@ -7,7 +7,7 @@ root replaced became root's, and a name above 248 bytes failed.
 
 **Cause.** The command renamed a new file over the descriptor's path, copied only the mode, and appended a suffix to the name.
 
-**Fix.** A path that leads through a descriptor is written in place. The new file takes the old owner where the kernel allows it (a first version failed for an ID that a user namespace does not map), and its temporary name is cut to fit.
+**Fix.** A path that leads through a descriptor is written in place. The new file takes the old owner [where the kernel allows it](bug-output-in-user-namespace.md), and its temporary name is cut to fit.
 
 **Cost.** One more system call. A write through a descriptor is not atomic.
 

@@ -7,9 +7,8 @@ of a ready inbound peer. Version 0.4.0 was ready after 0.5 s.
 
 **Cause.** [Inbound peers have no vote](bug-false-sync-depth.md) while any configured or outbound peer is connected.
 
-**Failed attempt.** A configured or outbound peer that was catching up below the node's starting tip voted last. An
-independent test showed a wrong answer without any liar: an outdated node trusted an equally outdated downstream peer, and answered 404 for a block that it had
-missed. That rule was removed.
+**Failed attempt.** A configured or outbound peer that was catching up below the node's starting tip voted last.
+That caused [wrong answers](bug-ready-beside-outdated-inbound-peer.md), so the rule was removed.
 
 **What the node can know.** In both cases it sees one wiped peer and one ready inbound peer with its own tip, so no rule on those inputs separates them.
 Only the wiped peer knows whether its other peers hold more.

@@ -8,5 +8,5 @@
 - **Cost:** That includes unrelated rejections, which the ledger must repeat.
 - **Test:** `test_restored_rejection_deletes_no_block_above_a_pruned_range`.
 
-An independent test of the fix found that a damaged lowest file hid the gap. Such a file now counts as a gap itself
-(`test_restored_rejection_deletes_no_block_above_a_damaged_file`). It also found [an open regression](bug-restore-readmits-revoked-blocks.md).
+An independent test of the fix found that [a damaged file hid the gap](bug-damaged-file-hides-gap.md).
+It also found [an open regression](bug-restore-readmits-revoked-blocks.md).

@@ -14,11 +14,5 @@ The error for another user's key, token, index or `blocks/` names both users.
 
 **Test.** `test_directory_owner.py`.
 
-## The first fix
-
-Root switched to the directory's user and group, and the error gave a `chown -RH` command. An independent test of that fix
-found that it kept group root, that the command followed a link which the node's user controls, and that it broke
-root's own node in another user's volume in three ways.
-
-A test of the second fix found that it overlooked a missing `config.toml`, and a node without any secret. The check now covers
-that file, and the index's owner.
+**Failed attempts.** The first fix [switched to the directory's owner](bug-switch-to-directory-owner.md), and the second
+[overlooked two cases](bug-root-init-creates-files.md).

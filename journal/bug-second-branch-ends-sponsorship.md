@@ -8,13 +8,9 @@ left, although both branches fitted the sponsor's allowance.
 **Fix.** It keeps each producer's latest 16 distinct gaps, also across a restart. Some bound must
 remain, because each gap causes a query to every peer. A gap beyond it is filled at the limited producer's own rate.
 
-A first version loaded the latest 16 waiting blocks at a start. An independent test of the fix showed that these can all share
-one gap, so the query now groups them by their missing ancestor.
+Earlier versions lost a gap at a restart, [behind 16 waiting blocks](bug-restart-loses-older-gap.md) or
+[after a rejection](bug-rejected-waiting-block-hides-gap.md).
 
 **Cost.** A faulty producer can cause 16 queries per link every 30 s, instead of one.
 
-**Tests.** `HasTheLatestWaitingBlockOfEachProducerAndGap`, and
-`ProducerSponsorsEachBranchThatItBuildsOn` in `tests/engine/growth_limit_test.cpp`.
-
-Another independent test found that the query dropped a gap whose latest block was rejected. It now omits such blocks before it
-groups them (`test_sponsorship_survives_a_restart_after_a_rejection`).
+**Test.** `ProducerSponsorsEachBranchThatItBuildsOn` in `tests/engine/growth_limit_test.cpp`.
