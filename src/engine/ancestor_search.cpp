@@ -68,14 +68,16 @@ std::optional<AncestorSearch::Result> AncestorSearch::poll_search(TimePoint now,
   if (search.stage == kQueryDue) {
     search.stage = kQueryRunning;
     search.query_time = now;
-    search.unanswered_links = links;
-    if (tracker_.get_records().size() < kMaxRecordCountForQueries) {
-      push_action(FoundGap{search.ancestor});
-    }
+    search.queried_links = {};
+  }
+  if (search.stage != kQueryRunning) return std::nullopt;
+  const LinkSet new_links = links & ~std::exchange(search.queried_links, links);
+  search.unanswered_links |= new_links;
+  if (new_links.any() && tracker_.get_records().size() < kMaxRecordCountForQueries) {
+    push_action(FoundGap{search.ancestor});
   }
   const bool is_answered = (search.unanswered_links & links).none();
-  if (search.stage == kQueryRunning &&
-      now - search.query_time >= (is_answered ? min_query_duration : kAncestorQueryTimeout)) {
+  if (now - search.query_time >= (is_answered ? min_query_duration : kAncestorQueryTimeout)) {
     search.result = {Result::Outcome::kUnavailable};
   }
   return search.result;

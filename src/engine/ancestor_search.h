@@ -61,6 +61,7 @@ class AncestorSearch : public ActionQueue<FoundGap, AdvancedSearch> {
     std::optional<BlockReference> first_unindexed_block;
     Stage stage = Stage::kLookupDue;
     TimePoint query_time;
+    LinkSet queried_links;
     LinkSet unanswered_links;
     std::optional<Result> result;
     bool is_polled = false;

@@ -62,6 +62,21 @@ TEST_P(AncestryTest, HeadersBelowThePruneHeightConnectADescendant) {
   EXPECT_TRUE(run_until_delivered(node, branch.back()));
 }
 
+TEST_P(AncestryTest, PeerThatConnectsDuringASearchIsQueried) {
+  set_rejected(node, branch[0]);
+  prune_blocks(node, 8);
+  publish_blocks(peer, std::span(branch).first(6));
+  const std::size_t event_count = node.store.events.size();
+  TestNode& orphan_holder = start_new_node();
+  receive_block(orphan_holder, branch[6]);
+  connect_to(orphan_holder);
+  advance_time(1s);
+  connect_to(peer);
+  advance_time(10s);
+  EXPECT_EQ(node.store.events.size(), event_count);
+  EXPECT_TRUE(is_rejected(branch[6]));
+}
+
 TEST_P(AncestryTest, RejectionReachesHeldOrphansBeforeItsAnswer) {
   set_head(node, chain.back(), chain.back());
   publish_blocks(peer, branch);
