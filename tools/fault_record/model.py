@@ -83,6 +83,10 @@ class Model:
             and "restore" in change["cause"]
         ]
 
+    def get_generation(self, name: str, time: float) -> int:
+        changes = self.entries_by_kind["generation"]
+        return sum(change["node"] == name and change["start"] <= time for change in changes)
+
     def get_anchor_id(self, state: State) -> str | None:
         """Returns the higher of the head and the checkpoint."""
         anchor_id: str | None = max(
