@@ -1,8 +1,9 @@
-# An uncommitted child of a rejected block is relayed
+# An uncommitted child of a rejected block was relayed
 
-- **Status:** Open.
+- **Status:** Fixed.
 - **Found by:** An independent test of storage.
-- **Symptom:** While commits fail on a full index disk, the ledger rejects the parent of an uncommitted block. The node answers 410 for the child, but a new peer receives and holds it, without delivering it.
-- **Probable cause:** The pending save keeps the block available to peers until a commit succeeds.
-- **Attempts:** None. It was found shortly before the release, and loses no data.
-- **Test:** `test_uncommitted_child_of_a_rejected_block_is_not_relayed` (expected to fail; not strict, because it waits only 5 s for the relay)
+- **Symptom:** While commits failed on a full index disk, the ledger rejected the parent of an uncommitted block. The node answered 410 for the child, but a new peer received and held it, without delivering it.
+- **Cause:** A decision skipped the records of blocks that were being saved, so they kept their streams and their served copies until a commit succeeded.
+- **Fix:** Any decision that excludes such a block, including a prune, finality and a revocation, releases its streams, deltas and served copy at once. Only the record waits for the save.
+- **Cost:** If the decision is undone, or a running commit still holds the block, peers have to fetch it after its commit.
+- **Test:** `test_uncommitted_child_of_a_rejected_block_is_not_relayed`

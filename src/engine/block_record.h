@@ -41,6 +41,7 @@ struct BlockRecord {
   EarlyOffer early_offer;
 
   // kSaving.
+  /// Null once a decision has excluded the block, which also releases its streams and cache entry.
   BlockPtr block;
 
   const Header& get_header() const { return summary.header.header; }

@@ -221,9 +221,13 @@ void BlockTracker::apply_decisions(std::span<const BlockId> rejected_ids) {
       refuse_descendant(header);
     }
     const bool is_new = !record.is_lost && record.state != State::kHeld;
-    if (record.state != State::kSaving &&
-        (is_discarded(header) || (is_new && validator_.check_policy(header.header)))) {
+    const bool is_refused = is_new && validator_.check_policy(header.header);
+    if (!is_refused && !is_discarded(header)) continue;
+    if (record.state != State::kSaving) {
       resolve_record(record);
+    } else if (std::exchange(record.block, nullptr)) {
+      // The record lasts as long as the save, which may keep failing.
+      push_action(ReleaseBlock{header.block_id});
     }
   }
   has_new_rejections_ = false;
@@ -316,10 +320,10 @@ void BlockTracker::check_invariants() const {
     BLOCKRELAY_CHECK(find_record(block.block_id) == (is_held ? nullptr : &record));
     BLOCKRELAY_CHECK(record.state >= State::kAssembling || !record.holders.empty());
     BLOCKRELAY_CHECK((record.state == State::kAssembling) == (record.assembly != nullptr));
-    BLOCKRELAY_CHECK((record.state == State::kSaving) == (record.block != nullptr));
+    const bool is_saving = record.state == State::kSaving;
+    BLOCKRELAY_CHECK(is_saving || !record.block);
     const Presence presence = index_.get_presence(block);
-    BLOCKRELAY_CHECK(is_held || record.block || presence == Presence::kUnknown ||
-                     is_needed(presence));
+    BLOCKRELAY_CHECK(is_held || is_saving || presence == Presence::kUnknown || is_needed(presence));
   }
   BLOCKRELAY_CHECK(records_by_id_.size() + get_count(State::kHeld) == records_.size() &&
                    counts_ == expected.counts_);

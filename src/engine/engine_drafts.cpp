@@ -66,10 +66,9 @@ void NodeEngine::execute_action(TimePoint now, const FalseDelta& action) {
 
 // A node forwards no block that it refuses, and therefore no delta of one.
 void NodeEngine::execute_action(TimePoint, const UnadmittedDelta& action) {
-  const BlockTracker::Record* record = tracker_.find_record(action.block_id);
-  const bool has_block = index_.is_held(action.block_id) ||
-                         (record != nullptr && record->state > BlockTracker::State::kAssembling);
-  if (!has_block) release_drafted_block(action.block_id);
+  const bool is_served =
+      index_.is_held(action.block_id) || served_blocks_.find_cached_block(action.block_id);
+  if (!is_served) release_drafted_block(action.block_id);
 }
 
 bool NodeEngine::has_stream(const BlockId& block_id) const {

@@ -59,7 +59,6 @@ def test_unfinished_rejection_during_a_downgrade_survives_the_upgrade(node, tmp_
     assert read_block(node, block_id).status == 410
 
 
-@pytest.mark.xfail(strict=False, reason="a pending save keeps its block available to peers")
 def test_uncommitted_child_of_a_rejected_block_is_not_relayed(node, start_node, tmp_path):
     receiver = start_node(node)
     receiver.stop()
