@@ -15,6 +15,8 @@ constexpr std::ptrdiff_t kMaxDeltaTransferCount = 2;
 /// gets this long after its last progress. A longer wait delays a block whose delta has failed.
 constexpr Duration kDeltaFetchDelay = 750ms;
 
+bool has_received_delta(const DraftTransfer& transfer) { return transfer.delta.has_value(); }
+
 }  // namespace
 
 AdmissionResult DraftReceiver::admit_object(TimePoint now, const SignedHeader& signed_header) {
@@ -106,6 +108,13 @@ void DraftReceiver::handle_update(TimePoint now, const TransferPtr& transfer,
     dependencies_.table.add_part(*transfer, object, /*is_received=*/true);
   }
   start_compositions();
+  if (transfer->delta) promote_awaited_parts();
+}
+
+void DraftReceiver::promote_awaited_parts() {
+  for (const TransferPtr& transfer : dependencies_.table.find_transfers(has_received_delta)) {
+    dependencies_.table.promote_parts(transfer->delta->descriptor.prefixes);
+  }
 }
 
 void DraftReceiver::add_delta(DraftTransfer& transfer, const BlockPtr& object,
@@ -132,8 +141,7 @@ void DraftReceiver::discard_false_delta(const DraftTransfer& transfer, std::stri
 
 void DraftReceiver::start_compositions() {
   DraftTable& table = dependencies_.table;
-  const auto has_delta = [](const DraftTransfer& transfer) { return transfer.delta.has_value(); };
-  for (const TransferPtr& transfer : table.find_transfers(has_delta)) {
+  for (const TransferPtr& transfer : table.find_transfers(has_received_delta)) {
     if (composing_producers_.contains(transfer->get_producer_key())) continue;
     const std::vector<DraftPrefix>& prefixes = transfer->delta->descriptor.prefixes;
     // A composition consumes the prepared copy and the early write of a draft.
@@ -198,9 +206,18 @@ void DraftReceiver::start_composition(const TransferPtr& transfer, TransactionSe
 }
 
 void DraftReceiver::run_maintenance(TimePoint now) {
-  for (const TransferPtr& transfer : dependencies_.table.find_transfers(
-           std::bind_front(&DraftReceiver::is_arriving, this, now))) {
-    transfer->progress_time = now;
+  const auto has_assembly = [](const DraftTransfer& transfer) {
+    return transfer.assembly != nullptr;
+  };
+  for (const TransferPtr& transfer : dependencies_.table.find_transfers(has_assembly)) {
+    if (is_arriving(now, *transfer)) {
+      transfer->progress_time = now;
+    } else if (!transfer->object.block_id) {
+      // A part that yields to its sender's bulk messages is too slow for is_arriving.
+      transfer->progress_time =
+          std::max(transfer->progress_time,
+                   dependencies_.propagation.get_progress_time(transfer->object_id));
+    }
   }
 }
 
@@ -220,8 +237,7 @@ bool DraftReceiver::is_arriving(TimePoint now, const DraftTransfer& transfer) co
 
 bool DraftReceiver::is_part_arriving(TimePoint now, const DraftPrefix& prefix) const {
   const auto is_awaited = [&](const DraftTransfer& part) {
-    return !part.object.block_id && part.draft_id == prefix.draft_id &&
-           part.object.first_index < prefix.transaction_count && is_arriving(now, part);
+    return part.is_part_of(prefix) && is_arriving(now, part);
   };
   return !dependencies_.table.find_transfers(is_awaited).empty();
 }

@@ -55,6 +55,8 @@ class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDe
   /// Answers a Propagation::AdmitHeader for which is_draft_object holds. Throws InputError if the
   /// header is malformed or forged.
   AdmissionResult admit_object(TimePoint now, const SignedHeader& header);
+  /// Promotes the parts of the deltas that are not composed yet. Call after a stream has started.
+  void promote_awaited_parts();
   /// Records the progress of the streams, so that the DraftTable keeps their transfers.
   void run_maintenance(TimePoint now);
   /// The block is durable, or is no longer needed. Its deltas still serve other nodes.

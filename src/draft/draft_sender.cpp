@@ -191,7 +191,9 @@ PartTraffic DraftSender::estimate_traffic(TimePoint now) const {
   std::multimap<TimePoint, const BlockBody*> bodies;
   for (const auto& [draft_id, draft] : drafts_) {
     for (std::size_t index = 0; const BodyPtr& body : draft.parts.get_bodies()) {
-      bodies.emplace(draft.start_times[index++], body.get());
+      // A part yields to bulk messages, as if it had started after them.
+      const Duration delay = transport_.get_bulk_duration() - draft.bulk_durations[index];
+      bodies.emplace(std::min(now, draft.start_times[index++] + delay), body.get());
     }
   }
   std::vector<SentPart> parts;
@@ -246,6 +248,7 @@ void DraftSender::send_delta(TimePoint now, const DeltaPlan& plan, const BlockPt
     draft->second.use_time = now;
     draft->second.is_suspended |= draft->second.origin.height <= plan.block->header.height;
   }
+  table_.promote_parts(prefixes);
   start_stream(*table_.add_transfer(now, parse_draft_object(delta->header)), delta,
                *plan.stream_key);
 }
@@ -341,6 +344,7 @@ void DraftSender::send_part(TimePoint now, const DraftId& draft_id, const Transf
   table_.add_part(*transfer, part, /*is_received=*/false);
   draft.parts.append_body(share_body(part));
   draft.start_times.push_back(now);
+  draft.bulk_durations.push_back(transport_.get_bulk_duration());
   const TransactionSequence appends = std::exchange(draft.pending, {});
   for (const BodyPtr& body : std::span(appends.get_bodies()).subspan(append_count)) {
     draft.pending.append_body(body);

@@ -52,6 +52,8 @@ class DraftSender : public ActionQueue<StartStream> {
     TransactionSequence pending;
     /// When each part's stream started.
     std::vector<TimePoint> start_times;
+    /// Transport::get_bulk_duration at each of start_times.
+    std::vector<Duration> bulk_durations;
     TimePoint last_part_time = kDistantPast;
     /// A job is building a part.
     bool is_building = false;

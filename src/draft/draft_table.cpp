@@ -187,6 +187,16 @@ void DraftTable::prepare_parts(const std::shared_ptr<Draft>& draft) {
                           std::move(run), std::move(complete)});
 }
 
+void DraftTable::promote_parts(std::span<const DraftPrefix> prefixes) {
+  for (const DraftPrefix& prefix : prefixes) {
+    const auto entry = drafts_.find(prefix.draft_id);
+    if (entry == drafts_.end()) continue;
+    for (const TransferPtr& transfer : entry->second->transfers) {
+      if (transfer->is_part_of(prefix)) propagation_.promote_stream(transfer->object_id);
+    }
+  }
+}
+
 void DraftTable::erase_transfer(const DraftTransfer& transfer) {
   std::erase_if(drafts_.at(transfer.draft_id)->transfers,
                 [address = &transfer](const TransferPtr& other) { return other.get() == address; });

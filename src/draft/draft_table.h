@@ -80,6 +80,8 @@ class DraftTable {
   void attach_stream(DraftTransfer& transfer, const BlockId& object_id);
   /// Moves the part and its reservation to its draft, unless that has a part at its first_index.
   void add_part(DraftTransfer& transfer, BlockPtr part, bool is_received);
+  /// Calls Propagation::promote_stream for the parts to which a delta refers.
+  void promote_parts(std::span<const DraftPrefix> prefixes);
 
   void erase_transfer(const DraftTransfer& transfer);
   /// Erases the transfers of the block's deltas, sent or received.

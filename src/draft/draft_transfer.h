@@ -35,6 +35,10 @@ struct DraftTransfer {
   bool is_charged = false;
 
   bool is_in_progress() const { return assembly || delta; }
+  bool is_part_of(const DraftPrefix& prefix) const {
+    return !object.block_id && draft_id == prefix.draft_id &&
+           object.first_index < prefix.transaction_count;
+  }
   const PublicKey& get_producer_key() const { return object.origin.authorization.producer_key; }
 };
 

@@ -48,6 +48,7 @@ void NodeEngine::admit_draft_object(TimePoint now, const Propagation::AdmitHeade
     propagation_->handle_admission(
         now, request,
         is_considered ? draft_receiver_.admit_object(now, request.header) : AdmissionResult());
+    if (propagation_->has_stream(request.header.block_id)) draft_receiver_.promote_awaited_parts();
   } catch (const InputError& error) {
     ban_peer(now, request.link_id, error.what());
   }

@@ -118,6 +118,11 @@ class Propagation : public TransportListener {
   virtual void handle_saved_block(TimePoint now, const BlockPtr& block) = 0;
   /// Stops spreading the block, and frees its stream. Cancels a pending publish_block.
   virtual void release_block(const BlockId& block_id) = 0;
+  /// A published block needs this background stream, so its symbols become kBlockData. Does nothing
+  /// if there is no such stream.
+  virtual void promote_stream(const BlockId& /*block_id*/) {}
+  /// Returns when the stream last made progress, or kDistantPast if there is no such stream.
+  virtual TimePoint get_progress_time(const BlockId& /*block_id*/) const { return kDistantPast; }
   /// These two include a published block whose stream has not started yet.
   virtual std::size_t get_stream_count() const { return 0; }
   virtual bool has_stream(const BlockId& /*block_id*/) const { return false; }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
-#include <set>
+#include <map>
 
 #include "stream/datagram_router.h"
 #include "stream/parameters.h"
@@ -62,7 +62,7 @@ class StreamPropagation final : public Propagation {
 
   void publish_block(TimePoint now, BlockPtr block, const SigningKey& stream_key) override {
     if (block->header.transaction_count == 0) return start_producer(now, *block, {}, stream_key);
-    pending_publishes_.insert(block->block_id);
+    pending_publishes_.emplace(block->block_id, false);
     const auto encoder = std::make_shared<std::optional<BlockEncoder>>();
     job_runner_.submit_job({.kind = JobKind::kBuildManifest,
                             .byte_count = block->header.get_list_bytes(),
@@ -118,10 +118,20 @@ class StreamPropagation final : public Propagation {
     if (const StreamEntry* entry = streams_.find_entry(block_id)) discard_stream(*entry);
   }
 
+  void promote_stream(const BlockId& block_id) override {
+    if (pending_publishes_.contains(block_id)) pending_publishes_[block_id] = true;
+    if (StreamEntry* entry = streams_.find_entry(block_id)) entry->is_promoted = true;
+  }
+
+  TimePoint get_progress_time(const BlockId& block_id) const override {
+    const StreamEntry* entry = streams_.find_entry(block_id);
+    return entry == nullptr ? kDistantPast : entry->stream->get_demand().get_last_progress_time();
+  }
+
   std::size_t get_stream_count() const override {
     return streams_.get_entries().size() +
-           std::ranges::count_if(pending_publishes_, [&](const BlockId& block_id) {
-             return streams_.find_entry(block_id) == nullptr;
+           std::ranges::count_if(pending_publishes_, [&](const auto& pending) {
+             return streams_.find_entry(pending.first) == nullptr;
            });
   }
 
@@ -187,7 +197,9 @@ class StreamPropagation final : public Propagation {
   std::size_t poll_datagrams(TimePoint now, DatagramClass datagram_class,
                              const LinkSet& writable_links,
                              std::span<OutgoingDatagram> run) override {
-    if (datagram_class == DatagramClass::kData) return streams_.poll_data(now, writable_links, run);
+    if (is_data_class(datagram_class)) {
+      return streams_.poll_data(now, datagram_class, writable_links, run);
+    }
     if (datagram_class == DatagramClass::kTrailing)
       return streams_.poll_trailing(now, writable_links, run.front());
     return streams_.poll_control(now, writable_links, run.front()) ||
@@ -257,6 +269,7 @@ class StreamPropagation final : public Propagation {
   void start_producer(TimePoint now, const SignedHeader& header,
                       const std::shared_ptr<const BlockEncoder>& encoder,
                       const SigningKey& stream_key) {
+    const auto pending = pending_publishes_.extract(header.block_id);
     // After a restart, peers may have announced this node's own interrupted stream to it.
     release_block(header.block_id);
     if (!is_background_stream(header.header)) transport_.start_block();
@@ -270,6 +283,7 @@ class StreamPropagation final : public Propagation {
     StreamEntry& entry = add_stream(now, announcement, 0ms, nullptr, encoder != nullptr);
     if (encoder) entry.stream->start_encoding(job_runner_, encoder, stream_key);
     entry.finish_time = now;
+    entry.is_promoted = !pending.empty() && pending.mapped();
     trees_.signal_turn(now, header.header);
     discard_old_streams(now);
   }
@@ -352,8 +366,8 @@ class StreamPropagation final : public Propagation {
   PeerHistory peer_history_;
   StandingTrees trees_{transport_, peer_history_};
   StreamTable streams_;
-  /// The published blocks whose manifest is being built.
-  std::set<BlockId> pending_publishes_;
+  /// The published blocks whose manifest is being built, and whether each is promoted.
+  std::map<BlockId, bool> pending_publishes_;
   StreamHandle next_handle_ = 0;
   DatagramRouter router_{counters_};
   std::function<std::size_t()> get_pool_transaction_count_ = [] { return 0; };

@@ -66,11 +66,15 @@ bool StreamTable::poll_control(TimePoint now, const LinkSet& links, OutgoingData
   });
 }
 
-std::size_t StreamTable::poll_data(TimePoint now, const LinkSet& links,
-                                   std::span<OutgoingDatagram> run) {
+std::size_t StreamTable::poll_data(TimePoint now, DatagramClass datagram_class,
+                                   const LinkSet& links, std::span<OutgoingDatagram> run) {
   std::size_t datagram_count = 0;
   last_run_stream_ = nullptr;
   const auto poll_entry = [&](StreamEntry& entry) {
+    if (datagram_class == DatagramClass::kBlockData && entry.stream->get_state().is_background &&
+        !entry.is_promoted) {
+      return false;
+    }
     datagram_count = entry.stream->poll_data(now, links, run);
     if (datagram_count == 0) return false;
     entry.last_send_time = now;

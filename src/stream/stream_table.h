@@ -12,6 +12,8 @@ struct StreamEntry {
   TimePoint last_send_time = kDistantPast;
   /// The PeerHistory has this stream's outcome.
   bool is_recorded = false;
+  /// See Propagation::promote_stream.
+  bool is_promoted = false;
 };
 
 /// - Producers take turns on the uplink, and a producer's streams share its turn.
@@ -44,9 +46,10 @@ class StreamTable {
   /// Finds a finished stream that exceeds a retention limit.
   const StreamEntry* find_expired_entry(TimePoint now) const;
 
-  // One function for each DatagramClass; see TransportListener::poll_datagrams.
+  // See TransportListener::poll_datagrams.
   bool poll_control(TimePoint now, const LinkSet& links, OutgoingDatagram& datagram);
-  std::size_t poll_data(TimePoint now, const LinkSet& links, std::span<OutgoingDatagram> run);
+  std::size_t poll_data(TimePoint now, DatagramClass datagram_class, const LinkSet& links,
+                        std::span<OutgoingDatagram> run);
   bool poll_trailing(TimePoint now, const LinkSet& links, OutgoingDatagram& datagram) {
     return last_run_stream_ != nullptr && links[last_run_link_id_] &&
            last_run_stream_->poll_trailing(now, last_run_link_id_, datagram);

@@ -8,6 +8,9 @@ namespace {
 /// Bulk messages and demoted links get what priority packets leave of one fifth of a contended
 /// uplink. More would speed up a peer's catch-up during a block, and let a flood slow that block.
 constexpr std::int64_t kDataBytesPerOtherByte = 4;
+/// Draft parts get 1/16 of the uplink that they share with bulk messages. More would slow a fetched
+/// block, and less would let one peer's catch-up stall their streams.
+constexpr std::int64_t kBulkBytesPerDraftByte = 15;
 /// Lets control messages exceed an in-flight limit that other traffic has reached.
 constexpr std::size_t kControlWindowBytes = 32 * kMaxWireBytes;
 
@@ -70,10 +73,11 @@ std::optional<SendScheduler::RunClass> SendScheduler::add_run_for_links(const Li
   if (add_priority_run(links & ~shares_.get_demoted_links())) return RunClass::kPriority;
   if (add_train_packet()) return RunClass::kTrain;
   const bool is_background_due = data_credit_bytes_ <= 0;
-  if (is_background_due && add_background_run(links)) return RunClass::kBackground;
-  if (add_data_run(links & writable_links_)) return RunClass::kData;
-  if (!is_background_due && add_background_run(links)) return RunClass::kBackground;
-  return std::nullopt;
+  std::optional<RunClass> run_class;
+  if (is_background_due) run_class = add_background_run(links);
+  if (!run_class) run_class = add_data_run(links & writable_links_);
+  if (!run_class && !is_background_due) run_class = add_background_run(links);
+  return run_class;
 }
 
 bool SendScheduler::add_train_packet() {
@@ -102,30 +106,35 @@ bool SendScheduler::add_priority_run(const LinkSet& links) {
   return true;
 }
 
-bool SendScheduler::add_data_run(const LinkSet& links) {
-  const auto run = poll_datagrams(DatagramClass::kData, links, get_run_length(links));
-  if (run.empty()) return false;
+std::optional<SendScheduler::RunClass> SendScheduler::add_data_run(const LinkSet& links) {
+  // bulk_links_ includes the exhausted links, so drafts cannot confine a fetch to its fair share.
+  const bool is_bulk_due = bulk_credit_bytes_ > 0 && bulk_links_.any();
+  const auto run = poll_datagrams(is_bulk_due ? DatagramClass::kBlockData : DatagramClass::kData,
+                                  links, get_run_length(links));
+  if (run.empty()) return std::nullopt;
   for (OutgoingDatagram& datagram : run) add_datagram_packet(datagram);
   append_datagrams(DatagramClass::kTrailing);
-  return true;
+  return is_bulk_due ? RunClass::kBlockData : RunClass::kData;
 }
 
-bool SendScheduler::add_background_run(const LinkSet& links) {
+std::optional<SendScheduler::RunClass> SendScheduler::add_background_run(const LinkSet& links) {
   const LinkSet& demoted_links = shares_.get_demoted_links();
   LinkId& link_id = previous_background_link_id_;
   for (LinkSet candidates = links & (bulk_links_ | demoted_links); candidates.any();
        candidates.reset(link_id)) {
     link_id = find_next_link(candidates, link_id);
-    if (demoted_links[link_id] && add_priority_run(LinkSet().set(link_id))) return true;
+    if (demoted_links[link_id] && add_priority_run(LinkSet().set(link_id))) {
+      return RunClass::kDemoted;
+    }
     if (!bulk_links_[link_id]) continue;
     const MessageSender& sender = links_.at(link_id)->get_sender(Channel::kBulk);
     for (std::size_t count = get_run_length(LinkSet().set(link_id));
          count > 0 && sender.has_sendable_fragment(); --count) {
       add_fragment_packet(link_id, Channel::kBulk);
     }
-    return true;
+    return RunClass::kBulk;
   }
-  return false;
+  return std::nullopt;
 }
 
 TransportLink& SendScheduler::start_packet(LinkId link_id, std::size_t first_frame_bytes) {
@@ -185,13 +194,20 @@ void SendScheduler::finish_run(RunClass run_class) {
   finish_packet();
   const std::int64_t wire_bytes = std::exchange(run_bytes_, 0);
   if (run_class != RunClass::kTrain) {
-    shares_.charge_output(now_, link_id, from_seconds(wire_bytes / congestion_.get_pacing_rate()),
-                          run_class == RunClass::kPriority);
-    data_credit_bytes_ += (run_class == RunClass::kData ? -1 : kDataBytesPerOtherByte) * wire_bytes;
+    const Duration duration = from_seconds(wire_bytes / congestion_.get_pacing_rate());
+    shares_.charge_output(now_, link_id, duration, run_class == RunClass::kPriority);
+    const bool is_data = run_class == RunClass::kData || run_class == RunClass::kBlockData;
+    data_credit_bytes_ += (is_data ? -1 : kDataBytesPerOtherByte) * wire_bytes;
     const std::int64_t max_run_bytes = kMaxRunLength * kMaxWireBytes;
     // Neither kind saves up for more than one run of the other.
     data_credit_bytes_ =
         std::clamp(data_credit_bytes_, -max_run_bytes, kDataBytesPerOtherByte * max_run_bytes);
+    if (run_class == RunClass::kData) {
+      bulk_credit_bytes_ = kBulkBytesPerDraftByte * wire_bytes;
+    } else if (run_class == RunClass::kBulk) {
+      bulk_credit_bytes_ -= wire_bytes;
+      bulk_duration_ += duration;
+    }
   }
   update_link(now_, link_id);
   ping_nearest_link(congestion_.get_ping_candidates());

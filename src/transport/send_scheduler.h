@@ -12,6 +12,7 @@ namespace blockrelay {
 /// 1. control messages, urgent datagrams and acknowledgements;
 /// 2. trains;
 /// 3. data datagrams, and with a smaller share bulk messages and the links that FairShares demotes.
+///    The data datagrams outside kBlockData get only a small share beside bulk messages.
 class SendScheduler {
  public:
   /// The arguments must outlive this object.
@@ -30,9 +31,10 @@ class SendScheduler {
   bool fill_batch(TimePoint now, PacketBatch& batch);
   /// Returns at most the earliest deadline of any link.
   TimePoint get_link_deadline() const { return link_deadline_; }
+  Duration get_bulk_duration() const { return bulk_duration_; }
 
  private:
-  enum class RunClass { kTrain, kPriority, kData, kBackground };
+  enum class RunClass { kTrain, kPriority, kData, kBlockData, kBulk, kDemoted };
 
   /// A longer run would cost the kernel hardly less per packet, and make other links wait longer.
   static constexpr std::size_t kMaxRunLength = 16;
@@ -49,8 +51,8 @@ class SendScheduler {
   std::optional<RunClass> add_run_for_links(const LinkSet& links);
   bool add_train_packet();
   bool add_priority_run(const LinkSet& links);
-  bool add_data_run(const LinkSet& links);
-  bool add_background_run(const LinkSet& links);
+  std::optional<RunClass> add_data_run(const LinkSet& links);
+  std::optional<RunClass> add_background_run(const LinkSet& links);
 
   /// Finishes the run's previous packet, if any.
   TransportLink& start_packet(LinkId link_id, std::size_t first_frame_bytes);
@@ -80,6 +82,9 @@ class SendScheduler {
   LinkId previous_background_link_id_ = 0;
   /// The data that may precede the next background run.
   std::int64_t data_credit_bytes_ = 0;
+  /// The bulk bytes that may precede the next kData run.
+  std::int64_t bulk_credit_bytes_ = 0;
+  Duration bulk_duration_{};
 
   // These are valid during fill_batch.
   TimePoint now_;

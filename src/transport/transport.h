@@ -22,7 +22,13 @@ enum class Channel : std::uint8_t { kControl, kBulk };
 /// limit. kData datagrams are requested only at the moment at which the pacer can send them.
 /// kTrailing datagrams are short and not due yet. They are requested after a run of data for the
 /// same link, whose message carries them through the kernel at no further cost.
-enum class DatagramClass : std::uint8_t { kUrgent, kData, kTrailing };
+/// kBlockData is the subset of kData that a published block needs, which omits unused drafts. It
+/// replaces kData in most requests while a bulk message is waiting.
+enum class DatagramClass : std::uint8_t { kUrgent, kData, kBlockData, kTrailing };
+
+constexpr bool is_data_class(DatagramClass datagram_class) {
+  return datagram_class == DatagramClass::kData || datagram_class == DatagramClass::kBlockData;
+}
 
 /// An unreliable datagram that consists of head followed by tail.
 struct OutgoingDatagram {
@@ -90,6 +96,8 @@ class Transport {
   virtual const LinkStatistics& get_link_statistics(LinkId link_id) const = 0;
   /// Returns the estimated capacity of the node's uplink in bytes per second.
   virtual double get_uplink_rate() const = 0;
+  /// Returns the total time for which bulk messages have occupied the uplink.
+  virtual Duration get_bulk_duration() const { return {}; }
   /// A new block starts to spread. It gets the whole capacity, whatever earlier traffic has left.
   virtual void start_block() {}
   virtual const HostLoad& get_host_load() const = 0;

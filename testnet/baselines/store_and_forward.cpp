@@ -76,7 +76,7 @@ class StoreAndForward final : public Propagation {
 
   std::size_t poll_datagrams(TimePoint, DatagramClass datagram_class, const LinkSet& writable_links,
                              std::span<OutgoingDatagram>) override {
-    if (datagram_class == DatagramClass::kData) sender_.refill_transport(writable_links);
+    if (is_data_class(datagram_class)) sender_.refill_transport(writable_links);
     return 0;
   }
 

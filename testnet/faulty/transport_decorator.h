@@ -31,6 +31,7 @@ class TransportDecorator : public Transport, protected TransportListener {
     return inner_->get_link_statistics(link_id);
   }
   double get_uplink_rate() const override { return inner_->get_uplink_rate(); }
+  Duration get_bulk_duration() const override { return inner_->get_bulk_duration(); }
   void start_block() override { inner_->start_block(); }
   const HostLoad& get_host_load() const override { return inner_->get_host_load(); }
   void add_scheduling_delay(TimePoint now, Duration delay) override {

@@ -1,5 +1,4 @@
 // A draft in transit must not make a block slower than it is without drafts.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/faults/harness/fault_network.h"
@@ -77,7 +76,85 @@ TEST_F(DraftDelay, FetchedBlockDoesNotWaitForAnUnrelatedDraft) {
   const double undrafted_ms = measure_fetch_ms(network);
   create_draft(2, unrelated_transactions);
   const double drafted_ms = measure_fetch_ms(*this);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(drafted_ms, kMaxDelayFactor * undrafted_ms), "drafted_ms");
+  EXPECT_LT(drafted_ms, kMaxDelayFactor * undrafted_ms);
+}
+
+/// The last node lacks a large block, which it can fetch only from the producer.
+struct DraftDelayDuringFetch : DraftDelay {
+  DraftDelayDuringFetch() { publish_missed_block(*this); }
+
+  void publish_missed_block(FaultNetwork& network) const {
+    std::deque<FaultNode>& nodes = network.correct_nodes;
+    for (const std::size_t index : {0, 1}) nodes[2].disconnect_from_node(nodes[index]);
+    // This link stays open, because a producer ignores a draft that precedes most of its links.
+    network.faulty_node.exchanges_datagrams = network.faulty_node.exchanges_messages = false;
+    nodes[2].exchanges_datagrams = false;
+    nodes[1].pool.push_back(make_block_segment(missed_block));
+    nodes[0].publish_block(missed_block);
+    network.events.advance_time(3s);
+    nodes[1].pool.pop_back();
+  }
+
+  static void start_fetch(FaultNetwork& network) {
+    network.correct_nodes[2].connect_to_node(network.correct_nodes[0]);
+  }
+
+  double measure_relay_ms(FaultNetwork& network) const {
+    const TimePoint start_time = network.events.get_time();
+    const BlockPtr block = make_test_block(transactions);
+    network.correct_nodes[0].publish_block(block);
+    EXPECT_TRUE(network.events.run_until(
+        [&] { return network.correct_nodes[1].has_delivered(block); }, 10s));
+    EXPECT_FALSE(network.correct_nodes[2].has_delivered(missed_block));
+    return to_milliseconds(network.events.get_time() - start_time);
+  }
+
+  double measure_undrafted_relay_ms(Duration fetch_age) const {
+    FaultNetwork network(correct_nodes.size());
+    for (FaultNode& node : network.correct_nodes) node.pool = correct_nodes[0].pool;
+    network.events.advance_time(3s);
+    publish_missed_block(network);
+    start_fetch(network);
+    network.events.advance_time(fetch_age);
+    return measure_relay_ms(network);
+  }
+
+  const BlockPtr missed_block =
+      make_test_block(make_random_transactions(random, 2'000, 7'000, 7'000));
+};
+
+TEST_F(DraftDelayDuringFetch, PartOfADeltaDoesNotYield) {
+  fill_pools({});
+  const double undrafted_ms = measure_undrafted_relay_ms(0s);
+  create_draft(1, transactions);
+  events.advance_time(260ms);
+  start_fetch(*this);
+  EXPECT_LT(measure_relay_ms(*this), undrafted_ms);
+  EXPECT_EQ(correct_nodes[1].get_engine().get_counters().composed_block_count, 1u);
+}
+
+TEST_F(DraftDelayDuringFetch, BlockDoesNotWaitForAnUnusedPartThatHasYielded) {
+  const double undrafted_ms = measure_undrafted_relay_ms(2s);
+  start_fetch(*this);
+  append_part(create_draft(1, unrelated_transactions), transactions);
+  events.advance_time(2s);
+  EXPECT_LT(measure_relay_ms(*this), kMaxDelayFactor * undrafted_ms);
+}
+
+TEST_F(DraftDelayDuringFetch, YieldingPartOutlastsTheStallTimeout) {
+  start_fetch(*this);
+  while (correct_nodes.size() < 7) {
+    FaultNode& node = correct_nodes.emplace_back(events, correct_nodes.size() + 1);
+    node.exchanges_datagrams = false;
+    node.connect_to_node(correct_nodes[0]);
+  }
+  create_draft(1, unrelated_transactions);
+  events.advance_time(11s);
+  EXPECT_FALSE(correct_nodes[2].has_delivered(missed_block));
+  events.advance_time(5s);
+  correct_nodes[0].publish_block(make_test_block(unrelated_transactions));
+  events.advance_time(500ms);
+  EXPECT_EQ(correct_nodes[1].get_engine().get_counters().composed_block_count, 1u);
 }
 
 TEST_F(DraftDelay, BlockDoesNotWaitForAnUnrelatedDraft) {

@@ -28,7 +28,7 @@ std::size_t TestEndpoint::poll_datagrams(TimePoint now, DatagramClass datagram_c
                                          const LinkSet& writable_links,
                                          std::span<OutgoingDatagram> run) {
   static constexpr std::array<std::uint8_t, kMaxDatagramBytes - sizeof(std::uint64_t)> kTail{};
-  const bool is_data = datagram_class == DatagramClass::kData;
+  const bool is_data = is_data_class(datagram_class);
   std::size_t& unsent_count = is_data ? unsent_data_count : unsent_urgent_count;
   const LinkSet links = target_links & writable_links;
   if (is_data) omitted_links |= target_links & ~writable_links;

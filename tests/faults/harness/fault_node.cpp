@@ -43,7 +43,7 @@ class FaultNode::FilteringTransport final : public testnet::TransportDecorator {
         node_.exchanges_datagrams
             ? poll_filtered_datagrams(now, datagram_class, writable_links, run, filter)
             : 0;
-    if (count > 0 || datagram_class != DatagramClass::kData) return count;
+    if (count > 0 || !is_data_class(datagram_class)) return count;
     for (auto& [link_id, link] : node_.links_) {
       std::deque<Bytes>& queue = link->queued_datagrams;
       if (queue.empty() || !writable_links[link_id]) continue;
