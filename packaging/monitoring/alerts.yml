@@ -35,7 +35,8 @@ groups:
           description: "Compare the tip with other nodes, and check the producer set."
 
       - alert: BlockrelayActionRequired
-        expr: blockrelay_warning == 1
+        # revoked_producer is permanent for a retired key whose blocks a wiped node needs.
+        expr: blockrelay_warning{kind!="revoked_producer"} == 1
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -125,3 +125,14 @@ tests:
           - {labels: '{alertname="BlockrelayActionRequired"}', value: 1}
           - {labels: '{alertname="BlockrelayDuplicateNodeKey"}', value: 1}
           - {labels: '{alertname="BlockrelayOutOfMemory"}', value: 1}
+
+  - name: A retired key that must stay configured causes no alert, and hides no other warning
+    interval: 1m
+    input_series:
+      - {series: 'blockrelay_warning{kind="revoked_producer"}', values: 1x10}
+      - {series: 'blockrelay_warning{kind="chain_gap"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (kind) (ALERTS{alertname="BlockrelayActionRequired", alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{kind="chain_gap"}', value: 1}
