@@ -1,5 +1,6 @@
 """Reports the highest relay block on the node's best chain as the relay's head."""
 
+import contextlib
 import re
 from dataclasses import dataclass
 
@@ -153,10 +154,14 @@ class HeadReporter:
 
     def _try_set_head(self, block: Block, status: Status) -> bool:
         """Returns False if block does not descend from the finalized block or the checkpoint."""
-        finalized_id = self._find_finalized_id(block, status)
-        if finalized_id or block["block_id"] != status["head_id"]:
-            try:
+        if finalized_id := self._find_finalized_id(block, status):
+            # The relay may hold ancestors of its checkpoint, but cannot finalize them.
+            with contextlib.suppress(ConflictError):
                 self._relay.set_head(block["block_id"], finalized_id)
+                return True
+        if block["block_id"] != status["head_id"]:
+            try:
+                self._relay.set_head(block["block_id"])
             except ConflictError:
                 return False
         return True

@@ -23,6 +23,26 @@ def start_site(start_node):
         yield start_processes
 
 
+def publish_single_entry_copies(client, site, native_ids):
+    """Returns the block IDs, which differ from those that a bridge would publish."""
+    block_ids = [CHAIN_ID]
+    for native_id in native_ids:
+        entries, extra = [site.read_block(native_id)], bytes.fromhex(native_id)
+        block_ids.append(client.publish_block(block_ids[-1], entries, extra)["block_id"])
+    return block_ids[1:]
+
+
+def create_publishing_bridge(site):
+    options = publisher.ChainOptions(
+        base_height=0,
+        has_explicit_base_height=True,
+        is_publishing=True,
+        coinbase_tag=b"",
+        finality_depth=1,
+    )
+    return Bridge(lambda: RpcClient(*site.rpc_arguments), site.client, options)
+
+
 def test_late_publisher_with_a_wrong_base_height_does_not_stop_a_finalizing_miner(start_site):
     miner = start_site([], has_bridge=False)
     site = start_site([miner], has_bridge=False)
@@ -81,18 +101,10 @@ def test_peer_that_connects_just_before_the_timeout_gets_limited_time(
     start_site, start_node, monkeypatch, is_peer_resumed
 ):
     site, peer = start_site([], has_bridge=False), start_node()
-    peer_client, tip_id = RelayClient(peer.directory), CHAIN_ID
-    for native_id in site.mine_blocks(3):
-        entries, extra = [site.read_block(native_id)], bytes.fromhex(native_id)
-        tip_id = peer_client.publish_block(tip_id, entries, extra)["block_id"]
-    options = publisher.ChainOptions(
-        base_height=0,
-        has_explicit_base_height=True,
-        is_publishing=True,
-        coinbase_tag=b"",
-        finality_depth=1,
-    )
-    bridge = Bridge(lambda: RpcClient(*site.rpc_arguments), site.client, options)
+    peer_client, native_ids = RelayClient(peer.directory), site.mine_blocks(3)
+    native_id = native_ids[-1]
+    tip_id = publish_single_entry_copies(peer_client, site, native_ids)[-1]
+    bridge = create_publishing_bridge(site)
 
     def update_chain(elapsed_s):
         monkeypatch.setattr(publisher, "time", SimpleNamespace(monotonic=lambda: elapsed_s))
@@ -114,6 +126,42 @@ def test_peer_that_connects_just_before_the_timeout_gets_limited_time(
             peer.process.send_signal(signal.SIGCONT)
         site.relay.wait_for_status(tip_height=3)
         assert [block["block_id"] for block in site.client.list_blocks(3)] == [tip_id]
+
+
+def test_publisher_builds_on_a_checkpoint_above_held_orphans(start_site, start_node):
+    peer = start_node()
+    site, peer_client = start_site([], has_bridge=False), RelayClient(peer.directory)
+    block_ids = publish_single_entry_copies(peer_client, site, site.mine_blocks(4))
+    peer_client.prune_blocks(2)
+    site.client.add_peer(peer.address)
+    site.relay.wait_for_status(undelivered_block_count=3)
+    site.relay.stop()
+    site.relay.options |= {"checkpoint": f"4:{block_ids[3]}", "peer": peer.address}
+    site.relay.start()
+    site.start_bridge("--publish", "--finality-depth=2")
+    site.relay.wait_for_status(head_id=block_ids[3])
+    for _ in range(3):
+        site.wait_for_head(site.mine_blocks(1)[0])
+    assert site.relay.get_status()["finalized_height"] == 5
+    peer.wait_for_status(tip_height=7)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the API does not report a peer's readiness"
+)
+def test_peer_that_is_catching_up_does_not_end_the_wait(start_site, start_node):
+    site, holder = start_site([], has_bridge=False), start_node()
+    native_ids = site.mine_blocks(3)
+    publish_single_entry_copies(RelayClient(holder.directory), site, native_ids)
+    holder.stop()
+    bridge = create_publishing_bridge(site)
+    start_node(site.relay, holder)
+    wait_until(
+        lambda: any(peer["synchronised"] for peer in site.client.list_peers()["peers"]), "a log"
+    )
+    for _ in range(3):
+        bridge._update_chain(site.client.get_status(), native_ids[-1])
+    assert site.relay.get_status()["held_block_count"] == 0
 
 
 def test_call_succeeds_after_the_node_has_closed_an_idle_connection(start_site):
