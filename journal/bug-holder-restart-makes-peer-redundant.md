@@ -13,10 +13,15 @@ newer ones at once and reported that it was [redundant](bug-restart-beside-wiped
 
 **Test.** `test_loss_of_the_current_holder_does_not_make_a_wiped_peer_redundant`.
 
-**Open.** With `delay_s=1` the test has failed once in six runs, so that case is expected to fail. The probable cause is the
-[exemption of the first 3 s](bug-wiped-relay-restart-ends-start.md), in which a sole holder is recognised only after all logs have been read.
+**The first fix was incomplete.** With `delay_s=1` the test failed 47 of 50 runs on 32 cores. The code had three gaps:
 
-On 32 cores that case failed 47 of 50 runs, and the case with `delay_s=4` none.
+- The wait counted from the last data, so it had already expired if none had arrived. It now counts from the first connection at the earliest.
+- The first 3 s were [exempt](bug-wiped-relay-restart-ends-start.md), because duplicate links close then. `ReadinessTracker` now keeps one wait per node ID.
+  In those 3 s, reading that peer's log on a new link ends it. A link without any LogEntries, such as a refused one, starts none.
+- Any rise of the target height ended the wait, even from an outdated peer that connected later. The target must now reach the lost peer's height
+  (`test_outdated_peer_does_not_replace_a_lost_holder`).
+
+The cost of 10 s now also applies if an awaited peer leaves or is evicted in the first 3 s.
 
 **A regression of the fix.** An independent test found that the new bound of 80 s also ended the wait for the sole holder of
 a longer download. That wait again lasts until 10 s after the last data (`LossOfTheHolderAfterALongDownloadEndsNoStart`).

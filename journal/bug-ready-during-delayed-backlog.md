@@ -1,13 +1,19 @@
-# A node far behind a delayed backlog is ready (open)
+# A node far behind a delayed backlog was ready
 
 **Found by** an independent test of synchronisation.
 
-**Symptom.** The disk rate limits a running node to 18 blocks per second of a peer's chain of 1,300. It alternates between unready and ready, and answers 404
+**Symptom.** The disk rate limited a running node to 18 blocks per second of a peer's chain of 1,300. It alternated between unready and ready, and answered 404
 more than 1,000 heights behind. Version 0.4.0 does the same.
 
-**Probable cause.** Delayed blocks count for no target height, which leaves the case to `ChainMonitor`. That accepts a moving own tip as keeping up with a peer's
-unverified tip that stays, and discards a check during which the own tip has moved.
+**Cause.** Delayed blocks counted for no target height, so the catch-up ended whenever the producer was limited.
 
-**No fix yet.** None was attempted. The first rule keeps a false tip from making a node unready, so a fix needs other evidence of the backlog.
+**Rejected design.** Stricter rules in `ChainMonitor`: a stall changes no 404, takes seconds to detect, and the node's own followers outvote the holder.
 
-**Test.** `test_node_behind_a_delayed_backlog_is_not_ready`, expected to fail.
+**Fix.** `find_delayed_backlog` raises the target height to the delayed blocks that descend from the tip or that most voters hold. Their headers are checked,
+so a false tip alone has no effect. The timeout for data does not run during the delay.
+
+**Cost.** Such a node is unready and accepts no drafts until it is within one height, also after a restart. A faulty producer that extends the tip beyond its rate
+causes that state until the ledger rejects its chain or, unless most voters follow that chain, sets another head.
+
+**Tests.** `test_node_behind_a_delayed_backlog_is_not_ready`, `DelayedBacklogOfOnePeerIsACatchUpOnlyWhileItExtendsTheTip` and
+`DelayedBranchOfMostVotersIsACatchUpUntilItIsRejected`.

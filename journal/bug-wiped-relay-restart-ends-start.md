@@ -10,7 +10,7 @@
 
 **Cost.** A start during which such a peer leaves lasts up to 10 s longer.
 
-**Limit.** `ReadinessTracker` knows links, not node IDs, so it cannot distinguish a restart from the closing of a duplicate link. In the first 3 s it therefore
-waits only for a sole holder and for configured peers. A rise of the target height ends the wait, whichever peer causes it.
+**The first fix was incomplete.** It could not distinguish a restart from the closing of a duplicate link, so it exempted the first 3 s.
+[Node IDs](bug-holder-restart-makes-peer-redundant.md) now separate the two.
 
 **Tests.** `test_loss_of_a_wiped_relay_does_not_end_the_start_behind_it`. `ReconnectingPeerDelaysAStartByAtMost80Seconds` bounds the cost.

@@ -1,4 +1,5 @@
 // Construction and timers.
+#include "engine/delayed_backlog.h"
 #include "engine/node_engine.h"
 #include "index/records.h"
 
@@ -18,6 +19,25 @@ bool is_root_waiting(BlockStore& store, const StoredState& state) {
 ProducerSet load_producers(const EngineConfig& config, const StoredState& state) {
   const ByteSpan record = get_record(state, kProducersRecord);
   return record.empty() ? ProducerSet(config.producers) : ProducerSet::parse_record(record);
+}
+
+/// Returns the links of the configured and outbound peers, or all active links if there is none.
+LinkSet get_voter_links(const LinkTable& links) {
+  const LinkSet chosen_links = links.get_chosen_links() & links.get_active_links();
+  return chosen_links.any() ? chosen_links : links.get_active_links();
+}
+
+/// Returns the blocks that are being assembled or saved, and the gaps, which may be fetched next.
+std::vector<BlockId> list_awaited_blocks(const BlockTracker& tracker, const GapFinder& gap_finder) {
+  std::vector<BlockId> block_ids;
+  for (const auto& [block, record] : tracker.get_records()) {
+    if (record.state >= BlockRecord::State::kAssembling &&
+        record.state != BlockRecord::State::kHeld) {
+      block_ids.push_back(block.block_id);
+    }
+  }
+  for (const auto& [producer_key, block_id] : gap_finder.list_gaps()) block_ids.push_back(block_id);
+  return block_ids;
 }
 
 }  // namespace
@@ -77,8 +97,10 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       readiness_(now, config.peers.local_node_id),
       chain_monitor_(config.chain_id, index_,
                      std::bind_front(&BlockTracker::get_progress, &tracker_), store_),
-      waiting_branch_monitor_(index_, std::bind_front(&BlockTracker::get_progress, &tracker_),
-                              store_, [this](TimePoint time) { update_time_ = time; }),
+      waiting_branch_monitor_(
+          index_, std::bind_front(&BlockTracker::get_progress, &tracker_),
+          [this] { return list_awaited_blocks(tracker_, gap_finder_); }, store_,
+          [this](TimePoint time) { update_time_ = time; }),
       gap_finder_(std::bind_front(&BlockTracker::get_progress, &tracker_), store_),
       configured_producers_(config.producers),
       has_ledger_producers_(!get_record(state, kProducersRecord).empty()),
@@ -147,6 +169,14 @@ void NodeEngine::run_update(TimePoint now) {
                         .target_height = poll_target_height(),
                         .last_fetch_time = tracker_.get_last_fetch_time(),
                         .last_transfer_time = tracker_.get_last_transfer_time()};
+  if (tracker_.get_count(BlockTracker::State::kDelayed) > 0) {
+    if (const auto backlog =
+            find_delayed_backlog(index_, tracker_, sync_client_, get_voter_links(links_))) {
+      progress.active_holders = backlog->holders;
+      progress.target_height = std::max(progress.target_height, backlog->height);
+      progress.is_target_delayed = true;
+    }
+  }
   progress.are_peers_connected = !readiness_.is_catching_up() || links_.are_peers_connected(now);
   if (readiness_.is_catching_up()) add_peer_progress(progress);
   readiness_.update_state(now, progress);
@@ -195,8 +225,8 @@ std::uint64_t NodeEngine::poll_target_height() {
   // Polled while nothing is missing too, so that the answer is known when a short fetch begins.
   const std::optional<bool> is_connected = waiting_branch_monitor_.poll_is_connected();
   if (missing_height == 0 && !index_.are_deliveries_due()) return 0;
-  // A running lookup neither starts nor ends a catch-up.
-  if (is_connected.value_or(readiness_.is_catching_up())) return index_.get_totals().max_height;
+  // A running lookup neither starts nor ends a catch-up. max_height may be that of an orphan.
+  if (is_connected.value_or(readiness_.is_catching_up())) return next_height + 1;
   return missing_height > 0 ? missing_height
                             : std::min(next_height, index_.get_totals().max_height);
 }
@@ -207,9 +237,8 @@ bool NodeEngine::has_initial_chain() const {
     return true;
   }
   // A flood can keep blocks missing for ever, but cannot raise the heights reported before it.
-  const LinkSet chosen_links = links_.get_chosen_links();
-  const std::optional<std::uint64_t> height = sync_client_.find_initial_tip_height(
-      chosen_links.any() ? chosen_links : links_.get_active_links());
+  const std::optional<std::uint64_t> height =
+      sync_client_.find_initial_tip_height(get_voter_links(links_));
   return height && index_.get_tip().height >= *height;
 }
 

@@ -11,7 +11,7 @@ void NodeEngine::handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& p
     work_queue_.add_peer(link_id, link.network_group);
     sync_server_.add_peer(link_id);
     sync_client_.add_peer(link_id, peer.node_id);
-    readiness_.handle_link_up(now, link_id);
+    readiness_.handle_link_up(now, link_id, peer.node_id);
     announce_readiness(now);
     if (const auto block = publisher_.poll_latest_block(now)) {
       sync_client_.query_block(*block, LinkSet().set(link_id));
@@ -30,8 +30,8 @@ void NodeEngine::handle_link_down(TimePoint now, LinkId link_id) {
     work_queue_.remove_peer(now, link_id);
     header_checker_.remove_peer(link_id);
     sync_server_.remove_peer(link_id);
+    readiness_.handle_link_down(link_id, sync_client_.get_log_state(link_id));
     sync_client_.remove_peer(link_id);
-    readiness_.handle_link_down(link_id);
     tracker_.remove_peer(link_id);
   }
   links_.remove_link(now, link_id);

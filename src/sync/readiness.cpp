@@ -16,13 +16,14 @@ constexpr Duration kNextHeadersTimeout = 1s;
 /// For peers that are all catching up to obtain their next block, which may be large. Correct peers
 /// end that state by their own timeouts, so this one bounds only a false claim or a very slow link.
 constexpr Duration kPeerCatchUpTimeout = 60s;
-/// After the first connection, the time in which duplicate and surplus links routinely close.
+/// After the first connection, the time in which duplicate links routinely close.
 constexpr Duration kLinkSetupDuration = 3s;
 
 }  // namespace
 
-void ReadinessTracker::handle_link_up(TimePoint now, LinkId link_id) {
+void ReadinessTracker::handle_link_up(TimePoint now, LinkId link_id, const NodeId& node_id) {
   coordinator_.add_peer(link_id);
+  node_ids_[link_id] = node_id;
   progress_.complete_holders = {};
   if (std::exchange(has_connected_, true)) return;
   start_deadline_ = now + kCatchUpTimeout;
@@ -31,8 +32,10 @@ void ReadinessTracker::handle_link_up(TimePoint now, LinkId link_id) {
   is_starting_ = had_known_peers_;
 }
 
-void ReadinessTracker::handle_link_down(LinkId link_id) {
-  const TimePoint activity_time = std::max(progress_.last_transfer_time, last_wait_time_);
+void ReadinessTracker::handle_link_down(LinkId link_id, const PeerLogState& log_state) {
+  const TimePoint first_link_time = start_deadline_ - kCatchUpTimeout;
+  const TimePoint activity_time =
+      std::max({first_link_time, progress_.last_transfer_time, last_wait_time_});
   const LinkSet link = LinkSet().set(link_id);
   const bool is_needed_holder =
       progress_.active_holders[link_id] && (progress_.complete_holders & ~link).none();
@@ -40,29 +43,44 @@ void ReadinessTracker::handle_link_down(LinkId link_id) {
       is_needed_holder && (progress_.active_holders == link || progress_.complete_holders == link);
   const bool is_awaited = is_needed_holder || (coordinator_.get_pending_links()[link_id] &&
                                                get_peer_sync_depth(activity_time) < kMaxSyncDepth);
-  const TimePoint setup_deadline = start_deadline_ - kCatchUpTimeout + kLinkSetupDuration;
   // The loss of an awaited peer is no evidence that the node is current. get_peer_deadline bounds
   // the wait for a peer that reconnects repeatedly.
-  if (is_sole_holder || (is_awaited && activity_time >= setup_deadline)) {
+  if (is_catching_up() && log_state.has_answered && (is_awaited || !log_state.is_synchronised)) {
     // A download from the sole holder may outlast that deadline.
     const TimePoint latest_time =
         std::max(get_peer_deadline(), is_sole_holder ? progress_.last_transfer_time : kDistantPast);
-    holder_deadline_ = std::min(activity_time, latest_time) + kCatchUpTimeout;
+    // An unread log may be a false claim, so it gets only the timeout of the start.
+    const TimePoint deadline =
+        is_awaited ? std::min(activity_time, latest_time) + kCatchUpTimeout : start_deadline_;
+    LostPeer& peer = lost_peers_[node_ids_.at(link_id)];
+    peer.deadline = std::max(peer.deadline, deadline);
+    peer.height = std::max({peer.height, log_state.tip_height, progress_.target_height});
+    peer.may_be_duplicate = activity_time < first_link_time + kLinkSetupDuration;
   }
+  node_ids_.erase(link_id);
   coordinator_.remove_peer(link_id);
   progress_.active_holders.reset(link_id);
   progress_.complete_holders.reset(link_id);
 }
 
+void ReadinessTracker::update_lost_peers(TimePoint now, const SyncProgress& progress) {
+  const bool has_target_risen =
+      progress.active_holders.any() && progress.target_height > progress_.target_height;
+  std::erase_if(lost_peers_, [&](const auto& entry) {
+    const LostPeer& peer = entry.second;
+    const auto is_same_node = [&](const auto& link) { return link.second == entry.first; };
+    return now >= peer.deadline || (has_target_risen && progress.target_height >= peer.height) ||
+           (peer.may_be_duplicate && progress.are_connected_peers_synchronised &&
+            std::ranges::any_of(node_ids_, is_same_node));
+  });
+}
+
 void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress) {
   const bool has_fetched = progress.last_fetch_time > progress_.last_fetch_time;
-  if (is_awaiting_peers(now)) last_wait_time_ = now;
+  if (is_awaiting_peers(now) || progress.is_target_delayed) last_wait_time_ = now;
   // A block that was fetched since the last update may be saved already.
   const bool was_following = is_following_ready_peers();
-  // A remaining holder of lower blocks does not replace a disconnected peer.
-  if (progress.active_holders.any() && progress.target_height > progress_.target_height) {
-    holder_deadline_ = kDistantPast;
-  }
+  update_lost_peers(now, progress);
   progress_ = progress;
   if (has_fetched && !(was_following && is_following_ready_peers())) {
     last_catch_up_fetch_time_ = now;
@@ -74,10 +92,10 @@ void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress)
       progress.are_connected_peers_synchronised || idle_duration >= kNextHeadersTimeout;
 
   const bool is_target_far = progress.target_height > progress.tip_height + 1;
-  if (is_target_far && has_fetched) is_behind_ = true;
+  if (is_target_far && (has_fetched || progress.is_target_delayed)) is_behind_ = true;
   if (is_stalled || (!is_target_far && are_headers_complete)) is_behind_ = false;
 
-  const bool is_awaiting_holder = now < holder_deadline_;
+  const bool is_awaiting_holder = !lost_peers_.empty();
   if (is_awaiting_holder) progress_.complete_holders = {};
   const bool has_all_blocks = progress.target_height == 0 && !is_awaiting_holder;
   const bool has_timed_out = now >= start_deadline_;
@@ -135,12 +153,17 @@ std::size_t ReadinessTracker::get_sync_depth() const {
 std::string ReadinessTracker::describe_state() const {
   BLOCKRELAY_CHECK(is_catching_up());
   if (progress_.target_height > 0) {
-    return fmt::format("catching up: fetching blocks up to height={}, tip_height={}",
-                       progress_.target_height, progress_.tip_height);
+    return fmt::format(
+        "catching up: fetching blocks up to height={}, tip_height={}{}", progress_.target_height,
+        progress_.tip_height,
+        progress_.is_target_delayed
+            ? "; they are delayed, because their producer exceeds max_producer_bytes_per_s"
+            : "");
   }
   if (!progress_.are_peers_connected) return "catching up: connecting to peers";
   if (!progress_.are_connected_peers_synchronised)
     return "catching up: reading the peers' held logs";
+  if (!lost_peers_.empty()) return "catching up: waiting for a disconnected peer";
   return progress_.peers.ready_count == 0 ? "catching up: every peer is catching up too"
                                           : "catching up: every peer but one is catching up too";
 }

@@ -19,6 +19,15 @@ struct PeerReadiness {
   bool is_ready_peer_ahead = false;
 };
 
+/// What a peer has reported about its held log on one link.
+struct PeerLogState {
+  /// False if the peer has sent no LogEntries, as on a link that it has refused.
+  bool has_answered = false;
+  /// See SyncClient::is_synchronised.
+  bool is_synchronised = false;
+  std::uint64_t tip_height = 0;
+};
+
 struct SyncProgress {
   /// See LinkTable::are_peers_connected.
   bool are_peers_connected = false;
@@ -31,6 +40,8 @@ struct SyncProgress {
   std::uint64_t tip_height = 0;
   /// The greatest height of the chain being fetched, or 0 if no block is missing.
   std::uint64_t target_height = 0;
+  /// The disk rate delays that chain; see find_delayed_backlog.
+  bool is_target_delayed = false;
   TimePoint last_fetch_time = kDistantPast;
   /// See BlockTracker::get_last_transfer_time. It prolongs a catch-up, but starts none.
   TimePoint last_transfer_time = kDistantPast;
@@ -38,7 +49,8 @@ struct SyncProgress {
 
 /// A node with known peers is catching up from its start until it holds what they hold, and later
 /// while it fetches a chain more than one height beyond its tip. Only the data of blocks with valid
-/// headers extends either state, so no claim of a peer can keep a node unready.
+/// headers, or their delay by the disk rate, extends either state, so no claim of a peer can keep a
+/// node unready.
 /// Peers that are catching up may all lack the same blocks, so the first state also lasts until all
 /// voters or two of them are ready, or one peer is ready and the others are redundant, or all nodes
 /// that are catching up have synchronised. sync_depth shows that for kMaxSyncDepth hops, including
@@ -56,9 +68,9 @@ class ReadinessTracker {
   /// Called at the start of a node with known peers.
   void await_peers() { is_starting_ = had_known_peers_ = true; }
   /// The first peer starts the catch-up with a full timeout, however late it connects.
-  void handle_link_up(TimePoint now, LinkId link_id);
+  void handle_link_up(TimePoint now, LinkId link_id, const NodeId& node_id);
   /// Blocks whose last holder disconnects stay missing until kCatchUpTimeout after the last data.
-  void handle_link_down(LinkId link_id);
+  void handle_link_down(LinkId link_id, const PeerLogState& log_state);
   void handle_message(LinkId link_id, const LogEntriesMessage& message) {
     coordinator_.handle_message(link_id, message);
   }
@@ -73,6 +85,17 @@ class ReadinessTracker {
   std::string describe_state() const;
 
  private:
+  /// A peer that disconnected while the node was waiting for its log, blocks or catch-up.
+  struct LostPeer {
+    TimePoint deadline = kDistantPast;
+    /// A rise of target_height to this height ends the wait.
+    std::uint64_t height = 0;
+    /// The closed link may have been a duplicate, so reading the log on a new link ends the wait.
+    bool may_be_duplicate = false;
+  };
+
+  /// Removes the lost peers that the node no longer waits for. Call before progress_ is replaced.
+  void update_lost_peers(TimePoint now, const SyncProgress& progress);
   /// Returns kMaxSyncDepth if the node need not wait for the peers that are catching up. Otherwise
   /// returns the lowest claim, limited so that it ends no start before the echo has terminated.
   std::size_t get_peer_sync_depth(TimePoint now) const;
@@ -89,9 +112,9 @@ class ReadinessTracker {
   bool has_connected_ = false;
   std::size_t start_sync_depth_ = 0;
   TimePoint start_deadline_;
-  /// The end of the wait for a new holder; see handle_link_down.
-  TimePoint holder_deadline_ = kDistantPast;
-  /// The timeouts for headers and blocks do not run while the node awaits its peers.
+  std::map<LinkId, NodeId> node_ids_;
+  std::map<NodeId, LostPeer> lost_peers_;
+  /// The timeouts for headers and blocks do not run while the node awaits its peers or disk rate.
   TimePoint last_wait_time_ = kDistantPast;
   /// The latest fetch, unless is_following_ready_peers was true.
   TimePoint last_catch_up_fetch_time_ = kDistantPast;

@@ -197,6 +197,17 @@ bool SyncClient::has_skipped_delayed_blocks() const {
       peers_, [](const auto& entry) { return entry.second.has_skipped_delayed_blocks; });
 }
 
+std::uint64_t SyncClient::get_tip_height(LinkId link_id) const {
+  const std::optional<PeerTip>& tip = peers_.at(link_id).tip;
+  return tip ? tip->block.height : 0;
+}
+
+PeerLogState SyncClient::get_log_state(LinkId link_id) const {
+  return {.has_answered = peers_.at(link_id).page_count > 0,
+          .is_synchronised = is_synchronised(link_id),
+          .tip_height = get_tip_height(link_id)};
+}
+
 PeerReadiness SyncClient::get_peer_readiness(const LinkSet& chosen_links) const {
   const bool has_chosen_peer =
       std::ranges::any_of(peers_, [&](const auto& entry) { return chosen_links[entry.first]; });

@@ -87,6 +87,9 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   bool are_all_synchronised() const;
   bool is_any_synchronised() const;
   bool has_skipped_delayed_blocks() const;
+  /// Returns the height of the tip that the peer claims, or 0 if it has reported none.
+  std::uint64_t get_tip_height(LinkId link_id) const;
+  PeerLogState get_log_state(LinkId link_id) const;
   /// The voters are the peers in chosen_links, or all peers if there is none.
   PeerReadiness get_peer_readiness(const LinkSet& chosen_links) const;
   /// Returns the claims of the peers that are not catching up.

@@ -5,6 +5,19 @@
 #include "sync/sync_messages.h"
 
 namespace blockrelay {
+namespace {
+
+/// Returns true if blocks or their waiting descendants reach min_height, or exceed kMaxLogCredit.
+bool reaches_height(BlockStore& store, std::vector<StoredBlock> blocks, std::uint64_t min_height) {
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    if (blocks[index].height >= min_height || blocks.size() > kMaxLogCredit) return true;
+    const auto children = store.find_waiting_children(blocks[index].block_id, kMaxLogCredit);
+    blocks.insert(blocks.end(), children.begin(), children.end());
+  }
+  return false;
+}
+
+}  // namespace
 
 std::optional<WaitingBranch> find_waiting_branch(BlockStore& store, std::uint64_t min_height) {
   const std::optional<StoredBlock> block = store.find_lowest_waiting_block(min_height);
@@ -33,23 +46,40 @@ std::optional<bool> WaitingBranchMonitor::poll_is_connected() {
     start_lookup(version);
     return std::nullopt;
   }
-  if (!branch_) return false;
-  const BlockId& parent_id = branch_->first_block.parent_id;
-  return get_progress_(parent_id) == BlockProgress::kActive ||
-         (branch_->has_parent_entry && index_.are_deliveries_due());
+  std::optional<bool> is_connected = false;
+  if (result_.has_due_branch && index_.are_deliveries_due()) return true;
+  for (const BlockId& block_id : list_ancestors_()) {
+    const bool is_active = get_progress_(block_id) == BlockProgress::kActive;
+    const auto entry = result_.has_branch_by_ancestor.find(block_id);
+    if (entry == result_.has_branch_by_ancestor.end()) {
+      start_lookup(version);
+      if (is_active) is_connected.reset();
+    } else if (is_active && entry->second) {
+      return true;
+    }
+  }
+  return is_connected;
 }
 
 void WaitingBranchMonitor::start_lookup(const IndexVersion& version) {
   if (std::exchange(is_lookup_running_, true)) return;
-  const auto branch = std::make_shared<std::optional<WaitingBranch>>();
-  const auto run = [branch, min_height = index_.get_tip().height + 2](BlockStore& store) {
-    *branch = find_waiting_branch(store, min_height);
+  const auto lookup = std::make_shared<LookupResult>();
+  const auto run = [lookup, ancestor_ids = list_ancestors_(),
+                    are_deliveries_due = index_.are_deliveries_due(),
+                    min_height = index_.get_tip().height + 2](BlockStore& store) {
+    for (const BlockId& block_id : ancestor_ids) {
+      lookup->has_branch_by_ancestor[block_id] =
+          reaches_height(store, store.find_waiting_children(block_id, kMaxLogCredit), min_height);
+    }
+    lookup->has_due_branch =
+        are_deliveries_due &&
+        reaches_height(store, store.find_due_blocks(kMaxLogCredit), min_height);
   };
-  const auto complete = [this, branch, version](TimePoint now, const StoreResult& result) {
+  const auto complete = [this, lookup, version](TimePoint now, const StoreResult& result) {
     is_lookup_running_ = false;
     if (!result.is_success()) return;
     version_ = version;
-    branch_ = *branch;
+    result_ = std::move(*lookup);
     handle_result_(now);
   };
   store_.submit_operation(JobKind::kReadBlock, sizeof(StoredBlock), {run, complete});

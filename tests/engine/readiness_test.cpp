@@ -24,6 +24,15 @@ class ReadinessTest : public testing::TestWithParam<std::size_t>, public TestNet
     return peer;
   }
 
+  /// Returns a ready node whose disk rate admits no block after a producer's burst.
+  TestNode& start_limited_node(std::initializer_list<const TestNode*> peers) {
+    TestNode& node = create_node(peers);
+    node.config.growth_limit = {1, 4 * GrowthLimiter::kBlockOverheadBytes};
+    start_node(node);
+    EXPECT_TRUE(run_until_ready(node));
+    return node;
+  }
+
   bool run_until_unready(const TestNode& node, Duration timeout) {
     return run_until([&] { return !get_status(node).is_ready(); }, timeout);
   }
@@ -123,6 +132,28 @@ TEST_P(ReadinessTest, FetchOfTheNextBlockIsACatchUpIfHeldBlocksWaitForIt) {
   ASSERT_TRUE(run_until([&] { return get_status(node).is_catching_up; }));
   ASSERT_TRUE(run_until_ready(node));
   EXPECT_TRUE(node.has_delivered(chain.back()));
+}
+
+TEST_P(ReadinessTest, UnrelatedOrphanHidesNoCatchUp) {
+  const auto chain = make_chain(3, {}, 300);
+  TestNode& node = start_new_node({&producer});
+  ASSERT_TRUE(run_until_ready(node));
+  for (const BlockPtr& block : {make_chain(2)[1], chain[1], chain[2]}) receive_block(node, block);
+  producer.upload_rate = 30e3;
+  publish_block(producer, chain[0]);
+  ASSERT_TRUE(run_until([&] { return get_status(node).is_catching_up; }));
+  expect_readiness({&node}, chain.size(), 10s);
+}
+
+TEST_P(ReadinessTest, EarlyLossOfAPeerDelaysAStartOnlyUntilItReconnects) {
+  const auto nodes = create_line(2);
+  for (TestNode* node : nodes) start_node(*node);
+  const auto is_waiting = [&] {
+    return get_status(*nodes[0]).not_ready_reason.ends_with("catching up too");
+  };
+  ASSERT_TRUE(run_until(is_waiting));
+  start_node(*nodes[1]);
+  expect_readiness(nodes, 0, 3s);
 }
 
 TEST_P(ReadinessTest, OnePeersFalseReadinessEndsNoCatchUp) {
@@ -384,6 +415,33 @@ TEST_P(ReadinessTest, NodeThatFollowsFarBehindAtTheDiskRateIsNotReady) {
   advance_time(5s);  // A moving tip takes two checks: at the first, the node has kept up so far.
   ASSERT_TRUE(run_until_ready(node, 1min));
   EXPECT_GE(get_status(node).tip.height, chain.size() - 1);
+}
+
+TEST_P(ReadinessTest, DelayedBacklogOfOnePeerIsACatchUpOnlyWhileItExtendsTheTip) {
+  const BlockPtr head = make_chain(1)[0];
+  const TestNode& other_peer = start_lying_peer(kMaxSyncDepth, get_block_reference(*head));
+  TestNode& node = start_limited_node({&producer, &other_peer});
+  publish_blocks(producer, make_chain(80, {.key_index = 1}, 1));
+  EXPECT_FALSE(run_until([&] { return !get_status(node).is_catching_up; }, 15s));
+  EXPECT_THAT(get_status(node).not_ready_reason, testing::HasSubstr("max_producer_bytes_per_s"));
+  start_node(node);
+  EXPECT_FALSE(run_until([&] { return !get_status(node).is_catching_up; }, 15s));
+  publish_block(node, head);
+  set_head(node, head);
+  EXPECT_TRUE(run_until_ready(node, 1s));
+  EXPECT_FALSE(run_until_unready(node, 5s));
+}
+
+TEST_P(ReadinessTest, DelayedBranchOfMostVotersIsACatchUpUntilItIsRejected) {
+  TestNode& node = start_limited_node({&producer});
+  const auto branch = make_chain(80, {.key_index = 1}, 1);
+  const BlockPtr head = make_chain(1)[0];
+  publish_block(node, head);
+  set_head(node, head);
+  publish_blocks(producer, branch);
+  EXPECT_FALSE(run_until([&] { return !get_status(node).is_catching_up; }, 15s));
+  set_rejected(node, branch[0]);
+  EXPECT_TRUE(run_until([&] { return !get_status(node).is_catching_up; }));
 }
 
 TEST_P(ReadinessTest, LostBlocksThatThePeersHavePrunedAreReported) {

@@ -37,10 +37,7 @@ def assert_unavailable(node, block_id, duration_s):
         time.sleep(0.05)
 
 
-EARLY_LOSS_MARK = pytest.mark.xfail(reason="journal/bug-holder-restart-makes-peer-redundant.md")
-
-
-@pytest.mark.parametrize("delay_s", [pytest.param(1, marks=EARLY_LOSS_MARK), 4])
+@pytest.mark.parametrize("delay_s", [1, 4])
 def test_loss_of_the_current_holder_does_not_make_a_wiped_peer_redundant(start_node, delay_s):
     holder = start_node()
     node, outdated = start_node(holder), start_node(holder)
@@ -62,7 +59,8 @@ def test_loss_of_the_current_holder_does_not_make_a_wiped_peer_redundant(start_n
     assert_unavailable(node, block_id, 1.5)
 
 
-def test_loss_of_a_wiped_relay_does_not_end_the_start_behind_it(start_node):
+@pytest.mark.parametrize("delay_s", [1, 4])
+def test_loss_of_a_wiped_relay_does_not_end_the_start_behind_it(start_node, delay_s):
     holder, leaf = start_node(), start_node()
     block_id = publish_large_block(holder)
     restart_node(holder, max_upload_mbps=1)
@@ -75,6 +73,24 @@ def test_loss_of_a_wiped_relay_does_not_end_the_start_behind_it(start_node):
     node.wait_for_status(peer_count=1)
     restart_node(leaf, peer=[node.address])
     node.wait_for_status(peer_count=2)
-    assert_unavailable(node, block_id, 4)
+    assert_unavailable(node, block_id, delay_s)
     relay.stop()
     assert_unavailable(node, block_id, 1.5)
+
+
+def test_outdated_peer_does_not_replace_a_lost_holder(start_node):
+    holder = start_node()
+    outdated = start_node(holder)
+    (parent_id,) = holder.publish_chain(1)
+    outdated.wait_for_status(tip_height=1)
+    outdated.stop()
+    block_id = publish_large_block(holder, parent_id)
+    restart_node(holder, max_upload_mbps=1)
+    node = start_node(outdated)
+    add_peer(holder, node)
+    wait_for_reason(node, "up to height=2")
+    holder.stop()
+    restart_node(outdated, peer=[])
+    add_peer(outdated, node)
+    node.wait_for_status(peer_count=1, tip_height=1)
+    assert_unavailable(node, block_id, 1)

@@ -1,0 +1,23 @@
+// Finds the delayed blocks for which a node is catching up.
+#pragma once
+
+#include "engine/block_tracker.h"
+#include "sync/sync_client.h"
+
+namespace blockrelay {
+
+struct DelayedBacklog {
+  /// The greatest height of its blocks that have a checked header.
+  std::uint64_t height = 0;
+  LinkSet holders;
+};
+
+/// Returns the delayed blocks more than one height beyond the tip that descend from the tip, or
+/// that more than half of voter_links hold. A holder counts only up to the height of its own tip.
+/// Rationale: a faulty producer's side branch must not keep a current node unready.
+std::optional<DelayedBacklog> find_delayed_backlog(const BlockIndex& index,
+                                                   const BlockTracker& tracker,
+                                                   const SyncClient& sync_client,
+                                                   const LinkSet& voter_links);
+
+}  // namespace blockrelay
