@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from block_format import CHAIN_ID, encode_list
-from node_process import PROGRAM, TIMEOUT_S
+from node_process import PROGRAM, TIMEOUT_S, wait_until
 
 without_sanitizer = pytest.mark.skipif(
     bool(re.search(rb"__[at]san_init", PROGRAM.read_bytes())),
@@ -75,6 +75,39 @@ def test_unread_streams_cannot_lock_the_ledger_out(limited_node):
         for _ in range(40):
             streams.enter_context(node.follow_events())
         assert node.publish_block([b"a"]) == node.read_events(1)[0]["block_id"]
+
+
+@pytest.mark.parametrize("is_uploading", [False, True])
+def test_connection_that_can_replace_no_other_gets_503(limited_node, is_uploading):
+    """The other connections are either more privileged, or in a request."""
+    node = limited_node
+    token = node.token if is_uploading else (node.directory / "api-read.token").read_text().strip()
+    request = "GET", "/v1/status", None, {"Authorization": f"Bearer {token}"}
+    body = encode_list([b"a"])
+    headers = {
+        "Authorization": f"Bearer {node.token}",
+        "Content-Length": len(body),
+        "Expect": "100-continue",
+    }
+    with contextlib.ExitStack() as cleanup:
+        connections = [cleanup.enter_context(node.open_connection()) for _ in range(128 // 5)]
+        for connection in connections:
+            if is_uploading:
+                connection.request("POST", "/v1/transactions", headers=headers)
+                assert connection.sock.recv(100).startswith(b"HTTP/1.1 100 ")
+            else:
+                assert get_response_status(connection, node.token, "GET", "/v1/status") == 200
+        assert node.send_request(*request).get_json(503)["error"]["code"] == "too_many_connections"
+        # The refusal has closed none of the other connections.
+        for connection in connections:
+            if is_uploading:
+                connection.send(body)
+                with connection.getresponse() as response:
+                    assert response.status == 200
+            else:
+                assert get_response_status(connection, node.token, "GET", "/v1/status") == 200
+        connections[0].close()
+        wait_until(lambda: node.send_request(*request).status == 200, "a free connection")
 
 
 def test_connection_ends_after_one_minute_of_blocked_output(node):
