@@ -68,15 +68,26 @@ void AddressBook::add_entry(const Entry& new_entry) {
   if (!is_source_full && !is_group_full && entries_.size() < kMaxEntryCount) {
     entries_.push_back(new_entry);
   } else {
+    const Origin max_origin = is_group_full
+                                  ? std::max(new_entry.origin, get_median_origin(new_entry.group))
+                                  : new_entry.origin;
     const auto evicted_entries = sample_entries(1, &Entry::group, [&](const Entry& entry) {
       return (!is_source_full || has_same_source(entry)) &&
-             (!is_group_full || has_same_group(entry)) && entry.origin <= new_entry.origin;
+             (!is_group_full || has_same_group(entry)) && entry.origin <= max_origin;
     });
     if (evicted_entries.empty()) return;
     *evicted_entries.front() = new_entry;
   }
   has_changed_ = true;
   dense_groups_.reset();
+}
+
+AddressBook::Origin AddressBook::get_median_origin(std::uint64_t group) const {
+  std::vector<Origin> origins;
+  for (const Entry& entry : entries_) {
+    if (entry.group == group) origins.push_back(entry.origin);
+  }
+  return select_lower_median(origins);
 }
 
 void AddressBook::record_dial_success(const AddressRecord& record) {

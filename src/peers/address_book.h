@@ -13,6 +13,8 @@ namespace blockrelay {
 /// Holds one address per node ID. An address that was dialled successfully is displaced only by
 /// another such address. Node IDs cost nothing, so limits and random choices apply to network
 /// groups: each can supply and occupy few entries, and counts once however many it has.
+/// As an exception, any address of a full group may displace one in its less trusted half.
+/// Rationale: the book would otherwise never learn that group's later nodes.
 class AddressBook {
  public:
   static constexpr std::size_t kMaxEntryCount = 1'024;
@@ -86,6 +88,8 @@ class AddressBook {
 
   const DenseGroups& get_dense_groups() const;
   void add_entry(const Entry& new_entry);
+  /// Requires an entry in group.
+  Origin get_median_origin(std::uint64_t group) const;
   Entry* find_entry(const NodeId& node_id);
   /// Chooses up to max_count values of group_member uniformly, and a random entry for each.
   std::vector<Entry*> sample_entries(std::size_t max_count, std::uint64_t Entry::*group_member,

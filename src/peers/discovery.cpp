@@ -17,6 +17,10 @@ constexpr Duration kInitialTrialInterval = 2s;
 constexpr Duration kMaxTrialInterval = 10min;
 /// Trades the time to rejoin a long partition against link churn.
 constexpr Duration kRotationInterval = 5min;
+/// The intervals between dials within the sole group, for a node with one link there and with more.
+/// Each dial may evict another node's peer, so they trade the duration of a split against churn.
+constexpr Duration kSecondLinkDialInterval = 2s;
+constexpr Duration kFurtherLinkDialInterval = 20s;
 /// By this age, a link has an RTT estimate and has not been refused.
 constexpr Duration kTrialDuration = 2s;
 /// Keeps a closed peer from being the next one dialled.
@@ -113,6 +117,7 @@ void Discovery::handle_timeout(TimePoint now) {
   }
   fill_slots(now);
   start_optional_dial(now);
+  start_sole_group_dial(now);
   start_sampling_dial(now);
   start_confirming_dial(now);
   advance_dials(now);
@@ -219,6 +224,27 @@ void Discovery::start_optional_dial(TimePoint now) {
     trial_interval_ = std::min(trial_interval_ * 5 / 4, kMaxTrialInterval);
     start_dial(now, PeerRole::kLowLatency, Urgency::kOptional);
   }
+}
+
+void Discovery::start_sole_group_dial(TimePoint now) {
+  const auto group = slots_.find_sole_group();
+  if (!group || count_slot_dials() > 0 || slots_.is_block_in_transit(now)) return;
+  Duration interval = kRotationInterval;
+  if (slots_.has_inbound_slot(now, *group, /*dial_count=*/0)) {
+    interval =
+        slots_.count_group_peers(*group) == 1 ? kSecondLinkDialInterval : kFurtherLinkDialInterval;
+  } else if (!slots_.is_full_group(*group) ||
+             slots_.find_evictable_group_peer(now, *group) == nullptr) {
+    return;
+  }
+  if (now < last_sole_group_dial_time_ + interval) return;
+  const auto address = book_.choose_address(now, [&](const AddressRecord& record) {
+    return get_network_group(record) == group && dial_filter_(now, record.node_id) &&
+           !peers_.find_peer(record.node_id);
+  });
+  if (!address) return;
+  last_sole_group_dial_time_ = now;
+  dials_.push_back({*address, PeerRole::kInbound});
 }
 
 void Discovery::start_sampling_dial(TimePoint now) {

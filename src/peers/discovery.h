@@ -7,6 +7,9 @@ namespace blockrelay {
 
 /// - Dials until the node has min_peer_count links, half as many of which it chose itself, each in
 ///   a different network group. Rationale: inbound peers alone must not be able to isolate it.
+/// - If all its unconfigured peers share one group, fills that group's links and replaces one from
+///   time to time. These links take inbound slots. Rationale: one dial for each node does not
+///   connect a network, and the outbound slots must stay free for other groups.
 /// - After a refusal, dials nodes that will prefer its link (LinkRanker). Rationale: if a party has
 ///   filled the correct nodes, random dials succeed only at the party. Other dials stay random,
 ///   because ranks are public.
@@ -69,6 +72,7 @@ class Discovery {
                                                      const AddressBook::Filter& filter);
   void fill_slots(TimePoint now);
   void start_optional_dial(TimePoint now);
+  void start_sole_group_dial(TimePoint now);
   void start_sampling_dial(TimePoint now);
   void start_confirming_dial(TimePoint now);
   void advance_dials(TimePoint now);
@@ -100,6 +104,7 @@ class Discovery {
   TimePoint next_trial_time_ = kDistantPast;
   Duration trial_interval_;
   std::optional<TimePoint> next_rotation_time_;
+  TimePoint last_sole_group_dial_time_ = kDistantPast;
   std::size_t pending_sample_count_ = 0;
   /// This many further dials of each role go to nodes at which the link has a low rank.
   std::map<PeerRole, std::size_t> ranked_dial_counts_;

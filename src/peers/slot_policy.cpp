@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMinRandomPeerCount = 2;
 /// Trades one subnet's share of a node against the peer count of a network with few subnets.
 constexpr std::size_t kMaxPeersPerGroup = 3;
+/// Trades the time to join a network of one subnet against its link churn.
+constexpr Duration kMinSoleGroupEvictionAge = 10s;
 /// A new peer is suspect if its first audit takes longer. This allows one request for each sample.
 constexpr Duration kFirstAuditTimeout = 5s;
 /// Trades the rate at which a party's subnets get a new chance against the time for which the
@@ -49,7 +51,7 @@ bool SlotPolicy::evict_for_newcomer(TimePoint now, const AddressRecord& newcomer
 ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, const AddressRecord& newcomer,
                                              TimePoint min_connect_time) const {
   const std::uint64_t group = get_network_group(newcomer);
-  if (!admits_group(now, group)) return nullptr;
+  if (!admits_group(now, group)) return find_evictable_sole_group_peer(now, group);
   const double rank_limit = get_rank_limit(newcomer);
   const auto is_preferred = [&](const AddressRecord& address) {
     return ranker_.get_inbound_rank(address) < rank_limit;
@@ -70,6 +72,22 @@ ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, const AddressRecord&
 
 bool SlotPolicy::is_full_group(std::uint64_t group) const {
   return count_group_peers(group) >= kMaxPeersPerGroup;
+}
+
+std::optional<std::uint64_t> SlotPolicy::find_sole_group() const {
+  std::optional<std::uint64_t> group;
+  for (const auto& [link_id, peer] : peers_) {
+    if (!peer.is_replaceable()) continue;
+    if (group && group != peer.group) return std::nullopt;
+    group = peer.group;
+  }
+  return group;
+}
+
+ManagedPeer* SlotPolicy::find_evictable_sole_group_peer(TimePoint now, std::uint64_t group) const {
+  if (find_sole_group() != group) return nullptr;
+  ManagedPeer* peer = find_evictable_group_peer(now, group);
+  return peer != nullptr && now - peer->connect_time >= kMinSoleGroupEvictionAge ? peer : nullptr;
 }
 
 ManagedPeer* SlotPolicy::find_evictable_group_peer(TimePoint now, std::uint64_t group) const {

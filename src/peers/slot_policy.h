@@ -22,6 +22,9 @@ namespace blockrelay {
 ///   eviction, the group's rank evicts only peers that have connected since. Rationale: otherwise
 ///   it could free one slot after another for its party, by reconnecting.
 ///
+/// A newcomer of a full group evicts an inbound peer of that group only if the node has no other
+/// group. Rationale: in a network of one subnet, every node is full.
+///
 /// Configured and outbound links are never evicted for a newcomer, nor is a contributing peer while
 /// a block is in transit. Rationale: anybody can be a newcomer, as often as they like.
 /// journal/discovery.md has the measurements.
@@ -40,7 +43,10 @@ class SlotPolicy {
   bool evict_for_newcomer(TimePoint now, const AddressRecord& newcomer);
   /// Returns true if group has reached its limit of links, in both directions together.
   bool is_full_group(std::uint64_t group) const;
-  /// Returns the inbound peer that an outbound link to a full group may replace, or null.
+  std::size_t count_group_peers(std::uint64_t group) const;
+  /// Returns the group of the unconfigured peers, if there are any and they all share one.
+  std::optional<std::uint64_t> find_sole_group() const;
+  /// Returns the inbound peer that another link to a full group may replace, or null.
   /// Rationale: inbound peers must not prevent the node from choosing a peer in their group.
   ManagedPeer* find_evictable_group_peer(TimePoint now, std::uint64_t group) const;
   /// Evicts that peer if group is full. Returns false if it is full and has no such peer.
@@ -73,7 +79,7 @@ class SlotPolicy {
   static const Penalty* find_penalty(const std::vector<Penalty>& penalties, TimePoint now,
                                      std::uint64_t group);
   std::size_t get_inbound_slot_count() const;
-  std::size_t count_group_peers(std::uint64_t group) const;
+  ManagedPeer* find_evictable_sole_group_peer(TimePoint now, std::uint64_t group) const;
   bool is_protected_by_transit(TimePoint now, const ManagedPeer& peer) const;
   /// Returns true for the oldest inbound peers without discovery that took a free slot, in at most
   /// half of the inbound slots. No rank evicts them, because they cannot dial any other node.

@@ -93,6 +93,18 @@ TEST(AddressBook, CountsEachSubnetOnceHoweverManyIdentitiesItHas) {
   EXPECT_LE(std::ranges::count_if(book.sample_addresses(make_public_record(200)), is_dense), 8);
 }
 
+TEST(AddressBook, AFullSubnetLearnsNewNodesAndKeepsHalfOfItsVerifiedAddresses) {
+  AddressBook book(1);
+  for (std::uint32_t index = 0; index < 100; ++index) {
+    AddressRecord record = make_public_record(0);
+    record.node_id = make_test_node_id(index);
+    book.add_address(record, index < 8 ? Origin::kOutboundLink : Origin::kReported, index);
+    ASSERT_TRUE(book.choose_address({}, [&](const auto& other) { return other == record; }));
+  }
+  EXPECT_EQ(count_book_entries(book), 8);
+  EXPECT_EQ(book.sample_addresses(make_public_record(200)).size(), 4);
+}
+
 TEST(AddressBook, BacksOffAndThenForgetsAnUnreachableAddress) {
   AddressBook book(1);
   book.add_address(make_public_record(0), Origin::kReported, 0);

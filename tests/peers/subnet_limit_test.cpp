@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "tests/peers/peer_manager_fixture.h"
+#include "tests/peers_support/discovery_mesh.h"
 
 namespace blockrelay {
 namespace {
@@ -66,13 +67,51 @@ TEST_F(SubnetLimitTest, ASubnetFullOfPeersWithoutDiscoveryIsNotDialled) {
   EXPECT_EQ(advance_time(3s), 0);
 }
 
-// Expected to fail: journal/bug-single-subnet-network-splits.md.
 TEST_F(SubnetLimitTest, ANodeThatKnowsOneSubnetStillMakesRandomDials) {
   for (LinkId index = 1; index <= 3; ++index) manager_->handle_link_down(now_, index);
   advance_time(1s);
   ASSERT_TRUE(complete_last_dial());
-  const std::size_t dial_count = advance_time(20min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(dial_count, 0U), "dial_count");
+  EXPECT_GT(advance_time(20min), 0U);
+}
+
+TEST_F(SubnetLimitTest, ANewcomerEvictsWithinAFullSubnetOnlyIfTheNodeHasNoOther) {
+  advertise_peers(1, 3);
+  for (const LinkId index : {1, 3}) manager_->record_delivery(now_, index);
+  advance_time(10s);
+  ASSERT_TRUE(connect_peer(4, get_host(4)));
+  EXPECT_EQ(close_requested_links(), std::vector<LinkId>{2});
+  EXPECT_FALSE(connect_peer(5, get_host(5)));
+  advance_time(10s);
+  ASSERT_TRUE(connect_peer(6, "198.51.100.1"));
+  EXPECT_FALSE(connect_peer(7, get_host(7)));
+}
+
+/// Returns the seconds, of 600, for which a mesh that has grown within one subnet is disconnected.
+int count_disconnected_seconds(std::uint32_t node_count) {
+  DiscoveryMesh mesh({.node_count = node_count,
+                      .first_ip_address = 0xcb007101,
+                      .ip_address_step = 1,
+                      .start_interval = 10s});
+  mesh.advance_time(node_count * 10s + 1min);
+  int second_count = 0;
+  for (int second = 0; second < 600; ++second) {
+    mesh.advance_time(1s);
+    second_count += mesh.compute_path_delays(0).back() == Duration::max();
+    // The configured seed may exceed the limit of 3.
+    EXPECT_LE(mesh.get_peer_counts().back(), 4);
+  }
+  return second_count;
+}
+
+TEST(SingleSubnetMesh, HasNoLastingSplit) { EXPECT_LE(count_disconnected_seconds(32), 30); }
+
+// Expected to fail: journal/bug-single-subnet-network-splits.md.
+TEST(SingleSubnetMesh, HasNoTransientSplit) {
+  int second_count = 0;
+  for (std::uint32_t node_count = 5; node_count <= 32 && second_count == 0; ++node_count) {
+    second_count = count_disconnected_seconds(node_count);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_count, 0), "second_count");
 }
 
 }  // namespace
