@@ -164,6 +164,14 @@ std::vector<AddressRecord> AddressBook::sample_addresses(const AddressRecord& re
        sample_entries(kMaxAddressesPerMessage - 1, &Entry::source_group, is_shareable)) {
     records.push_back(entry->record);
   }
+  const auto has_same_version = [&](const AddressRecord& record) {
+    return is_ipv4_address(record.ip_address) == is_ipv4_address(recipient.ip_address);
+  };
+  if (std::ranges::any_of(records, has_same_version)) return records;
+  const auto reachable_entries = sample_entries(1, &Entry::source_group, [&](const Entry& entry) {
+    return is_shareable(entry) && has_same_version(entry.record);
+  });
+  if (!reachable_entries.empty()) records.back() = reachable_entries.front()->record;
   return records;
 }
 

@@ -50,7 +50,7 @@ class AddressBook {
   std::optional<AddressRecord> choose_address(TimePoint now, const Filter& filter,
                                               Weighting weighting = Weighting::kByGroup);
   /// Returns random addresses of nodes with which this node has had a link. A message has room for
-  /// one more.
+  /// one more. At least one has the IP version of recipient, if the book has any such address.
   std::vector<AddressRecord> sample_addresses(const AddressRecord& recipient,
                                               Audience audience = Audience::kPeers);
   /// Returns true if the group has far more node IDs than the median group, as the subnets of one

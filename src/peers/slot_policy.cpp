@@ -10,7 +10,7 @@ constexpr std::size_t kMinRandomPeerCount = 2;
 /// Trades one subnet's share of a node against the peer count of a network with few subnets.
 constexpr std::size_t kMaxPeersPerGroup = 3;
 /// Trades the time to join a network of one subnet against its link churn.
-constexpr Duration kMinSoleGroupEvictionAge = 10s;
+constexpr Duration kMinSoleGroupEvictionAge = 5s;
 /// A new peer is suspect if its first audit takes longer. This allows one request for each sample.
 constexpr Duration kFirstAuditTimeout = 5s;
 /// Trades the rate at which a party's subnets get a new chance against the time for which the
@@ -53,8 +53,10 @@ ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, const AddressRecord&
   const std::uint64_t group = get_network_group(newcomer);
   if (!admits_group(now, group)) return find_evictable_sole_group_peer(now, group);
   const double rank_limit = get_rank_limit(newcomer);
+  const bool has_preferred_slots = config_.is_discovery_enabled && get_inbound_slot_count() > 1;
   const auto is_preferred = [&](const AddressRecord& address) {
-    return ranker_.get_inbound_rank(address) < rank_limit;
+    return ranker_.get_inbound_rank(address) < rank_limit ||
+           (has_preferred_slots && is_sole_peer_of_ip_version(address));
   };
   const std::size_t group_count = count_group_peers(group);
   const bool is_newcomer_preferred = group_count == 0 && is_preferred(newcomer);
@@ -198,6 +200,14 @@ bool SlotPolicy::is_protected_leaf(const ManagedPeer& peer) const {
            std::tie(other.connect_time, other.link_id) < std::tie(peer.connect_time, peer.link_id);
   });
   return is_leaf(peer) && older_count < get_inbound_slot_count() / 2;
+}
+
+bool SlotPolicy::is_sole_peer_of_ip_version(const AddressRecord& address) const {
+  return std::ranges::none_of(peers_, [&](const auto& entry) {
+    const AddressRecord& other = entry.second.address;
+    return entry.second.is_replaceable() && other.node_id != address.node_id &&
+           is_ipv4_address(other.ip_address) == is_ipv4_address(address.ip_address);
+  });
 }
 
 std::size_t SlotPolicy::count_group_peers(std::uint64_t group) const {

@@ -84,6 +84,9 @@ class SlotPolicy {
   /// Returns true for the oldest inbound peers without discovery that took a free slot, in at most
   /// half of the inbound slots. No rank evicts them, because they cannot dial any other node.
   bool is_protected_leaf(const ManagedPeer& peer) const;
+  /// Returns true if no other unconfigured peer has the IP version of address. Such a link is
+  /// preferred at any rank, because a refusal may suggest no address that the peer can reach.
+  bool is_sole_peer_of_ip_version(const AddressRecord& address) const;
   bool admits_group(TimePoint now, std::uint64_t group) const;
   /// Returns false if a newcomer would end the majority of the peers that are neither suspect nor
   /// in their first audit.

@@ -88,11 +88,12 @@ TEST_F(SubnetLimitTest, ANewcomerEvictsWithinAFullSubnetOnlyIfTheNodeHasNoOther)
 
 /// Returns the seconds, of 600, for which a mesh that has grown within one subnet is disconnected.
 int count_disconnected_seconds(std::uint32_t node_count) {
-  DiscoveryMesh mesh({.node_count = node_count,
+  DiscoveryMesh mesh({.seed = node_count,
+                      .node_count = node_count,
                       .first_ip_address = 0xcb007101,
                       .ip_address_step = 1,
-                      .start_interval = 10s});
-  mesh.advance_time(node_count * 10s + 1min);
+                      .start_interval = 1s});
+  mesh.advance_time(node_count * 1s + 1min);
   int second_count = 0;
   for (int second = 0; second < 600; ++second) {
     mesh.advance_time(1s);
@@ -103,7 +104,11 @@ int count_disconnected_seconds(std::uint32_t node_count) {
   return second_count;
 }
 
-TEST(SingleSubnetMesh, HasNoLastingSplit) { EXPECT_LE(count_disconnected_seconds(32), 30); }
+TEST(SingleSubnetMesh, HasNoLastingSplit) {
+  for (const std::uint32_t node_count : {16, 24, 32}) {
+    EXPECT_LE(count_disconnected_seconds(node_count), 30) << "node_count=" << node_count;
+  }
+}
 
 // Expected to fail: journal/bug-single-subnet-network-splits.md.
 TEST(SingleSubnetMesh, HasNoTransientSplit) {
