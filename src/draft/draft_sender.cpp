@@ -109,6 +109,7 @@ std::size_t DraftSender::append_to_draft(TimePoint now, const DraftId& draft_id,
     });
   }
   draft.append_time = now;
+  if (new_count > count) draft.is_published = false;
   draft.pending.append_body(std::move(body));
   handle_timeout(now);
   return new_count;
@@ -151,6 +152,7 @@ TransactionSequence DraftSender::get_draft(const DraftId& draft_id) const {
 
 void DraftSender::stream_block(const BlockPtr& block, const SigningKey& stream_key,
                                TimePoint connect_time) {
+  mark_published_drafts(*block);
   std::vector<DraftPrefix> prefixes;
   bool is_extension = false;
   for (const auto& [draft_id, draft] : drafts_) {
@@ -185,6 +187,19 @@ void DraftSender::stream_block(const BlockPtr& block, const SigningKey& stream_k
   };
   job_runner_.submit_job(
       {JobKind::kBuildManifest, is_extension ? 0 : id_bytes, std::move(run), std::move(complete)});
+}
+
+void DraftSender::mark_published_drafts(const Block& block) {
+  const std::span<const Hash> ids = block.body.transaction_ids;
+  for (auto& [draft_id, draft] : drafts_) {
+    const std::size_t sent_count = draft.parts.get_transaction_count();
+    const std::size_t count = sent_count + draft.pending.get_transaction_count();
+    draft.is_published |= count > 0 && count <= ids.size() &&
+                          draft.origin.height <= block.header.height &&
+                          draft.origin.authorization.producer_key == block.header.producer_key &&
+                          draft.parts.has_ids_at(0, ids.first(sent_count)) &&
+                          draft.pending.has_ids_at(0, ids.first(count).subspan(sent_count));
+  }
 }
 
 PartTraffic DraftSender::estimate_traffic(TimePoint now) const {
@@ -296,7 +311,8 @@ const DraftSender::Draft& DraftSender::find_draft(const DraftId& draft_id) const
 
 TimePoint DraftSender::get_next_part_time(const Draft& draft) const {
   const TransactionSequence& pending = draft.pending;
-  if (draft.is_building || draft.is_suspended || pending.get_bodies().empty()) return kNoDeadline;
+  if (draft.is_building || draft.is_suspended || draft.is_published || pending.get_bodies().empty())
+    return kNoDeadline;
   const std::uint64_t part_bytes =
       DraftTable::get_part_bytes(pending.get_transaction_count(), pending.get_list_bytes());
   return std::max(draft.last_part_time + kMinPartInterval,

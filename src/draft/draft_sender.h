@@ -61,11 +61,14 @@ class DraftSender : public ActionQueue<StartStream> {
     bool is_suspended = false;
     /// When a block's delta last used the draft.
     std::optional<TimePoint> use_time;
+    /// A published block at origin.height or above starts with all of the draft's transactions,
+    /// whether or not it has a delta. No part is sent while this is set.
+    bool is_published = false;
 
     /// The draft is kept only so that its publish request can be repeated, and a draft at height
     /// may take its slot or its memory.
     bool is_reclaimable(std::uint64_t height) const {
-      return use_time && is_suspended && origin.height < height;
+      return (is_published || (use_time && is_suspended)) && origin.height < height;
     }
   };
 
@@ -89,6 +92,7 @@ class DraftSender : public ActionQueue<StartStream> {
   /// Erases one draft in favor of a new one at origin, or throws ConflictError.
   void free_draft_slot(const DraftOrigin& origin);
   void abandon_deleted_drafts(TimePoint now);
+  void mark_published_drafts(const Block& block);
   PartTraffic estimate_traffic(TimePoint now) const;
   void build_delta(const DeltaPlan& plan, std::size_t job_bytes);
   /// Streams the block itself if delta is null, or if one of its drafts has ended meanwhile.
