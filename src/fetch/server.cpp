@@ -1,5 +1,7 @@
 #include "fetch/server.h"
 
+#include "fetch/audit_request_id.h"
+
 namespace blockrelay {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr std::size_t kMaxQueuedBytes = 8 << 20;
 constexpr std::size_t kReadAheadCount = 4;
 /// Trades one chunk's memory against reading it again for a slow client's next mask.
 constexpr Duration kReadRetentionTime = 2s;
+/// Precedes all other keys of RequestQueue::requests, whose replies can outlast an audit's timeout.
+constexpr std::uint64_t kAuditRequestNumber = 0;
 
 }  // namespace
 
@@ -28,8 +32,12 @@ void FetchServer::handle_request(TimePoint now, LinkId link_id, const FetchReque
   RequestQueue& queue = queues_[link_id];
   check_range("outstanding_request_count", queue.requests.size() + 1, 1,
               kMaxOutstandingRequestCount);
-  queue.requests[++request_count_].request = request;
-  queue.numbers_by_id.emplace(request.request_id, request_count_);
+  // One request with priority limits a link's loaded payloads to kReadAheadCount + 1.
+  const bool has_priority =
+      request.request_id >= kFirstAuditRequestId && !queue.requests.contains(kAuditRequestNumber);
+  const std::uint64_t number = has_priority ? kAuditRequestNumber : ++request_count_;
+  queue.requests[number].request = request;
+  queue.numbers_by_id.emplace(request.request_id, number);
   if (queue.requests.size() == 1) serve_queue(now, link_id, queue);
 }
 

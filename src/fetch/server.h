@@ -7,8 +7,9 @@
 
 namespace blockrelay {
 
-/// Answers each link's requests in order. A request waits unanswered while the link's transport
-/// queue is full, so a peer that reads slowly occupies bounded memory, and can still cancel it.
+/// Answers each link's audit first, and its other requests in order. A request waits unanswered
+/// while the link's transport queue is full, so a peer that reads slowly occupies bounded memory,
+/// and can still cancel it.
 class FetchServer {
  public:
   /// context must outlive this object.
@@ -33,7 +34,7 @@ class FetchServer {
     std::optional<ReplyPayload> payload;
   };
   struct RequestQueue {
-    /// Keyed by a number that follows the order of arrival.
+    /// Keyed by a number that follows the order of arrival, except for one audit.
     std::map<std::uint64_t, QueuedRequest> requests;
     /// Pairs each request_id with that number, so that a cancellation takes logarithmic time.
     std::set<std::pair<std::uint64_t, std::uint64_t>> numbers_by_id;

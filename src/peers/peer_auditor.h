@@ -4,6 +4,7 @@
 #include <random>
 
 #include "block/block.h"
+#include "fetch/audit_request_id.h"
 #include "fetch/messages.h"
 #include "transport/transport.h"
 
@@ -66,8 +67,7 @@ class PeerAuditor {
   std::mt19937_64 random_;
   /// In descending order of height.
   std::vector<std::shared_ptr<const AuditSample>> samples_;
-  /// The fetch client's request IDs count from 0.
-  std::uint64_t next_request_id_ = std::uint64_t{1} << 62;
+  std::uint64_t next_request_id_ = kFirstAuditRequestId;
 };
 
 }  // namespace blockrelay

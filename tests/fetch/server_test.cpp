@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "fetch/audit_request_id.h"
 #include "tests/fetch/recording_transport.h"
 #include "tests/support/blocks.h"
 
@@ -91,6 +92,23 @@ TEST_F(FetchServerTest, RequestIdsAffectOnlyTheirSendersRequests) {
   for (int index = 0; index < 10; ++index) run_disk();
   EXPECT_TRUE(transport.messages[0].empty());
   EXPECT_EQ(transport.messages[kCorrectLink].size(), 1);
+}
+
+TEST_F(FetchServerTest, OneAuditPrecedesTheRemainderOfALargeReply) {
+  server.add_peer(now, kCorrectLink, /*network_group=*/1);
+  server.handle_request(now, kCorrectLink, {1, {}, RequestKind::kTransactions, 0, ChunkMask(2)});
+  run_disk();
+  const std::size_t earlier_part_count = transport.messages[kCorrectLink].size();
+  ASSERT_GT(earlier_part_count, 0);
+  for (const std::uint64_t audit_id : {kFirstAuditRequestId, kFirstAuditRequestId + 1}) {
+    server.handle_request(now, kCorrectLink,
+                          {audit_id, {}, RequestKind::kTransactions, 1, ChunkMask(1)});
+  }
+  for (int index = 0; index < 200; ++index) run_disk();
+  const auto parts = transport.get_messages<FetchReplyPart>(kCorrectLink);
+  ASSERT_EQ(parts.size(), (4 << 20) / kReplyPartBytes + 3);
+  EXPECT_EQ(parts.at(earlier_part_count).request_id, kFirstAuditRequestId);
+  EXPECT_EQ(parts.back().request_id, kFirstAuditRequestId + 1);
 }
 
 TEST_F(FetchServerTest, HashesAChunkFromDiskInAJob) {
