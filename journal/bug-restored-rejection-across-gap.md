@@ -9,4 +9,4 @@
 - **Test:** `test_restored_rejection_deletes_no_block_above_a_pruned_range`.
 
 An independent test of the fix found that [a damaged file hid the gap](bug-damaged-file-hides-gap.md).
-It also found [an open regression](bug-restore-readmits-revoked-blocks.md).
+It also found [a regression](bug-restore-readmits-revoked-blocks.md), whose fix keeps the rejections that the replaced index also had.

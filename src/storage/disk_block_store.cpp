@@ -75,7 +75,7 @@ struct DiskBlockStore::State {
     generation.end_generation();
     try {
       garbage_files.cancel_obsolete_removals(*reader);
-      generation.write_generation(*writer);
+      generation.write_generation(*writer, *reader);
     } catch (const StorageError&) {
       // The undo has taken effect. The next save repeats the write and reports the error.
     }
@@ -93,7 +93,24 @@ struct DiskBlockStore::State {
     binding.write_files();
     writer->allocate_spare_space();
     reserve.allocate_space();
-    generation.write_generation(*writer);
+    generation.write_generation(*writer, *reader);
+  }
+
+  /// A failure must not fail the commit, which may have other blocks.
+  void discard_file(const BlockId& block_id) {
+    const std::lock_guard lock(discard_mutex);
+    discarded_files.remove_block(block_id);
+  }
+
+  /// Must precede each write of the block's file.
+  void cancel_discard(const BlockId& block_id) {
+    const std::lock_guard lock(discard_mutex);
+    discarded_files.cancel_removal(block_id);
+  }
+
+  void retry_discards() {
+    const std::lock_guard lock(discard_mutex);
+    discarded_files.retry_removals();
   }
 
   const std::shared_ptr<void> directory_lock;
@@ -110,6 +127,10 @@ struct DiskBlockStore::State {
   /// Deleted in the index, but not yet in the directory. After a crash, start-up removes them.
   std::vector<BlockId> garbage_ids;
   GarbageFiles garbage_files{directory};
+  /// Separate from garbage_mutex, so that no save waits for the removals of a prune.
+  std::mutex discard_mutex;
+  /// The files of saves that ended without a held block.
+  GarbageFiles discarded_files{directory};
 };
 
 DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file_system)
@@ -164,6 +185,7 @@ void DiskBlockStore::write_block(const BlockPtr& block) {
   // This may be the retry of a save that failed before it adopted its early write.
   remove_abandoned_writes();
   state_->prepare_save();
+  state_->cancel_discard(block->block_id);
   state_->directory.write_block(*block);
 }
 
@@ -174,6 +196,7 @@ std::shared_ptr<EarlyWrite> DiskBlockStore::begin_early_write() {
 void DiskBlockStore::finish_early_write(const BlockPtr& block, EarlyWrite& early_write,
                                         std::span<const ListExtent> extents) {
   state_->prepare_save();
+  state_->cancel_discard(block->block_id);
   state_->directory.finish_early_write(*block, early_write, extents);
 }
 
@@ -185,11 +208,16 @@ void DiskBlockStore::append_events(std::span<const BlockEvent> events,
   state_->writer->update_index(IndexWriter::UpdateKind::kSave, [&](IndexUpdater& updater) {
     unused_ids = updater.append_events(events, held_headers);
   });
-  for (const BlockId& block_id : unused_ids) state_->directory.remove_block(block_id);
+  for (const BlockId& block_id : unused_ids) state_->discard_file(block_id);
+  try {
+    state_->retry_discards();
+  } catch (const StorageError&) {
+    // collect_garbage reports the error.
+  }
 }
 
 void DiskBlockStore::discard_block(const BlockId& block_id) {
-  if (!state_->reader->has_contents(block_id)) state_->directory.remove_block(block_id);
+  if (!state_->reader->has_contents(block_id)) state_->discard_file(block_id);
 }
 
 void DiskBlockStore::set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) {
@@ -198,6 +226,7 @@ void DiskBlockStore::set_head(const BlockId& head_id, const std::optional<BlockI
 
 void DiskBlockStore::reject_block(const BlockId& block_id) {
   state_->commit_decision([&](IndexUpdater& updater) { updater.reject_block(block_id); });
+  state_->generation.append_rejection(*state_->writer, *state_->reader, block_id);
 }
 
 bool DiskBlockStore::add_refused_blocks(std::span<const RefusedBlock> refused_blocks) {
@@ -223,7 +252,10 @@ void DiskBlockStore::set_prune_height(std::uint64_t below_height) {
 }
 
 void DiskBlockStore::set_root(const BlockReference& root) {
-  state_->commit_decision([&](IndexUpdater& updater) { updater.set_root(root); });
+  const auto update = [&](IndexUpdater& updater) { updater.set_root(root); };
+  // The new root may descend from a rejected block.
+  if (root.height > get_totals().root.height) return state_->commit_undo(update);
+  state_->commit_decision(update);
 }
 
 bool DiskBlockStore::collect_garbage() {
@@ -234,6 +266,7 @@ bool DiskBlockStore::collect_garbage() {
     state.commit_decision([&](IndexUpdater& updater) { block_ids = updater.release_garbage(); });
     if (block_ids.empty()) {
       state.garbage_files.retry_removals();
+      state.retry_discards();
       return false;
     }
     state.garbage_ids = std::move(block_ids);

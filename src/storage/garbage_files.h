@@ -19,6 +19,7 @@ class GarbageFiles {
   void remove_block(const BlockId& block_id);
   /// Tries every failed removal again, and throws StorageError if a file remains.
   void retry_removals();
+  void cancel_removal(const BlockId& block_id) { failed_ids_.erase(block_id); }
   /// Cancels the failed removals of the blocks that are neither pruned nor rejected, because they
   /// may be saved again. If it throws, it has cancelled others too.
   void cancel_obsolete_removals(IndexReader& reader);

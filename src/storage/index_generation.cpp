@@ -5,8 +5,9 @@
 
 #include <fmt/core.h>
 
+#include "base/wire.h"
 #include "crypto/sha256.h"
-#include "index/records.h"
+#include "storage/unreadable_data_error.h"
 
 namespace blockrelay {
 namespace {
@@ -16,14 +17,17 @@ constexpr std::string_view kGenerationsRecord = "generations";
 /// Each generation rewrites the list, at 17 bytes per ID.
 constexpr std::size_t kMaxGenerationCount = 1'000;
 
+Bytes read_contents(File& file) {
+  Bytes contents(file.get_size());
+  contents.resize(file.read_bytes(0, contents));
+  return contents;
+}
+
 /// A directory without a key has the suffix of an empty key.
 std::string read_file_suffix(FileSystem& file_system, const std::string& data_directory) {
   constexpr std::size_t kNodeDigitCount = 16;
-  Bytes key;
-  if (const auto file = file_system.open_file(data_directory + "/node.key", OpenMode::kRead)) {
-    key.resize(file->get_size());
-    key.resize(file->read_bytes(0, key));
-  }
+  const auto file = file_system.open_file(data_directory + "/node.key", OpenMode::kRead);
+  const Bytes key = file ? read_contents(*file) : Bytes();
   return fmt::format(".{}.undo", to_hex(compute_sha256({key})).substr(0, kNodeDigitCount));
 }
 
@@ -34,6 +38,34 @@ std::string format_record(std::span<const std::string> generation_ids) {
     record += generation_id + " ";
   }
   return record;
+}
+
+/// Returns nothing if the file is missing or unreadable. Ignores an incomplete last ID.
+std::optional<std::set<BlockId>> read_block_ids(FileSystem& file_system, const std::string& path) {
+  try {
+    const auto file = file_system.open_file(path, OpenMode::kRead);
+    if (!file) return std::nullopt;
+    const Bytes contents = read_contents(*file);
+    WireReader reader(contents);
+    std::set<BlockId> block_ids;
+    for (std::size_t index = 0; index < contents.size() / sizeof(BlockId); ++index) {
+      block_ids.insert(reader.read_array<sizeof(BlockId)>("block_id"));
+    }
+    return block_ids;
+  } catch (const UnreadableDataError&) {
+    return std::nullopt;
+  }
+}
+
+void write_block_ids(FileSystem& file_system, const std::string& path,
+                     std::span<const BlockId> block_ids) {
+  Bytes contents;
+  for (const BlockId& block_id : block_ids) WireWriter(contents).write_bytes(block_id);
+  // A retry must not reuse the file: after a failed sync, the next one may falsely succeed.
+  file_system.remove_file(path);
+  const auto file = file_system.open_file(path, OpenMode::kReadWrite);
+  file->write_bytes(0, contents);
+  file->sync_data();
 }
 
 }  // namespace
@@ -63,13 +95,38 @@ bool IndexGeneration::is_index_stale() const {
   });
 }
 
-void IndexGeneration::adopt_stale_index(IndexWriter& writer,
-                                        const std::function<void(IndexUpdater&)>& update) {
+std::set<BlockId> IndexGeneration::read_latest_rejections() const {
+  // Merged copies of the blocks may have had different rejections.
+  if (file_ids_.size() != 1) return {};
+  return read_block_ids(file_system_, get_file_path(file_ids_.front()))
+      .value_or(std::set<BlockId>());
+}
+
+void IndexGeneration::adopt_stale_index(IndexWriter& writer) {
   index_ids_.insert(index_ids_.end(), file_ids_.begin(), file_ids_.end());
   const std::string record = format_record(index_ids_);
-  // The peers' cursors may have passed blocks that the index refused.
-  writer.update_index(IndexWriter::UpdateKind::kDecision, update,
-                      {{kGenerationsRecord, to_byte_span(record)}, {kCursorsRecord, {}}});
+  writer.update_index(IndexWriter::UpdateKind::kDecision, [](IndexUpdater&) {},
+                      {{kGenerationsRecord, to_byte_span(record)}});
+}
+
+void IndexGeneration::append_rejection(IndexWriter& writer, IndexReader& reader,
+                                       const BlockId& block_id) {
+  const std::lock_guard lock(mutex_);
+  if (!is_written_) return;
+  try {
+    const std::optional<StoredBlock> entry = reader.find_entry(block_id);
+    if (!entry || entry->availability != Availability::kRejected ||
+        entry->height < writer.get_totals().root.height) {
+      return;
+    }
+    const auto file =
+        file_system_.open_file(get_file_path(file_ids_.front()), OpenMode::kReadWrite);
+    const Bytes contents = read_contents(*file);
+    if (!std::ranges::search(contents, block_id).empty()) return;
+    file->write_bytes(contents.size() / sizeof(BlockId) * sizeof(BlockId), block_id);
+  } catch (const StorageError&) {
+    // A rejection must succeed on a full disk.
+  }
 }
 
 void IndexGeneration::end_generation() {
@@ -78,7 +135,7 @@ void IndexGeneration::end_generation() {
   is_written_ = false;
 }
 
-void IndexGeneration::write_generation(IndexWriter& writer) {
+void IndexGeneration::write_generation(IndexWriter& writer, IndexReader& reader) {
   const std::lock_guard lock(mutex_);
   if (is_written_) return;
   const std::string generation_id = fmt::format("{:016x}", current_id_);
@@ -95,8 +152,16 @@ void IndexGeneration::write_generation(IndexWriter& writer) {
     file_system_.rename_file(get_file_path(file_id), path);
   }
   file_ids_ = {generation_id};
-  // A renamed file is not opened, because a restore may have given it another owner.
-  if (file_system_.resolve_path(path).empty()) file_system_.open_file(path, OpenMode::kReadWrite);
+  // A checkpoint exempts its descendants from a lower rejection.
+  const std::vector<BlockId> rejected_ids =
+      reader.list_rejection_roots(writer.get_totals().root.height, UINT64_MAX);
+  if (read_block_ids(file_system_, path) != std::set(rejected_ids.begin(), rejected_ids.end())) {
+    // The file is replaced, because a restore may have given it another owner. After a crash,
+    // start-up removes the temporary file like that of an interrupted save.
+    const std::string temporary_path = fmt::format("{}/{}.incoming", path_, generation_id);
+    write_block_ids(file_system_, temporary_path, rejected_ids);
+    file_system_.rename_file(temporary_path, path);
+  }
   file_system_.sync_directory(path_);
   is_written_ = true;
 }

@@ -204,12 +204,13 @@ void IndexReader::visit_blocks_with_contents(const std::function<void(const Bloc
   while (query.read_row()) visitor(query.get_hash(0));
 }
 
-std::vector<BlockId> IndexReader::list_rejection_roots(std::uint64_t below_height) {
+std::vector<BlockId> IndexReader::list_rejection_roots(std::uint64_t min_height,
+                                                       std::uint64_t below_height) {
   const std::lock_guard lock(mutex_);
   Query query = database_.start_query(
       "SELECT block_id FROM marks CROSS JOIN blocks USING (held_sequence)"
-      " WHERE flags & ?1 != 0 AND height < ?2",
-      std::uint64_t{kRejectionRootMark}, below_height);
+      " WHERE flags & ?1 != 0 AND +height >= ?2 AND +height < ?3",
+      std::uint64_t{kRejectionRootMark}, min_height, clamp_to_sql_integer(below_height));
   std::vector<BlockId> block_ids;
   while (query.read_row()) block_ids.push_back(query.get_hash(0));
   return block_ids;

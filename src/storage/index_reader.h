@@ -31,8 +31,8 @@ class IndexReader {
   /// These include the garbage that has not been collected. visitor must not call this object.
   bool has_contents(const BlockId& block_id);
   void visit_blocks_with_contents(const std::function<void(const BlockId&)>& visitor);
-  /// Returns the blocks that the ledger has rejected below below_height.
-  std::vector<BlockId> list_rejection_roots(std::uint64_t below_height);
+  /// Returns the blocks that the ledger has rejected from min_height on and below below_height.
+  std::vector<BlockId> list_rejection_roots(std::uint64_t min_height, std::uint64_t below_height);
 
   std::optional<EventCursor> find_event_cursor(std::string_view event_id);
   EventPage read_events(EventCursor cursor, std::uint64_t from_height);

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "index/records.h"
 #include "storage/unreadable_data_error.h"
 
 namespace blockrelay {
@@ -28,6 +29,33 @@ std::vector<BlockReference> find_missing_files(BlockDirectory& directory, IndexR
   missing_blocks.erase(std::unique(missing_blocks.begin(), missing_blocks.end()),
                        missing_blocks.end());
   return missing_blocks;
+}
+
+/// Returns the rejections below below_height, except those that the latest index also had for the
+/// same block or an ancestor: no held block descends from these.
+std::vector<BlockId> list_outdated_rejections(const IndexGeneration& generation,
+                                              IndexReader& reader, std::uint64_t below_height) {
+  std::vector<BlockId> block_ids = reader.list_rejection_roots(0, below_height);
+  // Keeps the cost of nested rejections linear.
+  std::map<BlockId, bool> is_current_by_id;
+  for (const BlockId& block_id : generation.read_latest_rejections())
+    is_current_by_id[block_id] = true;
+  std::erase_if(block_ids, [&](const BlockId& block_id) {
+    std::vector<BlockId> ancestor_ids;
+    bool is_current = false;
+    for (auto entry = reader.find_entry(block_id);
+         entry && entry->availability == Availability::kRejected;
+         entry = reader.find_entry(entry->parent_id)) {
+      if (is_current_by_id.contains(entry->block_id)) {
+        is_current = is_current_by_id.at(entry->block_id);
+        break;
+      }
+      ancestor_ids.push_back(entry->block_id);
+    }
+    for (const BlockId& ancestor_id : ancestor_ids) is_current_by_id[ancestor_id] = is_current;
+    return is_current;
+  });
+  return block_ids;
 }
 
 /// Any file may have been saved after an undo, a rebuild or a restore that a stale index lacks, so
@@ -89,11 +117,14 @@ void undo_stale_decisions(BlockDirectory& directory, IndexGeneration& generation
     }
     directory.scan_files(protect_file);
   }
-  std::ranges::for_each(reader.list_rejection_roots(gap_height), add_rejected_ancestry);
-  generation.adopt_stale_index(writer, [&](IndexUpdater& updater) {
+  std::ranges::for_each(list_outdated_rejections(generation, reader, gap_height),
+                        add_rejected_ancestry);
+  const auto undo_decisions = [&](IndexUpdater& updater) {
     updater.set_prune_height(prune_height);
     for (const BlockId& block_id : rejected_ids) updater.undo_rejection(block_id);
-  });
+  };
+  // The peers' cursors may have passed blocks that the index refused.
+  writer.update_index(IndexWriter::UpdateKind::kDecision, undo_decisions, {{kCursorsRecord, {}}});
 }
 
 /// Returns the header if the file contains a valid block that is not below the prune height.
@@ -116,7 +147,8 @@ std::optional<SignedHeader> verify_block_file(BlockDirectory& directory, IndexWr
 /// A file without an index entry comes from an interrupted save, or is newer than a restored index.
 /// In the second case the block was reported as held, so it must not be removed.
 void adopt_block_files(BlockDirectory& directory, GarbageFiles& garbage_files, IndexWriter& writer,
-                       IndexReader& reader, std::span<const BlockId> block_ids) {
+                       IndexReader& reader, std::span<const BlockId> block_ids,
+                       bool is_index_stale) {
   const std::optional<BlockReference> finalized = writer.get_totals().finalized;
   std::vector<SignedHeader> headers;
   for (const BlockId& block_id : block_ids) {
@@ -131,8 +163,9 @@ void adopt_block_files(BlockDirectory& directory, GarbageFiles& garbage_files, I
     }
     if (!header) {
       garbage_files.remove_block(block_id);
-    } else if (entry || !finalized || header->header.height > finalized->height) {
+    } else if (entry || is_index_stale || !finalized || header->header.height > finalized->height) {
       // Finality refuses any other block. Its file stays, because a checkpoint can reset finality.
+      // A stale index may predate such a reset, a rebuild or a wipe.
       directory.sync_block(block_id);
       headers.push_back(std::move(*header));
     }
@@ -149,7 +182,8 @@ void adopt_block_files(BlockDirectory& directory, GarbageFiles& garbage_files, I
 }
 
 std::vector<BlockReference> reconcile_files(BlockDirectory& directory, GarbageFiles& garbage_files,
-                                            IndexWriter& writer, IndexReader& reader) {
+                                            IndexWriter& writer, IndexReader& reader,
+                                            bool is_index_stale) {
   const IndexTotals totals = writer.get_totals();
   // The XOR of the IDs in the directory and in the index. If all cancel, no file needs a lookup.
   BlockId difference{};
@@ -172,7 +206,7 @@ std::vector<BlockReference> reconcile_files(BlockDirectory& directory, GarbageFi
     }
   });
   std::sort(unindexed_ids.begin(), unindexed_ids.end());
-  adopt_block_files(directory, garbage_files, writer, reader, unindexed_ids);
+  adopt_block_files(directory, garbage_files, writer, reader, unindexed_ids, is_index_stale);
   garbage_files.cancel_obsolete_removals(reader);
   if (held_file_count == totals.held_count) return {};
   return find_missing_files(directory, reader, totals.log_end);
@@ -184,8 +218,13 @@ std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexGener
                                            GarbageFiles& garbage_files, IndexWriter& writer,
                                            IndexReader& reader) {
   try {
-    if (generation.is_index_stale()) undo_stale_decisions(directory, generation, writer, reader);
-    return reconcile_files(directory, garbage_files, writer, reader);
+    const bool is_index_stale = generation.is_index_stale();
+    if (is_index_stale) undo_stale_decisions(directory, generation, writer, reader);
+    std::vector<BlockReference> missing_blocks =
+        reconcile_files(directory, garbage_files, writer, reader, is_index_stale);
+    // This is the last step, so that the start after an interruption repeats the others.
+    if (is_index_stale) generation.adopt_stale_index(writer);
+    return missing_blocks;
   } catch (const UnreadableDataError& error) {
     throw StorageError(fmt::format(
         "{}; the file may contain a held block, so make it readable, or move it out of the "

@@ -164,7 +164,8 @@ TEST_F(Decisions, OrphanAtAnyHeightIsListedAndReclaimed) {
   EXPECT_EQ(store->find_lowest_waiting_block(0).value().block_id, orphan->block_id);
   store->reject_block(listed_block.block_id);
   store->prune_blocks(0);
-  EXPECT_EQ(disk.get_used_bytes(), initial_bytes);
+  // The generation file lists the rejected block.
+  EXPECT_EQ(disk.get_used_bytes(), initial_bytes + sizeof(BlockId));
   EXPECT_TRUE(store->find_side_blocks(0, 9).empty());
 }
 

@@ -84,6 +84,24 @@ TEST_F(PosixStore, ReadsEveryFormOfABlockAfterRestart) {
   }
 }
 
+TEST_F(PosixStore, FailedDiscardIsRetriedUntilTheBlockIsWrittenAgain) {
+  // unlink fails for a directory, even as root.
+  for (const BlockPtr& block : {chain[1], chain[2]}) {
+    fs::create_directory(get_block_path(block));
+    store->discard_block(block->block_id);
+  }
+  save_blocks(0, 1);
+  EXPECT_THROW(store->collect_garbage(), StorageError);
+  for (const BlockPtr& block : {chain[1], chain[2]}) {
+    fs::remove(get_block_path(block));
+    fs::copy(get_block_path(chain[0]), get_block_path(block));
+  }
+  save_blocks(1, 2);
+  EXPECT_FALSE(fs::exists(get_block_path(chain[2])));
+  EXPECT_FALSE(store->collect_garbage());
+  EXPECT_TRUE(has_intact_block(*store, chain[1]));
+}
+
 TEST_F(PosixStore, WorksOnTmpfs) {
   const TemporaryDirectory tmpfs_directory("/dev/shm");
   DiskBlockStore tmpfs_store(make_store_options(tmpfs_directory.get_path()));

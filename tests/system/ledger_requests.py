@@ -33,11 +33,11 @@ def archive_block(node, block_id):
 
 
 def wait_for_block_files(node, expected_count):
-    """Ignores the empty files that the node creates in advance."""
+    """Ignores the empty files that the node creates in advance, and the generation file."""
 
     def count_files():
         paths = (node.directory / "blocks").iterdir()
         with contextlib.suppress(FileNotFoundError):
-            return sum(path.stat().st_size > 0 for path in paths)
+            return sum(path.stat().st_size > 0 for path in paths if path.suffix != ".undo")
 
     wait_until(lambda: count_files() == expected_count, f"{expected_count} block files")

@@ -14,7 +14,7 @@ from ledger_requests import (
     undo_rejection,
     wait_for_block_files,
 )
-from test_start_up_recovery import assert_blocks_are_readable
+from test_start_up_recovery import assert_blocks_are_readable, get_block_path, start_with_errors
 from test_undo_files import (
     DECISION_KINDS,
     back_up_running_node,
@@ -115,8 +115,8 @@ def test_snapshot_from_before_an_undo_keeps_blocks_with_temporary_names(node, ki
     assert_blocks_are_readable(node, block_ids)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-restored-finality-hides-block.md")
-def test_restored_index_holds_a_later_block_below_its_finalized_height(node):
+@pytest.mark.parametrize("is_start_interrupted", [False, True])
+def test_restored_index_holds_a_later_block_below_its_finalized_height(node, is_start_interrupted):
     head_id = node.publish_chain(2)[-1]
     set_head(node, head_id, head_id).get_json()
     node.stop()
@@ -126,5 +126,9 @@ def test_restored_index_holds_a_later_block_below_its_finalized_height(node):
     side_id = node.publish_block([b"side"])
     node.stop()
     restore_index(node, backup)
+    if is_start_interrupted:
+        with pytest.raises(AssertionError, match="Input/output error"):
+            start_with_errors(node, get_block_path(node, side_id), "fdatasync")
     node.start()
     assert read_block(node, side_id).status == 200
+    node.wait_for_status(tip_id=head_id, finalized_id=head_id)

@@ -1,11 +1,15 @@
 """A restored index loses the decisions that would delete a block file, and keeps the others."""
 
+import shutil
+import signal
+
 import pytest
 
 from blockrelay_client import RelayClient
-from disk_faults import back_up_index, restore_index
+from disk_faults import back_up_index, delete_index, restore_index
 from fault_record.decision_states import build_model
 from ledger_requests import (
+    archive_block,
     prune_blocks,
     read_block,
     reject_block,
@@ -14,6 +18,7 @@ from ledger_requests import (
 )
 from node_process import get_program_output
 from test_producer_limits import set_producers
+from test_undo_files import import_blocks
 
 
 def test_restored_rejection_deletes_no_block_above_a_pruned_range(start_node):
@@ -88,9 +93,16 @@ def test_restored_rejection_deletes_no_block_above_a_damaged_file(start_node):
     assert read_block(node, tip_id).status == 200
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-restore-readmits-revoked-blocks.md")
+REBUILD_MARK = pytest.mark.xfail(
+    strict=True, reason="journal/bug-restore-readmits-revoked-blocks.md"
+)
+
+
+@pytest.mark.parametrize(
+    "history", ["restart", "repeated_rejection", pytest.param("rebuild", marks=REBUILD_MARK)]
+)
 def test_restored_index_does_not_fetch_the_blocks_of_a_revoked_key(
-    start_node, producer_key, tmp_path
+    start_node, producer_key, tmp_path, history
 ):
     key_path = tmp_path / "second.key"
     keys = [producer_key.public_key, get_program_output("keygen", "--output", key_path)]
@@ -103,8 +115,13 @@ def test_restored_index_does_not_fetch_the_blocks_of_a_revoked_key(
     wait_for_block_files(node, 1)
     node.stop()
     backup = back_up_index(node)
+    if history == "rebuild":
+        delete_index(node)
     node.start()
     node.wait_for_status(ready=True)
+    if history == "repeated_rejection":
+        undo_rejection(node, revoked_ids[0]).get_json()
+        reject_block(node, revoked_ids[0]).get_json()
     tip_id = node.publish_chain(3, valid_id)[-1]
     peer.wait_for_transactions(tip_id)
     prune_blocks(node, 4).get_json()
@@ -115,3 +132,37 @@ def test_restored_index_does_not_fetch_the_blocks_of_a_revoked_key(
     node.wait_for_status(peer_count=1, ready=True)
     is_held = read_block(node, revoked_ids[-1]).status == 200
     assert (is_held, node.get_status()["tip_height"]) == (False, 4)
+
+
+@pytest.mark.parametrize("history", ["restart", "rebuild", "checkpoint", "merged_copy"])
+def test_rejection_below_a_gap_stays_only_if_it_applied_to_the_files(start_node, tmp_path, history):
+    producer, node = start_node(), start_node()
+    block_ids = producer.publish_chain(5)
+    imports = [archive_block(producer, block_id) for block_id in block_ids]
+    import_blocks(node, imports[:1])
+    reject_block(node, block_ids[0]).get_json()
+    node.stop()
+    backup = back_up_index(node)
+    shutil.copytree(node.directory / "blocks", tmp_path / "blocks")
+    if history == "rebuild":
+        delete_index(node)
+    elif history == "checkpoint":
+        node.options["checkpoint"] = f"4:{block_ids[3]}"
+    node.start()
+    node.options.pop("checkpoint", None)
+    if history == "merged_copy":
+        undo_rejection(node, block_ids[0]).get_json()
+    if history == "restart":
+        block_ids[-1] = node.publish_chain(4, node.publish_block([b"other"]))[-1]
+    else:
+        import_blocks(node, imports[-1:] if history == "checkpoint" else imports)
+    prune_blocks(node, 5).get_json()
+    wait_for_block_files(node, 1)
+    for _ in range(2):
+        node.stop(signal.SIGKILL)
+        if history == "merged_copy":
+            shutil.copytree(tmp_path / "blocks", node.directory / "blocks", dirs_exist_ok=True)
+        restore_index(node, backup)
+        node.start()
+        assert (read_block(node, block_ids[0]).status == 410) == (history == "restart")
+        assert read_block(node, block_ids[-1]).status == 200

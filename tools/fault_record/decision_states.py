@@ -133,6 +133,13 @@ class StateBuilder:
             == (self._name, restore["generation"], restore["cause"])
             for block_id in entry["previous_ids"]
         ]
+        # Below a gap, it keeps those that the replaced index also had.
+        current_ids = {
+            block_id
+            for block_id in self._state["rejected_ids"]
+            if model.is_rejected(block_id, state)
+            and get_height(block_id) >= get_height(self._state["checkpoint_id"])
+        }
         state = dict(state)
         for block_id in block_ids:
             state["rejected_ids"] = state["rejected_ids"] - model.chain.get_ancestors(block_id)
@@ -144,6 +151,7 @@ class StateBuilder:
                     rejected_id
                     for rejected_id in state["rejected_ids"]
                     if get_height(rejected_id) >= get_height(parent_id)
+                    or current_ids & model.chain.get_ancestors(rejected_id)
                 )
             state["min_prune"] = min(state["min_prune"], get_height(block_id))
             # The node ignores a file whose header is damaged.

@@ -27,7 +27,8 @@ MAX_WRITE_AHEAD_LOG_BYTES = 16 << 20
 def _count_block_files(relay: RecordedRelay) -> int | None:
     """Ignores the empty files that a node creates in advance. Returns None during a deletion."""
     try:
-        return sum(path.stat().st_size > 0 for path in (relay.directory / "blocks").iterdir())
+        paths = (relay.directory / "blocks").iterdir()
+        return sum(path.stat().st_size > 0 for path in paths if path.suffix != ".undo")
     except FileNotFoundError:
         return None
 
