@@ -14,6 +14,13 @@ namespace blockrelay {
 namespace {
 
 constexpr std::string_view kLimitsDigestRecord = "producer_limits_digest";
+/// The concatenated keys of save_unlisted_revocations.
+constexpr std::string_view kUnlistedRevocationsRecord = "unlisted_revocations";
+
+bool is_unlimited(const std::vector<Producer>& ranges) {
+  return std::ranges::any_of(ranges,
+                             [](const Producer& range) { return range == Producer{range.key}; });
+}
 
 }  // namespace
 
@@ -55,6 +62,12 @@ std::optional<std::vector<Producer>> ProducerLimits::recover_producers(BlockStor
   const StoredState state = store.load_state(/*max_event_count=*/0);
   const ByteSpan digest = get_record(state, kLimitsDigestRecord);
   saved_digest_.assign(digest.begin(), digest.end());
+  const ByteSpan revoked_keys = get_record(state, kUnlistedRevocationsRecord);
+  WireReader reader(revoked_keys);
+  for (std::size_t index = 0; index < revoked_keys.size() / sizeof(PublicKey); ++index) {
+    const PublicKey key = reader.read_array<sizeof(PublicKey)>("key");
+    if (!ranges_by_key_.contains(key)) unlisted_keys_.insert(key);
+  }
   const ByteSpan record = get_record(state, kProducersRecord);
   if (record.empty()) return std::nullopt;
   std::vector<Producer> producers = ProducerSet::parse_record(record).get_producers();
@@ -97,32 +110,44 @@ Bytes ProducerLimits::compute_digest() const {
 }
 
 void ProducerLimits::save_limits(BlockStore& store, const std::vector<Producer>& ledger_producers) {
-  // A key keeps its entry while it is not configured, because an older config.toml may return.
   RangesByKey ranges_by_key;
-  for (const auto& [key, ranges] : ranges_by_key_) ranges_by_key.try_emplace(key);
+  for (const Producer& producer : ledger_producers) ranges_by_key[producer.key].push_back(producer);
+  for (auto& [key, ranges] : ranges_by_key) {
+    if (is_unlimited(ranges)) ranges = {Producer{key}};
+    if (!ranges_by_key_.contains(key)) unlisted_keys_.insert(key);
+  }
   for (const PublicKey& key : configured_keys_) ranges_by_key.try_emplace(key);
-  RangesByKey ledger_ranges;
-  for (const Producer& producer : ledger_producers) ledger_ranges[producer.key].push_back(producer);
-  // A restored index may have a range that the ledger has removed, also for an unconfigured key.
-  for (const Producer& producer : previous_producers_) {
-    if (std::ranges::count(ledger_ranges[producer.key], producer) == 0) {
-      ranges_by_key.try_emplace(producer.key);
+  // A removed key keeps its entry, because an older config.toml or index may return. A restored
+  // store may only predate a key's admission, which is no revocation.
+  const bool is_store_restored = saved_digest_ != compute_digest();
+  bool is_file_ahead = false;
+  for (const auto& [key, ranges] : ranges_by_key_) {
+    if (is_store_restored && is_unlimited(ranges)) {
+      is_file_ahead |= ranges_by_key.try_emplace(key, ranges).second;
+    } else {
+      ranges_by_key.try_emplace(key);
     }
   }
-  std::ranges::copy(ledger_producers, std::back_inserter(previous_producers_));
-  for (auto& [key, ranges] : ranges_by_key) ranges = ledger_ranges[key];
-  std::erase_if(ranges_by_key, [](const auto& entry) {
-    return std::ranges::count(entry.second, Producer{entry.first}) > 0;
-  });
+  for (const PublicKey& key : unlisted_keys_) ranges_by_key.try_emplace(key);
   try {
+    save_unlisted_revocations(store, ranges_by_key);
     if (has_failed_write_ || ranges_by_key != ranges_by_key_) write_file(std::move(ranges_by_key));
-    previous_producers_ = ledger_producers;
-    save_digest(store);
+    unlisted_keys_.clear();
+    if (!is_file_ahead) save_digest(store);
   } catch (const std::runtime_error& error) {
     throw StorageError(fmt::format(
         "the producer set applies, but its limits would not survive a wipe; set it again: {}",
         error.what()));
   }
+}
+
+void ProducerLimits::save_unlisted_revocations(BlockStore& store,
+                                               const RangesByKey& ranges_by_key) const {
+  Bytes record;
+  for (const PublicKey& key : unlisted_keys_) {
+    if (ranges_by_key.at(key).empty()) WireWriter(record).write_bytes(key);
+  }
+  if (!record.empty()) store.write_record(kUnlistedRevocationsRecord, record);
 }
 
 void ProducerLimits::write_file(RangesByKey ranges_by_key) {

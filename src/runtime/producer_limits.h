@@ -1,9 +1,10 @@
-// The ledger's limits on configured and former producers, in a file that outlives a wipe of the
-// storage.
+// The ledger's height ranges for the configured, current and former producers, in a file that
+// outlives a wipe of the storage.
 #pragma once
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "index/producer_set.h"
 
@@ -32,19 +33,21 @@ class ProducerLimits {
   void save_limits(BlockStore& store, const std::vector<Producer>& ledger_producers);
 
  private:
-  /// Has no entry for an unlimited key.
+  /// An unlimited key has an entry too, so that its later removal is detected without the store.
   using RangesByKey = std::map<PublicKey, std::vector<Producer>>;
 
   static std::string format_limits(const RangesByKey& ranges_by_key);
   Bytes compute_digest() const;
   std::vector<Producer> apply_limits(const std::vector<Producer>& producers) const;
+  /// Saves in the store those of unlisted_keys_ that are revoked in ranges_by_key.
+  void save_unlisted_revocations(BlockStore& store, const RangesByKey& ranges_by_key) const;
   void write_file(RangesByKey ranges_by_key);
 
   const std::string path_;
   const std::vector<PublicKey> configured_keys_;
   RangesByKey ranges_by_key_;
-  /// The ledger's producer sets since the latest successful save_limits, that one included.
-  std::vector<Producer> previous_producers_;
+  /// Keys that were in the ledger's set, and that the file lacks because its write failed.
+  std::set<PublicKey> unlisted_keys_;
   /// After a failed write, a power loss may leave the file with either version.
   bool has_failed_write_ = false;
   Bytes saved_digest_;

@@ -15,7 +15,6 @@ from test_start_up_recovery import get_block_path
 from test_undo_files import back_up_running_node, restart_with_index
 
 
-@pytest.mark.xfail(strict=True, reason="no file lists an unconfigured key that has no limit")
 def test_revocation_after_a_rebuild_survives_an_index_restore(node, producer_key):
     set_producers(node, {"key": producer_key.public_key}, {"key": OTHER_KEY})
     backup = back_up_running_node(node)

@@ -88,6 +88,46 @@ def test_restored_index_keeps_a_later_limit_of_an_unconfigured_key(node, produce
     assert node.get_json("/v1/producers") == expected_producers
 
 
+@pytest.mark.parametrize("is_admission_listed", [False, True])
+def test_revocation_with_a_failed_file_write_survives_a_restore(
+    node, producer_key, is_admission_listed
+):
+    producers = [{"key": producer_key.public_key}, {"key": OTHER_KEY}]
+    if is_admission_listed:
+        set_producers(node, *producers)
+    (node.directory / "producer-limits.new").mkdir()
+    node.send_request("PUT", "/v1/producers", {"producers": producers})
+    assert OTHER_KEY in str(node.get_json("/v1/producers"))
+    node.stop()
+    backup = back_up_index(node)
+    node.start()
+    assert node.send_request("PUT", "/v1/producers", {"producers": producers[:1]}).status == 503
+    node.stop(signal.SIGKILL)
+    (node.directory / "producer-limits.new").rmdir()
+    node.start()
+    node.stop()
+    restore_index(node, backup)
+    node.start()
+    assert OTHER_KEY not in str(node.get_json("/v1/producers"))
+
+
+def test_restore_of_an_index_from_before_an_admission_revokes_no_key(node, producer_key):
+    backups = []
+    for ranges in ([], [{"key": OTHER_KEY}]):
+        set_producers(node, {"key": producer_key.public_key}, *ranges)
+        producers = node.get_json("/v1/producers")
+        node.stop()
+        backups.append((back_up_index(node), producers))
+        node.start()
+    for backup, expected_producers in backups:
+        node.stop()
+        restore_index(node, backup)
+        for _ in range(2):
+            node.stop()
+            node.start()
+            assert node.get_json("/v1/producers") == expected_producers
+
+
 def test_admission_survives_a_restart_with_an_outdated_limits_file(node, producer_key):
     set_producers(node, {"key": OTHER_KEY})
     (node.directory / "producer-limits.new").mkdir()
