@@ -23,6 +23,8 @@ FOREIGN_BLOCK_DELAY_RANGE_S = (2.0, 10.0)
 PEER_TIMEOUT_S = 20.0
 # Within this time after a peer connects, the relay has that peer's blocks or is unready.
 PEER_SYNC_TIMEOUT_S = 10.0
+# The most unpublished blocks with which a peer can end the wait before PEER_TIMEOUT_S.
+MAX_EARLY_BACKLOG_COUNT = 100
 REFETCH_TIMEOUT_S = 5.0
 # Deliveries are processed between batches.
 BATCH_BLOCK_COUNT = 100
@@ -59,6 +61,8 @@ class ChainPublisher:
         self._due_times: dict[int, float] = {}
         self._pool_epoch = ""
         self._peer_deadline: float | None = None
+        # The greatest height of a common block during the wait for peers.
+        self._max_parent_height = 0
         self._refetch_deadline = 0.0
 
     def postpone_publication(self) -> None:
@@ -72,11 +76,17 @@ class ChainPublisher:
             self._pool_epoch, self._peer_deadline = status["pool_epoch"], None
             if parent.height < best_height:
                 self._peer_deadline = time.monotonic() + PEER_TIMEOUT_S
+                self._max_parent_height = parent.height
                 logging.info(
                     "waiting up to %d s for the blocks of the relay's peers", PEER_TIMEOUT_S
                 )
         if self._peer_deadline:
-            if self._has_peer_timeout_expired(self._peer_deadline) or self._has_peer_blocks():
+            if parent.height > self._max_parent_height:
+                self._peer_deadline = time.monotonic() + PEER_TIMEOUT_S
+                self._max_parent_height = parent.height
+            if self._has_peer_timeout_expired(self._peer_deadline) or (
+                self._is_duplication_safe(best_height - parent.height) and self._has_peer_blocks()
+            ):
                 self._peer_deadline = None
             # parent may predate those blocks.
             return False
@@ -103,6 +113,12 @@ class ChainPublisher:
             return overdue_s >= 0
         peers = self._relay.list_peers()["peers"]
         return all(peer["connected_s"] >= PEER_SYNC_TIMEOUT_S for peer in peers)
+
+    def _is_duplication_safe(self, backlog_count: int) -> bool:
+        """A wiped peer lacks existing copies too, and a finalized duplicate splits the relays."""
+        depth = self._options.finality_depth
+        is_reversible = depth is None or backlog_count <= depth
+        return is_reversible and backlog_count <= MAX_EARLY_BACKLOG_COUNT
 
     def _has_peer_blocks(self) -> bool:
         is_synchronised = any(peer["synchronised"] for peer in self._relay.list_peers()["peers"])

@@ -32,13 +32,19 @@ def publish_single_entry_copies(client, site, native_ids):
     return block_ids[1:]
 
 
-def create_publishing_bridge(site):
+def wait_for_peer_log(site):
+    wait_until(
+        lambda: any(entry["synchronised"] for entry in site.client.list_peers()["peers"]), "a log"
+    )
+
+
+def create_publishing_bridge(site, finality_depth=1):
     options = publisher.ChainOptions(
         base_height=0,
         has_explicit_base_height=True,
         is_publishing=True,
         coinbase_tag=b"",
-        finality_depth=1,
+        finality_depth=finality_depth,
     )
     return Bridge(lambda: RpcClient(*site.rpc_arguments), site.client, options)
 
@@ -46,10 +52,12 @@ def create_publishing_bridge(site):
 def test_late_publisher_with_a_wrong_base_height_does_not_stop_a_finalizing_miner(start_site):
     miner = start_site([], has_bridge=False)
     site = start_site([miner], has_bridge=False)
-    native_ids = miner.mine_blocks(12)
-    site.copy_blocks(miner, native_ids)
+    native_ids = miner.mine_blocks(10)  # A backlog above --finality-depth waits for PEER_TIMEOUT_S.
     miner_options = ("--publish", "--base-height=8", "--finality-depth=2")
     miner.start_bridge(*miner_options)
+    miner.wait_for_head(native_ids[-1])
+    native_ids += miner.mine_blocks(2)
+    site.copy_blocks(miner, native_ids)
     miner.relay.wait_for_status(finalized_height=2)
     miner.bridge.stop()
     site.start_bridge("--publish", "--base-height=0")
@@ -146,9 +154,6 @@ def test_publisher_builds_on_a_checkpoint_above_held_orphans(start_site, start_n
     peer.wait_for_status(tip_height=7)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the API does not report a peer's readiness"
-)
 def test_peer_that_is_catching_up_does_not_end_the_wait(start_site, start_node):
     site, holder = start_site([], has_bridge=False), start_node()
     native_ids = site.mine_blocks(3)
@@ -156,11 +161,49 @@ def test_peer_that_is_catching_up_does_not_end_the_wait(start_site, start_node):
     holder.stop()
     bridge = create_publishing_bridge(site)
     start_node(site.relay, holder)
-    wait_until(
-        lambda: any(peer["synchronised"] for peer in site.client.list_peers()["peers"]), "a log"
-    )
+    wait_for_peer_log(site)
     for _ in range(3):
         bridge._update_chain(site.client.get_status(), native_ids[-1])
+    assert site.relay.get_status()["held_block_count"] == 0
+
+
+@pytest.mark.parametrize("supplied_count", [2, 3])
+def test_wait_lasts_while_a_peer_supplies_copies(
+    start_site, start_node, monkeypatch, supplied_count
+):
+    site = start_site([], has_bridge=False)
+    peer, native_ids = start_node(site.relay), site.mine_blocks(4)
+    peer.wait_for_status(ready=True)
+    bridge = create_publishing_bridge(site)
+
+    def update_chain(elapsed_s):
+        wait_for_peer_log(site)
+        site.relay.wait_for_status(ready=True, missing_block_count=0)
+        monkeypatch.setattr(publisher, "time", SimpleNamespace(monotonic=lambda: elapsed_s))
+        for _ in range(3):
+            bridge._update_chain(site.client.get_status(), native_ids[-1])
+        return site.relay.get_status()["held_block_count"]
+
+    interval_s = publisher.PEER_TIMEOUT_S - 1
+    for height in range(supplied_count + 1):
+        block_ids = publish_single_entry_copies(
+            RelayClient(peer.directory), site, native_ids[:height]
+        )
+        site.relay.wait_for_status(tip_height=height)
+        # At height 3, the backlog no longer exceeds finality_depth=1.
+        assert update_chain(height * interval_s) == (4 if height == 3 else height)
+    assert update_chain(supplied_count * interval_s + publisher.PEER_TIMEOUT_S + 10) == 4
+    assert site.client.list_blocks(supplied_count + 1)[0]["parent_id"] == block_ids[-1]
+
+
+def test_wiped_peer_causes_no_long_second_chain_without_finality(start_site, start_node):
+    site = start_site([], has_bridge=False)
+    start_node(site.relay)
+    native_id = site.mine_blocks(101)[-1]
+    wait_for_peer_log(site)
+    bridge = create_publishing_bridge(site, finality_depth=None)
+    for _ in range(3):
+        bridge._update_chain(site.client.get_status(), native_id)
     assert site.relay.get_status()["held_block_count"] == 0
 
 

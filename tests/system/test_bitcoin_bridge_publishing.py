@@ -99,7 +99,9 @@ def test_copy_with_a_lower_id_outside_the_finalized_chain_is_passed_over(start_s
 def test_reorganisation_below_the_finalized_block_waits_and_then_ends_the_bridge(start_site):
     miner = start_site([], "--publish", "--finality-depth=1")
     site = start_site([miner])
-    native_ids = miner.mine_blocks(4)
+    native_ids = miner.mine_blocks(1)  # A backlog above --finality-depth waits for PEER_TIMEOUT_S.
+    miner.wait_for_head(native_ids[0])
+    native_ids += miner.mine_blocks(3)
     miner.wait_for_head(native_ids[-1])
     miner.call_method("invalidateblock", native_ids[1])
     miner.mine_blocks(2, script=b"\x51")
