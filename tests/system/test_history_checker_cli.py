@@ -76,6 +76,13 @@ def test_compares_the_report_with_its_own_figures(run, fields):
     assert run.find_violations() == ({("report-mismatch", None)} if fields else set())
 
 
+def test_detects_a_reported_block_that_the_history_omits(run):
+    entry = {"block_id": run.relay_block().block_id, "t95_ms": 6.0, "eligible": [False, True, True]}
+    report = {"blocks": [entry, entry | {"block_id": "00"}]}
+    (run.directory / "report.json").write_text(json.dumps(report))
+    assert run.find_violations() == {("report-mismatch", None)}
+
+
 def test_detects_a_ban_of_a_correct_peer(run):
     report = {"blocks": [], "summary": {"correct_peer_bans": [{"node": 1, "peer": 2}]}}
     (run.directory / "report.json").write_text(json.dumps(report))

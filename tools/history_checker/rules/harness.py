@@ -56,3 +56,6 @@ def check_report(history: History) -> Iterator[Violation]:
                 yield from _compare_block(latency, entries[block_id])
             else:
                 yield Violation("report-mismatch", None, block_id, "report.json omits the block")
+        for block_id, entry in entries.items():
+            if entry["t95_ms"] is not None and block_id not in history.blocks:
+                yield Violation("report-mismatch", None, block_id, "the history omits the block")
