@@ -25,12 +25,14 @@ bool is_on_another_branch(BlockStore& store, const BlockReference& root,
   return false;
 }
 
-/// A decision that names only the previous root is replaced with it.
+/// A decision for the previous root is replaced with it, unless that block was really delivered.
 void check_root_keeps_decisions(BlockStore& store, const BlockReference& root,
                                 const IndexTotals& totals) {
   const auto check_block = [&](const std::optional<BlockReference>& block, std::string_view name,
                                std::string_view remedy) {
-    if (!block || *block == totals.root || !is_on_another_branch(store, root, *block)) return;
+    if (!block || !is_on_another_branch(store, root, *block)) return;
+    const std::optional<StoredBlock> entry = store.find_entry(block->block_id);
+    if (*block == totals.root && (!entry || entry->state != BlockState::kDelivered)) return;
     throw InputError(
         fmt::format("checkpoint={} is not on the chain of {}={} at height={}; correct it, or {}",
                     format_checkpoint(root), name, to_hex(block->block_id), block->height, remedy));

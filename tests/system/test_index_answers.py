@@ -193,6 +193,30 @@ def test_checkpoint_that_contradicts_a_decision_is_refused(node, height, field_n
     assert [status[f"{name}_id"] for name in ("finalized", "head", "tip")] == chain[3:]
 
 
+def test_second_checkpoint_keeps_the_finality_of_a_delivered_checkpoint(node):
+    chain = node.publish_chain(2)
+    competitor_id = node.publish_block([b"competitor"], chain[0])
+    assert set_head(node, chain[1], chain[1]).status == 200
+    restart_node(node, checkpoint=f"2:{chain[1]}")
+    with pytest.raises(AssertionError, match="is not on the chain of finalized_id"):
+        restart_node(node, checkpoint=f"2:{competitor_id}")
+    node.process = None
+    restart_node(node, checkpoint=f"2:{chain[1]}")
+    assert node.get_status()["finalized_id"] == chain[1]
+
+
+@pytest.mark.xfail(strict=True, reason="no header connects the checkpoint to the stored blocks")
+def test_ancestor_below_a_checkpoint_gap_cannot_be_rejected(start_node):
+    producer = start_node()
+    node = start_node(producer)
+    node.wait_for_transactions(producer.publish_block([b"competitor"], CHAIN_ID))
+    ancestor_id = producer.publish_block([b"ancestor"], CHAIN_ID)
+    node.wait_for_transactions(ancestor_id)
+    node.stop()
+    restart_node(node, checkpoint=f"3:{producer.publish_chain(2, ancestor_id)[1]}")
+    assert reject_block(node, ancestor_id).status == 409
+
+
 def test_import_repairs_damage_that_the_node_has_not_detected(node):
     block_id = node.publish_chain(1)[0]
     request = archive_block(node, block_id)
