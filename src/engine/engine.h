@@ -154,6 +154,11 @@ class Engine {
   /// another node's stream_key spreads by synchronisation and fetch. growth_limit does not apply.
   virtual void publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
                              PublishCallback callback) = 0;
+  /// Returns true if an unfinished decision may exclude a block at height. A publish_block call at
+  /// that height would then neither precede nor follow the decision.
+  virtual bool has_pending_decision(std::uint64_t height) const = 0;
+  /// Calls callback once the preceding decisions have taken effect.
+  virtual void await_decisions(TimePoint now, WriteCallback callback) = 0;
   /// Calls callback once no stored block with a delivered parent is undelivered, as after the
   /// recovery at a start, or when a save fails.
   virtual void await_due_deliveries(TimePoint now, WriteCallback callback) = 0;

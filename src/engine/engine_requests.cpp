@@ -68,6 +68,15 @@ void NodeEngine::finish_publish_calls(TimePoint now, const BlockId& block_id,
   pending_publishes_.erase(block_id);
 }
 
+bool NodeEngine::has_pending_decision(std::uint64_t height) const {
+  return decisions_.may_exclude_height(height);
+}
+
+void NodeEngine::await_decisions(TimePoint, WriteCallback callback) {
+  decisions_.await_decisions([callback = std::move(callback)](
+                                 TimePoint now, const DecisionResult&) { callback(now, {}); });
+}
+
 void NodeEngine::await_due_deliveries(TimePoint now, WriteCallback callback) {
   delivery_callbacks_.push_back(std::move(callback));
   finish_delivery_waits(now);
@@ -168,16 +177,15 @@ void NodeEngine::execute_action(TimePoint now, const FinishedDecision& action) {
 void NodeEngine::set_producers(TimePoint, std::vector<Producer> producers, WriteCallback callback) {
   const ProducerSet producer_set(std::move(producers));
   auto apply_producers = [this, producer_set, callback = std::move(callback)](
-                             TimePoint now, const std::string& error) {
-    if (error.empty()) {
+                             TimePoint now, const DecisionResult& result) {
+    if (result.status == DecisionResult::Status::kSuccess) {
       has_ledger_producers_ = true;
       validator_.set_producers(producer_set);
       execute_action(now, AppliedDecision());
-      run_actions(now);
     }
-    callback(now, error);
+    callback(now, result.message);
   };
-  save_record(kProducersRecord, producer_set.serialize_record(), std::move(apply_producers));
+  decisions_.save_producers(producer_set.serialize_record(), std::move(apply_producers));
 }
 
 void NodeEngine::report_damaged_block(TimePoint now, const BlockReference& block) {

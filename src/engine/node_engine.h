@@ -37,6 +37,8 @@ class NodeEngine final : public Engine, TransportListener {
   SignedHeader complete_header(Header header, const IndexLookups& lookups) const override;
   void publish_block(TimePoint now, BlockPtr block, const IndexLookups& lookups,
                      PublishCallback callback) override;
+  bool has_pending_decision(std::uint64_t height) const override;
+  void await_decisions(TimePoint now, WriteCallback callback) override;
   void await_due_deliveries(TimePoint now, WriteCallback callback) override;
   bool has_stream_key(const PublicKey& stream_key) const override {
     return publisher_.find_stream_key(stream_key) != nullptr;

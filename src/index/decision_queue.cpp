@@ -77,7 +77,7 @@ void DecisionQueue::prune_blocks(std::uint64_t below_height, DecisionCallback ca
     // An unchanged height is written too, which cancels an earlier write that has failed.
     store.set_prune_height(std::max(below_height, totals.prune_height));
   };
-  enqueue_decision({apply, std::move(callback), below_height});
+  enqueue_decision({apply, std::move(callback), below_height, below_height});
 }
 
 void DecisionQueue::lower_prune_height(std::uint64_t below_height, DecisionCallback callback) {
@@ -100,13 +100,19 @@ void DecisionQueue::lower_prune_height(std::uint64_t below_height, DecisionCallb
 
 void DecisionQueue::set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id,
                              DecisionCallback callback) {
-  enqueue_decision({[=](BlockStore& store, Effects&) { store.set_head(head_id, finalized_id); },
-                    std::move(callback)});
+  Decision decision{[=](BlockStore& store, Effects&) { store.set_head(head_id, finalized_id); },
+                    std::move(callback)};
+  if (finalized_id) {
+    decision.unaffected_height =
+        index_.find_delivered_height(*finalized_id).value_or(index_.get_totals().max_height) + 1;
+  }
+  enqueue_decision(std::move(decision));
 }
 
 void DecisionQueue::reject_block(const BlockId& block_id, DecisionCallback callback) {
   enqueue_decision({.apply = [=](BlockStore& store, Effects&) { store.reject_block(block_id); },
                     .callback = std::move(callback),
+                    .unaffected_height = UINT64_MAX,
                     .is_rejection = true});
 }
 
@@ -125,6 +131,23 @@ void DecisionQueue::undo_rejection(const BlockId& block_id, DecisionCallback cal
   enqueue_decision({apply, std::move(callback)});
 }
 
+void DecisionQueue::save_producers(Bytes record, DecisionCallback callback) {
+  const auto apply = [record = std::move(record)](BlockStore& store, Effects&) {
+    store.write_record(kProducersRecord, record);
+  };
+  enqueue_decision(
+      {.apply = apply, .callback = std::move(callback), .unaffected_height = UINT64_MAX});
+}
+
+void DecisionQueue::await_decisions(DecisionCallback callback) {
+  enqueue_decision({[](BlockStore&, Effects&) {}, std::move(callback)});
+}
+
+bool DecisionQueue::may_exclude_height(std::uint64_t height) const {
+  return std::ranges::any_of(
+      decisions_, [&](const Decision& decision) { return height < decision.unaffected_height; });
+}
+
 void DecisionQueue::enqueue_decision(Decision decision) {
   decision.preceding_save_count = writer_.get_save_count();
   decisions_.push_back(std::move(decision));
@@ -134,10 +157,7 @@ void DecisionQueue::enqueue_decision(Decision decision) {
 void DecisionQueue::start_next_decision() {
   if (is_decision_running_ || decisions_.empty()) return;
   const Decision& decision = decisions_.front();
-  if (writer_.has_pending_save(decision.preceding_save_count,
-                               decision.is_rejection ? UINT64_MAX : decision.below_height)) {
-    return;
-  }
+  if (writer_.has_pending_save(decision.preceding_save_count, decision.unaffected_height)) return;
   is_decision_running_ = true;
   const auto effects = std::make_shared<Effects>(Effects{undo_count_});
   const auto run = [effects, apply = decision.apply](BlockStore& store) {
@@ -200,7 +220,7 @@ void DecisionQueue::finish_decision(const Effects& effects) {
 void DecisionQueue::run_maintenance() {
   // A crash or a failure has separated a decision from its correction of the prune height.
   if (decisions_.empty() && index_.get_prune_height() > index_.get_tip().height + 1) {
-    enqueue_decision({[](BlockStore&, Effects&) {}});
+    await_decisions({});
   }
   apply_retention();
   collect_garbage();

@@ -19,8 +19,8 @@ struct FinishedDecision {
 };
 
 /// Decisions take effect one at a time, in the order of the calls.
-/// - A prune or a rejection waits for the saves that precede it. Rationale: a published block is
-///   already spreading, so its request must succeed.
+/// - A decision waits for the preceding saves of the blocks that it may exclude. Rationale: a
+///   published block is already spreading, so its request must succeed.
 /// - Files are deleted afterwards, in batches outside the queue of index updates. Rationale: a long
 ///   prune must delay neither a commit nor the next decision.
 /// - The prune height never exceeds the tip's height plus 1, and falls with the tip. Rationale: the
@@ -38,6 +38,11 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
                 DecisionCallback callback);
   void reject_block(const BlockId& block_id, DecisionCallback callback);
   void undo_rejection(const BlockId& block_id, DecisionCallback callback);
+  void save_producers(Bytes record, DecisionCallback callback);
+  /// Calls callback after the queued decisions have taken effect.
+  void await_decisions(DecisionCallback callback);
+  /// Returns true if a queued decision may exclude a block at height.
+  bool may_exclude_height(std::uint64_t height) const;
 
   /// Call after each FinishedSave and FailedSave.
   void start_next_decision();
@@ -69,6 +74,8 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
     DecisionCallback callback;
     /// Nonzero for a prune.
     std::uint64_t below_height = 0;
+    /// The decision excludes no block from this height on.
+    std::uint64_t unaffected_height = 0;
     bool is_rejection = false;
     std::uint64_t preceding_save_count = 0;
   };

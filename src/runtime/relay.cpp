@@ -42,10 +42,17 @@ void apply_decision(NodeRuntime& runtime, ChainState* state, auto function,
   if (state != nullptr) *state = result.state;
 }
 
-PublishResult submit_published_block(NodeRuntime& runtime, const BlockPtr& block) {
-  PublishResult publish_result;
+/// Returns nothing, after waiting for it, if a decision may change the result of the checks.
+std::optional<PublishResult> try_publish_block(NodeRuntime& runtime, const BlockPtr& block) {
+  std::optional<PublishResult> publish_result;
+  std::uint64_t lookup_generation = 0;
   call_with_lookups(runtime.get_store(), [&](const IndexLookups& lookups) {
     runtime.wait_for_write([&](Engine& engine, TimePoint now, const WriteCallback& callback) {
+      const std::uint64_t generation = engine.get_block_index().get_lookup_generation();
+      if (lookups.empty()) lookup_generation = generation;
+      if (generation != lookup_generation || engine.has_pending_decision(block->header.height)) {
+        return engine.await_decisions(now, callback);
+      }
       engine.publish_block(
           now, block, lookups,
           [&publish_result, callback](TimePoint time, const PublishResult& result) {
@@ -55,6 +62,12 @@ PublishResult submit_published_block(NodeRuntime& runtime, const BlockPtr& block
     });
   });
   return publish_result;
+}
+
+PublishResult submit_published_block(NodeRuntime& runtime, const BlockPtr& block) {
+  while (true) {
+    if (const auto result = try_publish_block(runtime, block)) return *result;
+  }
 }
 
 /// Reads the stored list, which reports any damage to the engine.
