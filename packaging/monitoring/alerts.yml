@@ -104,7 +104,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} holds blocks whose parent is not delivered"
-          description: "No peer supplies an ancestor. Add a peer that has it, import the ancestor or reject the branch."
+          description: "No peer supplies an ancestor. Add a peer that has it, import the ancestor or reject the branch. Blocks below the checkpoint are never delivered; prune them."
 
       - alert: BlockrelayUnknownProducer
         expr: increase(blockrelay_refused_headers_total{reason="unknown_producer"}[10m]) > 0

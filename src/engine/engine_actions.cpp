@@ -243,6 +243,7 @@ void NodeEngine::execute_action(TimePoint now, const CommittedEvents& action) {
   reporter_.report_events(now, action.events);
   update_time_ = now;
   read_available_bytes();
+  decisions_.save_finality_tip_height();
   if (action.has_rejected_blocks) execute_action(now, RejectedOrphans());
 }
 

@@ -19,7 +19,7 @@ constexpr std::string_view kNoPeersMessage =
 constexpr std::string_view kRetentionMessage =
     "retain_height_count deletes only blocks below the finalized block, and the tip has risen {} "
     "heights since finalized_height={}, so the disk is filling; have the ledger send finalized_id "
-    "in PUT /v1/head, or run `blockrelay prune`";
+    "in PUT /v1/head, or run `blockrelay set-head` with --finalized";
 
 }  // namespace
 
@@ -95,12 +95,14 @@ std::vector<OperatorWarning> NodeEngine::list_warnings(TimePoint now) const {
     return !validator_.get_producers().contains_producer(producer.key, index_.get_tip().height + 1);
   });
   if (has_ledger_producers_ && revoked != configured_producers_.end()) {
-    warnings.push_back({WarningKind::kRevokedProducer,
-                        fmt::format("producer={} is configured but not in the ledger's set, so a "
-                                    "data directory without the file producer-limits would trust "
-                                    "it again; remove the option, unless the chain has its blocks "
-                                    "above the checkpoint",
-                                    to_hex(revoked->key))});
+    warnings.push_back(
+        {WarningKind::kRevokedProducer,
+         fmt::format(
+             "producer={} is configured but not in the ledger's set at the next height, so a "
+             "data directory without the file producer-limits would trust "
+             "it again; remove the option, unless the chain has its blocks "
+             "above the checkpoint",
+             to_hex(revoked->key))});
   }
   return warnings;
 }

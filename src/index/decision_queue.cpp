@@ -11,6 +11,8 @@ namespace {
 
 /// A ledger may finalize in steps of this many heights without causing a warning.
 constexpr std::uint64_t kMaxFinalityStep = 64;
+/// A finalized height, and the tip's height when it was set.
+constexpr std::string_view kFinalityTipRecord = "finality_tip";
 
 /// A ledger that names its head has not accepted the blocks above it.
 std::uint64_t get_max_prune_height(const IndexTotals& totals) {
@@ -62,6 +64,12 @@ DecisionQueue::DecisionQueue(BlockIndex& index, StoreClient& store, BlockWriter&
       has_garbage_(state.totals.held_count > 0) {
   if (WireReader reader(get_record(state, kUndoCountRecord)); !reader.is_empty()) {
     undo_count_ = reader.read_varint("undo_count");
+  }
+  if (WireReader reader(get_record(state, kFinalityTipRecord));
+      !reader.is_empty() &&
+      reader.read_varint("finalized_height") == index.get_finalized_height()) {
+    saved_finalized_height_ = index.get_finalized_height();
+    finality_tip_height_ = reader.read_varint("tip_height");
   }
 }
 
@@ -223,7 +231,25 @@ void DecisionQueue::run_maintenance() {
     await_decisions({});
   }
   apply_retention();
+  save_finality_tip_height();
   collect_garbage();
+}
+
+void DecisionQueue::save_finality_tip_height() {
+  if (!retain_height_count_ || saved_finalized_height_ == index_.get_finalized_height() ||
+      index_.get_tip().height <= finality_tip_height_ + kMaxFinalityStep) {
+    return;
+  }
+  saved_finalized_height_ = index_.get_finalized_height();
+  Bytes record;
+  WireWriter writer(record);
+  writer.write_varint(saved_finalized_height_);
+  writer.write_varint(finality_tip_height_);
+  const auto run = [record](BlockStore& store) { store.write_record(kFinalityTipRecord, record); };
+  const auto complete = [this](TimePoint, const StoreResult& result) {
+    if (!result.is_success()) saved_finalized_height_ = 0;
+  };
+  store_.enqueue_update([=] { return StoreOperation{run, complete}; });
 }
 
 std::uint64_t DecisionQueue::get_pending_prune_height() const {

@@ -49,6 +49,8 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
   void request_garbage_collection();
   /// Starts the retention prune and the garbage collection if they are due, as after a failure.
   void run_maintenance();
+  /// Call after each commit. Keeps the result of find_retention_lag across a restart.
+  void save_finality_tip_height();
 
   /// Returns the prune height that will apply after the queued decisions.
   std::uint64_t get_pending_prune_height() const;
@@ -90,8 +92,10 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
   StoreClient& store_;
   BlockWriter& writer_;
   std::optional<std::uint64_t> retain_height_count_;
-  /// The tip's height at the start, or when the finalized block last moved.
+  /// The tip's height when the finalized block last moved, or at the start if that was not saved.
   std::uint64_t finality_tip_height_;
+  /// The finalized height for which finality_tip_height_ is saved.
+  std::uint64_t saved_finalized_height_ = 0;
   std::uint64_t undo_count_ = 0;
   std::list<Decision> decisions_;
   bool is_decision_running_ = false;

@@ -170,9 +170,14 @@ OperatorWarning ChainMonitor::describe_stall(const BlockReference& peer_tip,
   }
   if (missing_block.height <= root.height) {
     return {WarningKind::kWrongCheckpoint,
-            prefix + fmt::format("checkpoint={} is not on their chain; restart with a correct "
-                                 "checkpoint, or with --checkpoint 0:{} to use none",
-                                 format_checkpoint(root), to_hex(chain_id_))};
+            prefix + fmt::format(
+                         "checkpoint={} is not on their chain; {}restart with a correct "
+                         "checkpoint, or with --checkpoint 0:{} to use none",
+                         format_checkpoint(root),
+                         index_.get_tip() == root
+                             ? ""
+                             : "run `blockrelay set-head` with its ID, reject its children, and ",
+                         to_hex(chain_id_))};
   }
   if (missing_block.height < index_.get_prune_height()) {
     return {WarningKind::kExcessivePrune,

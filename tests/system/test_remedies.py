@@ -2,6 +2,7 @@
 
 import time
 
+from block_format import CHAIN_ID
 from ledger_requests import archive_block, prune_blocks, read_block, reject_block, set_head
 from node_process import run_program, wait_until
 
@@ -102,3 +103,49 @@ def test_retention_without_a_finalized_block_is_reported(start_node):
     wait_for_warning(node, "stalled_retention", "finalized_id")
     assert set_head(node, tip_id, tip_id).status == 200
     node.wait_for_status(prune_height=3, warnings=[])
+
+
+def test_stalled_finality_is_reported_after_a_restart(start_node):
+    node = start_node(retain_height_count=3)
+    first_id = node.publish_block([])
+    assert set_head(node, first_id, first_id).status == 200
+    tip_id = node.publish_chain(65, first_id)[-1]
+    wait_for_warning(node, "stalled_retention", "finalized_id")
+    assert set_head(node, tip_id).status == 200
+    node.stop()
+    node.start()
+    wait_for_warning(node, "stalled_retention", "--finalized")
+    run_program("set-head", "--data-dir", node.directory, tip_id, "--finalized", tip_id)
+    node.wait_for_status(prune_height=63, warnings=[])
+
+
+def test_wrong_checkpoint_with_a_child_can_be_removed(start_node):
+    producer = start_node()
+    stale_id = producer.publish_block([b"stale"])
+    child_id = producer.publish_block([], stale_id)
+    producer.publish_chain(3)
+    node = start_node(producer, checkpoint=f"1:{stale_id}")
+    node.wait_for_status(tip_id=child_id)
+    assert set_head(node, child_id).status == 200
+    wait_until_not_ready(node, producer)
+    wait_for_warning(node, "wrong_checkpoint", "reject its children")
+    assert set_head(node, stale_id).status == 200
+    assert reject_block(node, child_id).status == 200
+    node.stop()
+    node.options["checkpoint"] = f"0:{CHAIN_ID}"
+    node.start()
+    node.wait_for_status(tip_id=producer.get_status()["tip_id"], ready=True, warnings=[])
+
+
+def test_undelivered_blocks_below_a_checkpoint_can_be_pruned(start_node):
+    producer = start_node()
+    chain = producer.publish_chain(5)
+    assert prune_blocks(producer, 2).status == 200
+    node = start_node(producer)
+    node.wait_for_status(undelivered_block_count=4)
+    node.stop()
+    node.options["checkpoint"] = f"4:{chain[3]}"
+    node.start()
+    node.wait_for_status(tip_id=chain[4], undelivered_block_count=2)
+    assert prune_blocks(node, 4).status == 200
+    node.wait_for_status(undelivered_block_count=0)
