@@ -152,7 +152,6 @@ TransactionSequence DraftSender::get_draft(const DraftId& draft_id) const {
 
 void DraftSender::stream_block(const BlockPtr& block, const SigningKey& stream_key,
                                TimePoint connect_time) {
-  mark_published_drafts(*block);
   std::vector<DraftPrefix> prefixes;
   bool is_extension = false;
   for (const auto& [draft_id, draft] : drafts_) {

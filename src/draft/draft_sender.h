@@ -41,6 +41,8 @@ class DraftSender : public ActionQueue<StartStream> {
   TimePoint get_next_deadline() const;
   /// Also abandons the deleted drafts that are due.
   void expire_drafts(TimePoint now);
+  /// Lets a higher draft reclaim those that block contains. Call for every published block.
+  void mark_published_drafts(const Block& block);
 
  private:
   struct Draft {
@@ -92,7 +94,6 @@ class DraftSender : public ActionQueue<StartStream> {
   /// Erases one draft in favor of a new one at origin, or throws ConflictError.
   void free_draft_slot(const DraftOrigin& origin);
   void abandon_deleted_drafts(TimePoint now);
-  void mark_published_drafts(const Block& block);
   PartTraffic estimate_traffic(TimePoint now) const;
   void build_delta(const DeltaPlan& plan, std::size_t job_bytes);
   /// Streams the block itself if delta is null, or if one of its drafts has ended meanwhile.

@@ -22,6 +22,7 @@ void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups
   const BlockId& block_id = block->block_id;
   const Presence presence = publisher_.check_header(*block, lookups);
   if (presence == Presence::kStored) {
+    draft_sender_.mark_published_drafts(*block);
     const BlockState state = index_.get_stored_state(block_id, lookups);
     if (state != BlockState::kHeld || !index_.are_deliveries_due())
       return callback(now, {.state = state});
@@ -57,6 +58,7 @@ void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups
     peer_manager_->record_local_block(now);
   }
   run_actions(now);
+  draft_sender_.mark_published_drafts(*block);
 }
 
 void NodeEngine::finish_publish_calls(TimePoint now, const BlockId& block_id,

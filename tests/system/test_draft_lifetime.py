@@ -68,6 +68,15 @@ def test_draft_published_without_a_delta_yields_its_memory(start_node):
     assert client.append_to_draft(draft_id, 1, TRANSACTIONS) == 1 + len(TRANSACTIONS)
 
 
+def test_draft_of_a_stored_block_yields_its_memory(start_node):
+    client = relay.RelayClient(start_node(max_draft_bytes=2_000_000).directory)
+    client.publish_block(CHAIN_ID, TRANSACTIONS)
+    draft_id = client.create_draft(1)
+    client.append_to_draft(draft_id, 0, TRANSACTIONS)
+    client.publish_block(CHAIN_ID, [], draft_id=draft_id)
+    assert client.append_to_draft(client.create_draft(2), 0, TRANSACTIONS) == len(TRANSACTIONS)
+
+
 @pytest.mark.parametrize("is_extended", [False, True])
 def test_draft_with_an_unpublished_transaction_keeps_its_memory(start_node, is_extended):
     client, draft_id = create_draft_before_link(start_node)
