@@ -246,6 +246,7 @@ void DiskBlockStore::undo_rejection(const BlockId& block_id) {
 }
 
 void DiskBlockStore::set_prune_height(std::uint64_t below_height) {
+  state_->reader->record_prune_height(get_totals().prune_height);
   const auto update = [&](IndexUpdater& updater) { updater.set_prune_height(below_height); };
   if (below_height < get_totals().prune_height) return state_->commit_undo(update);
   state_->commit_decision(update);

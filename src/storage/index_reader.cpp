@@ -271,17 +271,28 @@ EventPage IndexReader::read_events(EventCursor cursor, std::uint64_t from_height
   return page;
 }
 
+void IndexReader::record_prune_height(std::uint64_t below_height) {
+  const std::lock_guard lock(mutex_);
+  max_prune_height_ = std::max(max_prune_height_, below_height);
+}
+
 PrunedEvents IndexReader::describe_pruned_events(EventCursor begin, EventCursor end) {
-  // After a prune is undone, a block that has not been restored is above the prune height.
-  // The last event's block counts separately, because its held event may precede begin.
-  const std::uint64_t below_height = database_.read_integer(
-      "SELECT max(below_height, ifnull((SELECT max(height) + 1 FROM (SELECT height FROM blocks"
-      " WHERE held_sequence > ?1 AND held_sequence <= ?2 ORDER BY held_sequence DESC LIMIT ?3)), "
-      "0),"
-      " ifnull((SELECT height + 1 FROM blocks WHERE held_sequence <= ?2"
-      " AND ?2 IN (held_sequence, outcome_sequence) ORDER BY held_sequence DESC LIMIT 1), 0))"
-      " FROM pruning",
-      begin, end, kEventPageSize);
+  if (!has_read_deleted_heights_) {
+    max_prune_height_ =
+        std::max(max_prune_height_,
+                 database_.read_integer(
+                     "SELECT ifnull(max(height) + 1, 0) FROM blocks WHERE signed_header IS NULL"));
+    has_read_deleted_heights_ = true;
+  }
+  std::uint64_t below_height = database_.read_integer("SELECT below_height FROM pruning");
+  if (below_height < max_prune_height_) {
+    // After a prune is undone, a block that has not been restored is above the prune height.
+    // Finding it takes a scan, because outcome_sequence has no index.
+    below_height = database_.read_integer(
+        "SELECT max(?3, ifnull(max(height) + 1, 0)) FROM blocks WHERE held_sequence <= ?2"
+        " AND (held_sequence > ?1 OR outcome_sequence BETWEEN ?1 + 1 AND ?2)",
+        begin, end, below_height);
+  }
   const std::uint64_t epoch = database_.read_integer(
       "SELECT epoch FROM epochs WHERE first_sequence <= ? ORDER BY first_sequence DESC LIMIT 1",
       end);

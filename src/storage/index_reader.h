@@ -36,12 +36,18 @@ class IndexReader {
 
   std::optional<EventCursor> find_event_cursor(std::string_view event_id);
   EventPage read_events(EventCursor cursor, std::uint64_t from_height);
+  /// Call with the current prune height before it changes.
+  void record_prune_height(std::uint64_t below_height);
 
  private:
   PrunedEvents describe_pruned_events(EventCursor begin, EventCursor end);
 
   std::mutex mutex_;
   Database database_;
+  /// Once has_read_deleted_heights_ is set, every block with deleted events is below this height
+  /// or the current prune height.
+  std::uint64_t max_prune_height_ = 0;
+  bool has_read_deleted_heights_ = false;
 };
 
 }  // namespace blockrelay

@@ -5,7 +5,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from block_format import CHAIN_ID
-from ledger_requests import prune_blocks
+from ledger_requests import archive_block, prune_blocks
 
 
 def list_event_keys(events):
@@ -97,6 +97,23 @@ def test_resuming_reader_is_told_of_a_prune_once(node):
         {},
     ]:
         assert node.read_events(4, **options) == events[8:]
+
+
+def test_pruned_event_covers_a_late_delivery_after_an_undo(start_node):
+    producer = start_node()
+    parent_id, child_id = producer.publish_chain(2)
+    import_request = archive_block(producer, parent_id)
+    assert prune_blocks(producer, 2).status == 200
+    node = start_node(producer)
+    (held_event,) = node.read_events(1)
+    producer.stop()
+    assert node.send_request(*import_request).status == 201
+    node.publish_block([b"competitor"], CHAIN_ID)
+    assert prune_blocks(node, 3).status == 200
+    node.send_request("POST", "/v1/prune/undo", {"from_height": 1}).get_json()
+    node.publish_block([], child_id)
+    (event,) = node.read_events(1, last_event_id=held_event["id"], query="?from_height=2")
+    assert (event["event"], event.get("below_height")) == ("pruned", 3)
 
 
 def test_pruned_event_takes_the_position_of_a_late_competitor(node):
