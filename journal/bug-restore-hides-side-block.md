@@ -10,6 +10,5 @@
   skipped an entry commits to the log's end (`LogPageBuilder`).
 - **Cost:** One log row and one message per link for each such decision. A prune reads the rows of its
   heights until it finds a side block. Decisions that version 0.4.0 made have no entry.
-- **Limit, by reading:** A peer that is sent an entry, learns from GetHeaders that the block is absent, and
-  disconnects before it reads the decision's entry, keeps a cursor that the restored log accepts.
+- **Related:** `bug-restore-hides-absent-block.md`
 - **Test:** `test_peer_fetches_a_side_block_that_a_restore_brings_back`, `CursorsOutliveAPruneOfSeveralBatches`

@@ -29,6 +29,12 @@ LogPosition SyncClient::Peer::get_resolved_position() const {
   return first;
 }
 
+LogPosition SyncClient::Peer::get_saved_position() const {
+  const LogPosition position = get_resolved_position();
+  if (!absence_range || position.offset > absence_range->end_offset) return position;
+  return std::min(position, absence_range->begin);
+}
+
 bool SyncClient::Peer::has_pending_headers() const {
   return !is_at_log_end || std::ranges::any_of(unresolved_entries, [](const auto& entry) {
     return entry.second.stage <= Stage::kRequested;
@@ -57,7 +63,7 @@ void SyncClient::add_peer(LinkId link_id, const NodeId& node_id) {
 
 void SyncClient::remove_peer(LinkId link_id) {
   const Peer& peer = peers_.at(link_id);
-  cursors_.set_cursor(peer.node_id, peer.get_resolved_position().cursor);
+  cursors_.set_cursor(peer.node_id, peer.get_saved_position().cursor);
   peers_.erase(link_id);
 }
 
@@ -89,6 +95,9 @@ void SyncClient::handle_message(TimePoint now, LinkId link_id, const LogEntriesM
   peer.skipped.remove_page(peer.read_position, end, message.is_log_end);
   if (peer.resume_position && (message.is_log_end || !(end < *peer.resume_position))) {
     peer.resume_position.reset();
+  }
+  if (peer.absence_range && message.is_log_end) {
+    peer.absence_range->end_offset = std::min(peer.absence_range->end_offset, end.offset);
   }
   peer.read_position = end;
   peer.is_subscription_pending = false;
@@ -256,7 +265,7 @@ std::optional<std::uint64_t> SyncClient::find_initial_tip_height(const LinkSet& 
 
 std::optional<Bytes> SyncClient::poll_cursor_record() {
   for (const auto& [link_id, peer] : peers_) {
-    cursors_.set_cursor(peer.node_id, peer.get_resolved_position().cursor);
+    cursors_.set_cursor(peer.node_id, peer.get_saved_position().cursor);
   }
   return cursors_.poll_record();
 }
@@ -279,6 +288,7 @@ void SyncClient::restart_log(LinkId link_id, Peer& peer, const LogCursor& cursor
   peer.resume_position.reset();
   peer.retained_count = 0;
   peer.skipped = {};
+  peer.absence_range.reset();
   peer.queued_requests.clear();
   subscribe_to_log(link_id, peer, {.cursor = cursor});
 }
@@ -342,6 +352,9 @@ void SyncClient::handle_absence(LinkId link_id, Peer& peer, const BlockId& block
     // The peer announced the block after the request, so the answer may be obsolete.
     peer.queued_requests.insert({entry->second.height, block_id});
     return;
+  }
+  if (entry != peer.unresolved_entries.end()) {
+    peer.absence_range = LogRange{peer.get_saved_position(), UINT64_MAX};
   }
   peer.resolve_entry(block_id);
   push_action(LostHolder{link_id, block_id, /*is_absent=*/true});

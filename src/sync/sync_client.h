@@ -139,6 +139,9 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
     /// The unresolved entries that use no credit, as of the latest maintenance.
     std::size_t retained_count = 0;
     SkippedRanges skipped;
+    /// From before the entries of absent blocks to the first log end reported after the latest
+    /// absence. end_offset is UINT64_MAX until that report.
+    std::optional<LogRange> absence_range;
     /// When the log is read again from the first skipped entry to its end.
     TimePoint reread_time = kNoDeadline;
     /// Lasts until no entry is skipped, and the unresolved ones are fewer than kMaxLogCredit.
@@ -153,6 +156,10 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
     BlockId next_retry_id{};
 
     LogPosition get_resolved_position() const;
+    /// Stays at the start of absence_range until the resolved position exceeds its end. An earlier
+    /// cursor may precede the decision that deleted a block, so a restored log would accept it.
+    /// That includes the end itself: a peer's store commits a decision before its log reports it.
+    LogPosition get_saved_position() const;
     bool has_pending_headers() const;
     void resolve_entry(const BlockId& block_id);
   };

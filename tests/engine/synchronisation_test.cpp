@@ -357,6 +357,31 @@ TEST_P(SynchronisationTest, RingConvergesAfterRandomForksCrashesWipesAndSaveFail
   }
 }
 
+TEST(RestoredLog, PeerFetchesASideBlockThatWasAbsentBeforeTheRestore) {
+  // At the restore, the node has read the shorter log to its end, but has unresolved entries.
+  for (const std::size_t block_count : {kMaxLogCredit + 100, 2 * kMaxLogCredit + 100}) {
+    SCOPED_TRACE(block_count);
+    TestNetwork network;
+    TestNode& producer = network.start_new_node();
+    const BlockPtr side_block = network.make_chain(1)[0];
+    const auto chain = network.make_chain(block_count, {}, 1);
+    network.publish_block(producer, side_block);
+    network.publish_blocks(producer, chain);
+    const MemoryStore backup = producer.store;
+    TestNode& node = network.start_new_node({&producer});
+    ASSERT_TRUE(network.run_until(
+        [&] { return producer.sent_sync_bytes > kMaxLogCredit * sizeof(BlockId); }));
+    network.set_rejected(producer, side_block);
+    ASSERT_TRUE(network.run_until_delivered(node, chain[kMaxLogCredit], 30s));
+    network.stop_node(producer);
+    ASSERT_FALSE(node.has_delivered(side_block) || node.has_delivered(chain.back()));
+    producer.store = backup;
+    network.start_node(producer);
+    ASSERT_TRUE(network.run_until_delivered(node, chain.back(), 30s));
+    EXPECT_TRUE(network.run_until_delivered(node, side_block, 60s));
+  }
+}
+
 TEST(SyncMessages, MutatedMessageIsRejectedOrSurvivesARoundTrip) {
   const BlockPtr block = make_test_block({});
   const std::vector<SyncMessage> messages = {
