@@ -4,9 +4,10 @@ import contextlib
 import re
 from dataclasses import dataclass
 
-from blockrelay_client import Block, ConflictError, RelayClient, Status
+from blockrelay_client import ApiError, Block, BlockPrunedError, ConflictError, RelayClient, Status
 
 from .errors import ChainBlockedError, FinalityConflictError
+from .finality import FinalityTracker
 from .rpc import RpcClient
 from .submitter import BlockSubmitter, find_block, find_parent
 
@@ -42,10 +43,12 @@ class HeadReporter:
         self._relay = relay
         self._submitter = submitter
         self._base_height = base_height
-        self._finality_depth = finality_depth
+        self._finality = FinalityTracker(relay, finality_depth)
+        self._head: CommonBlock | None = None
 
     def report_head(self, status: Status, best_height: int) -> CommonBlock | None:
         """Returns None while best_height, the node's, is below every possible head."""
+        self._finality.expire_delays()
         self._check_finalized_block(status, best_height)
         max_height = max(status["tip_height"], self._submitter.get_max_height())
         top_height = min(best_height, max_height)
@@ -61,7 +64,11 @@ class HeadReporter:
             for block in sorted(blocks, key=lambda block: block["block_id"]):
                 is_copy = block["extra"] == native_id and self._submitter.submit_chain(block)
                 if is_copy and self._try_set_head(block, status):
-                    return CommonBlock(block["block_id"], height, native_id)
+                    head = CommonBlock(block["block_id"], height, native_id)
+                    if head != self._head:
+                        self._head = head
+                        self._finality.add_head(block)
+                    return head
             if height <= status["tip_height"]:
                 if root_id := self._find_root_id(status, height, native_id, blocks, children):
                     return CommonBlock(root_id, height, native_id)
@@ -71,9 +78,12 @@ class HeadReporter:
                     break
             children = blocks
         self._check_base_height(find_block(self._relay, status["tip_id"], status["tip_height"]))
+        remedy = NEW_DIRECTORY_REMEDY
+        if status["prune_height"] > status["finalized_height"]:
+            remedy = f"run `blockrelay prune --undo` with a height below the fork, or {remedy}"
         raise ChainBlockedError(
             "the node's best chain contains no block that the relay can use as its head; unless "
-            f"the node returns to the relay's chain, {NEW_DIRECTORY_REMEDY}"
+            f"the node returns to the relay's chain, {remedy}"
         )
 
     def describe_split(self, status: Status, side_blocks: list[Block]) -> str | None:
@@ -140,21 +150,43 @@ class HeadReporter:
     ) -> str | None:
         """Returns the checkpoint or the pruned block at height, whose extra the relay lacks.
 
-        It is taken for a copy of native_id unless the header of one of its children contradicts.
+        The headers of its children decide whether it is a copy of native_id, if the node has any.
         """
         root_ids = {child["parent_id"] for child in children}
         if height == status["tip_height"]:
             root_ids = {status["tip_id"]}
         root_ids -= {block["block_id"] for block in blocks}
+        confirmed_ids = set()
         for child in children:
             header = self._node.find_header(child["extra"])
             if header and header.get("previousblockhash") != native_id:
                 root_ids.discard(child["parent_id"])
-        return min(root_ids, default=None)
+            elif header:
+                confirmed_ids.add(child["parent_id"])
+        for root_id in sorted(root_ids):
+            if root_id in confirmed_ids or self._is_root_copy(root_id, height, native_id):
+                return root_id
+        return None
+
+    def _is_root_copy(self, root_id: str, height: int, native_id: str) -> bool:
+        """A checkpoint is trusted. A pruned block may be a copy of any native block at height."""
+        if self._head and self._head.block_id == root_id:
+            return self._head.native_id == native_id
+        try:
+            self._relay.get_block(root_id)
+        except BlockPrunedError:
+            return not any(
+                tip["height"] - tip["branchlen"] < self._base_height + height <= tip["height"]
+                for tip in self._node.call_method("getchaintips")
+            )
+        except ApiError as error:
+            if error.code not in ("block_not_found", "catching_up"):
+                raise
+        return True
 
     def _try_set_head(self, block: Block, status: Status) -> bool:
         """Returns False if block does not descend from the finalized block or the checkpoint."""
-        if finalized_id := self._find_finalized_id(block, status):
+        if finalized_id := self._finality.find_finalized_id(block, status):
             # The relay may hold ancestors of its checkpoint, but cannot finalize them.
             with contextlib.suppress(ConflictError):
                 self._relay.set_head(block["block_id"], finalized_id)
@@ -165,15 +197,6 @@ class HeadReporter:
             except ConflictError:
                 return False
         return True
-
-    def _find_finalized_id(self, head: Block, status: Status) -> str | None:
-        depth = self._finality_depth
-        if depth is None or head["height"] - depth <= status["finalized_height"]:
-            return None
-        block: Block | None = head
-        while block and block["height"] > head["height"] - depth:
-            block = find_parent(self._relay, block)
-        return block["block_id"] if block else None
 
     def _find_other_base_height(self, block: Block | None) -> int | None:
         header = self._node.find_header(block["extra"]) if block else None

@@ -64,6 +64,8 @@ class ChainPublisher:
         # The greatest height of a common block during the wait for peers.
         self._max_parent_height = 0
         self._refetch_deadline = 0.0
+        # The copies that ended the latest interrupted batch.
+        self._known_copy_ids: set[str] = set()
 
     def postpone_publication(self) -> None:
         """Gives the relay time to fetch blocks whose rejection was undone."""
@@ -145,12 +147,23 @@ class ChainPublisher:
         due_heights = (height for height, due_time in self._due_times.items() if due_time <= now)
         return max(due_heights, default=parent_height)
 
+    def _record_new_copies(self, height: int, native_id: str) -> bool:
+        """Returns whether native_id has a new copy, which the next update may choose as head."""
+        blocks = self._relay.list_blocks(height)
+        copy_ids = {block["block_id"] for block in blocks if block["extra"] == native_id}
+        if copy_ids <= self._known_copy_ids:
+            return False
+        self._known_copy_ids = copy_ids
+        return True
+
     def _publish_blocks(self, parent: CommonBlock, last_height: int) -> None:
         for height in range(parent.height + 1, last_height + 1):
             native_id = self._node.call_method("getblockhash", self._options.base_height + height)
             data = read_complete_block(self._node, native_id)
             if get_native_parent_id(data) != parent.native_id:
                 return  # The best chain has changed.
+            if self._record_new_copies(height, native_id):
+                return
             extra = bytes.fromhex(native_id)
             block = self._relay.publish_block(parent.block_id, split_block(data), extra)
             self._submitter.mark_checked(block)
