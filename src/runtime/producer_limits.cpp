@@ -122,7 +122,7 @@ void ProducerLimits::save_limits(BlockStore& store, const std::vector<Producer>&
   const bool is_store_restored = saved_digest_ != compute_digest();
   bool is_file_ahead = false;
   for (const auto& [key, ranges] : ranges_by_key_) {
-    if (is_store_restored && is_unlimited(ranges)) {
+    if (is_store_restored && !ranges.empty()) {
       is_file_ahead |= ranges_by_key.try_emplace(key, ranges).second;
     } else {
       ranges_by_key.try_emplace(key);

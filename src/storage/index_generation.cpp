@@ -122,7 +122,10 @@ void IndexGeneration::append_rejection(IndexWriter& writer, IndexReader& reader,
     const auto file =
         file_system_.open_file(get_file_path(file_ids_.front()), OpenMode::kReadWrite);
     const Bytes contents = read_contents(*file);
-    if (!std::ranges::search(contents, block_id).empty()) return;
+    if (std::search(contents.begin(), contents.end(), block_id.begin(), block_id.end()) !=
+        contents.end()) {
+      return;
+    }
     file->write_bytes(contents.size() / sizeof(BlockId) * sizeof(BlockId), block_id);
   } catch (const StorageError&) {
     // A rejection must succeed on a full disk.

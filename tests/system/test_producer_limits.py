@@ -111,9 +111,10 @@ def test_revocation_with_a_failed_file_write_survives_a_restore(
     assert OTHER_KEY not in str(node.get_json("/v1/producers"))
 
 
-def test_restore_of_an_index_from_before_an_admission_revokes_no_key(node, producer_key):
+@pytest.mark.parametrize("limit", [{}, {"first_height": 5}])
+def test_restore_of_an_index_from_before_an_admission_revokes_no_key(node, producer_key, limit):
     backups = []
-    for ranges in ([], [{"key": OTHER_KEY}]):
+    for ranges in ([], [{"key": OTHER_KEY} | limit]):
         set_producers(node, {"key": producer_key.public_key}, *ranges)
         producers = node.get_json("/v1/producers")
         node.stop()
