@@ -10,11 +10,11 @@ and 15 got 201 with `delivered` false. In a fifth of the overlaps with finality,
 after it. Only prunes and rejections waited for earlier saves.
 
 **Fix.** Each decision, now including the producer set, names the heights that it may exclude. It waits for the earlier
-saves at those heights, and a later publish request at such a height waits for it. The request also repeats its index
+publish requests at those heights, and a later publish request at such a height waits for it. The request also repeats its index
 lookups if a rejection has outdated them. Refusing the block at its commit was no option: it is spreading by then, and a
 4xx must change nothing.
 
-**Cost.** Finality and a new producer set can wait for one save. A publish request waits for a concurrent rejection's or
+**Cost.** Finality and a new producer set can wait for concurrent publish requests. A publish request waits for a concurrent rejection's or
 producer set's commit, but not for the deletion of files. A block above the finalized height does not wait for finality.
 
 **Tests.** `tests/system/test_concurrent_decisions.py`.

@@ -7,8 +7,9 @@ for another `retain_height_count` blocks. The `prune` that it advised got 409, b
 
 **Cause.** The tip's height at the last finalization was kept only in memory.
 
-**Fix.** It is saved once the tip has risen 64 heights since. The warning advises `set-head --finalized`.
+**Fix.** It is saved once the tip has risen 64 heights since, or at all after a start. An independent test of the first
+version, which lacked the second condition, hid the warning with a restart every 60 heights. The warning advises `set-head --finalized`.
 
-**Cost.** One index record per stall.
+**Cost.** One index record per stall or start.
 
 **Test.** `test_stalled_finality_is_reported_after_a_restart`.

@@ -8,7 +8,7 @@ The head and the finalized block were gone, and the finalized blocks could be re
 **Cause.** `check_root_keeps_decisions` exempted every decision that named the previous checkpoint, so that a mistyped
 one stays replaceable. See [bug-checkpoint-erases-finality.md](bug-checkpoint-erases-finality.md).
 
-**Fix.** The exemption applies only if the block counts as delivered merely because it is the checkpoint.
+**Fix.** For finality, the exemption applies only if the block counts as delivered merely because it is the checkpoint.
 
 **Cost.** None beyond that of the earlier fix.
 

@@ -258,7 +258,10 @@ void NodeEngine::execute_action(TimePoint now, const FinishedSave& action) {
       action.block->block_id, action.outcome != FinishedSave::Outcome::kDiscarded);
   if (action.outcome == FinishedSave::Outcome::kHeld) {
     propagation_->handle_saved_block(now, action.block);
-    if (action.state == BlockState::kHeld) gap_finder_.add_waiting_block(*action.block);
+    if (action.state == BlockState::kHeld) {
+      gap_finder_.add_waiting_block(*action.block);
+      orphan_checker_.handle_waiting_block(now);
+    }
     summary.written_time = action.written_time;
     summary.held_time = now;
     reporter_.get_observer().handle_block_summary(summary);

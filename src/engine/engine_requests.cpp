@@ -178,16 +178,15 @@ void NodeEngine::execute_action(TimePoint now, const FinishedDecision& action) {
 
 void NodeEngine::set_producers(TimePoint, std::vector<Producer> producers, WriteCallback callback) {
   const ProducerSet producer_set(std::move(producers));
-  auto apply_producers = [this, producer_set, callback = std::move(callback)](
-                             TimePoint now, const DecisionResult& result) {
-    if (result.status == DecisionResult::Status::kSuccess) {
-      has_ledger_producers_ = true;
-      validator_.set_producers(producer_set);
-      execute_action(now, AppliedDecision());
-    }
-    callback(now, result.message);
+  const auto apply_producers = [this, producer_set] {
+    has_ledger_producers_ = true;
+    validator_.set_producers(producer_set);
   };
-  decisions_.save_producers(producer_set.serialize_record(), std::move(apply_producers));
+  decisions_.save_producers(
+      producer_set.serialize_record(), apply_producers,
+      [callback = std::move(callback)](TimePoint now, const DecisionResult& result) {
+        callback(now, result.message);
+      });
 }
 
 void NodeEngine::report_damaged_block(TimePoint now, const BlockReference& block) {

@@ -9,6 +9,8 @@ constexpr std::size_t kScanEntryCount = 512;
 constexpr std::size_t kMaxParentCount = 256;
 /// A shorter interval costs a message per link more often while no peer has a header.
 constexpr Duration kPassInterval = 30s;
+/// Bounds the rate of the passes that a series of orphans causes.
+constexpr Duration kNewBlockPassDelay = 1s;
 /// Bounds the delay that a silent peer or a long search adds to the answer to a rejection.
 constexpr Duration kPassTimeout = 2s;
 
@@ -55,6 +57,10 @@ void OrphanChecker::restart_pass() {
   ++restart_count_;
 }
 
+void OrphanChecker::handle_waiting_block(TimePoint now) {
+  next_pass_time_ = std::min(next_pass_time_, now + kNewBlockPassDelay);
+}
+
 void OrphanChecker::await_pass(TimePoint now, Callback callback) {
   callbacks_.emplace_back(now + kPassTimeout, std::move(callback));
 }
@@ -63,7 +69,7 @@ void OrphanChecker::check_orphans(TimePoint now, const LinkSet& links) {
   const IndexTotals& totals = index_.get_totals();
   if ((links & ~std::exchange(previous_links_, links)).any()) next_pass_time_ = now;
   start_due_pass(now);
-  if (!is_scan_running_ && !writer_.has_pending_save(preceding_save_count_, UINT64_MAX)) {
+  if (!is_scan_running_ && !writer_.has_pending_save(preceding_save_count_)) {
     if (totals.waiting_count == 0) scan_ = {totals.log_end};
     if (totals.waiting_count == 0 || !has_had_rejections(index_)) is_pass_running_ = false;
     if (is_pass_running_) continue_pass(now, links);

@@ -20,6 +20,8 @@ class OrphanChecker : public ActionQueue<AdvancedSearch> {
 
   /// Call after a rejection.
   void restart_pass();
+  /// Call when an orphan has become held. A peer may have connected since its search.
+  void handle_waiting_block(TimePoint now);
   /// Calls callback from check_orphans, when the pass has ended and the index has its results, or
   /// after a timeout.
   void await_pass(TimePoint now, Callback callback);

@@ -80,10 +80,11 @@ void BlockWriter::retry_failed_saves(const std::function<bool(const SignedHeader
   start_writes();
 }
 
-bool BlockWriter::has_pending_save(std::uint64_t save_count, std::uint64_t below_height) const {
+bool BlockWriter::has_pending_save(
+    std::uint64_t save_count, const std::function<bool(const SignedHeader&)>& is_relevant) const {
   return commit_error_.empty() && std::ranges::any_of(saves_, [&](const auto& entry) {
            return entry.first < save_count && entry.second.write_error.empty() &&
-                  entry.second.block->header.height < below_height;
+                  is_relevant(*entry.second.block);
          });
 }
 

@@ -71,9 +71,11 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
 
   /// Returns the number of save_block calls so far.
   std::uint64_t get_save_count() const { return save_count_; }
-  /// Returns true if one of the first save_count saves is below below_height, and has neither
+  /// Returns true if one of the first save_count saves satisfies is_relevant, and has neither
   /// finished nor failed.
-  bool has_pending_save(std::uint64_t save_count, std::uint64_t below_height) const;
+  bool has_pending_save(
+      std::uint64_t save_count, const std::function<bool(const SignedHeader&)>& is_relevant =
+                                    [](const SignedHeader&) { return true; }) const;
   /// Returns the error of a failed save that no retry has completed yet, or an empty string.
   std::string get_storage_error() const;
 

@@ -55,11 +55,13 @@ void DecisionQueue::Effects::lower_prune_height(BlockStore& store, std::uint64_t
 
 DecisionQueue::DecisionQueue(BlockIndex& index, StoreClient& store, BlockWriter& writer,
                              const StoredState& state,
-                             std::optional<std::uint64_t> retain_height_count)
+                             std::optional<std::uint64_t> retain_height_count,
+                             std::function<bool(const BlockId&)> is_being_published)
     : index_(index),
       store_(store),
       writer_(writer),
       retain_height_count_(retain_height_count),
+      is_being_published_(std::move(is_being_published)),
       finality_tip_height_(index.get_tip().height),
       has_garbage_(state.totals.held_count > 0) {
   if (WireReader reader(get_record(state, kUndoCountRecord)); !reader.is_empty()) {
@@ -139,12 +141,15 @@ void DecisionQueue::undo_rejection(const BlockId& block_id, DecisionCallback cal
   enqueue_decision({apply, std::move(callback)});
 }
 
-void DecisionQueue::save_producers(Bytes record, DecisionCallback callback) {
+void DecisionQueue::save_producers(Bytes record, std::function<void()> apply_producers,
+                                   DecisionCallback callback) {
   const auto apply = [record = std::move(record)](BlockStore& store, Effects&) {
     store.write_record(kProducersRecord, record);
   };
-  enqueue_decision(
-      {.apply = apply, .callback = std::move(callback), .unaffected_height = UINT64_MAX});
+  enqueue_decision({.apply = apply,
+                    .callback = std::move(callback),
+                    .unaffected_height = UINT64_MAX,
+                    .handle_success = std::move(apply_producers)});
 }
 
 void DecisionQueue::await_decisions(DecisionCallback callback) {
@@ -165,7 +170,10 @@ void DecisionQueue::enqueue_decision(Decision decision) {
 void DecisionQueue::start_next_decision() {
   if (is_decision_running_ || decisions_.empty()) return;
   const Decision& decision = decisions_.front();
-  if (writer_.has_pending_save(decision.preceding_save_count, decision.unaffected_height)) return;
+  const auto is_awaited = [&](const SignedHeader& block) {
+    return block.header.height < decision.unaffected_height && is_being_published_(block.block_id);
+  };
+  if (writer_.has_pending_save(decision.preceding_save_count, is_awaited)) return;
   is_decision_running_ = true;
   const auto effects = std::make_shared<Effects>(Effects{undo_count_});
   const auto run = [effects, apply = decision.apply](BlockStore& store) {
@@ -191,6 +199,7 @@ void DecisionQueue::finish_decision(const Effects& effects) {
   decisions_.pop_front();
   is_decision_running_ = false;
   const bool is_success = effects.result.status == DecisionResult::Status::kSuccess;
+  if (is_success && decision.handle_success) decision.handle_success();
   // A failed write may have taken effect.
   const bool is_rejection =
       decision.is_rejection &&
@@ -199,6 +208,7 @@ void DecisionQueue::finish_decision(const Effects& effects) {
   index_.apply_decision(store_.get_totals());
   if (index_.get_finalized_height() != previous_finalized_height) {
     finality_tip_height_ = index_.get_tip().height;
+    has_finality_moved_ = true;
   }
   const bool is_undo = std::exchange(undo_count_, effects.undo_count) != effects.undo_count;
   if (is_undo || is_rejection) index_.invalidate_entries();
@@ -236,8 +246,10 @@ void DecisionQueue::run_maintenance() {
 }
 
 void DecisionQueue::save_finality_tip_height() {
+  // A ledger that finalizes regularly causes at most one write per start.
   if (!retain_height_count_ || saved_finalized_height_ == index_.get_finalized_height() ||
-      index_.get_tip().height <= finality_tip_height_ + kMaxFinalityStep) {
+      index_.get_tip().height <=
+          finality_tip_height_ + (has_finality_moved_ ? kMaxFinalityStep : 0)) {
     return;
   }
   saved_finalized_height_ = index_.get_finalized_height();

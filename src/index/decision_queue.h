@@ -19,7 +19,7 @@ struct FinishedDecision {
 };
 
 /// Decisions take effect one at a time, in the order of the calls.
-/// - A decision waits for the preceding saves of the blocks that it may exclude. Rationale: a
+/// - A decision waits for the preceding publish calls whose blocks it may exclude. Rationale: a
 ///   published block is already spreading, so its request must succeed.
 /// - Files are deleted afterwards, in batches outside the queue of index updates. Rationale: a long
 ///   prune must delay neither a commit nor the next decision.
@@ -29,7 +29,8 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
  public:
   /// Throws InputError if the undo count in state is malformed.
   DecisionQueue(BlockIndex& index, StoreClient& store, BlockWriter& writer,
-                const StoredState& state, std::optional<std::uint64_t> retain_height_count);
+                const StoredState& state, std::optional<std::uint64_t> retain_height_count,
+                std::function<bool(const BlockId&)> is_being_published);
 
   // As in Engine.
   void prune_blocks(std::uint64_t below_height, DecisionCallback callback);
@@ -38,7 +39,9 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
                 DecisionCallback callback);
   void reject_block(const BlockId& block_id, DecisionCallback callback);
   void undo_rejection(const BlockId& block_id, DecisionCallback callback);
-  void save_producers(Bytes record, DecisionCallback callback);
+  /// apply_producers runs after a successful write, before the next index update.
+  void save_producers(Bytes record, std::function<void()> apply_producers,
+                      DecisionCallback callback);
   /// Calls callback after the queued decisions have taken effect.
   void await_decisions(DecisionCallback callback);
   /// Returns true if a queued decision may exclude a block at height.
@@ -80,6 +83,7 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
     std::uint64_t unaffected_height = 0;
     bool is_rejection = false;
     std::uint64_t preceding_save_count = 0;
+    std::function<void()> handle_success;
   };
 
   void enqueue_decision(Decision decision);
@@ -92,10 +96,12 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
   StoreClient& store_;
   BlockWriter& writer_;
   std::optional<std::uint64_t> retain_height_count_;
+  std::function<bool(const BlockId&)> is_being_published_;
   /// The tip's height when the finalized block last moved, or at the start if that was not saved.
   std::uint64_t finality_tip_height_;
   /// The finalized height for which finality_tip_height_ is saved.
   std::uint64_t saved_finalized_height_ = 0;
+  bool has_finality_moved_ = false;
   std::uint64_t undo_count_ = 0;
   std::list<Decision> decisions_;
   bool is_decision_running_ = false;

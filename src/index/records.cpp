@@ -25,19 +25,22 @@ bool is_on_another_branch(BlockStore& store, const BlockReference& root,
   return false;
 }
 
-/// A decision for the previous root is replaced with it, unless that block was really delivered.
+/// A decision for the previous root is replaced with it, except the finality of a block that has a
+/// kDelivered event.
 void check_root_keeps_decisions(BlockStore& store, const BlockReference& root,
                                 const IndexTotals& totals) {
   const auto check_block = [&](const std::optional<BlockReference>& block, std::string_view name,
                                std::string_view remedy) {
     if (!block || !is_on_another_branch(store, root, *block)) return;
-    const std::optional<StoredBlock> entry = store.find_entry(block->block_id);
-    if (*block == totals.root && (!entry || entry->state != BlockState::kDelivered)) return;
     throw InputError(
         fmt::format("checkpoint={} is not on the chain of {}={} at height={}; correct it, or {}",
                     format_checkpoint(root), name, to_hex(block->block_id), block->height, remedy));
   };
-  check_block(totals.finalized, "finalized_id", "rebuild the index");
+  const std::optional<StoredBlock> entry = store.find_entry(totals.root.block_id);
+  if (totals.finalized != totals.root || (entry && entry->state == BlockState::kDelivered)) {
+    check_block(totals.finalized, "finalized_id", "rebuild the index");
+  }
+  if (totals.head == totals.root) return;
   check_block(totals.head, "head_id",
               "start without it and set the head to a common ancestor first");
 }

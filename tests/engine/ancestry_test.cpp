@@ -77,6 +77,19 @@ TEST_P(AncestryTest, PeerThatConnectsDuringASearchIsQueried) {
   EXPECT_TRUE(is_rejected(branch[6]));
 }
 
+TEST_P(AncestryTest, PeerThatConnectsAfterASearchIsQueriedOnceTheOrphanIsHeld) {
+  set_rejected(node, branch[0]);
+  prune_blocks(node, 8);
+  publish_blocks(peer, std::span(branch).first(6));
+  TestNode& orphan_holder = start_new_node();
+  receive_block(orphan_holder, branch[6]);
+  node.write_duration = 3s;
+  connect_to(orphan_holder);
+  advance_time(4s);
+  connect_to(peer);
+  EXPECT_TRUE(run_until([&] { return is_rejected(branch[6]); }, 6s));
+}
+
 TEST_P(AncestryTest, RejectionReachesHeldOrphansBeforeItsAnswer) {
   set_head(node, chain.back(), chain.back());
   publish_blocks(peer, branch);

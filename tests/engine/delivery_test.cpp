@@ -187,6 +187,29 @@ TEST_F(DeliveryTest, PruneWaitsForAPublishThatPrecedesIt) {
   EXPECT_TRUE(node.store.blocks.empty());
 }
 
+TEST_F(DeliveryTest, RevocationDoesNotWaitForThePeersBlocks) {
+  const BlockPtr block = make_chain(1, {nullptr, 1})[0];
+  node.write_duration = 1s;
+  receive_block(node, block);
+  ASSERT_EQ(get_status(node).unsaved_block_count, 1u);
+  node.engine->set_producers(get_time(), {node.config.producers[0]},
+                             [](TimePoint, const std::string&) {});
+  advance_time(3s);
+  EXPECT_TRUE(node.reported_events.empty());
+}
+
+TEST_F(DeliveryTest, CommitThatIsQueuedBehindARevocationAppliesIt) {
+  node.push_action(Propagation::SubmitBlock{make_chain(1, {nullptr, 1})[0]});
+  // The block's write starts and ends while the producer set is being written.
+  node.write_duration = -kJobDuration / 2;
+  node.engine->set_producers(get_time(), {node.config.producers[0]},
+                             [](TimePoint, const std::string&) {});
+  node.engine->handle_timeout(get_time());
+  ASSERT_EQ(get_status(node).unsaved_block_count, 1u);
+  advance_time(1s);
+  EXPECT_TRUE(node.reported_events.empty());
+}
+
 TEST_F(DeliveryTest, CheckpointIsSavedAndCannotBeLowered) {
   receive_block(node, chain[2]);
   node.config.checkpoint = get_block_reference(*chain[1]);

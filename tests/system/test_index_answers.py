@@ -205,6 +205,14 @@ def test_second_checkpoint_keeps_the_finality_of_a_delivered_checkpoint(node):
     assert node.get_status()["finalized_id"] == chain[1]
 
 
+def test_head_at_a_delivered_checkpoint_is_replaced_with_it(node):
+    stale_id, correct_id = (node.publish_block([data], CHAIN_ID) for data in (b"stale", b"correct"))
+    restart_node(node, checkpoint=f"1:{stale_id}")
+    assert set_head(node, stale_id).status == 200
+    restart_node(node, checkpoint=f"1:{correct_id}")
+    assert node.get_status()["tip_id"] == correct_id
+
+
 @pytest.mark.xfail(strict=True, reason="no header connects the checkpoint to the stored blocks")
 def test_ancestor_below_a_checkpoint_gap_cannot_be_rejected(start_node):
     producer = start_node()

@@ -119,6 +119,17 @@ def test_stalled_finality_is_reported_after_a_restart(start_node):
     node.wait_for_status(prune_height=63, warnings=[])
 
 
+def test_frequent_restarts_do_not_hide_stalled_finality(start_node):
+    node = start_node(retain_height_count=3)
+    tip_id = node.publish_block([])
+    assert set_head(node, tip_id, tip_id).status == 200
+    for _ in range(2):
+        node.stop()
+        node.start()
+        tip_id = node.publish_chain(33, tip_id)[-1]
+    assert [item["kind"] for item in node.get_status()["warnings"]] == ["stalled_retention"]
+
+
 def test_wrong_checkpoint_with_a_child_can_be_removed(start_node):
     producer = start_node()
     stale_id = producer.publish_block([b"stale"])
