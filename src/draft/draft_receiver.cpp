@@ -14,8 +14,23 @@ constexpr std::ptrdiff_t kMaxDeltaTransferCount = 2;
 /// A fetch moves the short IDs of the whole block, which are larger than a delta, so a slow delta
 /// gets this long after its last progress. A longer wait delays a block whose delta has failed.
 constexpr Duration kDeltaFetchDelay = 750ms;
+/// Bounds the wait for a delta's parts to this multiple of the block's own transfer. A lower
+/// factor starts more fetches that a composition overtakes.
+constexpr std::uint64_t kMaxAwaitedBytesFactor = 2;
 
 bool has_received_delta(const DraftTransfer& transfer) { return transfer.delta.has_value(); }
+
+/// Returns false if the delta's streamed parts are much larger than its block. The producer has
+/// then assumed that they have arrived, but a relay's fetches may have delayed them.
+bool should_await_parts(const DraftTable& table, const ReceivedDelta& delta) {
+  const auto is_used = [&](const DraftTransfer& part) {
+    return std::ranges::any_of(delta.descriptor.prefixes,
+                               std::bind_front(&DraftTransfer::is_part_of, &part));
+  };
+  std::uint64_t part_bytes = 0;
+  for (const TransferPtr& part : table.find_transfers(is_used)) part_bytes += part->list_bytes;
+  return part_bytes <= kMaxAwaitedBytesFactor * delta.descriptor.header.header.get_list_bytes();
+}
 
 }  // namespace
 
@@ -44,6 +59,7 @@ AdmissionResult DraftReceiver::admit_object(TimePoint now, const SignedHeader& s
   const TransferPtr transfer = reserve_transfer(now, object, header);
   if (!transfer) return {Admission::kRefused};
 
+  transfer->list_bytes = header.get_list_bytes();
   table.attach_stream(*transfer, object_id);
   // A rebuilt draft repeats the transactions of its predecessor.
   const auto get_known_transactions = [this, header, draft_id = transfer->draft_id,
@@ -113,6 +129,7 @@ void DraftReceiver::handle_update(TimePoint now, const TransferPtr& transfer,
 
 void DraftReceiver::promote_awaited_parts() {
   for (const TransferPtr& transfer : dependencies_.table.find_transfers(has_received_delta)) {
+    if (!should_await_parts(dependencies_.table, *transfer->delta)) continue;
     dependencies_.table.promote_parts(transfer->delta->descriptor.prefixes);
   }
 }
@@ -252,8 +269,9 @@ bool DraftReceiver::is_supplying_block(TimePoint now, const SignedHeader& header
       return now - transfer.progress_time < kDeltaFetchDelay || is_arriving(now, transfer);
     return transfer.delta &&
            (transfer.delta->is_composing ||
-            std::ranges::any_of(transfer.delta->descriptor.prefixes,
-                                std::bind_front(&DraftReceiver::is_part_arriving, this, now)));
+            (should_await_parts(dependencies_.table, *transfer.delta) &&
+             std::ranges::any_of(transfer.delta->descriptor.prefixes,
+                                 std::bind_front(&DraftReceiver::is_part_arriving, this, now))));
   };
   return !dependencies_.table.find_transfers(is_supplying).empty();
 }

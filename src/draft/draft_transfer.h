@@ -24,6 +24,8 @@ struct DraftTransfer {
   TimePoint progress_time;
   /// Identifies stream.
   BlockId object_id{};
+  /// The size of a received object.
+  std::uint64_t list_bytes = 0;
   /// The memory of a part, until the draft stores both.
   ReleaseGuard reservation;
   /// Set while the object is being received.

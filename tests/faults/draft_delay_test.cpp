@@ -141,6 +141,36 @@ TEST_F(DraftDelayDuringFetch, BlockDoesNotWaitForAnUnusedPartThatHasYielded) {
   EXPECT_LT(measure_relay_ms(*this), kMaxDelayFactor * undrafted_ms);
 }
 
+TEST_F(DraftDelayDuringFetch, BlockDoesNotWaitForAnUnusedPartThatHasYieldedAtARelay) {
+  transactions.resize(1'000);
+  const auto start_relay_fetch = [](FaultNetwork& network) {
+    std::deque<FaultNode>& nodes = network.correct_nodes;
+    FaultNode& receiver = nodes.emplace_back(network.events, nodes.size() + 1);
+    receiver.connect_to_node(nodes[1]);
+    network.events.advance_time(5s);
+    nodes[2].connect_to_node(nodes[1]);
+  };
+  const auto measure_receiver_ms = [&](FaultNetwork& network) {
+    const TimePoint start_time = network.events.get_time();
+    const BlockPtr block = make_test_block(transactions);
+    network.correct_nodes[0].publish_block(block);
+    EXPECT_TRUE(network.events.run_until(
+        [&] { return network.correct_nodes.back().has_delivered(block); }, 10s));
+    return to_milliseconds(network.events.get_time() - start_time);
+  };
+  FaultNetwork network(correct_nodes.size());
+  for (FaultNode& node : network.correct_nodes) node.pool = correct_nodes[0].pool;
+  network.events.advance_time(3s);
+  publish_missed_block(network);
+  start_relay_fetch(network);
+  network.events.advance_time(1800ms);
+  const double undrafted_ms = measure_receiver_ms(network);
+  start_relay_fetch(*this);
+  append_part(create_draft(1, unrelated_transactions), transactions);
+  events.advance_time(1800ms);
+  EXPECT_LT(measure_receiver_ms(*this), kMaxDelayFactor * undrafted_ms);
+}
+
 TEST_F(DraftDelayDuringFetch, YieldingPartOutlastsTheStallTimeout) {
   start_fetch(*this);
   while (correct_nodes.size() < 7) {
