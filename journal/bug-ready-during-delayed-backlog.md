@@ -9,11 +9,14 @@ more than 1,000 heights behind. Version 0.4.0 does the same.
 
 **Rejected design.** Stricter rules in `ChainMonitor`: a stall changes no 404, takes seconds to detect, and the node's own followers outvote the holder.
 
-**Fix.** `find_delayed_backlog` raises the target height to the delayed blocks that descend from the tip or that most voters hold. Their headers are checked,
+**Fix.** `find_delayed_backlog` raises the target height to the delayed blocks that most configured or outbound peers hold. Their headers are checked,
 so a false tip alone has no effect. The timeout for data does not run during the delay.
 
-**Cost.** Such a node is unready and accepts no drafts until it is within one height, also after a restart. A faulty producer that extends the tip beyond its rate
-causes that state until the ledger rejects its chain or, unless most voters follow that chain, sets another head.
+**Cost.** Such a node is unready and accepts no drafts until it is within one height, also after a restart. A faulty producer whose chain most of those peers follow
+causes that state until the ledger rejects the chain.
 
-**Tests.** `test_node_behind_a_delayed_backlog_is_not_ready`, `DelayedBacklogOfOnePeerIsACatchUpOnlyWhileItExtendsTheTip` and
+**Tests.** `test_node_behind_a_delayed_backlog_is_not_ready`, `DelayedBacklogOfMostVotersIsACatchUpAcrossARestart` and
 `DelayedBranchOfMostVotersIsACatchUpUntilItIsRejected`.
+
+**Open.** The symptom remains if only a minority or inbound peers hold the backlog (`test_node_behind_an_inbound_backlog_is_not_ready`, expected to fail).
+Counting any holder's descendants of the tip caused [a regression](bug-minority-backlog-prolongs-catch-up.md).

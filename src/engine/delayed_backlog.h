@@ -12,12 +12,13 @@ struct DelayedBacklog {
   LinkSet holders;
 };
 
-/// Returns the delayed blocks more than one height beyond the tip that descend from the tip, or
-/// that more than half of voter_links hold. A holder counts only up to the height of its own tip.
-/// Rationale: a faulty producer's side branch must not keep a current node unready.
+/// Returns the delayed blocks more than one height beyond the tip that more than half of
+/// chosen_links hold. A holder counts only up to the height of its own tip.
+/// Rationale: the ledger cannot reject a block that is not held, so the headers of a minority or of
+/// inbound peers must not keep a current node unready.
 std::optional<DelayedBacklog> find_delayed_backlog(const BlockIndex& index,
                                                    const BlockTracker& tracker,
                                                    const SyncClient& sync_client,
-                                                   const LinkSet& voter_links);
+                                                   const LinkSet& chosen_links);
 
 }  // namespace blockrelay

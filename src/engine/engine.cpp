@@ -171,8 +171,8 @@ void NodeEngine::run_update(TimePoint now) {
                         .last_fetch_time = tracker_.get_last_fetch_time(),
                         .last_transfer_time = tracker_.get_last_transfer_time()};
   if (tracker_.get_count(BlockTracker::State::kDelayed) > 0) {
-    if (const auto backlog =
-            find_delayed_backlog(index_, tracker_, sync_client_, get_voter_links(links_))) {
+    const LinkSet chosen_links = links_.get_chosen_links() & links_.get_active_links();
+    if (const auto backlog = find_delayed_backlog(index_, tracker_, sync_client_, chosen_links)) {
       progress.active_holders = backlog->holders;
       progress.target_height = std::max(progress.target_height, backlog->height);
       progress.is_target_delayed = true;

@@ -417,15 +417,23 @@ TEST_P(ReadinessTest, NodeThatFollowsFarBehindAtTheDiskRateIsNotReady) {
   EXPECT_GE(get_status(node).tip.height, chain.size() - 1);
 }
 
-TEST_P(ReadinessTest, DelayedBacklogOfOnePeerIsACatchUpOnlyWhileItExtendsTheTip) {
-  const BlockPtr head = make_chain(1)[0];
-  const TestNode& other_peer = start_lying_peer(kMaxSyncDepth, get_block_reference(*head));
-  TestNode& node = start_limited_node({&producer, &other_peer});
+TEST_P(ReadinessTest, DelayedBacklogOfMostVotersIsACatchUpAcrossARestart) {
+  TestNode& node = start_limited_node({&producer});
   publish_blocks(producer, make_chain(80, {.key_index = 1}, 1));
   EXPECT_FALSE(run_until([&] { return !get_status(node).is_catching_up; }, 15s));
   EXPECT_THAT(get_status(node).not_ready_reason, testing::HasSubstr("max_producer_bytes_per_s"));
   start_node(node);
   EXPECT_FALSE(run_until([&] { return !get_status(node).is_catching_up; }, 15s));
+}
+
+TEST_P(ReadinessTest, DelayedBacklogOfAMinorityIsNoCatchUp) {
+  const BlockPtr head = make_chain(1)[0];
+  const TestNode& other_peer = start_lying_peer(kMaxSyncDepth, get_block_reference(*head));
+  TestNode& node = start_limited_node({&producer, &other_peer});
+  publish_blocks(producer, make_chain(80, {.key_index = 1}, 1));
+  ASSERT_TRUE(run_until([&] { return get_status(node).delayed_block_count > 1; }));
+  EXPECT_TRUE(run_until([&] { return !get_status(node).is_catching_up; }, 2s));
+  EXPECT_FALSE(run_until([&] { return get_status(node).is_catching_up; }, 5s));
   publish_block(node, head);
   set_head(node, head);
   EXPECT_TRUE(run_until_ready(node, 1s));
