@@ -165,7 +165,7 @@ class Engine {
   virtual bool has_stream_key(const PublicKey& stream_key) const = 0;
   /// Throws ConflictError if below_height exceeds the tip's height plus 1, which would stop
   /// deliveries, or the finalized height, or else the head's height plus 1. Lower blocks that are
-  /// being saved become held first. callback runs once the blocks are deleted, or with
+  /// being published become held first. callback runs once the blocks are deleted, or with
   /// kConflict if an earlier decision has lowered the limit.
   virtual void prune_blocks(TimePoint now, std::uint64_t below_height,
                             DecisionCallback callback) = 0;
