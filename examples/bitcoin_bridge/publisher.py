@@ -61,8 +61,8 @@ class ChainPublisher:
         self._due_times: dict[int, float] = {}
         self._pool_epoch = ""
         self._peer_deadline: float | None = None
-        # The greatest height of a common block during the wait for peers.
-        self._max_parent_height = 0
+        # The fewest unpublished blocks during the wait for peers.
+        self._min_backlog_count = 0
         self._refetch_deadline = 0.0
         # The copies that ended the latest interrupted batch.
         self._known_copy_ids: set[str] = set()
@@ -78,16 +78,17 @@ class ChainPublisher:
             self._pool_epoch, self._peer_deadline = status["pool_epoch"], None
             if parent.height < best_height:
                 self._peer_deadline = time.monotonic() + PEER_TIMEOUT_S
-                self._max_parent_height = parent.height
+                self._min_backlog_count = best_height - parent.height
                 logging.info(
                     "waiting up to %d s for the blocks of the relay's peers", PEER_TIMEOUT_S
                 )
         if self._peer_deadline:
-            if parent.height > self._max_parent_height:
+            backlog_count = best_height - parent.height
+            if backlog_count < self._min_backlog_count:
                 self._peer_deadline = time.monotonic() + PEER_TIMEOUT_S
-                self._max_parent_height = parent.height
+                self._min_backlog_count = backlog_count
             if self._has_peer_timeout_expired(self._peer_deadline) or (
-                self._is_duplication_safe(best_height - parent.height) and self._has_peer_blocks()
+                self._is_duplication_safe(backlog_count) and self._has_peer_blocks()
             ):
                 self._peer_deadline = None
             # parent may predate those blocks.

@@ -164,3 +164,15 @@ def test_finality_waits_for_concurrent_copies(site, monkeypatch, is_growing):
     assert update_finalized_id(19) is None
     extend_chain()
     assert update_finalized_id(29) == block_ids[2]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only copies at the head's height delay finality"
+)
+def test_finality_waits_for_copies_that_arrive_slowly(site, monkeypatch):
+    bridge, native_ids = create_bridge(site, finality_depth=2), site.mine_blocks(6)
+    publish_copies(site, native_ids, split_block)
+    for count in (1, 2, 3):
+        publish_copies(site, native_ids[:count])
+        monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda now=8 * count: now))
+        assert update_chain(site, bridge)["finalized_id"] is None

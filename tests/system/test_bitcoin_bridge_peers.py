@@ -196,6 +196,19 @@ def test_wait_lasts_while_a_peer_supplies_copies(
     assert site.client.list_blocks(supplied_count + 1)[0]["parent_id"] == block_ids[-1]
 
 
+def test_copies_of_new_blocks_do_not_prolong_the_wait(start_site, monkeypatch):
+    site = start_site([], has_bridge=False)
+    native_ids = site.mine_blocks(1)
+    bridge = create_publishing_bridge(site)
+    for elapsed_s in (0, 15, 30):
+        publish_single_entry_copies(site.client, site, native_ids)
+        native_ids += site.mine_blocks(1)
+        monkeypatch.setattr(publisher, "time", SimpleNamespace(monotonic=lambda now=elapsed_s: now))
+        for _ in range(3):
+            bridge._update_chain(site.client.get_status(), native_ids[-1])
+    assert site.relay.get_status()["tip_height"] == len(native_ids)
+
+
 def test_wiped_peer_causes_no_long_second_chain_without_finality(start_site, start_node):
     site = start_site([], has_bridge=False)
     start_node(site.relay)
