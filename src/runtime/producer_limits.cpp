@@ -116,7 +116,6 @@ void ProducerLimits::save_limits(BlockStore& store, const std::vector<Producer>&
     if (is_unlimited(ranges)) ranges = {Producer{key}};
     if (!ranges_by_key_.contains(key)) unlisted_keys_.insert(key);
   }
-  for (const PublicKey& key : configured_keys_) ranges_by_key.try_emplace(key);
   // A removed key keeps its entry, because an older config.toml or index may return. A restored
   // store may only predate a key's admission, which is no revocation.
   const bool is_store_restored = saved_digest_ != compute_digest();
@@ -128,6 +127,7 @@ void ProducerLimits::save_limits(BlockStore& store, const std::vector<Producer>&
       ranges_by_key.try_emplace(key);
     }
   }
+  for (const PublicKey& key : configured_keys_) ranges_by_key.try_emplace(key);
   for (const PublicKey& key : unlisted_keys_) ranges_by_key.try_emplace(key);
   try {
     save_unlisted_revocations(store, ranges_by_key);

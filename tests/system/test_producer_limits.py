@@ -111,14 +111,16 @@ def test_revocation_with_a_failed_file_write_survives_a_restore(
     assert OTHER_KEY not in str(node.get_json("/v1/producers"))
 
 
-@pytest.mark.parametrize("limit", [{}, {"first_height": 5}])
-def test_restore_of_an_index_from_before_an_admission_revokes_no_key(node, producer_key, limit):
+def check_restored_producers(node, producer_key, successive_ranges, is_configured=False):
+    """Restores the index of each producer set in turn."""
     backups = []
-    for ranges in ([], [{"key": OTHER_KEY} | limit]):
+    for ranges in successive_ranges:
         set_producers(node, {"key": producer_key.public_key}, *ranges)
         producers = node.get_json("/v1/producers")
         node.stop()
         backups.append((back_up_index(node), producers))
+        if is_configured and ranges:
+            node.options["producer"] = [producer_key.public_key, OTHER_KEY]
         node.start()
     for backup, expected_producers in backups:
         node.stop()
@@ -127,6 +129,20 @@ def test_restore_of_an_index_from_before_an_admission_revokes_no_key(node, produ
             node.stop()
             node.start()
             assert node.get_json("/v1/producers") == expected_producers
+
+
+@pytest.mark.parametrize("is_configured", [False, True])
+@pytest.mark.parametrize("limit", [{}, {"first_height": 5}])
+def test_restore_of_an_index_from_before_an_admission_revokes_no_key(
+    node, producer_key, limit, is_configured
+):
+    check_restored_producers(node, producer_key, ([], [{"key": OTHER_KEY} | limit]), is_configured)
+
+
+@pytest.mark.xfail(strict=True, reason="the older index's range replaces the one in the file")
+def test_restore_of_an_index_from_before_an_extension_narrows_no_range(node, producer_key):
+    ranges = ([{"key": OTHER_KEY, "last_height": 9}], [{"key": OTHER_KEY}])
+    check_restored_producers(node, producer_key, ranges)
 
 
 def test_admission_survives_a_restart_with_an_outdated_limits_file(node, producer_key):
