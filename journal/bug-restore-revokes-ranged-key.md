@@ -5,7 +5,7 @@
 **Symptom.** A key was admitted with `first_height`. After a start on an older index and a restore of the newest, the key was missing.
 
 **Cause.** A restored index that lacked a key counted as its revocation, unless the key had no range and was not configured.
-A second test found the configured case, which also occurred before that change.
+A second test found [the configured case](bug-restore-revokes-configured-key.md), which also occurred before that change.
 
 **Fix.** It never does. This costs nothing.
 

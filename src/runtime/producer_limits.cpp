@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <sstream>
+#include <utility>
 
 #include <fmt/core.h>
 
@@ -117,12 +118,12 @@ void ProducerLimits::save_limits(BlockStore& store, const std::vector<Producer>&
     if (!ranges_by_key_.contains(key)) unlisted_keys_.insert(key);
   }
   // A removed key keeps its entry, because an older config.toml or index may return. A restored
-  // store may only predate a key's admission, which is no revocation.
+  // store may only predate a key's admission or extension, so it does not change the key's entry.
   const bool is_store_restored = saved_digest_ != compute_digest();
   bool is_file_ahead = false;
   for (const auto& [key, ranges] : ranges_by_key_) {
     if (is_store_restored && !ranges.empty()) {
-      is_file_ahead |= ranges_by_key.try_emplace(key, ranges).second;
+      is_file_ahead |= std::exchange(ranges_by_key[key], ranges) != ranges;
     } else {
       ranges_by_key.try_emplace(key);
     }

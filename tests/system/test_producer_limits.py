@@ -139,7 +139,6 @@ def test_restore_of_an_index_from_before_an_admission_revokes_no_key(
     check_restored_producers(node, producer_key, ([], [{"key": OTHER_KEY} | limit]), is_configured)
 
 
-@pytest.mark.xfail(strict=True, reason="the older index's range replaces the one in the file")
 def test_restore_of_an_index_from_before_an_extension_narrows_no_range(node, producer_key):
     ranges = ([{"key": OTHER_KEY, "last_height": 9}], [{"key": OTHER_KEY}])
     check_restored_producers(node, producer_key, ranges)
