@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "crypto/random.h"
+#include "index/records.h"
 #include "storage/block_directory_binding.h"
 #include "storage/recovery.h"
 #include "storage/space_reserve.h"
@@ -78,6 +79,16 @@ struct DiskBlockStore::State {
       generation.write_generation(*writer, *reader);
     } catch (const StorageError&) {
       // The undo has taken effect. The next save repeats the write and reports the error.
+    }
+  }
+
+  /// Call after the commit of a producer set.
+  void begin_generation() {
+    generation.end_generation();
+    try {
+      generation.write_generation(*writer, *reader);
+    } catch (const StorageError&) {
+      // The set has taken effect. The next save repeats the write and reports the error.
     }
   }
 
@@ -278,6 +289,7 @@ bool DiskBlockStore::collect_garbage() {
 
 void DiskBlockStore::write_record(std::string_view name, ByteSpan value) {
   state_->writer->write_record(name, value);
+  if (name == kProducersRecord) state_->begin_generation();
 }
 
 std::optional<StoredBlock> DiskBlockStore::find_entry(const BlockId& block_id) {

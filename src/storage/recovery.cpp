@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "index/producer_set.h"
 #include "index/records.h"
 #include "storage/unreadable_data_error.h"
 
@@ -144,12 +145,27 @@ std::optional<SignedHeader> verify_block_file(BlockDirectory& directory, IndexWr
   }
 }
 
+/// Returns the set that admitted every block held since the index was last written, if it is known.
+std::optional<ProducerSet> read_latest_producers(const IndexGeneration& generation,
+                                                 IndexReader& reader) {
+  if (!generation.has_generation_file() || generation.is_index_stale()) return std::nullopt;
+  const std::string record = reader.read_text_record(kProducersRecord);
+  if (record.empty()) return std::nullopt;
+  return ProducerSet::parse_record(to_byte_span(record));
+}
+
 /// A file without an index entry comes from an interrupted save, or is newer than a restored index.
 /// In the second case the block was reported as held, so it must not be removed.
 void adopt_block_files(BlockDirectory& directory, GarbageFiles& garbage_files, IndexWriter& writer,
                        IndexReader& reader, std::span<const BlockId> block_ids,
-                       bool is_index_stale) {
+                       const IndexGeneration& generation) {
   const std::optional<BlockReference> finalized = writer.get_totals().finalized;
+  const std::optional<ProducerSet> producers = read_latest_producers(generation, reader);
+  // A stale index may predate a reset of finality, an admission, a rebuild or a wipe.
+  const auto is_refused = [&](const Header& header) {
+    return (finalized && header.height <= finalized->height && !generation.is_index_stale()) ||
+           (producers && !producers->contains_producer(header.producer_key, header.height));
+  };
   std::vector<SignedHeader> headers;
   for (const BlockId& block_id : block_ids) {
     const std::optional<StoredBlock> entry = reader.find_entry(block_id);
@@ -163,9 +179,8 @@ void adopt_block_files(BlockDirectory& directory, GarbageFiles& garbage_files, I
     }
     if (!header) {
       garbage_files.remove_block(block_id);
-    } else if (entry || is_index_stale || !finalized || header->header.height > finalized->height) {
-      // Finality refuses any other block. Its file stays, because a checkpoint can reset finality.
-      // A stale index may predate such a reset, a rebuild or a wipe.
+    } else if (entry || !is_refused(header->header)) {
+      // A refused block's file stays, because a checkpoint or a producer set may admit it later.
       directory.sync_block(block_id);
       headers.push_back(std::move(*header));
     }
@@ -183,7 +198,7 @@ void adopt_block_files(BlockDirectory& directory, GarbageFiles& garbage_files, I
 
 std::vector<BlockReference> reconcile_files(BlockDirectory& directory, GarbageFiles& garbage_files,
                                             IndexWriter& writer, IndexReader& reader,
-                                            bool is_index_stale) {
+                                            const IndexGeneration& generation) {
   const IndexTotals totals = writer.get_totals();
   // The XOR of the IDs in the directory and in the index. If all cancel, no file needs a lookup.
   BlockId difference{};
@@ -206,7 +221,7 @@ std::vector<BlockReference> reconcile_files(BlockDirectory& directory, GarbageFi
     }
   });
   std::sort(unindexed_ids.begin(), unindexed_ids.end());
-  adopt_block_files(directory, garbage_files, writer, reader, unindexed_ids, is_index_stale);
+  adopt_block_files(directory, garbage_files, writer, reader, unindexed_ids, generation);
   garbage_files.cancel_obsolete_removals(reader);
   if (held_file_count == totals.held_count) return {};
   return find_missing_files(directory, reader, totals.log_end);
@@ -221,7 +236,7 @@ std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexGener
     const bool is_index_stale = generation.is_index_stale();
     if (is_index_stale) undo_stale_decisions(directory, generation, writer, reader);
     std::vector<BlockReference> missing_blocks =
-        reconcile_files(directory, garbage_files, writer, reader, is_index_stale);
+        reconcile_files(directory, garbage_files, writer, reader, generation);
     // This is the last step, so that the start after an interruption repeats the others.
     if (is_index_stale) generation.adopt_stale_index(writer);
     return missing_blocks;

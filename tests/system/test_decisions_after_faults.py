@@ -2,11 +2,12 @@
 
 import contextlib
 import shutil
+import signal
 
 import pytest
 
 from block_format import encode_list
-from disk_faults import delete_index
+from disk_faults import back_up_index, delete_index
 from ledger_requests import read_block, reject_block
 from node_process import wait_until
 from test_full_disk import fill_disk, mount_file_system
@@ -27,7 +28,6 @@ def test_revocation_after_a_rebuild_survives_an_index_restore(node, producer_key
     assert node.get_json("/v1/producers") == expected_producers
 
 
-@pytest.mark.xfail(strict=True, reason="start-up cannot identify the file of an uncommitted block")
 def test_uncommitted_block_of_a_revoked_key_is_not_held_at_start(node, start_node):
     producer = start_node()
     (block_id,) = producer.publish_chain(1)
@@ -38,6 +38,17 @@ def test_uncommitted_block_of_a_revoked_key_is_not_held_at_start(node, start_nod
     shutil.copy(get_block_path(producer, block_id), get_block_path(node, block_id))
     node.start()
     assert read_block(node, block_id).status == 404
+
+
+def test_snapshot_of_the_index_from_before_an_admission_loses_no_block(node, producer_key):
+    set_producers(node, {"key": OTHER_KEY})
+    node.process.send_signal(signal.SIGSTOP)
+    backup = back_up_index(node)
+    node.process.send_signal(signal.SIGCONT)
+    set_producers(node, {"key": producer_key.public_key})
+    (block_id,) = node.publish_chain(1)
+    restart_with_index(node, backup)
+    assert read_block(node, block_id).status == 200
 
 
 @pytest.mark.xfail(strict=True, reason="version 0.4.0 does not update the generation file")
