@@ -1,5 +1,6 @@
 #include "runtime/node_runtime.h"
 
+#include <fmt/core.h>
 #include <sys/statvfs.h>
 
 #include "crypto/cpu_features.h"
@@ -16,7 +17,10 @@ namespace {
 std::unique_ptr<Transport> create_node_transport(const RelayConfig& config,
                                                  const NodeExtensions& extensions) {
   TransportConfig transport_config;
-  if (config.max_upload_mbps) transport_config.max_upload_rate = *config.max_upload_mbps * 1e6 / 8;
+  if (const std::optional<double> mbps = config.max_upload_mbps) {
+    if (!(*mbps > 0)) throw InputError(fmt::format("max_upload_mbps={} is not above 0", *mbps));
+    transport_config.max_upload_rate = *mbps * 1e6 / 8;
+  }
   auto transport = create_paced_transport(transport_config);
   if (extensions.decorate_transport) return extensions.decorate_transport(std::move(transport));
   return transport;

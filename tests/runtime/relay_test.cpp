@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <filesystem>
 #include <thread>
 
@@ -42,6 +43,15 @@ bool wait_for_report(Relay& relay, const std::function<bool(const NodeReport&)>&
     std::this_thread::sleep_for(2ms);
   }
   return true;
+}
+
+TEST(RelayTest, InvalidUploadLimitThrowsInputError) {
+  const TemporaryDirectory directory;
+  RelayConfig config = make_loopback_config(directory);
+  for (const double mbps : {0.0, -1.0, std::nan("")}) {
+    config.max_upload_mbps = mbps;
+    EXPECT_THROW(Relay{config}, InputError) << mbps;
+  }
 }
 
 TEST(RelayTest, RelaysBlocksWhileOtherThreadsUseThePoolAndTheStore) {
