@@ -13,7 +13,7 @@ more than 1,000 heights behind. Version 0.4.0 does the same.
 so a false tip alone has no effect. The timeout for data does not run during the delay.
 
 **Cost.** Such a node is unready and accepts no drafts until it is within one height, also after a restart. A faulty producer whose chain most of those peers follow
-causes that state until the ledger rejects the chain.
+causes that state until the ledger rejects the chain or [finalizes another](bug-excluded-branch-prolongs-catch-up.md).
 
 **Tests.** `test_node_behind_a_delayed_backlog_is_not_ready`, `DelayedBacklogOfMostVotersIsACatchUpAcrossARestart` and
 `DelayedBranchOfMostVotersIsACatchUpUntilItIsRejected`.

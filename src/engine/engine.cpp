@@ -103,6 +103,8 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
           [this] { return list_awaited_blocks(tracker_, gap_finder_); }, store_,
           [this](TimePoint time) { update_time_ = time; }),
       gap_finder_(std::bind_front(&BlockTracker::get_progress, &tracker_), store_),
+      excluded_branch_finder_(index_, tracker_, store_,
+                              [this](TimePoint time) { update_time_ = time; }),
       configured_producers_(config.producers),
       has_ledger_producers_(!get_record(state, kProducersRecord).empty()),
       random_seed_(config.peers.random_seed),
@@ -172,9 +174,11 @@ void NodeEngine::run_update(TimePoint now) {
                         .last_transfer_time = tracker_.get_last_transfer_time()};
   if (tracker_.get_count(BlockTracker::State::kDelayed) > 0) {
     const LinkSet chosen_links = links_.get_chosen_links() & links_.get_active_links();
-    if (const auto backlog = find_delayed_backlog(index_, tracker_, sync_client_, chosen_links)) {
+    if (const auto backlog = find_delayed_backlog(index_, tracker_, sync_client_, chosen_links,
+                                                  excluded_branch_finder_.update_excluded_ids())) {
+      excluded_branch_finder_.start_search(now, backlog->last_block);
       progress.active_holders = backlog->holders;
-      progress.target_height = std::max(progress.target_height, backlog->height);
+      progress.target_height = std::max(progress.target_height, backlog->last_block.height);
       progress.is_target_delayed = true;
     }
   }

@@ -8,6 +8,7 @@
 #include "draft/draft_receiver.h"
 #include "draft/draft_sender.h"
 #include "engine/ancestry_checker.h"
+#include "engine/excluded_branch_finder.h"
 #include "engine/job_monitor.h"
 #include "engine/orphan_checker.h"
 #include "engine/publisher.h"
@@ -233,6 +234,7 @@ class NodeEngine final : public Engine, TransportListener {
   ChainMonitor chain_monitor_;
   WaitingBranchMonitor waiting_branch_monitor_;
   GapFinder gap_finder_;
+  ExcludedBranchFinder excluded_branch_finder_;
 
   std::vector<Producer> configured_producers_;
   bool has_ledger_producers_;

@@ -452,6 +452,56 @@ TEST_P(ReadinessTest, DelayedBranchOfMostVotersIsACatchUpUntilItIsRejected) {
   EXPECT_TRUE(run_until([&] { return !get_status(node).is_catching_up; }));
 }
 
+TEST_P(ReadinessTest, DelayedBranchIsACatchUpUntilFinalityExcludesIt) {
+  TestNode& node = start_limited_node({&producer});
+  const BlockPtr head = make_chain(1)[0];
+  publish_block(node, head);
+  set_head(node, head);
+  const auto branch = make_chain(620, {.key_index = 1}, 1);
+  // The search needs two jobs for these delivered blocks.
+  for (TestNode* holder : {&node, &producer}) publish_blocks(*holder, std::span(branch).first(540));
+  publish_blocks(producer, std::span(branch).subspan(540));
+  EXPECT_FALSE(run_until([&] { return !get_status(node).is_catching_up; }, 3s));
+  set_head(node, head, head);
+  EXPECT_TRUE(run_until([&] { return !get_status(node).is_catching_up; }, 2s));
+  EXPECT_FALSE(run_until([&] { return get_status(node).is_catching_up; }, 3s));
+  EXPECT_GT(get_status(node).delayed_block_count, 1u);
+}
+
+TEST_P(ReadinessTest, DelayedBacklogAboveTheFinalizedBlockIsACatchUp) {
+  TestNode& node = start_limited_node({&producer});
+  const BlockPtr head = make_chain(1)[0];
+  for (TestNode* holder : {&node, &producer}) publish_block(*holder, head);
+  set_head(node, head, head);
+  publish_blocks(producer, make_chain(80, {.parent = head.get(), .key_index = 1}, 1));
+  EXPECT_FALSE(run_until([&] { return !get_status(node).is_catching_up; }, 3s));
+}
+
+TEST_P(ReadinessTest, DelayedBranchThatTheCheckpointExcludesIsNoCatchUp) {
+  TestNode& node = start_limited_node({&producer});
+  node.config.checkpoint = get_block_reference(*make_chain(1)[0]);
+  start_node(node);
+  ASSERT_TRUE(run_until_ready(node));
+  publish_blocks(producer, make_chain(80, {.key_index = 1}, 1));
+  EXPECT_TRUE(run_until([&] { return !get_status(node).is_catching_up; }, 2s));
+  EXPECT_FALSE(run_until([&] { return get_status(node).is_catching_up; }, 3s));
+  EXPECT_GT(get_status(node).delayed_block_count, 1u);
+}
+
+TEST_P(ReadinessTest, DelayedBranchThatAPruneExcludesIsACatchUpAfterTheUndo) {
+  TestNode& node = start_limited_node({&producer});
+  publish_blocks(node, make_chain(3));
+  prune_blocks(node, 3);
+  const auto branch = make_chain(80, {.key_index = 1}, 1);
+  publish_blocks(producer, branch);
+  EXPECT_TRUE(run_until([&] { return !get_status(node).is_catching_up; }, 2s));
+  wait_for_decision([&](DecisionCallback callback) {
+    node.engine->lower_prune_height(get_time(), 0, std::move(callback));
+  });
+  advance_time(1s);
+  EXPECT_FALSE(run_until([&] { return !get_status(node).is_catching_up; }, 3s));
+}
+
 TEST_P(ReadinessTest, LostBlocksThatThePeersHavePrunedAreReported) {
   const auto chain = make_chain(3);
   TestNode& node = start_new_node({&producer});

@@ -74,7 +74,6 @@ def test_delayed_headers_of_an_inbound_peer_are_no_catch_up(start_node, configur
     receiver.wait_for_status(ready=bool(peers))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-excluded-branch-prolongs-catch-up.md")
 def test_delayed_branch_that_finality_excludes_is_no_catch_up(node, start_node):
     receiver = start_node(node, **LOW_LIMITS)
     tip_id = publish_shared_chain(receiver, node)
