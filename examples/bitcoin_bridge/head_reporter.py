@@ -48,7 +48,7 @@ class HeadReporter:
 
     def report_head(self, status: Status, best_height: int) -> CommonBlock | None:
         """Returns None while best_height, the node's, is below every possible head."""
-        self._finality.expire_delays()
+        self._finality.expire_delays(status)
         self._check_finalized_block(status, best_height)
         max_height = max(status["tip_height"], self._submitter.get_max_height())
         top_height = min(best_height, max_height)

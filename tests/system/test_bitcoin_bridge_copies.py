@@ -166,9 +166,6 @@ def test_finality_waits_for_concurrent_copies(site, monkeypatch, is_growing):
     assert update_finalized_id(29) == block_ids[2]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only copies at the head's height delay finality"
-)
 def test_finality_waits_for_copies_that_arrive_slowly(site, monkeypatch):
     bridge, native_ids = create_bridge(site, finality_depth=2), site.mine_blocks(6)
     publish_copies(site, native_ids, split_block)
@@ -176,3 +173,39 @@ def test_finality_waits_for_copies_that_arrive_slowly(site, monkeypatch):
         publish_copies(site, native_ids[:count])
         monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda now=8 * count: now))
         assert update_chain(site, bridge)["finalized_id"] is None
+    # Neither an abandoned chain nor another block at one of its heights extends the wait.
+    site.client.publish_block(CHAIN_ID, [b"faulty"], bytes(32))
+    monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda: 34))
+    assert update_chain(site, bridge)["finalized_height"] == 4
+
+
+def test_finality_waits_for_a_transfer_until_its_timeout(site, monkeypatch):
+    bridge, native_ids = create_bridge(site, finality_depth=2), site.mine_blocks(4)
+    publish_copies(site, native_ids)
+    for elapsed_s, status_fields, expected_height in (
+        (0, {}, 0),
+        (100, {"ready": False}, 0),
+        (299, {"missing_block_count": 1}, 0),
+        (300, {"missing_block_count": 1, "ready": False}, 2),
+    ):
+        monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda now=elapsed_s: now))
+        bridge._update_chain(site.client.get_status() | status_fields, native_ids[-1])
+        assert site.client.get_status()["finalized_height"] == expected_height
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the lower ID can change chains at each height"
+)
+def test_bridge_that_compares_copies_later_finalizes_the_same_chain(site, monkeypatch):
+    native_ids = site.mine_blocks(4)
+    chains = [publish_copies(site, native_ids), publish_copies(site, native_ids, split_block)]
+    # A bridge that has both chains at this time finalizes expected_ids.
+    expected_ids, other_ids = sorted(chains, key=lambda chain: chain[-1])
+    while expected_ids[-1] < other_ids[-1]:
+        native_ids = site.mine_blocks(1)
+        for chain in chains:
+            chain.extend(publish_copies(site, native_ids, parent_id=chain[-1]))
+    bridge = create_bridge(site, finality_depth=2)
+    for elapsed_s in (0, 10):
+        monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda now=elapsed_s: now))
+        assert update_chain(site, bridge)["finalized_id"] not in other_ids
