@@ -25,6 +25,8 @@ PEER_TIMEOUT_S = 20.0
 PEER_SYNC_TIMEOUT_S = 10.0
 # The most unpublished blocks with which a peer can end the wait before PEER_TIMEOUT_S.
 MAX_EARLY_BACKLOG_COUNT = 100
+# Another publisher's copy of a new block arrives within this time.
+BACKLOG_SAMPLE_INTERVAL_S = FOREIGN_BLOCK_DELAY_RANGE_S[1]
 REFETCH_TIMEOUT_S = 5.0
 # Deliveries are processed between batches.
 BATCH_BLOCK_COUNT = 100
@@ -40,6 +42,13 @@ class ChainOptions:
     # A block is this node's own if its coinbase transaction contains these bytes.
     coinbase_tag: bytes
     finality_depth: int | None
+
+
+@dataclass(frozen=True)
+class BacklogSample:
+    time_s: float
+    best_height: int
+    backlog_count: int
 
 
 class ChainPublisher:
@@ -63,6 +72,10 @@ class ChainPublisher:
         self._peer_deadline: float | None = None
         # The fewest unpublished blocks during the wait for peers.
         self._min_backlog_count = 0
+        # The highest common block during that wait, and PEER_TIMEOUT_S after its arrival.
+        self._max_common_height = 0
+        self._copy_deadline = 0.0
+        self._backlog_sample: BacklogSample | None = None
         self._refetch_deadline = 0.0
         # The copies that ended the latest interrupted batch.
         self._known_copy_ids: set[str] = set()
@@ -77,19 +90,19 @@ class ChainPublisher:
         if status["pool_epoch"] != self._pool_epoch:
             self._pool_epoch, self._peer_deadline = status["pool_epoch"], None
             if parent.height < best_height:
-                self._peer_deadline = time.monotonic() + PEER_TIMEOUT_S
-                self._min_backlog_count = best_height - parent.height
+                self._restart_peer_timeout(best_height - parent.height)
+                self._max_common_height, self._copy_deadline = parent.height, 0.0
                 logging.info(
                     "waiting up to %d s for the blocks of the relay's peers", PEER_TIMEOUT_S
                 )
         if self._peer_deadline:
             backlog_count = best_height - parent.height
             if backlog_count < self._min_backlog_count:
-                self._peer_deadline = time.monotonic() + PEER_TIMEOUT_S
-                self._min_backlog_count = backlog_count
-            if self._has_peer_timeout_expired(self._peer_deadline) or (
-                self._is_duplication_safe(backlog_count) and self._has_peer_blocks()
-            ):
+                self._restart_peer_timeout(backlog_count)
+            if parent.height > self._max_common_height:
+                self._max_common_height = parent.height
+                self._copy_deadline = time.monotonic() + PEER_TIMEOUT_S
+            if self._can_end_wait(self._peer_deadline, best_height, backlog_count):
                 self._peer_deadline = None
             # parent may predate those blocks.
             return False
@@ -108,6 +121,32 @@ class ChainPublisher:
     def _can_publish(self, status: Status) -> bool:
         """A chain with another base height has no copy that a publication would duplicate."""
         return status["ready"] or self._head_reporter.find_peer_base_height(status) is not None
+
+    def _restart_peer_timeout(self, backlog_count: int) -> None:
+        self._peer_deadline = time.monotonic() + PEER_TIMEOUT_S
+        self._min_backlog_count, self._backlog_sample = backlog_count, None
+
+    def _can_end_wait(self, deadline: float, best_height: int, backlog_count: int) -> bool:
+        """A synchronising node raises backlog_count, which hides the arrival of existing copies."""
+        if self._is_duplication_safe(backlog_count):
+            return self._has_peer_timeout_expired(deadline) or self._has_peer_blocks()
+        return self._has_peer_timeout_expired(deadline) and (
+            self._has_peer_timeout_expired(self._copy_deadline)
+            or self._is_relay_current(BacklogSample(time.monotonic(), best_height, backlog_count))
+        )
+
+    def _is_relay_current(self, sample: BacklogSample) -> bool:
+        """Returns whether the relay has the previous sample's blocks and the backlog has not grown.
+
+        The arriving copies are then those of new blocks, which would extend the wait indefinitely.
+        """
+        previous = self._backlog_sample
+        if previous and sample.time_s < previous.time_s + BACKLOG_SAMPLE_INTERVAL_S:
+            return False
+        self._backlog_sample = sample
+        return previous is not None and sample.backlog_count <= min(
+            previous.backlog_count, sample.best_height - previous.best_height
+        )
 
     def _has_peer_timeout_expired(self, deadline: float) -> bool:
         """New connections extend deadline by at most PEER_SYNC_TIMEOUT_S in total."""

@@ -209,6 +209,48 @@ def test_copies_of_new_blocks_do_not_prolong_the_wait(start_site, monkeypatch):
     assert site.relay.get_status()["tip_height"] == len(native_ids)
 
 
+def measure_wait(monkeypatch, get_heights):
+    """Returns the elapsed seconds and the backlog. get_heights gives the relay's and the node's."""
+    relay = SimpleNamespace(list_peers=lambda: {"peers": []})
+    relay.get_status = lambda: {"missing_block_count": 0, "undelivered_block_count": 0}
+    options = publisher.ChainOptions(0, True, True, b"", finality_depth=2)
+    chain_publisher = publisher.ChainPublisher(None, relay, None, None, options)
+    for elapsed_s in range(300):
+        monkeypatch.setattr(publisher, "time", SimpleNamespace(monotonic=lambda now=elapsed_s: now))
+        relay_height, best_height = get_heights(elapsed_s)
+        common_height = min(relay_height, best_height)
+        parent = publisher.CommonBlock("", common_height, "")
+        chain_publisher.publish_chain({"pool_epoch": "1"}, parent, {"height": best_height})
+        if chain_publisher._peer_deadline is None:
+            return elapsed_s, best_height - common_height
+    pytest.fail("the wait did not end")
+
+
+@pytest.mark.parametrize(
+    "get_best_height",
+    [
+        pytest.param(lambda time_s: 63 if time_s else 3, id="early_burst"),
+        pytest.param(lambda time_s: 63 if time_s >= 19 else time_s + 3, id="late_burst"),
+        pytest.param(lambda time_s: min(3 + 25 * ((time_s + 19) // 20), 103), id="several_bursts"),
+        pytest.param(lambda time_s: min(3 + 2 * time_s, 150), id="faster_than_the_relay"),
+    ],
+)
+def test_wait_lasts_while_copies_arrive_and_the_node_synchronises(monkeypatch, get_best_height):
+    _, backlog_count = measure_wait(monkeypatch, lambda time_s: (time_s, get_best_height(time_s)))
+    assert backlog_count <= 2
+
+
+@pytest.mark.parametrize(
+    ("get_heights", "expected_s"),
+    [
+        pytest.param(lambda time_s: (min(time_s, 30), 3 + 2 * time_s), 50, id="copies_stop"),
+        pytest.param(lambda time_s: (time_s, time_s + 6), 30, id="another_bridge_publishes"),
+    ],
+)
+def test_wait_ends_with_a_long_backlog_of_a_growing_chain(monkeypatch, get_heights, expected_s):
+    assert measure_wait(monkeypatch, get_heights)[0] == expected_s
+
+
 def test_wiped_peer_causes_no_long_second_chain_without_finality(start_site, start_node):
     site = start_site([], has_bridge=False)
     start_node(site.relay)
