@@ -94,6 +94,51 @@ def test_malformed_response_is_a_relay_error(mock, body):
             send_request()
 
 
+@pytest.mark.parametrize("status", [200, 410])
+def test_impossible_body_length_is_an_unavailable_error(mock, status):
+    lengths = [b"Content-Length: %d\r\n\r\n" % size for size in (2**50, 2**64)]
+    lengths += [b"Transfer-Encoding: chunked\r\n\r\n%x\r\n" % size for size in (-5, 2**64)]
+    for length in lengths:
+        mock.responses += [b"HTTP/1.1 %d Text\r\n%babc" % (status, length)] * 2
+        with pytest.raises(relay.RelayUnavailableError):
+            mock.client.get_block_transactions(CHAIN_ID)
+        with pytest.raises(relay.RelayUnavailableError):
+            next(mock.client.follow_events(reconnect_timeout_s=0))
+
+
+def test_deeply_nested_json_is_a_relay_error(mock, tmp_path):
+    body = b"[" * 100_000
+    mock.responses += [format_response(body), format_response(body, 409)]
+    (tmp_path / "addresses.json").write_bytes(body)
+    for client in (mock.client, mock.client, relay.RelayClient(tmp_path)):
+        with pytest.raises(relay.RelayError):
+            client.get_status()
+
+
+@pytest.mark.parametrize(
+    "members",
+    [
+        {"warnings": None, "blocks": None, "next_cursor": None},
+        {"warnings": [{}], "blocks": [], "next_cursor": "\ud800"},
+    ],
+)
+def test_malformed_member_is_a_relay_error(mock, members):
+    mock.responses += [format_response(json.dumps({"block_id": "a", **members}).encode())] * 2
+    with pytest.raises(relay.MalformedDataError):
+        mock.client.publish_block(CHAIN_ID, [])
+    with pytest.raises(relay.MalformedDataError):
+        next(mock.client.list_side_blocks())
+
+
+@pytest.mark.parametrize("event_id", ["a\rb", "\u20ac"])
+def test_event_id_that_no_header_can_carry_is_a_relay_error(mock, event_id):
+    data = b'{"block_id":"b","parent_id":"a","height":1}'
+    event = b"id: %b\nevent: held\ndata: %b\n\n" % (event_id.encode(), data)
+    mock.responses.append(format_response(event))
+    with pytest.raises(relay.MalformedDataError):
+        next(mock.client.follow_events())
+
+
 def test_malformed_argument_is_a_relay_error(mock):
     for call_client in (
         lambda: relay.decode_transaction_list(b"\1"),

@@ -11,7 +11,7 @@ from urllib.parse import quote, urlencode
 
 from .connection import Endpoint, open_response, read_endpoint, read_whole_body
 from .errors import MalformedDataError, RelayUnavailableError, convert_parse_errors
-from .event_stream import parse_events
+from .event_stream import check_header_value, parse_events
 from .models import (
     Block,
     ChainState,
@@ -142,10 +142,12 @@ class RelayClient:
             page = self._request_json(
                 "GET", f"/v1/side-blocks{query}", required_keys=("blocks", "next_cursor")
             )
-            yield from page["blocks"]
+            with convert_parse_errors("a page of side blocks"):
+                blocks = list(page["blocks"])
+                query = "?" + urlencode({"after": page["next_cursor"]})
+            yield from blocks
             if not page["next_cursor"]:
                 return
-            query = "?" + urlencode({"after": page["next_cursor"]})
 
     def set_head(self, head_id: str, finalized_id: str | None = None) -> ChainState:
         """Reports the ledger's fork choice. finalized_id never moves back."""
@@ -217,8 +219,7 @@ class RelayClient:
         Raises UnknownEventIdError if the log no longer has the last event, and
         RelayUnavailableError once attempts to connect have failed for reconnect_timeout_s.
         """
-        if last_event_id and not (last_event_id.isascii() and last_event_id.isprintable()):
-            raise MalformedDataError(f"last_event_id={last_event_id!r} is not an event ID")
+        check_header_value("last_event_id", last_event_id or "")
         headers = {"Last-Event-ID": last_event_id} if last_event_id else {}
         reconnect_deadline: float | None = None
         while True:
@@ -234,6 +235,7 @@ class RelayClient:
                 ) as response:
                     reconnect_deadline = None
                     if replay_start := response.getheader(REPLAY_START_HEADER):
+                        check_header_value(REPLAY_START_HEADER, replay_start)
                         headers.setdefault(REPLAY_START_HEADER, replay_start)
                     for event in parse_events(response):
                         headers["Last-Event-ID"] = event.id
@@ -284,8 +286,9 @@ class RelayClient:
         block: PublishedBlock = self._request_json(
             "POST", target, body, required_keys=("block_id",)
         )
-        for warning in block.get("warnings", []):
-            logger.warning("block_id=%s: %s", block["block_id"], warning["message"])
+        with convert_parse_errors("the list of a published block's warnings"):
+            for warning in block.get("warnings", []):
+                logger.warning("block_id=%s: %s", block["block_id"], warning["message"])
         return block
 
     def _post_draft(self, **parameters: str | int) -> str:

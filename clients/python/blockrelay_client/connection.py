@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from .errors import (
+    PARSE_ERRORS,
     MalformedDataError,
     RelayError,
     RelayUnavailableError,
@@ -99,12 +100,23 @@ def read_endpoint(data_directory: Path) -> Endpoint:
         raise RelayError(f"cannot read data_directory={data_directory}: {error}") from error
     except OSError as error:
         raise RelayUnavailableError(f"cannot read {data_directory}: {error}") from error
-    except (ValueError, KeyError, TypeError) as error:
+    except PARSE_ERRORS as error:
         # A power loss can leave the file incomplete, and every start writes it again.
         raise RelayUnavailableError(
             f"no node is running: {data_directory}/addresses.json is incomplete"
         ) from error
     return Endpoint(api_address, token, f"{metadata.st_dev}:{metadata.st_ino}")
+
+
+@contextlib.contextmanager
+def convert_length_errors() -> Iterator[None]:
+    """HTTPResponse passes any Content-Length or chunk size to its buffer, even a negative one."""
+    try:
+        yield
+    except RelayError:
+        raise
+    except (ValueError, OverflowError, MemoryError) as error:
+        raise HTTPException(f"cannot read a body of the declared length: {error!r}") from error
 
 
 def read_whole_body(response: HTTPResponse) -> bytes:
@@ -138,7 +150,7 @@ def open_response(
             # The node may refuse a request and close the connection before the upload has ended.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
                 connection.request(method, target, body, headers)
-            with connection.getresponse() as response:
+            with connection.getresponse() as response, convert_length_errors():
                 if response.status >= 300:
                     raise parse_api_error(response.status, response.read())
                 connected_socket.settimeout(body_timeout_s or timeout_s)

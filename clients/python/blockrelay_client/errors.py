@@ -53,12 +53,16 @@ class TemporaryApiError(ApiError, RelayUnavailableError):
     """
 
 
+# json raises RecursionError for deeply nested input.
+PARSE_ERRORS = (ValueError, KeyError, TypeError, RecursionError)
+
+
 @contextlib.contextmanager
 def convert_parse_errors(description: str) -> Iterator[None]:
     """Raises MalformedDataError for invalid text or JSON, or a missing JSON member."""
     try:
         yield
-    except (ValueError, KeyError, TypeError) as error:
+    except PARSE_ERRORS as error:
         raise MalformedDataError(f"{description} is malformed: {error!r}") from error
 
 
@@ -66,7 +70,7 @@ def parse_api_error(status: int, body: bytes) -> ApiError:
     try:
         error = json.loads(body)["error"]
         code, message = str(error["code"]), str(error["message"])
-    except (ValueError, KeyError, TypeError):
+    except PARSE_ERRORS:
         code, message = "unexpected_response", repr(body[:200])
     error_types: dict[str, type[ApiError]] = {
         "conflict": ConflictError,

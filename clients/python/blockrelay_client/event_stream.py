@@ -3,15 +3,22 @@
 import json
 from collections.abc import Iterable, Iterator
 
-from .errors import convert_parse_errors
+from .errors import MalformedDataError, convert_parse_errors
 from .models import Event
+
+
+def check_header_value(name: str, value: str) -> str:
+    """Returns value, which a request for the event stream will send as a header."""
+    if not (value.isascii() and value.isprintable()):
+        raise MalformedDataError(f"{name}={value!r} is not one line of ASCII text")
+    return value
 
 
 def parse_event(fields: dict[bytes, bytes]) -> Event:
     with convert_parse_errors("an event"):
         data = json.loads(fields[b"data"])
         return Event(
-            fields[b"id"].decode(),
+            check_header_value("id", fields[b"id"].decode()),
             fields[b"event"].decode(),
             data["block_id"],
             data["parent_id"],
