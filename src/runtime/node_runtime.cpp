@@ -89,12 +89,13 @@ void NodeRuntime::apply_producer_limits() {
 }
 
 void NodeRuntime::set_producers(const std::vector<Producer>& producers) {
+  const ProducerSet valid_set(producers);  // An InputError must precede every write.
   const std::lock_guard lock(producer_mutex_);
   producer_limits_.save_digest(store_);
   wait_for_write([&](Engine& engine, TimePoint now, WriteCallback callback) {
     engine.set_producers(now, producers, std::move(callback));
   });
-  producer_limits_.save_limits(store_, producers);
+  producer_limits_.save_limits(store_, valid_set.get_producers());
 }
 
 void NodeRuntime::change_peers(const std::function<void(Engine&, TimePoint)>& function) {

@@ -84,7 +84,12 @@ std::vector<Producer> ProducerLimits::apply_limits(const std::vector<Producer>& 
   std::vector<Producer> limited_producers;
   for (const Producer& producer : producers) {
     const auto entry = ranges_by_key_.find(producer.key);
-    if (entry == ranges_by_key_.end() || std::ranges::count(entry->second, producer) > 0) {
+    // Keeping such a range whole makes the function idempotent, although limits may overlap.
+    const auto contains_range = [&](const Producer& limit) {
+      return limit.first_height <= producer.first_height &&
+             producer.last_height <= limit.last_height;
+    };
+    if (entry == ranges_by_key_.end() || std::ranges::any_of(entry->second, contains_range)) {
       limited_producers.push_back(producer);
       continue;
     }

@@ -1,6 +1,8 @@
 """The ledger's limits on configured producers survive a wipe of the storage."""
 
+import contextlib
 import signal
+import sqlite3
 
 import pytest
 
@@ -142,6 +144,55 @@ def test_restore_of_an_index_from_before_an_admission_revokes_no_key(
 def test_restore_of_an_index_from_before_an_extension_narrows_no_range(node, producer_key):
     ranges = ([{"key": OTHER_KEY, "last_height": 9}], [{"key": OTHER_KEY}])
     check_restored_producers(node, producer_key, ranges)
+
+
+def test_invalid_set_on_a_restored_index_changes_no_limit(node):
+    set_producers(node, {"key": OTHER_KEY, "last_height": 9})
+    node.stop()
+    backup = back_up_index(node)
+    node.start()
+    set_producers(node, {"key": OTHER_KEY})
+    node.stop()
+    expected_limits = (node.directory / "producer-limits").read_text()
+    restore_index(node, backup)
+    node.start()
+    body = {"producers": [{"key": OTHER_KEY, "first_height": 2, "last_height": 1}]}
+    node.send_request("PUT", "/v1/producers", body).get_error_message(400)
+    node.stop()
+    node.start()
+    assert (node.directory / "producer-limits").read_text() == expected_limits
+
+
+def test_restart_on_a_restored_index_adds_no_range(node):
+    set_producers(node, {"key": OTHER_KEY, "last_height": 150})
+    node.stop()
+    backup = back_up_index(node)
+    node.start()
+    ranges = [{"last_height": 100}, {"first_height": 100, "last_height": 200}]
+    set_producers(node, *({"key": OTHER_KEY} | limit for limit in ranges))
+    node.stop()
+    restore_index(node, backup)
+    node.start()
+    expected_producers = node.get_json("/v1/producers")
+    node.stop()
+    node.start()
+    assert node.get_json("/v1/producers") == expected_producers
+
+
+@pytest.mark.xfail(strict=True, reason="an index of version 0.4.0 looks like a restored one")
+def test_upgrade_keeps_an_extension_that_the_limits_file_lacks(node):
+    set_producers(node, {"key": OTHER_KEY, "last_height": 9})
+    (node.directory / "producer-limits.new").mkdir()
+    body = {"producers": [{"key": OTHER_KEY}]}
+    node.send_request("PUT", "/v1/producers", body).get_error_message(503)
+    expected_producers = node.get_json("/v1/producers")
+    node.stop()
+    # Version 0.4.0 writes neither the digest nor the generation file.
+    with contextlib.closing(sqlite3.connect(node.directory / "index.sqlite")) as index, index:
+        index.execute("DELETE FROM records WHERE name = 'producer_limits_digest'")
+    next(node.directory.glob("blocks/*.undo")).unlink()
+    node.start()
+    assert node.get_json("/v1/producers") == expected_producers
 
 
 def test_admission_survives_a_restart_with_an_outdated_limits_file(node, producer_key):
