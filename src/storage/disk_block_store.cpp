@@ -82,16 +82,6 @@ struct DiskBlockStore::State {
     }
   }
 
-  /// Call after the commit of a producer set.
-  void begin_generation() {
-    generation.end_generation();
-    try {
-      generation.write_generation(*writer, *reader);
-    } catch (const StorageError&) {
-      // The set has taken effect. The next save repeats the write and reports the error.
-    }
-  }
-
   void remove_garbage_files() {
     for (; !garbage_ids.empty(); garbage_ids.pop_back()) {
       garbage_files.remove_block(garbage_ids.back());
@@ -289,7 +279,7 @@ bool DiskBlockStore::collect_garbage() {
 
 void DiskBlockStore::write_record(std::string_view name, ByteSpan value) {
   state_->writer->write_record(name, value);
-  if (name == kProducersRecord) state_->begin_generation();
+  if (name == kProducersRecord) state_->generation.end_generation();
 }
 
 std::optional<StoredBlock> DiskBlockStore::find_entry(const BlockId& block_id) {

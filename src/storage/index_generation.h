@@ -26,8 +26,9 @@ class IndexGeneration {
   /// first_id must be random.
   void load_generations(IndexReader& reader, std::uint64_t first_id);
   bool is_index_stale() const;
-  /// If false, the index may be older than the block files without counting as stale.
-  bool has_generation_file() const { return !file_ids_.empty(); }
+  /// True if the index has the generation in which blocks were last saved. Version 0.4.0 saves them
+  /// without a generation, so an index can be neither current nor stale.
+  bool is_index_current() const;
   /// Returns blocks that were rejected in the index that last ran beside the block files.
   std::set<BlockId> read_latest_rejections() const;
   /// Call once the index holds the block files, and has no decision that deletes one. It is then no
@@ -57,6 +58,7 @@ class IndexGeneration {
   std::vector<std::string> index_ids_;
   /// There are several files if an operator has merged two copies of the blocks.
   std::vector<std::string> file_ids_;
+  bool has_marker_file_ = false;
 };
 
 }  // namespace blockrelay

@@ -148,10 +148,14 @@ std::optional<SignedHeader> verify_block_file(BlockDirectory& directory, IndexWr
 /// Returns the set that admitted every block held since the index was last written, if it is known.
 std::optional<ProducerSet> read_latest_producers(const IndexGeneration& generation,
                                                  IndexReader& reader) {
-  if (!generation.has_generation_file() || generation.is_index_stale()) return std::nullopt;
+  if (!generation.is_index_current()) return std::nullopt;
   const std::string record = reader.read_text_record(kProducersRecord);
   if (record.empty()) return std::nullopt;
-  return ProducerSet::parse_record(to_byte_span(record));
+  try {
+    return ProducerSet::parse_record(to_byte_span(record));
+  } catch (const InputError&) {
+    return std::nullopt;  // The store accepts any record. The engine reports a malformed one.
+  }
 }
 
 /// A file without an index entry comes from an interrupted save, or is newer than a restored index.
@@ -161,26 +165,22 @@ void adopt_block_files(BlockDirectory& directory, GarbageFiles& garbage_files, I
                        const IndexGeneration& generation) {
   const std::optional<BlockReference> finalized = writer.get_totals().finalized;
   const std::optional<ProducerSet> producers = read_latest_producers(generation, reader);
-  // A stale index may predate a reset of finality, an admission, a rebuild or a wipe.
-  const auto is_refused = [&](const Header& header) {
-    return (finalized && header.height <= finalized->height && !generation.is_index_stale()) ||
-           (producers && !producers->contains_producer(header.producer_key, header.height));
+  const bool is_index_stale = generation.is_index_stale();
+  const auto is_revoked = [&](const Header& header) {
+    return producers && !producers->contains_producer(header.producer_key, header.height);
   };
   std::vector<SignedHeader> headers;
   for (const BlockId& block_id : block_ids) {
     const std::optional<StoredBlock> entry = reader.find_entry(block_id);
     std::optional<SignedHeader> header;
-    try {
-      if (!entry || entry->availability == Availability::kAbsent) {
-        header = verify_block_file(directory, writer, block_id);
-      }
-    } catch (const std::bad_alloc&) {
-      continue;  // The file stays for a start with more memory.
+    if (!entry || entry->availability == Availability::kAbsent) {
+      header = verify_block_file(directory, writer, block_id);
     }
-    if (!header) {
+    if (!header || (!entry && is_revoked(header->header))) {
       garbage_files.remove_block(block_id);
-    } else if (entry || !is_refused(header->header)) {
-      // A refused block's file stays, because a checkpoint or a producer set may admit it later.
+    } else if (entry || is_index_stale || !finalized || header->header.height > finalized->height) {
+      // Finality refuses any other block. Its file stays, because a checkpoint can reset finality.
+      // A stale index may predate such a reset, a rebuild or a wipe.
       directory.sync_block(block_id);
       headers.push_back(std::move(*header));
     }

@@ -3,13 +3,14 @@
 import contextlib
 import shutil
 import signal
+import subprocess
 
 import pytest
 
 from block_format import encode_list
-from disk_faults import back_up_index, delete_index
+from disk_faults import back_up_index, delete_index, restore_index
 from ledger_requests import read_block, reject_block
-from node_process import wait_until
+from node_process import PROGRAM, TIMEOUT_S, wait_until
 from test_full_disk import fill_disk, mount_file_system
 from test_producer_limits import OTHER_KEY, set_producers
 from test_start_up_recovery import get_block_path
@@ -28,16 +29,25 @@ def test_revocation_after_a_rebuild_survives_an_index_restore(node, producer_key
     assert node.get_json("/v1/producers") == expected_producers
 
 
-def test_uncommitted_block_of_a_revoked_key_is_not_held_at_start(node, start_node):
+RESTORE_MARK = pytest.mark.xfail(strict=True, reason="a restored index keeps every block file")
+
+
+@pytest.mark.parametrize("is_restored", [False, pytest.param(True, marks=RESTORE_MARK)])
+def test_uncommitted_block_of_a_revoked_key_is_not_held_at_start(node, start_node, is_restored):
     producer = start_node()
     (block_id,) = producer.publish_chain(1)
     producer.stop()
+    backup = back_up_running_node(node)
     set_producers(node, {"key": OTHER_KEY})
     node.stop()
+    if is_restored:
+        restore_index(node, backup)
     # A crash between the write and the commit leaves this file.
     shutil.copy(get_block_path(producer, block_id), get_block_path(node, block_id))
     node.start()
     assert read_block(node, block_id).status == 404
+    # A later start on a restored index would hold a remaining file.
+    assert not get_block_path(node, block_id).exists()
 
 
 def test_snapshot_of_the_index_from_before_an_admission_loses_no_block(node, producer_key):
@@ -48,6 +58,23 @@ def test_snapshot_of_the_index_from_before_an_admission_loses_no_block(node, pro
     set_producers(node, {"key": producer_key.public_key})
     (block_id,) = node.publish_chain(1)
     restart_with_index(node, backup)
+    assert read_block(node, block_id).status == 200
+
+
+def test_start_without_the_memory_for_an_unindexed_block_loses_nothing(node, producer_key):
+    set_producers(node, {"key": OTHER_KEY})
+    backup = back_up_running_node(node)
+    set_producers(node, {"key": producer_key.public_key})
+    block_id = node.publish_block([bytes([index]) * (4 << 20) for index in range(16)])
+    node.stop()
+    restore_index(node, backup)
+    addresses = ["--listen", "127.0.0.1:0", "--api-listen", "127.0.0.1:0"]
+    options = ["--data-dir", node.directory, "--chain", node.options["chain"], *addresses]
+    command = ["prlimit", f"--data={48 << 20}", PROGRAM, "run", *options]
+    result = subprocess.run(command, capture_output=True, timeout=TIMEOUT_S, check=False)
+    assert result.returncode == 1
+    assert b"memory" in result.stderr
+    node.start()
     assert read_block(node, block_id).status == 200
 
 
@@ -101,3 +128,10 @@ def test_uncommitted_child_of_a_rejected_block_is_not_relayed(node, start_node, 
         with contextlib.suppress(AssertionError):
             wait_until(lambda: read_block(peer, child_id).status == 200, "a relay", timeout_s=5)
         assert read_block(peer, child_id).status == 404
+
+
+def test_revocation_does_not_write_to_the_block_directory(node):
+    """That directory may be on a slower disk than the index."""
+    expected_paths = set(node.directory.glob("blocks/*"))
+    set_producers(node, {"key": OTHER_KEY})
+    assert set(node.directory.glob("blocks/*")) == expected_paths

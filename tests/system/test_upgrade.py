@@ -5,7 +5,11 @@ import os
 import pytest
 
 from block_format import CHAIN_ID, encode_list, make_transactions
+from disk_faults import back_up_index
+from ledger_requests import read_block
 from node_process import PROGRAM
+from test_producer_limits import OTHER_KEY, set_producers
+from test_undo_files import restart_with_index
 
 PREVIOUS_PROGRAM = os.environ.get("BLOCKRELAY_PREVIOUS_PROGRAM")
 
@@ -37,3 +41,16 @@ def test_every_block_reaches_every_node_during_a_rolling_upgrade(start_node):
     for node in nodes:
         assert {block_id: node.wait_for_transactions(block_id) for block_id in lists} == lists
         assert "banned" not in node.read_log()
+
+
+def test_index_from_before_an_admission_by_the_previous_release_loses_no_block(node, producer_key):
+    set_producers(node, {"key": OTHER_KEY})
+    node.stop()
+    backup = back_up_index(node)
+    node.launcher = (PREVIOUS_PROGRAM,)
+    node.start()
+    set_producers(node, {"key": producer_key.public_key})
+    (block_id,) = node.publish_chain(1)
+    node.launcher = (PROGRAM,)
+    restart_with_index(node, backup)
+    assert read_block(node, block_id).status == 200
