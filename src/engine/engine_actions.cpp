@@ -231,10 +231,9 @@ void NodeEngine::execute_action(TimePoint, const ReportStall& action) {
 
 void NodeEngine::execute_action(TimePoint now, const SaveBlock& action) {
   peer_manager_->record_verified_block(now, action.block);
-  // A publish call that still waits for its answer precedes any decision since its check.
+  // This covers a pending publish call too, because no decision waits for a failing save.
   writer_.save_block(action.block, action.early_offer, [this, block = action.block] {
-    return !pending_publishes_.contains(block->block_id) &&
-           validator_.check_policy(block->header).has_value();
+    return validator_.check_policy(block->header).has_value();
   });
   cache_.add_block(action.block);
 }
@@ -268,7 +267,7 @@ void NodeEngine::execute_action(TimePoint now, const FinishedSave& action) {
   }
   sync_server_.send_pending_replies(now);
   PublishResult result{.state = action.state};
-  if (action.outcome == FinishedSave::Outcome::kDiscarded) {
+  if (action.outcome == FinishedSave::Outcome::kDiscarded || action.may_be_rejected) {
     result.storage_error = "the block was pruned, rejected or refused while its save was failing";
   }
   finish_publish_calls(now, action.block->block_id, result);

@@ -225,6 +225,8 @@ void BlockWriter::finish_commit() {
       } else {
         result.outcome = FinishedSave::Outcome::kDiscarded;
       }
+    } else {
+      result.may_be_rejected = commit.plan.has_rejected_blocks && result.state == BlockState::kHeld;
     }
     push_action(std::move(result));
   }

@@ -37,6 +37,9 @@ struct FinishedSave {
   TimePoint written_time;
   /// The block's state after this commit.
   BlockState state = BlockState::kHeld;
+  /// The block is new and undelivered, and its commit has found a rejected parent. For a published
+  /// block, whose parent was delivered, this implies its rejection.
+  bool may_be_rejected = false;
 };
 
 /// The blocks stay queued.

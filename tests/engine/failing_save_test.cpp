@@ -1,4 +1,4 @@
-// Decisions that take effect while a received block's save is failing.
+// Decisions that take effect while a block's save is failing.
 #include <gtest/gtest.h>
 
 #include "tests/engine/test_network.h"
@@ -30,6 +30,14 @@ class FailingSaveTest : public testing::TestWithParam<MemoryStore::Failure>, pub
     EXPECT_EQ(get_status(node).not_ready_reason, "");
   }
 
+  /// Returns while the repeated call waits for the next retry of the save.
+  void repeat_failed_publish() {
+    ASSERT_NE(publish_block(node, side_block).storage_error, "");
+    node.engine->publish_block(
+        get_time(), side_block, {},
+        [this](TimePoint, const PublishResult& result) { publish_result = result; });
+  }
+
   void expect_side_block(bool is_held) {
     EXPECT_EQ(node.store.inspect_entry(side_block->block_id).has_value(), is_held);
     EXPECT_EQ(node.store.blocks.contains(side_block->block_id), is_held);
@@ -39,6 +47,7 @@ class FailingSaveTest : public testing::TestWithParam<MemoryStore::Failure>, pub
   TestNode& node = start_new_node({&peer});
   const std::vector<BlockPtr> chain = make_chain(4);
   const BlockPtr side_block = make_chain(1, {chain[0].get(), 1}).front();
+  std::optional<PublishResult> publish_result;
 };
 
 TEST_P(FailingSaveTest, FinalityRefusesTheBlock) {
@@ -70,6 +79,55 @@ TEST_P(FailingSaveTest, BlockHasItsContentsAfterAPruneAndItsUndo) {
   });
   end_failure();
   expect_side_block(true);
+}
+
+TEST_P(FailingSaveTest, RepeatedPublishFailsAfterFinality) {
+  repeat_failed_publish();
+  EXPECT_EQ(set_head(node, chain[2], chain[2]), DecisionResult::Status::kSuccess);
+  ASSERT_FALSE(publish_result);
+  end_failure();
+  expect_side_block(false);
+  EXPECT_NE(publish_result.value().storage_error, "");
+}
+
+TEST_P(FailingSaveTest, RepeatedPublishFailsAfterARevocation) {
+  repeat_failed_publish();
+  std::optional<std::string> error;
+  node.engine->set_producers(get_time(), {node.config.producers[0]},
+                             [&](TimePoint, const std::string& value) { error = value; });
+  ASSERT_TRUE(run_until([&] { return error == ""; }));
+  ASSERT_FALSE(publish_result);
+  end_failure();
+  expect_side_block(false);
+  EXPECT_NE(publish_result.value().storage_error, "");
+}
+
+TEST_P(FailingSaveTest, RepeatedPublishFailsAfterTheRejectionOfItsParent) {
+  repeat_failed_publish();
+  // The retry starts during the rejection's commit, before any lookup of rejected blocks.
+  advance_time(500ms - kJobDuration - 1ms);
+  ASSERT_FALSE(publish_result);
+  node.store.failure = MemoryStore::Failure::kNone;
+  EXPECT_EQ(set_rejected(node, chain[0]), DecisionResult::Status::kSuccess);
+  end_failure();
+  EXPECT_NE(publish_result.value().storage_error, "");
+}
+
+TEST_P(FailingSaveTest, RepeatedPublishFailsAfterAPrune) {
+  repeat_failed_publish();
+  prune_blocks(node, 3);
+  ASSERT_FALSE(publish_result);
+  end_failure();
+  expect_side_block(false);
+  EXPECT_NE(publish_result.value().storage_error, "");
+}
+
+TEST_P(FailingSaveTest, RepeatedPublishSucceedsAfterAnUnrelatedRejection) {
+  repeat_failed_publish();
+  EXPECT_EQ(set_rejected(node, chain[1]), DecisionResult::Status::kSuccess);
+  end_failure();
+  expect_side_block(true);
+  EXPECT_EQ(publish_result.value().storage_error, "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Steps, FailingSaveTest,
