@@ -176,12 +176,15 @@ void DecisionQueue::start_next_decision() {
   if (writer_.has_pending_save(decision.preceding_save_count, is_awaited)) return;
   is_decision_running_ = true;
   const auto effects = std::make_shared<Effects>(Effects{undo_count_});
-  const auto run = [effects, apply = decision.apply](BlockStore& store) {
+  // A failed correction would skip handle_success after a commit. run_maintenance repeats it.
+  const bool corrects_prune_height = !decision.handle_success;
+  const auto run = [effects, corrects_prune_height, apply = decision.apply](BlockStore& store) {
     try {
       apply(store, *effects);
     } catch (const DecisionError& error) {
       effects->result = {get_decision_status(error.reason), error.what()};
     }
+    if (!corrects_prune_height) return;
     const IndexTotals totals = store.get_totals();
     effects->lower_prune_height(store, BlockIndex::get_tip(totals).height + 1);
   };

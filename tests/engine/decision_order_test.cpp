@@ -1,6 +1,7 @@
 // The answer to a decision is that of its position among concurrent decisions.
 #include <gtest/gtest.h>
 
+#include "index/records.h"
 #include "tests/engine/test_network.h"
 
 namespace blockrelay {
@@ -55,6 +56,19 @@ TEST_F(DecisionOrderTest, UndoAfterAFailedUndoAndARestartDiscardsTheSavedCursors
   start_node(follower);
   start_node(node);
   EXPECT_TRUE(run_until([&] { return follower.store.blocks.size() == chain.size(); }));
+}
+
+TEST_F(DecisionOrderTest, ProducerSetAppliesWhileTheCorrectionOfThePruneHeightFails) {
+  prune_blocks(node, 7);
+  node.store.failing_record_name = kUndoCountRecord;
+  ASSERT_EQ(set_rejected(node, chain[2]), DecisionResult::Status::kStorageError);
+  node.engine->set_producers(get_time(), {node.config.producers[0]},
+                             [](TimePoint, const std::string& error) { EXPECT_EQ(error, ""); });
+  advance_time(1s);
+  EXPECT_EQ(node.engine->get_producers().size(), 1u);
+  node.store.failing_record_name.clear();
+  advance_time(1s);
+  EXPECT_EQ(node.engine->get_block_index().get_prune_height(), 3u);
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ void MemoryStore::update_index(const std::function<void(IndexUpdater&)>& update)
 
 void MemoryStore::write_record(std::string_view name, ByteSpan value) {
   throw_if_failing(Failure::kBeforeCommit);
+  if (name == failing_record_name) throw StorageError("Input/output error");
   MemoryBlockStore::write_record(name, value);
 }
 

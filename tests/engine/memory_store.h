@@ -25,6 +25,8 @@ class MemoryStore final : public MemoryBlockStore {
   BlockPtr read_block(const BlockId& block_id) override;
 
   Failure failure = Failure::kNone;
+  /// write_record fails for this name.
+  std::string failing_record_name;
   std::set<BlockId> damaged_ids;
   /// Counts the reads of the index.
   std::size_t query_count = 0;
