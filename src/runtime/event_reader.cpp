@@ -31,6 +31,8 @@ EventBatch EventReader::poll_events() {
   while (true) {
     if (!pending_page_) pending_page_ = runtime_.get_store().read_events(cursor_, from_height_);
     if (!pending_page_->events.empty() && !is_applied(*pending_page_)) return {};
+    if (pending_page_->pruned && !is_prune_applied(pending_page_->pruned->below_height)) return {};
+    are_decisions_applied_.reset();
     EventPage page = *std::exchange(pending_page_, std::nullopt);
     cursor_ = page.next_cursor;
     if (page.pruned && !precedes_replay(*page.pruned)) {
@@ -63,6 +65,27 @@ bool EventReader::is_applied(const EventPage& page) {
   runtime_.call_engine(
       [&](Engine& engine, TimePoint) { view = engine.get_block_index().get_view(); });
   return page.next_cursor <= view.event_sequence;
+}
+
+/// A prune too is durable before the engine learns of it. After an undo, the prune height stays
+/// under below_height, so the reader waits only for the decisions that are pending now.
+bool EventReader::is_prune_applied(std::uint64_t below_height) {
+  if (are_decisions_applied_ && *are_decisions_applied_) return true;
+  bool is_pending = false;
+  runtime_.call_engine([&](Engine& engine, TimePoint now) {
+    is_pending = engine.get_block_index().get_prune_height() < below_height &&
+                 engine.has_pending_decision(below_height - 1);
+    // The callback of an earlier call shares the flag, unless a restart has destroyed the engine.
+    if (!is_pending || are_decisions_applied_.use_count() > 1) return;
+    are_decisions_applied_ = std::make_shared<std::atomic<bool>>(false);
+    auto& notifier = runtime_.get_event_notifier();
+    engine.await_decisions(
+        now, [&notifier, flag = are_decisions_applied_](TimePoint, const std::string&) {
+          *flag = true;
+          notifier.notify_readers(notifier.get_last_event());
+        });
+  });
+  return !is_pending;
 }
 
 }  // namespace blockrelay

@@ -1,6 +1,9 @@
 // Follows the durable event log with a cursor of its own, so nothing is queued for a slow reader.
 #pragma once
 
+#include <atomic>
+#include <memory>
+
 #include "base/clock.h"
 #include "runtime/event_notifier.h"
 #include "storage/index_types.h"
@@ -47,6 +50,7 @@ class EventReader {
  private:
   bool precedes_replay(const PrunedEvents& pruned) const;
   bool is_applied(const EventPage& page);
+  bool is_prune_applied(std::uint64_t below_height);
 
   NodeRuntime& runtime_;
   EventNotifier::Subscription subscription_;
@@ -57,6 +61,8 @@ class EventReader {
   std::optional<PrunedEvents> pending_pruned_;
   /// Read from the store, but not yet applied by the engine.
   std::optional<EventPage> pending_page_;
+  /// Null unless pending_page_ has waited for decisions. The engine sets it when they have ended.
+  std::shared_ptr<std::atomic<bool>> are_decisions_applied_;
 };
 
 }  // namespace blockrelay

@@ -1,11 +1,15 @@
 """A reader gets one `pruned` event for each gap, whether or not it reconnects."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 import blockrelay_client as relay
 from blockrelay_client import client as client_module
 from blockrelay_client.event_stream import parse_events
 from ledger_requests import prune_blocks, wait_for_block_files
+from node_process import wait_until
+from system_call_faults import count_injections, inject_errors
 
 
 def follow_with_disconnection(node, monkeypatch, event_count, change_log):
@@ -72,6 +76,23 @@ def test_deleted_delivery_is_reported_after_an_undo(node):
     undo_prune(node)
     (event,) = node.read_events(1, last_event_id=held_event["id"])
     assert (event["event"], event.get("below_height")) == ("pruned", 2)
+
+
+def test_status_reflects_a_pruned_event(node):
+    block_ids = node.publish_chain(2)
+    event_id = node.read_events(1)[0]["id"]
+    # A checkpoint runs after its commit is visible, and each commit repeats a failed checkpoint.
+    path, injection = node.directory / "index.sqlite", "error=EIO:delay_enter=500000"
+    with inject_errors(node, path, "fsync,fdatasync", injection), ThreadPoolExecutor(1) as executor:
+        while count_injections(node) == 0:
+            block_ids.append(node.publish_block([], block_ids[-1]))
+        future = executor.submit(prune_blocks, node, 2)
+        wait_until(
+            lambda: node.read_events(1, last_event_id=event_id)[0]["event"] == "pruned",
+            "a pruned event",
+        )
+        assert node.get_status()["prune_height"] == 2
+        assert future.result().status == 200
 
 
 @pytest.mark.parametrize("text", ["1", "1-", "a-1", "1-1-1"])
