@@ -40,7 +40,7 @@ void check_use_by_root(const std::string& data_directory, DirectoryUse use) {
   }
 }
 
-void check_file_owners(const std::string& data_directory) {
+void check_file_owners(const std::string& data_directory, DirectoryUse use) {
   const auto check_owner = [](const std::string& path, int access_mode) {
     const uid_t owner = find_file_owner(path).value_or(geteuid());
     if (owner != geteuid() && faccessat(AT_FDCWD, path.c_str(), access_mode, AT_EACCESS) < 0 &&
@@ -50,6 +50,8 @@ void check_file_owners(const std::string& data_directory) {
           path, owner, geteuid()));
     }
   };
+  // init opens no other existing file, and a package upgrade runs it even on a node of root.
+  if (use == DirectoryUse::kInitialize) return check_owner(data_directory + kNodeKeySuffix, R_OK);
   for (const std::string& path : get_secret_paths(data_directory)) check_owner(path, R_OK);
   for (const char* suffix : {"/blocks", "/index.sqlite", "/index.sqlite-wal"}) {
     check_owner(data_directory + suffix, R_OK | W_OK);
@@ -60,7 +62,7 @@ void check_file_owners(const std::string& data_directory) {
 
 void check_directory_owner(const std::string& data_directory, DirectoryUse use) {
   if (geteuid() == 0) check_use_by_root(data_directory, use);
-  check_file_owners(data_directory);
+  check_file_owners(data_directory, use);
 }
 
 }  // namespace blockrelay

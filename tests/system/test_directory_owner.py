@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from node_process import PROGRAM, NodeProcess, get_program_output, run_program
+from node_process import PROGRAM, TIMEOUT_S, NodeProcess, get_program_output, run_program
 
 SERVICE_ID = 12345
 
@@ -53,15 +53,32 @@ def test_node_of_root_runs_in_the_directory_of_another_user(node, key_owner):
     assert node.get_status()["tip_id"] == block_id
 
 
-@pytest.mark.parametrize("name", ["api.token", "blocks", "index.sqlite"])
-def test_error_for_a_file_of_root_names_its_owner(service_node, name):
+def run_as_service(node, command):
+    options = ["--listen=127.0.0.1:0", "--api-listen=127.0.0.1:0"] if command == "run" else []
+    arguments = [*node.launcher, command, "--data-dir", node.directory, *options]
+    return subprocess.run(arguments, capture_output=True, text=True, check=False, timeout=TIMEOUT_S)
+
+
+@pytest.mark.parametrize(
+    ("command", "name"),
+    [("init", "node.key"), ("run", "api.token"), ("run", "blocks"), ("run", "index.sqlite")],
+)
+def test_error_for_a_file_of_root_names_its_owner(service_node, command, name):
     service_node.start()
     service_node.stop()
     os.chown(service_node.directory / name, 0, 0)
-    command = [*service_node.launcher, "init", "--data-dir", service_node.directory]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    result = run_as_service(service_node, command)
     assert result.returncode == 1
     assert f"{name}: Permission denied; it belongs to uid=0" in result.stderr
+
+
+def test_init_of_a_package_upgrade_succeeds_on_a_node_that_root_runs(service_node):
+    service_node.start()
+    service_node.stop()
+    for name in "api.token", "blocks", "index.sqlite":
+        os.chown(service_node.directory / name, 0, 0)
+    result = run_as_service(service_node, "init")
+    assert (result.returncode, result.stdout.strip()) == (0, service_node.node_id), result.stderr
 
 
 @pytest.mark.parametrize("patterns", [["config.toml"], ["*.key", "*.token"]], ids=str)
