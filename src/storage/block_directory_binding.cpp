@@ -38,8 +38,8 @@ BlockDirectoryBinding::BlockDirectoryBinding(FileSystem& file_system,
       (has_index || mount_file_.saved_contents != mount_point) &&
       owner_file_.saved_contents.empty()) {
     throw StorageError(fmt::format(
-        "block directory {} is no longer on the file system at {}; mount it, or delete {} to start "
-        "without its blocks",
+        "block directory {} lacks its owner file, so it may no longer be on the file system at {}; "
+        "mount it, or delete {} to start with the directory's present contents",
         quote_text(block_directory), quote_text(mount_file_.saved_contents),
         quote_text(mount_file_.get_path())));
   }

@@ -105,6 +105,20 @@ def test_start_is_refused_while_the_block_directory_is_unmounted(node, tmp_path)
     node.start()
 
 
+def test_refusal_of_a_backup_without_an_owner_file_names_the_remedy(node, tmp_path):
+    node.stop()
+    disk_directory = tmp_path / "disk"
+    disk_directory.mkdir()
+    with mount_block_directory(node, "--bind", disk_directory):
+        block_id = node.publish_chain(1)[0]
+        node.stop()
+        (disk_directory / "owner").unlink()  # A backup of version 0.4.0 lacks it.
+        assert "lacks its owner file" in get_start_error(node, node.directory)
+        (node.directory / "blocks-mount").unlink()
+        node.start()
+        node.wait_for_transactions(block_id)
+
+
 def test_wipe_may_remove_a_link_to_another_file_system(node):
     node.stop()
     link_path = node.directory / "blocks"
