@@ -12,8 +12,11 @@ struct sqlite3_stmt;
 
 namespace blockrelay {
 
+/// SQLite reports EIO as corruption too.
 constexpr std::string_view kIndexRepairAdvice =
-    "delete it and its -wal file, then restore a backup or let the node rebuild it";
+    "a transient read error has the same symptom, so check the disk and restart first; if it "
+    "persists, move the index and its -wal file away, then restore a backup or let the node "
+    "rebuild it";
 
 /// SQLite's integers are signed, so a greater value would compare as negative.
 constexpr std::uint64_t clamp_to_sql_integer(std::uint64_t value) {

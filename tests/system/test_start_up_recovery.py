@@ -62,6 +62,20 @@ def test_read_error_at_start_up_deletes_no_block(node, is_incoming):
     assert_blocks_are_readable(node, block_ids)
 
 
+def test_read_error_of_the_index_is_no_reason_to_replace_it(node):
+    node.publish_chain(3)
+    node.stop()
+    message = ""
+    # The node's own reads precede those of SQLite.
+    for call_index in range(4, 100, 4):
+        with pytest.raises(AssertionError, match="index.sqlite") as error:
+            injection = f"error=EIO:when={call_index}+"
+            start_with_errors(node, node.directory / "index.sqlite", "pread64", injection)
+        if "rebuild it" in (message := str(error.value)):
+            break
+    assert "restart first" in message
+
+
 def test_rebuilt_index_holds_a_block_whose_rename_was_reverted(node):
     block_ids = node.publish_chain(3)
     node.stop()
