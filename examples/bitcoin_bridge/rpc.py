@@ -18,6 +18,8 @@ NATIVE_ID_LENGTH = 64
 MAX_BLOCK_BYTES = 2**24 - 1024
 # Validating a large block can take minutes.
 TIMEOUT_S = 600
+# From a body that is not JSON or is nested too deeply, or from an impossible body length.
+MALFORMED_RESPONSE_ERRORS = (ValueError, RecursionError, OverflowError, MemoryError)
 
 
 class RpcError(Exception):
@@ -96,6 +98,6 @@ class RpcClient:
                     f"the node refuses the credentials in {self._cookie_path}"
                 )
             return json.load(response)
-        except (OSError, HTTPException, json.JSONDecodeError) as error:
+        except (OSError, HTTPException, *MALFORMED_RESPONSE_ERRORS) as error:
             self._connection.close()
             raise RpcError(f"the node did not answer: {error}") from error
