@@ -278,7 +278,10 @@ bool DiskBlockStore::collect_garbage() {
 }
 
 void DiskBlockStore::write_record(std::string_view name, ByteSpan value) {
-  state_->writer->write_record(name, value);
+  const auto write_value = [&] { state_->writer->write_record(name, value); };
+  // The start fails without this record, and a node that cannot start cannot prune.
+  if (name == kConfirmedCheckpointRecord) return state_->reserve.run_with_reserve(write_value);
+  write_value();
   if (name == kProducersRecord) state_->generation.end_generation();
 }
 

@@ -13,6 +13,7 @@ import pytest
 from block_format import encode_list, make_transactions
 from disk_faults import wipe_storage
 from node_process import REPOSITORY, wait_until
+from test_full_disk import mount_file_system
 
 FORMAT_2_DIRECTORY = REPOSITORY / "tests/storage/format-2"
 
@@ -70,6 +71,29 @@ def test_upgrade_counts_the_blocks_of_an_unfinished_prune_once(node, format_vers
     node.send_request("POST", "/v1/prune", {"below_height": 4}).get_json()
     remaining_count = len(list(node.directory.glob("blocks/*.block")))
     assert node.get_status()["held_block_count"] == remaining_count < file_count
+
+
+def test_upgrade_with_a_checkpoint_starts_on_a_full_disk(node, tmp_path):
+    node.stop()
+    wipe_storage(node)
+    shutil.copytree(FORMAT_2_DIRECTORY / "data", node.directory, dirs_exist_ok=True)
+    expected = json.loads((FORMAT_2_DIRECTORY / "expected.json").read_text())
+    checkpoint = bytes([2]) + bytes.fromhex(expected["events"][0]["parent_id"])
+    with contextlib.closing(sqlite3.connect(node.directory / "index.sqlite")) as index, index:
+        index.execute("REPLACE INTO records VALUES ('checkpoint', ?)", [checkpoint])
+    (node.directory / "reserved-space").write_bytes(bytes(512 << 10))
+    original_directory = node.directory
+    with mount_file_system(tmp_path, "tmpfs") as mount_path, contextlib.ExitStack() as cleanup:
+        cleanup.callback(node.stop)
+        # Some of these sizes suffice for the conversion, but not for the next commit.
+        for free_bytes in range(0, 160 << 10, 8 << 10):
+            node.directory = shutil.copytree(original_directory, mount_path / "node")
+            filler_bytes = shutil.disk_usage(mount_path).free - free_bytes
+            (node.directory / "filler").write_bytes(bytes(filler_bytes))
+            node.start()
+            assert_contains(node.get_status(), expected["status"])
+            node.stop()
+            shutil.rmtree(node.directory)
 
 
 def add_prunable_blocks(directory, block_count):
