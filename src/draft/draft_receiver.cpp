@@ -14,6 +14,9 @@ constexpr std::ptrdiff_t kMaxDeltaTransferCount = 2;
 /// A fetch moves the short IDs of the whole block, which are larger than a delta, so a slow delta
 /// gets this long after its last progress. A longer wait delays a block whose delta has failed.
 constexpr Duration kDeltaFetchDelay = 750ms;
+/// A received delta is overdue after this time. A shorter timeout starts fetches for parts that are
+/// only late. With a longer one, the DraftTable may erase the delta of an outdated draft first.
+constexpr Duration kCompositionTimeout = 2s;
 /// Bounds the wait for a delta's parts to this multiple of the block's own transfer. A lower
 /// factor starts more fetches that a composition overtakes.
 constexpr std::uint64_t kMaxAwaitedBytesFactor = 2;
@@ -234,6 +237,11 @@ void DraftReceiver::run_maintenance(TimePoint now) {
       transfer->progress_time =
           std::max(transfer->progress_time,
                    dependencies_.propagation.get_progress_time(transfer->object_id));
+    }
+  }
+  for (const TransferPtr& transfer : dependencies_.table.find_transfers(has_received_delta)) {
+    if (!transfer->delta->is_composing && now - transfer->progress_time >= kCompositionTimeout) {
+      push_action(OverdueDelta{transfer->delta->descriptor.header});
     }
   }
 }

@@ -31,9 +31,15 @@ struct UnadmittedDelta {
   BlockId block_id{};
 };
 
+/// A received delta has not been composed in time. Repeated at every maintenance while that lasts.
+struct OverdueDelta {
+  /// That of the block. Its signature is unchecked.
+  SignedHeader header;
+};
+
 /// A draft is only a hint. Nothing here is fetched or retried: if a part or a delta is missing or
 /// false, the engine fetches the block and matches it with whatever did arrive.
-class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDelta> {
+class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDelta, OverdueDelta> {
  public:
   struct Dependencies {
     Hash chain_id{};
@@ -57,7 +63,8 @@ class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDe
   AdmissionResult admit_object(TimePoint now, const SignedHeader& header);
   /// Promotes the parts of the deltas that are not composed yet. Call after a stream has started.
   void promote_awaited_parts();
-  /// Records the progress of the streams, so that the DraftTable keeps their transfers.
+  /// Records the progress of the streams, so that the DraftTable keeps their transfers, and reports
+  /// each OverdueDelta.
   void run_maintenance(TimePoint now);
   /// The block is durable, or is no longer needed. Its deltas still serve other nodes.
   void resolve_block(const BlockId& block_id);

@@ -72,6 +72,26 @@ void NodeEngine::execute_action(TimePoint, const UnadmittedDelta& action) {
   if (!is_served) release_drafted_block(action.block_id);
 }
 
+// A peer whose saves fail lists the block in no held log, so only a fetch's Interest finds it.
+void NodeEngine::execute_action(TimePoint now, const OverdueDelta& action) {
+  admit_drafted_header(now, action.header, {});
+}
+
+void NodeEngine::admit_drafted_header(TimePoint now, const SignedHeader& header,
+                                      const IndexLookups& lookups) {
+  if (tracker_.find_record(header.block_id) != nullptr) return;
+  // During a catch-up, the download window decides.
+  if (readiness_.is_catching_up() && tracker_.has_unfinished_blocks()) return;
+  const BlockTracker::Verdict verdict =
+      tracker_.admit_header(now, {.header = header,
+                                  .lookups = lookups,
+                                  .is_signature_valid = verify_header_signature(header)});
+  if (verdict.outcome != BlockTracker::Verdict::Outcome::kRequiresLookup) return;
+  look_up_block_and_parent(header, [this, header](TimePoint time, const IndexLookups& results) {
+    admit_drafted_header(time, header, results);
+  });
+}
+
 bool NodeEngine::has_stream(const BlockId& block_id) const {
   const auto is_delta = [&](const DraftTransfer& transfer) {
     return transfer.object.block_id == block_id;
@@ -97,25 +117,36 @@ void NodeEngine::submit_block(TimePoint now, const ComposedBlock& submission,
   const BlockPtr& block = submission.block;
   if (tracker_.find_assembly(block->block_id) != nullptr) {
     tracker_.set_early_offer(block->block_id, {submission.early_data, submission.extents});
-    return handle_assembly_update(now, block->block_id, {.block = block});
+    handle_assembly_update(now, block->block_id, {.block = block});
+    return fetcher_.announce_block(block->block_id);
   }
   const BlockTracker::Verdict verdict = tracker_.submit_block(
       now, {block, {submission.early_data, submission.extents}}, lookups,
       {.start_time = submission.start_time, .assembly = submission.statistics});
   if (verdict.refusal_reason) reporter_.report_refusal(now, *block, *verdict.refusal_reason);
-  if (verdict.outcome == BlockTracker::Verdict::Outcome::kTracked) return;
+  if (verdict.outcome == BlockTracker::Verdict::Outcome::kTracked) {
+    return fetcher_.announce_block(block->block_id);
+  }
   if (verdict.outcome != BlockTracker::Verdict::Outcome::kRequiresLookup) {
     return execute_action(now, UnadmittedDelta{block->block_id});
   }
+  look_up_block_and_parent(*block, [this, submission](TimePoint time, const IndexLookups& results) {
+    submit_block(time, submission, results);
+  });
+}
+
+void NodeEngine::look_up_block_and_parent(
+    const SignedHeader& header, std::function<void(TimePoint, const IndexLookups&)> callback) {
   const auto results = std::make_shared<IndexLookups>();
-  const auto run = [block, results](BlockStore& store) {
-    for (const BlockId& id : {block->block_id, block->header.parent_id})
+  const auto run = [header, results](BlockStore& store) {
+    for (const BlockId& id : {header.block_id, header.header.parent_id})
       add_lookup(store, id, *results);
   };
-  const auto complete = [this, submission, results, generation = index_.get_lookup_generation()](
-                            TimePoint time, const StoreResult& result) {
+  const auto complete = [this, callback = std::move(callback), results,
+                         generation = index_.get_lookup_generation()](TimePoint time,
+                                                                      const StoreResult& result) {
     if (generation != index_.get_lookup_generation()) results->clear();
-    if (result.is_success()) submit_block(time, submission, *results);
+    if (result.is_success()) callback(time, *results);
   };
   store_.submit_operation(JobKind::kReadBlock, sizeof(StoredBlock), {run, complete});
 }

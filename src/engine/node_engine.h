@@ -170,6 +170,7 @@ class NodeEngine final : public Engine, TransportListener {
   void execute_action(TimePoint now, const ComposedBlock& action);
   void execute_action(TimePoint now, const FalseDelta& action);
   void execute_action(TimePoint now, const UnadmittedDelta& action);
+  void execute_action(TimePoint now, const OverdueDelta& action);
 
   /// Stops the deltas of a block that must no longer spread, whether sent or received. Peers need
   /// a delta for some seconds after this node has saved its block.
@@ -179,6 +180,11 @@ class NodeEngine final : public Engine, TransportListener {
   void admit_draft_object(TimePoint now, const Propagation::AdmitHeader& request);
   /// Takes a block that was verified outside its assembly, if it has one.
   void submit_block(TimePoint now, const ComposedBlock& submission, const IndexLookups& lookups);
+  /// Admits a header from a delta like that of a stream, unless its block has a record.
+  void admit_drafted_header(TimePoint now, const SignedHeader& header, const IndexLookups& lookups);
+  /// Reads the index entries that the admission of header needs. A failed read omits callback.
+  void look_up_block_and_parent(const SignedHeader& header,
+                                std::function<void(TimePoint, const IndexLookups&)> callback);
   void answer_announcement(TimePoint now, const HeaderOffer& offer,
                            BlockTracker::Verdict::Outcome outcome);
   void handle_assembly_update(TimePoint now, BlockId block_id, const AssemblyUpdate& update);

@@ -60,6 +60,15 @@ void ChunkAnnouncer::handle_assembly_update(const BlockAssembly& assembly,
   }
 }
 
+void ChunkAnnouncer::announce_block(const BlockId& block_id) {
+  const BlockPtr block = context_.blocks.find_cached_block(block_id);
+  if (!block || block->body.chunk_roots.empty()) return;
+  const auto chunk_count = static_cast<std::uint32_t>(block->body.chunk_roots.size());
+  for (const auto& [link_id, interests] : interests_) {
+    if (interests.contains(block_id)) send_announcement(link_id, {block_id, {{0, chunk_count}}});
+  }
+}
+
 void ChunkAnnouncer::send_announcement(LinkId link_id, const ChunkAnnouncement& announcement) {
   if (context_.transport.get_queued_bytes(link_id, Channel::kControl) > kMaxMessageBytes) return;
   context_.transport.send_message(link_id, Channel::kControl,

@@ -18,6 +18,8 @@ class ChunkAnnouncer {
   /// The block may still be unknown.
   void handle_interest(LinkId link_id, const FetchInterest& message);
   void handle_assembly_update(const BlockAssembly& assembly, const AssemblyUpdate& update);
+  /// See Fetcher.
+  void announce_block(const BlockId& block_id);
 
  private:
   /// Announcements only save time, so a peer whose queue is full loses them.

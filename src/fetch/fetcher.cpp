@@ -76,6 +76,10 @@ void Fetcher::handle_assembly_update(TimePoint now, const BlockId& block_id,
   state_->client.handle_assembly_update(now, block_id, update);
 }
 
+void Fetcher::announce_block(const BlockId& block_id) {
+  state_->announcer.announce_block(block_id);
+}
+
 void Fetcher::remove_block(TimePoint now, const BlockId& block_id) {
   state_->client.remove_block(now, block_id);
   state_->context.assemblies.erase(block_id);

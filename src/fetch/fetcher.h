@@ -89,6 +89,9 @@ class Fetcher {
   void start_fetch(TimePoint now, const BlockId& block_id, FetchPriority priority);
   /// Must receive every update. For the last one, find_cached_block must already return the block.
   void handle_assembly_update(TimePoint now, const BlockId& block_id, const AssemblyUpdate& update);
+  /// Announces a block that was verified outside an assembly to the peers that have declared
+  /// interest. Does nothing unless find_cached_block returns it.
+  void announce_block(const BlockId& block_id);
   /// Cancels the block's requests.
   void remove_block(TimePoint now, const BlockId& block_id);
 

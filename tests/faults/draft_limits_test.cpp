@@ -238,6 +238,35 @@ TEST_F(DraftLimits, BlockWhoseHeaderPrecedesItsDeltaIsNotWrittenTwice) {
   EXPECT_EQ(receiver.store.finished_early_write_count, 1u);
 }
 
+TEST_F(DraftLimits, PartThatFollowsItsDeltaCausesNoFetch) {
+  const BlockPtr block = make_block();
+  stream_delta(block);
+  events.advance_time(1800ms);
+  spread_draft();
+  EXPECT_TRUE(receiver.has_delivered(block));
+  EXPECT_EQ(get_counter("fetch_fallback_count"), 0u);
+}
+
+TEST_F(DraftLimits, RelayWhoseSavesFailAnnouncesABlockThatItComposesDuringAPeersFetch) {
+  correct_nodes[0].store.failure = MemoryStore::Failure::kWrite;
+  const BlockPtr block = make_block();
+  stream_delta(block);
+  events.advance_time(4s);
+  receiver.exchanges_datagrams = false;
+  spread_draft();
+  EXPECT_EQ(correct_nodes[0].get_engine().get_counters().composed_block_count, 1u);
+  EXPECT_TRUE(receiver.has_delivered(block));
+}
+
+TEST_F(DraftLimits, DeltaWithoutItsPartStartsNoFetchForAFalseBlockSignature) {
+  SignedHeader header = *make_block();
+  header.signature[0] ^= 1;
+  stream_delta(std::make_shared<Block>(
+      Block{header, build_block_body(make_transaction_list(transactions))}));
+  events.advance_time(4s);
+  EXPECT_EQ(receiver.get_status().assembling_block_count, 0u);
+}
+
 TEST_F(DraftLimits, DraftedBlockNeedsRoomInItsProducersBudget) {
   expect_refusal_before_and_after_composition([&] { exhaust_producer_budget(); });
 }

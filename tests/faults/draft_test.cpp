@@ -1,4 +1,5 @@
 // Drafts over the real stream, with correct and faulty builders. Every pool is empty.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "block/body_builder.h"
@@ -140,6 +141,46 @@ TEST_F(Drafts, NodeThatMissedAPartFetchesOnlyTheDifference) {
   spread_range(draft_id, 1'200, 2'000);
   EXPECT_LT(publish_and_measure(receiver), list_bytes / 3);
   EXPECT_EQ(receiver.get_engine().get_counters().fetch_fallback_count, 1u);
+}
+
+TEST_F(Drafts, NodeThatMissedAPartFetchesFromARelayWhoseSavesFail) {
+  FaultNode& relay = correct_nodes[2];
+  for (FaultNode& node : correct_nodes) receiver.disconnect_from_node(node);
+  spread_range(create_draft(), 0, 2'000);
+  events.advance_time(30s);  // The relay no longer retains the streams of the parts.
+  receiver.connect_to_node(relay);
+  events.advance_time(2s);
+  relay.store.failure = MemoryStore::Failure::kWrite;
+  const BlockPtr block = make_test_block(transactions);
+  producer.publish_block(block);
+  EXPECT_TRUE(events.run_until([&] { return receiver.has_delivered(block); }, 5s));
+  EXPECT_EQ(relay.get_engine().get_counters().composed_block_count, 1u);
+  EXPECT_FALSE(relay.has_delivered(block));
+}
+
+// Expected to fail: journal/bug-drafted-block-stops-at-failing-saves.md.
+TEST_F(Drafts, NodeThatCatchesUpDuringADeltaFetchesFromARelayWhoseSavesFail) {
+  FaultNode& relay = correct_nodes[2];
+  for (FaultNode& node : correct_nodes) receiver.disconnect_from_node(node);
+  BlockPtr parent;
+  for (int count = 0; count < 12; ++count) {
+    parent = make_test_block(make_random_transactions(random, 10, 50'000, 50'000),
+                             {.parent = parent.get()});
+    producer.publish_block(parent);
+    events.advance_time(1s);
+  }
+  spread_range(engine.create_draft(events.get_time(), 13, {}), 0, 500);
+  events.advance_time(30s);  // The relay no longer retains any stream.
+  relay.store.failure = MemoryStore::Failure::kWrite;
+  receiver.connect_to_node(relay);
+  ASSERT_TRUE(events.run_until([&] { return receiver.get_status().is_catching_up; }, 3s));
+  const BlockPtr block =
+      make_test_block(std::span(transactions).first(500), {.parent = parent.get()});
+  producer.publish_block(block);
+  const bool is_delivered = events.run_until([&] { return receiver.has_delivered(block); }, 10s);
+  EXPECT_TRUE(receiver.has_delivered(parent));
+  EXPECT_EQ(relay.get_engine().get_counters().composed_block_count, 1u);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
 }
 
 TEST_F(Drafts, UnusedDraftLeavesTheBlockToItsOwnStream) {
