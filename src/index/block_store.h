@@ -200,8 +200,8 @@ class BlockStore {
   /// Deletes what write_block wrote, unless the index has those contents. For a save that ends
   /// without a kHeld event. Must not overlap another save of the same block.
   virtual void discard_block(const BlockId& block_id) = 0;
-  /// Replaces one of the engine's values: the producer set, the peer cursors, the address book or
-  /// the checkpoint.
+  /// Replaces a value that only the engine interprets: the producer set, the peer cursors, the
+  /// address book or the checkpoint.
   virtual void write_record(std::string_view name, ByteSpan value) = 0;
 
   // Each decision is one transaction, deletes no file, and is idempotent. Its cost is proportional

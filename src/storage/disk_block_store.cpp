@@ -282,7 +282,6 @@ void DiskBlockStore::write_record(std::string_view name, ByteSpan value) {
   // The start fails without this record, and a node that cannot start cannot prune.
   if (name == kConfirmedCheckpointRecord) return state_->reserve.run_with_reserve(write_value);
   write_value();
-  if (name == kProducersRecord) state_->generation.end_generation();
 }
 
 std::optional<StoredBlock> DiskBlockStore::find_entry(const BlockId& block_id) {

@@ -16,9 +16,6 @@ constexpr std::string_view kGenerationsRecord = "generations";
 /// An index also counts as stale beside blocks from more generations ago, which deletes nothing.
 /// Each generation rewrites the list, at 17 bytes per ID.
 constexpr std::size_t kMaxGenerationCount = 1'000;
-/// Every version's start-up removes this empty file like that of an interrupted save, and only
-/// write_generation creates it. If it exists, the latest start therefore wrote a generation.
-constexpr std::string_view kMarkerFileName = "f.incoming";
 
 Bytes read_contents(File& file) {
   Bytes contents(file.get_size());
@@ -85,9 +82,7 @@ void IndexGeneration::load_generations(IndexReader& reader, std::uint64_t first_
   std::istringstream record(reader.read_text_record(kGenerationsRecord));
   for (std::string generation_id; record >> generation_id;) index_ids_.push_back(generation_id);
   file_ids_.clear();
-  has_marker_file_ = false;
   file_system_.visit_directory(path_, [&](std::string_view name) {
-    has_marker_file_ |= name == kMarkerFileName;
     if (!name.ends_with(suffix_)) return;
     name.remove_suffix(suffix_.size());
     file_ids_.emplace_back(name);
@@ -98,10 +93,6 @@ bool IndexGeneration::is_index_stale() const {
   return std::ranges::any_of(file_ids_, [this](const std::string& generation_id) {
     return std::ranges::count(index_ids_, generation_id) == 0;
   });
-}
-
-bool IndexGeneration::is_index_current() const {
-  return has_marker_file_ && !file_ids_.empty() && !is_index_stale();
 }
 
 std::set<BlockId> IndexGeneration::read_latest_rejections() const {
@@ -174,8 +165,6 @@ void IndexGeneration::write_generation(IndexWriter& writer, IndexReader& reader)
     write_block_ids(file_system_, temporary_path, rejected_ids);
     file_system_.rename_file(temporary_path, path);
   }
-  const std::string marker_path = fmt::format("{}/{}", path_, kMarkerFileName);
-  file_system_.open_file(marker_path, OpenMode::kReadWrite);
   file_system_.sync_directory(path_);
   is_written_ = true;
 }

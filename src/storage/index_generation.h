@@ -8,10 +8,9 @@
 
 namespace blockrelay {
 
-/// Each start, undo and producer set begins a generation, in which the node may save blocks that an
-/// earlier prune, rejection or producer set excludes. The index lists the IDs of its generations,
-/// and a file `GENERATION.NODE.undo` among the blocks names the latest. An index that lacks that ID
-/// is stale.
+/// Each start and each undo begins a generation, in which the node may save blocks that an earlier
+/// prune or rejection covers. The index lists the IDs of its generations, and a file
+/// `GENERATION.NODE.undo` among the blocks names the latest. An index that lacks that ID is stale.
 /// The IDs are random, so the histories that follow a wipe, a rebuild or a restore all differ.
 /// NODE distinguishes a file that was copied with another node's blocks.
 /// The file contains the IDs of rejected blocks from which no block file may descend. Any subset of
@@ -26,9 +25,6 @@ class IndexGeneration {
   /// first_id must be random.
   void load_generations(IndexReader& reader, std::uint64_t first_id);
   bool is_index_stale() const;
-  /// True if the index has the generation in which blocks were last saved. Version 0.4.0 saves them
-  /// without a generation, so an index can be neither current nor stale.
-  bool is_index_current() const;
   /// Returns blocks that were rejected in the index that last ran beside the block files.
   std::set<BlockId> read_latest_rejections() const;
   /// Call once the index holds the block files, and has no decision that deletes one. It is then no
@@ -37,8 +33,7 @@ class IndexGeneration {
 
   /// Call after the commit of a rejection. Leaves a failed write to the next generation.
   void append_rejection(IndexWriter& writer, IndexReader& reader, const BlockId& block_id);
-  /// Call after the commit of an undo or producer set. The next write_generation begins a
-  /// generation.
+  /// Call after the commit of an undo. The next write_generation begins a generation.
   void end_generation();
   /// Must succeed before a block is saved. Throws StorageError.
   void write_generation(IndexWriter& writer, IndexReader& reader);
@@ -58,7 +53,6 @@ class IndexGeneration {
   std::vector<std::string> index_ids_;
   /// There are several files if an operator has merged two copies of the blocks.
   std::vector<std::string> file_ids_;
-  bool has_marker_file_ = false;
 };
 
 }  // namespace blockrelay

@@ -4,7 +4,6 @@
 
 #include <fmt/core.h>
 
-#include "index/producer_set.h"
 #include "index/records.h"
 #include "storage/unreadable_data_error.h"
 
@@ -145,38 +144,26 @@ std::optional<SignedHeader> verify_block_file(BlockDirectory& directory, IndexWr
   }
 }
 
-/// Returns the set that admitted every block held since the index was last written, if it is known.
-std::optional<ProducerSet> read_latest_producers(const IndexGeneration& generation,
-                                                 IndexReader& reader) {
-  if (!generation.is_index_current()) return std::nullopt;
-  const std::string record = reader.read_text_record(kProducersRecord);
-  if (record.empty()) return std::nullopt;
-  try {
-    return ProducerSet::parse_record(to_byte_span(record));
-  } catch (const InputError&) {
-    return std::nullopt;  // The store accepts any record. The engine reports a malformed one.
-  }
-}
-
 /// A file without an index entry comes from an interrupted save, or is newer than a restored index.
 /// In the second case the block was reported as held, so it must not be removed.
 void adopt_block_files(BlockDirectory& directory, GarbageFiles& garbage_files, IndexWriter& writer,
                        IndexReader& reader, std::span<const BlockId> block_ids,
-                       const IndexGeneration& generation) {
+                       bool is_index_stale) {
   const std::optional<BlockReference> finalized = writer.get_totals().finalized;
-  const std::optional<ProducerSet> producers = read_latest_producers(generation, reader);
-  const bool is_index_stale = generation.is_index_stale();
-  const auto is_revoked = [&](const Header& header) {
-    return producers && !producers->contains_producer(header.producer_key, header.height);
-  };
   std::vector<SignedHeader> headers;
   for (const BlockId& block_id : block_ids) {
     const std::optional<StoredBlock> entry = reader.find_entry(block_id);
     std::optional<SignedHeader> header;
-    if (!entry || entry->availability == Availability::kAbsent) {
-      header = verify_block_file(directory, writer, block_id);
+    try {
+      if (!entry || entry->availability == Availability::kAbsent) {
+        header = verify_block_file(directory, writer, block_id);
+      }
+    } catch (const std::bad_alloc&) {
+      // A start without the block would answer 404 for it, and end a stale index's exemptions.
+      throw UnreadableDataError(
+          fmt::format("the memory limit is too low to verify blocks/{}.block", to_hex(block_id)));
     }
-    if (!header || (!entry && is_revoked(header->header))) {
+    if (!header) {
       garbage_files.remove_block(block_id);
     } else if (entry || is_index_stale || !finalized || header->header.height > finalized->height) {
       // Finality refuses any other block. Its file stays, because a checkpoint can reset finality.
@@ -198,7 +185,7 @@ void adopt_block_files(BlockDirectory& directory, GarbageFiles& garbage_files, I
 
 std::vector<BlockReference> reconcile_files(BlockDirectory& directory, GarbageFiles& garbage_files,
                                             IndexWriter& writer, IndexReader& reader,
-                                            const IndexGeneration& generation) {
+                                            bool is_index_stale) {
   const IndexTotals totals = writer.get_totals();
   // The XOR of the IDs in the directory and in the index. If all cancel, no file needs a lookup.
   BlockId difference{};
@@ -221,7 +208,7 @@ std::vector<BlockReference> reconcile_files(BlockDirectory& directory, GarbageFi
     }
   });
   std::sort(unindexed_ids.begin(), unindexed_ids.end());
-  adopt_block_files(directory, garbage_files, writer, reader, unindexed_ids, generation);
+  adopt_block_files(directory, garbage_files, writer, reader, unindexed_ids, is_index_stale);
   garbage_files.cancel_obsolete_removals(reader);
   if (held_file_count == totals.held_count) return {};
   return find_missing_files(directory, reader, totals.log_end);
@@ -236,7 +223,7 @@ std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexGener
     const bool is_index_stale = generation.is_index_stale();
     if (is_index_stale) undo_stale_decisions(directory, generation, writer, reader);
     std::vector<BlockReference> missing_blocks =
-        reconcile_files(directory, garbage_files, writer, reader, generation);
+        reconcile_files(directory, garbage_files, writer, reader, is_index_stale);
     // This is the last step, so that the start after an interruption repeats the others.
     if (is_index_stale) generation.adopt_stale_index(writer);
     return missing_blocks;

@@ -10,7 +10,7 @@ import pytest
 from block_format import encode_list
 from disk_faults import back_up_index, delete_index, restore_index
 from ledger_requests import read_block, reject_block
-from node_process import PROGRAM, TIMEOUT_S, wait_until
+from node_process import PROGRAM, TIMEOUT_S, run_program, wait_until
 from test_full_disk import fill_disk, mount_file_system
 from test_producer_limits import OTHER_KEY, set_producers
 from test_start_up_recovery import get_block_path
@@ -29,25 +29,17 @@ def test_revocation_after_a_rebuild_survives_an_index_restore(node, producer_key
     assert node.get_json("/v1/producers") == expected_producers
 
 
-RESTORE_MARK = pytest.mark.xfail(strict=True, reason="a restored index keeps every block file")
-
-
-@pytest.mark.parametrize("is_restored", [False, pytest.param(True, marks=RESTORE_MARK)])
-def test_uncommitted_block_of_a_revoked_key_is_not_held_at_start(node, start_node, is_restored):
+@pytest.mark.xfail(strict=True, reason="start-up cannot identify the file of an uncommitted block")
+def test_uncommitted_block_of_a_revoked_key_is_not_held_at_start(node, start_node):
     producer = start_node()
     (block_id,) = producer.publish_chain(1)
     producer.stop()
-    backup = back_up_running_node(node)
     set_producers(node, {"key": OTHER_KEY})
     node.stop()
-    if is_restored:
-        restore_index(node, backup)
     # A crash between the write and the commit leaves this file.
     shutil.copy(get_block_path(producer, block_id), get_block_path(node, block_id))
     node.start()
     assert read_block(node, block_id).status == 404
-    # A later start on a restored index would hold a remaining file.
-    assert not get_block_path(node, block_id).exists()
 
 
 def test_snapshot_of_the_index_from_before_an_admission_loses_no_block(node, producer_key):
@@ -57,6 +49,21 @@ def test_snapshot_of_the_index_from_before_an_admission_loses_no_block(node, pro
     node.process.send_signal(signal.SIGCONT)
     set_producers(node, {"key": producer_key.public_key})
     (block_id,) = node.publish_chain(1)
+    restart_with_index(node, backup)
+    assert read_block(node, block_id).status == 200
+
+
+def test_restore_of_the_former_node_key_and_index_loses_no_block(node, producer_key):
+    set_producers(node, {"key": OTHER_KEY})
+    node.stop()
+    backup = back_up_index(node)
+    key_path = node.directory / "node.key"
+    former_key_path = key_path.rename(node.directory / "former.key")
+    run_program("init", "--data-dir", node.directory)
+    node.start()
+    set_producers(node, {"key": producer_key.public_key})
+    (block_id,) = node.publish_chain(1)
+    former_key_path.rename(key_path)
     restart_with_index(node, backup)
     assert read_block(node, block_id).status == 200
 
@@ -73,7 +80,7 @@ def test_start_without_the_memory_for_an_unindexed_block_loses_nothing(node, pro
     command = ["prlimit", f"--data={48 << 20}", PROGRAM, "run", *options]
     result = subprocess.run(command, capture_output=True, timeout=TIMEOUT_S, check=False)
     assert result.returncode == 1
-    assert b"memory" in result.stderr
+    assert f"too low to verify blocks/{block_id}.block" in result.stderr.decode()
     node.start()
     assert read_block(node, block_id).status == 200
 
