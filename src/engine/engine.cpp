@@ -40,6 +40,16 @@ std::vector<BlockId> list_awaited_blocks(const BlockTracker& tracker, const GapF
   return block_ids;
 }
 
+std::optional<TimePoint> find_oldest_save_time(const BlockTracker& tracker) {
+  if (tracker.get_count(BlockRecord::State::kSaving) == 0) return std::nullopt;
+  TimePoint oldest_time = kNoDeadline;
+  for (const auto& [block, record] : tracker.get_records()) {
+    if (record.state != BlockRecord::State::kSaving) continue;
+    oldest_time = std::min(oldest_time, record.summary.verified_time);
+  }
+  return oldest_time;
+}
+
 }  // namespace
 
 std::unique_ptr<Engine> create_engine(TimePoint now, EngineConfig config,
@@ -170,6 +180,8 @@ void NodeEngine::run_update(TimePoint now) {
   SyncProgress progress{.are_connected_peers_synchronised = sync_client_.are_all_synchronised(),
                         .tip_height = index_.get_tip().height,
                         .target_height = poll_target_height(),
+                        .oldest_save_time = find_oldest_save_time(tracker_),
+                        .has_disk_failure = !describe_disk_failure().empty(),
                         .last_fetch_time = tracker_.get_last_fetch_time(),
                         .last_transfer_time = tracker_.get_last_transfer_time()};
   if (tracker_.get_count(BlockTracker::State::kDelayed) > 0) {

@@ -18,6 +18,9 @@ constexpr Duration kNextHeadersTimeout = 1s;
 constexpr Duration kPeerCatchUpTimeout = 60s;
 /// After the first connection, the time in which duplicate links routinely close.
 constexpr Duration kLinkSetupDuration = 3s;
+/// A shorter save cannot cause the timeout for data. If it counted, frequent blocks would keep that
+/// timeout from expiring.
+constexpr Duration kSlowSaveDuration = ReadinessTracker::kCatchUpTimeout / 2;
 
 }  // namespace
 
@@ -77,7 +80,12 @@ void ReadinessTracker::update_lost_peers(TimePoint now, const SyncProgress& prog
 
 void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress) {
   const bool has_fetched = progress.last_fetch_time > progress_.last_fetch_time;
-  if (is_awaiting_peers(now) || progress.is_target_delayed) last_wait_time_ = now;
+  const bool is_saving = progress.target_height > 0 && progress.oldest_save_time.has_value();
+  const bool is_target_blocked =
+      progress.is_target_delayed || (is_saving && progress.has_disk_failure);
+  const bool is_awaiting_disk =
+      is_target_blocked || (is_saving && now - *progress.oldest_save_time >= kSlowSaveDuration);
+  if (is_awaiting_peers(now) || is_awaiting_disk) last_wait_time_ = now;
   // A block that was fetched since the last update may be saved already.
   const bool was_following = is_following_ready_peers();
   update_lost_peers(now, progress);
@@ -92,7 +100,7 @@ void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress)
       progress.are_connected_peers_synchronised || idle_duration >= kNextHeadersTimeout;
 
   const bool is_target_far = progress.target_height > progress.tip_height + 1;
-  if (is_target_far && (has_fetched || progress.is_target_delayed)) is_behind_ = true;
+  if (is_target_far && (has_fetched || is_target_blocked)) is_behind_ = true;
   if (is_stalled || (!is_target_far && are_headers_complete)) is_behind_ = false;
 
   const bool is_awaiting_holder = !lost_peers_.empty();

@@ -42,6 +42,10 @@ struct SyncProgress {
   std::uint64_t target_height = 0;
   /// The disk rate delays that chain; see find_delayed_backlog.
   bool is_target_delayed = false;
+  /// When the oldest unfinished save began.
+  std::optional<TimePoint> oldest_save_time;
+  /// The node is not ready because it cannot save.
+  bool has_disk_failure = false;
   TimePoint last_fetch_time = kDistantPast;
   /// See BlockTracker::get_last_transfer_time. It prolongs a catch-up, but starts none.
   TimePoint last_transfer_time = kDistantPast;
@@ -49,8 +53,8 @@ struct SyncProgress {
 
 /// A node with known peers is catching up from its start until it holds what they hold, and later
 /// while it fetches a chain more than one height beyond its tip. Only the data of blocks with valid
-/// headers, or their delay by the disk rate, extends either state, so no claim of a peer can keep a
-/// node unready.
+/// headers, or their delay by the disk rate or by slow or failing saves, extends either state, so
+/// no claim of a peer can keep a node unready.
 /// Peers that are catching up may all lack the same blocks, so the first state also lasts until all
 /// voters or two of them are ready, or one peer is ready and the others are redundant, or all nodes
 /// that are catching up have synchronised. sync_depth shows that for kMaxSyncDepth hops, including
@@ -114,7 +118,7 @@ class ReadinessTracker {
   TimePoint start_deadline_;
   std::map<LinkId, NodeId> node_ids_;
   std::map<NodeId, LostPeer> lost_peers_;
-  /// The timeouts for headers and blocks do not run while the node awaits its peers or disk rate.
+  /// The timeouts for headers and blocks do not run while the node awaits its peers or its disk.
   TimePoint last_wait_time_ = kDistantPast;
   /// The latest fetch, unless is_following_ready_peers was true.
   TimePoint last_catch_up_fetch_time_ = kDistantPast;

@@ -37,6 +37,10 @@ class ReadinessTest : public testing::TestWithParam<std::size_t>, public TestNet
     return run_until([&] { return !get_status(node).is_ready(); }, timeout);
   }
 
+  bool run_until_catch_up_ends(const TestNode& node, Duration timeout) {
+    return run_until([&] { return !get_status(node).is_catching_up; }, timeout);
+  }
+
   /// Restarts a node with 10 blocks, whose configured peers are catching_up_peer and a ready peer
   /// that gets its blocks from the node. The node then fetches a block every 3 s from producer.
   bool restart_until_ready_while_fetching(const TestNode& catching_up_peer,
@@ -500,6 +504,45 @@ TEST_P(ReadinessTest, DelayedBranchThatAPruneExcludesIsACatchUpAfterTheUndo) {
   });
   advance_time(1s);
   EXPECT_FALSE(run_until([&] { return !get_status(node).is_catching_up; }, 3s));
+}
+
+TEST_P(ReadinessTest, FailingSavesEndNoCatchUp) {
+  publish_blocks(producer, make_chain(30));
+  for (const auto failure : {MemoryStore::Failure::kWrite, MemoryStore::Failure::kAppend}) {
+    TestNode& node = start_new_node({&producer});
+    node.store.failure = failure;
+    EXPECT_FALSE(run_until_catch_up_ends(node, 90s));
+    node.store.failure = MemoryStore::Failure::kNone;
+    expect_readiness({&node}, 30, 3s);
+  }
+}
+
+TEST_P(ReadinessTest, SlowSavesEndNoCatchUp) {
+  publish_blocks(producer, make_chain(3));
+  TestNode& node = start_new_node({&producer});
+  node.write_duration = 15s;
+  ASSERT_TRUE(run_until_catch_up_ends(node, 1min));
+  EXPECT_EQ(get_status(node).tip.height, 3u);
+}
+
+TEST_P(ReadinessTest, CatchUpWithFailingSavesResumesWhenTheHolderReturns) {
+  publish_blocks(producer, make_chain(30));
+  TestNode& node = start_new_node({&producer});
+  node.store.failure = MemoryStore::Failure::kWrite;
+  advance_time(90s);
+  start_node(producer);
+  ASSERT_TRUE(run_until([&] { return get_status(node).missing_block_count == 0; }));
+  ASSERT_TRUE(run_until([&] { return get_status(node).missing_block_count == 30; }));
+  advance_time(1s);
+  EXPECT_FALSE(run_until_catch_up_ends(node, 15s));
+}
+
+TEST_P(ReadinessTest, FailingSaveOfTheNextBlockStartsNoCatchUp) {
+  TestNode& node = start_new_node({&producer});
+  ASSERT_TRUE(run_until_ready(node));
+  node.store.failure = MemoryStore::Failure::kWrite;
+  publish_blocks(producer, make_chain(1));
+  EXPECT_FALSE(run_until([&] { return get_status(node).is_catching_up; }, 15s));
 }
 
 TEST_P(ReadinessTest, LostBlocksThatThePeersHavePrunedAreReported) {
