@@ -9,10 +9,11 @@ the disk was full. Version 0.4.0 does the same.
 looked like a peer that withholds blocks. A slow or frozen disk had the same effect.
 
 **Fix.** The timeout does not run while blocks are missing and a save is failing or has lasted 5 s. Shorter saves do not count, because frequent blocks
-would then let a faulty peer keep a node catching up. A failing save also starts a catch-up if the peers' chain is more than one height ahead: such a node cannot
-fetch, so nothing else would resume the catch-up after its holder reconnects.
+would then let a faulty peer keep a node catching up. Such a catch-up also resumes when its holder reconnects, because the node may be unable to fetch.
 
-**Cost.** A node that cannot save and is more than one height behind reports `sync_depth` 0 until it has recovered. It ignores drafts and gives no
+**Rejected design.** Starting a catch-up whenever saves fail more than one height behind the peers: a node that was current then delayed the start of its peers.
+
+**Cost.** A node that cannot save during a catch-up reports `sync_depth` 0 until it has recovered. It ignores drafts and gives no
 `stalled_retention` warning meanwhile, and a starting peer waits for it as for any node that is catching up, for at most 80 s.
 
 **Tests.** `FailingSavesEndNoCatchUp`, `SlowSavesEndNoCatchUp` and `CatchUpWithFailingSavesResumesWhenTheHolderReturns`.

@@ -210,6 +210,7 @@ void NodeEngine::run_update(TimePoint now) {
 
 void NodeEngine::add_peer_progress(SyncProgress& progress) const {
   progress.peers = sync_client_.get_peer_readiness(links_.get_chosen_links());
+  progress.unread_logs = sync_client_.get_unread_logs();
   if (progress.are_peers_connected && progress.are_connected_peers_synchronised &&
       !sync_client_.has_skipped_delayed_blocks()) {
     progress.complete_holders = links_.get_active_links();

@@ -137,7 +137,7 @@ void NodeEngine::execute_action(TimePoint now, const AppliedDecision& action) {
   if (action.is_rejection) orphan_checker_.restart_pass();
   tracker_.apply_decisions();
   writer_.commit_due_deliveries();
-  sync_client_.set_policy_digest(compute_policy_digest());
+  if (sync_client_.set_policy_digest(compute_policy_digest())) readiness_.handle_log_restart(now);
   sync_server_.send_pending_replies(now);
   reporter_.get_observer().handle_decision(now);
   update_time_ = now;

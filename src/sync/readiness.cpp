@@ -44,8 +44,10 @@ void ReadinessTracker::handle_link_down(LinkId link_id, const PeerLogState& log_
       progress_.active_holders[link_id] && (progress_.complete_holders & ~link).none();
   const bool is_sole_holder =
       is_needed_holder && (progress_.active_holders == link || progress_.complete_holders == link);
-  const bool is_awaited = is_needed_holder || (coordinator_.get_pending_links()[link_id] &&
-                                               get_peer_sync_depth(activity_time) < kMaxSyncDepth);
+  const bool is_being_reread = reread_period_ && progress_.unread_logs.links[link_id];
+  const bool is_awaited = is_needed_holder || is_being_reread ||
+                          (coordinator_.get_pending_links()[link_id] &&
+                           get_peer_sync_depth(activity_time) < kMaxSyncDepth);
   // The loss of an awaited peer is no evidence that the node is current. get_peer_deadline bounds
   // the wait for a peer that reconnects repeatedly.
   if (is_catching_up() && log_state.has_answered && (is_awaited || !log_state.is_synchronised)) {
@@ -64,6 +66,25 @@ void ReadinessTracker::handle_link_down(LinkId link_id, const PeerLogState& log_
   coordinator_.remove_peer(link_id);
   progress_.active_holders.reset(link_id);
   progress_.complete_holders.reset(link_id);
+  progress_.unread_logs.links.reset(link_id);
+}
+
+void ReadinessTracker::handle_log_restart(TimePoint now) {
+  if (!is_catching_up()) return;
+  // Pages are only claims, so neither they nor a further restart move the deadline.
+  reread_period_ = {now, std::max(get_peer_deadline(), last_disk_wait_time_ + kPeerCatchUpTimeout)};
+}
+
+TimePoint ReadinessTracker::get_last_reread_time() const {
+  const UnreadLogs& logs = progress_.unread_logs;
+  if (logs.links.none()) return kDistantPast;
+  if (reread_period_) {
+    return std::min(std::max(reread_period_->start_time, logs.last_page_time),
+                    reread_period_->deadline);
+  }
+  // A start without a saved cursor also passes the entries of held blocks.
+  return is_starting_ && !logs.is_any_log_read ? std::min(logs.last_page_time, get_peer_deadline())
+                                               : kDistantPast;
 }
 
 void ReadinessTracker::update_lost_peers(TimePoint now, const SyncProgress& progress) {
@@ -80,12 +101,15 @@ void ReadinessTracker::update_lost_peers(TimePoint now, const SyncProgress& prog
 
 void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress) {
   const bool has_fetched = progress.last_fetch_time > progress_.last_fetch_time;
-  const bool is_saving = progress.target_height > 0 && progress.oldest_save_time.has_value();
-  const bool is_target_blocked =
-      progress.is_target_delayed || (is_saving && progress.has_disk_failure);
+  const bool is_awaiting_save =
+      progress.target_height > 0 && progress.oldest_save_time &&
+      (progress.has_disk_failure || now - *progress.oldest_save_time >= kSlowSaveDuration);
+  if (is_awaiting_save && is_catching_up()) has_unsaved_catch_up_ = true;
+  if (!progress.oldest_save_time) has_unsaved_catch_up_ = false;
   const bool is_awaiting_disk =
-      is_target_blocked || (is_saving && now - *progress.oldest_save_time >= kSlowSaveDuration);
+      progress.is_target_delayed || (is_awaiting_save && has_unsaved_catch_up_);
   if (is_awaiting_peers(now) || is_awaiting_disk) last_wait_time_ = now;
+  if (is_awaiting_disk) last_disk_wait_time_ = now;
   // A block that was fetched since the last update may be saved already.
   const bool was_following = is_following_ready_peers();
   update_lost_peers(now, progress);
@@ -94,13 +118,16 @@ void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress)
     last_catch_up_fetch_time_ = now;
     if (!progress.peers.is_ready_peer_ahead) last_unconfirmed_time_ = now;
   }
+  const TimePoint last_reread_time = get_last_reread_time();
+  last_wait_time_ = std::max(last_wait_time_, last_reread_time);
+  const bool is_rereading = now < last_reread_time + kCatchUpTimeout;
   const Duration idle_duration = now - std::max(progress.last_transfer_time, last_wait_time_);
   const bool is_stalled = idle_duration >= kCatchUpTimeout;
-  const bool are_headers_complete =
-      progress.are_connected_peers_synchronised || idle_duration >= kNextHeadersTimeout;
+  const bool are_headers_complete = progress.are_connected_peers_synchronised ||
+                                    (idle_duration >= kNextHeadersTimeout && !is_rereading);
 
   const bool is_target_far = progress.target_height > progress.tip_height + 1;
-  if (is_target_far && (has_fetched || is_target_blocked)) is_behind_ = true;
+  if (is_target_far && (has_fetched || is_awaiting_disk)) is_behind_ = true;
   if (is_stalled || (!is_target_far && are_headers_complete)) is_behind_ = false;
 
   const bool is_awaiting_holder = !lost_peers_.empty();
@@ -115,7 +142,9 @@ void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress)
     start_sync_depth_ = std::max(start_sync_depth_, get_peer_sync_depth(now) + 1);
   }
   if (start_sync_depth_ >= kMaxSyncDepth || (has_timed_out && is_stalled)) is_starting_ = false;
-  if (!is_catching_up()) coordinator_.reset_echo();
+  if (is_catching_up()) return;
+  coordinator_.reset_echo();
+  reread_period_.reset();
 }
 
 std::size_t ReadinessTracker::get_peer_sync_depth(TimePoint now) const {

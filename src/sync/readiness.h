@@ -28,11 +28,21 @@ struct PeerLogState {
   std::uint64_t tip_height = 0;
 };
 
+/// The peers whose tips are higher than the node's, and who may yet supply headers.
+struct UnreadLogs {
+  LinkSet links;
+  /// When the latest LogEntries of any of them arrived.
+  TimePoint last_page_time = kDistantPast;
+  /// See SyncClient::is_any_synchronised.
+  bool is_any_log_read = false;
+};
+
 struct SyncProgress {
   /// See LinkTable::are_peers_connected.
   bool are_peers_connected = false;
   bool are_connected_peers_synchronised = false;
   PeerReadiness peers;
+  UnreadLogs unread_logs;
   /// The peers that hold a block that the node is obtaining.
   LinkSet active_holders;
   /// The peers that hold all blocks that the node lacks. Empty until it has read every peer's log.
@@ -75,6 +85,9 @@ class ReadinessTracker {
   void handle_link_up(TimePoint now, LinkId link_id, const NodeId& node_id);
   /// Blocks whose last holder disconnects stay missing until kCatchUpTimeout after the last data.
   void handle_link_down(LinkId link_id, const PeerLogState& log_state);
+  /// The node has discarded all holders, and reads every log again. During a catch-up, the pages of
+  /// UnreadLogs then restart the timeouts, as fetched data does, for a limited time.
+  void handle_log_restart(TimePoint now);
   void handle_message(LinkId link_id, const LogEntriesMessage& message) {
     coordinator_.handle_message(link_id, message);
   }
@@ -98,6 +111,14 @@ class ReadinessTracker {
     bool may_be_duplicate = false;
   };
 
+  /// The period in which log pages restart the timeouts.
+  struct RereadPeriod {
+    TimePoint start_time;
+    TimePoint deadline;
+  };
+
+  /// Returns the latest progress of the reread, or kDistantPast if the node awaits none.
+  TimePoint get_last_reread_time() const;
   /// Removes the lost peers that the node no longer waits for. Call before progress_ is replaced.
   void update_lost_peers(TimePoint now, const SyncProgress& progress);
   /// Returns kMaxSyncDepth if the node need not wait for the peers that are catching up. Otherwise
@@ -114,12 +135,19 @@ class ReadinessTracker {
   bool is_starting_ = false;
   bool is_behind_ = false;
   bool has_connected_ = false;
+  /// Saves have delayed a catch-up, and some are unfinished. The node may be unable to fetch, so
+  /// this resumes the catch-up when a lost holder returns.
+  bool has_unsaved_catch_up_ = false;
   std::size_t start_sync_depth_ = 0;
   TimePoint start_deadline_;
   std::map<LinkId, NodeId> node_ids_;
   std::map<NodeId, LostPeer> lost_peers_;
   /// The timeouts for headers and blocks do not run while the node awaits its peers or its disk.
   TimePoint last_wait_time_ = kDistantPast;
+  /// The latest update at which the disk rate or a save delayed missing blocks.
+  TimePoint last_disk_wait_time_ = kDistantPast;
+  /// Ends with the catch-up.
+  std::optional<RereadPeriod> reread_period_;
   /// The latest fetch, unless is_following_ready_peers was true.
   TimePoint last_catch_up_fetch_time_ = kDistantPast;
   /// The first connection, or the latest such fetch of a block that no ready voter held.

@@ -67,10 +67,11 @@ void SyncClient::remove_peer(LinkId link_id) {
   peers_.erase(link_id);
 }
 
-void SyncClient::set_policy_digest(const Hash& policy_digest) {
-  if (policy_digest == cursors_.get_policy_digest()) return;
+bool SyncClient::set_policy_digest(const Hash& policy_digest) {
+  if (policy_digest == cursors_.get_policy_digest()) return false;
   cursors_ = CursorTable(policy_digest, {});
   for (auto& [link_id, peer] : peers_) restart_log(link_id, peer, {});
+  return true;
 }
 
 void SyncClient::handle_message(TimePoint now, LinkId link_id, const LogEntriesMessage& message) {
@@ -92,6 +93,7 @@ void SyncClient::handle_message(TimePoint now, LinkId link_id, const LogEntriesM
     peer.initial_tip_height = peer.tip ? peer.tip->block.height : 0;
   }
   ++peer.page_count;
+  peer.last_page_time = now;
   peer.skipped.remove_page(peer.read_position, end, message.is_log_end);
   if (peer.resume_position && (message.is_log_end || !(end < *peer.resume_position))) {
     peer.resume_position.reset();
@@ -215,6 +217,17 @@ PeerLogState SyncClient::get_log_state(LinkId link_id) const {
   return {.has_answered = peers_.at(link_id).page_count > 0,
           .is_synchronised = is_synchronised(link_id),
           .tip_height = get_tip_height(link_id)};
+}
+
+UnreadLogs SyncClient::get_unread_logs() const {
+  UnreadLogs logs;
+  logs.is_any_log_read = is_any_synchronised();
+  for (const auto& [link_id, peer] : peers_) {
+    if (get_tip_height(link_id) <= index_.get_tip().height || !peer.has_pending_headers()) continue;
+    logs.links.set(link_id);
+    logs.last_page_time = std::max(logs.last_page_time, peer.last_page_time);
+  }
+  return logs;
 }
 
 PeerReadiness SyncClient::get_peer_readiness(const LinkSet& chosen_links) const {

@@ -68,8 +68,8 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
 
   void add_peer(LinkId link_id, const NodeId& node_id);
   void remove_peer(LinkId link_id);
-  /// Reads every log from its start if policy_digest has changed; see CursorTable.
-  void set_policy_digest(const Hash& policy_digest);
+  /// Reads every log from its start and returns true if policy_digest has changed; see CursorTable.
+  bool set_policy_digest(const Hash& policy_digest);
 
   void handle_message(TimePoint now, LinkId link_id, const LogEntriesMessage& message);
   void handle_message(TimePoint now, LinkId link_id, const HeadersMessage& message);
@@ -90,6 +90,7 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   /// Returns the height of the tip that the peer claims, or 0 if it has reported none.
   std::uint64_t get_tip_height(LinkId link_id) const;
   PeerLogState get_log_state(LinkId link_id) const;
+  UnreadLogs get_unread_logs() const;
   /// The voters are the peers in chosen_links, or all peers if there is none.
   PeerReadiness get_peer_readiness(const LinkSet& chosen_links) const;
   /// Returns the claims of the peers that are not catching up.
@@ -124,6 +125,7 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
     NodeId node_id{};
     std::uint64_t subscription_id = 0;
     std::uint64_t page_count = 0;
+    TimePoint last_page_time = kDistantPast;
     LogPosition read_position;
     /// Set during a refill: where reading continues afterwards.
     std::optional<LogPosition> resume_position;

@@ -41,6 +41,31 @@ class ReadinessTest : public testing::TestWithParam<std::size_t>, public TestNet
     return run_until([&] { return !get_status(node).is_catching_up; }, timeout);
   }
 
+  void add_producer_key(TestNode& node) {
+    std::vector<Producer> producers = node.engine->get_producers();
+    producers.push_back(producers.back());
+    producers.back().key[0] ^= static_cast<std::uint8_t>(producers.size());
+    node.engine->set_producers(get_time(), producers, [](TimePoint, const std::string&) {});
+  }
+
+  /// The peer claims the tip, and answers each message with a page of a log that never ends.
+  TestNode& start_peer_with_endless_log(const BlockReference& tip) {
+    TestNode& peer = start_withholding_peer({});
+    peer.script = [&peer, tip, page = LogEntriesMessage{.sync_depth = kMaxSyncDepth}](
+                      LinkId link_id, const SyncMessage& message) mutable {
+      if (const auto* subscription = std::get_if<SubscribeLogMessage>(&message)) {
+        page.subscription_id = subscription->subscription_id;
+      } else if (!std::holds_alternative<LogCreditMessage>(message)) {
+        return;
+      }
+      page.tip = tip;
+      page.cursor.entry_count += kMaxLogCredit;
+      page.entries.assign(kMaxLogCredit, BlockReference());
+      peer.send_sync_message(link_id, page);
+    };
+    return peer;
+  }
+
   /// Restarts a node with 10 blocks, whose configured peers are catching_up_peer and a ready peer
   /// that gets its blocks from the node. The node then fetches a block every 3 s from producer.
   bool restart_until_ready_while_fetching(const TestNode& catching_up_peer,
@@ -543,6 +568,58 @@ TEST_P(ReadinessTest, FailingSaveOfTheNextBlockStartsNoCatchUp) {
   node.store.failure = MemoryStore::Failure::kWrite;
   publish_blocks(producer, make_chain(1));
   EXPECT_FALSE(run_until([&] { return get_status(node).is_catching_up; }, 15s));
+}
+
+TEST_P(ReadinessTest, ProducerChangeOrUndoEndsNoCatchUp) {
+  const BlockPtr side_block = make_chain(1, {.key_index = 1})[0];
+  const auto chain = make_chain(100, {}, 300);
+  publish_blocks(producer, chain);
+  producer.upload_rate = 2e6;
+  for (const bool is_undo : {false, true}) {
+    TestNode& node = start_new_node();
+    publish_block(node, side_block);
+    set_rejected(node, side_block);
+    node.engine->add_peer(get_time(), {producer.get_node_id(), "127.0.0.1", 1});
+    ASSERT_TRUE(run_until_delivered(node, chain[1]));
+    ASSERT_TRUE(get_status(node).is_catching_up);
+    producer.queued_control_bytes = kMaxQueuedSyncBytes;  // Delays the log.
+    if (is_undo) {
+      set_rejected(node, side_block, false);
+    } else {
+      add_producer_key(node);
+    }
+    EXPECT_FALSE(run_until_catch_up_ends(node, 9s)) << is_undo;
+    EXPECT_LT(get_status(node).tip.height, chain.size() - 1);
+    producer.queued_control_bytes = 0;
+    ASSERT_TRUE(run_until_catch_up_ends(node, 1min));
+    EXPECT_GE(get_status(node).tip.height, chain.size() - 1);
+  }
+}
+
+TEST_P(ReadinessTest, RereadOfAnEndlessLogDelaysAStartByAtMost80Seconds) {
+  TestNode& node = start_new_node({&start_peer_with_endless_log({1'000, {1}}), &producer});
+  for (int change_count = 0; change_count < 5; ++change_count) {
+    add_producer_key(node);
+    EXPECT_FALSE(run_until_catch_up_ends(node, 15s));
+  }
+  add_producer_key(node);
+  EXPECT_TRUE(run_until_catch_up_ends(node, 6s));
+}
+
+TEST_P(ReadinessTest, LongLogDelaysAStartOnlyUntilAnotherLogIsRead) {
+  const TestNode& peer = start_peer_with_endless_log({1'000, {1}});
+  EXPECT_TRUE(run_until_ready(start_new_node({&peer, &producer}), 11s));
+  TestNode& node = start_new_node({&start_peer_with_endless_log({1'000, {1}})});
+  EXPECT_FALSE(run_until_catch_up_ends(node, 75s));
+  EXPECT_TRUE(run_until_catch_up_ends(node, 6s));
+}
+
+TEST_P(ReadinessTest, RereadDelaysNoStartAtThePeersHeightAndNoReadyNode) {
+  TestNode& node = start_new_node({&start_peer_with_endless_log({})});
+  add_producer_key(node);
+  EXPECT_TRUE(run_until_ready(node, 11s));
+  add_producer_key(node);
+  EXPECT_FALSE(run_until_unready(node, 3s));
 }
 
 TEST_P(ReadinessTest, LostBlocksThatThePeersHavePrunedAreReported) {
