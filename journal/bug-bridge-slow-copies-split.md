@@ -13,9 +13,10 @@ With two publishers of 10 blocks of 100 kB, one of them limited to 0.25 Mbit/s, 
 and in none of 4 with it. In two of those, the slower relay waited and then changed chains.
 
 **Cost.** With several producer keys, finality and retention lag by 300 s during a catch-up, without peers, or beside a block
-that no peer supplies. A faulty producer can add one delay for each height. An update lists the side blocks while a head waits.
+that no peer supplies. A faulty producer can add one delay for each height. An update lists the side blocks while a head waits:
+with 3,000 of them, a publication took about four times as long on a loaded host.
 
-**Open.** One bridge can finalize while the other still fetches. If the second then publishes a new block on its own chain, it
+**Open.** The wait does not cover [a slow link between other relays](bug-bridge-distant-copies-split.md). Also, one bridge can finalize while the other still fetches. If the second then publishes a new block on its own chain, it
 compares the IDs at that height, and half of the time finalizes the other chain.
 
 **Other options.** Waiting while any other copy is held, or without a timeout, would let one stale or withheld block stop finality.

@@ -8,7 +8,7 @@ from blockrelay_client import Block, RelayClient, Status
 
 from .submitter import find_parent
 
-# Every connected relay learns of concurrently published copies of a native block within this time.
+# Assumes that every relay learns of concurrently published copies of a block within this time.
 FINALITY_DELAY_S = 10.0
 # The delay while the relay has missing blocks or is unready. A faulty peer may never supply them.
 TRANSFER_TIMEOUT_S = 300.0
@@ -25,6 +25,8 @@ class FinalityTracker:
         # The time of the first side block of each height and producer key. Later ones do not count,
         # so that a faulty producer cannot restart a delay indefinitely.
         self._side_block_times: dict[tuple[int, str], float] = {}
+        # The relay counts no missing block while its holder reconnects, so one sample ends no wait.
+        self._last_transfer_time = -math.inf
 
     def add_head(self, head: Block) -> None:
         if self._depth is not None:
@@ -35,9 +37,11 @@ class FinalityTracker:
 
         A new side block up to a head's height restarts its delay: a copy of that head may follow.
         """
+        if not status["ready"] or status["missing_block_count"]:
+            self._last_transfer_time = time.monotonic()
         if not self._recent_heads:
             return
-        is_current = status["ready"] and not status["missing_block_count"]
+        is_current = time.monotonic() - self._last_transfer_time >= FINALITY_DELAY_S
         cutoff_time = time.monotonic() - (FINALITY_DELAY_S if is_current else TRANSFER_TIMEOUT_S)
         self._record_side_blocks(status["finalized_height"])
         min_side_height = min(

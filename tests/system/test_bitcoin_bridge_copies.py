@@ -12,6 +12,7 @@ from bitcoin_bridge.native_block import split_block
 from bitcoin_bridge.publisher import ChainOptions
 from bitcoin_bridge.rpc import RpcClient
 from block_format import CHAIN_ID
+from blockrelay_client import ConflictError
 from litecoin_site import open_sites
 from node_process import get_program_output, wait_until
 from rpc_proxy import run_rpc_proxy
@@ -191,6 +192,31 @@ def test_finality_waits_for_a_transfer_until_its_timeout(site, monkeypatch):
         monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda now=elapsed_s: now))
         bridge._update_chain(site.client.get_status() | status_fields, native_ids[-1])
         assert site.client.get_status()["finalized_height"] == expected_height
+
+
+def test_finality_waits_through_an_interruption_of_a_transfer(site, monkeypatch):
+    bridge, native_ids = create_bridge(site, finality_depth=2), site.mine_blocks(4)
+    publish_copies(site, native_ids)
+    # The relay counts no missing block while the only holder restarts.
+    for elapsed_s, missing_count, expected_height in (0, 4, 0), (14, 4, 0), (17, 0, 0), (24, 0, 2):
+        monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda now=elapsed_s: now))
+        status = site.client.get_status() | {"missing_block_count": missing_count}
+        bridge._update_chain(status, native_ids[-1])
+        assert site.client.get_status()["finalized_height"] == expected_height
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ConflictError, reason="a relay sees no transfer beyond its own links"
+)
+def test_finality_waits_for_copies_behind_another_relay(site, monkeypatch):
+    bridge, native_ids = create_bridge(site, finality_depth=2), site.mine_blocks(4)
+    publish_copies(site, native_ids)
+    for elapsed_s in (0, 15):
+        monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda now=elapsed_s: now))
+        update_chain(site, bridge)
+    # The neighbour has now received another publisher's copies, and forwards them at once.
+    block_ids = publish_copies(site, native_ids, split_block)
+    assert site.client.get_block(block_ids[-1])["delivered"]
 
 
 @pytest.mark.xfail(
