@@ -1,4 +1,4 @@
-# A change of the producer set ended a catch-up
+# A change of the producer set ended a catch-up (partly open)
 
 **Found by** an independent test of the core.
 
@@ -24,4 +24,5 @@ So it can at a start at which the node reads no other log.
 `RereadDelaysNoStartAtThePeersHeightAndNoReadyNode` covers the unchanged cases.
 
 **Limits.** A reread that lasts more than about 70 s still ends the catch-up early: by calculation, about 140,000 blocks at a round trip of 250 ms. A log that a starting node
-reads without a saved cursor still gets 10 s if another peer's log is complete.
+reads without a saved cursor still gets 10 s if another peer's log is complete. A correct peer's long log looks like a faulty peer's endless one until it ends,
+so no timeout both bounds the start and avoids the 404. `LongLogOfAHigherPeerEndsNoStart` is expected to fail.

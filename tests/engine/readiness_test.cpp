@@ -614,6 +614,13 @@ TEST_P(ReadinessTest, LongLogDelaysAStartOnlyUntilAnotherLogIsRead) {
   EXPECT_TRUE(run_until_catch_up_ends(node, 6s));
 }
 
+// Until a log ends, the node cannot tell a correct peer's long log from this endless one.
+TEST_P(ReadinessTest, LongLogOfAHigherPeerEndsNoStart) {
+  const TestNode& peer = start_peer_with_endless_log({1'000, {1}});
+  const bool is_ready_early = run_until_ready(start_new_node({&peer, &producer}), 15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_ready_early), "is_ready_early");
+}
+
 TEST_P(ReadinessTest, RereadDelaysNoStartAtThePeersHeightAndNoReadyNode) {
   TestNode& node = start_new_node({&start_peer_with_endless_log({})});
   add_producer_key(node);
