@@ -13,7 +13,7 @@ would then let a faulty peer keep a node catching up. Such a catch-up also resum
 
 **Rejected design.** Starting a catch-up whenever saves fail more than one height behind the peers: a node that was current then delayed the start of its peers.
 
-**Cost.** A node that cannot save during a catch-up reports `sync_depth` 0 until it has recovered. It ignores drafts and gives no
+**Cost.** A node that cannot save during a catch-up reports `sync_depth` 0 until it has recovered. It gives no
 `stalled_retention` warning meanwhile, and a starting peer waits for it as for any node that is catching up, for at most 80 s.
 
 **Tests.** `FailingSavesEndNoCatchUp`, `SlowSavesEndNoCatchUp` and `CatchUpWithFailingSavesResumesWhenTheHolderReturns`.

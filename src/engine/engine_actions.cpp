@@ -43,7 +43,7 @@ void NodeEngine::execute_action(TimePoint now, const Propagation::AdmitHeader& a
 // Nodes that share one holder but no link can exchange chunks only through their other peers.
 void NodeEngine::execute_action(TimePoint now, const Fetcher::RelayedHeader& action) {
   // During a catch-up, the download window decides.
-  if (readiness_.is_catching_up() && tracker_.has_unfinished_blocks()) return;
+  if (readiness_.has_catch_up_priority() && tracker_.has_unfinished_blocks()) return;
   execute_action(now, HeaderOffer{action.link_id, action.header, HeaderSource::kFetchRelay});
 }
 

@@ -43,7 +43,7 @@ void NodeEngine::admit_draft_object(TimePoint now, const Propagation::AdmitHeade
   try {
     // Peers retain the drafts of finished heights, which would compete with a catch-up.
     const bool is_considered =
-        !readiness_.is_catching_up() &&
+        !readiness_.has_catch_up_priority() &&
         work_queue_.charge_cost(now, request.link_id, 2 * kSignatureCheckCost);
     propagation_->handle_admission(
         now, request,
@@ -81,7 +81,7 @@ void NodeEngine::admit_drafted_header(TimePoint now, const SignedHeader& header,
                                       const IndexLookups& lookups) {
   if (tracker_.find_record(header.block_id) != nullptr) return;
   // During a catch-up, the download window decides.
-  if (readiness_.is_catching_up() && tracker_.has_unfinished_blocks()) return;
+  if (readiness_.has_catch_up_priority() && tracker_.has_unfinished_blocks()) return;
   const BlockTracker::Verdict verdict =
       tracker_.admit_header(now, {.header = header,
                                   .lookups = lookups,

@@ -94,6 +94,8 @@ class ReadinessTracker {
   void update_state(TimePoint now, const SyncProgress& progress);
 
   bool is_catching_up() const { return is_starting_ || is_behind_; }
+  /// A catch-up that cannot save makes no progress, so new blocks do not yield to it.
+  bool has_catch_up_priority() const { return is_catching_up() && !progress_.has_disk_failure; }
   /// See LogEntriesMessage::sync_depth.
   std::size_t get_sync_depth() const;
   /// Returns the status for each peer while the node is catching up.

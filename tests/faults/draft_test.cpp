@@ -49,6 +49,17 @@ struct Drafts : testing::Test, FaultNetwork {
     return get_received_bytes() - initial_bytes;
   }
 
+  /// Returns the last block of the chain.
+  BlockPtr publish_small_blocks(std::size_t block_count) {
+    BlockPtr block;
+    for (; block_count > 0; --block_count) {
+      block = make_test_block(make_random_transactions(random, 10), {.parent = block.get()});
+      producer.publish_block(block);
+      events.advance_time(500ms);
+    }
+    return block;
+  }
+
   std::uint64_t count_compositions() const {
     std::uint64_t count = 0;
     for (const auto& node : correct_nodes)
@@ -180,6 +191,46 @@ TEST_F(Drafts, NodeThatCatchesUpDuringADeltaFetchesFromARelayWhoseSavesFail) {
   const bool is_delivered = events.run_until([&] { return receiver.has_delivered(block); }, 10s);
   EXPECT_TRUE(receiver.has_delivered(parent));
   EXPECT_EQ(relay.get_engine().get_counters().composed_block_count, 1u);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
+}
+
+TEST_F(Drafts, RelayWhoseSavesFailDuringACatchUpForwardsADraftedBlock) {
+  FaultNode& relay = correct_nodes[2];
+  for (FaultNode& node : correct_nodes) relay.disconnect_from_node(node);
+  relay.disconnect_from_node(faulty_node);
+  // The unsaved competitors fill the relay's download window.
+  const BlockPtr parent = publish_small_blocks(5);
+  for (int count = 0; count < 70; ++count) publish_small_blocks(1);
+  events.advance_time(30s);
+  relay.store.failure = MemoryStore::Failure::kWrite;
+  relay.connect_to_node(correct_nodes[1]);
+  for (FaultNode& node : correct_nodes) receiver.disconnect_from_node(node);
+  receiver.connect_to_node(relay);
+  events.advance_time(15s);
+  publish_small_blocks(3);  // Builds the stream's trees over the new links.
+  events.advance_time(3s);
+  ASSERT_TRUE(relay.get_status().is_catching_up);
+  spread_range(engine.create_draft(events.get_time(), 6, {}), 0, 500);
+  const BlockPtr block =
+      make_test_block(std::span(transactions).first(500), {.parent = parent.get()});
+  producer.publish_block(block);
+  EXPECT_TRUE(events.run_until([&] { return receiver.has_delivered(block); }, 5s));
+}
+
+// Expected to fail: journal/bug-drafted-block-stops-at-distant-relay.md.
+TEST_F(Drafts, RelayWhoseSavesFailForwardsADraftedBlockFarAboveItsTip) {
+  FaultNode& relay = correct_nodes[2];
+  for (FaultNode& node : correct_nodes) receiver.disconnect_from_node(node);
+  receiver.connect_to_node(relay);
+  events.advance_time(2s);
+  relay.store.failure = MemoryStore::Failure::kWrite;
+  const BlockPtr parent = publish_small_blocks(70);
+  ASSERT_TRUE(events.run_until([&] { return receiver.has_delivered(parent); }, 10s));
+  spread_range(engine.create_draft(events.get_time(), 71, {}), 0, 500);
+  const BlockPtr block =
+      make_test_block(std::span(transactions).first(500), {.parent = parent.get()});
+  producer.publish_block(block);
+  const bool is_delivered = events.run_until([&] { return receiver.has_delivered(block); }, 10s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
 }
 
