@@ -1,8 +1,8 @@
-# A relay whose saves have long failed forwards no drafted block (open)
+# A relay whose saves had long failed forwarded no drafted block
 
 - **Found by:** An independent test of drafts beside failing saves. Version 0.4.0 has it too.
 - **Symptom:** A relay's disk was full for 70 blocks. The next, drafted block did not reach the node behind it until space was freed. Blocks without a draft passed.
-- **Cause:** The relay's tip cannot move, and it refuses drafts more than 16 heights above the tip. Unsaved blocks fill the download window, so it does not fetch the block either.
-- **No fix has been tried.** The limit could count from the highest verified block that connects to the tip. Drafts also end relative to the tip, so their lifetime and memory limit would have to follow.
-- **Workaround:** Free the relay's disk, or give the node another peer.
-- **Test:** `RelayWhoseSavesFailForwardsADraftedBlockFarAboveItsTip` (expected to fail)
+- **Cause:** The relay's tip cannot move, and it refused drafts more than 16 heights above the tip. Unsaved blocks fill the download window, so it does not fetch the block either.
+- **Fix:** That bound does not apply to received drafts while saves fail. Counting it from the highest unsaved block would end at the limit on unsaved bytes.
+- **Cost:** Such a relay accepts a draft whose authorization is for a much later height. The producer's memory and bandwidth limits still apply.
+- **Test:** `RelayWhoseSavesFailForwardsADraftedBlockFarAboveItsTip`

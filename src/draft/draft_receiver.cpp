@@ -53,7 +53,7 @@ AdmissionResult DraftReceiver::admit_object(TimePoint now, const SignedHeader& s
     return {Admission::kComplete};
   }
   if (!dependencies_.producers.contains_producer(header.producer_key, header.height) ||
-      !table.is_height_current(header.height) || !has_transfer_capacity(object)) {
+      !table.is_height_forwarded(header.height) || !has_transfer_capacity(object)) {
     return {Admission::kRefused};
   }
   if (!verify_draft_object(signed_header, dependencies_.chain_id)) {

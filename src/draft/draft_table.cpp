@@ -50,6 +50,10 @@ bool DraftTable::is_height_current(std::uint64_t height) const {
   return height >= tip_height && height - tip_height <= kMaxDraftHeightLead;
 }
 
+bool DraftTable::is_height_forwarded(std::uint64_t height) const {
+  return is_height_current(height) || (has_disk_failure_ && height > index_.get_tip().height);
+}
+
 Duration DraftTable::get_refill_duration(std::uint64_t part_bytes) const {
   const double share =
       static_cast<double>(part_bytes) /
@@ -69,7 +73,7 @@ TransferPtr DraftTable::reserve_part(TimePoint now, const DraftObject& part,
                                      std::uint64_t part_bytes) {
   const DraftOrigin& origin = part.origin;
   const PublicKey& producer_key = origin.authorization.producer_key;
-  if (!is_height_current(origin.height) || now < get_next_part_time(producer_key, part_bytes)) {
+  if (!is_height_forwarded(origin.height) || now < get_next_part_time(producer_key, part_bytes)) {
     return nullptr;
   }
   const DraftId draft_id = origin.compute_draft_id();
@@ -247,8 +251,8 @@ void DraftTable::expire_drafts(TimePoint now) {
     std::erase_if(draft->transfers, [&](const TransferPtr& transfer) {
       return has_transfer_expired(now, *transfer, propagation_);
     });
-    const bool is_current =
-        is_height_current(draft->height) || std::ranges::any_of(draft->transfers, is_recent_delta);
+    const bool is_current = is_height_forwarded(draft->height) ||
+                            std::ranges::any_of(draft->transfers, is_recent_delta);
     if (!is_current || now - draft->update_time >= kDraftLifetime ||
         (draft->parts.empty() && draft->transfers.empty())) {
       erase_draft(draft_id);

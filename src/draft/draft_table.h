@@ -59,7 +59,12 @@ class DraftTable {
   /// Returns the memory that one part is charged.
   static std::uint64_t get_part_bytes(std::size_t transaction_count, std::size_t list_bytes);
   std::uint64_t get_producer_limit() const { return max_bytes_ / 2; }
+  /// For this node's own drafts.
   bool is_height_current(std::uint64_t height) const;
+  /// For all drafts that this node keeps and forwards.
+  bool is_height_forwarded(std::uint64_t height) const;
+  /// The tip of a node that cannot save falls behind the chain, so it bounds no height from above.
+  void set_disk_failure(bool has_disk_failure) { has_disk_failure_ = has_disk_failure; }
   /// Returns the earliest time at which reserve_part accepts a part of part_bytes from the
   /// producer.
   TimePoint get_next_part_time(const PublicKey& producer_key, std::uint64_t part_bytes) const;
@@ -154,6 +159,7 @@ class DraftTable {
   JobRunner& job_runner_;
   std::uint64_t max_bytes_;
   bool is_modelled_;
+  bool has_disk_failure_ = false;
   std::uint64_t total_bytes_ = 0;
   RecentIds streamed_ids_;
   std::map<PublicKey, ProducerState> producers_;

@@ -184,6 +184,7 @@ void NodeEngine::run_update(TimePoint now) {
                         .has_disk_failure = !describe_disk_failure().empty(),
                         .last_fetch_time = tracker_.get_last_fetch_time(),
                         .last_transfer_time = tracker_.get_last_transfer_time()};
+  draft_table_.set_disk_failure(progress.has_disk_failure);
   if (tracker_.get_count(BlockTracker::State::kDelayed) > 0) {
     const LinkSet chosen_links = links_.get_chosen_links() & links_.get_active_links();
     if (const auto backlog = find_delayed_backlog(index_, tracker_, sync_client_, chosen_links,

@@ -217,7 +217,6 @@ TEST_F(Drafts, RelayWhoseSavesFailDuringACatchUpForwardsADraftedBlock) {
   EXPECT_TRUE(events.run_until([&] { return receiver.has_delivered(block); }, 5s));
 }
 
-// Expected to fail: journal/bug-drafted-block-stops-at-distant-relay.md.
 TEST_F(Drafts, RelayWhoseSavesFailForwardsADraftedBlockFarAboveItsTip) {
   FaultNode& relay = correct_nodes[2];
   for (FaultNode& node : correct_nodes) receiver.disconnect_from_node(node);
@@ -230,8 +229,7 @@ TEST_F(Drafts, RelayWhoseSavesFailForwardsADraftedBlockFarAboveItsTip) {
   const BlockPtr block =
       make_test_block(std::span(transactions).first(500), {.parent = parent.get()});
   producer.publish_block(block);
-  const bool is_delivered = events.run_until([&] { return receiver.has_delivered(block); }, 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
+  EXPECT_TRUE(events.run_until([&] { return receiver.has_delivered(block); }, 10s));
 }
 
 TEST_F(Drafts, UnusedDraftLeavesTheBlockToItsOwnStream) {
