@@ -128,7 +128,12 @@ void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress)
 
   const bool is_target_far = progress.target_height > progress.tip_height + 1;
   if (is_target_far && (has_fetched || is_awaiting_disk)) is_behind_ = true;
-  if (is_stalled || (!is_target_far && are_headers_complete)) is_behind_ = false;
+  const bool is_lost_peer_far = std::ranges::any_of(lost_peers_, [&](const auto& entry) {
+    return entry.second.height > progress.tip_height + 1;
+  });
+  if (is_stalled || (!is_target_far && !is_lost_peer_far && are_headers_complete)) {
+    is_behind_ = false;
+  }
 
   const bool is_awaiting_holder = !lost_peers_.empty();
   if (is_awaiting_holder) progress_.complete_holders = {};

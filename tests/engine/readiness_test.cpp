@@ -273,6 +273,20 @@ TEST_P(ReadinessTest, LossOfTheHolderAfterALongDownloadEndsNoStart) {
   EXPECT_FALSE(run_until_ready(node, 5s));
 }
 
+TEST_P(ReadinessTest, LossOfTheHolderEndsALaterCatchUpOnlyAfterTheTimeout) {
+  const auto chain = make_chain(100, {}, 300);
+  publish_blocks(producer, chain);
+  producer.upload_rate = 2e6;
+  TestNode& node = start_new_node();
+  ASSERT_TRUE(run_until_ready(node));
+  node.engine->add_peer(get_time(), {producer.get_node_id(), "127.0.0.1", 1});
+  ASSERT_TRUE(run_until_delivered(node, chain[1]));
+  ASSERT_TRUE(get_status(node).is_catching_up);
+  stop_node(producer);
+  EXPECT_FALSE(run_until_catch_up_ends(node, 8s));
+  EXPECT_TRUE(run_until_catch_up_ends(node, 5s));
+}
+
 TEST_P(ReadinessTest, FalseReadinessOfTheOnlyVoterEndsNoStart) {
   const auto chain = make_chain(3);
   publish_blocks(producer, chain);
