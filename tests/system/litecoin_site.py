@@ -22,9 +22,13 @@ COINBASE_VALUE = 50 * 10**8
 COINBASE_WITNESS_BYTES = 34
 
 
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+@contextlib.contextmanager
+def reserve_port():
+    """Yields a port that litecoind can bind, but that a relay's bind to port 0 cannot get."""
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield reservation.getsockname()[1]
 
 
 def make_transaction(input_id, input_index, input_value, output_count):
@@ -69,12 +73,11 @@ class ChildProcess:
 
 
 class LitecoinSite:
-    def __init__(self, relay, ledger_options):
+    def __init__(self, relay, port, ledger_options):
         self.relay = relay
         self.client = RelayClient(relay.directory)
         directory = relay.directory.with_suffix(".litecoin")
         directory.mkdir()
-        port = find_free_port()
         self.rpc_arguments = (f"127.0.0.1:{port}", directory / "regtest/.cookie")
         self.ledger = ChildProcess(
             directory / "litecoind.log",
@@ -147,7 +150,7 @@ def open_sites(start_node):
             peer_sites, *bridge_options, has_bridge=True, ledger_options=(), **relay_options
         ):
             relay = start_node(*(peer.relay for peer in peer_sites), **relay_options)
-            site = LitecoinSite(relay, ledger_options)
+            site = LitecoinSite(relay, cleanup.enter_context(reserve_port()), ledger_options)
             cleanup.callback(site.ledger.stop)
             cleanup.callback(site.bridge.stop)
             site.ledger.start()
