@@ -27,6 +27,7 @@ class FinalityTracker:
         self._side_block_times: dict[tuple[int, str], float] = {}
         # The relay counts no missing block while its holder reconnects, so one sample ends no wait.
         self._last_transfer_time = -math.inf
+        self._has_transfer = False
 
     def add_head(self, head: Block) -> None:
         if self._depth is not None:
@@ -37,7 +38,10 @@ class FinalityTracker:
 
         A new side block up to a head's height restarts its delay: a copy of that head may follow.
         """
-        if not status["ready"] or status["missing_block_count"]:
+        # A transfer may have lasted until the first status without it, which can be seconds later.
+        had_transfer = self._has_transfer
+        self._has_transfer = not status["ready"] or status["missing_block_count"] > 0
+        if had_transfer or self._has_transfer:
             self._last_transfer_time = time.monotonic()
         if not self._recent_heads:
             return

@@ -198,7 +198,8 @@ def test_finality_waits_through_an_interruption_of_a_transfer(site, monkeypatch)
     bridge, native_ids = create_bridge(site, finality_depth=2), site.mine_blocks(4)
     publish_copies(site, native_ids)
     # The relay counts no missing block while the only holder restarts.
-    for elapsed_s, missing_count, expected_height in (0, 4, 0), (14, 4, 0), (17, 0, 0), (24, 0, 2):
+    # The outage may have begun just before the sample at 19 s.
+    for elapsed_s, missing_count, expected_height in (14, 4, 0), (19, 0, 0), (28, 0, 0), (29, 0, 2):
         monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda now=elapsed_s: now))
         status = site.client.get_status() | {"missing_block_count": missing_count}
         bridge._update_chain(status, native_ids[-1])
