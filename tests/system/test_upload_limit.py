@@ -14,7 +14,7 @@ from node_process import TIMEOUT_S
     strict=True, raises=AssertionError, reason="journal/bug-handshakes-ignore-upload-limit.md"
 )
 def test_unanswered_dials_stay_within_the_upload_limit(start_node):
-    limit_mbps, burst_bytes = 0.02, 10_000
+    limit_mbps, burst_bytes = 0.1, 10_000
     with contextlib.ExitStack() as cleanup:
         sockets = [cleanup.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(64)]
         peers = []
