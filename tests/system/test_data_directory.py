@@ -30,7 +30,7 @@ def assert_contains(actual, expected):
         assert actual == expected
 
 
-@pytest.mark.parametrize("format_version", [2, 3])
+@pytest.mark.parametrize("format_version", [2, 3, 4])
 def test_old_directory_keeps_every_block_event_id_and_decision(node, format_version):
     fixture_directory = REPOSITORY / f"tests/storage/format-{format_version}"
     expected = json.loads((fixture_directory / "expected.json").read_text())
