@@ -157,7 +157,9 @@ def test_bridge_follows_a_reorganisation_below_the_finalized_block(start_site):
     assert has_new_head()
 
 
-@pytest.mark.xfail(strict=True, reason="the relay's finality is irreversible")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the relay's finality is irreversible"
+)
 def test_block_crosses_relays_that_finalized_different_copies(start_site):
     miner, site = start_split_sites(start_site)
     native_id = miner.find_best_id()

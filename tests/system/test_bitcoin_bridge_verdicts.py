@@ -232,7 +232,9 @@ def test_transaction_root_equals_that_of_the_relay(node):
         pytest.param(
             True,
             marks=pytest.mark.xfail(
-                strict=True, reason="the node validates only a child of its best block again"
+                strict=True,
+                raises=AssertionError,
+                reason="the node validates only a child of its best block again",
             ),
         ),
     ],

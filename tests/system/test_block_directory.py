@@ -67,7 +67,9 @@ def test_copy_cannot_use_the_linked_blocks_of_its_original(node, tmp_path):
         node.stop()
 
 
-@pytest.mark.xfail(strict=True, reason="no file names the original before its first start")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no file names the original before its first start"
+)
 def test_copy_that_starts_first_cannot_take_the_linked_blocks(node, tmp_path):
     node.publish_chain(1)
     node.stop()

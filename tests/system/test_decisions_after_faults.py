@@ -29,7 +29,11 @@ def test_revocation_after_a_rebuild_survives_an_index_restore(node, producer_key
     assert node.get_json("/v1/producers") == expected_producers
 
 
-@pytest.mark.xfail(strict=True, reason="start-up cannot identify the file of an uncommitted block")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="start-up cannot identify the file of an uncommitted block",
+)
 def test_uncommitted_block_of_a_revoked_key_is_not_held_at_start(node, start_node):
     producer = start_node()
     (block_id,) = producer.publish_chain(1)
@@ -85,7 +89,9 @@ def test_start_without_the_memory_for_an_unindexed_block_loses_nothing(node, pro
     assert read_block(node, block_id).status == 200
 
 
-@pytest.mark.xfail(strict=True, reason="version 0.4.0 does not update the generation file")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="version 0.4.0 does not update the generation file"
+)
 def test_unfinished_rejection_during_a_downgrade_survives_the_upgrade(node, tmp_path):
     (block_id,) = node.publish_chain(1)
     backup = back_up_running_node(node)

@@ -179,7 +179,9 @@ def test_restart_on_a_restored_index_adds_no_range(node):
     assert node.get_json("/v1/producers") == expected_producers
 
 
-@pytest.mark.xfail(strict=True, reason="an index of version 0.4.0 looks like a restored one")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an index of version 0.4.0 looks like a restored one"
+)
 def test_upgrade_keeps_an_extension_that_the_limits_file_lacks(node):
     set_producers(node, {"key": OTHER_KEY, "last_height": 9})
     (node.directory / "producer-limits.new").mkdir()

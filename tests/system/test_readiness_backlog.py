@@ -11,7 +11,7 @@ from node_process import wait_until
 LOW_LIMITS = {"max_producer_bytes_per_s": 100_000, "max_producer_burst_bytes": 1_000_000}
 
 
-def assert_backlog_is_a_catch_up(node, start_node, is_inbound):
+def assert_backlog_is_a_catch_up(node, start_node, is_inbound, sample_count):
     block_ids = [CHAIN_ID]
     for index in range(600):
         block_ids.append(node.publish_block([str(index).encode()], block_ids[-1]))
@@ -23,19 +23,22 @@ def assert_backlog_is_a_catch_up(node, start_node, is_inbound):
     initiator, responder = (node, receiver) if is_inbound else (receiver, node)
     initiator.send_request("POST", "/v1/peers", {"address": responder.address})
     wait_until(lambda: receiver.get_status()["delayed_block_count"], "a delayed block")
-    for _ in range(40):
+    for _ in range(sample_count):
         assert not receiver.get_status()["ready"]
         assert receiver.send_request("GET", f"/v1/blocks/{block_ids[550]}").status == 503
         time.sleep(0.1)
 
 
 def test_node_behind_a_delayed_backlog_is_not_ready(node, start_node):
-    assert_backlog_is_a_catch_up(node, start_node, is_inbound=False)
+    assert_backlog_is_a_catch_up(node, start_node, is_inbound=False, sample_count=40)
 
 
-@pytest.mark.xfail(reason="journal/bug-ready-during-delayed-backlog.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-ready-during-delayed-backlog.md"
+)
 def test_node_behind_an_inbound_backlog_is_not_ready(node, start_node):
-    assert_backlog_is_a_catch_up(node, start_node, is_inbound=True)
+    # The node is ready only intermittently, so the samples cover most of the backlog.
+    assert_backlog_is_a_catch_up(node, start_node, is_inbound=True, sample_count=200)
 
 
 def publish_shared_chain(receiver, source):

@@ -94,7 +94,7 @@ def test_restored_rejection_deletes_no_block_above_a_damaged_file(start_node):
 
 
 REBUILD_MARK = pytest.mark.xfail(
-    strict=True, reason="journal/bug-restore-readmits-revoked-blocks.md"
+    strict=True, raises=AssertionError, reason="journal/bug-restore-readmits-revoked-blocks.md"
 )
 
 
