@@ -10,7 +10,8 @@ function(add_blockrelay_library name)
   target_link_libraries(blockrelay_${name} PUBLIC ${ARGN})
 endfunction()
 
-# Defines the GoogleTest program <name>_test, which the target `tests` builds.
+# Defines the GoogleTest program <name>_test, which the target `tests` builds, and its shards, the
+# CTest tests <name>/0 to <name>/7.
 add_custom_target(tests)
 function(add_blockrelay_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
@@ -18,7 +19,11 @@ function(add_blockrelay_test name)
   # Optimizing assertion macros takes longer than running them.
   target_compile_options(${name}_test PRIVATE -O0)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  add_test(NAME ${name} COMMAND ${name}_test)
+  foreach(shard_index RANGE 7)
+    add_test(NAME ${name}/${shard_index} COMMAND ${name}_test)
+    set_tests_properties(${name}/${shard_index}
+      PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard_index}")
+  endforeach()
   add_dependencies(tests ${name}_test)
 endfunction()
 

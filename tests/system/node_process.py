@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import ipaddress
 import json
 import os
 import signal
@@ -16,6 +17,9 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BIN_DIRECTORY = Path(os.environ.get("BLOCKRELAY_BIN_DIRECTORY", REPOSITORY / "build/release/bin"))
 PROGRAM = BIN_DIRECTORY.resolve() / "blockrelay"
 TIMEOUT_S = 60
+# Each test process has its own loopback address, so that a node of another process cannot bind the
+# UDP port of a stopped node before its restart.
+LISTEN_HOST = str(ipaddress.ip_address("127.64.0.0") + os.getpid())
 
 
 def wait_until(get_result, description, timeout_s=TIMEOUT_S):
@@ -74,7 +78,7 @@ class NodeProcess:
         """
         self.launcher = launcher or (PROGRAM,)
         self.directory = directory
-        self.options = {"listen": "127.0.0.1:0", "api_listen": "127.0.0.1:0", "chain": CHAIN}
+        self.options = {"listen": f"{LISTEN_HOST}:0", "api_listen": "127.0.0.1:0", "chain": CHAIN}
         self.options |= options
         self.node_id = get_program_output("init", "--data-dir", directory)
         self.token = (directory / "api.token").read_text()

@@ -16,6 +16,8 @@ from node_process import NodeProcess, get_program_output, wait_until
 # The last regtest height without an extension block.
 BASE_HEIGHT = 431
 
+pytestmark = pytest.mark.xdist_group("extension_blocks")
+
 
 class PrunedNodeClient(RpcClient):
     def find_block_summary(self, native_id):
@@ -89,7 +91,11 @@ def test_pruned_node_detects_a_missing_extension_block_and_a_wrong_header(site):
     assert find_copy_defect(node, flip_bit(data, 10 - len(get_extension(data))))
 
 
-@pytest.mark.xfail(strict=True, reason="a pruned node keeps only the extension block's header")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a pruned node keeps only the extension block's header",
+)
 def test_pruned_node_detects_a_wrong_body_of_an_extension_block(site):
     # This byte is in the range proof of the last output.
     assert find_copy_defect(PrunedNodeClient(*site.rpc_arguments), flip_bit(site.blocks[1], -400))

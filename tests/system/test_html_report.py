@@ -54,6 +54,8 @@ document.body.dataset.inspection = JSON.stringify({
 });
 </script>"""
 
+pytestmark = pytest.mark.xdist_group("html_report")
+
 
 @pytest.fixture(scope="module")
 def run_output(tmp_path_factory):

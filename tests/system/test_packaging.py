@@ -18,6 +18,8 @@ BUILD_DIRECTORY = BIN_DIRECTORY.resolve().parent
 UNIT_PATH = "lib/systemd/system/blockrelay.service"
 MANUAL_PATH = "share/man/man1/blockrelay.1.gz"
 
+pytestmark = pytest.mark.xdist_group("packaging")
+
 
 def run_command(*command, cwd=None):
     return subprocess.check_output(command, cwd=cwd, text=True)

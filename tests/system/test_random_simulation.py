@@ -15,6 +15,8 @@ DRAFT_RECORD_TYPES = {"draft_create", "draft_append", "draft_delete"}
 # Status 3 only means that a random network was too slow for promise 5.
 SAFE_EXIT_STATUSES = (0, 3)
 
+pytestmark = pytest.mark.xdist_group("random_simulation")
+
 
 @pytest.fixture(scope="module")
 def output_directory(tmp_path_factory):
