@@ -9,8 +9,7 @@
 
 namespace blockrelay::testnet {
 
-void BlockMeter::start_measurement(BlockOrdinal block,
-                                   std::optional<TimePoint> remote_publish_time) {
+void BlockMeter::start_measurement(BlockOrdinal block, std::optional<TimePoint> remote_call_time) {
   BlockRecord& record = context_.record.blocks[block];
   if (!initial_usage_) {
     context_.record.initial_traffic = context_.cluster.get_network().get_total_counters();
@@ -23,18 +22,18 @@ void BlockMeter::start_measurement(BlockOrdinal block,
         context_.gather_results(fmt::format("spread/{}", block), {},
                                 [this, block](const auto&) { finish_measurement(block); });
       });
-  record.publish_time = remote_publish_time.value_or(context_.cluster.get_time());
+  record.call_time = remote_call_time.value_or(context_.cluster.get_time());
 }
 
 bool BlockMeter::is_in_measured_period(BlockOrdinal block) const {
-  const TimePoint publish_time = context_.record.blocks[block].publish_time;
-  return publish_time != kNoDeadline &&
-         context_.cluster.get_time() < publish_time + kMeasuredPeriod && !is_held_by_all(block);
+  const TimePoint call_time = context_.record.blocks[block].call_time;
+  return call_time != kNoDeadline && context_.cluster.get_time() < call_time + kMeasuredPeriod &&
+         !is_held_by_all(block);
 }
 
 bool BlockMeter::has_spread(BlockOrdinal block) const {
   if (is_in_measured_period(block)) return false;
-  const Duration age = context_.cluster.get_time() - context_.record.blocks[block].publish_time;
+  const Duration age = context_.cluster.get_time() - context_.record.blocks[block].call_time;
   const auto has_held = [&](NodeIndex node) { return context_.record.nodes[node].has_held(block); };
   const bool is_unpublished =
       !context_.has_other_hosts() && std::ranges::none_of(context_.local_nodes, has_held);

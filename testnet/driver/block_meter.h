@@ -11,9 +11,9 @@ class BlockMeter {
  public:
   explicit BlockMeter(RunContext& context) : context_(context) {}
 
-  /// Samples the usage, then starts the block's clock by setting its publish_time, which
-  /// is the current time unless another host has published it.
-  void start_measurement(BlockOrdinal block, std::optional<TimePoint> remote_publish_time);
+  /// Samples the usage, then sets the block's call_time, which is the current time unless another
+  /// host has published it.
+  void start_measurement(BlockOrdinal block, std::optional<TimePoint> remote_call_time);
   bool is_measuring() const { return active_count_ > 0; }
   /// Returns true from the publish call until is_held_by_all, and for at most kMeasuredPeriod.
   bool is_in_measured_period(BlockOrdinal block) const;

@@ -51,6 +51,8 @@ void Publisher::prepare_round(std::size_t round, TimePoint earliest_time) {
     const bool is_scheduled = context_.record.blocks[last_block].publish_time == kNoDeadline &&
                               !due_blocks_.contains(last_block);
     if (!has_time_to_fill(round)) return true;
+    const TimePoint halfway_time = earliest_time - context_.plan.rounds[round].interval / 2;
+    if (is_open_loop() && context_.cluster.get_time() >= halfway_time) return true;
     const auto is_spreading = std::bind_front(&BlockMeter::is_in_measured_period, &meter_);
     if (is_scheduled || std::ranges::any_of(context_.plan.rounds[round - 1].blocks, is_spreading))
       return false;
@@ -82,6 +84,7 @@ void Publisher::agree_on_round_time(std::size_t round, TimePoint earliest_time) 
   TimePoint ready_time = context_.cluster.get_time() +
                          std::max(faults_.get_lead_time(round), drafts_.get_lead_time(round));
   if (context_.has_other_hosts()) ready_time += kHostAgreementTime;
+  if (is_open_loop() && round > 0) ready_time = earliest_time;
   context_.gather_results(fmt::format("filled/{}", round),
                           serialize_time(std::max(earliest_time, ready_time)),
                           [this, round](const std::vector<Bytes>& results) {
@@ -96,6 +99,7 @@ void Publisher::schedule_round(std::size_t round, TimePoint time) {
   faults_.schedule_early_faults(round, time);
   drafts_.start_drafts(round, time);
   for (const BlockOrdinal block : context_.plan.rounds[round].blocks) {
+    scheduled_times_[block] = time;
     context_.cluster.schedule_task(time, [this, block] { handle_due_block(block); });
     time += context_.plan.rounds[round].competitor_offset;
   }
@@ -112,11 +116,11 @@ void Publisher::handle_due_block(BlockOrdinal block) {
       context_.find_host(producer), fmt::format("published/{}", block),
       [this, block](const Bytes& result) {
         WireReader reader(result);
-        const TimePoint publish_time = read_time(reader);
+        const TimePoint call_time = read_time(reader);
         context_.record.blocks[block].header =
             parse_signed_header(reader.get_remainder(), {}).header;
         due_blocks_.erase(block);
-        record_publication(block, publish_time);
+        record_publication(block, call_time);
         schedule_next_steps(block);
       });
 }
@@ -158,7 +162,7 @@ void Publisher::publish_block(BlockOrdinal block, std::optional<BlockOrdinal> pa
   // Keeps the IDs of empty blocks with one parent and producer distinct.
   WireWriter(header.extra).write_integer<std::uint32_t>(block);
   PublishRequest request = record_publication(block, std::nullopt);
-  Bytes result = serialize_time(record.publish_time);
+  Bytes result = serialize_time(record.call_time);
   WireWriter(result).write_bytes(serialize_header(header));
   context_.broadcast_result(fmt::format("published/{}", block), result);
   context_.history.write_publish_request(block);
@@ -171,7 +175,7 @@ void Publisher::publish_block(BlockOrdinal block, std::optional<BlockOrdinal> pa
 }
 
 PublishRequest Publisher::record_publication(BlockOrdinal block,
-                                             std::optional<TimePoint> remote_publish_time) {
+                                             std::optional<TimePoint> remote_call_time) {
   const PlannedBlock& planned = context_.plan.blocks[block];
   BlockRecord& record = context_.record.blocks[block];
   record.block_id = compute_sha256({serialize_header(record.header)});
@@ -181,16 +185,16 @@ PublishRequest Publisher::record_publication(BlockOrdinal block,
                                       context_.plan.topology.uplink_mbps[planned.producer]));
   PublishRequest request{pools_.prepare_publication(block), record.header.parent_id,
                          record.header.extra, drafts_.finish_draft(block)};
-  meter_.start_measurement(block, remote_publish_time);
-  context_.last_change_time = std::max(context_.last_change_time, record.publish_time);
+  meter_.start_measurement(block, remote_call_time);
+  record.publish_time = is_open_loop() ? scheduled_times_.at(block) : record.call_time;
+  context_.last_change_time = std::max(context_.last_change_time, record.call_time);
   return request;
 }
 
 void Publisher::schedule_next_steps(BlockOrdinal block) {
   const PlannedBlock& planned = context_.plan.blocks[block];
   const BlockRecord& record = context_.record.blocks[block];
-  context_.cluster.schedule_task(record.publish_time,
-                                 [this] { observer_.check_deferred_events(); });
+  context_.cluster.schedule_task(record.call_time, [this] { observer_.check_deferred_events(); });
   if (planned.competitor_index > 0) return;
   faults_.schedule_late_faults(planned.index, record.publish_time);
   if (const std::size_t next_round = planned.index + 1; next_round < context_.plan.rounds.size()) {

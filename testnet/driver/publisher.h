@@ -15,6 +15,7 @@ namespace blockrelay::testnet {
 /// are not filled by then. A due block is published as soon as its producer is running and has
 /// delivered a block of the previous round. If that cannot happen any more, because nothing has
 /// changed for observation_timeout, it is published on the producer's latest block instead.
+/// With open_loop, a late call shifts neither its block's clock nor the later rounds.
 /// Only the producer's host decides that. It reports the header and the time to the other hosts.
 class Publisher {
  public:
@@ -28,6 +29,7 @@ class Publisher {
   bool is_finished() const;
 
  private:
+  bool is_open_loop() const { return context_.plan.scenario.workload.open_loop; }
   bool has_time_to_fill(std::size_t round) const;
   void prepare_round(std::size_t round, TimePoint earliest_time);
   void fill_pools(std::size_t round, TimePoint earliest_time);
@@ -41,8 +43,7 @@ class Publisher {
                                                    std::size_t round) const;
   void publish_block(BlockOrdinal block, std::optional<BlockOrdinal> parent);
   /// Starts the block's clock. Its header must be complete. Returns its request.
-  PublishRequest record_publication(BlockOrdinal block,
-                                    std::optional<TimePoint> remote_publish_time);
+  PublishRequest record_publication(BlockOrdinal block, std::optional<TimePoint> remote_call_time);
   void schedule_next_steps(BlockOrdinal block);
   /// Sends the whole list if the draft has expired. The clock keeps running.
   void send_publish_request(BlockOrdinal block, const PublishRequest& request);
@@ -56,6 +57,7 @@ class Publisher {
   BlockPruner pruner_;
   DraftDriver drafts_;
   std::set<BlockOrdinal> due_blocks_;
+  std::map<BlockOrdinal, TimePoint> scheduled_times_;
 };
 
 }  // namespace blockrelay::testnet

@@ -31,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatistics, simd_kernel, blocks, hop_dela
                                    banned_peers, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResourceUsage, node_cpu_time, emulator_cpu_time, host_busy_time,
                                    host_total_time, emulator_lateness, socket_drop_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EventLogRecord, wipe_time, held_times, is_delivered)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EventLogRecord, wipe_time, held_times, delivered_times)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrafficCounters, sent_packet_count, sent_bytes, delivered_bytes,
                                    uplink_drop_count, downlink_drop_count, path_loss_count,
                                    uplink_queue_time)
@@ -129,7 +129,7 @@ void merge_host_record(ByteSpan input, std::span<const NodeIndex> nodes, RunReco
     check_range("log_count", record.nodes[node].logs.size(), 1, SIZE_MAX);
     for (const EventLogRecord& log : record.nodes[node].logs) {
       check_range("held_time_count", log.held_times.size(), block_count, block_count);
-      check_range("delivery_flag_count", log.is_delivered.size(), block_count, block_count);
+      check_range("delivered_time_count", log.delivered_times.size(), block_count, block_count);
     }
   }
 }

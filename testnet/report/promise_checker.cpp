@@ -56,8 +56,9 @@ void PromiseChecker::check_new_event(TimePoint time, NodeIndex node, const NodeE
   } else if (event.type == "delivered") {
     require(was_held, 2, "precedes the held event");
     require(has_delivered_parent(node, *ordinal), 3, "precedes the delivery of the parent");
-    require(!log.is_delivered[*ordinal], 2, "occurs twice in one log");
-    log.is_delivered[*ordinal] = true;
+    TimePoint& delivered_time = log.delivered_times[*ordinal];
+    require(delivered_time == kNoDeadline, 2, "occurs twice in one log");
+    delivered_time = std::min(delivered_time, time);
   }
 }
 

@@ -42,6 +42,17 @@ double compute_floor_ms(const Plan& plan, const RunRecord& record, BlockOrdinal 
   return round_to_thousandths(send_ms + compute_percentile(delays_ms, 95));
 }
 
+double compute_delivered_t95_ms(const RunRecord& record, BlockOrdinal ordinal,
+                                const BlockCoverage& coverage) {
+  std::vector<double> times;
+  for (NodeIndex node = 0; node < record.nodes.size(); ++node) {
+    if (!coverage.is_eligible[node]) continue;
+    times.push_back(get_elapsed_ms(record.blocks[ordinal].publish_time,
+                                   record.nodes[node].get_delivered_time(ordinal)));
+  }
+  return compute_percentile(times, 95);
+}
+
 Json report_block(const Plan& plan, const RunRecord& record, BlockOrdinal ordinal) {
   const PlannedBlock& planned = plan.blocks[ordinal];
   const BlockRecord& block = record.blocks[ordinal];
@@ -62,6 +73,7 @@ Json report_block(const Plan& plan, const RunRecord& record, BlockOrdinal ordina
       {"producer_uplink_mbps", round_to_thousandths(plan.topology.uplink_mbps[planned.producer])},
       {"published", block.is_published},
       {"published_at_ms", get_elapsed_ms(record.start_time, block.publish_time)},
+      {"publish_delay_ms", get_elapsed_ms(block.publish_time, block.call_time)},
       {"publish_reply_ms", get_elapsed_ms(block.publish_time, block.reply_time)},
       {"drafted_transaction_count", block.drafted_transaction_count},
       {"bytes_per_node_before_publish", block.sent_bytes_before_publish / plan.get_node_count()},
@@ -70,6 +82,7 @@ Json report_block(const Plan& plan, const RunRecord& record, BlockOrdinal ordina
       {"t50_ms", compute_percentile(times, 50)},
       {"t95_ms", compute_percentile(times, 95)},
       {"t100_ms", compute_percentile(times, 100)},
+      {"delivered_t95_ms", compute_delivered_t95_ms(record, ordinal, coverage)},
       {"floor_ms", compute_floor_ms(plan, record, ordinal, coverage)},
       {"cpu_ms_per_node",
        round_to_thousandths(to_milliseconds(usage.node_cpu_time) / plan.get_node_count())},
@@ -132,6 +145,8 @@ Json report_summary(const Plan& plan, const RunRecord& record, const Json& block
                 round_to_thousandths(compute_median(collect_block_field(blocks, "t95_ms")))},
                {"worst_t95_ms", compute_percentile(collect_block_field(blocks, "t95_ms"), 100)},
                {"worst_t100_ms", compute_percentile(collect_block_field(blocks, "t100_ms"), 100)},
+               {"worst_delivered_t95_ms",
+                compute_percentile(collect_block_field(blocks, "delivered_t95_ms"), 100)},
                {"wire_bytes_ratio", round_to_thousandths(wire_bytes_ratio)},
                {"bytes_per_node_before_publish",
                 compute_median(collect_block_field(blocks, "bytes_per_node_before_publish"))},

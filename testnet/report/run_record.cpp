@@ -12,6 +12,12 @@ TimePoint NodeRecord::get_held_time(BlockOrdinal block, TimePoint min_wipe_time)
   return time;
 }
 
+TimePoint NodeRecord::get_delivered_time(BlockOrdinal block) const {
+  TimePoint time = kNoDeadline;
+  for (const EventLogRecord& log : logs) time = std::min(time, log.delivered_times[block]);
+  return time;
+}
+
 RunRecord::RunRecord(const Plan& plan)
     : blocks(plan.blocks.size()),
       nodes(plan.get_node_count()),
@@ -23,7 +29,7 @@ RunRecord::RunRecord(const Plan& plan)
 
 void RunRecord::start_event_log(NodeIndex node) {
   nodes[node].logs.push_back({.held_times = std::vector(blocks.size(), kNoDeadline),
-                              .is_delivered = std::vector<bool>(blocks.size())});
+                              .delivered_times = std::vector(blocks.size(), kNoDeadline)});
 }
 
 std::optional<BlockOrdinal> RunRecord::find_block(const BlockId& block_id) const {

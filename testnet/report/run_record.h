@@ -23,7 +23,9 @@ struct BlockRecord {
   Hash list_sha256{};
   /// For each node, the transaction bytes that its pool lacked at the publish call.
   std::vector<std::uint32_t> missing_bytes;
+  /// The start of the block's clock: call_time, or with open_loop the scheduled time.
   TimePoint publish_time = kNoDeadline;
+  TimePoint call_time = kNoDeadline;
   TimePoint reply_time = kNoDeadline;
   /// What the producer had accepted for the block's draft at the publish call.
   std::uint64_t drafted_transaction_count = 0;
@@ -43,7 +45,7 @@ struct EventLogRecord {
   TimePoint wipe_time = kNoDeadline;
   /// Indexed by BlockOrdinal.
   std::vector<TimePoint> held_times;
-  std::vector<bool> is_delivered;
+  std::vector<TimePoint> delivered_times;
 };
 
 struct NodeRecord {
@@ -53,9 +55,13 @@ struct NodeRecord {
   std::optional<NodeStatistics> statistics;
 
   bool has_held(BlockOrdinal block) const { return logs.back().held_times[block] != kNoDeadline; }
-  bool has_delivered(BlockOrdinal block) const { return logs.back().is_delivered[block]; }
+  bool has_delivered(BlockOrdinal block) const {
+    return logs.back().delivered_times[block] != kNoDeadline;
+  }
   /// Returns the block's first held event in a log that was not wiped by min_wipe_time.
   TimePoint get_held_time(BlockOrdinal block, TimePoint min_wipe_time = kDistantPast) const;
+  /// Returns the block's first delivered event.
+  TimePoint get_delivered_time(BlockOrdinal block) const;
 };
 
 struct FaultEffect {

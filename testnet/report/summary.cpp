@@ -61,10 +61,11 @@ std::string format_stages(const Json& blocks, const char* key) {
 
 std::string format_figures(const Json& summary, const Json& traffic) {
   const Json& estimate = summary.at("uplink_estimate_ratio");
-  return format_row("t95", fmt::format("median {}, worst {}; slowest node {}",
+  return format_row("t95", fmt::format("median {}, worst {}; slowest node {}; delivered: worst {}",
                                        format_time(summary, "median_t95_ms"),
                                        format_time(summary, "worst_t95_ms"),
-                                       format_time(summary, "worst_t100_ms"))) +
+                                       format_time(summary, "worst_t100_ms"),
+                                       format_time(summary, "worst_delivered_t95_ms"))) +
          format_row(
              "Bytes",
              fmt::format("{} MB delivered, {} times the required; {}% of nodes did not fetch",

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "base/input_error.h"
 
@@ -35,6 +36,7 @@ class Planner {
       plan_faults(round, std::nullopt);
       if (scenario_.workload.draft_lead_s) plan_drafts(round);
     }
+    list_producers();
     return std::move(plan_);
   }
 
@@ -259,6 +261,18 @@ class Planner {
     check_range("drafting_producer_count", workload.drafting_producer_count, 1, candidates_.size());
   }
 
+  void list_producers() {
+    std::vector<NodeIndex> nodes = candidates_;
+    nodes.insert(nodes.end(), plan_.cold_nodes.begin(), plan_.cold_nodes.end());
+    nodes.resize(std::min(scenario_.workload.producer_count, nodes.size()));
+    std::set producers(nodes.begin(), nodes.end());
+    for (const PlannedBlock& block : plan_.blocks) producers.insert(block.producer);
+    for (const PlannedRound& round : plan_.rounds) {
+      producers.insert(round.unused_draft_producers.begin(), round.unused_draft_producers.end());
+    }
+    plan_.producers.assign(producers.begin(), producers.end());
+  }
+
   const Scenario& scenario_;
   Plan plan_;
   Random producer_random_;
@@ -279,12 +293,12 @@ bool Plan::is_cold_node(NodeIndex node) const {
   return std::binary_search(cold_nodes.begin(), cold_nodes.end(), node);
 }
 
-bool Plan::is_producer(NodeIndex node) const {
-  return std::any_of(blocks.begin(), blocks.end(),
-                     [&](const PlannedBlock& block) { return block.producer == node; }) ||
-         std::ranges::any_of(rounds, [&](const PlannedRound& round) {
-           return std::ranges::count(round.unused_draft_producers, node) > 0;
-         });
+bool Plan::is_producer(NodeIndex node) const { return std::ranges::binary_search(producers, node); }
+
+std::optional<double> Plan::get_disk_write_rate(NodeIndex node) const {
+  if (!scenario.machine.disk_mb_per_s) return std::nullopt;
+  const auto [minimum, maximum] = *scenario.machine.disk_mb_per_s;
+  return 1e6 * Random(derive_seed(scenario.seed, "disk rate", node)).draw_uniform(minimum, maximum);
 }
 
 Plan create_plan(const Scenario& scenario) { return Planner(scenario).build_plan(); }

@@ -52,6 +52,9 @@ struct Plan {
   Topology topology;
   /// Sorted.
   std::vector<NodeIndex> cold_nodes;
+  /// Sorted. The producer_count regular producers, whether or not they publish, and any node that
+  /// publishes or drafts in their stead.
+  std::vector<NodeIndex> producers;
   std::vector<PlannedRound> rounds;
   std::vector<PlannedBlock> blocks;
   /// In the order of Scenario::faults.
@@ -60,8 +63,10 @@ struct Plan {
   std::size_t get_node_count() const { return topology.get_node_count(); }
   bool is_cold_node(NodeIndex node) const;
   BlockOrdinal get_unused_block(std::size_t round) const { return blocks.size() + round; }
-  /// Returns whether node publishes or drafts any block, and so needs a producer key.
+  /// Returns whether node has a producer key.
   bool is_producer(NodeIndex node) const;
+  /// Returns bytes per second, if the scenario has disk_mb_per_s.
+  std::optional<double> get_disk_write_rate(NodeIndex node) const;
 };
 
 /// Throws InputError if the scenario has too few nodes for its forks or faults.

@@ -51,6 +51,18 @@ void read_network(TableReader& reader, NetworkSettings& network) {
   }
 }
 
+void read_machine(TableReader& reader, MachineSettings& machine) {
+  constexpr std::size_t kMaxThreadCount = 1'024;
+  reader.read_optional_number("core_count", machine.core_count, {1, kMaxThreadCount});
+  reader.read_number("busy_thread_count", machine.busy_thread_count, {0, kMaxThreadCount});
+  Range<double> disk_mb_per_s;
+  reader.read_range("disk_mb_per_s", disk_mb_per_s, {0.1, 1e6});
+  if (reader.has_key("disk_mb_per_s")) machine.disk_mb_per_s = disk_mb_per_s;
+  if (machine.busy_thread_count > 0 && !machine.core_count) {
+    reader.reject_key("busy_thread_count", "requires core_count");
+  }
+}
+
 void check_block_size(TableReader& reader, const WorkloadSettings& workload) {
   if (!workload.transactions_file.empty() || workload.transaction_count == 0) return;
   const std::size_t max_length = get_max_transaction_bytes(workload.transaction_sizes);
@@ -75,14 +87,12 @@ void read_transactions_path(TableReader& reader, const std::string& scenario_pat
 }
 
 void read_draft_settings(TableReader& reader, WorkloadSettings& workload) {
-  double lead_s = 0;
-  reader.read_number("draft_lead_s", lead_s, {0, kMaxSeconds});
+  reader.read_optional_number("draft_lead_s", workload.draft_lead_s, {0, kMaxSeconds});
   reader.read_enum("draft_use", workload.draft_use, {"prefix", "reordered", "unused"});
   reader.read_number("drafting_producer_count", workload.drafting_producer_count,
                      {1, kMaxNodeCount});
-  if (reader.has_key("draft_lead_s")) {
-    workload.draft_lead_s = lead_s;
-    if (lead_s >= workload.block_interval_s)
+  if (workload.draft_lead_s) {
+    if (workload.draft_lead_s >= workload.block_interval_s)
       reader.reject_key("draft_lead_s", "must be below block_interval_s");
   } else if (reader.has_key("draft_use") || reader.has_key("drafting_producer_count")) {
     reader.reject_key("draft_lead_s", "is required by draft_use and drafting_producer_count");
@@ -107,6 +117,8 @@ void read_workload(TableReader& reader, const std::string& path, WorkloadSetting
   reader.read_number("producer_count", workload.producer_count, {1, kMaxNodeCount});
   reader.read_enum("producer_selection", workload.producer_selection,
                    {"zipf", "uniform", "slowest_uplink", "median_uplink"});
+  reader.read_enum("publish_format", workload.publish_format, {"list", "handles"});
+  reader.read_boolean("open_loop", workload.open_loop);
 
   if (reader.has_key("block_intervals_s") &&
       workload.block_intervals_s.size() != workload.block_count - 1) {
@@ -150,9 +162,7 @@ void read_fault(TableReader& reader, Scenario& scenario) {
                    {"random", "producer_peers", "fastest_uplink", "producer"});
   read_block_index(reader, scenario, fault.block);
   reader.read_number("offset_ms", fault.offset_ms, {-1e3 * kMaxSeconds, 1e3 * kMaxSeconds});
-  double duration_s = 0;
-  reader.read_number("duration_s", duration_s, {0, kMaxSeconds});
-  if (reader.has_key("duration_s")) fault.duration_s = duration_s;
+  reader.read_optional_number("duration_s", fault.duration_s, {0, kMaxSeconds});
   reader.read_enum("direction", fault.direction,
                    {kPartitionDirectionNames.begin(), kPartitionDirectionNames.end()});
   reader.read_enum("strategy", fault.strategy,
@@ -178,6 +188,7 @@ Scenario parse_scenario(std::string_view text, const std::string& path,
   TableReader::read_all_keys(parse_table(text, path, overrides), "", [&](TableReader& root) {
     root.read_number("seed", scenario.seed, {0, INT64_MAX});
     root.read_table("network", [&](auto& reader) { read_network(reader, scenario.network); });
+    root.read_table("machine", [&](auto& reader) { read_machine(reader, scenario.machine); });
     root.read_table("workload",
                     [&](auto& reader) { read_workload(reader, path, scenario.workload); });
     root.read_table_array("fork", [&](auto& reader) { read_fork(reader, scenario); });

@@ -22,6 +22,7 @@ enum class RttModel { kUniform, kRegions };
 enum class TransactionSizes { kLognormal, kFixed, kPareto };
 enum class ProducerSelection { kZipf, kUniform, kSlowestUplink, kMedianUplink };
 enum class DraftUse { kPrefix, kReordered, kUnused };
+enum class PublishFormat { kList, kHandles };
 enum class FaultSelection { kRandom, kProducerPeers, kFastestUplink, kProducer };
 enum class FaultKind {
   kKill,
@@ -88,6 +89,14 @@ struct NetworkSettings {
   bool operator==(const NetworkSettings&) const = default;
 };
 
+/// Each node's hardware. An absent value leaves the host's or the simulator's own.
+struct MachineSettings {
+  std::optional<std::size_t> core_count;
+  std::size_t busy_thread_count = 0;
+  std::optional<Range<double>> disk_mb_per_s;
+  bool operator==(const MachineSettings&) const = default;
+};
+
 /// Sizes and rates are unscaled.
 struct WorkloadSettings {
   std::size_t block_count = 5;
@@ -109,6 +118,8 @@ struct WorkloadSettings {
   std::optional<double> draft_lead_s;
   DraftUse draft_use = DraftUse::kPrefix;
   std::size_t drafting_producer_count = 1;
+  PublishFormat publish_format = PublishFormat::kList;
+  bool open_loop = false;
   bool operator==(const WorkloadSettings&) const = default;
 };
 
@@ -138,6 +149,7 @@ struct FaultSettings {
 struct Scenario {
   std::uint64_t seed = 1;
   NetworkSettings network;
+  MachineSettings machine;
   WorkloadSettings workload;
   std::vector<ForkSettings> forks;
   std::vector<FaultSettings> faults;

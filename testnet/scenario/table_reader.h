@@ -30,6 +30,12 @@ class TableReader {
   }
 
   template <typename Number>
+  void read_optional_number(std::string_view key, std::optional<Number>& output,
+                            Range<Number> limits) {
+    if (const toml::node* node = find_key(key)) output = convert_number(key, *node, limits);
+  }
+
+  template <typename Number>
   void read_numbers(std::string_view key, std::vector<Number>& output, Range<Number> limits) {
     const toml::node* node = find_key(key);
     if (!node) return;

@@ -1,45 +1,83 @@
-// A node's cores and disk in virtual time.
+// A node's worker threads, cores and disk in virtual time.
 #pragma once
 
 #include <array>
+#include <list>
 #include <map>
 
 #include "testnet/network/random.h"
-#include "testnet/simulator/cost_table.h"
+#include "testnet/simulator/core_shares.h"
+#include "testnet/simulator/simulated_machine.h"
 
 namespace blockrelay::testnet {
 
-/// A job takes effect at the end of the time that cost_table.h gives it.
+/// A job waits for a thread of its pool as in ThreadedJobRunner, and takes effect at the end of the
+/// work that cost_table.h gives it. The running jobs share the cores with the network thread and
+/// the machine's busy threads.
 class SimulatedJobRunner final : public JobRunner {
  public:
   /// now references the clock of the node's network thread. Each completion is delayed by a random
   /// time of up to max_extra_delay, which reorders jobs.
-  SimulatedJobRunner(const TimePoint& now, Duration max_extra_delay, std::uint64_t seed)
-      : now_(now), max_extra_delay_(max_extra_delay), random_(seed) {}
+  SimulatedJobRunner(const TimePoint& now, const SimulatedMachine& machine,
+                     Duration max_extra_delay, std::uint64_t seed);
 
   void submit_job(Job job) override;
 
-  TimePoint get_next_completion_time() const {
-    return jobs_.empty() ? kNoDeadline : jobs_.begin()->first;
-  }
+  /// Returns when a job ends or starts its next part, if the network thread is idle until then.
+  TimePoint get_next_event_time() const;
   /// Runs and completes the jobs whose time has elapsed.
   void complete_elapsed_jobs();
   /// Runs the unfinished jobs that write to the disk, without completing them.
   void run_pending_writes();
 
-  Duration get_cpu_time() const { return cpu_time_; }
+  /// Applies from now on.
+  void set_network_thread_running(bool is_running);
+  /// Returns the fraction of a core that the network thread gets while it runs.
+  double get_network_thread_share() const { return shares_[true].network_thread; }
+
+  Duration get_cpu_time() const { return from_seconds(cpu_time_s_); }
 
  private:
-  /// Occupies the core that is idle first, and returns the end time.
-  TimePoint reserve_core(TimePoint ready_time, Duration duration);
+  enum class Part { kSerial, kParallel, kDisk };
+
+  struct Task {
+    Job job;
+    Duration extra_delay;
+    Part part = Part::kSerial;
+    /// The CPU time that the current part still needs, and the threads that provide it.
+    double remaining_s = 0;
+    std::size_t thread_count = 0;
+    TimePoint disk_end_time = kNoDeadline;
+  };
+
+  struct ThreadPool {
+    std::size_t idle_thread_count = 0;
+    std::list<Task> queue;
+  };
+
+  ThreadPool& select_pool(JobKind kind);
+  TimePoint find_part_end_time(const Task& task, bool is_network_thread_running) const;
+  void advance_to_now();
+  /// Returns false if the task has no further part.
+  bool start_next_part(Task& task);
+  /// Starts queued jobs, and divides the cores among the running ones.
+  void assign_threads();
 
   const TimePoint& now_;
+  SimulatedMachine machine_;
   Duration max_extra_delay_;
   Random random_;
-  std::multimap<TimePoint, Job> jobs_;
-  std::array<TimePoint, kNodeCoreCount> core_idle_times_{};
+  /// Computation, writes, index updates and reads.
+  std::array<ThreadPool, 4> pools_;
+  std::list<Task> running_tasks_;
+  std::multimap<TimePoint, Job> finished_jobs_;
+  /// Task::remaining_s refers to this time.
+  TimePoint update_time_;
+  bool is_network_thread_running_ = false;
+  /// Indexed by whether the network thread runs.
+  std::array<CoreShares, 2> shares_;
   TimePoint disk_idle_time_;
-  Duration cpu_time_{};
+  double cpu_time_s_ = 0;
 };
 
 }  // namespace blockrelay::testnet

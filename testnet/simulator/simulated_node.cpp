@@ -67,6 +67,7 @@ ProcessResources SimulatedNode::make_process_resources() {
           .create_propagation =
               baseline ? create_baseline_factory(*baseline, pool_->create_baseline_codec())
                        : create_stream_factory(environment_.batch_cache),
+          .machine = make_simulated_machine(environment_.plan, node_),
           .max_job_delay = environment_.options.max_job_delay,
           .seed = derive_seed(seed_, "jobs"),
           .find_modelled_block = std::move(find_modelled_block)};
@@ -85,12 +86,31 @@ void SimulatedNode::update_pool(PoolUpdate update, Responder<Reply> responder) {
 
 void SimulatedNode::publish_block(PublishRequest request, Responder<PublishReply> responder) {
   Job upload{.kind = JobKind::kHashBlock, .byte_count = request.get_uploaded_list().size()};
-  upload.complete = [this, request = std::move(request), responder](TimePoint now) {
+  const bool has_handles =
+      environment_.plan.scenario.workload.publish_format == PublishFormat::kHandles;
+  if (has_handles) upload.byte_count = count_handle_request_bytes(request);
+  upload.complete = [=, this](TimePoint now) {
     if (!request.draft_id.empty()) return compose_uploaded_block(now, request, responder);
-    publish_uploaded_block(now, request, build_block_body(request.block->list), responder);
+    const auto publish_body = [=, this](TimePoint time) {
+      publish_uploaded_block(time, request, build_block_body(request.block->list), responder);
+    };
+    if (!has_handles) return publish_body(now);
+    process_.get_job_runner().submit_job({.kind = JobKind::kComposeBlock,
+                                          .byte_count = request.block->list.size(),
+                                          .complete = publish_body});
   };
   process_.post_request(
       [this, upload](TimePoint) { process_.get_job_runner().submit_job(upload); });
+}
+
+std::size_t SimulatedNode::count_handle_request_bytes(const PublishRequest& request) const {
+  const WorkloadBlock& block = *request.block;
+  const std::size_t first_index = request.draft_id.empty() ? 0 : block.drafted_count;
+  std::size_t byte_count = sizeof(std::uint64_t) * (block.get_count() - first_index);
+  for (const std::uint32_t index : environment_.workload.get_missing_indexes(block, node_)) {
+    if (index >= first_index) byte_count += block.get_entry(index).size();
+  }
+  return byte_count;
 }
 
 void SimulatedNode::compose_uploaded_block(TimePoint now, const PublishRequest& request,

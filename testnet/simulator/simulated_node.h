@@ -52,6 +52,8 @@ class SimulatedNode final : private EngineObserver {
   void add_to_catalog(const BlockPtr& block, WorkloadBlockPtr workload_block);
   void post_draft_request(std::function<DraftReply(TimePoint, Engine&)> call_engine,
                           Responder<DraftReply> responder);
+  /// Returns the size of a handle per transaction, and of the transactions that the pool lacks.
+  std::size_t count_handle_request_bytes(const PublishRequest& request) const;
   /// Concatenates the request's draft and its uploaded list, and publishes the result.
   void compose_uploaded_block(TimePoint now, const PublishRequest& request,
                               const Responder<PublishReply>& responder);

@@ -26,8 +26,9 @@ class SimulatedProcess::SignatureMeter final : public TransportDecorator {
                         std::span<const ByteSpan> datagrams) override {
     for (const ByteSpan datagram : datagrams) {
       const DatagramType type{datagram.front()};
-      if (type == DatagramType::kAnnouncement) process_.charge_cpu_time(kSignatureCheckCost);
-      if (type == DatagramType::kDescriptor) process_.charge_cpu_time(kDescriptorCheckCost);
+      const CostTable& costs = process_.costs_;
+      if (type == DatagramType::kAnnouncement) process_.charge_cpu_time(costs.signature_check);
+      if (type == DatagramType::kDescriptor) process_.charge_cpu_time(costs.descriptor_check);
     }
     TransportDecorator::handle_datagrams(now, link_id, datagrams);
   }
@@ -39,9 +40,10 @@ SimulatedProcess::SimulatedProcess(EngineConfig config, ProcessResources resourc
     : node_(resources.node),
       event_loop_(resources.event_loop),
       network_(resources.network),
+      costs_(resources.machine.get_costs()),
       wait_{event_loop_.get_time()},
       endpoint_(node_, now_, network_, *this),
-      job_runner_(now_, resources.max_job_delay, resources.seed),
+      job_runner_(now_, resources.machine, resources.max_job_delay, resources.seed),
       transport_(std::make_unique<SignatureMeter>(std::move(resources.transport), *this)) {
   now_ = event_loop_.get_time();
   EngineDependencies dependencies{
@@ -69,16 +71,19 @@ TimePoint SimulatedProcess::run_until(TimePoint end_time) {
   }
   while (true) {
     const TimePoint event_time =
-        std::min({wait_.deadline + kTimerLatency, job_runner_.get_next_completion_time(),
+        std::min({wait_.deadline + kTimerLatency, job_runner_.get_next_event_time(),
                   wait_.is_ended_by_packet ? network_.find_next_delivery_time(node_, end_time)
                                            : kNoDeadline});
     const TimePoint start_time = std::max(now_, event_time);
     if (start_time >= end_time) return start_time;
     now_ = start_time;
-    charge_cpu_time(kLoopIterationCost);
+    job_runner_.set_network_thread_running(true);
+    charge_cpu_time(costs_.loop_iteration);
+    const TimePoint iteration_time = now_;
     job_runner_.complete_elapsed_jobs();
     run_iteration(wait_, start_time);
-    check_deadline_progress(start_time + kLoopIterationCost);
+    job_runner_.set_network_thread_running(false);
+    check_deadline_progress(iteration_time);
     wait_ = get_next_wait();
   }
 }
@@ -96,7 +101,7 @@ void SimulatedProcess::set_paused(bool is_paused) {
 }
 
 void SimulatedProcess::charge_cpu_time(Duration cost) {
-  now_ += cost;
+  now_ += std::chrono::round<Duration>(cost / job_runner_.get_network_thread_share());
   thread_cpu_time_ += cost;
 }
 
@@ -108,14 +113,14 @@ void SimulatedProcess::receive_packets() {
     if (delivery.time < resume_time_ && ++buffered_packet_count_ > kSocketBufferPacketCount) {
       continue;
     }
-    charge_cpu_time(kPacketReceiveCost);
+    charge_cpu_time(costs_.packet_receive);
     endpoint_.handle_delivery(delivery);
   }
 }
 
 bool SimulatedProcess::send_packets(std::span<OutgoingPacket> packets) {
   for (OutgoingPacket& packet : packets) {
-    charge_cpu_time(kPacketSendCost);
+    charge_cpu_time(costs_.packet_send);
     endpoint_.send_packet(packet);
   }
   return true;

@@ -18,6 +18,7 @@ struct ProcessResources {
   EngineObserver& observer;
   std::unique_ptr<Transport> transport;
   PropagationFactory create_propagation;
+  SimulatedMachine machine;
   Duration max_job_delay{};
   std::uint64_t seed = 0;
   decltype(EngineDependencies::find_modelled_block) find_modelled_block;
@@ -49,12 +50,14 @@ class SimulatedProcess final : private NodeLoop {
   void receive_packets() override;
   bool send_packets(std::span<OutgoingPacket> packets) override;
 
+  /// Advances the clock by more than cost if the thread shares its core.
   void charge_cpu_time(Duration cost);
   void check_deadline_progress(TimePoint start_time);
 
   NodeIndex node_;
   EventLoop& event_loop_;
   PacketNetwork& network_;
+  const CostTable& costs_;
   Wait wait_;
   /// The argument of the current run_until call.
   TimePoint end_time_;

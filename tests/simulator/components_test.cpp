@@ -2,7 +2,6 @@
 
 #include "testnet/simulator/identity.h"
 #include "testnet/simulator/simulated_endpoint.h"
-#include "testnet/simulator/simulated_job_runner.h"
 
 namespace blockrelay::testnet {
 namespace {
@@ -110,26 +109,6 @@ TEST_F(SimulatedLink, RestartedNodeDiscardsOldSessionAndReplacesIt) {
   EXPECT_TRUE(nodes[1]->packets.empty());
   EXPECT_EQ(nodes[0]->link_down_count, 1);
   EXPECT_EQ(nodes[0]->link_up_times.size(), 2u);
-}
-
-/// Returns the time that job_count simultaneous jobs need, relative to that of one.
-double measure_relative_duration(JobKind kind, std::size_t job_count) {
-  TimePoint now;
-  SimulatedJobRunner runner(now, /*max_extra_delay=*/0s, /*seed=*/1);
-  std::vector<double> completion_times_s;
-  for (std::size_t index = 0; index < job_count; ++index) {
-    runner.submit_job({.kind = kind, .byte_count = 32'000'000, .complete = [&](TimePoint time) {
-                         completion_times_s.push_back(to_seconds(time.time_since_epoch()));
-                       }});
-  }
-  while ((now = runner.get_next_completion_time()) != kNoDeadline) runner.complete_elapsed_jobs();
-  return completion_times_s.at(job_count - 1) / completion_times_s.front();
-}
-
-TEST(SimulatedJobRunner, HasFourCoresAndOneDisk) {
-  EXPECT_DOUBLE_EQ(measure_relative_duration(JobKind::kServeChunks, 4), 1);
-  EXPECT_DOUBLE_EQ(measure_relative_duration(JobKind::kServeChunks, 5), 2);
-  EXPECT_GT(measure_relative_duration(JobKind::kWriteBlock, 2), 1.5);
 }
 
 }  // namespace

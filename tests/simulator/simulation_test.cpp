@@ -133,5 +133,23 @@ TEST(Baselines, FallBackToTheFetchAfterFaultyTransfers) {
   EXPECT_THROW(simulate_valid_run(scenario, Fidelity::kModelled, "compact"), InputError);
 }
 
+TEST(Simulation, EachMachineKeyAndWholeListsDelayTheBlock) {
+  const auto measure_t95_ms = [](MachineSettings machine, PublishFormat format) {
+    const Scenario scenario{.network = {.node_count = 3, .uplink_mbps = {1'000, 1'000}},
+                            .machine = machine,
+                            .workload = {.block_count = 1,
+                                         .block_bytes = 8'000'000,
+                                         .transaction_count = 40'000,
+                                         .publish_format = format}};
+    return get_summary_value(simulate_valid_run(scenario, Fidelity::kModelled), "median_t95_ms");
+  };
+  using enum PublishFormat;
+  const double idle_ms = measure_t95_ms({.core_count = 2}, kList);
+  const double busy_ms = measure_t95_ms({.core_count = 2, .busy_thread_count = 8}, kList);
+  EXPECT_GT(busy_ms, idle_ms + 30);
+  EXPECT_LT(measure_t95_ms({.core_count = 2, .busy_thread_count = 8}, kHandles), busy_ms - 10);
+  EXPECT_GT(measure_t95_ms({.core_count = 2, .disk_mb_per_s = Range{8.0, 8.0}}, kList), 1'000);
+}
+
 }  // namespace
 }  // namespace blockrelay::testnet

@@ -17,6 +17,7 @@ enum class Defect {
   kDeliversBeforeParent,
   kReceivesNothing,
   kIsSlow,
+  kHoldsFirstBlockLate,
   kIsBanned,
 };
 
@@ -162,8 +163,10 @@ class FakeCluster : public Cluster {
     const Defect defect = nodes_[node].defect;
     if (defect == Defect::kReceivesNothing) return;
     for (const ReadReply& block : blocks_) {
-      const bool is_late = defect == Defect::kIsSlow ||
-                           (defect == Defect::kDeliversBeforeParent && &block == &blocks_.front());
+      const bool delays_first_block =
+          defect == Defect::kDeliversBeforeParent || defect == Defect::kHoldsFirstBlockLate;
+      const bool is_late =
+          defect == Defect::kIsSlow || (delays_first_block && &block == &blocks_.front());
       schedule_task(now_ + (is_late ? 7s : 100ms + node * 10ms),
                     [=, this] { receive_block(nodes_[node], *block.header); });
     }
@@ -171,12 +174,17 @@ class FakeCluster : public Cluster {
 
   void receive_block(Node& node, const SignedHeader& block) {
     if (!node.is_running || !node.held_blocks.insert(block.block_id).second) return;
-    for (const char* type : {"held", "delivered"}) {
-      node.events.push_back({type, std::to_string(++event_count_), block.block_id,
-                             block.header.parent_id, block.header.height});
-      for (auto& subscription : node.subscriptions) {
-        subscription.handle_event(now_, node.events.back());
-      }
+    add_event(node, "held", block);
+    if (node.defect != Defect::kHoldsFirstBlockLate) return add_event(node, "delivered", block);
+    if (block.header.height > 1) return;
+    for (const ReadReply& held : blocks_) add_event(node, "delivered", *held.header);
+  }
+
+  void add_event(Node& node, const char* type, const SignedHeader& block) {
+    node.events.push_back({type, std::to_string(++event_count_), block.block_id,
+                           block.header.parent_id, block.header.height});
+    for (auto& subscription : node.subscriptions) {
+      subscription.handle_event(now_, node.events.back());
     }
   }
 

@@ -135,5 +135,21 @@ TEST(Eligibility, FailedProducerLeavesTheLargestComponent) {
             "100000");
 }
 
+TEST(Plan, EveryProducerHasAKeyWhetherOrNotItPublishes) {
+  EXPECT_EQ(create_test_plan({"workload.block_count=1"}).producers.size(), 8u);
+  const Plan plan = create_test_plan({"workload={producer_count=500, cold_node_percent=50}"});
+  for (NodeIndex node = 0; node < plan.get_node_count(); ++node)
+    EXPECT_TRUE(plan.is_producer(node));
+}
+
+TEST(Plan, DrawsEachDiskRateFromItsRange) {
+  EXPECT_EQ(create_test_plan({}).get_disk_write_rate(0), std::nullopt);
+  const Plan plan = create_test_plan({"machine.disk_mb_per_s=[100, 200]"});
+  EXPECT_NE(plan.get_disk_write_rate(0), plan.get_disk_write_rate(1));
+  for (NodeIndex node = 0; node < plan.get_node_count(); ++node) {
+    EXPECT_NEAR(plan.get_disk_write_rate(node).value(), 150e6, 50e6);
+  }
+}
+
 }  // namespace
 }  // namespace blockrelay::testnet

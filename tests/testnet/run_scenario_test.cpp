@@ -170,5 +170,31 @@ TEST(RunScenario, SlowNodeMissesOnlyPromiseFive) {
   EXPECT_EQ(FakeRun({}, Defect::kIsSlow).result.exit_code, ExitCode::kLatencyMissed);
 }
 
+TEST(RunScenario, OpenLoopKeepsItsScheduleAndChargesALateCall) {
+  const FakeRun run({"workload.block_interval_s=0.01", "workload.open_loop=true"});
+  const double parent_ms = 100 + 10 * run.plan.blocks[0].producer;
+  const auto& blocks = run.report["blocks"];
+  for (const BlockOrdinal block : {1, 2}) {
+    EXPECT_EQ(run.get_publish_ms(block) - run.get_publish_ms(0), 10 * block);
+    const double delay_ms = blocks[block]["publish_delay_ms"];
+    EXPECT_EQ(delay_ms, block * (parent_ms - 10));
+    EXPECT_EQ(blocks[block]["t95_ms"], blocks[0]["t95_ms"].get<double>() + delay_ms);
+  }
+}
+
+TEST(RunScenario, OpenLoopFillsPoolsInTimeWhileABlockSpreads) {
+  const FakeRun run({"workload.open_loop=true"}, Defect::kIsSlow);
+  const TimePoint update_time = run.cluster.get_pool_updates(run.node).at(1).time;
+  EXPECT_NEAR(to_milliseconds(update_time.time_since_epoch()), run.get_publish_ms(0) + 2'500, 20);
+}
+
+TEST(RunScenario, DeliveredT95ShowsAChainThatWaitsForAnOldBlock) {
+  const FakeRun run({"workload.block_interval_s=1"}, Defect::kHoldsFirstBlockLate);
+  const auto& block = run.report["blocks"][1];
+  EXPECT_EQ(run.result.exit_code, ExitCode::kLatencyMissed) << run.result.summary;
+  EXPECT_LE(block["t95_ms"], 190);
+  EXPECT_EQ(block["delivered_t95_ms"], 6'000);
+}
+
 }  // namespace
 }  // namespace blockrelay::testnet
