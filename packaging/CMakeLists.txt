@@ -18,6 +18,8 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/clients/python/blockrelay_client
   DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright)
+# On x86-64, the program contains this library.
+install(FILES /usr/share/doc/libipsec-mb-dev/copyright TYPE DOC RENAME copyright.ipsec-mb OPTIONAL)
 install_compressed_file(${PROJECT_SOURCE_DIR}/CHANGELOG.md changelog ${CMAKE_INSTALL_DOCDIR})
 install_compressed_file(${CMAKE_CURRENT_SOURCE_DIR}/blockrelay.1 blockrelay.1
   ${CMAKE_INSTALL_MANDIR}/man1)
