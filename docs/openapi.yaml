@@ -477,12 +477,13 @@ components:
         address: {type: string}
     ConnectedPeer:
       type: object
-      required: [node_id, address, direction, configured, synchronised, connected_s, silent_s,
-                 rtt_ms, min_rtt_ms, loss_percent, sent_bytes, received_bytes]
+      required: [node_id, address, direction, wire_version, configured, synchronised, connected_s,
+                 silent_s, rtt_ms, min_rtt_ms, loss_percent, sent_bytes, received_bytes]
       properties:
         node_id: {$ref: "#/components/schemas/Hash"}
         address: {type: string}
         direction: {type: string, enum: [inbound, outbound]}
+        wire_version: {type: integer, description: The highest version that both nodes support.}
         configured: {type: boolean}
         synchronised: {type: boolean, description: The node has every header that the peer announced.}
         connected_s: {type: number}

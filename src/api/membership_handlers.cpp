@@ -17,6 +17,7 @@ JsonObject make_connected_peer_object(const PeerStatus& peer, TimePoint now) {
   JsonObject object =
       make_peer_object({info.node_id, format_ip_address(info.ip_address), info.port});
   object.insert({{"direction", info.is_outbound ? "outbound" : "inbound"},
+                 {"wire_version", info.wire_version},
                  {"synchronised", peer.is_synchronised},
                  {"connected_s", to_seconds(now - peer.connect_time)},
                  {"silent_s", to_seconds(now - peer.link.last_receive_time)},

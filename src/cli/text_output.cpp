@@ -114,20 +114,22 @@ std::string format_status_text(const json& status) {
 }
 
 std::string format_peers_text(const json& response) {
-  constexpr std::string_view kRow = "{:<13} {:<9} {:>7} {:>6} {:>9} {:>9}  {}\n";
+  constexpr std::string_view kRow = "{:<13} {:<9} {:>4} {:>7} {:>6} {:>9} {:>9}  {}\n";
   std::string rows;
   for (const json& peer : response.at("peers")) {
-    rows += fmt::format(
-        kRow, peer.at("synchronised") == true ? "synchronised" : "synchronising",
-        get_text(peer, "direction"), fmt::format("{:.1f}", get_number(peer, "rtt_ms")),
-        fmt::format("{:.1f}", get_number(peer, "loss_percent")), format_size(peer, "sent_bytes"),
-        format_size(peer, "received_bytes"), get_text(peer, "address"));
+    rows += fmt::format(kRow, peer.at("synchronised") == true ? "synchronised" : "synchronising",
+                        get_text(peer, "direction"), get_number(peer, "wire_version"),
+                        fmt::format("{:.1f}", get_number(peer, "rtt_ms")),
+                        fmt::format("{:.1f}", get_number(peer, "loss_percent")),
+                        format_size(peer, "sent_bytes"), format_size(peer, "received_bytes"),
+                        get_text(peer, "address"));
   }
   for (const json& peer : response.at("disconnected_peers")) {
-    rows += fmt::format(kRow, "disconnected", "-", "-", "-", "-", "-", get_text(peer, "address"));
+    rows +=
+        fmt::format(kRow, "disconnected", "-", "-", "-", "-", "-", "-", get_text(peer, "address"));
   }
   if (rows.empty()) return "No peers. Add one with --add NODE_ID@HOST:PORT.\n";
-  return fmt::format(kRow, "STATE", "DIRECTION", "RTT ms", "LOSS %", "SENT", "RECEIVED",
+  return fmt::format(kRow, "STATE", "DIRECTION", "WIRE", "RTT ms", "LOSS %", "SENT", "RECEIVED",
                      "ADDRESS") +
          rows;
 }

@@ -33,6 +33,10 @@ std::shared_ptr<X509> create_certificate(const NodeKey& key) {
   return certificate;
 }
 
+std::string format_protocol_name(const Hash& chain_id, int wire_version) {
+  return fmt::format("blockrelay/{}/{}", wire_version, to_hex(chain_id));
+}
+
 /// OpenSSL has checked the syntax of list.
 std::string quote_first_protocol(ByteSpan list) {
   return quote_text(std::string(list.begin() + 1, list.begin() + 1 + list[0]));
@@ -114,12 +118,15 @@ struct DtlsCallbacks {
     return SSL_TLSEXT_ERR_ALERT_FATAL;
   }
 
-  static void check_negotiated_protocol(SSL* ssl) {
-    const ByteSpan expected = ByteSpan(get_session(ssl).context_.protocol_list_).subspan(1);
+  static WireVersion get_negotiated_version(SSL* ssl) {
+    const ProtocolOffer& offer = get_session(ssl).context_.offer_;
     const unsigned char* protocol = nullptr;
     unsigned protocol_bytes = 0;
     SSL_get0_alpn_selected(ssl, &protocol, &protocol_bytes);
-    if (std::ranges::equal(ByteSpan(protocol, protocol_bytes), expected)) return;
+    const std::string name(protocol, protocol + protocol_bytes);
+    for (WireVersion version = offer.min_version; version <= offer.max_version; ++version) {
+      if (name == format_protocol_name(offer.chain_id, version)) return version;
+    }
     throw InputError("the peer named no supported chain and wire version");
   }
 
@@ -129,7 +136,7 @@ struct DtlsCallbacks {
         static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
     DtlsSession& session = get_session(ssl);
     try {
-      check_negotiated_protocol(ssl);
+      session.wire_version_ = get_negotiated_version(ssl);
       const EVP_PKEY* key = X509_get0_pubkey(X509_STORE_CTX_get0_cert(store));
       if (key == nullptr || !is_p256_key(*key)) throw InputError("the peer's key is not P-256");
       session.peer_node_id_ = compute_node_id(*key);
@@ -153,13 +160,16 @@ struct DtlsCallbacks {
 DtlsContext::DtlsContext(const NodeKey& key, const ProtocolOffer& offer,
                          DatagramSender send_datagram)
     : node_id_(compute_node_id(*key)),
+      offer_(offer),
       send_datagram_(std::move(send_datagram)),
       bio_method_(BIO_meth_new(BIO_TYPE_SOURCE_SINK, "blockrelay"), BIO_meth_free),
       ssl_context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) {
-  const std::string name =
-      fmt::format("blockrelay/{}/{}", offer.wire_version, to_hex(offer.chain_id));
-  protocol_list_.push_back(name.size());
-  protocol_list_.insert(protocol_list_.end(), name.begin(), name.end());
+  // A server selects the first of its own names that the client offers.
+  for (int version = offer.max_version; version >= offer.min_version; --version) {
+    const std::string name = format_protocol_name(offer.chain_id, version);
+    protocol_list_.push_back(name.size());
+    protocol_list_.insert(protocol_list_.end(), name.begin(), name.end());
+  }
   for (Hash& secret : cookie_secrets_) fill_random_bytes(secret);
   check_openssl_result(bio_method_ && ssl_context_, "create the DTLS context");
   BIO_meth_set_read(bio_method_.get(), DtlsCallbacks::read_record);

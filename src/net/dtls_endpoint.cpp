@@ -354,7 +354,8 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session,
       link_id && link_id == find_link(session->get_peer_node_id())) {
     is_outbound = links_[get_link_index(*link_id)].is_outbound;
   }
-  const PeerInfo peer{session->get_peer_node_id(), address.ip_address, address.port, is_outbound};
+  const PeerInfo peer{session->get_peer_node_id(), address.ip_address, address.port, is_outbound,
+                      session->get_wire_version()};
   if (peer.node_id == context_.get_node_id()) return session->send_close_notify();
   std::erase_if(handshakes_, [&](const auto& entry) {
     const DtlsSession& dial = *entry.second.session;
@@ -381,6 +382,7 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session,
   if (link == links_.end()) return session->send_close_notify();
   std::vector<LogField> fields = describe_session(*session);
   fields.push_back({"node_id", to_hex(peer.node_id)});
+  fields.push_back({"wire_version", std::to_string(peer.wire_version)});
   logger_.write_limited_log(LogSeverity::kInfo, "peer connected", std::move(fields));
   const LinkId link_id = link->link_id | (link - links_.begin());
   link_ids_.emplace_back(address, link_id);  // First, because only this step can fail.

@@ -15,10 +15,10 @@ struct bio_method_st;
 
 namespace blockrelay {
 
-/// ALPN carries blockrelay/VERSION/CHAIN_ID.
+/// ALPN carries blockrelay/VERSION/CHAIN_ID for each version of the range, the highest first.
 struct ProtocolOffer {
   Hash chain_id{};
-  int wire_version = 2;
+  WireVersion min_version = kMinWireVersion, max_version = kMaxWireVersion;
 };
 
 /// The state that all sessions of a node share. Thread safety: one thread, with its sessions,
@@ -27,7 +27,7 @@ class DtlsContext {
  public:
   using DatagramSender = std::function<void(const NetworkPath& path, ByteSpan datagram)>;
 
-  /// Both ends must have the same offer.
+  /// Both ends must offer the same chain and a common version.
   /// send_datagram receives at most kMaxUdpPayloadBytes, and must not call back into a session.
   DtlsContext(const NodeKey& key, const ProtocolOffer& offer, DatagramSender send_datagram);
 
@@ -44,7 +44,8 @@ class DtlsContext {
   friend struct DtlsCallbacks;
 
   NodeId node_id_;
-  /// The ALPN form of the offer: its length, then its text.
+  ProtocolOffer offer_;
+  /// The ALPN form of the offer: the length and the text of each name.
   Bytes protocol_list_;
   DatagramSender send_datagram_;
   mutable std::mutex cookie_mutex_;
@@ -106,6 +107,8 @@ class DtlsSession {
   const NodeId& get_peer_node_id() const {
     return is_client() ? *expected_node_id_ : peer_node_id_;
   }
+  /// Requires an established session.
+  WireVersion get_wire_version() const { return wire_version_; }
   /// Returns the ID in the peer's certificate, or zeros. It is unauthenticated until established.
   const NodeId& get_presented_node_id() const { return peer_node_id_; }
   /// Returns the number of records that the keys have protected. A rejected record counts as 1/16,
@@ -131,6 +134,7 @@ class DtlsSession {
   NetworkPath path_;
   std::optional<NodeId> expected_node_id_;
   NodeId peer_node_id_{};
+  WireVersion wire_version_ = 0;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   /// The record that OpenSSL reads next.
   ByteSpan input_;

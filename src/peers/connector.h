@@ -14,6 +14,7 @@ struct PeerInfo {
   /// Nodes dial from their listening socket, so without NAT this is the peer's listening port.
   std::uint16_t port = 0;
   bool is_outbound = false;
+  WireVersion wire_version = kMaxWireVersion;
 };
 
 /// The driver keeps at most one link per node ID: when a new handshake replaces a link, it reports

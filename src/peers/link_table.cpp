@@ -23,7 +23,7 @@ constexpr Duration kDialDuration = 2s;
 
 const LinkTable::Link& LinkTable::add_link(TimePoint now, LinkId link_id, const PeerInfo& peer) {
   const std::uint64_t network_group = get_network_group({peer.node_id, peer.ip_address, peer.port});
-  transport_.add_link(now, link_id, network_group);
+  transport_.add_link(now, link_id, network_group, peer.wire_version);
   const bool is_accepted =
       peer_manager_.handle_link_up(now, link_id, peer) == PeerManager::Admission::kAccepted;
   active_links_.set(link_id, is_accepted);

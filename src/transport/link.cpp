@@ -50,8 +50,9 @@ std::size_t get_input_cost(const FrameHeader& header) {
 
 }  // namespace
 
-TransportLink::TransportLink(TimePoint now, const PathLimiter& limiter)
+TransportLink::TransportLink(TimePoint now, const PathLimiter& limiter, WireVersion wire_version)
     : limiter_(limiter), ack_tracker_(now) {
+  statistics_.wire_version = wire_version;
   statistics_.last_receive_time = now;
   update_rtt_statistics();
 }

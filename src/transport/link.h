@@ -15,7 +15,7 @@ namespace blockrelay {
 class TransportLink {
  public:
   /// limiter must outlive this object.
-  TransportLink(TimePoint now, const PathLimiter& limiter);
+  TransportLink(TimePoint now, const PathLimiter& limiter, WireVersion wire_version);
 
   void add_message(Channel channel, SharedBytes message);
   /// Appends the packet's datagrams, which reference it. Call pop_message until it returns

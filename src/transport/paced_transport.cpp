@@ -22,10 +22,12 @@ class PacedTransport final : public Transport {
     scheduler_.set_listener(listener);
   }
 
-  void add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id) override {
+  void add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id,
+                WireVersion wire_version) override {
     BLOCKRELAY_CHECK(listener_ != nullptr);
     now_ = now;
-    links_.emplace(link_id, std::make_unique<TransportLink>(now, congestion_.add_link(link_id)));
+    links_.emplace(
+        link_id, std::make_unique<TransportLink>(now, congestion_.add_link(link_id), wire_version));
     shares_.add_link(now, link_id, subnet_id);
     keepalive_deadline_ = std::min(keepalive_deadline_, now + kMaxKeepaliveInterval);
     scheduler_.update_link(now, link_id);

@@ -5,6 +5,7 @@
 
 #include "base/host_load.h"
 #include "transport/packet_batch.h"
+#include "transport/wire_version.h"
 
 namespace blockrelay {
 
@@ -57,6 +58,8 @@ struct LinkStatistics {
   /// The path delivers small packets but drops those of kMaxPacketBytes, in either direction. Both
   /// ends learn it. The owner should close the link.
   bool is_unusable = false;
+  /// Decides which messages either end may send.
+  WireVersion wire_version = kMaxWireVersion;
 };
 
 /// The protocol's side. Spans are not retained. A callback may call send_message and the getters,
@@ -85,8 +88,11 @@ class Transport {
   // Called by the protocol. set_listener precedes add_link; other functions require an added link.
   virtual void set_listener(TransportListener& listener) = 0;
   /// Each subnet has an equal share of the uplink and of the input budget, which its links divide.
-  virtual void add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id) = 0;
-  void add_link(TimePoint now, LinkId link_id) { add_link(now, link_id, /*subnet_id=*/0); }
+  virtual void add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id,
+                        WireVersion wire_version) = 0;
+  void add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id = 0) {
+    add_link(now, link_id, subnet_id, kMaxWireVersion);
+  }
   virtual void remove_link(LinkId link_id) = 0;
   virtual void send_message(LinkId link_id, Channel channel, SharedBytes message) = 0;
   /// Returns the unsent and unacknowledged bytes, from which callers derive backpressure.

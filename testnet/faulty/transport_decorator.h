@@ -14,8 +14,9 @@ class TransportDecorator : public Transport, protected TransportListener {
     listener_ = &listener;
     inner_->set_listener(*this);
   }
-  void add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id) override {
-    inner_->add_link(now, link_id, subnet_id);
+  void add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id,
+                WireVersion wire_version) override {
+    inner_->add_link(now, link_id, subnet_id, wire_version);
   }
   void remove_link(LinkId link_id) override { inner_->remove_link(link_id); }
   void send_message(LinkId link_id, Channel channel, SharedBytes message) override {

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "peers/ip_address.h"
 #include "testnet/simulator/event_loop.h"
+#include "transport/wire_version.h"
 
 namespace blockrelay::testnet {
 
@@ -63,6 +64,10 @@ class PacketNetwork {
 
   /// If set, replaces the private address that a node's peers observe.
   std::function<IpAddress(NodeIndex node)> get_ip_address;
+  /// The highest version that a node offers in a handshake.
+  std::function<WireVersion(NodeIndex node)> get_max_wire_version = [](NodeIndex) {
+    return kMaxWireVersion;
+  };
 
  private:
   struct Arrival {

@@ -137,6 +137,8 @@ void SimulatedEndpoint::establish_link(const Session& session, bool is_outbound)
   sessions_[get_link_index(link_id)] = {session.peer, session.session_id, link_id};
   PeerInfo peer = make_simulated_peer_info(session.peer, is_outbound);
   if (network_.get_ip_address) peer.ip_address = network_.get_ip_address(session.peer);
+  peer.wire_version =
+      std::min(network_.get_max_wire_version(node_), network_.get_max_wire_version(session.peer));
   listener_.handle_link_up(link_id, peer);
 }
 

@@ -18,13 +18,26 @@ TEST_F(DtlsEndpointTest, ConnectsAndCloses) {
 
 TEST_F(DtlsEndpointTest, RefusesWrongNodeIdAndWrongProtocol) {
   EndpointHost &server = start_host(1), &client = start_host(2);
-  EndpointHost& outdated_client = start_host(3, generate_node_key(), {.wire_version = 1});
+  EndpointHost& outdated_client = start_host(3, generate_node_key(), {{}, 1, 1});
   client.endpoint.dial_peer(now_, server.address, NodeId{1});
   outdated_client.dial_host(server);
   deliver_datagrams();
   for (const auto& [address, host] : hosts_) {
     EXPECT_EQ(host->link_up_count, 0U);
     EXPECT_EQ(host->endpoint.get_failed_handshake_count(), host.get() == &server ? 2U : 1U);
+  }
+}
+
+TEST_F(DtlsEndpointTest, UsesTheHighestCommonWireVersion) {
+  for (const WireVersion client_version : {2, 3, 4}) {
+    for (const WireVersion server_version : {2, 3, 4}) {
+      EndpointHost& client = start_host(1, generate_node_key(), {.max_version = client_version});
+      EndpointHost& server = start_host(2, generate_node_key(), {.max_version = server_version});
+      connect_hosts(client, server);
+      for (const EndpointHost* host : {&client, &server}) {
+        EXPECT_EQ(host->links.at(0).wire_version, std::min(client_version, server_version));
+      }
+    }
   }
 }
 

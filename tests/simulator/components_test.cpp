@@ -16,6 +16,7 @@ class RecordingNode final : public LinkListener {
   void handle_link_up(LinkId, const PeerInfo& peer) override {
     link_up_times.push_back(now);
     is_outbound = peer.is_outbound;
+    wire_version = peer.wire_version;
   }
   void handle_link_down(LinkId) override { ++link_down_count; }
   void handle_packets(TimePoint arrival_time, LinkId, std::span<const ByteSpan> run) override {
@@ -27,6 +28,7 @@ class RecordingNode final : public LinkListener {
   SimulatedEndpoint endpoint;
   std::vector<TimePoint> link_up_times;
   bool is_outbound = false;
+  WireVersion wire_version = 0;
   int link_down_count = 0;
   std::multimap<TimePoint, Bytes> packets;
 };
@@ -67,6 +69,13 @@ class SimulatedLink : public testing::Test {
                         event_loop};
   std::array<std::optional<RecordingNode>, 2> nodes;
 };
+
+TEST_F(SimulatedLink, UsesTheHighestCommonWireVersion) {
+  network.get_max_wire_version = [](NodeIndex node) { return 2 + node; };
+  dial_peer(1);
+  advance_time(1s);
+  for (const auto& node : nodes) EXPECT_EQ(node->wire_version, 2);
+}
 
 TEST_F(SimulatedLink, HandshakeTakesThreeRoundTrips) {
   const TimePoint start_time = event_loop.get_time();

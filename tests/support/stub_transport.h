@@ -9,7 +9,7 @@ namespace blockrelay {
 class StubTransport : public Transport {
  public:
   void set_listener(TransportListener&) override {}
-  void add_link(TimePoint, LinkId, std::uint64_t) override {}
+  void add_link(TimePoint, LinkId, std::uint64_t, WireVersion) override {}
   void remove_link(LinkId) override {}
   void send_message(LinkId, Channel, SharedBytes) override {}
   std::size_t get_queued_bytes(LinkId, Channel) const override { return 0; }

@@ -43,6 +43,26 @@ def test_every_block_reaches_every_node_during_a_rolling_upgrade(start_node):
         assert "banned" not in node.read_log()
 
 
+@pytest.mark.parametrize("is_previous_client", [False, True])
+def test_link_uses_the_highest_common_wire_version(start_node, is_previous_client):
+    if is_previous_client:
+        current = start_node()
+        previous = start_node(current, launcher=(PREVIOUS_PROGRAM,))
+    else:
+        previous = start_node(launcher=(PREVIOUS_PROGRAM,))
+        current = start_node(previous)
+    tip_id = CHAIN_ID
+    for expected_version in 2, 3:
+        for producer, receiver in (current, previous), (previous, current):
+            tip_id = producer.publish_block([b"transaction"], tip_id)
+            receiver.wait_for_status(tip_id=tip_id)
+        (peer,) = current.get_json("/v1/peers")["peers"]
+        assert peer["wire_version"] == expected_version
+        previous.stop()
+        previous.launcher = (PROGRAM,)
+        previous.start()
+
+
 def test_index_from_before_an_admission_by_the_previous_release_loses_no_block(node, producer_key):
     set_producers(node, {"key": OTHER_KEY})
     node.stop()

@@ -100,6 +100,7 @@ class Peer(TypedDict):
 
 class ConnectedPeer(Peer):
     direction: Literal["inbound", "outbound"]
+    wire_version: int
     configured: bool
     synchronised: bool
     connected_s: float

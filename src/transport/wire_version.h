@@ -1,0 +1,15 @@
+// The version of the messages on a link.
+#pragma once
+
+#include <cstdint>
+
+namespace blockrelay {
+
+/// A link uses the highest version that both ends offer, and keeps it until it closes.
+using WireVersion = std::uint8_t;
+
+/// That of release 0.5.0.
+constexpr WireVersion kMinWireVersion = 2;
+constexpr WireVersion kMaxWireVersion = 3;
+
+}  // namespace blockrelay
