@@ -110,3 +110,13 @@ A renewal that the accepting end started reversed the link's direction, and any 
 refused. Changing the keys without ending the link would be cheaper, but a 0.3.0 peer resets its transport with each session. The
 link therefore still ends, and its replacement inherits the direction and the peer manager's record. That record includes a running
 audit, which a peer cannot escape by renewing.
+
+## The cipher library's layout
+
+intel-ipsec-mb's `gcm_key_data` has 1,008 B in version 1.3 and 1,264 B in 1.4 and 1.5, all with one soname. The program also reads
+function pointers from the library's manager structure, so a larger key buffer would remove only one of two dependencies on a layout.
+Falling back to OpenSSL beside any other version would be safe, but slow on exactly the newer systems. The library is therefore linked
+statically, which grows the unstripped program from 6 to 21 MB and removes a dependency of 13 MB.
+
+`net_bench`, encryption and decryption of 1,195 B, best of five in each of five alternating runs on a busy host: 598 to 643 ns shared,
+591 to 610 ns static.
