@@ -21,12 +21,6 @@ ProducerSet load_producers(const EngineConfig& config, const StoredState& state)
   return record.empty() ? ProducerSet(config.producers) : ProducerSet::parse_record(record);
 }
 
-/// Returns the links of the configured and outbound peers, or all active links if there is none.
-LinkSet get_voter_links(const LinkTable& links) {
-  const LinkSet chosen_links = links.get_chosen_links() & links.get_active_links();
-  return chosen_links.any() ? chosen_links : links.get_active_links();
-}
-
 /// Returns the blocks that are being assembled or saved, and the gaps, which may be fetched next.
 std::vector<BlockId> list_awaited_blocks(const BlockTracker& tracker, const GapFinder& gap_finder) {
   std::vector<BlockId> block_ids;
@@ -176,6 +170,7 @@ void NodeEngine::run_update(TimePoint now) {
                                   std::bind_front(&NodeEngine::has_stream, this));
   tracker_.start_downloads(now, gap_finder_.list_gaps());
   run_actions(now);
+  resume_publish_calls(now);
 
   SyncProgress progress{.are_connected_peers_synchronised = sync_client_.are_all_synchronised(),
                         .tip_height = index_.get_tip().height,
@@ -257,7 +252,7 @@ bool NodeEngine::has_initial_chain() const {
   }
   // A flood can keep blocks missing for ever, but cannot raise the heights reported before it.
   const std::optional<std::uint64_t> height =
-      sync_client_.find_initial_tip_height(get_voter_links(links_));
+      sync_client_.find_initial_tip_height(get_voter_links());
   return height && index_.get_tip().height >= *height;
 }
 

@@ -39,6 +39,11 @@ void NodeEngine::handle_link_down(TimePoint now, LinkId link_id) {
   run_actions(now);
 }
 
+LinkSet NodeEngine::get_voter_links() const {
+  const LinkSet chosen_links = links_.get_chosen_links() & links_.get_active_links();
+  return chosen_links.any() ? chosen_links : links_.get_active_links();
+}
+
 void NodeEngine::close_link(TimePoint now, const DisconnectRequest& request) {
   reporter_.get_observer().handle_disconnect(now, links_.get_links().at(request.link_id).peer,
                                              request.reason);

@@ -10,6 +10,9 @@ namespace {
 /// Bounds the memory of callers that do not wait for their saves. A higher limit permits more
 /// concurrent publish calls: 16 nominal blocks.
 constexpr std::size_t kMaxUnsavedBytesForPublish = 512 << 20;
+/// Bound the memory of the publish calls that wait for the PublishWindow, and the wait of each.
+constexpr std::size_t kMaxWaitingPublishBytes = 512 << 20;
+constexpr Duration kMaxPublishWait = 20s;
 
 }  // namespace
 
@@ -47,18 +50,70 @@ void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups
   }
 
   const bool is_new = !is_being_saved && !index_.is_damaged(block_id);
+  const SigningKey* stream_key = publisher_.find_stream_key(block->header.stream_key);
+  const bool is_streamed = is_new && presence == Presence::kNew && stream_key != nullptr;
+  update_publish_window(now);
+  if (is_streamed && !publish_window_.has_capacity(block->header)) {
+    return postpone_publish_call(
+        {std::move(block), lookups, index_.get_lookup_generation(), std::move(callback), now});
+  }
   pending_publishes_.emplace(block_id, PendingPublish{std::move(callback), is_new});
   if (tracker_.find_assembly(block_id) != nullptr) propagation_->handle_verified_block(now, block);
   tracker_.publish_block(now, block);
   run_actions(now);
   if (is_new) ++reporter_.get_counters().published_block_count;
-  const SigningKey* stream_key = publisher_.find_stream_key(block->header.stream_key);
-  if (is_new && presence == Presence::kNew && stream_key != nullptr) {
+  if (is_streamed) {
+    publish_window_.add_block(now, block->header);
     draft_sender_.stream_block(block, *stream_key, links_.get_median_connect_time());
     peer_manager_->record_local_block(now);
   }
   run_actions(now);
   draft_sender_.mark_published_drafts(*block);
+}
+
+void NodeEngine::postpone_publish_call(WaitingPublish call) {
+  std::size_t waiting_bytes = 0;
+  for (const WaitingPublish& other : waiting_publishes_)
+    waiting_bytes += other.block->header.get_list_bytes();
+  if (waiting_bytes < kMaxWaitingPublishBytes) return waiting_publishes_.push_back(std::move(call));
+  call.callback(call.start_time,
+                {fmt::format("the network is too slow: waiting_bytes={}; repeat the request later",
+                             waiting_bytes)});
+}
+
+void NodeEngine::update_publish_window(TimePoint now) {
+  if (publish_window_.is_empty()) return;
+  std::vector<std::uint64_t> peer_heights;
+  const LinkSet voter_links = get_voter_links();
+  for (const auto& [link_id, link] : links_.get_links()) {
+    if (voter_links[link_id]) peer_heights.push_back(sync_client_.get_tip_height(link_id));
+  }
+  publish_window_.release_blocks(now, std::move(peer_heights), transport_.get_uplink_rate());
+}
+
+void NodeEngine::resume_publish_calls(TimePoint now) {
+  update_publish_window(now);
+  while (!waiting_publishes_.empty()) {
+    const Header& header = waiting_publishes_.front().block->header;
+    const bool fits = publish_window_.has_capacity(header) && !has_pending_decision(header.height);
+    if (!fits && now < waiting_publishes_.front().start_time + kMaxPublishWait) return;
+    const WaitingPublish call = std::move(waiting_publishes_.front());
+    waiting_publishes_.pop_front();
+    std::string cause;
+    if (!fits) {
+      cause = fmt::format("the peers have not delivered the previous blocks within {} s",
+                          kMaxPublishWait / 1s);
+    } else if (!call.lookups.empty() && call.lookup_generation != index_.get_lookup_generation()) {
+      cause = "a decision has preceded the block";
+    } else {
+      try {
+        publish_block(now, call.block, call.lookups, call.callback);
+      } catch (const InputError& error) {
+        cause = error.what();  // The repeated request gets this error with its own status.
+      }
+    }
+    if (!cause.empty()) call.callback(now, {cause + "; repeat the request later"});
+  }
 }
 
 void NodeEngine::finish_publish_calls(TimePoint now, const BlockId& block_id,

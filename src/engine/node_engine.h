@@ -11,6 +11,7 @@
 #include "engine/excluded_branch_finder.h"
 #include "engine/job_monitor.h"
 #include "engine/orphan_checker.h"
+#include "engine/publish_window.h"
 #include "engine/publisher.h"
 #include "index/block_cache.h"
 #include "index/decision_queue.h"
@@ -97,6 +98,14 @@ class NodeEngine final : public Engine, TransportListener {
     PublishCallback callback;
     bool is_new = false;
   };
+  /// A publish call for which the PublishWindow has no capacity.
+  struct WaitingPublish {
+    BlockPtr block;
+    IndexLookups lookups;
+    std::uint64_t lookup_generation = 0;
+    PublishCallback callback;
+    TimePoint start_time;
+  };
 
   // TransportListener.
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override;
@@ -108,6 +117,8 @@ class NodeEngine final : public Engine, TransportListener {
                              std::span<OutgoingDatagram> run) override;
 
   void handle_sync_message(TimePoint now, LinkId link_id, const SyncMessage& message);
+  /// Returns the links of the configured and outbound peers, or all active links if there is none.
+  LinkSet get_voter_links() const;
   /// Must not run inside a callback of the transport.
   void close_link(TimePoint now, const DisconnectRequest& request);
   /// Closes the links that the PeerManager names, starts downloads and updates the readiness.
@@ -190,6 +201,10 @@ class NodeEngine final : public Engine, TransportListener {
   void handle_assembly_update(TimePoint now, BlockId block_id, const AssemblyUpdate& update);
   void finish_assembly(TimePoint now, const AssemblyUpdate& update);
   void poll_supplies(TimePoint now);
+  void postpone_publish_call(WaitingPublish call);
+  void update_publish_window(TimePoint now);
+  /// Repeats the waiting calls that fit the PublishWindow.
+  void resume_publish_calls(TimePoint now);
   void finish_publish_calls(TimePoint now, const BlockId& block_id, PublishResult result);
   void finish_delivery_waits(TimePoint now);
   void check_ancestries(TimePoint now);
@@ -227,6 +242,9 @@ class NodeEngine final : public Engine, TransportListener {
   ServedBlocks served_blocks_{*this};
   Fetcher fetcher_;
   std::multimap<BlockId, PendingPublish> pending_publishes_;
+  PublishWindow publish_window_{index_.get_tip().height};
+  /// Oldest first.
+  std::deque<WaitingPublish> waiting_publishes_;
   /// The callbacks of await_due_deliveries.
   std::vector<WriteCallback> delivery_callbacks_;
   DraftTable draft_table_;

@@ -18,6 +18,24 @@ class DecisionTest : public testing::TestWithParam<std::size_t>, public TestNetw
     EXPECT_TRUE(run_until_delivered(node, blocks.back()));
   }
 
+  /// Makes concurrent calls with 32 MiB each. Returns the errors of those that end at once.
+  std::vector<std::string> publish_to_slow_disk(std::uint8_t block_count) {
+    node.write_duration = 5s;
+    const auto errors = std::make_shared<std::vector<std::string>>();
+    for (std::uint8_t index = 0; index < block_count; ++index) {
+      const Header header{.parent_id = chain.back()->block_id,
+                          .transaction_count = 100,
+                          .transaction_bytes = 32 << 20,
+                          .extra = {index}};
+      node.engine->publish_block(
+          get_time(), std::make_shared<Block>(Block{node.engine->complete_header(header, {})}), {},
+          [errors](TimePoint, const PublishResult& result) {
+            errors->push_back(result.storage_error);
+          });
+    }
+    return *errors;
+  }
+
   static bool is_stored(const TestNode& holder, const BlockPtr& block) {
     return holder.store.blocks.contains(block->block_id);
   }
@@ -255,19 +273,17 @@ TEST_P(DecisionTest, RejectionOfAnOrphanLeavesNoDeliveryDue) {
 }
 
 TEST_P(DecisionTest, PublishIsRefusedWhileTooMuchIsUnsaved) {
-  node.write_duration = 5s;
-  std::vector<std::string> errors;
-  for (std::uint8_t index = 0; index < 20; ++index) {
-    const Header header{.parent_id = chain.back()->block_id,
-                        .transaction_count = 100,
-                        .transaction_bytes = 32 << 20,
-                        .extra = {index}};
-    node.engine->publish_block(
-        get_time(), std::make_shared<Block>(Block{node.engine->complete_header(header, {})}), {},
-        [&](TimePoint, const PublishResult& result) { errors.push_back(result.storage_error); });
-  }
+  stop_node(peer);  // Its deliveries would pace the calls.
+  const std::vector<std::string> errors = publish_to_slow_disk(20);
   EXPECT_EQ(get_status(node).unsaved_block_count, 16u);
-  EXPECT_THAT(errors.at(3), testing::HasSubstr("too slow"));
+  EXPECT_THAT(errors.at(3), testing::HasSubstr("disk is too slow"));
+}
+
+TEST_P(DecisionTest, PublishIsRefusedWhileTooMuchWaitsForThePeers) {
+  const std::vector<std::string> errors = publish_to_slow_disk(5 + 16 + 4);
+  EXPECT_EQ(get_status(node).unsaved_block_count, 5u);
+  EXPECT_EQ(errors.size(), 4u);
+  EXPECT_THAT(errors, testing::Each(testing::HasSubstr("network is too slow")));
 }
 
 TEST_P(DecisionTest, DecisionsReleaseHeldBlocksFromMemory) {
