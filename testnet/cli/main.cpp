@@ -73,9 +73,6 @@ Hash compute_run_fingerprint(const ScenarioArguments& arguments, const HostOptio
 
 ExitCode run_processes(const ScenarioArguments& arguments, HostOptions hosts, bool keeps_logs) {
   const Plan plan = create_plan(load_scenario(arguments.scenario_path, arguments.overrides));
-  if (plan.scenario.machine != MachineSettings{}) {
-    throw InputError("`run` cannot enforce [machine]; use `simulate`, or --set 'machine={}'");
-  }
   if (plan.scenario.workload.publish_format == PublishFormat::kHandles) {
     throw InputError(
         "`run` does not support publish_format=\"handles\"; use `simulate`, or --set "

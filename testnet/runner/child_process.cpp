@@ -33,14 +33,18 @@ std::vector<char*> to_pointers(std::vector<std::string>& strings) {
 /// posix_spawn cannot set the parent-death signal, and fork would stall the emulator's threads
 /// while it copies the page tables. The child of vfork makes only system calls.
 [[gnu::noinline]] pid_t spawn_process(char* const* arguments, char* const* environment,
-                                      const std::array<int, 3>& descriptors,
+                                      const std::array<int, 3>& descriptors, int cgroup_descriptor,
                                       const ProcessOptions& options) {
+  const cpu_set_t cores = make_core_set(options.core_indexes);
   const pid_t parent_pid = getpid();
   const pid_t pid = vfork();
   if (pid != 0) return pid;
   prctl(PR_SET_PDEATHSIG, options.survives_parent ? 0UL : SIGKILL);
   if (getppid() != parent_pid) _exit(kExecFailureStatus);
   setpgid(0, 0);
+  if (CPU_COUNT(&cores) > 0 && sched_setaffinity(0, sizeof cores, &cores) != 0)
+    _exit(kExecFailureStatus);
+  if (cgroup_descriptor >= 0 && write(cgroup_descriptor, "0", 1) != 1) _exit(kExecFailureStatus);
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + options.niceness_increment);
   dup2(descriptors[0], STDIN_FILENO);
   dup2(descriptors[1], STDOUT_FILENO);
@@ -61,9 +65,13 @@ ChildProcess::ChildProcess(ProcessOptions options) {
   const UniqueDescriptor errors(open_file(options.stderr_path, O_WRONLY | O_CREAT | O_APPEND));
   const std::array descriptors{options.stdin_descriptor.value_or(null_input.get()), output.get(),
                                errors.get()};
-  pid_ = check_errno(spawn_process(to_pointers(options.arguments).data(),
-                                   to_pointers(options.environment).data(), descriptors, options),
-                     "vfork");
+  std::optional<UniqueDescriptor> cgroup;
+  if (!options.cgroup_path.empty())
+    cgroup.emplace(open_file(options.cgroup_path + "/cgroup.procs", O_WRONLY));
+  pid_ = check_errno(
+      spawn_process(to_pointers(options.arguments).data(), to_pointers(options.environment).data(),
+                    descriptors, cgroup ? cgroup->get() : -1, options),
+      "vfork");
 }
 
 ChildProcess::~ChildProcess() {
@@ -98,6 +106,12 @@ std::uint64_t ChildProcess::get_peak_rss_bytes() const {
   std::uint64_t kibibytes = 0;
   status >> kibibytes;
   return kibibytes << 10;
+}
+
+cpu_set_t make_core_set(const std::vector<std::size_t>& core_indexes) {
+  cpu_set_t cores{};
+  for (const std::size_t index : core_indexes) CPU_SET(index, &cores);
+  return cores;
 }
 
 std::string describe_exit_status(int status) {

@@ -1,6 +1,7 @@
 // A child process that cannot outlive its owner.
 #pragma once
 
+#include <sched.h>
 #include <sys/types.h>
 
 #include <optional>
@@ -22,6 +23,9 @@ struct ProcessOptions {
   /// /dev/null if absent.
   std::optional<int> stdin_descriptor;
   int niceness_increment = 0;
+  /// If empty, the process inherits the cores and the cgroups.
+  std::vector<std::size_t> core_indexes;
+  std::string cgroup_path;
   /// Unless this is set, the kernel kills the process when the thread that started it ends.
   bool survives_parent = false;
 };
@@ -48,6 +52,8 @@ class ChildProcess {
   pid_t pid_;
   std::optional<int> exit_status_;
 };
+
+cpu_set_t make_core_set(const std::vector<std::size_t>& core_indexes);
 
 /// Returns text such as "exited with status 2".
 std::string describe_exit_status(int status);

@@ -51,6 +51,9 @@ ResourceUsage read_host_usage() {
 
 Duration measure_concurrent_save(const std::filesystem::path& directory, std::size_t writer_count,
                                  ByteSpan contents) {
+  const auto get_path = [&](std::size_t index) {
+    return directory / ("save-" + std::to_string(index));
+  };
   std::vector<std::future<void>> writers;
   // Declared after writers, so that an exception releases them before they are joined.
   std::promise<void> start_signal;
@@ -58,13 +61,16 @@ Duration measure_concurrent_save(const std::filesystem::path& directory, std::si
   for (std::size_t index = 0; index < writer_count; ++index) {
     writers.push_back(std::async(std::launch::async, [=] {
       start.get();
-      write_synced_file(directory / ("save-" + std::to_string(index)), contents);
+      write_synced_file(get_path(index), contents);
     }));
   }
   const TimePoint start_time = std::chrono::steady_clock::now();
   start_signal.set_value();
   for (std::future<void>& writer : writers) writer.get();
-  return std::chrono::steady_clock::now() - start_time;
+  const Duration time = std::chrono::steady_clock::now() - start_time;
+  for (std::size_t index = 0; index < writer_count; ++index)
+    std::filesystem::remove(get_path(index));
+  return time;
 }
 
 }  // namespace blockrelay::testnet

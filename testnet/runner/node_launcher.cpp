@@ -37,6 +37,8 @@ NodeLauncher::NodeLauncher(const Plan& plan, RunOptions run_options, ProcessClus
       run_options_(std::move(run_options)),
       options_(std::move(options)),
       scratch_directory_(run_options_.output_directory),
+      cores_(plan.scenario.machine, run_options_.share.list_nodes(plan.get_node_count())),
+      disks_(plan, run_options_.share.list_nodes(plan.get_node_count()), get_scratch_path()),
       log_directory_(get_scratch_path()) {
   if (options_.keeps_logs) log_directory_ = run_options_.output_directory + "/logs";
   std::filesystem::create_directories(log_directory_);
@@ -87,8 +89,12 @@ std::unique_ptr<ChildProcess> NodeLauncher::launch_node(NodeIndex node,
                                                         std::uint16_t gateway_port) const {
   ProcessOptions process{.stdout_path = get_log_path(node),
                          .stderr_path = get_log_path(node),
-                         .niceness_increment = select_niceness_increment(
-                             plan_.get_node_count() / run_options_.share.host_count)};
+                         .core_indexes = cores_.get_core_indexes(node),
+                         .cgroup_path = disks_.get_cgroup_path(node)};
+  if (process.core_indexes.empty()) {
+    process.niceness_increment =
+        select_niceness_increment(plan_.get_node_count() / run_options_.share.host_count);
+  }
   if (run_options_.protocol != "rateless") {
     process.environment.push_back("BLOCKRELAY_TEST_PROTOCOL=" + run_options_.protocol);
   }

@@ -3,12 +3,14 @@
 
 #include "testnet/driver/fault_control.h"
 #include "testnet/runner/api_responses.h"
+#include "testnet/runner/node_cores.h"
+#include "testnet/runner/node_disks.h"
 #include "testnet/runner/process_cluster.h"
 #include "testnet/runner/scratch_directory.h"
 
 namespace blockrelay::testnet {
 
-/// A node is given only keys and peer addresses.
+/// A node is given only keys and peer addresses. The kernel enforces its [machine].
 class NodeLauncher {
  public:
   /// Runs `blockrelay init` for each local node, and `blockrelay keygen` if it is a producer.
@@ -50,6 +52,8 @@ class NodeLauncher {
   RunOptions run_options_;
   ProcessClusterOptions options_;
   ScratchDirectory scratch_directory_;
+  NodeCores cores_;
+  NodeDisks disks_;
   std::filesystem::path log_directory_;
   std::map<NodeIndex, std::string> node_ids_;
   NodeIndexById node_indexes_;

@@ -12,13 +12,17 @@ namespace blockrelay::testnet {
 /// the harness's end of their pipe closes.
 class ScratchDirectory {
  public:
+  /// The files of a cgroup cannot be deleted; they disappear with their directory.
+  enum class Kind { kFiles, kCgroup };
+
   /// Creates a directory with a unique name, and parent_path if it is absent.
-  explicit ScratchDirectory(const std::filesystem::path& parent_path);
+  explicit ScratchDirectory(const std::filesystem::path& parent_path, Kind kind = Kind::kFiles);
   ~ScratchDirectory();
 
   const std::filesystem::path& get_path() const { return path_; }
 
  private:
+  Kind kind_;
   std::filesystem::path path_;
   std::optional<UniqueDescriptor> pipe_writer_;
   std::optional<ChildProcess> cleanup_process_;
