@@ -65,7 +65,9 @@ paths:
         - {name: height, in: query, required: true, schema: {$ref: "#/components/schemas/Unsigned"}}
       responses:
         "200":
-          description: The blocks, in the order in which they became held.
+          description: >-
+            The blocks, in the order in which they became held. A node that is catching up answers
+            503 instead of an empty blocks.
           content: {application/json: {schema: {$ref: "#/components/schemas/BlockList"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/blocks/{block_id}:
@@ -73,6 +75,7 @@ paths:
     get:
       operationId: get_block
       summary: Read a held block's header
+      parameters: [{$ref: "#/components/parameters/WaitSeconds"}]
       responses:
         "200": {$ref: "#/components/responses/Block"}
         default: {$ref: "#/components/responses/Error"}
@@ -81,6 +84,8 @@ paths:
     get:
       operationId: get_block_transactions
       summary: Read a held block's transactions
+      parameters:
+        - {$ref: "#/components/parameters/WaitSeconds"}
       responses:
         "200":
           description: The transaction list, exactly as published.
@@ -336,6 +341,11 @@ components:
   parameters:
     BlockId: {name: block_id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
     DraftId: {name: draft_id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+    WaitSeconds:
+      name: wait_s
+      in: query
+      description: Waits this long for a block that is not held, before it answers 404 or 503.
+      schema: {type: integer, minimum: 0, maximum: 60}
   requestBodies:
     TransactionList:
       description: For each transaction, its length as a little-endian u32 and then its bytes.
@@ -368,6 +378,10 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/ProducerSet"}}}
     Error:
       description: A 4xx status has changed nothing. After a 5xx status, repeat the request.
+      headers:
+        Retry-After:
+          description: Seconds. Accompanies not_held, catching_up and block_damaged.
+          schema: {type: integer}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
   schemas:
@@ -427,9 +441,13 @@ components:
       properties: {kind: {type: string}, message: {type: string}}
     BlockList:
       type: object
-      required: [blocks]
+      required: [blocks, pending_ids]
       properties:
         blocks: {type: array, items: {$ref: "#/components/schemas/Block"}}
+        pending_ids:
+          type: array
+          description: The blocks that the node knows and has not refused, but does not hold yet.
+          items: {$ref: "#/components/schemas/Hash"}
     BlockPage:
       type: object
       required: [blocks, next_cursor]

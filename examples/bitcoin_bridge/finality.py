@@ -6,6 +6,7 @@ from collections import deque
 
 from blockrelay_client import Block, RelayClient, Status
 
+from .held_blocks import list_held_blocks
 from .submitter import find_parent
 
 # Assumes that every relay learns of concurrently published copies of a block within this time.
@@ -89,7 +90,7 @@ class FinalityTracker:
             return []
         if delayed_head["block_id"] == head["block_id"]:
             return [head]
-        blocks = self._relay.list_blocks(delayed_head["height"])
+        blocks = list_held_blocks(self._relay, delayed_head["height"])
         native_id = delayed_head["extra"]
         copies = [block for block in blocks if block["delivered"] and block["extra"] == native_id]
         return [head, *copies] if copies else []

@@ -8,6 +8,7 @@ from blockrelay_client import ApiError, Block, BlockPrunedError, ConflictError, 
 
 from .errors import ChainBlockedError, FinalityConflictError
 from .finality import FinalityTracker
+from .held_blocks import list_held_blocks
 from .rpc import RpcClient
 from .submitter import BlockSubmitter, find_block, find_parent
 
@@ -138,7 +139,7 @@ class HeadReporter:
         return None
 
     def _list_delivered_blocks(self, height: int) -> list[Block]:
-        return [block for block in self._relay.list_blocks(height) if block["delivered"]]
+        return [block for block in list_held_blocks(self._relay, height) if block["delivered"]]
 
     def _find_root_id(
         self,
@@ -180,7 +181,7 @@ class HeadReporter:
                 for tip in self._node.call_method("getchaintips")
             )
         except ApiError as error:
-            if error.code not in ("block_not_found", "catching_up"):
+            if error.code not in ("block_not_found", "catching_up", "not_held"):
                 raise
         return True
 

@@ -11,6 +11,7 @@ from blockrelay_client import RelayClient, Status
 from .copy_check import read_complete_block
 from .errors import ChainBlockedError
 from .head_reporter import CommonBlock, HeadReporter
+from .held_blocks import list_held_blocks
 from .native_block import get_native_parent_id, split_block
 from .rpc import RpcClient
 from .submitter import BlockSubmitter
@@ -189,7 +190,7 @@ class ChainPublisher:
 
     def _record_new_copies(self, height: int, native_id: str) -> bool:
         """Returns whether native_id has a new copy, which the next update may choose as head."""
-        blocks = self._relay.list_blocks(height)
+        blocks = list_held_blocks(self._relay, height)
         copy_ids = {block["block_id"] for block in blocks if block["extra"] == native_id}
         if copy_ids <= self._known_copy_ids:
             return False

@@ -9,6 +9,7 @@ from blockrelay_client import ApiError, Block, RelayClient, TemporaryApiError
 from .condition_log import ConditionLog
 from .copy_check import read_complete_block
 from .errors import ChainBlockedError
+from .held_blocks import list_held_blocks
 from .native_block import split_block
 from .rpc import RpcClient, RpcError
 
@@ -66,9 +67,9 @@ class BlockRepairer:
         side_heights = {block["height"] for block in self._relay.list_side_blocks()}
         for height in range(status["tip_height"], max(status["prune_height"], 1) - 1, -1):
             side_heights.discard(height)
-            yield from self._relay.list_blocks(height)
+            yield from list_held_blocks(self._relay, height)
         for height in side_heights:
-            yield from self._relay.list_blocks(height)
+            yield from list_held_blocks(self._relay, height)
 
     def _is_damaged(self, block: Block) -> bool:
         try:

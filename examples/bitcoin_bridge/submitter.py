@@ -10,6 +10,7 @@ from blockrelay_client import Block, BlockPrunedError, BlockRejectedError, Relay
 from .condition_log import ConditionLog
 from .copy_check import find_copy_defect
 from .errors import is_retriable
+from .held_blocks import list_held_blocks
 from .native_block import (
     HEADER_BYTES,
     compute_native_id,
@@ -63,7 +64,9 @@ class Deferral:
 
 def find_block(relay: RelayClient, block_id: str | None, height: int) -> Block | None:
     """Returns None for the base block, a checkpoint, and a pruned, rejected or missing block."""
-    return next((item for item in relay.list_blocks(height) if item["block_id"] == block_id), None)
+    return next(
+        (item for item in list_held_blocks(relay, height) if item["block_id"] == block_id), None
+    )
 
 
 def find_parent(relay: RelayClient, block: Block) -> Block | None:

@@ -28,8 +28,8 @@ const ApiRoute kApiRoutes[] = {
     {"POST", "/v1/drafts/*/transactions", handle_append_to_draft, {"first_index"}},
     {"DELETE", "/v1/drafts/*", handle_delete_draft},
     {"GET", "/v1/blocks", handle_list_blocks, {"height"}},
-    {"GET", "/v1/blocks/*", handle_get_block},
-    {"GET", "/v1/blocks/*/transactions", handle_get_block_transactions},
+    {"GET", "/v1/blocks/*", handle_get_block, {"wait_s"}},
+    {"GET", "/v1/blocks/*/transactions", handle_get_block_transactions, {"wait_s"}},
     {"GET", "/v1/events", handle_stream_events, {"from_height"}},
     {"GET", "/v1/side-blocks", handle_list_side_blocks, {"after"}},
     {"PUT", "/v1/head", handle_set_head},
@@ -63,6 +63,7 @@ std::optional<std::string_view> match_route_pattern(std::string_view pattern,
 
 HttpError make_unavailable_error(const BlockUnavailableError& error) {
   using enum BlockUnavailableError::Reason;
+  if (error.reason == kPending) return {503, "not_held", error.what()};
   if (error.reason == kCatchingUp) return {503, "catching_up", error.what()};
   if (error.reason == kPruned) return {410, "block_pruned", error.what()};
   if (error.reason == kRejected) return {410, "block_rejected", error.what()};
@@ -82,7 +83,10 @@ void ApiRouter::handle_request(HttpExchange& exchange, AccessLevel level) {
   } catch (const UnknownDraftError& error) {
     throw HttpError(404, "draft_not_found", error.what());
   } catch (const BlockUnavailableError& error) {
-    throw make_unavailable_error(error);
+    const HttpError http_error = make_unavailable_error(error);
+    if (http_error.status == 503 && !exchange.has_begun_response())
+      exchange.add_response_header("Retry-After", "1");
+    throw HttpError(http_error);
   } catch (const StorageError& error) {
     throw HttpError(503, "storage_failure", error.what());
   }

@@ -17,6 +17,7 @@ constexpr std::size_t kListPartBytes = 512 << 10;
 constexpr std::size_t kPrecheckedListBytes = 64 << 20;
 /// Limits a response to about 500 kB.
 constexpr std::size_t kSideBlockPageSize = 256;
+constexpr std::uint64_t kMaxWaitSeconds = 60;
 
 JsonObject make_block_object(const SignedHeader& signed_header, BlockState state) {
   const Header& header = signed_header.header;
@@ -104,6 +105,15 @@ JsonObject report_foreign_stream_key(Relay& relay, const SignedHeader& block) {
   return {{"kind", "foreign_stream_key"}, {"message", message}};
 }
 
+HeldBlock wait_for_requested_block(ApiRequest& request) {
+  const BlockId block_id = parse_hex_array<32>("block_id", request.path_parameter);
+  const std::uint64_t wait_s =
+      parse_unsigned("wait_s", request.find_parameter("wait_s").value_or("0"));
+  return request.relay.wait_for_block(
+      block_id, std::chrono::seconds(check_range("wait_s", wait_s, 0, kMaxWaitSeconds)),
+      [&] { return request.exchange.is_disconnected(); });
+}
+
 /// Reads from the node's cache of recent blocks without keeping a block in it, or else from disk.
 class ListReader {
  public:
@@ -154,15 +164,14 @@ void handle_publish_block(ApiRequest& request) {
 }
 
 void handle_get_block(ApiRequest& request) {
-  const HeldBlock block =
-      request.relay.get_block(parse_hex_array<32>("block_id", request.path_parameter));
+  const HeldBlock block = wait_for_requested_block(request);
   send_json(request.exchange, make_block_object(block.signed_header, block.state));
 }
 
 void handle_get_block_transactions(ApiRequest& request) {
   constexpr std::string_view kContentType = "application/octet-stream";
-  const BlockId block_id = parse_hex_array<32>("block_id", request.path_parameter);
-  HeldBlock block = request.relay.get_block(block_id);
+  HeldBlock block = wait_for_requested_block(request);
+  const BlockId& block_id = block.signed_header.block_id;
   const std::size_t list_bytes = block.signed_header.header.get_list_bytes();
   const std::size_t prechecked_bytes =
       block.recent_block ? 0 : std::min(list_bytes, kPrecheckedListBytes);
@@ -189,7 +198,11 @@ void handle_get_block_transactions(ApiRequest& request) {
 
 void handle_list_blocks(ApiRequest& request) {
   const std::uint64_t height = parse_unsigned("height", request.get_parameter("height"));
-  send_json(request.exchange, {{"blocks", make_block_array(request.relay.list_blocks(height))}});
+  const BlockList list = request.relay.list_blocks(height);
+  JsonArray pending_ids;
+  for (const BlockId& block_id : list.pending_ids) pending_ids.emplace_back(to_hex(block_id));
+  send_json(request.exchange,
+            {{"blocks", make_block_array(list.blocks)}, {"pending_ids", pending_ids}});
 }
 
 void handle_list_side_blocks(ApiRequest& request) {

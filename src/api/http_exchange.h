@@ -38,6 +38,7 @@ class HttpExchange {
   void write_body(ByteSpan bytes);
   /// Lets a stream wait for descriptor. kDisconnected also means that the server is stopping.
   WaitResult wait_until_readable(int descriptor, Duration timeout) const;
+  bool is_disconnected() const { return wait_until_readable(-1, 0s) == WaitResult::kDisconnected; }
 
   bool has_begun_response() const { return has_begun_response_; }
   /// Ends the response. Returns whether the connection can carry another request.

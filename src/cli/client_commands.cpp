@@ -167,7 +167,9 @@ void run_events_command(const ClientArguments& arguments) {
 void run_get_block_command(const ClientArguments& arguments) {
   NodeApiClient client(arguments);
   const std::string target = "/v1/blocks/" + normalize_id("block_id", arguments.block_id);
-  const json block = client.request_json({.target = target});
+  const std::uint64_t wait_s = parse_unsigned("--wait", arguments.wait_s);
+  const json block = client.request_json(
+      {.target = wait_s > 0 ? fmt::format("{}?wait_s={}", target, wait_s) : target});
   if (const auto& path = arguments.export_path ? arguments.export_path : arguments.output_path) {
     const auto get_bytes = [&](const char* key) { return parse_hex(key, block.value(key, "")); };
     const std::string prefix =

@@ -14,6 +14,7 @@ struct ClientArguments : ApiLocation {
   std::optional<std::string> export_path;
   std::optional<std::string> parent_id;
   std::string block_id;
+  std::string wait_s = "0";
   std::optional<std::string> finalized_id;
   bool is_undo = false;
   std::optional<std::string> below_height;

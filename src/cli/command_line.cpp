@@ -146,6 +146,8 @@ class CommandLine {
     CLI::App* get_block =
         add_client_command("get-block", "Show a held block", run_get_block_command);
     get_block->add_option("ID", arguments_.block_id, "The block ID")->required();
+    get_block->add_option("--wait", arguments_.wait_s, "Wait up to 60 s for the block")
+        ->type_name("SECONDS");
     CLI::Option* output =
         add_optional_value(get_block, "--output", "FILE", arguments_.output_path,
                            "Write the transaction list to FILE; - prints only that list");

@@ -1,6 +1,8 @@
 // The sans-I/O node, which the daemon and the simulator both drive.
 #pragma once
 
+#include <variant>
+
 #include "diagnostics/engine_observer.h"
 #include "draft/composition.h"
 #include "draft/draft_object.h"
@@ -109,6 +111,9 @@ struct PeerStatus {
   bool is_synchronised = false;
 };
 
+/// Selects one block by its ID, or all blocks at a height.
+using BlockSelector = std::variant<BlockId, std::uint64_t>;
+
 struct PublishResult {
   /// Empty if the block is held. Otherwise the block may still spread and become held.
   std::string storage_error;
@@ -210,6 +215,9 @@ class Engine {
 
   /// Knows only the recent blocks. Read any block from the store, and its state from the IndexView.
   virtual const BlockIndex& get_block_index() const = 0;
+  /// Returns the sorted IDs of the selected blocks that are announced, queued, delayed, arriving or
+  /// being saved, and are not refused. That includes a held block that is being repaired.
+  virtual std::vector<BlockId> list_pending_ids(const BlockSelector& selector) const = 0;
   /// Returns a held block that is still in memory, or null.
   virtual BlockPtr find_recent_block(const BlockId& block_id) const = 0;
   /// Evicts the large block that the publication of a child of parent_id would, and returns it or

@@ -166,6 +166,32 @@ std::vector<PeerStatus> NodeEngine::get_connected_peers() const {
   return peers;
 }
 
+std::vector<BlockId> NodeEngine::list_pending_ids(const BlockSelector& selector) const {
+  const auto is_selected = [&](const BlockId& block_id, std::uint64_t height) {
+    return selector == BlockSelector(block_id) || selector == BlockSelector(height);
+  };
+  std::set<BlockId> block_ids;
+  // A drafted block has no record until it is composed. Its draft's height stands in for its own
+  // until the delta, which has the header, is complete.
+  const auto is_selected_delta = [&](const DraftTransfer& transfer) {
+    const std::uint64_t height = transfer.delta ? transfer.delta->descriptor.header.header.height
+                                                : transfer.object.origin.height;
+    return transfer.object.block_id && is_selected(*transfer.object.block_id, height);
+  };
+  for (const TransferPtr& transfer : draft_table_.find_transfers(is_selected_delta))
+    block_ids.insert(*transfer->object.block_id);
+  for (const auto& [block, record] : tracker_.get_records()) {
+    const bool is_excluded = record.state == BlockTracker::State::kSaving && !record.block;
+    if (is_excluded || record.state == BlockTracker::State::kHeld ||
+        !is_selected(block.block_id, block.height)) {
+      block_ids.erase(block.block_id);
+    } else {
+      block_ids.insert(block.block_id);
+    }
+  }
+  return {block_ids.begin(), block_ids.end()};
+}
+
 BlockPtr NodeEngine::find_recent_block(const BlockId& block_id) const {
   return index_.is_held(block_id) ? cache_.find_block(block_id) : nullptr;
 }

@@ -69,6 +69,7 @@ class NodeEngine final : public Engine, TransportListener {
   std::vector<PeerAddress> get_configured_peers() const override;
   std::vector<PeerStatus> get_connected_peers() const override;
   const BlockIndex& get_block_index() const override { return index_; }
+  std::vector<BlockId> list_pending_ids(const BlockSelector& selector) const override;
   BlockPtr find_recent_block(const BlockId& block_id) const override;
   BlockPtr take_cached_grandparent(const BlockId& parent_id) override {
     return cache_.take_grandparent(parent_id);

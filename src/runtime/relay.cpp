@@ -1,6 +1,7 @@
 #include "runtime/relay.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 
 #include "block/body_builder.h"
 #include "runtime/node_runtime.h"
@@ -33,7 +34,7 @@ void apply_decision(NodeRuntime& runtime, ChainState* state, auto function,
     case DecisionResult::Status::kConflict:
       throw ConflictError(result.message);
     case DecisionResult::Status::kNotHeld:
-      throw BlockUnavailableError(Reason::kNotHeld, result.message);
+      throw BlockUnavailableError(Reason::kUnknown, result.message);
     case DecisionResult::Status::kPruned:
       throw BlockUnavailableError(Reason::kPruned, result.message);
     case DecisionResult::Status::kStorageError:
@@ -85,15 +86,33 @@ bool detect_damage(Relay& relay, const SignedHeader& block) {
 }
 
 /// Omits the blocks of which the engine has not learned yet.
-std::vector<HeldBlock> to_held_blocks(NodeRuntime& runtime,
+std::vector<HeldBlock> to_held_blocks(const IndexView& view,
                                       const std::vector<IndexedBlock>& blocks) {
-  const IndexView view =
-      query_engine(runtime, [](Engine& engine) { return engine.get_block_index().get_view(); });
   std::vector<HeldBlock> result;
   for (const IndexedBlock& block : blocks) {
     if (const auto state = view.get_state(block)) result.push_back({*block.signed_header, *state});
   }
   return result;
+}
+
+/// What the engine knows of some blocks at one moment. The store is briefly ahead of the engine, so
+/// it is read afterwards: a block that becomes held meanwhile is then still among pending_ids.
+struct EngineKnowledge {
+  IndexView view;
+  std::vector<BlockId> pending_ids;
+  BlockPtr recent_block;
+  bool is_catching_up = false;
+};
+
+EngineKnowledge query_knowledge(NodeRuntime& runtime, const BlockSelector& selector) {
+  EngineKnowledge knowledge;
+  runtime.call_engine([&](Engine& engine, TimePoint now) {
+    const BlockId* block_id = std::get_if<BlockId>(&selector);
+    knowledge = {engine.get_block_index().get_view(), engine.list_pending_ids(selector),
+                 block_id != nullptr ? engine.find_recent_block(*block_id) : nullptr,
+                 engine.get_status(now).is_catching_up};
+  });
+  return knowledge;
 }
 
 }  // namespace
@@ -205,17 +224,10 @@ TransactionSequence Relay::get_draft(const DraftId& draft_id) {
   return query_engine(*runtime_, [&](Engine& engine) { return engine.get_draft(draft_id); });
 }
 
-// The store is briefly ahead of the engine, so a block's state is that of the engine's IndexView.
 HeldBlock Relay::get_block(const BlockId& block_id) {
   using enum BlockUnavailableError::Reason;
-  IndexView view;
-  BlockPtr recent_block;
-  bool is_catching_up = false;
-  runtime_->call_engine([&](Engine& engine, TimePoint now) {
-    view = engine.get_block_index().get_view();
-    recent_block = engine.find_recent_block(block_id);
-    is_catching_up = engine.get_status(now).is_catching_up;
-  });
+  const auto [view, pending_ids, recent_block, is_catching_up] =
+      query_knowledge(*runtime_, block_id);
   const auto make_error = [&](BlockUnavailableError::Reason reason, std::string_view text) {
     return BlockUnavailableError(reason, fmt::format("block_id={} is {}", to_hex(block_id), text));
   };
@@ -225,21 +237,61 @@ HeldBlock Relay::get_block(const BlockId& block_id) {
   if (availability == Availability::kRejected) throw make_error(kRejected, "rejected");
   const auto state =
       availability != Availability::kAbsent ? view.get_state(*indexed_block) : std::nullopt;
+  if (!state && !pending_ids.empty()) throw make_error(kPending, "announced, but not held yet");
   if (!state && is_catching_up) throw make_error(kCatchingUp, "not held; the node is catching up");
-  if (!state) throw make_error(kNotHeld, "not held");
+  if (!state) throw make_error(kUnknown, "not held");
   if (!indexed_block->signed_header) throw make_error(kPruned, "pruned");
   return {*indexed_block->signed_header, *state, recent_block};
 }
 
-std::vector<HeldBlock> Relay::list_blocks(std::uint64_t height) {
-  return to_held_blocks(*runtime_, runtime_->get_store().find_blocks_at_height(height));
+HeldBlock Relay::wait_for_block(const BlockId& block_id, Duration timeout,
+                                const std::function<bool()>& is_cancelled) {
+  // A block that returns after an undo has no new event, so the wait also polls.
+  constexpr Duration kPollInterval = 100ms;
+  using enum BlockUnavailableError::Reason;
+  if (timeout <= 0s) return get_block(block_id);
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  EventNotifier::Subscription subscription(runtime_->get_event_notifier());
+  while (true) {
+    subscription.clear_notification();
+    try {
+      return get_block(block_id);
+    } catch (const BlockUnavailableError& error) {
+      const Duration remaining_time = timeout - (std::chrono::steady_clock::now() - start_time);
+      if (error.reason == kPruned || error.reason == kRejected || remaining_time <= 0s ||
+          (is_cancelled && is_cancelled())) {
+        throw;
+      }
+      pollfd request{subscription.get_descriptor(), POLLIN};
+      poll(&request, 1,
+           std::chrono::ceil<std::chrono::milliseconds>(std::min(remaining_time, kPollInterval))
+               .count());
+    }
+  }
+}
+
+BlockList Relay::list_blocks(std::uint64_t height) {
+  const EngineKnowledge knowledge = query_knowledge(*runtime_, height);
+  BlockList list{
+      to_held_blocks(knowledge.view, runtime_->get_store().find_blocks_at_height(height)),
+      knowledge.pending_ids};
+  if (list.blocks.empty() && knowledge.is_catching_up) {
+    throw BlockUnavailableError(
+        BlockUnavailableError::Reason::kCatchingUp,
+        fmt::format("no block is held at height={}; the node is catching up", height));
+  }
+  for (const HeldBlock& block : list.blocks)
+    std::erase(list.pending_ids, block.signed_header.block_id);
+  return list;
 }
 
 SideBlockPage Relay::list_side_blocks(std::uint64_t cursor, std::size_t max_count) {
   check_range("max_count", max_count, 1, INT32_MAX);
   const std::vector<IndexedBlock> blocks = runtime_->get_store().find_side_blocks(
       check_range("cursor", cursor, 0, INT64_MAX), max_count);
-  SideBlockPage page{to_held_blocks(*runtime_, blocks)};
+  const IndexView view =
+      query_engine(*runtime_, [](Engine& engine) { return engine.get_block_index().get_view(); });
+  SideBlockPage page{to_held_blocks(view, blocks)};
   if (blocks.size() == max_count) page.next_cursor = blocks.back().held_sequence;
   return page;
 }

@@ -19,6 +19,13 @@ struct HeldBlock {
   BlockPtr recent_block;
 };
 
+struct BlockList {
+  /// In the order in which they became held.
+  std::vector<HeldBlock> blocks;
+  /// The blocks that the node knows and has not refused, but does not hold yet.
+  std::vector<BlockId> pending_ids;
+};
+
 struct SideBlockPage {
   std::vector<HeldBlock> blocks;
   /// Absent on the last page.
@@ -27,8 +34,14 @@ struct SideBlockPage {
 
 class BlockUnavailableError : public std::runtime_error {
  public:
-  /// kCatchingUp means not held yet. After kDamaged, the node fetches the block again.
-  enum class Reason { kNotHeld, kCatchingUp, kPruned, kRejected, kDamaged };
+  enum class Reason {
+    kUnknown,     ///< The node has caught up, and knows no such header or has refused it.
+    kPending,     ///< The node knows the header, and is obtaining the block.
+    kCatchingUp,  ///< The node may not have learned of the block yet.
+    kPruned,
+    kRejected,
+    kDamaged,  ///< The node fetches the block again.
+  };
 
   BlockUnavailableError(Reason reason, const std::string& message)
       : std::runtime_error(message), reason(reason) {}
@@ -89,7 +102,12 @@ class Relay {
 
   /// Throws BlockUnavailableError. A block that is reported as delivered can always be a parent.
   HeldBlock get_block(const BlockId& block_id);
-  std::vector<HeldBlock> list_blocks(std::uint64_t height);
+  /// Like get_block, but waits up to timeout for a block that is neither held, pruned nor rejected.
+  /// is_cancelled, if set, is polled every 100 ms and ends the wait.
+  HeldBlock wait_for_block(const BlockId& block_id, Duration timeout,
+                           const std::function<bool()>& is_cancelled = {});
+  /// Throws BlockUnavailableError if the node is catching up and holds no block at height.
+  BlockList list_blocks(std::uint64_t height);
   /// Lists the held blocks other than the tip and its ancestors, oldest first. The first cursor is
   /// 0.
   SideBlockPage list_side_blocks(std::uint64_t cursor, std::size_t max_count);

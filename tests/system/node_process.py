@@ -145,6 +145,14 @@ class NodeProcess:
     def get_status(self):
         return self.get_json("/v1/status")
 
+    def list_held_blocks(self, height):
+        """Also accepts the 503 with which a node that is catching up reports none."""
+        response = self.send_request("GET", f"/v1/blocks?height={height}")
+        if response.status == 503:
+            assert response.get_json(503)["error"]["code"] == "catching_up"
+            return []
+        return response.get_json()["blocks"]
+
     def wait_for_status(self, **expected):
         wait_until(lambda: expected.items() <= self.get_status().items(), f"status {expected}")
 

@@ -78,7 +78,7 @@ def test_block_object_matches_the_documented_format(node, producer_key):
     VerifyKey(bytes.fromhex(key)).verify(message, bytes.fromhex(block["signature"]))
     assert node.send_request(*request).get_json(200) == block
     assert node.get_json(f"/v1/blocks/{block_id.upper()}") == block
-    assert node.get_json("/v1/blocks?height=1") == {"blocks": [block]}
+    assert node.get_json("/v1/blocks?height=1") == {"blocks": [block], "pending_ids": []}
 
 
 def test_tip_is_the_first_competitor(node):
@@ -182,7 +182,7 @@ def test_prune_deletes_blocks_and_events(node):
     for _ in range(2):
         for target in f"/v1/blocks/{block_ids[1]}", f"/v1/blocks/{block_ids[1]}/transactions":
             assert "pruned" in node.send_request("GET", target).get_error_message(410)
-        assert node.get_json("/v1/blocks?height=2") == {"blocks": []}
+        assert node.get_json("/v1/blocks?height=2") == {"blocks": [], "pending_ids": []}
         assert node.read_events(1)[0]["block_id"] == block_ids[2]
         node.stop()
         node.start()

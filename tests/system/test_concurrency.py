@@ -28,7 +28,7 @@ def read_monitoring_data(node, index):
 
 def read_recent_block(node, index):
     height = max(0, node.get_status()["tip_height"] - index % 6)
-    for block in node.get_json(f"/v1/blocks?height={height}")["blocks"]:
+    for block in node.list_held_blocks(height):
         response = node.send_request("GET", f"/v1/blocks/{block['block_id']}/transactions")
         if response.status != 410:
             assert response.body == encode_list(make_block_transactions(height))

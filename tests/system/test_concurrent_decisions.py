@@ -28,7 +28,7 @@ def start_publish(node):
 
 
 def count_blocks(node, height):
-    return len(node.get_json(f"/v1/blocks?height={height}")["blocks"])
+    return len(node.list_held_blocks(height))
 
 
 def test_publish_overlaps_the_rejection_of_its_parent(node, start_publish):

@@ -95,7 +95,7 @@ def test_rejection_deletes_a_branch_until_it_is_undone(start_node):
         assert reject_block(node, chain[1]).get_json()["tip_id"] == chain[0]
         for block_id in chain[1:]:
             assert read_block(node, block_id).get_json(410)["error"]["code"] == "block_rejected"
-        assert node.get_json("/v1/blocks?height=3") == {"blocks": []}
+        assert node.get_json("/v1/blocks?height=3") == {"blocks": [], "pending_ids": []}
         wait_for_block_files(node, 1)
         restart_node(node)
         node.wait_for_status(ready=True, tip_id=chain[0])
@@ -173,7 +173,7 @@ def test_publish_calls_that_race_a_prune_get_true_answers(start_node):
     assert [response.body for response in responses if response.status not in (201, 409)] == []
     tip_height = node.get_status()["tip_height"]
     for height in range(1, tip_height + 2):
-        for block in peer.get_json(f"/v1/blocks?height={height}")["blocks"]:
+        for block in peer.list_held_blocks(height):
             assert responses[int(block["extra"], 16)].status == 201
     assert prune_blocks(node, tip_height + 1).status == 200
     wait_for_block_files(node, 0)

@@ -83,7 +83,7 @@ def test_only_v1_requires_the_token(node):
 
 def test_absolute_target_is_routed_and_requires_the_token(node):
     target = f"http://{node.api_address}/v1/blocks?height=1"
-    assert node.get_json(target) == {"blocks": []}
+    assert node.get_json(target) == {"blocks": [], "pending_ids": []}
     assert node.send_request("GET", target, headers={"Authorization": ""}).status == 401
 
 
@@ -112,7 +112,7 @@ def test_routing_errors(node):
         ("/v1/blocks/xyz", "block_id"),
     ]:
         assert expected_text in node.send_request("GET", target).get_error_message(400)
-    assert node.get_json("/v1/blocks?height=%31") == {"blocks": []}
+    assert node.get_json("/v1/blocks?height=%31") == {"blocks": [], "pending_ids": []}
 
 
 def test_malformed_and_oversized_requests(node):

@@ -40,7 +40,9 @@ def test_format_1_directory_gives_the_same_answers(node):
         assert expected["status"].items() <= node.get_status().items()
         assert node.read_events(len(expected["events"])) == expected["events"]
         for target, response in expected["responses"].items():
-            assert node.send_request("GET", target).get_json(response["status"]) == response["body"]
+            added_fields = {"pending_ids": []} if "?height=" in target else {}
+            body = node.send_request("GET", target).get_json(response["status"])
+            assert body == response["body"] | added_fields
         for block_id, list_sha256 in expected["list_sha256"].items():
             assert hashlib.sha256(node.wait_for_transactions(block_id)).hexdigest() == list_sha256
 

@@ -4,6 +4,7 @@ from .client import RelayClient
 from .connection import Endpoint
 from .errors import (
     ApiError,
+    BlockNotHeldError,
     BlockPrunedError,
     BlockRejectedError,
     ConflictError,
@@ -15,6 +16,7 @@ from .errors import (
 )
 from .models import (
     Block,
+    BlockList,
     ChainState,
     ConnectedPeer,
     Event,
@@ -31,6 +33,8 @@ from .transactions import compute_transaction_id, decode_transaction_list, encod
 __all__ = [
     "ApiError",
     "Block",
+    "BlockList",
+    "BlockNotHeldError",
     "BlockPrunedError",
     "BlockRejectedError",
     "ChainState",

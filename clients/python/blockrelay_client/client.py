@@ -14,6 +14,7 @@ from .errors import MalformedDataError, RelayUnavailableError, convert_parse_err
 from .event_stream import check_header_value, parse_events
 from .models import (
     Block,
+    BlockList,
     ChainState,
     Event,
     Peer,
@@ -34,6 +35,12 @@ REPLAY_START_HEADER = "Blockrelay-Replay-Start"
 TRANSACTION_ID_BYTES = 32
 
 logger = logging.getLogger("blockrelay_client")
+
+
+def make_target(path: str, **parameters: str | int | None) -> str:
+    """Omits the parameters that are None."""
+    query = urlencode({name: value for name, value in parameters.items() if value is not None})
+    return f"{path}?{query}" if query else path
 
 
 class RelayClient:
@@ -123,17 +130,24 @@ class RelayClient:
     def delete_draft(self, draft_id: str) -> None:
         self._request_bytes("DELETE", f"/v1/drafts/{quote(draft_id, safe='')}")
 
-    def get_block(self, block_id: str) -> Block:
-        return cast(Block, self._request_json("GET", f"/v1/blocks/{quote(block_id, safe='')}"))
+    def get_block(self, block_id: str, *, wait_s: int = 0) -> Block:
+        """Waits up to wait_s, at most 60, for a block that is not held yet."""
+        target = make_target(f"/v1/blocks/{quote(block_id, safe='')}", wait_s=wait_s or None)
+        return cast(Block, self._request_json("GET", target, wait_s=wait_s))
 
-    def get_block_transactions(self, block_id: str) -> list[bytes]:
-        target = f"/v1/blocks/{quote(block_id, safe='')}/transactions"
-        return decode_transaction_list(self._request_bytes("GET", target))
+    def get_block_transactions(self, block_id: str, *, wait_s: int = 0) -> list[bytes]:
+        path = f"/v1/blocks/{quote(block_id, safe='')}/transactions"
+        target = make_target(path, wait_s=wait_s or None)
+        return decode_transaction_list(self._request_bytes("GET", target, wait_s=wait_s))
 
     def list_blocks(self, height: int) -> list[Block]:
-        return cast(
-            list[Block], self._request_member("blocks", "GET", f"/v1/blocks?height={height}")
-        )
+        """Raises BlockNotHeldError instead of an empty result while the node is catching up."""
+        return self.list_known_blocks(height)["blocks"]
+
+    def list_known_blocks(self, height: int) -> BlockList:
+        """Like list_blocks, but also has the IDs of the blocks that the node is obtaining."""
+        result = self._request_json("GET", f"/v1/blocks?height={height}", required_keys=("blocks",))
+        return cast(BlockList, result)
 
     def list_side_blocks(self) -> Generator[Block, None, None]:
         """Yields the stored orphans and side branches, which reject_block can delete."""
@@ -252,9 +266,15 @@ class RelayClient:
     def _get_endpoint(self) -> Endpoint:
         return self._node if isinstance(self._node, Endpoint) else read_endpoint(Path(self._node))
 
-    def _request_bytes(self, method: str, target: str, body: bytes | None = None) -> bytes:
+    def _request_bytes(
+        self, method: str, target: str, body: bytes | None = None, *, wait_s: int = 0
+    ) -> bytes:
         with open_response(
-            self._get_endpoint(), method, target, body=body, timeout_s=self._timeout_s
+            self._get_endpoint(),
+            method,
+            target,
+            body=body,
+            timeout_s=self._timeout_s + max(wait_s, 0),
         ) as response:
             return read_whole_body(response)
 
@@ -265,8 +285,9 @@ class RelayClient:
         body: bytes | None = None,
         *,
         required_keys: tuple[str, ...] = (),
+        wait_s: int = 0,
     ) -> Any:
-        text = self._request_bytes(method, target, body)
+        text = self._request_bytes(method, target, body, wait_s=wait_s)
         with convert_parse_errors(f"the response to {method} {target}"):
             result = json.loads(text)
             if not isinstance(result, dict) or not result.keys() >= set(required_keys):

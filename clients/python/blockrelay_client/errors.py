@@ -53,6 +53,10 @@ class TemporaryApiError(ApiError, RelayUnavailableError):
     """
 
 
+class BlockNotHeldError(TemporaryApiError):
+    """503: the node is obtaining the block (not_held), or may not know it yet (catching_up)."""
+
+
 # json raises RecursionError for deeply nested input.
 PARSE_ERRORS = (ValueError, KeyError, TypeError, RecursionError)
 
@@ -78,6 +82,8 @@ def parse_api_error(status: int, body: bytes) -> ApiError:
         "block_rejected": BlockRejectedError,
         "unknown_event_id": UnknownEventIdError,
     }
+    if status == 503 and code in ("not_held", "catching_up"):
+        return BlockNotHeldError(status, code, message)
     if status == 421 or status >= 500:
         return TemporaryApiError(status, code, message)
     return error_types.get(code, ApiError)(status, code, message)

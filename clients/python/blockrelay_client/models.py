@@ -46,6 +46,11 @@ class PublishedBlock(Block):
     warnings: NotRequired[list[OperatorWarning]]
 
 
+class BlockList(TypedDict):
+    blocks: list[Block]
+    pending_ids: list[str]
+
+
 class ChainState(TypedDict):
     head_id: str | None
     head_height: int

@@ -26,7 +26,7 @@ def check_reads(model: Model) -> None:
             check_read_error(model, entry)
         if entry.get("is_listed"):
             model.check_rule("listed block is unreadable without faults", status == 200, entry)
-        is_conclusive = status < 500 or get_error_code(entry) == "catching_up"
+        is_conclusive = status < 500 or get_error_code(entry) in ("catching_up", "not_held")
         if is_conclusive and model.must_be_held(entry, entry["block_id"]):
             model.check_rule("held block is absent", status == 200, entry)
         if start := starts.get((entry["node"], entry["process_index"])):
