@@ -21,13 +21,13 @@ constexpr std::size_t round_up_to_page(std::size_t byte_count) {
   return divide_rounding_up(byte_count, PageBuffer::kPageBytes) * PageBuffer::kPageBytes;
 }
 
-constexpr std::size_t get_segment_count(std::size_t byte_count) {
+constexpr std::size_t get_checksum_count(std::size_t byte_count) {
   return divide_rounding_up(byte_count, kChecksumSegmentBytes);
 }
 
 inline std::size_t get_table_bytes(const Header& header, std::size_t data_bytes) {
   return get_chunk_count(header.transaction_count) * (sizeof(Hash) + sizeof(std::uint32_t)) +
-         (get_segment_count(data_bytes) + 1) * sizeof(std::uint64_t);
+         (get_checksum_count(data_bytes) + 1) * sizeof(std::uint64_t);
 }
 
 /// Returns part number index of bytes. Only the last part is shorter than part_bytes.

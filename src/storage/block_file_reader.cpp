@@ -68,7 +68,7 @@ void BlockFileReader::read_metadata() {
     check_range("chunk_end", chunk_end, chunk_offsets_.back(), header.get_list_bytes());
     chunk_offsets_.push_back(chunk_end);
   }
-  checksums_.resize(get_segment_count(data_bytes_));
+  checksums_.resize(get_checksum_count(data_bytes_));
   for (auto& checksum : checksums_) checksum = reader.read_integer<std::uint64_t>("checksum");
   const auto checksum = reader.read_integer<std::uint64_t>("metadata_checksum");
   if (checksum != compute_checksum(ByteSpan(metadata).first(metadata.size() - sizeof(checksum)))) {
@@ -93,7 +93,7 @@ void BlockFileReader::read_extent_table(WireReader& reader, std::size_t extent_c
 }
 
 std::size_t BlockFileReader::get_covering_bytes(std::size_t begin, std::size_t end) const {
-  return std::min(get_segment_count(end) * kChecksumSegmentBytes, data_bytes_) -
+  return std::min(get_checksum_count(end) * kChecksumSegmentBytes, data_bytes_) -
          (begin - begin % kChecksumSegmentBytes);
 }
 
@@ -106,7 +106,7 @@ ByteSpan BlockFileReader::read_range(std::size_t begin, std::size_t end,
     if (file_->read_bytes(data_offset_ + offset, part) != part.size()) {
       throw InputError(fmt::format("the data ends before offset {}", offset + part.size()));
     }
-    for (std::size_t index = 0; index < get_segment_count(part.size()); ++index) {
+    for (std::size_t index = 0; index < get_checksum_count(part.size()); ++index) {
       if (compute_checksum(get_part(part, index, kChecksumSegmentBytes)) !=
           checksums_[offset / kChecksumSegmentBytes + index]) {
         throw InputError(fmt::format("the data fails its checksum at offset {}",

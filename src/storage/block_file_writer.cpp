@@ -28,7 +28,7 @@ Bytes serialize_file_header(std::string_view magic, const Block& block) {
 }
 
 void append_checksums(std::vector<std::uint64_t>& checksums, ByteSpan data) {
-  for (std::size_t index = 0; index < get_segment_count(data.size()); ++index) {
+  for (std::size_t index = 0; index < get_checksum_count(data.size()); ++index) {
     checksums.push_back(compute_checksum(get_part(data, index, kChecksumSegmentBytes)));
   }
 }
