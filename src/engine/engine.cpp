@@ -71,7 +71,11 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       reporter_(dependencies.observer),
       store_(dependencies.store, job_runner_),
       index_(state, config.working_set_size, is_root_waiting(dependencies.store, state)),
-      writer_(index_, store_),
+      writer_(index_, store_,
+              [this](const BlockId& block_id) {
+                return draft_sender_.is_encoding_block(block_id) ||
+                       propagation_->is_stream_starting(block_id);
+              }),
       reader_(index_, store_),
       decisions_(index_, store_, writer_, state, config.retain_height_count,
                  [this](const BlockId& block_id) { return pending_publishes_.contains(block_id); }),

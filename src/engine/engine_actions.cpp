@@ -29,6 +29,7 @@ void NodeEngine::run_actions(TimePoint now) {
          run_next_action(now, draft_sender_) || run_next_action(now, draft_receiver_) ||
          run_next_action(now, ancestor_search_) || run_next_action(now, orphan_checker_)) {
   }
+  writer_.commit_streamed_blocks();
   cached_deadline_.reset();
 }
 

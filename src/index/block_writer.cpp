@@ -57,6 +57,14 @@ void BlockWriter::save_block(const BlockPtr& block, EarlyOffer early_offer,
   start_writes();
 }
 
+void BlockWriter::commit_streamed_blocks() {
+  for (auto& [save_index, save] : saves_) {
+    if (save.stage != Stage::kAwaitingStream || is_stream_starting_(save.block->block_id)) continue;
+    save.stage = Stage::kWritten;
+    request_commit();
+  }
+}
+
 void BlockWriter::invalidate_written_contents() {
   for (auto& [save_index, save] : saves_) save.may_be_deleted = true;
 }
@@ -122,9 +130,9 @@ void BlockWriter::start_write(Save& save) {
   const auto complete = [this, &save, producer](TimePoint now, const StoreResult& result) {
     writing_producers_.erase(producer);
     if (result.is_success()) {
-      save.stage = Stage::kWritten;
+      save.stage = Stage::kAwaitingStream;
       save.written_time = now;
-      request_commit();
+      commit_streamed_blocks();
     } else {
       save.stage = Stage::kWriteFailed;
       save.write_error = result.error;

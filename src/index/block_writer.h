@@ -53,7 +53,11 @@ struct FailedSave {
 /// producer's blocks do not queue behind another's.
 class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave> {
  public:
-  BlockWriter(BlockIndex& index, StoreClient& store) : index_(index), store_(store) {}
+  /// A written block is not committed while is_stream_starting holds for it. Rationale: a peer that
+  /// learns of a held block before its stream starts a fetch, which invalidates its decoder.
+  BlockWriter(BlockIndex& index, StoreClient& store,
+              std::function<bool(const BlockId&)> is_stream_starting)
+      : index_(index), store_(store), is_stream_starting_(std::move(is_stream_starting)) {}
 
   /// Starts writing the known bytes of a block that is being assembled: those of list outside the
   /// sorted missing_ranges. They must not change.
@@ -63,6 +67,8 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
 
   /// A new block is discarded if is_refused holds when its commit starts.
   void save_block(const BlockPtr& block, EarlyOffer early_offer, std::function<bool()> is_refused);
+  /// Call whenever is_stream_starting may have become false.
+  void commit_streamed_blocks();
   /// Call on an undo, before the next index update: the undone decision may have deleted the
   /// contents of any unfinished save.
   void invalidate_written_contents();
@@ -83,7 +89,7 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
   std::string get_storage_error() const;
 
  private:
-  enum class Stage { kQueued, kWriting, kWriteFailed, kWritten };
+  enum class Stage { kQueued, kWriting, kWriteFailed, kAwaitingStream, kWritten };
 
   struct Save {
     BlockPtr block;
@@ -115,6 +121,7 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
 
   BlockIndex& index_;
   StoreClient& store_;
+  std::function<bool(const BlockId&)> is_stream_starting_;
   EarlyWriteQueue early_writes_{store_};
   /// Keyed by the number of earlier save_block calls.
   std::map<std::uint64_t, Save> saves_;

@@ -123,6 +123,8 @@ class Propagation : public TransportListener {
   virtual void promote_stream(const BlockId& /*block_id*/) {}
   /// Returns when the stream last made progress, or kDistantPast if there is no such stream.
   virtual TimePoint get_progress_time(const BlockId& /*block_id*/) const { return kDistantPast; }
+  /// Returns true from publish_block until the block's stream is announced or released.
+  virtual bool is_stream_starting(const BlockId& /*block_id*/) const { return false; }
   /// These two include a published block whose stream has not started yet.
   virtual std::size_t get_stream_count() const { return 0; }
   virtual bool has_stream(const BlockId& /*block_id*/) const { return false; }

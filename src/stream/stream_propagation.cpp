@@ -135,8 +135,12 @@ class StreamPropagation final : public Propagation {
            });
   }
 
+  bool is_stream_starting(const BlockId& block_id) const override {
+    return pending_publishes_.contains(block_id);
+  }
+
   bool has_stream(const BlockId& block_id) const override {
-    return pending_publishes_.contains(block_id) || streams_.find_entry(block_id) != nullptr;
+    return is_stream_starting(block_id) || streams_.find_entry(block_id) != nullptr;
   }
 
   bool is_supplying_block(TimePoint now, const BlockId& block_id) const override {

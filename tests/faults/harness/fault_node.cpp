@@ -146,7 +146,8 @@ void FaultNode::receive_message(const FaultNode& sender, ByteSpan message) {
 
 void FaultNode::submit_job(Job job) {
   if (is_stopped_) return;
-  events_.schedule_event(events_.get_time() + kJobDuration, [this, job = std::move(job)] {
+  const Duration duration = kJobDuration + job_delays[job.kind];
+  events_.schedule_event(events_.get_time() + duration, [this, job = std::move(job)] {
     if (is_stopped_) return;
     job.run();
     job.complete(events_.get_time());

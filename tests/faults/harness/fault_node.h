@@ -48,6 +48,8 @@ class FaultNode final : Connector, JobRunner, EngineObserver {
   /// If false, the engine neither sends nor receives datagrams or messages, respectively.
   bool exchanges_datagrams = true;
   bool exchanges_messages = true;
+  /// Added to the duration of each job of a kind.
+  std::map<JobKind, Duration> job_delays;
   PoolSnapshot pool;
   MemoryStore store;
   /// The node_index of each banned peer, and the reason.
