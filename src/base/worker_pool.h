@@ -1,4 +1,4 @@
-// Threads that run blocking work below the network thread's priority.
+// Threads that run blocking work for the network thread.
 #pragma once
 
 #include <functional>

@@ -1,6 +1,7 @@
 #include "runtime/threaded_job_runner.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <latch>
 
@@ -28,6 +29,12 @@ TEST_F(ThreadedJobRunnerTest, FailedAllocationReachesTheEventLoopInsteadOfTheCom
   EXPECT_EQ(completion_count_, 0);
   runner_.cancel_jobs();
   run_job(JobKind::kMatchPool);
+}
+
+TEST_F(ThreadedJobRunnerTest, JobsRunAtThePriorityOfTheProcess) {
+  int job_priority = INT_MAX;
+  run_job(JobKind::kMatchPool, [&] { job_priority = getpriority(PRIO_PROCESS, 0); });
+  EXPECT_EQ(job_priority, getpriority(PRIO_PROCESS, 0));
 }
 
 TEST_F(ThreadedJobRunnerTest, BlockedWritesDelayNoOtherKind) {
