@@ -1,4 +1,5 @@
-// Takes page faults in advance. The functions throw std::bad_alloc. Thread safety: any thread.
+// Takes page faults in advance, and returns memory that is no longer needed. The functions throw
+// std::bad_alloc. Thread safety: any thread.
 #pragma once
 
 #include <span>
@@ -8,6 +9,9 @@ namespace blockrelay {
 /// Ensures that PageBuffer::allocate_recycled has resident memory, in use or not, for all of
 /// buffer_sizes at once. First releases the large buffers of earlier calls that were never used.
 void reserve_recycled_buffers(std::span<const std::size_t> buffer_sizes);
+
+/// Releases the recycled buffers that exceed the need of the recent periods; see MappingCache.
+void start_recycling_period();
 
 /// Ensures that the heap has byte_count of free, resident memory, if its trim threshold permits.
 void reserve_heap_memory(std::size_t byte_count);

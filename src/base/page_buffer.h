@@ -54,8 +54,6 @@ class PageBuffer {
 SharedBytes read_into_pages(std::size_t max_bytes,
                             const std::function<std::size_t(MutableByteSpan)>& read_bytes);
 
-/// The limit of get_recyclable_bytes(): the transaction lists of two 32 MB blocks.
-constexpr std::size_t kMaxRecyclableBytes = 80 << 20;
 /// Returns the size of the unused buffers that the process retains outside its PageArena.
 std::size_t get_recyclable_bytes();
 /// Returns the address space that is retained for reuse, resident or not.

@@ -14,17 +14,19 @@ namespace {
 /// Polling keeps pool insertions free of notifications, and skips the sizes that a filling pool
 /// has only briefly.
 constexpr Duration kPrefaultPollInterval = 250ms;
-/// The buffers of a larger block would exceed kMaxRecyclableBytes.
-constexpr std::size_t kMaxPrefaultedListBytes = 32 << 20;
+/// A large pool does not imply large blocks.
+constexpr std::size_t kMaxEstimatedListBytes = 32 << 20;
 /// A node still forwards a block after it holds it, and page faults would compete with that.
 constexpr Duration kForwardingDuration = 3s;
+/// A recycling period ends after each block, or else after this time.
+constexpr Duration kMaxRecyclingPeriod = 3min;
 
 BlockSize estimate_block_size(const TransactionPool& pool) {
   const std::size_t count = pool.get_transaction_count(), used_bytes = pool.get_used_bytes();
   const std::size_t overhead_bytes = count * (kPoolEntryOverheadBytes - kLengthPrefixBytes);
   if (used_bytes <= overhead_bytes) return {};
   const std::size_t pool_list_bytes = used_bytes - overhead_bytes;
-  const std::size_t list_bytes = std::min(pool_list_bytes / 2, kMaxPrefaultedListBytes);
+  const std::size_t list_bytes = std::min(pool_list_bytes / 2, kMaxEstimatedListBytes);
   return {list_bytes, count * list_bytes / pool_list_bytes};
 }
 
@@ -41,6 +43,10 @@ class BufferPrefaulter {
     if (std::exchange(last_block_id_, event.block_id) != event.block_id) {
       update_time_ = std::min(update_time_, now + kForwardingDuration);
     }
+    if (now >= std::min(update_time_, period_start_time_ + kMaxRecyclingPeriod)) {
+      period_start_time_ = now;
+      start_recycling_period();
+    }
     if (now < update_time_) return;
     update_time_ = kNoDeadline;
     const std::optional<IndexedBlock> block = node_.get_store().find_block(event.block_id);
@@ -56,7 +62,6 @@ class BufferPrefaulter {
   void grow_reservation(BlockSize size) {
     if (list_bytes_ && size.list_bytes <= *list_bytes_ + *list_bytes_ / 8) return;
     list_bytes_ = size.list_bytes;
-    if (size.list_bytes > kMaxPrefaultedListBytes) size = {};
     reserve_recycled_buffers(estimate_buffer_sizes(size));
     // The stream's symbols, with their batches.
     reserve_heap_memory(std::min(size.list_bytes, kExpectedSymbolCount * kSymbolBytes) * 4 / 3);
@@ -65,6 +70,7 @@ class BufferPrefaulter {
   NodeRuntime& node_;
   BlockId last_block_id_{};
   TimePoint update_time_ = kNoDeadline;
+  TimePoint period_start_time_ = std::chrono::steady_clock::now();
   /// The size of the last reservation, and whether it was that of a block.
   std::optional<std::size_t> list_bytes_ = 0;
   bool has_block_size_ = false;

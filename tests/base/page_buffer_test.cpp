@@ -65,16 +65,5 @@ TEST(PageBuffer, LiveBuffersNeverOverlapAndReleasedRangesMerge) {
   EXPECT_EQ(PageBuffer::allocate_recycled(10'000'000).data(), first_address);
 }
 
-TEST(PageBuffer, RetainedMemoryIsBounded) {
-  std::vector<PageBuffer> buffers;
-  for (std::size_t megabytes = 1; megabytes < 200; megabytes += 7) {
-    buffers.push_back(PageBuffer::allocate_recycled(megabytes << 20));
-  }
-  for (; !buffers.empty(); buffers.pop_back()) {
-    ASSERT_LE(get_recyclable_bytes(), kMaxRecyclableBytes);
-  }
-  EXPECT_GT(get_recyclable_bytes(), 0U);
-}
-
 }  // namespace
 }  // namespace blockrelay
