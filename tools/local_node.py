@@ -4,7 +4,7 @@ import contextlib
 import json
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -58,7 +58,12 @@ class NodeLauncher:
 
     @contextlib.contextmanager
     def launch_node(
-        self, name: str, public_key: str, *options: str, address: str = "127.0.0.1"
+        self,
+        name: str,
+        public_key: str,
+        *options: str,
+        address: str = "127.0.0.1",
+        command_prefix: Sequence[str] = (),
     ) -> Iterator[LocalNode]:
         """Does not wait for the start. Ends with SIGKILL, so no shutdown completes any write."""
         directory = self.directory / name
@@ -66,7 +71,7 @@ class NodeLauncher:
         command: list[str | Path] = [self._program, "run", "--data-dir", directory, *options]
         command += ["--listen", f"{address}:0", "--api-listen", "127.0.0.1:0"]
         command += ["--producer", public_key, "--producer-key", self._key_path]
-        with subprocess.Popen([*command, "--log-level", "warning"]) as process:
+        with subprocess.Popen([*command_prefix, *command, "--log-level", "warning"]) as process:
             try:
                 yield LocalNode(directory, process)
             finally:

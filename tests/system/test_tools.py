@@ -48,3 +48,26 @@ def test_target_table_reports_failed_runs():
     result = run_target_tool("fork", "--set=network.unknown=1")
     assert result.returncode == 1
     assert result.stdout.count('unknown key "network.unknown"') == 2
+
+
+def run_pair_benchmark(*options):
+    command = [sys.executable, REPOSITORY / "tools/measure_pair.py", *options]
+    command += ["--bin-directory", BIN_DIRECTORY]
+    return subprocess.run(command, text=True, capture_output=True, timeout=TIMEOUT_S)
+
+
+def test_pair_benchmark_reports_the_stages_of_a_receiver_with_a_slow_disk():
+    options = ["--block-mb", "1", "--block-count", "1", "--warmup-count", "0", "--pause-s", "0"]
+    result = run_pair_benchmark(*options, "--busy-count", "1", "--disk-mb-per-s", "4")
+    assert result.returncode == 0, result.stderr
+    rows = [line.split("|") for line in result.stdout.splitlines()[2:]]
+    figures = {row[1].strip(): float(row[2].split()[0]) for row in rows}
+    assert figures["receiver held_ms"] - figures["receiver verified_ms"] >= 240
+    assert figures["receiver cpu_ms"] >= figures["receiver network_cpu_ms"] > 0
+    assert figures["receiver peak_memory_mb"] > 1
+
+
+def test_pair_benchmark_names_an_invalid_option():
+    result = run_pair_benchmark("--miss-fraction", "5")
+    assert result.returncode == 2
+    assert "miss_fraction=5.0 is outside the range [0, 1]" in result.stderr
