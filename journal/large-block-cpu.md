@@ -1,0 +1,21 @@
+# CPU time and memory for 320 MB blocks
+
+**Problem.** On two busy cores a receiver held a 320 MB block after 4.4 s, although its link needs 1.66 s.
+
+**Method.** `tools/measure_pair.py --block-mb 320` with the AVX2 kernels, on six cores of a virtual machine whose other 26 were
+compiling. Figures are medians of three warm blocks in ms, with their range. CPU times vary by a fifth between equal runs.
+
+## Races, priorities and page faults
+
+| Change, each on top of the last | Condition | Before | After |
+| --- | --- | --- | --- |
+| Commit a published block only after its stream has started | Busy; held | 4,358 (4,205 to 5,189) | 4,450 (4,210 to 5,206) |
+| Workers at the priority of the process, instead of nice 5 | Busy; held | 4,450 | 2,736 (2,726 to 2,739) |
+| Retain the recent peak of the buffers, instead of 80 MiB | Busy, 125 MB/s; held | 4,199 (4,059 to 4,393) | 4,124 (4,118 to 4,169) |
+| | Producer's CPU; page faults | 1,205; 1,070 | 1,020; 21 |
+| | Receiver's peak, MB | 923 | 1,031 |
+
+The first change removes a race that this run did not show: the save must end before the manifest. The prototype delayed the
+write; delaying only the commit keeps the write beside the manifest.
+
+Recycling costs memory. A fixed limit of 1 GiB would keep that for ever, and would be too small for the largest block.
