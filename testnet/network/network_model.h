@@ -9,11 +9,9 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "testnet/network/random.h"
+#include "testnet/network/nat_model.h"
 
 namespace blockrelay::testnet {
-
-using NodeIndex = std::uint32_t;
 
 /// The IPv4 and UDP headers, which the model charges in addition to each payload.
 constexpr std::size_t kPacketHeaderBytes = 28;

@@ -10,6 +10,10 @@ namespace blockrelay {
 namespace {
 
 constexpr Duration kSilenceTimeout = 10s;
+/// These three correspond to DtlsEndpoint, which sends further flights for each dial_peer call.
+constexpr Duration kFlightInterval = 300ms;
+constexpr int kFlightCountPerDial = 4;
+constexpr std::size_t kMaxPendingHandshakeCount = 256;
 
 Duration get_one_way_delay(std::uint32_t first, std::uint32_t second) {
   const std::uint32_t offset = (first % 6 + 6 - second % 6) % 6;
@@ -38,6 +42,24 @@ AddressRecord DiscoveryMesh::get_address(std::uint32_t index) const {
   return {make_test_node_id(index),
           make_ipv4_address(options_.first_ip_address + step_count * options_.ip_address_step),
           static_cast<std::uint16_t>(10'000 + index)};
+}
+
+testnet::NatKind DiscoveryMesh::get_nat_kind(std::uint32_t index) const {
+  using testnet::NatKind;
+  if (is_sybil(index) || index % 10 < 10 - options_.nat_nodes_per_ten) return NatKind::kPublic;
+  return testnet::mix_bits(index) % 100 < options_.symmetric_nat_percent ? NatKind::kSymmetric
+                                                                         : options_.other_nat_kind;
+}
+
+std::vector<testnet::NatSettings> DiscoveryMesh::list_nats() const {
+  std::vector<testnet::NatSettings> nats;
+  while (nats.size() < options_.node_count) nats.push_back({get_nat_kind(nats.size())});
+  return nats;
+}
+
+testnet::NodePort DiscoveryMesh::find_node_port(const PeerAddress& address) const {
+  const auto index = WireReader(address.node_id).read_integer<std::uint32_t>("index");
+  return {index, static_cast<std::uint16_t>(address.port - get_address(index).port)};
 }
 
 bool DiscoveryMesh::can_communicate(std::uint32_t first, std::uint32_t second) const {
@@ -131,9 +153,7 @@ void DiscoveryMesh::poll_node(std::uint32_t index) {
   if (!node.manager) return;
   if (node.manager->get_next_deadline() <= get_time()) node.manager->handle_timeout(get_time());
   for (const PeerAddress& address : std::exchange(node.driver.dials, {})) {
-    const auto server = WireReader(address.node_id).read_integer<std::uint32_t>("index");
-    schedule_event(get_time() + 6 * get_one_way_delay(index, server),
-                   [=, this] { connect_nodes(index, server); });
+    send_first_flight(index, find_node_port(address), kFlightCountPerDial);
   }
   for (const auto& [link_id, message] : std::exchange(node.driver.messages, {})) {
     const Link link = node.links.at(link_id);
@@ -158,14 +178,34 @@ void DiscoveryMesh::poll_node(std::uint32_t index) {
   }
 }
 
-void DiscoveryMesh::connect_nodes(std::uint32_t client, std::uint32_t server) {
+void DiscoveryMesh::send_first_flight(std::uint32_t client, testnet::NodePort server,
+                                      int flight_count) {
+  const testnet::NodePort source{client, *nats_.translate_packet(get_time(), client, server)};
+  const Duration delay = get_one_way_delay(client, server.node);
+  schedule_event(get_time() + delay, [=, this] {
+    std::set<std::uint32_t>& clients = nodes_[server.node].clients;
+    if (nats_.admit_packet(get_time(), source, server) &&
+        clients.size() < kMaxPendingHandshakeCount) {
+      if (!clients.insert(client).second) return;
+      schedule_event(get_time() + 5 * delay, [=, this, &clients] {
+        clients.erase(client);
+        connect_nodes(source, server);
+      });
+    } else if (flight_count > 1) {
+      schedule_event(get_time() + kFlightInterval - delay,
+                     [=, this] { send_first_flight(client, server, flight_count - 1); });
+    }
+  });
+}
+
+void DiscoveryMesh::connect_nodes(testnet::NodePort client_port, testnet::NodePort server_port) {
+  const std::uint32_t client = client_port.node, server = server_port.node;
   const auto has_link = [&](std::uint32_t index, std::uint32_t remote_index) {
     return std::any_of(
         nodes_[index].links.begin(), nodes_[index].links.end(),
         [&](const auto& entry) { return entry.second.remote_index == remote_index; });
   };
-  if (!can_communicate(client, server) || server % 10 >= 10 - options_.nat_nodes_per_ten ||
-      has_link(client, server) || has_link(server, client)) {
+  if (!can_communicate(client, server) || has_link(client, server) || has_link(server, client)) {
     return;
   }
   const auto add_link = [&](std::uint32_t index, std::uint32_t remote_index) {
@@ -173,7 +213,8 @@ void DiscoveryMesh::connect_nodes(std::uint32_t client, std::uint32_t server) {
     LinkId link_id = 0;
     while (node.links.contains(link_id)) ++link_id;
     node.driver.statistics[link_id].min_rtt = 2 * get_one_way_delay(client, server);
-    const AddressRecord address = get_address(remote_index);
+    AddressRecord address = get_address(remote_index);
+    address.port += (index == client ? server_port : client_port).port;
     const auto admission = node.manager->handle_link_up(
         get_time(), link_id, {address.node_id, address.ip_address, address.port, index == client});
     return std::pair(link_id, admission == PeerManager::Admission::kAccepted);
@@ -182,16 +223,19 @@ void DiscoveryMesh::connect_nodes(std::uint32_t client, std::uint32_t server) {
   const auto [server_link_id, has_server_accepted] = add_link(server, client);
   const bool is_accepted = has_client_accepted && has_server_accepted;
   ++handshake_count_;
-  nodes_[client].links[client_link_id] = {server, server_link_id, handshake_count_, is_accepted,
-                                          get_time()};
-  nodes_[server].links[server_link_id] = {client, client_link_id, handshake_count_, is_accepted,
-                                          get_time()};
+  seed_handshake_count_ += server == 0;
+  nodes_[client].links[client_link_id] = {server,      server_link_id, handshake_count_,
+                                          is_accepted, get_time(),     server_port.port};
+  nodes_[server].links[server_link_id] = {client,      client_link_id, handshake_count_,
+                                          is_accepted, get_time(),     client_port.port};
   poll_node(client);
   poll_node(server);
 }
 
 void DiscoveryMesh::close_link(std::uint32_t index, LinkId link_id) {
-  nodes_[index].links.erase(link_id);
+  const Link link = nodes_[index].links.extract(link_id).mapped();
+  // Stands for the link's packets.
+  nats_.translate_packet(get_time(), index, {link.remote_index, link.remote_port});
   nodes_[index].manager->handle_link_down(get_time(), link_id);
 }
 

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
+#include "testnet/network/nat_model.h"
 #include "tests/peers_support/fake_peer_driver.h"
 #include "tests/support/blocks.h"
 #include "tests/transport_support/event_queue.h"
@@ -18,8 +20,11 @@ struct MeshOptions {
   /// Node i has the IPv4 address first_ip_address + i * ip_address_step.
   std::uint32_t first_ip_address = 0x7f000001;
   std::uint32_t ip_address_step = 0;
-  /// This many of each ten nodes accept no inbound link.
+  /// This many of each ten nodes are behind a NAT, unless they belong to the party.
   std::uint32_t nat_nodes_per_ten = 0;
+  /// The share of those NATs that are symmetric, and the kind of the others.
+  std::uint32_t symmetric_nat_percent = 100;
+  testnet::NatKind other_nat_kind = testnet::NatKind::kCone;
   Duration start_interval{};
   std::size_t low_latency_slot_count = PeerManagerConfig().low_latency_slot_count;
   /// If positive, three of each ten nodes are identities of one party in this many /16 subnets; see
@@ -60,7 +65,9 @@ class DiscoveryMesh : public TestEventQueue {
   /// Returns the one-way delays from source over and to the running correct nodes in ascending
   /// order, with Duration::max() for an unreachable node.
   std::vector<Duration> compute_path_delays(std::uint32_t source) const;
+  testnet::NatKind get_nat_kind(std::uint32_t index) const;
   std::size_t get_handshake_count() const { return handshake_count_; }
+  std::size_t get_seed_handshake_count() const { return seed_handshake_count_; }
   /// Counts the links between correct nodes that one of them closed at an age of at least 5 s.
   std::size_t get_close_count() const { return close_count_; }
 
@@ -72,6 +79,7 @@ class DiscoveryMesh : public TestEventQueue {
     std::size_t handshake_number = 0;
     bool is_accepted = false;
     TimePoint connect_time;
+    std::uint16_t remote_port = 0;
   };
 
   struct Node {
@@ -81,6 +89,8 @@ class DiscoveryMesh : public TestEventQueue {
     /// The node has this many of blocks_.
     std::size_t block_count = 0;
     TimePoint timer_deadline = kNoDeadline;
+    /// The clients of its pending handshakes.
+    std::set<std::uint32_t> clients;
   };
 
   AddressRecord get_address(std::uint32_t index) const;
@@ -92,7 +102,11 @@ class DiscoveryMesh : public TestEventQueue {
   bool receive_block(std::uint32_t index);
   void answer_audit(std::uint32_t index, LinkId link_id, const FetchRequest& request);
   void poll_node(std::uint32_t index);
-  void connect_nodes(std::uint32_t client, std::uint32_t server);
+  /// Repeats the flight, flight_count times in all, until it starts a handshake.
+  void send_first_flight(std::uint32_t client, testnet::NodePort server, int flight_count);
+  void connect_nodes(testnet::NodePort client_port, testnet::NodePort server_port);
+  testnet::NodePort find_node_port(const PeerAddress& address) const;
+  std::vector<testnet::NatSettings> list_nats() const;
   void close_link(std::uint32_t index, LinkId link_id);
   /// Runs callback and polls the remote node, if its end of link still exists after delay.
   void schedule_remote_event(const Link& link, Duration delay, std::function<void()> callback);
@@ -100,12 +114,14 @@ class DiscoveryMesh : public TestEventQueue {
 
   MeshOptions options_;
   std::deque<Node> nodes_;
+  testnet::NatModel nats_{list_nats(), options_.seed};
   TestRandom random_{options_.seed};
   std::vector<BlockPtr> blocks_;
   TimePoint next_block_time_ = get_time() + 25s;
   std::size_t close_count_ = 0;
   bool is_partitioned_ = false;
   std::size_t handshake_count_ = 0;
+  std::size_t seed_handshake_count_ = 0;
 };
 
 }  // namespace blockrelay

@@ -33,7 +33,8 @@ class SybilPeerManager final : public PeerManager {
   void handle_timeout(TimePoint now) override {
     deadline_ = now + 500ms;
     if (options_.targets.empty()) return;
-    driver_.dial_peer({options_.targets[random_() % options_.targets.size()].node_id});
+    const AddressRecord& target = options_.targets[random_() % options_.targets.size()];
+    driver_.dial_peer({target.node_id, format_ip_address(target.ip_address), target.port});
   }
   TimePoint get_next_deadline() const override { return deadline_; }
 

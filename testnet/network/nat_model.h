@@ -1,0 +1,93 @@
+// The NATs and firewalls between the nodes and the network.
+#pragma once
+
+#include <array>
+#include <mutex>
+#include <optional>
+#include <unordered_map>
+
+#include "base/clock.h"
+#include "testnet/network/random.h"
+
+namespace blockrelay::testnet {
+
+using NodeIndex = std::uint32_t;
+
+/// Every NAT admits only the addresses and ports to which its node has sent.
+enum class NatKind : std::uint8_t {
+  kPublic,
+  /// Has one external port for all destinations.
+  kCone,
+  /// The same, but an unsolicited packet reserves that port, so its sender then sees another one.
+  /// A Linux router does this unless its firewall drops the packet.
+  kUnfilteredCone,
+  /// Has a new external port for each destination.
+  kSymmetric,
+  kUdpBlocked,
+};
+constexpr std::array<std::string_view, 5> kNatKindNames{"public", "cone", "unfiltered_cone",
+                                                        "symmetric", "udp_blocked"};
+
+struct NatSettings {
+  NatKind kind = NatKind::kPublic;
+  /// The life of an idle mapping.
+  Duration timeout = 30s;
+};
+
+/// A node and one of its external ports. The ports are numbered from 0, which is the initial one.
+struct NodePort {
+  NodeIndex node = 0;
+  std::uint16_t port = 0;
+
+  auto operator<=>(const NodePort&) const = default;
+};
+
+/// Thread safety: any thread.
+class NatModel {
+ public:
+  /// A packet with a lower TTL does not reach its destination's NAT.
+  static constexpr unsigned kPathHopCount = 8;
+  static constexpr unsigned kDefaultTtl = 64;
+  static constexpr std::uint16_t kDefaultPortCount = 4'096;
+
+  NatModel(const std::vector<NatSettings>& nodes, std::uint64_t seed,
+           std::uint16_t port_count = kDefaultPortCount);
+
+  /// Returns the packet's external source port, or std::nullopt if it does not reach the
+  /// destination's NAT. The source's NAT is its first hop.
+  std::optional<std::uint16_t> translate_packet(TimePoint now, NodeIndex source,
+                                                NodePort destination, unsigned ttl = kDefaultTtl);
+  /// Returns false if the destination's NAT drops the packet.
+  bool admit_packet(TimePoint now, NodePort source, NodePort destination);
+  /// The node loses its mappings and gets another port.
+  void rebind_node(NodeIndex node);
+  std::uint64_t get_drop_count() const;
+
+ private:
+  struct Mapping {
+    std::uint16_t port = 0;
+    /// Only an unsolicited packet has used it.
+    bool is_reserved = false;
+    TimePoint expiry_time = kDistantPast;
+  };
+  struct Node {
+    NatSettings settings;
+    std::uint16_t port = 0;
+    /// By remote node and port.
+    std::unordered_map<std::uint64_t, Mapping> mappings;
+    TimePoint cleanup_time = kDistantPast;
+  };
+
+  static std::uint64_t get_key(NodePort remote) {
+    return std::uint64_t{remote.node} << 16 | remote.port;
+  }
+  std::uint16_t draw_other_port(const Node& node);
+
+  mutable std::mutex mutex_;
+  std::vector<Node> nodes_;
+  Random random_;
+  std::uint16_t port_count_;
+  std::uint64_t drop_count_ = 0;
+};
+
+}  // namespace blockrelay::testnet
