@@ -239,7 +239,8 @@ void AddressBook::load_entries(ByteSpan serialized_book) {
 
 AddressBook::Entry* AddressBook::find_entry(const NodeId& node_id) {
   for (Entry& entry : entries_) {
-    if (entry.record.node_id == node_id) return &entry;
+    // The first comparison saves a call of memcmp for almost every entry.
+    if (entry.record.node_id[0] == node_id[0] && entry.record.node_id == node_id) return &entry;
   }
   return nullptr;
 }

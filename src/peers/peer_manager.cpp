@@ -18,6 +18,12 @@ constexpr std::size_t kMaxExchangeLinkCount = kMaxLinkCount / 4;
 constexpr Duration kRedialDelayAfterRefusal = 30s;
 /// 8,000 nodes that no longer need their common seed cost it 13 handshakes per second.
 constexpr Duration kFullSeedRedialDelay = 10min;
+/// A node with this many peers, in several subnets, gets its addresses from those.
+constexpr std::size_t kMinPeerCountWithoutSeed = 3;
+/// A peer that closes a link this early, and without a refusal, is overloaded. A redial at once
+/// would keep it so.
+constexpr Duration kMaxOverloadedLinkAge = 1s;
+constexpr Duration kOverloadedPeerRedialDelay = 5s;
 /// Prevents a dial loop with a discovered peer that closes every link at once.
 constexpr Duration kRedialDelayAfterLinkDown = 1s;
 /// Trades the time to replace an unusable link, and to audit a peer, against wake-ups.
@@ -112,6 +118,11 @@ class DefaultPeerManager final : public PeerManager {
     peers_.remove_peer(link_id);
     configured_peers_.set_connected(node_id, false);
     update_redial_backoff();
+    if (last_removed_peer_->is_address_request_pending &&
+        now - last_removed_peer_->connect_time < kMaxOverloadedLinkAge) {
+      configured_peers_.defer_dial(
+          node_id, now + (needs_seed() ? kOverloadedPeerRedialDelay : kRedialDelayAfterRefusal));
+    }
     book_.defer_dial(node_id, now + kRedialDelayAfterLinkDown);
     if (transport_.get_link_statistics(link_id).is_unusable) {
       configured_peers_.defer_dial(node_id, now + kRedialDelayAfterRefusal);
@@ -248,6 +259,10 @@ class DefaultPeerManager final : public PeerManager {
     configured_peers_.set_backoff_enabled(discovery_ && !peers_.empty());
   }
 
+  bool needs_seed() const {
+    return peers_.count_accepted_peers() < kMinPeerCountWithoutSeed || slots_.find_sole_group();
+  }
+
   /// Returns the accepted peer whose link a new link from address replaces, if there is one.
   std::optional<ManagedPeer> take_replaced_peer(TimePoint now, const AddressRecord& address) {
     auto peer = std::exchange(last_removed_peer_, std::nullopt);
@@ -297,17 +312,34 @@ class DefaultPeerManager final : public PeerManager {
     if (discovery_ && peer.is_outbound && !is_banned(now, peer.address.node_id)) {
       return discovery_->request_addresses(link_id);
     }
-    const auto group_count = std::count_if(peers_.begin(), peers_.end(), [&](const auto& entry) {
-      return entry.second.role == PeerRole::kExchangeOnly && entry.second.group == peer.group;
-    });
-    if (group_count > 1 || peers_.count_peers(PeerRole::kExchangeOnly) > kMaxExchangeLinkCount) {
-      return peers_.request_disconnect(peer, "too many refused links");
-    }
+    close_excess_exchange(peer);
+    if (peer.role == PeerRole::kClosing) return;
     PeerMessage message{PeerMessage::Type::kRefusal};
     if (!config_.is_private && !is_banned(now, peer.address.node_id)) {
       message.records = list_addresses(peer, Audience::kRefusedNodes);
     }
     send_peer_message(transport_, link_id, message);
+  }
+
+  /// The oldest link whose refusal has been sent makes room for newcomer. Rationale: a handshake
+  /// that yields no addresses is repeated, which would keep a busy seed overloaded.
+  void close_excess_exchange(ManagedPeer& newcomer) {
+    const bool is_group_full = std::ranges::any_of(peers_, [&](const auto& entry) {
+      return entry.second.role == PeerRole::kExchangeOnly && entry.second.group == newcomer.group &&
+             entry.first != newcomer.link_id;
+    });
+    if (!is_group_full && peers_.count_peers(PeerRole::kExchangeOnly) <= kMaxExchangeLinkCount)
+      return;
+    ManagedPeer* oldest_peer = &newcomer;
+    for (auto& [link_id, peer] : peers_) {
+      if (peer.role == PeerRole::kExchangeOnly && !peer.is_outbound &&
+          (!is_group_full || peer.group == newcomer.group) &&
+          peer.connect_time < oldest_peer->connect_time &&
+          transport_.get_unsent_bytes(link_id, Channel::kControl) == 0) {
+        oldest_peer = &peer;
+      }
+    }
+    peers_.request_disconnect(*oldest_peer, "too many refused links");
   }
 
   void close_expired_exchanges(TimePoint now) {
@@ -378,12 +410,10 @@ class DefaultPeerManager final : public PeerManager {
       if (discovery_) discovery_->record_refusal(peer.role);
       Duration delay = kRedialDelayAfterRefusal;
       if (discovery_ && book_.is_empty()) delay = kRedialDelayAfterLinkDown;
-      if (discovery_ && peers_.count_accepted_peers() > config_.min_peer_count) {
-        delay = kFullSeedRedialDelay;
-      }
+      peers_.request_disconnect(peer, "the peer refused the link");
+      if (discovery_ && !needs_seed()) delay = kFullSeedRedialDelay;
       configured_peers_.defer_dial(peer.address.node_id, now + delay);
       book_.defer_dial(peer.address.node_id, now + kRedialDelayAfterRefusal);
-      peers_.request_disconnect(peer, "the peer refused the link");
     }
   }
 

@@ -56,6 +56,27 @@ TEST_F(PeerManagerTest, RedialsASeedQuicklyForAMinuteAndThenForEver) {
   EXPECT_EQ(advance_time(2s), 5);
 }
 
+TEST_F(PeerManagerTest, DefersTheRedialOfASeedThatClosesWithoutARefusal) {
+  start_manager({.configured_peers = {make_address(1)}});
+  ASSERT_TRUE(connect_peer(1));
+  manager_->handle_link_down(now_, 1);
+  EXPECT_EQ(advance_time(4s), 0);
+  EXPECT_GT(advance_time(2s), 0);
+}
+
+TEST_F(PeerManagerTest, ABusySeedGivesAddressesToEveryNodeAndKeepsFewLinks) {
+  start_manager({.max_inbound_peer_count = 1});
+  ASSERT_TRUE(connect_peer(1));
+  advertise_peers(1, 1);
+  for (LinkId index = 2; index < 100; ++index) {
+    now_ += 1ms;
+    ASSERT_FALSE(connect_peer(index));
+    ASSERT_EQ(driver_.messages.size(), index - 1);
+    EXPECT_EQ(driver_.messages.back().second.records.size(), 1);
+    EXPECT_EQ(close_requested_links(), std::vector<LinkId>(index >= 34, index - 32));
+  }
+}
+
 TEST_F(PeerManagerTest, AddsAndRemovesPeersAtRunTime) {
   start_manager({});
   EXPECT_FALSE(manager_->has_known_peers());
