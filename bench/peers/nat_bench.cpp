@@ -40,7 +40,8 @@ void form_mesh_behind_nats(benchmark::State& state) {
                         .nat_nodes_per_ten = static_cast<std::uint32_t>(state.range(1)),
                         .symmetric_nat_percent = 16,
                         .other_nat_kind = state.range(2) == 1 ? testnet::NatKind::kUnfilteredCone
-                                                              : testnet::NatKind::kCone});
+                                                              : testnet::NatKind::kCone,
+                        .is_seed_configured_peer = false});
     mesh.advance_time(2min);
     state.counters["seed_total"] = mesh.get_seed_handshake_count();
     const double handshake_count = mesh.get_handshake_count(), close_count = mesh.get_close_count();

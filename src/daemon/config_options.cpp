@@ -77,6 +77,12 @@ const std::vector<ConfigOption> kConfigOptions{
      [](auto& config, auto name, auto value) {
        config.peers.push_back(parse_peer_address(name, value));
      }},
+    {"seed", OptionType::kStringList, "HOST:PORT", "",
+     "Nodes that are asked for addresses. A DNS name may list several. NODE_ID@ before the host "
+     "admits only that node.",
+     [](auto& config, auto name, auto value) {
+       config.seeds.push_back(parse_seed_address(name, value));
+     }},
     {"no_discovery", OptionType::kBoolean, "", "false",
      "Dial only the given peers. Inbound peers are still accepted.",
      [](auto& config, auto name, auto value) {

@@ -140,7 +140,8 @@ struct DtlsCallbacks {
       const EVP_PKEY* key = X509_get0_pubkey(X509_STORE_CTX_get0_cert(store));
       if (key == nullptr || !is_p256_key(*key)) throw InputError("the peer's key is not P-256");
       session.peer_node_id_ = compute_node_id(*key);
-      if (session.is_client() && session.peer_node_id_ != session.expected_node_id_) {
+      if (session.is_client() && session.expected_node_id_ != kAnyNodeId &&
+          session.peer_node_id_ != session.expected_node_id_) {
         throw InputError(fmt::format("the peer has node_id={}, expected {}",
                                      to_hex(session.peer_node_id_),
                                      to_hex(*session.expected_node_id_)));

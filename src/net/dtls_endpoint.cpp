@@ -22,7 +22,7 @@ std::unique_ptr<DtlsSession> create_client_session(const DtlsContext& context,
 }  // namespace
 
 void DtlsEndpoint::dial_peer(TimePoint now, const SocketAddress& address, const NodeId& node_id) {
-  if (find_link(node_id)) return;
+  if (node_id == kAnyNodeId ? find_link(address) : find_link(node_id)) return;
   if (const auto entry = handshakes_.find(address); entry != handshakes_.end()) {
     Handshake& handshake = entry->second;
     if (!handshake.session->is_unanswered_dial() || now - handshake.start_time < kDialRenewalAge) {
@@ -350,12 +350,14 @@ void DtlsEndpoint::report_handshake_failure(const DtlsSession& session) {
 
 void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session, bool is_outbound) {
   const SocketAddress address = session->get_path().remote_address;
+  const bool was_any_id_accepted = session->get_peer_node_id() == kAnyNodeId;
+  session->pin_peer_node_id();
   if (const auto link_id = find_link(address);
       link_id && link_id == find_link(session->get_peer_node_id())) {
     is_outbound = links_[get_link_index(*link_id)].is_outbound;
   }
   const PeerInfo peer{session->get_peer_node_id(), address.ip_address, address.port, is_outbound,
-                      session->get_wire_version()};
+                      session->get_wire_version(), was_any_id_accepted};
   if (peer.node_id == context_.get_node_id()) return session->send_close_notify();
   std::erase_if(handshakes_, [&](const auto& entry) {
     const DtlsSession& dial = *entry.second.session;

@@ -68,8 +68,9 @@ class DtlsEndpoint {
         execute_step_(std::move(execute_step)),
         max_key_use_count_(max_key_use_count) {}
 
-  /// Does nothing if node_id has a link. If address has a pending handshake other than an
-  /// unanswered dial of at least kDialRenewalAge, dials only if that finds node_id unexpectedly.
+  /// Does nothing if node_id has a link, or for kAnyNodeId if address has one. If address has a
+  /// pending handshake other than an unanswered dial of at least kDialRenewalAge, dials only if
+  /// that finds node_id unexpectedly.
   void dial_peer(TimePoint now, const SocketAddress& address, const NodeId& node_id);
   /// Notifies the peer. Ignores an unused link_id.
   void close_link(LinkId link_id);

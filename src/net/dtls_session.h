@@ -62,8 +62,9 @@ class DtlsSession {
   /// OpenSSL keeps up to 100 encrypted records that precede their key, each in a 16 KiB buffer.
   static constexpr std::size_t kMaxEarlyRecordCount = 8;
 
-  /// With expected_node_id, this is a client, which sends its first flight at once. Otherwise it is
-  /// a server, which starts with accept_client_hello. context must outlive this object.
+  /// With expected_node_id, which may be kAnyNodeId, this is a client, which sends its first flight
+  /// at once. Otherwise it is a server, which starts with accept_client_hello. context must outlive
+  /// this object.
   DtlsSession(const DtlsContext& context, const NetworkPath& path,
               const std::optional<NodeId>& expected_node_id);
   DtlsSession(const DtlsSession&) = delete;
@@ -109,6 +110,10 @@ class DtlsSession {
   }
   /// Requires an established session.
   WireVersion get_wire_version() const { return wire_version_; }
+  /// Makes get_peer_node_id return the presented ID. Requires an established session.
+  void pin_peer_node_id() {
+    if (is_client()) expected_node_id_ = peer_node_id_;
+  }
   /// Returns the ID in the peer's certificate, or zeros. It is unauthenticated until established.
   const NodeId& get_presented_node_id() const { return peer_node_id_; }
   /// Returns the number of records that the keys have protected. A rejected record counts as 1/16,

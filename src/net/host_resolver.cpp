@@ -5,6 +5,7 @@
 
 #include "base/background_thread.h"
 #include "base/best_effort.h"
+#include "crypto/random.h"
 
 namespace blockrelay {
 namespace {
@@ -13,7 +14,7 @@ namespace {
 constexpr Duration kResolverCacheTimeout = 5s;
 /// Suffices for a handshake, and bounds the time lost on an unreachable address.
 constexpr Duration kAddressRotationInterval = 1s;
-/// Four times the limit of configured peers, which are the only source of names.
+/// Four times the limit of configured peers. They and the seeds are the only sources of names.
 constexpr std::size_t kMaxCachedHostCount = 256;
 constexpr Duration kAllocationRetryDelay = 250ms;
 
@@ -89,6 +90,10 @@ void HostResolver::handle_query_result(const HostPort& host_port,
                               {{"reason", error_message}});
   } else {
     std::ranges::sort(addresses);
+    if (entry.addresses.empty()) {
+      // Otherwise every node would start with the same one of a name's seeds.
+      entry.selected_address = addresses[generate_random_integer() % addresses.size()];
+    }
     entry.addresses = std::move(addresses);
   }
   resolve_address(now, host_port, callback);

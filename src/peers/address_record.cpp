@@ -4,7 +4,7 @@ namespace blockrelay {
 
 bool is_address_permitted(const AddressRecord& record, const IpAddress& peer_ip_address) {
   const AddressScope peer_scope = get_address_scope(peer_ip_address);
-  return record.port != 0 &&
+  return record.port != 0 && record.node_id != kAnyNodeId &&
          get_address_scope(record.ip_address) >=
              (peer_scope == AddressScope::kReserved ? AddressScope::kPublic : peer_scope);
 }

@@ -15,6 +15,8 @@ struct PeerInfo {
   std::uint16_t port = 0;
   bool is_outbound = false;
   WireVersion wire_version = kMaxWireVersion;
+  /// This node has dialled kAnyNodeId.
+  bool was_any_id_accepted = false;
 };
 
 /// The driver keeps at most one link per node ID: when a new handshake replaces a link, it reports

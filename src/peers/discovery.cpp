@@ -67,6 +67,12 @@ std::optional<PeerRole> Discovery::finish_dial(const AddressRecord& address) {
   return role;
 }
 
+PeerRole Discovery::choose_seed_role() const {
+  const bool has_slot = peers_.count_peers(PeerRole::kRandom) == 0 &&
+                        peers_.count_accepted_peers() + count_slot_dials() < config_.max_peer_count;
+  return has_slot ? PeerRole::kRandom : PeerRole::kExchangeOnly;
+}
+
 std::size_t Discovery::count_slot_dials() const {
   return dials_.size() - std::ranges::count(dials_, PeerRole::kExchangeOnly, &Dial::role);
 }

@@ -34,6 +34,8 @@ class Discovery {
 
   /// Completes the dial of address, if there is one, and returns the role of its link.
   std::optional<PeerRole> finish_dial(const AddressRecord& address);
+  /// Returns the role of a link to a seed that discovery has not dialled itself.
+  PeerRole choose_seed_role() const;
   /// Counts the dials whose links will occupy a slot.
   std::size_t count_slot_dials() const;
   void request_addresses(LinkId link_id);

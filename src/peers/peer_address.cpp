@@ -28,6 +28,13 @@ std::optional<std::string> normalize_host(std::string_view text) {
   return is_dns_name ? std::optional(host) : std::nullopt;
 }
 
+PeerAddress parse_node_address(std::string_view field_name, const NodeId& node_id,
+                               std::string_view host_port) {
+  auto [host, port] = parse_host_port(field_name, host_port);
+  check_range(fmt::format("{} port", field_name), port, 1, UINT16_MAX);
+  return {node_id, std::move(host), port};
+}
+
 }  // namespace
 
 HostPort parse_host_port(std::string_view field_name, std::string_view text) {
@@ -57,9 +64,15 @@ PeerAddress parse_peer_address(std::string_view field_name, std::string_view tex
   }
   const auto node_id = parse_hex_array<sizeof(NodeId)>(fmt::format("{} node_id", field_name),
                                                        text.substr(0, separator_index));
-  auto [host, port] = parse_host_port(field_name, text.substr(separator_index + 1));
-  check_range(fmt::format("{} port", field_name), port, 1, UINT16_MAX);
-  return {node_id, std::move(host), port};
+  if (node_id == kAnyNodeId) {
+    throw InputError(fmt::format("{} node_id is all zeros, which no node has", field_name));
+  }
+  return parse_node_address(field_name, node_id, text.substr(separator_index + 1));
+}
+
+PeerAddress parse_seed_address(std::string_view field_name, std::string_view text) {
+  return text.find('@') == std::string_view::npos ? parse_node_address(field_name, kAnyNodeId, text)
+                                                  : parse_peer_address(field_name, text);
 }
 
 std::string format_host_port(std::string_view host, std::uint16_t port) {

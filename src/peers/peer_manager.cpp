@@ -6,6 +6,7 @@
 #include "peers/configured_peers.h"
 #include "peers/discovery.h"
 #include "peers/peer_message.h"
+#include "peers/seed_dialer.h"
 
 namespace blockrelay {
 namespace {
@@ -45,6 +46,9 @@ constexpr std::size_t kMinEntryCountForProducerSlots = 128;
 /// Applies the settings that others imply.
 PeerManagerConfig normalize_config(PeerManagerConfig config) {
   config.is_discovery_enabled &= !config.is_private;
+  if (!config.is_discovery_enabled && !config.seeds.empty()) {
+    throw InputError("seed requires discovery: use peer together with no_discovery or private");
+  }
   if (const auto limit = config.max_inbound_peer_count) {
     check_range("max_inbound_peer_count", *limit, 0, kMaxInboundPeerLimit);
     config.max_peer_count =
@@ -89,7 +93,7 @@ class DefaultPeerManager final : public PeerManager {
   Admission handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& info) override {
     const AddressRecord address{info.node_id, info.ip_address, info.port};
     std::optional<ManagedPeer> peer = take_replaced_peer(now, address);
-    if (!peer) peer = admit_peer(now, address, info.is_outbound);
+    if (!peer) peer = admit_peer(now, address, info);
     peers_.add_peer(link_id, *peer);
     const PeerRole role = peer->role;
     if (role != PeerRole::kExchangeOnly) configured_peers_.cancel_deferral(now, info.node_id);
@@ -152,6 +156,7 @@ class DefaultPeerManager final : public PeerManager {
       config_.max_peer_count -= config_.producer_slot_count;
     }
     configured_peers_.dial_due_peers(now, connector_);
+    seeds_.dial_due_seed(now, connector_);
     if (discovery_) discovery_->handle_timeout(now);
     if (link_check_time_ <= now) check_links(now);
     if (exchange_deadline_ <= now) close_expired_exchanges(now);
@@ -161,6 +166,7 @@ class DefaultPeerManager final : public PeerManager {
 
   TimePoint get_next_deadline() const override {
     return std::min({configured_peers_.get_next_deadline(), exchange_deadline_, link_check_time_,
+                     seeds_.get_next_deadline(),
                      discovery_ ? discovery_->get_next_deadline() : kNoDeadline});
   }
 
@@ -232,7 +238,7 @@ class DefaultPeerManager final : public PeerManager {
   }
 
   bool has_known_peers() const override {
-    return !configured_peers_.is_empty() || (discovery_ && !book_.is_empty());
+    return !configured_peers_.is_empty() || !seeds_.is_empty() || (discovery_ && !book_.is_empty());
   }
 
   std::optional<Bytes> poll_address_book(TimePoint now) override {
@@ -257,6 +263,7 @@ class DefaultPeerManager final : public PeerManager {
   /// A node that discovers its peers needs its seeds urgently only while it has no link.
   void update_redial_backoff() {
     configured_peers_.set_backoff_enabled(discovery_ && !peers_.empty());
+    seeds_.set_urgent(peers_.count_accepted_peers() < kMinPeerCountWithoutSeed);
   }
 
   bool needs_seed() const {
@@ -274,9 +281,10 @@ class DefaultPeerManager final : public PeerManager {
     return peer;
   }
 
-  ManagedPeer admit_peer(TimePoint now, const AddressRecord& address, bool is_outbound) {
-    ManagedPeer peer{.address = address, .is_outbound = is_outbound, .connect_time = now};
-    peer.was_group_penalized = !is_outbound && slots_.is_penalized_group(now, peer.group);
+  ManagedPeer admit_peer(TimePoint now, const AddressRecord& address, const PeerInfo& info) {
+    ManagedPeer peer{.address = address, .is_outbound = info.is_outbound, .connect_time = now};
+    peer.is_seed = seeds_.is_seed_link(info);
+    peer.was_group_penalized = !peer.is_outbound && slots_.is_penalized_group(now, peer.group);
     peer.role = choose_role(now, peer);
     peer.has_occupied_slot = peer.is_accepted();
     auditor_.start_audit(now, peer.audit);
@@ -288,7 +296,9 @@ class DefaultPeerManager final : public PeerManager {
     if (is_banned(now, address.node_id)) return PeerRole::kExchangeOnly;
     if (configured_peers_.contains_peer(address.node_id)) return PeerRole::kConfigured;
     if (discovery_) {
-      if (const auto dialled_role = discovery_->finish_dial(address)) {
+      std::optional<PeerRole> dialled_role = discovery_->finish_dial(address);
+      if (!dialled_role && peer.is_seed) dialled_role = discovery_->choose_seed_role();
+      if (dialled_role) {
         const bool has_slot =
             *dialled_role != PeerRole::kExchangeOnly && slots_.make_room_in_group(now, peer.group);
         return has_slot ? *dialled_role : PeerRole::kExchangeOnly;
@@ -394,8 +404,9 @@ class DefaultPeerManager final : public PeerManager {
   void handle_address_list(TimePoint now, ManagedPeer& peer, const PeerMessage& message) {
     if (std::exchange(peer.is_address_request_pending, false)) {
       const bool has_other_nodes = add_reported_addresses(peer, message.records);
+      if (peer.is_seed) seeds_.record_answer(now);
       // Until now, every address came from nodes that dialled this one, and they may be one party.
-      if (peer.role == PeerRole::kConfigured && has_other_nodes &&
+      if ((peer.role == PeerRole::kConfigured || peer.is_seed) && has_other_nodes &&
           !std::exchange(has_trusted_addresses_, true) &&
           peers_.count_accepted_peers() > config_.min_peer_count) {
         discovery_->replace_outbound_links(now);
@@ -403,6 +414,7 @@ class DefaultPeerManager final : public PeerManager {
       if (peer.is_accepted()) {
         discovery_->schedule_update(now);
       } else {
+        if (peer.is_seed) discovery_->schedule_update(now);
         peers_.request_disconnect(peer, "the address exchange is complete");
       }
     }
@@ -450,13 +462,14 @@ class DefaultPeerManager final : public PeerManager {
   std::optional<ManagedPeer> last_removed_peer_;
   TimePoint last_removal_time_ = kDistantPast;
   ConfiguredPeers configured_peers_;
+  SeedDialer seeds_{config_.seeds, config_.local_node_id, config_.random_seed + 2};
   BanList bans_;
   /// Null if discovery is disabled.
   std::unique_ptr<Discovery> discovery_;
   TimePoint exchange_deadline_ = kNoDeadline;
   TimePoint link_check_time_ = kNoDeadline;
   TimePoint producer_end_time_ = kNoDeadline;
-  /// The book has entries from a configured peer or from an earlier run.
+  /// The book has entries from a configured peer, a seed or an earlier run.
   bool has_trusted_addresses_ = false;
   TimePoint next_save_time_ = kDistantPast;
   /// Short at first, when the book grows fastest.

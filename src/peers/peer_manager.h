@@ -12,6 +12,8 @@ struct PeerManagerConfig {
   NodeId local_node_id{};
   /// Redialled for ever, and exempt from the limits below.
   std::vector<PeerAddress> configured_peers;
+  /// Asked for addresses, and otherwise treated like any discovered node. Requires discovery.
+  std::vector<PeerAddress> seeds;
   /// If false, only configured peers are dialled. Inbound peers are still accepted, and do not
   /// pass this node's address on.
   bool is_discovery_enabled = true;

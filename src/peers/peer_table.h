@@ -36,6 +36,7 @@ struct ManagedPeer {
   bool has_evicted_peer = false;
   bool has_advertised = false;
   bool has_caused_sampling = false;
+  bool is_seed = false;
   std::uint64_t group = get_network_group(address);
 
   bool is_accepted() const { return role < PeerRole::kExchangeOnly; }

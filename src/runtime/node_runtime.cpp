@@ -44,6 +44,7 @@ EngineConfig make_engine_config(const RelayConfig& config, const NodeId& node_id
   engine_config.peers.max_inbound_peer_count = config.max_inbound_peer_count;
   engine_config.peers.local_node_id = node_id;
   engine_config.peers.configured_peers = config.peers;
+  engine_config.peers.seeds = config.seeds;
   engine_config.peers.is_discovery_enabled = config.is_discovery_enabled;
   engine_config.peers.random_seed = generate_random_integer();
   engine_config.fetch.seed = generate_random_integer();

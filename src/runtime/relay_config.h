@@ -13,6 +13,8 @@ struct RelayConfig {
   HostPort listen{"0.0.0.0", 7340};
   std::string chain = "blockrelay";
   std::vector<PeerAddress> peers;
+  /// A node ID may be kAnyNodeId.
+  std::vector<PeerAddress> seeds;
   std::vector<PublicKey> producers;
   std::optional<std::string> producer_key_path;
   bool is_discovery_enabled = true;

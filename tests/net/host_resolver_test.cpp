@@ -64,6 +64,17 @@ TEST_F(HostResolverTest, UsesEveryAddressOfARoundRobinName) {
   }
 }
 
+TEST_F(HostResolverTest, NodesStartWithDifferentAddressesOfAName) {
+  std::set<IpAddress> first_addresses;
+  for (int index = 0; index < 64; ++index) {
+    create_resolver([](const HostPort&, int) {
+      return std::vector<SocketAddress>{{make_ipv4_address(1)}, {make_ipv4_address(2)}};
+    });
+    first_addresses.insert(resolve_expired_name().at(0));
+  }
+  EXPECT_EQ(first_addresses.size(), 2);
+}
+
 TEST_F(HostResolverTest, BlockedQueriesDelayNeitherAnotherNameNorDestruction) {
   std::promise<void> release;
   create_resolver([is_released = release.get_future().share()](const HostPort& name, int) {

@@ -71,15 +71,13 @@ void DiscoveryMesh::start_node(std::uint32_t index) {
   const AddressRecord seed = get_address(0);
   Node& node = nodes_[index];
   node.block_count = 0;
-  node.manager = is_sybil(index)
-                     ? create_sybil_manager(index)
-                     : create_peer_manager(
-                           {.local_node_id = make_test_node_id(index),
-                            .configured_peers = {{seed.node_id, format_ip_address(seed.ip_address),
-                                                  seed.port}},
-                            .low_latency_slot_count = options_.low_latency_slot_count,
-                            .random_seed = options_.seed << 32 | index},
-                           node.driver, node.driver);
+  PeerManagerConfig config{.local_node_id = make_test_node_id(index),
+                           .low_latency_slot_count = options_.low_latency_slot_count,
+                           .random_seed = options_.seed << 32 | index};
+  (options_.is_seed_configured_peer ? config.configured_peers : config.seeds) = {
+      {seed.node_id, format_ip_address(seed.ip_address), seed.port}};
+  node.manager = is_sybil(index) ? create_sybil_manager(index)
+                                 : create_peer_manager(config, node.driver, node.driver);
   poll_node(index);
 }
 

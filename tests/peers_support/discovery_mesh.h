@@ -26,6 +26,8 @@ struct MeshOptions {
   std::uint32_t symmetric_nat_percent = 100;
   testnet::NatKind other_nat_kind = testnet::NatKind::kCone;
   Duration start_interval{};
+  /// If false, node 0 is in PeerManagerConfig::seeds instead.
+  bool is_seed_configured_peer = true;
   std::size_t low_latency_slot_count = PeerManagerConfig().low_latency_slot_count;
   /// If positive, three of each ten nodes are identities of one party in this many /16 subnets; see
   /// SybilPeerManager.
