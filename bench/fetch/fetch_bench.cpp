@@ -31,7 +31,7 @@ void measure_catch_up(benchmark::State& state) {
   for (std::size_t index = 0; index < kBlockCount; ++index) {
     const BlockPtr block = make_test_block(transactions, {.key_index = index});
     network.cache_at_peers(block);
-    client.fetch_block(*block, FetchPriority::kCatchUp);
+    client.fetch_block(*block, FetchMode::kWhole);
     total_bytes += block->header.transaction_bytes;
   }
   for (auto _ : state) {

@@ -106,7 +106,7 @@ void BlockTracker::handle_supply(TimePoint now, const BlockId& block_id, bool is
     summary.fetch_start_time = now;
     const bool is_old = !is_pool_effective_ &&
                         get_max_missing_height() >= record.get_header().height + kCatchUpDepth;
-    push_action(StartFetch{block_id, is_old ? FetchPriority::kCatchUp : FetchPriority::kNew});
+    push_action(StartFetch{block_id, is_old ? FetchMode::kWhole : FetchMode::kMatched});
   }
   if (now - record.progress_time >= kStallTimeout * (1 << record.stall_count)) {
     stall_assembly(now, record);

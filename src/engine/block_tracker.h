@@ -24,7 +24,7 @@ struct AddHolder {
 };
 struct StartFetch {
   BlockId block_id{};
-  FetchPriority priority{};
+  FetchMode mode{};
 };
 /// The block has left kAssembling. Its fetch must end before assembly is destroyed.
 struct ReleaseAssembly {

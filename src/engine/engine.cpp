@@ -172,6 +172,7 @@ void NodeEngine::run_update(TimePoint now) {
   check_ancestries(now);
   tracker_.update_verified_blocks(now, std::bind_front(&BlockCache::find_block, &cache_),
                                   std::bind_front(&NodeEngine::has_stream, this));
+  fetcher_.set_tip_height(index_.get_tip().height);
   tracker_.start_downloads(now, gap_finder_.list_gaps());
   run_actions(now);
   resume_publish_calls(now);

@@ -175,7 +175,7 @@ void NodeEngine::poll_supplies(TimePoint now) {
 
 void NodeEngine::execute_action(TimePoint now, const StartFetch& action) {
   ++reporter_.get_counters().fetch_fallback_count;
-  fetcher_.start_fetch(now, action.block_id, action.priority);
+  fetcher_.start_fetch(now, action.block_id, action.mode);
 }
 
 void NodeEngine::handle_assembly_update(TimePoint now, BlockId block_id,

@@ -32,9 +32,9 @@ std::optional<LinkId> BlockDownload::find_sole_holder() const {
   return holder;
 }
 
-void BlockDownload::start_fetch(FetchPriority priority) {
-  priority_ = priority;
-  uses_short_ids_ = priority == FetchPriority::kNew &&
+void BlockDownload::start_fetch(FetchMode mode) {
+  is_fetching_ = true;
+  uses_short_ids_ = mode == FetchMode::kMatched &&
                     get_header().get_list_bytes() >= kMinShortIdListBytes &&
                     assembly_.has_known_transactions();
   allocate_chunk_state();
@@ -120,7 +120,7 @@ std::size_t BlockDownload::choose_chunk(const ChunkSet& chunks, const Source& so
 bool BlockDownload::can_answer_request(TimePoint now, LinkId link_id,
                                        const FetchRequest& request) const {
   const auto entry = sources_.find(link_id);
-  if (!priority_ || entry == sources_.end() || now < entry->second.resume_time) return false;
+  if (!is_fetching_ || entry == sources_.end() || now < entry->second.resume_time) return false;
   return entry->second.is_assumed_holder || entry->second.has_announced(request);
 }
 

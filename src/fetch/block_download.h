@@ -20,8 +20,7 @@ class BlockDownload {
 
   BlockAssembly& get_assembly() const { return assembly_; }
   const Header& get_header() const { return assembly_.get_header().header; }
-  /// Absent until start_fetch.
-  std::optional<FetchPriority> get_priority() const { return priority_; }
+  bool is_fetching() const { return is_fetching_; }
   bool is_holder(LinkId link_id) const;
   /// Returns whether the peer has refused data that it had announced.
   bool has_refused(LinkId link_id) const {
@@ -30,7 +29,7 @@ class BlockDownload {
   /// Empty unless exactly one peer has the whole block.
   std::optional<LinkId> find_sole_holder() const;
 
-  void start_fetch(FetchPriority priority);
+  void start_fetch(FetchMode mode);
   void add_holder(LinkId link_id);
   /// Ignores chunks that the block does not have. Returns whether any chunk is new.
   bool add_announcement(LinkId link_id, const ChunkAnnouncement& announcement);
@@ -87,7 +86,7 @@ class BlockDownload {
   BlockAssembly& assembly_;
   std::size_t chunk_count_;
   std::minstd_rand random_;
-  std::optional<FetchPriority> priority_;
+  bool is_fetching_ = false;
   bool uses_short_ids_ = false;
   std::map<LinkId, Source> sources_;
   bool has_chunk_roots_claim_ = false;

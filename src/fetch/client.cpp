@@ -33,7 +33,7 @@ void add_payload(TimePoint now, BlockAssembly& assembly, SourceId source_id,
 void FetchClient::add_peer(TimePoint now, LinkId link_id) {
   pipelines_.try_emplace(link_id, transport_, link_id, next_source_id_++);
   for (auto& [block_id, block] : blocks_) {
-    if (!block.download.get_priority()) continue;
+    if (!block.download.is_fetching()) continue;
     send_interest(block, link_id, InterestLevel::kChunks);
     // Saves the round trip for the peer's held log.
     block.download.assume_holder(link_id);
@@ -64,16 +64,13 @@ void FetchClient::add_holder(TimePoint now, const BlockId& block_id, LinkId link
   send_requests(now);
 }
 
-void FetchClient::start_fetch(TimePoint now, const BlockId& block_id, FetchPriority priority) {
+void FetchClient::start_fetch(TimePoint now, const BlockId& block_id, FetchMode mode) {
   BlockEntry* block = find_block(block_id);
-  if (!block || block->download.get_priority() == priority) return;
-  if (!block->download.get_priority()) {
-    for (const auto& [link_id, pipeline] : pipelines_) {
-      if (!block->download.is_holder(link_id))
-        send_interest(*block, link_id, InterestLevel::kChunks);
-    }
+  if (!block || block->download.is_fetching()) return;
+  for (const auto& [link_id, pipeline] : pipelines_) {
+    if (!block->download.is_holder(link_id)) send_interest(*block, link_id, InterestLevel::kChunks);
   }
-  block->download.start_fetch(priority);
+  block->download.start_fetch(mode);
   scheduler_.add_download(block->download);
   send_requests(now);
 }

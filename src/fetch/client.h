@@ -20,7 +20,8 @@ class FetchClient {
   void remove_peer(TimePoint now, LinkId link_id);
   void add_block(BlockAssembly& assembly);
   void add_holder(TimePoint now, const BlockId& block_id, LinkId link_id);
-  void start_fetch(TimePoint now, const BlockId& block_id, FetchPriority priority);
+  void start_fetch(TimePoint now, const BlockId& block_id, FetchMode mode);
+  void set_tip_height(std::uint64_t height) { scheduler_.set_tip_height(height); }
   void handle_assembly_update(TimePoint now, const BlockId& block_id, const AssemblyUpdate& update);
   void remove_block(TimePoint now, const BlockId& block_id);
 

@@ -64,9 +64,11 @@ void Fetcher::add_holder(TimePoint now, const BlockId& block_id, LinkId link_id)
   state_->client.add_holder(now, block_id, link_id);
 }
 
-void Fetcher::start_fetch(TimePoint now, const BlockId& block_id, FetchPriority priority) {
-  state_->client.start_fetch(now, block_id, priority);
+void Fetcher::start_fetch(TimePoint now, const BlockId& block_id, FetchMode mode) {
+  state_->client.start_fetch(now, block_id, mode);
 }
+
+void Fetcher::set_tip_height(std::uint64_t height) { state_->client.set_tip_height(height); }
 
 void Fetcher::handle_assembly_update(TimePoint now, const BlockId& block_id,
                                      const AssemblyUpdate& update) {

@@ -23,9 +23,9 @@ struct FetchConfig {
   std::uint64_t seed = 0;
 };
 
-enum class FetchPriority {
-  kNew,      ///< Matched with the pool. Such blocks go first and share the peers equally.
-  kCatchUp,  ///< Downloaded in full without a round trip for short IDs, lowest height first.
+enum class FetchMode {
+  kMatched,  ///< Requests short IDs, and then only what the pool lacks.
+  kWhole,    ///< Saves that round trip, for a block that the pool probably lacks.
 };
 
 /// Totals since the node started.
@@ -84,9 +84,11 @@ class Fetcher {
   void add_block(TimePoint now, BlockAssembly& assembly);
   /// The peer has announced that it holds the whole block.
   void add_holder(TimePoint now, const BlockId& block_id, LinkId link_id);
-  /// Requests whatever the assembly lacks, from now until remove_block. A repeated call changes
-  /// only the priority.
-  void start_fetch(TimePoint now, const BlockId& block_id, FetchPriority priority);
+  /// Requests whatever the assembly lacks, from now until remove_block. A repeated call does
+  /// nothing.
+  void start_fetch(TimePoint now, const BlockId& block_id, FetchMode mode);
+  /// The blocks that are nearest above the tip go first.
+  void set_tip_height(std::uint64_t height);
   /// Must receive every update. For the last one, find_cached_block must already return the block.
   void handle_assembly_update(TimePoint now, const BlockId& block_id, const AssemblyUpdate& update);
   /// Announces a block that was verified outside an assembly to the peers that have declared

@@ -17,7 +17,6 @@ constexpr double kMaxRateRatio = 32;
 }  // namespace
 
 void RequestScheduler::add_download(BlockDownload& download) {
-  std::erase_if(downloads_, [&](const auto& entry) { return entry.download == &download; });
   downloads_.insert(downloads_.begin(), {&download});
   sort_downloads();
 }
@@ -27,25 +26,21 @@ void RequestScheduler::remove_download(BlockDownload& download) {
   sort_downloads();
 }
 
+void RequestScheduler::set_tip_height(std::uint64_t height) {
+  if (std::exchange(tip_height_, height) != height) sort_downloads();
+}
+
 /// Blocks of one chain that took turns would finish together, and leave the links idle meanwhile.
 void RequestScheduler::sort_downloads() {
-  std::map<BlockId, BlockId> new_parent_ids;
-  for (const auto& [download, rank] : downloads_) {
-    if (download->get_priority() == FetchPriority::kCatchUp) continue;
-    new_parent_ids[download->get_assembly().get_header().block_id] =
-        download->get_header().parent_id;
-  }
-  for (auto& [download, rank] : downloads_) {
-    const Header& header = download->get_header();
-    if (download->get_priority() == FetchPriority::kCatchUp) {
-      rank = {true, header.height};
-      continue;
-    }
-    rank = {false, 0};
-    for (auto ancestor = new_parent_ids.find(header.parent_id); ancestor != new_parent_ids.end();
-         ancestor = new_parent_ids.find(ancestor->second)) {
-      ++rank.second;
-    }
+  std::multimap<std::uint64_t, RankedDownload*> downloads_by_height;
+  for (RankedDownload& entry : downloads_)
+    downloads_by_height.emplace(entry.download->get_header().height, &entry);
+  std::map<BlockId, std::uint64_t> ranks;
+  for (const auto& [height, entry] : downloads_by_height) {
+    const SignedHeader& header = entry->download->get_assembly().get_header();
+    const auto parent = ranks.find(header.header.parent_id);
+    entry->rank = ranks[header.block_id] =
+        parent != ranks.end() ? parent->second + 1 : height - std::min(height, tip_height_ + 1);
   }
   std::ranges::stable_sort(downloads_, {}, &RankedDownload::rank);
 }

@@ -7,17 +7,19 @@ namespace blockrelay {
 
 using PipelineMap = std::map<LinkId, RequestPipeline>;
 
-/// Keeps every peer's window full, starting with the peer that would answer soonest. New blocks
-/// take turns, each after its ancestors; other blocks follow in the order of their heights.
+/// Keeps every peer's window full, starting with the peer that would answer soonest. A block's rank
+/// is the number of blocks that must be delivered before it, as far as its height and the other
+/// downloads show. Lower ranks go first, and equal ones take turns, so no branch starves another.
 class RequestScheduler {
  public:
   /// The arguments must outlive this object.
   RequestScheduler(PipelineMap& pipelines, FetchCounters& counters)
       : pipelines_(pipelines), counters_(counters) {}
 
-  /// Inserts download according to its current priority. It must be valid until remove_download.
+  /// download must be valid until remove_download.
   void add_download(BlockDownload& download);
   void remove_download(BlockDownload& download);
+  void set_tip_height(std::uint64_t height);
   bool has_downloads() const { return !downloads_.empty(); }
 
   void send_requests(TimePoint now);
@@ -31,8 +33,7 @@ class RequestScheduler {
  private:
   struct RankedDownload {
     BlockDownload* download;
-    /// Whether the priority is kCatchUp; then the height, or else the number of new ancestors.
-    std::pair<bool, std::uint64_t> rank;
+    std::uint64_t rank = 0;
   };
   struct PeerEstimate {
     RequestPipeline* pipeline;
@@ -50,6 +51,7 @@ class RequestScheduler {
 
   PipelineMap& pipelines_;
   FetchCounters& counters_;
+  std::uint64_t tip_height_ = 0;
   /// Lowest rank first, and within a rank the least recently served.
   std::vector<RankedDownload> downloads_;
 };

@@ -15,13 +15,16 @@ struct RequestSchedulerTest : testing::Test {
     for (BlockDownload& download : downloads) download.add_holder(link_id);
   }
 
-  BlockId add_download(std::size_t transaction_count,
-                       FetchPriority priority = FetchPriority::kNew) {
-    auto& harness =
-        harnesses.emplace_back(make_random_block(random, transaction_count), PoolSnapshot());
+  /// The block's parent is not being downloaded.
+  BlockId add_download(std::size_t transaction_count, std::uint64_t height = 1,
+                       FetchMode mode = FetchMode::kMatched) {
+    const SignedHeader parent{{.height = height - 1}};
+    const BlockPtr block =
+        make_random_block(random, transaction_count, {height > 1 ? &parent : nullptr});
+    auto& harness = harnesses.emplace_back(block, PoolSnapshot());
     BlockDownload& download = downloads.emplace_back(*harness.assembly, /*seed=*/1);
     for (const auto& [link_id, pipeline] : pipelines) download.add_holder(link_id);
-    download.start_fetch(priority);
+    download.start_fetch(mode);
     scheduler.add_download(download);
     return harness.source_block->block_id;
   }
@@ -64,16 +67,17 @@ TEST_F(RequestSchedulerTest, LeavesADistantPeerIdleIfANearOneFinishesSooner) {
   EXPECT_EQ(get_requests(2).size(), 3);
 }
 
-TEST_F(RequestSchedulerTest, AlternatesBetweenNewBlocksAheadOfACatchUp) {
+TEST_F(RequestSchedulerTest, AlternatesBetweenTheNextBlocksAheadOfAHigherOne) {
   add_peer(1, 100ms);
-  const BlockId old_id = add_download(5'000, FetchPriority::kCatchUp);
-  add_download(5'000);
-  add_download(5'000);
+  const BlockId higher_id = add_download(5'000, /*height=*/50);
+  add_download(5'000, /*height=*/11, FetchMode::kWhole);
+  add_download(5'000, /*height=*/3);
+  scheduler.set_tip_height(10);
   scheduler.send_requests(now);
   const auto requests = get_requests(1);
   ASSERT_GT(requests.size(), 4);
   EXPECT_FALSE(pipelines.at(1).has_window_space());
-  EXPECT_EQ(std::ranges::count(requests, old_id, &FetchRequest::block_id), 0);
+  EXPECT_EQ(std::ranges::count(requests, higher_id, &FetchRequest::block_id), 0);
   EXPECT_EQ(std::ranges::adjacent_find(requests, {}, &FetchRequest::block_id), requests.end());
 }
 

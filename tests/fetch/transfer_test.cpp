@@ -59,18 +59,19 @@ TEST_F(FetchTransfer, DividesALargeChunkAndReadsItFromEachDiskOnce) {
   const BlockPtr block = make_test_block(transactions);
   for (const LinkId link_id : client.peers)
     network.get_node(link_id).stored_blocks[block->block_id] = block;
-  client.fetch_block(*block, FetchPriority::kCatchUp);
+  client.fetch_block(*block, FetchMode::kWhole);
   network.run_until_complete();
   ASSERT_TRUE(client.has_block(*block));
   for (const LinkId link_id : client.peers) EXPECT_EQ(network.get_node(link_id).disk_read_count, 1);
 }
 
-TEST_F(FetchTransfer, CompetitorsShareThePeersAndOvertakeAnOldBlock) {
-  const std::array blocks{make_random_block(random, 80'000), make_random_block(random, 15'000),
-                          make_random_block(random, 15'000)};
+TEST_F(FetchTransfer, CompetitorsShareThePeersAndOvertakeAHigherBlock) {
+  const SignedHeader distant_parent{{.height = 100}};
+  const std::array blocks{make_random_block(random, 80'000, {&distant_parent}),
+                          make_random_block(random, 15'000), make_random_block(random, 15'000)};
   for (const BlockPtr& block : blocks) {
     network.cache_at_peers(block);
-    client.fetch_block(*block, block == blocks[0] ? FetchPriority::kCatchUp : FetchPriority::kNew);
+    client.fetch_block(*block, block == blocks[0] ? FetchMode::kMatched : FetchMode::kWhole);
   }
   network.run_until([&] { return client.cached_blocks.size() == 1; });
   EXPECT_LT(to_milliseconds(network.run_until([&] { return client.cached_blocks.size() == 2; })),

@@ -21,7 +21,7 @@ class FetchNode final : public BlockLookup, public TransportListener, public Job
   /// Creates the block's assembly, without starting a fetch.
   BlockAssembly& add_block(const SignedHeader& header);
   /// Treats every peer that has the block now as a holder.
-  void fetch_block(const SignedHeader& header, FetchPriority priority = FetchPriority::kNew);
+  void fetch_block(const SignedHeader& header, FetchMode mode = FetchMode::kMatched);
   /// Compares the bytes.
   bool has_block(const Block& block) const;
   /// Runs expired timers and sends packets. Must follow every input.

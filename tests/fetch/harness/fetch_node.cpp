@@ -30,7 +30,7 @@ BlockAssembly& FetchNode::add_block(const SignedHeader& header) {
   return *assembly;
 }
 
-void FetchNode::fetch_block(const SignedHeader& header, FetchPriority priority) {
+void FetchNode::fetch_block(const SignedHeader& header, FetchMode mode) {
   add_block(header);
   for (const LinkId link_id : peers) {
     FetchNode& peer = network_.get_node(link_id);
@@ -38,7 +38,7 @@ void FetchNode::fetch_block(const SignedHeader& header, FetchPriority priority) 
       fetcher.add_holder(network_.get_time(), header.block_id, link_id);
     }
   }
-  fetcher.start_fetch(network_.get_time(), header.block_id, priority);
+  fetcher.start_fetch(network_.get_time(), header.block_id, mode);
 }
 
 bool FetchNode::has_block(const Block& block) const {
