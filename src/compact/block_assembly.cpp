@@ -29,7 +29,9 @@ class JobAssembly final : public BlockAssembly {
 
   const SignedHeader& get_header() const override { return worker_->signed_header; }
   const AssemblyStatistics& get_statistics() const override { return statistics_; }
-  bool has_known_transactions() const override;
+  std::size_t count_known_transactions() const override {
+    return count_entries(context_.get_known_transactions());
+  }
   std::span<const Hash> get_chunk_roots() const override { return chunk_roots_; }
   ChunkStatus get_chunk_status(std::size_t chunk_index) const override {
     if (!statuses_.empty()) return statuses_.at(chunk_index);
@@ -41,8 +43,7 @@ class JobAssembly final : public BlockAssembly {
   }
 
   void add_chunk_roots(TimePoint now, std::vector<Hash> chunk_roots) override;
-  void add_short_ids(TimePoint now, std::size_t chunk_index,
-                     std::vector<std::uint64_t> short_ids) override;
+  void add_short_ids(TimePoint now, std::vector<FetchedShortIds> replies) override;
   void add_transactions(TimePoint now, std::size_t chunk_index, SourceId source_id,
                         ChunkContents contents) override;
 
@@ -141,11 +142,6 @@ SymbolDemand JobAssembly::get_symbol_demand() const {
   return demand;
 }
 
-bool JobAssembly::has_known_transactions() const {
-  return std::ranges::any_of(context_.get_known_transactions(),
-                             [](const PoolSegment& segment) { return !segment.ids.empty(); });
-}
-
 void JobAssembly::add_chunk_roots(TimePoint, std::vector<Hash> chunk_roots) {
   BLOCKRELAY_CHECK(chunk_roots.size() == chunk_count_);
   if (!chunk_roots_.empty()) return;
@@ -153,15 +149,15 @@ void JobAssembly::add_chunk_roots(TimePoint, std::vector<Hash> chunk_roots) {
   start_step_if_needed();
 }
 
-void JobAssembly::add_short_ids(TimePoint, std::size_t chunk_index,
-                                std::vector<std::uint64_t> short_ids) {
-  BLOCKRELAY_CHECK(short_ids.size() ==
-                   get_chunk_transaction_count(get_header().header.transaction_count, chunk_index));
+void JobAssembly::add_short_ids(TimePoint, std::vector<FetchedShortIds> replies) {
   allocate_chunk_states();
-  const ChunkStatus& status = statuses_.at(chunk_index);
-  if (status.has_short_ids || status.missing.none()) return;
-  input_.short_ids.push_back({chunk_index, std::move(short_ids)});
-  mark_input_pending(input_.short_ids.back());
+  for (FetchedShortIds& reply : replies) {
+    BLOCKRELAY_CHECK(
+        reply.short_ids.size() ==
+        get_chunk_transaction_count(get_header().header.transaction_count, reply.chunk_index));
+    if (statuses_.at(reply.chunk_index).missing.none()) continue;
+    mark_input_pending(input_.short_ids.emplace_back(std::move(reply)));
+  }
   start_step_if_needed();
 }
 
@@ -284,6 +280,7 @@ void JobAssembly::record_result(TimePoint now, const StepResult& result) {
   const PartialBlockChanges& changes = result.changes;
   const StreamProgress& stream = result.stream;
   matched_ += changes.matched;
+  statistics_.matched_transaction_count = matched_.count;
   statistics_.fetched_transaction_count += changes.fetched.count;
   statistics_.fetched_bytes += changes.fetched.bytes;
   statistics_.false_match_count += changes.verification.false_match_count;
@@ -297,7 +294,8 @@ void JobAssembly::record_result(TimePoint now, const StepResult& result) {
   if (result.block) statistics_.verified_time = now;
   if (statistics_.matched_time || result.block) {
     const Header& header = get_header().header;
-    statistics_.missing_transaction_count = header.transaction_count - matched_.count;
+    statistics_.missing_transaction_count =
+        header.transaction_count - std::min<std::size_t>(header.transaction_count, matched_.count);
     statistics_.missing_bytes =
         header.transaction_bytes - std::min(header.transaction_bytes, matched_.bytes);
   }

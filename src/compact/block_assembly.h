@@ -26,7 +26,14 @@ struct ChunkStatus {
   bool operator==(const ChunkStatus&) const = default;
 };
 
+struct FetchedShortIds {
+  std::size_t chunk_index;
+  /// One entry of kMaxShortIdBits for each transaction of the chunk.
+  std::vector<std::uint64_t> short_ids;
+};
+
 struct AssemblyStatistics {
+  std::size_t matched_transaction_count = 0;
   /// Transactions that the pool did not supply. Without a manifest, set on completion.
   std::size_t missing_transaction_count = 0;
   std::size_t missing_bytes = 0;
@@ -76,8 +83,8 @@ class BlockAssembly : public SymbolSink {
  public:
   virtual const SignedHeader& get_header() const = 0;
   virtual const AssemblyStatistics& get_statistics() const = 0;
-  /// Returns false if no transaction is known, so that fetching short IDs cannot help.
-  virtual bool has_known_transactions() const = 0;
+  /// Returns the number of transactions that a match would hash.
+  virtual std::size_t count_known_transactions() const = 0;
 
   /// Empty until known. A block with one chunk has them from the start.
   virtual std::span<const Hash> get_chunk_roots() const = 0;
@@ -88,9 +95,8 @@ class BlockAssembly : public SymbolSink {
   // The add functions ignore what is already known, and update the ChunkStatus at once.
   /// chunk_roots come from read_chunk_roots, which has verified them.
   virtual void add_chunk_roots(TimePoint now, std::vector<Hash> chunk_roots) = 0;
-  /// short_ids has one entry of kMaxShortIdBits for each transaction of the chunk.
-  virtual void add_short_ids(TimePoint now, std::size_t chunk_index,
-                             std::vector<std::uint64_t> short_ids) = 0;
+  /// Each call can hash every known transaction. A chunk that has had short IDs is matched again.
+  virtual void add_short_ids(TimePoint now, std::vector<FetchedShortIds> replies) = 0;
   virtual void add_transactions(TimePoint now, std::size_t chunk_index, SourceId source_id,
                                 ChunkContents contents) = 0;
 };

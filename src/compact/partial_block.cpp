@@ -92,8 +92,8 @@ void PartialBlock::add_short_ids(std::span<const FetchedShortIds> replies,
     chunk_indexes.push_back(reply.chunk_index);
     short_ids.insert(short_ids.end(), reply.short_ids.begin(), reply.short_ids.end());
   }
-  add_matches(chunk_indexes, pool,
-              load_matches(*pool, match_pool(*pool, {signed_header_.block_id}, short_ids).matches));
+  const auto matches = match_pool(*pool, {signed_header_.block_id}, short_ids).matches;
+  add_matches(chunk_indexes, select_matched_segments(*pool, matches), load_matches(*pool, matches));
 }
 
 void PartialBlock::add_reply(const FetchedTransactions& reply) {

@@ -6,11 +6,6 @@
 
 namespace blockrelay {
 
-struct FetchedShortIds {
-  std::size_t chunk_index;
-  std::vector<std::uint64_t> short_ids;
-};
-
 struct FetchedTransactions {
   std::size_t chunk_index;
   SourceId source_id;

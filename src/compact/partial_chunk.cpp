@@ -33,7 +33,8 @@ ChunkSnapshot PartialChunk::get_snapshot() const {
 
 TransactionTotal PartialChunk::add_matches(const std::shared_ptr<const PoolSnapshot>& pool,
                                            const ByteSpan* transactions, const Hash* ids) {
-  if (std::exchange(has_short_ids_, true) || needs_single_source_) return {};
+  has_short_ids_ = true;
+  if (needs_single_source_) return {};
   ChunkMaskWords found{};
   for (std::size_t first = 0; first < transaction_count_; first += 64) {
     std::uint64_t word = 0;
@@ -44,6 +45,7 @@ TransactionTotal PartialChunk::add_matches(const std::shared_ptr<const PoolSnaps
     found[first / 64] = word;
   }
   const ChunkMask added = std::bit_cast<ChunkMask>(found) & ~present_;
+  if (added.none()) return {};
   std::size_t added_bytes = 0;
   visit_set_bits(added, [&](std::size_t index) { added_bytes += transactions[index].size(); });
   if (ids != slots_.ids) {

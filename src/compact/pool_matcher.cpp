@@ -123,6 +123,19 @@ MatchCandidates match_pool(const PoolSnapshot& pool, const ShortIdFormat& format
   return result;
 }
 
+std::shared_ptr<const PoolSnapshot> select_matched_segments(const PoolSnapshot& pool,
+                                                            std::span<const PoolMatch> matches) {
+  // The last entry stands for the misses.
+  std::vector<std::uint8_t> is_matched(pool.size() + 1);
+  for (const PoolMatch& match : matches)
+    is_matched[std::min<std::size_t>(match.segment_index, pool.size())] = true;
+  auto segments = std::make_shared<PoolSnapshot>();
+  for (std::size_t index = 0; index < pool.size(); ++index) {
+    if (is_matched[index]) segments->push_back(pool[index]);
+  }
+  return segments;
+}
+
 MatchedTransactions load_matches(const PoolSnapshot& pool, std::span<const PoolMatch> matches,
                                  const BlockId& block_id, std::span<std::uint16_t> check_values) {
   MatchedTransactions result{UninitializedVector<ByteSpan>(matches.size()),

@@ -66,6 +66,11 @@ MatchCandidates match_pool(const PoolSnapshot& pool, const ShortIdFormat& format
                            std::span<const std::uint64_t> short_ids,
                            std::span<const std::uint32_t> lengths = {});
 
+/// Returns the segments of pool that own matches. A block that retained all of pool would keep the
+/// transactions of other blocks in memory after the ledger has removed them.
+std::shared_ptr<const PoolSnapshot> select_matched_segments(const PoolSnapshot& pool,
+                                                            std::span<const PoolMatch> matches);
+
 /// Unless check_values is empty, it receives the check value of each ID for block_id.
 MatchedTransactions load_matches(const PoolSnapshot& pool, std::span<const PoolMatch> matches,
                                  const BlockId& block_id = {},

@@ -113,8 +113,9 @@ void PartialBlockReconstructor::decode_manifest(StepInput& input) {
   MatchCandidates candidates =
       match_pool(*input.pool, manifest.format, manifest.short_ids, manifest.lengths);
   if (!manifest.format.is_checked) {
-    return partial_block_->add_block_matches(input.pool,
-                                             load_matches(*input.pool, candidates.matches));
+    return partial_block_->add_block_matches(
+        select_matched_segments(*input.pool, candidates.matches),
+        load_matches(*input.pool, candidates.matches));
   }
   stream_.has_check_symbols = true;
   checked_pool_ = input.pool;
@@ -127,10 +128,12 @@ void PartialBlockReconstructor::check_matches(const StepInput& input) {
   if (!is_first_check && input.check_symbols.empty()) return;
   stream_.missing_check_count = checker_->add_symbols(input.check_symbols);
   if (stream_.missing_check_count == 0) {
-    partial_block_->add_block_matches(std::exchange(checked_pool_, nullptr),
-                                      checker_->take_transactions());
+    partial_block_->add_block_matches(
+        select_matched_segments(*checked_pool_, checker_->get_matches()),
+        checker_->take_transactions());
     unreported_false_match_count_ = checker_->count_false_matches();
     checker_.reset();
+    checked_pool_.reset();
   } else if (is_first_check) {
     stream_.required_count =
         count_symbols_for_absent(*partial_block_->get_manifest(), checker_->get_matches());

@@ -34,10 +34,11 @@ std::optional<LinkId> BlockDownload::find_sole_holder() const {
 
 void BlockDownload::start_fetch(FetchMode mode) {
   is_fetching_ = true;
-  uses_short_ids_ = mode == FetchMode::kMatched &&
-                    get_header().get_list_bytes() >= kMinShortIdListBytes &&
-                    assembly_.has_known_transactions();
-  allocate_chunk_state();
+  matches_.start_fetch(chunk_count_, mode == FetchMode::kMatched &&
+                                         get_header().get_list_bytes() >= kMinShortIdListBytes);
+  requestable_chunks_.resize(chunk_count_);
+  started_chunks_.resize(chunk_count_);
+  for (std::size_t index = 0; index < chunk_count_; ++index) update_chunk(index);
 }
 
 void BlockDownload::add_holder(LinkId link_id) {
@@ -65,7 +66,8 @@ void BlockDownload::handle_refusal(TimePoint now, LinkId link_id, const FetchReq
   Source& source = get_source(link_id);
   source.is_assumed_holder = false;
   if (!source.has_announced(request)) return;
-  mark_attempted(request);
+  // Short IDs are optional.
+  if (request.kind == RequestKind::kShortIds) matches_.skip_chunk(request.chunk_index);
   if (request.kind == RequestKind::kChunkRoots || request.kind == RequestKind::kTransactions) {
     source.resume_time = now + kRefusalBackoff;
   }
@@ -75,8 +77,9 @@ void BlockDownload::update_chunk(std::size_t chunk_index) {
   if (requestable_chunks_.empty()) return;
   const ChunkStatus status = assembly_.get_chunk_status(chunk_index);
   const ChunkClaims claims = get_claims(chunk_index);
-  const bool waits_for_claim =
-      claims.has_short_id_claim || (status.needs_single_source && claims.transactions.any());
+  matches_.update_chunk(chunk_index, status);
+  const bool waits_for_claim = claims.has_short_id_claim || matches_.is_collected(chunk_index) ||
+                               (status.needs_single_source && claims.transactions.any());
   requestable_chunks_[chunk_index] =
       !waits_for_claim && (status.missing & ~claims.transactions).any();
 }
@@ -96,9 +99,10 @@ std::optional<FetchRequest> BlockDownload::select_request(TimePoint now, LinkId 
       assembly_.get_symbol_demand().phase == SymbolDemand::Phase::kMatching) {
     return std::nullopt;
   }
-  const ChunkSet chunks =
+  ChunkSet chunks =
       source.is_assumed_holder ? requestable_chunks_ : requestable_chunks_ & source.verified_chunks;
   if (chunks.none()) return std::nullopt;
+  if (chunks.intersects(matches_.get_needed_chunks())) chunks &= matches_.get_needed_chunks();
   return build_chunk_request(choose_chunk(chunks, source), target_reply_bytes);
 }
 
@@ -126,9 +130,9 @@ bool BlockDownload::can_answer_request(TimePoint now, LinkId link_id,
 
 bool BlockDownload::needs_reply(const FetchRequest& request) const {
   if (request.kind == RequestKind::kChunkRoots) return assembly_.get_chunk_roots().empty();
-  const ChunkStatus status = assembly_.get_chunk_status(request.chunk_index);
-  if (request.kind == RequestKind::kShortIds) return !status.has_short_ids && status.missing.any();
-  return (status.missing & request.mask).any();
+  if (request.kind == RequestKind::kShortIds)
+    return matches_.get_needed_chunks()[request.chunk_index];
+  return (assembly_.get_chunk_status(request.chunk_index).missing & request.mask).any();
 }
 
 std::size_t BlockDownload::estimate_reply_bytes(const FetchRequest& request) const {
@@ -140,7 +144,6 @@ std::size_t BlockDownload::estimate_reply_bytes(const FetchRequest& request) con
 }
 
 bool BlockDownload::claim_request(const FetchRequest& request) {
-  allocate_chunk_state();
   const ChunkClaims claims = get_claims(request.chunk_index);
   if (request.kind == RequestKind::kChunkRoots
           ? has_chunk_roots_claim_
@@ -153,24 +156,27 @@ bool BlockDownload::claim_request(const FetchRequest& request) {
 
 void BlockDownload::release_request(const FetchRequest& request) { set_claim(request, false); }
 
-void BlockDownload::mark_attempted(const FetchRequest& request) {
-  allocate_chunk_state();
-  if (request.kind == RequestKind::kShortIds) {
-    claims_[request.chunk_index].has_attempted_short_ids = true;
-  }
+void BlockDownload::add_short_ids(TimePoint now, FetchedShortIds reply) {
+  matches_.add_reply(now, std::move(reply));
+  match_due_replies(now);
+}
+
+void BlockDownload::handle_timeout(TimePoint now) {
+  if (!is_fetching_) return;
+  match_due_replies(now);
+  if (std::exchange(has_recent_request_, false) &&
+      get_header().get_list_bytes() >= kMinShortIdListBytes)
+    matches_.plan_next_pass(now, requestable_chunks_ - started_chunks_);
+}
+
+void BlockDownload::match_due_replies(TimePoint now) {
+  for (const std::size_t index : matches_.match_due_replies(now)) update_chunk(index);
 }
 
 BlockDownload::Source& BlockDownload::get_source(LinkId link_id) {
   const auto [entry, is_new] = sources_.try_emplace(link_id);
   if (is_new) entry->second.verified_chunks.resize(chunk_count_);
   return entry->second;
-}
-
-void BlockDownload::allocate_chunk_state() {
-  if (!requestable_chunks_.empty()) return;
-  requestable_chunks_.resize(chunk_count_);
-  started_chunks_.resize(chunk_count_);
-  for (std::size_t index = 0; index < chunk_count_; ++index) update_chunk(index);
 }
 
 BlockDownload::ChunkClaims BlockDownload::get_claims(std::size_t chunk_index) const {
@@ -187,6 +193,7 @@ void BlockDownload::set_claim(const FetchRequest& request, bool is_claimed) {
   } else if (is_claimed) {
     claims.transactions |= request.mask;
     started_chunks_.set(request.chunk_index);
+    has_recent_request_ = true;
   } else {
     claims.transactions &= ~request.mask;
   }
@@ -203,7 +210,7 @@ FetchRequest BlockDownload::build_chunk_request(std::size_t chunk_index,
   const Header& header = get_header();
   if (status.needs_single_source) {
     request.mask = get_full_chunk_mask(header.transaction_count, chunk_index);
-  } else if (uses_short_ids_ && !status.has_short_ids && !claims.has_attempted_short_ids) {
+  } else if (matches_.get_needed_chunks()[chunk_index]) {
     request.kind = RequestKind::kShortIds;
   } else {
     const std::size_t max_count =

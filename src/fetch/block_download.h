@@ -4,9 +4,8 @@
 #include <map>
 #include <random>
 
-#include <boost/dynamic_bitset.hpp>
-
 #include "fetch/fetcher.h"
+#include "fetch/match_planner.h"
 #include "fetch/messages.h"
 
 namespace blockrelay {
@@ -50,12 +49,11 @@ class BlockDownload {
   /// Returns false, and changes nothing, if another request has claimed any of the data.
   bool claim_request(const FetchRequest& request);
   void release_request(const FetchRequest& request);
-  /// Excludes a repetition of a request for short IDs, which are optional.
-  void mark_attempted(const FetchRequest& request);
+  void add_short_ids(TimePoint now, FetchedShortIds reply);
+  /// Call periodically.
+  void handle_timeout(TimePoint now);
 
  private:
-  using ChunkSet = boost::dynamic_bitset<>;
-
   struct Source {
     ChunkSet verified_chunks;
     bool is_assumed_holder = false;
@@ -69,7 +67,6 @@ class BlockDownload {
   struct ChunkClaims {
     ChunkMask transactions;
     bool has_short_id_claim = false;
-    bool has_attempted_short_ids = false;
   };
 
   Source& get_source(LinkId link_id);
@@ -77,8 +74,7 @@ class BlockDownload {
   /// started one, or else a random one. Rationale: nodes that share one holder must get different
   /// chunks from it to exchange.
   std::size_t choose_chunk(const ChunkSet& chunks, const Source& source);
-  /// A block that only the stream supplies never allocates the per-chunk state.
-  void allocate_chunk_state();
+  void match_due_replies(TimePoint now);
   ChunkClaims get_claims(std::size_t chunk_index) const;
   void set_claim(const FetchRequest& request, bool is_claimed);
   FetchRequest build_chunk_request(std::size_t chunk_index, std::size_t target_reply_bytes) const;
@@ -87,12 +83,15 @@ class BlockDownload {
   std::size_t chunk_count_;
   std::minstd_rand random_;
   bool is_fetching_ = false;
-  bool uses_short_ids_ = false;
+  MatchPlanner matches_{assembly_};
+  /// Transactions have been requested since the last handle_timeout.
+  bool has_recent_request_ = false;
   std::map<LinkId, Source> sources_;
   bool has_chunk_roots_claim_ = false;
   /// Has only the requested chunks, so that its size does not follow from the header.
   std::map<std::size_t, ChunkClaims> claims_;
-  /// The chunks that have missing transactions without a claim.
+  /// The chunks that have missing transactions without a claim. The sets are empty until
+  /// start_fetch.
   ChunkSet requestable_chunks_;
   /// The chunks of which transactions have been requested.
   ChunkSet started_chunks_;

@@ -11,17 +11,18 @@ namespace {
 constexpr Duration kProgressCheckInterval = 20ms;
 
 /// Throws InputError if the payload is malformed or its chunk roots contradict the header.
-void add_payload(TimePoint now, BlockAssembly& assembly, SourceId source_id,
+void add_payload(TimePoint now, BlockDownload& download, SourceId source_id,
                  const FetchRequest& request, Bytes payload) {
-  const Header& header = assembly.get_header().header;
+  BlockAssembly& assembly = download.get_assembly();
+  const Header& header = download.get_header();
   WireReader reader(payload);
   if (request.kind == RequestKind::kChunkRoots) {
     assembly.add_chunk_roots(now, read_chunk_roots(reader, header));
   } else if (request.kind == RequestKind::kShortIds) {
     const std::size_t count =
         get_chunk_transaction_count(header.transaction_count, request.chunk_index);
-    assembly.add_short_ids(now, request.chunk_index,
-                           read_short_ids(reader, count, kMaxShortIdBits));
+    download.add_short_ids(now,
+                           {request.chunk_index, read_short_ids(reader, count, kMaxShortIdBits)});
   } else {
     assembly.add_transactions(now, request.chunk_index, source_id,
                               parse_transaction_payload(request, std::move(payload)));
@@ -152,6 +153,7 @@ void FetchClient::handle_announcement(TimePoint now, LinkId link_id,
 void FetchClient::handle_timeout(TimePoint now) {
   if (now < check_time_) return;
   check_time_ = kNoDeadline;
+  for (auto& [block_id, block] : blocks_) block.download.handle_timeout(now);
   scheduler_.detect_stalls(now);
   send_requests(now);
   scheduler_.balance_requests(now);
@@ -193,10 +195,8 @@ void FetchClient::handle_reply(TimePoint now, const RequestPipeline& pipeline,
   }
   BlockDownload& download = block->download;
   if (reply.payload.empty()) return download.handle_refusal(now, pipeline.get_link_id(), request);
-  download.mark_attempted(request);
   if (request.mask.any()) block->supplier_links.set(pipeline.get_link_id());
-  add_payload(now, download.get_assembly(), pipeline.get_source_id(), request,
-              std::move(reply.payload));
+  add_payload(now, download, pipeline.get_source_id(), request, std::move(reply.payload));
   download.update_chunk(request.chunk_index);
 }
 

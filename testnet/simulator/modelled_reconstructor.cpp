@@ -26,9 +26,10 @@ class ModelledReconstructor final : public Reconstructor {
     if (!input.id_sample.empty()) add_sample(input.id_sample);
     const bool had_matches = has_matches_;
     if (stream_.object == StreamObject::kBody && !has_matches_) check_matches(input, changes);
+    if (!input.short_ids.empty()) has_pool_misses_ = false;  // The pool may have changed.
     for (const FetchedShortIds& reply : input.short_ids) match_chunk(reply.chunk_index, changes);
     std::shared_ptr<const PartialList> partial_list;
-    if (has_matches_ && (!had_matches || changes.fetched.count > 0)) {
+    if (has_matches_ && (!had_matches || changes.fetched.count + changes.matched.count > 0)) {
       std::vector<ByteRange> ranges = list_erased_ranges();
       stream_.required_count = count_required_symbols(body_.get_list().size(), ranges);
       stream_.is_decoder_prepared = false;
@@ -119,8 +120,9 @@ class ModelledReconstructor final : public Reconstructor {
   }
 
   std::span<const std::uint32_t> load_pool_misses() {
-    if (get_missing_indexes_) {
-      missing_indexes_ = std::exchange(get_missing_indexes_, {})();
+    if (!std::exchange(has_pool_misses_, true)) {
+      missing_indexes_ = get_missing_indexes_();
+      for (Chunk& chunk : chunks_) chunk.pool_misses.reset();
       for (const std::uint32_t index : missing_indexes_) {
         chunks_[index / kChunkTransactionCount].pool_misses.set(index % kChunkTransactionCount);
       }
@@ -178,11 +180,11 @@ class ModelledReconstructor final : public Reconstructor {
 
   const CatalogEntry& entry_;
   const BlockBody& body_;
-  /// Empty once pool_misses is set.
   GetMissingIndexes get_missing_indexes_;
   std::vector<Chunk> chunks_;
   std::vector<std::uint32_t> missing_indexes_;
   std::optional<ModelledMatchChecker> checker_;
+  bool has_pool_misses_ = false;
   bool has_matches_ = false;
   bool has_chunk_roots_ = false;
   StreamProgress stream_;

@@ -239,8 +239,8 @@ TEST_F(AssemblyFault, AnyOrderOfCorrectAndWrongInputEndsWithTheCorrectBlock) {
       const bool is_faulty = random() % 3 == 0;
       ChunkContents contents = get_block_chunk(is_faulty ? other_block : block, chunk_index);
       if (random() % 4 == 0) {
-        harness.assembly->add_short_ids(harness.now, chunk_index,
-                                        compute_short_ids({block->block_id}, contents.ids));
+        harness.assembly->add_short_ids(
+            harness.now, {{chunk_index, compute_short_ids({block->block_id}, contents.ids)}});
         continue;
       }
       if (random() % 2) contents.transactions.resize(random() % contents.transactions.size());

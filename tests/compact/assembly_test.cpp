@@ -42,6 +42,21 @@ TEST(BlockAssembly, DecodesTheOutputOfBlockEncoderWithTheBodyFirst) {
   EXPECT_TRUE(harness.has_source_block());
 }
 
+TEST(BlockAssembly, RetainsOnlyThePoolSegmentsThatItUses) {
+  TestRandom random(1);
+  const BlockPtr block = make_random_block(random, 1'000);
+  PoolSnapshot pool = make_partial_pool(random, *block, 0.05);
+  pool.push_back(make_block_segment(make_random_block(random, 100)));
+  const std::weak_ptr<const void> used_owner = pool.front().owner, unused_owner = pool.back().owner;
+  AssemblyHarness harness(block, {});
+  harness.assembly = create_block_assembly(
+      *block, {&harness, [&] { return pool; }, [](TimePoint, const auto&) {}});
+  harness.send_manifest();
+  pool.clear();
+  EXPECT_FALSE(used_owner.expired());
+  EXPECT_TRUE(unused_owner.expired());
+}
+
 TEST(BlockAssembly, HandlesExtremeAndRepeatedTransactionsOnBothPaths) {
   TestRandom random(1);
   const Bytes largest = make_random_bytes(random, kMaxTransactionBytes);

@@ -94,6 +94,37 @@ TEST_F(FetchTransfer, FetchesAParentBeforeItsChild) {
   EXPECT_LT(client.fetcher.get_counters().received_bytes, 1.2 * parent->header.get_list_bytes());
 }
 
+TEST_F(FetchTransfer, HashesALargePoolOnlyOnceOrTwicePerBlock) {
+  const BlockPtr block = make_random_block(random, 40'000);
+  network.cache_at_peers(block);
+  client.pool = make_partial_pool(random, *block, 0.05);
+  client.pool.insert(client.pool.end(), 25, make_block_segment(make_random_block(random, 20'000)));
+  client.fetch_block(*block);
+  EXPECT_LT(to_milliseconds(network.run_until_complete()), 400);
+  EXPECT_TRUE(client.has_block(*block));
+  EXPECT_LE(client.match_count, 2u);
+}
+
+TEST(FetchMatch, MatchesAgainWhenThePoolHasGrown) {
+  TestRandom random(1);
+  const BlockPtr block = make_random_block(random, 40'000);
+  for (const FetchMode mode : {FetchMode::kMatched, FetchMode::kWhole}) {
+    FetchNetwork network({.node_count = 2, .rtt = 40ms, .uplink_mbps = {20}});
+    network.cache_at_peers(block);
+    FetchNode& client = network.get_node(0);
+    client.pool = {make_block_segment(make_random_block(random, 1'000))};
+    client.fetch_block(*block, mode);
+    network.advance_time(500ms);
+    const std::size_t match_count = client.match_count;
+    network.advance_time(500ms);
+    EXPECT_EQ(client.match_count, match_count) << "the pool has not changed";
+    client.pool = make_partial_pool(random, *block, 0.05);
+    network.run_until_complete();
+    EXPECT_TRUE(client.has_block(*block));
+    EXPECT_LT(client.fetcher.get_counters().received_bytes, block->header.get_list_bytes() / 2);
+  }
+}
+
 TEST(FetchBalance, UnequalPeersFinishTogether) {
   TestRandom random(1);
   const BlockPtr block = make_random_block(random, 50'000);

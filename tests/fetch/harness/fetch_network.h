@@ -47,6 +47,8 @@ class FetchNode final : public BlockLookup, public TransportListener, public Job
   std::function<void(Bytes& message)> alter_data_message;
   std::set<LinkId> peers, banned_peers, credited_peers;
   std::size_t disk_read_count = 0, relayed_header_count = 0;
+  /// The jobs that have hashed the pool.
+  std::size_t match_count = 0;
   const std::unique_ptr<Transport> transport = create_paced_transport({});
   Fetcher fetcher;
   std::map<BlockId, std::unique_ptr<BlockAssembly>> assemblies;

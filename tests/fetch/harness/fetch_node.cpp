@@ -119,6 +119,7 @@ void FetchNode::handle_message(TimePoint now, LinkId link_id, ByteSpan message) 
 }
 
 void FetchNode::submit_job(Job job) {
+  match_count += job.kind == JobKind::kMatchPool;
   network_.schedule_event(network_.get_time() + kJobDuration, node_index_, [this, job] {
     job.run();
     job.complete(network_.get_time());
