@@ -32,6 +32,10 @@ class JobAssembly final : public BlockAssembly {
   std::size_t count_known_transactions() const override {
     return count_entries(context_.get_known_transactions());
   }
+  void resume_match() override {
+    context_.reserve_memory = {};
+    if (std::exchange(is_match_deferred_, false)) start_step_if_needed();
+  }
   std::span<const Hash> get_chunk_roots() const override { return chunk_roots_; }
   ChunkStatus get_chunk_status(std::size_t chunk_index) const override {
     if (!statuses_.empty()) return statuses_.at(chunk_index);
@@ -79,6 +83,7 @@ class JobAssembly final : public BlockAssembly {
   AssemblyStatistics statistics_;
   TransactionTotal matched_;
   bool has_sample_ = false;
+  bool is_match_deferred_ = false;
   bool is_step_running_ = false;
   bool is_finished_ = false;
 };
@@ -119,6 +124,7 @@ void JobAssembly::add_symbol(TimePoint now, StreamObject object, std::size_t sym
                              const SharedBytes& symbol) {
   if (is_finished_) return;
   if (!statistics_.first_symbol_time) statistics_.first_symbol_time = now;
+  ++statistics_.received_symbol_count;
   symbols_.add_symbol(object, {symbol_index, symbol});
   record_phase_time(now);
   start_step_if_needed();
@@ -180,7 +186,10 @@ void JobAssembly::mark_input_pending(const FetchedTransactions& reply) {
 }
 
 void JobAssembly::start_step_if_needed() {
-  if (is_step_running_ || is_finished_) return;
+  if (context_.reserve_memory && symbols_.get_demand().phase == SymbolDemand::Phase::kMatching) {
+    is_match_deferred_ = !std::exchange(context_.reserve_memory, {})();
+  }
+  if (is_step_running_ || is_finished_ || is_match_deferred_) return;
   const bool has_other_input = !input_.id_sample.empty() || !input_.short_ids.empty() ||
                                !input_.transactions.empty() || input_.chunk_roots.size() > 1;
   if (!symbols_.fill_step_input(input_) && !has_other_input && chunk_count_ > 0) return;

@@ -33,6 +33,7 @@ struct FetchedShortIds {
 };
 
 struct AssemblyStatistics {
+  std::size_t received_symbol_count = 0;
   std::size_t matched_transaction_count = 0;
   /// Transactions that the pool did not supply. Without a manifest, set on completion.
   std::size_t missing_transaction_count = 0;
@@ -86,6 +87,9 @@ class BlockAssembly : public SymbolSink {
   /// Returns the number of transactions that a match would hash.
   virtual std::size_t count_known_transactions() const = 0;
 
+  /// Starts the match that AssemblyContext::reserve_memory has deferred, if there is one.
+  virtual void resume_match() = 0;
+
   /// Empty until known. A block with one chunk has them from the start.
   virtual std::span<const Hash> get_chunk_roots() const = 0;
   virtual ChunkStatus get_chunk_status(std::size_t chunk_index) const = 0;
@@ -108,6 +112,10 @@ struct AssemblyContext {
   /// on the event loop thread.
   std::function<PoolSnapshot()> get_known_transactions;
   AssemblyListener listener;
+  /// Optional. Called once, before the manifest's match allocates memory for the whole block. If it
+  /// returns false, the assembly only queues symbols until resume_match. It must not call the
+  /// assembly.
+  std::function<bool()> reserve_memory;
 };
 
 /// The simulator substitutes a cost model for create_block_assembly.

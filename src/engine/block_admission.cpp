@@ -110,7 +110,12 @@ std::optional<BlockTracker::Verdict> BlockTracker::check_budgets(const HeaderOff
       (relayed_ids_.contains(offer.header.block_id) || !has_save_capacity(header))) {
     return {{TrackerOutcome::kRefused}};
   }
-  if (!announced_budget_.has_capacity(header.producer_key, header)) {
+  ProducerBudget::Usage usage = symbol_budget_.get_usage(header.producer_key);
+  // Half of the limit, so that a block that release_excess_symbols has released does not return.
+  const bool has_many_symbols =
+      usage.block_count > 1 && 2 * usage.byte_count > ProducerBudget::kMaxBytes;
+  usage += announced_budget_.get_usage(header.producer_key);
+  if (has_many_symbols || usage.block_count >= ProducerBudget::kMaxBlockCount) {
     return {{TrackerOutcome::kRefused, RefusalReason::kProducerBudget}};
   }
   if (exceeds_growth_limit(offer.header)) {

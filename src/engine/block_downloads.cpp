@@ -10,21 +10,30 @@ namespace {
 /// Lets the holders of a stalled block report that they have pruned it.
 constexpr Duration kStallRetryDelay = 1s;
 
+/// An announced block is one too, so that abandoned announcements cannot delay a held block.
+bool is_download_candidate(const BlockRecord& record) {
+  return record.state == BlockRecord::State::kMissing ||
+         (record.state == BlockRecord::State::kAssembling &&
+          record.reservation == BlockRecord::Reservation::kAwaited && !record.holders.empty());
+}
+
 }  // namespace
 
 void BlockTracker::start_downloads(TimePoint now, const std::multimap<PublicKey, BlockId>& gaps) {
   if (has_new_rejections_) apply_decisions();
   growth_limiter_.update_levels(now, save_budget_);
   assign_sponsors(gaps);
+  grant_reservations();
   const ProducerBudget::Usage unsaved = save_budget_.get_total_usage();
   DownloadWindow window(unsaved.block_count, unsaved.byte_count, is_pool_effective_);
   std::vector<Record*> candidates;
   for (auto& [block, record] : records_) {
     if (record.state < State::kAssembling) update_delay(record);
-    if (record.state == State::kAssembling && !record.is_announced && !record.holders.empty()) {
+    if (record.state == State::kAssembling && record.reservation == Reservation::kDownload &&
+        !record.holders.empty()) {
       window.add_download(record.get_header(), record.holders, now - record.progress_time,
                           record.summary.first_fetched_time.has_value());
-    } else if (record.state == State::kMissing &&
+    } else if (is_download_candidate(record) &&
                now - record.stall_time.value_or(kDistantPast) >= kStallRetryDelay) {
       candidates.push_back(&record);
     }
@@ -34,12 +43,16 @@ void BlockTracker::start_downloads(TimePoint now, const std::multimap<PublicKey,
   for (const bool is_first_pass : {true, false}) {
     for (Record* record : candidates) {
       const Header& header = record->get_header();
-      if (record->state != State::kMissing || (is_first_pass && !is_branch_start(header))) continue;
+      if (!is_download_candidate(*record) || (is_first_pass && !is_branch_start(header))) continue;
       const bool raises_tip = is_first_pass && header.height == index_.get_tip().height + 1;
       if (!raises_tip && !window.has_capacity(header, record->holders)) continue;
       const std::optional<PublicKey> payer = find_payer(*record, /*must_be_idle=*/is_first_pass);
       if (!payer || !can_save(*record)) continue;
-      start_assembly(now, *record, HeaderSource::kHeldLog, *payer);
+      if (record->state == State::kMissing) {
+        start_assembly(now, *record, HeaderSource::kHeldLog, *payer);
+      } else {
+        set_reservation(*record, Reservation::kDownload, *payer);
+      }
       window.add_download(header, record->holders, /*idle_duration=*/{}, /*has_data=*/false);
     }
   }
@@ -48,7 +61,8 @@ void BlockTracker::start_downloads(TimePoint now, const std::multimap<PublicKey,
 std::optional<PublicKey> BlockTracker::find_payer(const Record& record, bool must_be_idle) const {
   const auto has_capacity = [&](const PublicKey& key) {
     return must_be_idle ? download_budget_.get_usage(key).block_count == 0
-                        : download_budget_.has_capacity(key, record.get_header());
+                        : download_budget_.has_capacity(
+                              key, ProducerBudget::get_assembly_bytes(record.get_header()));
   };
   const PublicKey& producer_key = record.get_header().producer_key;
   if (!exceeds_growth_limit(record.summary.header) && has_capacity(producer_key)) {

@@ -15,6 +15,13 @@ namespace blockrelay {
 struct BlockRecord {
   enum class State : std::uint8_t { kMissing, kDelayed, kAssembling, kSaving, kVerified, kHeld };
   static constexpr std::size_t kStateCount = 6;
+  /// What an assembling block is charged for.
+  enum class Reservation : std::uint8_t {
+    kNone,       ///< It is announced, and has only symbols.
+    kAwaited,    ///< The same, and its match or fetch waits for memory.
+    kAnnounced,  ///< The whole block, in the budget of announced blocks.
+    kDownload,   ///< The whole block, in the budget of downloads.
+  };
 
   /// Has the header, and the times of the latest attempt.
   BlockSummary summary;
@@ -31,8 +38,9 @@ struct BlockRecord {
   // kAssembling.
   /// The producer or the sponsor, whose limits have admitted this attempt.
   PublicKey payer{};
-  /// The block counts against the budget of announced blocks.
-  bool is_announced = false;
+  Reservation reservation = Reservation::kNone;
+  /// The received symbols as of poll_time, until the block has a reservation.
+  std::size_t symbol_bytes = 0;
   /// The latest supply, fetched data, completed job or new holder, plus the time since then during
   /// which the block has waited behind other fetches.
   TimePoint progress_time;
@@ -47,6 +55,7 @@ struct BlockRecord {
   const Header& get_header() const { return summary.header.header; }
   const BlockId& get_block_id() const { return summary.header.block_id; }
   BlockReference get_reference() const { return get_block_reference(summary.header); }
+  bool has_reservation() const { return reservation >= Reservation::kAnnounced; }
   /// Returns true if the current attempt has fetched data, or has verified the block.
   bool has_data() const {
     return state > State::kAssembling ||

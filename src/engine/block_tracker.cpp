@@ -62,7 +62,9 @@ void BlockTracker::start_assembly(TimePoint now, Record& record, HeaderSource so
                                                                    : BlockOrigin::kSynchronisation,
                     .start_time = now};
   record.payer = payer;
-  record.is_announced = source != HeaderSource::kHeldLog;
+  record.reservation =
+      source == HeaderSource::kHeldLog ? Reservation::kDownload : Reservation::kNone;
+  record.symbol_bytes = 0;
   record.progress_time = record.poll_time = now;
   set_state(record, State::kAssembling);
   push_action(StartAssembly{record.summary.header});
@@ -85,8 +87,7 @@ bool BlockTracker::prefers_fetch(const Header& header, Duration link_age) const 
   return header.height > 1 && !is_pool_effective_ && link_age < kRetainedStreamPeriod;
 }
 
-void BlockTracker::handle_supply(TimePoint now, const BlockId& block_id, bool is_supplying,
-                                 TimePoint fetch_time) {
+void BlockTracker::handle_supply(TimePoint now, const BlockId& block_id, const Supply& supply) {
   Record& record = get_record(block_id, State::kAssembling);
   BlockSummary& summary = record.summary;
   const Duration elapsed = now - std::exchange(record.poll_time, now);
@@ -94,15 +95,21 @@ void BlockTracker::handle_supply(TimePoint now, const BlockId& block_id, bool is
   if (!record.holders.empty() && now - get_last_transfer_time() < kMaxFetchGap) {
     record.progress_time = std::min(now, record.progress_time + elapsed);
   }
-  record_fetch_time(record, fetch_time);
+  record_fetch_time(record, supply.fetch_time);
+  if (!record.has_reservation()) {
+    charge_budget(record, -1);
+    record.symbol_bytes = supply.symbol_bytes;
+    charge_budget(record, 1);
+  }
 
-  if (is_supplying && now - summary.start_time < kMaxSupplyDuration) {
+  if (supply.is_supplying && now - summary.start_time < kMaxSupplyDuration) {
     record.progress_time = now;
     if (!record.holders.empty() && now - summary.start_time >= kSlowStreamDuration)
       last_slow_stream_time_ = now;
   } else if (!summary.fetch_start_time && record.get_header().transaction_count > 0 &&
              (summary.origin == BlockOrigin::kSynchronisation || !record.holders.empty() ||
-              now - record.progress_time >= kCutThroughFetchDelay)) {
+              now - record.progress_time >= kCutThroughFetchDelay) &&
+             reserve_memory(block_id)) {
     summary.fetch_start_time = now;
     const bool is_old = !is_pool_effective_ &&
                         get_max_missing_height() >= record.get_header().height + kCatchUpDepth;
@@ -313,7 +320,8 @@ void BlockTracker::check_invariants() const {
   BlockTracker expected(index_, validator_, growth_limiter_);
   for (const auto& [block, record] : records_) {
     Record& copy = expected.add_record(record.summary.header);
-    copy.is_announced = record.is_announced;
+    copy.reservation = record.reservation;
+    copy.symbol_bytes = record.symbol_bytes;
     copy.payer = record.payer;
     expected.set_state(copy, record.state);
     const bool is_held = record.state == State::kHeld;
@@ -327,7 +335,8 @@ void BlockTracker::check_invariants() const {
   }
   BLOCKRELAY_CHECK(records_by_id_.size() + get_count(State::kHeld) == records_.size() &&
                    counts_ == expected.counts_);
-  BLOCKRELAY_CHECK(announced_budget_ == expected.announced_budget_ &&
+  BLOCKRELAY_CHECK(symbol_budget_ == expected.symbol_budget_ &&
+                   announced_budget_ == expected.announced_budget_ &&
                    download_budget_ == expected.download_budget_ &&
                    save_budget_ == expected.save_budget_);
 }
@@ -363,9 +372,7 @@ void BlockTracker::resolve_record(Record& record) {
 }
 
 void BlockTracker::set_state(Record& record, State state) {
-  if (const auto [budget, key] = find_budget(record); budget != nullptr) {
-    budget->remove_block(key, record.get_header());
-  }
+  charge_budget(record, -1);
   // A stream refers to the assembly, so it is released first.
   if (record.state >= State::kAssembling && state < State::kAssembling) {
     push_action(ReleaseBlock{record.get_block_id()});
@@ -381,15 +388,7 @@ void BlockTracker::set_state(Record& record, State state) {
   }
   --counts_[static_cast<std::size_t>(std::exchange(record.state, state))];
   ++counts_[static_cast<std::size_t>(state)];
-  if (const auto [budget, key] = find_budget(record); budget != nullptr) {
-    budget->add_block(key, record.get_header());
-  }
-}
-
-std::pair<ProducerBudget*, PublicKey> BlockTracker::find_budget(const Record& record) {
-  if (record.state == State::kSaving) return {&save_budget_, record.get_header().producer_key};
-  if (record.state != State::kAssembling) return {};
-  return {record.is_announced ? &announced_budget_ : &download_budget_, record.payer};
+  charge_budget(record, 1);
 }
 
 void BlockTracker::record_fetch_time(Record& record, TimePoint fetch_time) {

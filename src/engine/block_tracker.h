@@ -26,6 +26,10 @@ struct StartFetch {
   BlockId block_id{};
   FetchMode mode{};
 };
+/// The block has obtained the reservation for which it was waiting.
+struct ResumeMatch {
+  BlockId block_id{};
+};
 /// The block has left kAssembling. Its fetch must end before assembly is destroyed.
 struct ReleaseAssembly {
   BlockId block_id{};
@@ -76,6 +80,10 @@ struct ResolveBlock {
 /// erased when a decision of the ledger makes it unneeded. The BlockIndex has the durable states.
 ///
 /// - An assembling block is fetched unless the Propagation is supplying it; see handle_supply.
+/// - An announced block is charged for its symbols until its match or fetch needs memory for the
+///   whole block. It then waits for a reservation, lowest height first, and still forwards symbols.
+///   Excess symbols release the highest block. Rationale: a refused stream has to be fetched, and
+///   delivery waits for the lowest block.
 /// - Announced blocks and downloads have separate ProducerBudgets. Rationale: a producer's
 ///   abandoned announcements must not delay one of its blocks that a peer holds.
 /// - A download that its producer's limits refuse is charged to a sponsor, which is the producer of
@@ -86,15 +94,17 @@ struct ResolveBlock {
 /// - A header that a fetching peer relays gets one attempt. Rationale: nodes would otherwise
 ///   restart each other's fetches of a block that cannot be completed.
 ///
-/// Worst case: a peer keeps kMaxLogCredit records missing, and a producer keeps two ProducerBudgets
-/// of blocks assembling and stores blocks at its GrowthLimit. Neither delays another's block.
-/// Complexity for n records: O(log n), or O(n log n) for the functions that name no block.
-class BlockTracker
-    : public ActionQueue<StartAssembly, AddHolder, StartFetch, ReleaseAssembly, ReleaseBlock,
-                         ReportStall, SaveBlock, ReportDelay, ResolveBlock, SaveRefusal> {
+/// Worst case: a peer keeps kMaxLogCredit records missing, and a producer keeps three
+/// ProducerBudgets of blocks assembling and stores blocks at its GrowthLimit. Neither delays
+/// another's block. Complexity for n records: O(log n), or O(n log n) for the functions that name
+/// no block.
+class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, ResumeMatch,
+                                        ReleaseAssembly, ReleaseBlock, ReportStall, SaveBlock,
+                                        ReportDelay, ResolveBlock, SaveRefusal> {
  public:
   using Record = BlockRecord;
   using State = BlockRecord::State;
+  using Reservation = BlockRecord::Reservation;
 
   struct Verdict {
     enum class Outcome { kTracked, kUnneeded, kRefused, kRequiresLookup, kRequiresSignature };
@@ -103,6 +113,15 @@ class BlockTracker
     /// Set if the refusal is to be reported.
     std::optional<RefusalReason> refusal_reason;
     bool has_rejected_parent = false;
+  };
+
+  struct Supply {
+    /// The Propagation's answer.
+    bool is_supplying = false;
+    /// When fetched data of the block last arrived.
+    TimePoint fetch_time = kDistantPast;
+    /// All symbols that the block has received.
+    std::size_t symbol_bytes = 0;
   };
 
   /// The first stall's timeout; each stall of a block doubles it, so that a slow holder succeeds.
@@ -133,10 +152,12 @@ class BlockTracker
   // These require an assembling block.
   BlockAssembly& set_assembly(const BlockId& block_id, std::unique_ptr<BlockAssembly> assembly);
   void set_early_offer(const BlockId& block_id, EarlyOffer offer);
-  /// Call often. is_supplying is the Propagation's answer, and fetch_time is when fetched data of
-  /// the block last arrived, or kDistantPast.
-  void handle_supply(TimePoint now, const BlockId& block_id, bool is_supplying,
-                     TimePoint fetch_time);
+  /// As in AssemblyContext. ResumeMatch follows if it returns false.
+  bool reserve_memory(const BlockId& block_id);
+  /// Call often.
+  void handle_supply(TimePoint now, const BlockId& block_id, const Supply& supply);
+  /// Call after handle_supply. Releases the highest blocks of a producer with too many symbols.
+  void release_excess_symbols();
   void handle_assembly_progress(TimePoint now, const BlockId& block_id);
   void handle_verified_block(TimePoint now, const BlockPtr& block,
                              const AssemblyStatistics& statistics, TimePoint fetch_time);
@@ -218,8 +239,11 @@ class BlockTracker
   void erase_record(Record& record);
   void resolve_record(Record& record);
   void set_state(Record& record, State state);
-  /// Returns the budget that the record uses, or null, and the producer that it is charged to.
-  std::pair<ProducerBudget*, PublicKey> find_budget(const Record& record);
+  /// sign is 1 to charge the record to the budget that it uses, if any, or -1 to undo that.
+  void charge_budget(const Record& record, int sign);
+  void set_reservation(Record& record, Reservation reservation, const PublicKey& payer);
+  /// Gives the free capacity of announced_budget_ to the lowest blocks that wait for it.
+  void grant_reservations();
   void start_assembly(TimePoint now, Record& record, HeaderSource source, const PublicKey& payer);
   void stall_assembly(TimePoint now, Record& record);
   void return_to_missing(Record& record);
@@ -237,6 +261,7 @@ class BlockTracker
   std::map<BlockId, Record*> records_by_id_;
   /// Indexed by State.
   std::array<std::size_t, Record::kStateCount> counts_{};
+  ProducerBudget symbol_budget_;
   ProducerBudget announced_budget_;
   ProducerBudget download_budget_;
   ProducerBudget save_budget_;

@@ -147,8 +147,9 @@ void NodeEngine::execute_action(TimePoint now, const StartAssembly& action) {
   cache_.evict_grandparent(action.header.header);
   std::unique_ptr<BlockAssembly> assembly;
   try {
-    assembly =
-        create_assembly_(action.header, {&job_runner_, get_known_transactions, handle_update});
+    assembly = create_assembly_(action.header,
+                                {&job_runner_, get_known_transactions, handle_update,
+                                 [this, block_id] { return tracker_.reserve_memory(block_id); }});
   } catch (const std::bad_alloc&) {
     return handle_assembly_update(now, block_id, {.is_out_of_memory = true});
   }
@@ -168,14 +169,21 @@ void NodeEngine::poll_supplies(TimePoint now) {
     const BlockId& block_id = assembly->get_header().block_id;
     const bool is_supplying = propagation_->is_supplying_block(now, block_id) ||
                               draft_receiver_.is_supplying_block(now, assembly->get_header());
-    tracker_.handle_supply(now, block_id, is_supplying, fetcher_.get_last_progress_time(block_id));
+    tracker_.handle_supply(now, block_id,
+                           {is_supplying, fetcher_.get_last_progress_time(block_id),
+                            assembly->get_statistics().received_symbol_count * kSymbolBytes});
   }
+  tracker_.release_excess_symbols();
   run_actions(now);
 }
 
 void NodeEngine::execute_action(TimePoint now, const StartFetch& action) {
   ++reporter_.get_counters().fetch_fallback_count;
   fetcher_.start_fetch(now, action.block_id, action.mode);
+}
+
+void NodeEngine::execute_action(TimePoint, const ResumeMatch& action) {
+  if (BlockAssembly* assembly = tracker_.find_assembly(action.block_id)) assembly->resume_match();
 }
 
 void NodeEngine::handle_assembly_update(TimePoint now, BlockId block_id,

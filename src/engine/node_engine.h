@@ -149,6 +149,7 @@ class NodeEngine final : public Engine, TransportListener {
   void execute_action(TimePoint now, const StartAssembly& action);
   void execute_action(TimePoint now, const AddHolder& action);
   void execute_action(TimePoint now, const StartFetch& action);
+  void execute_action(TimePoint now, const ResumeMatch& action);
   void execute_action(TimePoint now, const ReleaseAssembly& action);
   void execute_action(TimePoint now, const ReleaseBlock& action);
   void execute_action(TimePoint now, const ReportStall& action);

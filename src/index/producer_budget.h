@@ -11,9 +11,10 @@ class ProducerBudget {
  public:
   /// Any two blocks fit, whatever their size.
   static constexpr std::size_t kMinBlockCount = 2;
-  /// Higher limits stream longer bursts of one producer's blocks, and give it more memory.
+  /// Higher limits let a node lag further behind a producer's streams, and give it more memory.
   static constexpr std::size_t kMaxBlockCount = 64;
-  static constexpr std::size_t kMaxBytes = 256 << 20;
+  /// Eight nominal blocks.
+  static constexpr std::size_t kMaxBytes = 320 << 20;
 
   struct Usage {
     std::size_t block_count = 0;
@@ -25,11 +26,18 @@ class ProducerBudget {
     bool operator==(const Usage&) const = default;
   };
 
-  bool has_capacity(const PublicKey& producer_key, const Header& header) const;
+  /// Returns the memory of a block under reconstruction: its list, and the ID, offset and slot of
+  /// each transaction.
+  static std::size_t get_assembly_bytes(const Header& header) {
+    return header.get_list_bytes() +
+           header.transaction_count * (sizeof(Hash) + sizeof(std::uint32_t) + sizeof(ByteSpan));
+  }
+
+  bool has_capacity(const PublicKey& producer_key, std::size_t byte_count) const;
   Usage get_usage(const PublicKey& producer_key) const;
   const Usage& get_total_usage() const { return total_usage_; }
-  void add_block(const PublicKey& producer_key, const Header& header);
-  void remove_block(const PublicKey& producer_key, const Header& header);
+  void add_block(const PublicKey& producer_key, std::size_t byte_count);
+  void remove_block(const PublicKey& producer_key, std::size_t byte_count);
   bool operator==(const ProducerBudget&) const = default;
 
  private:

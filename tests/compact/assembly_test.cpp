@@ -57,6 +57,25 @@ TEST(BlockAssembly, RetainsOnlyThePoolSegmentsThatItUses) {
   EXPECT_TRUE(unused_owner.expired());
 }
 
+TEST(BlockAssembly, OnlyQueuesSymbolsWhileItsMemoryIsRefused) {
+  TestRandom random(1);
+  const BlockPtr block = make_random_block(random, 1'000);
+  AssemblyHarness harness(block, {});
+  int request_count = 0;
+  harness.assembly = create_block_assembly(
+      *block, {&harness, [] { return PoolSnapshot(); }, [](TimePoint, const auto&) {},
+               [&] { return ++request_count > 1; }});
+  harness.run_jobs();
+  harness.completed_job_kinds.clear();
+  harness.send_manifest();
+  harness.send_body_symbols(get_row_count(block->header.get_list_bytes()));
+  EXPECT_EQ(request_count, 1);
+  EXPECT_TRUE(harness.completed_job_kinds.empty());
+  harness.assembly->resume_match();
+  harness.run_jobs();
+  EXPECT_TRUE(harness.assembly->get_statistics().verified_time);
+}
+
 TEST(BlockAssembly, HandlesExtremeAndRepeatedTransactionsOnBothPaths) {
   TestRandom random(1);
   const Bytes largest = make_random_bytes(random, kMaxTransactionBytes);

@@ -12,6 +12,16 @@ struct TrackerTest : testing::Test, TrackerHarness {
     return *std::prev(blocks.end());
   }
 
+  /// Every announcement must be admitted.
+  std::vector<BlockPtr> announce_chain(std::size_t block_count, std::uint8_t producer = 0) {
+    std::vector<BlockPtr> chain;
+    while (chain.size() < block_count) {
+      chain.push_back(make_block(producer, chain.empty() ? nullptr : chain.back()));
+      EXPECT_EQ(offer_header(chain.back(), HeaderSource::kPropagation), Outcome::kTracked);
+    }
+    return chain;
+  }
+
   /// Returns how long the block assembles without progress before it stalls.
   Duration measure_stall_timeout(const BlockPtr& stalling_block) {
     const TimePoint start_time = now;
@@ -185,8 +195,45 @@ TEST_F(TrackerTest, HeldDescendantSponsorsThroughItsGap) {
 }
 
 TEST_F(TrackerTest, ComposedBlockNeedsTheBudgetOfAnAnnouncedOne) {
-  for (int count = 0; count < 2; ++count) offer_header(make_block(0), HeaderSource::kPropagation);
+  announce_chain(ProducerBudget::kMaxBlockCount);
   EXPECT_EQ(submit_block(block), Outcome::kRefused);
+}
+
+TEST_F(TrackerTest, AnnouncedBlocksObtainMemoryLowestFirst) {
+  const std::vector<BlockPtr> chain = announce_chain(5);
+  for (const std::size_t index : {4, 3, 2, 0, 1})
+    EXPECT_EQ(reserve_memory(chain[index]), index >= 3);
+  EXPECT_TRUE(reserve_memory(announce_chain(1, /*producer=*/1)[0]));
+  verify_block(chain[4]);
+  run_update();
+  for (const std::size_t index : {0, 1, 2})
+    EXPECT_EQ(assemblies.at(chain[index]->block_id).is_resumed, index == 0);
+}
+
+TEST_F(TrackerTest, HeldBlockDoesNotWaitForTheMemoryOfAbandonedOnes) {
+  for (const BlockPtr& abandoned_block : announce_chain(2)) reserve_memory(abandoned_block);
+  offer_header(block, HeaderSource::kPropagation);
+  now += 1s;
+  poll_supply(block, /*is_supplying=*/false);
+  EXPECT_FALSE(assemblies.at(block->block_id).is_fetching);
+  offer_held_blocks({block});
+  poll_supply(block, /*is_supplying=*/false);
+  EXPECT_TRUE(assemblies.at(block->block_id).is_fetching);
+}
+
+TEST_F(TrackerTest, ExcessSymbolsReleaseTheHighestBlocks) {
+  const std::vector<BlockPtr> chain = announce_chain(5);
+  const BlockPtr other_block = announce_chain(5, /*producer=*/1).back();
+  for (const BlockPtr& streamed_block : chain) {
+    tracker.handle_supply(now, streamed_block->block_id,
+                          {.is_supplying = true, .symbol_bytes = ProducerBudget::kMaxBytes / 3});
+  }
+  tracker.release_excess_symbols();
+  execute_actions();
+  for (std::size_t index = 0; index < chain.size(); ++index)
+    EXPECT_EQ(assemblies.contains(chain[index]->block_id), index < 3);
+  EXPECT_TRUE(assemblies.contains(other_block->block_id));
+  EXPECT_EQ(offer_header(chain.back(), HeaderSource::kPropagation), Outcome::kRefused);
 }
 
 TEST_F(TrackerTest, SlowDiskDefersOneProducersSavesButNotAnothers) {

@@ -23,6 +23,7 @@ class TrackerHarness : private JobRunner {
   struct Assembly {
     const BlockAssembly* address = nullptr;
     bool is_fetching = false;
+    bool is_resumed = false;
     std::set<LinkId> holders;
   };
 
@@ -55,8 +56,14 @@ class TrackerHarness : private JobRunner {
   }
 
   void poll_supply(const BlockPtr& block, bool is_supplying, TimePoint fetch_time = kDistantPast) {
-    tracker.handle_supply(now, block->block_id, is_supplying, fetch_time);
+    tracker.handle_supply(now, block->block_id, {is_supplying, fetch_time});
     execute_actions();
+  }
+
+  bool reserve_memory(const BlockPtr& block) {
+    const bool is_reserved = tracker.reserve_memory(block->block_id);
+    execute_actions();
+    return is_reserved;
   }
 
   void verify_block(const BlockPtr& block) {
@@ -138,6 +145,9 @@ class TrackerHarness : private JobRunner {
   }
   void execute_action(const StartFetch& action) {
     EXPECT_FALSE(std::exchange(assemblies.at(action.block_id).is_fetching, true));
+  }
+  void execute_action(const ResumeMatch& action) {
+    EXPECT_FALSE(std::exchange(assemblies.at(action.block_id).is_resumed, true));
   }
   void execute_action(const ReleaseAssembly& action) {
     EXPECT_EQ(assemblies.at(action.block_id).address, action.assembly.get());

@@ -114,16 +114,18 @@ class RandomTrackerRun : public TrackerHarness {
   }
 
   void check_limits() {
-    std::erase_if(announced_ids_, [&](const BlockId& id) { return !assemblies.contains(id); });
-    std::map<PublicKey, int> announced_counts;
+    std::map<std::pair<PublicKey, BlockRecord::Reservation>, int> reserved_counts;
     int unsaved_count = 0;
     for (const BlockPtr& block : blocks_) {
       const BlockId& block_id = block->block_id;
-      EXPECT_LE(announced_counts[block->header.producer_key] += announced_ids_.contains(block_id),
-                2);
       unsaved_count += saving_ids.contains(block_id) && !published_ids_.contains(block_id);
+      if (!assemblies.contains(block_id)) continue;
+      const BlockRecord& record = *tracker.find_record(block_id);
+      const Assembly& assembly = assemblies.at(block_id);
+      EXPECT_TRUE(record.has_reservation() || !(assembly.is_fetching || assembly.is_resumed));
+      int& reserved_count = reserved_counts[{record.payer, record.reservation}];
+      EXPECT_LE(reserved_count += record.has_reservation(), 2);
     }
-    EXPECT_LE(assemblies.size() - announced_ids_.size(), 2u * kProducerCount);
     EXPECT_LE(unsaved_count, 4);
   }
 
@@ -194,7 +196,6 @@ class RandomTrackerRun : public TrackerHarness {
     EXPECT_TRUE(!is_rejected(block->header.parent_id) || is_refused(block) || previous_state ||
                 stored_ids.contains(block->block_id));
     if (previous_state == State::kAssembling || !assemblies.contains(block->block_id)) return;
-    announced_ids_.insert(block->block_id);
     EXPECT_TRUE(source != HeaderSource::kFetchRelay || relayed_ids_.insert(block->block_id).second);
   }
 
@@ -207,6 +208,8 @@ class RandomTrackerRun : public TrackerHarness {
     tracker.set_early_offer(block_id, {.partial_list = {.owner = partial_list}});
     if (const auto choice = random_() % 16; choice < 6) {
       poll_supply(block, /*is_supplying=*/choice < 2);
+    } else if (choice < 8) {
+      reserve_memory(block);
     } else if (choice < 14) {
       verify_block(block);
     } else if (choice == 14) {
@@ -238,7 +241,7 @@ class RandomTrackerRun : public TrackerHarness {
   TestRandom random_;
   /// A parent precedes its children.
   std::vector<BlockPtr> blocks_;
-  std::set<BlockId> announced_ids_, relayed_ids_, published_ids_, rejected_ids_, invalid_ids_;
+  std::set<BlockId> relayed_ids_, published_ids_, rejected_ids_, invalid_ids_;
   std::map<BlockId, std::weak_ptr<int>> partial_lists_;
 };
 

@@ -92,15 +92,15 @@ struct DraftLimits : testing::Test, FaultNetwork {
     return peer.get_engine().get_propagation_counters().accepted_symbol_count;
   }
 
-  /// Announces two large blocks, and withholds them.
+  /// Announces as many blocks as the budget admits, and withholds them.
   void exhaust_producer_budget() {
-    for (int count = 0; count < 2; ++count) {
+    for (std::size_t count = 0; count < ProducerBudget::kMaxBlockCount; ++count) {
       const BlockPtr block =
-          make_block([](Header& header) { header.transaction_bytes = kMaxBlockBytes; });
+          make_block([&](Header& header) { header.transaction_bytes = kMaxBlockBytes - count; });
       receiver.receive_datagram(
           faulty_node, ForgedStream(*block, Bytes(1), {}, ++forged_handle).make_announcement());
     }
-    ASSERT_EQ(receiver.get_status().assembling_block_count, 2u);
+    ASSERT_EQ(receiver.get_status().assembling_block_count, ProducerBudget::kMaxBlockCount);
   }
 
   void set_producer(const Producer& producer) {

@@ -92,7 +92,7 @@ TEST_F(Flood, AbandonedBlocksOfTheLargestSizeWithUnknownParents) {
     header.transaction_bytes = kMaxBlockBytes;
     announce_header(header, kFaultyKeyIndex, index);
   });
-  EXPECT_EQ(final_status.assembling_block_count, ProducerBudget::kMinBlockCount);
+  EXPECT_EQ(final_status.assembling_block_count, ProducerBudget::kMaxBlockCount);
 }
 
 TEST_F(Flood, AStreamsMemoryFollowsItsDataAndNotItsDeclaredSize) {
