@@ -146,6 +146,7 @@ function createBlocksSection(blocks, selectBlock) {
       "Eligible": (block) => formatNumber(block.eligible_count),
       "Never held": (block) => formatNumber(block.never_held_count),
       "Floor": (block) => formatMilliseconds(block.floor_ms),
+      "Limit": (block) => formatMilliseconds(block.limit_ms),
       "t50": (block) => formatHeldTime(block.t50_ms, [block]),
       "t95": (block) => formatHeldTime(block.t95_ms, [block]),
       "t100": (block) => formatHeldTime(block.t100_ms, [block]),

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <set>
 
+#include "testnet/report/limit.h"
 #include "testnet/report/statistics.h"
 
 namespace blockrelay::testnet {
@@ -105,6 +106,7 @@ Json report_catch_up(const Plan& plan, const RunRecord& record, std::size_t faul
           {"first_data_ms", first_data_ms},
           {"recovery_ms", recovery_ms},
           {"ideal_transfer_ms", round_to_thousandths(ideal_transfer_ms)},
+          {"limit_ms", round_to_thousandths(3 * kFaultRoundTripMs + ideal_transfer_ms)},
           {"catch_up_rate_percent", round_to_thousandths(rate_percent)}};
 }
 

@@ -6,6 +6,7 @@
 
 #include "testnet/report/diagnostics_report.h"
 #include "testnet/report/fault_report.h"
+#include "testnet/report/limit.h"
 #include "testnet/report/summary.h"
 
 namespace blockrelay::testnet {
@@ -53,7 +54,8 @@ double compute_delivered_t95_ms(const RunRecord& record, BlockOrdinal ordinal,
   return compute_percentile(times, 95);
 }
 
-Json report_block(const Plan& plan, const RunRecord& record, BlockOrdinal ordinal) {
+Json report_block(const Plan& plan, const RunRecord& record, BlockOrdinal ordinal,
+                  double limit_ms) {
   const PlannedBlock& planned = plan.blocks[ordinal];
   const BlockRecord& block = record.blocks[ordinal];
   const BlockCoverage coverage = compute_coverage(plan, record, ordinal);
@@ -84,6 +86,7 @@ Json report_block(const Plan& plan, const RunRecord& record, BlockOrdinal ordina
       {"t100_ms", compute_percentile(times, 100)},
       {"delivered_t95_ms", compute_delivered_t95_ms(record, ordinal, coverage)},
       {"floor_ms", compute_floor_ms(plan, record, ordinal, coverage)},
+      {"limit_ms", limit_ms},
       {"cpu_ms_per_node",
        round_to_thousandths(to_milliseconds(usage.node_cpu_time) / plan.get_node_count())},
       {"host_cpu_percent", block.host_cpu_percent},
@@ -221,9 +224,10 @@ ExitCode select_exit_code(const RunRecord& record, const Json& blocks) {
 }  // namespace
 
 RunResult create_report(const Plan& plan, const RunRecord& record, const RunLabels& labels) {
+  const std::vector<double> limits_ms = compute_limits_ms(plan, record);
   Json blocks = Json::array();
   for (BlockOrdinal ordinal = 0; ordinal < plan.blocks.size(); ++ordinal) {
-    blocks.push_back(report_block(plan, record, ordinal));
+    blocks.push_back(report_block(plan, record, ordinal, limits_ms[ordinal]));
   }
   Json violations = Json::array();
   for (const Violation& violation : record.violations) {

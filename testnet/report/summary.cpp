@@ -31,7 +31,7 @@ std::string format_blocks(const Json& blocks) {
   if (blocks.size() > kMaxListedBlockCount) return "";
   constexpr std::string_view kRowFormat = "{:>6} {:>9} {:>7} {:>9} {:>9} {:>9} {:>9} {:>9}{}\n";
   std::string text = fmt::format(kRowFormat, "block", "producer", "Mbit/s", "eligible", "t50",
-                                 "t95", "t100", "floor", "");
+                                 "t95", "t100", "limit", "");
   for (const Json& block : blocks) {
     std::string name = format_number(block, "index");
     if (block.at("competitor_index") != 0) name += "." + format_number(block, "competitor_index");
@@ -39,7 +39,7 @@ std::string format_blocks(const Json& blocks) {
         kRowFormat, name, format_number(block, "producer"),
         format_number(block, "producer_uplink_mbps"), format_number(block, "eligible_count"),
         format_time(block, "t50_ms"), format_time(block, "t95_ms"), format_time(block, "t100_ms"),
-        format_time(block, "floor_ms"), block.at("published") ? "" : "  (never published)");
+        format_time(block, "limit_ms"), block.at("published") ? "" : "  (never published)");
   }
   return text + '\n';
 }
