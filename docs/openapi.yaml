@@ -380,7 +380,7 @@ components:
       description: A 4xx status has changed nothing. After a 5xx status, repeat the request.
       headers:
         Retry-After:
-          description: Seconds. Accompanies not_held, catching_up and block_damaged.
+          description: Seconds. Accompanies status 503.
           schema: {type: integer}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 

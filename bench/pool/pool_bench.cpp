@@ -1,6 +1,7 @@
 // Pool operations. The arguments are the pool's transaction count and the batch size.
 #include <benchmark/benchmark.h>
 
+#include "base/clock.h"
 #include "pool/transaction_pool.h"
 #include "tests/support/blocks.h"
 
@@ -50,6 +51,68 @@ void remove_in_random_order(benchmark::State& state) {
   state.SetItemsProcessed(state.iterations() * state.range(0));
 }
 
+/// A pool of two blocks, which loses a random half at each block and gains as many new entries.
+class SteadyPool {
+ public:
+  explicit SteadyPool(const benchmark::State& state) : block_(make_pool_contents(state)) {
+    for (std::size_t index = 0; index < block_->body.get_transaction_count(); ++index)
+      transactions_.push_back(block_->body.get_transaction(index));
+    for (int round = 0; round < 3; ++round) {
+      if (round == 2) remove_block();
+      prepare_insertion();
+      insert_block();
+      choose_block();
+    }
+  }
+
+  /// The pool trusts the IDs, so the same bytes serve as new transactions.
+  void prepare_insertion() {
+    for (std::size_t index = 0; index < transactions_.size(); ++index) {
+      const std::uint64_t prefix = random_();
+      std::memcpy(ids_.emplace_back().data(), &prefix, sizeof(prefix));
+    }
+  }
+  void insert_block() {
+    constexpr std::size_t kRequestSize = 250;
+    for (std::size_t index = 0; index < transactions_.size(); index += kRequestSize) {
+      pool_.add_hashed_transactions(std::span(transactions_).subspan(index, kRequestSize),
+                                    get_block_ids().subspan(index, kRequestSize));
+    }
+  }
+  void choose_block() { std::ranges::shuffle(ids_, random_); }
+  void remove_block() {
+    BLOCKRELAY_CHECK(pool_.remove_transactions(get_block_ids()) == transactions_.size());
+    ids_.resize(ids_.size() - transactions_.size());
+  }
+
+ private:
+  std::span<const Hash> get_block_ids() const { return std::span(ids_).last(transactions_.size()); }
+
+  TestRandom random_{2};
+  BlockPtr block_;
+  std::vector<ByteSpan> transactions_;
+  std::vector<Hash> ids_;
+  TransactionPool pool_{kDefaultPoolBytes};
+};
+
+/// Reports the time of each step as a counter.
+void replace_block(benchmark::State& state) {
+  SteadyPool pool(state);
+  const auto measure_step = [&](const std::string& name, void (SteadyPool::*run_step)()) {
+    const auto start_time = std::chrono::steady_clock::now();
+    (pool.*run_step)();
+    state.counters[name + "_ms"].flags = benchmark::Counter::kAvgIterations;
+    state.counters[name + "_ms"].value +=
+        to_milliseconds(std::chrono::steady_clock::now() - start_time);
+  };
+  for (auto _ : state) {
+    measure_step("removal", &SteadyPool::remove_block);
+    pool.prepare_insertion();
+    measure_step("insertion", &SteadyPool::insert_block);
+    pool.choose_block();
+  }
+}
+
 void take_snapshot(benchmark::State& state) {
   TransactionPool pool(kDefaultPoolBytes);
   pool.add_transactions(make_pool_contents(state)->body.get_list());
@@ -65,6 +128,11 @@ BENCHMARK(insert_transactions)
 BENCHMARK(insert_with_eviction)->Args({1'500'000, 1'000})->Unit(benchmark::kMillisecond);
 BENCHMARK(remove_in_random_order)
     ->ArgsProduct({{200'000, 2'000'000}, {1, 100'000}})
+    ->Unit(benchmark::kMillisecond);
+BENCHMARK(replace_block)
+    ->Arg(150'000)
+    ->Arg(1'500'000)
+    ->Iterations(4)
     ->Unit(benchmark::kMillisecond);
 BENCHMARK(take_snapshot)->Arg(200'000)->Arg(2'000'000)->Iterations(1'000);
 

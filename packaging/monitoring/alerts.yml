@@ -36,7 +36,8 @@ groups:
 
       - alert: BlockrelayActionRequired
         # revoked_producer is permanent for a retired key whose blocks a wiped node needs.
-        expr: blockrelay_warning{kind!="revoked_producer"} == 1
+        # pool_eviction only costs time, and has its own alert.
+        expr: blockrelay_warning{kind!~"revoked_producer|pool_eviction"} == 1
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -131,6 +132,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks over 30% of block transactions"
           description: "Check that the ledger mirrors its pool, and max_pool_bytes."
+
+      - alert: BlockrelayPoolEvictions
+        expr: increase(blockrelay_pool_evictions_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} evicts transactions from its full pool"
+          description: "Raise max_pool_bytes, or have the ledger remove what leaves its own pool."
 
       - alert: BlockrelaySocketDrops
         expr: increase(blockrelay_socket_drops_total[10m]) > 0

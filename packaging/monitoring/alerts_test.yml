@@ -96,6 +96,8 @@ tests:
         values: 0+100x90
       - series: blockrelay_socket_drops_total
         values: 0+9x90
+      - series: blockrelay_pool_evictions_total
+        values: 0+9x90
       - series: blockrelay_warning{kind="chain_gap"}
         values: 1+0x90
       - series: blockrelay_duplicate_key_handshakes_total
@@ -121,6 +123,7 @@ tests:
           - {labels: '{alertname="BlockrelayUnknownProducer"}', value: 1}
           - {labels: '{alertname="BlockrelaySlowBlocks"}', value: 1}
           - {labels: '{alertname="BlockrelayPoolMisses"}', value: 1}
+          - {labels: '{alertname="BlockrelayPoolEvictions"}', value: 1}
           - {labels: '{alertname="BlockrelaySocketDrops"}', value: 1}
           - {labels: '{alertname="BlockrelayActionRequired"}', value: 1}
           - {labels: '{alertname="BlockrelayDuplicateNodeKey"}', value: 1}
@@ -130,6 +133,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'blockrelay_warning{kind="revoked_producer"}', values: 1x10}
+      - {series: 'blockrelay_warning{kind="pool_eviction"}', values: 1x10}
       - {series: 'blockrelay_warning{kind="chain_gap"}', values: 1x10}
     promql_expr_test:
       - expr: count by (kind) (ALERTS{alertname="BlockrelayActionRequired", alertstate="firing"})

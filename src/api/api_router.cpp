@@ -83,16 +83,14 @@ void ApiRouter::handle_request(HttpExchange& exchange, AccessLevel level) {
   } catch (const UnknownDraftError& error) {
     throw HttpError(404, "draft_not_found", error.what());
   } catch (const BlockUnavailableError& error) {
-    const HttpError http_error = make_unavailable_error(error);
-    if (http_error.status == 503 && !exchange.has_begun_response())
-      exchange.add_response_header("Retry-After", "1");
-    throw HttpError(http_error);
+    throw make_unavailable_error(error);
   } catch (const StorageError& error) {
     throw HttpError(503, "storage_failure", error.what());
   }
 }
 
 void ApiRouter::send_error(HttpExchange& exchange, const HttpError& error) {
+  if (error.status == 503) exchange.add_response_header("Retry-After", "1");
   send_json_error(exchange, error);
 }
 

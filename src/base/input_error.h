@@ -14,6 +14,12 @@ class InputError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// A well-formed request contradicts the node's state (HTTP 409).
+class ConflictError : public InputError {
+ public:
+  using InputError::InputError;
+};
+
 [[noreturn]] void throw_range_error(std::string_view field_name, std::uint64_t value,
                                     std::uint64_t minimum, std::uint64_t maximum);
 

@@ -41,15 +41,16 @@ enum class WarningKind : std::uint8_t {
   kRevokedProducer,
   kStalledWorker,
   kStalledRetention,
+  kPoolEviction,
 };
-constexpr std::size_t kWarningKindCount = 10;
+constexpr std::size_t kWarningKindCount = 11;
 
 /// Returns a metric label.
 constexpr std::string_view get_warning_name(WarningKind kind) {
   constexpr std::array<std::string_view, kWarningKindCount> kNames = {
-      "no_peers",        "wrong_checkpoint", "excessive_prune", "chain_gap",
-      "storage_failure", "storage_budget",   "out_of_memory",   "revoked_producer",
-      "stalled_worker",  "stalled_retention"};
+      "no_peers",        "wrong_checkpoint",  "excessive_prune", "chain_gap",
+      "storage_failure", "storage_budget",    "out_of_memory",   "revoked_producer",
+      "stalled_worker",  "stalled_retention", "pool_eviction"};
   return kNames[static_cast<std::size_t>(kind)];
 }
 

@@ -9,12 +9,6 @@
 
 namespace blockrelay {
 
-/// A well-formed request contradicts the node's state (HTTP 409).
-class ConflictError : public InputError {
- public:
-  using InputError::InputError;
-};
-
 /// The state directly after a decision. The fields are as in EngineStatus.
 struct ChainState {
   BlockReference tip;

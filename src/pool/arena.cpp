@@ -6,27 +6,26 @@ PoolArena::PoolArena(std::size_t capacity_bytes)
     : buffer_(capacity_bytes),
       boundary_buffer_((capacity_bytes / (sizeof(Hash) + 1) + 1) * sizeof(std::uint32_t)),
       prefix_buffer_(2 * boundary_buffer_.size()),
-      boundaries_(boundary_buffer_.get_span<std::uint32_t>()) {
+      handle_buffer_(prefix_buffer_.size()),
+      boundaries_(boundary_buffer_.get_span<std::uint32_t>()),
+      handles_(handle_buffer_.get_span<PoolHandle>()) {
   boundaries_[0] = static_cast<std::uint32_t>(capacity_bytes);
   is_live_.reserve(boundaries_.size());
 }
 
-std::uint32_t PoolArena::append_entry(const Hash& id, ByteSpan transaction) {
+std::uint32_t PoolArena::append_entry(const Hash& id, ByteSpan transaction, PoolHandle handle) {
   BLOCKRELAY_CHECK(get_entry_bytes(transaction) <= get_free_bytes());
   const std::uint32_t index = get_entry_count();
   boundaries_[index + 1] = boundaries_[index] - static_cast<std::uint32_t>(transaction.size());
   std::copy(transaction.begin(), transaction.end(), buffer_.data() + boundaries_[index + 1]);
   buffer_.get_span<Hash>()[index] = id;
   prefix_buffer_.get_span<std::uint64_t>()[index] = get_id_prefix(id);
+  // Without handles, their pages never become resident.
+  if (handle != 0) handles_[index] = handle;
   is_live_.push_back(true);
   live_bytes_ += get_entry_bytes(transaction);
   entry_count_.store(index + 1, std::memory_order_release);
   return index;
-}
-
-void PoolArena::remove_entry(std::uint32_t index) {
-  is_live_[index] = false;
-  live_bytes_ -= get_entry_bytes(get_transaction(index));
 }
 
 std::uint32_t PoolArena::find_oldest_live_entry() {

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "pool/pool_handle.h"
 #include "pool/pool_snapshot.h"
 
 namespace blockrelay {
@@ -19,9 +20,15 @@ class PoolArena : public std::enable_shared_from_this<PoolArena> {
   explicit PoolArena(std::size_t capacity_bytes);
 
   /// Returns the entry's index.
-  std::uint32_t append_entry(const Hash& id, ByteSpan transaction);
-  /// Marks a live entry as removed. Its bytes remain readable.
-  void remove_entry(std::uint32_t index);
+  std::uint32_t append_entry(const Hash& id, ByteSpan transaction, PoolHandle handle);
+  /// Marks a live entry as removed, and returns its size. Its bytes remain readable.
+  std::size_t remove_entry(std::uint32_t index) {
+    const std::size_t entry_bytes = get_entry_bytes(get_transaction(index));
+    is_live_[index] = false;
+    live_bytes_ -= entry_bytes;
+    return entry_bytes;
+  }
+  void set_handle(std::uint32_t index, PoolHandle handle) { handles_[index] = handle; }
   std::uint32_t find_oldest_live_entry();
 
   PoolSegment get_segment() const;
@@ -29,10 +36,17 @@ class PoolArena : public std::enable_shared_from_this<PoolArena> {
   ByteSpan get_transaction(std::uint32_t index) const {
     return {buffer_.data() + boundaries_[index + 1], buffer_.data() + boundaries_[index]};
   }
+  PoolHandle get_handle(std::uint32_t index) const { return handles_[index]; }
   /// Without inlining, GCC finds no side effect in a prefetching function and removes the call.
   [[gnu::always_inline]] void prefetch_entry(std::uint32_t index) const {
     __builtin_prefetch(&get_id(index));
     __builtin_prefetch(&boundaries_[index]);
+    __builtin_prefetch(&handles_[index]);
+  }
+  /// For a pass over the entries in their order.
+  [[gnu::always_inline]] void prefetch_successor(std::uint32_t index) const {
+    constexpr std::uint32_t kDistance = 16;
+    prefetch_line(get_transaction(std::min(index + kDistance, get_entry_count() - 1)).data());
   }
   bool is_live(std::uint32_t index) const { return is_live_[index]; }
   std::uint32_t get_entry_count() const { return entry_count_.load(std::memory_order_acquire); }
@@ -45,8 +59,9 @@ class PoolArena : public std::enable_shared_from_this<PoolArena> {
  private:
   PageBuffer buffer_;
   /// Sized for one-byte transactions; only the used part becomes resident.
-  PageBuffer boundary_buffer_, prefix_buffer_;
+  PageBuffer boundary_buffer_, prefix_buffer_, handle_buffer_;
   std::span<std::uint32_t> boundaries_;
+  std::span<PoolHandle> handles_;
   std::atomic<std::uint32_t> entry_count_ = 0;
   std::vector<bool> is_live_;
   std::uint32_t oldest_index_ = 0;

@@ -1,236 +1,331 @@
 #include "pool/transaction_pool.h"
 
-#include <mutex>
+#include <fmt/core.h>
 
+#include "base/parallel.h"
 #include "block/merkle.h"
 #include "block/transaction_list.h"
-#include "crypto/random.h"
+#include "pool/fair_mutex.h"
 #include "pool/pool_index.h"
 
 namespace blockrelay {
 namespace {
 
-constexpr std::size_t kMinArenaBytes = 64 << 10;
-/// One huge page.
-constexpr std::size_t kMaxArenaBytes = 2 << 20;
-/// The cache lines of this many entries fit in the L1 cache.
+/// A batch runs in stages, each of which prefetches for the next one. The cache lines of a group of
+/// this size fit in the L1 cache.
 constexpr std::size_t kPrefetchGroupSize = 64;
+constexpr std::size_t kLookupTaskSize = 64 * kPrefetchGroupSize;
+/// A lookup's cache misses take as long as a sequential pass over this many bytes.
+constexpr std::size_t kLookupCostBytes = 512;
+
+std::uint64_t get_index_key(const Hash& id) { return get_id_prefix(id); }
+std::uint64_t get_index_key(PoolHandle handle) { return handle; }
+
+/// Calls process_group with the first index and the size of each group in [begin, end).
+void visit_groups(std::size_t begin, std::size_t end, auto process_group) {
+  for (; begin < end; begin += kPrefetchGroupSize)
+    process_group(begin, std::min(kPrefetchGroupSize, end - begin));
+}
+
+void check_nonzero_handles(std::span<const PoolHandle> handles) {
+  if (const auto zero = std::ranges::find(handles, 0U); zero != handles.end())
+    throw InputError(fmt::format("entry {}: handle=0 is reserved", zero - handles.begin()));
+}
+
+[[noreturn]] void throw_handle_conflict(std::size_t index, PoolHandle handle, const Hash& id) {
+  throw ConflictError(fmt::format("entry {}: handle={} already names transaction_id={}", index,
+                                  handle, to_hex(id)));
+}
+
+void check_repeated_handles(std::span<const PoolHandle> handles, std::span<const Hash> ids) {
+  if (std::ranges::adjacent_find(handles, std::greater_equal()) == handles.end()) return;
+  std::vector<std::pair<PoolHandle, std::size_t>> entries(handles.size());
+  for (std::size_t index = 0; index < handles.size(); ++index)
+    entries[index] = {handles[index], index};
+  std::ranges::sort(entries);
+  const auto conflict = std::ranges::adjacent_find(entries, [&](auto left, auto right) {
+    return left.first == right.first && ids[left.second] != ids[right.second];
+  });
+  if (conflict != entries.end())
+    throw_handle_conflict(conflict[1].second, conflict->first, ids[conflict->second]);
+}
 
 }  // namespace
 
+/// A key is an ID or a handle.
 class TransactionPool::State {
  public:
-  explicit State(std::size_t max_bytes) : max_bytes_(max_bytes) {}
+  State(std::size_t max_bytes, EvictionHandler handle_eviction)
+      : max_bytes_(max_bytes), handle_eviction_(std::move(handle_eviction)), arenas_(max_bytes) {}
 
-  PoolAddResult add_transactions(std::span<const ByteSpan> transactions,
-                                 std::span<const Hash> ids) {
+  PoolAddResult add_transactions(std::span<const ByteSpan> transactions, std::span<const Hash> ids,
+                                 std::span<const PoolHandle> handles) {
     const std::lock_guard lock(writer_mutex_);
+    check_unused_handles(handles, ids);
     PoolAddResult result;
-    for (std::size_t index = 0; index < ids.size(); ++index) {
-      const PoolIndexKey key = make_key(ids[index]);
-      if (index_.contains(key)) {
-        ++result.duplicate_count;
-      } else {
-        ++result.added_count;
-        result.evicted_count += insert_entry(key, transactions[index]);
-      }
-    }
-    finish_update();
+    visit_groups(0, ids.size(), [&](std::size_t begin, std::size_t count) {
+      const std::lock_guard index_lock(index_mutex_);
+      for (const Hash& id : ids.subspan(begin, count)) id_index_.prefetch_slot(get_id_prefix(id));
+      for (std::size_t index = begin; index < begin + count && !handles.empty(); ++index)
+        handle_index_.prefetch_slot(handles[index]);
+      for (std::size_t index = begin; index < begin + count; ++index)
+        add_entry(ids[index], transactions[index], handles.empty() ? 0 : handles[index], result);
+    });
+    finish_update(result.evicted_count);
     return result;
   }
 
-  std::size_t remove_transactions(std::span<const Hash> ids) {
+  template <typename Key>
+  std::size_t remove_transactions(std::span<const Key> keys, bool is_eviction = false) {
     const std::lock_guard lock(writer_mutex_);
-    const std::size_t previous_count = index_.size();
-    while (!ids.empty()) {
-      const std::span<const Hash> group = ids.first(std::min(ids.size(), kPrefetchGroupSize));
-      prefetch_entries(group);
-      for (const Hash& id : group) remove_entry(id);
-      ids = ids.subspan(group.size());
-    }
-    finish_update();
-    return previous_count - index_.size();
+    if (is_eviction && get_used_bytes() <= max_bytes_ / 4 * 3) return 0;
+    const std::size_t previous_count = id_index_.get_entry_count();
+    visit_groups(0, keys.size(), [&](std::size_t begin, std::size_t count) {
+      const std::lock_guard index_lock(index_mutex_);
+      const std::span<const Key> group = keys.subspan(begin, count);
+      const LocationGroup locations = prefetch_entries(group);
+      for (const EntryLocation location : std::span(locations).first(count)) {
+        if (location) prefetch_slots(location);
+      }
+      for (const Key& key : group) {
+        if (const EntryLocation location = find_entry(key)) remove_entry(location);
+      }
+    });
+    const std::size_t removed_count = previous_count - id_index_.get_entry_count();
+    finish_update(is_eviction ? removed_count : 0);
+    return removed_count;
   }
 
-  PoolSnapshot get_snapshot() {
-    const std::lock_guard lock(arena_list_mutex_);
-    PoolSnapshot snapshot;
-    snapshot.reserve(arenas_.size());
-    for (const auto& arena : arenas_) snapshot.push_back(arena->get_segment());
-    return snapshot;
+  /// Calls read_entry, on several threads, with the index of each key and its entry or null.
+  template <typename Key>
+  PoolSnapshot read_entries(std::span<const Key> keys, auto read_entry) {
+    const auto read_group = [&](std::size_t begin, std::size_t count) {
+      const LocationGroup locations = prefetch_entries(keys.subspan(begin, count));
+      for (std::size_t index = begin; index < begin + count; ++index) {
+        EntryLocation location = locations[index - begin];
+        if constexpr (std::is_same_v<Key, Hash>) {
+          if (location && arenas_.get_id(location) != keys[index])
+            location = find_entry(keys[index]);
+        }
+        read_entry(index, location ? &arenas_.get_arena(location) : nullptr, location.index);
+      }
+    };
+    const std::lock_guard index_lock(index_mutex_);
+    run_in_parallel(divide_rounding_up(keys.size(), kLookupTaskSize),
+                    kLookupCostBytes * keys.size(), [&](std::size_t task_index) {
+                      const std::size_t begin = task_index * kLookupTaskSize;
+                      visit_groups(begin, std::min(keys.size(), begin + kLookupTaskSize),
+                                   read_group);
+                    });
+    return get_snapshot();
   }
+
+  PoolSnapshot get_snapshot() const { return arenas_.get_snapshot(); }
 
   /// The values after the last completed update.
   std::atomic<std::size_t> reported_count = 0, reported_used_bytes = 0,
                            reported_allocated_bytes = 0;
 
  private:
-  /// Multiply-shift hashing with a secret multiplier, because anyone can choose transactions whose
-  /// IDs share a prefix.
-  PoolIndexKey make_key(const Hash& id) const {
-    return {id, static_cast<std::uint32_t>(get_id_prefix(id) * hash_multiplier_ >> 32)};
-  }
+  using LocationGroup = std::array<EntryLocation, kPrefetchGroupSize>;
 
   std::size_t get_used_bytes() const {
-    return live_bytes_ + index_.size() * (kPoolEntryOverheadBytes - sizeof(Hash));
+    return arenas_.get_live_bytes() +
+           id_index_.get_entry_count() * (kPoolEntryOverheadBytes - sizeof(Hash)) +
+           handle_index_.get_entry_count() * kPoolHandleOverheadBytes;
   }
 
-  /// Arenas grow with the pool, so that a small pool stays small.
-  std::size_t get_arena_capacity() const {
-    return std::bit_floor(
-        std::clamp(std::min(live_bytes_ / 8, max_bytes_ / 64), kMinArenaBytes, kMaxArenaBytes));
+  EntryLocation find_entry(PoolHandle handle) const { return handle_index_.find_entry(handle); }
+  EntryLocation find_entry(const Hash& id) const {
+    return id_index_.find_entry(
+        get_id_prefix(id), [&](EntryLocation location) { return arenas_.get_id(location) == id; });
+  }
+  /// Reads no memory if the pool has no handles.
+  PoolHandle get_handle(EntryLocation location) const {
+    return handle_index_.get_entry_count() > 0
+               ? arenas_.get_arena(location).get_handle(location.index)
+               : 0;
   }
 
-  /// Returns the number of evictions.
-  std::size_t insert_entry(const PoolIndexKey& key, ByteSpan transaction) {
-    const std::size_t charged_bytes = transaction.size() + kPoolEntryOverheadBytes;
-    if (charged_bytes > max_bytes_) return 1;
+  /// Returns the entries of the keys. That of an ID may be another one with the same prefix.
+  template <typename Key>
+  LocationGroup prefetch_entries(std::span<const Key> keys) const {
+    const PoolIndex& index = std::is_same_v<Key, Hash> ? id_index_ : handle_index_;
+    for (const Key& key : keys) index.prefetch_slot(get_index_key(key));
+    LocationGroup locations;
+    for (auto location = locations.begin(); const Key& key : keys) {
+      *location = index.find_entry(get_index_key(key));
+      if (*location) arenas_.get_arena(*location).prefetch_entry(location->index);
+      ++location;
+    }
+    return locations;
+  }
+
+  void prefetch_slots(EntryLocation location) const {
+    id_index_.prefetch_slot(get_id_prefix(arenas_.get_id(location)));
+    if (const PoolHandle handle = get_handle(location)) handle_index_.prefetch_slot(handle);
+  }
+
+  void check_unused_handles(std::span<const PoolHandle> handles, std::span<const Hash> ids) const {
+    visit_groups(0, handles.size(), [&](std::size_t begin, std::size_t count) {
+      const LocationGroup locations = prefetch_entries(handles.subspan(begin, count));
+      for (std::size_t index = begin; index < begin + count; ++index) {
+        const EntryLocation location = locations[index - begin];
+        if (location && arenas_.get_id(location) != ids[index])
+          throw_handle_conflict(index, handles[index], arenas_.get_id(location));
+      }
+    });
+  }
+
+  void add_entry(const Hash& id, ByteSpan transaction, PoolHandle handle, PoolAddResult& result) {
+    // A failed allocation must not leave an entry that is in an arena but not in the indexes.
+    if (handle != 0) handle_index_.reserve_entry();
+    EntryLocation location = find_entry(id);
+    ++(location ? result.duplicate_count : result.added_count);
+    if (!location) {
+      const std::size_t charged_bytes = transaction.size() + kPoolEntryOverheadBytes +
+                                        (handle != 0 ? kPoolHandleOverheadBytes : 0);
+      if (charged_bytes > max_bytes_) {
+        ++result.evicted_count;
+        return;
+      }
+      result.evicted_count += evict_oldest_entries(max_bytes_ - charged_bytes);
+      id_index_.reserve_entry();
+      location = arenas_.append_entry(id, transaction);
+      id_index_.insert_entry(get_id_prefix(id), location);
+    } else if (const PoolHandle previous = handle != 0 ? get_handle(location) : 0) {
+      handle_index_.erase_entry(previous, location);
+    }
+    if (handle == 0) return;
+    arenas_.get_arena(location).set_handle(location.index, handle);
+    handle_index_.insert_entry(handle, location);
+    result.evicted_count += evict_oldest_entries(max_bytes_);
+  }
+
+  /// Returns their number.
+  std::size_t evict_oldest_entries(std::size_t max_used_bytes) {
     std::size_t evicted_count = 0;
-    for (; get_used_bytes() + charged_bytes > max_bytes_; ++evicted_count) {
-      PoolArena& oldest = *arenas_.front();
-      remove_entry(oldest.get_id(oldest.find_oldest_live_entry()));
+    for (; get_used_bytes() > max_used_bytes; ++evicted_count) {
+      const EntryLocation oldest = arenas_.find_oldest_entry();
+      const EntryLocation later{oldest.arena_number,
+                                oldest.index + static_cast<std::uint32_t>(kPrefetchGroupSize / 4)};
+      if (later.index < arenas_.get_arena(oldest).get_entry_count()) prefetch_slots(later);
+      remove_entry(oldest);
     }
-    const std::size_t entry_bytes = PoolArena::get_entry_bytes(transaction);
-    // A failed allocation must not leave an entry that is in an arena but not in the index.
-    if (index_.size() >= index_.max_load()) index_.reserve(index_.bucket_count() + 1);
-    if (arenas_.empty() || arenas_.back()->get_free_bytes() < entry_bytes) {
-      replace_arenas(arenas_.size(), 0,
-                     std::make_shared<PoolArena>(std::max(entry_bytes, get_arena_capacity())));
-    }
-    PoolArena& arena = *arenas_.back();
-    index_.insert(PoolIndexEntry{&arena, arena.append_entry(key.id, transaction), key.hash_code});
-    live_bytes_ += entry_bytes;
     return evicted_count;
   }
 
-  /// These lookups are independent, so their cache misses overlap.
-  [[gnu::always_inline]] void prefetch_entries(std::span<const Hash> ids) const {
-    for (const Hash& id : ids) {
-      const auto entry = index_.find(PoolIndexHashCode{make_key(id).hash_code});
-      if (entry != index_.end()) entry->arena->prefetch_entry(entry->index);
-    }
+  void remove_entry(EntryLocation location) {
+    if (const PoolHandle handle = get_handle(location)) handle_index_.erase_entry(handle, location);
+    id_index_.erase_entry(get_id_prefix(arenas_.get_id(location)), location);
+    arenas_.remove_entry(location);
   }
 
-  void remove_entry(const Hash& id) {
-    const auto iterator = index_.find(make_key(id));
-    if (iterator == index_.end()) return;
-    const PoolIndexEntry entry = *iterator;
-    index_.erase(iterator);
-    entry.arena->remove_entry(entry.index);
-    live_bytes_ -= PoolArena::get_entry_bytes(entry.arena->get_transaction(entry.index));
-    if (entry.arena->get_live_bytes() > 0) return;
-    std::size_t arena_index = 0;
-    while (arenas_[arena_index].get() != entry.arena) ++arena_index;
-    replace_arenas(arena_index, 1, nullptr);
-  }
-
-  /// Replaces arena_count arenas from first_index with replacement, which may be null.
-  void replace_arenas(std::size_t first_index, std::size_t arena_count,
-                      std::shared_ptr<PoolArena> replacement) {
-    const auto first = arenas_.begin() + first_index;
-    // These references defer unmapping until the lock is released.
-    const std::vector<std::shared_ptr<PoolArena>> replaced(first, first + arena_count);
-    for (const auto& arena : replaced) capacity_bytes_ -= arena->get_capacity_bytes();
-    const std::lock_guard lock(arena_list_mutex_);
-    const auto position = arenas_.erase(first, first + arena_count);
-    if (!replacement) return;
-    capacity_bytes_ += replacement->get_capacity_bytes();
-    arenas_.insert(position, std::move(replacement));
-  }
-
-  /// Copies the live entries of consecutive arenas, live_bytes in total, into one new arena.
-  void merge_arenas(std::size_t first_index, std::size_t arena_count, std::size_t live_bytes) {
-    auto merged = std::make_shared<PoolArena>(live_bytes);
-    std::vector<const PoolIndexEntry*> entries;
-    for (const auto& arena : std::span(arenas_).subspan(first_index, arena_count)) {
-      // Separate passes let the cache misses of the lookups overlap.
-      std::vector<std::uint32_t> live_indexes;
-      for (std::uint32_t index = 0; index < arena->get_entry_count(); ++index) {
-        if (arena->is_live(index)) live_indexes.push_back(index);
-      }
-      for (const std::uint32_t index : live_indexes) {
-        entries.push_back(&*index_.find(make_key(arena->get_id(index))));
-      }
-    }
-    for (const PoolIndexEntry* entry : entries) {
-      entry->index =
-          merged->append_entry(entry->get_id(), entry->arena->get_transaction(entry->index));
-      entry->arena = merged.get();
-    }
-    replace_arenas(first_index, arena_count, std::move(merged));
-  }
-
-  /// Merges small neighbours, and rewrites the arenas whose ratio of garbage to live bytes exceeds
-  /// max_garbage_ratio. Preserves the order of entries.
-  void compact_arenas(double max_garbage_ratio) {
-    for (std::size_t first = 0; first < arenas_.size(); ++first) {
-      std::size_t live_bytes = arenas_[first]->get_live_bytes();
-      std::size_t end = first + 1;
-      while (end < arenas_.size() &&
-             live_bytes + arenas_[end]->get_live_bytes() <= get_arena_capacity()) {
-        live_bytes += arenas_[end++]->get_live_bytes();
-      }
-      if (end > first + 1 ||
-          arenas_[first]->get_capacity_bytes() > (1 + max_garbage_ratio) * live_bytes) {
-        merge_arenas(first, end - first, live_bytes);
-      }
+  void move_entries(std::span<const EntryMove> moves) {
+    for (const EntryMove& move : moves) prefetch_slots(move.target);
+    for (const auto& [source, target] : moves) {
+      id_index_.move_entry(get_id_prefix(arenas_.get_id(target)), source, target);
+      if (const PoolHandle handle = get_handle(target))
+        handle_index_.move_entry(handle, source, target);
     }
   }
 
   /// A limit in proportion to the live bytes keeps the copying per removal constant. Only a nearly
   /// full pool has no memory for that.
   std::size_t get_garbage_limit() const {
-    return std::max({2 * kMinArenaBytes, std::min(live_bytes_ / 2, max_bytes_ / 16),
-                     std::min(live_bytes_ / 3, max_bytes_ - get_used_bytes())});
+    const std::size_t live_bytes = arenas_.get_live_bytes();
+    return std::max({2 * ArenaList::kMinArenaBytes, std::min(live_bytes / 2, max_bytes_ / 16),
+                     std::min(live_bytes / 3, max_bytes_ - get_used_bytes())});
   }
 
-  void finish_update() {
-    const std::size_t garbage_bytes =
-        capacity_bytes_ - live_bytes_ - (arenas_.empty() ? 0 : arenas_.back()->get_free_bytes());
-    if (garbage_bytes > get_garbage_limit()) {
-      // Frees at least half of the garbage, which amortizes the copying.
-      compact_arenas(0.5 * garbage_bytes / live_bytes_);
+  void finish_update(std::size_t evicted_count) {
+    std::unique_lock index_lock(index_mutex_);
+    if (arenas_.get_garbage_bytes() > get_garbage_limit()) {
+      arenas_.compact_arenas([&](std::span<const EntryMove> moves) {
+        move_entries(moves);
+        index_lock.unlock();
+        index_lock.lock();
+      });
     }
-    if (index_.size() < index_.bucket_count() / 8) index_.rehash(0);
-    reported_count = index_.size();
+    id_index_.shrink_table();
+    handle_index_.shrink_table();
+    reported_count = id_index_.get_entry_count();
     reported_used_bytes = get_used_bytes();
-    reported_allocated_bytes =
-        capacity_bytes_ + index_.bucket_count() * (sizeof(PoolIndexEntry) + 1);
+    reported_allocated_bytes = arenas_.get_capacity_bytes() + id_index_.get_allocated_bytes() +
+                               handle_index_.get_allocated_bytes();
+    index_lock.unlock();
+    if (evicted_count > 0 && handle_eviction_) handle_eviction_(evicted_count);
   }
 
   const std::size_t max_bytes_;
-  const std::uint64_t hash_multiplier_ = generate_random_integer() | 1;
-  /// Guards the members below. Changing arenas_ takes both mutexes, and reading it takes either.
+  const EvictionHandler handle_eviction_;
+  /// Held for a whole batch of changes.
   std::mutex writer_mutex_;
-  std::mutex arena_list_mutex_;
-  /// Oldest first. Each has a live entry.
-  std::vector<std::shared_ptr<PoolArena>> arenas_;
-  PoolIndex index_;
-  /// Sums over arenas_.
-  std::size_t live_bytes_ = 0;
-  std::size_t capacity_bytes_ = 0;
+  /// Changing the members below takes both mutexes, and reading them takes either. A writer holds
+  /// this one for a group of entries at a time, so that it does not delay a block's lookups.
+  FairMutex index_mutex_;
+  ArenaList arenas_;
+  PoolIndex id_index_, handle_index_;
 };
 
-TransactionPool::TransactionPool(std::size_t max_bytes)
-    : state_(std::make_unique<State>(max_bytes)) {}
+TransactionPool::TransactionPool(std::size_t max_bytes, EvictionHandler handle_eviction)
+    : state_(std::make_unique<State>(max_bytes, std::move(handle_eviction))) {}
 
 TransactionPool::~TransactionPool() = default;
 
 PoolAddResult TransactionPool::add_transactions(ByteSpan list) {
-  const std::vector<ByteSpan> transactions = parse_transaction_list(list);
+  return add_transactions(parse_transaction_list(list), {});
+}
+
+PoolAddResult TransactionPool::add_transactions(std::span<const ByteSpan> transactions,
+                                                std::span<const PoolHandle> handles) {
+  for (const ByteSpan transaction : transactions)
+    check_range("length", transaction.size(), 1, kMaxTransactionBytes);
   std::vector<Hash> ids(transactions.size());
   compute_transaction_ids(transactions, ids);
-  return add_hashed_transactions(transactions, ids);
+  return add_hashed_transactions(transactions, ids, handles);
 }
 
 PoolAddResult TransactionPool::add_hashed_transactions(std::span<const ByteSpan> transactions,
-                                                       std::span<const Hash> ids) {
+                                                       std::span<const Hash> ids,
+                                                       std::span<const PoolHandle> handles) {
   BLOCKRELAY_CHECK(transactions.size() == ids.size());
-  return state_->add_transactions(transactions, ids);
+  if (!handles.empty()) check_range("handle_count", handles.size(), ids.size(), ids.size());
+  check_nonzero_handles(handles);
+  check_repeated_handles(handles, ids);
+  return state_->add_transactions(transactions, ids, handles);
 }
 
 std::size_t TransactionPool::remove_transactions(std::span<const Hash> ids) {
   return state_->remove_transactions(ids);
+}
+
+std::size_t TransactionPool::remove_handles(std::span<const PoolHandle> handles) {
+  check_nonzero_handles(handles);
+  return state_->remove_transactions(handles);
+}
+
+std::size_t TransactionPool::evict_if_nearly_full(std::span<const Hash> ids) {
+  return state_->remove_transactions(ids, /*is_eviction=*/true);
+}
+
+PoolSnapshot TransactionPool::find_transactions(std::span<const PoolHandle> handles,
+                                                std::span<ByteSpan> transactions,
+                                                std::span<Hash> ids) const {
+  BLOCKRELAY_CHECK(transactions.size() == handles.size() && ids.size() == handles.size());
+  return state_->read_entries(
+      handles, [&](std::size_t index, const PoolArena* arena, std::uint32_t entry_index) {
+        transactions[index] = arena != nullptr ? arena->get_transaction(entry_index) : ByteSpan();
+        if (arena != nullptr) ids[index] = arena->get_id(entry_index);
+      });
+}
+
+void TransactionPool::find_handles(std::span<const Hash> ids, std::span<PoolHandle> handles) const {
+  BLOCKRELAY_CHECK(handles.size() == ids.size());
+  state_->read_entries(ids,
+                       [&](std::size_t index, const PoolArena* arena, std::uint32_t entry_index) {
+                         handles[index] = arena != nullptr ? arena->get_handle(entry_index) : 0;
+                       });
 }
 
 PoolSnapshot TransactionPool::get_snapshot() const { return state_->get_snapshot(); }

@@ -1,12 +1,15 @@
 // The node's mirror of the ledger's transaction pool.
 #pragma once
 
+#include "pool/pool_handle.h"
 #include "pool/pool_snapshot.h"
 
 namespace blockrelay {
 
 /// The bookkeeping charged for each transaction: its ID, its offset and its hash table slot.
 constexpr std::size_t kPoolEntryOverheadBytes = 80;
+/// Charged in addition for a handle and its hash table slot.
+constexpr std::size_t kPoolHandleOverheadBytes = 40;
 
 struct PoolAddResult {
   std::size_t added_count = 0;
@@ -23,27 +26,51 @@ struct PoolAddResult {
 /// - get_used_bytes() never exceeds max_bytes.
 /// - Removed transactions occupy memory until compaction, which keeps them below half of the used
 ///   bytes (or 128 KiB), and the total below 17/16 of max_bytes. A snapshot retains its memory.
+/// - A transaction has at most one handle, which ends with its removal or eviction.
 /// Thread safety: any thread may call any function. The getters never wait for a batch of
-/// insertions or removals, so the event loop may call them.
+/// insertions or removals, so the event loop may call them. The find functions wait for each other
+/// and for a small part of a batch.
 class TransactionPool {
  public:
-  explicit TransactionPool(std::size_t max_bytes);
+  /// Runs on the thread whose call has evicted the transactions, and must not change the pool.
+  using EvictionHandler = std::function<void(std::size_t evicted_count)>;
+
+  explicit TransactionPool(std::size_t max_bytes, EvictionHandler handle_eviction = {});
   ~TransactionPool();
 
   /// Throws InputError, and changes nothing, if list is not a valid transaction list.
   PoolAddResult add_transactions(ByteSpan list);
+  /// Unless handles is empty, transactions[i] takes handles[i] and loses its former handle. Changes
+  /// nothing if it throws: ConflictError for a handle that names other bytes, or InputError.
+  PoolAddResult add_transactions(std::span<const ByteSpan> transactions,
+                                 std::span<const PoolHandle> handles);
   /// ids[i] is the ID of transactions[i], whose size is valid.
   PoolAddResult add_hashed_transactions(std::span<const ByteSpan> transactions,
-                                        std::span<const Hash> ids);
+                                        std::span<const Hash> ids,
+                                        std::span<const PoolHandle> handles = {});
   /// Returns the number of transactions removed. Ignores unknown IDs.
   std::size_t remove_transactions(std::span<const Hash> ids);
+  /// The same by handles. Throws InputError, and changes nothing, if one is zero.
+  std::size_t remove_handles(std::span<const PoolHandle> handles);
+  /// Removes the transactions as an eviction if over 3/4 of max_bytes are used. For transactions
+  /// that are less useful than the oldest ones.
+  std::size_t evict_if_nearly_full(std::span<const Hash> ids);
+
+  /// Sets transactions[i] and ids[i] for handles[i]; an unknown or zero handle gets an empty span.
+  /// The result owns the bytes. Uses several cores.
+  [[nodiscard]] PoolSnapshot find_transactions(std::span<const PoolHandle> handles,
+                                               std::span<ByteSpan> transactions,
+                                               std::span<Hash> ids) const;
+  /// Sets handles[i] to the handle of ids[i], or to zero. Uses several cores.
+  void find_handles(std::span<const Hash> ids, std::span<PoolHandle> handles) const;
 
   /// Copies no transactions: the cost is one reference count for each segment of up to 2 MiB.
   PoolSnapshot get_snapshot() const;
   std::size_t get_transaction_count() const;
-  /// Returns the transactions' sizes plus kPoolEntryOverheadBytes for each.
+  /// Returns the transactions' sizes plus kPoolEntryOverheadBytes for each, and
+  /// kPoolHandleOverheadBytes for each handle.
   std::size_t get_used_bytes() const;
-  /// Returns the capacity of the arenas and the hash table.
+  /// Returns the capacity of the arenas and the hash tables.
   std::size_t get_allocated_bytes() const;
 
  private:

@@ -11,6 +11,8 @@ std::vector<NamedCounter> list_counters(const NodeReport& report) {
        "Transactions of received blocks that the pool lacked."},
       {"fetched_transaction_count", history.fetched_transaction_count,
        "Transactions obtained by fetch instead of the stream."},
+      {"pool_eviction_count", report.pool_evicted_count,
+       "Transactions that the pool evicted to stay within max_pool_bytes."},
       {"sent_bytes", network.sent_bytes, "UDP payload bytes sent."},
       {"received_bytes", network.received_bytes, "UDP payload bytes received."},
       {"socket_drop_count", network.socket_drop_count,

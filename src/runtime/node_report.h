@@ -36,6 +36,7 @@ struct NodeReport {
   double uplink_rate = 0;
   std::size_t pool_transaction_count = 0;
   std::size_t pool_bytes = 0;
+  std::uint64_t pool_evicted_count = 0;
   std::uint64_t stored_bytes = 0;
   std::uint64_t disk_available_bytes = 0;
 };

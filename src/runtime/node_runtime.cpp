@@ -63,7 +63,10 @@ NodeRuntime::NodeRuntime(const RelayConfig& config, const NodeExtensions& extens
       extensions_(extensions),
       stream_key_(load_stream_key(config.data_directory)),
       pool_epoch_(generate_random_hex(8)),
-      pool_(config.max_pool_bytes),
+      pool_(config.max_pool_bytes,
+            [this](std::size_t evicted_count) {
+              eviction_monitor_.record_evictions(std::chrono::steady_clock::now(), evicted_count);
+            }),
       store_({.data_directory = config.data_directory, .chain_id = compute_chain_id(config.chain)}),
       driver_(std::make_unique<NetworkDriver>(
           resolve_host(config.listen).front(), load_node_key(config.data_directory),
@@ -197,10 +200,22 @@ void NodeRuntime::wait_for_write(
   if (!storage_error.empty()) throw StorageError(storage_error);
 }
 
+EngineStatus NodeRuntime::read_status(const Engine& engine, TimePoint now) const {
+  EngineStatus status = engine.get_status(now);
+  if (const auto warning = eviction_monitor_.find_warning(now)) status.warnings.push_back(*warning);
+  return status;
+}
+
+EngineStatus NodeRuntime::get_status() {
+  EngineStatus status;
+  call_engine([&](Engine& engine, TimePoint now) { status = read_status(engine, now); });
+  return status;
+}
+
 NodeReport NodeRuntime::collect_report() {
   NodeReport report;
   call_engine([&](Engine& engine, TimePoint now) {
-    report = {.status = engine.get_status(now),
+    report = {.status = read_status(engine, now),
               .peers = engine.get_connected_peers(),
               .engine = engine.get_counters(),
               .propagation = engine.get_propagation_counters(),
@@ -215,6 +230,7 @@ NodeReport NodeRuntime::collect_report() {
   });
   report.pool_transaction_count = pool_.get_transaction_count();
   report.pool_bytes = pool_.get_used_bytes();
+  report.pool_evicted_count = eviction_monitor_.get_evicted_count();
   report.stored_bytes = store_.get_totals().list_bytes;
   report.disk_available_bytes =
       std::min(get_available_disk_bytes(config_.data_directory),

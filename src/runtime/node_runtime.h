@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "net/socket_address.h"
+#include "runtime/eviction_monitor.h"
 #include "runtime/extensions.h"
 #include "runtime/node_report.h"
 #include "runtime/producer_limits.h"
@@ -34,6 +35,8 @@ class NodeRuntime {
   void set_producers(const std::vector<Producer>& producers);
   /// Like call_engine, for a function that changes the configured peers.
   void change_peers(const std::function<void(Engine& engine, TimePoint now)>& function);
+  /// Like the report, adds the warnings of the parts outside the engine.
+  EngineStatus get_status();
   NodeReport collect_report();
 
   const RelayConfig& get_config() const { return config_; }
@@ -48,6 +51,7 @@ class NodeRuntime {
   EventNotifier& get_event_notifier() { return event_notifier_; }
 
  private:
+  EngineStatus read_status(const Engine& engine, TimePoint now) const;
   void apply_producer_limits();
   void start_engine();
   void run_network_thread();
@@ -59,6 +63,7 @@ class NodeRuntime {
   Logger logger_{config_.log_sink, config_.log_level};
   const SigningKey stream_key_;
   const std::string pool_epoch_;
+  EvictionMonitor eviction_monitor_{logger_, config_.max_pool_bytes};
   TransactionPool pool_;
   DiskBlockStore store_;
   std::mutex producer_mutex_;

@@ -187,11 +187,7 @@ void Relay::set_producers(const std::vector<Producer>& producers) {
   runtime_->set_producers(producers);
 }
 
-EngineStatus Relay::get_status() {
-  EngineStatus status;
-  runtime_->call_engine([&](Engine& engine, TimePoint now) { status = engine.get_status(now); });
-  return status;
-}
+EngineStatus Relay::get_status() { return runtime_->get_status(); }
 
 std::vector<Producer> Relay::get_producers() {
   return query_engine(*runtime_, &Engine::get_producers);

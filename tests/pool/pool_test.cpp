@@ -1,10 +1,12 @@
 #include <atomic>
 #include <list>
 #include <map>
+#include <numeric>
 #include <set>
 #include <thread>
 
 #include "block/merkle.h"
+#include "block/transaction_list.h"
 #include "pool/transaction_pool.h"
 #include "tests/support/blocks.h"
 #include "tests/support/errors.h"
@@ -14,39 +16,81 @@ namespace {
 
 class ReferencePool {
  public:
+  struct Entry {
+    Hash id;
+    Bytes transaction;
+    PoolHandle handle = 0;
+
+    std::size_t get_charged_bytes() const {
+      return transaction.size() + kPoolEntryOverheadBytes + (handle ? kPoolHandleOverheadBytes : 0);
+    }
+  };
+
   explicit ReferencePool(std::size_t max_bytes) : max_bytes_(max_bytes) {}
 
-  PoolAddResult add_transactions(std::span<const Bytes> transactions) {
+  PoolAddResult add_transactions(std::span<const Bytes> transactions,
+                                 std::span<const PoolHandle> handles) {
     PoolAddResult result;
-    for (const Bytes& transaction : transactions) {
-      const Hash id = compute_transaction_id(transaction);
+    for (std::size_t index = 0; index < transactions.size(); ++index) {
+      const Hash id = compute_transaction_id(transactions[index]);
       if (entries.contains(id)) {
         ++result.duplicate_count;
-        continue;
+        used_bytes -= entries[id]->get_charged_bytes();
+      } else {
+        ++result.added_count;
+        entries[id] = order_.insert(order_.end(), {id, transactions[index]});
       }
-      ++result.added_count;
-      entries[id] = order_.insert(order_.end(), {id, transaction.size() + kPoolEntryOverheadBytes});
-      used_bytes += order_.back().second;
-      while (used_bytes > max_bytes_)
-        result.evicted_count += remove_transaction(order_.front().first);
+      if (!handles.empty()) entries[id]->handle = handles[index];
+      used_bytes += entries[id]->get_charged_bytes();
+      while (used_bytes > max_bytes_) result.evicted_count += remove_transaction(order_.front().id);
     }
     return result;
   }
 
   std::size_t remove_transaction(Hash id) {
     if (!entries.contains(id)) return 0;
-    used_bytes -= entries[id]->second;
+    used_bytes -= entries[id]->get_charged_bytes();
     order_.erase(entries[id]);
     return entries.erase(id);
   }
 
-  std::map<Hash, std::list<std::pair<Hash, std::size_t>>::iterator> entries;
+  PoolHandle get_handle(const Hash& id) const {
+    return entries.contains(id) ? entries.at(id)->handle : 0;
+  }
+
+  std::map<Hash, std::list<Entry>::iterator> entries;
   std::size_t used_bytes = 0;
 
  private:
   std::size_t max_bytes_;
-  std::list<std::pair<Hash, std::size_t>> order_;
+  std::list<Entry> order_;
 };
+
+PoolAddResult add_with_handles(TransactionPool& pool, const std::vector<Bytes>& transactions,
+                               const std::vector<PoolHandle>& handles) {
+  return pool.add_transactions(std::vector<ByteSpan>(transactions.begin(), transactions.end()),
+                               handles);
+}
+
+/// issued_ids[i] is the transaction that got the handle i + 1.
+void expect_equal_handles(const TransactionPool& pool, const ReferencePool& reference,
+                          std::span<const Hash> issued_ids) {
+  std::vector<PoolHandle> handles(issued_ids.size()), found_handles(issued_ids.size());
+  std::iota(handles.begin(), handles.end(), 1);
+  std::vector<ByteSpan> transactions(handles.size());
+  std::vector<Hash> ids(handles.size());
+  const PoolSnapshot owner = pool.find_transactions(handles, transactions, ids);
+  pool.find_handles(issued_ids, found_handles);
+  for (std::size_t index = 0; index < handles.size(); ++index) {
+    const PoolHandle current_handle = reference.get_handle(issued_ids[index]);
+    ASSERT_EQ(found_handles[index], current_handle);
+    ASSERT_EQ(transactions[index].empty(), current_handle != handles[index]);
+    if (transactions[index].empty()) continue;
+    ASSERT_EQ(ids[index], issued_ids[index]);
+    ASSERT_TRUE(
+        std::ranges::equal(transactions[index], reference.entries.at(ids[index])->transaction));
+  }
+}
 
 /// Also checks that each entry's bytes have its ID.
 std::set<Hash> collect_snapshot_ids(const PoolSnapshot& snapshot) {
@@ -69,20 +113,37 @@ TEST(TransactionPool, MatchesReferenceUnderRandomOperations) {
     for (int count = 0; count < 10; ++count) {
       candidates[random() % candidates.size()] = make_random_bytes(random, 1 + random() % 200'000);
     }
-    TransactionPool pool(max_bytes);
+    std::size_t evicted_count = 0, expected_evicted_count = 0;
+    TransactionPool pool(max_bytes, [&](std::size_t count) { evicted_count += count; });
     ReferencePool reference(max_bytes);
+    std::vector<Hash> issued_ids;
     for (int step = 0; step < 100; ++step) {
       std::vector<Bytes> batch(random() % (2U << random() % 10));
       for (Bytes& transaction : batch) transaction = candidates[random() % candidates.size()];
+      const auto ids = make_test_block(batch)->body.transaction_ids;
+      const bool uses_handles = seed % 3 != 0 && random() % 2 == 0;
+      std::vector<PoolHandle> handles;
       if (random() % 2 == 0) {
-        ASSERT_EQ(pool.add_transactions(make_transaction_list(batch)),
-                  reference.add_transactions(batch));
+        for (std::size_t index = 0; uses_handles && index < ids.size(); ++index) {
+          issued_ids.push_back(ids[index]);
+          handles.push_back(issued_ids.size());
+        }
+        const PoolAddResult expected = reference.add_transactions(batch, handles);
+        ASSERT_EQ(uses_handles ? add_with_handles(pool, batch, handles)
+                               : pool.add_transactions(make_transaction_list(batch)),
+                  expected);
+        ASSERT_EQ(evicted_count, expected_evicted_count += expected.evicted_count);
       } else {
-        const auto ids = make_test_block(batch)->body.transaction_ids;
         std::size_t expected_count = 0;
-        for (const Hash& id : ids) expected_count += reference.remove_transaction(id);
-        ASSERT_EQ(pool.remove_transactions(ids), expected_count);
+        for (const Hash& id : ids) {
+          const PoolHandle handle = reference.get_handle(id);
+          handles.push_back(handle != 0 ? handle : UINT64_MAX);
+          if (handle != 0 || !uses_handles) expected_count += reference.remove_transaction(id);
+        }
+        ASSERT_EQ(uses_handles ? pool.remove_handles(handles) : pool.remove_transactions(ids),
+                  expected_count);
       }
+      ASSERT_NO_FATAL_FAILURE(expect_equal_handles(pool, reference, issued_ids));
       ASSERT_EQ(pool.get_transaction_count(), reference.entries.size());
       ASSERT_EQ(pool.get_used_bytes(), reference.used_bytes);
       ASSERT_LE(pool.get_allocated_bytes(), max_bytes + max_bytes / 16 + (192 << 10));
@@ -101,6 +162,58 @@ TEST(TransactionPool, MalformedListChangesNothing) {
       "transaction 1"));
   EXPECT_EQ(pool.get_transaction_count(), 0U);
   EXPECT_TRUE(pool.get_snapshot().empty());
+}
+
+TEST(TransactionPool, RefusedHandlesChangeNothing) {
+  TransactionPool pool(1 << 20);
+  add_with_handles(pool, {{1}}, {7});
+  const auto add_pair = [&](PoolHandle first, PoolHandle second) {
+    return [&pool, first, second] { add_with_handles(pool, {{2}, {3}}, {first, second}); };
+  };
+  EXPECT_TRUE(throws_error<ConflictError>(add_pair(8, 7), "entry 1: handle=7"));
+  EXPECT_TRUE(throws_error<ConflictError>(add_pair(8, 8), "entry 1: handle=8"));
+  EXPECT_TRUE(throws_error<InputError>(add_pair(8, 0), "entry 1: handle=0"));
+  EXPECT_TRUE(throws_error<InputError>(
+      [&] {
+        add_with_handles(pool, {{2}, {3}}, {8});
+      },
+      "handle_count=1"));
+  EXPECT_TRUE(throws_error<InputError>(
+      [&] {
+        pool.remove_handles(std::vector<PoolHandle>{7, 0});
+      },
+      "entry 1: handle=0"));
+  EXPECT_EQ(add_with_handles(pool, {{1}, {2}, {2}}, {7, 8, 8}),
+            (PoolAddResult{.added_count = 1, .duplicate_count = 2}));
+  EXPECT_EQ(pool.get_transaction_count(), 2U);
+}
+
+TEST(TransactionPool, IdsWithOnePrefixStayDistinct) {
+  TransactionPool pool(1 << 20);
+  std::vector<Hash> ids(3);
+  ids[1].back() = 1;
+  ids[2].back() = 2;
+  const Bytes transaction{1};
+  pool.add_hashed_transactions(std::vector<ByteSpan>(2, transaction), std::span(ids).first(2),
+                               std::vector<PoolHandle>{7, 8});
+  std::vector<PoolHandle> handles(3);
+  pool.find_handles(ids, handles);
+  EXPECT_EQ(handles, (std::vector<PoolHandle>{7, 8, 0}));
+  EXPECT_EQ(pool.remove_transactions(std::span(ids).last(2)), 1U);
+  pool.find_handles(ids, handles);
+  EXPECT_EQ(handles, (std::vector<PoolHandle>{7, 0, 0}));
+}
+
+TEST(TransactionPool, OnlyANearlyFullPoolEvictsOnRequest) {
+  std::size_t evicted_count = 0;
+  TransactionPool pool(1'000, [&](std::size_t count) { evicted_count += count; });
+  const std::vector ids{compute_transaction_id(Bytes(600))};
+  add_with_handles(pool, {Bytes(600)}, {});
+  EXPECT_EQ(pool.evict_if_nearly_full(ids), 0U);
+  add_with_handles(pool, {Bytes(100)}, {});
+  EXPECT_EQ(pool.evict_if_nearly_full(ids), 1U);
+  EXPECT_EQ(evicted_count, 1U);
+  EXPECT_EQ(pool.get_used_bytes(), 100 + kPoolEntryOverheadBytes);
 }
 
 TEST(TransactionPool, TransactionAboveTheLimitDisplacesNothing) {
@@ -126,11 +239,13 @@ TEST(TransactionPool, ScatteredRemovalsReleaseMemoryButNotSnapshots) {
   EXPECT_EQ(collect_snapshot_ids(snapshot), collect_snapshot_ids({make_block_segment(block)}));
 }
 
-TEST(TransactionPool, SnapshotsAreCompleteDuringConcurrentUpdates) {
+TEST(TransactionPool, SnapshotsAndLookupsAreCompleteDuringConcurrentUpdates) {
   TestRandom random(1);
   const BlockPtr resident = make_random_block(random, 100);
   TransactionPool pool(1 << 30);
-  pool.add_transactions(resident->body.get_list());
+  std::vector<PoolHandle> handles(100), found_handles(100);
+  std::iota(handles.begin(), handles.end(), 1);
+  pool.add_transactions(parse_transaction_list(resident->body.get_list()), handles);
   std::atomic<int> update_count = 0;
   const auto update_pool = [&](const std::stop_token& stop_token, std::uint64_t seed) {
     for (TestRandom writer_random(seed); !stop_token.stop_requested(); ++update_count) {
@@ -143,6 +258,8 @@ TEST(TransactionPool, SnapshotsAreCompleteDuringConcurrentUpdates) {
   for (int scan_count = 0; scan_count < 30 || update_count < 30; ++scan_count) {
     const std::set<Hash> ids = collect_snapshot_ids(pool.get_snapshot());
     for (const Hash& id : resident->body.transaction_ids) ASSERT_TRUE(ids.contains(id));
+    pool.find_handles(resident->body.transaction_ids, found_handles);
+    ASSERT_EQ(found_handles, handles);
   }
 }
 

@@ -138,3 +138,19 @@ def test_private_producer_has_too_few_peers_only_without_a_sentry(nodes, prometh
     assert not prometheus.query_values(query)
     nodes[1].stop()
     prometheus.wait_for_samples(query)
+
+
+def test_evictions_set_a_metric_and_a_warning(start_node):
+    node = start_node(max_pool_bytes=1_000)
+    node.add_transactions([b"a" * 400, b"b" * 400])
+    assert node.get_status()["warnings"] == []
+    for transaction in (b"c" * 400, b"d" * 400):
+        assert node.add_transactions([transaction])["evicted_count"] == 1
+    (warning,) = node.get_status()["warnings"]
+    assert warning["kind"] == "pool_eviction"
+    assert "evicted 2 transactions to stay within max_pool_bytes=1000" in warning["message"]
+    metrics = node.send_request("GET", "/metrics").body.decode().splitlines()
+    assert "blockrelay_pool_evictions_total 2" in metrics
+    assert 'blockrelay_warning{kind="pool_eviction"} 1' in metrics
+    node.stop()
+    assert node.read_log().count("kind=pool_eviction") == 1
