@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "testnet/driver/activity_meter.h"
 #include "testnet/report/statistics.h"
 
 namespace blockrelay::testnet {
@@ -22,6 +23,7 @@ void BlockMeter::start_measurement(BlockOrdinal block, std::optional<TimePoint> 
         context_.gather_results(fmt::format("spread/{}", block), {},
                                 [this, block](const auto&) { finish_measurement(block); });
       });
+  start_activity_measurement(context_, block);
   record.call_time = remote_call_time.value_or(context_.cluster.get_time());
 }
 
@@ -35,8 +37,9 @@ bool BlockMeter::has_spread(BlockOrdinal block) const {
   if (is_in_measured_period(block)) return false;
   const Duration age = context_.cluster.get_time() - context_.record.blocks[block].call_time;
   const auto has_held = [&](NodeIndex node) { return context_.record.nodes[node].has_held(block); };
-  const bool is_unpublished =
-      !context_.has_other_hosts() && std::ranges::none_of(context_.local_nodes, has_held);
+  const bool is_unpublished = !context_.has_other_hosts() &&
+                              !context_.record.blocks[block].has_pending_call &&
+                              std::ranges::none_of(context_.local_nodes, has_held);
   if (is_held_by_all(block) || is_unpublished || age >= context_.options.observation_timeout)
     return true;
   const BlockCoverage coverage = compute_coverage(context_.plan, context_.record, block);

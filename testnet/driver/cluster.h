@@ -141,6 +141,12 @@ class Cluster {
   /// Required only for a run on several hosts.
   virtual ResultChannel* get_result_channel() { return nullptr; }
   virtual ResourceUsage get_resource_usage() = 0;
+  /// The node is running or paused.
+  virtual NodeUsage get_node_usage(NodeIndex) { return {}; }
+  /// Returns the bytes that have left the node's downlink, including headers.
+  virtual std::uint64_t get_received_bytes(NodeIndex node) {
+    return get_network().get_node_counters(node).delivered_bytes;
+  }
   /// Called once, after run_event_loop has returned.
   virtual HostMeasurements measure_host() { return {}; }
 

@@ -205,6 +205,7 @@ void Publisher::schedule_next_steps(BlockOrdinal block) {
 void Publisher::send_publish_request(BlockOrdinal block, const PublishRequest& request) {
   const NodeIndex producer = context_.plan.blocks[block].producer;
   const std::size_t kill_count = context_.processes[producer].kill_count;
+  context_.record.blocks[block].has_pending_call = true;
   context_.cluster.publish_block(producer, request, [=, this](const PublishReply& reply) {
     const bool has_draft_expired = reply.status == kStatusNotFound && !request.draft_id.empty();
     if (!has_draft_expired) return handle_publish_reply(block, kill_count, reply);
@@ -217,6 +218,7 @@ void Publisher::send_publish_request(BlockOrdinal block, const PublishRequest& r
 void Publisher::handle_publish_reply(BlockOrdinal block, std::size_t kill_count,
                                      const PublishReply& reply) {
   const PlannedBlock& planned = context_.plan.blocks[block];
+  context_.record.blocks[block].has_pending_call = false;
   context_.history.write_publish_reply(block, reply);
   if (context_.is_cancelled(planned.producer, kill_count, reply)) return;
   if (!reply.is_success()) {

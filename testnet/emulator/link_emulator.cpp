@@ -15,7 +15,6 @@
 #include "testnet/emulator/posix_clock.h"
 #include "testnet/emulator/timing_wheel.h"
 #include "testnet/hosts/time_encoding.h"
-#include "testnet/network/single_writer_counter.h"
 
 namespace blockrelay::testnet {
 namespace {
@@ -208,6 +207,8 @@ class LinkEmulator::Shard {
       const TimePoint release_time = std::chrono::steady_clock::now();
       for (Packet& packet : packets) {
         record_lateness(release_time - packet.time);
+        emulator_.released_bytes_[packet.destination].add_value(packet.payload.size() +
+                                                                kPacketHeaderBytes);
         payloads_.release_payload(std::move(packet.payload));
       }
       packets.clear();
@@ -254,7 +255,8 @@ LinkEmulator::LinkEmulator(const NetworkConfig& config, const EmulatorOptions& o
       share_(mesh_ ? mesh_->get_share() : HostShare()),
       payload_pool_(options.initial_buffer_bytes),
       model_(config),
-      node_ports_(config.nodes.size()) {
+      node_ports_(config.nodes.size()),
+      released_bytes_(config.nodes.size()) {
   while (shards_.size() < options.thread_count) {
     shards_.push_back(std::make_unique<Shard>(*this, options));
   }

@@ -7,6 +7,7 @@
 
 #include "testnet/emulator/payload_pool.h"
 #include "testnet/hosts/host_mesh.h"
+#include "testnet/network/single_writer_counter.h"
 
 namespace blockrelay::testnet {
 
@@ -42,6 +43,10 @@ class LinkEmulator {
   /// Returns the port at which node reaches the get_node_host of any other node.
   std::uint16_t get_gateway_port(NodeIndex node) const;
   NetworkModel& get_model();
+  /// Unlike the model's delivered_bytes, excludes the packets that are still in node's downlink.
+  std::uint64_t get_released_bytes(NodeIndex node) const {
+    return released_bytes_[node].get_value();
+  }
   /// Rethrows the error of a thread that has failed.
   EmulatorStatistics get_statistics() const;
 
@@ -63,6 +68,7 @@ class LinkEmulator {
   std::vector<std::atomic<std::uint16_t>> node_ports_;
   /// One element per node.
   std::vector<Route> routes_;
+  std::vector<SingleWriterCounter> released_bytes_;
   std::vector<std::unique_ptr<Shard>> shards_;
 };
 

@@ -137,7 +137,7 @@ function createBlocksSection(blocks, selectBlock) {
   };
   return createSection("blocks", "Blocks",
     "t95 is the time from the publish call until 95% of the eligible nodes hold the block. " +
-    "Select a block for the next two charts.",
+    "Select a block for the next three sections.",
     createTable(blocks, {
       "Block": createSelector,
       "Size": (block) => formatBytes(block.transaction_bytes),
@@ -167,6 +167,51 @@ function createCoverageSection(blocks, selectedBlock) {
   return createSection("coverage", title,
     "Share of the eligible nodes that hold the block, from the publish call. Other blocks are grey.",
     createDistributionChart({ title, formatTick: formatMilliseconds, maximum, curves }));
+}
+
+function createTimeSection(block) {
+  const { usage, last_nodes: lastNodes, full_downlinks: fullDownlinks } = block;
+  const formatTime = (timeMs) => formatHeldTime(timeMs, [block]);
+  const formatShare = (share) => formatNumber(share === null ? null : 100 * share, "%");
+  const formatEntries = (object, formatValue) => Object.entries(object)
+    .map(([name, value]) => `${name.replaceAll("_", " ")} ${formatValue(value)}`).join(", ") || "n/a";
+  const createText = (...parts) => createHtml("p", {}, parts);
+  return createSection("time", `Where the time goes: ${getBlockName(block)}`,
+    "When the eligible nodes had finished each phase, and its share of their time until 90% held " +
+    "the block.",
+    createTable(block.phases, {
+      "Phase": (phase) => phase.name,
+      "First": (phase) => formatTime(phase.first_ms),
+      "Half": (phase) => formatTime(phase.p50_ms),
+      "90%": (phase) => formatTime(phase.p90_ms),
+      "All": (phase) => formatTime(phase.p100_ms),
+      "Share": (phase) => formatShare(usage.waiting_for[phase.name]),
+    }),
+    createText("How busy the machines were in that time. Each thread can add 100%."),
+    createTable(["receivers", "producer"], {
+      "Machines": (role) => role,
+      "Computing": (role) => formatShare(usage[role].computing),
+      "Waiting for a core": (role) => formatShare(usage[role].waiting_for_core),
+      "Uplink": (role) => formatShare(usage[role].uplink),
+      "Downlink": (role) => formatShare(usage[role].downlink),
+      "Disk": (role) => formatShare(usage[role].disk),
+    }),
+    createText(`Why the last tenth was last: ${formatEntries(lastNodes.causes, formatNumber)}.`),
+    createTable(lastNodes.slowest, {
+      "Node": (node) => node.node,
+      "Held": (node) => formatTime(node.held_ms),
+      "Cause": (node) => node.cause.replaceAll("_", " "),
+      "Slowest phase": (node) => node.phase ?? "n/a",
+      "Over the median": (node) => formatMilliseconds(node.excess_ms),
+      "Downlink": (node) => formatNumber(node.downlink_mbps, " Mbit/s"),
+      "Downlink busy": (node) => formatShare(node.downlink_share),
+      "Disk": (node) => formatNumber(node.disk_mb_per_s, " MB/s"),
+      "Needed": (node) => formatBytes(node.needed_bytes),
+    }),
+    createText(`t95 by class: ${formatEntries(block.t95_ms_by_class, formatTime)}. `,
+      fullDownlinks.node_count === 0 ? "No downlink was full." :
+        `Full downlinks: ${formatNumber(fullDownlinks.node_count)}, which carried ` +
+        `${formatNumber(fullDownlinks.median_received_bytes_ratio, "", 2)} times the needed bytes.`));
 }
 
 function createStagesSection(block) {
@@ -213,7 +258,8 @@ function renderReport(report) {
   for (const block of publishedBlocks) block.coverage = computeCoverage(block);
   const blockCharts = createHtml("div", {});
   const selectBlock = (block) => blockCharts.replaceChildren(
-    createCoverageSection(publishedBlocks, block), createStagesSection(block));
+    createCoverageSection(publishedBlocks, block), createTimeSection(block),
+    createStagesSection(block));
   document.querySelector("main").append(
     createSummarySection(report),
     createTimelineSection(publishedBlocks, report.faults),

@@ -12,15 +12,6 @@ constexpr std::size_t kMaxNodeCountWithLinks = 1'000;
 /// Maps a stage name to each node's milliseconds since the publish call.
 using StageSamples = std::map<std::string, std::vector<double>>;
 
-/// Ignores the trace of a node that has restarted since the publish call.
-const BlockTrace* find_trace(const NodeRecord& node, const BlockRecord& block) {
-  if (!node.statistics || node.last_start_time > block.publish_time) return nullptr;
-  for (const BlockTrace& trace : node.statistics->blocks) {
-    if (trace.block_id == block.block_id) return &trace;
-  }
-  return nullptr;
-}
-
 Json report_stages(const StageSamples& samples) {
   std::multimap<double, std::string> names_by_median;
   for (const auto& [name, values] : samples) {
@@ -45,7 +36,7 @@ Json report_block_diagnostics(const Plan& plan, const RunRecord& record, BlockOr
   std::size_t stream_only_count = 0;
   for (NodeIndex node = 0; node < plan.get_node_count(); ++node) {
     const bool is_producer = node == plan.blocks[block].producer;
-    const BlockTrace* trace = find_trace(record.nodes[node], record.blocks[block]);
+    const BlockTrace* trace = record.nodes[node].find_trace(record.blocks[block]);
     if (!trace || !(is_producer || coverage.is_eligible[node])) continue;
     StageSamples& samples = is_producer ? producer_samples : receiver_samples;
     for (const auto& [name, time] : trace->stage_times) {

@@ -31,6 +31,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatistics, simd_kernel, blocks, hop_dela
                                    banned_peers, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResourceUsage, node_cpu_time, emulator_cpu_time, host_busy_time,
                                    host_total_time, emulator_lateness, socket_drop_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeUsage, cpu_s, core_wait_s, disk_s, elapsed_s, sent_bytes,
+                                   received_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeActivity, received_bytes, usage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EventLogRecord, wipe_time, held_times, delivered_times)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrafficCounters, sent_packet_count, sent_bytes, delivered_bytes,
                                    uplink_drop_count, downlink_drop_count, path_loss_count,
@@ -60,7 +63,10 @@ void visit_host_fields(Record& record, std::span<const NodeIndex> nodes, const a
   };
 
   for (auto& block : record.blocks) {
-    for (const NodeIndex node : nodes) visit(block.missing_bytes[node], replace_value);
+    for (const NodeIndex node : nodes) {
+      visit(block.missing_bytes[node], replace_value);
+      visit(block.activities[node], replace_value);
+    }
     visit(block.reply_time, keep_minimum);
     visit(block.is_published, keep_maximum);
     visit(block.drafted_transaction_count, add_count);

@@ -1,6 +1,7 @@
 // What a run observes of its nodes and its host, in either mode.
 #pragma once
 
+#include <array>
 #include <map>
 #include <string>
 
@@ -92,6 +93,23 @@ struct ResourceUsage {
   DurationCounts emulator_lateness;
   std::uint64_t socket_drop_count = 0;
 };
+
+/// One node's totals since its start, or their growth.
+struct NodeUsage {
+  /// Sums over the threads.
+  double cpu_s = 0;
+  double core_wait_s = 0;
+  /// NaN if the disk's rate is unknown.
+  double disk_s = 0;
+  /// The driver sets these three.
+  double elapsed_s = 0;
+  double sent_bytes = 0;
+  double received_bytes = 0;
+};
+
+inline constexpr std::array kNodeUsageFields = {&NodeUsage::cpu_s,      &NodeUsage::core_wait_s,
+                                                &NodeUsage::disk_s,     &NodeUsage::elapsed_s,
+                                                &NodeUsage::sent_bytes, &NodeUsage::received_bytes};
 
 /// Figures of a whole run on real processes.
 struct HostMeasurements {

@@ -8,6 +8,7 @@
 #include "testnet/report/fault_report.h"
 #include "testnet/report/limit.h"
 #include "testnet/report/summary.h"
+#include "testnet/report/time_report.h"
 
 namespace blockrelay::testnet {
 namespace {
@@ -93,6 +94,8 @@ Json report_block(const Plan& plan, const RunRecord& record, BlockOrdinal ordina
       {"emulator_lateness_p99_ms", compute_percentile_ms(usage.emulator_lateness, 99)},
       {"socket_drop_count", usage.socket_drop_count}};
   report.update(report_block_diagnostics(plan, record, ordinal, coverage));
+  report["t95_ms_by_class"] = report_t95_by_class(plan, record, ordinal, coverage);
+  report.update(report_block_time(plan, record, ordinal, coverage));
   report["held_ms"] = coverage.held_ms;
   report["eligible"] = coverage.is_eligible;
   return report;
@@ -121,11 +124,11 @@ Json report_traffic(const Plan& plan, const RunRecord& record) {
            round_to_thousandths(queue_ms / (packet_count - uplink_drop_count))}};
 }
 
-/// Returns a field of every published block to which it applies.
+/// Returns a field of every published block to which it applies. Slashes select nested fields.
 std::vector<double> collect_block_field(const Json& blocks, const char* field_name) {
   std::vector<double> values;
   for (const Json& block : blocks) {
-    const double value = block.at(field_name);
+    const double value = block.at(Json::json_pointer(std::string("/") + field_name));
     if (block.at("published") && !std::isnan(value)) values.push_back(value);
   }
   return values;
@@ -144,19 +147,22 @@ Json report_summary(const Plan& plan, const RunRecord& record, const Json& block
       sum_block_field(blocks, "stream_only_count") / sum_block_field(blocks, "traced_count");
   const double cpu_ms = to_milliseconds(record.measured_usage.node_cpu_time);
   const auto& peak_rss_bytes = record.host.peak_node_rss_bytes;
-  Json summary{{"median_t95_ms",
-                round_to_thousandths(compute_median(collect_block_field(blocks, "t95_ms")))},
-               {"worst_t95_ms", compute_percentile(collect_block_field(blocks, "t95_ms"), 100)},
-               {"worst_t100_ms", compute_percentile(collect_block_field(blocks, "t100_ms"), 100)},
-               {"worst_delivered_t95_ms",
-                compute_percentile(collect_block_field(blocks, "delivered_t95_ms"), 100)},
-               {"wire_bytes_ratio", round_to_thousandths(wire_bytes_ratio)},
-               {"bytes_per_node_before_publish",
-                compute_median(collect_block_field(blocks, "bytes_per_node_before_publish"))},
-               {"peak_node_rss_bytes", peak_rss_bytes ? Json(*peak_rss_bytes) : Json()},
-               {"stream_only_percent", round_to_thousandths(100 * stream_only_share)},
-               {"cpu_ms_per_node_and_block",
-                round_to_thousandths(cpu_ms / (plan.get_node_count() * plan.blocks.size()))}};
+  Json summary{
+      {"median_t95_ms",
+       round_to_thousandths(compute_median(collect_block_field(blocks, "t95_ms")))},
+      {"worst_t95_ms", compute_percentile(collect_block_field(blocks, "t95_ms"), 100)},
+      {"worst_t100_ms", compute_percentile(collect_block_field(blocks, "t100_ms"), 100)},
+      {"worst_delivered_t95_ms",
+       compute_percentile(collect_block_field(blocks, "delivered_t95_ms"), 100)},
+      {"wire_bytes_ratio", round_to_thousandths(wire_bytes_ratio)},
+      {"full_downlink_bytes_ratio", round_to_thousandths(compute_median(collect_block_field(
+                                        blocks, "full_downlinks/median_received_bytes_ratio")))},
+      {"bytes_per_node_before_publish",
+       compute_median(collect_block_field(blocks, "bytes_per_node_before_publish"))},
+      {"peak_node_rss_bytes", peak_rss_bytes ? Json(*peak_rss_bytes) : Json()},
+      {"stream_only_percent", round_to_thousandths(100 * stream_only_share)},
+      {"cpu_ms_per_node_and_block",
+       round_to_thousandths(cpu_ms / (plan.get_node_count() * plan.blocks.size()))}};
   summary.update(report_node_diagnostics(plan, record));
   return summary;
 }

@@ -18,13 +18,22 @@ TimePoint NodeRecord::get_delivered_time(BlockOrdinal block) const {
   return time;
 }
 
+const BlockTrace* NodeRecord::find_trace(const BlockRecord& block) const {
+  if (!statistics || last_start_time > block.publish_time) return nullptr;
+  const auto trace = std::ranges::find(statistics->blocks, block.block_id, &BlockTrace::block_id);
+  return trace == statistics->blocks.end() ? nullptr : &*trace;
+}
+
 RunRecord::RunRecord(const Plan& plan)
     : blocks(plan.blocks.size()),
       nodes(plan.get_node_count()),
       fault_intervals(plan.faults.size()),
       fault_effects(plan.faults.size()) {
   for (NodeIndex node = 0; node < nodes.size(); ++node) start_event_log(node);
-  for (BlockRecord& block : blocks) block.missing_bytes.resize(nodes.size());
+  for (BlockRecord& block : blocks) {
+    block.missing_bytes.resize(nodes.size());
+    block.activities.resize(nodes.size());
+  }
 }
 
 void RunRecord::start_event_log(NodeIndex node) {

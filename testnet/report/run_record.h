@@ -15,6 +15,16 @@ struct RunLabels {
   std::string protocol;
 };
 
+using ByteSample = std::pair<TimePoint, std::uint64_t>;
+
+/// What one node did between a block's publish call and its held event.
+struct NodeActivity {
+  /// Totals, in order of time.
+  std::vector<ByteSample> received_bytes;
+  /// Zero unless the node was sampled.
+  NodeUsage usage;
+};
+
 /// In this file, the time kNoDeadline means never.
 struct BlockRecord {
   /// The commitment is set before the run, and the other fields by the publish call.
@@ -23,6 +33,8 @@ struct BlockRecord {
   Hash list_sha256{};
   /// For each node, the transaction bytes that its pool lacked at the publish call.
   std::vector<std::uint32_t> missing_bytes;
+  /// One element per node.
+  std::vector<NodeActivity> activities;
   /// The start of the block's clock: call_time, or with open_loop the scheduled time.
   TimePoint publish_time = kNoDeadline;
   TimePoint call_time = kNoDeadline;
@@ -31,6 +43,8 @@ struct BlockRecord {
   std::uint64_t drafted_transaction_count = 0;
   /// By all nodes, since the round's drafts started.
   std::uint64_t sent_bytes_before_publish = 0;
+  /// Set only on the producer's host.
+  bool has_pending_call = false;
   /// The publish call succeeded, or some node has reported the block as held.
   bool is_published = false;
   /// Sampled at the publish call, and when the block has spread or its measured period has ended.
@@ -60,6 +74,8 @@ struct NodeRecord {
   }
   /// Returns the block's first held event in a log that was not wiped by min_wipe_time.
   TimePoint get_held_time(BlockOrdinal block, TimePoint min_wipe_time = kDistantPast) const;
+  /// Returns nullptr if the node has no trace, or has restarted since the publish call.
+  const BlockTrace* find_trace(const BlockRecord& block) const;
   /// Returns the block's first delivered event.
   TimePoint get_delivered_time(BlockOrdinal block) const;
 };

@@ -6,6 +6,7 @@
 
 #include "testnet/report/json.h"
 #include "testnet/report/statistics.h"
+#include "testnet/report/time_summary.h"
 
 namespace blockrelay::testnet {
 namespace {
@@ -178,7 +179,7 @@ std::string format_summary(const Json& report) {
          format_blocks(blocks) + format_figures(report.at("summary"), report.at("traffic")) +
          format_drafts(report) + format_row("Producer", format_stages(blocks, "producer_stages")) +
          format_row("Receivers", format_stages(blocks, "receiver_stages")) +
-         format_faults(report.at("faults")) +
+         format_time_table(blocks) + format_faults(report.at("faults")) +
          (report.at("mode") == "processes" ? format_host(report.at("host")) : "") +
          format_verdict(report);
 }

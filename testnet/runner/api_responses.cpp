@@ -35,6 +35,7 @@ BlockTrace read_block_trace(const nlohmann::json& block) {
   BlockTrace trace{.block_id = read_block_id(block, "block_id"),
                    .fetched_transaction_count = read_unsigned(block, "fetched_transaction_count")};
   const TimePoint start_time(read_milliseconds(block, "started_at_monotonic_ms"));
+  trace.stage_times["header"] = start_time;
   const auto& stages = block.at("stage_ms");
   for (const auto& [name, offset] : stages.items()) {
     if (offset.is_number()) trace.stage_times[name] = start_time + read_milliseconds(stages, name);

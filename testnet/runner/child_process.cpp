@@ -8,6 +8,7 @@
 
 #include <array>
 #include <cstring>
+#include <filesystem>
 #include <fstream>
 #include <thread>
 
@@ -21,6 +22,14 @@ constexpr int kExecFailureStatus = 127;
 
 int open_file(const std::string& path, int flags) {
   return check_errno(open(path.c_str(), flags | O_CLOEXEC, 0600), path);
+}
+
+std::uint64_t read_process_field(pid_t pid, std::string_view file_name, std::string_view label) {
+  std::ifstream file(fmt::format("/proc/{}/{}", pid, file_name));
+  for (std::string word; file >> word && word != label;) continue;
+  std::uint64_t value = 0;
+  file >> value;
+  return value;
 }
 
 std::vector<char*> to_pointers(std::vector<std::string>& strings) {
@@ -98,14 +107,26 @@ Duration ChildProcess::get_cpu_time() const {
   return exit_status_ || clock_getcpuclockid(pid_, &clock) != 0 ? 0s : read_cpu_clock(clock);
 }
 
+Duration ChildProcess::get_core_wait_time() const {
+  if (exit_status_) return 0s;
+  Duration total{};
+  std::error_code ignored_error;
+  for (const auto& task :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", pid_), ignored_error)) {
+    std::int64_t running_ns = 0, waiting_ns = 0;
+    std::ifstream(task.path() / "schedstat") >> running_ns >> waiting_ns;
+    total += std::chrono::nanoseconds(waiting_ns);
+  }
+  return total;
+}
+
+// ru_maxrss would include the harness's memory, which the child shared until execve.
 std::uint64_t ChildProcess::get_peak_rss_bytes() const {
-  if (exit_status_) return 0;
-  // ru_maxrss would include the harness's memory, which the child shared until execve.
-  std::ifstream status(fmt::format("/proc/{}/status", pid_));
-  for (std::string word; status >> word && word != "VmHWM:";) continue;
-  std::uint64_t kibibytes = 0;
-  status >> kibibytes;
-  return kibibytes << 10;
+  return exit_status_ ? 0 : read_process_field(pid_, "status", "VmHWM:") << 10;
+}
+
+std::uint64_t ChildProcess::get_written_bytes() const {
+  return exit_status_ ? 0 : read_process_field(pid_, "io", "write_bytes:");
 }
 
 cpu_set_t make_core_set(const std::vector<std::size_t>& core_indexes) {

@@ -44,9 +44,13 @@ class ChildProcess {
   /// Returns the status of waitpid, or std::nullopt if the process is still running at timeout.
   std::optional<int> wait_for_exit(Duration timeout);
 
-  /// Both return 0 once wait_for_exit has returned a status.
+  /// These return 0 once wait_for_exit has returned a status.
   Duration get_cpu_time() const;
+  /// Sums the time that its current threads have been runnable without a core.
+  Duration get_core_wait_time() const;
   std::uint64_t get_peak_rss_bytes() const;
+  /// Counts what the process has written to a block device, directly or through the page cache.
+  std::uint64_t get_written_bytes() const;
 
  private:
   pid_t pid_;

@@ -71,7 +71,8 @@ class ProcessCluster : public Cluster {
  public:
   ProcessCluster(const Plan& plan, const Workload& workload, const RunOptions& run_options,
                  const ProcessClusterOptions& options, std::unique_ptr<HostMesh> mesh)
-      : workload_(workload),
+      : plan_(plan),
+        workload_(workload),
         mesh_(std::move(mesh)),
         result_channel_(
             *mesh_, [this](Task task) { post_task(std::move(task)); }, [this] { check_failure(); }),
@@ -236,6 +237,17 @@ class ProcessCluster : public Cluster {
     return usage;
   }
 
+  NodeUsage get_node_usage(NodeIndex node) override {
+    const ChildProcess& process = *nodes_[node].process;
+    return {.cpu_s = to_seconds(process.get_cpu_time()),
+            .core_wait_s = to_seconds(process.get_core_wait_time()),
+            .disk_s = process.get_written_bytes() / plan_.get_disk_write_rate(node).value_or(NAN)};
+  }
+
+  std::uint64_t get_received_bytes(NodeIndex node) override {
+    return emulator_.get_released_bytes(node);
+  }
+
   HostMeasurements measure_host() override {
     kill_all_nodes();
     const Duration clock_error = mesh_->get_clock().get_max_error();
@@ -336,6 +348,7 @@ class ProcessCluster : public Cluster {
                   }));
   }
 
+  const Plan& plan_;
   const Workload& workload_;
   boost::asio::io_context event_loop_;
   std::unique_ptr<HostMesh> mesh_;

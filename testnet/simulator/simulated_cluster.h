@@ -95,6 +95,9 @@ class SimulatedCluster final : public Cluster {
     nodes_[node]->read_statistics({event_loop_, std::move(callback)});
   }
   ResourceUsage get_resource_usage() override;
+  NodeUsage get_node_usage(NodeIndex node) override {
+    return nodes_[node]->get_process().get_usage();
+  }
 
  private:
   TimePoint run_node(NodeIndex node, TimePoint end_time);

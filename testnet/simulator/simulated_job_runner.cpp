@@ -70,6 +70,12 @@ void SimulatedJobRunner::set_network_thread_running(bool is_running) {
   is_network_thread_running_ = is_running;
 }
 
+NodeUsage SimulatedJobRunner::get_usage() const {
+  NodeUsage usage = usage_;
+  usage.disk_s -= std::max(0.0, to_seconds(disk_idle_time_ - update_time_));
+  return usage;
+}
+
 SimulatedJobRunner::ThreadPool& SimulatedJobRunner::select_pool(JobKind kind) {
   if (is_write_job(kind)) return pools_[1];
   if (kind == JobKind::kUpdateIndex) return pools_[2];
@@ -91,12 +97,13 @@ void SimulatedJobRunner::advance_to_now() {
     const auto first_task = std::ranges::min_element(running_tasks_, {}, get_end_time);
     const TimePoint end_time = get_end_time(*first_task);
     const TimePoint time = std::min(end_time, now_);
-    const double thread_time_s = to_seconds(time - std::exchange(update_time_, time)) *
-                                 shares_[is_network_thread_running_].worker;
+    const double elapsed_s = to_seconds(time - std::exchange(update_time_, time));
+    const double share = shares_[is_network_thread_running_].worker;
     for (Task& task : running_tasks_) {
-      const double work_s = std::min(task.remaining_s, task.thread_count * thread_time_s);
+      const double work_s = std::min(task.remaining_s, task.thread_count * elapsed_s * share);
       task.remaining_s -= work_s;
-      cpu_time_s_ += work_s;
+      usage_.cpu_s += work_s;
+      usage_.core_wait_s += work_s / share - work_s;
     }
     if (end_time > now_) return;
     if (!start_next_part(*first_task)) {
@@ -122,9 +129,10 @@ bool SimulatedJobRunner::start_next_part(Task& task) {
   if (task.part == Part::kDisk || cost.disk_fixed_ms == 0) return false;
   const double disk_ms_per_mb = cost.disk_write_equivalent * 1e9 / machine_.disk_write_rate;
   task.part = Part::kDisk;
+  const double disk_s = compute_cost_s(cost.disk_fixed_ms, disk_ms_per_mb, byte_count);
+  usage_.disk_s += disk_s;
   task.disk_end_time = disk_idle_time_ =
-      std::max(disk_idle_time_, update_time_) +
-      from_seconds(compute_cost_s(cost.disk_fixed_ms, disk_ms_per_mb, byte_count));
+      std::max(disk_idle_time_, update_time_) + from_seconds(disk_s);
   return true;
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "testnet/network/random.h"
+#include "testnet/report/observations.h"
 #include "testnet/simulator/core_shares.h"
 #include "testnet/simulator/simulated_machine.h"
 
@@ -35,7 +36,8 @@ class SimulatedJobRunner final : public JobRunner {
   /// Returns the fraction of a core that the network thread gets while it runs.
   double get_network_thread_share() const { return shares_[true].network_thread; }
 
-  Duration get_cpu_time() const { return from_seconds(cpu_time_s_); }
+  /// Covers the time until the latest call of another method.
+  NodeUsage get_usage() const;
 
  private:
   enum class Part { kSerial, kParallel, kDisk };
@@ -77,7 +79,8 @@ class SimulatedJobRunner final : public JobRunner {
   /// Indexed by whether the network thread runs.
   std::array<CoreShares, 2> shares_;
   TimePoint disk_idle_time_;
-  double cpu_time_s_ = 0;
+  /// disk_s includes the time until disk_idle_time_.
+  NodeUsage usage_;
 };
 
 }  // namespace blockrelay::testnet

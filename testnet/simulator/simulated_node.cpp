@@ -239,7 +239,9 @@ ReadReply SimulatedNode::read_held_block(TimePoint now, const BlockId& block_id)
   const Availability availability = entry ? entry->availability : Availability::kAbsent;
   if (availability == Availability::kRejected) return {{kStatusGone, "the block is rejected"}};
   if (availability == Availability::kAbsent || !index.get_view().get_state(*entry)) {
-    return {{engine.get_status(now).is_catching_up ? 503u : 404u, "the block is not held"}};
+    const bool is_expected =
+        engine.get_status(now).is_catching_up || !engine.list_pending_ids(block_id).empty();
+    return {{is_expected ? 503u : 404u, "the block is not held"}};
   }
   if (availability == Availability::kPruned) return {{kStatusGone, "the block is pruned"}};
   try {

@@ -100,8 +100,17 @@ void SimulatedProcess::set_paused(bool is_paused) {
   event_loop_.wake_node(node_, resume_time_);
 }
 
+NodeUsage SimulatedProcess::get_usage() const {
+  NodeUsage usage = job_runner_.get_usage();
+  usage.cpu_s += to_seconds(thread_cpu_time_);
+  usage.core_wait_s += to_seconds(thread_core_wait_time_);
+  return usage;
+}
+
 void SimulatedProcess::charge_cpu_time(Duration cost) {
-  now_ += std::chrono::round<Duration>(cost / job_runner_.get_network_thread_share());
+  const auto time = std::chrono::round<Duration>(cost / job_runner_.get_network_thread_share());
+  now_ += time;
+  thread_core_wait_time_ += time - cost;
   thread_cpu_time_ += cost;
 }
 

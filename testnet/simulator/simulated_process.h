@@ -41,7 +41,8 @@ class SimulatedProcess final : private NodeLoop {
   Engine& get_engine() { return *engine_; }
   SimulatedJobRunner& get_job_runner() { return job_runner_; }
   const Transport& get_transport() const { return *transport_; }
-  Duration get_cpu_time() const { return thread_cpu_time_ + job_runner_.get_cpu_time(); }
+  NodeUsage get_usage() const;
+  Duration get_cpu_time() const { return from_seconds(get_usage().cpu_s); }
 
  private:
   class SignatureMeter;
@@ -62,6 +63,7 @@ class SimulatedProcess final : private NodeLoop {
   /// The argument of the current run_until call.
   TimePoint end_time_;
   Duration thread_cpu_time_{};
+  Duration thread_core_wait_time_{};
   std::size_t expired_deadline_count_ = 0;
   bool is_paused_ = false;
   TimePoint resume_time_;

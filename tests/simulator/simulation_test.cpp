@@ -151,5 +151,38 @@ TEST(Simulation, EachMachineKeyAndWholeListsDelayTheBlock) {
   EXPECT_GT(measure_t95_ms({.core_count = 2, .disk_mb_per_s = Range{8.0, 8.0}}, kList), 1'000);
 }
 
+TEST(Simulation, ReportShowsWhereTheTimeGoes) {
+  const Scenario scenario{
+      .network = {.node_count = 21, .downlink_factor = {1, 1}, .scale = 16},
+      .machine = {.core_count = 2, .busy_thread_count = 2, .disk_mb_per_s = Range{2.0, 20.0}},
+      .workload = {.block_count = 1, .pool_extra_factor = 0.1}};
+  const nlohmann::json report = simulate_valid_run(scenario, Fidelity::kModelled);
+  const nlohmann::json& block = report["blocks"][0];
+  ASSERT_EQ(block["phases"].size(), 6u);
+  EXPECT_EQ(block["phases"][5]["p50_ms"], block["t50_ms"]);
+  EXPECT_EQ(block["phases"][5]["p100_ms"], block["t100_ms"]);
+  const nlohmann::json& usage = block["usage"]["receivers"];
+  // A thread beside a busy one waits at least as long as it runs.
+  EXPECT_GT(usage["computing"], 0);
+  EXPECT_GE(usage["waiting_for_core"], usage["computing"]);
+  EXPECT_GT(usage["disk"], 0.1);
+  EXPECT_NEAR(usage["downlink"], 0.5, 0.45);
+  EXPECT_EQ(block["last_nodes"]["causes"], nlohmann::json({{"disk", 2}}));
+  EXPECT_LT(block["last_nodes"]["slowest"][0]["disk_mb_per_s"], 4);
+}
+
+TEST(Simulation, ReportCountsTheBytesUntilANodeWithAFullDownlinkHasEnough) {
+  const Scenario scenario{.network = {.node_count = 2,
+                                      .uplink_mbps = {50, 50},
+                                      .downlink_factor = {0.5, 0.5},
+                                      .rtt_ms = {20, 20},
+                                      .scale = 4},
+                          .workload = {.block_count = 1}};
+  const nlohmann::json block = simulate_valid_run(scenario, Fidelity::kModelled)["blocks"][0];
+  EXPECT_EQ(block["full_downlinks"]["node_count"], 1);
+  // A single sender causes no duplicates, so only framing and coding remain.
+  EXPECT_NEAR(block["full_downlinks"]["median_received_bytes_ratio"], 1.2, 0.1);
+}
+
 }  // namespace
 }  // namespace blockrelay::testnet

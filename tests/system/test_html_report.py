@@ -109,6 +109,9 @@ def test_page_shows_the_run(run_output, tmp_path):
     for block in report["blocks"]:
         assert f"{int(block['t95_ms'] + 0.5):,} ms" in text["blocks"]
     assert "Block 2" in text["stages"] and "first_symbol" in text["stages"]
+    last_node = report["blocks"][2]["last_nodes"]["slowest"][0]
+    assert "Block 2" in text["time"] and last_node["cause"].replace("_", " ") in text["time"]
+    assert f"{int(report['blocks'][2]['phases'][1]['p90_ms'] + 0.5):,} ms" in text["time"]
     assert "kill × 3" in text["timeline"] and inspection["fault_count"] == 1
     assert f"{report['traffic']['sent_packet_count']:,}" in text["traffic"]
     assert len(inspection["curve_heights"]) == 3

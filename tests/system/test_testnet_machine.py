@@ -63,7 +63,10 @@ def test_too_many_cores_are_refused(tmp_path):
 def test_disk_rate_delays_the_save(tmp_path):
     run_testnet(tmp_path, *TWO_NODES, "--set=machine.disk_mb_per_s=1")
     # The block has 2 MB, and the controller lets the first requests pass at once.
-    assert read_report(tmp_path)["blocks"][0]["t95_ms"] > 1500
+    block = read_report(tmp_path)["blocks"][0]
+    assert block["t95_ms"] > 1500
+    assert block["last_nodes"]["slowest"][0]["disk_mb_per_s"] == 1
+    assert block["usage"]["receivers"]["disk"] > 0.1
 
 
 @requires_blkio

@@ -136,6 +136,10 @@ class FakeCluster : public Cluster {
   }
   /// All nodes together keep one core busy.
   ResourceUsage get_resource_usage() override { return {.node_cpu_time = now_.time_since_epoch()}; }
+  /// Each node keeps half a core busy for the first 3 s.
+  NodeUsage get_node_usage(NodeIndex) override {
+    return {.cpu_s = std::min(3.0, to_seconds(now_.time_since_epoch())) / 2};
+  }
 
  private:
   struct Node {

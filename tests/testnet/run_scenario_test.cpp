@@ -196,5 +196,24 @@ TEST(RunScenario, DeliveredT95ShowsAChainThatWaitsForAnOldBlock) {
   EXPECT_EQ(block["delivered_t95_ms"], 6'000);
 }
 
+TEST(RunScenario, ReportsT95ForTheClassesThatOccur) {
+  const FakeRun run({"fault=[{block=0, offset_ms=1000, duration_s=1}]"});
+  EXPECT_EQ(run.report["blocks"][0]["t95_ms_by_class"].size(), 1u);
+  const auto& block = run.report["blocks"][1];
+  EXPECT_EQ(block["t95_ms_by_class"],
+            nlohmann::json({{"public", block["t95_ms"]}, {"restarted", 100 + 10 * run.node}}));
+  const FakeRun cold_run({"workload.cold_node_percent=10"});
+  EXPECT_EQ(cold_run.report["blocks"][0]["t95_ms_by_class"]["empty_pool"],
+            100 + 10 * cold_run.plan.cold_nodes.at(0));
+}
+
+TEST(RunScenario, MeasuresUsageUntilNinetyPercentHoldTheBlock) {
+  const FakeRun run({"workload.block_count=1", "network.node_count=22"}, Defect::kIsSlow);
+  const auto& block = run.report["blocks"][0];
+  EXPECT_EQ(block["usage"]["receivers"]["node_count"], 21);
+  EXPECT_EQ(block["usage"]["receivers"]["computing"], 0.5);
+  EXPECT_EQ(block["last_nodes"]["slowest"][0]["node"], run.node);
+}
+
 }  // namespace
 }  // namespace blockrelay::testnet
