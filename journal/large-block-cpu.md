@@ -19,3 +19,21 @@ The first change removes a race that this run did not show: the save must end be
 write; delaying only the commit keeps the write beside the manifest.
 
 Recycling costs memory. A fixed limit of 1 GiB would keep that for ever, and would be too small for the largest block.
+
+## The false match that passes its check value
+
+A node has (misses × unrelated entries × P(equal length) / 2^width) false matches, and each passes its 16-bit check value with
+2^-16. The width followed only the pool, so the risk grew with the block: 0.3% at 32 MB, and 1.9% at 320 MB. The node then gathered a new
+list, decoded all of it again and discarded its early write, which costs 2.6 s on a 125 MB/s disk.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The width keeps the risk at 0.5%; 320 MB, by calculation | 19 bits; 1.9% | 21 bits; 0.47%, for 375 kB or 24 ms at 125 Mbit/s |
+| Copy the list, and decode only the candidates' columns; CPU after the last symbol (`compact_bench`, 167 without a false match) | 647, 645, 606 | 326, 299, 266 |
+| The save compares the early write with the block, and keeps the equal extents | 326 MB written again | About 4 kB |
+
+Once the repair is this cheap, the wider IDs cost more on average (24 ms at every node) than they save (1.4% of 150 ms). They stay because
+two false matches in one block need a fetch, and that risk falls with the square.
+
+The first version of the copy took 160 ms: GCC 12 compiles `std::ranges::copy` of a span of constant bytes to a byte loop. Correcting
+the list in place was rejected, because the early write is reading it.

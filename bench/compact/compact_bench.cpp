@@ -1,4 +1,5 @@
-// The stages of encoding and reconstructing a block of 32 MB and 150,000 transactions.
+// The stages of encoding and reconstructing a block of 32 MB and 150,000 transactions, or of
+// size_factor times that.
 #include <benchmark/benchmark.h>
 
 #include <ctime>
@@ -11,10 +12,10 @@ namespace {
 
 constexpr std::size_t kTransactionCount = 150'000;
 
-std::vector<Bytes> make_lognormal_transactions(std::uint64_t seed) {
+std::vector<Bytes> make_lognormal_transactions(std::uint64_t seed, std::size_t size_factor = 1) {
   TestRandom random(seed);
   std::lognormal_distribution draw_size(std::log(213.5) - 0.6 * 0.6 / 2, 0.6);
-  std::vector<Bytes> transactions(kTransactionCount);
+  std::vector<Bytes> transactions(size_factor * kTransactionCount);
   for (Bytes& transaction : transactions)
     transaction = make_random_bytes(random, draw_size(random));
   return transactions;
@@ -79,9 +80,10 @@ BENCHMARK(measure_short_id_width)->Iterations(20)->Unit(benchmark::kMillisecond)
 
 void measure_stream_stages(benchmark::State& state) {
   TestRandom random(1);
-  const BlockPtr& block = get_nominal_block();
-  PoolSnapshot pool =
-      make_partial_pool(random, *block, state.range(0) / 100.0, make_lognormal_transactions(2));
+  const std::size_t size_factor = state.range(2);
+  const BlockPtr block = make_test_block(make_lognormal_transactions(1, size_factor));
+  PoolSnapshot pool = make_partial_pool(random, *block, state.range(0) / 100.0,
+                                        make_lognormal_transactions(2, size_factor));
   for (int seed = 3; seed < 2 + state.range(1); ++seed) {
     std::ranges::copy(make_partial_pool(random, *block, 1, make_lognormal_transactions(seed)),
                       std::back_inserter(pool));
@@ -93,11 +95,13 @@ void measure_stream_stages(benchmark::State& state) {
     measure_symbols(state, "match", harness, encoder, StreamObject::kManifest, 0,
                     get_row_count(encoder.get_layout().manifest_bytes));
     if (std::size_t count = harness.assembly->get_symbol_demand().required_body_count) {
-      count += 64;  // The demand can rise.
+      const std::size_t last_count = 192 * size_factor;
+      count += 64 * size_factor;  // The demand can rise.
       measure_stage(state, "prepare", [&] { harness.run_jobs(); });
-      measure_symbols(state, "add_symbols", harness, encoder, StreamObject::kBody, 0, count - 192);
+      measure_symbols(state, "add_symbols", harness, encoder, StreamObject::kBody, 0,
+                      count - last_count);
       measure_symbols(state, "after_last_symbol", harness, encoder, StreamObject::kBody,
-                      count - 192, count);
+                      count - last_count, count);
     }
     if (!harness.has_source_block()) state.SkipWithError("the reconstructed block is wrong");
     measure_stage(state, "release", [&] {
@@ -107,10 +111,37 @@ void measure_stream_stages(benchmark::State& state) {
   }
 }
 BENCHMARK(measure_stream_stages)
-    ->ArgNames({"miss_percent", "unrelated_factor"})
-    ->ArgsProduct({{0, 5, 30}, {1}})
-    ->Args({5, 10})
+    ->ArgNames({"miss_percent", "unrelated_factor", "size_factor"})
+    ->ArgsProduct({{0, 5, 30}, {1}, {1}})
+    ->Args({5, 10, 1})
+    ->Args({5, 1, 10})
     ->Iterations(7)
+    ->Unit(benchmark::kMillisecond);
+
+/// The manifest has the short ID of a pool entry that differs from the block's transaction.
+void measure_false_match(benchmark::State& state) {
+  TestRandom random(1);
+  std::vector<Bytes> transactions = make_lognormal_transactions(1, state.range(0));
+  const BlockPtr block = make_test_block(transactions);
+  Bytes& decoy = transactions[transactions.size() / 2];
+  decoy = make_random_bytes(random, decoy.size());
+  const Bytes manifest = forge_manifest(*block, transactions);
+  const PoolSnapshot pool = make_partial_pool(random, *block, 0.05, {&decoy, 1});
+  for (auto _ : state) {
+    AssemblyHarness harness(block, pool);
+    harness.send_manifest(manifest);
+    const std::size_t margin = 128 * state.range(0);  // The demand is only an estimate.
+    harness.send_body_symbols(harness.assembly->get_symbol_demand().required_body_count - margin);
+    harness.queue_body_symbols(4 * margin);
+    measure_stage(state, "after_last_symbol", [&] { harness.run_jobs(); });
+    if (!harness.has_source_block()) state.SkipWithError("the reconstructed block is wrong");
+  }
+}
+BENCHMARK(measure_false_match)
+    ->ArgName("size_factor")
+    ->Arg(1)
+    ->Arg(10)
+    ->Iterations(5)
     ->Unit(benchmark::kMillisecond);
 
 /// A node that lacks CPU time has enough body symbols before its match ends.

@@ -5,7 +5,8 @@
 
 namespace blockrelay {
 
-/// It is part of the verified block if, and only if, that block's list has the same address.
+/// It is part of the verified block if that block's list has the same address. Otherwise some of
+/// its bytes are wrong, usually those of one false match.
 struct PartialList {
   /// Only the bytes outside missing_ranges are immutable and may be read.
   SharedBytes list;

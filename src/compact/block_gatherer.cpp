@@ -79,6 +79,13 @@ void BlockGatherer::invalidate_removed_transactions() {
   }
 }
 
+void BlockGatherer::move_to_new_list() {
+  const ByteSpan list = get_list();
+  BlockBody body{PageBuffer::allocate_recycled(list.size()), block_->body.offsets};
+  std::copy_n(list.data(), list.size(), body.buffer.data());
+  block_ = std::make_shared<Block>(Block{partial_block_->get_header(), std::move(body)});
+}
+
 BlockPtr BlockGatherer::finish_block() {
   BLOCKRELAY_CHECK(std::ranges::all_of(partial_block_->get_chunks(), &PartialChunk::is_verified));
   if (!gather_transactions()) return nullptr;
@@ -125,7 +132,7 @@ void BlockGatherer::update_chunk(std::size_t chunk_index) {
     if (transaction.size() != output.size()) {
       gathered[index] = false;
     } else if (transaction.data() != output.data()) {  // A decoded transaction is there already.
-      std::ranges::copy(transaction, output.begin());
+      std::copy_n(transaction.data(), transaction.size(), output.data());
     }
   });
 }

@@ -18,6 +18,8 @@ class BlockGatherer {
   [[nodiscard]] bool gather_transactions();
   /// Must be called between a removal from the partial block and the next addition.
   void invalidate_removed_transactions();
+  /// Continues in a copy of the list, and leaves the present one unchanged for its readers.
+  void move_to_new_list();
 
   /// Has only offsets, and no list, until the first gather_transactions.
   std::shared_ptr<const BlockBody> get_body() const { return {block_, &block_->body}; }

@@ -46,7 +46,7 @@ void BodyDecoder::update_erasures() {
   std::vector<std::uint32_t> missing_indexes = partial_block_.list_missing_transactions();
   decoder_.reset();
   if (is_list_shared_ && !std::ranges::includes(erased_indexes_, missing_indexes)) {
-    gatherer_ = BlockGatherer(partial_block_, partial_block_.get_manifest()->lengths);
+    gatherer_.move_to_new_list();
     is_list_shared_ = false;
   }
   erased_indexes_ = std::move(missing_indexes);
@@ -122,6 +122,10 @@ void BodyDecoder::recover_transactions() {
   has_failed_ = candidates.empty();
   decoder_.reset();
   update_erasures();
+  if (has_failed_) return;
+  const auto body = gatherer_.get_body();
+  erased_ranges_ = clip_to_candidate_columns(erased_ranges_, *body, candidates);
+  required_count_ = count_required_symbols(body->offsets.back(), erased_ranges_);
 }
 
 }  // namespace blockrelay

@@ -47,7 +47,7 @@ class BodyDecoder {
 
   PartialBlock& partial_block_;
   BlockGatherer gatherer_;
-  /// Three forms of the same erasures.
+  /// Three forms of the same erasures. After a false match, the ranges omit the correct bytes.
   std::vector<ChunkMask> erased_masks_;
   std::vector<std::uint32_t> erased_indexes_;
   std::vector<ByteRange> erased_ranges_;

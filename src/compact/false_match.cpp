@@ -14,11 +14,15 @@ constexpr std::size_t kMaxColumnDistance = 2;
 /// Each candidate is one more erasure in its columns; beyond this count, a fetch is faster.
 constexpr std::size_t kMaxCandidateCount = 256;
 
-/// List offsets that are equal modulo period_bytes belong to one codeword. Returns for each column
-/// the number of corrupt columns before it, followed by their total.
+/// List offsets that are equal modulo the result belong to one codeword.
+std::size_t get_period_bytes(const BlockBody& body) {
+  return get_segment_count(body.get_list().size()) * kSymbolBytes;
+}
+
+/// Returns for each column the number of corrupt columns before it, followed by their total.
 std::vector<std::size_t> count_corrupt_columns(const Manifest& manifest, const BlockBody& body,
-                                               std::size_t period_bytes,
                                                std::span<const std::uint32_t> decoded_indexes) {
+  const std::size_t period_bytes = get_period_bytes(body);
   std::vector<ByteSpan> transactions;
   for (const std::uint32_t index : decoded_indexes) {
     transactions.push_back(body.get_transaction(index));
@@ -66,9 +70,8 @@ std::size_t get_column_distance(std::span<const std::size_t> corrupt_counts, con
 std::vector<std::uint32_t> find_false_match_candidates(
     const PartialBlock& partial_block, const BlockBody& body,
     std::span<const std::uint32_t> decoded_indexes) {
-  const std::vector<std::size_t> corrupt_counts = count_corrupt_columns(
-      *partial_block.get_manifest(), body, get_segment_count(body.get_list().size()) * kSymbolBytes,
-      decoded_indexes);
+  const std::vector<std::size_t> corrupt_counts =
+      count_corrupt_columns(*partial_block.get_manifest(), body, decoded_indexes);
   if (corrupt_counts.back() == 0) return {};
 
   std::vector<std::uint32_t> candidates;
@@ -87,6 +90,30 @@ std::vector<std::uint32_t> find_false_match_candidates(
   }
   if (candidates.size() > kMaxCandidateCount) candidates.clear();
   return candidates;
+}
+
+std::vector<ByteRange> clip_to_candidate_columns(std::span<const ByteRange> ranges,
+                                                 const BlockBody& body,
+                                                 std::span<const std::uint32_t> candidates) {
+  std::vector<bool> is_occupied(get_period_bytes(body) / kErrorColumnBytes);
+  for (const std::uint32_t index : candidates) {
+    const std::size_t begin = (body.offsets[index] + kLengthPrefixBytes) / kErrorColumnBytes;
+    const std::size_t end = divide_rounding_up(body.offsets[index + 1], kErrorColumnBytes);
+    for (std::size_t column = begin; column < std::min(end, begin + is_occupied.size()); ++column) {
+      is_occupied[column % is_occupied.size()] = true;
+    }
+  }
+  std::vector<ByteRange> parts;
+  for (const ByteRange& range : ranges) {
+    for (std::size_t begin = range.begin, end = 0; begin < range.end; begin = end) {
+      const std::size_t column = begin / kErrorColumnBytes;
+      end = std::min(range.end, (column + 1) * kErrorColumnBytes);
+      if (!is_occupied[column % is_occupied.size()]) continue;
+      if (parts.empty() || parts.back().end != begin) parts.push_back({begin, end});
+      parts.back().end = end;
+    }
+  }
+  return parts;
 }
 
 }  // namespace blockrelay

@@ -14,4 +14,10 @@ std::vector<std::uint32_t> find_false_match_candidates(
     const PartialBlock& partial_block, const BlockBody& body,
     std::span<const std::uint32_t> decoded_indexes);
 
+/// Returns the parts of ranges that share a column with one of the candidates. If the false match
+/// is among those, the decoder has already written the other parts correctly.
+std::vector<ByteRange> clip_to_candidate_columns(std::span<const ByteRange> ranges,
+                                                 const BlockBody& body,
+                                                 std::span<const std::uint32_t> candidates);
+
 }  // namespace blockrelay

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "compact/check_code.h"
 #include "crypto/keyed_hash.h"
 
 namespace blockrelay {
@@ -12,6 +13,7 @@ namespace {
 constexpr double kAssumedMissRate = 0.05;
 constexpr double kMinAssumedPoolCount = 600'000;
 constexpr double kMaxFalseMatchProbability = 0.005;
+constexpr int kCheckValueBits = 8 * sizeof(CheckValue);
 /// Trades one bit of each checked short ID against 16 bits for each ambiguous match.
 constexpr double kMaxAmbiguousShare = 0.03;
 /// A smaller block would save only a few symbols through check values.
@@ -67,8 +69,11 @@ ShortIdFormat choose_short_id_format(const Block& block, std::size_t pool_transa
   }
   const double equal_length_count =
       get_assumed_pool_count(body, pool_transaction_count) * get_equal_length_probability(body);
-  return {block.block_id,
-          round_up_width(equal_length_count / kMaxAmbiguousShare, kMinCheckedShortIdBits),
+  // A false match passes its check value with a probability of 2^-kCheckValueBits.
+  const double max_share =
+      std::min(kMaxAmbiguousShare,
+               std::ldexp(kMaxFalseMatchProbability, kCheckValueBits) / (kAssumedMissRate * count));
+  return {block.block_id, round_up_width(equal_length_count / max_share, kMinCheckedShortIdBits),
           /*is_checked=*/true};
 }
 

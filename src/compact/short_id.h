@@ -22,7 +22,7 @@ struct ShortIdFormat {
 /// probability below 0.5%. A match needs an equal length too, so diverse lengths save bits.
 unsigned choose_short_id_bits(const BlockBody& body, std::size_t pool_transaction_count = 0);
 /// Returns the format that takes the fewest bytes for pools like the producer's, which has
-/// pool_transaction_count entries.
+/// pool_transaction_count entries, at the same probability of a false match.
 ShortIdFormat choose_short_id_format(const Block& block, std::size_t pool_transaction_count = 0);
 /// Returns the probability that two random transactions of body have the same length.
 double get_equal_length_probability(const BlockBody& body);

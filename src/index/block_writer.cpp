@@ -1,6 +1,7 @@
 #include "index/block_writer.h"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 namespace blockrelay {
@@ -43,12 +44,30 @@ EarlyOffer BlockWriter::write_partial_list(const SharedBytes& list,
   return {data, std::move(extents), list};
 }
 
+void BlockWriter::compare_partial_list(Save& save) {
+  const auto extents =
+      std::make_shared<std::vector<ListExtent>>(std::exchange(save.early_offer.extents, {}));
+  auto run = [extents, block = save.block,
+              partial_list = std::exchange(save.early_offer.partial_list, {})](BlockStore&) {
+    std::erase_if(*extents, [&](const ListExtent& extent) {
+      return std::memcmp(&partial_list.bytes[extent.list_offset],
+                         &block->body.get_list()[extent.list_offset], extent.byte_count) != 0;
+    });
+  };
+  const auto complete = [this, &save, extents](TimePoint, const StoreResult&) {
+    save.early_offer.extents = std::move(*extents);
+    save.stage = Stage::kQueued;
+    start_writes();
+  };
+  store_.submit_operation(JobKind::kVerifyChunks, save.block->header.get_list_bytes(),
+                          {std::move(run), complete});
+}
+
 EarlyBytes BlockWriter::take_early_bytes(Save& save) {
-  auto [data, extents, partial_list] = std::exchange(save.early_offer, {});
-  if (!data) return {};
-  const Block& block = *save.block;
-  if (partial_list.owner && partial_list.bytes.data() != block.body.get_list().data()) return {};
-  return early_writes_.take_bytes(*data, std::move(extents), block.header.get_list_bytes());
+  EarlyOffer offer = std::exchange(save.early_offer, {});
+  if (!offer.data) return {};
+  return early_writes_.take_bytes(*offer.data, std::move(offer.extents),
+                                  save.block->header.get_list_bytes());
 }
 
 void BlockWriter::save_block(const BlockPtr& block, EarlyOffer early_offer,
@@ -125,6 +144,10 @@ void BlockWriter::start_writes() {
 
 void BlockWriter::start_write(Save& save) {
   save.stage = Stage::kWriting;
+  if (const SharedBytes& list = save.early_offer.partial_list;
+      list.owner && list.bytes.data() != save.block->body.get_list().data()) {
+    return compare_partial_list(save);
+  }
   save.may_be_deleted = false;
   const auto producer = writing_producers_.insert(save.block->header.producer_key);
   const auto complete = [this, &save, producer](TimePoint now, const StoreResult& result) {

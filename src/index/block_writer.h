@@ -13,7 +13,7 @@ namespace blockrelay {
 struct EarlyOffer {
   EarlyDataPtr data;
   std::vector<ListExtent> extents;
-  /// If set, the extents are valid only for a block in this list's buffer.
+  /// If set, an extent is valid only where the block's list equals this one.
   SharedBytes partial_list;
 };
 
@@ -114,6 +114,8 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
 
   void start_writes();
   void start_write(Save& save);
+  /// Removes the extents of the early offer that differ from the block, and queues the save again.
+  void compare_partial_list(Save& save);
   EarlyBytes take_early_bytes(Save& save);
   void request_commit();
   StoreOperation create_commit();

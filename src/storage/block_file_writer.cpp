@@ -47,7 +47,7 @@ void append_tables(Bytes& metadata, const BlockBody& body,
 
 void write_first_pages(File& file, ByteSpan bytes) {
   const PageBuffer buffer = PageBuffer::allocate_recycled(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  std::copy_n(bytes.data(), bytes.size(), buffer.data());
   file.write_bytes(0, {buffer.data(), round_up_to_page(bytes.size())});
 }
 

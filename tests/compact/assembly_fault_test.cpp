@@ -2,6 +2,7 @@
 
 #include "block/body_builder.h"
 #include "block/merkle.h"
+#include "compact/false_match.h"
 #include "tests/compact/harness/assembly_harness.h"
 
 namespace blockrelay {
@@ -11,13 +12,6 @@ namespace {
 BlockPtr forge_block(const Header& header, std::span<const Bytes> transactions) {
   return std::make_shared<Block>(Block{sign_header(header, make_test_key()),
                                        build_block_body(make_transaction_list(transactions))});
-}
-
-/// Returns a manifest with the chunk roots of block and the short IDs and lengths of transactions.
-Bytes forge_manifest(const Block& block, std::span<const Bytes> transactions) {
-  Block forged{block, build_block_body(make_transaction_list(transactions))};
-  forged.body.chunk_roots = block.body.chunk_roots;
-  return serialize_manifest(forged, kMaxShortIdBits);
 }
 
 void expect_completion_by_fetch(AssemblyHarness& harness) {
@@ -70,6 +64,20 @@ TEST(FalseMatch, IsLocatedInABlockOfSeveralSegmentsWithoutChangingThePartialList
   ASSERT_TRUE(harness.has_source_block() && harness.result.partial_list);
   EXPECT_TRUE(std::ranges::equal(
       harness.result.partial_list->list.bytes.subspan(kLengthPrefixBytes, decoy.size()), decoy));
+}
+
+TEST(FalseMatch, OnlyTheColumnsOfTheCandidatesAreDecodedAgain) {
+  // The first transaction has the offsets 4 to 24, so it occupies the first three 8-byte columns.
+  const BlockPtr block = make_test_block(std::vector{Bytes(20, 1), Bytes(5'000, 2)});
+  const std::vector<ByteRange> ranges{
+      {4, 24}, {100, 200}, {kSymbolBytes + 20, 3 * kSymbolBytes + 1}};
+  std::vector<std::size_t> boundaries;
+  for (const auto [begin, end] : clip_to_candidate_columns(ranges, block->body, std::array{0U})) {
+    boundaries.insert(boundaries.end(), {begin, end});
+  }
+  EXPECT_EQ(boundaries, (std::vector<std::size_t>{4, 24, kSymbolBytes + 20, kSymbolBytes + 24,
+                                                  2 * kSymbolBytes, 2 * kSymbolBytes + 24,
+                                                  3 * kSymbolBytes, 3 * kSymbolBytes + 1}));
 }
 
 TEST(FalseMatch, SeveralRealCollisionsCostOneChunkEach) {

@@ -53,6 +53,21 @@ TEST(ShortId, DiverseLengthsReduceTheWidth) {
   EXPECT_EQ(choose_width(1, 64), kMinShortIdBits);
 }
 
+TEST(ShortId, FalseMatchRarelyPassesTheCheckValuesOfALargeBlock) {
+  for (const std::size_t count : {150'000, 400'000, 1'500'000}) {
+    Block block;  // The width depends only on the offsets.
+    for (std::size_t index = 0; index < count; ++index) {
+      block.body.offsets.push_back(block.body.offsets.back() + 100 + index % 256);
+    }
+    const ShortIdFormat format =
+        choose_short_id_format(block, /*pool_transaction_count=*/3'000'000);
+    ASSERT_TRUE(format.is_checked);
+    const double probability = std::ldexp(0.05 * count * 3e6 / 256, -16 - int(format.bit_count));
+    EXPECT_LE(probability, 0.005) << "count=" << count;
+    EXPECT_GT(probability, 0.005 / 2) << "count=" << count;
+  }
+}
+
 TEST(PoolMatcher, MatchesRepeatedShortIdsAndIgnoresRepeatedPoolEntries) {
   const std::vector<Bytes> transactions{{1}, {2, 2}, {1}, {3}};
   const BlockPtr block = make_test_block(transactions);

@@ -2,6 +2,7 @@
 
 #include "block/body_builder.h"
 #include "compact/manifest.h"
+#include "tests/compact/harness/assembly_harness.h"
 #include "tests/faults/fault_test.h"
 
 namespace blockrelay {
@@ -33,13 +34,6 @@ Signature sign_with_fixed_nonce(const BlockId& block_id) {
 struct FaultyProducer : FaultTest {
   FaultyProducer() { faulty_node.exchanges_datagrams = false; }
 
-  /// Has the chunk roots of block, and the short IDs and lengths of claimed_transactions.
-  Bytes forge_manifest(std::span<const Bytes> claimed_transactions) const {
-    Block forged{*block, build_block_body(make_transaction_list(claimed_transactions))};
-    forged.body.chunk_roots = block->body.chunk_roots;
-    return serialize_manifest(forged, kMaxShortIdBits);
-  }
-
   /// Replaces each miss by another transaction in the pools and in the manifest, which has the same
   /// effect as a short ID collision.
   ForgedStream force_collisions() {
@@ -48,7 +42,7 @@ struct FaultyProducer : FaultTest {
       claimed[index] = make_random_bytes(random, claimed[index].size());
     }
     fill_pools(claimed);
-    return {*block, forge_manifest(claimed), list};
+    return {*block, forge_manifest(*block, claimed), list};
   }
 
   void expect_delivery_by_fetch(std::span<const Bytes> datagrams) {
@@ -145,7 +139,7 @@ TEST_F(FaultyProducer, SignsAMalformedManifest) {
 TEST_F(FaultyProducer, SignsAManifestInTheWrongOrder) {
   const std::vector<Bytes> reversed(transactions.rbegin(), transactions.rend());
   expect_delivery_by_fetch(
-      ForgedStream(*block, forge_manifest(reversed), list).make_all_datagrams());
+      ForgedStream(*block, forge_manifest(*block, reversed), list).make_all_datagrams());
 }
 
 TEST_F(FaultyProducer, ForcesAShortIdCollisionForEveryMiss) {
@@ -170,7 +164,7 @@ TEST_F(FaultyProducer, GivesEveryTransactionOfALengthTheSameShortId) {
     transaction = first_by_length.emplace(transaction.size(), transaction).first->second;
   }
   expect_delivery_by_fetch(
-      ForgedStream(*block, forge_manifest(claimed), list).make_all_datagrams());
+      ForgedStream(*block, forge_manifest(*block, claimed), list).make_all_datagrams());
 }
 
 TEST_F(FaultyProducer, SignsOnlyTheHighestSymbolIndexes) {

@@ -1,5 +1,5 @@
 // Blocks whose known bytes are written before their save.
-#include "index/early_write_queue.h"
+#include "index/block_writer.h"
 #include "testnet/disk/memory_file_system.h"
 #include "tests/storage/store_helpers.h"
 #include "tests/support/errors.h"
@@ -75,6 +75,24 @@ TEST_F(EarlyWrites, SaveWritesOnlyTheMissingBytes) {
   EXPECT_LT(disk.get_used_bytes() - early_bytes, list.size() / 12);
   EXPECT_FALSE(queue.take_bytes(*data, known.extents, list.size()).early_write);
   check_every_read();
+}
+
+TEST_F(EarlyWrites, SaveAfterAFalseMatchReplacesOnlyItsExtent) {
+  const auto partial_list = std::make_shared<Bytes>(list.begin(), list.end());
+  (*partial_list)[1'000'000] ^= 1;
+  std::vector<ByteRange> missing_ranges;
+  for (std::size_t offset = 100; offset + 100 < list.size(); offset += 30'000) {
+    missing_ranges.push_back({offset, offset + 100});
+  }
+  BlockIndex index(store.load_state(/*max_event_count=*/16), /*capacity=*/16);
+  BlockWriter writer(index, client, /*is_stream_starting=*/[](const BlockId&) { return false; });
+  EarlyOffer offer = writer.write_partial_list({partial_list, *partial_list}, missing_ranges);
+  run_jobs();
+  const std::uint64_t early_bytes = disk.get_used_bytes();
+  writer.save_block(block, std::move(offer), /*is_refused=*/[] { return false; });
+  run_jobs();
+  check_every_read();
+  EXPECT_LT(disk.get_used_bytes() - early_bytes, list.size() / 8);
 }
 
 TEST_F(EarlyWrites, SaveMayOvertakeAnAppend) {

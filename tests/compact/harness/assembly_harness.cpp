@@ -1,5 +1,6 @@
 #include "tests/compact/harness/assembly_harness.h"
 
+#include "block/body_builder.h"
 #include "block/transaction_list.h"
 #include "pool/transaction_pool.h"
 
@@ -13,11 +14,21 @@ PoolSnapshot make_partial_pool(TestRandom& random, const Block& block, double mi
     if (!is_missing(random)) transactions.push_back(block.body.get_transaction(index));
   }
   std::ranges::shuffle(transactions, random);
-  Bytes list;
-  for (const ByteSpan transaction : transactions) append_transaction(list, transaction);
   TransactionPool pool(/*max_bytes=*/1 << 30);
-  pool.add_transactions(list);
+  for (std::span remainder = transactions; !remainder.empty();) {
+    const std::size_t count = std::min(remainder.size(), kMaxTransactionCount);
+    Bytes list;
+    for (const ByteSpan transaction : remainder.first(count)) append_transaction(list, transaction);
+    pool.add_transactions(list);
+    remainder = remainder.subspan(count);
+  }
   return pool.get_snapshot();
+}
+
+Bytes forge_manifest(const Block& block, std::span<const Bytes> transactions) {
+  Block forged{block, build_block_body(make_transaction_list(transactions))};
+  forged.body.chunk_roots = block.body.chunk_roots;
+  return serialize_manifest(forged, kMaxShortIdBits);
 }
 
 AssemblyHarness::AssemblyHarness(BlockPtr block, PoolSnapshot pool)
@@ -46,13 +57,19 @@ void AssemblyHarness::send_manifest(Bytes manifest) {
        assembly->get_symbol_demand().phase == SymbolDemand::Phase::kAwaitingManifest;) {
     const std::size_t count = index == 0 ? get_row_count(manifest.size()) : 1;
     add_symbols(StreamObject::kManifest, manifest, index, count);
+    run_jobs();
     index += count;
   }
 }
 
-void AssemblyHarness::send_body_symbols(std::size_t symbol_count) {
+void AssemblyHarness::queue_body_symbols(std::size_t symbol_count) {
   add_symbols(StreamObject::kBody, streamed_list, sent_symbol_count, symbol_count);
   sent_symbol_count += symbol_count;
+}
+
+void AssemblyHarness::send_body_symbols(std::size_t symbol_count) {
+  queue_body_symbols(symbol_count);
+  run_jobs();
 }
 
 void AssemblyHarness::satisfy_demand() {
@@ -94,7 +111,6 @@ void AssemblyHarness::add_symbols(StreamObject object, ByteSpan bytes, std::size
     assembly->add_symbol(now, object, first_index + index,
                          {symbols, ByteSpan(*symbols).subspan(index * kSymbolBytes, kSymbolBytes)});
   }
-  run_jobs();
 }
 
 }  // namespace blockrelay

@@ -14,6 +14,9 @@ namespace blockrelay {
 PoolSnapshot make_partial_pool(TestRandom& random, const Block& block, double miss_rate,
                                std::span<const Bytes> extra_transactions = {});
 
+/// Returns a manifest with the chunk roots of block and the short IDs and lengths of transactions.
+Bytes forge_manifest(const Block& block, std::span<const Bytes> transactions);
+
 class AssemblyHarness final : public JobRunner {
  public:
   AssemblyHarness(BlockPtr source_block, PoolSnapshot pool);
@@ -21,11 +24,12 @@ class AssemblyHarness final : public JobRunner {
   void submit_job(Job job) override { jobs.push_back(std::move(job)); }
   /// Runs and completes jobs until none is left.
   void run_jobs(std::size_t max_job_count = SIZE_MAX);
+  /// Adds the next symbols of streamed_list.
+  void queue_body_symbols(std::size_t symbol_count);
 
   // Each function below also runs the jobs.
   /// An empty manifest selects the correct one.
   void send_manifest(Bytes manifest = {});
-  /// Sends the next symbols of streamed_list.
   void send_body_symbols(std::size_t symbol_count);
   /// Sends body symbols for as long as the assembly demands them.
   void satisfy_demand();
