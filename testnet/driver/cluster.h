@@ -35,8 +35,10 @@ constexpr bool makes_false_claims(NodeBehavior behavior) {
 struct PoolUpdate {
   /// Removes every transaction of these blocks.
   std::vector<WorkloadBlockPtr> removed_blocks;
+  /// Adds Workload::get_unrelated_lists.
+  bool adds_unrelated_lists = false;
   /// Adds this transaction list, which no block contains. It may be empty.
-  SharedBytes unrelated_list;
+  SharedBytes inserted_list;
   /// Adds Workload::build_pool_list for each of these blocks.
   std::vector<WorkloadBlockPtr> added_blocks;
 };

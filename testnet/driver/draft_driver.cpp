@@ -12,7 +12,7 @@ constexpr Duration kDraftAppendInterval = 500ms;
 
 Duration DraftDriver::get_lead_time(std::size_t round) const {
   const WorkloadSettings& workload = context_.plan.scenario.workload;
-  if (!workload.draft_lead_s) return {};
+  if (!workload.draft_lead_s) return from_seconds(workload.producer_notice_s.value_or(0));
   return from_seconds(round == 0 ? workload.block_interval_s : *workload.draft_lead_s);
 }
 
@@ -41,6 +41,16 @@ void DraftDriver::start_drafts(std::size_t round, TimePoint publish_time) {
   }
 }
 
+void DraftDriver::schedule_notice(BlockOrdinal block, TimePoint publish_time) {
+  const std::optional<double> notice_s = context_.plan.scenario.workload.producer_notice_s;
+  if (!notice_s) return;
+  context_.cluster.schedule_task(publish_time - from_seconds(*notice_s), [this, block] {
+    const PlannedBlock& planned = context_.plan.blocks[block];
+    if (context_.is_running(planned.producer))
+      create_draft(planned.index, planned.producer, nullptr);
+  });
+}
+
 std::string DraftDriver::finish_draft(BlockOrdinal block) {
   if (!context_.plan.scenario.workload.draft_lead_s) return "";
   const std::size_t round = context_.plan.blocks[block].index;
@@ -59,16 +69,22 @@ std::string DraftDriver::finish_draft(BlockOrdinal block) {
   return is_prefix ? draft.draft_id : "";
 }
 
-DraftDriver::DraftPtr DraftDriver::start_draft(std::size_t round, NodeIndex producer,
-                                               BlockOrdinal block, TimePoint end_time,
-                                               std::size_t first_part) {
+DraftDriver::DraftPtr DraftDriver::create_draft(std::size_t round, NodeIndex producer,
+                                                WorkloadBlockPtr block) {
   const auto draft = std::make_shared<Draft>(
-      Draft{producer, context_.processes[producer].kill_count, context_.workload.get_block(block)});
+      Draft{producer, context_.processes[producer].kill_count, std::move(block)});
   context_.cluster.create_draft(producer, round + 1, [=, this](const DraftReply& reply) {
     draft->draft_id = reply.draft_id;
     context_.history.write_draft_request("draft_create", producer, reply.draft_id, reply);
     handle_reply(draft, reply);
   });
+  return draft;
+}
+
+DraftDriver::DraftPtr DraftDriver::start_draft(std::size_t round, NodeIndex producer,
+                                               BlockOrdinal block, TimePoint end_time,
+                                               std::size_t first_part) {
+  const DraftPtr draft = create_draft(round, producer, context_.workload.get_block(block));
   const Duration duration = std::max(Duration{}, end_time - context_.cluster.get_time());
   const std::size_t part_count = 1 + duration / kDraftAppendInterval;
   TimePoint time = end_time - (duration - duration % kDraftAppendInterval);

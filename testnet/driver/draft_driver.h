@@ -16,6 +16,9 @@ class DraftDriver {
   /// Returns the least time from filled pools to the round's publish call.
   Duration get_lead_time(std::size_t round) const;
   void start_drafts(std::size_t round, TimePoint publish_time);
+  /// With producer_notice_s, creates an empty draft that long before the block's publish_time, or
+  /// at once if that has passed.
+  void schedule_notice(BlockOrdinal block, TimePoint publish_time);
   /// Records what the round's drafts have sent. Returns the ID of a complete draft that is a prefix
   /// of the block, or else an empty string: a publish call never waits for an append.
   std::string finish_draft(BlockOrdinal block);
@@ -33,6 +36,8 @@ class DraftDriver {
   };
   using DraftPtr = std::shared_ptr<Draft>;
 
+  /// block is null if nothing will be appended.
+  DraftPtr create_draft(std::size_t round, NodeIndex producer, WorkloadBlockPtr block);
   /// first_part makes the drafts of equal transactions differ in their order.
   DraftPtr start_draft(std::size_t round, NodeIndex producer, BlockOrdinal block,
                        TimePoint end_time, std::size_t first_part);

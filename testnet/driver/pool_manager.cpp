@@ -14,9 +14,7 @@ constexpr Duration kInsertionInterval = 100ms;
 }  // namespace
 
 PoolManager::PoolManager(RunContext& context)
-    : context_(context),
-      pools_(context.plan.get_node_count()),
-      unrelated_list_(share_bytes(context.workload.build_unrelated_list())) {}
+    : context_(context), pools_(context.plan.get_node_count()) {}
 
 void PoolManager::release_rounds(std::size_t round_count) {
   const BlockOrdinal block_count = context_.plan.rounds[round_count - 1].blocks.back() + 1;
@@ -82,9 +80,7 @@ void PoolManager::update_pool(NodeIndex node) {
 
 void PoolManager::send_update(NodeIndex node, const std::vector<BlockOrdinal>& added_blocks,
                               const std::vector<BlockOrdinal>& removed_blocks) {
-  PoolUpdate update;
-  if (!std::exchange(pools_[node].has_unrelated_list, true))
-    update.unrelated_list = unrelated_list_;
+  PoolUpdate update{.adds_unrelated_lists = !std::exchange(pools_[node].has_unrelated_list, true)};
   for (const BlockOrdinal block : added_blocks) {
     std::ranges::copy(retain_block(block), std::back_inserter(update.added_blocks));
   }
@@ -137,12 +133,10 @@ void PoolManager::insert_list(NodeIndex node, const SharedBytes& list) {
   queue.list.insert(queue.list.end(), list.bytes.begin(), list.bytes.end());
   if (queue.list.empty() || std::exchange(queue.has_request, true)) return;
   const SharedBytes queued_list = share_bytes(std::exchange(queue.list, {}));
-  context_.cluster.update_pool(node, {.unrelated_list = queued_list},
-                               [=, this](const Reply& reply) {
-                                 insertion_queues_[{node, kill_count}].has_request = false;
-                                 if (check_reply(node, kill_count, reply) && is_inserting_)
-                                   insert_list(node, {});
-                               });
+  context_.cluster.update_pool(node, {.inserted_list = queued_list}, [=, this](const Reply& reply) {
+    insertion_queues_[{node, kill_count}].has_request = false;
+    if (check_reply(node, kill_count, reply) && is_inserting_) insert_list(node, {});
+  });
 }
 
 const std::vector<WorkloadBlockPtr>& PoolManager::retain_block(BlockOrdinal block) {

@@ -49,7 +49,6 @@ class PoolManager {
 
   RunContext& context_;
   std::vector<Pool> pools_;
-  SharedBytes unrelated_list_;
   /// Keeps the workload from generating a block once per node.
   std::map<BlockOrdinal, std::vector<WorkloadBlockPtr>> retained_blocks_;
   BlockOrdinal released_block_count_ = 0;

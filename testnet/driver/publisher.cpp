@@ -98,9 +98,22 @@ void Publisher::agree_on_round_time(std::size_t round, TimePoint earliest_time) 
 void Publisher::schedule_round(std::size_t round, TimePoint time) {
   faults_.schedule_early_faults(round, time);
   drafts_.start_drafts(round, time);
+  if (round == 0 || !is_open_loop()) fix_block_times(round, time);
+  // An open loop's notices may precede the scheduling of their rounds.
+  for (std::size_t later = 1; round == 0 && is_open_loop() && later < context_.plan.rounds.size();
+       ++later) {
+    fix_block_times(later, time += context_.plan.rounds[later].interval);
+  }
+  for (const BlockOrdinal block : context_.plan.rounds[round].blocks) {
+    context_.cluster.schedule_task(scheduled_times_.at(block),
+                                   [this, block] { handle_due_block(block); });
+  }
+}
+
+void Publisher::fix_block_times(std::size_t round, TimePoint time) {
   for (const BlockOrdinal block : context_.plan.rounds[round].blocks) {
     scheduled_times_[block] = time;
-    context_.cluster.schedule_task(time, [this, block] { handle_due_block(block); });
+    drafts_.schedule_notice(block, time);
     time += context_.plan.rounds[round].competitor_offset;
   }
 }

@@ -36,6 +36,8 @@ class Publisher {
   /// The round is due when the last host is ready for it.
   void agree_on_round_time(std::size_t round, TimePoint earliest_time);
   void schedule_round(std::size_t round, TimePoint time);
+  /// Sets the scheduled_times_ of the round's blocks, and schedules their notices.
+  void fix_block_times(std::size_t round, TimePoint time);
   void handle_due_block(BlockOrdinal block);
   /// Returns whether the block has been published, by this call or an earlier one.
   bool try_publish_block(BlockOrdinal block);

@@ -73,7 +73,7 @@ function createSummarySection(report) {
   const [verdictClass, verdict] = VERDICTS[report.exit_code];
   const labels = [
     report.mode, report.fidelity, formatNumber(report.node_count, " nodes"),
-    `scale ${report.scale}`, report.protocol, `seed ${report.seed}`,
+    `scale ${report.scale}`, report.protocol, `seed ${report.seed}`, ...report.conditions,
   ];
   return createHtml("section", { id: "summary" },
     createHtml("p", {}, labels.filter(Boolean).join(" · ")),

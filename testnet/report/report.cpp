@@ -206,6 +206,28 @@ Json report_host(const Plan& plan, const RunRecord& record, const Json& blocks) 
   return host;
 }
 
+/// Names the settings without which a figure cannot be compared with another.
+std::vector<std::string> list_conditions(const Scenario& scenario) {
+  const WorkloadSettings& workload = scenario.workload;
+  const MachineSettings& machine = scenario.machine;
+  std::vector<std::string> conditions;
+  const auto add_condition = [&](bool applies, std::string text) {
+    if (applies) conditions.push_back(std::move(text));
+  };
+  add_condition(machine.core_count.has_value(),
+                fmt::format("{} cores with {} busy threads", machine.core_count.value_or(0),
+                            machine.busy_thread_count));
+  add_condition(machine.disk_mb_per_s.has_value(), "limited disks");
+  add_condition(workload.draft_lead_s.has_value(), "drafts");
+  add_condition(workload.producer_notice_s.has_value(), "notice");
+  add_condition(workload.publish_format == PublishFormat::kHandles, "handles");
+  add_condition(workload.transaction_order == TransactionOrder::kSorted, "sorted");
+  add_condition(workload.open_loop, "open loop");
+  add_condition(workload.pool_extra_factor == 0, "no unrelated transactions");
+  add_condition(workload.shared_miss_fraction == 1, "identical misses");
+  return conditions;
+}
+
 /// Promise 5 covers the blocks whose measured period precedes every fault.
 bool has_missed_latency(const RunRecord& record, const Json& blocks) {
   TimePoint first_fault_time = kNoDeadline;
@@ -251,6 +273,7 @@ RunResult create_report(const Plan& plan, const RunRecord& record, const RunLabe
                     {"scale", plan.scenario.network.scale},
                     {"seed", plan.scenario.seed},
                     {"draft_lead_s", plan.scenario.workload.draft_lead_s.value_or(NAN)},
+                    {"conditions", list_conditions(plan.scenario)},
                     {"exit_code", exit_code},
                     {"summary", report_summary(plan, record, blocks, traffic)},
                     {"traffic", traffic},

@@ -172,10 +172,13 @@ std::string format_summary(const Json& report) {
   if (const Json& fidelity = report.at("fidelity"); fidelity.is_string()) {
     mode += fmt::format(" ({} nodes)", fidelity.get<std::string>());
   }
-  return fmt::format("Protocol {}, mode {}, {} nodes, scale {}, seed {}\n\n",
+  std::string conditions;
+  for (const Json& condition : report.at("conditions"))
+    conditions += ", " + condition.get<std::string>();
+  return fmt::format("Protocol {}, mode {}, {} nodes, scale {}, seed {}{}\n\n",
                      report.at("protocol").get<std::string>(), mode,
                      format_number(report, "node_count"), format_number(report, "scale"),
-                     report.at("seed").get<std::uint64_t>()) +
+                     report.at("seed").get<std::uint64_t>(), conditions) +
          format_blocks(blocks) + format_figures(report.at("summary"), report.at("traffic")) +
          format_drafts(report) + format_row("Producer", format_stages(blocks, "producer_stages")) +
          format_row("Receivers", format_stages(blocks, "receiver_stages")) +

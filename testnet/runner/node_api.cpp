@@ -58,7 +58,10 @@ void NodeApi::update_pool(const ApiEndpoint& endpoint, NodeIndex node, const Poo
     requests.push_back(create_request(endpoint, "/v1/transactions/remove",
                                       [this, block] { return get_transaction_ids(*block); }));
   }
-  if (const SharedBytes& list = update.unrelated_list; !list.bytes.empty()) {
+  std::vector<SharedBytes> lists;
+  if (update.adds_unrelated_lists) lists = workload_.get_unrelated_lists();
+  if (!update.inserted_list.bytes.empty()) lists.push_back(update.inserted_list);
+  for (const SharedBytes& list : lists) {
     requests.push_back(create_request(endpoint, "/v1/transactions", [list] { return list; }));
   }
   for (const WorkloadBlockPtr& block : update.added_blocks) {

@@ -91,7 +91,10 @@ void read_draft_settings(TableReader& reader, WorkloadSettings& workload) {
   reader.read_enum("draft_use", workload.draft_use, {"prefix", "reordered", "unused"});
   reader.read_number("drafting_producer_count", workload.drafting_producer_count,
                      {1, kMaxNodeCount});
+  reader.read_optional_number("producer_notice_s", workload.producer_notice_s, {0, kMaxSeconds});
   if (workload.draft_lead_s) {
+    if (workload.producer_notice_s)
+      reader.reject_key("producer_notice_s", "must not be combined with draft_lead_s");
     if (workload.draft_lead_s >= workload.block_interval_s)
       reader.reject_key("draft_lead_s", "must be below block_interval_s");
   } else if (reader.has_key("draft_use") || reader.has_key("drafting_producer_count")) {
@@ -118,6 +121,7 @@ void read_workload(TableReader& reader, const std::string& path, WorkloadSetting
   reader.read_enum("producer_selection", workload.producer_selection,
                    {"zipf", "uniform", "slowest_uplink", "median_uplink"});
   reader.read_enum("publish_format", workload.publish_format, {"list", "handles"});
+  reader.read_enum("transaction_order", workload.transaction_order, {"random", "sorted"});
   reader.read_boolean("open_loop", workload.open_loop);
 
   if (reader.has_key("block_intervals_s") &&

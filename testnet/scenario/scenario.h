@@ -22,6 +22,7 @@ enum class RttModel { kUniform, kRegions };
 enum class TransactionSizes { kLognormal, kFixed, kPareto };
 enum class ProducerSelection { kZipf, kUniform, kSlowestUplink, kMedianUplink };
 enum class DraftUse { kPrefix, kReordered, kUnused };
+enum class TransactionOrder { kRandom, kSorted };
 enum class PublishFormat { kList, kHandles };
 enum class FaultSelection { kRandom, kProducerPeers, kFastestUplink, kProducer };
 enum class FaultKind {
@@ -120,6 +121,8 @@ struct WorkloadSettings {
   std::size_t drafting_producer_count = 1;
   PublishFormat publish_format = PublishFormat::kList;
   bool open_loop = false;
+  TransactionOrder transaction_order = TransactionOrder::kRandom;
+  std::optional<double> producer_notice_s;
   bool operator==(const WorkloadSettings&) const = default;
 };
 

@@ -7,6 +7,7 @@
 #include <numbers>
 #include <numeric>
 
+#include "block/merkle.h"
 #include "block/transaction_list.h"
 #include "testnet/scenario/input_file.h"
 
@@ -89,6 +90,21 @@ IndexedTransactions load_transactions(const std::string& path, std::size_t scale
   transactions.offsets.resize(scale_transaction_count(transactions.get_count(), scale) + 1);
   transactions.list.resize(transactions.offsets.back());
   return transactions;
+}
+
+void sort_by_transaction_id(WorkloadBlock& block) {
+  std::vector<Hash> ids(block.get_count());
+  compute_transaction_ids(parse_transaction_list(block.list), ids);
+  std::vector<std::uint32_t> order(block.get_count());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {},
+                           [&](std::uint32_t index) -> const Hash& { return ids[index]; });
+  WorkloadBlock sorted{{block.build_list(order)}, block.ordinal};
+  for (const std::uint32_t index : order) {
+    sorted.offsets.push_back(sorted.offsets.back() + block.get_entry(index).size());
+    sorted.keys.push_back(block.keys[index]);
+  }
+  block = std::move(sorted);
 }
 
 /// Decides from a transaction's key whether one node lacks it. The lowest keys are the shared
@@ -201,6 +217,8 @@ WorkloadBlock Workload::generate_block(BlockOrdinal ordinal) const {
     }
     block.offsets.push_back(block.list.size());
   }
+  if (plan_.scenario.workload.transaction_order == TransactionOrder::kSorted)
+    sort_by_transaction_id(block);
   if (plan_.scenario.workload.draft_lead_s) select_drafted_transactions(block, round);
   return block;
 }
@@ -246,9 +264,20 @@ Bytes Workload::build_pool_list(const WorkloadBlock& block, NodeIndex node) cons
   return list;
 }
 
-Bytes Workload::build_unrelated_list() const {
-  const double count = plan_.scenario.workload.pool_extra_factor * transaction_count_;
-  return build_random_list(derive_seed(plan_.scenario.seed, "unrelated"), std::lround(count));
+std::size_t Workload::count_unrelated_transactions() const {
+  return std::lround(plan_.scenario.workload.pool_extra_factor * transaction_count_);
+}
+
+const std::vector<SharedBytes>& Workload::get_unrelated_lists() const {
+  std::call_once(unrelated_flag_, [this] {
+    const std::size_t total_count = count_unrelated_transactions();
+    for (std::size_t first = 0; first < total_count; first += transaction_count_) {
+      unrelated_lists_.push_back(
+          share_bytes(build_random_list(derive_seed(plan_.scenario.seed, "unrelated", first),
+                                        std::min(transaction_count_, total_count - first))));
+    }
+  });
+  return unrelated_lists_;
 }
 
 Bytes Workload::build_insertion_list(std::size_t batch_index, std::size_t transaction_count) const {

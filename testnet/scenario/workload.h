@@ -56,8 +56,13 @@ class Workload {
   /// Returns all other transactions as a list, in an order that is random for each node.
   Bytes build_pool_list(const WorkloadBlock& block, NodeIndex node) const;
 
-  /// Returns the list of pool_extra_factor: transactions that every pool has and no block contains.
-  Bytes build_unrelated_list() const;
+  /// The transactions of pool_extra_factor, which every pool has and no block contains.
+  std::size_t count_unrelated_transactions() const;
+  std::size_t count_unrelated_bytes() const {
+    return plan_.scenario.workload.pool_extra_factor * block_bytes_;
+  }
+  /// Returns them in lists of at most a block's size, which the first call generates.
+  const std::vector<SharedBytes>& get_unrelated_lists() const;
   /// Returns a list of further unrelated transactions, which differ for each batch_index.
   Bytes build_insertion_list(std::size_t batch_index, std::size_t transaction_count) const;
 
@@ -71,6 +76,8 @@ class Workload {
   std::optional<IndexedTransactions> file_transactions_;
   std::size_t transaction_count_ = 0;
   std::size_t block_bytes_ = 0;
+  mutable std::once_flag unrelated_flag_;
+  mutable std::vector<SharedBytes> unrelated_lists_;
   mutable std::mutex mutex_;
   mutable std::vector<std::weak_ptr<const WorkloadBlock>> cached_blocks_;
 };

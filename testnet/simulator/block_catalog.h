@@ -14,6 +14,10 @@ struct CatalogEntry {
   /// References block.
   std::vector<ByteSpan> transactions;
   Hash list_sha256{};
+  /// The result of get_equal_length_probability.
+  double equal_length_probability = 0;
+  /// A cache: which transactions a segment with this first ID, last ID and size contains.
+  mutable std::map<std::tuple<Hash, Hash, std::size_t>, std::vector<bool>> segment_overlaps;
   /// A framed payload, whose prefixes stand for the block's transfers in the baseline protocols.
   /// Created on first use.
   SharedBytes filler_payload;

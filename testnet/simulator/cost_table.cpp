@@ -70,6 +70,7 @@ const CostTable kGfniCosts{.packet_receive = 4us,
                            .signature_check = 77us,
                            .descriptor_check = 7us,
                            .loop_iteration = 20us,
+                           .pool_update = {.serial_ms_per_mb = 2.6},
                            .get_job_cost = get_gfni_job_cost};
 
 const CostTable kAvx2Costs{.packet_receive = 10us,
@@ -77,6 +78,7 @@ const CostTable kAvx2Costs{.packet_receive = 10us,
                            .signature_check = 77us,
                            .descriptor_check = 7us,
                            .loop_iteration = 30us,
+                           .pool_update = {.serial_ms_per_mb = 2.6},
                            .get_job_cost = get_avx2_job_cost};
 
 }  // namespace blockrelay::testnet

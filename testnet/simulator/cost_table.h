@@ -10,8 +10,8 @@ namespace blockrelay::testnet {
 constexpr Duration kTimerLatency = 50us;
 /// From the start of the process until it dials.
 constexpr Duration kProcessStartTime = 30ms;
-/// Linux's scheduler weight for the niceness of configure_background_thread, over that for 0.
-constexpr double kWorkerWeight = 335.0 / 1'024;
+/// A worker's scheduler weight over that of a normal thread; see configure_background_thread.
+constexpr double kWorkerWeight = 1;
 /// The node recycles the buffers of jobs up to this Job::byte_count.
 constexpr std::size_t kMaxRecycledJobBytes = 64 << 20;
 
@@ -41,6 +41,8 @@ struct CostTable {
   Duration descriptor_check;
   /// One iteration of the event loop, including the wake-up.
   Duration loop_iteration;
+  /// The rates apply to the bytes of the added and of the removed transactions.
+  JobCost pool_update;
   JobCost (*get_job_cost)(JobKind kind);
 };
 

@@ -1,25 +1,21 @@
 #include "testnet/simulator/modelled_match_checker.h"
 
-#include <cmath>
-#include <numeric>
 #include <random>
 
 namespace blockrelay::testnet {
 
-ModelledMatchChecker::ModelledMatchChecker(const Block& block, const ShortIdFormat& format,
+ModelledMatchChecker::ModelledMatchChecker(const CatalogEntry& entry, const ShortIdFormat& format,
                                            std::size_t pool_entry_count,
                                            std::span<const std::uint32_t> missing_indexes)
-    : geometry_(block.header), missing_counts_(geometry_.column_count) {
+    : geometry_(entry.block->header), missing_counts_(geometry_.column_count) {
   const double collision_probability =
-      -std::expm1(-get_equal_length_probability(block.body) * (pool_entry_count + 1.0) /
-                  std::exp2(format.bit_count));
+      compute_collision_probability(entry, format, pool_entry_count);
   const std::size_t row_count =
-      divide_rounding_up(block.header.transaction_count, geometry_.column_count);
+      divide_rounding_up(entry.block->header.transaction_count, geometry_.column_count);
   for (const std::uint32_t index : missing_indexes)
     ++missing_counts_[index % geometry_.column_count];
 
-  std::mt19937_64 random(std::accumulate(missing_indexes.begin(), missing_indexes.end(),
-                                         get_id_prefix(block.block_id)));
+  std::mt19937_64 random(derive_match_seed(entry, missing_indexes));
   std::geometric_distribution<std::size_t> draw_gap(collision_probability);
   for (std::size_t& count : missing_counts_) {
     if (row_count - count <= MatchChecker::kMaxDiscardedMatchCount) {

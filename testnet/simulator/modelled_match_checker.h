@@ -2,13 +2,14 @@
 #pragma once
 
 #include "compact/match_checker.h"
+#include "testnet/simulator/modelled_matches.h"
 
 namespace blockrelay::testnet {
 
 class ModelledMatchChecker {
  public:
   /// The pool has pool_entry_count entries, and lacks the block's missing_indexes.
-  ModelledMatchChecker(const Block& block, const ShortIdFormat& format,
+  ModelledMatchChecker(const CatalogEntry& entry, const ShortIdFormat& format,
                        std::size_t pool_entry_count,
                        std::span<const std::uint32_t> missing_indexes);
 

@@ -33,7 +33,8 @@ class ModelledPool final : public NodePool, private BaselineCodec {
     for (const WorkloadBlockPtr& block : update.added_blocks) {
       entry_counts_[block->ordinal] = block->get_count();
     }
-    unrelated_count_ += parse_transaction_list(update.unrelated_list.bytes).size();
+    if (update.adds_unrelated_lists) unrelated_count_ += workload_.count_unrelated_transactions();
+    unrelated_count_ += parse_transaction_list(update.inserted_list.bytes).size();
   }
 
   /// Has only the size of the real pool, plus its misses.

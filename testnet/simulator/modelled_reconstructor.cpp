@@ -20,13 +20,13 @@ class ModelledReconstructor final : public Reconstructor {
 
   StepResult run_step(StepInput input) override {
     PartialBlockChanges changes;
+    if (input.pool) load_misses(*input.pool);
     has_chunk_roots_ |= !input.chunk_roots.empty();
     for (const FetchedTransactions& reply : input.transactions) add_reply(reply, changes);
     if (!input.manifest_symbols.empty()) add_manifest(input, changes);
     if (!input.id_sample.empty()) add_sample(input.id_sample);
     const bool had_matches = has_matches_;
     if (stream_.object == StreamObject::kBody && !has_matches_) check_matches(input, changes);
-    if (!input.short_ids.empty()) has_pool_misses_ = false;  // The pool may have changed.
     for (const FetchedShortIds& reply : input.short_ids) match_chunk(reply.chunk_index, changes);
     std::shared_ptr<const PartialList> partial_list;
     if (has_matches_ && (!had_matches || changes.fetched.count + changes.matched.count > 0)) {
@@ -38,7 +38,7 @@ class ModelledReconstructor final : public Reconstructor {
             PartialList{{entry_.block, body_.get_list()}, std::move(ranges)});
       }
     }
-    if (has_matches_) decode_body(input);
+    if (has_matches_) decode_body(input, changes);
 
     const bool is_complete = report_changed_chunks(changes);
     return {.changes = std::move(changes),
@@ -91,13 +91,13 @@ class ModelledReconstructor final : public Reconstructor {
     const std::size_t pool_entry_count = count_entries(*input.pool);
     const ShortIdFormat format = choose_short_id_format(*entry_.block, pool_entry_count);
     stream_.has_check_symbols = format.is_checked;
-    if (format.is_checked)
-      checker_.emplace(*entry_.block, format, pool_entry_count, load_pool_misses());
+    if (format.is_checked) checker_.emplace(entry_, format, pool_entry_count, missing_indexes_);
+    has_false_match_ = draw_false_match(entry_, format, pool_entry_count, missing_indexes_);
   }
 
   void add_sample(ByteSpan sample) {
     std::vector<Hash> missing_ids;
-    for (const std::uint32_t index : load_pool_misses()) {
+    for (const std::uint32_t index : missing_indexes_) {
       missing_ids.push_back(body_.transaction_ids[index]);
     }
     stream_.sampled_miss_fraction =
@@ -112,26 +112,23 @@ class ModelledReconstructor final : public Reconstructor {
       for (std::size_t index = 0; index < chunks_.size(); ++index) match_chunk(index, changes);
     } else if (!input.manifest_symbols.empty()) {
       std::vector<ByteRange> ranges;
-      for (const std::uint32_t index : load_pool_misses()) {
+      for (const std::uint32_t index : missing_indexes_) {
         ranges.push_back({body_.offsets[index] + kLengthPrefixBytes, body_.offsets[index + 1]});
       }
       stream_.required_count = count_required_symbols(body_.get_list().size(), ranges);
     }
   }
 
-  std::span<const std::uint32_t> load_pool_misses() {
-    if (!std::exchange(has_pool_misses_, true)) {
-      missing_indexes_ = get_missing_indexes_();
-      for (Chunk& chunk : chunks_) chunk.pool_misses.reset();
-      for (const std::uint32_t index : missing_indexes_) {
-        chunks_[index / kChunkTransactionCount].pool_misses.set(index % kChunkTransactionCount);
-      }
+  void load_misses(const PoolSnapshot& known_transactions) {
+    missing_indexes_ = get_missing_indexes_();
+    remove_reused_transactions(entry_, known_transactions, missing_indexes_);
+    for (Chunk& chunk : chunks_) chunk.pool_misses.reset();
+    for (const std::uint32_t index : missing_indexes_) {
+      chunks_[index / kChunkTransactionCount].pool_misses.set(index % kChunkTransactionCount);
     }
-    return missing_indexes_;
   }
 
   void match_chunk(std::size_t chunk_index, PartialBlockChanges& changes) {
-    load_pool_misses();
     Chunk& chunk = chunks_[chunk_index];
     chunk.is_changed = chunk.status.has_short_ids = true;
     add_transactions(chunk_index, chunk.status.missing & ~chunk.pool_misses, changes.matched);
@@ -148,11 +145,16 @@ class ModelledReconstructor final : public Reconstructor {
     return ranges;
   }
 
-  void decode_body(const StepInput& input) {
+  void decode_body(const StepInput& input, PartialBlockChanges& changes) {
     body_symbol_count_ += input.body_symbols.size();
     if (!input.decodes_body) return;
     stream_.is_decoder_prepared = true;
     if (body_symbol_count_ < stream_.required_count) return;
+    if (std::exchange(has_false_match_, false) && stream_.required_count > 0) {
+      ++changes.verification.false_match_count;
+      stream_.is_decoder_prepared = false;
+      return;
+    }
     stream_.used_body_symbol_count = stream_.required_count;
     for (Chunk& chunk : chunks_) {
       chunk.is_changed |= chunk.status.missing.any();
@@ -184,7 +186,7 @@ class ModelledReconstructor final : public Reconstructor {
   std::vector<Chunk> chunks_;
   std::vector<std::uint32_t> missing_indexes_;
   std::optional<ModelledMatchChecker> checker_;
-  bool has_pool_misses_ = false;
+  bool has_false_match_ = false;
   bool has_matches_ = false;
   bool has_chunk_roots_ = false;
   StreamProgress stream_;

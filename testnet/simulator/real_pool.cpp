@@ -19,7 +19,11 @@ class RealPool final : public NodePool {
       compute_transaction_ids(parse_transaction_list(block->list), ids);
       pool_.remove_transactions(ids);
     }
-    pool_.add_transactions(update.unrelated_list.bytes);
+    if (update.adds_unrelated_lists) {
+      for (const SharedBytes& list : workload_.get_unrelated_lists())
+        pool_.add_transactions(list.bytes);
+    }
+    pool_.add_transactions(update.inserted_list.bytes);
     for (const WorkloadBlockPtr& block : update.added_blocks) {
       pool_.add_transactions(workload_.build_pool_list(*block, node_));
     }

@@ -18,6 +18,14 @@ bool is_write_job(JobKind kind) {
   return kind == JobKind::kWriteBlock || kind == JobKind::kWriteExtents;
 }
 
+enum PoolIndex { kComputePool, kWritePool, kIndexPool, kReadPool, kPoolUpdatePool };
+
+PoolIndex select_pool(JobKind kind) {
+  if (is_write_job(kind)) return kWritePool;
+  if (kind == JobKind::kUpdateIndex) return kIndexPool;
+  return kind == JobKind::kReadBlock ? kReadPool : kComputePool;
+}
+
 }  // namespace
 
 SimulatedJobRunner::SimulatedJobRunner(const TimePoint& now, const SimulatedMachine& machine,
@@ -26,19 +34,30 @@ SimulatedJobRunner::SimulatedJobRunner(const TimePoint& now, const SimulatedMach
       machine_(machine),
       max_extra_delay_(max_extra_delay),
       random_(seed),
-      pools_{{{std::clamp<std::size_t>(machine.core_count, 3, 4)}, {3}, {1}, {2}}} {
+      pools_{{{std::clamp<std::size_t>(machine.core_count, 3, 4)}, {3}, {1}, {2}, {1}}} {
   assign_threads();
 }
 
 void SimulatedJobRunner::submit_job(Job job) {
+  const JobKind kind = job.kind;
+  queue_job(std::move(job), machine_.get_costs().get_job_cost(kind), select_pool(kind));
+}
+
+void SimulatedJobRunner::submit_pool_update(std::size_t byte_count,
+                                            std::function<void(TimePoint)> complete) {
+  queue_job(
+      {.kind = JobKind::kHashBlock, .byte_count = byte_count, .complete = std::move(complete)},
+      machine_.get_costs().pool_update, kPoolUpdatePool);
+}
+
+void SimulatedJobRunner::queue_job(Job job, const JobCost& cost, std::size_t pool_index) {
   advance_to_now();
-  const JobCost cost = machine_.get_costs().get_job_cost(job.kind);
   const double serial_s = compute_cost_s(cost.fixed_ms, cost.serial_ms_per_mb, job.byte_count);
   // The exponent makes long delays rare.
   const Duration extra_delay =
       from_seconds(to_seconds(max_extra_delay_) * std::pow(random_.draw_fraction(), 4));
-  ThreadPool& pool = select_pool(job.kind);
-  pool.queue.push_back({std::move(job), extra_delay, Part::kSerial, serial_s});
+  pools_[pool_index].queue.push_back(
+      {std::move(job), cost, pool_index, extra_delay, Part::kSerial, serial_s});
   assign_threads();
 }
 
@@ -76,12 +95,6 @@ NodeUsage SimulatedJobRunner::get_usage() const {
   return usage;
 }
 
-SimulatedJobRunner::ThreadPool& SimulatedJobRunner::select_pool(JobKind kind) {
-  if (is_write_job(kind)) return pools_[1];
-  if (kind == JobKind::kUpdateIndex) return pools_[2];
-  return pools_[kind == JobKind::kReadBlock ? 3 : 0];
-}
-
 TimePoint SimulatedJobRunner::find_part_end_time(const Task& task,
                                                  bool is_network_thread_running) const {
   if (task.part == Part::kDisk) return task.disk_end_time;
@@ -107,7 +120,7 @@ void SimulatedJobRunner::advance_to_now() {
     }
     if (end_time > now_) return;
     if (!start_next_part(*first_task)) {
-      ++select_pool(first_task->job.kind).idle_thread_count;
+      ++pools_[first_task->pool_index].idle_thread_count;
       finished_jobs_.emplace(time + first_task->extra_delay, std::move(first_task->job));
       running_tasks_.erase(first_task);
     }
@@ -117,7 +130,7 @@ void SimulatedJobRunner::advance_to_now() {
 }
 
 bool SimulatedJobRunner::start_next_part(Task& task) {
-  const JobCost cost = machine_.get_costs().get_job_cost(task.job.kind);
+  const JobCost& cost = task.cost;
   const std::size_t byte_count = task.job.byte_count;
   const double parallel_ms_per_mb =
       cost.parallel_ms_per_mb + (byte_count > kMaxRecycledJobBytes ? cost.page_fault_ms_per_mb : 0);

@@ -23,6 +23,8 @@ class SimulatedJobRunner final : public JobRunner {
                      Duration max_extra_delay, std::uint64_t seed);
 
   void submit_job(Job job) override;
+  /// Charges the work of an API thread, and then calls complete like a job's completion.
+  void submit_pool_update(std::size_t byte_count, std::function<void(TimePoint)> complete);
 
   /// Returns when a job ends or starts its next part, if the network thread is idle until then.
   TimePoint get_next_event_time() const;
@@ -44,6 +46,8 @@ class SimulatedJobRunner final : public JobRunner {
 
   struct Task {
     Job job;
+    JobCost cost;
+    std::size_t pool_index = 0;
     Duration extra_delay;
     Part part = Part::kSerial;
     /// The CPU time that the current part still needs, and the threads that provide it.
@@ -57,7 +61,7 @@ class SimulatedJobRunner final : public JobRunner {
     std::list<Task> queue;
   };
 
-  ThreadPool& select_pool(JobKind kind);
+  void queue_job(Job job, const JobCost& cost, std::size_t pool_index);
   TimePoint find_part_end_time(const Task& task, bool is_network_thread_running) const;
   void advance_to_now();
   /// Returns false if the task has no further part.
@@ -69,8 +73,8 @@ class SimulatedJobRunner final : public JobRunner {
   SimulatedMachine machine_;
   Duration max_extra_delay_;
   Random random_;
-  /// Computation, writes, index updates and reads.
-  std::array<ThreadPool, 4> pools_;
+  /// Computation, writes, index updates, reads and pool updates.
+  std::array<ThreadPool, 5> pools_;
   std::list<Task> running_tasks_;
   std::multimap<TimePoint, Job> finished_jobs_;
   /// Task::remaining_s refers to this time.

@@ -4,6 +4,7 @@
 
 #include "block/body_builder.h"
 #include "block/transaction_list.h"
+#include "compact/short_id.h"
 #include "testnet/faulty/faulty_transport.h"
 #include "testnet/scenario/fault_queries.h"
 #include "testnet/simulator/identity.h"
@@ -78,9 +79,17 @@ void SimulatedNode::lose_power() {
 }
 
 void SimulatedNode::update_pool(PoolUpdate update, Responder<Reply> responder) {
-  process_.post_request([this, update = std::move(update), responder](TimePoint now) {
+  std::size_t byte_count = update.inserted_list.bytes.size();
+  if (update.adds_unrelated_lists) byte_count += environment_.workload.count_unrelated_bytes();
+  for (const auto* blocks : {&update.removed_blocks, &update.added_blocks}) {
+    for (const WorkloadBlockPtr& block : *blocks) byte_count += block->list.size();
+  }
+  const auto apply_update = [this, update = std::move(update), responder](TimePoint now) {
     pool_->apply_update(update);
     responder.send_reply(now, {.status = 200});
+  };
+  process_.post_request([=, this](TimePoint) {
+    process_.get_job_runner().submit_pool_update(byte_count, apply_update);
   });
 }
 
@@ -142,7 +151,8 @@ void SimulatedNode::publish_uploaded_block(TimePoint now, const PublishRequest& 
       store_, [&](const IndexLookups& lookups) { return engine.complete_header(header, lookups); });
   const auto block = std::make_shared<const Block>(Block{signed_header, std::move(body)});
   if (environment_.is_modelled()) {
-    if (environment_.plan.scenario.workload.draft_lead_s)
+    const WorkloadSettings& workload = environment_.plan.scenario.workload;
+    if (workload.draft_lead_s || workload.producer_notice_s)
       draft_model_.add_transactions(request.block, block->body);
     add_to_catalog(block, request.block);
   }
@@ -154,8 +164,9 @@ void SimulatedNode::publish_uploaded_block(TimePoint now, const PublishRequest& 
 void SimulatedNode::add_to_catalog(const BlockPtr& block, WorkloadBlockPtr workload_block) {
   const ByteSpan list = block->body.get_list();
   environment_.catalog.emplace(
-      block->block_id, CatalogEntry{block, std::move(workload_block), parse_transaction_list(list),
-                                    compute_sha256({list})});
+      block->block_id,
+      CatalogEntry{block, std::move(workload_block), parse_transaction_list(list),
+                   compute_sha256({list}), get_equal_length_probability(block->body)});
 }
 
 void SimulatedNode::handle_draft_object(const BlockPtr& object) {

@@ -95,9 +95,7 @@ void SimulatedProcess::post_request(Request request) {
 
 void SimulatedProcess::set_paused(bool is_paused) {
   is_paused_ = is_paused;
-  resume_time_ = event_loop_.get_time();
-  buffered_packet_count_ = 0;
-  event_loop_.wake_node(node_, resume_time_);
+  event_loop_.wake_node(node_, event_loop_.get_time());
 }
 
 NodeUsage SimulatedProcess::get_usage() const {
@@ -119,9 +117,9 @@ void SimulatedProcess::receive_packets() {
   for (std::size_t count = 0; count < kReceiveBatchSize; ++count) {
     if (network_.find_next_delivery_time(node_, end_time_) >= read_time) return;
     const Delivery delivery = network_.pop_delivery(node_);
-    if (delivery.time < resume_time_ && ++buffered_packet_count_ > kSocketBufferPacketCount) {
-      continue;
-    }
+    while (!read_times_.empty() && read_times_.front() <= delivery.time) read_times_.pop_front();
+    if (read_times_.size() == kSocketBufferPacketCount) continue;
+    read_times_.push_back(now_);
     charge_cpu_time(costs_.packet_receive);
     endpoint_.handle_delivery(delivery);
   }

@@ -1,6 +1,8 @@
 // One run of a simulated node: the real engine and transport on a virtual network thread.
 #pragma once
 
+#include <deque>
+
 #include "engine/node_loop.h"
 #include "testnet/simulator/node_pool.h"
 #include "testnet/simulator/simulated_endpoint.h"
@@ -66,9 +68,8 @@ class SimulatedProcess final : private NodeLoop {
   Duration thread_core_wait_time_{};
   std::size_t expired_deadline_count_ = 0;
   bool is_paused_ = false;
-  TimePoint resume_time_;
-  /// Deliveries that waited in the socket's buffer during the last pause.
-  std::size_t buffered_packet_count_ = 0;
+  /// When the thread read each packet that was still in the socket's buffer at the latest delivery.
+  std::deque<TimePoint> read_times_;
   std::vector<Request> requests_;
   SimulatedEndpoint endpoint_;
   SimulatedJobRunner job_runner_;

@@ -184,5 +184,26 @@ TEST(Simulation, ReportCountsTheBytesUntilANodeWithAFullDownlinkHasEnough) {
   EXPECT_NEAR(block["full_downlinks"]["median_received_bytes_ratio"], 1.2, 0.1);
 }
 
+TEST(Simulation, NodesReuseACompetitorsTransactionsAtBothFidelities) {
+  Scenario scenario = make_small_scenario();
+  scenario.workload = {.block_count = 1, .miss_percent = {30, 30}, .pool_extra_factor = 0.1};
+  scenario.forks = {{.block = 0, .offset_ms = 2'900}};
+  std::vector<double> ratios;
+  for (const Fidelity fidelity : {Fidelity::kReal, Fidelity::kModelled}) {
+    const nlohmann::json report = simulate_valid_run(scenario, fidelity);
+    EXPECT_LT(report["blocks"][1]["t95_ms"], 0.7 * report["blocks"][0]["t95_ms"].get<double>());
+    ratios.push_back(get_summary_value(report, "wire_bytes_ratio"));
+  }
+  EXPECT_NEAR(ratios[1] / ratios[0], 1, 0.1);
+}
+
+TEST(Simulation, NoticeLeavesTheBlockIntactAtBothFidelities) {
+  Scenario scenario = make_small_scenario();
+  scenario.workload.producer_notice_s = 1;
+  for (const Fidelity fidelity : {Fidelity::kReal, Fidelity::kModelled}) {
+    EXPECT_LT(get_summary_value(simulate_valid_run(scenario, fidelity), "worst_t95_ms"), 1'000);
+  }
+}
+
 }  // namespace
 }  // namespace blockrelay::testnet

@@ -97,6 +97,11 @@ class FakeCluster : public Cluster {
     send_reply(callback, {{kStatusOk}, blocks_.back().header});
   }
 
+  void create_draft(NodeIndex, std::uint64_t height, Callback<DraftReply> callback) override {
+    draft_times[height] = now_;
+    send_reply(callback, {{kStatusOk}, "draft"});
+  }
+
   void subscribe_to_events(NodeIndex node, EventSubscription subscription) override {
     schedule_task(now_, [=, this] {
       const std::vector<NodeEvent>& events = nodes_[node].events;
@@ -140,6 +145,9 @@ class FakeCluster : public Cluster {
   NodeUsage get_node_usage(NodeIndex) override {
     return {.cpu_s = std::min(3.0, to_seconds(now_.time_since_epoch())) / 2};
   }
+
+  /// Keyed by height.
+  std::map<std::uint64_t, TimePoint> draft_times;
 
  private:
   struct Node {

@@ -172,6 +172,7 @@ TEST(RunScenario, SlowNodeMissesOnlyPromiseFive) {
 
 TEST(RunScenario, OpenLoopKeepsItsScheduleAndChargesALateCall) {
   const FakeRun run({"workload.block_interval_s=0.01", "workload.open_loop=true"});
+  EXPECT_NE(run.result.summary.find("seed 1, open loop\n"), std::string::npos);
   const double parent_ms = 100 + 10 * run.plan.blocks[0].producer;
   const auto& blocks = run.report["blocks"];
   for (const BlockOrdinal block : {1, 2}) {
@@ -213,6 +214,17 @@ TEST(RunScenario, MeasuresUsageUntilNinetyPercentHoldTheBlock) {
   EXPECT_EQ(block["usage"]["receivers"]["node_count"], 21);
   EXPECT_EQ(block["usage"]["receivers"]["computing"], 0.5);
   EXPECT_EQ(block["last_nodes"]["slowest"][0]["node"], run.node);
+}
+
+TEST(RunScenario, ProducerGivesItsFullNoticeInBothLoops) {
+  for (const std::string open_loop : {"false", "true"}) {
+    const FakeRun run({"workload.producer_notice_s=7", "workload.open_loop=" + open_loop});
+    for (BlockOrdinal block = 0; block < 3; ++block) {
+      const TimePoint notice_time = run.cluster.draft_times.at(block + 1);
+      EXPECT_EQ(to_milliseconds(notice_time.time_since_epoch()), run.get_publish_ms(block) - 7'000);
+    }
+    EXPECT_EQ(run.get_publish_ms(1) - run.get_publish_ms(0) == 5'000, open_loop == "true");
+  }
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/whole_file.h"
+#include "block/merkle.h"
 #include "block/transaction_list.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/testnet/test_plan.h"
@@ -66,7 +67,9 @@ TEST(Workload, BlocksAreDeterministicAndDisjoint) {
   EXPECT_EQ(count_common_values(split_transactions(list),
                                 split_transactions(Workload(plan).get_block(2)->list)),
             0);
-  const auto unrelated = split_transactions(Workload(plan).build_unrelated_list());
+  const Workload workload(plan);
+  const ByteSpan extra = workload.get_unrelated_lists().at(0).bytes;
+  const auto unrelated = split_transactions(Bytes(extra.begin(), extra.end()));
   EXPECT_EQ(unrelated.size(), 15'000u);
   EXPECT_EQ(count_common_values(split_transactions(list), unrelated), 0);
 }
@@ -177,6 +180,38 @@ TEST(Workload, OtherPoolsLackHalfOfTheTransactionsAfterTheDraft) {
     EXPECT_TRUE(
         std::ranges::all_of(indexes, [&](std::size_t index) { return block->is_recent[index]; }));
   }
+}
+
+TEST(Workload, SortedOrderKeepsTheTransactionsAndTheirMisses) {
+  const auto list_ids = [](const char* order) {
+    const Plan plan =
+        create_test_plan({"network.scale=100", std::string("workload.transaction_order=") + order});
+    const Workload workload(plan);
+    const WorkloadBlockPtr block = workload.get_block(0);
+    std::vector<Hash> ids(block->get_count());
+    compute_transaction_ids(parse_transaction_list(block->list), ids);
+    std::set<Hash> missing_ids;
+    for (const std::uint32_t index : workload.get_missing_indexes(*block, 3)) {
+      missing_ids.insert(ids[index]);
+    }
+    return std::pair(ids, missing_ids);
+  };
+  auto [random_ids, random_misses] = list_ids("random");
+  const auto [sorted_ids, sorted_misses] = list_ids("sorted");
+  EXPECT_NE(random_ids, sorted_ids);
+  std::ranges::sort(random_ids);
+  EXPECT_EQ(random_ids, sorted_ids);
+  EXPECT_EQ(random_misses, sorted_misses);
+}
+
+TEST(Workload, NoUnrelatedListExceedsTheLimitsThatABlockMeets) {
+  const Plan plan = create_test_plan({"network.scale=150", "workload.pool_extra_factor=2.5"});
+  const Workload workload(plan);
+  std::vector<std::size_t> counts;
+  for (const SharedBytes& list : workload.get_unrelated_lists()) {
+    counts.push_back(parse_transaction_list(list.bytes).size());
+  }
+  EXPECT_EQ(counts, (std::vector<std::size_t>{1'000, 1'000, 500}));
 }
 
 }  // namespace
