@@ -14,7 +14,15 @@ paths:
     post:
       operationId: add_transactions
       summary: Add transactions to the pool
-      requestBody: {$ref: "#/components/requestBodies/TransactionList"}
+      parameters:
+        - {$ref: "#/components/parameters/Format"}
+        - {$ref: "#/components/parameters/PoolEpoch"}
+      requestBody:
+        description: >-
+          For each transaction, its length as a little-endian u32 and then its bytes. With
+          format=handles, its nonzero u64 handle comes first. Known bytes lose their former handle,
+          and a handle that names other bytes gets 409.
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         "200":
           description: The pool has the transactions.
@@ -24,12 +32,15 @@ paths:
     post:
       operationId: remove_transactions
       summary: Remove transactions from the pool
+      parameters:
+        - {$ref: "#/components/parameters/Format"}
+        - {$ref: "#/components/parameters/PoolEpoch"}
       requestBody:
-        description: Up to 2,097,152 concatenated 32-byte transaction IDs.
+        description: Up to 2,097,152 concatenated 32-byte IDs, or with format=handles, u64 handles.
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         "200":
-          description: Unknown IDs are ignored.
+          description: Unknown IDs and handles are ignored.
           content: {application/json: {schema: {$ref: "#/components/schemas/PoolRemoveResult"}}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -51,8 +62,14 @@ paths:
             The block is this whole draft followed by the body. The draft then accepts no further
             transaction.
           schema: {$ref: "#/components/schemas/Hash"}
+        - name: prefix_count
+          in: query
+          description: This many transactions of the body precede the draft.
+          schema: {$ref: "#/components/schemas/Unsigned"}
         - {name: header, in: query, schema: {$ref: "#/components/schemas/Hex"}}
         - {name: signature, in: query, schema: {$ref: "#/components/schemas/Hex"}}
+        - {$ref: "#/components/parameters/Format"}
+        - {$ref: "#/components/parameters/PoolEpoch"}
       requestBody: {$ref: "#/components/requestBodies/TransactionList"}
       responses:
         "201": {$ref: "#/components/responses/Block", description: The block is saved.}
@@ -156,6 +173,8 @@ paths:
           required: true
           description: The draft's transaction count before this request.
           schema: {$ref: "#/components/schemas/Unsigned"}
+        - {$ref: "#/components/parameters/Format"}
+        - {$ref: "#/components/parameters/PoolEpoch"}
       requestBody: {$ref: "#/components/requestBodies/TransactionList"}
       responses:
         "200":
@@ -341,6 +360,16 @@ components:
   parameters:
     BlockId: {name: block_id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
     DraftId: {name: draft_id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+    Format:
+      name: format
+      in: query
+      description: Selects the format with handles, which are the ledger's names for pool transactions.
+      schema: {type: string, enum: [handles]}
+    PoolEpoch:
+      name: pool_epoch
+      in: query
+      description: Another epoch than the node's gets 409 stale_pool_epoch. A handle list needs it.
+      schema: {type: string}
     WaitSeconds:
       name: wait_s
       in: query
@@ -348,7 +377,10 @@ components:
       schema: {type: integer, minimum: 0, maximum: 60}
   requestBodies:
     TransactionList:
-      description: For each transaction, its length as a little-endian u32 and then its bytes.
+      description: >-
+        For each transaction, its length as a little-endian u32 and then its bytes. With
+        format=handles, a handle list: a u32 count, that many u64 handles, and then such a list with
+        one transaction for each zero handle.
       content: {application/octet-stream: {schema: {type: string, format: binary}}}
   responses:
     Block:
@@ -395,7 +427,13 @@ components:
         error:
           type: object
           required: [code, message]
-          properties: {code: {type: string}, message: {type: string}}
+          properties:
+            code: {type: string}
+            message: {type: string}
+            handles:
+              type: array
+              description: Only with unknown_handle. All unknown handles, in ascending order.
+              items: {type: integer, format: uint64, minimum: 1}
     PoolAddResult:
       type: object
       required: [added_count, duplicate_count, evicted_count, pool_epoch]

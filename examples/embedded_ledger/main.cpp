@@ -7,6 +7,7 @@
 
 #include "block/body_builder.h"
 #include "block/transaction_list.h"
+#include "pool/handle_list.h"
 #include "runtime/key_files.h"
 #include "runtime/relay.h"
 
@@ -25,8 +26,11 @@ RelayConfig create_config(const std::string& data_directory, const PublicKey& pr
   return config;
 }
 
-BlockId publish_transactions(Relay& relay, ByteSpan list) {
-  BlockBody body = build_block_body(list);
+/// handles[i] is the handle that transactions[i] has in the relay's pool.
+BlockId publish_transactions(Relay& relay, std::span<const ByteSpan> transactions,
+                             std::span<const PoolHandle> handles) {
+  BlockBody body = resolve_handles(relay.get_pool(), handles,
+                                   [&](std::size_t index) { return transactions[index]; });
   Header header{.parent_id = relay.get_status().tip.block_id};
   set_header_commitment(header, body);
   const auto block = std::make_shared<Block>(Block{relay.complete_header(header), std::move(body)});
@@ -59,7 +63,7 @@ void follow_chain(Relay& relay, const BlockId& last_block_id) {
   }
 }
 
-void run_ledger(const std::filesystem::path& directory, std::span<char*> transactions) {
+void run_ledger(const std::filesystem::path& directory, std::span<char*> arguments) {
   std::filesystem::create_directories(directory);
   const std::string key_path = directory / "producer.key";
   if (!std::filesystem::exists(key_path)) create_signing_key_file(key_path);
@@ -71,10 +75,15 @@ void run_ledger(const std::filesystem::path& directory, std::span<char*> transac
   Relay follower(create_config(directory / "follower", producer_key));
   follower.add_peer({producer.get_node_id(), "127.0.0.1", producer.get_listen_address().port});
 
-  Bytes list;
-  for (const char* transaction : transactions) append_transaction(list, to_byte_span(transaction));
-  follower.get_pool().add_transactions(list);
-  follow_chain(follower, publish_transactions(producer, list));
+  std::vector<ByteSpan> transactions;
+  std::vector<PoolHandle> handles;
+  for (const char* argument : arguments) {
+    transactions.push_back(to_byte_span(argument));
+    handles.push_back(transactions.size());
+  }
+  for (Relay* relay : {&producer, &follower})
+    relay->get_pool().add_transactions(transactions, handles);
+  follow_chain(follower, publish_transactions(producer, transactions, handles));
 }
 
 }  // namespace

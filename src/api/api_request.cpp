@@ -3,13 +3,9 @@
 #include <fmt/core.h>
 
 #include "base/input_error.h"
-#include "block/body_builder.h"
 
 namespace blockrelay {
 namespace {
-
-/// Small enough that the received bytes are still in the cache when they are parsed.
-constexpr std::size_t kPublishReadBytes = 512 << 10;
 
 std::string decode_percent_escapes(std::string_view text) {
   std::string decoded;
@@ -57,25 +53,14 @@ QueryParameters parse_query(std::string_view query, std::span<const std::string_
   return parameters;
 }
 
-BlockBody receive_block_body(HttpExchange& exchange) {
-  BlockBodyBuilder builder(exchange.accept_body(kMaxListBytes));
-  while (true) {
-    const MutableByteSpan output = builder.get_writable_bytes();
-    const std::size_t byte_count =
-        exchange.read_body(output.first(std::min(output.size(), kPublishReadBytes)));
-    if (byte_count == 0) return builder.finish();
-    builder.commit_bytes(byte_count);
-  }
-}
-
 void send_json(HttpExchange& exchange, const JsonObject& body, int status) {
   const std::string text = JsonText(body).get_text() + "\n";
   exchange.send_response(status, "application/json", to_byte_span(text));
 }
 
-void send_json_error(HttpExchange& exchange, const HttpError& error) {
-  send_json(exchange, {{"error", JsonObject{{"code", error.code}, {"message", error.what()}}}},
-            error.status);
+void send_json_error(HttpExchange& exchange, const HttpError& error, JsonObject members) {
+  members.insert({{"code", error.code}, {"message", error.what()}});
+  send_json(exchange, {{"error", members}}, error.status);
 }
 
 }  // namespace blockrelay

@@ -11,7 +11,6 @@ namespace blockrelay {
 
 class DraftSeals;
 class Relay;
-struct BlockBody;
 struct NodeReport;
 using MetricsFormatter = std::string (*)(const NodeReport& report);
 using QueryParameters = std::map<std::string, std::string, std::less<>>;
@@ -34,10 +33,8 @@ struct ApiRequest {
 /// Decodes the text after the question mark. Refuses repeated and unknown names.
 QueryParameters parse_query(std::string_view query, std::span<const std::string_view> known_names);
 
-/// Reads a transaction list, and hashes it meanwhile.
-BlockBody receive_block_body(HttpExchange& exchange);
-
 void send_json(HttpExchange& exchange, const JsonObject& body, int status = 200);
-void send_json_error(HttpExchange& exchange, const HttpError& error);
+/// members are added to the error object.
+void send_json_error(HttpExchange& exchange, const HttpError& error, JsonObject members = {});
 
 }  // namespace blockrelay

@@ -4,6 +4,7 @@
 #include <sodium/utils.h>
 
 #include "api/handlers.h"
+#include "pool/handle_list.h"
 #include "runtime/relay.h"
 
 namespace blockrelay {
@@ -18,14 +19,18 @@ struct ApiRoute {
 };
 
 const ApiRoute kApiRoutes[] = {
-    {"POST", "/v1/transactions", handle_add_transactions},
-    {"POST", "/v1/transactions/remove", handle_remove_transactions},
+    {"POST", "/v1/transactions", handle_add_transactions, {"format", "pool_epoch"}},
+    {"POST", "/v1/transactions/remove", handle_remove_transactions, {"format", "pool_epoch"}},
     {"POST",
      "/v1/blocks",
      handle_publish_block,
-     {"parent", "extra", "producer_key", "header", "signature", "draft"}},
+     {"parent", "extra", "producer_key", "header", "signature", "draft", "prefix_count", "format",
+      "pool_epoch"}},
     {"POST", "/v1/drafts", handle_create_draft, {"height", "producer_key", "signature"}},
-    {"POST", "/v1/drafts/*/transactions", handle_append_to_draft, {"first_index"}},
+    {"POST",
+     "/v1/drafts/*/transactions",
+     handle_append_to_draft,
+     {"first_index", "format", "pool_epoch"}},
     {"DELETE", "/v1/drafts/*", handle_delete_draft},
     {"GET", "/v1/blocks", handle_list_blocks, {"height"}},
     {"GET", "/v1/blocks/*", handle_get_block, {"wait_s"}},
@@ -78,6 +83,9 @@ void ApiRouter::handle_request(HttpExchange& exchange, AccessLevel level) {
   if (exchange.get_head().target.starts_with("/v1")) check_access(exchange, level);
   try {
     route_request(exchange);
+  } catch (const UnknownHandleError& error) {
+    send_json_error(exchange, {409, "unknown_handle", error.what()},
+                    {{"handles", JsonArray(error.handles.begin(), error.handles.end())}});
   } catch (const ConflictError& error) {
     throw HttpError(409, "conflict", error.what());
   } catch (const UnknownDraftError& error) {

@@ -3,6 +3,7 @@
 
 #include "api/draft_seals.h"
 #include "api/handlers.h"
+#include "api/list_upload.h"
 #include "base/parse_number.h"
 #include "block/body_builder.h"
 #include "runtime/relay.h"
@@ -50,13 +51,14 @@ JsonArray make_block_array(const std::vector<HeldBlock>& blocks) {
 BlockBody receive_published_body(ApiRequest& request, const BlockId& parent_id,
                                  std::optional<DraftId>& sealed_draft_id) {
   request.relay.prepare_publication(parent_id);
-  const auto draft_parameter = request.find_parameter("draft");
-  if (!draft_parameter) return receive_block_body(request.exchange);
-  const DraftId draft_id = parse_hex_array<32>("draft", *draft_parameter);
-  BlockBody remainder = receive_block_body(request.exchange);
+  const auto prefix_parameter = request.find_parameter("prefix_count");
+  if (!request.query.contains("draft") && !prefix_parameter) return receive_block_body(request);
+  const DraftId draft_id = parse_hex_array<32>("draft", request.get_parameter("draft"));
+  const std::size_t prefix_count = parse_unsigned("prefix_count", prefix_parameter.value_or("0"));
+  BlockBody remainder = receive_block_body(request);
   TransactionSequence draft = request.draft_seals.seal_draft(draft_id);
   sealed_draft_id = draft_id;
-  return concatenate_body(std::move(draft), std::move(remainder));
+  return concatenate_body(std::move(draft), std::move(remainder), prefix_count);
 }
 
 Block receive_unsigned_block(ApiRequest& request, std::optional<DraftId>& sealed_draft_id) {

@@ -1,6 +1,7 @@
 // /v1/drafts.
 #include "api/draft_seals.h"
 #include "api/handlers.h"
+#include "api/list_upload.h"
 #include "base/parse_number.h"
 #include "runtime/relay.h"
 
@@ -22,8 +23,8 @@ void handle_append_to_draft(ApiRequest& request) {
   const DraftId draft_id = parse_hex_array<32>("draft_id", request.path_parameter);
   const std::size_t first_index =
       parse_unsigned("first_index", request.get_parameter("first_index"));
-  const std::size_t transaction_count = request.draft_seals.append_to_draft(
-      draft_id, first_index, receive_block_body(request.exchange));
+  const std::size_t transaction_count =
+      request.draft_seals.append_to_draft(draft_id, first_index, receive_block_body(request));
   send_json(request.exchange, {{"transaction_count", transaction_count}});
 }
 

@@ -43,16 +43,25 @@ std::size_t HttpExchange::read_body(MutableByteSpan output) {
   return byte_count;
 }
 
-SharedBytes HttpExchange::read_whole_body(std::size_t max_bytes) {
+SharedBytes HttpExchange::read_body_part(std::size_t max_bytes) {
   // A mapping costs two system calls, but becomes resident only as the body arrives.
   constexpr std::size_t kMaxHeapBytes = 128 << 10;
-  const std::size_t capacity_bytes = accept_body(max_bytes);
-  if (capacity_bytes > kMaxHeapBytes)
-    return read_into_pages(capacity_bytes, std::bind_front(&HttpExchange::read_body, this));
-  Bytes body(capacity_bytes);
-  while (read_body(MutableByteSpan(body).subspan(received_body_bytes_)) > 0) continue;
-  body.resize(received_body_bytes_);
-  return share_bytes(std::move(body));
+  const auto read_bytes = [this](MutableByteSpan output) {
+    return output.empty() ? 0 : read_body(output);
+  };
+  if (max_bytes > kMaxHeapBytes) return read_into_pages(max_bytes, read_bytes);
+  Bytes part(max_bytes);
+  std::size_t part_bytes = 0;
+  while (const std::size_t byte_count = read_bytes(MutableByteSpan(part).subspan(part_bytes)))
+    part_bytes += byte_count;
+  part.resize(part_bytes);
+  return share_bytes(std::move(part));
+}
+
+SharedBytes HttpExchange::read_whole_body(std::size_t max_bytes) {
+  SharedBytes body = read_body_part(accept_body(max_bytes));
+  read_body({});  // Reads the end of a chunked body, or throws if more follows.
+  return body;
 }
 
 void HttpExchange::add_response_header(std::string_view name, std::string_view value) {

@@ -27,7 +27,9 @@ class HttpExchange {
   /// Returns the number of bytes read, or 0 at the end. output may be empty only when the result of
   /// accept_body has been read in total.
   std::size_t read_body(MutableByteSpan output);
-  /// Replaces the two functions above.
+  /// Follows accept_body. Returns the next max_bytes, or fewer at the end, aligned for any integer.
+  SharedBytes read_body_part(std::size_t max_bytes);
+  /// Replaces the functions above.
   SharedBytes read_whole_body(std::size_t max_bytes);
 
   void add_response_header(std::string_view name, std::string_view value);

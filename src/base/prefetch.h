@@ -1,6 +1,7 @@
 // Software prefetching for the passes over a block and a pool.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -18,6 +19,14 @@ constexpr std::size_t kLookupPrefetchDistance = 64;
   __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(base) + offset),
                      /*rw=*/0, /*locality=*/2);
   asm volatile("");  // GCC removes the calls of a function that has no other effect.
+}
+
+/// Loads the lines of a short range at base, or the start of a long one.
+[[gnu::always_inline]] inline void prefetch_bytes(const void* base, std::size_t byte_count) {
+  const std::size_t end_offset = std::min(byte_count, kScanPrefetchBytes) +
+                                 reinterpret_cast<std::uintptr_t>(base) % kCacheLineBytes;
+  for (std::size_t offset = 0; offset < end_offset; offset += kCacheLineBytes)
+    prefetch_line(base, offset);
 }
 
 }  // namespace blockrelay

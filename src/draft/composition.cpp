@@ -205,10 +205,18 @@ std::size_t get_extension_bytes(const TransactionSequence& draft, std::size_t li
                                transaction_count - count);
 }
 
-BlockBody concatenate_body(TransactionSequence draft, BlockBody remainder) {
+BlockBody concatenate_body(TransactionSequence draft, BlockBody remainder,
+                           std::size_t prefix_count) {
+  const TransactionRun draft_run = draft.get_whole_run();
+  const TransactionRun prefix_run{
+      draft_run.count, static_cast<std::uint32_t>(check_range("prefix_count", prefix_count, 0,
+                                                              remainder.get_transaction_count()))};
   draft.append_body(std::make_shared<BlockBody>(std::move(remainder)));
-  const TransactionRun run = draft.get_whole_run();
-  return compose_body(draft, {&run, 1});
+  const TransactionRun whole_run = draft.get_whole_run();
+  if (prefix_count == 0) return compose_body(draft, {&whole_run, 1});
+  const std::uint32_t rest_index = prefix_run.first_index + prefix_run.count;
+  return compose_body(draft, std::array{prefix_run, draft_run,
+                                        TransactionRun{rest_index, whole_run.count - rest_index}});
 }
 
 }  // namespace blockrelay

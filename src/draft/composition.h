@@ -84,8 +84,10 @@ class PreparedBody {
 /// the result exceeds max_list_bytes or a limit of a block.
 BlockBody compose_body(const TransactionSequence& sequence, std::span<const TransactionRun> runs,
                        std::size_t max_list_bytes = kMaxListBytes);
-/// Returns all of draft followed by remainder. Throws InputError as compose_body does.
-BlockBody concatenate_body(TransactionSequence draft, BlockBody remainder);
+/// Returns the first prefix_count transactions of remainder, all of draft, and the rest of
+/// remainder. Throws InputError as compose_body does.
+BlockBody concatenate_body(TransactionSequence draft, BlockBody remainder,
+                           std::size_t prefix_count = 0);
 
 /// Returns the byte_count of a JobKind::kComposeBlock that copies and hashes this much. Hashing an
 /// ID and finding a run each take as long as copying about 100 bytes (journal/drafts.md).

@@ -10,8 +10,15 @@ from typing import Any, cast
 from urllib.parse import quote, urlencode
 
 from .connection import Endpoint, open_response, read_endpoint, read_whole_body
-from .errors import MalformedDataError, RelayUnavailableError, convert_parse_errors
+from .errors import (
+    MalformedDataError,
+    RelayUnavailableError,
+    StalePoolEpochError,
+    UnknownHandleError,
+    convert_parse_errors,
+)
 from .event_stream import check_header_value, parse_events
+from .handles import PoolSelection, encode_handle_list, encode_handles, encode_pool_entries
 from .models import (
     Block,
     BlockList,
@@ -47,7 +54,7 @@ class RelayClient:
     """Calls one node. Thread-safe: each request has its own connection.
 
     node is an Endpoint or the node's data directory, which is read again for each request.
-    timeout_s limits each socket operation. Only follow_events retries.
+    timeout_s limits each socket operation. Only follow_events retries after a failure.
     """
 
     def __init__(self, node: Endpoint | Path | str, *, timeout_s: float = 60.0) -> None:
@@ -69,46 +76,72 @@ class RelayClient:
         body = b"".join(transaction_ids)
         return cast(PoolRemoveResult, self._request_json("POST", "/v1/transactions/remove", body))
 
+    def add_with_handles(
+        self, entries: Iterable[tuple[int, bytes]], pool_epoch: str | None = None
+    ) -> PoolAddResult:
+        """Each entry has a nonzero handle and its transaction, which loses any former handle.
+
+        Raises ConflictError for a handle that names other bytes, and StalePoolEpochError if
+        pool_epoch is given and has ended.
+        """
+        target = make_target("/v1/transactions", format="handles", pool_epoch=pool_epoch)
+        return cast(PoolAddResult, self._request_json("POST", target, encode_pool_entries(entries)))
+
+    def remove_handles(
+        self, handles: Iterable[int], pool_epoch: str | None = None
+    ) -> PoolRemoveResult:
+        """Removes the transactions, and ignores unknown handles. pool_epoch is as for adding."""
+        target = make_target("/v1/transactions/remove", format="handles", pool_epoch=pool_epoch)
+        return cast(PoolRemoveResult, self._request_json("POST", target, encode_handles(handles)))
+
     def publish_block(
         self,
         parent_id: str,
-        transactions: Iterable[bytes],
+        transactions: Iterable[bytes] | PoolSelection,
         extra: bytes = b"",
         *,
         draft_id: str | None = None,
+        prefix_count: int = 0,
         producer_key: str | None = None,
     ) -> PublishedBlock:
         """Returns once the node has signed and saved the block. Equal arguments give one block.
 
-        With draft_id, the block is that whole draft followed by transactions, and the draft
-        then accepts no further transaction. With producer_key, raises ConflictError if the node
-        signs with another key, which would give another block.
+        With draft_id, the block is the first prefix_count transactions, that whole draft, and the
+        other transactions; the draft then accepts no further transaction. With producer_key,
+        raises ConflictError if the node signs with another key, which would give another block.
         """
-        parameters = {"parent": parent_id, "extra": extra.hex()}
-        if producer_key is not None:
-            parameters["producer_key"] = producer_key
-        return self._post_block(transactions, draft_id, **parameters)
+        return self._post_block(
+            transactions,
+            draft_id,
+            prefix_count,
+            parent=parent_id,
+            extra=extra.hex(),
+            producer_key=producer_key,
+        )
 
     def publish_signed_block(
         self,
         header: bytes,
         signature: bytes,
-        transactions: Iterable[bytes],
+        transactions: Iterable[bytes] | PoolSelection,
         *,
         draft_id: str | None = None,
+        prefix_count: int = 0,
     ) -> PublishedBlock:
         """The block is streamed if header names the node's stream_key.
 
         Otherwise peers use the slower fetch, and the result has a warning, which is also logged.
         """
         return self._post_block(
-            transactions, draft_id, header=header.hex(), signature=signature.hex()
+            transactions, draft_id, prefix_count, header=header.hex(), signature=signature.hex()
         )
 
-    def import_block(self, block: Block, transactions: Iterable[bytes]) -> PublishedBlock:
+    def import_block(
+        self, block: Block, transactions: Iterable[bytes] | PoolSelection
+    ) -> PublishedBlock:
         """Saves and relays a block that get_block returned, from any node."""
         return self._post_block(
-            transactions, None, header=block["header"], signature=block["signature"]
+            transactions, None, 0, header=block["header"], signature=block["signature"]
         )
 
     def create_draft(self, height: int) -> str:
@@ -120,12 +153,12 @@ class RelayClient:
         return self._post_draft(height=height, producer_key=producer_key, signature=signature.hex())
 
     def append_to_draft(
-        self, draft_id: str, first_index: int, transactions: Iterable[bytes]
+        self, draft_id: str, first_index: int, transactions: Iterable[bytes] | PoolSelection
     ) -> int:
         """first_index is the draft's transaction count before the call. Returns the new count."""
-        target = f"/v1/drafts/{quote(draft_id, safe='')}/transactions?first_index={first_index}"
-        body = encode_transaction_list(transactions)
-        return cast(int, self._request_member("transaction_count", "POST", target, body))
+        path = f"/v1/drafts/{quote(draft_id, safe='')}/transactions"
+        result = self._post_list(path, transactions, "transaction_count", first_index=first_index)
+        return cast(int, result["transaction_count"])
 
     def delete_draft(self, draft_id: str) -> None:
         self._request_bytes("DELETE", f"/v1/drafts/{quote(draft_id, safe='')}")
@@ -297,15 +330,50 @@ class RelayClient:
     def _request_member(self, key: str, method: str, target: str, body: bytes | None = None) -> Any:
         return self._request_json(method, target, body, required_keys=(key,))[key]
 
+    def _post_list(
+        self,
+        path: str,
+        transactions: Iterable[bytes] | PoolSelection,
+        required_key: str,
+        **parameters: str | int | None,
+    ) -> Any:
+        """Repeats a refused PoolSelection with the bytes that the node lacks."""
+
+        def post_body(body: bytes, **format_parameters: str) -> Any:
+            target = make_target(path, **parameters, **format_parameters)
+            return self._request_json("POST", target, body, required_keys=(required_key,))
+
+        if not isinstance(transactions, PoolSelection):
+            return post_body(encode_transaction_list(transactions))
+        selection = transactions
+        unknown_handles: set[int] = set()
+        while True:
+            body = encode_handle_list(selection, unknown_handles)
+            try:
+                return post_body(body, format="handles", pool_epoch=selection.pool_epoch)
+            except UnknownHandleError as error:
+                # A full pool may evict further transactions before each repetition.
+                if error.handles <= unknown_handles:
+                    raise
+                unknown_handles |= error.handles
+            except StalePoolEpochError:
+                indexes = range(len(selection.handles))
+                return post_body(encode_transaction_list(map(selection.get_transaction, indexes)))
+
     def _post_block(
-        self, transactions: Iterable[bytes], draft_id: str | None, **parameters: str
+        self,
+        transactions: Iterable[bytes] | PoolSelection,
+        draft_id: str | None,
+        prefix_count: int,
+        **parameters: str | None,
     ) -> PublishedBlock:
-        if draft_id:
-            parameters["draft"] = draft_id
-        body = encode_transaction_list(transactions)
-        target = f"/v1/blocks?{urlencode(parameters)}"
-        block: PublishedBlock = self._request_json(
-            "POST", target, body, required_keys=("block_id",)
+        block: PublishedBlock = self._post_list(
+            "/v1/blocks",
+            transactions,
+            "block_id",
+            draft=draft_id or None,
+            prefix_count=prefix_count or None,
+            **parameters,
         )
         with convert_parse_errors("the list of a published block's warnings"):
             for warning in block.get("warnings", []):

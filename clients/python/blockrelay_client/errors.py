@@ -34,6 +34,16 @@ class ConflictError(ApiError):
     """409: the request contradicts the node's state, as when the parent is not delivered."""
 
 
+class StalePoolEpochError(ConflictError):
+    """409: the node has restarted, which ends all handles. Add the transactions again."""
+
+
+class UnknownHandleError(ConflictError):
+    """409: the pool has no transaction with these handles."""
+
+    handles: frozenset[int] = frozenset()
+
+
 class BlockPrunedError(ApiError):
     """410: a prune has deleted the block. After undo_prune, the node can obtain it again."""
 
@@ -74,10 +84,15 @@ def parse_api_error(status: int, body: bytes) -> ApiError:
     try:
         error = json.loads(body)["error"]
         code, message = str(error["code"]), str(error["message"])
+        if code == "unknown_handle":
+            handle_error = UnknownHandleError(status, code, message)
+            handle_error.handles = frozenset(error["handles"])
+            return handle_error
     except PARSE_ERRORS:
         code, message = "unexpected_response", repr(body[:200])
     error_types: dict[str, type[ApiError]] = {
         "conflict": ConflictError,
+        "stale_pool_epoch": StalePoolEpochError,
         "block_pruned": BlockPrunedError,
         "block_rejected": BlockRejectedError,
         "unknown_event_id": UnknownEventIdError,

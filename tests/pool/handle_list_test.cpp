@@ -1,0 +1,39 @@
+#include "pool/handle_list.h"
+
+#include <numeric>
+
+#include "block/transaction_list.h"
+#include "tests/support/blocks.h"
+#include "tests/support/errors.h"
+
+namespace blockrelay {
+namespace {
+
+TEST(HandleList, ResolvesToTheBodyOfTheListWithTheBytesThatThePoolLacks) {
+  TestRandom random(1);
+  const BlockPtr block = make_random_block(random, 50'000);
+  const BlockBody& expected = block->body;
+  std::vector<PoolHandle> handles(expected.get_transaction_count());
+  std::iota(handles.begin(), handles.end(), 1);
+  std::ranges::shuffle(handles, random);
+  TransactionPool pool(1 << 30);
+  pool.add_transactions(parse_transaction_list(expected.get_list()), handles);
+  pool.remove_handles(std::vector{handles[7], handles.back()});
+  handles[0] = 0;
+
+  std::vector<std::size_t> requested_indexes;
+  const BlockBody body = resolve_handles(pool, handles, [&](std::size_t index) {
+    requested_indexes.push_back(index);
+    return expected.get_transaction(index);
+  });
+  EXPECT_EQ(requested_indexes, (std::vector<std::size_t>{0, 7, 49'999}));
+  EXPECT_TRUE(std::ranges::equal(body.get_list(), expected.get_list()));
+  EXPECT_EQ(body.offsets, expected.offsets);
+  EXPECT_EQ(body.transaction_ids, expected.transaction_ids);
+  EXPECT_EQ(body.chunk_roots, expected.chunk_roots);
+  EXPECT_TRUE(throws_error<InputError>(
+      [&] { resolve_handles(pool, handles, [](std::size_t) { return ByteSpan(); }); }, "length=0"));
+}
+
+}  // namespace
+}  // namespace blockrelay
