@@ -14,7 +14,7 @@ from node_process import BIN_DIRECTORY, LISTEN_HOST, REPOSITORY, TIMEOUT_S
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a negative niceness requires root")
 
 
-@pytest.mark.parametrize("publish_options", [[]])
+@pytest.mark.parametrize("publish_options", [[], ["--handles"]])
 def test_reports_the_phases_of_each_block(tmp_path, publish_options):
     tool = [sys.executable, REPOSITORY / "tools/measure_machines.py"]
     plan_options = ["--plan-directory", tmp_path / "plan"]
