@@ -5,11 +5,21 @@
 namespace blockrelay {
 
 BlockEncoder::BlockEncoder(BlockPtr block, std::size_t pool_transaction_count)
-    : block_(std::move(block)), format_(choose_short_id_format(*block_, pool_transaction_count)) {
-  if (format_.is_checked) check_matrix_ = build_check_matrix(*block_);
+    : BlockEncoder(block, choose_short_id_format(*block, pool_transaction_count)) {
   manifest_ = serialize_manifest(*block_, format_, check_matrix_ ? &*check_matrix_ : nullptr);
   layout_.manifest_bytes = manifest_.size();
   layout_.manifest_hash = compute_sha256({manifest_});
+}
+
+BlockEncoder::BlockEncoder(BlockPtr block, const ShortIdFormat& format)
+    : block_(std::move(block)), format_(format) {
+  if (format_.is_checked) check_matrix_ = build_check_matrix(*block_);
+}
+
+// The size of the producer's pool changes the width of the short IDs, but not the body's symbols.
+BlockEncoder BlockEncoder::create_body_encoder(BlockPtr block) {
+  const ShortIdFormat format = choose_short_id_format(*block, /*pool_transaction_count=*/0);
+  return {std::move(block), format};
 }
 
 Bytes BlockEncoder::get_sample() const { return build_id_sample(block_->body); }

@@ -14,6 +14,8 @@ class BlockEncoder {
  public:
   /// The size of the producer's pool selects the width of the short IDs.
   explicit BlockEncoder(BlockPtr block, std::size_t pool_transaction_count = 0);
+  /// Omits the manifest, so the result encodes only StreamObject::kBody.
+  static BlockEncoder create_body_encoder(BlockPtr block);
 
   const StreamLayout& get_layout() const { return layout_; }
   const ShortIdFormat& get_format() const { return format_; }
@@ -23,6 +25,8 @@ class BlockEncoder {
   void encode_object(StreamObject object, std::size_t first_index, MutableByteSpan symbols) const;
 
  private:
+  BlockEncoder(BlockPtr block, const ShortIdFormat& format);
+
   void encode_check_symbols(std::size_t first_index, MutableByteSpan symbols) const;
 
   BlockPtr block_;

@@ -53,9 +53,18 @@ Bytes build_round_message(const Hash& stream_id, std::uint32_t round, const Shor
 std::vector<std::shared_ptr<Batch>> Batch::sign_round(const SigningKey& stream_key,
                                                       const Hash& stream_id, std::uint32_t round,
                                                       ByteSpan symbols) {
+  return build_round(stream_id, round, symbols, [&](ByteSpan message) {
+    return stream_key.sign_message(kBatchDomain, message);
+  });
+}
+
+std::vector<std::shared_ptr<Batch>> Batch::build_round(
+    const Hash& stream_id, std::uint32_t round, ByteSpan symbols,
+    const std::function<Signature(ByteSpan message)>& get_signature) {
   std::vector<ByteSpan> rows(symbols.size() / kSymbolBytes);
   std::vector<std::shared_ptr<Batch>> batches(rows.size() / kBatchSymbolCount);
-  for (auto& batch : batches) batch = std::make_shared<Batch>(Descriptor{});
+  // make_shared would keep the symbol storage allocated while the BatchCache has a weak_ptr.
+  for (auto& batch : batches) batch = std::make_unique<Batch>(Descriptor{});
   for (std::size_t index = 0; index < rows.size(); ++index) {
     rows[index] = batches[index % batches.size()]->write_slot(
         stream_id, index / batches.size(), symbols.subspan(index * kSymbolBytes, kSymbolBytes));
@@ -78,8 +87,7 @@ std::vector<std::shared_ptr<Batch>> Batch::sign_round(const SigningKey& stream_k
   for (std::size_t node = kMaxStripeCount - 1; node > 0; --node) {
     tree[node] = compute_short_hash(kPairHashPrefix, stream_id, tree[2 * node], tree[2 * node + 1]);
   }
-  const Signature signature =
-      stream_key.sign_message(kBatchDomain, build_round_message(stream_id, round, tree[1]));
+  const Signature signature = get_signature(build_round_message(stream_id, round, tree[1]));
   for (std::size_t stripe = 0; stripe < batches.size(); ++stripe) {
     std::uint8_t* output = &batches[stripe]->descriptor_[kBatchHashBytes];
     for (std::size_t node = kMaxStripeCount + stripe; node > 1; node /= 2) {
@@ -144,6 +152,19 @@ std::shared_ptr<Batch> BatchCache::verify_descriptor(const PublicKey& stream_key
   }
   // make_shared would keep the symbol storage allocated until the weak_ptr is erased.
   batch = std::make_unique<Batch>(descriptor);
+  cached_batch = batch;
+  return batch;
+}
+
+std::shared_ptr<Batch> BatchCache::share_full_batch(const Hash& stream_id, std::uint32_t round,
+                                                    std::uint32_t stripe,
+                                                    std::shared_ptr<Batch> batch) {
+  std::weak_ptr<Batch>& cached_batch = batches_[{round * kMaxStripeCount + stripe, stream_id}];
+  const std::shared_ptr<Batch> known_batch = cached_batch.lock();
+  if (known_batch && known_batch->is_full() &&
+      known_batch->get_descriptor() == batch->get_descriptor()) {
+    return known_batch;
+  }
   cached_batch = batch;
   return batch;
 }

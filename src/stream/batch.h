@@ -4,6 +4,7 @@
 
 #include <boost/container/static_vector.hpp>
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "base/check.h"
@@ -37,7 +38,13 @@ class Batch {
                                                         const Hash& stream_id, std::uint32_t round,
                                                         ByteSpan symbols);
 
+  /// Like sign_round, but get_signature supplies the signature of the round's message.
+  static std::vector<std::shared_ptr<Batch>> build_round(
+      const Hash& stream_id, std::uint32_t round, ByteSpan symbols,
+      const std::function<Signature(ByteSpan message)>& get_signature);
+
   const Descriptor& get_descriptor() const { return descriptor_; }
+  bool is_full() const { return stored_mask_ == UINT16_MAX; }
   /// Stores the symbols that match their descriptors. There are at most kBatchSymbolCount, which
   /// are hashed together, and no two may have the same batch and slot.
   static void authenticate_symbols(const Hash& stream_id, std::span<Candidate> candidates);
@@ -64,6 +71,9 @@ class BatchCache {
   std::shared_ptr<Batch> verify_descriptor(const PublicKey& stream_key, const Hash& stream_id,
                                            std::uint32_t round, std::uint32_t stripe,
                                            const Descriptor& descriptor);
+  /// batch holds all of its symbols. Returns an equal one that is in use, or else batch.
+  std::shared_ptr<Batch> share_full_batch(const Hash& stream_id, std::uint32_t round,
+                                          std::uint32_t stripe, std::shared_ptr<Batch> batch);
 
  private:
   std::map<std::pair<std::uint32_t, Hash>, std::weak_ptr<Batch>> batches_;

@@ -3,7 +3,8 @@
 namespace blockrelay {
 
 BlockStream::BlockStream(TimePoint now, const Options& options, SymbolSink* sink)
-    : counters_(options.counters),
+    : batch_cache_(options.batch_cache),
+      counters_(options.counters),
       peer_history_(options.peer_history),
       sink_(sink),
       state_(now, options.handle, options.announcement, options.is_producer),
@@ -49,8 +50,11 @@ DatagramResult BlockStream::handle_datagrams(TimePoint now, LinkId link_id, Data
   if (link == nullptr) return {};
   const auto& [tag, payload] = run.front();
   if (tag.type == DatagramType::kSymbol) return handle_symbols(now, *link, run);
-  if (tag.type == DatagramType::kDescriptor)
-    return forwarder_.handle_descriptor(*link, run.front());
+  if (tag.type == DatagramType::kDescriptor) {
+    const DatagramResult result = forwarder_.handle_descriptor(*link, run.front());
+    if (result.is_new_descriptor) send_queue_.handle_new_descriptor();
+    return result;
+  }
   if (tag.type == DatagramType::kSample) {
     handle_sample(now, *link, payload);
     return {};
@@ -85,20 +89,50 @@ DatagramResult BlockStream::handle_symbols(TimePoint now, StreamLink& link, Data
   return result;
 }
 
+void BlockStream::add_full_batch(TimePoint now, std::uint32_t batch_index,
+                                 std::shared_ptr<Batch> batch) {
+  state_.symbols.add_batch(batch_index, std::move(batch));
+  const SymbolAddress first = state_.geometry.get_batch_address(batch_index);
+  for (std::uint32_t slot = 0; slot < kBatchSymbolCount; ++slot) {
+    // Even a producer may have received some symbols, from its peers after a restart.
+    const SymbolAddress address{first.substream, first.position + slot};
+    if (!state_.symbols.has_symbol(address)) state_.symbols.mark_held(now, address);
+  }
+  send_queue_.update_symbol(first);
+  send_queue_.handle_new_descriptor();
+}
+
 void BlockStream::add_generated_batches(TimePoint now, std::uint32_t batch_index,
                                         std::span<const std::shared_ptr<Batch>> batches) {
+  for (const std::shared_ptr<Batch>& batch : batches) add_full_batch(now, batch_index++, batch);
+  planner_.schedule_plan(now);
+}
+
+void BlockStream::enable_regeneration(TimePoint now, JobRunner& job_runner, const BlockPtr& block) {
+  if (state_.is_producer || !state_.uses_regeneration() || regenerator_) return;
+  regenerator_
+      .emplace(state_, job_runner, block, get_demand().get_measured_need().value_or(0),
+               std::bind_front(&BlockStream::add_regenerated_batches, this))
+      .start_pass_if_needed(now);
+}
+
+void BlockStream::add_regenerated_batches(TimePoint now, std::uint32_t batch_index,
+                                          const SymbolRegenerator::Batches& batches) {
+  if (batches.empty()) return;
+  const std::uint32_t stripe_count = state_.geometry.stripe_count;
   for (const std::shared_ptr<Batch>& batch : batches) {
-    state_.symbols.add_batch(batch_index, batch);
-    const SymbolAddress first = state_.geometry.get_batch_address(batch_index);
-    for (std::uint32_t slot = 0; slot < kBatchSymbolCount; ++slot) {
-      // A restarted producer may have received its own symbols from its peers.
-      const SymbolAddress address{first.substream, first.position + slot};
-      if (!state_.symbols.has_symbol(address)) state_.symbols.mark_held(now, address);
+    const Batch* known_batch = state_.symbols.find_batch(batch_index);
+    // A faulty producer can sign two descriptors, and peers may have been sent the known one.
+    if (known_batch == nullptr || known_batch->get_descriptor() == batch->get_descriptor()) {
+      add_full_batch(now, batch_index,
+                     batch_cache_.share_full_batch(state_.stream_id, batch_index / stripe_count,
+                                                   batch_index % stripe_count, batch));
     }
-    send_queue_.update_symbol(first);
     ++batch_index;
   }
-  planner_.schedule_plan(now);
+  state_.regenerated_position_count =
+      state_.geometry.get_batch_address(batch_index - 1).position + kBatchSymbolCount;
+  planner_.handle_regeneration(now);
 }
 
 void BlockStream::handle_loss(LinkId link_id, DatagramTag tag) {
@@ -131,6 +165,7 @@ void BlockStream::handle_verified_block(TimePoint now) {
 void BlockStream::handle_timeout(TimePoint now) {
   if (now < get_next_deadline()) return;
   planner_.handle_timeout(now);
+  if (regenerator_) regenerator_->start_pass_if_needed(now);
   for (auto& [object, generator] : generators_) {
     generator.request_positions(planner_.count_requested_positions(now, object));
   }

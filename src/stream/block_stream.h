@@ -5,6 +5,7 @@
 #include "stream/batch_generator.h"
 #include "stream/stream_planner.h"
 #include "stream/symbol_forwarder.h"
+#include "stream/symbol_regenerator.h"
 
 namespace blockrelay {
 
@@ -43,6 +44,8 @@ class BlockStream {
   void handle_demand_change(TimePoint now);
   /// The sink is no longer used. The stream keeps relaying.
   void handle_verified_block(TimePoint now);
+  /// Makes a relay a source of the body symbols that it has not received.
+  void enable_regeneration(TimePoint now, JobRunner& job_runner, const BlockPtr& block);
   void handle_timeout(TimePoint now);
 
   bool poll_control(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram) {
@@ -66,9 +69,13 @@ class BlockStream {
   }
   void handle_sample(TimePoint now, StreamLink& link, ByteSpan sample);
   DatagramResult handle_symbols(TimePoint now, StreamLink& link, DatagramRun run);
+  void add_full_batch(TimePoint now, std::uint32_t batch_index, std::shared_ptr<Batch> batch);
   void add_generated_batches(TimePoint now, std::uint32_t batch_index,
                              std::span<const std::shared_ptr<Batch>> batches);
+  void add_regenerated_batches(TimePoint now, std::uint32_t batch_index,
+                               const SymbolRegenerator::Batches& batches);
 
+  BatchCache& batch_cache_;
   PropagationCounters& counters_;
   const PeerHistory& peer_history_;
   SymbolSink* sink_;
@@ -79,6 +86,7 @@ class BlockStream {
   StreamPlanner planner_;
   /// Only the producer has any.
   std::map<StreamObject, BatchGenerator> generators_;
+  std::optional<SymbolRegenerator> regenerator_;
 };
 
 }  // namespace blockrelay

@@ -44,10 +44,10 @@ class DemandTracker {
   /// other_symbol_rate is that of the streams with which this one shares the links.
   bool is_completion_expected(TimePoint now, double other_symbol_rate = 0) const;
   double get_symbol_rate() const { return symbol_rate_; }
-
- private:
   /// Returns the number of symbols that the current phase still requires.
   std::uint32_t get_deficit() const;
+
+ private:
   /// Returns the positions per stripe that carry symbol_count symbols of object.
   std::uint32_t count_positions(StreamObject object, double symbol_count) const;
   double estimate_need_fraction() const;

@@ -88,6 +88,28 @@ constexpr double kTreePriceMs = 25;
 /// More stripes from one parent shorten paths, and make that parent's failure cost more.
 constexpr int kMaxStandingStripeCount = 8;
 
+// Holders as sources.
+/// A smaller body spreads within a round trip of its first holders, so they would add only
+/// duplicates.
+constexpr std::uint32_t kMinRegeneratedRowCount = 2'048;
+/// The producer signs this multiple of the expected body positions, which bounds what holders can
+/// regenerate.
+constexpr double kSignedPositionFactor = 1.6;
+/// Each stripe carries the descriptor of one round in this many ahead of its symbols. Lower values
+/// make signatures arrive sooner, and cost descriptors whose symbols nobody requests.
+constexpr std::uint32_t kLeadDescriptorStride = 4;
+/// A holder regenerates symbols for a peer that needs this multiple of the holder's own need, and
+/// that will be incomplete after this many round trips.
+constexpr double kRegenerationNeedFactor = 1.2;
+constexpr double kRegenerationRoundTripCount = 1.5;
+/// The share of a subscriber's deficit that a holder sends on each stripe, even beyond the limit.
+constexpr double kHolderShare = 0.25;
+/// An arriving stripe moves to a holder if the deficit would last this many of its round trips.
+constexpr double kHolderSwitchRoundTripCount = 2.5;
+constexpr int kMaxHolderStripeCount = 4;
+/// The time that one more stripe at the same holder costs.
+constexpr Duration kHolderStripeCost = 20ms;
+
 /// The producer generates symbols this long before its uplink can send them.
 constexpr Duration kGeneratorLead = 300ms;
 

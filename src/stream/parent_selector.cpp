@@ -51,6 +51,7 @@ void ParentSelector::handle_tick(TimePoint now) {
   while (switch_best_stripe(now, overdue_ & movable)) {
   }
   switch_best_stripe(now, movable);
+  move_stripe_to_holder(now);
   if (demand_.needs_symbols()) request_retry(now);
 }
 
@@ -103,6 +104,13 @@ void ParentSelector::remove_link(const StreamLink& link) {
   overdue_ &= routed_;
 }
 
+void ParentSelector::skip_regenerated_positions() {
+  visit_stripes(state_.geometry.get_all_stripes(), [&](std::uint32_t stripe) {
+    subscriptions_[get_substream(StreamObject::kBody, stripe)] = {
+        .begin = state_.regenerated_position_count};
+  });
+}
+
 StripeMask ParentSelector::get_routed_stripes() const {
   return demand_.is_complete() ? state_.geometry.get_all_stripes() : routed_ & ~overdue_;
 }
@@ -121,6 +129,10 @@ void ParentSelector::fill_status(const StreamLink& link, StreamStatus& status) c
   status.subscribed = get_subscribed_stripes(link);
   status.retry_count = retry_count_;
   visit_substreams(status.subscribed, [&](std::uint32_t substream) {
+    if (get_object(substream) == StreamObject::kBody &&
+        demand_.get_limit(substream) <= state_.regenerated_position_count) {
+      return;
+    }
     status.subscriptions[substream] = subscriptions_[substream];
     status.subscriptions[substream].end = demand_.get_limit(substream);
   });
@@ -176,6 +188,53 @@ bool ParentSelector::has_earned_another_stripe(const StreamLink& link) const {
   const StripeMask charged = link.parent_stripes & ~(link.has_timed_out ? 0 : overdue_);
   return static_cast<std::uint32_t>(std::popcount(charged)) <
          kUnearnedStripeCount + retry_count_ + link.delivered_symbol_count / symbols_per_stripe;
+}
+
+void ParentSelector::move_stripe_to_holder(TimePoint now) {
+  if (demand_.get_phase() != SymbolDemand::Phase::kAwaitingBody || state_.is_overloaded(now))
+    return;
+  const double symbol_rate = std::max(1.0, demand_.get_symbol_rate());
+  double best_rank_s = 0;
+  StreamLink* best_link = nullptr;
+  std::uint32_t best_stripe = 0, best_begin = 0;
+  visit_stripes(routed_, [&](std::uint32_t stripe) {
+    const StreamLink& parent = *routes_[stripe].parent;
+    const std::uint32_t substream = get_substream(StreamObject::kBody, stripe);
+    const std::uint32_t frontier = state_.symbols.get_frontier(substream);
+    const std::uint32_t limit = demand_.get_limit(substream);
+    // The parent continues to send until it learns of the move.
+    const double begin =
+        frontier + to_seconds(parent.rtt) * symbol_rate / state_.geometry.stripe_count;
+    if (parent.peer_status.is_complete || now < routes_[stripe].data_deadline || begin >= limit)
+      return;
+    for (StreamLink& link : state_.links) {
+      const StreamStatus& status = link.peer_status;
+      const int stripe_count = std::popcount(link.parent_stripes);
+      if (!status.is_complete || status.is_producer || link.has_timed_out ||
+          status.held_counts[substream] < limit + kBatchSymbolCount ||
+          stripe_count >= kMaxHolderStripeCount || !has_earned_another_stripe(link)) {
+        continue;
+      }
+      const double gain_s =
+          demand_.get_deficit() / symbol_rate -
+          kHolderSwitchRoundTripCount * to_seconds(link.rtt + kLatencyMargin) -
+          to_seconds(status.queue_ms * 1ms / 2 + stripe_count * kHolderStripeCost);
+      // The stripe that is furthest behind the holder goes first.
+      const double rank_s = gain_s + to_seconds((status.held_counts[substream] - frontier) * 1ms);
+      if (gain_s <= 0 || rank_s <= best_rank_s) continue;
+      best_rank_s = rank_s;
+      best_link = &link;
+      best_stripe = stripe;
+      best_begin = begin;
+    }
+  });
+  if (best_link == nullptr) return;
+  // The previous parent has not failed.
+  standing_ &= ~(1U << best_stripe);
+  set_parent(now, best_stripe, *best_link);
+  subscriptions_[get_substream(StreamObject::kBody, best_stripe)] = {.begin = best_begin};
+  const std::uint32_t manifest_substream = get_substream(StreamObject::kManifest, best_stripe);
+  subscriptions_[manifest_substream] = {.begin = demand_.get_limit(manifest_substream)};
 }
 
 // A lead is as old as the peer's status, so the time for which the stripe's parent has been silent

@@ -14,6 +14,8 @@ namespace blockrelay {
 ///   delivered symbols.
 /// - An overloaded node keeps each parent that responds. Rationale: a lead then mostly shows which
 ///   process ran last, and the duplicates of a switch add to the load.
+/// - While its deficit would last several round trips, a node moves even arriving stripes to peers
+///   that have regenerated them. Rationale: those are not bound to the producer's rate.
 /// - A node that receives nothing asks its parents to repeat what it lacks.
 class ParentSelector {
  public:
@@ -31,6 +33,8 @@ class ParentSelector {
   void handle_subscriber_retry(TimePoint now, const StreamLink& link);
   void handle_tick(TimePoint now);
   void remove_link(const StreamLink& link);
+  /// Ends the requests for the positions below regenerated_position_count.
+  void skip_regenerated_positions();
 
   StripeMask get_routed_stripes() const;
   StripeMask get_subscribed_stripes(const StreamLink& link) const;
@@ -55,6 +59,7 @@ class ParentSelector {
   /// Returns how many more of the stripe's requested symbols the peer claims to hold.
   std::uint32_t get_lead(const StreamLink& link, std::uint32_t stripe) const;
   bool has_earned_another_stripe(const StreamLink& link) const;
+  void move_stripe_to_holder(TimePoint now);
   /// Returns whether a stripe has moved.
   bool switch_best_stripe(TimePoint now, StripeMask candidates);
 

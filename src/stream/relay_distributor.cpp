@@ -22,8 +22,7 @@ class RelayDistributor final : public Distributor {
             link.retry_rank_offset + penalty + link.rtt / 2 +
             from_seconds(kPathWeight * to_seconds(state_.path_latencies[stripe]));
         visit_substreams(1U << stripe, [&](std::uint32_t substream) {
-          flows.push_back(
-              {&link, substream, state_.get_requested_positions(link, substream), rank_offset});
+          flows.push_back({&link, substream, get_flow_positions(link, substream), rank_offset});
         });
       };
       const Duration penalty = state_.is_excessive_subscriber(link) ? kIdleRankOffset : 0ms;
@@ -39,6 +38,21 @@ class RelayDistributor final : public Distributor {
   }
 
  private:
+  /// A holder exceeds its subscriber's limit, which would take a round trip to rise.
+  Subscription get_flow_positions(const StreamLink& link, std::uint32_t substream) const {
+    Subscription positions = state_.get_requested_positions(link, substream);
+    if (state_.regenerated_position_count == 0 || get_object(substream) != StreamObject::kBody ||
+        positions.end == 0) {
+      return positions;
+    }
+    const double deficit = state_.predict_peer_deficit(link, /*round_trip_count=*/1);
+    if (deficit == 0) return positions;
+    const double end = link.peer_status.held_counts[substream] + kHolderShare * deficit;
+    positions.end =
+        std::max<double>(positions.end, std::min<double>(end, state_.regenerated_position_count));
+    return positions;
+  }
+
   static StripeMask get_unanswered_offers(const StreamLink& link) {
     return link.offered & ~link.peer_status.routed & ~link.peer_status.subscribed;
   }

@@ -22,7 +22,9 @@ void SendQueue::set_flows(TimePoint now, std::span<const Flow> flows) {
     next_entries_[cursors[flow.substream]++] = {
         flow, flow.link->link_id,
         is_unchanged ? previous->next_position : find_next_position(flow, flow.positions.begin),
-        previous != end ? previous->start_time : now};
+        previous != end ? previous->start_time : now,
+        previous != end ? previous->lead_round : get_stripe(flow.substream) % get_lead_stride()};
+    has_lead_descriptor_ |= !is_unchanged;
   }
   entries_.swap(next_entries_);
   offsets_ = offsets;
@@ -84,6 +86,10 @@ SendQueue::SentRun SendQueue::poll_run(TimePoint now, const LinkSet& writable_li
     return {.datagram_count = 1};
   }
   Entry* entry = select_entry(writable_links);
+  if ((entry == nullptr || get_object(entry->substream) == StreamObject::kBody) &&
+      poll_lead_descriptor(writable_links, run.front())) {
+    return {.datagram_count = 1};
+  }
   if (entry == nullptr) return {};
 
   SentRun sent;
@@ -107,6 +113,26 @@ SendQueue::SentRun SendQueue::poll_run(TimePoint now, const LinkSet& writable_li
     last_run_position_ = address.position;
   }
   return sent;
+}
+
+bool SendQueue::poll_lead_descriptor(const LinkSet& writable_links, OutgoingDatagram& datagram) {
+  if (!std::exchange(has_lead_descriptor_, false) || !state_.uses_regeneration()) return false;
+  const StreamGeometry& geometry = state_.geometry;
+  for (Entry& entry : entries_) {
+    if (get_object(entry.substream) != StreamObject::kBody || entry.positions.end == 0) continue;
+    for (; entry.lead_round < geometry.round_counts.body; entry.lead_round += get_lead_stride()) {
+      const std::uint32_t position = entry.lead_round * kBatchSymbolCount;
+      const std::uint32_t batch_index = geometry.get_batch_index({entry.substream, position});
+      if (position + kBatchSymbolCount <= entry.positions.begin) continue;
+      if (state_.symbols.find_batch(batch_index) == nullptr) break;
+      if (entry.link->batches[batch_index].is_descriptor_sent) continue;
+      has_lead_descriptor_ = true;
+      if (!writable_links[entry.link_id]) break;
+      write_descriptor(*entry.link, batch_index, datagram);
+      return true;
+    }
+  }
+  return false;
 }
 
 bool SendQueue::poll_next_descriptor(OutgoingDatagram& datagram) {

@@ -30,6 +30,7 @@ class SendQueue {
   /// recently for the peer to have timed out. Rationale: a near peer could otherwise have the first
   /// symbols repeated continuously.
   void handle_retry(TimePoint now, StreamLink& link);
+  void handle_new_descriptor() { has_lead_descriptor_ = true; }
   void handle_symbol_loss(StreamLink& link, SymbolAddress address);
   void handle_descriptor_loss(StreamLink& link, std::uint32_t batch_index);
 
@@ -56,10 +57,17 @@ class SendQueue {
     /// The lowest position that is held, requested and not transferred.
     std::uint32_t next_position;
     TimePoint start_time;
+    /// The body's next round whose descriptor this flow sends ahead of its symbols.
+    std::uint32_t lead_round;
   };
 
+  /// Lead descriptors give holders the signatures of rounds that the producer has not sent yet.
+  bool poll_lead_descriptor(const LinkSet& writable_links, OutgoingDatagram& datagram);
   /// Returns nullptr if no writable link has a symbol to send.
   Entry* select_entry(const LinkSet& writable_links);
+  std::uint32_t get_lead_stride() const {
+    return std::min(kLeadDescriptorStride, state_.geometry.stripe_count);
+  }
   std::uint32_t find_next_position(const Flow& flow, std::uint32_t first_position) const;
   void write_symbol(const StreamLink& link, SymbolAddress address,
                     OutgoingDatagram& datagram) const;
@@ -68,6 +76,8 @@ class SendQueue {
   StreamState& state_;
   /// False only if no entry has a next position.
   bool has_ready_entry_ = false;
+  /// False only if no entry has an unsent lead descriptor.
+  bool has_lead_descriptor_ = false;
   /// Sorted by substream; those of substream s are [offsets_[s], offsets_[s + 1]).
   std::vector<Entry> entries_;
   /// Lets set_flows reuse its allocation.

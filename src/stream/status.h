@@ -51,6 +51,12 @@ struct StreamStatus {
   std::uint32_t get_stripe_held_count(std::uint32_t stripe) const {
     return held_counts[stripe] + held_counts[get_substream(StreamObject::kBody, stripe)];
   }
+  ObjectCounts get_object_counts() const {
+    ObjectCounts counts;
+    for (std::uint32_t substream = 0; substream < kSubstreamCount; ++substream)
+      counts[get_object(substream)] += held_counts[substream];
+    return counts;
+  }
   bool operator==(const StreamStatus&) const = default;
 };
 

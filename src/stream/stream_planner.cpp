@@ -1,8 +1,25 @@
 #include "stream/stream_planner.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace blockrelay {
+namespace {
+
+/// Call before status replaces the link's previous one.
+void update_peer_symbol_rate(TimePoint now, StreamLink& link, const StreamStatus& status) {
+  constexpr double kTimeConstantSeconds = 0.08;
+  if (link.peer_status.sequence_number == 0) return;
+  const auto count_symbols = [](const StreamStatus& counted) -> double {
+    return counted.get_object_counts().get_sum();
+  };
+  const double interval_s = to_seconds(std::max<Duration>(1ms, now - link.peer_status_time));
+  const double new_count = std::max(0.0, count_symbols(status) - count_symbols(link.peer_status));
+  link.peer_symbol_rate = std::lerp(link.peer_symbol_rate, new_count / interval_s,
+                                    1 - std::exp(-interval_s / kTimeConstantSeconds));
+}
+
+}  // namespace
 
 StreamPlanner::StreamPlanner(StreamState& state, SendQueue& send_queue, const Transport& transport,
                              std::optional<double> previous_need_fraction)
@@ -38,10 +55,14 @@ void StreamPlanner::handle_status(TimePoint now, StreamLink& link, const StreamS
   if (status.sequence_number <= known.sequence_number) return;
   const bool is_retry = status.retry_count > known.retry_count;
   if (is_retry) send_queue_.handle_retry(now, link);
-  // Mere progress matters only to the producer and to an incomplete node, whose ticks are periodic.
-  if (is_retry || known.sequence_number == 0 || status.is_complete != known.is_complete ||
-      status.routed != known.routed || status.subscribed != known.subscribed ||
-      status.subscriptions != known.subscriptions ||
+  update_peer_symbol_rate(now, link, status);
+  if (status.get_object_counts().manifest < state_.geometry.row_counts.manifest)
+    link.peer_need_estimate = status.required_body_symbol_count;
+  // Mere progress matters only to a node that has regenerated symbols, and to the producer and an
+  // incomplete node, whose ticks are periodic.
+  if (is_retry || known.sequence_number == 0 || state_.regenerated_position_count > 0 ||
+      status.is_complete != known.is_complete || status.routed != known.routed ||
+      status.subscribed != known.subscribed || status.subscriptions != known.subscriptions ||
       status.required_body_symbol_count != known.required_body_symbol_count) {
     schedule_plan(now);
   }
@@ -72,6 +93,14 @@ void StreamPlanner::set_demand(TimePoint now, const std::optional<SymbolDemand>&
     demand_.clear_demand();
   }
   if (demand_.get_phase() != previous_phase) tick_deadline_ = now;
+}
+
+void StreamPlanner::handle_regeneration(TimePoint now) {
+  parents_.skip_regenerated_positions();
+  for (StreamLink& link : state_.links) {
+    if (!link.peer_status.is_complete) control_.schedule_status(link);
+  }
+  schedule_plan(now);
 }
 
 void StreamPlanner::schedule_plan(TimePoint now) {
@@ -137,6 +166,12 @@ std::uint32_t StreamPlanner::count_requested_positions(TimePoint now, StreamObje
     if (get_object(flow.substream) != object) continue;
     position_count =
         std::max(position_count, std::min(flow.positions.end, state_.max_position_counts[object]));
+  }
+  // Holders can regenerate only signed rounds. The first pass stays short, because it is urgent.
+  if (object == StreamObject::kBody && state_.uses_regeneration() &&
+      state_.symbols.get_frontier(get_substream(object, 0)) > 0) {
+    return std::max<double>(position_count,
+                            kSignedPositionFactor * state_.expected_position_counts.body);
   }
   const double sendable_count =
       state_.uplink_rate / kSymbolWireBytes * to_seconds(now - state_.start_time + kGeneratorLead);

@@ -25,6 +25,8 @@ class StreamPlanner {
                          std::uint8_t path_code);
   /// demand is empty if the node has the block, or needs no symbols for it.
   void set_demand(TimePoint now, const std::optional<SymbolDemand>& demand);
+  /// Call when regenerated_position_count has risen.
+  void handle_regeneration(TimePoint now);
   /// Makes the flows due now, and a tick as soon as possible.
   void schedule_plan(TimePoint now);
   void handle_timeout(TimePoint now);

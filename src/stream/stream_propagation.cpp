@@ -102,6 +102,7 @@ class StreamPropagation final : public Propagation {
     if (entry == nullptr) return;
     BlockStream& stream = *entry->stream;
     stream.handle_verified_block(now);
+    stream.enable_regeneration(now, job_runner_, block);
     const auto need = stream.get_demand().get_measured_need();
     if (need && !is_background_stream(block->header)) {
       need_fractions_.push_back(1.0 * *need / stream.get_state().geometry.row_counts.body);

@@ -42,6 +42,23 @@ Subscription StreamState::get_requested_positions(const StreamLink& link,
   return {.end = expected_position_counts[get_object(substream)]};
 }
 
+double StreamState::estimate_peer_need(const StreamLink& link) const {
+  const StreamStatus& status = link.peer_status;
+  // Until its match, a peer reports an estimate, which includes kNeedEstimateFactor.
+  const bool is_estimate = status.required_body_symbol_count == link.peer_need_estimate;
+  return status.required_body_symbol_count / (is_estimate ? kNeedEstimateFactor : 1);
+}
+
+double StreamState::predict_peer_deficit(const StreamLink& link, double round_trip_count) const {
+  if (link.peer_status.is_complete) return 0;
+  const double need = estimate_peer_need(link);
+  // An outlier fetches, and further symbols would only overflow its downlink.
+  if (need > max_position_counts.body * geometry.stripe_count) return 0;
+  const double expected_count =
+      round_trip_count * link.peer_symbol_rate * to_seconds(link.rtt + kLatencyMargin);
+  return std::max(0.0, need - link.peer_status.get_object_counts().body - expected_count);
+}
+
 Duration StreamState::get_nominal_time(SymbolAddress address) const {
   const std::uint32_t manifest_count = expected_position_counts.manifest;
   std::int64_t preceding_count = address.position;

@@ -30,6 +30,10 @@ struct StreamLink {
   std::uint32_t delivered_symbol_count = 0;
   /// The stripes that the peer did not deliver in time as their parent, or relay as their root.
   StripeMask failed_stripes = 0;
+  /// The need that the peer last reported without the manifest.
+  std::uint32_t peer_need_estimate = 0;
+  /// The symbols per second that the peer's statuses imply.
+  double peer_symbol_rate = 0;
   /// When a symbol last left for the peer.
   TimePoint last_send_time = kDistantPast;
   /// Ranks repeated symbols behind the other peers' first copies.
@@ -65,6 +69,14 @@ struct StreamState {
   bool are_most_peers_complete() const;
   /// Returns the positions that the peer has requested, or presumably will.
   Subscription get_requested_positions(const StreamLink& link, std::uint32_t substream) const;
+  bool uses_regeneration() const {
+    return !is_background && geometry.row_counts.body >= kMinRegeneratedRowCount;
+  }
+  /// Returns the body symbols that the peer needs in total.
+  double estimate_peer_need(const StreamLink& link) const;
+  /// Returns the body symbols that the peer will lack round_trip_count round trips after its latest
+  /// status, at its present rate.
+  double predict_peer_deficit(const StreamLink& link, double round_trip_count) const;
   /// Returns when the symbol is due within its stripe, which determines the send order.
   Duration get_nominal_time(SymbolAddress address) const;
   bool is_overloaded(TimePoint now) const { return now < overload_end_time; }
@@ -104,6 +116,8 @@ struct StreamState {
   ObjectCounts expected_position_counts{1, 0};
   /// The highest limits that a subscriber can make this node request or generate.
   ObjectCounts max_position_counts;
+  /// The body positions of every stripe that this node has regenerated.
+  std::uint32_t regenerated_position_count = 0;
   /// Per stripe, when its latest new symbol arrived.
   std::array<TimePoint, kMaxStripeCount> last_symbol_times;
   /// Per stripe, the sum of the link latencies from its root to this node.

@@ -3,7 +3,9 @@
 namespace blockrelay {
 
 void SymbolStore::add_batch(std::uint32_t batch_index, std::shared_ptr<Batch> batch) {
-  batches_[batch_index] = std::make_unique<StoredBatch>(StoredBatch{std::move(batch)});
+  std::unique_ptr<StoredBatch>& stored = batches_[batch_index];
+  if (!stored) stored = std::make_unique<StoredBatch>();
+  stored->batch = std::move(batch);
 }
 
 void SymbolStore::mark_held(TimePoint now, SymbolAddress address) {

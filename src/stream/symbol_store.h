@@ -19,6 +19,7 @@ class SymbolStore {
     const std::unique_ptr<StoredBatch>& stored = batches_.get_value(batch_index);
     return stored ? stored->batch.get() : nullptr;
   }
+  /// batch may replace one with an equal descriptor, if it has at least that one's symbols.
   void add_batch(std::uint32_t batch_index, std::shared_ptr<Batch> batch);
 
   /// Returns one bit for each held symbol of the batch.
