@@ -1,20 +1,22 @@
 #include "transport/path_limiter.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace blockrelay {
 namespace {
 
 /// A path is congested if every packet of an interval waits for longer.
 constexpr Duration kMaxPathQueueDelay = 20ms;
-/// The limit grows by 2% in the first RTT after a reduction, by 4% in the second, and so on.
-constexpr double kGrowthAcceleration = 0.02;
+/// The limit grows by 5% in the first RTT after its last step, by 10% in the second, and so on.
+constexpr double kGrowthAcceleration = 0.05;
 
 }  // namespace
 
 void PathLimiter::handle_outcome(TimePoint now, const SentPacket& packet, bool is_lost,
                                  std::optional<Duration> queue_delay, double loss_rate) {
-  if (packet.send_time < reduction_time_) return;
+  if (packet.send_time < step_time_) return;
   // An interval that included an idle period would understate the link's rate.
   const Duration gap = packet.send_time - last_send_time_;
   last_send_time_ = std::max(last_send_time_, packet.send_time);
@@ -42,21 +44,35 @@ void PathLimiter::finish_interval(TimePoint now, TimePoint last_send_time, doubl
   const double lost_share = static_cast<double>(interval_.lost_bytes) / interval_.sent_bytes;
   const double limit = congestion_limit_.get_rate(now);
   double rate = send_rate * (1 - lost_share);
+  const std::optional<Duration> previous_delay =
+      std::exchange(previous_queue_delay_, interval_.min_queue_delay);
   if (interval_.min_queue_delay > kMaxPathQueueDelay) {
+    // A queue outlasts a sufficient reduction by several round trips, and must cause no further one
+    // while it drains.
+    const bool is_draining = !previous_delay || *interval_.min_queue_delay < *previous_delay;
+    if (is_draining && std::isfinite(limit) && lost_share <= kMaxRandomLossRate) return;
+    drained_rate_ = (1 - kRateTolerance) * std::min(rate, limit);
     rate = std::max((1 - kMaxRateStep) * rate, kMinIntervalBytes / (2 * rtt_s));
   } else if (std::min(lost_share, loss_rate) > kMaxRandomLossRate) {
+    drained_rate_ = 0;
     // The lower bound keeps a link with heavy random loss usable.
     rate = std::max(rate / (1 - kMaxRandomLossRate), 3 * kMinIntervalBytes / rtt_s);
   } else {
     if (2 * send_rate < limit) return;
+    if (limit < drained_rate_) {
+      congestion_limit_ = {drained_rate_, now + 2 * kFeedbackTimeout};
+      step_time_ = now;
+      return;
+    }
     const double growth_per_rtt =
-        std::min(kGrowthAcceleration * to_seconds(now - reduction_time_) / rtt_s, 1.0);
+        std::min(kGrowthAcceleration * to_seconds(now - step_time_) / rtt_s, 1.0);
     congestion_limit_ = {limit * (1 + growth_per_rtt * duration_s / rtt_s),
                          now + 2 * kFeedbackTimeout};
     return;
   }
   congestion_limit_ = {std::min(rate, limit), now + 2 * kFeedbackTimeout};
-  reduction_time_ = now;
+  step_time_ = now;
+  previous_queue_delay_.reset();
 }
 
 void PathLimiter::set_downlink_rate(TimePoint now, double rate) {

@@ -52,10 +52,15 @@ class PathLimiter {
 
   Limit congestion_limit_;
   Limit downlink_limit_;
-  TimePoint reduction_time_ = kDistantPast;
+  /// The limit returns to this rate once the queue has drained.
+  double drained_rate_ = 0;
+  /// When the limit was last reduced or restored. Earlier packets say nothing about it.
+  TimePoint step_time_ = kDistantPast;
   TimePoint last_send_time_ = kDistantPast;
   TimePoint release_time_ = kDistantPast;
   Interval interval_;
+  /// That of the previous interval, unless a reduction has followed it.
+  std::optional<Duration> previous_queue_delay_;
 };
 
 }  // namespace blockrelay

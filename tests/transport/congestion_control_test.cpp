@@ -110,6 +110,12 @@ TEST(CongestionControl, BacksOffOnlyTheLinkWithASlowDownlink) {
   }
 }
 
+TEST(CongestionControl, KeepsASlowDownlinkBusyWhileItsQueueDrains) {
+  StarNetwork network({.uplink_mbps = 50, .downlink_mbps = {10}, .queue_capacity = 100ms});
+  network.advance_time(2s);
+  EXPECT_GT(measure_steady_transfer(network, LinkSet().set(0), 15s).delivered_mbps, 9.7);
+}
+
 TEST(CongestionControl, RemembersASlowDownlinkBetweenBursts) {
   StarNetwork network({.uplink_mbps = 50, .downlink_mbps = {10}});
   network.advance_time(3s);
