@@ -191,8 +191,10 @@ bool ParentSelector::has_earned_another_stripe(const StreamLink& link) const {
 }
 
 void ParentSelector::move_stripe_to_holder(TimePoint now) {
-  if (demand_.get_phase() != SymbolDemand::Phase::kAwaitingBody || state_.is_overloaded(now))
+  if (demand_.get_phase() != SymbolDemand::Phase::kAwaitingBody || state_.is_overloaded(now) ||
+      state_.is_downlink_saturated) {
     return;
+  }
   const double symbol_rate = std::max(1.0, demand_.get_symbol_rate());
   double best_rank_s = 0;
   StreamLink* best_link = nullptr;
@@ -248,8 +250,10 @@ bool ParentSelector::switch_best_stripe(TimePoint now, StripeMask candidates) {
     Duration delay = now - demand_.get_last_progress_time();
     if (parent != nullptr) {
       if (now < routes_[stripe].data_deadline) return;
-      if (has_stripe(state_.symbols.get_nonempty_stripes(), stripe))
+      if (has_stripe(state_.symbols.get_nonempty_stripes(), stripe)) {
+        if (state_.is_downlink_saturated && !parent->has_timed_out) return;
         delay = now - std::max(parent->last_data_time, state_.last_symbol_times[stripe]);
+      }
       if (parent->has_timed_out || has_stripe(overdue_, stripe)) delay += kDataTimeout;
     }
     for (StreamLink& link : state_.links) {

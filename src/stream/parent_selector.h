@@ -16,6 +16,8 @@ namespace blockrelay {
 ///   process ran last, and the duplicates of a switch add to the load.
 /// - While its deficit would last several round trips, a node moves even arriving stripes to peers
 ///   that have regenerated them. Rationale: those are not bound to the producer's rate.
+/// - A node whose downlink is saturated keeps each parent that sends. Rationale: the pauses come
+///   from its own queue, and the duplicates of a switch would displace new symbols.
 /// - A node that receives nothing asks its parents to repeat what it lacks.
 class ParentSelector {
  public:

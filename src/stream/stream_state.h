@@ -108,6 +108,8 @@ struct StreamState {
   std::list<StreamLink> links;
   /// Until this time, the node counts as short of CPU time.
   TimePoint overload_end_time = kDistantPast;
+  /// See Transport::is_downlink_saturated.
+  bool is_downlink_saturated = false;
   /// Bytes per second.
   double uplink_rate = 0;
   /// The nominal time between consecutive symbols of a stripe.

@@ -50,7 +50,7 @@ void CongestionControl::add_received_packet(TimePoint now, LinkId link_id,
     links_.at(link_id)->limiter.set_downlink_rate(now, *packet.downlink_rate);
     limited_links_.set(link_id);
   }
-  downlink_.add_packet(link_id, packet);
+  downlink_.add_packet(link_id, packet, links_.at(link_id)->jitter.get_range());
 }
 
 void CongestionControl::handle_report(TimePoint now, LinkId link_id, const AckReport& report) {

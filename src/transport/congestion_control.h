@@ -62,6 +62,7 @@ class CongestionControl {
   std::optional<double> get_downlink_rate(TimePoint now, LinkId link_id) const {
     return downlink_.get_reported_rate(now, link_id);
   }
+  bool is_downlink_saturated(TimePoint now) const { return downlink_.is_saturated(now); }
   /// Returns true unless enough packets have been delivered since the last loss on any link.
   bool has_recent_loss() const { return loss_countdown_ > 0; }
 

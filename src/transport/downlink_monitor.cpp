@@ -5,8 +5,22 @@
 #include "transport/path_limiter.h"
 
 namespace blockrelay {
+namespace {
 
-void DownlinkMonitor::add_packet(LinkId link_id, const ReceivedPacket& packet) {
+/// Bursts cause shorter queues even on a downlink with spare capacity.
+constexpr Duration kMinDownlinkQueueDelay = 10ms;
+/// The senders' back-off empties the queue for about a round trip at a time.
+constexpr Duration kSaturationHoldTime = 200ms;
+
+}  // namespace
+
+void DownlinkMonitor::remove_link(LinkId link_id) {
+  links_.erase(link_id);
+  sampled_links_.reset(link_id);
+  delayed_links_.reset(link_id);
+}
+
+void DownlinkMonitor::add_packet(LinkId link_id, const ReceivedPacket& packet, Duration jitter) {
   LinkState& link = links_.contains(link_id) ? links_.at(link_id) : links_.emplace(link_id);
   ++link.packet_count;
   // Gaps say nothing about the downlink if they come from reordering, or from a train, which may
@@ -14,6 +28,16 @@ void DownlinkMonitor::add_packet(LinkId link_id, const ReceivedPacket& packet) {
   if (packet.skipped_count < 0) link.reordering_time = packet.arrival_time;
   if (packet.has_load && packet.arrival_time - link.reordering_time > kPathMemoryTime) {
     link.skipped_count += packet.skipped_count;
+  }
+  if (const std::optional<Duration> delay = packet.one_way_delay) {
+    const Duration queue_delay =
+        *delay - link.min_one_way_delay.add_sample(packet.arrival_time, *delay) - jitter;
+    sampled_links_.set(link_id);
+    delayed_links_[link_id] = queue_delay > kMinDownlinkQueueDelay;
+    if (delayed_links_[link_id] && delayed_links_.count() >= kQuorumLinkCount &&
+        2 * delayed_links_.count() >= sampled_links_.count()) {
+      saturation_end_time_ = packet.arrival_time + kSaturationHoldTime;
+    }
   }
   period_bytes_ += packet.wire_bytes;
   if (period_bytes_ >= kMinIntervalBytes &&

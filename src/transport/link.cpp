@@ -84,7 +84,11 @@ std::optional<ReceivedPacket> TransportLink::handle_packet(TimePoint now, TimePo
       2 * packet.size() > kMaxPacketBytes};
   if (!ack_tracker_.add_packet(arrival_time, header, statistics_.min_rtt)) return std::nullopt;
   start_report(report);
-  if (header.has_ack) handle_ack(now, arrival_time, read_acknowledgement(reader), report);
+  if (header.has_ack) {
+    const Acknowledgement ack = read_acknowledgement(reader);
+    received.one_way_delay = arrival_time.time_since_epoch() - ack.timestamp;
+    handle_ack(now, arrival_time, ack, report);
+  }
   received.input_cost = header.has_ack || reader.is_empty() ? 1 : 0;
   while (!reader.is_empty()) {
     const FrameHeader frame = read_frame_header(reader);

@@ -58,6 +58,9 @@ class PacedTransport final : public Transport {
   }
 
   double get_uplink_rate() const override { return congestion_.get_available_rate(); }
+  bool is_downlink_saturated(TimePoint now) const override {
+    return congestion_.is_downlink_saturated(now);
+  }
   Duration get_bulk_duration() const override { return scheduler_.get_bulk_duration(); }
   void start_block() override { congestion_.start_block(); }
   const HostLoad& get_host_load() const override { return host_load_; }

@@ -57,6 +57,8 @@ struct ReceivedPacket {
   bool has_load = false;
   /// For FairShares::charge_input.
   std::size_t input_cost = 0;
+  /// Known if the packet has an acknowledgement. Includes the offset between the two nodes' clocks.
+  std::optional<Duration> one_way_delay;
   /// The bytes per second that the peer reports for its downlink, or 0 to withdraw a report.
   std::optional<double> downlink_rate;
 };

@@ -102,6 +102,8 @@ class Transport {
   virtual const LinkStatistics& get_link_statistics(LinkId link_id) const = 0;
   /// Returns the estimated capacity of the node's uplink in bytes per second.
   virtual double get_uplink_rate() const = 0;
+  /// Returns true while the node's downlink has a queue, so that any packet displaces another.
+  virtual bool is_downlink_saturated(TimePoint /*now*/) const { return false; }
   /// Returns the total time for which bulk messages have occupied the uplink.
   virtual Duration get_bulk_duration() const { return {}; }
   /// A new block starts to spread. It gets the whole capacity, whatever earlier traffic has left.

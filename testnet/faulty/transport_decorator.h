@@ -32,6 +32,9 @@ class TransportDecorator : public Transport, protected TransportListener {
     return inner_->get_link_statistics(link_id);
   }
   double get_uplink_rate() const override { return inner_->get_uplink_rate(); }
+  bool is_downlink_saturated(TimePoint now) const override {
+    return inner_->is_downlink_saturated(now);
+  }
   Duration get_bulk_duration() const override { return inner_->get_bulk_duration(); }
   void start_block() override { inner_->start_block(); }
   const HostLoad& get_host_load() const override { return inner_->get_host_load(); }

@@ -74,6 +74,19 @@ TEST_F(ParentSelectorTest, AClaimTakesNoStripeThatIsArriving) {
   EXPECT_EQ(get_status(1).subscriptions[0].begin, 30U);
 }
 
+TEST_F(ParentSelectorTest, ASaturatedDownlinkKeepsASlowParentButNotASilentOne) {
+  state.is_downlink_saturated = true;
+  offer_stripes(0, 1, 150);
+  offer_stripes(1, 1, 150);
+  for (int step = 0; step < 5; ++step) {
+    deliver_symbols(0, 0, 1);
+    advance_time(100ms);
+  }
+  EXPECT_EQ(get_status(0).subscribed, 1);
+  advance_time(100ms);
+  EXPECT_EQ(get_status(1).subscribed, 1);
+}
+
 TEST_F(ParentSelectorTest, ASilentParentLosesItsStripeAndIsRemembered) {
   offer_stripes(0, 1, 150);
   advance_time(2 * kRtt);
