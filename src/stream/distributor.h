@@ -13,10 +13,11 @@ class Distributor {
                           std::vector<Flow>& flows) = 0;
 };
 
-/// - A relay offers the stripes that it holds to the peers that lack a parent for them, shortest
-///   path first, until the expected subscriptions fill its budget.
-/// - While a stripe is rare nearby, its symbols follow the offer without waiting for the answer.
-///   Rationale: the offer is almost sure to be accepted, and the whole subtree gains a round trip.
+/// - A relay offers the stripes that it holds or has a parent for to the peers that lack one,
+///   shortest path first, until the expected subscriptions fill its budget. Rationale: offers that
+///   do not wait for symbols overlap the round trips of all hops.
+/// - Near its root, a rare stripe follows the offer without waiting for the answer. Rationale: the
+///   offer is almost sure to be accepted. Further away, most such symbols would be duplicates.
 /// state must outlive the result.
 std::unique_ptr<Distributor> create_relay_distributor(StreamState& state);
 

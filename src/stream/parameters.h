@@ -22,10 +22,14 @@ constexpr Duration kLatencyMargin = 25ms;
 constexpr Duration kDataTimeout = 150ms;
 
 // Offers. More offers and pushes save round trips, and cost duplicates and queueing.
-/// The probability that an unanswered offer becomes a subscription.
-constexpr double kOfferWeight = 0.25;
-/// A rare stripe follows its offer if the link or the path so far is this short.
-constexpr Duration kPushLatency = 85ms;
+/// The typical latency from the producer to a root, and from a root to its peers.
+constexpr Duration kRootLatency = 45ms;
+/// The probability that an offer becomes a subscription falls from 1 to the minimum, at a slope of
+/// 1 per kOfferDecayLatency of its path beyond kRootLatency.
+constexpr Duration kOfferDecayLatency = 100ms;
+constexpr double kMinOfferProbability = 0.25;
+/// A rare stripe follows its offer if the path from its root to the peer is this short.
+constexpr Duration kPushLatency = 140ms;
 /// A shorter stream is budgeted as if it took this long, which lets small blocks flood.
 constexpr Duration kMinStreamDuration = 70ms;
 

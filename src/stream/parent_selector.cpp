@@ -24,8 +24,23 @@ void ParentSelector::handle_offers(TimePoint now, StreamLink& link) {
   const std::uint32_t stripe_count = state_.geometry.stripe_count;
   for (std::uint32_t step = 0; step < stripe_count && has_earned_another_stripe(link); ++step) {
     const std::uint32_t stripe = (link.rtt / 1us + step) % stripe_count;
-    if (has_stripe(candidates, stripe)) set_parent(now, stripe, link);
+    if (has_stripe(candidates, stripe)) accept_offer(now, stripe, link);
   }
+}
+
+void ParentSelector::accept_offer(TimePoint now, std::uint32_t stripe, StreamLink& link) {
+  const bool is_held = link.peer_status.get_stripe_held_count(stripe) > 0;
+  const bool is_first = !has_stripe(
+      routed_ | state_.accepted_stripes | state_.symbols.get_nonempty_stripes(), stripe);
+  // A later offer without symbols may come from the node's own subtree.
+  if (!is_held && !is_first) return;
+  set_parent(now, stripe, link);
+  if (!is_held) routes_[stripe].data_deadline += kLatencyMargin;
+  if (!is_first) return;
+  state_.accepted_stripes |= 1U << stripe;
+  const Duration offer_latency = now - state_.start_time + state_.announcement_latency;
+  state_.path_latencies[stripe] =
+      link.peer_status.is_producer ? 0ms : std::max(link.rtt / 2, offer_latency - kRootLatency);
 }
 
 void ParentSelector::handle_first_symbol(TimePoint now, StreamLink& link, std::uint32_t stripe) {
@@ -91,7 +106,7 @@ void ParentSelector::check_route(TimePoint now, std::uint32_t stripe) {
     parent.has_timed_out = true;
     parent.failed_stripes |= 1U << stripe;
   }
-  if ((parent.has_timed_out || has_stripe(standing_, stripe)) &&
+  if ((parent.has_timed_out || has_stripe(standing_ | state_.accepted_stripes, stripe)) &&
       !has_stripe(state_.symbols.get_nonempty_stripes(), stripe)) {
     parent.failed_stripes |= standing_ & 1U << stripe;
     overdue_ |= 1U << stripe;

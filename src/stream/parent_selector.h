@@ -6,8 +6,9 @@
 namespace blockrelay {
 
 /// - A standing parent keeps its stripe unless the first symbol is overdue.
-/// - Otherwise the first peer to offer or send a stripe becomes its parent. Rationale: a parent
-///   holds symbols before its children, so the initial trees have no cycle.
+/// - Otherwise the first peer to offer or send a stripe becomes its parent. Rationale: a node
+///   has a parent before it has children, so the initial trees have no cycle.
+/// - A stripe whose first symbol is overdue goes to the next peer that holds and offers it.
 /// - A stripe that is not arriving moves to a peer whose lead outweighs that peer's queue and RTT.
 ///   This one rule repairs congestion, withholding, crashes and cycles.
 /// - A peer's claims win it kUnearnedStripeCount stripes. Each further stripe is earned by
@@ -52,6 +53,7 @@ class ParentSelector {
   };
 
   void set_parent(TimePoint now, std::uint32_t stripe, StreamLink& link);
+  void accept_offer(TimePoint now, std::uint32_t stripe, StreamLink& link);
   void check_route(TimePoint now, std::uint32_t stripe);
   /// Does nothing unless the stream has stalled.
   void request_retry(TimePoint now);

@@ -30,8 +30,7 @@ class RelayDistributor final : public Distributor {
                     [&](std::uint32_t stripe) { add_flows(stripe, penalty); });
       if (state_.is_background) continue;
       visit_stripes(get_unanswered_offers(link), [&](std::uint32_t stripe) {
-        const bool is_near =
-            link.rtt / 2 < kPushLatency || state_.path_latencies[stripe] < kPushLatency;
+        const bool is_near = get_path_latency(link, stripe) < kPushLatency;
         if (can_flood || (is_near && has_stripe(rare, stripe))) add_flows(stripe, kIdleRankOffset);
       });
     }
@@ -57,6 +56,16 @@ class RelayDistributor final : public Distributor {
     return link.offered & ~link.peer_status.routed & ~link.peer_status.subscribed;
   }
 
+  Duration get_path_latency(const StreamLink& link, std::uint32_t stripe) const {
+    return state_.path_latencies[stripe] + link.rtt / 2;
+  }
+
+  /// Near the root, no other offer can arrive first.
+  static double estimate_acceptance_probability(Duration path_latency) {
+    return std::clamp(1 - to_seconds(path_latency - kRootLatency) / to_seconds(kOfferDecayLatency),
+                      kMinOfferProbability, 1.0);
+  }
+
   void make_offers() {
     struct Candidate {
       Duration path_latency;
@@ -65,21 +74,24 @@ class RelayDistributor final : public Distributor {
     };
     std::vector<Candidate> candidates;
     double budget = state_.get_capacity();
+    const StripeMask available = state_.symbols.get_nonempty_stripes() | state_.accepted_stripes;
     for (StreamLink& link : state_.links) {
-      // A subscription uses no uplink until its stripe arrives.
-      const StripeMask served = link.peer_status.subscribed & state_.symbols.get_nonempty_stripes();
-      budget -= (state_.is_excessive_subscriber(link) ? 0 : std::popcount(served)) +
-                kOfferWeight * std::popcount(get_unanswered_offers(link));
-      const StripeMask unoffered = ~link.offered & ~link.peer_status.routed;
-      visit_stripes(state_.symbols.get_nonempty_stripes() & unoffered, [&](std::uint32_t stripe) {
-        candidates.push_back({state_.path_latencies[stripe] + link.rtt / 2, &link, stripe});
+      // A standing subscription uses no uplink until its stripe arrives.
+      const StripeMask served = link.peer_status.subscribed & available;
+      if (!state_.is_excessive_subscriber(link)) budget -= std::popcount(served);
+      visit_stripes(get_unanswered_offers(link), [&](std::uint32_t stripe) {
+        budget -= estimate_acceptance_probability(get_path_latency(link, stripe));
+      });
+      const StripeMask unoffered = ~(link.offered | link.peer_status.routed | link.parent_stripes);
+      visit_stripes(available & unoffered, [&](std::uint32_t stripe) {
+        candidates.push_back({get_path_latency(link, stripe), &link, stripe});
       });
     }
 
     std::ranges::stable_sort(candidates, {}, &Candidate::path_latency);
     for (const Candidate& candidate : candidates) {
       if (budget <= 0) break;
-      budget -= kOfferWeight;
+      budget -= estimate_acceptance_probability(candidate.path_latency);
       candidate.link->offered |= 1U << candidate.stripe;
     }
   }

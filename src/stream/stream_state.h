@@ -120,9 +120,12 @@ struct StreamState {
   ObjectCounts max_position_counts;
   /// The body positions of every stripe that this node has regenerated.
   std::uint32_t regenerated_position_count = 0;
+  /// The stripes for which the node has accepted an offer. It offers them before they arrive.
+  StripeMask accepted_stripes = 0;
   /// Per stripe, when its latest new symbol arrived.
   std::array<TimePoint, kMaxStripeCount> last_symbol_times;
-  /// Per stripe, the sum of the link latencies from its root to this node.
+  /// Per stripe, the sum of the link latencies from its root to this node. An estimate until the
+  /// first symbol.
   std::array<Duration, kMaxStripeCount> path_latencies{};
   const Announcement announcement;
   const Hash stream_id;

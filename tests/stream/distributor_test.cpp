@@ -52,6 +52,13 @@ TEST_F(DistributorTest, APathLatencyReordersOnlyItsOwnStripe) {
   EXPECT_EQ(plan_flow(0, 1).rank_offset, rank_offset);
 }
 
+TEST_F(DistributorTest, OnlyAShortPathSendsSymbolsBeforeTheSubscription) {
+  state.path_latencies[1] = kPushLatency;
+  get_link(0).offered = 3;
+  EXPECT_GT(plan_flow(0, 0).positions.end, 0U);
+  EXPECT_THROW(plan_flow(0, 1), std::logic_error);
+}
+
 /// Link i is the root of the stripes i and i + 8.
 struct ProducerDistributorTest : DistributorTest {
   ProducerDistributorTest() : DistributorTest(8) {

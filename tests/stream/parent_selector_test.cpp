@@ -53,6 +53,17 @@ TEST_F(ParentSelectorTest, AcceptsTheFirstOfferAndAnotherOnceItsLinkCloses) {
   EXPECT_EQ(get_status(2).subscribed, 1);
 }
 
+TEST_F(ParentSelectorTest, AnOverdueStripeAcceptsOnlyAnOfferWithSymbols) {
+  offer_stripes(0, 1, /*held_count=*/0);
+  EXPECT_EQ(get_status(1).routed, 1);
+  advance_time(3 * kRtt);
+  EXPECT_EQ(get_status(1).routed, 0);
+  offer_stripes(1, 1, /*held_count=*/0);
+  EXPECT_EQ(get_status(1).subscribed, 0);
+  offer_stripes(2, 1, /*held_count=*/1);
+  EXPECT_EQ(get_status(2).subscribed, 1);
+}
+
 TEST_F(ParentSelectorTest, FurtherStripesAreEarnedByDeliveredSymbols) {
   offer_stripes(0, 0xffff, 100);
   EXPECT_EQ(std::popcount(get_status(0).subscribed), int{kUnearnedStripeCount});

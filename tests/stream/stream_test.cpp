@@ -25,6 +25,22 @@ TEST_F(Stream, ForwardsSymbolsBeforeItCanDecode) {
   EXPECT_GT(forwarded_counts[SymbolDemand::Phase::kAwaitingBody], 100U);
 }
 
+TEST_F(Stream, OffersAndSubscriptionsCrossEveryHopBeforeAnySymbol) {
+  create_mesh(5);
+  for (const LinkId index : {0, 1, 2, 3}) mesh->connect_nodes(index, index + 1);
+  bool has_last_node_subscribed = false;
+  mesh->filter = [&](MeshDatagram& datagram) {
+    WireReader reader = read_payload(datagram);
+    if (datagram.sender == 4 && datagram.tag.type == DatagramType::kStatus)
+      has_last_node_subscribed |=
+          read_status(reader, compute_geometry(announcement)).subscribed != 0;
+    return !is_symbol(datagram);
+  };
+  publish_block();
+  EXPECT_TRUE(
+      mesh->run_until([&] { return has_last_node_subscribed; }, 6 * MeshNode::kRtt + 100ms));
+}
+
 TEST_F(Stream, DecodesFromSeveralPeersNoneOfWhichSentEnough) {
   constexpr LinkId kReceiver = 5;
   create_mesh(6);
