@@ -103,9 +103,21 @@ paths:
       summary: Read a held block's transactions
       parameters:
         - {$ref: "#/components/parameters/WaitSeconds"}
+        - {$ref: "#/components/parameters/Format"}
+        - {name: first_index, in: query, schema: {$ref: "#/components/schemas/Unsigned"}}
+        - name: count
+          in: query
+          description: By default, up to the end. A range that exceeds the block gets 400.
+          schema: {$ref: "#/components/schemas/Unsigned"}
       responses:
         "200":
-          description: The transaction list, exactly as published.
+          description: >-
+            The transaction list, exactly as published. With format=handles, a handle list in which
+            each transaction that has a handle now is that handle.
+          headers:
+            Blockrelay-Pool-Epoch:
+              description: With format=handles, the epoch of the handles.
+              schema: {type: string}
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/side-blocks:

@@ -11,11 +11,6 @@
 namespace blockrelay {
 namespace {
 
-/// The memory that a stalled reader of a list occupies. Each part reads the file's metadata again.
-constexpr std::size_t kListPartBytes = 512 << 10;
-/// This much of a stored list is checked before the response starts, which it delays. Later damage
-/// truncates the response instead of causing status 503.
-constexpr std::size_t kPrecheckedListBytes = 64 << 20;
 /// Limits a response to about 500 kB.
 constexpr std::size_t kSideBlockPageSize = 256;
 constexpr std::uint64_t kMaxWaitSeconds = 60;
@@ -107,6 +102,8 @@ JsonObject report_foreign_stream_key(Relay& relay, const SignedHeader& block) {
   return {{"kind", "foreign_stream_key"}, {"message", message}};
 }
 
+}  // namespace
+
 HeldBlock wait_for_requested_block(ApiRequest& request) {
   const BlockId block_id = parse_hex_array<32>("block_id", request.path_parameter);
   const std::uint64_t wait_s =
@@ -115,34 +112,6 @@ HeldBlock wait_for_requested_block(ApiRequest& request) {
       block_id, std::chrono::seconds(check_range("wait_s", wait_s, 0, kMaxWaitSeconds)),
       [&] { return request.exchange.is_disconnected(); });
 }
-
-/// Reads from the node's cache of recent blocks without keeping a block in it, or else from disk.
-class ListReader {
- public:
-  ListReader(Relay& relay, const BlockId& block_id, const BlockPtr& recent_block)
-      : relay_(relay), block_id_(block_id), recent_block_(recent_block) {}
-
-  /// The result is valid until the next call.
-  ByteSpan read_part(std::size_t offset) {
-    if (const BlockPtr block = recent_block_.lock()) {
-      const ByteSpan rest = block->body.get_list().subspan(offset);
-      copied_part_.assign(rest.data(), rest.data() + std::min(rest.size(), kListPartBytes));
-      return copied_part_;
-    }
-    stored_part_ = {};
-    stored_part_ = relay_.read_transaction_list(block_id_, offset, kListPartBytes);
-    return stored_part_.bytes;
-  }
-
- private:
-  Relay& relay_;
-  BlockId block_id_;
-  std::weak_ptr<const Block> recent_block_;
-  Bytes copied_part_;
-  SharedBytes stored_part_;
-};
-
-}  // namespace
 
 void handle_publish_block(ApiRequest& request) {
   const bool is_signed = request.query.contains("header") || request.query.contains("signature");
@@ -168,34 +137,6 @@ void handle_publish_block(ApiRequest& request) {
 void handle_get_block(ApiRequest& request) {
   const HeldBlock block = wait_for_requested_block(request);
   send_json(request.exchange, make_block_object(block.signed_header, block.state));
-}
-
-void handle_get_block_transactions(ApiRequest& request) {
-  constexpr std::string_view kContentType = "application/octet-stream";
-  HeldBlock block = wait_for_requested_block(request);
-  const BlockId& block_id = block.signed_header.block_id;
-  const std::size_t list_bytes = block.signed_header.header.get_list_bytes();
-  const std::size_t prechecked_bytes =
-      block.recent_block ? 0 : std::min(list_bytes, kPrecheckedListBytes);
-  ListReader reader(request.relay, block_id, std::exchange(block.recent_block, nullptr));
-  std::size_t offset = 0;
-  // One request at a time keeps the checked bytes in memory. The others read them twice.
-  if (std::unique_lock lock(request.large_read_mutex, std::defer_lock);
-      prechecked_bytes > kListPartBytes && lock.try_lock()) {
-    const SharedBytes prefix = request.relay.read_transaction_list(block_id, 0, prechecked_bytes);
-    request.exchange.begin_response(kContentType, list_bytes);
-    request.exchange.write_body(prefix.bytes);
-    offset = prechecked_bytes;
-  }
-  for (std::size_t start = offset + kListPartBytes; start < prechecked_bytes;
-       start += kListPartBytes) {
-    reader.read_part(start);
-  }
-  for (; offset == 0 || offset < list_bytes; offset += kListPartBytes) {
-    const ByteSpan part = reader.read_part(offset);
-    if (offset == 0) request.exchange.begin_response(kContentType, list_bytes);
-    request.exchange.write_body(part);
-  }
 }
 
 void handle_list_blocks(ApiRequest& request) {

@@ -8,6 +8,9 @@ namespace blockrelay {
 void handle_add_transactions(ApiRequest& request);
 void handle_remove_transactions(ApiRequest& request);
 
+struct HeldBlock;
+/// Returns the block that the path names, after up to wait_s.
+HeldBlock wait_for_requested_block(ApiRequest& request);
 void handle_publish_block(ApiRequest& request);
 void handle_get_block(ApiRequest& request);
 void handle_get_block_transactions(ApiRequest& request);

@@ -297,14 +297,26 @@ SharedBytes Relay::read_transaction_list(const BlockId& block_id, std::size_t of
   try {
     return runtime_->get_store().read_transaction_list(block_id, offset, max_bytes);
   } catch (const DamagedBlockError& error) {
-    // Throws if the cause is a concurrent prune.
-    const BlockReference block = get_block_reference(get_block(block_id).signed_header);
-    runtime_->call_engine(
-        [&](Engine& engine, TimePoint now) { engine.report_damaged_block(now, block); });
-    throw BlockUnavailableError(
-        BlockUnavailableError::Reason::kDamaged,
-        fmt::format("{}; the node is fetching the block again", error.what()));
+    report_damage(block_id, error);
   }
+}
+
+std::vector<std::uint32_t> Relay::read_chunk_offsets(const BlockId& block_id) {
+  try {
+    return runtime_->get_store().read_chunk_offsets(block_id);
+  } catch (const DamagedBlockError& error) {
+    report_damage(block_id, error);
+  }
+}
+
+void Relay::report_damage(const BlockId& block_id, const DamagedBlockError& error) {
+  // Throws if the cause is a concurrent prune.
+  const BlockReference block = get_block_reference(get_block(block_id).signed_header);
+  runtime_->call_engine(
+      [&](Engine& engine, TimePoint now) { engine.report_damaged_block(now, block); });
+  throw BlockUnavailableError(
+      BlockUnavailableError::Reason::kDamaged,
+      fmt::format("{}; the node is fetching the block again", error.what()));
 }
 
 std::unique_ptr<EventReader> Relay::open_event_reader(std::string_view last_event_id,

@@ -111,9 +111,13 @@ class Relay {
   /// Lists the held blocks other than the tip and its ancestors, oldest first. The first cursor is
   /// 0.
   SideBlockPage list_side_blocks(std::uint64_t cursor, std::size_t max_count);
-  /// Reads up to max_bytes from offset. Throws BlockUnavailableError.
+  // These two read the disk, and throw BlockUnavailableError. BlockListReader also uses the blocks
+  // in memory, and reads by index or as handles.
+  /// Reads up to max_bytes from offset.
   SharedBytes read_transaction_list(const BlockId& block_id, std::size_t offset = 0,
                                     std::size_t max_bytes = kMaxListBytes);
+  /// Returns the offset of each chunk in the list, followed by the size of the list.
+  std::vector<std::uint32_t> read_chunk_offsets(const BlockId& block_id);
 
   /// Starts after last_event_id, or at the start of the log if that is empty. Returns null if this
   /// node's log did not issue last_event_id.
@@ -139,6 +143,9 @@ class Relay {
   SocketAddress get_listen_address() const;
 
  private:
+  /// Starts the repair, and throws BlockUnavailableError.
+  [[noreturn]] void report_damage(const BlockId& block_id, const DamagedBlockError& error);
+
   std::unique_ptr<NodeRuntime> runtime_;
 };
 

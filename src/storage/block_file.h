@@ -46,6 +46,7 @@ class BlockFileReader {
 
   const SignedHeader& get_signed_header() const { return signed_header_; }
   const std::vector<Hash>& get_chunk_roots() const { return chunk_roots_; }
+  const std::vector<std::uint32_t>& get_chunk_offsets() const { return chunk_offsets_; }
   /// Returns up to max_bytes of the transaction list from offset.
   SharedBytes read_list(std::size_t offset, std::size_t max_bytes) const;
   /// Reads the whole list, in constant memory.

@@ -330,6 +330,10 @@ SharedBytes DiskBlockStore::read_transaction_list(const BlockId& block_id, std::
   return state_->read_block_file(block_id, &BlockFileReader::read_list, offset, max_bytes);
 }
 
+std::vector<std::uint32_t> DiskBlockStore::read_chunk_offsets(const BlockId& block_id) {
+  return state_->read_block_file(block_id, &BlockFileReader::get_chunk_offsets);
+}
+
 std::optional<IndexedBlock> DiskBlockStore::find_block(const BlockId& block_id) {
   return state_->reader->find_block(block_id);
 }

@@ -62,6 +62,8 @@ class DiskBlockStore final : public BlockStore {
   /// hashes, so it is several times as fast as read_block. Throws DamagedBlockError.
   SharedBytes read_transaction_list(const BlockId& block_id, std::size_t offset = 0,
                                     std::size_t max_bytes = kMaxListBytes);
+  /// Returns the offset of each chunk in that list, followed by its size. Throws DamagedBlockError.
+  std::vector<std::uint32_t> read_chunk_offsets(const BlockId& block_id);
   /// Returns nothing if the block never had a kHeld event.
   std::optional<IndexedBlock> find_block(const BlockId& block_id);
   /// Returns the stored blocks in the order of their kHeld events.

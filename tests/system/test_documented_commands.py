@@ -5,7 +5,6 @@ import re
 import subprocess
 import sys
 
-from block_format import encode_list
 from node_process import PROGRAM, REPOSITORY, TIMEOUT_S
 
 # Makes every HTTP error fatal. Status 28 is the normal end of a stream with --max-time.
@@ -49,6 +48,4 @@ def test_prune_recipe_ignores_a_long_branch_that_the_ledger_has_not_accepted(nod
 def test_clients_page_publishes_and_reads_a_block(node):
     script, handle_script = extract_code_blocks("clients.md", "python")
     assert run_example(node, sys.executable, "-c", script) == "1 [b'hello', b'world']\n"
-    run_example(node, sys.executable, "-c", handle_script)
-    tip_id = node.get_status()["tip_id"]
-    assert node.wait_for_transactions(tip_id) == encode_list([b"fourth", b"third"])
+    assert run_example(node, sys.executable, "-c", handle_script) == "[b'fourth', b'third']\n"

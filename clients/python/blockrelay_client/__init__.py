@@ -16,7 +16,7 @@ from .errors import (
     UnknownEventIdError,
     UnknownHandleError,
 )
-from .handles import PoolSelection
+from .handles import HandleList, PoolSelection
 from .models import (
     Block,
     BlockList,
@@ -45,6 +45,7 @@ __all__ = [
     "ConnectedPeer",
     "Endpoint",
     "Event",
+    "HandleList",
     "MalformedDataError",
     "Peer",
     "PeerList",

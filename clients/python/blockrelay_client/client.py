@@ -5,6 +5,8 @@ import logging
 import math
 import time
 from collections.abc import Generator, Iterable
+from contextlib import AbstractContextManager
+from http.client import HTTPResponse
 from pathlib import Path
 from typing import Any, cast
 from urllib.parse import quote, urlencode
@@ -18,7 +20,14 @@ from .errors import (
     convert_parse_errors,
 )
 from .event_stream import check_header_value, parse_events
-from .handles import PoolSelection, encode_handle_list, encode_handles, encode_pool_entries
+from .handles import (
+    HandleList,
+    PoolSelection,
+    decode_handle_list,
+    encode_handle_list,
+    encode_handles,
+    encode_pool_entries,
+)
 from .models import (
     Block,
     BlockList,
@@ -38,6 +47,7 @@ from .transactions import decode_transaction_list, encode_transaction_list
 EVENT_STREAM_TIMEOUT_S = 45.0
 RECONNECT_INTERVAL_S = 0.2
 MIN_CONNECT_TIMEOUT_S = 1.0
+POOL_EPOCH_HEADER = "Blockrelay-Pool-Epoch"
 REPLAY_START_HEADER = "Blockrelay-Replay-Start"
 TRANSACTION_ID_BYTES = 32
 
@@ -48,6 +58,15 @@ def make_target(path: str, **parameters: str | int | None) -> str:
     """Omits the parameters that are None."""
     query = urlencode({name: value for name, value in parameters.items() if value is not None})
     return f"{path}?{query}" if query else path
+
+
+def make_list_target(
+    block_id: str, first_index: int, count: int | None, wait_s: int, **parameters: str
+) -> str:
+    path = f"/v1/blocks/{quote(block_id, safe='')}/transactions"
+    return make_target(
+        path, first_index=first_index or None, count=count, wait_s=wait_s or None, **parameters
+    )
 
 
 class RelayClient:
@@ -168,10 +187,23 @@ class RelayClient:
         target = make_target(f"/v1/blocks/{quote(block_id, safe='')}", wait_s=wait_s or None)
         return cast(Block, self._request_json("GET", target, wait_s=wait_s))
 
-    def get_block_transactions(self, block_id: str, *, wait_s: int = 0) -> list[bytes]:
-        path = f"/v1/blocks/{quote(block_id, safe='')}/transactions"
-        target = make_target(path, wait_s=wait_s or None)
+    def get_block_transactions(
+        self, block_id: str, *, first_index: int = 0, count: int | None = None, wait_s: int = 0
+    ) -> list[bytes]:
+        """Returns count transactions from first_index, by default up to the end."""
+        target = make_list_target(block_id, first_index, count, wait_s)
         return decode_transaction_list(self._request_bytes("GET", target, wait_s=wait_s))
+
+    def get_block_handles(
+        self, block_id: str, *, first_index: int = 0, count: int | None = None, wait_s: int = 0
+    ) -> HandleList:
+        """Like get_block_transactions, but transfers only the bytes that have no handle."""
+        target = make_list_target(block_id, first_index, count, wait_s, format="handles")
+        with self._open_response("GET", target, None, wait_s) as response:
+            body, pool_epoch = read_whole_body(response), response.getheader(POOL_EPOCH_HEADER)
+        if not pool_epoch:
+            raise MalformedDataError(f"the response to GET {target} lacks {POOL_EPOCH_HEADER}")
+        return decode_handle_list(pool_epoch, body)
 
     def list_blocks(self, height: int) -> list[Block]:
         """Raises BlockNotHeldError instead of an empty result while the node is catching up."""
@@ -299,16 +331,16 @@ class RelayClient:
     def _get_endpoint(self) -> Endpoint:
         return self._node if isinstance(self._node, Endpoint) else read_endpoint(Path(self._node))
 
+    def _open_response(
+        self, method: str, target: str, body: bytes | None, wait_s: int
+    ) -> AbstractContextManager[HTTPResponse]:
+        timeout_s = self._timeout_s + max(wait_s, 0)
+        return open_response(self._get_endpoint(), method, target, body=body, timeout_s=timeout_s)
+
     def _request_bytes(
         self, method: str, target: str, body: bytes | None = None, *, wait_s: int = 0
     ) -> bytes:
-        with open_response(
-            self._get_endpoint(),
-            method,
-            target,
-            body=body,
-            timeout_s=self._timeout_s + max(wait_s, 0),
-        ) as response:
+        with self._open_response(method, target, body, wait_s) as response:
             return read_whole_body(response)
 
     def _request_json(

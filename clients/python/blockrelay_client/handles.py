@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
 
 from .errors import MalformedDataError
-from .transactions import encode_transaction_list
+from .transactions import decode_transaction_list, encode_transaction_list
 
 HANDLE_BYTES = 8
 COUNT_BYTES = 4
@@ -26,6 +26,20 @@ class PoolSelection:
     pool_epoch: str
     handles: Sequence[int]
     get_transaction: Callable[[int], bytes]
+
+
+@dataclass(frozen=True)
+class HandleList:
+    """A block's transactions as they were in pool_epoch. Each 0 stands for one of transactions."""
+
+    pool_epoch: str
+    handles: Sequence[int]
+    transactions: list[bytes]
+
+    def resolve_transactions(self, get_transaction: Callable[[int], bytes]) -> list[bytes]:
+        """get_transaction returns the bytes of a handle of pool_epoch."""
+        get_next = iter(self.transactions).__next__
+        return [get_transaction(handle) if handle else get_next() for handle in self.handles]
 
 
 def encode_handles(handles: Iterable[int]) -> bytes:
@@ -70,3 +84,20 @@ def encode_handle_list(selection: PoolSelection, unknown_handles: Collection[int
     transactions = map(selection.get_transaction, find_zero_indexes(encoded))
     count = len(handles).to_bytes(COUNT_BYTES, "little")
     return b"".join((count, encoded, encode_transaction_list(transactions)))
+
+
+def decode_handle_list(pool_epoch: str, encoded: bytes) -> HandleList:
+    count = int.from_bytes(encoded[:COUNT_BYTES], "little")
+    list_offset = COUNT_BYTES + count * HANDLE_BYTES
+    if list_offset > len(encoded):
+        raise MalformedDataError(f"handle_count={count} exceeds {len(encoded)} bytes")
+    encoded_handles = encoded[COUNT_BYTES:list_offset]
+    transactions = decode_transaction_list(encoded[list_offset:])
+    if (zero_count := len(find_zero_indexes(encoded_handles))) != len(transactions):
+        raise MalformedDataError(
+            f"zero_handle_count={zero_count} differs from transaction_count={len(transactions)}"
+        )
+    handles = array("Q", encoded_handles)
+    if sys.byteorder == "big":
+        handles.byteswap()
+    return HandleList(pool_epoch, handles, transactions)
