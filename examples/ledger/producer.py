@@ -4,9 +4,10 @@ import time
 from dataclasses import dataclass
 from typing import NoReturn
 
-from blockrelay_client import ApiError, RelayClient, RelayError, Status, compute_transaction_id
+from blockrelay_client import ApiError, RelayClient, RelayError, Status
 
 from .draft import DraftSender
+from .mirror import mirror_pool, select_transactions
 from .retry import suppress_transient_errors
 from .store import LedgerStore
 
@@ -23,14 +24,6 @@ class Schedule:
         return tip_height + 1 + (self.producer_index - tip_height) % self.producer_count
 
 
-def mirror_pool(client: RelayClient, store: LedgerStore, pool_epoch: str) -> None:
-    if executed := store.list_executed_pool_transactions():
-        client.remove_transactions(map(compute_transaction_id, executed))
-        store.delete_pool_transactions(executed)
-    if unmirrored := store.list_unmirrored_transactions(pool_epoch):
-        store.set_pool_epoch(unmirrored, client.add_transactions(unmirrored)["pool_epoch"])
-
-
 def is_request_refused(error: RelayError) -> bool:
     """Returns True if the failed request certainly had no effect."""
     if isinstance(error, ApiError):
@@ -43,13 +36,13 @@ def publish_proposal(client: RelayClient, store: LedgerStore, height: int, statu
     proposal = store.find_proposal(height)
     if not proposal:
         return
-    # A relay of version 0.4.0 reports no key.
-    key = proposal.producer_key or status.get("producer_key")
+    key = proposal.producer_key or status["producer_key"]
     is_first_attempt = key != proposal.producer_key
     if is_first_attempt:
         store.set_proposal_key(height, key)
+    selection = select_transactions(store, proposal.transactions, status["pool_epoch"])
     try:
-        client.publish_block(proposal.parent_id, proposal.transactions, producer_key=key)
+        client.publish_block(proposal.parent_id, selection, producer_key=key)
     except RelayError as error:
         if is_first_attempt and is_request_refused(error):
             store.set_proposal_key(height, None)
@@ -72,7 +65,7 @@ def publish_next_block(client: RelayClient, store: LedgerStore, status: Status) 
 
 
 def produce_blocks(client: RelayClient, store: LedgerStore, schedule: Schedule) -> NoReturn:
-    drafts = DraftSender(client)
+    drafts = DraftSender(client, store)
     while True:
         with suppress_transient_errors("produce a block"):
             status = client.get_status()
@@ -81,5 +74,5 @@ def produce_blocks(client: RelayClient, store: LedgerStore, schedule: Schedule) 
             if height == status["tip_height"] + 1:
                 publish_next_block(client, store, status)
             else:
-                drafts.update_draft(height, store.list_pending_transactions())
+                drafts.update_draft(height, status["pool_epoch"])
         time.sleep(schedule.interval_s)

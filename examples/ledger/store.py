@@ -21,9 +21,10 @@ CREATE TABLE IF NOT EXISTS event_cursor (singleton INTEGER PRIMARY KEY, event_id
 CREATE TABLE IF NOT EXISTS proposals (height INTEGER PRIMARY KEY, parent_id TEXT, list BLOB);
 -- The key with which a relay may have signed the proposal.
 CREATE TABLE IF NOT EXISTS proposal_keys (height INTEGER PRIMARY KEY, producer_key TEXT);
--- pool_epoch identifies the relay pool that has the transaction. An executed transaction keeps its
--- row until the relay has confirmed the removal.
-CREATE TABLE IF NOT EXISTS pool (body BLOB PRIMARY KEY, pool_epoch TEXT, is_executed DEFAULT 0);
+-- An executed transaction keeps its row until the relay has confirmed the removal.
+CREATE TABLE IF NOT EXISTS pool (body BLOB PRIMARY KEY, is_executed DEFAULT 0);
+-- pool_epoch identifies the relay pool that has the transaction under this handle.
+CREATE TABLE IF NOT EXISTS handles (handle INTEGER PRIMARY KEY, body BLOB UNIQUE, pool_epoch TEXT);
 """
 SET_CURSOR_STATEMENT = "REPLACE INTO event_cursor VALUES (1, ?)"
 LOCK_TIMEOUT_S = 60
@@ -47,26 +48,45 @@ class LedgerStore:
 
     def submit_transactions(self, transactions: Iterable[bytes]) -> None:
         """Ignores a transaction that is pending or executed, so a submission is safe to repeat."""
-        self._write_each(
-            "INSERT OR IGNORE INTO pool (body) SELECT body FROM (SELECT ? AS body) "
-            "WHERE body NOT IN (SELECT body FROM executions)",
-            transactions,
-        )
+        with self._database as database:
+            database.executemany(
+                "INSERT OR IGNORE INTO pool (body) SELECT body FROM (SELECT ? AS body) "
+                "WHERE body NOT IN (SELECT body FROM executions)",
+                ((transaction,) for transaction in transactions),
+            )
 
     def list_unmirrored_transactions(self, pool_epoch: str) -> list[bytes]:
-        return self._read_pool("NOT is_executed AND pool_epoch IS NOT ?", pool_epoch)
+        mirrored = "SELECT 1 FROM handles WHERE body = pool.body AND handles.pool_epoch = ?"
+        return self._read_pool(f"NOT is_executed AND NOT EXISTS ({mirrored})", pool_epoch)
 
     def list_pending_transactions(self) -> list[bytes]:
         return self._read_pool("NOT is_executed")
 
-    def set_pool_epoch(self, transactions: Iterable[bytes], pool_epoch: str) -> None:
-        self._write_each("UPDATE pool SET pool_epoch = ? WHERE body = ?", transactions, pool_epoch)
+    def set_handles(self, entries: Iterable[tuple[int, bytes]], pool_epoch: str) -> None:
+        rows = ((handle, transaction, pool_epoch) for handle, transaction in entries)
+        with self._database as database:
+            database.executemany("REPLACE INTO handles VALUES (?, ?, ?)", rows)
+
+    def find_handle(self, transaction: bytes, pool_epoch: str) -> int | None:
+        query = "SELECT handle FROM handles WHERE body = ? AND pool_epoch = ?"
+        row = self._database.execute(query, (transaction, pool_epoch)).fetchone()
+        return row[0] if row else None
+
+    def get_transaction(self, handle: int, pool_epoch: str) -> bytes:
+        """Raises KeyError for an unknown handle."""
+        query = "SELECT body FROM handles WHERE handle = ? AND pool_epoch = ?"
+        if row := self._database.execute(query, (handle, pool_epoch)).fetchone():
+            return bytes(row[0])
+        raise KeyError(handle)
 
     def list_executed_pool_transactions(self) -> list[bytes]:
         return self._read_pool("is_executed")
 
     def delete_pool_transactions(self, transactions: Iterable[bytes]) -> None:
-        self._write_each("DELETE FROM pool WHERE body = ?", transactions)
+        rows = [(transaction,) for transaction in transactions]
+        with self._database as database:
+            database.executemany("DELETE FROM pool WHERE body = ?", rows)
+            database.executemany("DELETE FROM handles WHERE body = ?", rows)
 
     def get_event_cursor(self) -> str | None:
         row = self._database.execute("SELECT event_id FROM event_cursor").fetchone()
@@ -131,7 +151,3 @@ class LedgerStore:
     def _read_pool(self, condition: str, *parameters: str) -> list[bytes]:
         query = f"SELECT body FROM pool WHERE {condition} ORDER BY rowid LIMIT {MAX_BATCH_COUNT}"
         return [body for (body,) in self._database.execute(query, parameters)]
-
-    def _write_each(self, statement: str, transactions: Iterable[bytes], *parameters: str) -> None:
-        with self._database as database:
-            database.executemany(statement, ((*parameters, body) for body in transactions))

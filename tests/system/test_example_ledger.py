@@ -6,11 +6,13 @@ import signal
 import sqlite3
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
 
 from blockrelay_client import ApiError, ConflictError, RelayClient, RelayError
 from disk_faults import wipe_storage
+from ledger.mirror import mirror_pool, read_transactions
 from ledger.producer import publish_next_block
 from ledger.store import LedgerStore
 from node_process import REPOSITORY, TIMEOUT_S, get_program_output, wait_until
@@ -243,6 +245,24 @@ def test_ledger_spreads_a_draft_before_its_turn(node, start_node, start_ledger):
     peer.publish_block([])
     peer.wait_for_status(tip_height=2)
     assert peer.wait_for_transactions(peer.get_status()["tip_id"]) == b"\5\0\0\0first\6\0\0\0second"
+
+
+def test_ledger_publishes_and_reads_by_handles(node, tmp_path, monkeypatch):
+    store, client = LedgerStore(tmp_path / "ledger.sqlite"), RelayClient(node.directory)
+    node.wait_for_status(ready=True)
+    store.submit_transactions([b"first", b"second"])
+    mirror_pool(client, store, client.get_status()["pool_epoch"])
+    store.submit_transactions([b"unmirrored"])
+    publish_block = Mock(wraps=client.publish_block)
+    monkeypatch.setattr(client, "publish_block", publish_block)
+    publish_next_block(client, store, client.get_status())
+    assert list(map(bool, publish_block.call_args.args[1].handles)) == [True, True, False]
+
+    block_id, expected = node.get_status()["tip_id"], [b"first", b"second", b"unmirrored"]
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "get_block_transactions", None)
+        assert read_transactions(client, store, block_id) == expected
+    assert read_transactions(client, LedgerStore(tmp_path / "other.sqlite"), block_id) == expected
 
 
 def test_resubmitted_transaction_is_not_executed_again(node, start_ledger):
