@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/cores.h"
 #include "base/whole_file.h"
 #include "testnet/runner/host_capacity.h"
 #include "testnet/runner/process_cluster.h"
@@ -98,11 +99,16 @@ ExitCode run_processes(const ScenarioArguments& arguments, HostOptions hosts, bo
   return run_scenario(plan, workload, *cluster, options).exit_code;
 }
 
-ExitCode run_simulation(const ScenarioArguments& arguments) {
+ExitCode run_simulation(const ScenarioArguments& arguments,
+                        std::optional<std::size_t> thread_count) {
+  // With fewer nodes, a thread would mostly wait for the others.
+  constexpr std::size_t kNodesPerThread = 100;
   SimulationOptions simulation;
   if (arguments.options.fidelity == "real") simulation.fidelity = Fidelity::kReal;
   if (arguments.options.fidelity == "modelled") simulation.fidelity = Fidelity::kModelled;
   const Scenario scenario = load_scenario(arguments.scenario_path, arguments.overrides);
+  simulation.thread_count = thread_count.value_or(
+      std::clamp<std::size_t>(scenario.network.node_count / kNodesPerThread, 1, get_core_count()));
   return simulate_scenario(scenario, arguments.options, simulation).exit_code;
 }
 
@@ -142,7 +148,12 @@ ExitCode run_command_line(int argc, char** argv) {
       .add_option("--fidelity", arguments.options.fidelity,
                   "Real pools, decoding and storage, or their model; by default chosen by size")
       ->check(CLI::IsMember({"real", "modelled"}));
-  simulate.callback([&] { exit_code = run_simulation(arguments); });
+  std::optional<std::size_t> thread_count;
+  simulate
+      .add_option("--thread-count", thread_count,
+                  "Threads for modelled nodes; by default one per 100 nodes, up to the cores")
+      ->check(CLI::Range(1, 1'024));
+  simulate.callback([&] { exit_code = run_simulation(arguments, thread_count); });
 
   RandomRunOptions random_options;
   CLI::App& simulate_random =

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "block/block.h"
 #include "testnet/scenario/workload.h"
@@ -16,14 +17,31 @@ struct CatalogEntry {
   Hash list_sha256{};
   /// The result of get_equal_length_probability.
   double equal_length_probability = 0;
-  /// A cache: which transactions a segment with this first ID, last ID and size contains.
+  /// Guards the two fields below.
+  std::unique_ptr<std::mutex> cache_mutex = std::make_unique<std::mutex>();
+  /// Which transactions a segment with this first ID, last ID and size contains.
   mutable std::map<std::tuple<Hash, Hash, std::size_t>, std::vector<bool>> segment_overlaps;
   /// A framed payload, whose prefixes stand for the block's transfers in the baseline protocols.
   /// Created on first use.
-  SharedBytes filler_payload;
+  mutable SharedBytes filler_payload;
 };
 
 /// The producer adds each block before it publishes it.
-using BlockCatalog = std::map<BlockId, CatalogEntry>;
+/// Thread safety: any thread may call any method.
+class BlockCatalog {
+ public:
+  void add_entry(CatalogEntry entry) {
+    const std::lock_guard lock(mutex_);
+    entries_.emplace(BlockId(entry.block->block_id), std::move(entry));
+  }
+  const CatalogEntry& get_entry(const BlockId& block_id) const {
+    const std::lock_guard lock(mutex_);
+    return entries_.at(block_id);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<BlockId, CatalogEntry> entries_;
+};
 
 }  // namespace blockrelay::testnet

@@ -22,7 +22,8 @@ struct Environment {
   std::vector<Producer> producers;
   /// If set, replaces the stream.
   std::optional<Baseline> baseline;
-  std::shared_ptr<BatchCache> batch_cache;
+  /// One per shard of event_loop. Null unless the nodes are modelled.
+  std::vector<std::shared_ptr<BatchCache>> batch_caches;
   ConfigOverride override_config;
   BlockCatalog catalog;
 

@@ -12,6 +12,7 @@ namespace {
 /// Returns for each transaction of entry whether segment has it. All nodes share the result.
 const std::vector<bool>& find_segment_overlap(const CatalogEntry& entry,
                                               const PoolSegment& segment) {
+  const std::lock_guard lock(*entry.cache_mutex);
   const auto [overlap, is_new] = entry.segment_overlaps.try_emplace(
       {segment.ids.front(), segment.ids.back(), segment.ids.size()});
   if (is_new) {

@@ -52,7 +52,7 @@ class ModelledPool final : public NodePool, private BaselineCodec {
 
   std::unique_ptr<BlockAssembly> create_assembly(const SignedHeader& header,
                                                  AssemblyContext context) override {
-    const CatalogEntry& entry = catalog_.at(header.block_id);
+    const CatalogEntry& entry = catalog_.get_entry(header.block_id);
     return create_custom_assembly(header, std::move(context), [this, &entry](const SignedHeader&) {
       return create_modelled_reconstructor(entry, bind_missing_indexes(entry));
     });
@@ -70,7 +70,9 @@ class ModelledPool final : public NodePool, private BaselineCodec {
     const std::size_t list_bytes = block.header.get_list_bytes();
     const std::size_t short_id_bytes =
         get_packed_short_id_bytes(block.header.transaction_count, kMaxShortIdBits);
-    SharedBytes& filler = catalog_.at(block.block_id).filler_payload;
+    const CatalogEntry& entry = catalog_.get_entry(block.block_id);
+    const std::lock_guard lock(*entry.cache_mutex);
+    SharedBytes& filler = entry.filler_payload;
     if (!filler.owner) filler = frame_payload(Bytes(std::max(list_bytes, short_id_bytes)));
 
     std::size_t payload_bytes = 0;
@@ -83,7 +85,7 @@ class ModelledPool final : public NodePool, private BaselineCodec {
   }
 
   std::unique_ptr<BaselineDecoder> create_decoder(const SignedHeader& header) override {
-    const CatalogEntry& entry = catalog_.at(header.block_id);
+    const CatalogEntry& entry = catalog_.get_entry(header.block_id);
     return std::make_unique<ModelledDecoder>(entry.block, bind_missing_indexes(entry));
   }
 

@@ -5,16 +5,32 @@
 namespace blockrelay::testnet {
 
 PacketNetwork::PacketNetwork(const NetworkConfig& config, EventLoop& event_loop)
-    : model_(config), event_loop_(event_loop), inboxes_(config.nodes.size()) {}
+    : model_(config),
+      event_loop_(event_loop),
+      inboxes_(config.nodes.size()),
+      outboxes_(event_loop.get_shard_count() * event_loop.get_shard_count()) {
+  event_loop.set_packet_transfer(std::bind_front(&PacketNetwork::transfer_records, this));
+}
 
 void PacketNetwork::send_record(TimePoint now, NodeIndex source, NodeIndex destination,
                                 Record&& record) {
   const auto [arrival_time, duplicate_arrival_time] =
       model_.send_packet(now, source, destination, record.get_payload_bytes());
-  if (duplicate_arrival_time) {
-    add_arrival(*duplicate_arrival_time, source, destination, Record(record));
+  std::vector<SentRecord>& records =
+      get_outbox(event_loop_.find_shard(source), event_loop_.find_shard(destination)).records;
+  if (duplicate_arrival_time)
+    records.push_back({*duplicate_arrival_time, source, destination, record});
+  if (arrival_time) records.push_back({*arrival_time, source, destination, std::move(record)});
+}
+
+void PacketNetwork::transfer_records(std::size_t destination_shard) {
+  for (std::size_t shard = 0; shard < event_loop_.get_shard_count(); ++shard) {
+    std::vector<SentRecord>& records = get_outbox(shard, destination_shard).records;
+    for (auto& [time, source, destination, record] : records) {
+      add_arrival(time, source, destination, std::move(record));
+    }
+    records.clear();
   }
-  if (arrival_time) add_arrival(*arrival_time, source, destination, std::move(record));
 }
 
 void PacketNetwork::add_arrival(TimePoint time, NodeIndex source, NodeIndex destination,

@@ -53,7 +53,10 @@ class PacketNetwork {
   PacketNetwork(const NetworkConfig& config, EventLoop& event_loop);
 
   NetworkModel& get_model() { return model_; }
-  std::uint32_t allocate_session_id() { return ++last_session_id_; }
+  /// The result is not 0, and recurs only after 65,535 further calls for node.
+  std::uint32_t allocate_session_id(NodeIndex node) {
+    return (1 + inboxes_[node].session_count++ % UINT16_MAX) << 16 | node;
+  }
 
   void send_record(TimePoint now, NodeIndex source, NodeIndex destination, Record&& record);
   /// Returns the time of the node's next delivery if it precedes end_time, the end of the current
@@ -86,14 +89,32 @@ class PacketNetwork {
     std::vector<TimePoint> first_arrival_times;
     std::vector<ArrivalQueue> queues;
     Delivery next_delivery;
+    std::uint32_t session_count = 0;
   };
+
+  struct SentRecord {
+    TimePoint arrival_time;
+    NodeIndex source = 0;
+    NodeIndex destination = 0;
+    Record record;
+  };
+
+  /// The records from one shard to another that have not reached their inboxes.
+  struct alignas(64) Outbox {
+    std::vector<SentRecord> records;
+  };
+
+  Outbox& get_outbox(std::size_t source_shard, std::size_t destination_shard) {
+    return outboxes_[source_shard * event_loop_.get_shard_count() + destination_shard];
+  }
+  void transfer_records(std::size_t destination_shard);
 
   void add_arrival(TimePoint time, NodeIndex source, NodeIndex destination, Record&& record);
 
   NetworkModel model_;
   EventLoop& event_loop_;
   std::vector<Inbox> inboxes_;
-  std::uint32_t last_session_id_ = 0;
+  std::vector<Outbox> outboxes_;
 };
 
 }  // namespace blockrelay::testnet

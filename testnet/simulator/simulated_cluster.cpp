@@ -10,7 +10,8 @@ namespace blockrelay::testnet {
 SimulatedCluster::SimulatedCluster(const Plan& plan, const Workload& workload,
                                    const RunOptions& run_options, const SimulationOptions& options)
     : event_loop_(plan.get_node_count(), from_seconds(plan.scenario.network.rtt_ms.minimum / 2e3),
-                  std::bind_front(&SimulatedCluster::run_node, this)),
+                  std::bind_front(&SimulatedCluster::run_node, this),
+                  options.fidelity == Fidelity::kModelled ? options.thread_count : 1),
       network_(plan.topology.network, event_loop_),
       environment_{.plan = plan,
                    .workload = workload,
@@ -20,7 +21,10 @@ SimulatedCluster::SimulatedCluster(const Plan& plan, const Workload& workload,
                    .baseline = parse_baseline(run_options.protocol)},
       hosts_(plan.get_node_count()),
       nodes_(plan.get_node_count()) {
-  if (environment_.is_modelled()) environment_.batch_cache = std::make_shared<BatchCache>();
+  while (environment_.batch_caches.size() < event_loop_.get_shard_count()) {
+    environment_.batch_caches.push_back(environment_.is_modelled() ? std::make_shared<BatchCache>()
+                                                                   : nullptr);
+  }
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     if (plan.is_producer(node)) environment_.producers.push_back({get_producer_key(node)});
     wipe_node(node);

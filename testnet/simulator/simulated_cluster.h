@@ -1,4 +1,4 @@
-// The Cluster whose nodes run in virtual time on the calling thread.
+// The Cluster whose nodes run in virtual time.
 #pragma once
 
 #include "testnet/simulator/simulated_node.h"

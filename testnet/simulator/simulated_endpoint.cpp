@@ -31,7 +31,7 @@ void SimulatedEndpoint::dial_peer(const PeerAddress& address) {
   const NodeIndex peer = get_simulated_node_index(address.node_id);
   const Handshake* handshake = find_handshake(peer);
   if (!handshake) {
-    advance_handshake({peer, network_.allocate_session_id()}, RecordType::kClientHello);
+    advance_handshake({peer, network_.allocate_session_id(node_)}, RecordType::kClientHello);
   } else if (handshake->is_client()) {
     send_control_record({peer, handshake->session_id}, handshake->last_flight);
   }
@@ -101,7 +101,7 @@ void SimulatedEndpoint::handle_flight(const Session& session, RecordType flight)
     return;
   }
   if (flight == kCloseNotify && handshake->last_flight == kClientFinished) {
-    return advance_handshake({session.peer, network_.allocate_session_id()}, kClientHello);
+    return advance_handshake({session.peer, network_.allocate_session_id(node_)}, kClientHello);
   }
   if (static_cast<int>(flight) != static_cast<int>(handshake->last_flight) + 1) return;
   if (flight == kHelloVerifyRequest) return advance_handshake(session, kClientHelloWithCookie);

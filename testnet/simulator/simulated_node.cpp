@@ -54,7 +54,7 @@ ProcessResources SimulatedNode::make_process_resources() {
   decltype(ProcessResources::find_modelled_block) find_modelled_block;
   if (environment_.is_modelled()) {
     find_modelled_block = [this](const BlockId& block_id) {
-      return environment_.catalog.at(block_id).block;
+      return environment_.catalog.get_entry(block_id).block;
     };
   }
   return {.node = node_,
@@ -67,7 +67,8 @@ ProcessResources SimulatedNode::make_process_resources() {
                                                host_.faulty_action_count),
           .create_propagation =
               baseline ? create_baseline_factory(*baseline, pool_->create_baseline_codec())
-                       : create_stream_factory(environment_.batch_cache),
+                       : create_stream_factory(
+                             environment_.batch_caches[environment_.event_loop.find_shard(node_)]),
           .machine = make_simulated_machine(environment_.plan, node_),
           .max_job_delay = environment_.options.max_job_delay,
           .seed = derive_seed(seed_, "jobs"),
@@ -163,10 +164,9 @@ void SimulatedNode::publish_uploaded_block(TimePoint now, const PublishRequest& 
 
 void SimulatedNode::add_to_catalog(const BlockPtr& block, WorkloadBlockPtr workload_block) {
   const ByteSpan list = block->body.get_list();
-  environment_.catalog.emplace(
-      block->block_id,
-      CatalogEntry{block, std::move(workload_block), parse_transaction_list(list),
-                   compute_sha256({list}), get_equal_length_probability(block->body)});
+  environment_.catalog.add_entry({block, std::move(workload_block), parse_transaction_list(list),
+                                  compute_sha256({list}),
+                                  get_equal_length_probability(block->body)});
 }
 
 void SimulatedNode::handle_draft_object(const BlockPtr& object) {
@@ -259,7 +259,7 @@ ReadReply SimulatedNode::read_held_block(TimePoint now, const BlockId& block_id)
     const BlockPtr block = store_.read_block(block_id);
     const ByteSpan list = block->body.get_list();
     const Hash list_sha256 = environment_.is_modelled()
-                                 ? environment_.catalog.at(block->block_id).list_sha256
+                                 ? environment_.catalog.get_entry(block->block_id).list_sha256
                                  : compute_sha256({list});
     return {{.status = 200}, SignedHeader(*block), list_sha256, list.size()};
   } catch (const StorageError& error) {

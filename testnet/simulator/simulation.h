@@ -13,6 +13,8 @@ enum class Fidelity {
 struct SimulationOptions {
   /// By default, kReal if the pools and blocks of all nodes fit in about 2 GB.
   std::optional<Fidelity> fidelity;
+  /// The threads that run modelled nodes. No result depends on it.
+  std::size_t thread_count = 1;
   /// Upper limit of a random extra delay of each job.
   Duration max_job_delay{};
   /// Checks the engines' invariants throughout, reads each block from the store when it is

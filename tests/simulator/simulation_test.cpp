@@ -205,5 +205,19 @@ TEST(Simulation, NoticeLeavesTheBlockIntactAtBothFidelities) {
   }
 }
 
+TEST(Simulation, ReportDoesNotDependOnTheThreadCount) {
+  const Scenario scenario{
+      .network = {.node_count = 70, .loss_percent = {0, 2}, .jitter_ms = {0, 5}, .scale = 64},
+      .workload = {.block_count = 2, .block_interval_s = 1},
+      .forks = {{.offset_ms = 500}},
+      .faults = {{.duration_s = 0.5}}};
+  const auto create_report = [&](std::size_t thread_count) {
+    return simulate_scenario(scenario, {},
+                             {.fidelity = Fidelity::kModelled, .thread_count = thread_count})
+        .report_json;
+  };
+  EXPECT_EQ(create_report(3), create_report(1));
+}
+
 }  // namespace
 }  // namespace blockrelay::testnet
