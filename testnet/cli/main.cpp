@@ -74,11 +74,6 @@ Hash compute_run_fingerprint(const ScenarioArguments& arguments, const HostOptio
 
 ExitCode run_processes(const ScenarioArguments& arguments, HostOptions hosts, bool keeps_logs) {
   const Plan plan = create_plan(load_scenario(arguments.scenario_path, arguments.overrides));
-  if (plan.scenario.workload.publish_format == PublishFormat::kHandles) {
-    throw InputError(
-        "`run` does not support publish_format=\"handles\"; use `simulate`, or --set "
-        "workload.publish_format=list");
-  }
   const Workload workload(plan);
   const WorkloadBlockPtr first_block = workload.get_block(0);
   if (!hosts.addresses.empty()) {

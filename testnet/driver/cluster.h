@@ -49,10 +49,14 @@ struct PublishRequest {
   Bytes extra;
   /// If not empty, this draft has the first block->drafted_count transactions.
   std::string draft_id;
+  /// Names the transactions of the producer's filled pool by their handles.
+  bool uses_handles = false;
 
+  std::size_t get_first_uploaded_index() const {
+    return draft_id.empty() ? 0 : block->drafted_count;
+  }
   ByteSpan get_uploaded_list() const {
-    return ByteSpan(block->list)
-        .subspan(draft_id.empty() ? 0 : block->offsets[block->drafted_count]);
+    return ByteSpan(block->list).subspan(block->offsets[get_first_uploaded_index()]);
   }
 };
 

@@ -36,14 +36,15 @@ bool PoolManager::has_filled_round(std::size_t round) const {
   return true;
 }
 
+bool PoolManager::has_block(NodeIndex node, BlockOrdinal block) const {
+  return context_.processes[node].state != NodeState::kStopped &&
+         std::ranges::count(pools_[node].blocks, block) > 0;
+}
+
 WorkloadBlockPtr PoolManager::prepare_publication(BlockOrdinal block) {
   BlockRecord& record = context_.record.blocks[block];
   for (const NodeIndex node : context_.local_nodes) {
-    const std::vector<BlockOrdinal>& blocks = pools_[node].blocks;
-    if (context_.processes[node].state == NodeState::kStopped ||
-        std::find(blocks.begin(), blocks.end(), block) == blocks.end()) {
-      record.missing_bytes[node] = record.header.transaction_bytes;
-    }
+    if (!has_block(node, block)) record.missing_bytes[node] = record.header.transaction_bytes;
   }
   return retain_block(block).front();
 }

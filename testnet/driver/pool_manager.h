@@ -15,6 +15,8 @@ class PoolManager {
   void release_rounds(std::size_t round_count);
   /// Returns whether every running node's pool has the transactions of a released round.
   bool has_filled_round(std::size_t round) const;
+  /// Returns whether node's current process has been given the transactions of block.
+  bool has_block(NodeIndex node, BlockOrdinal block) const;
   /// Records the bytes that each pool lacks, and returns the block's transactions.
   WorkloadBlockPtr prepare_publication(BlockOrdinal block);
 

@@ -198,6 +198,9 @@ PublishRequest Publisher::record_publication(BlockOrdinal block,
                                       context_.plan.topology.uplink_mbps[planned.producer]));
   PublishRequest request{pools_.prepare_publication(block), record.header.parent_id,
                          record.header.extra, drafts_.finish_draft(block)};
+  request.uses_handles =
+      context_.plan.scenario.workload.publish_format == PublishFormat::kHandles &&
+      pools_.has_block(planned.producer, block);
   meter_.start_measurement(block, remote_call_time);
   record.publish_time = is_open_loop() ? scheduled_times_.at(block) : record.call_time;
   context_.last_change_time = std::max(context_.last_change_time, record.call_time);
@@ -219,11 +222,15 @@ void Publisher::send_publish_request(BlockOrdinal block, const PublishRequest& r
   const NodeIndex producer = context_.plan.blocks[block].producer;
   const std::size_t kill_count = context_.processes[producer].kill_count;
   context_.record.blocks[block].has_pending_call = true;
+  context_.record.blocks[block].uses_handles = request.uses_handles;
   context_.cluster.publish_block(producer, request, [=, this](const PublishReply& reply) {
     const bool has_draft_expired = reply.status == kStatusNotFound && !request.draft_id.empty();
-    if (!has_draft_expired) return handle_publish_reply(block, kill_count, reply);
+    const bool are_handles_refused = reply.status == kStatusConflict && request.uses_handles;
+    if (!has_draft_expired && !are_handles_refused)
+      return handle_publish_reply(block, kill_count, reply);
     if (context_.processes[producer].kill_count != kill_count)
       return handle_publish_reply(block, kill_count, {});
+    context_.print_progress("publishing the whole list after " + quote_text(reply.error));
     send_publish_request(block, {request.block, request.parent_id, request.extra});
   });
 }

@@ -47,7 +47,7 @@ class Publisher {
   /// Starts the block's clock. Its header must be complete. Returns its request.
   PublishRequest record_publication(BlockOrdinal block, std::optional<TimePoint> remote_call_time);
   void schedule_next_steps(BlockOrdinal block);
-  /// Sends the whole list if the draft has expired. The clock keeps running.
+  /// Sends the whole list if the draft has expired or a handle is unknown. The clock keeps running.
   void send_publish_request(BlockOrdinal block, const PublishRequest& request);
   void handle_publish_reply(BlockOrdinal block, std::size_t kill_count, const PublishReply& reply);
 

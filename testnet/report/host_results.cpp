@@ -69,6 +69,7 @@ void visit_host_fields(Record& record, std::span<const NodeIndex> nodes, const a
     }
     visit(block.reply_time, keep_minimum);
     visit(block.is_published, keep_maximum);
+    visit(block.uses_handles, keep_maximum);
     visit(block.drafted_transaction_count, add_count);
     visit(block.sent_bytes_before_publish, add_count);
     visit(block.initial_usage, add_usage);

@@ -75,6 +75,7 @@ Json report_block(const Plan& plan, const RunRecord& record, BlockOrdinal ordina
       {"producer", planned.producer},
       {"producer_uplink_mbps", round_to_thousandths(plan.topology.uplink_mbps[planned.producer])},
       {"published", block.is_published},
+      {"publish_format", block.uses_handles ? "handles" : "list"},
       {"published_at_ms", get_elapsed_ms(record.start_time, block.publish_time)},
       {"publish_delay_ms", get_elapsed_ms(block.publish_time, block.call_time)},
       {"publish_reply_ms", get_elapsed_ms(block.publish_time, block.reply_time)},

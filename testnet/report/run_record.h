@@ -43,6 +43,8 @@ struct BlockRecord {
   std::uint64_t drafted_transaction_count = 0;
   /// By all nodes, since the round's drafts started.
   std::uint64_t sent_bytes_before_publish = 0;
+  /// Of the last attempt to publish.
+  bool uses_handles = false;
   /// Set only on the producer's host.
   bool has_pending_call = false;
   /// The publish call succeeded, or some node has reported the block as held.

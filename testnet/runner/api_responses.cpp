@@ -60,6 +60,10 @@ std::size_t parse_peer_count(std::string_view json) {
   return read_unsigned(nlohmann::json::parse(json), "peer_count");
 }
 
+std::string parse_pool_epoch(std::string_view json) {
+  return nlohmann::json::parse(json).at("pool_epoch");
+}
+
 DraftReply parse_draft_reply(const Reply& reply, std::string_view json) {
   if (!reply.is_success()) return {reply};
   const auto object = nlohmann::json::parse(json);

@@ -12,6 +12,7 @@ using NodeIndexById = std::map<std::string, NodeIndex>;
 std::uint16_t parse_api_port(std::string_view json);
 /// Parses the body of GET /v1/status.
 std::size_t parse_peer_count(std::string_view json);
+std::string parse_pool_epoch(std::string_view json);
 /// Parses the reply to a draft's creation or to an append.
 DraftReply parse_draft_reply(const Reply& reply, std::string_view json);
 /// Parses a block object, and checks its block_id against its header.

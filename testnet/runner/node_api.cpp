@@ -2,15 +2,11 @@
 
 #include <fmt/core.h>
 
-#include "block/merkle.h"
-#include "block/transaction_list.h"
-
 namespace blockrelay::testnet {
 namespace {
 
 /// Two competitors upload their blocks at once.
 constexpr std::size_t kControlThreadCount = 2;
-constexpr std::size_t kMaxCachedIdListCount = 16;
 
 HttpRequest create_request(const ApiEndpoint& endpoint, std::string target,
                            std::function<SharedBytes()> build_body = {}) {
@@ -40,8 +36,9 @@ BlockReply create_block_reply(const HttpResponse& response) {
 
 }  // namespace
 
-NodeApi::NodeApi(const Workload& workload, std::size_t bulk_thread_count)
+NodeApi::NodeApi(const Plan& plan, const Workload& workload, std::size_t bulk_thread_count)
     : workload_(workload),
+      encoder_(plan, workload),
       event_client_(1),
       control_client_(kControlThreadCount),
       bulk_client_(bulk_thread_count) {}
@@ -54,32 +51,48 @@ void NodeApi::get_text(const ApiEndpoint& endpoint, std::string target,
 void NodeApi::update_pool(const ApiEndpoint& endpoint, NodeIndex node, const PoolUpdate& update,
                           Cluster::Callback<Reply> callback) {
   std::vector<HttpRequest> requests;
+  const auto add_request = [&](std::string target, std::function<SharedBytes()> build_body) {
+    if (encoder_.uses_handles()) target += "?format=handles";
+    requests.push_back(create_request(endpoint, std::move(target), std::move(build_body)));
+  };
   for (const WorkloadBlockPtr& block : update.removed_blocks) {
-    requests.push_back(create_request(endpoint, "/v1/transactions/remove",
-                                      [this, block] { return get_transaction_ids(*block); }));
+    add_request("/v1/transactions/remove",
+                [this, block] { return encoder_.encode_removal(*block); });
   }
   std::vector<SharedBytes> lists;
   if (update.adds_unrelated_lists) lists = workload_.get_unrelated_lists();
   if (!update.inserted_list.bytes.empty()) lists.push_back(update.inserted_list);
   for (const SharedBytes& list : lists) {
-    requests.push_back(create_request(endpoint, "/v1/transactions", [list] { return list; }));
+    add_request("/v1/transactions", [this, list] { return encoder_.encode_insertion(list); });
   }
-  for (const WorkloadBlockPtr& block : update.added_blocks) {
-    requests.push_back(create_request(endpoint, "/v1/transactions", [this, block, node] {
-      return share_bytes(workload_.build_pool_list(*block, node));
-    }));
+  for (const WorkloadBlockPtr& block : encoder_.order_added_blocks(update.added_blocks, node)) {
+    add_request("/v1/transactions", [=, this] { return encoder_.encode_addition(*block, node); });
   }
-  send_in_sequence(std::move(requests), std::move(callback));
+  const bool stores_epoch = encoder_.uses_handles() && !update.added_blocks.empty();
+  send_in_sequence(std::move(requests), [=, this](const TextReply& reply) {
+    if (stores_epoch && reply.is_success()) try {
+        const std::lock_guard lock(mutex_);
+        pool_epochs_[node] = parse_pool_epoch(reply.body);
+      } catch (const std::exception& error) {
+        return callback({.error = fmt::format("malformed pool response: {}", error.what())});
+      }
+    callback(reply);
+  });
 }
 
-void NodeApi::publish_block(const ApiEndpoint& endpoint, const PublishRequest& request,
+void NodeApi::publish_block(const ApiEndpoint& endpoint, NodeIndex node,
+                            const PublishRequest& request,
                             Cluster::Callback<PublishReply> callback) {
   std::string target = fmt::format("/v1/blocks?parent={}&extra={}", to_hex(request.parent_id),
                                    to_hex(request.extra));
   if (!request.draft_id.empty()) target += "&draft=" + request.draft_id;
-  const SharedBytes body{request.block, request.get_uploaded_list()};
+  if (request.uses_handles) {
+    const std::lock_guard lock(mutex_);
+    target += "&format=handles&pool_epoch=" + pool_epochs_.at(node);
+  }
   control_client_.send_request(
-      create_request(endpoint, target, [body] { return body; }),
+      create_request(endpoint, target,
+                     [this, request] { return encoder_.encode_publication(request); }),
       [=](const HttpResponse& response) { callback(create_block_reply<PublishReply>(response)); });
 }
 
@@ -159,28 +172,15 @@ void NodeApi::send_control_request(HttpRequest request, Cluster::Callback<TextRe
 }
 
 void NodeApi::send_in_sequence(std::vector<HttpRequest> requests,
-                               Cluster::Callback<Reply> callback) {
-  if (requests.empty()) return callback({.status = kStatusOk});
+                               Cluster::Callback<TextReply> callback) {
+  if (requests.empty()) return callback({{.status = kStatusOk}});
   HttpRequest first_request = std::move(requests.front());
   requests.erase(requests.begin());
   bulk_client_.send_request(std::move(first_request), [=, this](const HttpResponse& response) {
-    if (response.status != kStatusOk) return callback(create_reply(response));
+    if (response.status != kStatusOk || requests.empty())
+      return callback({create_reply(response), response.body});
     send_in_sequence(requests, callback);
   });
-}
-
-SharedBytes NodeApi::get_transaction_ids(const WorkloadBlock& block) {
-  const std::lock_guard lock(mutex_);
-  if (!transaction_ids_.contains(block.ordinal)) {
-    if (transaction_ids_.size() == kMaxCachedIdListCount) {
-      transaction_ids_.erase(transaction_ids_.begin());
-    }
-    const auto ids = std::make_shared<std::vector<Hash>>(block.get_count());
-    compute_transaction_ids(parse_transaction_list(block.list), *ids);
-    transaction_ids_[block.ordinal] = {
-        ids, {reinterpret_cast<const std::uint8_t*>(ids->data()), ids->size() * sizeof(Hash)}};
-  }
-  return transaction_ids_[block.ordinal];
 }
 
 }  // namespace blockrelay::testnet

@@ -6,6 +6,7 @@
 #include "client/http_client.h"
 #include "testnet/driver/cluster.h"
 #include "testnet/runner/api_responses.h"
+#include "testnet/runner/pool_encoder.h"
 
 namespace blockrelay::testnet {
 
@@ -20,14 +21,14 @@ struct TextReply : Reply {
 /// once it resumes.
 class NodeApi {
  public:
-  /// workload must outlive this object.
-  NodeApi(const Workload& workload, std::size_t bulk_thread_count);
+  /// plan and workload must outlive this object.
+  NodeApi(const Plan& plan, const Workload& workload, std::size_t bulk_thread_count);
 
   void get_text(const ApiEndpoint& endpoint, std::string target,
                 Cluster::Callback<TextReply> callback);
   void update_pool(const ApiEndpoint& endpoint, NodeIndex node, const PoolUpdate& update,
                    Cluster::Callback<Reply> callback);
-  void publish_block(const ApiEndpoint& endpoint, const PublishRequest& request,
+  void publish_block(const ApiEndpoint& endpoint, NodeIndex node, const PublishRequest& request,
                      Cluster::Callback<PublishReply> callback);
   void create_draft(const ApiEndpoint& endpoint, std::uint64_t height,
                     Cluster::Callback<TextReply> callback);
@@ -45,14 +46,15 @@ class NodeApi {
 
  private:
   void send_control_request(HttpRequest request, Cluster::Callback<TextReply> callback);
-  /// Sends requests one after another, and stops at the first failure.
-  void send_in_sequence(std::vector<HttpRequest> requests, Cluster::Callback<Reply> callback);
-  SharedBytes get_transaction_ids(const WorkloadBlock& block);
+  /// Sends requests one after another, and stops at the first failure. callback gets the last
+  /// reply.
+  void send_in_sequence(std::vector<HttpRequest> requests, Cluster::Callback<TextReply> callback);
 
   const Workload& workload_;
+  PoolEncoder encoder_;
   std::mutex mutex_;
-  /// Every node is sent the same IDs, so those of the latest blocks are kept.
-  std::map<BlockOrdinal, SharedBytes> transaction_ids_;
+  /// From each node's latest pool update with handles.
+  std::map<NodeIndex, std::string> pool_epochs_;
   HttpClient event_client_;
   HttpClient control_client_;
   HttpClient bulk_client_;

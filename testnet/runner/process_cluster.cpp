@@ -81,7 +81,7 @@ class ProcessCluster : public Cluster {
         emulator_(plan.topology.network, select_emulator_options(plan, *mesh_)),
         nodes_(plan.get_node_count()),
         transfers_(2 * get_core_count()),
-        api_(workload, get_core_count()) {
+        api_(plan, workload, get_core_count()) {
     raise_descriptor_limit();
     signals_.async_wait([](const boost::system::error_code&, int signal_number) {
       throw std::runtime_error(fmt::format("interrupted by signal {}", signal_number));
@@ -165,7 +165,7 @@ class ProcessCluster : public Cluster {
 
   void publish_block(NodeIndex node, PublishRequest request,
                      Callback<PublishReply> callback) override {
-    api_.publish_block(nodes_[node].endpoint, request, bind_to_loop(node, callback));
+    api_.publish_block(nodes_[node].endpoint, node, request, bind_to_loop(node, callback));
   }
 
   void create_draft(NodeIndex node, std::uint64_t height, Callback<DraftReply> callback) override {

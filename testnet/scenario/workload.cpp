@@ -249,15 +249,24 @@ std::vector<std::uint32_t> Workload::get_missing_indexes(const WorkloadBlock& bl
   return indexes;
 }
 
-Bytes Workload::build_pool_list(const WorkloadBlock& block, NodeIndex node) const {
+std::vector<std::uint32_t> Workload::list_pool_indexes(const WorkloadBlock& block,
+                                                       NodeIndex node) const {
   const MissFilter filter(plan_, block.ordinal, node);
-  std::vector<ByteSpan> entries;
-  entries.reserve(block.get_count());
-  for (std::size_t index = 0; index < block.get_count(); ++index) {
-    if (!filter.is_missing(block, index)) entries.push_back(block.get_entry(index));
+  std::vector<std::uint32_t> indexes;
+  indexes.reserve(block.get_count());
+  for (std::uint32_t index = 0; index < block.get_count(); ++index) {
+    if (!filter.is_missing(block, index)) indexes.push_back(index);
   }
   Random(derive_seed(plan_.scenario.seed, "pool order", block.ordinal * kMaxNodeCount + node))
-      .shuffle_values(entries);
+      .shuffle_values(indexes);
+  return indexes;
+}
+
+Bytes Workload::build_pool_list(const WorkloadBlock& block, NodeIndex node) const {
+  // Looking up all entries first lets their cache misses overlap.
+  std::vector<ByteSpan> entries;
+  for (const std::uint32_t index : list_pool_indexes(block, node))
+    entries.push_back(block.get_entry(index));
   Bytes list;
   list.reserve(block.list.size());
   for (const ByteSpan entry : entries) list.insert(list.end(), entry.begin(), entry.end());

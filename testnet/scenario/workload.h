@@ -53,7 +53,8 @@ class Workload {
   /// Returns, in ascending order, the transactions that node's filled pool lacks. Costs one integer
   /// hash per transaction. A transaction without a key is in no pool.
   std::vector<std::uint32_t> get_missing_indexes(const WorkloadBlock& block, NodeIndex node) const;
-  /// Returns all other transactions as a list, in an order that is random for each node.
+  /// Returns all other transactions, in an order that is random for each node.
+  std::vector<std::uint32_t> list_pool_indexes(const WorkloadBlock& block, NodeIndex node) const;
   Bytes build_pool_list(const WorkloadBlock& block, NodeIndex node) const;
 
   /// The transactions of pool_extra_factor, which every pool has and no block contains.

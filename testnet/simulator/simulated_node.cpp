@@ -96,15 +96,13 @@ void SimulatedNode::update_pool(PoolUpdate update, Responder<Reply> responder) {
 
 void SimulatedNode::publish_block(PublishRequest request, Responder<PublishReply> responder) {
   Job upload{.kind = JobKind::kHashBlock, .byte_count = request.get_uploaded_list().size()};
-  const bool has_handles =
-      environment_.plan.scenario.workload.publish_format == PublishFormat::kHandles;
-  if (has_handles) upload.byte_count = count_handle_request_bytes(request);
+  if (request.uses_handles) upload.byte_count = count_handle_request_bytes(request);
   upload.complete = [=, this](TimePoint now) {
     if (!request.draft_id.empty()) return compose_uploaded_block(now, request, responder);
     const auto publish_body = [=, this](TimePoint time) {
       publish_uploaded_block(time, request, build_block_body(request.block->list), responder);
     };
-    if (!has_handles) return publish_body(now);
+    if (!request.uses_handles) return publish_body(now);
     process_.get_job_runner().submit_job({.kind = JobKind::kComposeBlock,
                                           .byte_count = request.block->list.size(),
                                           .complete = publish_body});
@@ -115,7 +113,7 @@ void SimulatedNode::publish_block(PublishRequest request, Responder<PublishReply
 
 std::size_t SimulatedNode::count_handle_request_bytes(const PublishRequest& request) const {
   const WorkloadBlock& block = *request.block;
-  const std::size_t first_index = request.draft_id.empty() ? 0 : block.drafted_count;
+  const std::size_t first_index = request.get_first_uploaded_index();
   std::size_t byte_count = sizeof(std::uint64_t) * (block.get_count() - first_index);
   for (const std::uint32_t index : environment_.workload.get_missing_indexes(block, node_)) {
     if (index >= first_index) byte_count += block.get_entry(index).size();

@@ -198,3 +198,24 @@ def test_unscheduled_node_exit_fails_the_run(tmp_path):
 def test_invalid_input_creates_no_output(tmp_path, arguments, tables, expected_text):
     assert expected_text in run_testnet(tmp_path, *arguments, tables=tables, expected_statuses=[2])
     assert not (tmp_path / "output").exists()
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        'transaction_order = "sorted"\nproducer_notice_s = 0.2\n[[fork]]',
+        "draft_lead_s = 0.2\npool_insertions_per_s = 5000",
+    ],
+)
+def test_blocks_are_published_by_handles(tmp_path, tables):
+    run_testnet(tmp_path, "--set=workload.publish_format=handles", tables=tables)
+    report = read_report(tmp_path)
+    assert "handles" in report["conditions"]
+    assert {block["publish_format"] for block in report["blocks"]} == {"handles"}
+
+
+def test_unknown_handles_are_replaced_by_the_whole_list(tmp_path):
+    # One-byte transactions repeat, and a repeated transaction loses its earlier handle.
+    workload = "workload={publish_format='handles',block_count=1,block_bytes=150000}"
+    assert "publishing the whole list" in run_testnet(tmp_path, f"--set={workload}")
+    assert read_report(tmp_path)["blocks"][0]["publish_format"] == "list"
