@@ -136,8 +136,9 @@ class MissFilter {
         to_fraction(key) < kRecentMissRate)
       return true;
     const Rates& rates = rates_[key & kCommonKeyBit];
-    return to_fraction(key) < rates.shared ||
-           to_fraction(mix_bits(key ^ node_seed_)) < rates.independent;
+    const bool is_shared = to_fraction(key) < rates.shared;
+    const bool is_independent = to_fraction(mix_bits(key ^ node_seed_)) < rates.independent;
+    return is_shared | is_independent;
   }
 
  private:
@@ -243,9 +244,19 @@ std::vector<std::uint32_t> Workload::get_missing_indexes(const WorkloadBlock& bl
                                                          NodeIndex node) const {
   const MissFilter filter(plan_, block.ordinal, node);
   std::vector<std::uint32_t> indexes;
-  for (std::uint32_t index = 0; index < block.get_count(); ++index) {
-    if (index >= block.keys.size() || filter.is_missing(block, index)) indexes.push_back(index);
+  // Misses are unpredictable, so a batch is collected without a branch.
+  std::array<std::uint32_t, 1'024> batch;
+  for (std::uint32_t index = 0; index < block.keys.size();) {
+    const std::size_t end = std::min(block.keys.size(), index + batch.size());
+    std::size_t count = 0;
+    for (; index < end; ++index) {
+      batch[count] = index;
+      count += filter.is_missing(block, index);
+    }
+    indexes.insert(indexes.end(), batch.begin(), batch.begin() + count);
   }
+  for (std::uint32_t index = block.keys.size(); index < block.get_count(); ++index)
+    indexes.push_back(index);
   return indexes;
 }
 

@@ -11,6 +11,7 @@ namespace blockrelay::testnet {
 
 struct CatalogEntry {
   BlockPtr block;
+  /// Has no list.
   WorkloadBlockPtr workload_block;
   /// References block.
   std::vector<ByteSpan> transactions;

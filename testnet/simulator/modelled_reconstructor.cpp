@@ -1,10 +1,21 @@
 #include "testnet/simulator/modelled_reconstructor.h"
+#include "index/early_write_queue.h"
 
 #include "compact/id_sample.h"
 #include "testnet/simulator/modelled_match_checker.h"
 
 namespace blockrelay::testnet {
 namespace {
+
+/// An early write keeps 40 B for each range, which for large blocks would be half of a modelled
+/// node's memory. One range of their bytes and their table entries takes the disk as long.
+std::vector<ByteRange> merge_ranges(std::vector<ByteRange> ranges) {
+  constexpr std::size_t kMaxRangeCount = 16'384;
+  if (ranges.size() <= kMaxRangeCount) return ranges;
+  std::size_t byte_count = 0;
+  for (const auto [begin, end] : ranges) byte_count += end - begin + kExtentTableBytes;
+  return {{0, std::min(byte_count, ranges.back().end)}};
+}
 
 class ModelledReconstructor final : public Reconstructor {
  public:
@@ -35,12 +46,14 @@ class ModelledReconstructor final : public Reconstructor {
       stream_.is_decoder_prepared = false;
       if (!had_matches && is_partial_list_useful(stream_.required_count, body_.get_list().size())) {
         partial_list = std::make_shared<PartialList>(
-            PartialList{{entry_.block, body_.get_list()}, std::move(ranges)});
+            PartialList{{entry_.block, body_.get_list()}, merge_ranges(std::move(ranges))});
       }
     }
     if (has_matches_) decode_body(input, changes);
 
     const bool is_complete = report_changed_chunks(changes);
+    // The next step that needs them has a pool, and loads them again.
+    if (has_matches_) missing_indexes_ = std::vector<std::uint32_t>();
     return {.changes = std::move(changes),
             .stream = stream_,
             .partial_list = std::move(partial_list),
@@ -50,7 +63,6 @@ class ModelledReconstructor final : public Reconstructor {
  private:
   struct Chunk {
     ChunkStatus status;
-    ChunkMask pool_misses;
     bool is_changed = false;
   };
 
@@ -122,16 +134,18 @@ class ModelledReconstructor final : public Reconstructor {
   void load_misses(const PoolSnapshot& known_transactions) {
     missing_indexes_ = get_missing_indexes_();
     remove_reused_transactions(entry_, known_transactions, missing_indexes_);
-    for (Chunk& chunk : chunks_) chunk.pool_misses.reset();
-    for (const std::uint32_t index : missing_indexes_) {
-      chunks_[index / kChunkTransactionCount].pool_misses.set(index % kChunkTransactionCount);
-    }
   }
 
   void match_chunk(std::size_t chunk_index, PartialBlockChanges& changes) {
     Chunk& chunk = chunks_[chunk_index];
     chunk.is_changed = chunk.status.has_short_ids = true;
-    add_transactions(chunk_index, chunk.status.missing & ~chunk.pool_misses, changes.matched);
+    ChunkMask matches = chunk.status.missing;
+    const std::size_t first_index = chunk_index * kChunkTransactionCount;
+    for (auto miss = std::ranges::lower_bound(missing_indexes_, first_index);
+         miss != missing_indexes_.end() && *miss < first_index + kChunkTransactionCount; ++miss) {
+      matches.reset(*miss - first_index);
+    }
+    add_transactions(chunk_index, matches, changes.matched);
   }
 
   std::vector<ByteRange> list_erased_ranges() const {

@@ -57,14 +57,17 @@ ProcessResources SimulatedNode::make_process_resources() {
       return environment_.catalog.get_entry(block_id).block;
     };
   }
+  std::unique_ptr<Transport> transport = create_paced_transport({});
+  if (has_planned_misbehavior(environment_.plan, node_)) {
+    transport = create_faulty_transport(std::move(transport), behavior_, host_.faulty_action_count);
+  }
   return {.node = node_,
           .event_loop = environment_.event_loop,
           .network = environment_.network,
           .store = store_,
           .pool = *pool_,
           .observer = *this,
-          .transport = create_faulty_transport(create_paced_transport({}), behavior_,
-                                               host_.faulty_action_count),
+          .transport = std::move(transport),
           .create_propagation =
               baseline ? create_baseline_factory(*baseline, pool_->create_baseline_codec())
                        : create_stream_factory(
@@ -161,6 +164,14 @@ void SimulatedNode::publish_uploaded_block(TimePoint now, const PublishRequest& 
 }
 
 void SimulatedNode::add_to_catalog(const BlockPtr& block, WorkloadBlockPtr workload_block) {
+  // The catalog keeps every block until the end, and needs only one copy of its list.
+  workload_block =
+      std::make_shared<WorkloadBlock>(WorkloadBlock{{.offsets = workload_block->offsets},
+                                                    workload_block->ordinal,
+                                                    workload_block->keys,
+                                                    {},
+                                                    0,
+                                                    workload_block->is_recent});
   const ByteSpan list = block->body.get_list();
   environment_.catalog.add_entry({block, std::move(workload_block), parse_transaction_list(list),
                                   compute_sha256({list}),
