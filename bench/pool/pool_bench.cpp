@@ -1,8 +1,11 @@
 // Pool operations. The arguments are the pool's transaction count and the batch size.
 #include <benchmark/benchmark.h>
 
+#include <numeric>
+
 #include "base/clock.h"
-#include "pool/transaction_pool.h"
+#include "block/body_builder.h"
+#include "pool/handle_list.h"
 #include "tests/support/blocks.h"
 
 namespace blockrelay {
@@ -113,6 +116,47 @@ void replace_block(benchmark::State& state) {
   }
 }
 
+/// A pool with handles, and a block of a random half of its transactions.
+struct HandleWorkload {
+  explicit HandleWorkload(std::size_t transaction_count) : handles(2 * transaction_count) {
+    TestRandom random(1);
+    const std::vector<Bytes> transactions = make_random_transactions(random, handles.size());
+    std::iota(handles.begin(), handles.end(), 1);
+    pool.add_transactions(std::vector<ByteSpan>(transactions.begin(), transactions.end()), handles);
+    std::ranges::shuffle(handles, random);
+    handles.resize(transaction_count);
+    body = resolve_handle_list(pool, handles, {});
+  }
+
+  TransactionPool pool{2 * kDefaultPoolBytes};
+  std::vector<PoolHandle> handles;
+  BlockBody body;
+};
+
+void build_body_from_list(benchmark::State& state) {
+  const HandleWorkload workload(state.range(0));
+  for (auto _ : state) benchmark::DoNotOptimize(build_block_body(workload.body.get_list()));
+}
+
+void build_body_from_handles(benchmark::State& state) {
+  const HandleWorkload workload(state.range(0));
+  for (auto _ : state)
+    benchmark::DoNotOptimize(resolve_handle_list(workload.pool, workload.handles, {}));
+}
+
+void find_block_handles(benchmark::State& state) {
+  const HandleWorkload workload(state.range(0));
+  std::vector<PoolHandle> handles(workload.handles.size());
+  for (auto _ : state) workload.pool.find_handles(workload.body.transaction_ids, handles);
+  if (handles != workload.handles) state.SkipWithError("the handles are wrong");
+}
+
+/// Blocks of 1, 32 and 320 MB.
+void set_block_sizes(benchmark::internal::Benchmark* benchmark) {
+  for (const int count : {4'700, 150'000, 1'500'000}) benchmark->Arg(count);
+  benchmark->Iterations(10)->MeasureProcessCPUTime()->UseRealTime()->Unit(benchmark::kMillisecond);
+}
+
 void take_snapshot(benchmark::State& state) {
   TransactionPool pool(kDefaultPoolBytes);
   pool.add_transactions(make_pool_contents(state)->body.get_list());
@@ -134,6 +178,9 @@ BENCHMARK(replace_block)
     ->Arg(1'500'000)
     ->Iterations(4)
     ->Unit(benchmark::kMillisecond);
+BENCHMARK(build_body_from_list)->Apply(set_block_sizes);
+BENCHMARK(build_body_from_handles)->Apply(set_block_sizes);
+BENCHMARK(find_block_handles)->Apply(set_block_sizes);
 BENCHMARK(take_snapshot)->Arg(200'000)->Arg(2'000'000)->Iterations(1'000);
 
 }  // namespace

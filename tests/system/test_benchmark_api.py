@@ -18,3 +18,7 @@ def test_benchmark_reports_every_operation():
     operations = list_operations("benchmark_api.py")
     assert len(operations) == 16
     assert {"insert, sequential", "publish", "read from disk", "event replay"} <= operations
+
+
+def test_handle_benchmark_reports_both_formats_and_clients():
+    assert len(list_operations("benchmark_handles.py")) == 8
