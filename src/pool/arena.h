@@ -13,6 +13,8 @@ namespace blockrelay {
 /// Thread safety: get_segment may run concurrently with one thread that calls anything.
 class PoolArena : public std::enable_shared_from_this<PoolArena> {
  public:
+  static constexpr unsigned kBoundaryField = 1, kHandleField = 2;
+
   static std::size_t get_entry_bytes(ByteSpan transaction) {
     return sizeof(Hash) + transaction.size();
   }
@@ -37,11 +39,12 @@ class PoolArena : public std::enable_shared_from_this<PoolArena> {
     return {buffer_.data() + boundaries_[index + 1], buffer_.data() + boundaries_[index]};
   }
   PoolHandle get_handle(std::uint32_t index) const { return handles_[index]; }
-  /// Without inlining, GCC finds no side effect in a prefetching function and removes the call.
+  /// Loads the ID and the selected other fields. Each of those costs a TLB miss.
+  template <unsigned kFields>
   [[gnu::always_inline]] void prefetch_entry(std::uint32_t index) const {
-    __builtin_prefetch(&get_id(index));
-    __builtin_prefetch(&boundaries_[index]);
-    __builtin_prefetch(&handles_[index]);
+    prefetch_line(&get_id(index));
+    if constexpr ((kFields & kBoundaryField) != 0) prefetch_line(&boundaries_[index]);
+    if constexpr ((kFields & kHandleField) != 0) prefetch_line(&handles_[index]);
   }
   /// For a pass over the entries in their order.
   [[gnu::always_inline]] void prefetch_successor(std::uint32_t index) const {

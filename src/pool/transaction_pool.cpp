@@ -83,7 +83,8 @@ class TransactionPool::State {
     visit_groups(0, keys.size(), [&](std::size_t begin, std::size_t count) {
       const std::lock_guard index_lock(index_mutex_);
       const std::span<const Key> group = keys.subspan(begin, count);
-      const LocationGroup locations = prefetch_entries(group);
+      const LocationGroup locations =
+          prefetch_entries<PoolArena::kBoundaryField | PoolArena::kHandleField>(group);
       for (const EntryLocation location : std::span(locations).first(count)) {
         if (location) prefetch_slots(location);
       }
@@ -97,10 +98,10 @@ class TransactionPool::State {
   }
 
   /// Calls read_entry, on several threads, with the index of each key and its entry or null.
-  template <typename Key>
+  template <unsigned kFields, typename Key>
   PoolSnapshot read_entries(std::span<const Key> keys, auto read_entry) {
     const auto read_group = [&](std::size_t begin, std::size_t count) {
-      const LocationGroup locations = prefetch_entries(keys.subspan(begin, count));
+      const LocationGroup locations = prefetch_entries<kFields>(keys.subspan(begin, count));
       for (std::size_t index = begin; index < begin + count; ++index) {
         EntryLocation location = locations[index - begin];
         if constexpr (std::is_same_v<Key, Hash>) {
@@ -148,14 +149,14 @@ class TransactionPool::State {
   }
 
   /// Returns the entries of the keys. That of an ID may be another one with the same prefix.
-  template <typename Key>
+  template <unsigned kFields, typename Key>
   LocationGroup prefetch_entries(std::span<const Key> keys) const {
     const PoolIndex& index = std::is_same_v<Key, Hash> ? id_index_ : handle_index_;
     for (const Key& key : keys) index.prefetch_slot(get_index_key(key));
     LocationGroup locations;
     for (auto location = locations.begin(); const Key& key : keys) {
       *location = index.find_entry(get_index_key(key));
-      if (*location) arenas_.get_arena(*location).prefetch_entry(location->index);
+      if (*location) arenas_.get_arena(*location).prefetch_entry<kFields>(location->index);
       ++location;
     }
     return locations;
@@ -168,7 +169,7 @@ class TransactionPool::State {
 
   void check_unused_handles(std::span<const PoolHandle> handles, std::span<const Hash> ids) const {
     visit_groups(0, handles.size(), [&](std::size_t begin, std::size_t count) {
-      const LocationGroup locations = prefetch_entries(handles.subspan(begin, count));
+      const LocationGroup locations = prefetch_entries<0>(handles.subspan(begin, count));
       for (std::size_t index = begin; index < begin + count; ++index) {
         const EntryLocation location = locations[index - begin];
         if (location && arenas_.get_id(location) != ids[index])
@@ -313,7 +314,7 @@ PoolSnapshot TransactionPool::find_transactions(std::span<const PoolHandle> hand
                                                 std::span<ByteSpan> transactions,
                                                 std::span<Hash> ids) const {
   BLOCKRELAY_CHECK(transactions.size() == handles.size() && ids.size() == handles.size());
-  return state_->read_entries(
+  return state_->read_entries<PoolArena::kBoundaryField>(
       handles, [&](std::size_t index, const PoolArena* arena, std::uint32_t entry_index) {
         transactions[index] = arena != nullptr ? arena->get_transaction(entry_index) : ByteSpan();
         if (arena != nullptr) ids[index] = arena->get_id(entry_index);
@@ -322,10 +323,10 @@ PoolSnapshot TransactionPool::find_transactions(std::span<const PoolHandle> hand
 
 void TransactionPool::find_handles(std::span<const Hash> ids, std::span<PoolHandle> handles) const {
   BLOCKRELAY_CHECK(handles.size() == ids.size());
-  state_->read_entries(ids,
-                       [&](std::size_t index, const PoolArena* arena, std::uint32_t entry_index) {
-                         handles[index] = arena != nullptr ? arena->get_handle(entry_index) : 0;
-                       });
+  state_->read_entries<PoolArena::kHandleField>(
+      ids, [&](std::size_t index, const PoolArena* arena, std::uint32_t entry_index) {
+        handles[index] = arena != nullptr ? arena->get_handle(entry_index) : 0;
+      });
 }
 
 PoolSnapshot TransactionPool::get_snapshot() const { return state_->get_snapshot(); }

@@ -1,11 +1,16 @@
 """Transaction IDs and the transaction list format."""
 
 import hashlib
+import io
+import itertools
+import struct
 from collections.abc import Iterable
 
 from .errors import MalformedDataError
 
 LENGTH_PREFIX_BYTES = 4
+LENGTH_PREFIX = struct.Struct("<I")
+ENCODING_BATCH_COUNT = 1_024
 
 
 def compute_transaction_id(transaction: bytes) -> bytes:
@@ -13,10 +18,14 @@ def compute_transaction_id(transaction: bytes) -> bytes:
 
 
 def encode_transaction_list(transactions: Iterable[bytes]) -> bytes:
-    return b"".join(
-        len(transaction).to_bytes(LENGTH_PREFIX_BYTES, "little") + transaction
-        for transaction in transactions
-    )
+    # In batches, each transaction is read from main memory once, and no Python code runs for it.
+    output, remaining = io.BytesIO(), iter(transactions)
+    while batch := list(itertools.islice(remaining, ENCODING_BATCH_COUNT)):
+        parts = 2 * batch
+        parts[::2] = map(LENGTH_PREFIX.pack, map(len, batch))
+        parts[1::2] = batch
+        output.write(b"".join(parts))
+    return output.getvalue()
 
 
 def decode_transaction_list(encoded: bytes) -> list[bytes]:
