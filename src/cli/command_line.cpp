@@ -81,13 +81,14 @@ class CommandLine {
     });
   }
 
+  void initialize_node() const {
+    check_directory_owner(arguments_.data_directory, DirectoryUse::kInitialize);
+    write_standard_output(to_hex(initialize_data_directory(arguments_.data_directory)) + "\n");
+  }
+
   void add_setup_commands() {
     add_node_command("init", "Create a node's keys and configuration, and print its ID")
-        ->callback([this] {
-          check_directory_owner(arguments_.data_directory, DirectoryUse::kInitialize);
-          write_standard_output(to_hex(initialize_data_directory(arguments_.data_directory)) +
-                                "\n");
-        });
+        ->callback([this] { initialize_node(); });
     CLI::App* keygen =
         program_.add_subcommand("keygen", "Create a producer key, and print its public key");
     keygen->add_option("--output", key_path_, "The key file, which must not exist")
@@ -100,7 +101,10 @@ class CommandLine {
   void add_run_command(const NodeExtensions& extensions) {
     CLI::App* command = add_node_command("run", "Run a node until SIGINT or SIGTERM");
     command->add_option("--config", config_path_, "Read this file instead of DIR/config.toml")
-        ->type_name("FILE");
+        ->type_name("FILE")
+        ->envname("BLOCKRELAY_CONFIG");
+    command->add_flag("--init", should_initialize_, "First do what the command init does")
+        ->envname("BLOCKRELAY_INIT");
     for (const ConfigOption& option : get_config_options()) {
       CLI::Option* flag = option.type == ConfigOption::Type::kBoolean
                               ? command->add_flag(option.get_flag(), option.description)
@@ -111,9 +115,12 @@ class CommandLine {
           [this, &option](const std::string& value) { overrides_[option.key].push_back(value); });
     }
     command->footer(
-        "Each option overrides the key in config.toml that has its name with "
-        "underscores.\n--peer and --producer are repeatable.");
+        "An option such as --api-listen overrides the variable BLOCKRELAY_API_LISTEN, which\n"
+        "overrides the key api_listen in config.toml. Repeat an option to give a list, or "
+        "separate\n"
+        "the values of a variable by commas.");
     command->callback([this, &extensions] {
+      if (should_initialize_) initialize_node();
       check_directory_owner(arguments_.data_directory, DirectoryUse::kRun);
       run_node_until_signal(load_config(arguments_.data_directory, overrides_, config_path_),
                             extensions);
@@ -193,6 +200,7 @@ class CommandLine {
   ClientArguments arguments_;
   std::string key_path_;
   std::string config_path_;
+  bool should_initialize_ = false;
   ConfigOverrides overrides_;
 };
 

@@ -1,4 +1,5 @@
-// The node's settings, and the options through which a file or the command line sets them.
+// The node's settings, and the options through which a file, the environment or the command line
+// sets them.
 #pragma once
 
 #include <functional>
@@ -32,6 +33,8 @@ struct ConfigOption {
   void (*apply_value)(NodeConfig& config, std::string_view field_name, std::string_view value);
 
   std::string get_flag() const;
+  /// Returns the name of its environment variable.
+  std::string get_variable_name() const;
 };
 
 const std::vector<ConfigOption>& get_config_options();
@@ -39,9 +42,9 @@ const std::vector<ConfigOption>& get_config_options();
 /// The values from the command line, by key. An empty list has no effect.
 using ConfigOverrides = std::map<std::string, std::vector<std::string>>;
 
-/// Takes each option from overrides, or else from the file, or else from its default. An empty
-/// config_path means config.toml in data_directory. Throws an InputError that names the flag, or
-/// the file, line and key.
+/// Takes each option from the first of these that has it: overrides, the environment, the file and
+/// its default. An empty config_path means config.toml in data_directory. Throws an InputError that
+/// names the flag, the variable, or the file, line and key.
 NodeConfig load_config(const std::string& data_directory, const ConfigOverrides& overrides,
                        const std::string& config_path = {});
 

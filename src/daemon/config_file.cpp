@@ -1,8 +1,9 @@
-// The TOML form of the options.
+// The TOML and environment forms of the options.
 #include <fmt/core.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
 #include <sstream>
 
 #include "base/whole_file.h"
@@ -62,6 +63,20 @@ void apply_scalar(NodeConfig& config, const ConfigOption& option, const std::str
   option.apply_value(config, field_name, value);
 }
 
+/// Surrounding white space is ignored, because a file with CRLF leaves it in every variable.
+void apply_variable(NodeConfig& config, const ConfigOption& option, std::string text) {
+  const std::string name = option.get_variable_name();
+  if (option.type == ConfigOption::Type::kStringList) {
+    std::ranges::replace(text, ',', ' ');
+    std::istringstream values(text);
+    for (std::string value; values >> value;) option.apply_value(config, name, value);
+    return;
+  }
+  boost::algorithm::trim(text);
+  if (text.empty()) throw InputError(name + " is empty; give it a value or unset it");
+  option.apply_value(config, name, text);
+}
+
 std::string format_example_value(const ConfigOption& option) {
   const std::string& value =
       option.default_value.empty() ? option.value_name : option.default_value;
@@ -85,29 +100,36 @@ NodeConfig load_config(const std::string& data_directory, const ConfigOverrides&
       config_path.empty() && !has_file(path) ? toml::table{} : parse_config_file(path);
   NodeConfig config;
   config.data_directory = data_directory;
+  std::size_t chain_option_count = 0;
   for (const ConfigOption& option : get_config_options()) {
     const auto flag_values = overrides.find(option.key);
+    const char* variable = std::getenv(option.get_variable_name().c_str());
     const toml::node* node = table.get(option.key);
     if (flag_values != overrides.end() && !flag_values->second.empty()) {
       for (const std::string& value : flag_values->second) {
         option.apply_value(config, option.get_flag(), value);
       }
+    } else if (variable != nullptr) {
+      apply_variable(config, option, variable);
     } else if (node == nullptr) {
       if (!option.default_value.empty())
         option.apply_value(config, option.key, option.default_value);
+      continue;
     } else if (option.type == ConfigOption::Type::kStringList && node->is_array()) {
       for (const toml::node& element : *node->as_array())
         apply_scalar(config, option, path, element);
     } else {
       apply_scalar(config, option, path, *node);
     }
+    chain_option_count += option.key == "chain" || option.key == "chain_hex";
   }
+  if (chain_option_count > 1) throw InputError("chain and chain_hex are both set; remove one");
   return config;
 }
 
 std::string format_default_config() {
   std::string text =
-      "# Settings of `blockrelay run`. A command-line option overrides the key of the same name.\n"
+      "# Settings of `blockrelay run`. A command-line option or BLOCKRELAY_KEY overrides a key.\n"
       "# Each comment shows the default, or an upper-case placeholder if the key has none.\n";
   for (const ConfigOption& option : get_config_options()) {
     text += fmt::format("\n# {}\n# {} = {}\n", option.description, option.key,

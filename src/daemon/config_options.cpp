@@ -2,7 +2,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 
+#include "daemon/chain_name.h"
 #include "daemon/config.h"
 #include "engine/engine.h"
 
@@ -46,14 +48,8 @@ HostPort parse_advertised_address(std::string_view field_name, std::string_view 
   return address;
 }
 
-void check_code_name(std::string_view field_name, std::string_view text) {
-  if (text == "random-linear") {
-    throw InputError(fmt::format(
-        "{}=\"random-linear\" was removed in 0.4.0. Upgrade step: delete this option. Nodes of "
-        "every version decode reed-solomon",
-        field_name));
-  }
-  if (text != "reed-solomon") throw_value_error(field_name, text, "reed-solomon");
+bool parse_boolean(std::string_view field_name, std::string_view text) {
+  return text == "1" || (text != "0" && parse_choice<bool>(field_name, text, {"false", "true"}));
 }
 
 using OptionType = ConfigOption::Type;
@@ -70,8 +66,16 @@ const std::vector<ConfigOption> kConfigOptions{
     {"chain", OptionType::kString, "NAME", "blockrelay",
      "Name of the chain. Nodes of different chains do not connect.",
      [](auto& config, auto name, auto value) {
-       if (value.empty()) throw_value_error(name, value, "a name");
+       check_chain_name(name, value);
        config.chain = value;
+     }},
+    {"chain_hex", OptionType::kString, "HEX", "",
+     "Bytes of the name, instead of chain, if that refuses it for an invisible or ambiguous "
+     "character.",
+     [](auto& config, auto name, auto value) {
+       if (value.empty()) throw_value_error(name, value, "the bytes of a name");
+       const Bytes bytes = parse_hex(name, value);
+       config.chain.assign(bytes.begin(), bytes.end());
      }},
     {"peer", OptionType::kStringList, "NODE_ID@HOST:PORT", "", "Peers that are redialled for ever.",
      [](auto& config, auto name, auto value) {
@@ -86,13 +90,11 @@ const std::vector<ConfigOption> kConfigOptions{
     {"no_discovery", OptionType::kBoolean, "", "false",
      "Dial only the given peers. Inbound peers are still accepted.",
      [](auto& config, auto name, auto value) {
-       config.is_discovery_enabled = !parse_choice<bool>(name, value, {"false", "true"});
+       config.is_discovery_enabled = !parse_boolean(name, value);
      }},
     {"private", OptionType::kBoolean, "", "false",
      "Like no_discovery, and also refuse every peer that is not configured.",
-     [](auto& config, auto name, auto value) {
-       config.is_private = parse_choice<bool>(name, value, {"false", "true"});
-     }},
+     [](auto& config, auto name, auto value) { config.is_private = parse_boolean(name, value); }},
     {"advertised_address", OptionType::kString, "IP:PORT", "",
      "Address that peers pass on for this node, instead of the one that they observe.",
      [](auto& config, auto name, auto value) {
@@ -137,9 +139,6 @@ const std::vector<ConfigOption> kConfigOptions{
      [](auto& config, auto name, auto value) {
        config.growth_limit.burst_bytes = parse_unsigned(name, value);
      }},
-    {"max_side_bytes", OptionType::kNumber, "BYTES", "",
-     "Has no effect. The two previous options replace it.",
-     [](auto&, auto name, auto value) { parse_unsigned(name, value); }},
     {"max_pool_bytes", OptionType::kNumber, "BYTES", "1073741824",
      "Size limit of the transaction pool. The oldest transactions are evicted first.",
      [](auto& config, auto name, auto value) {
@@ -154,8 +153,6 @@ const std::vector<ConfigOption> kConfigOptions{
     {"max_upload_mbps", OptionType::kNumber, "RATE", "",
      "Limit of the upload rate in Mbit/s. The node measures its uplink in any case.",
      [](auto& config, auto name, auto value) { config.max_upload_mbps = parse_rate(name, value); }},
-    {"code", OptionType::kString, "NAME", "", "Has no effect. The only code is reed-solomon.",
-     [](auto&, auto name, auto value) { check_code_name(name, value); }},
     {"log_level", OptionType::kString, "LEVEL", "info",
      "Lowest level that is logged: debug, info, warning or error.",
      [](auto& config, auto name, auto value) {
@@ -174,6 +171,10 @@ std::string ConfigOption::get_flag() const {
   std::string flag = "--" + key;
   std::replace(flag.begin(), flag.end(), '_', '-');
   return flag;
+}
+
+std::string ConfigOption::get_variable_name() const {
+  return "BLOCKRELAY_" + boost::algorithm::to_upper_copy(key);
 }
 
 const std::vector<ConfigOption>& get_config_options() { return kConfigOptions; }

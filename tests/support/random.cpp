@@ -7,14 +7,14 @@
 namespace blockrelay {
 
 std::vector<std::uint64_t> get_test_seeds(std::size_t default_seed_count) {
-  if (const char* seed = std::getenv("BLOCKRELAY_SEED")) return {std::stoull(seed)};
+  if (const char* seed = std::getenv("BLOCKRELAY_TEST_SEED")) return {std::stoull(seed)};
   std::vector<std::uint64_t> seeds(default_seed_count);
   std::iota(seeds.begin(), seeds.end(), 1);
   return seeds;
 }
 
 std::string describe_seed(std::uint64_t seed) {
-  return "reproduce with BLOCKRELAY_SEED=" + std::to_string(seed);
+  return "reproduce with BLOCKRELAY_TEST_SEED=" + std::to_string(seed);
 }
 
 Bytes make_random_bytes(TestRandom& random, std::size_t byte_count) {

@@ -56,7 +56,7 @@ def test_retired_producer_stores_only_its_burst(start_node, producer_key):
 
 
 def test_healed_partition_delivers_the_longer_branch(start_node):
-    node, producer = start_node(max_side_bytes=1_000_000), start_node()
+    node, producer = start_node(), start_node()
     node.publish_chain(8)
     tip_id = CHAIN_ID
     for _ in range(10):
@@ -65,7 +65,7 @@ def test_healed_partition_delivers_the_longer_branch(start_node):
     node.wait_for_status(tip_id=tip_id, ready=True, warnings=[])
 
 
-@pytest.mark.parametrize("limit", [SMALL_LIMIT, {"max_side_bytes": 1_000_000}])
+@pytest.mark.parametrize("limit", [SMALL_LIMIT, {}])
 def test_producer_beyond_its_limit_cannot_stop_another_producers_chain(
     start_node, producer_key, tmp_path, limit
 ):
