@@ -22,10 +22,11 @@ void read_network(TableReader& reader, NetworkSettings& network) {
   reader.read_number("node_count", network.node_count, {2, kMaxNodeCount});
   reader.read_range("peer_count", network.peer_count, {1, kMaxNodeCount});
   reader.read_range("uplink_mbps", network.uplink_mbps, {0.01, kMaxMbps});
+  reader.read_number("uplink_step_count", network.uplink_step_count, {2, kMaxNodeCount});
   reader.read_range("downlink_factor", network.downlink_factor, {0.01, 1'000});
   reader.read_range("queue_ms", network.queue_ms, {0, kMaxDelayMs});
   reader.read_range("rtt_ms", network.rtt_ms, {0, kMaxDelayMs});
-  reader.read_enum("rtt_model", network.rtt_model, {"uniform", "regions"});
+  reader.read_enum("rtt_model", network.rtt_model, {"uniform", "regions", "sites"});
   reader.read_number("region_count", network.region_count, {1, kMaxNodeCount});
   reader.read_range("loss_percent", network.loss_percent, kPercentLimits);
   reader.read_number("loss_burst_length", network.loss_burst_length, {1, 10'000});

@@ -18,7 +18,7 @@ struct Range {
   bool operator==(const Range&) const = default;
 };
 
-enum class RttModel { kUniform, kRegions };
+enum class RttModel { kUniform, kRegions, kSites };
 enum class TransactionSizes { kLognormal, kFixed, kPareto };
 enum class ProducerSelection { kZipf, kUniform, kSlowestUplink, kMedianUplink };
 enum class DraftUse { kPrefix, kReordered, kUnused };
@@ -87,6 +87,8 @@ struct NetworkSettings {
   double symmetric_percent = 0;
   double tcp_flow_percent = 0;
   double fair_queueing_percent = 0;
+  /// If positive, equal groups of nodes have this many evenly spaced uplink rates.
+  std::size_t uplink_step_count = 0;
   bool operator==(const NetworkSettings&) const = default;
 };
 

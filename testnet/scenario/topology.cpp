@@ -98,7 +98,8 @@ std::size_t compute_ring_distance(std::size_t region_count, NodeIndex first, Nod
   return std::min(difference, region_count - difference);
 }
 
-/// Node n is in region n % region_count. Each ring distance has an equal share of the RTT range.
+/// Node n is in region n % region_count. Each ring distance has an equal share of the RTT range,
+/// or with kSites a single RTT.
 PathProperties compute_path(const NetworkSettings& settings, std::uint64_t seed, NodeIndex first,
                             NodeIndex second) {
   const std::uint64_t pair = std::min(first, second) * kMaxNodeCount + std::max(first, second);
@@ -108,6 +109,9 @@ PathProperties compute_path(const NetworkSettings& settings, std::uint64_t seed,
     const std::size_t distance_count = settings.region_count / 2 + 1;
     position += compute_ring_distance(settings.region_count, first, second);
     position /= distance_count;
+  } else if (settings.rtt_model == RttModel::kSites) {
+    position = 1.0 * compute_ring_distance(settings.region_count, first, second) /
+               std::max<std::size_t>(1, settings.region_count / 2);
   }
   const auto [min_rtt_ms, max_rtt_ms] = settings.rtt_ms;
   const double rtt_ms = min_rtt_ms + position * (max_rtt_ms - min_rtt_ms);
@@ -155,7 +159,13 @@ Topology generate_topology(const Scenario& scenario) {
   Random random(derive_seed(scenario.seed, "uplinks"));
   for (std::size_t node = 0; node < settings.node_count; ++node) {
     const auto [min_mbps, max_mbps] = settings.uplink_mbps;
-    const double mbps = random.draw_uniform(min_mbps, max_mbps);
+    double mbps = random.draw_uniform(min_mbps, max_mbps);
+    if (const std::size_t step_count = settings.uplink_step_count; step_count > 0) {
+      // Every region gets every rate.
+      const std::size_t step =
+          (node / settings.region_count + node % settings.region_count) % step_count;
+      mbps = min_mbps + (max_mbps - min_mbps) * step / (step_count - 1);
+    }
     topology.uplink_mbps.push_back(mbps);
     topology.network.nodes.push_back(
         draw_access_link(scenario, node, from_mbps(mbps) / settings.scale));

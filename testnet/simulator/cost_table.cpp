@@ -55,7 +55,7 @@ JobCost get_avx2_job_cost(JobKind kind) {
     case JobKind::kMatchPool:
       return set_rates(0.15, 0.9, 0.2);
     case JobKind::kPrepareDecoder:
-      return set_rates(0.1, 1.0, 0);
+      return set_rates(0.1, 1.0, 1.0);
     case JobKind::kRecoverBlock:
       return set_rates(0.05, 0.65, 0);
     default:
@@ -70,6 +70,7 @@ const CostTable kGfniCosts{.packet_receive = 4us,
                            .signature_check = 77us,
                            .descriptor_check = 7us,
                            .loop_iteration = 20us,
+                           .handle_gathering = {.serial_ms_per_mb = 0.3, .parallel_ms_per_mb = 0.5},
                            .pool_update = {.serial_ms_per_mb = 2.6},
                            .get_job_cost = get_gfni_job_cost};
 
@@ -78,6 +79,7 @@ const CostTable kAvx2Costs{.packet_receive = 10us,
                            .signature_check = 77us,
                            .descriptor_check = 7us,
                            .loop_iteration = 30us,
+                           .handle_gathering = {.serial_ms_per_mb = 0.3, .parallel_ms_per_mb = 0.5},
                            .pool_update = {.serial_ms_per_mb = 2.6},
                            .get_job_cost = get_avx2_job_cost};
 

@@ -12,8 +12,8 @@ constexpr Duration kTimerLatency = 50us;
 constexpr Duration kProcessStartTime = 30ms;
 /// A worker's scheduler weight over that of a normal thread; see configure_background_thread.
 constexpr double kWorkerWeight = 1;
-/// The node recycles the buffers of jobs up to this Job::byte_count.
-constexpr std::size_t kMaxRecycledJobBytes = 64 << 20;
+/// Before its first block, a node has resident buffers for jobs up to this Job::byte_count.
+constexpr std::size_t kMaxPrefaultedJobBytes = 64 << 20;
 
 /// A rate applies to Job::byte_count. The serial, parallel and disk parts run in that order.
 struct JobCost {
@@ -21,7 +21,8 @@ struct JobCost {
   double serial_ms_per_mb = 0;
   /// CPU time that is divided among cores by the rule of run_in_parallel.
   double parallel_ms_per_mb = 0;
-  /// Added to the parallel part above kMaxRecycledJobBytes.
+  /// Added to the parallel part above kMaxPrefaultedJobBytes, for the bytes that exceed the node's
+  /// largest earlier block.
   double page_fault_ms_per_mb = 0;
   /// Includes fsync. A node's disk serves one job at a time.
   double disk_fixed_ms = 0;
@@ -41,6 +42,8 @@ struct CostTable {
   Duration descriptor_check;
   /// One iteration of the event loop, including the wake-up.
   Duration loop_iteration;
+  /// Resolves a publish call's handles, copies the block's list and computes its root.
+  JobCost handle_gathering;
   /// The rates apply to the bytes of the added and of the removed transactions.
   JobCost pool_update;
   JobCost (*get_job_cost)(JobKind kind);

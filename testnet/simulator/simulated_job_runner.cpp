@@ -39,8 +39,13 @@ SimulatedJobRunner::SimulatedJobRunner(const TimePoint& now, const SimulatedMach
 }
 
 void SimulatedJobRunner::submit_job(Job job) {
-  const JobKind kind = job.kind;
-  queue_job(std::move(job), machine_.get_costs().get_job_cost(kind), select_pool(kind));
+  const JobCost cost = machine_.get_costs().get_job_cost(job.kind);
+  submit_job(std::move(job), cost);
+}
+
+void SimulatedJobRunner::submit_job(Job job, const JobCost& cost) {
+  const PoolIndex pool_index = select_pool(job.kind);
+  queue_job(std::move(job), cost, pool_index);
 }
 
 void SimulatedJobRunner::submit_pool_update(std::size_t byte_count,
@@ -132,11 +137,12 @@ void SimulatedJobRunner::advance_to_now() {
 bool SimulatedJobRunner::start_next_part(Task& task) {
   const JobCost& cost = task.cost;
   const std::size_t byte_count = task.job.byte_count;
-  const double parallel_ms_per_mb =
-      cost.parallel_ms_per_mb + (byte_count > kMaxRecycledJobBytes ? cost.page_fault_ms_per_mb : 0);
-  if (task.part == Part::kSerial && parallel_ms_per_mb > 0) {
+  if (task.part == Part::kSerial && cost.parallel_ms_per_mb > 0) {
+    const bool is_resident = byte_count <= std::max(kMaxPrefaultedJobBytes, recycled_bytes_);
     task.part = Part::kParallel;
-    task.remaining_s = compute_cost_s(0, parallel_ms_per_mb, byte_count);
+    task.remaining_s = compute_cost_s(0, cost.parallel_ms_per_mb, byte_count) +
+                       compute_cost_s(0, cost.page_fault_ms_per_mb,
+                                      is_resident ? 0 : byte_count - recycled_bytes_);
     return true;
   }
   if (task.part == Part::kDisk || cost.disk_fixed_ms == 0) return false;

@@ -23,6 +23,8 @@ class SimulatedJobRunner final : public JobRunner {
                      Duration max_extra_delay, std::uint64_t seed);
 
   void submit_job(Job job) override;
+  /// Charges cost instead of that of job.kind.
+  void submit_job(Job job, const JobCost& cost);
   /// Charges the work of an API thread, and then calls complete like a job's completion.
   void submit_pool_update(std::size_t byte_count, std::function<void(TimePoint)> complete);
 
@@ -32,6 +34,11 @@ class SimulatedJobRunner final : public JobRunner {
   void complete_elapsed_jobs();
   /// Runs the unfinished jobs that write to the disk, without completing them.
   void run_pending_writes();
+
+  /// Later jobs reuse the buffers of a block of this size, without page faults.
+  void recycle_buffers(std::size_t list_bytes) {
+    recycled_bytes_ = std::max(recycled_bytes_, list_bytes);
+  }
 
   /// Applies from now on.
   void set_network_thread_running(bool is_running);
@@ -83,6 +90,7 @@ class SimulatedJobRunner final : public JobRunner {
   /// Indexed by whether the network thread runs.
   std::array<CoreShares, 2> shares_;
   TimePoint disk_idle_time_;
+  std::size_t recycled_bytes_ = 0;
   /// disk_s includes the time until disk_idle_time_.
   NodeUsage usage_;
 };

@@ -106,9 +106,11 @@ void SimulatedNode::publish_block(PublishRequest request, Responder<PublishReply
       publish_uploaded_block(time, request, build_block_body(request.block->list), responder);
     };
     if (!request.uses_handles) return publish_body(now);
-    process_.get_job_runner().submit_job({.kind = JobKind::kComposeBlock,
-                                          .byte_count = request.block->list.size(),
-                                          .complete = publish_body});
+    process_.get_job_runner().submit_job(
+        {.kind = JobKind::kComposeBlock,
+         .byte_count = request.block->list.size(),
+         .complete = publish_body},
+        make_simulated_machine(environment_.plan, node_).get_costs().handle_gathering);
   };
   process_.post_request(
       [this, upload](TimePoint) { process_.get_job_runner().submit_job(upload); });
@@ -313,6 +315,7 @@ void SimulatedNode::handle_events(TimePoint now, std::span<const BlockEvent> eve
 }
 
 void SimulatedNode::handle_block_summary(const BlockSummary& summary) {
+  process_.get_job_runner().recycle_buffers(summary.header.header.get_list_bytes());
   statistics_.blocks.push_back(make_block_trace(summary));
 }
 

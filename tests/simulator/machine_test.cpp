@@ -54,6 +54,24 @@ TEST(SimulatedJobRunner, RunningNetworkThreadDelaysAJobOnItsCore) {
               runner.get_network_thread_share(), 1e-4);
 }
 
+TEST(SimulatedJobRunner, OnlyTheFirstLargeBlockPaysForPageFaults) {
+  TimePoint now;
+  SimulatedJobRunner runner(now, {.core_count = 2}, /*max_extra_delay=*/0s, /*seed=*/1);
+  const auto measure_s_per_byte = [&](std::size_t byte_count) {
+    const TimePoint start_time = now;
+    runner.submit_job({.kind = JobKind::kPrepareDecoder, .byte_count = byte_count});
+    while (runner.get_next_event_time() != kNoDeadline) {
+      now = runner.get_next_event_time();
+      runner.complete_elapsed_jobs();
+    }
+    return to_seconds(now - start_time) / byte_count;
+  };
+  const double small_cost = measure_s_per_byte(32'000'000);
+  EXPECT_GT(measure_s_per_byte(320'000'000) / small_cost, 1.5);
+  runner.recycle_buffers(320'000'000);
+  EXPECT_NEAR(measure_s_per_byte(320'000'000) / small_cost, 1, 0.01);
+}
+
 TEST(CoreShares, ThreadsPreferAnIdleCore) {
   EXPECT_EQ(compute_core_shares(2, {.busy_count = 1, .worker_count = 1}, 0.25).worker, 1);
   const CoreShares shares = compute_core_shares(2, {2, 2, /*has_network_thread=*/true}, 1);

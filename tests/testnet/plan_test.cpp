@@ -151,5 +151,18 @@ TEST(Plan, DrawsEachDiskRateFromItsRange) {
   }
 }
 
+TEST(Topology, SitesAndUplinkStepsAreExact) {
+  const Topology topology =
+      create_test_plan(
+          {"network={node_count=48, rtt_model='sites', rtt_ms=[20, 200], uplink_step_count=4}"})
+          .topology;
+  for (const auto& [peer, rtt] : {std::pair{6, 20ms}, {5, 80ms}, {2, 140ms}, {3, 200ms}}) {
+    EXPECT_EQ(2 * topology.network.get_path(0, peer).one_way_delay, rtt);
+  }
+  for (const double mbps : {50, 100, 150, 200}) {
+    EXPECT_EQ(std::ranges::count(topology.uplink_mbps, mbps), 12);
+  }
+}
+
 }  // namespace
 }  // namespace blockrelay::testnet
