@@ -1,6 +1,6 @@
 #include "daemon/metrics.h"
 
-#include <prometheus/text_serializer.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -11,9 +11,8 @@
 namespace blockrelay {
 namespace {
 
-using prometheus::ClientMetric;
-using prometheus::MetricType;
-using MetricLabels = std::vector<ClientMetric::Label>;
+/// Names and values, which like the help texts contain nothing that needs an escape.
+using MetricLabels = std::vector<std::pair<std::string_view, std::string>>;
 
 /// Each is a bound of DurationHistogram.
 constexpr std::array<Duration, 10> kHopDelayBounds{20us, 50us, 100us, 250us, 500us,
@@ -24,47 +23,67 @@ constexpr std::array<Duration, 16> kStageBounds{
 /// A node with one peer loses the network with it. Four peers tolerate several faulty ones.
 constexpr std::size_t kMinExpectedPeerCount = 2, kMaxExpectedPeerCount = 4;
 
+/// Writes Prometheus' text format.
 class MetricList {
  public:
   void add_counter(std::string_view name, std::string_view help, double value,
-                   MetricLabels labels = {}) {
-    add_metric(name, help, MetricType::Counter, std::move(labels)).counter.value = value;
+                   const MetricLabels& labels = {}) {
+    add_sample(get_family(name, help, "counter"), "", labels, value);
   }
 
   void add_gauge(std::string_view name, std::string_view help, double value,
-                 MetricLabels labels = {}) {
-    add_metric(name, help, MetricType::Gauge, std::move(labels)).gauge.value = value;
+                 const MetricLabels& labels = {}) {
+    add_sample(get_family(name, help, "gauge"), "", labels, value);
   }
 
   void add_histogram(std::string_view name, std::string_view help, const DurationHistogram& source,
                      std::span<const Duration> bounds, MetricLabels labels = {}) {
-    auto& histogram = add_metric(name, help, MetricType::Histogram, std::move(labels)).histogram;
-    histogram.sample_count = source.get_sample_count();
-    histogram.sample_sum = to_seconds(source.get_sum());
+    Family& family = get_family(name, help, "histogram");
+    add_sample(family, "_count", labels, source.get_sample_count());
+    add_sample(family, "_sum", labels, to_seconds(source.get_sum()));
+    std::string& bound_text = labels.emplace_back("le", "").second;
     std::uint64_t cumulative_count = 0;
     std::size_t bucket_index = 0;
     for (const Duration bound : bounds) {
       for (; DurationHistogram::get_upper_bound(bucket_index) <= bound; ++bucket_index) {
         cumulative_count += source.get_bucket_count(bucket_index);
       }
-      histogram.bucket.push_back({cumulative_count, to_seconds(bound)});
+      bound_text = fmt::to_string(to_seconds(bound));
+      add_sample(family, "_bucket", labels, cumulative_count);
     }
-    histogram.bucket.push_back({histogram.sample_count, std::numeric_limits<double>::infinity()});
+    bound_text = "+Inf";
+    add_sample(family, "_bucket", labels, source.get_sample_count());
   }
 
-  std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
+  std::string format_text() const {
+    std::string text;
+    for (const Family& family : families_) text += family.lines;
+    return text;
+  }
 
  private:
-  ClientMetric& add_metric(std::string_view name, std::string_view help, MetricType type,
-                           MetricLabels labels) {
+  struct Family {
+    std::string name;
+    std::string lines;
+  };
+
+  Family& get_family(std::string_view name, std::string_view help, std::string_view type) {
     const std::string full_name = std::string("blockrelay_").append(name);
-    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
-    if (family == families_.end())
-      family = families_.insert(family, {full_name, std::string(help), type});
-    return family->metric.emplace_back(ClientMetric{std::move(labels)});
+    const auto family = std::ranges::find(families_, full_name, &Family::name);
+    if (family != families_.end()) return *family;
+    return families_.emplace_back(
+        Family{full_name, fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", full_name, help, type)});
   }
 
-  std::vector<prometheus::MetricFamily> families_;
+  static void add_sample(Family& family, std::string_view suffix, const MetricLabels& labels,
+                         double value) {
+    family.lines.append(family.name).append(suffix);
+    for (char separator = '{'; const auto& [name, text] : labels)
+      family.lines += fmt::format(R"({}{}="{}")", std::exchange(separator, ','), name, text);
+    family.lines += fmt::format("{} {}\n", labels.empty() ? "" : "}", value);
+  }
+
+  std::vector<Family> families_;
 };
 
 void add_counters(MetricList& metrics, const NodeReport& report) {
