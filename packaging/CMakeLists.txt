@@ -1,5 +1,4 @@
 include(GNUInstallDirs)
-include(development.cmake)
 
 function(install_compressed_file source name destination)
   set(output ${CMAKE_CURRENT_BINARY_DIR}/${name}.gz)
@@ -24,17 +23,13 @@ install_compressed_file(${PROJECT_SOURCE_DIR}/CHANGELOG.md changelog ${CMAKE_INS
 install_compressed_file(${CMAKE_CURRENT_SOURCE_DIR}/blockrelay.1 blockrelay.1
   ${CMAKE_INSTALL_MANDIR}/man1)
 
-set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The blockrelay authors <maintainers@blockrelay.invalid>"
   CACHE STRING "The package's Maintainer field")
-set(CPACK_PACKAGE_DESCRIPTION
-  "Relays large blocks between the nodes of a ledger, reconstructing each block
-from the local transaction pool and erasure-coded symbols from peers.")
 set(CPACK_STRIP_FILES ON)
-set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
-set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, python3 (>= 3.11)")
-set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+if(BLOCKRELAY_STATIC)
+  include(archive.cmake)
+else()
+  include(development.cmake)
+  include(debian.cmake)
+endif()
 include(CPack)

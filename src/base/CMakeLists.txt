@@ -1,1 +1,5 @@
-add_blockrelay_library(base fmt::fmt Boost::headers Threads::Threads)
+set(fmt_target fmt::fmt)
+if(BLOCKRELAY_STATIC)
+  set(fmt_target fmt::fmt-header-only)
+endif()
+add_blockrelay_library(base ${fmt_target} Boost::headers Threads::Threads)

@@ -1,6 +1,11 @@
 find_package(nlohmann_json REQUIRED)
-pkg_check_modules(daemon_libraries REQUIRED IMPORTED_TARGET spdlog tomlplusplus prometheus-cpp-core
-  libutf8proc)
+pkg_check_modules(utf8proc REQUIRED IMPORTED_TARGET libutf8proc)
 add_blockrelay_library(daemon blockrelay_api)
-target_link_libraries(blockrelay_daemon
-  PRIVATE nlohmann_json::nlohmann_json PkgConfig::daemon_libraries)
+target_link_libraries(blockrelay_daemon PRIVATE nlohmann_json::nlohmann_json PkgConfig::utf8proc)
+if(BLOCKRELAY_STATIC)
+  # Debian has no static spdlog and toml++, so their headers supply the code.
+  target_compile_definitions(blockrelay_daemon PRIVATE SPDLOG_FMT_EXTERNAL)
+else()
+  pkg_check_modules(daemon_libraries REQUIRED IMPORTED_TARGET spdlog tomlplusplus)
+  target_link_libraries(blockrelay_daemon PRIVATE PkgConfig::daemon_libraries)
+endif()

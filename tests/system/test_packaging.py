@@ -107,9 +107,18 @@ def test_packaged_ledger_is_found_as_documented(package_prefix, tmp_path):
     assert (tmp_path / "ledger.sqlite").exists()
 
 
-def test_embedded_ledger_builds_against_the_cmake_package(package_prefix, tmp_path):
+def test_embedded_ledger_builds_against_the_development_package(
+    package_path, package_prefix, tmp_path
+):
+    (library_path,) = package_path.parent.glob("libblockrelay-dev_*.deb")
+    run_command("lintian", "--fail-on=error", library_path)
+    run_command("dpkg-deb", "--extract", library_path, tmp_path)
+    prefix = tmp_path / "prefix"
     run_command(
-        "cmake", "--install", BUILD_DIRECTORY, "--component=development", "--prefix", tmp_path
+        "cmake", "--install", BUILD_DIRECTORY, "--component=development", "--prefix", prefix
+    )
+    assert set(map(os.path.basename, list_files(prefix))) == set(
+        map(os.path.basename, list_files(tmp_path / "usr"))
     )
     source_directory = package_prefix / "share/blockrelay/examples/embedded_ledger"
     build_directory = tmp_path / "build"
@@ -118,7 +127,7 @@ def test_embedded_ledger_builds_against_the_cmake_package(package_prefix, tmp_pa
         "-GNinja",
         "-B",
         build_directory,
-        f"-DCMAKE_PREFIX_PATH={tmp_path}",
+        f"-DCMAKE_PREFIX_PATH={tmp_path}/usr",
         source_directory,
     )
     run_command("cmake", "--build", build_directory)
