@@ -50,9 +50,9 @@ void BlockSource::handle_read_result(TimePoint now, const ReadKey& key, DiskRead
   const auto entry = running_reads_.extract(key);
   BLOCKRELAY_CHECK(!entry.empty());
   const auto& [read, owner] = entry.mapped();
+  result.chunk_bytes = result.chunk.get_byte_count();
   budget_.finish_read(
-      now, owner,
-      kFixedWorkBytes + result.chunk.get_byte_count() + result.chunk_roots.size() * sizeof(Hash));
+      now, owner, kFixedWorkBytes + result.chunk_bytes + result.chunk_roots.size() * sizeof(Hash));
   *read = std::move(result);
   read->is_complete = true;
 }

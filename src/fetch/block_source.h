@@ -14,6 +14,8 @@ struct DiskRead {
   bool is_complete = false;
   std::vector<Hash> chunk_roots;
   ChunkContents chunk;
+  /// 0 until the read is complete.
+  std::size_t chunk_bytes = 0;
   /// Sized when the job that fills it is submitted. chunk.ids references it after that job.
   std::vector<Hash> transaction_ids;
 };

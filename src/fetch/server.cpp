@@ -14,8 +14,11 @@ constexpr std::size_t kMaxBytesPerPoll = 256 << 10;
 constexpr Duration kMaxUnsentTime = 10ms;
 /// Bounds the memory of a link's unacknowledged replies.
 constexpr std::size_t kMaxQueuedBytes = 8 << 20;
-/// The requests of a link whose data is loaded in advance, which hides the disk's latency.
-constexpr std::size_t kReadAheadCount = 4;
+/// The requests of a link whose data is loaded in advance, which hides the latency of the disk and
+/// of hashing. The bytes limit those beyond the minimum, because a chunk can have 512 MiB.
+constexpr std::size_t kMinReadAheadCount = 4;
+constexpr std::size_t kMaxReadAheadCount = 32;
+constexpr std::size_t kMaxReadAheadBytes = 2 << 20;
 /// Trades one chunk's memory against reading it again for a slow client's next mask.
 constexpr Duration kReadRetentionTime = 2s;
 /// Precedes all other keys of RequestQueue::requests, whose replies can outlast an audit's timeout.
@@ -32,7 +35,7 @@ void FetchServer::handle_request(TimePoint now, LinkId link_id, const FetchReque
   RequestQueue& queue = queues_[link_id];
   check_range("outstanding_request_count", queue.requests.size() + 1, 1,
               kMaxOutstandingRequestCount);
-  // One request with priority limits a link's loaded payloads to kReadAheadCount + 1.
+  // One request with priority limits a link's loaded payloads to kMaxReadAheadCount + 1.
   const bool has_priority =
       request.request_id >= kFirstAuditRequestId && !queue.requests.contains(kAuditRequestNumber);
   const std::uint64_t number = has_priority ? kAuditRequestNumber : ++request_count_;
@@ -101,12 +104,18 @@ void FetchServer::serve_queue(TimePoint now, LinkId link_id, RequestQueue& queue
 }
 
 void FetchServer::load_payloads(TimePoint now, LinkId link_id, RequestQueue& queue) {
-  std::size_t loaded_count = 0;
+  std::size_t loaded_count = 0, loaded_bytes = 0;
   for (auto& [number, queued] : queue.requests) {
-    if (loaded_count++ == kReadAheadCount) break;
+    if (loaded_count >=
+        (loaded_bytes < kMaxReadAheadBytes ? kMaxReadAheadCount : kMinReadAheadCount))
+      break;
     if (!queued.payload) {
       queued.payload = source_.load_payload(now, link_id, queued.request, queued.disk_read);
     }
+    // A budget has refused the request. Only chunks from disk gain from a longer read-ahead.
+    if (!queued.payload && !queued.disk_read) break;
+    ++loaded_count;
+    loaded_bytes += queued.disk_read ? queued.disk_read->chunk_bytes : kMaxReadAheadBytes;
   }
 }
 
