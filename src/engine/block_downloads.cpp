@@ -25,7 +25,7 @@ void BlockTracker::start_downloads(TimePoint now, const std::multimap<PublicKey,
   assign_sponsors(gaps);
   grant_reservations();
   const ProducerBudget::Usage unsaved = save_budget_.get_total_usage();
-  DownloadWindow window(unsaved.block_count, unsaved.byte_count, is_pool_effective_);
+  DownloadWindow window(unsaved.block_count, unsaved.byte_count);
   std::vector<Record*> candidates;
   for (auto& [block, record] : records_) {
     if (record.state < State::kAssembling) update_delay(record);

@@ -27,7 +27,7 @@ constexpr Duration kMaxSupplyDuration = 90s;
 /// matching costs a round trip.
 constexpr std::uint64_t kCatchUpDepth = 8;
 /// A whole download window, so a catch-up drops no block.
-constexpr ProducerBudget::Usage kMaxUnsavedUsage{256, DownloadWindow::kMaxMatchedBytes};
+constexpr ProducerBudget::Usage kMaxUnsavedUsage{256, DownloadWindow::kMaxBytes};
 
 }  // namespace
 
@@ -151,7 +151,9 @@ void BlockTracker::handle_verified_block(TimePoint now, const BlockPtr& block,
   Record& record = get_record(block->block_id, State::kAssembling);
   record_fetch_time(record, fetch_time);
   if (record.summary.origin == BlockOrigin::kSynchronisation) last_fetch_time_ = now;
-  if (const std::uint64_t total_bytes = block->header.transaction_bytes) {
+  // During a catch-up, the pool has the newest blocks but not the next ones.
+  if (const std::uint64_t total_bytes = block->header.transaction_bytes;
+      total_bytes > 0 && block->header.height < index_.get_tip().height + kCatchUpDepth) {
     is_pool_effective_ = 2 * statistics.missing_bytes < total_bytes;
   }
   record.summary.assembly = statistics;

@@ -272,7 +272,7 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   bool has_new_rejections_ = false;
   TimePoint last_fetch_time_ = kDistantPast;
   TimePoint last_slow_stream_time_ = kDistantPast;
-  /// The pool supplied most of the latest block since this process started.
+  /// The pool supplied most of the latest block near the tip since this process started.
   bool is_pool_effective_ = false;
 };
 

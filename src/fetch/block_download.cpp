@@ -5,8 +5,6 @@
 namespace blockrelay {
 namespace {
 
-/// A smaller block arrives sooner in full than after a round trip for its short IDs.
-constexpr std::size_t kMinShortIdListBytes = 128 << 10;
 /// The time for which a peer is not asked for a block that it has announced and refused.
 constexpr Duration kRefusalBackoff = 1s;
 /// Approximates the framing of a request and its reply.
@@ -32,10 +30,9 @@ std::optional<LinkId> BlockDownload::find_sole_holder() const {
   return holder;
 }
 
-void BlockDownload::start_fetch(FetchMode mode) {
+void BlockDownload::start_fetch(TimePoint now, FetchMode mode) {
   is_fetching_ = true;
-  matches_.start_fetch(chunk_count_, mode == FetchMode::kMatched &&
-                                         get_header().get_list_bytes() >= kMinShortIdListBytes);
+  matches_.start_fetch(now, mode == FetchMode::kMatched);
   requestable_chunks_.resize(chunk_count_);
   started_chunks_.resize(chunk_count_);
   for (std::size_t index = 0; index < chunk_count_; ++index) update_chunk(index);
@@ -164,9 +161,8 @@ void BlockDownload::add_short_ids(TimePoint now, FetchedShortIds reply) {
 void BlockDownload::handle_timeout(TimePoint now) {
   if (!is_fetching_) return;
   match_due_replies(now);
-  if (std::exchange(has_recent_request_, false) &&
-      get_header().get_list_bytes() >= kMinShortIdListBytes)
-    matches_.plan_next_pass(now, requestable_chunks_ - started_chunks_);
+  matches_.plan_next_pass(now, requestable_chunks_ - started_chunks_,
+                          std::exchange(has_recent_request_, false));
 }
 
 void BlockDownload::match_due_replies(TimePoint now) {

@@ -20,6 +20,9 @@ class BlockDownload {
   BlockAssembly& get_assembly() const { return assembly_; }
   const Header& get_header() const { return assembly_.get_header().header; }
   bool is_fetching() const { return is_fetching_; }
+  bool has_unrequested_sample() const {
+    return matches_.is_sampling() && requestable_chunks_.intersects(matches_.get_needed_chunks());
+  }
   bool is_holder(LinkId link_id) const;
   /// Returns whether the peer has refused data that it had announced.
   bool has_refused(LinkId link_id) const {
@@ -28,7 +31,7 @@ class BlockDownload {
   /// Empty unless exactly one peer has the whole block.
   std::optional<LinkId> find_sole_holder() const;
 
-  void start_fetch(FetchMode mode);
+  void start_fetch(TimePoint now, FetchMode mode);
   void add_holder(LinkId link_id);
   /// Ignores chunks that the block does not have. Returns whether any chunk is new.
   bool add_announcement(LinkId link_id, const ChunkAnnouncement& announcement);

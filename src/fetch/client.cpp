@@ -71,7 +71,7 @@ void FetchClient::start_fetch(TimePoint now, const BlockId& block_id, FetchMode 
   for (const auto& [link_id, pipeline] : pipelines_) {
     if (!block->download.is_holder(link_id)) send_interest(*block, link_id, InterestLevel::kChunks);
   }
-  block->download.start_fetch(mode);
+  block->download.start_fetch(now, mode);
   scheduler_.add_download(block->download);
   send_requests(now);
 }

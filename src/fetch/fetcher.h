@@ -25,7 +25,8 @@ struct FetchConfig {
 
 enum class FetchMode {
   kMatched,  ///< Requests short IDs, and then only what the pool lacks.
-  kWhole,    ///< Saves that round trip, for a block that the pool probably lacks.
+  kWhole,    ///< Saves that round trip, and the short IDs, unless a sample finds the block in the
+             ///< pool.
 };
 
 /// Totals since the node started.

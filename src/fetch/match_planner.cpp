@@ -2,9 +2,13 @@
 
 #include <utility>
 
+#include "block/merkle.h"
+
 namespace blockrelay {
 namespace {
 
+/// A smaller block arrives sooner in full than after a round trip for its short IDs.
+constexpr std::size_t kMinShortIdListBytes = 128 << 10;
 /// Replies are matched at once if the pool has at most this many entries for each short ID. A lower
 /// value saves hashing, and requests the first misses later.
 constexpr std::size_t kMaxPoolEntriesPerShortId = 8;
@@ -21,10 +25,14 @@ constexpr std::size_t kMinSampleMissCount = kChunkTransactionCount / 4;
 
 }  // namespace
 
-void MatchPlanner::start_fetch(std::size_t chunk_count, bool is_matched) {
-  if (is_matched) pool_count_ = assembly_.count_known_transactions();
-  needed_chunks_.resize(chunk_count, pool_count_ > 0);
-  collected_chunks_.resize(chunk_count);
+void MatchPlanner::start_fetch(TimePoint now, bool is_matched) {
+  const Header& header = assembly_.get_header().header;
+  needed_chunks_.resize(get_chunk_count(header.transaction_count));
+  collected_chunks_.resize(needed_chunks_.size());
+  if (!is_matched) return start_sample(now, /*chunk_index=*/0);
+  if (header.get_list_bytes() < kMinShortIdListBytes) return;
+  pool_count_ = assembly_.count_known_transactions();
+  if (pool_count_ > 0) needed_chunks_.set();
 }
 
 void MatchPlanner::update_chunk(std::size_t chunk_index, const ChunkStatus& status) {
@@ -57,7 +65,7 @@ std::vector<std::size_t> MatchPlanner::match_due_replies(TimePoint now) {
   return chunk_indexes;
 }
 
-void MatchPlanner::plan_next_pass(TimePoint now, const ChunkSet& idle_chunks) {
+void MatchPlanner::plan_next_pass(TimePoint now, const ChunkSet& idle_chunks, bool is_downloading) {
   if (needed_chunks_.any() || !replies_.empty() || idle_chunks.none()) return;
   const std::size_t matched_count = assembly_.get_statistics().matched_transaction_count;
   if (confirming_count_ && matched_count >= *confirming_count_) {
@@ -68,15 +76,24 @@ void MatchPlanner::plan_next_pass(TimePoint now, const ChunkSet& idle_chunks) {
   }
   const Duration interval =
       std::max<Duration>(kMinSampleInterval, pool_count_ * kSampleIntervalPerPoolEntry);
-  if (now < match_time_ + interval) return;
+  if (is_downloading && now >= match_time_ + interval) start_sample(now, idle_chunks.find_first());
+}
+
+void MatchPlanner::start_sample(TimePoint now, std::size_t chunk_index) {
   match_time_ = now;
-  const std::size_t index = idle_chunks.find_first();
-  if (assembly_.get_chunk_status(index).missing.count() < kMinSampleMissCount) return;
+  const std::size_t list_bytes = assembly_.get_header().header.get_list_bytes();
+  if (list_bytes < kMinShortIdListBytes ||
+      assembly_.get_chunk_status(chunk_index).missing.count() < kMinSampleMissCount)
+    return;
   const std::size_t pool_count = assembly_.count_known_transactions();
-  if (std::exchange(pool_count_, pool_count) == pool_count || pool_count == 0) return;
+  // Hashing a pool entry takes about as long as receiving a byte at 1 Gbit/s.
+  if (std::exchange(pool_count_, pool_count) == pool_count || pool_count == 0 ||
+      pool_count > list_bytes)
+    return;
   is_first_pass_ = false;
-  confirming_count_ = matched_count + kMinSampleMissCount / 2;
-  needed_chunks_.set(index);
+  confirming_count_ =
+      assembly_.get_statistics().matched_transaction_count + kMinSampleMissCount / 2;
+  needed_chunks_.set(chunk_index);
 }
 
 }  // namespace blockrelay

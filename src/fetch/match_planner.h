@@ -21,10 +21,11 @@ class MatchPlanner {
   /// assembly must outlive this object.
   explicit MatchPlanner(BlockAssembly& assembly) : assembly_(assembly) {}
 
-  /// Precedes all other calls. Starts the first pass if is_matched.
-  void start_fetch(std::size_t chunk_count, bool is_matched);
+  /// Precedes all other calls. Starts a pass over the whole block if is_matched, or else a sample.
+  void start_fetch(TimePoint now, bool is_matched);
   /// The chunks whose short IDs have yet to arrive.
   const ChunkSet& get_needed_chunks() const { return needed_chunks_; }
+  bool is_sampling() const { return confirming_count_.has_value(); }
   /// Returns true if the chunk's short IDs have arrived, and await their match.
   bool is_collected(std::size_t chunk_index) const { return collected_chunks_[chunk_index]; }
   /// Removes the chunk from the pass if status shows that a match would gain nothing.
@@ -34,11 +35,13 @@ class MatchPlanner {
 
   /// Passes the collected replies to the assembly if they are due. Returns their chunks.
   std::vector<std::size_t> match_due_replies(TimePoint now);
-  /// Call periodically while transactions are being requested. idle_chunks have missing
-  /// transactions, of which none has been requested.
-  void plan_next_pass(TimePoint now, const ChunkSet& idle_chunks);
+  /// Call periodically. idle_chunks have missing transactions, of which none has been requested. A
+  /// further sample is taken only if is_downloading.
+  void plan_next_pass(TimePoint now, const ChunkSet& idle_chunks, bool is_downloading);
 
  private:
+  void start_sample(TimePoint now, std::size_t chunk_index);
+
   BlockAssembly& assembly_;
   ChunkSet needed_chunks_, collected_chunks_;
   std::vector<FetchedShortIds> replies_;

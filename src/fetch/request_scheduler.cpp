@@ -144,14 +144,18 @@ void RequestScheduler::replace_slow_requests(TimePoint now) {
 }
 
 bool RequestScheduler::send_next_request(TimePoint now, RequestPipeline& pipeline) {
-  for (auto entry = downloads_.begin(); entry != downloads_.end(); ++entry) {
-    const auto request = entry->download->select_request(now, pipeline.get_link_id(),
-                                                         pipeline.get_target_reply_bytes());
-    if (!request) continue;
-    send_request(now, pipeline, *entry->download, *request);
-    std::rotate(entry, entry + 1,
-                std::ranges::upper_bound(downloads_, entry->rank, {}, &RankedDownload::rank));
-    return true;
+  // A sample is small, and decides how its block is requested when its turn comes.
+  for (const bool requires_sample : {true, false}) {
+    for (auto entry = downloads_.begin(); entry != downloads_.end(); ++entry) {
+      if (requires_sample && !entry->download->has_unrequested_sample()) continue;
+      const auto request = entry->download->select_request(now, pipeline.get_link_id(),
+                                                           pipeline.get_target_reply_bytes());
+      if (!request) continue;
+      send_request(now, pipeline, *entry->download, *request);
+      std::rotate(entry, entry + 1,
+                  std::ranges::upper_bound(downloads_, entry->rank, {}, &RankedDownload::rank));
+      return true;
+    }
   }
   return false;
 }

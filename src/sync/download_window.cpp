@@ -9,20 +9,12 @@ namespace {
 constexpr std::size_t kMinWindowBlockCount = 2;
 /// More blocks speed up a catch-up of small blocks at a high RTT, and cost memory and polling.
 constexpr std::size_t kMaxWindowBlockCount = 64;
-/// Three times the bandwidth-delay product of an 800 Mbit/s downlink at 250 ms.
-constexpr std::size_t kMaxWindowBytes = 72 << 20;
 /// A shorter timeout replaces a withheld block sooner, and widens the window on a slow link.
 constexpr Duration kDownloadIdleTimeout = 2s;
 /// Half of a producer's budget, which one peer therefore cannot exhaust.
 constexpr std::size_t kMaxUnansweredCountPerPeer = 32;
 
 }  // namespace
-
-DownloadWindow::DownloadWindow(std::size_t unsaved_count, std::size_t unsaved_bytes,
-                               bool is_pool_effective)
-    : block_count_(unsaved_count),
-      byte_count_(unsaved_bytes),
-      max_byte_count_(is_pool_effective ? kMaxMatchedBytes : kMaxWindowBytes) {}
 
 void DownloadWindow::add_download(const Header& header, std::span<const LinkId> holders,
                                   Duration idle_duration, bool has_data) {
@@ -37,9 +29,9 @@ void DownloadWindow::add_download(const Header& header, std::span<const LinkId> 
 }
 
 bool DownloadWindow::has_capacity(const Header& header, std::span<const LinkId> holders) const {
-  const bool has_space = block_count_ < kMinWindowBlockCount ||
-                         (block_count_ < kMaxWindowBlockCount &&
-                          byte_count_ + header.get_list_bytes() <= max_byte_count_);
+  const bool has_space =
+      block_count_ < kMinWindowBlockCount ||
+      (block_count_ < kMaxWindowBlockCount && byte_count_ + header.get_list_bytes() <= kMaxBytes);
   return std::ranges::any_of(holders, [&](LinkId link_id) {
     return (has_space || (busy_links_.any() && !busy_links_[link_id])) &&
            unanswered_counts_[get_link_index(link_id)] < kMaxUnansweredCountPerPeer;

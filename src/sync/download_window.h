@@ -13,11 +13,12 @@ namespace blockrelay {
 /// withholds them, or sends them slowly, must not stop progress.
 class DownloadWindow {
  public:
-  /// Blocks that the pool mostly supplies put few bytes on the links, so more must be in progress.
-  /// Six nominal blocks.
-  static constexpr std::size_t kMaxMatchedBytes = 192 << 20;
+  /// Six nominal blocks, which cover the three round trips of those that the pool mostly supplies.
+  /// A block takes little memory until the lower ones have been requested.
+  static constexpr std::size_t kMaxBytes = 192 << 20;
 
-  DownloadWindow(std::size_t unsaved_count, std::size_t unsaved_bytes, bool is_pool_effective);
+  DownloadWindow(std::size_t unsaved_count, std::size_t unsaved_bytes)
+      : block_count_(unsaved_count), byte_count_(unsaved_bytes) {}
 
   void add_download(const Header& header, std::span<const LinkId> holders, Duration idle_duration,
                     bool has_data);
@@ -26,7 +27,6 @@ class DownloadWindow {
  private:
   std::size_t block_count_;
   std::size_t byte_count_;
-  std::size_t max_byte_count_;
   /// The holders of any download.
   LinkSet busy_links_;
   /// The downloads without data, by the link index of each holder.

@@ -30,7 +30,7 @@ TEST(Reservation, FetchOfTheLargestBlockTakesOnlyBitsPerChunk) {
   const std::int64_t initial_bytes = measure_allocated_bytes();
   BlockDownload download(*harness.assembly, /*seed=*/1);
   download.add_holder(0);
-  download.start_fetch(FetchMode::kMatched);
+  download.start_fetch(harness.now, FetchMode::kMatched);
   for (int count = 0; count < 8; ++count) {
     ASSERT_TRUE(download.claim_request(download.select_request(harness.now, 0, 1 << 20).value()));
   }

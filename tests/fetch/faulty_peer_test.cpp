@@ -227,7 +227,7 @@ TEST_F(FaultyFetchPeer, ShortIdsThatAHolderRefusedAreNotRequestedAgain) {
   BlockDownload download(assembly, /*seed=*/1);
   download.add_holder(1);
   download.add_holder(2);
-  download.start_fetch(FetchMode::kMatched);
+  download.start_fetch(network.get_time(), FetchMode::kMatched);
   download.claim_request({.kind = RequestKind::kChunkRoots});
   const TimePoint now = network.get_time();
   ASSERT_EQ(download.select_request(now, 2, kReplyPartBytes).value().kind, RequestKind::kShortIds);

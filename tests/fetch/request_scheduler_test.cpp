@@ -24,7 +24,7 @@ struct RequestSchedulerTest : testing::Test {
     auto& harness = harnesses.emplace_back(block, PoolSnapshot());
     BlockDownload& download = downloads.emplace_back(*harness.assembly, /*seed=*/1);
     for (const auto& [link_id, pipeline] : pipelines) download.add_holder(link_id);
-    download.start_fetch(mode);
+    download.start_fetch(now, mode);
     scheduler.add_download(download);
     return harness.source_block->block_id;
   }
