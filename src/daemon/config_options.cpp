@@ -133,9 +133,8 @@ const std::vector<ConfigOption> kConfigOptions{
        config.growth_limit.bytes_per_s =
            check_range(name, parse_unsigned(name, value), 1, 1ULL << 60);
      }},
-    {"max_producer_burst_bytes", OptionType::kNumber, "BYTES",
-     std::to_string(GrowthLimit().burst_bytes),
-     "Size of that burst, as after a partition. It takes at most nine tenths of the free space.",
+    {"max_producer_burst_bytes", OptionType::kNumber, "BYTES", "",
+     "Size of that burst, which in any case ends at nine tenths of the free space.",
      [](auto& config, auto name, auto value) {
        config.growth_limit.burst_bytes = parse_unsigned(name, value);
      }},

@@ -11,9 +11,9 @@ namespace blockrelay {
 struct GrowthLimit {
   /// Exceeds one block of the largest size per minute.
   std::uint64_t bytes_per_s = 10'000'000;
-  /// Three days of nominal blocks. A larger value heals a longer partition at full speed, and lets
-  /// a faulty producer store more before the node warns.
-  std::uint64_t burst_bytes = std::uint64_t{128} << 30;
+  /// By default only the free space ends a burst, so a chain of any rate runs until the disk is
+  /// nearly full. A lower value makes the node warn sooner about a faulty producer.
+  std::uint64_t burst_bytes = UINT64_MAX;
 };
 
 /// A leaky bucket for each producer. Its level is the growth of the producer's stored blocks, on

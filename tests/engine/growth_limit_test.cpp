@@ -259,7 +259,8 @@ TEST_P(GrowthLimitTest, BurstLeavesRoomOnASmallDisk) {
   EXPECT_TRUE(run_until_complete(2s));
 }
 
-TEST(GrowthLimiter, DefaultsAdmitADayOfNominalBlocksAtOnceAndTheLargestBlockEveryMinute) {
+TEST(GrowthLimiter, DefaultsAdmitAnyRateUntilTheDiskIsNearlyFull) {
+  constexpr double kDiskBytes = 8e12;
   ProducerUsage usage;
   GrowthLimiter limiter({}, [&](const PublicKey&) { return usage; });
   limiter.finish_catch_up();
@@ -269,13 +270,16 @@ TEST(GrowthLimiter, DefaultsAdmitADayOfNominalBlocksAtOnceAndTheLargestBlockEver
     for (; count < max_count && !limiter.is_limited({}); ++count) {
       limiter.begin_save(now, {}, {});
       usage = {usage.block_count + 1, usage.list_bytes + bytes};
+      limiter.set_available_bytes(kDiskBytes - usage.list_bytes);
       limiter.update_levels(now += interval, {});
     }
     return count;
   };
   EXPECT_EQ(count_admitted_blocks(1'440, 32'600'000, 0s), 1'440);
-  EXPECT_EQ(count_admitted_blocks(10'000, kMaxListBytes, 60s), 10'000);
-  EXPECT_LT(count_admitted_blocks(10'000, kMaxListBytes, 1s), 300);
+  EXPECT_EQ(count_admitted_blocks(10'000, 512 << 20, 60s), 10'000);
+  const double free_bytes = kDiskBytes - usage.list_bytes;
+  EXPECT_LT(count_admitted_blocks(100'000, 32'600'000, 200ms), 100'000);
+  EXPECT_NEAR((kDiskBytes - usage.list_bytes) / free_bytes, 0.1, 0.01);
 }
 
 TEST(GrowthLimiter, RestartsDoNotLimitAProducerWithinItsRate) {
