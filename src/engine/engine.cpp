@@ -68,6 +68,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       connector_(dependencies.connector),
       create_assembly_(std::move(dependencies.create_assembly)),
       get_pool_snapshot_(std::move(dependencies.get_pool_snapshot)),
+      evict_transactions_(std::move(dependencies.evict_transactions)),
       reporter_(dependencies.observer),
       store_(dependencies.store, job_runner_),
       index_(state, config.working_set_size, is_root_waiting(dependencies.store, state)),
@@ -135,6 +136,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
   announce_readiness(now);
   transport_.set_listener(*this);
   writer_.commit_due_deliveries();
+  if (!growth_limiter_.is_idle()) read_available_bytes();
   if (state.latest_block_id) publisher_.load_latest_block(*state.latest_block_id);
 }
 

@@ -54,6 +54,8 @@ struct EngineDependencies {
   AssemblyFactory create_assembly;
   /// Optional. Called on the event loop thread.
   std::function<PoolSnapshot()> get_pool_snapshot;
+  /// Optional. Frees the transactions of a held block if the pool is nearly full. Called in a job.
+  std::function<void(std::span<const Hash> transaction_ids)> evict_transactions;
   /// Only for a simulation whose nodes share one copy of each block. If set, it supplies the block
   /// of each complete delta, and drafts are neither copied nor hashed.
   std::function<BlockPtr(const BlockId& block_id)> find_modelled_block;

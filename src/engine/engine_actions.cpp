@@ -1,4 +1,5 @@
 // Carries each component's actions to the others, in the order in which a block causes them.
+#include "base/best_effort.h"
 #include "engine/node_engine.h"
 
 namespace blockrelay {
@@ -269,6 +270,7 @@ void NodeEngine::execute_action(TimePoint now, const FinishedSave& action) {
     if (action.state == BlockState::kHeld) {
       gap_finder_.add_waiting_block(*action.block);
       orphan_checker_.handle_waiting_block(now);
+      evict_block_transactions(action.block);
     }
     summary.written_time = action.written_time;
     summary.held_time = now;
@@ -281,6 +283,21 @@ void NodeEngine::execute_action(TimePoint now, const FinishedSave& action) {
   }
   finish_publish_calls(now, action.block->block_id, result);
   decisions_.start_next_decision();
+}
+
+// The ledger removes nothing while delivery waits, and a full pool would evict its oldest
+// transactions, which are those of the block that delivery waits for.
+void NodeEngine::evict_block_transactions(const BlockPtr& block) {
+  // A faulty producer's orphan must not remove transactions from the pool of a current node.
+  const std::vector<std::uint64_t> heights = list_voter_heights();
+  const std::size_t higher_count = std::ranges::count_if(
+      heights, [&](std::uint64_t height) { return height > index_.get_tip().height; });
+  if (!evict_transactions_ || 2 * higher_count <= heights.size()) return;
+  job_runner_.submit_job({JobKind::kMatchPool, block->body.transaction_ids.size() * sizeof(Hash),
+                          [block, evict = evict_transactions_] {
+                            try_allocating([&] { evict(block->body.transaction_ids); });
+                          },
+                          [](TimePoint) {}});
 }
 
 void NodeEngine::execute_action(TimePoint now, const FailedSave& action) {

@@ -44,6 +44,15 @@ LinkSet NodeEngine::get_voter_links() const {
   return chosen_links.any() ? chosen_links : links_.get_active_links();
 }
 
+std::vector<std::uint64_t> NodeEngine::list_voter_heights() const {
+  std::vector<std::uint64_t> heights;
+  const LinkSet voter_links = get_voter_links();
+  for (const auto& [link_id, link] : links_.get_links()) {
+    if (voter_links[link_id]) heights.push_back(sync_client_.get_tip_height(link_id));
+  }
+  return heights;
+}
+
 void NodeEngine::close_link(TimePoint now, const DisconnectRequest& request) {
   reporter_.get_observer().handle_disconnect(now, links_.get_links().at(request.link_id).peer,
                                              request.reason);

@@ -83,12 +83,7 @@ void NodeEngine::postpone_publish_call(WaitingPublish call) {
 
 void NodeEngine::update_publish_window(TimePoint now) {
   if (publish_window_.is_empty()) return;
-  std::vector<std::uint64_t> peer_heights;
-  const LinkSet voter_links = get_voter_links();
-  for (const auto& [link_id, link] : links_.get_links()) {
-    if (voter_links[link_id]) peer_heights.push_back(sync_client_.get_tip_height(link_id));
-  }
-  publish_window_.release_blocks(now, std::move(peer_heights), transport_.get_uplink_rate());
+  publish_window_.release_blocks(now, list_voter_heights(), transport_.get_uplink_rate());
 }
 
 void NodeEngine::resume_publish_calls(TimePoint now) {

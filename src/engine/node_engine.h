@@ -120,6 +120,8 @@ class NodeEngine final : public Engine, TransportListener {
   void handle_sync_message(TimePoint now, LinkId link_id, const SyncMessage& message);
   /// Returns the links of the configured and outbound peers, or all active links if there is none.
   LinkSet get_voter_links() const;
+  /// Returns the heights of the tips that those peers claim.
+  std::vector<std::uint64_t> list_voter_heights() const;
   /// Must not run inside a callback of the transport.
   void close_link(TimePoint now, const DisconnectRequest& request);
   /// Closes the links that the PeerManager names, starts downloads and updates the readiness.
@@ -202,6 +204,8 @@ class NodeEngine final : public Engine, TransportListener {
                            BlockTracker::Verdict::Outcome outcome);
   void handle_assembly_update(TimePoint now, BlockId block_id, const AssemblyUpdate& update);
   void finish_assembly(TimePoint now, const AssemblyUpdate& update);
+  /// block is held, but not delivered.
+  void evict_block_transactions(const BlockPtr& block);
   void poll_supplies(TimePoint now);
   void postpone_publish_call(WaitingPublish call);
   void update_publish_window(TimePoint now);
@@ -226,6 +230,7 @@ class NodeEngine final : public Engine, TransportListener {
   Connector& connector_;
   AssemblyFactory create_assembly_;
   std::function<PoolSnapshot()> get_pool_snapshot_;
+  std::function<void(std::span<const Hash>)> evict_transactions_;
   Reporter reporter_;
   StoreClient store_;
   BlockIndex index_;
