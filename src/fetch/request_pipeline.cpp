@@ -6,6 +6,8 @@ namespace {
 /// The window keeps the path busy for one round trip, and lets its rate grow. Congestion control
 /// belongs to the transport.
 constexpr double kWindowRoundTripCount = 2;
+/// The window's round trip can rise only after this time without a request.
+constexpr Duration kBaseRttLifetime = 5s;
 /// Covers the server's disk, both event loops and the client's timer.
 constexpr Duration kWindowMargin = 40ms;
 /// Until a peer is measured, it is assumed to give this node this share of an uplink like its own.
@@ -86,6 +88,9 @@ TimePoint RequestPipeline::estimate_finish_time(TimePoint now) const {
 
 void RequestPipeline::send_request(TimePoint now, OutstandingRequest request) {
   if (requests_.empty()) progress_deadline_ = now + get_progress_timeout();
+  if (now >= last_request_time_ + kBaseRttLifetime) base_rtt_ = Duration::max();
+  base_rtt_ = std::min(base_rtt_, get_min_rtt());
+  last_request_time_ = now;
   if (next_request_id_ == 0) rate_estimator_.assume_rate(get_rate());
   request.request.request_id = next_request_id_++;
   request.send_time = now;
@@ -177,7 +182,7 @@ double RequestPipeline::get_rate() const {
 
 std::size_t RequestPipeline::get_window_bytes() const {
   return get_rate() *
-         (kWindowRoundTripCount * to_seconds(get_min_rtt()) + to_seconds(kWindowMargin));
+         (kWindowRoundTripCount * to_seconds(get_base_rtt()) + to_seconds(kWindowMargin));
 }
 
 std::size_t RequestPipeline::get_undelivered_bytes() const {
@@ -193,7 +198,7 @@ void RequestPipeline::sample_rate(TimePoint now, std::size_t delivered_bytes) {
                                std::exchange(sampled_out_of_order_bytes_, out_of_order_bytes);
   const TimePoint previous_time = std::exchange(sample_time_, now);
   if (requests_.empty()) return;
-  const TimePoint due_time = requests_.front().send_time + get_min_rtt();
+  const TimePoint due_time = requests_.front().send_time + get_base_rtt();
   if (now < due_time) return;
   rate_estimator_.add_sample(arrived_bytes, now - std::max(previous_time, due_time),
                              std::max(get_min_rtt(), kMinRateAveragingTime));

@@ -73,6 +73,7 @@ class RequestPipeline {
   double get_recent_rate(TimePoint now) const;
 
  private:
+  Duration get_base_rtt() const { return std::min(base_rtt_, get_min_rtt()); }
   double get_rate() const;
   std::size_t get_window_bytes() const;
   /// Returns the outstanding bytes that have arrived, but that the transport has not delivered.
@@ -94,6 +95,11 @@ class RequestPipeline {
   std::size_t outstanding_bytes_ = 0;
   /// Replies to cancelled requests may still precede others. This many bytes count as progress.
   std::size_t cancelled_bytes_ = 0;
+  /// The lowest RTT of this transfer. The link's min_rtt is that of the last seconds, so it
+  /// includes a queue that the replies keep filled, and a window that followed it would lengthen
+  /// that queue.
+  Duration base_rtt_ = Duration::max();
+  TimePoint last_request_time_ = kDistantPast;
   RateEstimator rate_estimator_;
   TimePoint sample_time_;
   std::size_t sampled_out_of_order_bytes_ = 0;

@@ -81,6 +81,16 @@ TEST_F(RequestSchedulerTest, AlternatesBetweenTheNextBlocksAheadOfAHigherOne) {
   EXPECT_EQ(std::ranges::adjacent_find(requests, {}, &FetchRequest::block_id), requests.end());
 }
 
+TEST_F(RequestSchedulerTest, WindowDoesNotGrowWithTheQueueThatItFills) {
+  add_peer(1, 50ms);
+  add_download(20'000);
+  scheduler.send_requests(now);
+  const std::size_t request_count = get_requests(1).size();
+  transport.statistics[1] = {.min_rtt = 500ms, .smoothed_rtt = 500ms};
+  scheduler.send_requests(now + 10ms);
+  EXPECT_EQ(get_requests(1).size(), request_count);
+}
+
 TEST_F(RequestSchedulerTest, MovesQueuedRequestsToANewPeer) {
   add_peer(1, 100ms);
   add_download(3'000);
