@@ -38,6 +38,14 @@ void NodeEngine::run_actions(TimePoint now) {
 
 void NodeEngine::execute_action(TimePoint now, const Propagation::AdmitHeader& action) {
   if (is_draft_object(action.header.header)) return admit_draft_object(now, action);
+  // Without a pool, the stream would bring all of a block that delivery does not wait for yet.
+  if (readiness_.has_catch_up_priority() &&
+      action.header.header.height > index_.get_tip().height + 1 &&
+      count_entries(get_pool_snapshot_()) == 0 && links_.is_active(action.link_id)) {
+    return answer_announcement(
+        now, {action.link_id, action.header, HeaderSource::kPropagation, action.context},
+        AdmissionOutcome::kRefused);
+  }
   execute_action(
       now, HeaderOffer{action.link_id, action.header, HeaderSource::kPropagation, action.context});
 }

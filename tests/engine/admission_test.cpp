@@ -123,6 +123,14 @@ TEST_F(AdmissionTest, DraftPartIsRefusedDuringACatchUp) {
   EXPECT_EQ(admit_header(part), Admission::kAssembling);
 }
 
+TEST_F(AdmissionTest, CatchUpWithoutAPoolJoinsOnlyTheStreamOfTheNextBlock) {
+  const std::vector<BlockPtr> chain = make_chain(2);
+  start_node(node);
+  ASSERT_TRUE(run_until([&] { return get_status(node).peer_count > 0; }));
+  EXPECT_EQ(admit_header(*chain[1]), Admission::kRefused);
+  EXPECT_EQ(admit_header(*chain[0]), Admission::kAssembling);
+}
+
 TEST_F(AdmissionTest, ClosesASilentLink) {
   node.last_receive_time = get_time();
   const auto is_closed = [&] { return get_status(node).peer_count == 0; };
