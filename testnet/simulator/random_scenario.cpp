@@ -23,6 +23,7 @@ class ScenarioGenerator {
     if (random_.draw_boolean(0.25)) draw_fault().kind = FaultKind::kFalseClaims;
     if (random_.draw_boolean(0.15)) draw_flood();
     if (random_.draw_boolean(0.4)) draw_drafts();
+    if (random_.draw_boolean(0.1)) draw_overload();
     return std::move(scenario_);
   }
 
@@ -131,6 +132,23 @@ class ScenarioGenerator {
     workload.draft_use =
         random_.draw_boolean(0.4) ? DraftUse::kPrefix : draw_enumerator(DraftUse::kUnused);
     workload.drafting_producer_count = draw_count(1, 3);
+  }
+
+  /// Appends a burst that can exceed the publish window and the receivers' budgets, then blocks at
+  /// 70% of the slowest uplink, and a fault during either.
+  void draw_overload() {
+    WorkloadSettings& workload = scenario_.workload;
+    const double needed_bits = 8 * (6 * workload.transaction_count +
+                                    workload.block_bytes * workload.miss_percent.maximum / 100);
+    const double peak_interval_s = needed_bits / (scenario_.network.uplink_mbps.minimum * 1e6);
+    std::vector<double>& intervals_s = workload.block_intervals_s;
+    const std::size_t first_block = workload.block_count;
+    intervals_s.insert(intervals_s.end(), draw_count(10, 80), 0.001);
+    intervals_s.insert(intervals_s.end(), 10, std::max(0.001, peak_interval_s / 0.7));
+    workload.block_count = intervals_s.size() + 1;
+    workload.producer_count = draw_count(1, 2);
+    workload.open_loop = true;
+    draw_fault().block = draw_count(first_block, workload.block_count - 1);
   }
 
   /// A flood fills its links, so its size and duration determine the seed's CPU time.
