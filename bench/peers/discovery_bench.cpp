@@ -71,8 +71,11 @@ void resist_many_identities(benchmark::State& state) {
                         .node_count = node_count,
                         .first_ip_address = 0x20000001,
                         .ip_address_step = 1 << 16,
+                        .nat_nodes_per_ten = static_cast<std::uint32_t>(state.range(6)),
+                        .symmetric_nat_percent = 16,
                         .sybil_subnet_count = static_cast<std::uint32_t>(state.range(1)),
                         .uses_one_sybil_per_subnet = state.range(2) == 1,
+                        .are_sybils_abusive = state.range(5) == 1,
                         .sybil_service = static_cast<SybilService>(state.range(3))});
     mesh.advance_time(90s);
     for (std::uint32_t minute = 1; minute <= 6; ++minute) {
@@ -93,9 +96,11 @@ void resist_many_identities(benchmark::State& state) {
 }
 BENCHMARK(resist_many_identities)
     ->Iterations(1)
-    ->ArgNames({"nodes", "subnets", "one_per_subnet", "service", "seed"})
-    ->ArgsProduct({{110, 300, 1'000, 8'000}, {16}, {0, 1}, {0, 1, 2}, {101, 102, 103}})
-    ->ArgsProduct({{300}, {45}, {0, 1}, {0, 1, 2}, {101, 102, 103}});
+    ->ArgNames({"nodes", "subnets", "one_per_subnet", "service", "seed", "abusive",
+                "nat_nodes_per_ten"})
+    ->ArgsProduct(
+        {{110, 300, 1'000, 8'000}, {16}, {0, 1}, {0, 1, 2}, {101, 102, 103}, {0, 1}, {0, 8}})
+    ->ArgsProduct({{300}, {45}, {0, 1}, {0, 1, 2}, {101, 102, 103}, {0, 1}, {0, 8}});
 
 }  // namespace
 }  // namespace blockrelay

@@ -59,8 +59,9 @@ void ConfiguredPeers::defer_dial(const NodeId& node_id, TimePoint next_dial_time
 
 void ConfiguredPeers::cancel_deferral(TimePoint now, const NodeId& node_id) {
   if (!contains_peer(node_id)) return;
-  TimePoint& min_dial_time = peers_.at(node_id).min_dial_time;
-  min_dial_time = std::min(min_dial_time, now + kMinRedialInterval);
+  Peer& peer = peers_.at(node_id);
+  peer.next_dial_time = peer.min_dial_time = std::min(peer.min_dial_time, now + kMinRedialInterval);
+  deadline_ = std::min(deadline_, peer.next_dial_time);
 }
 
 void ConfiguredPeers::set_backoff_enabled(bool is_enabled) {

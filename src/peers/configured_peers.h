@@ -20,7 +20,7 @@ class ConfiguredPeers {
   /// These three ignore a node that is not configured.
   void set_connected(const NodeId& node_id, bool is_connected);
   void defer_dial(const NodeId& node_id, TimePoint next_dial_time);
-  /// Call for an accepted link, which makes an earlier refusal obsolete.
+  /// Call for an accepted link or a granted slot, which makes an earlier refusal obsolete.
   void cancel_deferral(TimePoint now, const NodeId& node_id);
 
   /// While this is enabled, the interval grows after a minute without a link. Disabling it makes

@@ -67,6 +67,12 @@ std::optional<PeerRole> Discovery::finish_dial(const AddressRecord& address) {
   return role;
 }
 
+void Discovery::start_granted_dial(TimePoint now, const AddressRecord& address) {
+  std::erase_if(dials_, [&](const Dial& dial) { return dial.address.node_id == address.node_id; });
+  dials_.push_back({address});
+  schedule_update(now);
+}
+
 PeerRole Discovery::choose_seed_role() const {
   const bool has_slot = peers_.count_peers(PeerRole::kRandom) == 0 &&
                         peers_.count_accepted_peers() + count_slot_dials() < config_.max_peer_count;
@@ -118,6 +124,7 @@ void Discovery::handle_timeout(TimePoint now) {
   if (!slots_.is_block_in_transit(now)) {
     close_failed_links(now);
     close_suspect_link(now);
+    close_borrowed_link(now);
     close_surplus_link(now);
     close_excess_inbound_link(now);
   }
@@ -328,10 +335,10 @@ void Discovery::request_addresses_from_random_peer(TimePoint now) {
 void Discovery::close_failed_links(TimePoint now) {
   for (auto& [link_id, peer] : peers_) {
     if (!peer.is_replaceable() || !peer.audit.has_failed(now)) continue;
-    if (peer.role == PeerRole::kInbound ? now - peer.audit.start_time >= kMaxAuditDuration
-                                        : peers_.count_accepted_peers() > config_.min_peer_count) {
+    if (peer.has_inbound_role() ? now - peer.audit.start_time >= kMaxAuditDuration
+                                : peers_.count_accepted_peers() > config_.min_peer_count) {
       close_peer(now, peer, "the peer supplies no block data");
-    } else {
+    } else if (!peer.has_inbound_role()) {
       peer.role = PeerRole::kInbound;
     }
   }
@@ -340,12 +347,13 @@ void Discovery::close_failed_links(TimePoint now) {
 /// A required outbound link stays, since its replacement may be suspect too.
 void Discovery::close_suspect_link(TimePoint now) {
   if (slots_.count_free_suspect_slots(now) >= 0 ||
-      peers_.count_accepted_peers() <= config_.min_peer_count) {
+      peers_.count_accepted_peers() + peers_.count_peers(PeerRole::kReserve) <=
+          config_.min_peer_count) {
     return;
   }
   const bool has_surplus = peers_.count_peers(PeerRole::kRandom) > get_min_random_count();
   ManagedPeer* const suspect = slots_.find_worst_peer(now, [&](const ManagedPeer& peer) {
-    return (peer.role == PeerRole::kInbound || (peer.role == PeerRole::kRandom && has_surplus)) &&
+    return (peer.has_inbound_role() || (peer.role == PeerRole::kRandom && has_surplus)) &&
            slots_.is_suspect_peer(now, peer);
   });
   if (suspect) close_peer(now, *suspect, "too many suspect peers");
@@ -356,6 +364,17 @@ void Discovery::close_suspect_link(TimePoint now) {
 void Discovery::close_excess_inbound_link(TimePoint now) {
   if (peers_.count_accepted_peers(now - kTrialDuration) > config_.max_peer_count)
     close_worst_peer(now, PeerRole::kInbound, "too many peers");
+}
+
+/// The last random link stays. Rationale: the other peers may all belong to one party.
+void Discovery::close_borrowed_link(TimePoint now) {
+  if (peers_.count_accepted_peers(now - kTrialDuration) < config_.min_peer_count) return;
+  for (auto& [link_id, peer] : peers_) {
+    const std::size_t other_random_count =
+        peers_.count_peers(PeerRole::kRandom) - (peer.role == PeerRole::kRandom);
+    if (peer.is_slot_borrowed && peer.is_accepted() && other_random_count > 0)
+      return close_peer(now, peer, "the peer's reserve slot is no longer needed");
+  }
 }
 
 void Discovery::close_surplus_link(TimePoint now) {

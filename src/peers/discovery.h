@@ -14,7 +14,8 @@ namespace blockrelay {
 ///   filled the correct nodes, random dials succeed only at the party. Other dials stay random,
 ///   because ranks are public.
 /// - Replaces an outbound peer that fails its audit.
-/// - Closes surplus outbound links, so that the network keeps free slots for new nodes.
+/// - Closes surplus outbound links, and those in reserve slots, so that the network keeps free
+/// slots for new nodes.
 /// - Tries further nodes, and keeps the nearest in the low-latency slots.
 /// - Redials the peers whose outbound links have timed out, and adds or replaces a random link
 ///   from time to time. Both rejoin the sides of a healed partition. A restored link takes an
@@ -34,6 +35,8 @@ class Discovery {
 
   /// Completes the dial of address, if there is one, and returns the role of its link.
   std::optional<PeerRole> finish_dial(const AddressRecord& address);
+  /// Dials a node that has granted a reserve slot.
+  void start_granted_dial(TimePoint now, const AddressRecord& address);
   /// Returns the role of a link to a seed that discovery has not dialled itself.
   PeerRole choose_seed_role() const;
   /// Counts the dials whose links will occupy a slot.
@@ -83,6 +86,7 @@ class Discovery {
   void request_addresses_from_random_peer(TimePoint now);
   void close_failed_links(TimePoint now);
   void close_suspect_link(TimePoint now);
+  void close_borrowed_link(TimePoint now);
   void close_surplus_link(TimePoint now);
   void close_excess_inbound_link(TimePoint now);
   void close_worst_peer(TimePoint now, PeerRole role, std::string_view reason);

@@ -6,6 +6,7 @@
 #include "peers/configured_peers.h"
 #include "peers/discovery.h"
 #include "peers/peer_message.h"
+#include "peers/reserve_slots.h"
 #include "peers/seed_dialer.h"
 
 namespace blockrelay {
@@ -94,6 +95,7 @@ class DefaultPeerManager final : public PeerManager {
     const AddressRecord address{info.node_id, info.ip_address, info.port};
     std::optional<ManagedPeer> peer = take_replaced_peer(now, address);
     if (!peer) peer = admit_peer(now, address, info);
+    peer->wire_version = info.wire_version;
     peers_.add_peer(link_id, *peer);
     const PeerRole role = peer->role;
     if (role != PeerRole::kExchangeOnly) configured_peers_.cancel_deferral(now, info.node_id);
@@ -109,7 +111,7 @@ class DefaultPeerManager final : public PeerManager {
       return Admission::kExchangeOnly;
     }
     if (discovery_) send_peer_message(transport_, link_id, advertisement_);
-    if (discovery_ && role != PeerRole::kInbound) discovery_->request_addresses(link_id);
+    if (discovery_ && !peer->has_inbound_role()) discovery_->request_addresses(link_id);
     link_check_time_ = std::min(link_check_time_, now + kLinkCheckInterval);
     return Admission::kAccepted;
   }
@@ -128,6 +130,10 @@ class DefaultPeerManager final : public PeerManager {
           node_id, now + (needs_seed() ? kOverloadedPeerRedialDelay : kRedialDelayAfterRefusal));
     }
     book_.defer_dial(node_id, now + kRedialDelayAfterLinkDown);
+    if (last_removed_peer_->has_granted_slot) {
+      configured_peers_.cancel_deferral(now, node_id);
+      if (discovery_) discovery_->start_granted_dial(now, last_removed_peer_->address);
+    }
     if (transport_.get_link_statistics(link_id).is_unusable) {
       configured_peers_.defer_dial(node_id, now + kRedialDelayAfterRefusal);
       book_.defer_dial(node_id, now + kUnusablePathRedialDelay);
@@ -135,8 +141,8 @@ class DefaultPeerManager final : public PeerManager {
   }
 
   void handle_message(TimePoint now, LinkId link_id, ByteSpan bytes) override {
-    const PeerMessage message = parse_peer_message(bytes);
     ManagedPeer& peer = peers_.get_peer(link_id);
+    const PeerMessage message = parse_peer_message(bytes, peer.wire_version);
     switch (message.type) {
       case PeerMessage::Type::kGetAddresses:
         if (peer.is_accepted()) send_addresses(now, link_id);
@@ -146,6 +152,12 @@ class DefaultPeerManager final : public PeerManager {
       case PeerMessage::Type::kAddresses:
       case PeerMessage::Type::kRefusal:
         return handle_address_list(now, peer, message);
+      case PeerMessage::Type::kSlotRequest:
+        if (!is_banned(now, peer.address.node_id))
+          reserve_.handle_request(now, peer, message.count);
+        return;
+      case PeerMessage::Type::kSlotReply:
+        return reserve_.handle_reply(now, peer, message.count > 0);
     }
   }
 
@@ -283,6 +295,7 @@ class DefaultPeerManager final : public PeerManager {
 
   ManagedPeer admit_peer(TimePoint now, const AddressRecord& address, const PeerInfo& info) {
     ManagedPeer peer{.address = address, .is_outbound = info.is_outbound, .connect_time = now};
+    peer.is_slot_borrowed = reserve_.take_received_grant(now, address.node_id);
     peer.is_seed = seeds_.is_seed_link(info);
     peer.was_group_penalized = !peer.is_outbound && slots_.is_penalized_group(now, peer.group);
     peer.role = choose_role(now, peer);
@@ -309,7 +322,9 @@ class DefaultPeerManager final : public PeerManager {
     }
     const std::uint64_t group = get_network_group(address);
     const std::size_t dial_count = discovery_ ? discovery_->count_slot_dials() : 0;
+    const bool has_reserve_slot = reserve_.claim_slot(now, peer);
     if (!slots_.has_inbound_slot(now, group, dial_count)) {
+      if (has_reserve_slot) return PeerRole::kReserve;
       if (!slots_.evict_for_newcomer(now, address)) return PeerRole::kExchangeOnly;
       peer.has_evicted_peer = true;
     }
@@ -422,7 +437,12 @@ class DefaultPeerManager final : public PeerManager {
       if (discovery_) discovery_->record_refusal(peer.role);
       Duration delay = kRedialDelayAfterRefusal;
       if (discovery_ && book_.is_empty()) delay = kRedialDelayAfterLinkDown;
-      peers_.request_disconnect(peer, "the peer refused the link");
+      if (reserve_.request_slot(now, peer)) {
+        peer.role = PeerRole::kExchangeOnly;
+        exchange_deadline_ = std::min(exchange_deadline_, peer.connect_time + kExchangeTimeout);
+      } else {
+        peers_.request_disconnect(peer, "the peer refused the link");
+      }
       if (discovery_ && !needs_seed()) delay = kFullSeedRedialDelay;
       configured_peers_.defer_dial(peer.address.node_id, now + delay);
       book_.defer_dial(peer.address.node_id, now + kRedialDelayAfterRefusal);
@@ -477,6 +497,7 @@ class DefaultPeerManager final : public PeerManager {
   AddressBook book_;
   LinkRanker ranker_{config_.local_node_id};
   SlotPolicy slots_{config_, peers_, book_, ranker_};
+  ReserveSlots reserve_{config_, peers_, slots_, transport_};
   PeerAuditor auditor_{transport_, config_.random_seed + 1};
   PeerMessage advertisement_ = make_advertisement(config_);
 };

@@ -9,18 +9,33 @@ namespace blockrelay {
 constexpr std::size_t kMaxAddressesPerMessage = 32;
 
 struct PeerMessage {
-  /// kRefusal: the sender does not accept this link, and suggests other nodes.
-  /// kAdvertisement: the sender's address may be passed on. It is the first
-  /// record, or without a record the address that the receiver observes.
-  enum class Type : std::uint8_t { kGetAddresses, kAddresses, kRefusal, kAdvertisement };
+  enum class Type : std::uint8_t {
+    kGetAddresses,
+    kAddresses,
+    /// The sender does not accept this link, and suggests other nodes.
+    kRefusal,
+    /// The sender's address may be passed on. It is the first record, or without a record the
+    /// address that the receiver observes.
+    kAdvertisement,
+    // The following types require wire version 3.
+    /// Answers kRefusal: the sender has only count peers.
+    kSlotRequest,
+    /// If count is not 0, the sender will accept the receiver's next dial.
+    kSlotReply,
+  };
 
   Type type = Type::kGetAddresses;
   std::vector<AddressRecord> records;
+  std::uint8_t count = 0;
 };
+
+constexpr bool is_message_supported(PeerMessage::Type type, WireVersion wire_version) {
+  return type < PeerMessage::Type::kSlotRequest || wire_version >= 3;
+}
 
 Bytes serialize_peer_message(const PeerMessage& message);
 void send_peer_message(Transport& transport, LinkId link_id, const PeerMessage& message);
 /// Throws InputError.
-PeerMessage parse_peer_message(ByteSpan bytes);
+PeerMessage parse_peer_message(ByteSpan bytes, WireVersion wire_version = kMaxWireVersion);
 
 }  // namespace blockrelay

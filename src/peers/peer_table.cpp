@@ -29,7 +29,8 @@ std::size_t ManagedPeerTable::count_peers(PeerRole role) const {
 
 std::size_t ManagedPeerTable::count_accepted_peers(TimePoint max_connect_time) const {
   return std::count_if(peers_.begin(), peers_.end(), [&](const auto& entry) {
-    return entry.second.is_accepted() && entry.second.connect_time <= max_connect_time;
+    return entry.second.is_accepted() && entry.second.role != PeerRole::kReserve &&
+           entry.second.connect_time <= max_connect_time;
   });
 }
 

@@ -10,11 +10,13 @@
 namespace blockrelay {
 
 /// Why the node keeps a link. kRandom and kLowLatency are the links that discovery has dialled.
+/// kReserve is an inbound link beyond max_peer_count (ReserveSlots).
 enum class PeerRole : std::uint8_t {
   kConfigured,
   kInbound,
   kRandom,
   kLowLatency,
+  kReserve,
   kExchangeOnly,
   kClosing
 };
@@ -37,9 +39,17 @@ struct ManagedPeer {
   bool has_advertised = false;
   bool has_caused_sampling = false;
   bool is_seed = false;
+  WireVersion wire_version = kMinWireVersion;
+  /// These three concern a reserve slot at the peer.
+  bool is_slot_request_pending = false;
+  bool has_granted_slot = false;
+  bool is_slot_borrowed = false;
+  /// The peer has asked for a reserve slot.
+  bool has_requested_slot = false;
   std::uint64_t group = get_network_group(address);
 
   bool is_accepted() const { return role < PeerRole::kExchangeOnly; }
+  bool has_inbound_role() const { return role == PeerRole::kInbound || role == PeerRole::kReserve; }
   bool is_replaceable() const { return is_accepted() && role != PeerRole::kConfigured; }
 };
 
@@ -51,7 +61,7 @@ class ManagedPeerTable {
   ManagedPeer* find_peer(const NodeId& node_id);
 
   std::size_t count_peers(PeerRole role) const;
-  /// Counts the accepted peers that had connected by max_connect_time.
+  /// Counts the accepted peers that had connected by max_connect_time, except for kReserve.
   std::size_t count_accepted_peers(TimePoint max_connect_time = kNoDeadline) const;
 
   /// Gives the peer PeerRole::kClosing. Only the first request for a link is returned.

@@ -37,6 +37,13 @@ bool SlotPolicy::has_inbound_slot(TimePoint now, std::uint64_t group,
            admits_unproven_peer(now)));
 }
 
+bool SlotPolicy::admits_reserve_peer(TimePoint now, std::uint64_t group) const {
+  return admits_group(now, group) && admits_unproven_peer(now) &&
+         std::ranges::none_of(peers_, [&](const auto& entry) {
+           return entry.second.role == PeerRole::kReserve && entry.second.group == group;
+         });
+}
+
 bool SlotPolicy::evict_for_newcomer(TimePoint now, const AddressRecord& newcomer) {
   const std::uint64_t group = get_network_group(newcomer);
   const Penalty* penalty = find_penalty(eviction_penalties_, now, group);
@@ -94,7 +101,7 @@ ManagedPeer* SlotPolicy::find_evictable_sole_group_peer(TimePoint now, std::uint
 
 ManagedPeer* SlotPolicy::find_evictable_group_peer(TimePoint now, std::uint64_t group) const {
   return find_worst_peer(now, [&](const ManagedPeer& peer) {
-    if (peer.role != PeerRole::kInbound || peer.group != group) return false;
+    if (!peer.has_inbound_role() || peer.group != group) return false;
     if (peer.audit.has_failed(now)) return true;
     return !is_protected_by_transit(now, peer) && !is_protected_leaf(peer);
   });
@@ -230,7 +237,8 @@ bool SlotPolicy::admits_unproven_peer(TimePoint now) const {
     return is_suspect_peer(now, peer) ||
            (peer.is_replaceable() && peer.audit.is_running() && !peer.audit.has_ever_passed);
   });
-  const std::size_t peer_count = peers_.count_accepted_peers();
+  const std::size_t peer_count =
+      peers_.count_accepted_peers() + peers_.count_peers(PeerRole::kReserve);
   return peer_count < config_.min_peer_count || unproven_count + 1 < peer_count - unproven_count;
 }
 

@@ -39,6 +39,8 @@ class SlotPolicy {
 
   /// dial_count is the number of slots that running dials reserve.
   bool has_inbound_slot(TimePoint now, std::uint64_t group, std::size_t dial_count) const;
+  /// Applies the limits of subnets, suspects and unproven peers. A subnet gets one reserve slot.
+  bool admits_reserve_peer(TimePoint now, std::uint64_t group) const;
   /// Evicts the peer that newcomer may replace. Returns false if there is none.
   bool evict_for_newcomer(TimePoint now, const AddressRecord& newcomer);
   /// Returns true if group has reached its limit of links, in both directions together.

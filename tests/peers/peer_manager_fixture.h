@@ -30,9 +30,9 @@ class PeerManagerTest : public testing::Test {
   bool connect_peer(LinkId index, const std::string& host = "127.0.0.1", bool is_outbound = false) {
     const AddressRecord record = make_record(index, host);
     driver_.statistics[index] = {};
-    return manager_->handle_link_up(
-               now_, index, {record.node_id, record.ip_address, record.port, is_outbound}) ==
-           PeerManager::Admission::kAccepted;
+    return manager_->handle_link_up(now_, index,
+                                    {record.node_id, record.ip_address, record.port, is_outbound,
+                                     wire_version_}) == PeerManager::Admission::kAccepted;
   }
 
   void receive_message(LinkId index, const PeerMessage& message) {
@@ -96,6 +96,8 @@ class PeerManagerTest : public testing::Test {
     }
   }
 
+  /// That of the next links.
+  WireVersion wire_version_ = kMinWireVersion;
   TestRandom random_{1};
   /// The peers hold these blocks, and supply them except on withholding_links_.
   std::vector<BlockPtr> blocks_;

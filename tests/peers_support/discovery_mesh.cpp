@@ -84,7 +84,8 @@ void DiscoveryMesh::start_node(std::uint32_t index) {
 std::unique_ptr<PeerManager> DiscoveryMesh::create_sybil_manager(std::uint32_t index) {
   const std::uint32_t subnet_count = options_.sybil_subnet_count;
   const std::uint32_t count_per_subnet = options_.node_count * 3 / 10 / subnet_count;
-  SybilPeerManager::Options options{.seed = options_.seed << 32 | index};
+  SybilPeerManager::Options options{.seed = options_.seed << 32 | index,
+                                    .is_abusive = options_.are_sybils_abusive};
   for (std::uint32_t other = 0; other < options_.node_count; ++other) {
     if (is_sybil(other)) {
       if (!options_.uses_one_sybil_per_subnet) options.party.push_back(get_address(other));
@@ -166,7 +167,8 @@ void DiscoveryMesh::poll_node(std::uint32_t index) {
   }
   while (const auto request = node.manager->poll_disconnect()) {
     const Link& link = node.links.at(request->link_id);
-    close_count_ += !is_sybil(link.remote_index) && get_time() - link.connect_time >= 5s;
+    close_count_ +=
+        !is_sybil(index) && !is_sybil(link.remote_index) && get_time() - link.connect_time >= 5s;
     schedule_remote_close(link, get_one_way_delay(index, link.remote_index));
     close_link(index, request->link_id);
   }

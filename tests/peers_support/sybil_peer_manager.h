@@ -14,17 +14,25 @@ class SybilPeerManager final : public PeerManager {
   struct Options {
     std::vector<AddressRecord> party, targets;
     std::uint64_t seed = 0;
+    /// Requests a reserve slot after each refusal.
+    bool is_abusive = false;
   };
 
   SybilPeerManager(Options options, FakePeerDriver& driver)
       : options_(std::move(options)), driver_(driver), random_(options_.seed) {}
 
-  Admission handle_link_up(TimePoint, LinkId link_id, const PeerInfo&) override {
+  Admission handle_link_up(TimePoint, LinkId link_id, const PeerInfo& peer) override {
+    addresses_[link_id] = {peer.node_id, format_ip_address(peer.ip_address), peer.port};
     send_peer_message(driver_, link_id, {PeerMessage::Type::kAdvertisement});
     return Admission::kAccepted;
   }
   void handle_message(TimePoint, LinkId link_id, ByteSpan message) override {
-    if (parse_peer_message(message).type != PeerMessage::Type::kGetAddresses) return;
+    using enum PeerMessage::Type;
+    const PeerMessage parsed = parse_peer_message(message);
+    if (parsed.type == kRefusal && options_.is_abusive)
+      send_peer_message(driver_, link_id, {kSlotRequest});
+    if (parsed.type == kSlotReply && parsed.count > 0) granted_links_.push_back(link_id);
+    if (parsed.type != kGetAddresses) return;
     PeerMessage reply{PeerMessage::Type::kAddresses};
     std::ranges::sample(options_.party, std::back_inserter(reply.records), kMaxAddressesPerMessage,
                         random_);
@@ -38,8 +46,15 @@ class SybilPeerManager final : public PeerManager {
   }
   TimePoint get_next_deadline() const override { return deadline_; }
 
+  std::optional<DisconnectRequest> poll_disconnect() override {
+    if (granted_links_.empty()) return std::nullopt;
+    const LinkId link_id = granted_links_.back();
+    granted_links_.pop_back();
+    driver_.dial_peer(addresses_.at(link_id));
+    return DisconnectRequest{link_id};
+  }
+
   void handle_link_down(TimePoint, LinkId) override {}
-  std::optional<DisconnectRequest> poll_disconnect() override { return std::nullopt; }
   void record_block_start(TimePoint) override {}
   void record_verified_block(TimePoint, const BlockPtr&) override {}
   void release_block(const BlockId&) override {}
@@ -59,6 +74,8 @@ class SybilPeerManager final : public PeerManager {
   Options options_;
   FakePeerDriver& driver_;
   std::mt19937_64 random_;
+  std::map<LinkId, PeerAddress> addresses_;
+  std::vector<LinkId> granted_links_;
   TimePoint deadline_ = kDistantPast;
 };
 

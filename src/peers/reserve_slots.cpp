@@ -1,0 +1,66 @@
+#include "peers/reserve_slots.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "peers/peer_message.h"
+
+namespace blockrelay {
+namespace {
+
+/// The reserve that is open to a node, by its number of peers. Trades the share of unreachable
+/// nodes that a network can carry against the uplink of its reachable ones.
+constexpr std::array<std::size_t, ReserveSlots::kSufficientPeerCount> kReserveSizes{24, 12, 8, 6};
+/// Exceeds a dial with two retries.
+constexpr Duration kGrantTimeout = 4s;
+
+}  // namespace
+
+bool ReserveSlots::request_slot(TimePoint now, ManagedPeer& peer) {
+  take_grant(received_grants_, now, peer.address.node_id);
+  std::size_t peer_count = received_grants_.size();
+  for (const auto& [link_id, other] : peers_) {
+    peer_count += link_id != peer.link_id && (other.is_slot_request_pending || other.is_accepted());
+  }
+  if (peer_count >= kSufficientPeerCount || !peer.is_outbound ||
+      !is_message_supported(PeerMessage::Type::kSlotRequest, peer.wire_version)) {
+    return false;
+  }
+  peer.is_slot_request_pending = true;
+  send_peer_message(
+      transport_, peer.link_id,
+      {.type = PeerMessage::Type::kSlotRequest, .count = static_cast<std::uint8_t>(peer_count)});
+  return true;
+}
+
+void ReserveSlots::handle_reply(TimePoint now, ManagedPeer& peer, bool is_granted) {
+  if (!std::exchange(peer.is_slot_request_pending, false)) return;
+  peer.has_granted_slot = is_granted;
+  if (is_granted) received_grants_.push_back({peer.address.node_id, now + kGrantTimeout});
+  peers_.request_disconnect(peer, "the peer refused the link");
+}
+
+void ReserveSlots::handle_request(TimePoint now, ManagedPeer& peer, std::size_t peer_count) {
+  if (peer.role != PeerRole::kExchangeOnly || std::exchange(peer.has_requested_slot, true)) return;
+  take_grant(grants_, now, peer.address.node_id);
+  const bool is_granted =
+      config_.is_discovery_enabled && !config_.max_inbound_peer_count &&
+      peer_count < kReserveSizes.size() &&
+      peers_.count_peers(PeerRole::kReserve) + grants_.size() < kReserveSizes[peer_count] &&
+      slots_.admits_reserve_peer(now, peer.group);
+  if (is_granted) grants_.push_back({peer.address.node_id, now + kGrantTimeout});
+  send_peer_message(transport_, peer.link_id,
+                    {.type = PeerMessage::Type::kSlotReply, .count = is_granted});
+}
+
+bool ReserveSlots::claim_slot(TimePoint now, const ManagedPeer& newcomer) {
+  return take_grant(grants_, now, newcomer.address.node_id) &&
+         slots_.admits_reserve_peer(now, newcomer.group);
+}
+
+bool ReserveSlots::take_grant(std::vector<Grant>& grants, TimePoint now, const NodeId& node_id) {
+  std::erase_if(grants, [&](const Grant& grant) { return grant.expiry_time <= now; });
+  return std::erase_if(grants, [&](const Grant& grant) { return grant.node_id == node_id; }) > 0;
+}
+
+}  // namespace blockrelay
