@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kUpdateInterval = 1s;
 constexpr unsigned kMaxDialAttemptCount = 3;
 constexpr Duration kAddressRequestInterval = 2s;
+/// Where few nodes are reachable, some slots stay empty for ever. These two trade the time to fill
+/// one against the handshakes that the search costs those nodes.
+constexpr Duration kSustainedDialInterval = 5s;
+constexpr Duration kMaxDialDebt = 5min;
 /// Trials of low-latency peers are frequent at first, and become rare as they stop paying off.
 constexpr Duration kInitialTrialInterval = 2s;
 constexpr Duration kMaxTrialInterval = 10min;
@@ -80,7 +84,15 @@ PeerRole Discovery::choose_seed_role() const {
 }
 
 std::size_t Discovery::count_slot_dials() const {
-  return dials_.size() - std::ranges::count(dials_, PeerRole::kExchangeOnly, &Dial::role);
+  return std::ranges::count_if(dials_, std::bind_front(&Discovery::is_slot_dial, this));
+}
+
+bool Discovery::has_few_peers() const {
+  return peers_.count_accepted_peers() < config_.min_peer_count / 2;
+}
+
+bool Discovery::is_slot_dial(const Dial& dial) const {
+  return dial.role != PeerRole::kExchangeOnly && (dial.attempt_count <= 1 || !has_few_peers());
 }
 
 void Discovery::request_addresses(LinkId link_id) {
@@ -144,7 +156,7 @@ std::size_t Discovery::get_min_random_count() const {
 std::size_t Discovery::count_links_and_dials(PeerRole role) const {
   return peers_.count_peers(role) +
          std::count_if(dials_.begin(), dials_.end(),
-                       [&](const Dial& dial) { return dial.role == role; });
+                       [&](const Dial& dial) { return dial.role == role && is_slot_dial(dial); });
 }
 
 bool Discovery::start_dial(TimePoint now, PeerRole role, Urgency urgency) {
@@ -216,7 +228,12 @@ void Discovery::fill_slots(TimePoint now) {
         urgency = Urgency::kOptional;
       }
     }
+    if (dial_budget_.get_debt(now) > kMaxDialDebt && !has_few_peers()) return;
     if (!start_dial(now, role, urgency)) return request_addresses_from_random_peer(now);
+    if (has_few_peers()) continue;
+    const bool has_enough_peers = peers_.count_accepted_peers() >= config_.min_peer_count;
+    dial_budget_.take_tokens(
+        now, has_enough_peers ? 2 * kSustainedDialInterval : kSustainedDialInterval);
   }
 }
 

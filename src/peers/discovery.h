@@ -1,6 +1,7 @@
 // Chooses the peers that the operator has not named.
 #pragma once
 
+#include "base/token_bucket.h"
 #include "peers/slot_policy.h"
 
 namespace blockrelay {
@@ -39,7 +40,8 @@ class Discovery {
   void start_granted_dial(TimePoint now, const AddressRecord& address);
   /// Returns the role of a link to a seed that discovery has not dialled itself.
   PeerRole choose_seed_role() const;
-  /// Counts the dials whose links will occupy a slot.
+  /// Counts the dials whose links will occupy a slot. While the node has few peers, a dial that has
+  /// had no answer for a second does not count. Rationale: its node is probably behind a NAT.
   std::size_t count_slot_dials() const;
   void request_addresses(LinkId link_id);
   /// Call when a peer refuses a link that has role.
@@ -69,6 +71,8 @@ class Discovery {
   };
 
   std::size_t get_min_random_count() const;
+  bool has_few_peers() const;
+  bool is_slot_dial(const Dial& dial) const;
   std::size_t count_links_and_dials(PeerRole role) const;
   enum class Urgency : std::uint8_t { kOptional, kRequired };
   /// Only a required dial without an alternative exceeds the limit of suspects.
@@ -112,6 +116,8 @@ class Discovery {
   std::optional<TimePoint> next_rotation_time_;
   TimePoint last_sole_group_dial_time_ = kDistantPast;
   std::size_t pending_sample_count_ = 0;
+  /// Limits the dials for empty slots, unless the node has few peers.
+  TokenBucket dial_budget_;
   /// This many further dials of each role go to nodes at which the link has a low rank.
   std::map<PeerRole, std::size_t> ranked_dial_counts_;
 };
