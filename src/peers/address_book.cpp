@@ -20,6 +20,9 @@ constexpr std::ptrdiff_t kMaxEntriesPerGroup = 8;
 /// A group is dense above this multiple of the median entry count. A lower value would include
 /// more groups of independent nodes; a higher one would need more addresses to detect a party.
 constexpr std::size_t kDenseGroupFactor = 2;
+/// Replaces both limits for a source's own group during a shortage of groups. With 8 entries, the
+/// nodes of one subnet would know only their neighbours, and form separate clusters.
+constexpr std::ptrdiff_t kMaxEntriesDuringShortage = 64;
 constexpr Duration kInitialDialBackoff = 10s;
 /// Bounds the time for which a node that lacks peers ignores a healed partition.
 constexpr Duration kMaxDialBackoff = 5min;
@@ -62,9 +65,11 @@ void AddressBook::add_entry(const Entry& new_entry) {
     return entry.source_group == new_entry.source_group;
   };
   const auto has_same_group = [&](const Entry& entry) { return entry.group == new_entry.group; };
-  const bool is_source_full =
-      std::ranges::count_if(entries_, has_same_source) >= kMaxEntriesPerSource;
-  const bool is_group_full = std::ranges::count_if(entries_, has_same_group) >= kMaxEntriesPerGroup;
+  const bool is_extended = has_group_shortage_ && new_entry.group == new_entry.source_group;
+  const bool is_source_full = std::ranges::count_if(entries_, has_same_source) >=
+                              (is_extended ? kMaxEntriesDuringShortage : kMaxEntriesPerSource);
+  const bool is_group_full = std::ranges::count_if(entries_, has_same_group) >=
+                             (is_extended ? kMaxEntriesDuringShortage : kMaxEntriesPerGroup);
   if (!is_source_full && !is_group_full && entries_.size() < kMaxEntryCount) {
     entries_.push_back(new_entry);
   } else {
@@ -160,8 +165,9 @@ std::vector<AddressRecord> AddressBook::sample_addresses(const AddressRecord& re
            is_address_permitted(entry.record, recipient.ip_address);
   };
   std::vector<AddressRecord> records;
-  for (const Entry* entry :
-       sample_entries(kMaxAddressesPerMessage - 1, &Entry::source_group, is_shareable)) {
+  for (const Entry* entry : sample_entries(
+           kMaxAddressesPerMessage - 1,
+           has_group_shortage_ ? &Entry::node_key : &Entry::source_group, is_shareable)) {
     records.push_back(entry->record);
   }
   const auto has_same_version = [&](const AddressRecord& record) {

@@ -36,6 +36,8 @@ class AddressBook {
   void confirm_group(const AddressRecord& observed_address);
   bool is_confirmed(const NodeId& node_id);
   void set_audience(const NodeId& node_id, Audience audience);
+  /// While set, a group may supply more of its own addresses, and samples ignore the groups.
+  void set_group_shortage(bool has_shortage) { has_group_shortage_ = has_shortage; }
   void remove_address(const NodeId& node_id);
   void defer_dial(const NodeId& node_id, TimePoint next_dial_time);
   /// Backs off exponentially up to 5 minutes, and removes the address after repeated failures,
@@ -76,6 +78,8 @@ class AddressBook {
     bool is_confirmed = origin == Origin::kOutboundLink;
     std::uint64_t source_group = 0;
     std::uint64_t group = get_network_group(record);
+    /// Makes each entry a group of its own.
+    std::uint64_t node_key = WireReader(record.node_id).read_integer<std::uint64_t>("node_id");
     TimePoint next_dial_time = kDistantPast;
   };
 
@@ -100,6 +104,7 @@ class AddressBook {
   mutable std::optional<DenseGroups> dense_groups_;
   std::mt19937_64 random_;
   bool has_changed_ = false;
+  bool has_group_shortage_ = false;
 };
 
 }  // namespace blockrelay

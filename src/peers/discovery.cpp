@@ -21,16 +21,16 @@ constexpr Duration kInitialTrialInterval = 2s;
 constexpr Duration kMaxTrialInterval = 10min;
 /// Trades the time to rejoin a long partition against link churn.
 constexpr Duration kRotationInterval = 5min;
-/// The intervals between dials within the sole group, for a node with one link there and with more.
-/// Each dial may evict another node's peer, so they trade the duration of a split against churn.
-constexpr Duration kSecondLinkDialInterval = 2s;
-constexpr Duration kFurtherLinkDialInterval = 20s;
+/// Lets the first addresses arrive, so that the first peer to connect cannot lift the group limit.
+constexpr Duration kGroupShortageDelay = 3s;
 /// By this age, a link has an RTT estimate and has not been refused.
 constexpr Duration kTrialDuration = 2s;
 /// Keeps a closed peer from being the next one dialled.
 constexpr Duration kRedialDelayAfterClose = 1min;
 /// A link that ends after this silence has timed out, and was not closed by either node.
 constexpr Duration kMinLostPeerSilence = 5s;
+/// A refusal shows for this long that the node's own network works.
+constexpr Duration kMaxOnlineProofAge = 10s;
 /// These two bound the handshake traffic to stopped nodes, which is about 0.7 kB/s for each.
 constexpr std::size_t kMaxLostPeerCount = 4;
 constexpr Duration kLostPeerRedialPeriod = 10min;
@@ -107,6 +107,7 @@ void Discovery::record_refusal(PeerRole role) {
 
 void Discovery::handle_link_down(TimePoint now, const ManagedPeer& peer) {
   if (peer.has_occupied_slot) schedule_update(now);
+  if (now - peer.connect_time < kMinLastingLinkAge) last_link_time_ = now;
   if (!peer.is_outbound || !peer.is_accepted()) return;
   const TimePoint receive_time = transport_.get_link_statistics(peer.link_id).last_receive_time;
   if (now - receive_time < kMinLostPeerSilence) return;
@@ -141,8 +142,8 @@ void Discovery::handle_timeout(TimePoint now) {
     close_excess_inbound_link(now);
   }
   fill_slots(now);
+  check_group_shortage(now);
   start_optional_dial(now);
-  start_sole_group_dial(now);
   start_sampling_dial(now);
   start_confirming_dial(now);
   advance_dials(now);
@@ -194,8 +195,9 @@ bool Discovery::start_dial(TimePoint now, PeerRole role, Urgency urgency) {
     allows_suspect_groups = true;
     address = book_.choose_address(now, is_candidate);
   }
-  if (address) dials_.push_back({*address, role});
-  return address.has_value();
+  if (!address) return role != PeerRole::kExchangeOnly && start_shared_group_dial(now, role);
+  dials_.push_back({*address, role});
+  return true;
 }
 
 /// A source can invent any number of addresses with low ranks, so each source has one chance.
@@ -256,25 +258,37 @@ void Discovery::start_optional_dial(TimePoint now) {
   }
 }
 
-void Discovery::start_sole_group_dial(TimePoint now) {
-  const auto group = slots_.find_sole_group();
-  if (!group || count_slot_dials() > 0 || slots_.is_block_in_transit(now)) return;
-  Duration interval = kRotationInterval;
-  if (slots_.has_inbound_slot(now, *group, /*dial_count=*/0)) {
-    interval =
-        slots_.count_group_peers(*group) == 1 ? kSecondLinkDialInterval : kFurtherLinkDialInterval;
-  } else if (!slots_.is_full_group(*group) ||
-             slots_.find_evictable_group_peer(now, *group) == nullptr) {
-    return;
-  }
-  if (now < last_sole_group_dial_time_ + interval) return;
+bool Discovery::start_shared_group_dial(TimePoint now, PeerRole role) {
+  if (!slots_.has_group_shortage()) return false;
   const auto address = book_.choose_address(now, [&](const AddressRecord& record) {
-    return get_network_group(record) == group && dial_filter_(now, record.node_id) &&
-           !peers_.find_peer(record.node_id);
+    const auto is_same_node = [&](const Dial& dial) {
+      return dial.address.node_id == record.node_id;
+    };
+    return dial_filter_(now, record.node_id) && !peers_.find_peer(record.node_id) &&
+           std::ranges::none_of(dials_, is_same_node);
   });
-  if (!address) return;
-  last_sole_group_dial_time_ = now;
-  dials_.push_back({*address, PeerRole::kInbound});
+  if (address) dials_.push_back({*address, role});
+  return address.has_value();
+}
+
+/// Peers of one group may fill every slot during a shortage, so this also dials a further group.
+void Discovery::check_group_shortage(TimePoint now) {
+  slots_.update_group_shortage();
+  const auto is_in_further_group = [&](const AddressRecord& record) {
+    return slots_.count_group_peers(get_network_group(record)) == 0 &&
+           dial_filter_(now, record.node_id);
+  };
+  const std::size_t group_count = slots_.count_groups();
+  if (group_count == 0 || group_count >= get_outbound_slot_count(config_)) {
+    shortage_start_time_ = kNoDeadline;
+  } else if (const auto address = book_.choose_address(now, is_in_further_group)) {
+    shortage_start_time_ = kNoDeadline;
+    if (slots_.has_group_shortage() && dials_.empty()) dials_.push_back({*address});
+  } else {
+    shortage_start_time_ = std::min(shortage_start_time_, now);
+    if (now - shortage_start_time_ >= kGroupShortageDelay) slots_.record_group_shortage();
+  }
+  book_.set_group_shortage(slots_.has_group_shortage());
 }
 
 void Discovery::start_sampling_dial(TimePoint now) {
@@ -314,8 +328,9 @@ void Discovery::advance_dials(TimePoint now) {
     if (peers_.find_peer(dial.address.node_id) || !dial_filter_(now, dial.address.node_id))
       return true;
     if (dial.attempt_count < kMaxDialAttemptCount || now < dial.next_attempt_time) return false;
-    // Without any link, the fault is probably local, and must not empty the address book.
-    if (!peers_.empty()) book_.record_dial_failure(now, dial.address.node_id);
+    // Without a recent link, the fault is probably local, and must not empty the address book.
+    if (!peers_.empty() || now - last_link_time_ < kMaxOnlineProofAge)
+      book_.record_dial_failure(now, dial.address.node_id);
     return true;
   });
   for (Dial& dial : dials_) {
@@ -381,6 +396,11 @@ void Discovery::close_suspect_link(TimePoint now) {
 void Discovery::close_excess_inbound_link(TimePoint now) {
   if (peers_.count_accepted_peers(now - kTrialDuration) > config_.max_peer_count)
     close_worst_peer(now, PeerRole::kInbound, "too many peers");
+  const auto is_overfull = [&](const ManagedPeer& peer) {
+    return slots_.is_overfull_group(peer.group);
+  };
+  if (ManagedPeer* peer = slots_.find_worst_peer(now, is_overfull))
+    close_peer(now, *peer, "too many peers in one subnet");
 }
 
 /// The last random link stays. Rationale: the other peers may all belong to one party.
@@ -416,6 +436,11 @@ void Discovery::close_surplus_link(TimePoint now) {
     }
   } else if (random_links.size() > get_min_random_count() &&
              stable_count > (config_.min_peer_count + config_.max_peer_count) / 2) {
+    const auto has_own_group = [&](LinkId link_id) {
+      return slots_.count_group_peers(peers_.get_peer(link_id).group) == 1;
+    };
+    if (slots_.has_group_shortage() && !std::ranges::all_of(random_links, has_own_group))
+      std::erase_if(random_links, has_own_group);
     close_peer(now, peers_.get_peer(random_links[random_() % random_links.size()]),
                "surplus outbound link");
   }

@@ -8,9 +8,7 @@ namespace blockrelay {
 
 /// - Dials until the node has min_peer_count links, half as many of which it chose itself, each in
 ///   a different network group. Rationale: inbound peers alone must not be able to isolate it.
-/// - If all its unconfigured peers share one group, fills that group's links and replaces one from
-///   time to time. These links take inbound slots. Rationale: one dial for each node does not
-///   connect a network, and the outbound slots must stay free for other groups.
+/// - While it finds too few groups, fills its slots from any, and still dials each further group.
 /// - After a refusal, dials nodes that will prefer its link (LinkRanker). Rationale: if a party has
 ///   filled the correct nodes, random dials succeed only at the party. Other dials stay random,
 ///   because ranks are public.
@@ -77,11 +75,13 @@ class Discovery {
   enum class Urgency : std::uint8_t { kOptional, kRequired };
   /// Only a required dial without an alternative exceeds the limit of suspects.
   bool start_dial(TimePoint now, PeerRole role, Urgency urgency);
+  /// The same in any group, during a shortage of groups.
+  bool start_shared_group_dial(TimePoint now, PeerRole role);
+  void check_group_shortage(TimePoint now);
   std::optional<AddressRecord> choose_ranked_address(TimePoint now,
                                                      const AddressBook::Filter& filter);
   void fill_slots(TimePoint now);
   void start_optional_dial(TimePoint now);
-  void start_sole_group_dial(TimePoint now);
   void start_sampling_dial(TimePoint now);
   void start_confirming_dial(TimePoint now);
   void advance_dials(TimePoint now);
@@ -114,7 +114,10 @@ class Discovery {
   TimePoint next_trial_time_ = kDistantPast;
   Duration trial_interval_;
   std::optional<TimePoint> next_rotation_time_;
-  TimePoint last_sole_group_dial_time_ = kDistantPast;
+  /// Since when every search for an address in a further group has failed.
+  TimePoint shortage_start_time_ = kNoDeadline;
+  /// The end of the latest short link, such as a refused one.
+  TimePoint last_link_time_ = kDistantPast;
   std::size_t pending_sample_count_ = 0;
   /// Limits the dials for empty slots, unless the node has few peers.
   TokenBucket dial_budget_;

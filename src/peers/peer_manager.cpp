@@ -14,7 +14,7 @@ namespace {
 
 /// Allows several retransmissions of the refusal, after which the peer closes the link itself.
 constexpr Duration kExchangeTimeout = 2s;
-/// Leaves link indexes for the peers. Each network group gets one of these links at a time.
+/// Leaves link indexes for the peers.
 constexpr std::size_t kMaxExchangeLinkCount = kMaxLinkCount / 4;
 /// Trades the time to take a freed slot against handshakes with a full node.
 constexpr Duration kRedialDelayAfterRefusal = 30s;
@@ -279,7 +279,7 @@ class DefaultPeerManager final : public PeerManager {
   }
 
   bool needs_seed() const {
-    return peers_.count_accepted_peers() < kMinPeerCountWithoutSeed || slots_.find_sole_group();
+    return peers_.count_accepted_peers() < kMinPeerCountWithoutSeed || slots_.count_groups() < 2;
   }
 
   /// Returns the accepted peer whose link a new link from address replaces, if there is one.
@@ -346,20 +346,19 @@ class DefaultPeerManager final : public PeerManager {
     send_peer_message(transport_, link_id, message);
   }
 
-  /// The oldest link whose refusal has been sent makes room for newcomer. Rationale: a handshake
+  /// The oldest link whose refusal has been sent makes room for newcomer, one of its own group
+  /// if possible. Rationale: a handshake
   /// that yields no addresses is repeated, which would keep a busy seed overloaded.
   void close_excess_exchange(ManagedPeer& newcomer) {
-    const bool is_group_full = std::ranges::any_of(peers_, [&](const auto& entry) {
-      return entry.second.role == PeerRole::kExchangeOnly && entry.second.group == newcomer.group &&
-             entry.first != newcomer.link_id;
-    });
-    if (!is_group_full && peers_.count_peers(PeerRole::kExchangeOnly) <= kMaxExchangeLinkCount)
-      return;
+    if (peers_.count_peers(PeerRole::kExchangeOnly) <= kMaxExchangeLinkCount) return;
+    const auto get_priority = [&](const ManagedPeer& peer) {
+      return std::tuple(&peer == &newcomer, peer.group != newcomer.group, peer.connect_time);
+    };
     ManagedPeer* oldest_peer = &newcomer;
     for (auto& [link_id, peer] : peers_) {
       if (peer.role == PeerRole::kExchangeOnly && !peer.is_outbound &&
-          (!is_group_full || peer.group == newcomer.group) &&
-          peer.connect_time < oldest_peer->connect_time &&
+          peer.connect_time < newcomer.connect_time &&
+          get_priority(peer) < get_priority(*oldest_peer) &&
           transport_.get_unsent_bytes(link_id, Channel::kControl) == 0) {
         oldest_peer = &peer;
       }

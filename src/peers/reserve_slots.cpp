@@ -10,7 +10,7 @@ namespace {
 
 /// The reserve that is open to a node, by its number of peers. Trades the share of unreachable
 /// nodes that a network can carry against the uplink of its reachable ones.
-constexpr std::array<std::size_t, ReserveSlots::kSufficientPeerCount> kReserveSizes{24, 12, 8, 6};
+constexpr std::array<std::size_t, ReserveSlots::kSufficientPeerCount> kReserveSizes{16, 10, 8, 6};
 /// Exceeds a dial with two retries.
 constexpr Duration kGrantTimeout = 4s;
 

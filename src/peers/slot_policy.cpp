@@ -1,6 +1,7 @@
 #include "peers/slot_policy.h"
 
 #include <algorithm>
+#include <set>
 
 namespace blockrelay {
 namespace {
@@ -9,8 +10,6 @@ namespace {
 constexpr std::size_t kMinRandomPeerCount = 2;
 /// Trades one subnet's share of a node against the peer count of a network with few subnets.
 constexpr std::size_t kMaxPeersPerGroup = 3;
-/// Trades the time to join a network of one subnet against its link churn.
-constexpr Duration kMinSoleGroupEvictionAge = 5s;
 /// A new peer is suspect if its first audit takes longer. This allows one request for each sample.
 constexpr Duration kFirstAuditTimeout = 5s;
 /// Trades the rate at which a party's subnets get a new chance against the time for which the
@@ -38,10 +37,11 @@ bool SlotPolicy::has_inbound_slot(TimePoint now, std::uint64_t group,
 }
 
 bool SlotPolicy::admits_reserve_peer(TimePoint now, std::uint64_t group) const {
+  const auto is_in_reserve = [&](const auto& entry) {
+    return entry.second.role == PeerRole::kReserve && entry.second.group == group;
+  };
   return admits_group(now, group) && admits_unproven_peer(now) &&
-         std::ranges::none_of(peers_, [&](const auto& entry) {
-           return entry.second.role == PeerRole::kReserve && entry.second.group == group;
-         });
+         (has_group_shortage_ || std::ranges::none_of(peers_, is_in_reserve));
 }
 
 bool SlotPolicy::evict_for_newcomer(TimePoint now, const AddressRecord& newcomer) {
@@ -58,7 +58,7 @@ bool SlotPolicy::evict_for_newcomer(TimePoint now, const AddressRecord& newcomer
 ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, const AddressRecord& newcomer,
                                              TimePoint min_connect_time) const {
   const std::uint64_t group = get_network_group(newcomer);
-  if (!admits_group(now, group)) return find_evictable_sole_group_peer(now, group);
+  if (!admits_group(now, group)) return nullptr;
   const double rank_limit = get_rank_limit(newcomer);
   const bool has_preferred_slots = config_.is_discovery_enabled && get_inbound_slot_count() > 1;
   const auto is_preferred = [&](const AddressRecord& address) {
@@ -80,23 +80,23 @@ ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, const AddressRecord&
 }
 
 bool SlotPolicy::is_full_group(std::uint64_t group) const {
-  return count_group_peers(group) >= kMaxPeersPerGroup;
+  return !has_group_shortage_ && count_group_peers(group) >= kMaxPeersPerGroup;
 }
 
-std::optional<std::uint64_t> SlotPolicy::find_sole_group() const {
-  std::optional<std::uint64_t> group;
+bool SlotPolicy::is_overfull_group(std::uint64_t group) const {
+  return !has_group_shortage_ && count_group_peers(group) > kMaxPeersPerGroup;
+}
+
+std::size_t SlotPolicy::count_groups() const {
+  std::set<std::uint64_t> groups;
   for (const auto& [link_id, peer] : peers_) {
-    if (!peer.is_replaceable()) continue;
-    if (group && group != peer.group) return std::nullopt;
-    group = peer.group;
+    if (peer.is_accepted() && peer.role != PeerRole::kReserve) groups.insert(peer.group);
   }
-  return group;
+  return groups.size();
 }
 
-ManagedPeer* SlotPolicy::find_evictable_sole_group_peer(TimePoint now, std::uint64_t group) const {
-  if (find_sole_group() != group) return nullptr;
-  ManagedPeer* peer = find_evictable_group_peer(now, group);
-  return peer != nullptr && now - peer->connect_time >= kMinSoleGroupEvictionAge ? peer : nullptr;
+void SlotPolicy::update_group_shortage() {
+  has_group_shortage_ = has_group_shortage_ && count_groups() < get_outbound_slot_count(config_);
 }
 
 ManagedPeer* SlotPolicy::find_evictable_group_peer(TimePoint now, std::uint64_t group) const {
@@ -153,14 +153,18 @@ bool SlotPolicy::is_penalized_group(TimePoint now, std::uint64_t group) const {
   return find_penalty(penalties_, now, group) != nullptr;
 }
 
+bool SlotPolicy::is_dense_group(std::uint64_t group) const {
+  return !has_group_shortage_ && book_.is_dense_group(group);
+}
+
 bool SlotPolicy::is_suspect_group(TimePoint now, std::uint64_t group) const {
-  return book_.is_dense_group(group) || is_penalized_group(now, group);
+  return is_dense_group(group) || is_penalized_group(now, group);
 }
 
 bool SlotPolicy::is_suspect_peer(TimePoint now, const ManagedPeer& peer) const {
   const PeerAudit& audit = peer.audit;
   return peer.is_replaceable() &&
-         (peer.was_group_penalized || book_.is_dense_group(peer.group) || audit.has_failed(now) ||
+         (peer.was_group_penalized || is_dense_group(peer.group) || audit.has_failed(now) ||
           (!audit.has_ever_passed && audit.start_time <= now - kFirstAuditTimeout));
 }
 

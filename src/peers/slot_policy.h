@@ -22,8 +22,8 @@ namespace blockrelay {
 ///   eviction, the group's rank evicts only peers that have connected since. Rationale: otherwise
 ///   it could free one slot after another for its party, by reconnecting.
 ///
-/// A newcomer of a full group evicts an inbound peer of that group only if the node has no other
-/// group. Rationale: in a network of one subnet, every node is full.
+/// The limits on full and dense groups are lifted while the node can find peers in only a few
+/// groups. Rationale: three links per node do not keep a network within one subnet connected.
 ///
 /// Configured and outbound links are never evicted for a newcomer, nor is a contributing peer while
 /// a block is in transit. Rationale: anybody can be a newcomer, as often as they like.
@@ -46,8 +46,15 @@ class SlotPolicy {
   /// Returns true if group has reached its limit of links, in both directions together.
   bool is_full_group(std::uint64_t group) const;
   std::size_t count_group_peers(std::uint64_t group) const;
-  /// Returns the group of the unconfigured peers, if there are any and they all share one.
-  std::optional<std::uint64_t> find_sole_group() const;
+  /// Counts the groups of the accepted peers, apart from those in the reserve.
+  std::size_t count_groups() const;
+  /// Call when the address book offers no node in a further group.
+  void record_group_shortage() { has_group_shortage_ = true; }
+  /// Ends that state once the peers are in as many groups as there are outbound slots.
+  void update_group_shortage();
+  bool has_group_shortage() const { return has_group_shortage_; }
+  /// Returns true if the group has more links than its limit, after a shortage.
+  bool is_overfull_group(std::uint64_t group) const;
   /// Returns the inbound peer that another link to a full group may replace, or null.
   /// Rationale: inbound peers must not prevent the node from choosing a peer in their group.
   ManagedPeer* find_evictable_group_peer(TimePoint now, std::uint64_t group) const;
@@ -81,7 +88,6 @@ class SlotPolicy {
   static const Penalty* find_penalty(const std::vector<Penalty>& penalties, TimePoint now,
                                      std::uint64_t group);
   std::size_t get_inbound_slot_count() const;
-  ManagedPeer* find_evictable_sole_group_peer(TimePoint now, std::uint64_t group) const;
   bool is_protected_by_transit(TimePoint now, const ManagedPeer& peer) const;
   /// Returns true for the oldest inbound peers without discovery that took a free slot, in at most
   /// half of the inbound slots. No rank evicts them, because they cannot dial any other node.
@@ -89,6 +95,7 @@ class SlotPolicy {
   /// Returns true if no other unconfigured peer has the IP version of address. Such a link is
   /// preferred at any rank, because a refusal may suggest no address that the peer can reach.
   bool is_sole_peer_of_ip_version(const AddressRecord& address) const;
+  bool is_dense_group(std::uint64_t group) const;
   bool admits_group(TimePoint now, std::uint64_t group) const;
   /// Returns false if a newcomer would end the majority of the peers that are neither suspect nor
   /// in their first audit.
@@ -105,6 +112,7 @@ class SlotPolicy {
   std::vector<Penalty> penalties_;
   /// The groups whose newcomers have evicted a peer, in the same order.
   std::vector<Penalty> eviction_penalties_;
+  bool has_group_shortage_ = false;
   TimePoint transit_start_time_ = kDistantPast;
   TimePoint transit_end_time_ = kDistantPast;
 };

@@ -34,7 +34,7 @@ TEST_F(ReserveSlotTest, FewerPeersOpenMoreOfABoundedReserveAndDisplaceNobody) {
   fill_inbound_slots({});
   LinkId index = 10;
   for (const auto& [peer_count, expected_count] :
-       {std::pair{4, 0}, {255, 0}, {3, 6}, {2, 2}, {1, 4}, {0, 12}}) {
+       {std::pair{4, 0}, {255, 0}, {3, 6}, {2, 2}, {1, 2}, {0, 6}}) {
     const LinkId first_index = index;
     while (request_slot(index, peer_count, get_host(index))) ++index;
     EXPECT_EQ(index - first_index, expected_count) << "peer_count=" << peer_count;
@@ -80,7 +80,7 @@ TEST(ReserveSlots, EveryNodeGetsAPeerAlthoughNineOfTenCanOnlyDial) {
                       .ip_address_step = 1 << 16,
                       .nat_nodes_per_ten = 9,
                       .start_interval = 200ms});
-  mesh.advance_time(80s);
+  mesh.advance_time(2min);
   EXPECT_EQ(std::ranges::count(mesh.compute_path_delays(0), Duration::max()), 0);
 }
 

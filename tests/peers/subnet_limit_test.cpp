@@ -1,6 +1,4 @@
 // The limit of three links for each public subnet includes the links that the node dials.
-#include <gtest/gtest-spi.h>
-
 #include "tests/peers/peer_manager_fixture.h"
 #include "tests/peers_support/discovery_mesh.h"
 
@@ -26,6 +24,11 @@ class SubnetLimitTest : public PeerManagerTest {
 
   static std::string get_host(LinkId index) { return "203.0.113." + std::to_string(index); }
 
+  /// Together with the seed, these make four subnets.
+  void connect_other_subnets() {
+    EXPECT_TRUE(connect_peer(20, "198.51.100.1") && connect_peer(21, "3fff::1"));
+  }
+
   /// Returns true if the link is accepted.
   bool complete_last_dial() {
     const PeerAddress address = driver_.dials.at(driver_.dials.size() - 1);
@@ -42,6 +45,7 @@ TEST_F(SubnetLimitTest, AnOutboundLinkReplacesTheLeastUsefulInboundPeer) {
 }
 
 TEST_F(SubnetLimitTest, WithholdingEarnsNoFurtherLink) {
+  connect_other_subnets();
   for (LinkId index = 1; index < 20; ++index) withholding_links_.insert(index);
   verify_block();
   for (int round = 0; round < 3; ++round) {
@@ -74,49 +78,44 @@ TEST_F(SubnetLimitTest, ANodeThatKnowsOneSubnetStillMakesRandomDials) {
   EXPECT_GT(advance_time(20min), 0U);
 }
 
-TEST_F(SubnetLimitTest, ANewcomerEvictsWithinAFullSubnetOnlyIfTheNodeHasNoOther) {
+TEST_F(SubnetLimitTest, AFullSubnetAdmitsNewcomersOnlyWhileTheNodeFindsNoOther) {
   advertise_peers(1, 3);
-  for (const LinkId index : {1, 3}) manager_->record_delivery(now_, index);
+  for (const LinkId index : {1, 2, 3}) manager_->record_delivery(now_, index);
+  advance_time(1s);
+  ASSERT_FALSE(connect_peer(4, get_host(4)));
+  manager_->handle_link_down(now_, 4);
   advance_time(10s);
   ASSERT_TRUE(connect_peer(4, get_host(4)));
-  EXPECT_EQ(close_requested_links(), std::vector<LinkId>{2});
+  EXPECT_TRUE(close_requested_links().empty());
+  advance_time(1s);
+  connect_other_subnets();
+  advance_time(3s);
+  EXPECT_EQ(close_requested_links(), std::vector<LinkId>{4});
   EXPECT_FALSE(connect_peer(5, get_host(5)));
-  advance_time(10s);
-  ASSERT_TRUE(connect_peer(6, "198.51.100.1"));
-  EXPECT_FALSE(connect_peer(7, get_host(7)));
 }
 
 /// Returns the seconds, of 600, for which a mesh that has grown within one subnet is disconnected.
-int count_disconnected_seconds(std::uint32_t node_count) {
+int count_disconnected_seconds(std::uint32_t node_count, Duration start_interval = 1s) {
   DiscoveryMesh mesh({.seed = node_count,
                       .node_count = node_count,
                       .first_ip_address = 0xcb007101,
                       .ip_address_step = 1,
-                      .start_interval = 1s});
-  mesh.advance_time(node_count * 1s + 1min);
+                      .start_interval = start_interval});
+  mesh.advance_time(node_count * start_interval + 1min);
   int second_count = 0;
   for (int second = 0; second < 600; ++second) {
     mesh.advance_time(1s);
     second_count += mesh.compute_path_delays(0).back() == Duration::max();
-    // The configured seed may exceed the limit of 3.
-    EXPECT_LE(mesh.get_peer_counts().back(), 4);
   }
+  EXPECT_GE(mesh.get_peer_counts()[node_count / 10], std::min(8U, node_count - 1) - 1);
   return second_count;
 }
 
-TEST(SingleSubnetMesh, HasNoLastingSplit) {
-  for (const std::uint32_t node_count : {16, 24, 32}) {
-    EXPECT_LE(count_disconnected_seconds(node_count), 30) << "node_count=" << node_count;
+TEST(SingleSubnetMesh, NeverSplits) {
+  for (std::uint32_t node_count = 5; node_count <= 32; ++node_count) {
+    EXPECT_EQ(count_disconnected_seconds(node_count), 0) << "node_count=" << node_count;
   }
-}
-
-// Expected to fail: journal/bug-single-subnet-network-splits.md.
-TEST(SingleSubnetMesh, HasNoTransientSplit) {
-  int second_count = 0;
-  for (std::uint32_t node_count = 5; node_count <= 32 && second_count == 0; ++node_count) {
-    second_count = count_disconnected_seconds(node_count);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_count, 0), "second_count");
+  EXPECT_EQ(count_disconnected_seconds(100, 0s), 0);
 }
 
 }  // namespace
