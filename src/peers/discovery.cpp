@@ -19,6 +19,8 @@ constexpr Duration kMaxDialDebt = 5min;
 /// Trials of low-latency peers are frequent at first, and become rare as they stop paying off.
 constexpr Duration kInitialTrialInterval = 2s;
 constexpr Duration kMaxTrialInterval = 10min;
+/// A candidate replaces a peer below this share of its RTT, which trades RTT against link churn.
+constexpr double kMaxTrialRttShare = 0.8;
 /// Trades the time to rejoin a long partition against link churn.
 constexpr Duration kRotationInterval = 5min;
 /// Lets the first addresses arrive, so that the first peer to connect cannot lift the group limit.
@@ -62,19 +64,27 @@ Discovery::Discovery(const PeerManagerConfig& config, DialFilter dial_filter,
       random_(~config.random_seed),
       trial_interval_(kInitialTrialInterval) {}
 
-std::optional<PeerRole> Discovery::finish_dial(const AddressRecord& address) {
+std::optional<PeerRole> Discovery::finish_dial(ManagedPeer& peer) {
   const auto dial = std::find_if(dials_.begin(), dials_.end(),
-                                 [&](const Dial& other) { return other.address == address; });
+                                 [&](const Dial& other) { return other.address == peer.address; });
   if (dial == dials_.end()) return std::nullopt;
   const PeerRole role = dial->role;
+  peer.is_trial = dial->is_trial;
   dials_.erase(dial);
   return role;
 }
 
-void Discovery::start_granted_dial(TimePoint now, const AddressRecord& address) {
-  std::erase_if(dials_, [&](const Dial& dial) { return dial.address.node_id == address.node_id; });
-  dials_.push_back({address});
-  schedule_update(now);
+void Discovery::finish_trial(TimePoint now, ManagedPeer& peer, bool is_refused) {
+  if (is_refused) return record_refusal(PeerRole::kLowLatency);
+  const auto is_farther = [&](const auto& entry) {
+    return entry.second.role == PeerRole::kLowLatency &&
+           now - peer.connect_time <
+               kMaxTrialRttShare * transport_.get_link_statistics(entry.first).min_rtt;
+  };
+  if (peers_.count_accepted_peers() + count_slot_dials() < config_.max_peer_count &&
+      std::ranges::any_of(peers_, is_farther)) {
+    peer.redial_role = PeerRole::kLowLatency;
+  }
 }
 
 PeerRole Discovery::choose_seed_role() const {
@@ -106,7 +116,11 @@ void Discovery::record_refusal(PeerRole role) {
 }
 
 void Discovery::handle_link_down(TimePoint now, const ManagedPeer& peer) {
-  if (peer.has_occupied_slot) schedule_update(now);
+  if (peer.has_occupied_slot || peer.redial_role) schedule_update(now);
+  if (peer.redial_role) {
+    std::erase_if(dials_, [&](const Dial& dial) { return dial.address == peer.address; });
+    dials_.push_back({peer.address, *peer.redial_role});
+  }
   if (now - peer.connect_time < kMinLastingLinkAge) last_link_time_ = now;
   if (!peer.is_outbound || !peer.is_accepted()) return;
   const TimePoint receive_time = transport_.get_link_statistics(peer.link_id).last_receive_time;
@@ -254,7 +268,9 @@ void Discovery::start_optional_dial(TimePoint now) {
              peers_.count_peers(PeerRole::kLowLatency) == config_.low_latency_slot_count) {
     next_trial_time_ = now + randomize_interval(trial_interval_);
     trial_interval_ = std::min(trial_interval_ * 5 / 4, kMaxTrialInterval);
-    start_dial(now, PeerRole::kLowLatency, Urgency::kOptional);
+    if (!start_dial(now, PeerRole::kLowLatency, Urgency::kOptional)) return;
+    dials_.back().role = PeerRole::kExchangeOnly;
+    dials_.back().is_trial = true;
   }
 }
 

@@ -15,7 +15,8 @@ namespace blockrelay {
 /// - Replaces an outbound peer that fails its audit.
 /// - Closes surplus outbound links, and those in reserve slots, so that the network keeps free
 /// slots for new nodes.
-/// - Tries further nodes, and keeps the nearest in the low-latency slots.
+/// - Measures the RTT of further nodes over short links, and dials one for a low-latency slot only
+///   if it is clearly nearer. Rationale: every accepted link starts a synchronisation at both ends.
 /// - Redials the peers whose outbound links have timed out, and adds or replaces a random link
 ///   from time to time. Both rejoin the sides of a healed partition. A restored link takes an
 ///   inbound slot. Rationale: a peer that times out on purpose must not keep its slot while causing
@@ -32,10 +33,10 @@ class Discovery {
             AddressBook& book, SlotPolicy& slots, const LinkRanker& ranker, Transport& transport,
             Connector& connector);
 
-  /// Completes the dial of address, if there is one, and returns the role of its link.
-  std::optional<PeerRole> finish_dial(const AddressRecord& address);
-  /// Dials a node that has granted a reserve slot.
-  void start_granted_dial(TimePoint now, const AddressRecord& address);
+  /// Completes the dial of peer, if there is one, and returns the role of its link.
+  std::optional<PeerRole> finish_dial(ManagedPeer& peer);
+  /// Call when the peer of a trial has answered, one round trip after the handshake.
+  void finish_trial(TimePoint now, ManagedPeer& peer, bool is_refused);
   /// Returns the role of a link to a seed that discovery has not dialled itself.
   PeerRole choose_seed_role() const;
   /// Counts the dials whose links will occupy a slot. While the node has few peers, a dial that has
@@ -61,6 +62,7 @@ class Discovery {
     PeerRole role = PeerRole::kRandom;
     TimePoint next_attempt_time = kDistantPast;
     unsigned attempt_count = 0;
+    bool is_trial = false;
   };
 
   struct LostPeer {

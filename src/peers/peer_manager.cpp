@@ -130,10 +130,7 @@ class DefaultPeerManager final : public PeerManager {
           node_id, now + (needs_seed() ? kOverloadedPeerRedialDelay : kRedialDelayAfterRefusal));
     }
     book_.defer_dial(node_id, now + kRedialDelayAfterLinkDown);
-    if (last_removed_peer_->has_granted_slot) {
-      configured_peers_.cancel_deferral(now, node_id);
-      if (discovery_) discovery_->start_granted_dial(now, last_removed_peer_->address);
-    }
+    if (last_removed_peer_->redial_role) configured_peers_.cancel_deferral(now, node_id);
     if (transport_.get_link_statistics(link_id).is_unusable) {
       configured_peers_.defer_dial(node_id, now + kRedialDelayAfterRefusal);
       book_.defer_dial(node_id, now + kUnusablePathRedialDelay);
@@ -309,7 +306,7 @@ class DefaultPeerManager final : public PeerManager {
     if (is_banned(now, address.node_id)) return PeerRole::kExchangeOnly;
     if (configured_peers_.contains_peer(address.node_id)) return PeerRole::kConfigured;
     if (discovery_) {
-      std::optional<PeerRole> dialled_role = discovery_->finish_dial(address);
+      std::optional<PeerRole> dialled_role = discovery_->finish_dial(peer);
       if (!dialled_role && peer.is_seed) dialled_role = discovery_->choose_seed_role();
       if (dialled_role) {
         const bool has_slot =
@@ -418,6 +415,8 @@ class DefaultPeerManager final : public PeerManager {
   void handle_address_list(TimePoint now, ManagedPeer& peer, const PeerMessage& message) {
     if (std::exchange(peer.is_address_request_pending, false)) {
       const bool has_other_nodes = add_reported_addresses(peer, message.records);
+      if (peer.is_trial)
+        discovery_->finish_trial(now, peer, message.type == PeerMessage::Type::kRefusal);
       if (peer.is_seed) seeds_.record_answer(now);
       // Until now, every address came from nodes that dialled this one, and they may be one party.
       if ((peer.role == PeerRole::kConfigured || peer.is_seed) && has_other_nodes &&

@@ -40,9 +40,12 @@ struct ManagedPeer {
   bool has_caused_sampling = false;
   bool is_seed = false;
   WireVersion wire_version = kMinWireVersion;
-  /// These three concern a reserve slot at the peer.
+  /// The link only measures the RTT of a candidate for a low-latency slot.
+  bool is_trial = false;
+  /// If set, the node dials the peer for this role once the link has closed.
+  std::optional<PeerRole> redial_role;
+  /// These two concern a reserve slot at the peer.
   bool is_slot_request_pending = false;
-  bool has_granted_slot = false;
   bool is_slot_borrowed = false;
   /// The peer has asked for a reserve slot.
   bool has_requested_slot = false;

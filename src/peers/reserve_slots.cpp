@@ -35,8 +35,10 @@ bool ReserveSlots::request_slot(TimePoint now, ManagedPeer& peer) {
 
 void ReserveSlots::handle_reply(TimePoint now, ManagedPeer& peer, bool is_granted) {
   if (!std::exchange(peer.is_slot_request_pending, false)) return;
-  peer.has_granted_slot = is_granted;
-  if (is_granted) received_grants_.push_back({peer.address.node_id, now + kGrantTimeout});
+  if (is_granted) {
+    peer.redial_role = PeerRole::kRandom;
+    received_grants_.push_back({peer.address.node_id, now + kGrantTimeout});
+  }
   peers_.request_disconnect(peer, "the peer refused the link");
 }
 

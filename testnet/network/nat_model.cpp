@@ -10,8 +10,9 @@ constexpr Duration kReservedPortTimeout = 30s;
 
 NatModel::NatModel(const std::vector<NatSettings>& nodes, std::uint64_t seed,
                    std::uint16_t port_count)
-    : random_(derive_seed(seed, "nat ports")), port_count_(port_count) {
-  for (const NatSettings& settings : nodes) nodes_.push_back({settings});
+    : port_count_(port_count) {
+  for (const NatSettings& settings : nodes)
+    nodes_.push_back({settings, Random(derive_seed(seed, "nat ports", nodes_.size()))});
 }
 
 std::optional<std::uint16_t> NatModel::translate_packet(TimePoint now, NodeIndex source,
@@ -66,8 +67,8 @@ std::uint64_t NatModel::get_drop_count() const {
   return drop_count_;
 }
 
-std::uint16_t NatModel::draw_other_port(const Node& node) {
-  return (node.port + 1 + random_.draw_index(port_count_ - 1)) % port_count_;
+std::uint16_t NatModel::draw_other_port(Node& node) const {
+  return (node.port + 1 + node.random.draw_index(port_count_ - 1)) % port_count_;
 }
 
 }  // namespace blockrelay::testnet

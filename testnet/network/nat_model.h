@@ -72,6 +72,7 @@ class NatModel {
   };
   struct Node {
     NatSettings settings;
+    Random random;
     std::uint16_t port = 0;
     /// By remote node and port.
     std::unordered_map<std::uint64_t, Mapping> mappings;
@@ -81,11 +82,10 @@ class NatModel {
   static std::uint64_t get_key(NodePort remote) {
     return std::uint64_t{remote.node} << 16 | remote.port;
   }
-  std::uint16_t draw_other_port(const Node& node);
+  std::uint16_t draw_other_port(Node& node) const;
 
   mutable std::mutex mutex_;
   std::vector<Node> nodes_;
-  Random random_;
   std::uint16_t port_count_;
   std::uint64_t drop_count_ = 0;
 };

@@ -84,6 +84,15 @@ TEST(Discovery, ShortensPathsWithinARegionWithLowLatencySlots) {
   EXPECT_LT(sum_path_delays(2), 0.9 * sum_path_delays(0));
 }
 
+TEST(Discovery, ClosesFewLinksAfterASimultaneousStart) {
+  constexpr std::uint32_t kNodeCount = 24;
+  DiscoveryMesh mesh({.node_count = kNodeCount});
+  mesh.advance_time(5s);
+  const std::size_t initial_count = mesh.get_accepted_link_count();
+  mesh.advance_time(75s);
+  EXPECT_LE(mesh.get_accepted_link_count() - initial_count, 3 * kNodeCount);
+}
+
 TEST(Discovery, GivesARecentProducerMoreNearPeers) {
   constexpr std::uint32_t kProducer = 7;
   DiscoveryMesh mesh({.node_count = 200});

@@ -223,6 +223,7 @@ void DiscoveryMesh::connect_nodes(testnet::NodePort client_port, testnet::NodePo
   const auto [server_link_id, has_server_accepted] = add_link(server, client);
   const bool is_accepted = has_client_accepted && has_server_accepted;
   ++handshake_count_;
+  accepted_link_count_ += is_accepted;
   seed_handshake_count_ += server == 0;
   nodes_[client].links[client_link_id] = {server,      server_link_id, handshake_count_,
                                           is_accepted, get_time(),     server_port.port};

@@ -71,6 +71,8 @@ class DiscoveryMesh : public TestEventQueue {
   std::vector<Duration> compute_path_delays(std::uint32_t source) const;
   testnet::NatKind get_nat_kind(std::uint32_t index) const;
   std::size_t get_handshake_count() const { return handshake_count_; }
+  /// Counts the handshakes whose link both ends accepted.
+  std::size_t get_accepted_link_count() const { return accepted_link_count_; }
   std::size_t get_seed_handshake_count() const { return seed_handshake_count_; }
   /// Counts the links between correct nodes that one of them closed at an age of at least 5 s.
   std::size_t get_close_count() const { return close_count_; }
@@ -125,6 +127,7 @@ class DiscoveryMesh : public TestEventQueue {
   std::size_t close_count_ = 0;
   bool is_partitioned_ = false;
   std::size_t handshake_count_ = 0;
+  std::size_t accepted_link_count_ = 0;
   std::size_t seed_handshake_count_ = 0;
 };
 
