@@ -57,6 +57,10 @@ void ConfiguredPeers::defer_dial(const NodeId& node_id, TimePoint next_dial_time
   peer.next_dial_time = peer.min_dial_time = std::max(peer.min_dial_time, next_dial_time);
 }
 
+void ConfiguredPeers::set_refused(const NodeId& node_id, bool has_refused) {
+  if (contains_peer(node_id)) peers_.at(node_id).has_refused = has_refused;
+}
+
 void ConfiguredPeers::cancel_deferral(TimePoint now, const NodeId& node_id) {
   if (!contains_peer(node_id)) return;
   Peer& peer = peers_.at(node_id);

@@ -17,9 +17,13 @@ class ConfiguredPeers {
   bool is_empty() const { return peers_.empty(); }
   std::vector<PeerAddress> get_addresses() const;
 
-  /// These three ignore a node that is not configured.
+  /// These ignore a node that is not configured.
   void set_connected(const NodeId& node_id, bool is_connected);
   void defer_dial(const NodeId& node_id, TimePoint next_dial_time);
+  void set_refused(const NodeId& node_id, bool has_refused);
+  bool has_refused(const NodeId& node_id) const {
+    return contains_peer(node_id) && peers_.at(node_id).has_refused;
+  }
   /// Call for an accepted link or a granted slot, which makes an earlier refusal obsolete.
   void cancel_deferral(TimePoint now, const NodeId& node_id);
 
@@ -35,6 +39,7 @@ class ConfiguredPeers {
     std::vector<PeerAddress> addresses;
     std::size_t dial_count = 0;
     bool is_connected = false;
+    bool has_refused = false;
     TimePoint next_dial_time = kDistantPast;
     /// The part of that delay that a successful connection does not cancel.
     TimePoint min_dial_time = kDistantPast;

@@ -79,7 +79,10 @@ TimePoint LinkTable::get_median_connect_time() const {
 
 bool LinkTable::are_peers_connected(TimePoint now) const {
   if (active_links_.none()) return false;
-  const std::vector<PeerAddress> addresses = peer_manager_.get_configured_peers();
+  std::vector<PeerAddress> addresses = peer_manager_.get_configured_peers();
+  std::erase_if(addresses, [&](const PeerAddress& address) {
+    return peer_manager_.has_refused(address.node_id);
+  });
   for (const PeerAddress& address : addresses) {
     const auto is_peer = [&](const auto& entry) {
       return entry.second.peer.node_id == address.node_id;

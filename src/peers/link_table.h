@@ -40,8 +40,9 @@ class LinkTable {
   /// More than half of the active links have been up since this time. kNoDeadline if there is none.
   TimePoint get_median_connect_time() const;
   const std::map<LinkId, Link>& get_links() const { return links_; }
-  /// Returns true if at least one peer, and every configured peer, is connected. Without configured
-  /// peers, it also requires two outbound links, or that the node's dials have had time to connect.
+  /// Returns true if at least one peer, and every configured peer that has not refused this node,
+  /// is connected. Without such peers, it also requires two outbound links, or that the node's
+  /// dials have had time to connect.
   bool are_peers_connected(TimePoint now) const;
 
  private:

@@ -100,6 +100,7 @@ class DefaultPeerManager final : public PeerManager {
     const PeerRole role = peer->role;
     if (role != PeerRole::kExchangeOnly) configured_peers_.cancel_deferral(now, info.node_id);
     configured_peers_.set_connected(info.node_id, true);
+    configured_peers_.set_refused(info.node_id, false);
     update_redial_backoff();
     // The node may have been restarted without discovery.
     book_.set_audience(info.node_id, Audience::kNobody);
@@ -244,6 +245,10 @@ class DefaultPeerManager final : public PeerManager {
 
   std::vector<PeerAddress> get_configured_peers() const override {
     return configured_peers_.get_addresses();
+  }
+
+  bool has_refused(const NodeId& node_id) const override {
+    return discovery_ && configured_peers_.has_refused(node_id);
   }
 
   bool has_known_peers() const override {
@@ -443,6 +448,7 @@ class DefaultPeerManager final : public PeerManager {
       }
       if (discovery_ && !needs_seed()) delay = kFullSeedRedialDelay;
       configured_peers_.defer_dial(peer.address.node_id, now + delay);
+      configured_peers_.set_refused(peer.address.node_id, true);
       book_.defer_dial(peer.address.node_id, now + kRedialDelayAfterRefusal);
     }
   }

@@ -91,6 +91,8 @@ class PeerManager {
   /// Disconnects and forgets the node. Returns false if it was neither configured nor connected.
   virtual bool remove_peer(TimePoint now, const NodeId& node_id) = 0;
   virtual std::vector<PeerAddress> get_configured_peers() const = 0;
+  /// Returns true if the node is a configured peer that has refused this one, which has discovery.
+  virtual bool has_refused(const NodeId& /*node_id*/) const { return false; }
   /// Returns true if there is any address to dial.
   virtual bool has_known_peers() const = 0;
 

@@ -1,3 +1,4 @@
+#include "peers/link_table.h"
 #include "tests/peers/peer_manager_fixture.h"
 
 namespace blockrelay {
@@ -147,6 +148,19 @@ TEST_F(PeerManagerTest, UsesTheAddressesOfARefusalAndDelaysTheRedial) {
   EXPECT_EQ(get_dialled_hosts(), std::set<std::string>{"127.0.0.2"});
   advance_time(20s);
   EXPECT_TRUE(get_dialled_hosts().contains("localhost"));
+}
+
+TEST_F(PeerManagerTest, AStartDoesNotWaitForASeedThatHasRefusedTheNode) {
+  start_manager({.configured_peers = {make_address(1)}});
+  LinkTable links(*manager_, driver_);
+  for (const LinkId index : {1, 2}) {
+    driver_.statistics[index] = {};
+    links.add_link(now_, index, {make_test_node_id(index), make_ipv4_address(0x7f000001), 1});
+  }
+  receive_message(1, {PeerMessage::Type::kRefusal});
+  links.remove_link(now_, 1);
+  EXPECT_FALSE(links.are_peers_connected(now_));
+  EXPECT_TRUE(links.are_peers_connected(now_ + 2s));
 }
 
 TEST_F(PeerManagerTest, RarelyRedialsAFullSeedWhileItHasEnoughPeers) {
