@@ -159,6 +159,24 @@ void BatchedUdpSocket::queue_datagram(const NetworkPath& path, ByteSpan datagram
   std::copy_n(datagram.data(), slot.size(), slot.data());
 }
 
+void BatchedUdpSocket::send_byte(const SocketAddress& address, int ttl) {
+  std::uint8_t byte = 0;
+  iovec payload{&byte, sizeof byte};
+  sockaddr_storage destination;
+  ControlBuffer control;
+  msghdr message{.msg_name = &destination,
+                 .msg_namelen = to_native_address(address, family_, destination),
+                 .msg_iov = &payload,
+                 .msg_iovlen = 1,
+                 .msg_control = &control};
+  if (has_ipv4_address(address)) {
+    append_control_message(message, IPPROTO_IP, IP_TTL, ttl);
+  } else {
+    append_control_message(message, IPPROTO_IPV6, IPV6_HOPLIMIT, ttl);
+  }
+  sendmsg(socket_.get(), &message, MSG_DONTWAIT);
+}
+
 void BatchedUdpSocket::flush_datagrams() {
   std::array<mmsghdr, kMaxQueuedCount> messages;
   std::array<sockaddr_storage, kMaxQueuedCount> destinations;

@@ -2,6 +2,10 @@
 
 namespace blockrelay {
 
+PeerAddress to_peer_address(const AddressRecord& record) {
+  return {record.node_id, format_ip_address(record.ip_address), record.port};
+}
+
 bool is_address_permitted(const AddressRecord& record, const IpAddress& peer_ip_address) {
   const AddressScope peer_scope = get_address_scope(peer_ip_address);
   return record.port != 0 && record.node_id != kAnyNodeId &&

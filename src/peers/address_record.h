@@ -16,6 +16,8 @@ struct AddressRecord {
   bool operator==(const AddressRecord&) const = default;
 };
 
+PeerAddress to_peer_address(const AddressRecord& record);
+
 /// Returns true if record may be accepted from, or sent to, a peer at peer_ip_address: its scope
 /// must be at least as wide. A public peer therefore cannot make a node dial its own network.
 bool is_address_permitted(const AddressRecord& record, const IpAddress& peer_ip_address);

@@ -1,8 +1,7 @@
 // The link operations that a driver (the daemon or the simulator) implements.
 #pragma once
 
-#include "peers/ip_address.h"
-#include "peers/peer_address.h"
+#include "peers/address_record.h"
 #include "transport/transport.h"
 
 namespace blockrelay {
@@ -20,7 +19,7 @@ struct PeerInfo {
 };
 
 /// The driver keeps at most one link per node ID: when a new handshake replaces a link, it reports
-/// the old link's end and then the new link, with the same time. Neither function calls back into
+/// the old link's end and then the new link, with the same time. No function calls back into
 /// the engine.
 class Connector {
  public:
@@ -31,6 +30,10 @@ class Connector {
   /// first flights per second, and does not restart a handshake that is making progress. It
   /// abandons a handshake a few seconds after the last call.
   virtual void dial_peer(const PeerAddress& address) = 0;
+
+  /// Sends one byte with this IP TTL, which the receiver ignores. A NAT on its way then admits
+  /// packets from address.
+  virtual void punch_hole(const AddressRecord& /*address*/, int /*ttl*/) {}
 
   /// Notifies the peer and releases link_id. The driver does not report this link's end.
   virtual void close_link(LinkId link_id) = 0;

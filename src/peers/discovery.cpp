@@ -25,6 +25,9 @@ constexpr double kMaxTrialRttShare = 0.8;
 constexpr Duration kRotationInterval = 5min;
 /// Lets the first addresses arrive, so that the first peer to connect cannot lift the group limit.
 constexpr Duration kGroupShortageDelay = 3s;
+/// After a start with saved addresses, the node neither closes nor tries links for this long.
+/// Rationale: its peers may be starting too, and each closed link prolongs their start.
+constexpr Duration kRestartSettleDuration = 20s;
 /// By this age, a link has an RTT estimate and has not been refused.
 constexpr Duration kTrialDuration = 2s;
 /// Keeps a closed peer from being the next one dialled.
@@ -122,7 +125,7 @@ void Discovery::handle_link_down(TimePoint now, const ManagedPeer& peer) {
     dials_.push_back({peer.address, *peer.redial_role});
   }
   if (now - peer.connect_time < kMinLastingLinkAge) last_link_time_ = now;
-  if (!peer.is_outbound || !peer.is_accepted()) return;
+  if (!peer.is_outbound || !peer.is_accepted() || peer.was_introduced) return;
   const TimePoint receive_time = transport_.get_link_statistics(peer.link_id).last_receive_time;
   if (now - receive_time < kMinLostPeerSilence) return;
   if (lost_peers_.size() == kMaxLostPeerCount) lost_peers_.erase(lost_peers_.begin());
@@ -147,18 +150,20 @@ void Discovery::remove_lost_peer(const NodeId& node_id) {
 
 void Discovery::handle_timeout(TimePoint now) {
   if (now < deadline_) return;
+  if (deadline_ == kDistantPast && !book_.is_empty()) settle_time_ = now + kRestartSettleDuration;
+  const bool is_settled = settle_time_ <= now;
   deadline_ = now + kUpdateInterval;
   if (!slots_.is_block_in_transit(now)) {
     close_failed_links(now);
     close_suspect_link(now);
-    close_borrowed_link(now);
-    close_surplus_link(now);
+    if (is_settled) close_borrowed_link(now);
+    if (is_settled) close_surplus_link(now);
     close_excess_inbound_link(now);
   }
   fill_slots(now);
   check_group_shortage(now);
-  start_optional_dial(now);
-  start_sampling_dial(now);
+  if (is_settled) start_optional_dial(now);
+  if (is_settled) start_sampling_dial(now);
   start_confirming_dial(now);
   advance_dials(now);
   dial_lost_peers(now);
@@ -353,7 +358,7 @@ void Discovery::advance_dials(TimePoint now) {
     if (now < dial.next_attempt_time) continue;
     dial.next_attempt_time = now + kUpdateInterval;
     ++dial.attempt_count;
-    dial_address(dial.address);
+    connector_.dial_peer(to_peer_address(dial.address));
   }
 }
 
@@ -363,13 +368,9 @@ void Discovery::dial_lost_peers(TimePoint now) {
   });
   for (const LostPeer& peer : lost_peers_) {
     if (slots_.has_inbound_slot(now, get_network_group(peer.address), count_slot_dials())) {
-      dial_address(peer.address);
+      connector_.dial_peer(to_peer_address(peer.address));
     }
   }
-}
-
-void Discovery::dial_address(const AddressRecord& address) {
-  connector_.dial_peer({address.node_id, format_ip_address(address.ip_address), address.port});
 }
 
 void Discovery::request_addresses_from_random_peer(TimePoint now) {
@@ -425,8 +426,10 @@ void Discovery::close_borrowed_link(TimePoint now) {
   for (auto& [link_id, peer] : peers_) {
     const std::size_t other_random_count =
         peers_.count_peers(PeerRole::kRandom) - (peer.role == PeerRole::kRandom);
-    if (peer.is_slot_borrowed && peer.is_accepted() && other_random_count > 0)
+    if (peer.is_slot_borrowed && peer.is_accepted() && other_random_count > 0) {
+      record_refusal(PeerRole::kRandom);
       return close_peer(now, peer, "the peer's reserve slot is no longer needed");
+    }
   }
 }
 
@@ -459,6 +462,12 @@ void Discovery::close_surplus_link(TimePoint now) {
       std::erase_if(random_links, has_own_group);
     close_peer(now, peers_.get_peer(random_links[random_() % random_links.size()]),
                "surplus outbound link");
+  } else if (stable_count > (config_.min_peer_count + config_.max_peer_count) / 2) {
+    const auto was_requested = [](const ManagedPeer& peer) {
+      return peer.was_introduced && peer.is_outbound;
+    };
+    if (ManagedPeer* peer = slots_.find_worst_peer(now, was_requested))
+      close_peer(now, *peer, "surplus outbound link");
   }
 }
 

@@ -88,7 +88,6 @@ class Discovery {
   void start_confirming_dial(TimePoint now);
   void advance_dials(TimePoint now);
   void dial_lost_peers(TimePoint now);
-  void dial_address(const AddressRecord& address);
   void request_addresses_from_random_peer(TimePoint now);
   void close_failed_links(TimePoint now);
   void close_suspect_link(TimePoint now);
@@ -112,6 +111,7 @@ class Discovery {
   /// The oldest is first.
   std::vector<LostPeer> lost_peers_;
   TimePoint deadline_ = kDistantPast;
+  TimePoint settle_time_ = kDistantPast;
   TimePoint next_address_request_time_ = kDistantPast;
   TimePoint next_trial_time_ = kDistantPast;
   Duration trial_interval_;

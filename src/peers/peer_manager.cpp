@@ -4,7 +4,7 @@
 
 #include "peers/ban_list.h"
 #include "peers/configured_peers.h"
-#include "peers/discovery.h"
+#include "peers/introducer.h"
 #include "peers/peer_message.h"
 #include "peers/reserve_slots.h"
 #include "peers/seed_dialer.h"
@@ -89,6 +89,8 @@ class DefaultPeerManager final : public PeerManager {
     };
     discovery_ = std::make_unique<Discovery>(config_, dial_filter, peers_, book_, slots_, ranker_,
                                              transport, connector);
+    introducer_ = std::make_unique<Introducer>(config_, dial_filter, peers_, slots_, *discovery_,
+                                               transport, connector);
   }
 
   Admission handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& info) override {
@@ -105,7 +107,7 @@ class DefaultPeerManager final : public PeerManager {
     // The node may have been restarted without discovery.
     book_.set_audience(info.node_id, Audience::kNobody);
     book_.confirm_group(address);
-    if (info.is_outbound) book_.record_dial_success(address);
+    if (info.is_outbound && !peer->was_introduced) book_.record_dial_success(address);
     if (discovery_) discovery_->remove_lost_peer(info.node_id);
     if (role == PeerRole::kExchangeOnly) {
       start_exchange(now, link_id);
@@ -113,6 +115,7 @@ class DefaultPeerManager final : public PeerManager {
     }
     if (discovery_) send_peer_message(transport_, link_id, advertisement_);
     if (discovery_ && !peer->has_inbound_role()) discovery_->request_addresses(link_id);
+    if (introducer_) introducer_->handle_peer_change(now);
     link_check_time_ = std::min(link_check_time_, now + kLinkCheckInterval);
     return Admission::kAccepted;
   }
@@ -122,6 +125,7 @@ class DefaultPeerManager final : public PeerManager {
     if (discovery_) discovery_->handle_link_down(now, peers_.get_peer(link_id));
     last_removed_peer_ = peers_.get_peer(link_id);
     last_removal_time_ = now;
+    if (introducer_ && last_removed_peer_->has_occupied_slot) introducer_->handle_peer_change(now);
     peers_.remove_peer(link_id);
     configured_peers_.set_connected(node_id, false);
     update_redial_backoff();
@@ -156,6 +160,12 @@ class DefaultPeerManager final : public PeerManager {
         return;
       case PeerMessage::Type::kSlotReply:
         return reserve_.handle_reply(now, peer, message.count > 0);
+      case PeerMessage::Type::kIntroduction:
+        if (introducer_) introducer_->handle_introduction(now, peer, message);
+        return;
+      case PeerMessage::Type::kOffer:
+        if (introducer_) introducer_->handle_offer(now, peer, message);
+        return;
     }
   }
 
@@ -168,6 +178,7 @@ class DefaultPeerManager final : public PeerManager {
     configured_peers_.dial_due_peers(now, connector_);
     seeds_.dial_due_seed(now, connector_);
     if (discovery_) discovery_->handle_timeout(now);
+    if (introducer_) introducer_->handle_timeout(now);
     if (link_check_time_ <= now) check_links(now);
     if (exchange_deadline_ <= now) close_expired_exchanges(now);
   }
@@ -177,7 +188,8 @@ class DefaultPeerManager final : public PeerManager {
   TimePoint get_next_deadline() const override {
     return std::min({configured_peers_.get_next_deadline(), exchange_deadline_, link_check_time_,
                      seeds_.get_next_deadline(),
-                     discovery_ ? discovery_->get_next_deadline() : kNoDeadline});
+                     discovery_ ? discovery_->get_next_deadline() : kNoDeadline,
+                     introducer_ ? introducer_->get_next_deadline() : kNoDeadline});
   }
 
   void record_block_start(TimePoint now) override { slots_.record_block_start(now); }
@@ -298,8 +310,10 @@ class DefaultPeerManager final : public PeerManager {
   ManagedPeer admit_peer(TimePoint now, const AddressRecord& address, const PeerInfo& info) {
     ManagedPeer peer{.address = address, .is_outbound = info.is_outbound, .connect_time = now};
     peer.is_slot_borrowed = reserve_.take_received_grant(now, address.node_id);
+    peer.was_introduced = introducer_ && introducer_->finish_introduction(address);
     peer.is_seed = seeds_.is_seed_link(info);
-    peer.was_group_penalized = !peer.is_outbound && slots_.is_penalized_group(now, peer.group);
+    peer.was_group_penalized =
+        (!peer.is_outbound || peer.was_introduced) && slots_.is_penalized_group(now, peer.group);
     peer.role = choose_role(now, peer);
     peer.has_occupied_slot = peer.is_accepted();
     auditor_.start_audit(now, peer.audit);
@@ -308,6 +322,7 @@ class DefaultPeerManager final : public PeerManager {
 
   PeerRole choose_role(TimePoint now, ManagedPeer& peer) {
     const AddressRecord& address = peer.address;
+    const bool has_reserve_slot = reserve_.claim_slot(now, peer);
     if (is_banned(now, address.node_id)) return PeerRole::kExchangeOnly;
     if (configured_peers_.contains_peer(address.node_id)) return PeerRole::kConfigured;
     if (discovery_) {
@@ -318,13 +333,16 @@ class DefaultPeerManager final : public PeerManager {
             *dialled_role != PeerRole::kExchangeOnly && slots_.make_room_in_group(now, peer.group);
         return has_slot ? *dialled_role : PeerRole::kExchangeOnly;
       }
+      if (peer.was_introduced) {
+        return introducer_->has_free_slot(now, peer.group) ? PeerRole::kInbound
+                                                           : PeerRole::kExchangeOnly;
+      }
     } else if (config_.is_private || peer.is_outbound) {
       // An outbound link belongs to a peer that was removed during the handshake.
       return PeerRole::kExchangeOnly;
     }
     const std::uint64_t group = get_network_group(address);
     const std::size_t dial_count = discovery_ ? discovery_->count_slot_dials() : 0;
-    const bool has_reserve_slot = reserve_.claim_slot(now, peer);
     if (!slots_.has_inbound_slot(now, group, dial_count)) {
       if (has_reserve_slot) return PeerRole::kReserve;
       if (!slots_.evict_for_newcomer(now, address)) return PeerRole::kExchangeOnly;
@@ -404,7 +422,9 @@ class DefaultPeerManager final : public PeerManager {
   /// nodes learn it, because they need a node with free slots (journal/discovery.md).
   void add_advertised_address(TimePoint now, ManagedPeer& peer,
                               std::span<const AddressRecord> records) {
-    if (std::exchange(peer.has_advertised, true) || is_banned(now, peer.address.node_id)) return;
+    if (std::exchange(peer.has_advertised, true) || peer.was_introduced ||
+        is_banned(now, peer.address.node_id))
+      return;
     const AddressRecord record = records.empty() ? peer.address : records.front();
     if (record.node_id != peer.address.node_id ||
         !is_address_permitted(record, peer.address.ip_address)) {
@@ -469,8 +489,9 @@ class DefaultPeerManager final : public PeerManager {
     bool has_other_nodes = false;
     for (const AddressRecord& record : records) {
       if (record.node_id == config_.local_node_id) {
-        if (source.is_outbound || source.role == PeerRole::kConfigured)
-          ranker_.add_observation(source.address, record.ip_address);
+        if (!source.is_outbound && source.role != PeerRole::kConfigured) continue;
+        ranker_.add_observation(source.address, record.ip_address);
+        introducer_->add_observation(source.address, record);
       } else if (is_address_permitted(record, source.address.ip_address)) {
         book_.add_address(record, Origin::kReported, source.group);
         has_other_nodes = true;
@@ -488,8 +509,9 @@ class DefaultPeerManager final : public PeerManager {
   ConfiguredPeers configured_peers_;
   SeedDialer seeds_{config_.seeds, config_.local_node_id, config_.random_seed + 2};
   BanList bans_;
-  /// Null if discovery is disabled.
+  /// Both are null if discovery is disabled.
   std::unique_ptr<Discovery> discovery_;
+  std::unique_ptr<Introducer> introducer_;
   TimePoint exchange_deadline_ = kNoDeadline;
   TimePoint link_check_time_ = kNoDeadline;
   TimePoint producer_end_time_ = kNoDeadline;

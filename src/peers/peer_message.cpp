@@ -19,7 +19,9 @@ constexpr PeerMessageFormat kPeerMessageFormats[] = {{},
                                                      {false, 0, kMaxAddressesPerMessage},
                                                      {false, 0, kMaxAddressesPerMessage},
                                                      {true},
-                                                     {true}};
+                                                     {true},
+                                                     {true, 1, 1},
+                                                     {false, 2, 2}};
 constexpr std::uint8_t kMaxPeerMessageType = std::size(kPeerMessageFormats) - 1;
 static_assert(get_message_group(kMaxPeerMessageType) == MessageGroup::kPeers);
 

@@ -22,6 +22,10 @@ struct PeerMessage {
     kSlotRequest,
     /// If count is not 0, the sender will accept the receiver's next dial.
     kSlotReply,
+    /// The node of the record seeks a peer, and the message has passed count earlier links.
+    kIntroduction,
+    /// Answers kIntroduction: the node of the second record expects a dial from that of the first.
+    kOffer,
   };
 
   Type type = Type::kGetAddresses;

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/token_bucket.h"
 #include "peers/address_record.h"
 #include "peers/peer_auditor.h"
 #include "peers/peer_manager.h"
@@ -49,6 +50,9 @@ struct ManagedPeer {
   bool is_slot_borrowed = false;
   /// The peer has asked for a reserve slot.
   bool has_requested_slot = false;
+  /// Both NATs were opened for this link, so its address is of no use to other nodes.
+  bool was_introduced = false;
+  TokenBucket introduction_budget;
   std::uint64_t group = get_network_group(address);
 
   bool is_accepted() const { return role < PeerRole::kExchangeOnly; }
@@ -62,6 +66,9 @@ class ManagedPeerTable {
   void remove_peer(LinkId link_id);
   ManagedPeer& get_peer(LinkId link_id) { return peers_.at(link_id); }
   ManagedPeer* find_peer(const NodeId& node_id);
+  ManagedPeer* find_peer(LinkId link_id) {
+    return peers_.contains(link_id) ? &peers_.at(link_id) : nullptr;
+  }
 
   std::size_t count_peers(PeerRole role) const;
   /// Counts the accepted peers that had connected by max_connect_time, except for kReserve.

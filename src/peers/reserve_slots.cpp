@@ -22,7 +22,7 @@ bool ReserveSlots::request_slot(TimePoint now, ManagedPeer& peer) {
   for (const auto& [link_id, other] : peers_) {
     peer_count += link_id != peer.link_id && (other.is_slot_request_pending || other.is_accepted());
   }
-  if (peer_count >= kSufficientPeerCount || !peer.is_outbound ||
+  if (peer_count >= kSufficientPeerCount || !peer.is_outbound || peer.was_introduced ||
       !is_message_supported(PeerMessage::Type::kSlotRequest, peer.wire_version)) {
     return false;
   }

@@ -36,6 +36,15 @@ bool SlotPolicy::has_inbound_slot(TimePoint now, std::uint64_t group,
            admits_unproven_peer(now)));
 }
 
+bool SlotPolicy::has_introduced_slot(TimePoint now, std::uint64_t group, std::size_t dial_count,
+                                     std::size_t pending_count) const {
+  const std::size_t slot_count = config_.max_inbound_peer_count.value_or(
+      get_inbound_slot_count() + config_.low_latency_slot_count);
+  return peers_.count_peers(PeerRole::kInbound) + pending_count < slot_count &&
+         peers_.count_accepted_peers() + dial_count + pending_count < config_.max_peer_count &&
+         admits_group(now, group) && admits_unproven_peer(now);
+}
+
 bool SlotPolicy::admits_reserve_peer(TimePoint now, std::uint64_t group) const {
   const auto is_in_reserve = [&](const auto& entry) {
     return entry.second.role == PeerRole::kReserve && entry.second.group == group;

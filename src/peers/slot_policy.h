@@ -39,6 +39,10 @@ class SlotPolicy {
 
   /// dial_count is the number of slots that running dials reserve.
   bool has_inbound_slot(TimePoint now, std::uint64_t group, std::size_t dial_count) const;
+  /// The same for an introduced peer, which may also take an empty low-latency slot. pending_count
+  /// further ones are expected.
+  bool has_introduced_slot(TimePoint now, std::uint64_t group, std::size_t dial_count,
+                           std::size_t pending_count = 0) const;
   /// Applies the limits of subnets, suspects and unproven peers. A subnet gets one reserve slot.
   bool admits_reserve_peer(TimePoint now, std::uint64_t group) const;
   /// Evicts the peer that newcomer may replace. Returns false if there is none.

@@ -260,6 +260,21 @@ TEST_F(PeerManagerTest, KeepsDiallingSavedAddressesWhileOffline) {
   EXPECT_EQ(get_dialled_hosts(), std::set<std::string>{"127.0.0.2"});
 }
 
+TEST_F(PeerManagerTest, ClosesNoSurplusLinkSoonAfterARestart) {
+  start_manager({});
+  for (LinkId index = 1; index <= 8; ++index) ASSERT_TRUE(connect_peer(index));
+  advertise_peers(1, 8);
+  const Bytes saved_book = manager_->poll_address_book(now_).value();
+  start_manager({});
+  manager_->load_address_book(saved_book);
+  advance_time(1ms);
+  for (LinkId index = 1; index <= 12; ++index) ASSERT_TRUE(connect_peer(index));
+  advance_time(19s);
+  EXPECT_TRUE(close_requested_links().empty());
+  advance_time(5s);
+  EXPECT_FALSE(close_requested_links().empty());
+}
+
 TEST_F(PeerManagerTest, ClosesOnlyADiscoveredPeerThatRelaysNoBlocks) {
   start_manager({.configured_peers = {make_address(1)}});
   ASSERT_TRUE(connect_peer(1) && connect_peer(2) && connect_peer(3));

@@ -84,7 +84,8 @@ void DiscoveryMesh::start_node(std::uint32_t index) {
 std::unique_ptr<PeerManager> DiscoveryMesh::create_sybil_manager(std::uint32_t index) {
   const std::uint32_t subnet_count = options_.sybil_subnet_count;
   const std::uint32_t count_per_subnet = options_.node_count * 3 / 10 / subnet_count;
-  SybilPeerManager::Options options{.seed = options_.seed << 32 | index,
+  SybilPeerManager::Options options{.node_id = make_test_node_id(index),
+                                    .seed = options_.seed << 32 | index,
                                     .is_abusive = options_.are_sybils_abusive};
   for (std::uint32_t other = 0; other < options_.node_count; ++other) {
     if (is_sybil(other)) {
@@ -151,6 +152,14 @@ void DiscoveryMesh::poll_node(std::uint32_t index) {
   Node& node = nodes_[index];
   if (!node.manager) return;
   if (node.manager->get_next_deadline() <= get_time()) node.manager->handle_timeout(get_time());
+  for (const auto& [address, ttl] : std::exchange(node.driver.punches, {})) {
+    const testnet::NodePort target = find_node_port(to_peer_address(address));
+    const auto port = nats_.translate_packet(get_time(), index, target, ttl);
+    if (!port) continue;
+    schedule_event(get_time() + get_one_way_delay(index, target.node), [=, this] {
+      nats_.admit_packet(get_time(), {index, *port}, target);
+    });
+  }
   for (const PeerAddress& address : std::exchange(node.driver.dials, {})) {
     send_first_flight(index, find_node_port(address), kFlightCountPerDial);
   }

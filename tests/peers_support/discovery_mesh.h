@@ -34,7 +34,8 @@ struct MeshOptions {
   std::uint32_t sybil_subnet_count = 0;
   /// Each correct node sees only one identity of each of those subnets, and none reports others.
   bool uses_one_sybil_per_subnet = false;
-  /// The party also claims to have no peer wherever it is refused.
+  /// The party also claims to have no peer wherever it is refused, answers every introduction with
+  /// an identity of its own, and requests introductions all the time.
   bool are_sybils_abusive = false;
   /// If set, every correct node that can receive it verifies a block each minute.
   std::optional<SybilService> sybil_service;

@@ -29,6 +29,9 @@ inline SharedBytes make_audit_reply(const FetchRequest& request, const BlockPtr&
 
 struct FakePeerDriver final : StubTransport, Connector {
   void dial_peer(const PeerAddress& address) override { dials.push_back(address); }
+  void punch_hole(const AddressRecord& address, int ttl) override {
+    punches.emplace_back(address, ttl);
+  }
   void send_message(LinkId link_id, Channel, SharedBytes message) override {
     if (get_message_group(message.bytes[0]) == MessageGroup::kPeers) {
       messages.emplace_back(link_id, parse_peer_message(message.bytes));
@@ -44,6 +47,7 @@ struct FakePeerDriver final : StubTransport, Connector {
   void close_link(LinkId) override {}
 
   std::vector<PeerAddress> dials;
+  std::vector<std::pair<AddressRecord, int>> punches;
   std::vector<std::pair<LinkId, PeerMessage>> messages;
   std::vector<std::pair<LinkId, FetchRequest>> audit_requests;
   std::map<LinkId, LinkStatistics> statistics;

@@ -12,9 +12,10 @@ namespace blockrelay {
 class SybilPeerManager final : public PeerManager {
  public:
   struct Options {
+    NodeId node_id{};
     std::vector<AddressRecord> party, targets;
     std::uint64_t seed = 0;
-    /// Requests a reserve slot after each refusal.
+    /// See MeshOptions::are_sybils_abusive.
     bool is_abusive = false;
   };
 
@@ -32,6 +33,11 @@ class SybilPeerManager final : public PeerManager {
     if (parsed.type == kRefusal && options_.is_abusive)
       send_peer_message(driver_, link_id, {kSlotRequest});
     if (parsed.type == kSlotReply && parsed.count > 0) granted_links_.push_back(link_id);
+    if (parsed.type == kIntroduction && options_.is_abusive && !options_.party.empty()) {
+      const AddressRecord& identity = options_.party[random_() % options_.party.size()];
+      send_peer_message(driver_, link_id, {kOffer, {parsed.records[0], identity}});
+    }
+    if (parsed.type == kOffer) driver_.dial_peer(to_peer_address(parsed.records[1]));
     if (parsed.type != kGetAddresses) return;
     PeerMessage reply{PeerMessage::Type::kAddresses};
     std::ranges::sample(options_.party, std::back_inserter(reply.records), kMaxAddressesPerMessage,
@@ -40,9 +46,14 @@ class SybilPeerManager final : public PeerManager {
   }
   void handle_timeout(TimePoint now) override {
     deadline_ = now + 500ms;
+    if (options_.is_abusive && !addresses_.empty()) {
+      send_peer_message(driver_,
+                        std::next(addresses_.begin(), random_() % addresses_.size())->first,
+                        {PeerMessage::Type::kIntroduction, {{options_.node_id}}});
+    }
     if (options_.targets.empty()) return;
     const AddressRecord& target = options_.targets[random_() % options_.targets.size()];
-    driver_.dial_peer({target.node_id, format_ip_address(target.ip_address), target.port});
+    driver_.dial_peer(to_peer_address(target));
   }
   TimePoint get_next_deadline() const override { return deadline_; }
 
@@ -54,7 +65,7 @@ class SybilPeerManager final : public PeerManager {
     return DisconnectRequest{link_id};
   }
 
-  void handle_link_down(TimePoint, LinkId) override {}
+  void handle_link_down(TimePoint, LinkId link_id) override { addresses_.erase(link_id); }
   void record_block_start(TimePoint) override {}
   void record_verified_block(TimePoint, const BlockPtr&) override {}
   void release_block(const BlockId&) override {}

@@ -1,0 +1,123 @@
+#include "tests/peers/peer_manager_fixture.h"
+#include "tests/peers_support/discovery_mesh.h"
+
+namespace blockrelay {
+namespace {
+
+/// The node has the inbound peers 1 and 2.
+class IntroductionTest : public PeerManagerTest {
+ protected:
+  using enum PeerMessage::Type;
+
+  IntroductionTest() {
+    wire_version_ = kMaxWireVersion;
+    start_manager({});
+    EXPECT_TRUE(connect_peer(1, get_host(1)) && connect_peer(2, get_host(2)));
+    advertise_peers(1, 2);
+  }
+
+  static std::string get_host(LinkId index) { return "32." + std::to_string(index) + ".0.1"; }
+  static AddressRecord make_public_record(LinkId index) {
+    return make_record(index, get_host(index));
+  }
+
+  std::vector<std::pair<LinkId, PeerMessage>> take_messages(PeerMessage::Type type) {
+    auto messages = std::exchange(driver_.messages, {});
+    std::erase_if(messages, [&](const auto& entry) { return entry.second.type != type; });
+    return messages;
+  }
+};
+
+TEST_F(IntroductionTest, ForwardsOnlyTheObservedAddressesOfItsPeersAndOneOffer) {
+  receive_message(1, {kIntroduction, {make_record(1, get_host(9))}, /*count=*/5});
+  const auto introductions = take_messages(kIntroduction);
+  ASSERT_EQ(introductions.size(), 1);
+  EXPECT_EQ(introductions[0].first, 2);
+  EXPECT_EQ(introductions[0].second.records, std::vector{make_public_record(1)});
+  EXPECT_EQ(introductions[0].second.count, 1);
+  for (const LinkId sender : {1, 2, 2})
+    receive_message(sender, {kOffer, {make_public_record(1), make_record(2, get_host(9))}});
+  const auto offers = take_messages(kOffer);
+  ASSERT_EQ(offers.size(), 1);
+  EXPECT_EQ(offers[0].first, 1);
+  EXPECT_EQ(offers[0].second.records.back(), make_public_record(2));
+}
+
+TEST_F(IntroductionTest, AFloodCausesFewPacketsAndNoDial) {
+  std::size_t forwarded_count = 0;
+  for (LinkId index = 10; index < 250; ++index) {
+    receive_message(1, {kIntroduction, {make_public_record(index)}, /*count=*/3});
+    receive_message(1, {kOffer, {make_public_record(0), make_public_record(index)}});
+    forwarded_count += take_messages(kIntroduction).size();
+  }
+  advance_time(10s);
+  EXPECT_EQ(forwarded_count, 12 - 4);
+  EXPECT_EQ(driver_.punches.size(), 4 * 5);
+  EXPECT_TRUE(driver_.dials.empty());
+}
+
+TEST_F(IntroductionTest, APublicPeerCannotIntroduceAPrivateAddress) {
+  receive_message(1, {kIntroduction, {make_record(9, "10.0.0.1")}, /*count=*/3});
+  advance_time(1s);
+  EXPECT_TRUE(driver_.punches.empty());
+  EXPECT_TRUE(take_messages(kIntroduction).empty());
+}
+
+TEST_F(IntroductionTest, InvolvesNoPeerWithoutDiscoveryOrOfVersion2) {
+  manager_->handle_link_down(now_, 2);
+  ASSERT_TRUE(connect_peer(3, get_host(3)));
+  wire_version_ = 2;
+  ASSERT_TRUE(connect_peer(4, get_host(4), /*is_outbound=*/true));
+  advertise_peers(4, 4);
+  receive_message(1, {kIntroduction, {make_public_record(1)}});
+  advance_time(5s);
+  EXPECT_TRUE(take_messages(kIntroduction).empty());
+}
+
+TEST_F(IntroductionTest, AnIntroducedAddressIsNotPassedOn) {
+  receive_message(1, {kIntroduction, {make_public_record(9)}, /*count=*/3});
+  ASSERT_TRUE(connect_peer(9, get_host(9)));
+  advertise_peers(9, 9);
+  EXPECT_EQ(request_addresses(1), (std::vector{make_public_record(2), make_public_record(1)}));
+}
+
+TEST(Introductions, ANewcomerBehindANatSoonHasEightPeers) {
+  for (const auto kind : {testnet::NatKind::kCone, testnet::NatKind::kUnfilteredCone}) {
+    DiscoveryMesh mesh({.node_count = 200,
+                        .first_ip_address = 0x20000001,
+                        .ip_address_step = 1 << 16,
+                        .nat_nodes_per_ten = 8,
+                        .symmetric_nat_percent = 0,
+                        .other_nat_kind = kind,
+                        .is_seed_configured_peer = false});
+    for (std::uint32_t index = 5; index < 100; index += 10) {
+      mesh.schedule_event(mesh.get_time(), [&, index] { mesh.kill_node(index); });
+    }
+    mesh.advance_time(60s);
+    EXPECT_GE(mesh.get_peer_counts()[10], 8);
+    for (std::uint32_t index = 5; index < 100; index += 10) {
+      mesh.start_node(index);
+      EXPECT_TRUE(mesh.run_until([&] { return mesh.count_peers(index, 1s) >= 8; }, 15s))
+          << "index=" << index;
+    }
+  }
+}
+
+TEST(Introductions, APartyThatAbusesThemAndTheReserveGainsNoMajorityWithoutRelaying) {
+  DiscoveryMesh mesh({.node_count = 110,
+                      .first_ip_address = 0x20000001,
+                      .ip_address_step = 1 << 16,
+                      .nat_nodes_per_ten = 7,
+                      .symmetric_nat_percent = 0,
+                      .sybil_subnet_count = 16,
+                      .are_sybils_abusive = true,
+                      .sybil_service = SybilService::kNothing});
+  mesh.advance_time(90s);
+  for (std::uint32_t minute = 1; minute <= 4; ++minute) {
+    mesh.restart_nodes(minute);
+    EXPECT_GE(mesh.get_correct_majority_share(), 0.99) << "minute=" << minute;
+  }
+}
+
+}  // namespace
+}  // namespace blockrelay
