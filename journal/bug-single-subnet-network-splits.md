@@ -1,4 +1,4 @@
-# A network within one public subnet splits (transient splits remain)
+# A network within one public subnet splits
 
 - **Found by:** An independent test of networking.
 - **Symptom:** 3 of 24 and 2 of 16 correct nodes were linked only to each other. They were ready,
@@ -22,3 +22,5 @@
   displace up to 4 of a full subnet's 8 verified addresses.
 - **Tests:** `ANodeThatKnowsOneSubnetStillMakesRandomDials` and `SingleSubnetMesh.HasNoLastingSplit`.
   `SingleSubnetMesh.HasNoTransientSplit` is expected to fail.
+- **Second fix:** The sole-subnet dials and evictions are deleted. The limit is lifted instead while no other subnet is available;
+  see open-network.md. `SingleSubnetMesh.NeverSplits` replaces both of the tests above.
