@@ -85,6 +85,7 @@ DatagramResult BlockStream::handle_symbols(TimePoint now, StreamLink& link, Data
     sink_->add_symbol(now, get_object(address.substream), state_.geometry.get_symbol_index(address),
                       state_.symbols.share_symbol(address));
   }
+  transferred_symbol_count_ += new_symbols.size();
   handle_demand_change(now);
   return result;
 }
@@ -171,9 +172,12 @@ void BlockStream::handle_timeout(TimePoint now) {
   }
 }
 
-std::size_t BlockStream::poll_data(TimePoint now, const LinkSet& writable_links,
-                                   std::span<OutgoingDatagram> run) {
-  const SendQueue::SentRun sent = send_queue_.poll_run(now, writable_links, run);
+std::size_t BlockStream::poll_data(TimePoint now, FlowClass flow_class,
+                                   const LinkSet& writable_links, std::span<OutgoingDatagram> run) {
+  const SendQueue::SentRun sent = send_queue_.poll_run(now, flow_class, writable_links, run);
+  if (state_.is_producer && flow_class == FlowClass::kRegular)
+    transferred_symbol_count_ += sent.symbol_count;
+  if (sent.datagram_count > 0) last_send_time_ = now;
   counters_.sent_symbol_count += sent.symbol_count;
   counters_.uplink_queue_time += sent.queue_time;
   return sent.datagram_count;

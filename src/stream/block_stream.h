@@ -46,12 +46,14 @@ class BlockStream {
   void handle_verified_block(TimePoint now);
   /// Makes a relay a source of the body symbols that it has not received.
   void enable_regeneration(TimePoint now, JobRunner& job_runner, const BlockPtr& block);
+  /// Takes effect at the next tick.
+  void set_precedence(const Precedence& precedence) { state_.precedence = precedence; }
   void handle_timeout(TimePoint now);
 
   bool poll_control(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram) {
     return planner_.get_control_sender().poll_datagram(now, writable_links, datagram);
   }
-  std::size_t poll_data(TimePoint now, const LinkSet& writable_links,
+  std::size_t poll_data(TimePoint now, FlowClass flow_class, const LinkSet& writable_links,
                         std::span<OutgoingDatagram> run);
   /// Call only directly after poll_data has returned a run for link_id.
   bool poll_trailing(TimePoint now, LinkId link_id, OutgoingDatagram& datagram);
@@ -60,6 +62,9 @@ class BlockStream {
   const StreamState& get_state() const { return state_; }
   const DemandTracker& get_demand() const { return planner_.get_demand(); }
   bool is_stale(TimePoint now) const { return planner_.is_stale(now); }
+  /// Returns the new symbols that a relay has received, or the symbols that the producer has sent.
+  std::uint64_t get_transferred_symbol_count() const { return transferred_symbol_count_; }
+  TimePoint get_last_send_time() const { return last_send_time_; }
   /// Returns the memory that discarding the stream would release.
   std::size_t get_retained_bytes() const;
 
@@ -87,6 +92,8 @@ class BlockStream {
   /// Only the producer has any.
   std::map<StreamObject, BatchGenerator> generators_;
   std::optional<SymbolRegenerator> regenerator_;
+  std::uint64_t transferred_symbol_count_ = 0;
+  TimePoint last_send_time_ = kDistantPast;
 };
 
 }  // namespace blockrelay

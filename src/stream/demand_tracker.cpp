@@ -25,12 +25,14 @@ void DemandTracker::clear_demand() {
 }
 
 void DemandTracker::update_limits(TimePoint now) {
+  last_progress_time_ = std::max(last_progress_time_, state_.precedence.turn_time);
   update_symbol_rate(now);
   update_expected_counts();
   limits_.fill(0);
   if (!is_complete()) {
     set_manifest_limits();
     set_body_limits(now);
+    if (state_.precedence.has_successor) restrict_limits_to_need(now);
   }
   add_subscriber_limits();
 }
@@ -74,7 +76,9 @@ double DemandTracker::estimate_need_fraction() const {
 
 void DemandTracker::update_expected_counts() {
   const ObjectCounts& rows = state_.geometry.row_counts;
-  const double need_fraction = estimate_need_fraction();
+  const double need_fraction =
+      estimate_need_fraction() *
+      (state_.precedence.has_preceding_competitor ? kCompetitorNeedShare : 1);
   // With few transactions, the count of missing ones varies widely among nodes and blocks.
   const double transaction_count =
       std::max(1U, state_.announcement.signed_header.header.transaction_count);
@@ -149,6 +153,18 @@ void DemandTracker::set_body_limits(TimePoint now) {
   });
 }
 
+void DemandTracker::restrict_limits_to_need(TimePoint now) {
+  has_stalled_ |= now > std::max(last_progress_time_ + kDataTimeout,
+                                 state_.precedence.turn_time + kFetchDuration);
+  if (has_stalled_ || is_outlier_) return;
+  const ObjectCounts needs{state_.geometry.row_counts.manifest,
+                           measured_need_.value_or(estimated_need_)};
+  visit_substreams(state_.geometry.get_all_stripes(), [&](std::uint32_t substream) {
+    const StreamObject object = get_object(substream);
+    limits_[substream] = count_positions(object, kExactSubscription * needs[object]);
+  });
+}
+
 void DemandTracker::update_symbol_rate(TimePoint now) {
   const double time_constant = to_seconds(kDataTimeout);
   const std::uint32_t count = state_.symbols.get_object_counts().get_sum();
@@ -162,7 +178,7 @@ bool DemandTracker::is_completion_expected(TimePoint now, double other_symbol_ra
   if (demand_.phase == Phase::kFailed) return false;
   if (demand_.phase == Phase::kMatching || demand_.phase == Phase::kDecoding) return true;
   if (is_outlier_ && measured_need_) return false;
-  if (now < state_.start_time + kFetchDuration) return true;
+  if (now < state_.precedence.turn_time + kFetchDuration) return true;
   if (now < std::min(state_.overload_end_time, last_progress_time_ + kOverloadedDataTimeout))
     return true;
   // Body symbols do not reduce the manifest's deficit.

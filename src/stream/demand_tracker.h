@@ -11,6 +11,8 @@ namespace blockrelay {
 ///   without a timeout, and all stripes end when the node completes instead of a round trip later.
 /// - A stripe earns a longer manifest with the symbols that it delivers. Rationale: the match needs
 ///   the manifest long before the body's end, and no claim can prevent this extension.
+/// - While the producer's next stream waits, each stripe carries only an equal share of the need,
+///   unless this one stalls. Rationale: a surplus symbol would displace one of that stream.
 /// - A limit covers the subscribers' limits, except those of outliers. Rationale: one empty pool or
 ///   false claim must not pull the whole block through every node upstream.
 class DemandTracker {
@@ -54,6 +56,7 @@ class DemandTracker {
   void update_expected_counts();
   void set_manifest_limits();
   void set_body_limits(TimePoint now);
+  void restrict_limits_to_need(TimePoint now);
   void add_subscriber_limits();
   void update_symbol_rate(TimePoint now);
 
@@ -63,6 +66,7 @@ class DemandTracker {
   std::uint32_t estimated_need_ = 0;
   std::optional<std::uint32_t> measured_need_;
   bool is_outlier_ = false;
+  bool has_stalled_ = false;
   TimePoint last_progress_time_ = state_.start_time;
   /// Symbols per second, averaged over kDataTimeout.
   double symbol_rate_ = 0;

@@ -37,14 +37,22 @@ constexpr Duration kMinStreamDuration = 70ms;
 /// A short path to the subscriber implies a large subtree, so higher values favour such subtrees
 /// over leaves.
 constexpr double kPathWeight = 2.5;
-/// Delays a flow enough that it gets only the uplink that the others leave idle.
-constexpr Duration kIdleRankOffset = 1s;
 /// A peer that subscribes to more stripes gets only idle uplink. Lower values protect other
 /// subscribers from a greedy one, and slow a node that has few parents.
 constexpr int kFairStripeCount = 11;
 /// From the completion of most peers until a stream yields to newer ones. Lower values starve the
 /// last peers of a fork; higher values let requests for an old block slow a new one.
 constexpr Duration kStaleDelay = 1s;
+
+// Concurrent streams (see StreamOrder).
+/// A stream's turn follows that of its predecessor by half of the predecessor's nominal duration,
+/// or this time. It covers the start, at which no symbol shows which stream has the links.
+constexpr Duration kMaxTurnInterval = 250ms;
+/// The share of its usual need that a node assumes if a preceding competitor will supply the rest.
+constexpr double kCompetitorNeedShare = 0.15;
+/// Replaces kOverSubscription and the manifest's redundancy while a surplus symbol would displace a
+/// needed one.
+constexpr double kExactSubscription = 1.02;
 
 // Subscription limits. Higher values cost surplus symbols; lower values cost round trips.
 /// Requested symbols over missing symbols.

@@ -51,6 +51,9 @@ void ParentSelector::handle_first_symbol(TimePoint now, StreamLink& link, std::u
 }
 
 void ParentSelector::handle_tick(TimePoint now) {
+  for (Route& route : routes_)
+    route.data_deadline =
+        std::max(route.data_deadline, state_.get_waiting_end_time() + 2 * kLatencyMargin);
   const StripeMask arriving =
       state_.find_stripes_active_since(now - kLatencyMargin - state_.position_interval);
   StripeMask movable = state_.geometry.get_all_stripes() & ~arriving;
@@ -79,8 +82,9 @@ void ParentSelector::handle_subscriber_retry(TimePoint now, const StreamLink& li
 
 void ParentSelector::request_retry(TimePoint now) {
   const Duration idle_time = now - std::max(retry_time_, demand_.get_last_progress_time());
-  if (idle_time <= kDataTimeout + kLatencyMargin || now <= state_.start_time + kFetchDuration ||
-      state_.is_overloaded(now) || retry_count_ == StreamStatus::kMaxRetryCount) {
+  if (idle_time <= kDataTimeout + kLatencyMargin ||
+      now <= state_.precedence.turn_time + kFetchDuration || state_.is_overloaded(now) ||
+      retry_count_ == StreamStatus::kMaxRetryCount) {
     return;
   }
   ++retry_count_;
@@ -102,7 +106,9 @@ bool ParentSelector::is_kept_under_overload(TimePoint now, std::uint32_t stripe)
 void ParentSelector::check_route(TimePoint now, std::uint32_t stripe) {
   if (now <= routes_[stripe].data_deadline) return;
   StreamLink& parent = *routes_[stripe].parent;
-  if (now - parent.last_data_time > kDataTimeout && get_lead(parent, stripe) > 0) {
+  const TimePoint waiting_end_time = state_.get_waiting_end_time();
+  if (now - std::max(parent.last_data_time, waiting_end_time) > kDataTimeout &&
+      get_lead(parent, stripe) > 0) {
     parent.has_timed_out = true;
     parent.failed_stripes |= 1U << stripe;
   }

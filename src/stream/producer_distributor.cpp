@@ -31,7 +31,9 @@ class ProducerDistributor final : public Distributor {
         queued_symbol_count += state_.expected_position_counts.get_sum();
       }
     }
-    if (!state_.is_background) use_idle_uplink(now, queued_symbol_count);
+    if (!state_.is_background && !state_.precedence.has_successor &&
+        now > state_.get_waiting_end_time() + kLatencyMargin)
+      use_idle_uplink(now, queued_symbol_count);
 
     const std::uint32_t manifest_limit = find_manifest_limit();
     for (StreamLink& link : state_.links) {
@@ -94,9 +96,12 @@ class ProducerDistributor final : public Distributor {
 
   void record_root(TimePoint now, std::uint32_t stripe, const StreamLink& root) {
     stripes_[stripe].latest_root = root.link_id;
-    // An upper estimate of the time for the stripe to return from its root to another peer.
-    stripes_[stripe].stall_deadline =
-        now + kDataTimeout + std::min<Duration>(2 * state_.links.back().rtt, 1s);
+    stripes_[stripe].stall_deadline = now + get_confirmation_timeout();
+  }
+
+  /// Returns an upper estimate of the time for a stripe to return from its root to another peer.
+  Duration get_confirmation_timeout() const {
+    return kDataTimeout + std::min<Duration>(2 * state_.links.back().rtt, 1s);
   }
 
   /// Returns the stripe's held counts at the peers that are not its roots, in descending order.
@@ -136,8 +141,9 @@ class ProducerDistributor final : public Distributor {
 
   bool is_stalled(TimePoint now, std::uint32_t index) const {
     const Stripe& stripe = stripes_[index];
-    return now > stripe.stall_deadline && 2 * stripe.confirmed_count <= reference_count_ &&
-           !state_.are_most_peers_complete();
+    return now > std::max(stripe.stall_deadline,
+                          state_.get_waiting_end_time() + get_confirmation_timeout()) &&
+           2 * stripe.confirmed_count <= reference_count_ && !state_.are_most_peers_complete();
   }
 
   /// Avoids the peers at which stripes have stalled. Returns false if no peer needs the stripe.
@@ -155,7 +161,7 @@ class ProducerDistributor final : public Distributor {
     }
     if (root == nullptr) return false;
     root->offered |= 1U << stripe;
-    stripes_[stripe].rank_offsets[root->link_id] = now - state_.start_time;
+    stripes_[stripe].rank_offsets[root->link_id] = now - state_.precedence.turn_time;
     record_root(now, stripe, *root);
     return true;
   }

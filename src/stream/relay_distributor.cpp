@@ -17,21 +17,23 @@ class RelayDistributor final : public Distributor {
     const bool can_flood = state_.get_capacity() >=
                            static_cast<double>(state_.geometry.stripe_count * state_.links.size());
     for (StreamLink& link : state_.links) {
-      const auto add_flows = [&](std::uint32_t stripe, Duration penalty) {
+      const auto add_flows = [&](std::uint32_t stripe, FlowClass flow_class) {
         const Duration rank_offset =
-            link.retry_rank_offset + penalty + link.rtt / 2 +
+            link.retry_rank_offset + link.rtt / 2 +
             from_seconds(kPathWeight * to_seconds(state_.path_latencies[stripe]));
         visit_substreams(1U << stripe, [&](std::uint32_t substream) {
-          flows.push_back({&link, substream, get_flow_positions(link, substream), rank_offset});
+          flows.push_back(
+              {&link, substream, get_flow_positions(link, substream), rank_offset, flow_class});
         });
       };
-      const Duration penalty = state_.is_excessive_subscriber(link) ? kIdleRankOffset : 0ms;
+      const FlowClass flow_class =
+          state_.is_excessive_subscriber(link) ? FlowClass::kIdle : FlowClass::kRegular;
       visit_stripes(link.peer_status.subscribed,
-                    [&](std::uint32_t stripe) { add_flows(stripe, penalty); });
+                    [&](std::uint32_t stripe) { add_flows(stripe, flow_class); });
       if (state_.is_background) continue;
       visit_stripes(get_unanswered_offers(link), [&](std::uint32_t stripe) {
         const bool is_near = get_path_latency(link, stripe) < kPushLatency;
-        if (can_flood || (is_near && has_stripe(rare, stripe))) add_flows(stripe, kIdleRankOffset);
+        if (can_flood || (is_near && has_stripe(rare, stripe))) add_flows(stripe, FlowClass::kIdle);
       });
     }
   }

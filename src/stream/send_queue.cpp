@@ -15,21 +15,72 @@ void SendQueue::set_flows(TimePoint now, std::span<const Flow> flows) {
   auto cursors = offsets;
   next_entries_.resize(flows.size());
   for (const Flow& flow : flows) {
-    const auto end = entries_.begin() + offsets_[flow.substream + 1];
-    const auto previous = std::find_if(entries_.begin() + offsets_[flow.substream], end,
-                                       [&](const Entry& entry) { return entry.link == flow.link; });
-    const bool is_unchanged = previous != end && previous->positions == flow.positions;
+    const Entry* previous = find_entry(flow, cursors[flow.substream] - offsets[flow.substream]);
     next_entries_[cursors[flow.substream]++] = {
-        flow, flow.link->link_id,
-        is_unchanged ? previous->next_position : find_next_position(flow, flow.positions.begin),
-        previous != end ? previous->start_time : now,
-        previous != end ? previous->lead_round : get_stripe(flow.substream) % get_lead_stride()};
-    has_lead_descriptor_ |= !is_unchanged;
+        {flow},
+        previous != nullptr && previous->positions == flow.positions
+            ? previous->next_position
+            : find_next_position(flow, flow.positions.begin),
+        Duration::max(),
+        previous != nullptr ? previous->start_time : now,
+        previous != nullptr ? previous->lead_round
+                            : get_stripe(flow.substream) % get_lead_stride()};
   }
   entries_.swap(next_entries_);
   offsets_ = offsets;
-  has_ready_entry_ = true;
   run_entry_ = nullptr;
+  for (ClassQueue& queue : queues_) queue.groups.clear();
+  for (const Flow& flow : flows) add_to_group(entries_[offsets[flow.substream]++]);
+}
+
+const SendQueue::Entry* SendQueue::find_entry(const Flow& flow, std::size_t first_offset) const {
+  const std::size_t count = offsets_[flow.substream + 1] - offsets_[flow.substream];
+  for (std::size_t step = 0; step < count; ++step) {
+    const Entry& entry = entries_[offsets_[flow.substream] + (first_offset + step) % count];
+    if (entry.link == flow.link) return &entry;
+  }
+  return nullptr;
+}
+
+void SendQueue::add_to_group(Entry& entry) {
+  ClassQueue& queue = get_queue(entry.flow_class);
+  // A link's flows are normally consecutive.
+  const auto group =
+      std::find_if(queue.groups.rbegin(), queue.groups.rend(),
+                   [&](const Group& other) { return other.link_id == entry.link->link_id; });
+  if (group == queue.groups.rend()) {
+    entry.group_index = queue.groups.size();
+    queue.groups.push_back({entry.link->link_id});
+  } else {
+    entry.group_index = queue.groups.rend() - group - 1;
+  }
+  queue.groups[entry.group_index].entries.push_back(&entry);
+  queue.may_have_datagram = true;
+  set_next_position(entry, entry.next_position);
+}
+
+void SendQueue::set_next_position(Entry& entry, std::uint32_t position) {
+  const Duration previous_rank = entry.rank;
+  entry.next_position = position;
+  entry.rank = position == kNoPosition
+                   ? Duration::max()
+                   : state_.get_nominal_time({entry.substream, position}) + entry.rank_offset;
+  ClassQueue& queue = get_queue(entry.flow_class);
+  Group& group = queue.groups[entry.group_index];
+  Entry*& first = group.first_entry;
+  if (first == &entry && entry.rank > previous_rank) {
+    first = std::ranges::min(group.entries, {}, &Entry::get_order_key);
+  } else if (first == nullptr || entry.get_order_key() < first->get_order_key()) {
+    first = &entry;
+  }
+  if (first->next_position == kNoPosition) first = nullptr;
+  queue.may_have_datagram |= first != nullptr;
+}
+
+void SendQueue::handle_new_descriptor() {
+  for (ClassQueue& queue : queues_) {
+    for (Group& group : queue.groups) queue.may_have_datagram = group.has_lead_descriptor = true;
+  }
 }
 
 void SendQueue::remove_link(const StreamLink& link) {
@@ -45,8 +96,7 @@ void SendQueue::update_symbol(SymbolAddress address) {
        ++index) {
     Entry& entry = entries_[index];
     if (address.position > entry.next_position) continue;
-    entry.next_position = find_next_position(entry, address.position);
-    has_ready_entry_ |= entry.next_position != kNoPosition;
+    set_next_position(entry, find_next_position(entry, address.position));
   }
 }
 
@@ -54,12 +104,12 @@ void SendQueue::handle_retry(TimePoint now, StreamLink& link) {
   if (now < link.last_send_time + std::max(2 * link.rtt, kDataTimeout)) return;
   link.batches.visit_allocated_values(
       [](LinkBatch& batch) { batch = {.peer_descriptor = batch.peer_descriptor}; });
-  link.retry_rank_offset = now - state_.start_time;
+  link.retry_rank_offset = now - state_.precedence.turn_time;
   // The next set_flows finds these entries changed.
   for (Entry& entry : entries_) {
     if (entry.link != &link) continue;
     entry.positions = {};
-    entry.next_position = kNoPosition;
+    set_next_position(entry, kNoPosition);
   }
 }
 
@@ -76,7 +126,8 @@ void SendQueue::handle_descriptor_loss(StreamLink& link, std::uint32_t batch_ind
   }
 }
 
-SendQueue::SentRun SendQueue::poll_run(TimePoint now, const LinkSet& writable_links,
+SendQueue::SentRun SendQueue::poll_run(TimePoint now, FlowClass flow_class,
+                                       const LinkSet& writable_links,
                                        std::span<OutgoingDatagram> run) {
   run_entry_ = nullptr;
   for (auto loss = lost_descriptors_.begin(); loss != lost_descriptors_.end(); ++loss) {
@@ -85,10 +136,15 @@ SendQueue::SentRun SendQueue::poll_run(TimePoint now, const LinkSet& writable_li
     lost_descriptors_.erase(loss);
     return {.datagram_count = 1};
   }
-  Entry* entry = select_entry(writable_links);
-  if ((entry == nullptr || get_object(entry->substream) == StreamObject::kBody) &&
-      poll_lead_descriptor(writable_links, run.front())) {
-    return {.datagram_count = 1};
+  ClassQueue& queue = get_queue(flow_class);
+  if (!queue.may_have_datagram) return {};
+  Entry* entry = select_entry(queue, writable_links);
+  if (entry == nullptr || get_object(entry->substream) == StreamObject::kBody) {
+    for (Group& group : queue.groups) {
+      if (group.has_lead_descriptor && writable_links[group.link_id] &&
+          poll_lead_descriptor(group, run.front()))
+        return {.datagram_count = 1};
+    }
   }
   if (entry == nullptr) return {};
 
@@ -106,7 +162,7 @@ SendQueue::SentRun SendQueue::poll_run(TimePoint now, const LinkSet& writable_li
     write_symbol(link, address, run[sent.datagram_count++]);
     batch.transferred_mask |= 1U << address.get_batch_slot();
     link.last_send_time = now;
-    entry->next_position = find_next_position(*entry, address.position + 1);
+    set_next_position(*entry, find_next_position(*entry, address.position + 1));
     ++sent.symbol_count;
     sent.queue_time += now - std::max(entry->start_time, state_.symbols.get_arrival_time(address));
     run_entry_ = entry;
@@ -115,23 +171,22 @@ SendQueue::SentRun SendQueue::poll_run(TimePoint now, const LinkSet& writable_li
   return sent;
 }
 
-bool SendQueue::poll_lead_descriptor(const LinkSet& writable_links, OutgoingDatagram& datagram) {
-  if (!std::exchange(has_lead_descriptor_, false) || !state_.uses_regeneration()) return false;
+bool SendQueue::poll_lead_descriptor(Group& group, OutgoingDatagram& datagram) {
   const StreamGeometry& geometry = state_.geometry;
-  for (Entry& entry : entries_) {
-    if (get_object(entry.substream) != StreamObject::kBody || entry.positions.end == 0) continue;
-    for (; entry.lead_round < geometry.round_counts.body; entry.lead_round += get_lead_stride()) {
-      const std::uint32_t position = entry.lead_round * kBatchSymbolCount;
-      const std::uint32_t batch_index = geometry.get_batch_index({entry.substream, position});
-      if (position + kBatchSymbolCount <= entry.positions.begin) continue;
+  const std::uint32_t round_count = state_.uses_regeneration() ? geometry.round_counts.body : 0;
+  for (Entry* entry : group.entries) {
+    if (get_object(entry->substream) != StreamObject::kBody || entry->positions.end == 0) continue;
+    for (; entry->lead_round < round_count; entry->lead_round += get_lead_stride()) {
+      const std::uint32_t position = entry->lead_round * kBatchSymbolCount;
+      const std::uint32_t batch_index = geometry.get_batch_index({entry->substream, position});
+      if (position + kBatchSymbolCount <= entry->positions.begin) continue;
       if (state_.symbols.find_batch(batch_index) == nullptr) break;
-      if (entry.link->batches[batch_index].is_descriptor_sent) continue;
-      has_lead_descriptor_ = true;
-      if (!writable_links[entry.link_id]) break;
-      write_descriptor(*entry.link, batch_index, datagram);
+      if (entry->link->batches[batch_index].is_descriptor_sent) continue;
+      write_descriptor(*entry->link, batch_index, datagram);
       return true;
     }
   }
+  group.has_lead_descriptor = false;
   return false;
 }
 
@@ -148,19 +203,14 @@ bool SendQueue::poll_next_descriptor(OutgoingDatagram& datagram) {
   return true;
 }
 
-SendQueue::Entry* SendQueue::select_entry(const LinkSet& writable_links) {
-  if (!std::exchange(has_ready_entry_, false)) return nullptr;
-
+SendQueue::Entry* SendQueue::select_entry(ClassQueue& queue, const LinkSet& writable_links) {
+  queue.may_have_datagram = false;
   Entry* best = nullptr;
-  Duration best_rank = Duration::max();
-  for (Entry& entry : entries_) {
-    if (entry.next_position == kNoPosition) continue;
-    has_ready_entry_ = true;
-    const Duration rank =
-        state_.get_nominal_time({entry.substream, entry.next_position}) + entry.rank_offset;
-    if (rank >= best_rank || !writable_links[entry.link_id]) continue;
-    best = &entry;
-    best_rank = rank;
+  for (const Group& group : queue.groups) {
+    queue.may_have_datagram |= group.first_entry != nullptr || group.has_lead_descriptor;
+    if (group.first_entry == nullptr || !writable_links[group.link_id]) continue;
+    if (best == nullptr || group.first_entry->get_order_key() < best->get_order_key())
+      best = group.first_entry;
   }
   return best;
 }

@@ -5,6 +5,10 @@
 
 namespace blockrelay {
 
+/// kIdle flows get only the uplink that the kRegular flows of all current streams leave.
+enum class FlowClass : std::uint8_t { kRegular, kIdle };
+constexpr std::array kFlowClasses{FlowClass::kRegular, FlowClass::kIdle};
+
 /// One substream on its way to one peer.
 struct Flow {
   StreamLink* link;
@@ -12,16 +16,17 @@ struct Flow {
   Subscription positions;
   /// Added to a symbol's nominal time within the stripe. The lowest sum is sent first.
   Duration rank_offset;
+  FlowClass flow_class = FlowClass::kRegular;
 };
 
 /// Holds no data: the choice is made when the pacer can send, from the latest statuses. A symbol
 /// crosses a link once unless it is lost or requested again, and always after its descriptor.
-/// Complexity: O(flows) per run of symbols.
+/// Complexity: O(links + substreams) per run of symbols.
 class SendQueue {
  public:
   explicit SendQueue(StreamState& state) : state_(state) {}
 
-  /// Replaces all flows.
+  /// Replaces all flows. No two have the same link and substream.
   void set_flows(TimePoint now, std::span<const Flow> flows);
   void remove_link(const StreamLink& link);
   /// Call when a symbol becomes held, or when a link's transferred bit for it changes.
@@ -30,7 +35,7 @@ class SendQueue {
   /// recently for the peer to have timed out. Rationale: a near peer could otherwise have the first
   /// symbols repeated continuously.
   void handle_retry(TimePoint now, StreamLink& link);
-  void handle_new_descriptor() { has_lead_descriptor_ = true; }
+  void handle_new_descriptor();
   void handle_symbol_loss(StreamLink& link, SymbolAddress address);
   void handle_descriptor_loss(StreamLink& link, std::uint32_t batch_index);
 
@@ -42,7 +47,8 @@ class SendQueue {
   };
   /// Fills the first datagrams of run with the next symbols of one flow. Only the first datagram
   /// can be a descriptor.
-  SentRun poll_run(TimePoint now, const LinkSet& writable_links, std::span<OutgoingDatagram> run);
+  SentRun poll_run(TimePoint now, FlowClass flow_class, const LinkSet& writable_links,
+                   std::span<OutgoingDatagram> run);
   /// Returns the descriptor that the flow of the last run will need next, if it is known and
   /// unsent.
   bool poll_next_descriptor(OutgoingDatagram& datagram);
@@ -53,18 +59,45 @@ class SendQueue {
   static constexpr std::uint32_t kNoPosition = UINT32_MAX;
 
   struct Entry : Flow {
-    LinkId link_id;
     /// The lowest position that is held, requested and not transferred.
-    std::uint32_t next_position;
+    std::uint32_t next_position = kNoPosition;
+    /// That of next_position.
+    Duration rank = Duration::max();
     TimePoint start_time;
     /// The body's next round whose descriptor this flow sends ahead of its symbols.
-    std::uint32_t lead_round;
+    std::uint32_t lead_round = 0;
+    std::uint16_t group_index = 0;
+
+    /// Equal ranks go by substream, so that no link waits for all flows of another.
+    std::pair<Duration, std::uint32_t> get_order_key() const { return {rank, substream}; }
   };
 
-  /// Lead descriptors give holders the signatures of rounds that the producer has not sent yet.
-  bool poll_lead_descriptor(const LinkSet& writable_links, OutgoingDatagram& datagram);
+  /// The flows of one link and FlowClass.
+  struct Group {
+    LinkId link_id;
+    boost::container::static_vector<Entry*, kSubstreamCount> entries;
+    /// The entry with the lowest rank, or nullptr if none has a next position.
+    Entry* first_entry = nullptr;
+    /// False only if no entry has an unsent lead descriptor.
+    bool has_lead_descriptor = true;
+  };
+
+  struct ClassQueue {
+    std::vector<Group> groups;
+    /// False only if no group has a first entry or a lead descriptor.
+    bool may_have_datagram = false;
+  };
+
+  ClassQueue& get_queue(FlowClass flow_class) { return queues_[std::size_t(flow_class)]; }
+  /// Returns nullptr if the flow's link has no entry for its substream. The search starts at the
+  /// substream's entry first_offset.
+  const Entry* find_entry(const Flow& flow, std::size_t first_offset) const;
+  void add_to_group(Entry& entry);
+  void set_next_position(Entry& entry, std::uint32_t position);
   /// Returns nullptr if no writable link has a symbol to send.
-  Entry* select_entry(const LinkSet& writable_links);
+  Entry* select_entry(ClassQueue& queue, const LinkSet& writable_links);
+  /// Lead descriptors give holders the signatures of rounds that the producer has not sent yet.
+  bool poll_lead_descriptor(Group& group, OutgoingDatagram& datagram);
   std::uint32_t get_lead_stride() const {
     return std::min(kLeadDescriptorStride, state_.geometry.stripe_count);
   }
@@ -74,10 +107,7 @@ class SendQueue {
   void write_descriptor(StreamLink& link, std::uint32_t batch_index, OutgoingDatagram& datagram);
 
   StreamState& state_;
-  /// False only if no entry has a next position.
-  bool has_ready_entry_ = false;
-  /// False only if no entry has an unsent lead descriptor.
-  bool has_lead_descriptor_ = false;
+  std::array<ClassQueue, kFlowClasses.size()> queues_;
   /// Sorted by substream; those of substream s are [offsets_[s], offsets_[s + 1]).
   std::vector<Entry> entries_;
   /// Lets set_flows reuse its allocation.

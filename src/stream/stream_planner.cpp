@@ -131,7 +131,7 @@ void StreamPlanner::update_rtts() {
 
 void StreamPlanner::run_tick(TimePoint now) {
   state_.overload_end_time = std::min(transport_.get_host_load().get_overload_end_time(),
-                                      state_.start_time + kMaxOverloadedStreamDuration);
+                                      state_.precedence.turn_time + kMaxOverloadedStreamDuration);
   state_.is_downlink_saturated = transport_.is_downlink_saturated(now);
   update_rtts();
   state_.update_rates(transport_.get_uplink_rate());

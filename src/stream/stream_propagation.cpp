@@ -148,7 +148,8 @@ class StreamPropagation final : public Propagation {
     const StreamEntry* entry = streams_.find_entry(block_id);
     // A finished stream has no sink, so it cannot supply a block that is needed a second time.
     if (entry == nullptr || entry->finish_time) return false;
-    // Streams share the links equally, so no other one counts as much faster than this one.
+    // Streams that do not wait share the links equally, so none counts as much faster than this
+    // one.
     const DemandTracker& demand = entry->stream->get_demand();
     double other_symbol_rate = 0;
     for (const StreamEntry& other : streams_.get_entries()) {
@@ -212,6 +213,7 @@ class StreamPropagation final : public Propagation {
   }
 
   void handle_timeout(TimePoint now) override {
+    streams_.update_order(now);
     for (StreamEntry& entry : streams_.get_entries()) entry.stream->handle_timeout(now);
     trees_.handle_timeout(now);
     if (now < cleanup_deadline_) return;

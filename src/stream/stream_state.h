@@ -57,6 +57,16 @@ struct StreamLink {
   StreamStatus sent_status;
 };
 
+/// A stream's relation to the node's other streams, as the StreamOrder determines it.
+struct Precedence {
+  /// Until this time, preceding streams had the links, so a stall was no evidence against a peer.
+  TimePoint turn_time;
+  /// Another stream of the same producer waits for this one.
+  bool has_successor = false;
+  /// Another producer's block of the same height precedes this one.
+  bool has_preceding_competitor = false;
+};
+
 struct StreamState {
   StreamState(TimePoint now, StreamHandle stream_handle, const Announcement& stream_announcement,
               bool is_stream_producer = false);
@@ -79,6 +89,14 @@ struct StreamState {
   double predict_peer_deficit(const StreamLink& link, double round_trip_count) const;
   /// Returns when the symbol is due within its stripe, which determines the send order.
   Duration get_nominal_time(SymbolAddress address) const;
+  /// Returns the time in which a typical uplink sends the expected symbols.
+  Duration get_nominal_duration() const {
+    return expected_position_counts.get_sum() * position_interval;
+  }
+  /// Returns kDistantPast if the stream has never waited for another.
+  TimePoint get_waiting_end_time() const {
+    return precedence.turn_time > start_time ? precedence.turn_time : kDistantPast;
+  }
   bool is_overloaded(TimePoint now) const { return now < overload_end_time; }
   /// A slow stream has a longer interval, because its statuses would otherwise outnumber its
   /// symbols.
@@ -96,6 +114,7 @@ struct StreamState {
   const StreamHandle handle;
   const StreamGeometry geometry;
   const TimePoint start_time;
+  Precedence precedence{start_time};
   const bool is_producer;
   /// Bytes matter more than time, so no symbol is sent speculatively.
   const bool is_background;

@@ -3,18 +3,6 @@
 #include <algorithm>
 
 namespace blockrelay {
-namespace {
-
-/// Advances index cyclically until poll returns true for its item. Returns false if none does.
-bool poll_in_turn(auto& items, std::size_t& index, auto poll) {
-  for (std::size_t attempt = 0; attempt < items.size(); ++attempt) {
-    if (++index >= items.size()) index = 0;
-    if (poll(items[index])) return true;
-  }
-  return false;
-}
-
-}  // namespace
 
 StreamEntry& StreamTable::add_stream(std::unique_ptr<BlockStream> stream) {
   const Header& header = stream->get_state().announcement.signed_header.header;
@@ -22,11 +10,13 @@ StreamEntry& StreamTable::add_stream(std::unique_ptr<BlockStream> stream) {
   std::vector<Partition>& partitions = classes_[is_background_stream(header)].partitions;
   auto partition = std::ranges::find(partitions, key, &Partition::producer_key);
   if (partition == partitions.end()) partition = partitions.insert(partition, Partition{key});
+  if (!stream->get_state().is_background) order_.add_stream(*stream);
   return *partition->entries.emplace_back(&entries_.emplace_back(StreamEntry{std::move(stream)}));
 }
 
 void StreamTable::remove_entry(const StreamEntry& entry) {
   last_run_stream_ = nullptr;
+  order_.remove_stream(*entry.stream);
   for (PriorityClass& priority_class : classes_) {
     for (Partition& partition : priority_class.partitions) std::erase(partition.entries, &entry);
     std::erase_if(priority_class.partitions,
@@ -70,28 +60,31 @@ std::size_t StreamTable::poll_data(TimePoint now, DatagramClass datagram_class,
                                    const LinkSet& links, std::span<OutgoingDatagram> run) {
   std::size_t datagram_count = 0;
   last_run_stream_ = nullptr;
+  const auto poll_flows = [&](BlockStream& stream, FlowClass flow_class) {
+    datagram_count = stream.poll_data(now, flow_class, links, run);
+    if (datagram_count == 0) return false;
+    last_run_stream_ = &stream;
+    last_run_link_id_ = run.front().link_id;
+    return true;
+  };
+  for (const FlowClass flow_class : kFlowClasses) {
+    if (order_.poll_streams([&](BlockStream& stream) { return poll_flows(stream, flow_class); }))
+      return datagram_count;
+  }
   const auto poll_entry = [&](StreamEntry& entry) {
     if (datagram_class == DatagramClass::kBlockData && entry.stream->get_state().is_background &&
         !entry.is_promoted) {
       return false;
     }
-    datagram_count = entry.stream->poll_data(now, links, run);
-    if (datagram_count == 0) return false;
-    entry.last_send_time = now;
-    last_run_stream_ = entry.stream.get();
-    last_run_link_id_ = run.front().link_id;
-    return true;
+    return std::ranges::any_of(kFlowClasses, std::bind_front(poll_flows, std::ref(*entry.stream)));
   };
   const auto poll_partition = [&](Partition& partition) {
     return poll_in_turn(partition.entries, partition.poll_index, [&](StreamEntry* entry) {
       return !entry->stream->is_stale(now) && poll_entry(*entry);
     });
   };
-  for (PriorityClass& priority_class : classes_) {
-    if (poll_in_turn(priority_class.partitions, priority_class.data_poll_index, poll_partition)) {
-      return datagram_count;
-    }
-  }
+  if (poll_in_turn(classes_[1].partitions, background_poll_index_, poll_partition))
+    return datagram_count;
   // Oldest first, because a late peer delivers blocks in that order.
   for (StreamEntry& entry : entries_) {
     if (entry.stream->is_stale(now) && poll_entry(entry)) break;
@@ -121,7 +114,9 @@ const StreamEntry* StreamTable::PriorityClass::find_expired_entry(TimePoint now)
         max_bytes = kMaxRetainedBytes / 2;
         continue;
       }
-      const Duration idle_time = now - std::max(*entry->finish_time, entry->last_send_time);
+      const Duration idle_time =
+          now - std::max({*entry->finish_time, entry->stream->get_last_send_time(),
+                          entry->stream->get_state().precedence.turn_time});
       if (idle_time > kMaxRetention) return entry;
       ++retained_count;
       retained_bytes += entry->stream->get_retained_bytes();

@@ -1,7 +1,7 @@
 // A node's streams, partitioned by producer.
 #pragma once
 
-#include "stream/block_stream.h"
+#include "stream/stream_order.h"
 
 namespace blockrelay {
 
@@ -9,22 +9,22 @@ struct StreamEntry {
   std::unique_ptr<BlockStream> stream;
   /// When the node came to have the block.
   std::optional<TimePoint> finish_time;
-  TimePoint last_send_time = kDistantPast;
   /// The PeerHistory has this stream's outcome.
   bool is_recorded = false;
   /// See Propagation::promote_stream.
   bool is_promoted = false;
 };
 
-/// - Producers take turns on the uplink, and a producer's streams share its turn.
+/// - Current blocks get the uplink in the StreamOrder.
 /// - A limit on finished streams is enforced on the producer that has most of them.
 /// - Stale streams get only the uplink that current ones leave idle.
 /// - Background streams get only idle uplink, and have limits of their own.
-/// Rationale: no number of blocks from one producer may slow or evict those of another.
+/// Rationale: no number of blocks from one producer may starve or evict those of another.
 class StreamTable {
  public:
   /// A finished stream serves late peers and healed partitions within these limits. The durations
-  /// count from its last use. Until kMinRetention it is exempt from the byte limit.
+  /// count from its last use, or from its turn. Until kMinRetention it is exempt from the byte
+  /// limit.
   static constexpr Duration kMaxRetention = 20s;
   static constexpr Duration kMinRetention = 2s;
   static constexpr std::size_t kMaxRetainedStreamCount = 32;
@@ -46,6 +46,9 @@ class StreamTable {
   /// Finds a finished stream that exceeds a retention limit.
   const StreamEntry* find_expired_entry(TimePoint now) const;
 
+  /// Call before the streams' handle_timeout.
+  void update_order(TimePoint now) { order_.update_streams(now); }
+
   // See TransportListener::poll_datagrams.
   bool poll_control(TimePoint now, const LinkSet& links, OutgoingDatagram& datagram);
   std::size_t poll_data(TimePoint now, DatagramClass datagram_class, const LinkSet& links,
@@ -66,14 +69,15 @@ class StreamTable {
   struct PriorityClass {
     std::vector<Partition> partitions;
     std::size_t control_poll_index = 0;
-    std::size_t data_poll_index = 0;
 
     const StreamEntry* find_expired_entry(TimePoint now) const;
   };
 
   std::list<StreamEntry> entries_;
+  StreamOrder order_;
   /// Indexed by is_background_stream.
   std::array<PriorityClass, 2> classes_;
+  std::size_t background_poll_index_ = 0;
   /// nullptr unless the last poll_data call has returned a run.
   BlockStream* last_run_stream_ = nullptr;
   LinkId last_run_link_id_ = 0;

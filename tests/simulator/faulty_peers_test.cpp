@@ -1,23 +1,9 @@
 // Each test compares a simulated network with the same network without the fault.
-#include <gtest/gtest.h>
-
-#include <nlohmann/json.hpp>
-
-#include "testnet/simulator/simulation.h"
+#include "tests/simulator/block_times.h"
 #include "tests/support/random.h"
 
 namespace blockrelay::testnet {
 namespace {
-
-std::vector<double> simulate_block_times(const Scenario& scenario) {
-  const RunResult result = simulate_scenario(scenario, {}, {.fidelity = Fidelity::kModelled});
-  EXPECT_TRUE(result.violations.empty() && result.failures.empty()) << result.summary;
-  const auto report = nlohmann::json::parse(result.report_json);
-  EXPECT_TRUE(report.at("summary").at("correct_peer_bans").empty());
-  std::vector<double> times_ms;
-  for (const auto& block : report.at("blocks")) times_ms.push_back(block.at("t95_ms"));
-  return times_ms;
-}
 
 /// Returns each block's t95 with the fault, divided by that without it.
 std::vector<double> measure_slowdowns(Scenario scenario, const FaultSettings& fault) {

@@ -39,7 +39,8 @@ TEST_F(DistributorTest, ASubscriberOfNearlyAllStripesAndARetryRankLast) {
   subscribe_to_stripes(2, 1);
   now += 500ms;
   SendQueue(state).handle_retry(now, get_link(2));
-  EXPECT_EQ(plan_flow(0, 0).rank_offset - plan_flow(1, 0).rank_offset, 1s);
+  EXPECT_EQ(plan_flow(0, 0).flow_class, FlowClass::kIdle);
+  EXPECT_EQ(plan_flow(1, 0).flow_class, FlowClass::kRegular);
   EXPECT_EQ(plan_flow(2, 0).rank_offset - plan_flow(1, 0).rank_offset, 500ms);
 }
 

@@ -13,7 +13,8 @@ struct SendQueueTest : PolicyFixture {
     Transfers transfers;
     while (true) {
       std::array<OutgoingDatagram, 3> run;
-      const std::size_t count = queue.poll_run(now, writable_links, run).datagram_count;
+      const std::size_t count =
+          queue.poll_run(now, FlowClass::kRegular, writable_links, run).datagram_count;
       if (count == 0) return transfers;
       for (const OutgoingDatagram& datagram : std::span(run).first(count)) {
         const auto tag = std::bit_cast<DatagramTag>(datagram.tag);
@@ -54,12 +55,12 @@ TEST_F(SendQueueTest, OffersTheNextRequestedDescriptorOnceAfterARun) {
   store_symbols(0, 0, 40);
   set_flows({{&get_link(0), 0, {14, 18}}});
   std::array<OutgoingDatagram, 8> run;
-  EXPECT_EQ(queue.poll_run(now, ~LinkSet(), run).symbol_count, 2U);
+  EXPECT_EQ(queue.poll_run(now, FlowClass::kRegular, ~LinkSet(), run).symbol_count, 2U);
   OutgoingDatagram descriptor;
   EXPECT_TRUE(queue.poll_next_descriptor(descriptor));
   EXPECT_FALSE(queue.poll_next_descriptor(descriptor));
   run = {};
-  EXPECT_EQ(queue.poll_run(now, ~LinkSet(), run).datagram_count, 2U);
+  EXPECT_EQ(queue.poll_run(now, FlowClass::kRegular, ~LinkSet(), run).datagram_count, 2U);
   EXPECT_FALSE(queue.poll_next_descriptor(descriptor));
 }
 

@@ -20,9 +20,7 @@ def simulate_scenario(name, output_directory):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the links carry too many bytes")
-@pytest.mark.parametrize(
-    "name", ["empty-pools-symmetric-links", "unknown-transactions", "five-competitors"]
-)
+@pytest.mark.parametrize("name", ["empty-pools-symmetric-links", "unknown-transactions"])
 def test_t95_is_within_three_seconds(tmp_path, name):
     assert simulate_scenario(name, tmp_path)["summary"]["worst_t95_ms"] <= 3000
 

@@ -1,0 +1,77 @@
+// In which order concurrent blocks get a node's links.
+#pragma once
+
+#include "stream/block_stream.h"
+
+namespace blockrelay {
+
+/// Advances index cyclically until poll returns true for its item. Returns false if none does.
+bool poll_in_turn(auto& items, std::size_t& index, auto poll) {
+  for (std::size_t attempt = 0; attempt < items.size(); ++attempt) {
+    if (++index >= items.size()) index = 0;
+    if (poll(items[index])) return true;
+  }
+  return false;
+}
+
+/// - Streams are sent by height, then by a hash of the height and the producer's key, then by
+///   arrival. Rationale: all nodes agree, so the first is as fast as a single block, delivery waits
+///   for the lowest, and a later competitor is matched against the first. A producer cannot
+///   choose the hash, and does not have the lowest at every height.
+/// - A producer's streams yield to each other producer for as long as they will take themselves,
+///   and then get an equal share. Rationale: equal shares from the start would cost them as much,
+///   so no number, size or height of blocks confines another producer.
+/// - A stream waits while the streams to which it yields transfer most of the node's symbols.
+///   Its timeouts start afterwards.
+/// Complexity: O(n²) per update for n streams that are not stale.
+class StreamOrder {
+ public:
+  /// stream stays a member until it is stale or removed.
+  void add_stream(BlockStream& stream);
+  void remove_stream(const BlockStream& stream);
+  /// Sets each member's Precedence.
+  void update_streams(TimePoint now);
+
+  /// Calls poll with the members in the order of their claims to the next run, until it returns
+  /// true. Returns false if it never does.
+  bool poll_streams(auto poll) {
+    return poll_in_turn(share_ids_, share_index_, [&](std::size_t share_id) {
+      return std::ranges::any_of(members_, [&](const Member& member) {
+        return member.share_id == share_id && poll(*member.stream);
+      });
+    });
+  }
+
+ private:
+  /// The share of the uplink for all producers that still yield, or have nobody to yield to.
+  static constexpr std::size_t kOrderedShareId = SIZE_MAX;
+
+  struct Member {
+    BlockStream* stream;
+    std::tuple<std::uint64_t, Hash, StreamHandle> order_key;
+    /// The index of the producer's first member.
+    std::size_t producer_index = 0;
+    std::size_t share_id = kOrderedShareId;
+    /// The highest value so far, so that a competitor's lower need does not shorten the yielding.
+    Duration nominal_duration{};
+    TimePoint yield_end_time = kDistantPast;
+    /// Symbols per second, averaged over kDataTimeout.
+    double symbol_rate = 0;
+    std::uint64_t transferred_symbol_count = 0;
+
+    const StreamState& get_state() const { return stream->get_state(); }
+    const Header& get_header() const { return get_state().announcement.signed_header.header; }
+  };
+
+  void update_symbol_rates(TimePoint now);
+  void assign_shares(TimePoint now);
+  Precedence compute_precedence(TimePoint now, std::size_t index) const;
+
+  /// In ascending order of order_key.
+  std::vector<Member> members_;
+  std::vector<std::size_t> share_ids_{kOrderedShareId};
+  std::size_t share_index_ = 0;
+  TimePoint rate_sample_time_ = kDistantPast;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,34 @@
+// The times and bytes that the stream's policies reach together, in virtual time.
+#include "tests/simulator/block_times.h"
+
+namespace blockrelay::testnet {
+namespace {
+
+TEST(Schedule, TheFirstOfFiveCompetitorsIsNearlyAsFastAsASingleBlock) {
+  const std::vector<double> times_ms =
+      simulate_block_times({.network = {.node_count = 40, .uplink_mbps = {50, 50}, .scale = 16},
+                            .workload = {.block_count = 2},
+                            .forks = {{.competitor_count = 5}}});
+  const auto [first_ms, last_ms] = std::ranges::minmax(std::span(times_ms).subspan(1));
+  EXPECT_LT(first_ms, 1.5 * times_ms[0]);
+  EXPECT_LT(last_ms, 3.5 * times_ms[0]);
+}
+
+TEST(Schedule, ABurstArrivesInOrderWithoutAFetch) {
+  const nlohmann::json report =
+      simulate_report({.network = {.node_count = 40, .uplink_mbps = {50, 50}, .scale = 16},
+                       .workload = {.block_count = 6,
+                                    .block_intervals_s = {5, 0.01, 0.01, 0.01, 0.01},
+                                    .producer_count = 1,
+                                    .open_loop = true}});
+  const std::vector<double> times_ms = get_block_times(report);
+  EXPECT_LT(times_ms[1], 1.5 * times_ms[0]);
+  for (std::size_t index = 2; index < times_ms.size(); ++index) {
+    EXPECT_GT(times_ms[index], times_ms[index - 1] + times_ms[0] / 2) << "index=" << index;
+    EXPECT_LT(times_ms[index], times_ms[index - 1] + times_ms[0]) << "index=" << index;
+  }
+  EXPECT_GT(report.at("summary").at("stream_only_percent"), 97);
+}
+
+}  // namespace
+}  // namespace blockrelay::testnet
