@@ -669,6 +669,13 @@ components:
         used_symbol_count: {$ref: "#/components/schemas/Unsigned"}
         false_match_count: {$ref: "#/components/schemas/Unsigned"}
         started_at_monotonic_ms: {type: number}
+        age_ms:
+          type: number
+          description: >-
+            The estimated time from the start of the publish call until held, as peers report it. If
+            hop_count is null, it counts only from the header's arrival.
+        hop_count: {type: [integer, "null"], description: The links that the header has crossed.}
+        header_peer: {type: [string, "null"], description: The node ID that supplied the header.}
         stage_ms:
           type: object
           description: >-

@@ -116,12 +116,12 @@ groups:
           description: "The ledger must update the producer set."
 
       - alert: BlockrelaySlowBlocks
-        expr: histogram_quantile(0.95, rate(blockrelay_block_stage_seconds_bucket{stage="held"}[30m])) > 3
+        expr: histogram_quantile(0.95, rate(blockrelay_block_age_seconds_bucket[30m])) > 3
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} needs more than 3 s for over 5% of blocks"
-          description: "`blockrelay status` shows the time by stage."
+          summary: "{{ $labels.instance }} holds over 5% of blocks more than 3 s after their publish call"
+          description: "`blockrelay status` shows the age and the stages. If those are short, check the header_peer of the log."
 
       - alert: BlockrelayPoolMisses
         expr: >-

@@ -23,11 +23,11 @@ tests:
         values: 0+0x85 1+0x5
       - series: blockrelay_refused_headers_total{reason="unknown_producer"}
         values: 0+0x80 1+0x10
-      - series: blockrelay_block_stage_seconds_bucket{stage="held",le="3"}
+      - series: blockrelay_block_age_seconds_bucket{le="3"}
         values: 0+1x90
-      - series: blockrelay_block_stage_seconds_bucket{stage="held",le="5"}
+      - series: blockrelay_block_age_seconds_bucket{le="5"}
         values: 0+1x90
-      - series: blockrelay_block_stage_seconds_bucket{stage="held",le="+Inf"}
+      - series: blockrelay_block_age_seconds_bucket{le="+Inf"}
         values: 0+1x90
       - series: blockrelay_missing_transactions_total
         values: 0+5x90
@@ -84,11 +84,11 @@ tests:
         values: 1+0x90
       - series: blockrelay_refused_headers_total{reason="unknown_producer"}
         values: 0+1x90
-      - series: blockrelay_block_stage_seconds_bucket{stage="held",le="3"}
+      - series: blockrelay_block_age_seconds_bucket{le="3"}
         values: 0+0x90
-      - series: blockrelay_block_stage_seconds_bucket{stage="held",le="5"}
+      - series: blockrelay_block_age_seconds_bucket{le="5"}
         values: 0+1x90
-      - series: blockrelay_block_stage_seconds_bucket{stage="held",le="+Inf"}
+      - series: blockrelay_block_age_seconds_bucket{le="+Inf"}
         values: 0+1x90
       - series: blockrelay_missing_transactions_total
         values: 0+50x90

@@ -114,13 +114,15 @@ HeldBlock wait_for_requested_block(ApiRequest& request) {
 }
 
 void handle_publish_block(ApiRequest& request) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
   const bool is_signed = request.query.contains("header") || request.query.contains("signature");
   std::optional<DraftId> sealed_draft_id;
-  BlockPtr block;
+  std::shared_ptr<Block> block;
   PublishResult result;
   try {
     block = std::make_shared<Block>(is_signed ? receive_signed_block(request, sealed_draft_id)
                                               : receive_unsigned_block(request, sealed_draft_id));
+    block->publish_time = start_time;
     result = request.relay.publish_block(block);
   } catch (const InputError&) {
     // A 4xx status changes nothing. After any other failure, peers may have the block.

@@ -28,6 +28,7 @@ JsonObject make_summary_object(const BlockSummary& summary) {
     stages.emplace(name, to_milliseconds(elapsed_time));
   }
   const AssemblyStatistics& assembly = summary.assembly;
+  const auto& [age, header_peer] = summary.provenance;
   return {{"block_id", to_hex(summary.header.block_id)},
           {"height", summary.header.header.height},
           {"origin", get_origin_name(summary.origin)},
@@ -39,6 +40,9 @@ JsonObject make_summary_object(const BlockSummary& summary) {
           {"used_symbol_count", assembly.used_symbol_count},
           {"false_match_count", assembly.false_match_count},
           {"started_at_monotonic_ms", to_milliseconds(summary.start_time.time_since_epoch())},
+          {"age_ms", to_milliseconds(summary.get_age())},
+          {"hop_count", age ? JsonText(age->hop_count) : JsonText()},
+          {"header_peer", header_peer ? JsonText(to_hex(*header_peer)) : JsonText()},
           {"stage_ms", std::move(stages)}};
 }
 

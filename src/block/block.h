@@ -1,7 +1,10 @@
 // A complete block in memory.
 #pragma once
 
+#include <optional>
+
 #include "base/arithmetic.h"
+#include "base/clock.h"
 #include "base/page_buffer.h"
 #include "block/header.h"
 
@@ -35,6 +38,8 @@ struct BlockBody {
 /// Invariant: body matches the header's count, byte total and root.
 struct Block : SignedHeader {
   BlockBody body;
+  /// Optional, and only for diagnostics: when the publish call that supplies the block began.
+  std::optional<TimePoint> publish_time;
 };
 
 using BlockPtr = std::shared_ptr<const Block>;

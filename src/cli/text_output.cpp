@@ -54,6 +54,10 @@ void append_last_block_rows(std::string& text, const json& block) {
              get_text(block, "height"), get_text(block, "origin"),
              get_text(block, "transaction_count"), get_text(block, "missing_transaction_count"),
              get_text(block, "fetched_transaction_count"));
+  if (block.contains("hop_count") && !block.at("hop_count").is_null()) {
+    append_row(text, "Age", "{:.0f} ms from its publish call until held, over {} hops",
+               get_number(block, "age_ms"), get_text(block, "hop_count"));
+  }
   std::multimap<double, std::string> stages;
   for (const auto& stage : block.at("stage_ms").items()) {
     stages.emplace(stage.value().get<double>(), stage.key());

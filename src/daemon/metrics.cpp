@@ -164,6 +164,9 @@ std::string format_metrics(const NodeReport& report) {
   metrics.add_histogram("hop_delay_seconds",
                         "Time from a symbol's arrival until it can be forwarded.",
                         report.network.hop_delay, kHopDelayBounds);
+  metrics.add_histogram("block_age_seconds",
+                        "Estimated time from a received block's publish call until it was held.",
+                        report.history.block_ages, kStageBounds);
   for (const auto& [stage, histogram] : report.history.stage_times) {
     metrics.add_histogram("block_stage_seconds",
                           "Time from a received block's header until the block reached the stage.",

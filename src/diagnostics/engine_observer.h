@@ -4,6 +4,7 @@
 #include "compact/block_assembly.h"
 #include "index/block_store.h"
 #include "peers/connector.h"
+#include "propagation/block_age.h"
 
 namespace blockrelay {
 
@@ -63,6 +64,13 @@ struct OperatorWarning {
 /// How the node learned of a block.
 enum class BlockOrigin : std::uint8_t { kPublished, kPropagation, kSynchronisation };
 
+struct BlockProvenance {
+  /// Absent unless the block was published here, or announced along links that carry its age.
+  std::optional<BlockAge> age;
+  /// The peer that supplied the header.
+  std::optional<NodeId> header_peer;
+};
+
 /// How one block became held.
 struct BlockSummary {
   SignedHeader header;
@@ -78,6 +86,14 @@ struct BlockSummary {
   TimePoint held_time;
   /// Empty for a published block.
   AssemblyStatistics assembly;
+  BlockProvenance provenance;
+
+  /// Returns the time from the publish call until held_time. Without provenance.age, it is a lower
+  /// bound that counts from start_time.
+  Duration get_age() const {
+    return held_time -
+           std::min(start_time, provenance.age ? provenance.age->publish_time : start_time);
+  }
 };
 
 /// Totals since the node started.

@@ -125,7 +125,11 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
        [this](const PublicKey& key, std::uint64_t height) {
          return validator_.get_producers().contains_producer(key, height);
        },
-       [this] { return count_entries(get_pool_snapshot_()); }});
+       [this] { return count_entries(get_pool_snapshot_()); },
+       [this](const SignedHeader& header) {
+         const std::optional<BlockId> block_id = find_supplied_block_id(header);
+         return block_id ? provenances_.get_provenance(*block_id).age : std::nullopt;
+       }});
   if (const ByteSpan book = get_record(state, kAddressBookRecord); !book.empty()) {
     peer_manager_->load_address_book(book);
   }

@@ -37,7 +37,12 @@ void NodeEngine::run_actions(TimePoint now) {
 // A header arrives.
 
 void NodeEngine::execute_action(TimePoint now, const Propagation::AdmitHeader& action) {
-  if (is_draft_object(action.header.header)) return admit_draft_object(now, action);
+  if (is_draft_object(action.header.header)) {
+    admit_draft_object(now, action);
+    if (links_.is_active(action.link_id) && propagation_->has_stream(action.header.block_id))
+      record_provenance(action.link_id, action.header, action.age);
+    return;
+  }
   // Without a pool, the stream would bring all of a block that delivery does not wait for yet.
   if (readiness_.has_catch_up_priority() &&
       action.header.header.height > index_.get_tip().height + 1 &&
@@ -46,8 +51,24 @@ void NodeEngine::execute_action(TimePoint now, const Propagation::AdmitHeader& a
         now, {action.link_id, action.header, HeaderSource::kPropagation, action.context},
         AdmissionOutcome::kRefused);
   }
-  execute_action(
-      now, HeaderOffer{action.link_id, action.header, HeaderSource::kPropagation, action.context});
+  HeaderOffer offer{action.link_id, action.header, HeaderSource::kPropagation, action.context};
+  offer.age = action.age;
+  execute_action(now, offer);
+}
+
+std::optional<BlockId> NodeEngine::find_supplied_block_id(const SignedHeader& header) {
+  if (!is_draft_object(header.header)) return header.block_id;
+  try {
+    return parse_draft_object(header.header).block_id;
+  } catch (const InputError&) {
+    return std::nullopt;  // Diagnostics must not fail a send.
+  }
+}
+
+void NodeEngine::record_provenance(LinkId link_id, const SignedHeader& header,
+                                   const std::optional<BlockAge>& age) {
+  if (const std::optional<BlockId> block_id = find_supplied_block_id(header))
+    provenances_.add_block(*block_id, {age, links_.get_links().at(link_id).peer.node_id});
 }
 
 // Nodes that share one holder but no link can exchange chunks only through their other peers.
@@ -70,6 +91,8 @@ void NodeEngine::execute_action(TimePoint now, const HeaderOffer& offer) {
     if (header_checker_.check_offer(now, offer, requires_lookup)) return;
     outcome = AdmissionOutcome::kRefused;
   }
+  if (outcome == AdmissionOutcome::kTracked && offer.source != HeaderSource::kHeldLog)
+    record_provenance(offer.link_id, offer.header, offer.age);
   while (run_next_action(now, tracker_)) {
   }
   if (refusal_reason) {
@@ -143,6 +166,11 @@ void NodeEngine::execute_action(TimePoint now, const ReportDelay& action) {
 void NodeEngine::execute_action(TimePoint now, const StartAssembly& action) {
   peer_manager_->record_block_start(now);
   const BlockId block_id = action.header.block_id;
+  // A log's headers are recorded only now, because a catch-up queues thousands of them.
+  if (const std::vector<LinkId>& holders = tracker_.find_record(block_id)->holders;
+      !holders.empty() && links_.is_active(holders.front())) {
+    record_provenance(holders.front(), action.header, std::nullopt);
+  }
   const auto get_known_transactions = [this, header = action.header.header,
                                        user = std::make_shared<PartUser>()] {
     PoolSnapshot snapshot = get_pool_snapshot_();
@@ -282,6 +310,7 @@ void NodeEngine::execute_action(TimePoint now, const FinishedSave& action) {
     }
     summary.written_time = action.written_time;
     summary.held_time = now;
+    summary.provenance = provenances_.get_provenance(action.block->block_id);
     reporter_.get_observer().handle_block_summary(summary);
   }
   sync_server_.send_pending_replies(now);

@@ -57,6 +57,7 @@ void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups
     return postpone_publish_call(
         {std::move(block), lookups, index_.get_lookup_generation(), std::move(callback), now});
   }
+  provenances_.add_block(block_id, {BlockAge{block->publish_time.value_or(now)}});
   pending_publishes_.emplace(block_id, PendingPublish{std::move(callback), is_new});
   if (tracker_.find_assembly(block_id) != nullptr) propagation_->handle_verified_block(now, block);
   tracker_.publish_block(now, block);

@@ -4,6 +4,7 @@
 // engine_status.cpp informs the operator.
 #pragma once
 
+#include "diagnostics/provenance_table.h"
 #include "diagnostics/reporter.h"
 #include "draft/draft_receiver.h"
 #include "draft/draft_sender.h"
@@ -200,6 +201,11 @@ class NodeEngine final : public Engine, TransportListener {
   /// Reads the index entries that the admission of header needs. A failed read omits callback.
   void look_up_block_and_parent(const SignedHeader& header,
                                 std::function<void(TimePoint, const IndexLookups&)> callback);
+  /// Returns the ID of a block's own header or of its delta, and nothing for a part.
+  static std::optional<BlockId> find_supplied_block_id(const SignedHeader& header);
+  /// header is admitted, and its link is active.
+  void record_provenance(LinkId link_id, const SignedHeader& header,
+                         const std::optional<BlockAge>& age);
   void answer_announcement(TimePoint now, const HeaderOffer& offer,
                            BlockTracker::Verdict::Outcome outcome);
   void handle_assembly_update(TimePoint now, BlockId block_id, const AssemblyUpdate& update);
@@ -232,6 +238,7 @@ class NodeEngine final : public Engine, TransportListener {
   std::function<PoolSnapshot()> get_pool_snapshot_;
   std::function<void(std::span<const Hash>)> evict_transactions_;
   Reporter reporter_;
+  ProvenanceTable provenances_;
   StoreClient store_;
   BlockIndex index_;
   BlockWriter writer_;

@@ -12,6 +12,7 @@
 #include "base/release_guard.h"
 #include "block/block.h"
 #include "compact/symbol_sink.h"
+#include "propagation/block_age.h"
 #include "transport/transport.h"
 
 namespace blockrelay {
@@ -47,6 +48,8 @@ struct ProducerContext {
   std::function<std::uint64_t()> get_tip_height;
   std::function<bool(const PublicKey& key, std::uint64_t height)> is_producer;
   std::function<std::size_t()> get_pool_transaction_count;
+  /// Optional. Returns the age of the block that the stream with this header supplies.
+  std::function<std::optional<BlockAge>(const SignedHeader& header)> find_block_age;
 };
 
 /// Totals since the node started.
@@ -75,6 +78,7 @@ class Propagation : public TransportListener {
     SignedHeader header;
     /// Opaque to the engine.
     Bytes context;
+    std::optional<BlockAge> age;
   };
   /// Completes an admitted block that the Propagation has reconstructed and verified itself.
   struct SubmitBlock {

@@ -35,7 +35,12 @@ void EngineMonitor::handle_block_summary(const BlockSummary& summary) {
                                {"transaction_count", std::uint64_t{header.transaction_count}},
                                {"transaction_bytes", header.transaction_bytes}};
   const bool is_received = summary.origin != BlockOrigin::kPublished;
+  const auto& [age, header_peer] = summary.provenance;
+  fields.push_back({"age_ms", to_milliseconds(summary.get_age())});
+  if (age) fields.push_back({"hop_count", std::uint64_t{age->hop_count}});
+  if (header_peer) fields.push_back({"header_peer", to_hex(*header_peer)});
   if (is_received) {
+    history_.block_ages.add_sample(summary.get_age());
     history_.transaction_count += header.transaction_count;
     history_.missing_transaction_count += assembly.missing_transaction_count;
     history_.fetched_transaction_count += assembly.fetched_transaction_count;

@@ -19,6 +19,7 @@ struct EngineHistory {
   std::deque<NodeId> banned_node_ids;
   // The remaining fields cover the received blocks.
   std::map<std::string_view, DurationHistogram> stage_times;
+  DurationHistogram block_ages;
   std::uint64_t transaction_count = 0;
   std::uint64_t missing_transaction_count = 0;
   std::uint64_t fetched_transaction_count = 0;

@@ -34,6 +34,7 @@ class StreamPropagation final : public Propagation {
 
   void set_producer_context(ProducerContext context) override {
     get_pool_transaction_count_ = context.get_pool_transaction_count;
+    find_block_age_ = context.find_block_age;
     trees_.set_context(std::move(context));
   }
 
@@ -206,10 +207,12 @@ class StreamPropagation final : public Propagation {
     if (is_data_class(datagram_class)) {
       return streams_.poll_data(now, datagram_class, writable_links, run);
     }
-    if (datagram_class == DatagramClass::kTrailing)
-      return streams_.poll_trailing(now, writable_links, run.front());
-    return streams_.poll_control(now, writable_links, run.front()) ||
-           router_.poll_refusal(writable_links, run.front());
+    const bool has_datagram = datagram_class == DatagramClass::kTrailing
+                                  ? streams_.poll_trailing(now, writable_links, run.front())
+                                  : streams_.poll_control(now, writable_links, run.front()) ||
+                                        router_.poll_refusal(writable_links, run.front());
+    if (has_datagram) append_block_age(now, run.front());
+    return has_datagram;
   }
 
   void handle_timeout(TimePoint now) override {
@@ -295,15 +298,34 @@ class StreamPropagation final : public Propagation {
     discard_old_streams(now);
   }
 
+  /// Changes only an announcement. It gets the age at the last moment, so every wait counts.
+  void append_block_age(TimePoint now, OutgoingDatagram& datagram) const {
+    const auto tag = std::bit_cast<DatagramTag>(datagram.tag);
+    if (tag.type != DatagramType::kAnnouncement || !find_block_age_ ||
+        transport_.get_link_statistics(datagram.link_id).wire_version < kMinAgeWireVersion) {
+      return;
+    }
+    const Announcement& announcement = streams_.find_stream(tag.handle)->get_state().announcement;
+    WireWriter writer(datagram.head);
+    if (const auto age = find_block_age_(announcement.signed_header))
+      write_block_age(writer, now, *age);
+  }
+
   void handle_announcement(TimePoint now, LinkId link_id, ByteSpan datagram) {
     WireReader reader(datagram);
     const StreamHandle handle = read_datagram_prefix(reader).handle;
     if (router_.find_stream(link_id, handle) != nullptr) return;
     const Announcement announcement = read_announcement(reader);
+    std::optional<BlockAge> age;
+    if (const LinkStatistics link = transport_.get_link_statistics(link_id);
+        link.wire_version >= kMinAgeWireVersion && !reader.is_empty()) {
+      age = read_block_age(reader, link.last_arrival_time - link.min_rtt / 2);
+    }
     reader.expect_end();
     const SignedHeader& header = announcement.signed_header;
     if (streams_.find_entry(header.block_id) == nullptr) {
-      return push_action(AdmitHeader{link_id, header, Bytes(datagram.begin(), datagram.end())});
+      return push_action(
+          AdmitHeader{link_id, header, Bytes(datagram.begin(), datagram.end()), age});
     }
     bind_announced_handle(now, link_id, handle, announcement);
   }
@@ -377,6 +399,7 @@ class StreamPropagation final : public Propagation {
   std::map<BlockId, bool> pending_publishes_;
   StreamHandle next_handle_ = 0;
   DatagramRouter router_{counters_};
+  decltype(ProducerContext::find_block_age) find_block_age_;
   std::function<std::size_t()> get_pool_transaction_count_ = [] { return 0; };
   std::deque<double> need_fractions_;
   TimePoint cleanup_deadline_ = kNoDeadline;

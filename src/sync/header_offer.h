@@ -2,6 +2,7 @@
 #pragma once
 
 #include "index/index_lookups.h"
+#include "propagation/block_age.h"
 #include "transport/link_id.h"
 
 namespace blockrelay {
@@ -22,6 +23,9 @@ struct HeaderOffer {
   // The evidence that the HeaderChecker has gathered.
   IndexLookups lookups;
   std::optional<bool> is_signature_valid;
+
+  /// That of Propagation::AdmitHeader.
+  std::optional<BlockAge> age;
 };
 
 }  // namespace blockrelay

@@ -78,6 +78,7 @@ std::optional<ReceivedPacket> TransportLink::handle_packet(TimePoint now, TimePo
   WireReader reader(packet);
   const PacketHeader header = read_packet_header(reader);
   count_received_packet(now, packet);
+  statistics_.last_arrival_time = arrival_time;
   ReceivedPacket received{
       arrival_time, packet.size() + kPacketOverheadBytes,
       static_cast<std::int64_t>(header.packet_number - ack_tracker_.get_end_number()),
