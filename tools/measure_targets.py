@@ -82,8 +82,10 @@ COLUMNS = [
     "Median t95, ms",
     "Worst t95, ms",
     "Worst t95 / floor",
+    "t95 / limit: median, worst",
     "t95 / reference: median, worst",
     "Bytes / required",
+    "Full downlinks: bytes / needed",
     "MB per node before the call",
     "CPU, ms",
     "Hop delay p99, ms",
@@ -128,6 +130,7 @@ def format_row(name: str, runs: list[Run], references: dict[Run, Run]) -> list[s
     blocks = [block for run in runs for block in run.list_blocks()]
     if not blocks:
         return [name, "no result"]
+    limit_ratios = [block["t95_ms"] / (block["limit_ms"] or math.nan) for block in blocks]
     reference_ratios = [
         block["t95_ms"] / reference_block["t95_ms"]
         for run in references.keys() & runs
@@ -145,10 +148,12 @@ def format_row(name: str, runs: list[Run], references: dict[Run, Run]) -> list[s
         f"{statistics.median(block['t95_ms'] for block in blocks):.0f}",
         f"{max(block['t95_ms'] for block in blocks):.0f}",
         f"{max(block['t95_ms'] / (block['floor_ms'] or math.nan) for block in blocks):.2f}",
+        f"{statistics.median(limit_ratios):.2f}, {max(limit_ratios):.2f}",
         f"{statistics.median(reference_ratios):.2f}, {max(reference_ratios):.2f}"
         if reference_ratios
         else "",
         format_summary_median("wire_bytes_ratio", 2),
+        format_summary_median("full_downlink_bytes_ratio", 2),
         format_summary_median("bytes_per_node_before_publish", 1, 1e6),
         format_summary_median("cpu_ms_per_node_and_block", 0),
         format_summary_median("hop_delay_p99_ms", 2),

@@ -133,6 +133,7 @@ class ScenarioDriver {
     context_.history.write_observation_end(std::ranges::count(delivery_flags, Bytes{false}) > 0);
     faults_.check_open_faults();
     pools_.stop_insertions();
+    record_unanswered_calls();
     const auto check_completeness = [this, now](const std::vector<Bytes>& results) {
       Bytes saved_flags;
       for (const Bytes& result : results) WireWriter(saved_flags).write_bytes(result);
@@ -141,6 +142,19 @@ class ScenarioDriver {
     };
     context_.gather_results("saved", context_.checker.list_saved_flags(context_.local_nodes),
                             check_completeness);
+  }
+
+  /// The summary omits an unpublished block, which only its producer's fault may cause.
+  void record_unanswered_calls() {
+    for (BlockOrdinal block = 0; block < context_.plan.blocks.size(); ++block) {
+      const BlockRecord& record = context_.record.blocks[block];
+      const PlannedBlock& planned = context_.plan.blocks[block];
+      if (!record.has_pending_call || record.is_published || context_.has_failed(planned.producer))
+        continue;
+      context_.record.failures.push_back(
+          fmt::format("node {} had not answered the publish call of {} when observation ended",
+                      planned.producer, format_block_name(planned)));
+    }
   }
 
   void read_blocks_back() {

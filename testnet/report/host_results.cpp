@@ -51,6 +51,9 @@ void visit_host_fields(Record& record, std::span<const NodeIndex> nodes, const a
   const auto keep_minimum = [](auto& field, const auto& other) { field = std::min(field, other); };
   const auto keep_maximum = [](auto& field, const auto& other) { field = std::max(field, other); };
   const auto add_count = [](auto& field, const auto& other) { field += other; };
+  const auto append_values = [](auto& field, const auto& other) {
+    field.insert(field.end(), other.begin(), other.end());
+  };
   const auto add_usage = [](ResourceUsage& field, const ResourceUsage& other) {
     add_usage_difference(field, {}, other);
   };
@@ -95,9 +98,8 @@ void visit_host_fields(Record& record, std::span<const NodeIndex> nodes, const a
   visit(record.host.clock_error, keep_maximum);
   visit(record.host.host_count, add_count);
   visit(record.host.core_count, add_count);
-  visit(record.violations, [](auto& field, const auto& other) {
-    field.insert(field.end(), other.begin(), other.end());
-  });
+  visit(record.violations, append_values);
+  visit(record.failures, append_values);
 }
 
 template <typename Field>

@@ -43,8 +43,8 @@ SharedBytes share_values(std::vector<Value> values) {
 
 std::vector<WorkloadBlockPtr> PoolEncoder::order_added_blocks(std::vector<WorkloadBlockPtr> blocks,
                                                               NodeIndex node) const {
-  std::ranges::stable_partition(
-      blocks, [&](const WorkloadBlockPtr& block) { return !is_producer(*block, node); });
+  std::stable_partition(blocks.begin(), blocks.end(),
+                        [&](const WorkloadBlockPtr& block) { return !is_producer(*block, node); });
   return blocks;
 }
 

@@ -148,14 +148,16 @@ TEST(Simulation, EachMachineKeyAndWholeListsDelayTheBlock) {
   const double busy_ms = measure_t95_ms({.core_count = 2, .busy_thread_count = 8}, kList);
   EXPECT_GT(busy_ms, idle_ms + 30);
   EXPECT_LT(measure_t95_ms({.core_count = 2, .busy_thread_count = 8}, kHandles), busy_ms - 10);
-  EXPECT_GT(measure_t95_ms({.core_count = 2, .disk_mb_per_s = Range{8.0, 8.0}}, kList), 1'000);
+  EXPECT_GT(measure_t95_ms({.core_count = 2, .disk_mb_per_s = Range<double>{8.0, 8.0}}, kList),
+            1'000);
 }
 
 TEST(Simulation, ReportShowsWhereTheTimeGoes) {
-  const Scenario scenario{
-      .network = {.node_count = 21, .downlink_factor = {1, 1}, .scale = 16},
-      .machine = {.core_count = 2, .busy_thread_count = 2, .disk_mb_per_s = Range{2.0, 20.0}},
-      .workload = {.block_count = 1, .pool_extra_factor = 0.1}};
+  const Scenario scenario{.network = {.node_count = 21, .downlink_factor = {1, 1}, .scale = 16},
+                          .machine = {.core_count = 2,
+                                      .busy_thread_count = 2,
+                                      .disk_mb_per_s = Range<double>{2.0, 20.0}},
+                          .workload = {.block_count = 1, .pool_extra_factor = 0.1}};
   const nlohmann::json report = simulate_valid_run(scenario, Fidelity::kModelled);
   const nlohmann::json& block = report["blocks"][0];
   ASSERT_EQ(block["phases"].size(), 6u);

@@ -19,6 +19,8 @@ enum class Defect {
   kIsSlow,
   kHoldsFirstBlockLate,
   kIsBanned,
+  /// Applies to the producer, whichever node has it.
+  kIgnoresPublishCalls,
 };
 
 /// Node n holds a block 100 ms + n * 10 ms after its publication, or after its own restart or
@@ -82,6 +84,7 @@ class FakeCluster : public Cluster {
   }
 
   void publish_block(NodeIndex, PublishRequest request, Callback<PublishReply> callback) override {
+    if (std::ranges::count(nodes_, Defect::kIgnoresPublishCalls, &Node::defect) > 0) return;
     const ReadReply* parent = find_block(request.parent_id);
     Header header{.chain_id = compute_chain_id(kChainName),
                   .height = parent ? parent->header->header.height + 1 : 1,

@@ -227,5 +227,11 @@ TEST(RunScenario, ProducerGivesItsFullNoticeInBothLoops) {
   }
 }
 
+TEST(RunScenario, FailsInsteadOfOmittingABlockWhoseCallIsNeverAnswered) {
+  const FakeRun run({"workload.block_count=1"}, Defect::kIgnoresPublishCalls);
+  EXPECT_EQ(run.result.exit_code, ExitCode::kRunFailed);
+  EXPECT_NE(run.result.summary.find("had not answered the publish call"), std::string::npos);
+}
+
 }  // namespace
 }  // namespace blockrelay::testnet
