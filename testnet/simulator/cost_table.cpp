@@ -53,7 +53,7 @@ JobCost get_avx2_job_cost(JobKind kind) {
     case JobKind::kEncodeSymbols:
       return set_rates(0, 1.0, 0);
     case JobKind::kMatchPool:
-      return set_rates(0.15, 0.9, 0.2);
+      return set_rates(0.2, 1.4, 0.2);
     case JobKind::kPrepareDecoder:
       return set_rates(0.1, 1.0, 1.0);
     case JobKind::kRecoverBlock:

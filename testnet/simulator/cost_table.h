@@ -8,6 +8,8 @@ namespace blockrelay::testnet {
 
 /// From a timer's deadline until the idle thread runs.
 constexpr Duration kTimerLatency = 50us;
+/// The period of a kernel with CONFIG_HZ=250.
+constexpr Duration kSchedulerTick = 4ms;
 /// From the start of the process until it dials.
 constexpr Duration kProcessStartTime = 30ms;
 /// A worker's scheduler weight over that of a normal thread; see configure_background_thread.

@@ -55,6 +55,8 @@ class SimulatedProcess final : private NodeLoop {
 
   /// Advances the clock by more than cost if the thread shares its core.
   void charge_cpu_time(Duration cost);
+  /// Returns when the thread runs for an event at event_time.
+  TimePoint find_start_time(TimePoint event_time) const;
   void check_deadline_progress(TimePoint start_time);
 
   NodeIndex node_;
@@ -66,6 +68,10 @@ class SimulatedProcess final : private NodeLoop {
   TimePoint end_time_;
   Duration thread_cpu_time_{};
   Duration thread_core_wait_time_{};
+  /// What the thread has waited for a tick, and need not wait again while it runs.
+  Duration wait_credit_{};
+  /// The latest iteration took more than the thread's share of its core.
+  bool has_exceeded_share_ = false;
   std::size_t expired_deadline_count_ = 0;
   bool is_paused_ = false;
   /// When the thread read each packet that was still in the socket's buffer at the latest delivery.
