@@ -50,6 +50,7 @@ struct BlockRecord {
 
   // kSaving.
   /// Null once a decision has excluded the block, which also releases its streams and cache entry.
+  /// Also set in kVerified while the block keeps its reservation.
   BlockPtr block;
 
   const Header& get_header() const { return summary.header.header; }

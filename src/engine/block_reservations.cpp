@@ -64,7 +64,8 @@ void BlockTracker::charge_budget(const Record& record, int sign) {
     charge(save_budget_, header.producer_key, header.get_list_bytes());
   } else if (record.state == State::kAssembling && !record.has_reservation()) {
     charge(symbol_budget_, record.payer, record.symbol_bytes);
-  } else if (record.state == State::kAssembling) {
+  } else if (record.state == State::kAssembling ||
+             (record.state == State::kVerified && record.block)) {
     charge(record.reservation == Reservation::kDownload ? download_budget_ : announced_budget_,
            record.payer, ProducerBudget::get_assembly_bytes(header));
   }

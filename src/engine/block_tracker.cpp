@@ -173,7 +173,12 @@ bool BlockTracker::can_save(const Record& record) const {
 
 void BlockTracker::save_or_defer(TimePoint now, Record& record, SaveBlock save) {
   if (can_save(record)) return start_save(now, record, std::move(save));
+  // A composed block has no reservation, so only the BlockCache keeps it.
+  const bool is_retained = record.state == State::kAssembling && record.has_reservation();
   set_state(record, State::kVerified);
+  if (!is_retained) return;
+  record.block = std::move(save.block);
+  charge_budget(record, 1);
 }
 
 void BlockTracker::start_save(TimePoint now, Record& record, SaveBlock save) {
@@ -202,13 +207,15 @@ bool BlockTracker::add_held_block(const SignedHeader& header) {
   return true;
 }
 
-void BlockTracker::update_verified_blocks(TimePoint now,
+void BlockTracker::update_verified_blocks(TimePoint now, bool has_disk_failure,
                                           const std::function<BlockPtr(const BlockId&)>& find_block,
                                           const std::function<bool(const BlockId&)>& has_stream) {
   for (auto entry = records_.begin(); entry != records_.end();) {
     Record& record = (entry++)->second;
     if (record.state < State::kVerified) continue;
-    const BlockPtr block = find_block(record.get_block_id());
+    // Its reservation would keep the node from assembling blocks for its peers.
+    if (has_disk_failure && record.block) set_state(record, State::kVerified);
+    const BlockPtr block = record.block ? record.block : find_block(record.get_block_id());
     if (record.state == State::kHeld) {
       if (!block && !has_stream(record.get_block_id())) erase_record(record);
     } else if (!block) {
@@ -326,12 +333,13 @@ void BlockTracker::check_invariants() const {
     copy.symbol_bytes = record.symbol_bytes;
     copy.payer = record.payer;
     expected.set_state(copy, record.state);
+    if (record.state == State::kVerified && record.block) expected.charge_budget(record, 1);
     const bool is_held = record.state == State::kHeld;
     BLOCKRELAY_CHECK(find_record(block.block_id) == (is_held ? nullptr : &record));
     BLOCKRELAY_CHECK(record.state >= State::kAssembling || !record.holders.empty());
     BLOCKRELAY_CHECK((record.state == State::kAssembling) == (record.assembly != nullptr));
     const bool is_saving = record.state == State::kSaving;
-    BLOCKRELAY_CHECK(is_saving || !record.block);
+    BLOCKRELAY_CHECK(is_saving || record.state == State::kVerified || !record.block);
     const Presence presence = index_.get_presence(block);
     BLOCKRELAY_CHECK(is_held || is_saving || presence == Presence::kUnknown || is_needed(presence));
   }

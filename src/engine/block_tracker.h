@@ -71,7 +71,9 @@ struct ResolveBlock {
 ///               unchecked.
 ///               A stall or a failed allocation: missing, behind all other blocks.
 ///               Invalid contents: erased.
-///   verified    The end of both conditions: saving. Eviction from the BlockCache: missing.
+///   verified    The end of both conditions: saving. It keeps its reservation unless the disk
+///   fails.
+///               Eviction from the BlockCache without one: missing.
 ///   saving      The commit: held. A published or composed block starts here.
 ///   held        The end of its streams and its eviction: erased. Damage: missing.
 ///
@@ -178,7 +180,7 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   /// discarded.
   bool add_held_block(const SignedHeader& header);
   /// Moves the verified and held blocks on. find_block returns a block of the BlockCache, or null.
-  void update_verified_blocks(TimePoint now,
+  void update_verified_blocks(TimePoint now, bool has_disk_failure,
                               const std::function<BlockPtr(const BlockId&)>& find_block,
                               const std::function<bool(const BlockId&)>& has_stream);
 

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMaintenanceInterval = 500ms;
 /// A shorter interval costs an fsync more often, and saves reading a few entries after a restart.
 constexpr Duration kCursorSaveInterval = 30s;
+/// For a node that always has a block in progress.
+constexpr Duration kBusyCursorSaveInterval = 120s;
 
 bool is_root_waiting(BlockStore& store, const StoredState& state) {
   const std::optional<StoredBlock> entry = store.find_entry(state.totals.root.block_id);
@@ -176,7 +178,9 @@ void NodeEngine::run_update(TimePoint now) {
   update_time_ = kNoDeadline;
   finish_delivery_waits(now);
   check_ancestries(now);
-  tracker_.update_verified_blocks(now, std::bind_front(&BlockCache::find_block, &cache_),
+  const bool has_disk_failure = !describe_disk_failure().empty();
+  tracker_.update_verified_blocks(now, has_disk_failure,
+                                  std::bind_front(&BlockCache::find_block, &cache_),
                                   std::bind_front(&NodeEngine::has_stream, this));
   fetcher_.set_tip_height(index_.get_tip().height);
   tracker_.start_downloads(now, gap_finder_.list_gaps());
@@ -187,7 +191,7 @@ void NodeEngine::run_update(TimePoint now) {
                         .tip_height = index_.get_tip().height,
                         .target_height = poll_target_height(),
                         .oldest_save_time = find_oldest_save_time(tracker_),
-                        .has_disk_failure = !describe_disk_failure().empty(),
+                        .has_disk_failure = has_disk_failure,
                         .last_fetch_time = tracker_.get_last_fetch_time(),
                         .last_transfer_time = tracker_.get_last_transfer_time()};
   draft_table_.set_disk_failure(progress.has_disk_failure);
@@ -306,8 +310,9 @@ void NodeEngine::run_maintenance(TimePoint now) {
   // An index update in progress would delay the commit of a block.
   const bool is_idle = tracker_.get_count(BlockTracker::State::kAssembling) == 0 &&
                        tracker_.get_count(BlockTracker::State::kSaving) == 0;
-  if (is_idle && !refusals_.has_unsaved_blocks() &&
-      restart_if_elapsed(last_cursor_save_time_, now, kCursorSaveInterval)) {
+  if (!refusals_.has_unsaved_blocks() &&
+      restart_if_elapsed(last_cursor_save_time_, now,
+                         is_idle ? kCursorSaveInterval : kBusyCursorSaveInterval)) {
     if (auto cursors = sync_client_.poll_cursor_record()) {
       save_record(kCursorsRecord, std::move(*cursors));
     }

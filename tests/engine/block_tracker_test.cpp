@@ -236,6 +236,23 @@ TEST_F(TrackerTest, ExcessSymbolsReleaseTheHighestBlocks) {
   EXPECT_EQ(offer_header(chain.back(), HeaderSource::kPropagation), Outcome::kRefused);
 }
 
+TEST_F(TrackerTest, VerifiedBlockWaitsForASlowDiskButNotForAFailingOne) {
+  const std::vector<BlockPtr> chain = announce_chain(5);
+  for (const BlockPtr& streamed_block : std::span(chain).first(4)) {
+    ASSERT_TRUE(reserve_memory(streamed_block));
+    verify_block(streamed_block);
+  }
+  EXPECT_FALSE(reserve_memory(chain[4]));
+  verified_blocks.clear();
+  finish_save(chain[0]);
+  EXPECT_EQ(find_state(chain[2]), State::kSaving);
+  EXPECT_EQ(find_state(chain[3]), State::kVerified);
+  EXPECT_TRUE(reserve_memory(chain[4]));
+  has_disk_failure = true;
+  run_update();
+  EXPECT_EQ(find_state(chain[3]), std::nullopt);
+}
+
 TEST_F(TrackerTest, SlowDiskDefersOneProducersSavesButNotAnothers) {
   const BlockPtr deferred_block = make_block(0), other_block = make_block(1);
   for (const BlockPtr& new_block : {block, make_block(0), deferred_block, other_block}) {

@@ -152,6 +152,22 @@ TEST_P(SynchronisationTest, RestartResumesFromTheSavedCursor) {
   EXPECT_LT(producer.sent_sync_bytes, 2 * sizeof(BlockId)) << "expected only the tip's ID";
 }
 
+TEST_P(SynchronisationTest, NodeThatIsNeverIdleSavesItsCursor) {
+  publish_blocks(producer, chain);
+  TestNode& node = create_node({&producer});
+  node.config.producer_key.reset();
+  start_node(node);
+  ASSERT_TRUE(run_until_ready(node));
+  for (const BlockPtr& abandoned_block : make_chain(26, {.key_index = 1})) {
+    announce_header(node, *abandoned_block);
+    advance_time(5s);
+  }
+  producer.sent_sync_bytes = 0;
+  start_node(node);
+  EXPECT_TRUE(run_until_ready(node, 1s));
+  EXPECT_LT(producer.sent_sync_bytes, 2 * sizeof(BlockId)) << "expected only the tip's ID";
+}
+
 TEST_P(SynchronisationTest, CursorDoesNotPassABlockThatIsNotHeld) {
   publish_blocks(producer, chain);
   producer.store.damaged_ids = {chain[2]->block_id};

@@ -96,8 +96,9 @@ class TrackerHarness : private JobRunner {
     const auto find_block = [&](const BlockId& block_id) {
       return verified_blocks.contains(block_id) ? verified_blocks.at(block_id) : nullptr;
     };
-    tracker.update_verified_blocks(
-        now, find_block, [&](const BlockId& block_id) { return stream_ids.contains(block_id); });
+    tracker.update_verified_blocks(now, has_disk_failure, find_block, [&](const BlockId& block_id) {
+      return stream_ids.contains(block_id);
+    });
     tracker.start_downloads(now, gaps);
     execute_actions();
   }
@@ -116,6 +117,7 @@ class TrackerHarness : private JobRunner {
   }
 
   TimePoint now{1h};
+  bool has_disk_failure = false;
   std::map<BlockId, Assembly> assemblies;
   /// Stands for the BlockCache.
   std::map<BlockId, BlockPtr> verified_blocks;

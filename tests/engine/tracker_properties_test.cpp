@@ -153,6 +153,7 @@ class RandomTrackerRun : public TrackerHarness {
     } else if (choice < 280) {
       advance_block(block);
     } else if (choice < 330) {
+      has_disk_failure = choice < 290;
       run_update();
       for (const auto& [reference, record] : tracker.get_records()) {
         EXPECT_TRUE(!is_rejected(record.get_header().parent_id) || is_rejected(reference.block_id));
