@@ -310,6 +310,15 @@ std::uint64_t BlockTracker::get_max_missing_height() const {
   return max_height;
 }
 
+bool BlockTracker::is_following_streams() const {
+  return std::ranges::all_of(records_by_id_, [](const auto& entry) {
+    const Record& record = *entry.second;
+    return record.holders.empty() ||
+           (record.state >= State::kAssembling &&
+            record.summary.origin == BlockOrigin::kPropagation && !record.summary.fetch_start_time);
+  });
+}
+
 bool BlockTracker::is_repairing() const {
   return std::ranges::any_of(records_by_id_, [this](const auto& entry) {
     return index_.is_damaged(entry.first) && get_progress(entry.first) == BlockProgress::kActive;

@@ -203,6 +203,8 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   /// Returns the greatest height that the node expects to fetch, or 0. Ignores delayed blocks, and
   /// the holders of stalled ones except on a branch that is arriving.
   std::uint64_t get_max_missing_height() const;
+  /// Returns true if streams alone supply every unfinished block that a peer holds.
+  bool is_following_streams() const;
   /// Returns true if a damaged block is queued for a download, or is being assembled or saved.
   bool is_repairing() const;
   /// Bounds the memory of a node whose disk is slow or failing.

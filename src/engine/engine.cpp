@@ -248,7 +248,12 @@ void NodeEngine::check_ancestries(TimePoint now) {
 }
 
 std::uint64_t NodeEngine::poll_target_height() {
-  const std::uint64_t missing_height = tracker_.get_max_missing_height();
+  std::uint64_t missing_height = tracker_.get_max_missing_height();
+  // When blocks overlap, a current node always lacks some that the producer holds.
+  if (missing_height > 0 && tracker_.is_following_streams() &&
+      !sync_client_.has_initial_entries() && describe_disk_failure().empty()) {
+    missing_height = 0;
+  }
   const std::uint64_t next_height = index_.get_tip().height + 1;
   if (missing_height > next_height) return missing_height;
   // Polled while nothing is missing too, so that the answer is known when a short fetch begins.

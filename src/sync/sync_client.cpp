@@ -93,6 +93,8 @@ void SyncClient::handle_message(TimePoint now, LinkId link_id, const LogEntriesM
     peer.initial_tip_height = peer.tip ? peer.tip->block.height : 0;
   }
   ++peer.page_count;
+  if (message.is_log_end)
+    peer.initial_page_count = std::min(peer.initial_page_count, peer.page_count);
   peer.last_page_time = now;
   peer.skipped.remove_page(peer.read_position, end, message.is_log_end);
   if (peer.resume_position && (message.is_log_end || !(end < *peer.resume_position))) {
@@ -203,6 +205,16 @@ bool SyncClient::is_any_synchronised() const {
                              [this](const auto& entry) { return is_synchronised(entry.first); });
 }
 
+bool SyncClient::has_initial_entries() const {
+  return std::ranges::any_of(peers_, [](const auto& link) {
+    const Peer& peer = link.second;
+    return peer.initial_page_count == UINT64_MAX ||
+           std::ranges::any_of(peer.unresolved_entries, [&](const auto& entry) {
+             return entry.second.page_index < peer.initial_page_count;
+           });
+  });
+}
+
 bool SyncClient::has_skipped_delayed_blocks() const {
   return std::ranges::any_of(
       peers_, [](const auto& entry) { return entry.second.has_skipped_delayed_blocks; });
@@ -299,6 +311,7 @@ void SyncClient::restart_log(LinkId link_id, Peer& peer, const LogCursor& cursor
     if (entry.stage == Stage::kTracked) push_action(LostHolder{link_id, block_id});
   }
   peer.resume_position.reset();
+  peer.initial_page_count = UINT64_MAX;
   peer.retained_count = 0;
   peer.skipped = {};
   peer.absence_range.reset();

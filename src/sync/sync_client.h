@@ -86,6 +86,8 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   bool is_synchronised(LinkId link_id) const;
   bool are_all_synchronised() const;
   bool is_any_synchronised() const;
+  /// Returns true while the node may lack a block that a peer held when its log was first read.
+  bool has_initial_entries() const;
   bool has_skipped_delayed_blocks() const;
   /// Returns the height of the tip that the peer claims, or 0 if it has reported none.
   std::uint64_t get_tip_height(LinkId link_id) const;
@@ -125,6 +127,8 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
     NodeId node_id{};
     std::uint64_t subscription_id = 0;
     std::uint64_t page_count = 0;
+    /// The page_count at the first end of the log.
+    std::uint64_t initial_page_count = UINT64_MAX;
     TimePoint last_page_time = kDistantPast;
     LogPosition read_position;
     /// Set during a refill: where reading continues afterwards.

@@ -121,6 +121,20 @@ class ReadinessTest : public testing::TestWithParam<std::size_t>, public TestNet
 INSTANTIATE_TEST_SUITE_P(WorkingSet, ReadinessTest, testing::Values(1, kDefaultWorkingSetSize),
                          testing::PrintToStringParamName());
 
+TEST_P(ReadinessTest, StreamOfALaterBlockDoesNotProlongAStart) {
+  const BlockPtr old_block = make_chain(1)[0], new_block = make_chain(1)[0];
+  publish_block(producer, old_block);
+  TestNode& node = start_new_node({&producer});
+  node.is_supplying = true;
+  advance_time(1s);
+  announce_header(node, *new_block);
+  publish_block(producer, new_block);
+  EXPECT_FALSE(run_until_ready(node, 1s));
+  receive_block(node, old_block);
+  EXPECT_TRUE(run_until_ready(node, 1s));
+  EXPECT_EQ(get_status(node).assembling_block_count, 1u);
+}
+
 TEST_P(ReadinessTest, HighOrphanLeavesTheNodeReadyWhileItFetchesTheNextBlock) {
   TestNode& node = start_new_node({&producer});
   SignedHeader unknown_parent = *make_chain(1)[0];
