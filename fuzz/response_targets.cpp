@@ -94,7 +94,7 @@ std::vector<Bytes> make_diagnostics_seeds() {
 }
 
 void check_address_file(std::string_view json) {
-  const std::string port = std::to_string(testnet::parse_api_port(json));
+  const std::string port = std::to_string(testnet::parse_bound_port(json));
   const std::string address = nlohmann::json::parse(json)["api_listen"];
   check_property(address.ends_with(port), "the port is neither truncated nor wrapped");
 }

@@ -114,6 +114,7 @@ struct EngineCounters {
   std::uint64_t save_failure_count = 0;
   std::uint64_t damaged_block_count = 0;
   std::uint64_t ban_count = 0;
+  std::uint64_t handshake_count = 0;
 };
 
 /// Called on the event loop thread. A callback may call only the engine's const functions.

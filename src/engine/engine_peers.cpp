@@ -5,6 +5,7 @@
 namespace blockrelay {
 
 void NodeEngine::handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& peer) {
+  ++reporter_.get_counters().handshake_count;
   if (const LinkTable::Link& link = links_.add_link(now, link_id, peer); link.is_accepted) {
     propagation_->add_peer(now, link_id, link.network_group);
     fetcher_.add_peer(now, link_id, link.network_group);

@@ -5,7 +5,9 @@
 
 #include "base/cores.h"
 #include "base/whole_file.h"
+#include "testnet/emulator/gateway_socket.h"
 #include "testnet/runner/host_capacity.h"
+#include "testnet/runner/private_network.h"
 #include "testnet/runner/process_cluster.h"
 #include "testnet/simulator/random_run.h"
 
@@ -73,7 +75,13 @@ Hash compute_run_fingerprint(const ScenarioArguments& arguments, const HostOptio
 }
 
 ExitCode run_processes(const ScenarioArguments& arguments, HostOptions hosts, bool keeps_logs) {
-  const Plan plan = create_plan(load_scenario(arguments.scenario_path, arguments.overrides));
+  Plan plan = create_plan(load_scenario(arguments.scenario_path, arguments.overrides));
+  if (plan.scenario.network.discovery) {
+    if (!hosts.addresses.empty()) throw InputError("topology = \"discovery\" needs a single host");
+    check_range("node_count with discovery", plan.get_node_count(), 2, kMaxEmulatedNatCount);
+    plan.topology.network.nat_port_count = kEmulatedPortCount;
+    enter_private_network();
+  }
   const Workload workload(plan);
   const WorkloadBlockPtr first_block = workload.get_block(0);
   if (!hosts.addresses.empty()) {

@@ -99,7 +99,8 @@ class Cluster {
   virtual void stop_event_loop() = 0;
 
   /// Starts or restarts a node with an empty pool and the behavior kCorrect. It dials its peers in
-  /// the plan's topology. handle_start runs once it answers requests, unless it is killed first.
+  /// the plan's topology, or the seeds. handle_start runs once it answers requests, unless it is
+  /// killed first.
   virtual void start_node(NodeIndex node, Task handle_start) = 0;
   /// Also ends the node's subscriptions. The node may be paused.
   virtual void kill_node(NodeIndex node) = 0;
@@ -142,6 +143,12 @@ class Cluster {
   virtual void probe_readiness(NodeIndex node, Callback<Reply> callback) = 0;
   /// Answers with the number of established links, or 0 if the node is killed first.
   virtual void count_peers(NodeIndex node, Callback<std::size_t> callback) = 0;
+  /// The next two are required only with discovery. This one answers as count_peers does.
+  virtual void list_peers(NodeIndex, Callback<std::vector<NodeIndex>>) {
+    throw_unsupported_request();
+  }
+  /// Gives a killed node a new node ID.
+  virtual void replace_node_key(NodeIndex) { throw_unsupported_request(); }
   virtual void read_statistics(NodeIndex node, Callback<NodeStatistics> callback) = 0;
 
   /// Required only for a run on several hosts.

@@ -43,7 +43,15 @@ FaultInjector::FaultInjector(RunContext& context, Listener listener)
       initial_action_counts_(context.plan.faults.size()) {}
 
 void FaultInjector::start_nodes() {
-  for (const NodeIndex node : context_.local_nodes) start_node(node);
+  const auto& discovery = context_.plan.scenario.network.discovery;
+  for (const NodeIndex node : context_.local_nodes) {
+    if (discovery) {
+      context_.cluster.schedule_task(context_.cluster.get_time() + discovery->get_start_delay(node),
+                                     [this, node] { start_node(node); });
+    } else {
+      start_node(node);
+    }
+  }
 }
 
 Duration FaultInjector::get_lead_time(std::size_t round) const {
@@ -109,6 +117,7 @@ void FaultInjector::start_fault(std::size_t index) {
   if (fault.duration) {
     context_.cluster.schedule_task(now + *fault.duration, [this, index] { end_fault(index); });
   }
+  if (fault.is_churn) return;
   context_.print_progress(fmt::format("fault {} started: {} of {} node(s)", index,
                                       get_fault_name(fault.kind), fault.nodes.size()));
 }
@@ -122,8 +131,12 @@ void FaultInjector::end_fault(std::size_t index) {
   if (fault.kind == FaultKind::kPartition) {
     context_.cluster.get_network().remove_partition(partition_ids_[index]);
   }
+  if (fault.is_churn && fault.kind == FaultKind::kWipe) {
+    context_.cluster.replace_node_key(fault.nodes.front());
+    context_.cluster.get_network().get_nat_model()->rebind_node(fault.nodes.front());
+  }
   for (const NodeIndex node : fault.nodes) reconcile_node(node);
-  context_.print_progress(fmt::format("fault {} ended", index));
+  if (!fault.is_churn) context_.print_progress(fmt::format("fault {} ended", index));
 }
 
 std::uint64_t FaultInjector::count_faulty_actions(std::size_t index) {

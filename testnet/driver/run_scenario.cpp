@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "base/whole_file.h"
 #include "block/body_builder.h"
+#include "testnet/driver/discovery_observer.h"
 #include "testnet/driver/node_observer.h"
 #include "testnet/driver/publisher.h"
 #include "testnet/hosts/time_encoding.h"
@@ -61,6 +62,10 @@ class ScenarioDriver {
   void connect_nodes() {
     context_.print_progress(fmt::format("starting {} nodes", context_.local_nodes.size()));
     faults_.start_nodes();
+    if (context_.plan.scenario.network.discovery) {
+      // Waiting for every node would hide those that never find a peer.
+      return discovery_.emplace(context_).start_sampling([this] { publish_blocks(); });
+    }
     context_.wait_until(
         "every node to connect to its peers and become ready", kConnectionTimeout,
         [this] { return connected_count_ == context_.local_nodes.size(); },
@@ -75,7 +80,7 @@ class ScenarioDriver {
   void handle_node_start(NodeIndex node, std::optional<TimePoint> wipe_time) {
     observer_.handle_node_start(node, wipe_time);
     pools_.handle_node_start(node);
-    if (context_.processes[node].kill_count == 0) probe_connections(node);
+    if (context_.processes[node].kill_count == 0 && !discovery_) probe_connections(node);
   }
 
   void handle_running_node(NodeIndex node) {
@@ -100,7 +105,8 @@ class ScenarioDriver {
   }
 
   void publish_blocks() {
-    context_.print_progress("all nodes are connected; filling their pools");
+    context_.print_progress(discovery_ ? "formation_s has passed; filling the pools"
+                                       : "all nodes are connected; filling their pools");
     pools_.start_insertions();
     publisher_.start_publishing(context_.cluster.get_time() + kIdleTimeBeforeFirstBlock);
     context_.wait_until(
@@ -132,6 +138,7 @@ class ScenarioDriver {
     const TimePoint now = context_.cluster.get_time();
     context_.history.write_observation_end(std::ranges::count(delivery_flags, Bytes{false}) > 0);
     faults_.check_open_faults();
+    if (discovery_) discovery_->stop_sampling();
     pools_.stop_insertions();
     record_unanswered_calls();
     const auto check_completeness = [this, now](const std::vector<Bytes>& results) {
@@ -175,6 +182,7 @@ class ScenarioDriver {
   FaultInjector faults_;
   NodeObserver observer_;
   Publisher publisher_;
+  std::optional<DiscoveryObserver> discovery_;
   std::size_t connected_count_ = 0;
 };
 

@@ -32,6 +32,23 @@ struct MessageStorage {
 in_addr to_address(NodeIndex node) { return {htonl(kFirstNodeAddress + node)}; }
 NodeIndex to_node_index(in_addr address) { return ntohl(address.s_addr) - kFirstNodeAddress; }
 
+in_addr to_public_address(const NatModel& nats, NodePort node_port) {
+  return {htonl(nats.get_public_address(
+      node_port.node, (node_port.node + 1) * kEmulatedPortCount + node_port.port))};
+}
+
+NodePort to_node_port(in_addr address) {
+  const std::uint32_t value = ntohl(address.s_addr);
+  if (value - kFirstPublicAddress >= kPublicSubnetCount << 16) return {to_node_index(address)};
+  return {value % 65'536 / kEmulatedPortCount - 1,
+          static_cast<std::uint16_t>(value % kEmulatedPortCount)};
+}
+
+std::string format_host(in_addr address) {
+  std::array<char, INET_ADDRSTRLEN> text;
+  return inet_ntop(AF_INET, &address, text.data(), text.size());
+}
+
 msghdr create_message(MessageStorage& storage, std::span<iovec> vectors) {
   return {.msg_name = &storage.address,
           .msg_namelen = sizeof(storage.address),
@@ -57,24 +74,27 @@ void append_segments(mmsghdr& message, Duration clock_offset,
   msghdr& header = message.msg_hdr;
   const auto& source_address = *static_cast<const sockaddr_in*>(header.msg_name);
   const NodeIndex source = to_node_index(source_address.sin_addr);
-  const NodeIndex destination =
-      to_node_index(find_control_message<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)
-                        .value_or(in_pktinfo{})
-                        .ipi_addr);
+  const auto [destination, destination_port] =
+      to_node_port(find_control_message<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)
+                       .value_or(in_pktinfo{})
+                       .ipi_addr);
   if (source >= node_ports.size() || destination >= node_ports.size()) return;
   const std::uint16_t port = ntohs(source_address.sin_port);
-  if (node_ports[source] != port) node_ports[source] = port;
+  if (node_ports[source] == 0) node_ports[source] = port;
+  if (node_ports[source] != port) return;
 
   const TimePoint time(
       to_duration(find_control_message<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS)
                       .value_or(timespec{})) +
       clock_offset);
   const std::size_t segment_bytes = find_control_message<int>(header, SOL_UDP, UDP_GRO).value_or(0);
+  const std::uint8_t ttl = find_control_message<int>(header, IPPROTO_IP, IP_TTL).value_or(0);
   ByteSpan data(static_cast<const std::uint8_t*>(header.msg_iov->iov_base), message.msg_len);
   do {
     const std::size_t size =
         segment_bytes == 0 ? data.size() : std::min(segment_bytes, data.size());
-    packets.push_back({time, source, destination, payloads.copy_payload(data.first(size))});
+    packets.push_back({time, source, destination, payloads.copy_payload(data.first(size)), 0,
+                       static_cast<std::uint8_t>(destination_port), ttl});
     data = data.subspan(size);
   } while (!data.empty());
 }
@@ -87,6 +107,7 @@ std::size_t count_segments(std::span<const Packet> packets) {
       std::min({packets.size(), kMaxSegmentCount, kMaxSegmentedBytes / first.payload.size()});
   std::size_t count = 1;
   while (count < max_count && packets[count].source == first.source &&
+         packets[count].source_port == first.source_port &&
          packets[count].destination == first.destination && !packets[count].payload.empty() &&
          packets[count].payload.size() <= first.payload.size()) {
     // Only the last segment may be shorter.
@@ -105,18 +126,19 @@ void send_messages(const UniqueDescriptor& socket, std::span<mmsghdr> messages) 
 
 }  // namespace
 
-std::string get_node_host(NodeIndex node) {
-  const in_addr address = to_address(node);
-  std::array<char, INET_ADDRSTRLEN> text;
-  return inet_ntop(AF_INET, &address, text.data(), text.size());
+std::string get_node_host(NodeIndex node) { return format_host(to_address(node)); }
+
+std::string get_public_host(const NatModel& nats, NodeIndex node) {
+  return format_host(to_public_address(nats, {node}));
 }
 
-GatewaySocket::GatewaySocket()
-    : socket_(check_errno(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket")) {
+GatewaySocket::GatewaySocket(const NatModel* nats)
+    : nats_(nats), socket_(check_errno(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket")) {
   set_socket_option(socket_, SOL_SOCKET, SO_BINDTODEVICE, "lo");
   set_socket_option(socket_, SOL_SOCKET, SO_RCVBUF, kRequestedBufferBytes);
   set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set_socket_option(socket_, IPPROTO_IP, IP_PKTINFO, 1);
+  if (nats) set_socket_option(socket_, IPPROTO_IP, IP_RECVTTL, 1);
   // Packets that are never fragmented need no IP ID, which costs a hash and a shared counter.
   set_socket_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   set_socket_option(socket_, SOL_UDP, UDP_GRO, 1);
@@ -172,8 +194,11 @@ void GatewaySocket::send_packets(std::span<const std::atomic<std::uint16_t>> nod
     storage[message_count] = {.address = {AF_INET, htons(port), to_address(packet.destination)}};
     msghdr& header = messages[message_count].msg_hdr;
     header = create_message(storage[message_count], {&vectors[index], segment_count});
-    append_control_message(header, IPPROTO_IP, IP_PKTINFO,
-                           in_pktinfo{.ipi_spec_dst = to_address(packet.source)});
+    append_control_message(
+        header, IPPROTO_IP, IP_PKTINFO,
+        in_pktinfo{.ipi_spec_dst =
+                       nats_ ? to_public_address(*nats_, {packet.source, packet.source_port})
+                             : to_address(packet.source)});
     if (segment_count > 1) {
       append_control_message<std::uint16_t>(header, SOL_UDP, UDP_SEGMENT, packet.payload.size());
     }

@@ -13,12 +13,20 @@ namespace blockrelay::testnet {
 /// Returns the loopback address that identifies node, such as "127.77.0.1".
 std::string get_node_host(NodeIndex node);
 
+/// All nodes use one gateway port, so the low 16 bits of a public address hold the node's index and
+/// its NodePort::port instead.
+constexpr std::uint16_t kEmulatedPortCount = 64;
+constexpr std::size_t kMaxEmulatedNatCount = 1'024 - 2;
+std::string get_public_host(const NatModel& nats, NodeIndex node);
+
 struct Packet {
   /// When the packet reaches its next stage: the uplink, the downlink or the destination.
   TimePoint time;
   NodeIndex source = 0;
   NodeIndex destination = 0;
   Bytes payload;
+  /// Used only with NATs.
+  std::uint8_t source_port = 0, destination_port = 0, ttl = 0;
 };
 
 /// One port on every address of the loopback interface, and on no other interface. A node reaches a
@@ -26,7 +34,8 @@ struct Packet {
 /// Thread safety: get_port may be called concurrently with any method.
 class GatewaySocket {
  public:
-  GatewaySocket();
+  /// With nats, which must outlive this object, a peer has its public address instead.
+  explicit GatewaySocket(const NatModel* nats = nullptr);
 
   std::uint16_t get_port() const { return port_; }
   int get_descriptor() const { return socket_.get(); }
@@ -34,7 +43,8 @@ class GatewaySocket {
   std::size_t get_receive_buffer_bytes() const;
 
   /// Appends the pending packets, each with the time at which its source sent it. node_ports has
-  /// one element per node, and receives each source's port. Ignores packets from or to other hosts.
+  /// one element per node, which receives its source's port if it is 0. Ignores packets from other
+  /// ports, and from or to other hosts.
   void receive_packets(std::span<std::atomic<std::uint16_t>> node_ports,
                        PayloadPool::Cache& payloads, std::vector<Packet>& packets);
   /// Adjacent packets of one size and path share one pass through the kernel. Drops packets to a
@@ -43,6 +53,7 @@ class GatewaySocket {
                     std::span<Packet> packets);
 
  private:
+  const NatModel* nats_;
   UniqueDescriptor socket_;
   std::uint16_t port_ = 0;
 };

@@ -48,8 +48,10 @@ class LinkEmulator::Shard {
   /// Returns the index of the socket for one more node.
   std::size_t add_node(double uplink_rate) {
     const double bytes = kBufferOverheadFactor * uplink_rate * to_seconds(kBufferedTime);
-    if (bytes > unused_buffer_bytes_) {
-      unused_buffer_bytes_ = sockets_.emplace_back().get_receive_buffer_bytes();
+    const NatModel* const nats = emulator_.model_.get_nat_model();
+    // Nodes with NATs pass addresses on, so these must all have one port.
+    if (bytes > unused_buffer_bytes_ && (!nats || sockets_.empty())) {
+      unused_buffer_bytes_ = sockets_.emplace_back(nats).get_receive_buffer_bytes();
       poll_entries_.push_back({.fd = sockets_.back().get_descriptor(), .events = POLLIN});
       due_packets_.emplace_back();
     }
@@ -123,12 +125,22 @@ class LinkEmulator::Shard {
       sockets_[index].receive_packets(emulator_.node_ports_, payloads_, batch_);
     }
     for (Packet& packet : batch_) {
+      if (NatModel* const nats = emulator_.model_.get_nat_model()) {
+        const auto port = nats->translate_packet(
+            packet.time, packet.source, {packet.destination, packet.destination_port}, packet.ttl);
+        if (!port) continue;
+        packet.source_port = *port;
+      }
       const Transmission transmission = emulator_.model_.send_packet(
           packet.time, packet.source, packet.destination, packet.payload.size());
       if (transmission.duplicate_arrival_time) {
-        route_packet(
-            {{}, packet.source, packet.destination, payloads_.copy_payload(packet.payload)},
-            *transmission.duplicate_arrival_time);
+        route_packet({{},
+                      packet.source,
+                      packet.destination,
+                      payloads_.copy_payload(packet.payload),
+                      packet.source_port,
+                      packet.destination_port},
+                     *transmission.duplicate_arrival_time);
       }
       if (transmission.arrival_time) {
         route_packet(std::move(packet), *transmission.arrival_time);
@@ -183,6 +195,11 @@ class LinkEmulator::Shard {
   void apply_downlinks(TimePoint now) {
     arrivals_.take_due_packets(now, batch_);
     for (Packet& packet : batch_) {
+      NatModel* const nats = emulator_.model_.get_nat_model();
+      if (nats && !nats->admit_packet(packet.time, {packet.source, packet.source_port},
+                                      {packet.destination, packet.destination_port})) {
+        continue;
+      }
       const std::optional<TimePoint> delivery_time = emulator_.model_.receive_packet(
           packet.time, packet.source, packet.destination, packet.payload.size());
       if (!delivery_time) continue;
@@ -257,6 +274,8 @@ LinkEmulator::LinkEmulator(const NetworkConfig& config, const EmulatorOptions& o
       model_(config),
       node_ports_(config.nodes.size()),
       released_bytes_(config.nodes.size()) {
+  BLOCKRELAY_CHECK(config.nats.empty() ||
+                   (options.thread_count == 1 && config.nat_port_count <= kEmulatedPortCount));
   while (shards_.size() < options.thread_count) {
     shards_.push_back(std::make_unique<Shard>(*this, options));
   }

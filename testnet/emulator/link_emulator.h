@@ -42,6 +42,8 @@ class LinkEmulator {
 
   /// Returns the port at which node reaches the get_node_host of any other node.
   std::uint16_t get_gateway_port(NodeIndex node) const;
+  /// With 0, the node's next packet sets the port. Packets from its other ports are dropped.
+  void set_node_port(NodeIndex node, std::uint16_t port) { node_ports_[node] = port; }
   NetworkModel& get_model();
   /// Unlike the model's delivered_bytes, excludes the packets that are still in node's downlink.
   std::uint64_t get_released_bytes(NodeIndex node) const {

@@ -10,17 +10,19 @@ constexpr Duration kReservedPortTimeout = 30s;
 
 NatModel::NatModel(const std::vector<NatSettings>& nodes, std::uint64_t seed,
                    std::uint16_t port_count)
-    : port_count_(port_count) {
-  for (const NatSettings& settings : nodes)
-    nodes_.push_back({settings, Random(derive_seed(seed, "nat ports", nodes_.size()))});
+    : nodes_(nodes.size()), port_count_(port_count) {
+  for (NodeIndex node = 0; node < nodes.size(); ++node) {
+    nodes_[node].settings = nodes[node];
+    nodes_[node].random = Random(derive_seed(seed, "nat ports", node));
+  }
 }
 
 std::optional<std::uint16_t> NatModel::translate_packet(TimePoint now, NodeIndex source,
                                                         NodePort destination, unsigned ttl) {
-  const std::lock_guard lock(mutex_);
   Node& node = nodes_[source];
+  const std::lock_guard lock(node.mutex);
   const NatKind kind = node.settings.kind;
-  drop_count_ += kind == NatKind::kUdpBlocked;
+  if (kind == NatKind::kUdpBlocked) ++drop_count_;
   if (kind == NatKind::kUdpBlocked || ttl < 2) return std::nullopt;
   std::uint16_t port = node.port;
   if (kind != NatKind::kPublic) {
@@ -41,8 +43,8 @@ std::optional<std::uint16_t> NatModel::translate_packet(TimePoint now, NodeIndex
 }
 
 bool NatModel::admit_packet(TimePoint now, NodePort source, NodePort destination) {
-  const std::lock_guard lock(mutex_);
   Node& node = nodes_[destination.node];
+  const std::lock_guard lock(node.mutex);
   if (node.settings.kind == NatKind::kPublic) return destination.port == node.port;
   const auto entry = node.mappings.find(get_key(source));
   if (entry != node.mappings.end() && now < entry->second.expiry_time &&
@@ -57,14 +59,9 @@ bool NatModel::admit_packet(TimePoint now, NodePort source, NodePort destination
 }
 
 void NatModel::rebind_node(NodeIndex node) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(nodes_[node].mutex);
   nodes_[node].mappings.clear();
   nodes_[node].port = draw_other_port(nodes_[node]);
-}
-
-std::uint64_t NatModel::get_drop_count() const {
-  const std::lock_guard lock(mutex_);
-  return drop_count_;
 }
 
 std::uint16_t NatModel::draw_other_port(Node& node) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <unordered_map>
@@ -28,10 +29,16 @@ enum class NatKind : std::uint8_t {
 constexpr std::array<std::string_view, 5> kNatKindNames{"public", "cone", "unfiltered_cone",
                                                         "symmetric", "udp_blocked"};
 
+/// The nodes' external addresses lie in 32.0.0.0/3.
+constexpr std::uint32_t kFirstPublicAddress = 0x20000000;
+constexpr std::uint32_t kPublicSubnetCount = 8'192;
+
 struct NatSettings {
   NatKind kind = NatKind::kPublic;
   /// The life of an idle mapping.
   Duration timeout = 30s;
+  /// The index of the external address's /16.
+  std::uint16_t subnet = 0;
 };
 
 /// A node and one of its external ports. The ports are numbered from 0, which is the initial one.
@@ -61,7 +68,11 @@ class NatModel {
   bool admit_packet(TimePoint now, NodePort source, NodePort destination);
   /// The node loses its mappings and gets another port.
   void rebind_node(NodeIndex node);
-  std::uint64_t get_drop_count() const;
+  std::uint64_t get_drop_count() const { return drop_count_; }
+  /// Returns the IPv4 address with host_bits in the node's subnet, in host byte order.
+  std::uint32_t get_public_address(NodeIndex node, std::uint16_t host_bits) const {
+    return kFirstPublicAddress + (nodes_[node].settings.subnet << 16) + host_bits;
+  }
 
  private:
   struct Mapping {
@@ -77,6 +88,7 @@ class NatModel {
     /// By remote node and port.
     std::unordered_map<std::uint64_t, Mapping> mappings;
     TimePoint cleanup_time = kDistantPast;
+    std::mutex mutex;
   };
 
   static std::uint64_t get_key(NodePort remote) {
@@ -84,10 +96,9 @@ class NatModel {
   }
   std::uint16_t draw_other_port(Node& node) const;
 
-  mutable std::mutex mutex_;
   std::vector<Node> nodes_;
   std::uint16_t port_count_;
-  std::uint64_t drop_count_ = 0;
+  std::atomic<std::uint64_t> drop_count_ = 0;
 };
 
 }  // namespace blockrelay::testnet

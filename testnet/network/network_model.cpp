@@ -199,8 +199,14 @@ TrafficCounters NetworkModel::get_total_counters() const {
 
 NetworkModel::Path& NetworkModel::get_path_state(NodeIndex source, NodeIndex destination) {
   std::vector<Path>& paths = nodes_[source].paths;
-  for (Path& path : paths) {
-    if (path.destination == destination) return path;
+  // With discovery, a node sends to hundreds of others, so the busy paths move to the front.
+  constexpr std::size_t kFrontPathCount = 32;
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    if (paths[index].destination != destination) continue;
+    if (index < kFrontPathCount) return paths[index];
+    Path& front_path = paths[nodes_[source].sent_packet_count.get_value() % kFrontPathCount];
+    std::swap(front_path, paths[index]);
+    return front_path;
   }
   return paths.emplace_back(
       Path{.destination = destination, .properties = config_.get_path(source, destination)});

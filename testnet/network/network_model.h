@@ -60,6 +60,9 @@ struct NetworkConfig {
   /// The round-trip time of the TCP flows through an empty queue. Must be positive.
   Duration tcp_rtt = 40ms;
   double duplication_rate = 0;
+  /// Empty, or one element per node.
+  std::vector<NatSettings> nats;
+  std::uint16_t nat_port_count = NatModel::kDefaultPortCount;
 };
 
 /// The times at which a packet reaches its destination's downlink queue.
@@ -107,6 +110,10 @@ class NetworkModel {
   std::optional<TimePoint> receive_packet(TimePoint arrival_time, NodeIndex source,
                                           NodeIndex destination, std::size_t payload_bytes);
 
+  /// Returns null without NetworkConfig::nats. A packet must pass its source's NAT before
+  /// send_packet, and its destination's before receive_packet.
+  NatModel* get_nat_model() { return config_.nats.empty() ? nullptr : &nat_model_; }
+
   /// Applies to later packets; queued packets keep their departure times.
   void set_uplink_rate(NodeIndex node, double rate);
   /// Drops packets between nodes and all other nodes, including packets in flight. Throws
@@ -127,6 +134,7 @@ class NetworkModel {
   bool is_partitioned(NodeIndex source, NodeIndex destination) const;
 
   NetworkConfig config_;
+  NatModel nat_model_{config_.nats, config_.seed, config_.nat_port_count};
   std::vector<Node> nodes_;
   /// Bit i of each mask belongs to the partition with ID i.
   std::vector<std::atomic<std::uint64_t>> membership_masks_;

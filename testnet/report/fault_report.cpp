@@ -127,6 +127,7 @@ Json report_fault(const Plan& plan, const RunRecord& record, std::size_t index) 
   }
   return {{"kind", get_fault_name(fault.kind)},
           {"nodes", fault.nodes},
+          {"churn", fault.is_churn},
           {"started_at_ms", get_elapsed_ms(record.start_time, start)},
           {"ended_at_ms", get_elapsed_ms(record.start_time, end)},
           {"recovery_ms", get_elapsed_ms(end, recovery_time)},

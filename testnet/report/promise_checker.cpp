@@ -138,7 +138,9 @@ void PromiseChecker::check_completeness(TimePoint now, std::span<const NodeIndex
       end += kBanRecoveryTime;
     }
   }
-  const std::vector<NodeIndex> labels = label_components(plan_, intervals, {now, now});
+  const std::vector<NodeIndex> labels = label_components(
+      plan_, intervals, {now, now},
+      plan_.scenario.network.discovery ? record_.discovery.final_graph : plan_.topology.peers);
   for (const auto& [block_id, block] : record_.ordinals) {
     std::map<NodeIndex, NodeIndex> holder_by_label;
     for (NodeIndex node = 0; node < labels.size(); ++node) {

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "testnet/report/diagnostics_report.h"
+#include "testnet/report/discovery_report.h"
 #include "testnet/report/fault_report.h"
 #include "testnet/report/limit.h"
 #include "testnet/report/summary.h"
@@ -37,7 +38,8 @@ double compute_floor_ms(const Plan& plan, const RunRecord& record, BlockOrdinal 
   const std::vector<Duration> delays = compute_shortest_delays(plan.topology, producer);
   std::vector<double> delays_ms;
   for (NodeIndex node = 0; node < delays.size(); ++node) {
-    if (coverage.is_eligible[node]) delays_ms.push_back(to_milliseconds(delays[node]));
+    if (!coverage.is_eligible[node]) continue;
+    delays_ms.push_back(delays[node] == Duration::max() ? INFINITY : to_milliseconds(delays[node]));
   }
   const double mean_bytes = compute_required_bytes(plan, record, ordinal) / (delays.size() - 1);
   const double send_ms = 1e3 * mean_bytes / plan.topology.network.nodes[producer].uplink_rate;
@@ -100,6 +102,22 @@ Json report_block(const Plan& plan, const RunRecord& record, BlockOrdinal ordina
   report["held_ms"] = coverage.held_ms;
   report["eligible"] = coverage.is_eligible;
   return report;
+}
+
+Json report_blocks(const Plan& plan, const RunRecord& record) {
+  const std::vector<double> limits_ms = compute_limits_ms(plan, record);
+  Json blocks = Json::array();
+  for (BlockOrdinal ordinal = 0; ordinal < plan.blocks.size(); ++ordinal) {
+    if (!plan.scenario.network.discovery) {
+      blocks.push_back(report_block(plan, record, ordinal, limits_ms[ordinal]));
+      continue;
+    }
+    const Plan block_plan = apply_graph(plan, record.discovery.block_graphs[ordinal]);
+    blocks.push_back(
+        report_block(block_plan, record, ordinal, compute_limits_ms(block_plan, record)[ordinal]));
+    blocks.back().update(report_block_graph(block_plan, record, ordinal));
+  }
+  return blocks;
 }
 
 Json report_traffic(const Plan& plan, const RunRecord& record) {
@@ -165,6 +183,7 @@ Json report_summary(const Plan& plan, const RunRecord& record, const Json& block
       {"cpu_ms_per_node_and_block",
        round_to_thousandths(cpu_ms / (plan.get_node_count() * plan.blocks.size()))}};
   summary.update(report_node_diagnostics(plan, record));
+  if (plan.scenario.network.discovery) summary.update(report_discovery(plan, record));
   return summary;
 }
 
@@ -223,6 +242,7 @@ std::vector<std::string> list_conditions(const Scenario& scenario) {
   add_condition(workload.producer_notice_s.has_value(), "notice");
   add_condition(workload.publish_format == PublishFormat::kHandles, "handles");
   add_condition(workload.transaction_order == TransactionOrder::kSorted, "sorted");
+  add_condition(scenario.network.discovery.has_value(), "discovery");
   add_condition(workload.open_loop, "open loop");
   add_condition(workload.pool_extra_factor == 0, "no unrelated transactions");
   add_condition(workload.shared_miss_fraction == 1, "identical misses");
@@ -230,10 +250,11 @@ std::vector<std::string> list_conditions(const Scenario& scenario) {
 }
 
 /// Promise 5 covers the blocks whose measured period precedes every fault.
-bool has_missed_latency(const RunRecord& record, const Json& blocks) {
+bool has_missed_latency(const Plan& plan, const RunRecord& record, const Json& blocks) {
   TimePoint first_fault_time = kNoDeadline;
-  for (const TimeInterval& interval : record.fault_intervals) {
-    first_fault_time = std::min(first_fault_time, interval.start);
+  for (std::size_t index = 0; index < plan.faults.size(); ++index) {
+    if (plan.faults[index].is_churn) continue;
+    first_fault_time = std::min(first_fault_time, record.fault_intervals[index].start);
   }
   for (BlockOrdinal ordinal = 0; ordinal < record.blocks.size(); ++ordinal) {
     if (record.blocks[ordinal].publish_time + kMeasuredPeriod < first_fault_time &&
@@ -244,20 +265,18 @@ bool has_missed_latency(const RunRecord& record, const Json& blocks) {
   return false;
 }
 
-ExitCode select_exit_code(const RunRecord& record, const Json& blocks) {
+ExitCode select_exit_code(const Plan& plan, const RunRecord& record, const Json& blocks) {
   if (!record.violations.empty()) return ExitCode::kPromiseViolated;
   if (!record.failures.empty()) return ExitCode::kRunFailed;
-  return has_missed_latency(record, blocks) ? ExitCode::kLatencyMissed : ExitCode::kSuccess;
+  return has_missed_latency(plan, record, blocks) ? ExitCode::kLatencyMissed : ExitCode::kSuccess;
 }
 
 }  // namespace
 
-RunResult create_report(const Plan& plan, const RunRecord& record, const RunLabels& labels) {
-  const std::vector<double> limits_ms = compute_limits_ms(plan, record);
-  Json blocks = Json::array();
-  for (BlockOrdinal ordinal = 0; ordinal < plan.blocks.size(); ++ordinal) {
-    blocks.push_back(report_block(plan, record, ordinal, limits_ms[ordinal]));
-  }
+RunResult create_report(const Plan& initial_plan, const RunRecord& record,
+                        const RunLabels& labels) {
+  const Plan plan = apply_graph(initial_plan, record.discovery.final_graph);
+  const Json blocks = report_blocks(plan, record);
   Json violations = Json::array();
   for (const Violation& violation : record.violations) {
     violations.push_back({{"promise", violation.promise},
@@ -266,7 +285,7 @@ RunResult create_report(const Plan& plan, const RunRecord& record, const RunLabe
                           {"message", violation.message}});
   }
   const Json traffic = report_traffic(plan, record);
-  const ExitCode exit_code = select_exit_code(record, blocks);
+  const ExitCode exit_code = select_exit_code(plan, record, blocks);
   const Json report{{"mode", labels.mode},
                     {"fidelity", labels.fidelity.empty() ? Json() : Json(labels.fidelity)},
                     {"protocol", labels.protocol},

@@ -87,6 +87,25 @@ struct FaultEffect {
   bool has_faulty_action = false;
 };
 
+/// Empty without discovery.
+struct DiscoveryRecord {
+  struct Join {
+    NodeIndex node = 0;
+    /// The process's start, and when it had 4 peers.
+    TimePoint start_time, join_time;
+  };
+
+  /// The links at each block's publish call, and the lasting ones at the end of observation.
+  std::vector<PeerGraph> block_graphs;
+  PeerGraph final_graph;
+  std::optional<Duration> formation_time;
+  std::vector<Join> joins;
+  /// From the end of formation_s to that of observation.
+  TimeInterval measured_period;
+  /// The lasting links that ended in that period, although both nodes kept running.
+  std::size_t close_count = 0;
+};
+
 /// On several hosts, each has only its own nodes' observations until merge_host_record.
 struct RunRecord {
   explicit RunRecord(const Plan& plan);
@@ -110,6 +129,7 @@ struct RunRecord {
   /// The usage while at least one block was being measured.
   ResourceUsage measured_usage;
   HostMeasurements host;
+  DiscoveryRecord discovery;
   std::vector<Violation> violations;
   std::vector<std::string> failures;
 };

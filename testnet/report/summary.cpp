@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "testnet/report/discovery_report.h"
 #include "testnet/report/json.h"
 #include "testnet/report/statistics.h"
 #include "testnet/report/time_summary.h"
@@ -115,6 +116,7 @@ std::string format_recovery(const Json& fault) {
 std::string format_faults(const Json& faults) {
   std::string text;
   for (const Json& fault : faults) {
+    if (fault.at("churn")) continue;
     const bool has_ended = std::isfinite(fault.at("ended_at_ms").get<double>());
     text +=
         format_row("Fault", fmt::format("{} of {} node(s), {}", fault.at("kind").get<std::string>(),
@@ -182,7 +184,7 @@ std::string format_summary(const Json& report) {
          format_blocks(blocks) + format_figures(report.at("summary"), report.at("traffic")) +
          format_drafts(report) + format_row("Producer", format_stages(blocks, "producer_stages")) +
          format_row("Receivers", format_stages(blocks, "receiver_stages")) +
-         format_time_table(blocks) + format_faults(report.at("faults")) +
+         format_time_table(blocks) + format_discovery(report) + format_faults(report.at("faults")) +
          (report.at("mode") == "processes" ? format_host(report.at("host")) : "") +
          format_verdict(report);
 }

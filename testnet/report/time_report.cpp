@@ -200,7 +200,12 @@ bool has_restarted(const Plan& plan, const RunRecord& record, NodeIndex node, Ti
 
 std::vector<std::string> list_node_classes(const Plan& plan, const RunRecord& record,
                                            const BlockRecord& block, NodeIndex node) {
-  std::vector<std::string> classes{"public"};
+  const std::vector<NatSettings>& nats = plan.topology.network.nats;
+  const NatKind kind = nats.empty() ? NatKind::kPublic : nats[node].kind;
+  std::vector<std::string> classes{kind == NatKind::kPublic       ? "public"
+                                   : kind == NatKind::kUdpBlocked ? "tcp"
+                                                                  : "nat"};
+  if (kind == NatKind::kSymmetric) classes.emplace_back("symmetric_nat");
   if (has_restarted(plan, record, node, block.publish_time)) classes.emplace_back("restarted");
   if (block.missing_bytes[node] > 0 && block.missing_bytes[node] == block.header.transaction_bytes)
     classes.emplace_back("empty_pool");

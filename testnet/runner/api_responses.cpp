@@ -45,13 +45,13 @@ BlockTrace read_block_trace(const nlohmann::json& block) {
 
 }  // namespace
 
-std::uint16_t parse_api_port(std::string_view json) {
-  const std::string address = nlohmann::json::parse(json).at("api_listen");
+std::uint16_t parse_bound_port(std::string_view json, const std::string& key) {
+  const std::string address = nlohmann::json::parse(json).at(key);
   const char* const end = address.data() + address.size();
   std::uint16_t port = 0;
   const auto result = std::from_chars(address.data() + (address.rfind(':') + 1), end, port);
   if (result.ec != std::errc() || result.ptr != end) {
-    throw InputError("api_listen=" + quote_text(address) + " does not end with a port");
+    throw InputError(key + "=" + quote_text(address) + " does not end with a port");
   }
   return port;
 }
@@ -62,6 +62,14 @@ std::size_t parse_peer_count(std::string_view json) {
 
 std::string parse_pool_epoch(std::string_view json) {
   return nlohmann::json::parse(json).at("pool_epoch");
+}
+
+std::vector<NodeIndex> parse_peer_list(std::string_view json, const NodeIndexById& node_indexes) {
+  const auto object = nlohmann::json::parse(json);
+  std::vector<NodeIndex> peers;
+  for (const auto& peer : object.at("peers"))
+    peers.push_back(node_indexes.at(peer.at("node_id").get<std::string>()));
+  return peers;
 }
 
 DraftReply parse_draft_reply(const Reply& reply, std::string_view json) {

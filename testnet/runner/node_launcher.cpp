@@ -85,8 +85,8 @@ void NodeLauncher::add_identities(HostIndex host, ByteSpan input) {
   reader.expect_end();
 }
 
-std::unique_ptr<ChildProcess> NodeLauncher::launch_node(NodeIndex node,
-                                                        std::uint16_t gateway_port) const {
+std::unique_ptr<ChildProcess> NodeLauncher::launch_node(NodeIndex node, std::uint16_t gateway_port,
+                                                        const NatModel* nats) const {
   ProcessOptions process{.stdout_path = get_log_path(node),
                          .stderr_path = get_log_path(node),
                          .core_indexes = cores_.get_core_indexes(node),
@@ -103,7 +103,8 @@ std::unique_ptr<ChildProcess> NodeLauncher::launch_node(NodeIndex node,
                                   get_node_path(node, ".control"));
   }
   const char* const program = process.environment.empty() ? "blockrelay" : "blockrelay-test-node";
-  process.arguments = {options_.program_directory / program, "run", "--no-discovery"};
+  process.arguments = {options_.program_directory / program, "run"};
+  if (nats == nullptr) process.arguments.emplace_back("--no-discovery");
   const auto add_option = [&](std::string_view name, std::string_view value) {
     process.arguments.emplace_back(name);
     process.arguments.emplace_back(value);
@@ -116,6 +117,10 @@ std::unique_ptr<ChildProcess> NodeLauncher::launch_node(NodeIndex node,
     add_option("--peer",
                fmt::format("{}@{}:{}", node_ids_.at(peer), get_node_host(peer), gateway_port));
   }
+  for (NodeIndex seed = 0; nats && seed < plan_.scenario.network.discovery->seed_count; ++seed) {
+    add_option("--seed", fmt::format("{}@{}:{}", node_ids_.at(seed), get_public_host(*nats, seed),
+                                     gateway_port));
+  }
   for (const auto& [producer, key] : producer_keys_) {
     add_option("--producer", to_hex(key));
     if (producer == node) add_option("--producer-key", get_node_path(node, ".producer-key"));
@@ -124,9 +129,10 @@ std::unique_ptr<ChildProcess> NodeLauncher::launch_node(NodeIndex node,
   return std::make_unique<ChildProcess>(std::move(process));
 }
 
-std::optional<std::uint16_t> NodeLauncher::read_api_port(NodeIndex node) const {
+std::optional<std::uint16_t> NodeLauncher::read_bound_port(NodeIndex node,
+                                                           const std::string& key) const {
   const std::string json = read_trimmed_file(get_node_path(node, "/addresses.json"));
-  return json.empty() ? std::nullopt : std::optional(parse_api_port(json));
+  return json.empty() ? std::nullopt : std::optional(parse_bound_port(json, key));
 }
 
 std::string NodeLauncher::read_api_token(NodeIndex node) const {
@@ -145,6 +151,12 @@ void NodeLauncher::wipe_node(NodeIndex node) const {
       std::filesystem::remove_all(entry);
     }
   }
+}
+
+void NodeLauncher::replace_node_key(NodeIndex node) {
+  std::filesystem::remove_all(get_node_path(node));
+  node_ids_[node] = run_commands({{node, {"init", "--data-dir", get_node_path(node)}}}).at(node);
+  node_indexes_[node_ids_[node]] = node;
 }
 
 std::string NodeLauncher::get_node_path(NodeIndex node, std::string_view suffix) const {

@@ -20,10 +20,13 @@ class NodeLauncher {
   Bytes serialize_identities() const;
   void add_identities(HostIndex host, ByteSpan input);
 
-  /// The node binds ports of its own choice, and reaches its peers at gateway_port.
-  std::unique_ptr<ChildProcess> launch_node(NodeIndex node, std::uint16_t gateway_port) const;
-  /// Returns std::nullopt until the latest process of node has bound its ports.
-  std::optional<std::uint16_t> read_api_port(NodeIndex node) const;
+  /// The node binds ports of its own choice, and reaches its peers at gateway_port. nats is null
+  /// without discovery.
+  std::unique_ptr<ChildProcess> launch_node(NodeIndex node, std::uint16_t gateway_port,
+                                            const NatModel* nats) const;
+  /// Returns std::nullopt until the latest process of node has bound its ports. key is "listen" or
+  /// "api_listen".
+  std::optional<std::uint16_t> read_bound_port(NodeIndex node, const std::string& key) const;
   std::string read_api_token(NodeIndex node) const;
   /// Throws std::out_of_range unless the plan makes this local node misbehave.
   FaultControl& get_fault_control(NodeIndex node) const {
@@ -33,6 +36,8 @@ class NodeLauncher {
   std::string read_log_tail(NodeIndex node) const;
   /// Deletes everything that `blockrelay init` did not create.
   void wipe_node(NodeIndex node) const;
+  /// get_node_indexes keeps the earlier ID.
+  void replace_node_key(NodeIndex node);
 
   const PublicKey& get_producer_key(NodeIndex node) const { return producer_keys_.at(node); }
   const NodeIndexById& get_node_indexes() const { return node_indexes_; }

@@ -43,7 +43,9 @@ EmulatorOptions select_emulator_options(const Plan& plan, HostMesh& mesh) {
     max_rate = std::max(max_rate, rates.uplink_rate);
   }
   const std::size_t required_thread_count = 1 + total_rate / kUplinkRatePerEmulatorThread;
-  const std::size_t thread_count = std::min(required_thread_count, (get_core_count() + 1) / 2);
+  const std::size_t thread_count =
+      plan.scenario.network.discovery ? 1
+                                      : std::min(required_thread_count, (get_core_count() + 1) / 2);
   const Duration packet_time = from_seconds(kFullPacketBytes / max_rate);
   const Range<double> rtt_ms = plan.scenario.network.rtt_ms;
   const double in_flight_bytes =
@@ -114,7 +116,9 @@ class ProcessCluster : public Cluster {
 
   void start_node(NodeIndex node, Task handle_start) override {
     nodes_[node].process.reset();  // Waits until the old process has released the data directory.
-    nodes_[node].process = launcher_.launch_node(node, emulator_.get_gateway_port(node));
+    emulator_.set_node_port(node, 0);
+    nodes_[node].process = launcher_.launch_node(node, emulator_.get_gateway_port(node),
+                                                 get_network().get_nat_model());
     nodes_[node].is_launched = true;
     schedule_start_poll(node, nodes_[node].kill_count, handle_start);
   }
@@ -152,7 +156,7 @@ class ProcessCluster : public Cluster {
     return launcher_.get_fault_control(node).action_count;
   }
 
-  NetworkModel& get_network() override { return emulator_.get_model(); }
+  NetworkModel& get_network() final { return emulator_.get_model(); }
   PublicKey get_producer_key(NodeIndex node) override { return launcher_.get_producer_key(node); }
 
   void update_pool(NodeIndex node, PoolUpdate update, Callback<Reply> callback) override {
@@ -210,6 +214,18 @@ class ProcessCluster : public Cluster {
     get_document(node, "/v1/status", [=](const TextReply& reply) {
       callback(reply.is_success() ? parse_peer_count(reply.body) : 0);
     });
+  }
+
+  void list_peers(NodeIndex node, Callback<std::vector<NodeIndex>> callback) override {
+    get_document(node, "/v1/peers", [=, this](const TextReply& reply) {
+      callback(reply.is_success() ? parse_peer_list(reply.body, launcher_.get_node_indexes())
+                                  : std::vector<NodeIndex>());
+    });
+  }
+
+  void replace_node_key(NodeIndex node) override {
+    nodes_[node].process.reset();
+    launcher_.replace_node_key(node);
   }
 
   void read_statistics(NodeIndex node, Callback<NodeStatistics> callback) override {
@@ -296,7 +312,8 @@ class ProcessCluster : public Cluster {
   void poll_start(NodeIndex node, std::size_t kill_count, const Task& handle_start) {
     if (nodes_[node].kill_count != kill_count) return;
     if (nodes_[node].process->wait_for_exit(0s)) throw_node_failure(node, "during its start");
-    if (const std::optional<std::uint16_t> port = launcher_.read_api_port(node)) {
+    if (const std::optional<std::uint16_t> port = launcher_.read_bound_port(node, "api_listen")) {
+      emulator_.set_node_port(node, launcher_.read_bound_port(node, "listen").value());
       nodes_[node].endpoint = {"127.0.0.1", *port, launcher_.read_api_token(node)};
       return handle_start();
     }

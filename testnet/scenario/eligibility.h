@@ -23,10 +23,17 @@ constexpr NodeIndex kNoComponent = UINT32_MAX;
 /// connected through such nodes throughout period. fault_intervals parallels plan.faults.
 std::vector<NodeIndex> label_components(const Plan& plan,
                                         std::span<const TimeInterval> fault_intervals,
-                                        const TimeInterval& period);
+                                        const TimeInterval& period, const PeerGraph& peers);
+inline std::vector<NodeIndex> label_components(const Plan& plan,
+                                               std::span<const TimeInterval> fault_intervals,
+                                               const TimeInterval& period) {
+  return label_components(plan, fault_intervals, period, plan.topology.peers);
+}
 
 /// Returns for each node whether it is in the producer's component during the measured period, or
 /// in the largest component if the producer fails. The producer is not eligible.
+/// With discovery, only a partition separates nodes, whether or not they have links, but a node
+/// must have been running for 60 s, or for formation_s if that is shorter.
 std::vector<bool> compute_eligibility(const Plan& plan,
                                       std::span<const TimeInterval> fault_intervals,
                                       NodeIndex producer, TimePoint publish_time);

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/input_error.h"
+#include "testnet/scenario/open_network.h"
 
 namespace blockrelay::testnet {
 namespace {
@@ -37,6 +38,7 @@ class Planner {
       if (scenario_.workload.draft_lead_s) plan_drafts(round);
     }
     list_producers();
+    plan_churn(plan_);
     return std::move(plan_);
   }
 
@@ -68,7 +70,10 @@ class Planner {
 
   void select_producer_candidates() {
     candidates_ = shuffle_nodes("candidates");
-    std::erase_if(candidates_, [&](NodeIndex node) { return plan_.is_cold_node(node); });
+    std::erase_if(candidates_, [&](NodeIndex node) {
+      const std::vector<NatSettings>& nats = plan_.topology.network.nats;
+      return plan_.is_cold_node(node) || (!nats.empty() && nats[node].kind == NatKind::kUdpBlocked);
+    });
     const ProducerSelection selection = scenario_.workload.producer_selection;
     if (selection >= ProducerSelection::kSlowestUplink) sort_by_uplink(candidates_);
     if (selection == ProducerSelection::kMedianUplink) {

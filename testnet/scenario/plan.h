@@ -43,6 +43,8 @@ struct PlannedFault {
   std::size_t round_index = 0;
   Duration offset{};
   std::optional<Duration> duration;
+  /// Part of the normal load, so promise 5 still applies. A wiped node gets a new key and address.
+  bool is_churn = false;
 
   bool has_node(NodeIndex node) const;
 };
@@ -57,8 +59,10 @@ struct Plan {
   std::vector<NodeIndex> producers;
   std::vector<PlannedRound> rounds;
   std::vector<PlannedBlock> blocks;
-  /// In the order of Scenario::faults.
+  /// In the order of Scenario::faults, and then the churn.
   std::vector<PlannedFault> faults;
+  /// When a node's NAT loses its mappings, from the end of the formation.
+  std::vector<std::pair<Duration, NodeIndex>> rebindings;
 
   std::size_t get_node_count() const { return topology.get_node_count(); }
   bool is_cold_node(NodeIndex node) const;

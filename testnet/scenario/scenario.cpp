@@ -4,6 +4,7 @@
 
 #include "block/header.h"
 #include "testnet/scenario/input_file.h"
+#include "testnet/scenario/open_network.h"
 #include "testnet/scenario/table_reader.h"
 
 namespace blockrelay::testnet {
@@ -26,7 +27,7 @@ void read_network(TableReader& reader, NetworkSettings& network) {
   reader.read_range("downlink_factor", network.downlink_factor, {0.01, 1'000});
   reader.read_range("queue_ms", network.queue_ms, {0, kMaxDelayMs});
   reader.read_range("rtt_ms", network.rtt_ms, {0, kMaxDelayMs});
-  reader.read_enum("rtt_model", network.rtt_model, {"uniform", "regions", "sites"});
+  reader.read_enum("rtt_model", network.rtt_model, {"uniform", "regions", "sites", "cities"});
   reader.read_number("region_count", network.region_count, {1, kMaxNodeCount});
   reader.read_range("loss_percent", network.loss_percent, kPercentLimits);
   reader.read_number("loss_burst_length", network.loss_burst_length, {1, 10'000});
@@ -40,6 +41,8 @@ void read_network(TableReader& reader, NetworkSettings& network) {
   reader.read_number("fair_queueing_percent", network.fair_queueing_percent, kPercentLimits);
   reader.read_number("scale", network.scale, {1, 100'000});
   reader.read_number("duplication_percent", network.duplication_percent, kPercentLimits);
+
+  read_discovery_keys(reader, network);
 
   if (network.node_count > 2 && network.peer_count.maximum < 2) {
     reader.reject_key("peer_count", "must allow 2 peers, or the graph cannot be connected");
@@ -165,6 +168,9 @@ void read_fault(TableReader& reader, Scenario& scenario) {
   }
   reader.read_enum("selection", fault.selection,
                    {"random", "producer_peers", "fastest_uplink", "producer"});
+  if (fault.selection == FaultSelection::kProducerPeers && scenario.network.discovery) {
+    reader.reject_key("selection", "needs a graph, which topology = \"discovery\" does not plan");
+  }
   read_block_index(reader, scenario, fault.block);
   reader.read_number("offset_ms", fault.offset_ms, {-1e3 * kMaxSeconds, 1e3 * kMaxSeconds});
   reader.read_optional_number("duration_s", fault.duration_s, {0, kMaxSeconds});
@@ -196,6 +202,7 @@ Scenario parse_scenario(std::string_view text, const std::string& path,
     root.read_table("machine", [&](auto& reader) { read_machine(reader, scenario.machine); });
     root.read_table("workload",
                     [&](auto& reader) { read_workload(reader, path, scenario.workload); });
+    root.read_table("churn", [&](auto& reader) { read_churn_keys(reader, scenario); });
     root.read_table_array("fork", [&](auto& reader) { read_fork(reader, scenario); });
     root.read_table_array("fault", [&](auto& reader) { read_fault(reader, scenario); });
   });

@@ -18,7 +18,7 @@ struct Range {
   bool operator==(const Range&) const = default;
 };
 
-enum class RttModel { kUniform, kRegions, kSites };
+enum class RttModel { kUniform, kRegions, kSites, kCities };
 enum class TransactionSizes { kLognormal, kFixed, kPareto };
 enum class ProducerSelection { kZipf, kUniform, kSlowestUplink, kMedianUplink };
 enum class DraftUse { kPrefix, kReordered, kUnused };
@@ -64,6 +64,33 @@ constexpr bool can_cause_ban(FaultKind kind) {
   return is_misbehavior(kind) && kind != FaultKind::kWithhold;
 }
 
+struct DiscoverySettings {
+  std::size_t seed_count = 1;
+  double start_interval_ms = 20;
+  double formation_s = 120;
+  double unreachable_percent = 0;
+  /// These two are shares of the unreachable nodes.
+  double symmetric_nat_percent = 16;
+  double unfiltered_nat_percent = 0;
+  double udp_blocked_percent = 0;
+  Range<double> nat_timeout_s{30, 120};
+  /// If absent, each node has its own.
+  std::optional<std::size_t> subnet_count;
+
+  Duration get_start_delay(NodeIndex node) const {
+    return from_seconds(node * start_interval_ms / 1e3);
+  }
+  bool operator==(const DiscoverySettings&) const = default;
+};
+
+struct ChurnSettings {
+  double percent_per_minute = 0;
+  Range<double> downtime_s{15, 15};
+  double new_identity_percent = 50;
+  double rebinding_percent_per_minute = 0;
+  bool operator==(const ChurnSettings&) const = default;
+};
+
 /// Rates are unscaled.
 struct NetworkSettings {
   std::size_t node_count = 32;
@@ -89,6 +116,8 @@ struct NetworkSettings {
   double fair_queueing_percent = 0;
   /// If positive, equal groups of nodes have this many evenly spaced uplink rates.
   std::size_t uplink_step_count = 0;
+  /// If present, the nodes form the graph themselves.
+  std::optional<DiscoverySettings> discovery;
   bool operator==(const NetworkSettings&) const = default;
 };
 
@@ -158,6 +187,7 @@ struct Scenario {
   WorkloadSettings workload;
   std::vector<ForkSettings> forks;
   std::vector<FaultSettings> faults;
+  ChurnSettings churn;
   bool operator==(const Scenario&) const = default;
 };
 

@@ -4,6 +4,9 @@
 #include <numeric>
 #include <queue>
 
+#include "testnet/scenario/geography.h"
+#include "testnet/scenario/open_network.h"
+
 namespace blockrelay::testnet {
 namespace {
 
@@ -114,7 +117,10 @@ PathProperties compute_path(const NetworkSettings& settings, std::uint64_t seed,
                std::max<std::size_t>(1, settings.region_count / 2);
   }
   const auto [min_rtt_ms, max_rtt_ms] = settings.rtt_ms;
-  const double rtt_ms = min_rtt_ms + position * (max_rtt_ms - min_rtt_ms);
+  const double rtt_ms =
+      settings.rtt_model == RttModel::kCities
+          ? std::clamp(compute_city_rtt_ms(seed, first, second), min_rtt_ms, max_rtt_ms)
+          : min_rtt_ms + position * (max_rtt_ms - min_rtt_ms);
   const auto [min_loss_percent, max_loss_percent] = settings.loss_percent;
   return {.one_way_delay = from_seconds(rtt_ms / 1e3) / 2,
           .loss_rate = random.draw_uniform(min_loss_percent, max_loss_percent) / 100};
@@ -148,13 +154,16 @@ AccessLink draw_access_link(const Scenario& scenario, NodeIndex node, double upl
 Topology generate_topology(const Scenario& scenario) {
   const NetworkSettings& settings = scenario.network;
   Topology topology;
-  topology.peers = GraphBuilder(settings, derive_seed(scenario.seed, "graph")).build_graph();
+  topology.peers = settings.discovery
+                       ? PeerGraph(settings.node_count)
+                       : GraphBuilder(settings, derive_seed(scenario.seed, "graph")).build_graph();
   topology.network = {
       .seed = scenario.seed,
       .get_path = std::bind_front(compute_path, settings, scenario.seed),
       .loss_burst_length = settings.loss_burst_length,
       .background_rate = from_mbps(settings.background_mbps) / settings.scale,
       .duplication_rate = settings.duplication_percent / 100,
+      .nats = draw_nats(scenario),
   };
   Random random(derive_seed(scenario.seed, "uplinks"));
   for (std::size_t node = 0; node < settings.node_count; ++node) {

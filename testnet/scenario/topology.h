@@ -5,9 +5,12 @@
 
 namespace blockrelay::testnet {
 
+/// A symmetric graph. Each list is sorted.
+using PeerGraph = std::vector<std::vector<NodeIndex>>;
+
 struct Topology {
-  /// A connected, symmetric graph. Each list is sorted.
-  std::vector<std::vector<NodeIndex>> peers;
+  /// Connected, or with discovery without any link.
+  PeerGraph peers;
   /// Unscaled.
   std::vector<double> uplink_mbps;
   /// Scaled. get_path is symmetric and thread-safe, and is defined for nodes that are not peers

@@ -10,10 +10,21 @@ PacketNetwork::PacketNetwork(const NetworkConfig& config, EventLoop& event_loop)
       inboxes_(config.nodes.size()),
       outboxes_(event_loop.get_shard_count() * event_loop.get_shard_count()) {
   event_loop.set_packet_transfer(std::bind_front(&PacketNetwork::transfer_records, this));
+  if (const NatModel* nats = model_.get_nat_model()) {
+    get_ip_address = [nats](NodeIndex node) {
+      return make_ipv4_address(nats->get_public_address(node, node + 1));
+    };
+  }
 }
 
 void PacketNetwork::send_record(TimePoint now, NodeIndex source, NodeIndex destination,
-                                Record&& record) {
+                                Record&& record, unsigned ttl) {
+  if (NatModel* nats = model_.get_nat_model()) {
+    const auto port =
+        nats->translate_packet(now, source, {destination, record.destination_port}, ttl);
+    if (!port) return;
+    record.source_port = *port;
+  }
   const auto [arrival_time, duplicate_arrival_time] =
       model_.send_packet(now, source, destination, record.get_payload_bytes());
   std::vector<SentRecord>& records =
@@ -36,7 +47,14 @@ void PacketNetwork::transfer_records(std::size_t destination_shard) {
 void PacketNetwork::add_arrival(TimePoint time, NodeIndex source, NodeIndex destination,
                                 Record&& record) {
   Inbox& inbox = inboxes_[destination];
-  const std::size_t index = std::ranges::find(inbox.sources, source) - inbox.sources.begin();
+  std::size_t index = std::ranges::find(inbox.sources, source) - inbox.sources.begin();
+  // With discovery, hundreds of sources would slow down the search for the next arrival.
+  constexpr std::size_t kMaxIdleQueueCount = 32;
+  if (index == inbox.sources.size() && index >= kMaxIdleQueueCount) {
+    index = std::ranges::find(inbox.first_arrival_times, kNoDeadline) -
+            inbox.first_arrival_times.begin();
+    if (index < inbox.sources.size()) inbox.sources[index] = source;
+  }
   if (index == inbox.sources.size()) {
     inbox.sources.push_back(source);
     inbox.first_arrival_times.push_back(kNoDeadline);
@@ -68,8 +86,12 @@ TimePoint PacketNetwork::find_next_delivery_time(NodeIndex node, TimePoint end_t
     delivery.source = inbox.sources[index];
     delivery.record = std::move(queue.front().record);
     const std::size_t payload_bytes = delivery.record.get_payload_bytes();
-    delivery.time = model_.receive_packet(*first_time, delivery.source, node, payload_bytes)
-                        .value_or(kNoDeadline);
+    NatModel* const nats = model_.get_nat_model();
+    if (!nats || nats->admit_packet(*first_time, {delivery.source, delivery.record.source_port},
+                                    {node, delivery.record.destination_port})) {
+      delivery.time = model_.receive_packet(*first_time, delivery.source, node, payload_bytes)
+                          .value_or(kNoDeadline);
+    }
     queue.pop_front();
     *first_time = queue.empty() ? kNoDeadline : queue.front().time;
   }

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "peers/ip_address.h"
 #include "testnet/simulator/event_loop.h"
+#include "testnet/simulator/identity.h"
 #include "transport/wire_version.h"
 
 namespace blockrelay::testnet {
@@ -24,11 +25,17 @@ enum class RecordType : std::uint8_t {
   kServerHello,
   kClientFinished,
   kServerFinished,
+  /// Connector::punch_hole.
+  kHolePunch,
+  kPathChallenge,
+  kPathResponse,
 };
 
 /// A DTLS record whose plaintext is head followed by tail.
 struct Record {
   RecordType type = RecordType::kData;
+  /// See NodePort. The network sets the first.
+  std::uint16_t source_port = 0, destination_port = 0;
   /// Stands for the session's keys: a record of another session is discarded.
   std::uint32_t session_id = 0;
   /// Symbols and acknowledgements fit without an allocation.
@@ -58,15 +65,25 @@ class PacketNetwork {
     return (1 + inboxes_[node].session_count++ % UINT16_MAX) << 16 | node;
   }
 
-  void send_record(TimePoint now, NodeIndex source, NodeIndex destination, Record&& record);
+  NodeId get_node_id(NodeIndex node) const {
+    return make_simulated_node_id(node, inboxes_[node].key_number);
+  }
+  void replace_node_key(NodeIndex node) { ++inboxes_[node].key_number; }
+  /// Returns the address that a node's peers observe.
+  AddressRecord get_address(NodePort node_port) const {
+    return {get_node_id(node_port.node), get_ip_address(node_port.node),
+            static_cast<std::uint16_t>(kSimulatedPort + node_port.port)};
+  }
+
+  void send_record(TimePoint now, NodeIndex source, NodeIndex destination, Record&& record,
+                   unsigned ttl = NatModel::kDefaultTtl);
   /// Returns the time of the node's next delivery if it precedes end_time, the end of the current
   /// window. Otherwise, returns a lower bound that is at least end_time.
   TimePoint find_next_delivery_time(NodeIndex node, TimePoint end_time);
   /// Precondition: find_next_delivery_time has returned a time before its end_time.
   Delivery pop_delivery(NodeIndex node);
 
-  /// If set, replaces the private address that a node's peers observe.
-  std::function<IpAddress(NodeIndex node)> get_ip_address;
+  std::function<IpAddress(NodeIndex node)> get_ip_address = make_private_ip_address;
   /// The highest version that a node offers in a handshake.
   std::function<WireVersion(NodeIndex node)> get_max_wire_version = [](NodeIndex) {
     return kMaxWireVersion;
@@ -90,6 +107,7 @@ class PacketNetwork {
     std::vector<ArrivalQueue> queues;
     Delivery next_delivery;
     std::uint32_t session_count = 0;
+    std::uint32_t key_number = 0;
   };
 
   struct SentRecord {

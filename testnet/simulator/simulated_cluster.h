@@ -91,6 +91,10 @@ class SimulatedCluster final : public Cluster {
   void count_peers(NodeIndex node, Callback<std::size_t> callback) override {
     nodes_[node]->count_peers({event_loop_, std::move(callback)});
   }
+  void list_peers(NodeIndex node, Callback<std::vector<NodeIndex>> callback) override {
+    nodes_[node]->list_peers({event_loop_, std::move(callback)});
+  }
+  void replace_node_key(NodeIndex node) override { network_.replace_node_key(node); }
   void read_statistics(NodeIndex node, Callback<NodeStatistics> callback) override {
     nodes_[node]->read_statistics({event_loop_, std::move(callback)});
   }

@@ -25,10 +25,24 @@ constexpr std::size_t get_control_record_bytes(RecordType type) {
   }
 }
 
+NodePort find_node_port(const NodeId& node_id, std::uint16_t port) {
+  return {get_simulated_node_index(node_id), static_cast<std::uint16_t>(port - kSimulatedPort)};
+}
+
 }  // namespace
 
+void SimulatedEndpoint::punch_hole(const AddressRecord& address, int ttl) {
+  const NodePort peer = find_node_port(address.node_id, address.port);
+  network_.send_record(now_, node_, peer.node,
+                       {.type = RecordType::kHolePunch, .destination_port = peer.port}, ttl);
+}
+
 void SimulatedEndpoint::dial_peer(const PeerAddress& address) {
-  const NodeIndex peer = get_simulated_node_index(address.node_id);
+  const auto is_linked = [&](const Session& session) {
+    return session.session_id != 0 && session.peer_id == address.node_id;
+  };
+  if (std::ranges::any_of(sessions_, is_linked)) return;
+  const NodePort peer = find_node_port(address.node_id, address.port);
   const Handshake* handshake = find_handshake(peer);
   if (!handshake) {
     advance_handshake({peer, network_.allocate_session_id(node_)}, RecordType::kClientHello);
@@ -46,8 +60,9 @@ void SimulatedEndpoint::send_packet(OutgoingPacket& packet) {
   const Session& session = sessions_.at(get_link_index(packet.link_id));
   if (session.session_id == 0 || session.link_id != packet.link_id)
     throw std::logic_error("a packet was sent on a closed link");
-  network_.send_record(now_, node_, session.peer,
-                       {.session_id = session.session_id,
+  network_.send_record(now_, node_, session.peer.node,
+                       {.destination_port = session.peer.port,
+                        .session_id = session.session_id,
                         .head = {packet.head.data(), packet.head.data() + packet.head.size()},
                         .tail = std::exchange(packet.tail, {})});
 }
@@ -55,8 +70,11 @@ void SimulatedEndpoint::send_packet(OutgoingPacket& packet) {
 void SimulatedEndpoint::handle_delivery(const Delivery& delivery) {
   const Record& record = delivery.record;
   const std::optional<LinkId> link_id = find_link(record.session_id);
+  const NodePort source{delivery.source, record.source_port};
+  if (record.type == RecordType::kHolePunch) return;
+  if (link_id && sessions_[get_link_index(*link_id)].peer != source) return;
   if (!link_id) {
-    handle_flight({delivery.source, record.session_id}, record.type);
+    handle_flight({source, record.session_id}, record.type);
   } else if (record.type == RecordType::kData) {
     std::array<std::uint8_t, kMaxPacketBytes> packet;
     std::uint8_t* end = std::copy_n(record.head.data(), record.head.size(), packet.data());
@@ -76,7 +94,7 @@ std::optional<LinkId> SimulatedEndpoint::find_link(std::uint32_t session_id) con
   return session->link_id;
 }
 
-const SimulatedEndpoint::Handshake* SimulatedEndpoint::find_handshake(NodeIndex peer) const {
+const SimulatedEndpoint::Handshake* SimulatedEndpoint::find_handshake(NodePort peer) const {
   const auto entry = handshakes_.find(peer);
   return entry != handshakes_.end() && now_ < entry->second.expiry_time ? &entry->second : nullptr;
 }
@@ -90,7 +108,7 @@ void SimulatedEndpoint::handle_flight(const Session& session, RecordType flight)
     // If both sides dial, the lower node ID remains the client once it has an answer.
     const bool remains_client =
         handshake && handshake->is_client() && handshake->last_flight != kClientHello &&
-        make_simulated_node_id(node_) < make_simulated_node_id(session.peer);
+        network_.get_node_id(node_) < network_.get_node_id(session.peer.node);
     if (!remains_client) advance_handshake(session, kServerHello);
     return;
   }
@@ -111,20 +129,24 @@ void SimulatedEndpoint::handle_flight(const Session& session, RecordType flight)
 }
 
 void SimulatedEndpoint::advance_handshake(const Session& session, RecordType flight) {
+  if (flight == RecordType::kClientHello)
+    std::erase_if(handshakes_, [&](const auto& entry) { return entry.second.expiry_time <= now_; });
   handshakes_[session.peer] = {session.session_id, flight, now_ + kFlightTimeout};
   send_control_record(session, flight);
 }
 
 void SimulatedEndpoint::send_control_record(const Session& session, RecordType type) {
-  Record record{.type = type, .session_id = session.session_id};
+  Record record{
+      .type = type, .destination_port = session.peer.port, .session_id = session.session_id};
   record.head.resize(get_control_record_bytes(type));
-  network_.send_record(now_, node_, session.peer, std::move(record));
+  network_.send_record(now_, node_, session.peer.node, std::move(record));
 }
 
 void SimulatedEndpoint::establish_link(const Session& session, bool is_outbound) {
   handshakes_.erase(session.peer);
+  const AddressRecord address = network_.get_address(session.peer);
   for (std::size_t index = 0; index < sessions_.size(); ++index) {
-    if (sessions_[index].session_id != 0 && sessions_[index].peer == session.peer) {
+    if (sessions_[index].session_id != 0 && sessions_[index].peer_id == address.node_id) {
       end_link(sessions_[index].link_id);
     }
   }
@@ -134,11 +156,10 @@ void SimulatedEndpoint::establish_link(const Session& session, bool is_outbound)
     sessions_.push_back({.link_id = static_cast<LinkId>(sessions_.size())});
   }
   const LinkId link_id = *find_link(0);
-  sessions_[get_link_index(link_id)] = {session.peer, session.session_id, link_id};
-  PeerInfo peer = make_simulated_peer_info(session.peer, is_outbound);
-  if (network_.get_ip_address) peer.ip_address = network_.get_ip_address(session.peer);
-  peer.wire_version =
-      std::min(network_.get_max_wire_version(node_), network_.get_max_wire_version(session.peer));
+  sessions_[get_link_index(link_id)] = {session.peer, session.session_id, link_id, address.node_id};
+  const PeerInfo peer{address.node_id, address.ip_address, address.port, is_outbound,
+                      std::min(network_.get_max_wire_version(node_),
+                               network_.get_max_wire_version(session.peer.node))};
   listener_.handle_link_up(link_id, peer);
 }
 

@@ -15,6 +15,7 @@ class SimulatedEndpoint final : public Connector {
       : node_(node), now_(now), network_(network), listener_(listener) {}
 
   void dial_peer(const PeerAddress& address) override;
+  void punch_hole(const AddressRecord& address, int ttl) override;
   void close_link(LinkId link_id) override;
 
   /// Takes packet.tail without copying its bytes.
@@ -23,10 +24,11 @@ class SimulatedEndpoint final : public Connector {
 
  private:
   struct Session {
-    NodeIndex peer = 0;
+    NodePort peer;
     /// 0 if the link ID is unused.
     std::uint32_t session_id = 0;
     LinkId link_id = 0;
+    NodeId peer_id{};
   };
   struct Handshake {
     std::uint32_t session_id = 0;
@@ -38,7 +40,7 @@ class SimulatedEndpoint final : public Connector {
 
   std::optional<LinkId> find_link(std::uint32_t session_id) const;
   /// Returns null if there is none or it has expired.
-  const Handshake* find_handshake(NodeIndex peer) const;
+  const Handshake* find_handshake(NodePort peer) const;
   void handle_flight(const Session& session, RecordType flight);
   void advance_handshake(const Session& session, RecordType flight);
   void send_control_record(const Session& session, RecordType type);
@@ -53,7 +55,7 @@ class SimulatedEndpoint final : public Connector {
   LinkListener& listener_;
   /// Indexed by link index. An unused entry has the ID of the next link.
   std::vector<Session> sessions_;
-  std::map<NodeIndex, Handshake> handshakes_;
+  std::map<NodePort, Handshake> handshakes_;
 };
 
 }  // namespace blockrelay::testnet

@@ -36,7 +36,7 @@ EngineConfig SimulatedNode::make_engine_config() const {
   EngineConfig config{
       .chain_id = compute_chain_id(kChainName),
       .producers = environment_.producers,
-      .peers = {.local_node_id = make_simulated_node_id(node_),
+      .peers = {.local_node_id = environment_.network.get_node_id(node_),
                 .is_discovery_enabled = false,
                 .random_seed = derive_seed(seed_, "peers")},
       .fetch = {.seed = derive_seed(seed_, "fetch")},
@@ -44,6 +44,11 @@ EngineConfig SimulatedNode::make_engine_config() const {
   if (environment_.plan.is_producer(node_)) config.producer_key = make_simulated_key(node_);
   for (const NodeIndex peer : environment_.plan.topology.peers[node_]) {
     config.peers.configured_peers.push_back(make_simulated_address(peer));
+  }
+  if (const auto& discovery = environment_.plan.scenario.network.discovery) {
+    config.peers.is_discovery_enabled = true;
+    for (NodeIndex seed = 0; seed < discovery->seed_count; ++seed)
+      config.peers.seeds.push_back(to_peer_address(environment_.network.get_address({seed})));
   }
   if (environment_.override_config) environment_.override_config(node_, config);
   return config;
@@ -288,6 +293,15 @@ void SimulatedNode::probe_readiness(Responder<Reply> responder) {
 void SimulatedNode::count_peers(Responder<std::size_t> responder) {
   process_.post_request([=, this](TimePoint now) {
     responder.send_reply(now, process_.get_engine().get_status(now).peer_count);
+  });
+}
+
+void SimulatedNode::list_peers(Responder<std::vector<NodeIndex>> responder) {
+  process_.post_request([=, this](TimePoint now) {
+    std::vector<NodeIndex> peers;
+    for (const PeerStatus& peer : process_.get_engine().get_connected_peers())
+      peers.push_back(get_simulated_node_index(peer.info.node_id));
+    responder.send_reply(now, peers);
   });
 }
 

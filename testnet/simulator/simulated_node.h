@@ -36,6 +36,7 @@ class SimulatedNode final : private EngineObserver {
   void read_block(const BlockId& block_id, Responder<ReadReply> responder);
   void probe_readiness(Responder<Reply> responder);
   void count_peers(Responder<std::size_t> responder);
+  void list_peers(Responder<std::vector<NodeIndex>> responder);
   void read_statistics(Responder<NodeStatistics> responder);
   /// Must run on the network thread. Throws InputError if the engine refuses the block.
   void publish_signed_block(TimePoint now, const BlockPtr& block,

@@ -1,0 +1,83 @@
+"""Both modes of the testnet on a network that forms itself behind NATs."""
+
+import json
+import subprocess
+
+import pytest
+
+from node_process import BIN_DIRECTORY
+
+SCENARIO = """
+seed = 3
+
+[network]
+node_count = 16
+topology = "discovery"
+rtt_model = "cities"
+rtt_ms = [20, 60]
+unreachable_percent = 70
+unfiltered_nat_percent = 20
+formation_s = 8
+scale = 8
+
+[workload]
+block_count = 2
+block_bytes = 2_000_000
+transaction_count = 10_000
+block_interval_s = 4
+producer_count = 2
+"""
+
+
+def run_testnet(directory, mode, *overrides):
+    (directory / "scenario.toml").write_text(SCENARIO)
+    command = [BIN_DIRECTORY / "blockrelay-testnet", mode, directory / "scenario.toml"]
+    command += ["--output-dir", directory, *(f"--set={override}" for override in overrides)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
+
+
+def read_report(directory):
+    return json.loads((directory / "report.json").read_text())
+
+
+@pytest.mark.parametrize("mode", ["simulate", "run"])
+def test_every_node_gets_every_block_under_churn(tmp_path, mode):
+    churn = "percent_per_minute=250", "downtime_s=1"
+    result = run_testnet(tmp_path, mode, *(f"churn.{setting}" for setting in churn))
+    if "needs root or user namespaces" in result.stderr:
+        pytest.skip("the host has no user namespaces")
+    # Status 3 only means that the host was too slow for promise 5.
+    assert result.returncode in ((0, 3) if mode == "run" else (0,)), result.stdout + result.stderr
+    report = read_report(tmp_path)
+    assert {fault["kind"] for fault in report["faults"]} == {"kill", "wipe"}
+    assert report["summary"]["seed_handshakes_per_s"] > 0
+    for block in report["blocks"]:
+        assert None not in block["held_ms"]
+        assert block["isolated_count"] == 0
+        assert {"public", "nat"} <= block["t95_ms_by_class"].keys()
+        assert block["peer_counts"]["cone"]["minimum"] > 0
+
+
+def test_isolated_nodes_count_against_t95(tmp_path):
+    assert run_testnet(tmp_path, "simulate", "network.udp_blocked_percent=30").returncode == 3
+    report = read_report(tmp_path)
+    assert report["violations"] == []
+    for block in report["blocks"]:
+        assert block["isolated_count"] == block["peer_counts"]["udp_blocked"]["node_count"] > 0
+        assert block["t95_ms"] is None
+        assert block["t95_ms_by_class"]["tcp"] is None
+        assert block["t95_ms_by_class"]["public"] < 3000
+
+
+@pytest.mark.parametrize(
+    ("override", "expected_text"),
+    [
+        ("network.peer_count=4", "peer_count"),
+        ("network.topology=random", "requires topology"),
+        ("network.symmetric_nat_percent=90", "exceed 100"),
+    ],
+)
+def test_contradictory_keys_are_refused(tmp_path, override, expected_text):
+    result = run_testnet(tmp_path, "simulate", override)
+    assert result.returncode == 2
+    assert expected_text in result.stderr
