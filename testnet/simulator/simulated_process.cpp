@@ -42,6 +42,7 @@ SimulatedProcess::SimulatedProcess(EngineConfig config, ProcessResources resourc
       network_(resources.network),
       costs_(resources.machine.get_costs()),
       wait_{event_loop_.get_time()},
+      scheduler_(/*tick_phase=*/Duration(mix_bits(node_) >> 32)),
       endpoint_(node_, now_, network_, *this),
       job_runner_(now_, resources.machine, resources.max_job_delay, resources.seed),
       transport_(std::make_unique<SignatureMeter>(std::move(resources.transport), *this)) {
@@ -74,12 +75,9 @@ TimePoint SimulatedProcess::run_until(TimePoint end_time) {
         std::min({wait_.deadline + kTimerLatency, job_runner_.get_next_event_time(),
                   wait_.is_ended_by_packet ? network_.find_next_delivery_time(node_, end_time)
                                            : kNoDeadline});
-    const TimePoint start_time = find_start_time(event_time);
+    const TimePoint start_time = scheduler_.find_start_time(now_, event_time);
     if (start_time >= end_time) return start_time;
-    const Duration tick_wait = start_time - std::max(now_, event_time);
-    wait_credit_ = std::min(wait_credit_ + tick_wait, kSchedulerTick);
-    thread_core_wait_time_ += tick_wait;
-    has_exceeded_share_ = false;
+    scheduler_.start_iteration(start_time - std::max(now_, event_time));
     now_ = start_time;
     job_runner_.set_network_thread_running(true);
     charge_cpu_time(costs_.loop_iteration);
@@ -105,18 +103,12 @@ void SimulatedProcess::set_paused(bool is_paused) {
 NodeUsage SimulatedProcess::get_usage() const {
   NodeUsage usage = job_runner_.get_usage();
   usage.cpu_s += to_seconds(thread_cpu_time_);
-  usage.core_wait_s += to_seconds(thread_core_wait_time_);
+  usage.core_wait_s += to_seconds(scheduler_.get_total_wait());
   return usage;
 }
 
 void SimulatedProcess::charge_cpu_time(Duration cost) {
-  const Duration fair_wait =
-      std::chrono::round<Duration>(cost / job_runner_.get_network_thread_share()) - cost;
-  const Duration wait = std::max(Duration{}, fair_wait - wait_credit_);
-  wait_credit_ -= fair_wait - wait;
-  has_exceeded_share_ |= wait > 0s;
-  now_ += cost + wait;
-  thread_core_wait_time_ += wait;
+  now_ += scheduler_.run_thread(cost, job_runner_.get_network_thread_share());
   thread_cpu_time_ += cost;
 }
 
@@ -139,14 +131,6 @@ bool SimulatedProcess::send_packets(std::span<OutgoingPacket> packets) {
     endpoint_.send_packet(packet);
   }
   return true;
-}
-
-// Linux lets a waking thread preempt another only if it has not had more than its share.
-TimePoint SimulatedProcess::find_start_time(TimePoint event_time) const {
-  if (event_time >= now_ || !has_exceeded_share_) return std::max(now_, event_time);
-  // The machines' ticks are not synchronized.
-  const Duration phase = now_.time_since_epoch() + Duration(mix_bits(node_) >> 32);
-  return now_ + kSchedulerTick - phase % kSchedulerTick;
 }
 
 void SimulatedProcess::check_deadline_progress(TimePoint start_time) {

@@ -7,6 +7,7 @@
 #include "testnet/simulator/node_pool.h"
 #include "testnet/simulator/simulated_endpoint.h"
 #include "testnet/simulator/simulated_job_runner.h"
+#include "testnet/simulator/thread_scheduler.h"
 
 namespace blockrelay::testnet {
 
@@ -55,8 +56,6 @@ class SimulatedProcess final : private NodeLoop {
 
   /// Advances the clock by more than cost if the thread shares its core.
   void charge_cpu_time(Duration cost);
-  /// Returns when the thread runs for an event at event_time.
-  TimePoint find_start_time(TimePoint event_time) const;
   void check_deadline_progress(TimePoint start_time);
 
   NodeIndex node_;
@@ -67,11 +66,7 @@ class SimulatedProcess final : private NodeLoop {
   /// The argument of the current run_until call.
   TimePoint end_time_;
   Duration thread_cpu_time_{};
-  Duration thread_core_wait_time_{};
-  /// What the thread has waited for a tick, and need not wait again while it runs.
-  Duration wait_credit_{};
-  /// The latest iteration took more than the thread's share of its core.
-  bool has_exceeded_share_ = false;
+  ThreadScheduler scheduler_;
   std::size_t expired_deadline_count_ = 0;
   bool is_paused_ = false;
   /// When the thread read each packet that was still in the socket's buffer at the latest delivery.

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "testnet/simulator/simulated_job_runner.h"
+#include "testnet/simulator/thread_scheduler.h"
 
 namespace blockrelay::testnet {
 namespace {
@@ -70,6 +71,18 @@ TEST(SimulatedJobRunner, OnlyTheFirstLargeBlockPaysForPageFaults) {
   EXPECT_GT(measure_s_per_byte(320'000'000) / small_cost, 1.5);
   runner.recycle_buffers(320'000'000);
   EXPECT_NEAR(measure_s_per_byte(320'000'000) / small_cost, 1, 0.01);
+}
+
+TEST(ThreadScheduler, ThreadAboveItsShareWaitsForTheTickAndThenRunsAtFullSpeed) {
+  ThreadScheduler scheduler(/*tick_phase=*/0s);
+  EXPECT_EQ(scheduler.run_thread(500us, /*share=*/0.5), 1ms);
+  const TimePoint now(1ms);
+  EXPECT_EQ(scheduler.find_start_time(now, now + 1us), now + 1us);
+  EXPECT_EQ(scheduler.find_start_time(now, now - 1us), TimePoint(4ms));
+  scheduler.start_iteration(3ms);
+  EXPECT_EQ(scheduler.run_thread(3ms, /*share=*/0.5), 3ms);
+  EXPECT_EQ(scheduler.find_start_time(TimePoint(7ms), now), TimePoint(7ms));
+  EXPECT_EQ(scheduler.get_total_wait(), 3'500us);
 }
 
 TEST(CoreShares, ThreadsPreferAnIdleCore) {
