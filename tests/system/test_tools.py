@@ -50,6 +50,20 @@ def test_target_table_reports_failed_runs():
     assert result.stdout.count('unknown key "network.unknown"') == 2
 
 
+def test_condition_search_reports_the_ratio_to_the_limit(tmp_path):
+    command = [sys.executable, REPOSITORY / "tools/search_conditions.py", "--conditions=any"]
+    command += ["--bin-directory", BIN_DIRECTORY, "--output-directory", tmp_path, "--first-seed=1"]
+    command += ["--run-count=8", "--job-count=1", "--set=network.node_count=12"]
+    result = subprocess.run([*command, "--set=network.scale=32"], capture_output=True, text=True)
+    assert result.returncode in (0, 3), result.stdout + result.stderr
+    reports = [json.loads(path.read_text()) for path in tmp_path.glob("*/report.json")]
+    assert len({report["blocks"][0]["transaction_bytes"] for report in reports}) == 8
+    ratios = [b["t95_ms"] / b["limit_ms"] for report in reports for b in report["blocks"]]
+    listed_ratio = result.stdout.split(" x limit")[0].splitlines()[-1]
+    assert f"worst {listed_ratio}," in result.stdout
+    assert listed_ratio in [f"{ratio:.2f}" for ratio in ratios]
+
+
 def run_pair_benchmark(*options):
     command = [sys.executable, REPOSITORY / "tools/measure_pair.py", *options]
     command += ["--bin-directory", BIN_DIRECTORY]
