@@ -150,6 +150,8 @@ def report_block(
         "usage": {name: statistics.fmean(usage[name] for usage in usages) for name in usages[0]},
         "producer_usage": producer.measure_usage(t90_ms),
         "cpu_ms": statistics.median(1e3 * total["running_s"] for total in totals),
+        "kernel_ms": statistics.median(1e3 * total["kernel_s"] for total in totals),
+        "page_fault_count": statistics.median(total["page_fault_count"] for total in totals),
         "peak_memory_mb": statistics.median(node.result["peak_memory_mb"] for node in receivers),
         "received_ratio": statistics.fmean(
             total["received_bytes"] / node.get_needed_bytes()

@@ -1,6 +1,7 @@
 """The kernel's counters of what a node and its machine have been doing."""
 
 import contextlib
+import os
 import re
 from pathlib import Path
 
@@ -25,7 +26,10 @@ class ResourceSampler:
             1
         ].split()
         disks = map(str.split, Path("/proc/diskstats").read_text().splitlines())
+        stat = self._task_directory.with_name("stat").read_text().rpartition(")")[2].split()
         return {
+            "page_fault_count": int(stat[7]),
+            "kernel_s": int(stat[12]) / os.sysconf("SC_CLK_TCK"),
             "running_s": running_ns / 1e9,
             "runnable_s": runnable_ns / 1e9,
             "received_bytes": int(traffic[0]),
