@@ -12,9 +12,10 @@ constexpr Duration kStallRetryDelay = 1s;
 
 /// An announced block is one too, so that abandoned announcements cannot delay a held block.
 bool is_download_candidate(const BlockRecord& record) {
-  return record.state == BlockRecord::State::kMissing ||
-         (record.state == BlockRecord::State::kAssembling &&
-          record.reservation == BlockRecord::Reservation::kAwaited && !record.holders.empty());
+  if (record.state != BlockRecord::State::kAssembling)
+    return record.state == BlockRecord::State::kMissing;
+  return !record.has_reservation() && !record.holders.empty() &&
+         (record.awaits_download || record.reservation == BlockRecord::Reservation::kAwaited);
 }
 
 }  // namespace
@@ -52,6 +53,7 @@ void BlockTracker::start_downloads(TimePoint now, const std::multimap<PublicKey,
         start_assembly(now, *record, HeaderSource::kHeldLog, *payer);
       } else {
         set_reservation(*record, Reservation::kDownload, *payer);
+        if (record->awaits_download) start_fetch(now, *record);
       }
       window.add_download(header, record->holders, /*idle_duration=*/{}, /*has_data=*/false);
     }

@@ -65,6 +65,7 @@ void BlockTracker::start_assembly(TimePoint now, Record& record, HeaderSource so
   record.reservation =
       source == HeaderSource::kHeldLog ? Reservation::kDownload : Reservation::kNone;
   record.symbol_bytes = 0;
+  record.awaits_download = false;
   record.progress_time = record.poll_time = now;
   set_state(record, State::kAssembling);
   push_action(StartAssembly{record.summary.header});
@@ -87,7 +88,7 @@ bool BlockTracker::prefers_fetch(const Header& header, Duration link_age) const 
   return header.height > 1 && !is_pool_effective_ && link_age < kRetainedStreamPeriod;
 }
 
-void BlockTracker::handle_supply(TimePoint now, const BlockId& block_id, const Supply& supply) {
+bool BlockTracker::handle_supply(TimePoint now, const BlockId& block_id, const Supply& supply) {
   Record& record = get_record(block_id, State::kAssembling);
   BlockSummary& summary = record.summary;
   const Duration elapsed = now - std::exchange(record.poll_time, now);
@@ -102,22 +103,31 @@ void BlockTracker::handle_supply(TimePoint now, const BlockId& block_id, const S
     charge_budget(record, 1);
   }
 
+  bool requests_download = false;
   if (supply.is_supplying && now - summary.start_time < kMaxSupplyDuration) {
     record.progress_time = now;
+    record.awaits_download = false;
     if (!record.holders.empty() && now - summary.start_time >= kSlowStreamDuration)
       last_slow_stream_time_ = now;
   } else if (!summary.fetch_start_time && record.get_header().transaction_count > 0 &&
              (summary.origin == BlockOrigin::kSynchronisation || !record.holders.empty() ||
-              now - record.progress_time >= kCutThroughFetchDelay) &&
-             reserve_memory(block_id)) {
-    summary.fetch_start_time = now;
-    const bool is_old = !is_pool_effective_ &&
-                        get_max_missing_height() >= record.get_header().height + kCatchUpDepth;
-    push_action(StartFetch{block_id, is_old ? FetchMode::kWhole : FetchMode::kMatched});
+              now - record.progress_time >= kCutThroughFetchDelay)) {
+    requests_download = !record.has_reservation() && !record.holders.empty() &&
+                        !std::exchange(record.awaits_download, true);
+    if (record.holders.empty() ? reserve_memory(block_id) : record.has_reservation())
+      start_fetch(now, record);
   }
   if (now - record.progress_time >= kStallTimeout * (1 << record.stall_count)) {
     stall_assembly(now, record);
   }
+  return requests_download;
+}
+
+void BlockTracker::start_fetch(TimePoint now, Record& record) {
+  record.summary.fetch_start_time = now;
+  const bool is_old =
+      !is_pool_effective_ && get_max_missing_height() >= record.get_header().height + kCatchUpDepth;
+  push_action(StartFetch{record.get_block_id(), is_old ? FetchMode::kWhole : FetchMode::kMatched});
 }
 
 void BlockTracker::handle_assembly_progress(TimePoint now, const BlockId& block_id) {

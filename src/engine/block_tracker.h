@@ -86,6 +86,8 @@ struct ResolveBlock {
 ///   whole block. It then waits for a reservation, lowest height first, and still forwards symbols.
 ///   Excess symbols release the highest block. Rationale: a refused stream has to be fetched, and
 ///   delivery waits for the lowest block.
+/// - Without a reservation, a block that must be fetched from holders waits for the DownloadWindow.
+///   Rationale: a backlog would otherwise take the memory of new streams, which then expire.
 /// - Announced blocks and downloads have separate ProducerBudgets. Rationale: a producer's
 ///   abandoned announcements must not delay one of its blocks that a peer holds.
 /// - A download that its producer's limits refuse is charged to a sponsor, which is the producer of
@@ -156,8 +158,8 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   void set_early_offer(const BlockId& block_id, EarlyOffer offer);
   /// As in AssemblyContext. ResumeMatch follows if it returns false.
   bool reserve_memory(const BlockId& block_id);
-  /// Call often.
-  void handle_supply(TimePoint now, const BlockId& block_id, const Supply& supply);
+  /// Call often. Returns true if the block has begun to wait for start_downloads.
+  bool handle_supply(TimePoint now, const BlockId& block_id, const Supply& supply);
   /// Call after handle_supply. Releases the highest blocks of a producer with too many symbols.
   void release_excess_symbols();
   void handle_assembly_progress(TimePoint now, const BlockId& block_id);
@@ -249,6 +251,7 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   /// Gives the free capacity of announced_budget_ to the lowest blocks that wait for it.
   void grant_reservations();
   void start_assembly(TimePoint now, Record& record, HeaderSource source, const PublicKey& payer);
+  void start_fetch(TimePoint now, Record& record);
   void stall_assembly(TimePoint now, Record& record);
   void return_to_missing(Record& record);
   bool can_save(const Record& record) const;

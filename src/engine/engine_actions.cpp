@@ -206,9 +206,11 @@ void NodeEngine::poll_supplies(TimePoint now) {
     const BlockId& block_id = assembly->get_header().block_id;
     const bool is_supplying = propagation_->is_supplying_block(now, block_id) ||
                               draft_receiver_.is_supplying_block(now, assembly->get_header());
-    tracker_.handle_supply(now, block_id,
-                           {is_supplying, fetcher_.get_last_progress_time(block_id),
-                            assembly->get_statistics().received_symbol_count * kSymbolBytes});
+    if (tracker_.handle_supply(now, block_id,
+                               {is_supplying, fetcher_.get_last_progress_time(block_id),
+                                assembly->get_statistics().received_symbol_count * kSymbolBytes})) {
+      update_time_ = now;
+    }
   }
   tracker_.release_excess_symbols();
   run_actions(now);

@@ -221,6 +221,16 @@ TEST_F(TrackerTest, HeldBlockDoesNotWaitForTheMemoryOfAbandonedOnes) {
   EXPECT_TRUE(assemblies.at(block->block_id).is_fetching);
 }
 
+TEST_F(TrackerTest, BacklogOfFailedStreamsLeavesMemoryForANewOne) {
+  const std::vector<BlockPtr> chain = announce_chain(6);
+  for (const BlockPtr& old_block : std::span(chain).first(5)) {
+    offer_held_blocks({old_block});
+    poll_supply(old_block, /*is_supplying=*/false);
+    EXPECT_EQ(assemblies.at(old_block->block_id).is_fetching, old_block->header.height <= 2);
+  }
+  EXPECT_TRUE(reserve_memory(chain.back()));
+}
+
 TEST_F(TrackerTest, ExcessSymbolsReleaseTheHighestBlocks) {
   const std::vector<BlockPtr> chain = announce_chain(5);
   const BlockPtr other_block = announce_chain(5, /*producer=*/1).back();

@@ -56,7 +56,10 @@ class TrackerHarness : private JobRunner {
   }
 
   void poll_supply(const BlockPtr& block, bool is_supplying, TimePoint fetch_time = kDistantPast) {
-    tracker.handle_supply(now, block->block_id, {is_supplying, fetch_time});
+    if (tracker.handle_supply(now, block->block_id, {is_supplying, fetch_time})) {
+      execute_actions();
+      run_update();
+    }
     execute_actions();
   }
 
