@@ -136,6 +136,16 @@ void ExtentFileWriter::begin_staging(File& file) {
 
 void ExtentFileWriter::stage_bytes(File& file, ByteSpan bytes) {
   while (!bytes.empty()) {
+    // The segments of a list have the same page offset in memory as in the file.
+    if (segment_bytes_ == 0 && bytes.size() >= kStagingBytes &&
+        reinterpret_cast<std::uintptr_t>(bytes.data()) % PageBuffer::kPageBytes == 0) {
+      write_staged_segments(file);
+      const ByteSpan segments = bytes.first(bytes.size() - bytes.size() % kChecksumSegmentBytes);
+      append_checksums(checksums_, segments);
+      file.write_bytes(PageBuffer::kPageBytes + written_bytes_, segments);
+      written_bytes_ += segments.size();
+      bytes = bytes.subspan(segments.size());
+    }
     const std::size_t byte_count = std::min(bytes.size(), segment_.size() - segment_bytes_);
     copy_with_prefetch(bytes.first(byte_count), &segment_[segment_bytes_]);
     segment_bytes_ += byte_count;
