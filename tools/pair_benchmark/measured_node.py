@@ -58,6 +58,8 @@ class MeasuredNode:
             "page_fault_count": int(self._read_stat_fields()[7]),
             "written_mb": self._read_field("io", "write_bytes") / 1e6,
         }
+        sent_bytes = self.client.get_diagnostics()["counters"]["sent_bytes"]
+        counters["sent_mb"] = sent_bytes / 1e6
         for task in (self._proc_directory / "task").iterdir():
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                 if (task / "comm").read_text() == "network\n":
