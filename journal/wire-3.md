@@ -16,74 +16,33 @@ A link uses the highest version that both ends offer. Version 3 changes only the
 | Object | On a version 2 link |
 | --- | --- |
 | A block streamed whole | The same announcement, descriptors and symbols, without the unsigned fields of version 3 |
-| Segments, seals, notices | Not sent. The peer fetches the block. |
-| Parts and deltas of 0.5.0 | Refused like any unwanted stream. The node fetches the block. |
+| Segments, notices | Not sent. The peer fetches the block. |
+| Parts, deltas and seals | The same as in 0.5.0 |
 | A header beyond 2,097,152 transactions or 512 MiB | Never sent or listed, because 0.5.0 bans its sender |
 
-A block of up to 40 MiB without a draft is streamed whole, so 32 MB cross every mixture at full speed. A producer that has a version 2 peer does
-not use its drafts for such a block. Version 3 allows 4,194,304 transactions and 1 GiB; block IDs and the header's format do not change.
+A block of up to 40 MiB without a draft is streamed whole, so 32 MB cross every mixture at full speed.
+Version 3 allows 4,194,304 transactions and 1 GiB; block IDs and the header's format do not change.
 
 ## Segments
 
-A **sequence** is a run of transactions that one producer sends in order, as **segments**. A draft is a sequence that starts early, and a large
-publish call is one that starts with the call. A **seal** turns sequences into a block. Parts, deltas and their admission rules are deleted.
+**Built,** with less new format than designed. `docs/protocol-drafts.md` has the result, and [segments.md](segments.md) the measurements.
 
-A segment has the form of a block, as a part does today, so that manifests, symbols, descriptors and statuses apply unchanged:
+| The design had | Built instead | Reason |
+| --- | --- | --- |
+| Flags, an index and a 24 B short-ID key in each segment | A part with `chain_id` 03, the list's size and its own offset | The receiver needs the size to reserve the range. The nonce is fresh for each call, so it can be the key. |
+| The seal as datagram type 6 | A delta without a remainder | It travels while the segments still do, so a faster flood gains nothing. Drafts still cross to 0.5.0. |
+| Pacing at the producer, and a flag to inherit subscriptions | The streams' order, and a window of three unsent segments | A relay knows the order from the headers. |
+| Urgent segments lose their priority after 5 s without a seal | Lists that yield no block are limited to 1,280 MiB per minute | A producer can spend as much on signed blocks, and a slow upload is not punished. |
 
-| Header field | Value |
-| --- | --- |
-| `chain_id` | `03`, then 31 zero bytes |
-| `height`, `producer_key`, `stream_key` | Those of the future block |
-| `parent_id` | The sequence's nonce. `draft_id`, computed from it as today, names the sequence. |
-| Count, bytes, root | Those of the segment's own transactions |
-| `extra` | Flags; varints `segment_index`, `first_index` and `list_offset`; 24 B `short_id_key`; the proof |
-| Signature | By `stream_key`, over `blockrelay/segment/v1` and the header's SHA-256 |
+Still open:
 
-| Flag | Meaning |
-| --- | --- |
-| 1 urgent | A publish call has begun. The segment, and the earlier ones of its sequence, have a block's priority. |
-| 2 inherits | The stream starts with the subscriptions that each link had for the previous segment. |
-| 4 layout | The contents are a seal's runs instead of transactions. |
-| 8 abandoned | The sequence ends without a block. The segment is empty. |
-| 16 by header | The proof is a block ID. Otherwise it is today's 64 B draft authorization. |
+- **Proof by header,** for a ledger that signs its own headers and gives no authorization. Such a block is streamed whole. Its header exists
+  before the list is read, so the seal could travel first and authorize the segments.
+- **The notice** that a producer's turn is near.
+- **The remainder of a drafted block** is one delta, however large it is.
 
-- **Proof by header** serves a ledger that signs its own headers and gives no authorization. Its header exists before the list is read, so the seal
-  travels first, and a segment waits for it as a symbol waits for its announcement.
-- **An empty segment 0 is the notice** that a producer's turn is near. It acts as a beacon, and replaces that producer's previous notice.
-- **`short_id_key` replaces the block ID as the key of the short IDs.** A producer keeps it for at most 3 s, and for a whole publish call. A receiver then
-  hashes its pool once per block; twelve scans cost 400 to 540 ms more. A key that lasted as long as a draft would let anyone grind collisions.
-- **`list_offset`** lets a receiver decode each segment at its final address in one reserved range, and write it at its final file offset.
-- **A segment has whole chunks of 256 transactions where it can,** and its chunk roots are then the block's. Boundaries at 2¹⁷ transactions would save only
-  4,700 hashes, and would forbid a small first and last segment, which decide the time before the first symbol and after the last. An unaligned
-  segment is valid, and costs the interior hashes again. Sizes are policy: 28 MB needs 1.10 times the missing bytes, and 3.5 MB needs 1.25.
-- **Each segment has its own demand,** because misses cluster: with half of them in the newest tenth, one estimate for all needs 5.2 times the bytes.
-- **Segments are sent in order,** and the next uses only the uplink that its predecessors leave idle. Twelve at once doubled t95.
-
-### The seal
-
-Datagram type 6 is flooded like an announcement, and repeated until it is acknowledged:
-
-```text
-signed header, varint age_ms, varint hop_count, varint sequence count (1 to 8),
-for each: 32 B draft_id, varint segment count, varint transaction count
-varint prefix_count, layout (0: in order; 1: in the last segment of the last sequence)
-Ed25519(stream_key, "blockrelay/seal/v1" || block_id || the fields from the sequence count on)
-```
-
-With layout 0 the block is the sequences' transactions in order, except that the last `prefix_count` come first. Layout 1 has the runs of today's delta, split
-into pieces of at most 4 MiB. A publish call appends what its drafts lack to the last of them, as urgent segments.
-
-Only the header is trusted. A block is verified against its root whatever its segments claim, and verified chunks of its segments go to the fetch if the seal
-is false or a segment is missing. Segments are admitted by producer and height alone, independently of readiness and saves. They count their bytes against the
-producer's one budget for blocks in progress. Urgent segments without a seal lose their priority after 5 s, and the sequence then counts as one failed block.
-
-A publish call that fails after its first segment has made those transactions public, as a draft does. It has signed no header and changed no state.
-
-### Rejected
-
-- **One status for all segments** would save control bytes, but replaces the whole planner. `inherits` gives the same routes. Revisit it if statuses exceed 2% of the bytes.
-- **An ordered manifest over one interleaved body** needs the header first, and leaves the whole decoding after the last symbol. It remains the second candidate, because
-  interleaving absorbs an outage: 1.08 times the missing bytes against 2.4.
+Rejected: **one status for all segments** would save control bytes, but replaces the whole planner. **An ordered manifest over one interleaved body** needs the
+header first, and leaves the whole decoding after the last symbol. It absorbs an outage better: 1.08 times the missing bytes against 2.4.
 
 ## Headers
 

@@ -42,21 +42,26 @@ JsonArray make_block_array(const std::vector<HeldBlock>& blocks) {
   return array;
 }
 
-/// Sets sealed_draft_id once it has sealed the request's draft.
-BlockBody receive_published_body(ApiRequest& request, const BlockId& parent_id,
-                                 std::optional<DraftId>& sealed_draft_id) {
-  request.relay.prepare_publication(parent_id);
+/// What a publish request has begun, and must undo if it fails.
+struct PublishProgress {
+  std::unique_ptr<Publication> publication;
+  std::optional<DraftId> sealed_draft_id;
+};
+
+BlockBody receive_published_body(ApiRequest& request, PublishProgress& progress,
+                                 const SegmentHandler& handle_segment) {
   const auto prefix_parameter = request.find_parameter("prefix_count");
-  if (!request.query.contains("draft") && !prefix_parameter) return receive_block_body(request);
+  if (!request.query.contains("draft") && !prefix_parameter)
+    return receive_block_body(request, handle_segment);
   const DraftId draft_id = parse_hex_array<32>("draft", request.get_parameter("draft"));
   const std::size_t prefix_count = parse_unsigned("prefix_count", prefix_parameter.value_or("0"));
   BlockBody remainder = receive_block_body(request);
   TransactionSequence draft = request.draft_seals.seal_draft(draft_id);
-  sealed_draft_id = draft_id;
+  progress.sealed_draft_id = draft_id;
   return concatenate_body(std::move(draft), std::move(remainder), prefix_count);
 }
 
-Block receive_unsigned_block(ApiRequest& request, std::optional<DraftId>& sealed_draft_id) {
+Block receive_unsigned_block(ApiRequest& request, PublishProgress& progress) {
   Header header{.parent_id = parse_hex_array<32>("parent", request.get_parameter("parent")),
                 .extra = parse_hex("extra", request.find_parameter("extra").value_or(""))};
   check_range("extra_length", header.extra.size(), 0, kMaxExtraBytes);
@@ -65,12 +70,14 @@ Block receive_unsigned_block(ApiRequest& request, std::optional<DraftId>& sealed
                  request.relay.find_producer_key()) {
     throw ConflictError(fmt::format("the node does not sign with producer_key={}", *key));
   }
-  BlockBody body = receive_published_body(request, header.parent_id, sealed_draft_id);
+  progress.publication = request.relay.prepare_publication(header.parent_id);
+  BlockBody body =
+      receive_published_body(request, progress, progress.publication->get_segment_handler());
   set_header_commitment(header, body);
   return {request.relay.complete_header(header), std::move(body)};
 }
 
-Block receive_signed_block(ApiRequest& request, std::optional<DraftId>& sealed_draft_id) {
+Block receive_signed_block(ApiRequest& request, PublishProgress& progress) {
   if (request.query.contains("parent") || request.query.contains("extra") ||
       request.query.contains("producer_key")) {
     throw InputError(
@@ -87,7 +94,9 @@ Block receive_signed_block(ApiRequest& request, std::optional<DraftId>& sealed_d
     throw InputError(
         fmt::format("header of {} bytes is malformed: {}", header_bytes.size(), error.what()));
   }
-  BlockBody body = receive_published_body(request, signed_header.header.parent_id, sealed_draft_id);
+  progress.publication = request.relay.prepare_publication(signed_header.header.parent_id);
+  // A segment needs an authorization by the producer key, which only the ledger has.
+  BlockBody body = receive_published_body(request, progress, /*handle_segment=*/{});
   return {std::move(signed_header), std::move(body)};
 }
 
@@ -116,17 +125,17 @@ HeldBlock wait_for_requested_block(ApiRequest& request) {
 void handle_publish_block(ApiRequest& request) {
   const TimePoint start_time = std::chrono::steady_clock::now();
   const bool is_signed = request.query.contains("header") || request.query.contains("signature");
-  std::optional<DraftId> sealed_draft_id;
+  PublishProgress progress;
   std::shared_ptr<Block> block;
   PublishResult result;
   try {
-    block = std::make_shared<Block>(is_signed ? receive_signed_block(request, sealed_draft_id)
-                                              : receive_unsigned_block(request, sealed_draft_id));
+    block = std::make_shared<Block>(is_signed ? receive_signed_block(request, progress)
+                                              : receive_unsigned_block(request, progress));
     block->publish_time = start_time;
     result = request.relay.publish_block(block);
   } catch (const InputError&) {
     // A 4xx status changes nothing. After any other failure, peers may have the block.
-    if (sealed_draft_id) request.draft_seals.remove_seal(*sealed_draft_id);
+    if (progress.sealed_draft_id) request.draft_seals.remove_seal(*progress.sealed_draft_id);
     throw;
   }
   JsonObject object = make_block_object(*block, result.state);

@@ -15,8 +15,9 @@ constexpr std::size_t kMaxHandleListBytes =
     sizeof(std::uint32_t) + kMaxTransactionCount * sizeof(PoolHandle) + kMaxListBytes;
 
 /// Reads the rest of the body, which has at most max_bytes.
-BlockBody receive_transaction_list(HttpExchange& exchange, std::size_t max_bytes) {
-  BlockBodyBuilder builder(max_bytes);
+BlockBody receive_transaction_list(HttpExchange& exchange, std::size_t max_bytes,
+                                   const SegmentHandler& handle_segment = {}) {
+  BlockBodyBuilder builder(max_bytes, handle_segment);
   while (true) {
     const MutableByteSpan output = builder.get_writable_bytes();
     const std::size_t byte_count =
@@ -28,7 +29,7 @@ BlockBody receive_transaction_list(HttpExchange& exchange, std::size_t max_bytes
   }
 }
 
-BlockBody receive_handle_list(ApiRequest& request) {
+BlockBody receive_handle_list(ApiRequest& request, const SegmentHandler& handle_segment) {
   HttpExchange& exchange = request.exchange;
   request.get_parameter("pool_epoch");
   const std::size_t max_body_bytes = exchange.accept_body(kMaxHandleListBytes);
@@ -47,7 +48,7 @@ BlockBody receive_handle_list(ApiRequest& request) {
   check_pool_epoch(request);
   return resolve_handle_list(request.relay.get_pool(),
                              {reinterpret_cast<const PoolHandle*>(handles.bytes.data()), count},
-                             transactions);
+                             transactions, handle_segment);
 }
 
 }  // namespace
@@ -70,10 +71,10 @@ void check_pool_epoch(const ApiRequest& request) {
                               quote_text(epoch), current_epoch));
 }
 
-BlockBody receive_block_body(ApiRequest& request) {
-  if (has_handle_format(request)) return receive_handle_list(request);
-  BlockBody body =
-      receive_transaction_list(request.exchange, request.exchange.accept_body(kMaxListBytes));
+BlockBody receive_block_body(ApiRequest& request, const SegmentHandler& handle_segment) {
+  if (has_handle_format(request)) return receive_handle_list(request, handle_segment);
+  BlockBody body = receive_transaction_list(
+      request.exchange, request.exchange.accept_body(kMaxListBytes), handle_segment);
   check_pool_epoch(request);
   return body;
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/api_request.h"
-#include "block/block.h"
+#include "block/list_segment.h"
 
 namespace blockrelay {
 
@@ -13,6 +13,6 @@ bool has_handle_format(const ApiRequest& request);
 void check_pool_epoch(const ApiRequest& request);
 
 /// Reads a transaction list, and hashes it meanwhile; or reads and resolves a handle list.
-BlockBody receive_block_body(ApiRequest& request);
+BlockBody receive_block_body(ApiRequest& request, const SegmentHandler& handle_segment = {});
 
 }  // namespace blockrelay

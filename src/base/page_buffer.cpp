@@ -6,6 +6,7 @@
 #include <bit>
 #include <new>
 
+#include "base/check.h"
 #include "base/mapping_cache.h"
 #include "base/memory_reservation.h"
 #include "base/page_arena.h"
@@ -66,6 +67,7 @@ PageBuffer PageBuffer::allocate_recycled(std::size_t byte_count) {
 }
 
 PageBuffer::~PageBuffer() {
+  if (owner_) return;
   if (is_recycled_) {
     release_pages(data(), size());
   } else if (!bytes_.empty()) {
@@ -77,8 +79,8 @@ void PageBuffer::grow_capacity(std::size_t min_bytes, std::size_t max_bytes) {
   if (size() >= std::min(min_bytes, max_bytes)) return;
   const std::size_t byte_count =
       std::min(max_bytes, std::bit_ceil(std::max(min_bytes, kMinGrownBytes)));
-  if (void* address =
-          is_recycled_ || bytes_.empty() ? nullptr : try_remap_pages(bytes_, byte_count)) {
+  const bool is_remappable = !is_recycled_ && !owner_ && !bytes_.empty();
+  if (void* address = is_remappable ? try_remap_pages(bytes_, byte_count) : nullptr) {
     bytes_ = {static_cast<std::uint8_t*>(address), byte_count};
   } else {
     PageBuffer grown;
@@ -93,6 +95,26 @@ void PageBuffer::grow_capacity(std::size_t min_bytes, std::size_t max_bytes) {
 
 void PageBuffer::clear_page_remainder(std::size_t offset) const {
   std::fill_n(data() + offset, -offset % kPageBytes, 0);
+}
+
+PageBuffer PageBuffer::share_range(std::size_t offset, std::size_t byte_count) {
+  BLOCKRELAY_CHECK(offset <= size() && byte_count <= size() - offset);
+  if (!owner_) {
+    const auto owner = std::make_shared<PageBuffer>();
+    owner->bytes_ = bytes_;
+    owner->is_recycled_ = is_recycled_;
+    owner_ = owner;
+  }
+  PageBuffer range = share_whole();
+  range.bytes_ = bytes_.subspan(offset, byte_count);
+  return range;
+}
+
+PageBuffer PageBuffer::share_whole() const {
+  PageBuffer whole;
+  whole.owner_ = owner_;
+  if (owner_) whole.bytes_ = owner_->bytes_;
+  return whole;
 }
 
 SharedBytes read_into_pages(std::size_t max_bytes,

@@ -25,6 +25,7 @@ class PageBuffer {
   PageBuffer& operator=(PageBuffer&& other) noexcept {
     std::swap(bytes_, other.bytes_);
     std::swap(is_recycled_, other.is_recycled_);
+    std::swap(owner_, other.owner_);
     return *this;
   }
   ~PageBuffer();
@@ -44,9 +45,17 @@ class PageBuffer {
   /// Zeroes the bytes from offset, which is at most size(), to the next page boundary.
   void clear_page_remainder(std::size_t offset) const;
 
+  /// Returns a part of this buffer, which keeps all of its memory allocated. Only a part that is
+  /// the whole buffer has its alignment and its zeros. Other threads may call data() and size().
+  PageBuffer share_range(std::size_t offset, std::size_t byte_count);
+  /// Returns the buffer of which this one is a range, or an empty one.
+  PageBuffer share_whole() const;
+
  private:
   MutableByteSpan bytes_;
   bool is_recycled_ = false;
+  /// If set, it releases the memory instead of this object.
+  std::shared_ptr<const PageBuffer> owner_;
 };
 
 /// Calls read_bytes until it returns 0, with the unused part of a buffer that grows with the input.

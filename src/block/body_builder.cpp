@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <optional>
 #include <system_error>
 #include <thread>
 
@@ -131,10 +132,19 @@ struct BlockBodyBuilder::State {
     return ready_count;
   }
 
+  void hash_transactions(std::span<const std::uint32_t> offsets) {
+    const auto hash_until = [&](std::size_t end_index) {
+      if (end_index > body.transaction_ids.size())
+        hash_new_transactions(body, offsets.first(end_index + 1));
+    };
+    if (cutter) cutter->cut_segments(body, offsets, hash_until);
+    hash_until(offsets.size() - 1);
+  }
+
   void hash_until_stopped(const std::uint32_t* offsets) {
     try {
       for (std::size_t count; (count = wait_for_ready_count()) != kStopHashing;) {
-        hash_new_transactions(body, {offsets, count + 1});
+        hash_transactions({offsets, count + 1});
       }
     } catch (const std::bad_alloc&) {
       has_allocation_failed = true;
@@ -160,6 +170,7 @@ struct BlockBodyBuilder::State {
           PageBuffer::allocate_recycled(get_next_capacity(list_bytes, max_list_bytes));
       std::copy_n(body.buffer.data(), list_bytes, buffer.data());
       body.buffer = std::move(buffer);
+      if (body.buffer.size() == max_list_bytes) cutter.emplace(handle_segment, max_list_bytes);
       if (body.buffer.size() >= kMinPopulatedListBytes)
         populate_thread = try_start_thread<std::jthread>(populate_pages, body.buffer.get_span());
     }
@@ -176,6 +187,9 @@ struct BlockBodyBuilder::State {
   BlockBody body;
   std::size_t list_bytes = 0;
   std::size_t max_list_bytes = 0;
+  SegmentHandler handle_segment;
+  /// Exists once the list has its final size and address.
+  std::optional<SegmentCutter> cutter;
   /// The number of transactions that hash_thread may hash, or kStopHashing.
   std::size_t ready_count = 0;
   /// Set by hash_thread, which then ends.
@@ -186,7 +200,9 @@ struct BlockBodyBuilder::State {
   std::jthread populate_thread;
 };
 
-BlockBodyBuilder::BlockBodyBuilder(std::size_t max_list_bytes) : state_(std::make_unique<State>()) {
+BlockBodyBuilder::BlockBodyBuilder(std::size_t max_list_bytes, SegmentHandler handle_segment)
+    : state_(std::make_unique<State>()) {
+  state_->handle_segment = std::move(handle_segment);
   state_->max_list_bytes = check_range("list_bytes", max_list_bytes, 0, kMaxListBytes);
   state_->grow_buffer();
 }
@@ -225,7 +241,8 @@ BlockBody BlockBodyBuilder::finish() {
   BlockBody& body = state_->body;
   check_list_complete(state_->get_committed_bytes(), body.offsets);
   body.buffer.clear_page_remainder(state_->list_bytes);
-  hash_new_transactions(body, body.offsets);
+  if (!state_->cutter) state_->cutter.emplace(state_->handle_segment, state_->list_bytes);
+  state_->hash_transactions(body.offsets);
   return std::move(body);
 }
 

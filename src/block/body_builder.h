@@ -1,7 +1,7 @@
 // Construction and verification of a BlockBody.
 #pragma once
 
-#include "block/block.h"
+#include "block/list_segment.h"
 
 namespace blockrelay {
 
@@ -12,8 +12,10 @@ namespace blockrelay {
 class BlockBodyBuilder {
  public:
   /// max_list_bytes is the list's size if known. The buffer grows with the committed bytes.
-  /// Throws InputError if max_list_bytes exceeds kMaxListBytes.
-  explicit BlockBodyBuilder(std::size_t max_list_bytes = kMaxListBytes);
+  /// Throws InputError if max_list_bytes exceeds kMaxListBytes. handle_segment receives each
+  /// segment as soon as it is hashed, but those of a list of unknown size only in finish.
+  explicit BlockBodyBuilder(std::size_t max_list_bytes = kMaxListBytes,
+                            SegmentHandler handle_segment = {});
   BlockBodyBuilder(BlockBodyBuilder&&) noexcept;
   BlockBodyBuilder& operator=(BlockBodyBuilder&&) noexcept;
   ~BlockBodyBuilder();

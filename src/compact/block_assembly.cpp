@@ -112,7 +112,7 @@ JobAssembly::~JobAssembly() {
   // Unmapping the buffers takes milliseconds, so a job does it unless that needs too much memory.
   try_allocating([this] {
     auto memory = std::tuple(std::move(worker_), std::move(symbols_), std::move(input_),
-                             std::move(snapshots_));
+                             std::move(snapshots_), std::move(context_.segment));
     auto owner = std::make_shared<std::optional<decltype(memory)>>(std::move(memory));
     context_.job_runner->submit_job({.kind = JobKind::kVerifyChunks,
                                      .run = [owner] { owner->reset(); },
@@ -196,6 +196,7 @@ void JobAssembly::start_step_if_needed() {
   if (!input_.manifest_symbols.empty() || !input_.short_ids.empty() || !input_.id_sample.empty()) {
     input_.pool = std::make_shared<PoolSnapshot>(context_.get_known_transactions());
   }
+  input_.segment = context_.segment;
 
   struct Step {
     std::shared_ptr<Worker> worker;
@@ -224,7 +225,9 @@ void JobAssembly::start_step_if_needed() {
 
 Job JobAssembly::classify_step() const {
   const std::size_t list_bytes = get_header().header.get_list_bytes();
-  const std::size_t pool_bytes = input_.pool ? count_entries(*input_.pool) * kScannedEntryBytes : 0;
+  // Only the first segment of a list scans the pool.
+  const bool scans_pool = input_.pool && context_.segment.list_offset == 0;
+  const std::size_t pool_bytes = scans_pool ? count_entries(*input_.pool) * kScannedEntryBytes : 0;
   if (!input_.manifest_symbols.empty()) return {JobKind::kMatchPool, list_bytes + pool_bytes};
   // The first job's byte_count has already covered adding and gathering the matches.
   if (!input_.check_symbols.empty()) return {JobKind::kMatchPool, list_bytes / 16};

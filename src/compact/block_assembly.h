@@ -105,6 +105,14 @@ class BlockAssembly : public SymbolSink {
                                 ChunkContents contents) = 0;
 };
 
+class SegmentGroup;
+
+/// Identifies a segment's share of its group. group is null for any other object.
+struct SegmentContext {
+  std::shared_ptr<SegmentGroup> group;
+  std::size_t list_offset = 0;
+};
+
 struct AssemblyContext {
   /// Must outlive the assembly, whose destructor submits a job that frees its memory.
   JobRunner* job_runner = nullptr;
@@ -116,6 +124,7 @@ struct AssemblyContext {
   /// returns false, the assembly only queues symbols until resume_match. It must not call the
   /// assembly.
   std::function<bool()> reserve_memory;
+  SegmentContext segment;
 };
 
 /// The simulator substitutes a cost model for create_block_assembly.

@@ -17,20 +17,15 @@ constexpr std::size_t kChunksPerGatherTask = 40;
   if (!chunk.get_present_mask()[index]) return;
   const ByteSpan& transaction = chunk.get_transaction(index);
   prefetch_line(&transaction, kScanPrefetchBytes);
-  const std::size_t skipped_bytes =
-      reinterpret_cast<std::uintptr_t>(transaction.data()) % kCacheLineBytes;
-  for (std::size_t offset = 0;
-       offset < skipped_bytes + std::min(transaction.size(), kScanPrefetchBytes);
-       offset += kCacheLineBytes) {
-    prefetch_line(transaction.data(), offset);
-  }
+  prefetch_bytes(transaction.data(), transaction.size());
 }
 
 }  // namespace
 
-BlockGatherer::BlockGatherer(PartialBlock& partial_block, std::span<const std::uint32_t> lengths)
+BlockGatherer::BlockGatherer(PartialBlock& partial_block, std::span<const std::uint32_t> lengths,
+                             PageBuffer list)
     : partial_block_(&partial_block),
-      block_(std::make_shared<Block>(Block{partial_block.get_header()})),
+      block_(std::make_shared<Block>(Block{partial_block.get_header(), {std::move(list)}})),
       gathered_masks_(partial_block.get_chunks().size()) {
   BlockBody& body = block_->body;
   body.offsets.resize(lengths.size() + 1);
@@ -38,11 +33,12 @@ BlockGatherer::BlockGatherer(PartialBlock& partial_block, std::span<const std::u
   for (std::size_t index = 0; index < lengths.size(); ++index) {
     body.offsets[index + 1] = offset += kLengthPrefixBytes + lengths[index];
   }
+  BLOCKRELAY_CHECK(body.buffer.size() == 0 || body.buffer.size() == offset);
 }
 
 bool BlockGatherer::gather_transactions() {
   BlockBody& body = block_->body;
-  if (!has_length_prefixes_) body.buffer = PageBuffer::allocate_recycled(body.offsets.back());
+  if (body.buffer.size() == 0) body.buffer = PageBuffer::allocate_recycled(body.offsets.back());
   const std::size_t chunk_count = gathered_masks_.size();
   std::size_t remaining_count = body.get_transaction_count();
   const std::size_t mean_bytes = body.buffer.size() / std::max<std::size_t>(1, remaining_count);

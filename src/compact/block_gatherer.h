@@ -10,8 +10,9 @@ namespace blockrelay {
 class BlockGatherer {
  public:
   /// Lays out the list for transactions of the given lengths. partial_block must outlive this
-  /// object.
-  BlockGatherer(PartialBlock& partial_block, std::span<const std::uint32_t> lengths);
+  /// object. list is the memory for exactly that layout, or empty to allocate it on first use.
+  BlockGatherer(PartialBlock& partial_block, std::span<const std::uint32_t> lengths,
+                PageBuffer list = {});
 
   /// Writes every length prefix, and every present transaction. Returns false
   /// if a transaction's length contradicts the layout.

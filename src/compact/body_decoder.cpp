@@ -30,9 +30,9 @@ void prepare_for_symbols(Decoder& decoder, std::span<IndexedSymbol> symbols,
       std::max(min_index_limit, used_count == 0 ? 0 : symbols[used_count - 1].index + 1));
 }
 
-BodyDecoder::BodyDecoder(PartialBlock& partial_block)
+BodyDecoder::BodyDecoder(PartialBlock& partial_block, PageBuffer list)
     : partial_block_(partial_block),
-      gatherer_(partial_block, partial_block.get_manifest()->lengths) {}
+      gatherer_(partial_block, partial_block.get_manifest()->lengths, std::move(list)) {}
 
 void BodyDecoder::update_erasures() {
   gatherer_.invalidate_removed_transactions();

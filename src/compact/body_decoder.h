@@ -20,8 +20,8 @@ constexpr bool is_partial_list_useful(std::size_t required_count, std::size_t li
 /// whenever the partial block changes. Thread safety: one job at a time.
 class BodyDecoder {
  public:
-  /// partial_block has a manifest, and must outlive this object.
-  explicit BodyDecoder(PartialBlock& partial_block);
+  /// partial_block has a manifest, and must outlive this object. See BlockGatherer for list.
+  BodyDecoder(PartialBlock& partial_block, PageBuffer list);
 
   /// Must follow every change that others make to the partial block.
   void update_erasures();

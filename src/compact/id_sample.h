@@ -20,4 +20,16 @@ std::size_t count_known_sampled_ids(const PoolSnapshot& pool, ByteSpan sample);
 /// Returns the share of the block's bytes that pool lacks. sample has at least one entry.
 double estimate_miss_fraction(const PoolSnapshot& pool, ByteSpan sample);
 
+/// Answers any number of samples after one scan of the pool, from 2 MiB.
+class SampledIdSet {
+ public:
+  explicit SampledIdSet(const PoolSnapshot& pool);
+  double estimate_miss_fraction(ByteSpan sample) const;
+
+ private:
+  std::size_t entry_count_;
+  /// One bit for each prefix of kSampledIdBytes.
+  RecycledVector<std::uint64_t> words_;
+};
+
 }  // namespace blockrelay

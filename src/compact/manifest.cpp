@@ -128,12 +128,12 @@ Bytes serialize_manifest(const Block& block, const ShortIdFormat& format,
 Manifest parse_manifest(const SignedHeader& signed_header, ByteSpan bytes) {
   const Header& header = signed_header.header;
   WireReader reader(bytes);
-  Manifest manifest{.format = {signed_header.block_id}};
   const auto format_byte = reader.read_integer<std::uint8_t>("short_id_bits");
-  manifest.format.is_checked = (format_byte & kCheckedFormatFlag) != 0;
-  manifest.format.bit_count = check_range(
-      "short_id_bits", format_byte & ~kCheckedFormatFlag,
-      manifest.format.is_checked ? kMinCheckedShortIdBits : kMinShortIdBits, kMaxShortIdBits);
+  const bool is_checked = (format_byte & kCheckedFormatFlag) != 0;
+  const unsigned bit_count =
+      check_range("short_id_bits", format_byte & ~kCheckedFormatFlag,
+                  is_checked ? kMinCheckedShortIdBits : kMinShortIdBits, kMaxShortIdBits);
+  Manifest manifest{make_short_id_format(signed_header, bit_count, is_checked)};
   manifest.chunk_roots = read_chunk_roots(reader, header);
   WireWriter(manifest.check_elements)
       .write_bytes(

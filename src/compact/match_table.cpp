@@ -7,15 +7,14 @@ namespace {
 
 /// The low bits of a bucket, of which each key sets one. They reject 93% of an unrelated pool.
 constexpr unsigned kFilterBitCount = 8;
-static_assert(kMaxTransactionCount <= UINT32_MAX >> kFilterBitCount);
-/// A key is short_id + (length << kKeyLengthShift). It is exact for short IDs of up to 41 bits.
-constexpr unsigned kKeyLengthShift = std::countl_zero(std::uint64_t{kMaxTransactionBytes});
+static_assert(MatchTable::kMaxKeyCount <= UINT32_MAX >> kFilterBitCount);
+static_assert(kMaxTransactionCount <= MatchTable::kMaxKeyCount);
 
 /// A hash table with chaining, of 12 to 16 bytes for each key. Lookups run as passes over many
 /// keys, whose iterations are independent and do not branch; see journal/reconstruction-passes.md.
 class ChainedTable final : public MatchTable {
  public:
-  ChainedTable(std::span<const std::uint64_t> short_ids, std::span<const std::uint32_t> lengths);
+  ChainedTable(UninitializedVector<std::uint64_t> keys, bool has_lengths);
 
   std::vector<PoolHit> find_hits(const PoolSegment& segment, std::uint32_t first_entry_index,
                                  std::span<const std::uint64_t> entry_short_ids) const override;
@@ -47,17 +46,14 @@ class ChainedTable final : public MatchTable {
   Repetitions repetitions_;
 };
 
-ChainedTable::ChainedTable(std::span<const std::uint64_t> short_ids,
-                           std::span<const std::uint32_t> lengths)
-    : length_multiplier_(lengths.empty() ? 0 : multiplier_ << kKeyLengthShift),
-      buckets_(std::bit_ceil(short_ids.size() + 2)),
-      nodes_(short_ids.size()) {
+ChainedTable::ChainedTable(UninitializedVector<std::uint64_t> keys, bool has_lengths)
+    : length_multiplier_(has_lengths ? multiplier_ << kKeyLengthShift : 0),
+      buckets_(std::bit_ceil(keys.size() + 2)),
+      nodes_(std::move(keys)) {
   const HashFormat format = format_;
   const std::span nodes = nodes_;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    nodes[index] = short_ids[index] * multiplier_ +
-                   (lengths.empty() ? 0 : lengths[index] * length_multiplier_);
-  }
+  const std::uint64_t multiplier = multiplier_;
+  for (std::uint64_t& node : nodes) node *= multiplier;
   for (std::uint32_t index = 0; index < nodes.size(); ++index) {
     if (index + kLookupPrefetchDistance < nodes.size()) {
       __builtin_prefetch(&buckets_[format.get_high_bits(nodes[index + kLookupPrefetchDistance])]);
@@ -144,7 +140,15 @@ std::vector<PoolHit> ChainedTable::find_hits(const PoolSegment& segment,
 
 std::unique_ptr<MatchTable> create_match_table(std::span<const std::uint64_t> short_ids,
                                                std::span<const std::uint32_t> lengths) {
-  return std::make_unique<ChainedTable>(short_ids, lengths);
+  UninitializedVector<std::uint64_t> keys(short_ids.size());
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    keys[index] = MatchTable::make_key(short_ids[index], lengths.empty() ? 0 : lengths[index]);
+  }
+  return std::make_unique<ChainedTable>(std::move(keys), !lengths.empty());
+}
+
+std::unique_ptr<MatchTable> create_match_table(UninitializedVector<std::uint64_t> keys) {
+  return std::make_unique<ChainedTable>(std::move(keys), /*has_lengths=*/true);
 }
 
 }  // namespace blockrelay

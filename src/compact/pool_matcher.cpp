@@ -42,22 +42,22 @@ std::vector<std::uint64_t> compute_entry_short_ids(const ShortIdFormat format,
   return short_ids;
 }
 
-/// The transaction at index already has a candidate.
-[[gnu::noinline]] void add_further_candidate(MatchCandidates& result, const PoolSnapshot& pool,
-                                             const ShortIdFormat& format, std::uint32_t index,
-                                             PoolMatch candidate) {
-  PoolMatch& match = result.matches[index];
+}  // namespace
+
+[[gnu::noinline]] void MatchCandidates::add_further_candidate(const PoolSnapshot& pool,
+                                                              const ShortIdFormat& format,
+                                                              std::uint32_t index,
+                                                              PoolMatch candidate) {
+  PoolMatch& match = matches[index];
   if (match.is_found()) {
     if (match.get_id(pool) == candidate.get_id(pool)) return;
-    if (format.is_checked) result.alternatives.push_back({.ambiguity_id = index, .match = match});
+    if (format.is_checked) alternatives.push_back({.ambiguity_id = index, .match = match});
     match = {PoolMatch::kAmbiguous, index};
   }
-  if (format.is_checked) result.alternatives.push_back({.ambiguity_id = index, .match = candidate});
+  if (format.is_checked) alternatives.push_back({.ambiguity_id = index, .match = candidate});
 }
 
-/// Also sets the check values. Different transactions with equal keys remain ambiguous.
-void sort_alternatives(std::span<MatchCandidates::Alternative> alternatives,
-                       const PoolSnapshot& pool, const BlockId& block_id) {
+void MatchCandidates::sort_alternatives(const PoolSnapshot& pool, const BlockId& block_id) {
   std::vector<Hash> ids(alternatives.size());
   for (std::size_t index = 0; index < ids.size(); ++index)
     ids[index] = alternatives[index].match.get_id(pool);
@@ -74,8 +74,6 @@ void sort_alternatives(std::span<MatchCandidates::Alternative> alternatives,
     }
   }
 }
-
-}  // namespace
 
 PoolMatch MatchCandidates::find_alternative(std::size_t transaction_index,
                                             std::uint16_t check_value) const {
@@ -112,14 +110,14 @@ MatchCandidates match_pool(const PoolSnapshot& pool, const ShortIdFormat& format
           if (result.matches[transaction_index].segment_index == PoolMatch::kAbsent) [[likely]] {
             result.matches[transaction_index] = candidate;
           } else {
-            add_further_candidate(result, pool, format, transaction_index, candidate);
+            result.add_further_candidate(pool, format, transaction_index, candidate);
           }
         }
       });
   for (const auto& [index, earlier_index] : table->get_repetitions()) {
     result.matches[index] = result.matches[earlier_index];
   }
-  sort_alternatives(result.alternatives, pool, format.block_id);
+  result.sort_alternatives(pool, format.block_id);
   return result;
 }
 

@@ -41,6 +41,11 @@ struct MatchCandidates {
 
   /// Returns the alternative with check_value of an ambiguous match, or a miss.
   PoolMatch find_alternative(std::size_t transaction_index, std::uint16_t check_value) const;
+  /// The transaction at index already has a candidate.
+  void add_further_candidate(const PoolSnapshot& pool, const ShortIdFormat& format,
+                             std::uint32_t index, PoolMatch candidate);
+  /// Also sets the check values. Different transactions with equal keys remain ambiguous.
+  void sort_alternatives(const PoolSnapshot& pool, const BlockId& block_id);
 };
 
 /// The pool's entries for a sequence of matches. A miss has an empty transaction and a zero ID.

@@ -5,6 +5,7 @@
 #include "block/merkle.h"
 #include "compact/id_sample.h"
 #include "compact/match_checker.h"
+#include "compact/segment_group.h"
 
 namespace blockrelay {
 namespace {
@@ -50,7 +51,10 @@ class PartialBlockReconstructor final : public Reconstructor {
 
 StepResult PartialBlockReconstructor::run_step(StepInput input) {
   if (!input.id_sample.empty()) {
-    stream_.sampled_miss_fraction = estimate_miss_fraction(*input.pool, input.id_sample);
+    stream_.sampled_miss_fraction =
+        input.segment.group
+            ? input.segment.group->estimate_miss_fraction(*input.pool, input.id_sample)
+            : estimate_miss_fraction(*input.pool, input.id_sample);
   }
   if (!partial_block_) {
     const bool has_only_sample = !input.id_sample.empty() && input.chunk_roots.empty() &&
@@ -110,8 +114,13 @@ void PartialBlockReconstructor::decode_manifest(StepInput& input) {
   }
   stream_.object = StreamObject::kBody;
   const Manifest& manifest = *partial_block_->get_manifest();
+  const ShortIdIndex* index =
+      input.segment.group ? input.segment.group->find_index(input.pool, manifest.format) : nullptr;
+  if (index != nullptr) input.pool = index->get_pool();
   MatchCandidates candidates =
-      match_pool(*input.pool, manifest.format, manifest.short_ids, manifest.lengths);
+      index != nullptr
+          ? index->match_manifest(manifest.format, manifest.short_ids, manifest.lengths)
+          : match_pool(*input.pool, manifest.format, manifest.short_ids, manifest.lengths);
   if (!manifest.format.is_checked) {
     return partial_block_->add_block_matches(
         select_matched_segments(*input.pool, candidates.matches),
@@ -143,9 +152,15 @@ void PartialBlockReconstructor::check_matches(const StepInput& input) {
 void PartialBlockReconstructor::decode_body(StepInput& input, bool has_kept_all,
                                             StepResult& result) {
   const bool is_first_call = !body_decoder_;
-  if (is_first_call) body_decoder_.emplace(*partial_block_);
+  const auto& [group, list_offset] = input.segment;
+  if (is_first_call) {
+    const std::size_t list_bytes = signed_header_.header.get_list_bytes();
+    body_decoder_.emplace(*partial_block_,
+                          group ? group->share_range(list_offset, list_bytes) : PageBuffer());
+  }
   body_decoder_->update_erasures();
-  if (is_first_call) result.partial_list = body_decoder_->share_partial_list();
+  // A segment is written once it is verified.
+  if (is_first_call && !group) result.partial_list = body_decoder_->share_partial_list();
   body_decoder_->add_symbols(std::move(input.body_symbols));
   if (input.decodes_body && has_kept_all) body_decoder_->decode_symbols();
   stream_.required_count = body_decoder_->get_required_count();

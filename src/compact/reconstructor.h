@@ -20,6 +20,7 @@ struct StepInput {
   std::vector<FetchedTransactions> transactions;
   /// Set if there are manifest symbols, short IDs or an ID sample.
   std::shared_ptr<const PoolSnapshot> pool;
+  SegmentContext segment;
 };
 
 struct StreamProgress {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "block/list_segment.h"
 #include "compact/check_code.h"
 #include "crypto/keyed_hash.h"
 
@@ -40,6 +41,13 @@ unsigned round_up_width(double value_count, unsigned min_bit_count) {
 
 }  // namespace
 
+ShortIdFormat make_short_id_format(const SignedHeader& header, unsigned bit_count,
+                                   bool is_checked) {
+  ShortIdFormat format{header.block_id, bit_count, is_checked};
+  if (is_segment(header.header)) format.shared_key = header.header.parent_id;
+  return format;
+}
+
 double get_equal_length_probability(const BlockBody& body) {
   const std::size_t count = body.get_transaction_count();
   std::array<std::uint32_t, kLengthBucketCount> histogram{};
@@ -73,8 +81,9 @@ ShortIdFormat choose_short_id_format(const Block& block, std::size_t pool_transa
   const double max_share =
       std::min(kMaxAmbiguousShare,
                std::ldexp(kMaxFalseMatchProbability, kCheckValueBits) / (kAssumedMissRate * count));
-  return {block.block_id, round_up_width(equal_length_count / max_share, kMinCheckedShortIdBits),
-          /*is_checked=*/true};
+  return make_short_id_format(
+      block, round_up_width(equal_length_count / max_share, kMinCheckedShortIdBits),
+      /*is_checked=*/true);
 }
 
 std::vector<std::uint64_t> compute_short_ids(const ShortIdFormat& format,

@@ -1,6 +1,8 @@
 // Short IDs: truncated keyed hashes of transaction IDs.
 #pragma once
 
+#include <optional>
+
 #include "pool/pool_snapshot.h"
 
 namespace blockrelay {
@@ -16,7 +18,13 @@ struct ShortIdFormat {
   unsigned bit_count = kMaxShortIdBits;
   /// Check values (check_code.h) cover the whole ID, so the short ID hashes only its first 8 bytes.
   bool is_checked = false;
+  /// Replaces block_id as the key of checked short IDs. The segments of a list share their nonce,
+  /// which becomes known only with the first of them.
+  std::optional<Hash> shared_key;
 };
+
+/// Returns the format of an object's manifest.
+ShortIdFormat make_short_id_format(const SignedHeader& header, unsigned bit_count, bool is_checked);
 
 /// Returns the lowest width at which a node with a large pool has a false match in body with a
 /// probability below 0.5%. A match needs an equal length too, so diverse lengths save bits.
@@ -27,11 +35,12 @@ ShortIdFormat choose_short_id_format(const Block& block, std::size_t pool_transa
 /// Returns the probability that two random transactions of body have the same length.
 double get_equal_length_probability(const BlockBody& body);
 
-/// Multiply-shift hashing, with bytes 16 to 23 of the block ID as the odd multiplier.
+/// Multiply-shift hashing, with bytes 16 to 23 of the key as the odd multiplier.
 inline std::uint64_t compute_checked_short_id(const ShortIdFormat& format,
                                               std::uint64_t id_prefix) {
   std::uint64_t multiplier = 0;
-  std::memcpy(&multiplier, &format.block_id[16], sizeof(multiplier));
+  std::memcpy(&multiplier, &(format.shared_key ? *format.shared_key : format.block_id)[16],
+              sizeof(multiplier));
   return id_prefix * (multiplier | 1) >> (64 - format.bit_count);
 }
 

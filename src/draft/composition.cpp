@@ -27,10 +27,26 @@ struct CopyTask {
 
 void run_copy_task(const CopyTask& task, BlockBody& body) {
   std::size_t index = task.first_index, offset = task.list_offset;
+  std::size_t root_count = index / kChunkTransactionCount;
+  const auto hash_chunks = [&](std::size_t end_chunk_index) {
+    for (; root_count < end_chunk_index; ++root_count) {
+      body.chunk_roots[root_count] =
+          compute_merkle_root({&body.transaction_ids[root_count * kChunkTransactionCount],
+                               get_chunk_transaction_count(index, root_count)});
+    }
+  };
   for (const auto& [source, begin, end] : task.slices) {
+    if (index % kChunkTransactionCount == 0 && begin % kChunkTransactionCount == 0) {
+      hash_chunks(index / kChunkTransactionCount);
+      const std::size_t chunk_count = (end - begin) / kChunkTransactionCount;
+      std::copy_n(&source->chunk_roots[begin / kChunkTransactionCount], chunk_count,
+                  &body.chunk_roots[std::exchange(root_count, root_count + chunk_count)]);
+    }
     const std::size_t source_offset = source->offsets[begin];
     const std::size_t byte_count = source->offsets[end] - source_offset;
-    std::copy_n(source->buffer.data() + source_offset, byte_count, body.buffer.data() + offset);
+    const std::uint8_t* const bytes = source->buffer.data() + source_offset;
+    if (bytes != body.buffer.data() + offset)
+      std::copy_n(bytes, byte_count, body.buffer.data() + offset);
     std::copy_n(&source->transaction_ids[begin], end - begin, &body.transaction_ids[index]);
     for (std::size_t source_index = begin; source_index < end; ++source_index) {
       body.offsets[++index] =
@@ -38,12 +54,23 @@ void run_copy_task(const CopyTask& task, BlockBody& body) {
     }
     offset += byte_count;
   }
-  for (std::size_t chunk_index = task.first_index / kChunkTransactionCount;
-       chunk_index < get_chunk_count(index); ++chunk_index) {
-    body.chunk_roots[chunk_index] =
-        compute_merkle_root({&body.transaction_ids[chunk_index * kChunkTransactionCount],
-                             get_chunk_transaction_count(index, chunk_index)});
+  hash_chunks(get_chunk_count(index));
+}
+
+/// Returns the buffer of the slices if they fill it in their order, as the segments of a list do.
+/// No unfinished segment can then write to it. Otherwise the result is empty.
+PageBuffer find_filled_buffer(std::span<const CopyTask> tasks) {
+  if (tasks.back().slices.empty()) return {};
+  PageBuffer buffer = tasks.back().slices.back().source->buffer.share_whole();
+  const std::uint8_t* address = buffer.data();
+  for (const CopyTask& task : tasks) {
+    for (const auto& [source, begin, end] : task.slices) {
+      if (source->buffer.data() + source->offsets[begin] != address) return {};
+      address += source->offsets[end] - source->offsets[begin];
+    }
   }
+  if (address != buffer.data() + buffer.size()) return {};
+  return buffer;
 }
 
 /// body has the first transactions of runs already. Its offsets tell how many.
@@ -75,7 +102,8 @@ void extend_by_runs(BlockBody& body, const TransactionSequence& sequence,
   check_range("list_bytes", list_bytes, 0, max_list_bytes);
 
   if (body.buffer.size() == 0) {
-    body.buffer = PageBuffer::allocate_recycled(list_bytes);
+    body.buffer = find_filled_buffer(tasks);
+    if (body.buffer.size() == 0) body.buffer = PageBuffer::allocate_recycled(list_bytes);
   } else {
     body.buffer.grow_capacity(list_bytes, kMaxListBytes);
     body.buffer.clear_page_remainder(list_bytes);

@@ -177,6 +177,32 @@ std::vector<TransactionRun> decode_run_words(std::span<const std::uint64_t> word
   return runs;
 }
 
+/// Returns the last transactions of a delta, and sets descriptor.run_word_count.
+BlockBody encode_layout(DeltaDescriptor& descriptor, std::span<const TransactionRun> runs,
+                        std::size_t draft_count) {
+  const std::vector<std::uint64_t> words = encode_run_words(runs);
+  descriptor.run_word_count = words.size();
+  const Bytes packed_runs =
+      pack_short_ids(words, get_run_word_bits(draft_count + descriptor.remainder_count));
+  Bytes list, fields;
+  for (ByteSpan rest = packed_runs; !rest.empty();) {
+    const std::size_t byte_count = std::min(rest.size(), kMaxTransactionBytes);
+    append_transaction(list, rest.first(byte_count));
+    rest = rest.subspan(byte_count);
+  }
+  WireWriter writer(fields);
+  write_signed_header(writer, descriptor.header);
+  writer.write_varint(descriptor.prefixes.size());
+  for (const DraftPrefix& prefix : descriptor.prefixes) {
+    writer.write_bytes(prefix.draft_id);
+    writer.write_varint(prefix.transaction_count);
+  }
+  writer.write_varint(descriptor.remainder_count);
+  writer.write_varint(descriptor.run_word_count);
+  append_transaction(list, fields);
+  return build_block_body(list);
+}
+
 std::vector<TransactionRun> read_delta_runs(const BlockBody& delta,
                                             const DeltaDescriptor& descriptor,
                                             std::size_t draft_count) {
@@ -244,30 +270,9 @@ std::optional<BlockBody> encode_delta(const BlockPtr& block,
   std::erase_if(descriptor.prefixes,
                 [](const DraftPrefix& prefix) { return prefix.transaction_count == 0; });
 
-  const std::vector<std::uint64_t> words = encode_run_words(runs);
-  descriptor.run_word_count = words.size();
-  const Bytes packed_runs =
-      pack_short_ids(words, get_run_word_bits(draft_count + descriptor.remainder_count));
-  Bytes list, fields;
-  for (ByteSpan rest = packed_runs; !rest.empty();) {
-    const std::size_t byte_count = std::min(rest.size(), kMaxTransactionBytes);
-    append_transaction(list, rest.first(byte_count));
-    rest = rest.subspan(byte_count);
-  }
-  WireWriter writer(fields);
-  write_signed_header(writer, descriptor.header);
-  writer.write_varint(descriptor.prefixes.size());
-  for (const DraftPrefix& prefix : descriptor.prefixes) {
-    writer.write_bytes(prefix.draft_id);
-    writer.write_varint(prefix.transaction_count);
-  }
-  writer.write_varint(descriptor.remainder_count);
-  writer.write_varint(descriptor.run_word_count);
-  append_transaction(list, fields);
-
   TransactionSequence sources;
   sources.append_body(share_body(block));
-  sources.append_body(std::make_shared<BlockBody>(build_block_body(list)));
+  sources.append_body(std::make_shared<BlockBody>(encode_layout(descriptor, runs, draft_count)));
   for (std::size_t index = ids.size(); index < sources.get_transaction_count(); ++index) {
     append_to_runs(delta_runs, index);
   }
@@ -276,6 +281,12 @@ std::optional<BlockBody> encode_delta(const BlockPtr& block,
     return std::nullopt;
   }
   return compose_body(sources, delta_runs);
+}
+
+BlockBody encode_seal(const SignedHeader& header, const DraftId& draft_id) {
+  const std::uint32_t count = header.header.transaction_count;
+  DeltaDescriptor descriptor{header, {{draft_id, count}}};
+  return encode_layout(descriptor, std::array{TransactionRun{0, count}}, count);
 }
 
 DeltaDescriptor parse_delta_descriptor(const BlockBody& delta) {

@@ -45,6 +45,8 @@ std::optional<BlockBody> encode_delta(const BlockPtr& block,
                                       const std::vector<DraftPrefix>& prefixes,
                                       const TransactionSequence& drafts,
                                       const PartTraffic& traffic = {});
+/// Returns the delta of a block that equals one draft.
+BlockBody encode_seal(const SignedHeader& header, const DraftId& draft_id);
 
 // These throw InputError if the delta is malformed.
 DeltaDescriptor parse_delta_descriptor(const BlockBody& delta);

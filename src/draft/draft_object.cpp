@@ -1,5 +1,6 @@
 #include "draft/draft_object.h"
 
+#include "block/body_builder.h"
 #include "propagation/propagation.h"
 
 namespace blockrelay {
@@ -41,12 +42,15 @@ bool DraftOrigin::verify_authorization(const Hash& chain_id) const {
 }
 
 bool is_draft_object(const Header& header) {
-  return header.chain_id == kDraftPartChainId || header.chain_id == kDraftDeltaChainId;
+  return header.chain_id == kDraftPartChainId || header.chain_id == kDraftDeltaChainId ||
+         header.chain_id == kSegmentChainId;
 }
 
 SignedHeader sign_draft_object(Header header, const DraftObject& object, const SigningKey& key) {
   const DraftOrigin& origin = object.origin;
-  header.chain_id = object.block_id ? kDraftDeltaChainId : kDraftPartChainId;
+  header.chain_id = object.block_id  ? kDraftDeltaChainId
+                    : object.segment ? kSegmentChainId
+                                     : kDraftPartChainId;
   header.height = origin.height;
   header.parent_id = origin.nonce;
   header.producer_key = origin.authorization.producer_key;
@@ -58,8 +62,19 @@ SignedHeader sign_draft_object(Header header, const DraftObject& object, const S
   } else {
     writer.write_varint(object.first_index);
   }
+  if (object.segment) {
+    writer.write_varint(object.segment->list_bytes);
+    writer.write_varint(object.segment->list_offset);
+  }
   const BlockId object_id = compute_sha256({serialize_header(header)});
   return {std::move(header), object_id, key.sign_message(kDraftObjectDomain, object_id)};
+}
+
+BlockPtr make_draft_object(BlockBody body, const DraftObject& object, const SigningKey& key) {
+  Header header;
+  set_header_commitment(header, body);
+  return std::make_shared<Block>(
+      Block{sign_draft_object(std::move(header), object, key), std::move(body)});
 }
 
 DraftObject parse_draft_object(const Header& header) {
@@ -72,6 +87,13 @@ DraftObject parse_draft_object(const Header& header) {
   } else {
     object.first_index =
         reader.read_varint("first_index", kMaxTransactionCount - header.transaction_count);
+  }
+  if (header.chain_id == kSegmentChainId) {
+    check_range("transaction_count", header.transaction_count, 1, kMaxTransactionCount);
+    const std::size_t list_bytes = reader.read_varint("list_bytes", kMaxListBytes);
+    check_range("segment_bytes", header.get_list_bytes(), 0, list_bytes);
+    object.segment = {reader.read_varint("list_offset", list_bytes - header.get_list_bytes()),
+                      list_bytes};
   }
   reader.expect_end();
   return object;

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "block/header.h"
+#include "block/list_segment.h"
 
 namespace blockrelay {
 
@@ -46,11 +46,14 @@ struct DraftObject {
   std::size_t first_index = 0;
   /// Set for a delta: the block that it completes.
   std::optional<BlockId> block_id;
+  /// Set for a part that is a segment of a block whose publication has begun.
+  std::optional<SegmentPosition> segment;
 };
 
 bool is_draft_object(const Header& header);
 /// header has the commitment of the object's transactions. key is origin.stream_key.
 SignedHeader sign_draft_object(Header header, const DraftObject& object, const SigningKey& key);
+BlockPtr make_draft_object(BlockBody body, const DraftObject& object, const SigningKey& key);
 /// Throws InputError.
 DraftObject parse_draft_object(const Header& header);
 /// Checks the stream key's signature and the producer's authorization.

@@ -9,7 +9,7 @@ namespace {
 
 // Per producer. Higher limits tolerate longer delays of the parts and longer bursts of blocks, and
 // give a faulty producer more streams. Two deltas are at most what two blocks may take.
-constexpr std::ptrdiff_t kMaxPartTransferCount = 32;
+constexpr std::ptrdiff_t kMaxPartTransferCount = 64;
 constexpr std::ptrdiff_t kMaxDeltaTransferCount = 2;
 /// A fetch moves the short IDs of the whole block, which are larger than a delta, so a slow delta
 /// gets this long after its last progress. A longer wait delays a block whose delta has failed.
@@ -53,7 +53,8 @@ AdmissionResult DraftReceiver::admit_object(TimePoint now, const SignedHeader& s
     return {Admission::kComplete};
   }
   if (!dependencies_.producers.contains_producer(header.producer_key, header.height) ||
-      !table.is_height_forwarded(header.height) || !has_transfer_capacity(object)) {
+      !table.is_height_forwarded(header.height, table.belongs_to_segments(object)) ||
+      !has_transfer_capacity(object)) {
     return {Admission::kRefused};
   }
   if (!verify_draft_object(signed_header, dependencies_.chain_id)) {
@@ -64,27 +65,44 @@ AdmissionResult DraftReceiver::admit_object(TimePoint now, const SignedHeader& s
 
   transfer->list_bytes = header.get_list_bytes();
   table.attach_stream(*transfer, object_id);
-  // A rebuilt draft repeats the transactions of its predecessor.
-  const auto get_known_transactions = [this, header, draft_id = transfer->draft_id,
-                                       user = std::make_shared<PartUser>()] {
-    PoolSnapshot snapshot = dependencies_.get_pool_snapshot();
-    dependencies_.table.append_segments(header.producer_key, header.height, user, snapshot,
-                                        draft_id);
-    return snapshot;
-  };
+  if (object.segment) dependencies_.cache.evict_large_blocks(header.height);
   try {
-    transfer->assembly = dependencies_.create_assembly(
-        signed_header,
-        {&dependencies_.job_runner,
-         object.block_id ? dependencies_.get_pool_snapshot : get_known_transactions,
-         [this, owner = std::weak_ptr(transfer)](TimePoint time, const AssemblyUpdate& update) {
-           handle_update(time, TransferPtr(owner), update);
-         }});
+    transfer->assembly =
+        dependencies_.create_assembly(signed_header, create_context(transfer, header));
   } catch (const std::bad_alloc&) {
     table.erase_transfer(*transfer);
     return {Admission::kRefused};
   }
   return {Admission::kAssembling, transfer->assembly.get()};
+}
+
+AssemblyContext DraftReceiver::create_context(const TransferPtr& transfer, const Header& header) {
+  AssemblyContext context{
+      &dependencies_.job_runner, dependencies_.get_pool_snapshot,
+      [this, owner = std::weak_ptr(transfer)](TimePoint time, const AssemblyUpdate& update) {
+        handle_update(time, TransferPtr(owner), update);
+      }};
+  if (transfer->object.block_id) return context;
+  const std::optional<SegmentPosition>& segment = transfer->object.segment;
+  if (segment) {
+    context.segment = {dependencies_.table.find_segments(transfer->draft_id)->group,
+                       segment->list_offset};
+    context.get_known_transactions = [this, height = header.height] {
+      PoolSnapshot snapshot = dependencies_.get_pool_snapshot();
+      dependencies_.cache.append_blocks(/*min_height=*/height, snapshot);
+      return snapshot;
+    };
+    return context;
+  }
+  // A rebuilt draft repeats the transactions of its predecessor.
+  context.get_known_transactions = [this, header, draft_id = transfer->draft_id,
+                                    user = std::make_shared<PartUser>()] {
+    PoolSnapshot snapshot = dependencies_.get_pool_snapshot();
+    dependencies_.table.append_segments(header.producer_key, header.height, user, snapshot,
+                                        draft_id);
+    return snapshot;
+  };
+  return context;
 }
 
 bool DraftReceiver::has_transfer_capacity(const DraftObject& object) const {
@@ -100,6 +118,7 @@ TransferPtr DraftReceiver::reserve_transfer(TimePoint now, const DraftObject& ob
                                             const Header& header) {
   DraftTable& table = dependencies_.table;
   if (object.block_id) return table.reserve_delta(now, object);
+  if (object.segment) return table.reserve_segment(now, object, header);
   if (header.transaction_count == 0) return table.abandon_draft(now, object.origin);
   return table.reserve_part(
       now, object, DraftTable::get_part_bytes(header.transaction_count, header.get_list_bytes()));
@@ -124,6 +143,8 @@ void DraftReceiver::handle_update(TimePoint now, const TransferPtr& transfer,
   if (transfer->object.block_id) {
     add_delta(*transfer, object, statistics);
   } else if (object->header.transaction_count > 0) {
+    if (transfer->object.segment)
+      dependencies_.table.find_segments(transfer->draft_id)->add_statistics(statistics);
     dependencies_.table.add_part(*transfer, object, /*is_received=*/true);
   }
   start_compositions();
@@ -151,6 +172,7 @@ void DraftReceiver::add_delta(DraftTransfer& transfer, const BlockPtr& object,
         transfer, fmt::format("the descriptor has block_id={} and producer_key={}",
                               to_hex(header.block_id), to_hex(header.header.producer_key)));
   }
+  transfer.block_list_bytes = header.header.get_list_bytes();
   if (dependencies_.index.is_held(header.block_id)) resolve_block(header.block_id);
 }
 
@@ -187,6 +209,11 @@ void DraftReceiver::start_composition(const TransferPtr& transfer, TransactionSe
   composing_producers_.insert(header.producer_key);
   const auto result = std::make_shared<ComposedBlock>(
       ComposedBlock{nullptr, transfer->start_time, transfer->delta->statistics});
+  const SegmentSet* segments = dependencies_.table.find_segments(transfer->draft_id);
+  if (segments != nullptr) {
+    result->start_time = segments->start_time;
+    result->statistics = segments->statistics;
+  }
   if (dependencies_.find_modelled_block) {
     result->block = dependencies_.find_modelled_block(descriptor.header.block_id);
   }
@@ -194,7 +221,8 @@ void DraftReceiver::start_composition(const TransferPtr& transfer, TransactionSe
     result->early_data = dependencies_.table.find_early_data(descriptor.prefixes[0].draft_id);
   }
   const std::size_t byte_count =
-      descriptor.run_word_count <= 2
+      segments != nullptr ? header.transaction_count * sizeof(Hash)
+      : descriptor.run_word_count <= 2
           ? get_extension_bytes(drafts, header.get_list_bytes(), header.transaction_count)
           : get_composition_bytes(header.get_list_bytes(), header.transaction_count,
                                   descriptor.run_word_count);
@@ -215,7 +243,11 @@ void DraftReceiver::start_composition(const TransferPtr& transfer, TransactionSe
     composing_producers_.erase(failure->delta.origin.authorization.producer_key);
     if (const TransferPtr owner = weak_transfer.lock()) {
       owner->delta.reset();
-      if (!result->block) dependencies_.table.erase_transfer(*owner);
+      if (result->block) {
+        dependencies_.table.complete_segments(owner->draft_id, owner->block_list_bytes);
+      } else {
+        dependencies_.table.erase_transfer(*owner);
+      }
     }
     if (result->block) push_action(std::move(*result));
     if (!failure->reason.empty()) push_action(std::move(*failure));
@@ -240,6 +272,10 @@ void DraftReceiver::run_maintenance(TimePoint now) {
     }
   }
   for (const TransferPtr& transfer : dependencies_.table.find_transfers(has_received_delta)) {
+    if (dependencies_.table.belongs_to_segments(transfer->object) &&
+        are_parts_arriving(now, *transfer->delta)) {
+      transfer->progress_time = now;
+    }
     if (!transfer->delta->is_composing && now - transfer->progress_time >= kCompositionTimeout) {
       push_action(OverdueDelta{transfer->delta->descriptor.header});
     }
@@ -252,7 +288,9 @@ void DraftReceiver::resolve_block(const BlockId& block_id) {
   };
   for (const TransferPtr& transfer : dependencies_.table.find_transfers(is_verified_delta)) {
     transfer->delta.reset();
-    if (dependencies_.index.is_held(block_id)) dependencies_.table.refund_delta(*transfer);
+    if (!dependencies_.index.is_held(block_id)) continue;
+    dependencies_.table.refund_delta(*transfer);
+    dependencies_.table.complete_segments(transfer->draft_id, transfer->block_list_bytes);
   }
 }
 
@@ -262,9 +300,20 @@ bool DraftReceiver::is_arriving(TimePoint now, const DraftTransfer& transfer) co
 
 bool DraftReceiver::is_part_arriving(TimePoint now, const DraftPrefix& prefix) const {
   const auto is_awaited = [&](const DraftTransfer& part) {
-    return part.is_part_of(prefix) && is_arriving(now, part);
+    if (!part.is_part_of(prefix)) return false;
+    // A slow segment, or a gap before the next, costs less than the short IDs of the whole block.
+    const TimePoint progress_time =
+        std::max(part.progress_time, dependencies_.propagation.get_progress_time(part.object_id));
+    return is_arriving(now, part) ||
+           (part.object.segment && now - progress_time < kDeltaFetchDelay);
   };
   return !dependencies_.table.find_transfers(is_awaited).empty();
+}
+
+bool DraftReceiver::are_parts_arriving(TimePoint now, const ReceivedDelta& delta) const {
+  return should_await_parts(dependencies_.table, delta) &&
+         std::ranges::any_of(delta.descriptor.prefixes,
+                             std::bind_front(&DraftReceiver::is_part_arriving, this, now));
 }
 
 bool DraftReceiver::is_supplying_block(TimePoint now, const SignedHeader& header) const {
@@ -276,10 +325,7 @@ bool DraftReceiver::is_supplying_block(TimePoint now, const SignedHeader& header
     if (transfer.assembly)
       return now - transfer.progress_time < kDeltaFetchDelay || is_arriving(now, transfer);
     return transfer.delta &&
-           (transfer.delta->is_composing ||
-            (should_await_parts(dependencies_.table, *transfer.delta) &&
-             std::ranges::any_of(transfer.delta->descriptor.prefixes,
-                                 std::bind_front(&DraftReceiver::is_part_arriving, this, now))));
+           (transfer.delta->is_composing || are_parts_arriving(now, *transfer.delta));
   };
   return !dependencies_.table.find_transfers(is_supplying).empty();
 }

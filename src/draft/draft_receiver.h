@@ -3,6 +3,7 @@
 
 #include "base/action_queue.h"
 #include "draft/draft_table.h"
+#include "index/block_cache.h"
 #include "index/producer_set.h"
 
 namespace blockrelay {
@@ -10,9 +11,9 @@ namespace blockrelay {
 /// The block matches its header, whose signature is valid. Its other checks are the engine's.
 struct ComposedBlock {
   BlockPtr block;
-  /// When its delta was admitted.
+  /// When its first segment was admitted, or else its delta.
   TimePoint start_time;
-  /// Those of its delta.
+  /// Those of its segments, or else of its delta.
   AssemblyStatistics statistics;
   /// If set, these parts of the block are on disk already.
   EarlyDataPtr early_data;
@@ -54,6 +55,7 @@ class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDe
     std::function<BlockPtr(const BlockId&)> find_modelled_block;
     /// See BlockTracker.
     std::function<bool(const SignedHeader&)> would_admit;
+    BlockCache& cache;
   };
 
   explicit DraftReceiver(Dependencies dependencies) : dependencies_(std::move(dependencies)) {}
@@ -77,6 +79,7 @@ class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDe
  private:
   bool has_transfer_capacity(const DraftObject& object) const;
   TransferPtr reserve_transfer(TimePoint now, const DraftObject& object, const Header& header);
+  AssemblyContext create_context(const TransferPtr& transfer, const Header& header);
   void handle_update(TimePoint now, const TransferPtr& transfer, const AssemblyUpdate& update);
   void add_delta(DraftTransfer& transfer, const BlockPtr& object,
                  const AssemblyStatistics& statistics);
@@ -85,6 +88,8 @@ class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDe
   void start_composition(const TransferPtr& transfer, TransactionSequence drafts);
   bool is_arriving(TimePoint now, const DraftTransfer& transfer) const;
   bool is_part_arriving(TimePoint now, const DraftPrefix& prefix) const;
+  /// Returns true while the parts of a received delta are expected to arrive.
+  bool are_parts_arriving(TimePoint now, const ReceivedDelta& delta) const;
 
   Dependencies dependencies_;
   /// A producer has one composition at a time.

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "block/body_builder.h"
 #include "index/decision_result.h"
 
 namespace blockrelay {
@@ -27,13 +26,6 @@ std::uint64_t get_sequence_bytes(const TransactionSequence& sequence) {
   const std::uint64_t overhead_bytes = DraftTable::get_part_bytes(0, 0);
   return DraftTable::get_part_bytes(sequence.get_transaction_count(), sequence.get_list_bytes()) +
          sequence.get_bodies().size() * overhead_bytes - overhead_bytes;
-}
-
-BlockPtr make_draft_object(BlockBody body, const DraftObject& object, const SigningKey& key) {
-  Header header;
-  set_header_commitment(header, body);
-  return std::make_shared<Block>(
-      Block{sign_draft_object(std::move(header), object, key), std::move(body)});
 }
 
 }  // namespace
@@ -186,6 +178,13 @@ void DraftSender::stream_block(const BlockPtr& block, const SigningKey& stream_k
   };
   job_runner_.submit_job(
       {JobKind::kBuildManifest, is_extension ? 0 : id_bytes, std::move(run), std::move(complete)});
+}
+
+bool DraftSender::has_unused_parts() const {
+  return std::ranges::any_of(drafts_, [](const auto& entry) {
+    return !entry.second.start_times.empty() && !entry.second.is_published &&
+           !entry.second.use_time;
+  });
 }
 
 void DraftSender::mark_published_drafts(const Block& block) {

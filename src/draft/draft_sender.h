@@ -30,6 +30,8 @@ class DraftSender : public ActionQueue<StartStream> {
   /// Streams the block's delta if the drafts supply enough of it, and otherwise the block. Ignores
   /// the drafts whose first part precedes connect_time, because most peers lack that part.
   void stream_block(const BlockPtr& block, const SigningKey& stream_key, TimePoint connect_time);
+  /// Returns true if a draft has been spread that no block has used yet.
+  bool has_unused_parts() const;
   /// Cancels a stream_block whose jobs are still running.
   void cancel_block(const BlockId& block_id) { encoded_block_ids_.erase(block_id); }
   bool is_encoding_block(const BlockId& block_id) const {

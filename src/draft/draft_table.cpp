@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "compact/segment_group.h"
+
 namespace blockrelay {
 namespace {
 
@@ -50,50 +52,139 @@ bool DraftTable::is_height_current(std::uint64_t height) const {
   return height >= tip_height && height - tip_height <= kMaxDraftHeightLead;
 }
 
-bool DraftTable::is_height_forwarded(std::uint64_t height) const {
-  return is_height_current(height) || (has_disk_failure_ && height > index_.get_tip().height);
+bool DraftTable::is_height_forwarded(std::uint64_t height, bool has_segments) const {
+  return is_height_current(height) ||
+         ((has_disk_failure_ || has_segments) && height > index_.get_tip().height);
 }
 
-Duration DraftTable::get_refill_duration(std::uint64_t part_bytes) const {
+std::uint64_t DraftTable::get_total_limit(bool is_segment) const {
+  return is_segment ? std::max(max_bytes_, kDefaultMaxDraftBytes) : max_bytes_;
+}
+
+std::uint64_t DraftTable::get_producer_limit(bool is_segment) const {
+  return is_segment ? get_total_limit(is_segment) : get_producer_limit();
+}
+
+Duration DraftTable::get_refill_duration(std::uint64_t part_bytes, bool is_segment) const {
   const double share =
       static_cast<double>(part_bytes) /
-      static_cast<double>(std::max({get_producer_limit(), part_bytes, std::uint64_t{1}}));
+      static_cast<double>(std::max({get_producer_limit(is_segment), part_bytes, std::uint64_t{1}}));
   return std::max(kMinPartRefillDuration, from_seconds(share * to_seconds(kDraftRefillPeriod)));
 }
 
-TimePoint DraftTable::get_next_part_time(const PublicKey& producer_key,
-                                         std::uint64_t part_bytes) const {
+TimePoint DraftTable::get_next_part_time(const PublicKey& producer_key, std::uint64_t part_bytes,
+                                         bool is_segment) const {
   const auto producer = producers_.find(producer_key);
   if (producer == producers_.end()) return kDistantPast;
-  return producer->second.part_bucket.get_full_time() + get_refill_duration(part_bytes) -
-         kDraftRefillPeriod;
+  return producer->second.part_bucket.get_full_time() +
+         get_refill_duration(part_bytes, is_segment) - kDraftRefillPeriod;
 }
 
 TransferPtr DraftTable::reserve_part(TimePoint now, const DraftObject& part,
                                      std::uint64_t part_bytes) {
-  const DraftOrigin& origin = part.origin;
-  const PublicKey& producer_key = origin.authorization.producer_key;
-  if (!is_height_forwarded(origin.height) || now < get_next_part_time(producer_key, part_bytes)) {
+  const PublicKey& producer_key = part.origin.authorization.producer_key;
+  const bool is_segment = part.segment.has_value();
+  if (!is_height_forwarded(part.origin.height, is_segment) ||
+      now < get_next_part_time(producer_key, part_bytes, is_segment) ||
+      !free_memory(part, part_bytes)) {
     return nullptr;
   }
-  const DraftId draft_id = origin.compute_draft_id();
+  producers_[producer_key].part_bucket.take_tokens(now,
+                                                   get_refill_duration(part_bytes, is_segment));
+  TransferPtr transfer = add_transfer(now, part);
+  if (part_bytes > 0)
+    transfer->reservation = charge_draft(*drafts_.at(transfer->draft_id), part_bytes);
+  return transfer;
+}
+
+ReleaseGuard DraftTable::charge_draft(Draft& draft, std::uint64_t byte_count) {
+  return charge_bytes(
+      {&draft.byte_count, &producers_[draft.producer_key].byte_count, &total_bytes_}, byte_count);
+}
+
+bool DraftTable::free_memory(const DraftObject& part, std::uint64_t part_bytes) {
+  const PublicKey& producer_key = part.origin.authorization.producer_key;
+  const bool is_segment = part.segment.has_value();
   release_unused_parts();
-  ProducerState& producer = producers_[producer_key];
-  while (producer.byte_count + part_bytes > get_producer_limit()) {
-    if (!evict_draft(producer_key, draft_id)) return nullptr;
+  const ProducerState& producer = producers_[producer_key];
+  while (producer.byte_count + part_bytes > get_producer_limit(is_segment)) {
+    if (!evict_draft(producer_key, part)) return false;
   }
-  while (total_bytes_ + part_bytes > max_bytes_) {
+  const auto get_evictable_bytes = [&](const auto& entry) {
+    return entry.second->segments || entry.first == part.origin.compute_draft_id()
+               ? 0
+               : entry.second->byte_count;
+  };
+  while (total_bytes_ + part_bytes > get_total_limit(is_segment)) {
+    if (const auto draft = std::ranges::max_element(drafts_, {}, get_evictable_bytes);
+        is_segment && draft != drafts_.end() && get_evictable_bytes(*draft) > 0) {
+      erase_draft(draft->first);
+      continue;
+    }
     const auto largest = std::ranges::max_element(
         producers_, std::less(), [](const auto& entry) { return entry.second.byte_count; });
     const bool is_sender_largest = largest->second.byte_count <= producer.byte_count + part_bytes;
-    if (!evict_draft(is_sender_largest ? producer_key : largest->first, draft_id)) return nullptr;
+    if (!evict_draft(is_sender_largest ? producer_key : largest->first, part)) return false;
   }
-  producer.part_bucket.take_tokens(now, get_refill_duration(part_bytes));
-  TransferPtr transfer = add_transfer(now, part);
-  if (part_bytes == 0) return transfer;
-  transfer->reservation = charge_bytes(
-      {&drafts_.at(draft_id)->byte_count, &producer.byte_count, &total_bytes_}, part_bytes);
+  return true;
+}
+
+TransferPtr DraftTable::reserve_segment(TimePoint now, const DraftObject& segment,
+                                        const Header& header) {
+  const SegmentPosition& position = *segment.segment;
+  const SegmentSet* known_set = find_segments(segment.origin.compute_draft_id());
+  if (known_set != nullptr &&
+      (!known_set->group || !known_set->can_add_range(position, header.get_list_bytes()))) {
+    return nullptr;
+  }
+  const std::uint64_t list_bytes = known_set != nullptr ? 0 : position.list_bytes;
+  // The next list then reuses their memory.
+  if (known_set == nullptr) release_complete_segments(now);
+  const std::uint64_t own_bytes = get_part_bytes(header.transaction_count, 0);
+  const TransferPtr transfer = reserve_part(now, segment, own_bytes + list_bytes);
+  if (!transfer) return nullptr;
+  Draft& draft = *drafts_.at(transfer->draft_id);
+  if (!draft.segments) {
+    draft.segments =
+        std::make_unique<SegmentSet>(SegmentSet{.list_bytes = list_bytes,
+                                                .start_time = now,
+                                                .group = std::make_shared<SegmentGroup>(list_bytes),
+                                                .reservation = charge_draft(draft, list_bytes)});
+    transfer->reservation = charge_draft(draft, own_bytes);
+  }
+  draft.segments->range_ends[position.list_offset] = position.list_offset + header.get_list_bytes();
+  draft.segments->charged_duration +=
+      get_refill_duration(own_bytes + list_bytes, /*is_segment=*/true);
   return transfer;
+}
+
+void DraftTable::complete_segments(const DraftId& draft_id, std::size_t list_bytes) {
+  SegmentSet* segments = find_segments(draft_id);
+  if (segments == nullptr || segments->list_bytes > list_bytes || segments->is_complete) return;
+  segments->is_complete = true;
+  producers_[drafts_.at(draft_id)->producer_key].part_bucket.return_tokens(
+      segments->charged_duration);
+}
+
+void DraftTable::release_complete_segments(TimePoint idle_time) {
+  for (const auto& [draft_id, draft] : drafts_) {
+    const SegmentSet* segments = draft->segments.get();
+    if (segments != nullptr && segments->is_complete && segments->group &&
+        std::ranges::all_of(draft->transfers, [&](const TransferPtr& transfer) {
+          return transfer->progress_time <= idle_time;
+        })) {
+      release_parts(*draft);
+    }
+  }
+}
+
+SegmentSet* DraftTable::find_segments(const DraftId& draft_id) const {
+  const auto entry = drafts_.find(draft_id);
+  return entry == drafts_.end() ? nullptr : entry->second->segments.get();
+}
+
+bool DraftTable::belongs_to_segments(const DraftObject& object) const {
+  return object.segment || find_segments(object.origin.compute_draft_id()) != nullptr;
 }
 
 TransferPtr DraftTable::abandon_draft(TimePoint now, const DraftOrigin& origin) {
@@ -135,10 +226,12 @@ void DraftTable::attach_stream(DraftTransfer& transfer, const BlockId& object_id
   transfer.stream = propagation_.create_stream_guard(object_id);
 }
 
-bool DraftTable::evict_draft(const PublicKey& producer_key, const DraftId& excluded_id) {
+bool DraftTable::evict_draft(const PublicKey& producer_key, const DraftObject& part) {
+  const DraftId excluded_id = part.origin.compute_draft_id();
   std::optional<std::pair<TimePoint, DraftId>> oldest;
   for (const auto& [draft_id, draft] : drafts_) {
-    if (draft->producer_key != producer_key || draft_id == excluded_id || draft->byte_count == 0)
+    if (draft->producer_key != producer_key || draft_id == excluded_id || draft->byte_count == 0 ||
+        (draft->segments && !draft->segments->is_complete && !part.segment))
       continue;
     if (!oldest || draft->update_time < oldest->first) oldest.emplace(draft->update_time, draft_id);
   }
@@ -149,6 +242,10 @@ bool DraftTable::evict_draft(const PublicKey& producer_key, const DraftId& exclu
 void DraftTable::add_part(DraftTransfer& transfer, BlockPtr part, bool is_received) {
   const std::shared_ptr<Draft>& record = drafts_.at(transfer.draft_id);
   Draft& draft = *record;
+  if (draft.segments && !draft.segments->group) {
+    transfer.reservation = {};  // Its block is complete.
+    return;
+  }
   if (draft.parts.contains(transfer.object.first_index)) return;
   draft.parts[transfer.object.first_index] = {std::move(part), std::move(transfer.reservation)};
   while (draft.parts.contains(draft.sequence.get_transaction_count())) {
@@ -157,7 +254,7 @@ void DraftTable::add_part(DraftTransfer& transfer, BlockPtr part, bool is_receiv
   }
   if (draft.sequence.get_list_bytes() < kMinPreparedBytes) return;
   if (is_received && !draft.early_data)
-    draft.early_data = early_writes_.create_data(/*is_background=*/true);
+    draft.early_data = early_writes_.create_data(/*is_background=*/!draft.segments);
   while (is_received && draft.written_count < draft.sequence.get_bodies().size()) {
     const BodyPtr& body = draft.sequence.get_bodies()[draft.written_count++];
     const ByteSpan list = body->get_list();
@@ -169,7 +266,7 @@ void DraftTable::add_part(DraftTransfer& transfer, BlockPtr part, bool is_receiv
 void DraftTable::prepare_parts(const std::shared_ptr<Draft>& draft) {
   const TransactionSequence& sequence = draft->sequence;
   const std::size_t count = sequence.get_transaction_count();
-  if (draft->is_preparing || sequence.get_prepared_count() == count) return;
+  if (draft->segments || draft->is_preparing || sequence.get_prepared_count() == count) return;
   const std::uint64_t prepared_bytes = get_part_bytes(count, sequence.get_list_bytes());
   std::uint64_t total_bytes = prepared_bytes - draft->prepared_bytes;
   for (const auto& [draft_id, other] : drafts_) total_bytes += other->prepared_bytes;
@@ -207,29 +304,46 @@ void DraftTable::erase_transfer(const DraftTransfer& transfer) {
 }
 
 void DraftTable::release_block(const BlockId& block_id) {
-  for (const auto& [draft_id, draft] : drafts_) {
-    std::erase_if(draft->transfers, [&](const TransferPtr& transfer) {
-      return transfer->object.block_id == block_id;
-    });
+  const auto is_delta = [&](const TransferPtr& transfer) {
+    return transfer->object.block_id == block_id;
+  };
+  for (auto next = drafts_.begin(); next != drafts_.end();) {
+    const auto& [draft_id, draft] = *next++;
+    if (std::erase_if(draft->transfers, is_delta) > 0 && draft->segments) erase_draft(draft_id);
   }
 }
 
 void DraftTable::erase_draft(const DraftId& draft_id) {
   const auto entry = drafts_.find(draft_id);
   if (entry == drafts_.end()) return;
+  const std::shared_ptr<Draft> draft = std::move(drafts_.extract(entry).mapped());
+  draft->transfers.clear();
+  release_parts(*draft);
+}
+
+void DraftTable::release_parts(Draft& draft) {
   // Unmapping the buffers takes milliseconds, so a job gets their last references.
-  std::vector<std::shared_ptr<const void>> buffers{entry->second->prepared_body};
-  for (auto& [first_index, part] : entry->second->parts) {
+  std::vector<std::shared_ptr<const void>> buffers{draft.prepared_body};
+  if (draft.segments) {
+    buffers.push_back(std::move(draft.segments->group));
+    draft.segments->reservation = {};
+    for (const TransferPtr& transfer : draft.transfers) {
+      if (!transfer->assembly) transfer->reservation = {};
+    }
+  }
+  for (auto& [first_index, part] : std::exchange(draft.parts, {})) {
     buffers.push_back(part.object);
     if (part.users.empty()) continue;
     const Header& header = part.object->header;
     retained_parts_.push_back(
         {nullptr,
-         charge_bytes({&producers_[entry->second->producer_key].byte_count, &total_bytes_},
+         charge_bytes({&producers_[draft.producer_key].byte_count, &total_bytes_},
                       get_part_bytes(header.transaction_count, header.get_list_bytes())),
          std::move(part.users)});
   }
-  drafts_.erase(entry);
+  draft.sequence = {};
+  draft.prepared_body.reset();
+  draft.early_data.reset();
   release_unused_parts();
   early_writes_.remove_unused_data();
   job_runner_.submit_job(
@@ -246,18 +360,24 @@ void DraftTable::expire_drafts(TimePoint now) {
   const auto is_recent_delta = [&](const TransferPtr& transfer) {
     return transfer->object.block_id && now - transfer->progress_time < kDeltaForwardingDuration;
   };
+  // The producer's tip may rise twice before the links have carried the segments of a block.
+  const auto is_streamed_segment = [&](const TransferPtr& transfer) {
+    return transfer->object.segment && propagation_.has_stream(transfer->object_id);
+  };
   for (auto next = drafts_.begin(); next != drafts_.end();) {
     const auto& [draft_id, draft] = *next++;
     std::erase_if(draft->transfers, [&](const TransferPtr& transfer) {
       return has_transfer_expired(now, *transfer, propagation_);
     });
-    const bool is_current = is_height_forwarded(draft->height) ||
-                            std::ranges::any_of(draft->transfers, is_recent_delta);
+    const bool is_current = is_height_forwarded(draft->height, draft->segments != nullptr) ||
+                            std::ranges::any_of(draft->transfers, is_recent_delta) ||
+                            std::ranges::any_of(draft->transfers, is_streamed_segment);
     if (!is_current || now - draft->update_time >= kDraftLifetime ||
         (draft->parts.empty() && draft->transfers.empty())) {
       erase_draft(draft_id);
     }
   }
+  release_complete_segments(now - kDeltaForwardingDuration);
   release_unused_parts();
   std::erase_if(producers_, [&](const auto& entry) {
     const ProducerState& producer = entry.second;

@@ -7,6 +7,7 @@
 #include "base/jobs.h"
 #include "base/token_bucket.h"
 #include "draft/draft_transfer.h"
+#include "draft/segment_set.h"
 #include "index/block_index.h"
 #include "index/early_write_queue.h"
 #include "index/recent_ids.h"
@@ -42,6 +43,9 @@ using PartUserPtr = std::shared_ptr<const PartUser>;
 ///   admission of blocks limits the others.
 /// - A draft ends kDraftLifetime after its last part or delta, or once the tip is above its height.
 ///   A part that a PartUser still has remains charged to its producer.
+/// - The segments of a list are parts whose first reserves the whole list. They stand for a block,
+///   so their limit is at least kDefaultMaxDraftBytes, all of which one producer may take; no other
+///   part evicts them; no height is too high; and their block returns their rate.
 /// As soon as the preceding parts are there, a part is added to its draft's PreparedBody, and a
 /// received one is written to disk. The prepared copies may take another half of max_bytes.
 class DraftTable {
@@ -62,16 +66,27 @@ class DraftTable {
   /// For this node's own drafts.
   bool is_height_current(std::uint64_t height) const;
   /// For all drafts that this node keeps and forwards.
-  bool is_height_forwarded(std::uint64_t height) const;
+  bool is_height_forwarded(std::uint64_t height, bool has_segments = false) const;
   /// The tip of a node that cannot save falls behind the chain, so it bounds no height from above.
   void set_disk_failure(bool has_disk_failure) { has_disk_failure_ = has_disk_failure; }
   /// Returns the earliest time at which reserve_part accepts a part of part_bytes from the
   /// producer.
-  TimePoint get_next_part_time(const PublicKey& producer_key, std::uint64_t part_bytes) const;
+  TimePoint get_next_part_time(const PublicKey& producer_key, std::uint64_t part_bytes,
+                               bool is_segment = false) const;
 
   /// Charges a part before its transfer. Returns null if it exceeds a limit.
   [[nodiscard]] TransferPtr reserve_part(TimePoint now, const DraftObject& part,
                                          std::uint64_t part_bytes);
+  /// Like reserve_part, and also returns null unless SegmentSet::can_add_range holds.
+  [[nodiscard]] TransferPtr reserve_segment(TimePoint now, const DraftObject& segment,
+                                            const Header& header);
+  /// A block of list_bytes has used the draft. Does nothing unless that has segments of no more
+  /// bytes.
+  void complete_segments(const DraftId& draft_id, std::size_t list_bytes);
+  /// Returns null unless the draft has had a segment.
+  SegmentSet* find_segments(const DraftId& draft_id) const;
+  /// Returns true for a segment, and for any object of a draft that has one.
+  bool belongs_to_segments(const DraftObject& object) const;
   /// Erases the draft, and returns the transfer of the empty part that says so. Returns null if
   /// that part exceeds a limit.
   [[nodiscard]] TransferPtr abandon_draft(TimePoint now, const DraftOrigin& origin);
@@ -139,6 +154,7 @@ class DraftTable {
     std::shared_ptr<PreparedBody> prepared_body = std::make_shared<PreparedBody>();
     std::uint64_t prepared_bytes = 0;
     bool is_preparing = false;
+    std::unique_ptr<SegmentSet> segments;
   };
 
   struct ProducerState {
@@ -147,9 +163,18 @@ class DraftTable {
     TokenBucket delta_bucket;
   };
 
-  Duration get_refill_duration(std::uint64_t part_bytes) const;
-  /// Returns false if the producer has no draft other than excluded_id.
-  bool evict_draft(const PublicKey& producer_key, const DraftId& excluded_id);
+  std::uint64_t get_total_limit(bool is_segment) const;
+  std::uint64_t get_producer_limit(bool is_segment) const;
+  Duration get_refill_duration(std::uint64_t part_bytes, bool is_segment) const;
+  /// Evicts drafts until part_bytes fit. Returns false if they cannot.
+  bool free_memory(const DraftObject& part, std::uint64_t part_bytes);
+  /// Returns false if the producer has no draft that part may evict.
+  bool evict_draft(const PublicKey& producer_key, const DraftObject& part);
+  ReleaseGuard charge_draft(Draft& draft, std::uint64_t byte_count);
+  /// Leaves the draft only its transfers.
+  void release_parts(Draft& draft);
+  /// Releases the segments that blocks have used, and that have been idle since idle_time.
+  void release_complete_segments(TimePoint idle_time);
   void release_unused_parts();
   void prepare_parts(const std::shared_ptr<Draft>& draft);
 

@@ -150,6 +150,13 @@ void BlockTracker::return_to_missing(Record& record) {
   if (record.holders.empty()) erase_record(record);
 }
 
+void BlockTracker::set_start_time(const BlockId& block_id, TimePoint start_time) {
+  BlockSummary& summary = get_record(block_id, State::kAssembling).summary;
+  if (start_time >= summary.start_time) return;
+  summary.start_time = start_time;
+  summary.origin = BlockOrigin::kPropagation;
+}
+
 void BlockTracker::handle_invalid_block(const BlockId& block_id) {
   invalid_ids_.insert(block_id);
   resolve_record(get_record(block_id, State::kAssembling));

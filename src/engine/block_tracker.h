@@ -158,6 +158,8 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   void set_early_offer(const BlockId& block_id, EarlyOffer offer);
   /// As in AssemblyContext. ResumeMatch follows if it returns false.
   bool reserve_memory(const BlockId& block_id);
+  /// Data of the assembling block has arrived at start_time, which may precede its header.
+  void set_start_time(const BlockId& block_id, TimePoint start_time);
   /// Call often. Returns true if the block has begun to wait for start_downloads.
   bool handle_supply(TimePoint now, const BlockId& block_id, const Supply& supply);
   /// Call after handle_supply. Releases the highest blocks of a producer with too many symbols.

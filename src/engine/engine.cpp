@@ -74,11 +74,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       reporter_(dependencies.observer),
       store_(dependencies.store, job_runner_),
       index_(state, config.working_set_size, is_root_waiting(dependencies.store, state)),
-      writer_(index_, store_,
-              [this](const BlockId& block_id) {
-                return draft_sender_.is_encoding_block(block_id) ||
-                       propagation_->is_stream_starting(block_id);
-              }),
+      writer_(index_, store_, std::bind_front(&NodeEngine::is_stream_starting, this)),
       reader_(index_, store_),
       decisions_(index_, store_, writer_, state, config.retain_height_count,
                  [this](const BlockId& block_id) { return pending_publishes_.contains(block_id); }),
@@ -88,7 +84,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       refusals_(index_, store_, growth_limiter_),
       tracker_(index_, validator_, growth_limiter_,
                std::bind_front(&AncestryChecker::is_checked, &ancestry_checker_)),
-      cache_(job_runner_),
+      cache_(job_runner_, index_),
       publisher_(config, index_, validator_, reader_),
       fetcher_(config.fetch, served_blocks_, transport_, job_runner_),
       draft_table_(index_, writer_.get_early_writes(), *propagation_, job_runner_,
@@ -98,7 +94,7 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       draft_receiver_({config.chain_id, validator_.get_producers(), index_, draft_table_,
                        *propagation_, job_runner_, create_assembly_, get_pool_snapshot_,
                        dependencies.find_modelled_block,
-                       std::bind_front(&BlockTracker::would_admit, &tracker_)}),
+                       std::bind_front(&BlockTracker::would_admit, &tracker_), cache_}),
       work_queue_(store_),
       header_checker_(index_, work_queue_),
       sync_server_(index_, work_queue_, transport_),

@@ -209,6 +209,13 @@ class Engine {
   /// Returns a snapshot for concatenate_body, which any thread may use.
   virtual TransactionSequence get_draft(const DraftId& draft_id) const = 0;
 
+  /// Returns the ID under which send_segment streams the list of this node's child of parent_id, or
+  /// nothing if that block is better streamed whole. publish_block ends the sequence.
+  virtual std::optional<DraftId> start_sequence(TimePoint now, const BlockId& parent_id) = 0;
+  virtual void send_segment(TimePoint now, const DraftId& draft_id, ListSegment segment) = 0;
+  /// Does nothing if the sequence has ended.
+  virtual void abandon_sequence(TimePoint now, const DraftId& draft_id) = 0;
+
   /// As in PeerManager.
   virtual void add_peer(TimePoint now, const PeerAddress& address) = 0;
   virtual bool remove_peer(TimePoint now, const NodeId& node_id) = 0;
@@ -224,7 +231,7 @@ class Engine {
   virtual BlockPtr find_recent_block(const BlockId& block_id) const = 0;
   /// Evicts the large block that the publication of a child of parent_id would, and returns it or
   /// null. The caller releases it on another thread.
-  virtual BlockPtr take_cached_grandparent(const BlockId& parent_id) = 0;
+  virtual BlockPtr take_cached_ancestor(const BlockId& parent_id) = 0;
   virtual EngineStatus get_status(TimePoint now) const = 0;
   virtual EngineResources count_resources() const = 0;
   virtual const EngineCounters& get_counters() const = 0;

@@ -27,14 +27,21 @@ void NodeEngine::run_actions(TimePoint now) {
          run_next_action(now, *propagation_) || run_next_action(now, sync_client_) ||
          run_next_action(now, fetcher_) || run_next_action(now, reader_) ||
          run_next_action(now, gap_finder_) || run_next_action(now, refusals_) ||
-         run_next_action(now, draft_sender_) || run_next_action(now, draft_receiver_) ||
-         run_next_action(now, ancestor_search_) || run_next_action(now, orphan_checker_)) {
+         run_next_action(now, draft_sender_) || run_next_action(now, segment_sender_) ||
+         run_next_action(now, draft_receiver_) || run_next_action(now, ancestor_search_) ||
+         run_next_action(now, orphan_checker_)) {
   }
   writer_.commit_streamed_blocks();
   cached_deadline_.reset();
 }
 
 // A header arrives.
+
+// Without a pool, the stream would bring all of a block that delivery does not wait for yet.
+bool NodeEngine::is_stream_premature(const Header& header) const {
+  return readiness_.has_catch_up_priority() && header.height > index_.get_tip().height + 1 &&
+         count_entries(get_pool_snapshot_()) == 0;
+}
 
 void NodeEngine::execute_action(TimePoint now, const Propagation::AdmitHeader& action) {
   if (is_draft_object(action.header.header)) {
@@ -43,10 +50,7 @@ void NodeEngine::execute_action(TimePoint now, const Propagation::AdmitHeader& a
       record_provenance(action.link_id, action.header, action.age);
     return;
   }
-  // Without a pool, the stream would bring all of a block that delivery does not wait for yet.
-  if (readiness_.has_catch_up_priority() &&
-      action.header.header.height > index_.get_tip().height + 1 &&
-      count_entries(get_pool_snapshot_()) == 0 && links_.is_active(action.link_id)) {
+  if (is_stream_premature(action.header.header) && links_.is_active(action.link_id)) {
     return answer_announcement(
         now, {action.link_id, action.header, HeaderSource::kPropagation, action.context},
         AdmissionOutcome::kRefused);
@@ -181,7 +185,7 @@ void NodeEngine::execute_action(TimePoint now, const StartAssembly& action) {
   const auto handle_update = [this, block_id](TimePoint time, const AssemblyUpdate& update) {
     handle_assembly_update(time, block_id, update);
   };
-  cache_.evict_grandparent(action.header.header);
+  cache_.evict_ancestor(action.header.header);
   std::unique_ptr<BlockAssembly> assembly;
   try {
     assembly = create_assembly_(action.header,
@@ -229,7 +233,7 @@ void NodeEngine::handle_assembly_update(TimePoint now, BlockId block_id,
                                         const AssemblyUpdate& update) {
   if (const BlockPtr block = update.block) {
     propagation_->handle_verified_block(now, block);
-    return finish_assembly(now, update);
+    return finish_assembly(now, update, tracker_.find_assembly(block_id)->get_statistics());
   }
   fetcher_.handle_assembly_update(now, block_id, update);
   const SignedHeader& header = tracker_.find_record(block_id)->summary.header;
@@ -249,10 +253,10 @@ void NodeEngine::handle_assembly_update(TimePoint now, BlockId block_id,
   }
 }
 
-void NodeEngine::finish_assembly(TimePoint now, const AssemblyUpdate& update) {
+void NodeEngine::finish_assembly(TimePoint now, const AssemblyUpdate& update,
+                                 const AssemblyStatistics& statistics) {
   const BlockId block_id = update.block->block_id;
-  tracker_.handle_verified_block(now, update.block,
-                                 tracker_.find_assembly(block_id)->get_statistics(),
+  tracker_.handle_verified_block(now, update.block, statistics,
                                  fetcher_.get_last_progress_time(block_id));
   cache_.add_block(update.block);
   fetcher_.handle_assembly_update(now, block_id, update);

@@ -12,13 +12,19 @@ DraftId NodeEngine::create_draft(TimePoint now, std::uint64_t height,
     throw ConflictError(fmt::format("height={} is not within {} heights from tip_height={}", height,
                                     kMaxDraftHeightLead, tip_height));
   }
+  const DraftOrigin origin = make_draft_origin(now, height, authorization);
+  return draft_sender_.create_draft(now, origin, *publisher_.find_stream_key(origin.stream_key));
+}
+
+DraftOrigin NodeEngine::make_draft_origin(TimePoint now, std::uint64_t height,
+                                          const std::optional<DraftAuthorization>& authorization) {
   DraftOrigin origin = publisher_.make_draft_origin(height, authorization);
   const std::array<std::uint64_t, 3> nonce_input = {
       random_seed_, static_cast<std::uint64_t>(now.time_since_epoch().count()),
       ++created_draft_count_};
   origin.nonce =
       compute_sha256({std::bit_cast<std::array<std::uint8_t, sizeof(nonce_input)>>(nonce_input)});
-  return draft_sender_.create_draft(now, origin, *publisher_.find_stream_key(origin.stream_key));
+  return origin;
 }
 
 std::size_t NodeEngine::append_to_draft(TimePoint now, const DraftId& draft_id,
@@ -32,6 +38,39 @@ void NodeEngine::delete_draft(TimePoint now, const DraftId& draft_id) {
   run_actions(now);
 }
 
+std::optional<DraftId> NodeEngine::start_sequence(TimePoint now, const BlockId& parent_id) {
+  // Segments cannot wait for the window, and a block that has to wait gains nothing from them.
+  update_publish_window(now);
+  if (!waiting_publishes_.empty() ||
+      !publish_window_.has_capacity({.transaction_bytes = kMaxBlockBytes}))
+    return std::nullopt;
+  // A block at or below the tip's height is probably a repeated request.
+  const std::uint64_t tip_height = index_.get_tip().height;
+  if (!propagation_->should_stream_segments() ||
+      index_.find_delivered_height(parent_id) != tip_height || draft_sender_.has_unused_parts()) {
+    return std::nullopt;
+  }
+  try {
+    const DraftOrigin origin = make_draft_origin(now, tip_height + 1, std::nullopt);
+    const auto draft_id =
+        segment_sender_.start_sequence(now, origin, *publisher_.find_stream_key(origin.stream_key));
+    run_actions(now);
+    return draft_id;
+  } catch (const InputError&) {
+    return std::nullopt;  // The node may not produce this block, which publish_block reports.
+  }
+}
+
+void NodeEngine::send_segment(TimePoint now, const DraftId& draft_id, ListSegment segment) {
+  segment_sender_.send_segment(now, draft_id, std::move(segment));
+  run_actions(now);
+}
+
+void NodeEngine::abandon_sequence(TimePoint now, const DraftId& draft_id) {
+  segment_sender_.abandon_sequence(now, draft_id);
+  run_actions(now);
+}
+
 void NodeEngine::execute_action(TimePoint now, const StartStream& action) {
   if (is_draft_object(action.object->header))
     reporter_.get_observer().handle_draft_object(action.object);
@@ -42,12 +81,16 @@ void NodeEngine::admit_draft_object(TimePoint now, const Propagation::AdmitHeade
   if (!links_.is_active(request.link_id)) return;
   try {
     // Peers retain the drafts of finished heights, which would compete with a catch-up.
-    const bool is_considered =
-        !readiness_.has_catch_up_priority() &&
-        work_queue_.charge_cost(now, request.link_id, 2 * kSignatureCheckCost);
-    propagation_->handle_admission(
-        now, request,
-        is_considered ? draft_receiver_.admit_object(now, request.header) : AdmissionResult());
+    const bool is_catching_up = readiness_.has_catch_up_priority();
+    AdmissionResult result;
+    if ((!is_catching_up ||
+         draft_table_.belongs_to_segments(parse_draft_object(request.header.header))) &&
+        !is_stream_premature(request.header.header) &&
+        work_queue_.charge_cost(now, request.link_id, 2 * kSignatureCheckCost)) {
+      result = draft_receiver_.admit_object(now, request.header);
+      result.prefers_fetch = is_catching_up;
+    }
+    propagation_->handle_admission(now, request, result);
     if (propagation_->has_stream(request.header.block_id)) draft_receiver_.promote_awaited_parts();
   } catch (const InputError& error) {
     ban_peer(now, request.link_id, error.what());
@@ -100,14 +143,23 @@ bool NodeEngine::has_stream(const BlockId& block_id) const {
          !draft_table_.find_transfers(is_delta).empty();
 }
 
+bool NodeEngine::is_stream_starting(const BlockId& block_id) const {
+  const auto is_starting_delta = [&](const DraftTransfer& transfer) {
+    return transfer.object.block_id == block_id &&
+           propagation_->is_stream_starting(transfer.object_id);
+  };
+  return propagation_->is_stream_starting(block_id) || draft_sender_.is_encoding_block(block_id) ||
+         !draft_table_.find_transfers(is_starting_delta).empty();
+}
+
 void NodeEngine::release_drafted_block(const BlockId& block_id) {
   draft_sender_.cancel_block(block_id);
   draft_table_.release_block(block_id);
 }
 
 void NodeEngine::execute_action(TimePoint now, const Propagation::SubmitBlock& action) {
-  if (tracker_.find_assembly(action.block->block_id) != nullptr) {
-    return finish_assembly(now, {.block = action.block});
+  if (const BlockAssembly* assembly = tracker_.find_assembly(action.block->block_id)) {
+    return finish_assembly(now, {.block = action.block}, assembly->get_statistics());
   }
   submit_block(now, {action.block, now}, {});
 }
@@ -117,7 +169,9 @@ void NodeEngine::submit_block(TimePoint now, const ComposedBlock& submission,
   const BlockPtr& block = submission.block;
   if (tracker_.find_assembly(block->block_id) != nullptr) {
     tracker_.set_early_offer(block->block_id, {submission.early_data, submission.extents});
-    handle_assembly_update(now, block->block_id, {.block = block});
+    propagation_->handle_verified_block(now, block);
+    tracker_.set_start_time(block->block_id, submission.start_time);
+    finish_assembly(now, {.block = block}, submission.statistics);
     return fetcher_.announce_block(block->block_id);
   }
   const BlockTracker::Verdict verdict = tracker_.submit_block(

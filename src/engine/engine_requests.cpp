@@ -65,7 +65,8 @@ void NodeEngine::publish_block(TimePoint now, BlockPtr block, const IndexLookups
   if (is_new) ++reporter_.get_counters().published_block_count;
   if (is_streamed) {
     publish_window_.add_block(now, block->header);
-    draft_sender_.stream_block(block, *stream_key, links_.get_median_connect_time());
+    if (!segment_sender_.seal_sequence(now, *block))
+      draft_sender_.stream_block(block, *stream_key, links_.get_median_connect_time());
     peer_manager_->record_local_block(now);
   }
   run_actions(now);

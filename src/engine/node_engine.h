@@ -7,7 +7,7 @@
 #include "diagnostics/provenance_table.h"
 #include "diagnostics/reporter.h"
 #include "draft/draft_receiver.h"
-#include "draft/draft_sender.h"
+#include "draft/segment_sender.h"
 #include "engine/ancestry_checker.h"
 #include "engine/excluded_branch_finder.h"
 #include "engine/job_monitor.h"
@@ -62,6 +62,9 @@ class NodeEngine final : public Engine, TransportListener {
   std::size_t append_to_draft(TimePoint now, const DraftId& draft_id, std::size_t first_index,
                               BodyPtr body) override;
   void delete_draft(TimePoint now, const DraftId& draft_id) override;
+  std::optional<DraftId> start_sequence(TimePoint now, const BlockId& parent_id) override;
+  void send_segment(TimePoint now, const DraftId& draft_id, ListSegment segment) override;
+  void abandon_sequence(TimePoint now, const DraftId& draft_id) override;
   TransactionSequence get_draft(const DraftId& draft_id) const override {
     return draft_sender_.get_draft(draft_id);
   }
@@ -72,8 +75,8 @@ class NodeEngine final : public Engine, TransportListener {
   const BlockIndex& get_block_index() const override { return index_; }
   std::vector<BlockId> list_pending_ids(const BlockSelector& selector) const override;
   BlockPtr find_recent_block(const BlockId& block_id) const override;
-  BlockPtr take_cached_grandparent(const BlockId& parent_id) override {
-    return cache_.take_grandparent(parent_id);
+  BlockPtr take_cached_ancestor(const BlockId& parent_id) override {
+    return cache_.take_ancestor(parent_id);
   }
   EngineStatus get_status(TimePoint now) const override;
   EngineResources count_resources() const override;
@@ -190,6 +193,10 @@ class NodeEngine final : public Engine, TransportListener {
 
   /// Stops the deltas of a block that must no longer spread, whether sent or received. Peers need
   /// a delta for some seconds after this node has saved its block.
+  DraftOrigin make_draft_origin(TimePoint now, std::uint64_t height,
+                                const std::optional<DraftAuthorization>& authorization);
+  bool is_stream_premature(const Header& header) const;
+  bool is_stream_starting(const BlockId& block_id) const;
   void release_drafted_block(const BlockId& block_id);
   /// Includes the streams of the block's deltas.
   bool has_stream(const BlockId& block_id) const;
@@ -209,7 +216,8 @@ class NodeEngine final : public Engine, TransportListener {
   void answer_announcement(TimePoint now, const HeaderOffer& offer,
                            BlockTracker::Verdict::Outcome outcome);
   void handle_assembly_update(TimePoint now, BlockId block_id, const AssemblyUpdate& update);
-  void finish_assembly(TimePoint now, const AssemblyUpdate& update);
+  void finish_assembly(TimePoint now, const AssemblyUpdate& update,
+                       const AssemblyStatistics& statistics);
   /// block is held, but not delivered.
   void evict_block_transactions(const BlockPtr& block);
   void poll_supplies(TimePoint now);
@@ -263,6 +271,7 @@ class NodeEngine final : public Engine, TransportListener {
   std::vector<WriteCallback> delivery_callbacks_;
   DraftTable draft_table_;
   DraftSender draft_sender_;
+  SegmentSender segment_sender_{draft_table_};
   DraftReceiver draft_receiver_;
   PeerWorkQueue work_queue_;
   HeaderChecker header_checker_;

@@ -1,5 +1,7 @@
 #include "index/block_cache.h"
 
+#include "block/list_segment.h"
+
 namespace blockrelay {
 namespace {
 
@@ -19,8 +21,27 @@ void BlockCache::add_block(const BlockPtr& block) {
   }
 }
 
-void BlockCache::evict_grandparent(const Header& header) {
+void BlockCache::evict_ancestor(const Header& header) {
   release_in_job(take_grandparent(header.parent_id, header.get_list_bytes()));
+  if (header.get_list_bytes() > kMaxWholeListBytes) evict_large_blocks(header.height);
+}
+
+BlockPtr BlockCache::take_ancestor(const BlockId& parent_id) {
+  if (BlockPtr grandparent = take_grandparent(parent_id, /*list_bytes=*/0)) return grandparent;
+  const auto parent = std::ranges::find(blocks_, parent_id, &Block::block_id);
+  return parent != blocks_.end() && is_large_and_held(**parent) ? take_block(parent) : nullptr;
+}
+
+void BlockCache::evict_large_blocks(std::uint64_t height) {
+  for (std::size_t index = blocks_.size(); index-- > 0;) {
+    if (blocks_[index]->header.height < height && is_large_and_held(*blocks_[index])) {
+      release_in_job(take_block(blocks_.begin() + static_cast<std::ptrdiff_t>(index)));
+    }
+  }
+}
+
+bool BlockCache::is_large_and_held(const Block& block) const {
+  return block.header.get_list_bytes() > kMaxWholeListBytes && index_.is_held(block.block_id);
 }
 
 BlockPtr BlockCache::take_grandparent(const BlockId& parent_id, std::size_t list_bytes) {
@@ -65,6 +86,12 @@ void BlockCache::append_competitors(const Header& header, PoolSnapshot& snapshot
     std::erase(competitors, ancestor);
   }
   for (const BlockPtr& block : competitors) snapshot.push_back(make_block_segment(block));
+}
+
+void BlockCache::append_blocks(std::uint64_t min_height, PoolSnapshot& snapshot) const {
+  for (const BlockPtr& block : blocks_) {
+    if (block->header.height >= min_height) snapshot.push_back(make_block_segment(block));
+  }
 }
 
 }  // namespace blockrelay

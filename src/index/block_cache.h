@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/jobs.h"
+#include "index/block_index.h"
 #include "pool/pool_snapshot.h"
 
 namespace blockrelay {
@@ -10,26 +11,35 @@ namespace blockrelay {
 /// in a job, because unmapping 32 MB takes milliseconds.
 class BlockCache {
  public:
-  explicit BlockCache(JobRunner& job_runner) : job_runner_(job_runner) {}
+  /// index must outlive this object.
+  BlockCache(JobRunner& job_runner, const BlockIndex& index)
+      : job_runner_(job_runner), index_(index) {}
 
   void add_block(const BlockPtr& block);
   void remove_block(const BlockId& block_id);
-  /// Evicts a large grandparent of header's block, whose assembly then reuses its memory.
-  void evict_grandparent(const Header& header);
-  /// The same for a child of parent_id with at least list_bytes. Returns the evicted block or null,
-  /// which the caller releases on another thread.
-  BlockPtr take_grandparent(const BlockId& parent_id, std::size_t list_bytes = 0);
+  /// Evicts the ancestor whose memory the assembly of header's block then reuses.
+  void evict_ancestor(const Header& header);
+  /// The same for this node's child of parent_id. Returns the evicted block or null, which the
+  /// caller releases on another thread.
+  BlockPtr take_ancestor(const BlockId& parent_id);
+  /// Call when a block above kMaxWholeListBytes starts at height. Evicts the lower held blocks of
+  /// that size, so that a node keeps one of them in memory instead of two.
+  void evict_large_blocks(std::uint64_t height);
   BlockPtr find_block(const BlockId& block_id) const;
   std::size_t get_block_count() const { return blocks_.size(); }
   /// Appends the blocks that can share transactions with header's block. Its ancestors cannot, and
   /// hashing their IDs would delay every match.
   void append_competitors(const Header& header, PoolSnapshot& snapshot) const;
+  void append_blocks(std::uint64_t min_height, PoolSnapshot& snapshot) const;
 
  private:
+  bool is_large_and_held(const Block& block) const;
+  BlockPtr take_grandparent(const BlockId& parent_id, std::size_t list_bytes);
   BlockPtr take_block(std::vector<BlockPtr>::iterator position);
   void release_in_job(BlockPtr block);
 
   JobRunner& job_runner_;
+  const BlockIndex& index_;
   /// Oldest first.
   std::vector<BlockPtr> blocks_;
   std::size_t cached_bytes_ = 0;

@@ -42,9 +42,7 @@ class HandleResolver {
   }
 
   /// No transaction may be missing.
-  BlockBody build_body() && {
-    /// About one huge page of a nominal block, so that threads seldom fault on the same page.
-    constexpr std::size_t kTaskChunkCount = 40;
+  BlockBody build_body(SegmentHandler handle_segment = {}) && {
     const std::size_t count = transactions_.size();
     body_.offsets.resize(count + 1);
     std::size_t list_bytes = 0;
@@ -55,16 +53,27 @@ class HandleResolver {
     check_range("transaction_bytes", list_bytes - kLengthPrefixBytes * count, 0, kMaxBlockBytes);
     body_.buffer = PageBuffer::allocate_recycled(list_bytes);
     body_.chunk_roots.resize(get_chunk_count(count));
-    run_in_parallel(divide_rounding_up(body_.chunk_roots.size(), kTaskChunkCount), list_bytes,
-                    [&](std::size_t task_index) {
-                      const std::size_t begin = task_index * kTaskChunkCount;
-                      write_chunks(begin,
-                                   std::min(begin + kTaskChunkCount, body_.chunk_roots.size()));
-                    });
+    SegmentCutter(std::move(handle_segment), list_bytes)
+        .cut_segments(body_, body_.offsets, std::bind_front(&HandleResolver::write_until, this));
+    write_until(count);
     return std::move(body_);
   }
 
  private:
+  /// Writes the further chunks that start below end_index.
+  void write_until(std::size_t end_index) {
+    /// About one huge page of a nominal block, so that threads seldom fault on the same page.
+    constexpr std::size_t kTaskChunkCount = 40;
+    const std::size_t first_chunk = std::exchange(written_chunk_count_, get_chunk_count(end_index));
+    if (first_chunk == written_chunk_count_) return;
+    run_in_parallel(divide_rounding_up(written_chunk_count_ - first_chunk, kTaskChunkCount),
+                    body_.offsets[end_index] - body_.offsets[first_chunk * kChunkTransactionCount],
+                    [&](std::size_t task_index) {
+                      const std::size_t begin = first_chunk + task_index * kTaskChunkCount;
+                      write_chunks(begin, std::min(begin + kTaskChunkCount, written_chunk_count_));
+                    });
+  }
+
   void write_chunks(std::size_t begin_chunk, std::size_t end_chunk) {
     /// In transactions; covers the latency of main memory.
     constexpr std::size_t kPrefetchDistance = 16;
@@ -88,6 +97,7 @@ class HandleResolver {
   BlockBody body_;
   UninitializedVector<ByteSpan> transactions_;
   PoolSnapshot owner_;
+  std::size_t written_chunk_count_ = 0;
 };
 
 }  // namespace
@@ -115,7 +125,7 @@ PoolEntries parse_pool_entries(ByteSpan entries) {
 }
 
 BlockBody resolve_handle_list(const TransactionPool& pool, std::span<const PoolHandle> handles,
-                              const BlockBody& transactions) {
+                              const BlockBody& transactions, SegmentHandler handle_segment) {
   HandleResolver resolver(pool, handles);
   std::vector<PoolHandle> unknown_handles;
   std::size_t zero_count = 0;
@@ -133,7 +143,7 @@ BlockBody resolve_handle_list(const TransactionPool& pool, std::span<const PoolH
         fmt::format("the handle list has zero_handle_count={}, but transaction_count={}",
                     zero_count, transactions.get_transaction_count()));
   }
-  if (unknown_handles.empty()) return std::move(resolver).build_body();
+  if (unknown_handles.empty()) return std::move(resolver).build_body(std::move(handle_segment));
   std::ranges::sort(unknown_handles);
   unknown_handles.erase(std::ranges::unique(unknown_handles).begin(), unknown_handles.end());
   throw UnknownHandleError(std::move(unknown_handles));

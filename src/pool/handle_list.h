@@ -1,6 +1,7 @@
 // Builds a block's body from pool handles. docs/api.md has the formats.
 #pragma once
 
+#include "block/list_segment.h"
 #include "pool/transaction_pool.h"
 
 namespace blockrelay {
@@ -27,9 +28,10 @@ PoolEntries parse_pool_entries(ByteSpan entries);
 // These two copy the bytes and IDs from the pool on several cores, and hash no pool transaction.
 // They throw InputError if the result exceeds a limit of a block.
 
-/// Each zero in handles stands for the next of transactions. Throws UnknownHandleError.
+/// Each zero in handles stands for the next of transactions. Throws UnknownHandleError,
+/// before any call of handle_segment.
 BlockBody resolve_handle_list(const TransactionPool& pool, std::span<const PoolHandle> handles,
-                              const BlockBody& transactions);
+                              const BlockBody& transactions, SegmentHandler handle_segment = {});
 /// Calls get_transaction with the index of each handle that is zero or unknown. The bytes that it
 /// returns must stay valid until this function returns.
 BlockBody resolve_handles(const TransactionPool& pool, std::span<const PoolHandle> handles,

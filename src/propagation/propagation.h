@@ -114,6 +114,8 @@ class Propagation : public TransportListener {
 
   /// Starts to spread a local block, which may not be saved yet. stream_key matches its header.
   virtual void publish_block(TimePoint now, BlockPtr block, const SigningKey& stream_key) = 0;
+  /// Returns true if publish_block would spread the segments of a list to nearly all peers.
+  virtual bool should_stream_segments() const { return false; }
   /// The block's SymbolDemand may have changed, because a job has completed.
   virtual void handle_demand_change(TimePoint now, const BlockId& block_id) = 0;
   /// A received block matches its header, by whichever path. It is not saved yet.

@@ -142,11 +142,8 @@ bool Relay::has_stream_key(const PublicKey& stream_key) {
   return query_engine(*runtime_, [&](Engine& engine) { return engine.has_stream_key(stream_key); });
 }
 
-void Relay::prepare_publication(const BlockId& parent_id) {
-  BlockPtr evicted_block;
-  runtime_->call_engine([&](Engine& engine, TimePoint) {
-    evicted_block = engine.take_cached_grandparent(parent_id);
-  });
+std::unique_ptr<Publication> Relay::prepare_publication(const BlockId& parent_id) {
+  return std::make_unique<Publication>(*runtime_, parent_id);
 }
 
 PublishResult Relay::publish_block(const BlockPtr& block) {

@@ -5,6 +5,7 @@
 #include "net/socket_address.h"
 #include "pool/transaction_pool.h"
 #include "runtime/event_reader.h"
+#include "runtime/publication.h"
 #include "runtime/relay_config.h"
 
 namespace blockrelay {
@@ -65,9 +66,8 @@ class Relay {
   /// Differs at every start, because the pool is not saved.
   const std::string& get_pool_epoch() const;
 
-  /// Optional, before building a child of parent_id: frees a cached block, whose memory the new
-  /// one then reuses.
-  void prepare_publication(const BlockId& parent_id);
+  /// Optional, before building a child of parent_id. Keep the result until publish_block returns.
+  std::unique_ptr<Publication> prepare_publication(const BlockId& parent_id);
   /// Sets chain_id, height, producer_key and stream_key, and signs with the node's producer key.
   SignedHeader complete_header(const Header& header);
   /// Returns true if the node can stream a block whose header names stream_key.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "block/list_segment.h"
+
 namespace blockrelay {
 
 void StreamOrder::add_stream(BlockStream& stream) {
@@ -10,7 +12,7 @@ void StreamOrder::add_stream(BlockStream& stream) {
   const Header& header = member.get_header();
   const auto height_bytes = std::bit_cast<std::array<std::uint8_t, 8>>(header.height);
   member.order_key = {header.height, compute_sha256({height_bytes, header.producer_key}),
-                      stream.get_state().handle};
+                      get_first_segment_index(header), stream.get_state().handle};
   members_.insert(std::ranges::upper_bound(members_, member.order_key, {}, &Member::order_key),
                   member);
 }

@@ -15,9 +15,10 @@ bool poll_in_turn(auto& items, std::size_t& index, auto poll) {
 }
 
 /// - Streams are sent by height, then by a hash of the height and the producer's key, then by
-///   arrival. Rationale: all nodes agree, so the first is as fast as a single block, delivery waits
-///   for the lowest, and a later competitor is matched against the first. A producer cannot
-///   choose the hash, and does not have the lowest at every height.
+///   the position of a segment, then by arrival. Rationale: all nodes agree, so the first is as
+///   fast as a single block, delivery waits for the lowest, and a later competitor is matched
+///   against the first. A producer cannot choose the hash, and does not have the lowest at every
+///   height.
 /// - A producer's streams yield to each other producer for as long as they will take themselves,
 ///   and then get an equal share. Rationale: equal shares from the start would cost them as much,
 ///   so no number, size or height of blocks confines another producer.
@@ -48,7 +49,7 @@ class StreamOrder {
 
   struct Member {
     BlockStream* stream;
-    std::tuple<std::uint64_t, Hash, StreamHandle> order_key;
+    std::tuple<std::uint64_t, Hash, std::size_t, StreamHandle> order_key;
     /// The index of the producer's first member.
     std::size_t producer_index = 0;
     std::size_t share_id = kOrderedShareId;

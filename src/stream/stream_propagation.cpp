@@ -5,9 +5,10 @@
 #include <deque>
 #include <map>
 
+#include "block/list_segment.h"
 #include "stream/datagram_router.h"
 #include "stream/parameters.h"
-#include "stream/stream_table.h"
+#include "stream/publish_queue.h"
 
 namespace blockrelay {
 namespace {
@@ -45,7 +46,7 @@ class StreamPropagation final : public Propagation {
     for (StreamEntry& entry : streams_.get_entries()) {
       // Announcing a stalled stream would restart it on the nodes that have released it, for ever.
       if (!entry.finish_time && !entry.stream->get_demand().is_completion_expected(now)) continue;
-      entry.stream->add_link(now, link_id);
+      if (can_carry_stream(link_id, *entry.stream)) entry.stream->add_link(now, link_id);
     }
   }
 
@@ -63,7 +64,7 @@ class StreamPropagation final : public Propagation {
 
   void publish_block(TimePoint now, BlockPtr block, const SigningKey& stream_key) override {
     if (block->header.transaction_count == 0) return start_producer(now, *block, {}, stream_key);
-    pending_publishes_.emplace(block->block_id, false);
+    publishes_.add_object(block, stream_key);
     const auto encoder = std::make_shared<std::optional<BlockEncoder>>();
     job_runner_.submit_job({.kind = JobKind::kBuildManifest,
                             .byte_count = block->header.get_list_bytes(),
@@ -72,10 +73,22 @@ class StreamPropagation final : public Propagation {
                                   encoder->emplace(block, pool_count);
                                 },
                             .complete =
-                                [this, encoder, block, stream_key](TimePoint time) {
-                                  if (!pending_publishes_.contains(block->block_id)) return;
-                                  start_producer(time, *block, {encoder, &**encoder}, stream_key);
+                                [this, encoder, block_id = block->block_id](TimePoint time) {
+                                  if (auto* publish = publishes_.find_object(block_id))
+                                    publish->encoder = {encoder, &**encoder};
+                                  start_due_publishes(time);
                                 }});
+  }
+
+  bool should_stream_segments() const override {
+    // The other peers have to fetch the block.
+    constexpr double kMinSegmentPeerShare = 7.0 / 8;
+    double peer_count = 0, segment_peer_count = 0;
+    router_.visit_links([&](LinkId link_id) {
+      ++peer_count;
+      segment_peer_count += can_carry_segments(link_id);
+    });
+    return peer_count > 0 && segment_peer_count >= kMinSegmentPeerShare * peer_count;
   }
 
   void handle_admission(TimePoint now, const AdmitHeader& request,
@@ -116,12 +129,12 @@ class StreamPropagation final : public Propagation {
   void handle_saved_block(TimePoint /*now*/, const BlockPtr& /*block*/) override {}
 
   void release_block(const BlockId& block_id) override {
-    pending_publishes_.erase(block_id);
+    publishes_.remove_object(block_id);
     if (const StreamEntry* entry = streams_.find_entry(block_id)) discard_stream(*entry);
   }
 
   void promote_stream(const BlockId& block_id) override {
-    if (pending_publishes_.contains(block_id)) pending_publishes_[block_id] = true;
+    if (auto* publish = publishes_.find_object(block_id)) publish->is_promoted = true;
     if (StreamEntry* entry = streams_.find_entry(block_id)) entry->is_promoted = true;
   }
 
@@ -132,13 +145,15 @@ class StreamPropagation final : public Propagation {
 
   std::size_t get_stream_count() const override {
     return streams_.get_entries().size() +
-           std::ranges::count_if(pending_publishes_, [&](const auto& pending) {
-             return streams_.find_entry(pending.first) == nullptr;
+           std::ranges::count_if(publishes_.get_objects(), [&](const auto& pending) {
+             return streams_.find_entry(pending.object->block_id) == nullptr;
            });
   }
 
   bool is_stream_starting(const BlockId& block_id) const override {
-    return pending_publishes_.contains(block_id);
+    return std::ranges::any_of(publishes_.get_objects(), [&](const auto& pending) {
+      return pending.object->block_id == block_id;
+    });
   }
 
   bool has_stream(const BlockId& block_id) const override {
@@ -219,6 +234,7 @@ class StreamPropagation final : public Propagation {
     streams_.update_order(now);
     for (StreamEntry& entry : streams_.get_entries()) entry.stream->handle_timeout(now);
     trees_.handle_timeout(now);
+    if (now >= publishes_.get_next_deadline()) start_due_publishes(now);
     if (now < cleanup_deadline_) return;
     record_finished_streams(now);
     discard_old_streams(now);
@@ -230,7 +246,8 @@ class StreamPropagation final : public Propagation {
   }
 
   TimePoint get_next_deadline() const override {
-    TimePoint deadline = std::min(cleanup_deadline_, trees_.get_next_deadline());
+    TimePoint deadline =
+        std::min({cleanup_deadline_, trees_.get_next_deadline(), publishes_.get_next_deadline()});
     for (const StreamEntry& entry : streams_.get_entries()) {
       deadline = std::min(deadline, entry.stream->get_next_deadline());
     }
@@ -251,6 +268,7 @@ class StreamPropagation final : public Propagation {
         sink);
     const Header& header = announcement.signed_header.header;
     router_.visit_links([&](LinkId link_id) {
+      if (!can_carry_stream(link_id, *stream)) return;
       stream->add_link(now, link_id,
                        announcement.uses_standing_trees
                            ? trees_.get_link(header.producer_key, link_id)
@@ -259,6 +277,15 @@ class StreamPropagation final : public Propagation {
     if (!is_background_stream(header)) trees_.postpone_round(now);
     schedule_cleanup(now);
     return streams_.add_stream(std::move(stream));
+  }
+
+  bool can_carry_segments(LinkId link_id) const {
+    return transport_.get_link_statistics(link_id).wire_version >= kMinSegmentWireVersion;
+  }
+
+  bool can_carry_stream(LinkId link_id, const BlockStream& stream) const {
+    return !is_segment(stream.get_state().announcement.signed_header.header) ||
+           can_carry_segments(link_id);
   }
 
   bool should_use_trees(TimePoint now, const Announcement& announcement) const {
@@ -275,11 +302,17 @@ class StreamPropagation final : public Propagation {
             2 * byte_count > trees_.get_mean_uplink_rate() * to_seconds(kMinStreamDuration));
   }
 
+  void start_due_publishes(TimePoint now) {
+    while (const std::optional<PublishQueue::Publish> publish = publishes_.poll_object(now)) {
+      start_producer(now, *publish->object, publish->encoder, publish->stream_key);
+      if (publish->is_promoted) promote_stream(publish->object->block_id);
+    }
+  }
+
   /// encoder is null for a block without transactions.
   void start_producer(TimePoint now, const SignedHeader& header,
                       const std::shared_ptr<const BlockEncoder>& encoder,
                       const SigningKey& stream_key) {
-    const auto pending = pending_publishes_.extract(header.block_id);
     // After a restart, peers may have announced this node's own interrupted stream to it.
     release_block(header.block_id);
     if (!is_background_stream(header.header)) transport_.start_block();
@@ -293,7 +326,6 @@ class StreamPropagation final : public Propagation {
     StreamEntry& entry = add_stream(now, announcement, 0ms, nullptr, encoder != nullptr);
     if (encoder) entry.stream->start_encoding(job_runner_, encoder, stream_key);
     entry.finish_time = now;
-    entry.is_promoted = !pending.empty() && pending.mapped();
     trees_.signal_turn(now, header.header);
     discard_old_streams(now);
   }
@@ -334,7 +366,7 @@ class StreamPropagation final : public Propagation {
   void bind_announced_handle(TimePoint now, LinkId link_id, StreamHandle handle,
                              const Announcement& announcement) {
     const StreamEntry* entry = streams_.find_entry(announcement.signed_header.block_id);
-    if (entry == nullptr ||
+    if (entry == nullptr || !can_carry_stream(link_id, *entry->stream) ||
         entry->stream->get_state().stream_id != compute_stream_id(announcement) ||
         !router_.bind_handle(link_id, handle, *entry->stream)) {
       return router_.queue_refusal(link_id, handle);
@@ -395,8 +427,7 @@ class StreamPropagation final : public Propagation {
   PeerHistory peer_history_;
   StandingTrees trees_{transport_, peer_history_};
   StreamTable streams_;
-  /// The published blocks whose manifest is being built, and whether each is promoted.
-  std::map<BlockId, bool> pending_publishes_;
+  PublishQueue publishes_{streams_};
   StreamHandle next_handle_ = 0;
   DatagramRouter router_{counters_};
   decltype(ProducerContext::find_block_age) find_block_age_;

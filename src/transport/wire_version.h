@@ -11,5 +11,7 @@ using WireVersion = std::uint8_t;
 /// That of release 0.5.0.
 constexpr WireVersion kMinWireVersion = 2;
 constexpr WireVersion kMaxWireVersion = 3;
+/// An earlier version bans the sender of a segment, whose header it takes for a false block.
+constexpr WireVersion kMinSegmentWireVersion = 3;
 
 }  // namespace blockrelay

@@ -102,23 +102,61 @@ void SimulatedNode::update_pool(PoolUpdate update, Responder<Reply> responder) {
   });
 }
 
+/// A publish request without a draft, whose list the node is hashing or gathering.
+struct SimulatedNode::Upload {
+  PublishRequest request;
+  Responder<PublishReply> responder;
+  BlockBody body;
+  std::deque<ListSegment> segments;
+  std::optional<DraftId> sequence_id;
+};
+
 void SimulatedNode::publish_block(PublishRequest request, Responder<PublishReply> responder) {
+  if (!request.uses_handles && request.draft_id.empty()) {
+    return process_.post_request([=, this](TimePoint) { start_upload(request, responder); });
+  }
   Job upload{.kind = JobKind::kHashBlock, .byte_count = request.get_uploaded_list().size()};
   if (request.uses_handles) upload.byte_count = count_handle_request_bytes(request);
   upload.complete = [=, this](TimePoint now) {
     if (!request.draft_id.empty()) return compose_uploaded_block(now, request, responder);
-    const auto publish_body = [=, this](TimePoint time) {
-      publish_uploaded_block(time, request, build_block_body(request.block->list), responder);
-    };
-    if (!request.uses_handles) return publish_body(now);
-    process_.get_job_runner().submit_job(
-        {.kind = JobKind::kComposeBlock,
-         .byte_count = request.block->list.size(),
-         .complete = publish_body},
-        make_simulated_machine(environment_.plan, node_).get_costs().handle_gathering);
+    start_upload(request, responder);
   };
   process_.post_request(
       [this, upload](TimePoint) { process_.get_job_runner().submit_job(upload); });
+}
+
+void SimulatedNode::start_upload(const PublishRequest& request,
+                                 const Responder<PublishReply>& responder) {
+  const auto upload =
+      std::make_shared<Upload>(Upload{request, responder, build_block_body(request.block->list)});
+  SegmentCutter([&](ListSegment segment) { upload->segments.push_back(std::move(segment)); },
+                request.block->list.size())
+      .cut_segments(upload->body, upload->body.offsets, [](std::size_t) {});
+  if (environment_.is_modelled() && !upload->segments.empty())
+    draft_model_.add_transactions(request.block, upload->body);
+  continue_upload(upload);
+}
+
+void SimulatedNode::continue_upload(const std::shared_ptr<Upload>& upload) {
+  const BlockBody& body = upload->segments.empty() ? upload->body : upload->segments.front().body;
+  const auto complete = [this, upload](TimePoint now) {
+    Engine& engine = process_.get_engine();
+    if (!upload->segments.empty()) {
+      ListSegment& segment = upload->segments.front();
+      if (segment.first_index == 0)
+        upload->sequence_id = engine.start_sequence(now, upload->request.parent_id);
+      if (upload->sequence_id) engine.send_segment(now, *upload->sequence_id, std::move(segment));
+      upload->segments.pop_front();
+    }
+    if (!upload->segments.empty()) return continue_upload(upload);
+    publish_uploaded_block(now, upload->request, std::move(upload->body), upload->responder);
+    if (upload->sequence_id) engine.abandon_sequence(now, *upload->sequence_id);
+  };
+  const CostTable& costs = make_simulated_machine(environment_.plan, node_).get_costs();
+  process_.get_job_runner().submit_job(
+      {.kind = JobKind::kHashBlock, .byte_count = body.get_list().size(), .complete = complete},
+      upload->request.uses_handles ? costs.handle_gathering
+                                   : costs.get_job_cost(JobKind::kHashBlock));
 }
 
 std::size_t SimulatedNode::count_handle_request_bytes(const PublishRequest& request) const {

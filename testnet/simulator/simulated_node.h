@@ -54,6 +54,10 @@ class SimulatedNode final : private EngineObserver {
   void post_draft_request(std::function<DraftReply(TimePoint, Engine&)> call_engine,
                           Responder<DraftReply> responder);
   /// Returns the size of a handle per transaction, and of the transactions that the pool lacks.
+  struct Upload;
+  /// Each segment of the list, or else the whole list, takes one job.
+  void start_upload(const PublishRequest& request, const Responder<PublishReply>& responder);
+  void continue_upload(const std::shared_ptr<Upload>& upload);
   std::size_t count_handle_request_bytes(const PublishRequest& request) const;
   /// Concatenates the request's draft and its uploaded list, and publishes the result.
   void compose_uploaded_block(TimePoint now, const PublishRequest& request,

@@ -34,6 +34,14 @@ struct DraftTableTest : testing::Test, JobRunner, StubTransport {
     return accepted_count;
   }
 
+  /// The segment is one transaction of segment_bytes, including its length prefix.
+  bool reserve_segment(const DraftOrigin& origin, SegmentPosition position,
+                       std::size_t segment_bytes = 100) {
+    const Header header{.transaction_count = 1,
+                        .transaction_bytes = segment_bytes - kLengthPrefixBytes};
+    return table.reserve_segment(now, {.origin = origin, .segment = position}, header) != nullptr;
+  }
+
   TimePoint now{1h};
   BlockIndex index{{}, 1};
   MemoryBlockStore store;
@@ -64,6 +72,54 @@ TEST_F(DraftTableTest, FaultyProducersDisplaceNoSmallerDraft) {
     ASSERT_EQ(table.find_sequence(correct_origin.compute_draft_id()) != nullptr, round > 0);
     ASSERT_EQ(reserve_parts(correct_origin, 1), 1);
   }
+}
+
+TEST_F(DraftTableTest, NoTwoSegmentsGetTheSameBytes) {
+  const DraftOrigin origin = make_origin(1);
+  ASSERT_TRUE(reserve_segment(origin, {200, 1'000}));
+  for (const std::size_t list_offset : {101, 200, 299}) {
+    EXPECT_FALSE(reserve_segment(origin, {list_offset, 1'000})) << list_offset;
+  }
+  EXPECT_FALSE(reserve_segment(origin, {0, 1'000}, /*segment_bytes=*/1'000));
+  EXPECT_FALSE(reserve_segment(origin, {900, 2'000}));
+  EXPECT_TRUE(reserve_segment(origin, {100, 1'000}));
+  EXPECT_TRUE(reserve_segment(origin, {300, 1'000}));
+}
+
+TEST_F(DraftTableTest, OnlyABlockOfTheirSizeReturnsTheRateOfSegments) {
+  constexpr std::size_t kListBytes = 500'000'000;
+  std::uint8_t nonce = 0;
+  const auto count_accepted_lists = [&](std::size_t block_list_bytes) {
+    int accepted_count = 0;
+    for (int index = 0; index < 10; ++index) {
+      const DraftOrigin origin = make_origin(1, ++nonce);
+      accepted_count += reserve_segment(origin, {0, kListBytes});
+      table.complete_segments(origin.compute_draft_id(), block_list_bytes);
+      EXPECT_LE(table.get_total_bytes(), kDefaultMaxDraftBytes);
+    }
+    return accepted_count;
+  };
+  EXPECT_EQ(count_accepted_lists(kListBytes), 10);
+  EXPECT_EQ(count_accepted_lists(kListBytes - 1), 2);
+}
+
+TEST_F(DraftTableTest, SegmentsOfOneGibibyteFitAnyLimitAndNoDraftEvictsThem) {
+  const DraftOrigin origin = make_origin(1);
+  ASSERT_TRUE(reserve_segment(origin, {0, (1 << 30) + 150'000'000}));
+  for (const std::uint8_t producer : {1, 2})
+    EXPECT_FALSE(table.reserve_part(now, {make_origin(producer, 1)}, kPartBytes));
+  EXPECT_NE(table.find_segments(origin.compute_draft_id()), nullptr);
+}
+
+TEST_F(DraftTableTest, SegmentsEvictDraftsAndThenOnlyLargerSegments) {
+  ASSERT_EQ(reserve_parts(make_origin(1), 50), 50);
+  ASSERT_TRUE(reserve_segment(make_origin(2), {0, 1'000'000'000}));
+  ASSERT_TRUE(reserve_segment(make_origin(3), {0, 300'000'000}));
+  EXPECT_EQ(table.find_sequence(make_origin(1).compute_draft_id()), nullptr);
+  EXPECT_FALSE(reserve_segment(make_origin(4), {0, 1'100'000'000}));
+  EXPECT_TRUE(reserve_segment(make_origin(5), {0, 300'000'000}));
+  EXPECT_EQ(table.find_segments(make_origin(2).compute_draft_id()), nullptr);
+  EXPECT_NE(table.find_segments(make_origin(3).compute_draft_id()), nullptr);
 }
 
 TEST_F(DraftTableTest, FinishedTransferLastsAsLongAsItsStream) {

@@ -47,10 +47,21 @@ TEST_F(DeliveryTest, APublisherTakesOnlyALargeGrandparentFromTheCache) {
       node.engine->publish_block(get_time(), block, {}, [](TimePoint, const PublishResult&) {});
       advance_time(1s);
     }
-    EXPECT_EQ(node.engine->take_cached_grandparent(parent->block_id),
+    EXPECT_EQ(node.engine->take_cached_ancestor(parent->block_id),
               transaction_bytes == 100 ? nullptr : grandparent);
     EXPECT_EQ(node.engine->find_recent_block(parent->block_id), parent);
   }
+}
+
+TEST_F(DeliveryTest, ALargeBlockReplacesItsLargeParentInTheCache) {
+  const std::vector transactions(11, Bytes(4'000'000));
+  const BlockPtr parent = make_test_block(transactions);
+  publish_block(node, parent);
+  announce_header(node,
+                  *make_test_block(std::span(transactions).first(1), {.parent = parent.get()}));
+  EXPECT_EQ(node.engine->find_recent_block(parent->block_id), parent);
+  announce_header(node, *make_test_block(transactions, {.parent = parent.get()}));
+  EXPECT_EQ(node.engine->find_recent_block(parent->block_id), nullptr);
 }
 
 TEST_F(DeliveryTest, CompletesAHeaderOnlyOnADeliveredParent) {

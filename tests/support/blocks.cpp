@@ -38,6 +38,18 @@ BlockPtr make_test_block(std::span<const Bytes> transactions, const TestBlockOpt
   return std::make_shared<const Block>(Block{sign_header(std::move(header), key), std::move(body)});
 }
 
+std::vector<ListSegment> cut_test_segments(BlockBody& body, std::size_t segment_transaction_count) {
+  std::vector<ListSegment> segments;
+  for (std::size_t index = 0; index < body.get_transaction_count();
+       index += segment_transaction_count) {
+    const std::size_t count =
+        std::min(segment_transaction_count, body.get_transaction_count() - index);
+    segments.push_back(cut_segment(body, index, std::span(body.offsets).subspan(index, count + 1),
+                                   body.get_list().size()));
+  }
+  return segments;
+}
+
 BlockPtr make_random_block(TestRandom& random, std::size_t transaction_count,
                            const TestBlockOptions& options) {
   return make_test_block(make_random_transactions(random, transaction_count), options);

@@ -1,7 +1,7 @@
 // Seeded transactions, keys and blocks.
 #pragma once
 
-#include "block/block.h"
+#include "block/list_segment.h"
 #include "tests/support/random.h"
 
 namespace blockrelay {
@@ -26,6 +26,8 @@ struct TestBlockOptions {
 };
 
 BlockPtr make_test_block(std::span<const Bytes> transactions, const TestBlockOptions& options = {});
+/// Cuts body after every segment_transaction_count transactions.
+std::vector<ListSegment> cut_test_segments(BlockBody& body, std::size_t segment_transaction_count);
 BlockPtr make_random_block(TestRandom& random, std::size_t transaction_count,
                            const TestBlockOptions& options = {});
 

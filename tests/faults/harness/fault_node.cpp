@@ -179,8 +179,9 @@ void FaultNode::open_link(FaultNode& peer) {
   LinkId link_id = 0;
   while (links_.contains(link_id)) ++link_id;
   links_[link_id] = std::make_shared<Link>(Link{peer});
-  engine_->handle_link_up(events_.get_time(), link_id,
-                          {peer.get_node_id(), make_ipv4_address(0x7f000001), 1});
+  PeerInfo info{peer.get_node_id(), make_ipv4_address(0x7f000001), 1};
+  info.wire_version = std::min(wire_version, peer.wire_version);
+  engine_->handle_link_up(events_.get_time(), link_id, info);
   schedule_poll(events_.get_time());
 }
 

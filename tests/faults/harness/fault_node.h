@@ -50,6 +50,8 @@ class FaultNode final : Connector, JobRunner, EngineObserver {
   bool exchanges_messages = true;
   /// Added to the duration of each job of a kind.
   std::map<JobKind, Duration> job_delays;
+  /// The highest version that the node offers on later links.
+  WireVersion wire_version = kMaxWireVersion;
   PoolSnapshot pool;
   MemoryStore store;
   /// The node_index of each banned peer, and the reason.

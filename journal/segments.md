@@ -1,0 +1,20 @@
+# Streaming a large block in segments
+
+**Problem.** At 326 MB every stage waited for the one before it. On two busy cores the producer worked for 0.6 s before its first byte, the
+receiver could write nothing before its match ended at 1.3 s, and it held two whole lists. [wire-3.md](wire-3.md) has the design.
+
+**Decision.** A large publish call is a draft that starts with the call. Parts, deltas, early writes and the fallback to the fetch existed
+already, so a segment adds only a position, a shared buffer and a shared index.
+
+## What did not work at first
+
+| Attempt | Result | Change |
+| --- | --- | --- |
+| All 14 segments at once, sharing the links | `capacity.toml` on 100 nodes: 4,241 ms against 3,868 whole. They all ended together, so the disk started last. | The streams' order |
+| All at once, in order | 11,481 ms. The producer discarded streams that had waited for 2 s. | The window, and retention from a stream's turn |
+| A window of 2, 3 and 5 unsent segments | 3,737, 3,833 and 3,758 ms, against 3,983 whole (one block each) | 3 |
+| Each segment scans the pool for its ID sample | 73 ms of CPU time per 320 MB | One bitmap of 2 MiB per list |
+| The fetch starts 0.75 s after a segment's last job | A slow stream in a chain was abandoned although symbols arrived | Symbols count as progress |
+
+The first design of the shared buffer trusted `list_offset`. Two overlapping segments could then have changed verified bytes, so each range is
+granted once, and the block uses the buffer only if verified segments fill all of it in order.

@@ -1,0 +1,25 @@
+#include "compact/segment_group.h"
+
+namespace blockrelay {
+
+PageBuffer SegmentGroup::share_range(std::size_t list_offset, std::size_t byte_count) {
+  const std::lock_guard lock(list_mutex_);
+  if (list_.size() == 0) list_ = PageBuffer::allocate_recycled(list_bytes_);
+  return list_.share_range(list_offset, byte_count);
+}
+
+const ShortIdIndex* SegmentGroup::find_index(const std::shared_ptr<const PoolSnapshot>& pool,
+                                             const ShortIdFormat& format) {
+  if (!format.is_checked) return nullptr;
+  const std::lock_guard lock(index_mutex_);
+  if (!index_ && count_entries(*pool) <= MatchTable::kMaxKeyCount) index_.emplace(pool, format);
+  return index_ && index_->get_bit_count() == format.bit_count ? &*index_ : nullptr;
+}
+
+double SegmentGroup::estimate_miss_fraction(const PoolSnapshot& pool, ByteSpan sample) {
+  const std::lock_guard lock(sample_mutex_);
+  if (!sampled_ids_) sampled_ids_.emplace(pool);
+  return sampled_ids_->estimate_miss_fraction(sample);
+}
+
+}  // namespace blockrelay

@@ -1,0 +1,34 @@
+// What the reconstructions of one list's segments share.
+#pragma once
+
+#include <mutex>
+
+#include "compact/id_sample.h"
+#include "compact/short_id_index.h"
+
+namespace blockrelay {
+
+/// Each segment is decoded at its final address, and the pool is hashed once for all of them.
+/// The functions throw std::bad_alloc. Thread safety: any thread.
+class SegmentGroup {
+ public:
+  explicit SegmentGroup(std::size_t list_bytes) : list_bytes_(list_bytes) {}
+
+  /// The first call allocates the list. The ranges of different segments must be disjoint.
+  PageBuffer share_range(std::size_t list_offset, std::size_t byte_count);
+  /// The first call with a checked format indexes pool. Returns null if the index does not suit
+  /// format.
+  const ShortIdIndex* find_index(const std::shared_ptr<const PoolSnapshot>& pool,
+                                 const ShortIdFormat& format);
+  /// The first call scans pool, and later ones ignore it.
+  double estimate_miss_fraction(const PoolSnapshot& pool, ByteSpan sample);
+
+ private:
+  const std::size_t list_bytes_;
+  std::mutex list_mutex_, index_mutex_, sample_mutex_;
+  PageBuffer list_;
+  std::optional<ShortIdIndex> index_;
+  std::optional<SampledIdSet> sampled_ids_;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,34 @@
+// The state that a draft has if its parts are the segments of one list.
+#pragma once
+
+#include <map>
+
+#include "base/release_guard.h"
+#include "block/list_segment.h"
+#include "compact/block_assembly.h"
+
+namespace blockrelay {
+
+struct SegmentSet {
+  /// Returns false if position names another list size, or its range overlaps an earlier segment's.
+  bool can_add_range(const SegmentPosition& position, std::size_t byte_count) const;
+  /// Sums the counts. The time of a stage is its latest, except that of the first symbol.
+  void add_statistics(const AssemblyStatistics& segment_statistics);
+
+  std::size_t list_bytes = 0;
+  TimePoint start_time;
+  /// Null once the segments are released.
+  std::shared_ptr<SegmentGroup> group;
+  /// The end of each segment's range, by its list_offset. Each range is granted only once, so no
+  /// segment can overwrite the verified bytes of another.
+  std::map<std::size_t, std::size_t> range_ends;
+  /// The memory of the whole list.
+  ReleaseGuard reservation;
+  /// What the segments have taken of their producer's rate.
+  Duration charged_duration{};
+  AssemblyStatistics statistics;
+  /// A block has used the segments.
+  bool is_complete = false;
+};
+
+}  // namespace blockrelay

@@ -1,0 +1,34 @@
+// A publish request from before its upload until its end.
+#pragma once
+
+#include <optional>
+
+#include "block/list_segment.h"
+
+namespace blockrelay {
+
+class NodeRuntime;
+
+/// Lets the node stream the start of a large block while the rest is still being read. Destruction
+/// abandons the segments, unless Relay::publish_block has published their list.
+class Publication {
+ public:
+  /// First frees the cached block that a child of parent_id replaces, so that the upload reuses its
+  /// memory. runtime must outlive this object.
+  Publication(NodeRuntime& runtime, const BlockId& parent_id);
+  Publication(const Publication&) = delete;
+  ~Publication();
+
+  /// For the list of a block that the node signs itself. The transactions that the result receives
+  /// become public, even if the request then fails.
+  SegmentHandler get_segment_handler() { return std::bind_front(&Publication::send_segment, this); }
+
+ private:
+  void send_segment(ListSegment segment);
+
+  NodeRuntime& runtime_;
+  const BlockId parent_id_;
+  std::optional<Hash> sequence_id_;
+};
+
+}  // namespace blockrelay

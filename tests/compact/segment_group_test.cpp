@@ -1,0 +1,77 @@
+#include "compact/segment_group.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/compact/harness/assembly_harness.h"
+
+namespace blockrelay {
+namespace {
+
+struct SegmentGroupTest : testing::Test {
+  SegmentGroupTest() {
+    pool->push_back({});
+    // Repeated IDs are no ambiguity.
+    pool->push_back(make_block_segment(make_test_block(std::span(transactions).first(100))));
+    pool->push_back(
+        make_block_segment(make_test_block(make_random_transactions(random, 3'000, 100, 102))));
+  }
+
+  TestRandom random{1};
+  const std::vector<Bytes> transactions = make_random_transactions(random, 5'000, 100, 102);
+  const BlockPtr block = make_test_block(transactions);
+  const std::shared_ptr<PoolSnapshot> pool =
+      std::make_shared<PoolSnapshot>(make_partial_pool(random, *block, 0.2));
+  const ShortIdFormat format{block->block_id, kMinCheckedShortIdBits, true, compute_sha256({})};
+  SegmentGroup group{/*list_bytes=*/1};
+};
+
+TEST_F(SegmentGroupTest, IndexFindsTheCandidatesOfAScan) {
+  const Manifest manifest = parse_manifest(*block, serialize_manifest(*block, kMaxShortIdBits));
+  const auto short_ids = compute_short_ids(format, block->body.transaction_ids);
+  const MatchCandidates expected = match_pool(*pool, format, short_ids, manifest.lengths);
+  const MatchCandidates actual =
+      group.find_index(pool, format)->match_manifest(format, short_ids, manifest.lengths);
+  const std::vector<CheckValue> check_values =
+      compute_check_values(block->block_id, block->body.transaction_ids);
+  const auto find_id = [&](const MatchCandidates& candidates, std::size_t index) {
+    PoolMatch match = candidates.matches[index];
+    if (match.segment_index == PoolMatch::kAmbiguous)
+      match = candidates.find_alternative(index, check_values[index]);
+    return match.is_found() ? match.get_id(*pool) : Hash{};
+  };
+  for (std::size_t index = 0; index < short_ids.size(); ++index) {
+    ASSERT_EQ(find_id(actual, index), find_id(expected, index)) << index;
+  }
+  EXPECT_GT(actual.alternatives.size(), 1'000U);
+}
+
+TEST_F(SegmentGroupTest, IndexServesOnlyTheFirstWidth) {
+  EXPECT_EQ(group.find_index(pool, {block->block_id}), nullptr);
+  const ShortIdIndex* index = group.find_index(pool, format);
+  EXPECT_NE(index, nullptr);
+  EXPECT_EQ(group.find_index(std::make_shared<PoolSnapshot>(), format), index);
+  ShortIdFormat wider_format = format;
+  ++wider_format.bit_count;
+  EXPECT_EQ(group.find_index(pool, wider_format), nullptr);
+}
+
+TEST_F(SegmentGroupTest, KeyOfManyPoolEntriesYieldsNoCandidates) {
+  const auto crowded_pool = std::make_shared<PoolSnapshot>(PoolSnapshot{
+      make_block_segment(make_test_block(make_random_transactions(random, 100'000, 8, 8)))});
+  const MatchCandidates candidates =
+      group.find_index(crowded_pool, format)
+          ->match_manifest(format, std::vector<std::uint64_t>(1'000, 1),
+                           std::vector<std::uint32_t>(1'000, 8));
+  EXPECT_TRUE(candidates.alternatives.empty());
+  EXPECT_EQ(candidates.matches[0].segment_index, PoolMatch::kAbsent);
+}
+
+TEST_F(SegmentGroupTest, EstimatesTheMissesOfASampleAsAScanDoes) {
+  const Bytes sample = build_id_sample(block->body);
+  const double miss_fraction = group.estimate_miss_fraction(*pool, sample);
+  EXPECT_EQ(miss_fraction, estimate_miss_fraction(*pool, sample));
+  EXPECT_NEAR(miss_fraction, 0.2, 0.08);
+}
+
+}  // namespace
+}  // namespace blockrelay

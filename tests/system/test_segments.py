@@ -1,0 +1,99 @@
+"""Blocks above 40 MiB, which the producer streams in segments while it reads them."""
+
+import contextlib
+import json
+import random
+
+import pytest
+
+from block_format import CHAIN_ID, encode_list
+from node_process import wait_until
+from test_handles import add_entries, publish_handles
+from test_upgrade import PREVIOUS_PROGRAM
+
+TRANSACTION_COUNT = 45_000
+MISS_INTERVAL = 20
+
+
+@pytest.fixture(scope="module")
+def transactions():
+    generator = random.Random(1)
+    return [generator.randbytes(900 + index % 150) for index in range(TRANSACTION_COUNT)]
+
+
+@pytest.fixture
+def start_receiver(start_node, transactions):
+    def start_process(peer, **options):
+        receiver = start_node(peer, **options)
+        receiver.add_transactions(
+            [data for index, data in enumerate(transactions) if index % MISS_INTERVAL]
+        )
+        receiver.wait_for_status(peer_count=1)
+        return receiver
+
+    return start_process
+
+
+def get_counters(node):
+    return node.get_json("/v1/diagnostics")["counters"]
+
+
+@contextlib.contextmanager
+def start_publish_request(producer, receiver, body):
+    """Sends half of body, and waits until the receiver has a segment."""
+    with producer.open_connection() as connection:
+        connection.putrequest("POST", f"/v1/blocks?parent={CHAIN_ID}")
+        connection.putheader("Authorization", f"Bearer {producer.token}")
+        connection.putheader("Content-Length", len(body))
+        connection.endheaders(body[: len(body) // 2])
+        wait_until(lambda: receiver.get_status()["draft_bytes"] > len(body), "a segment arrives")
+        yield connection
+
+
+@pytest.mark.parametrize("options", [{}, {"max_draft_bytes": 0}])
+def test_block_spreads_while_its_request_is_being_sent(node, start_receiver, transactions, options):
+    receiver = start_receiver(node, **options)
+    body = encode_list(transactions)
+    with start_publish_request(node, receiver, body) as connection:
+        connection.send(body[len(body) // 2 :])
+        block_id = json.loads(connection.getresponse().read())["block_id"]
+    assert receiver.wait_for_transactions(block_id) == body
+    (summary,) = receiver.get_json("/v1/diagnostics")["blocks"]
+    assert summary["origin"] == "stream"
+    assert summary["missing_transaction_count"] == TRANSACTION_COUNT // MISS_INTERVAL
+    for process in node, receiver:
+        process.stop()
+        process.start()
+        assert process.wait_for_transactions(block_id) == body
+
+
+def test_interrupted_request_leaves_nothing_and_can_be_repeated(node, start_receiver, transactions):
+    receiver = start_receiver(node)
+    with start_publish_request(node, receiver, encode_list(transactions)):
+        pass
+    for process in node, receiver:
+        process.wait_for_status(draft_bytes=0, held_block_count=0)
+    block_id = node.publish_block(transactions)
+    assert receiver.wait_for_transactions(block_id) == encode_list(transactions)
+
+
+def test_block_of_handles_is_streamed_in_segments(node, start_receiver, transactions):
+    receiver = start_receiver(node)
+    add_entries(node, enumerate(transactions, 1)).get_json()
+    block_id = publish_handles(node, range(1, TRANSACTION_COUNT + 1)).get_json(201)["block_id"]
+    assert receiver.wait_for_transactions(block_id) == encode_list(transactions)
+    assert get_counters(receiver)["composed_block_count"] == 1
+
+
+@pytest.mark.skipif(not PREVIOUS_PROGRAM, reason="BLOCKRELAY_PREVIOUS_PROGRAM is unset")
+def test_previous_release_gets_the_block_and_bans_nobody(node, start_receiver, transactions):
+    relay = start_receiver(node)
+    previous = start_receiver(relay, launcher=(PREVIOUS_PROGRAM,))
+    tip_id = CHAIN_ID
+    for producer in node, relay:
+        tip_id = producer.publish_block(transactions, tip_id)
+        for process in node, relay, previous:
+            assert process.wait_for_transactions(tip_id) == encode_list(transactions)
+    # The relay has streamed its own block whole, because half of its peers are of that release.
+    assert [get_counters(process)["composed_block_count"] for process in (node, relay)] == [0, 1]
+    assert "banned" not in previous.read_log()
