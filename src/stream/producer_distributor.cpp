@@ -31,7 +31,7 @@ class ProducerDistributor final : public Distributor {
         queued_symbol_count += state_.expected_position_counts.get_sum();
       }
     }
-    if (!state_.is_background && !state_.precedence.has_successor &&
+    if (!state_.is_background && (!state_.precedence.has_successor || has_unrouted_peer(now)) &&
         now > state_.get_waiting_end_time() + kLatencyMargin)
       use_idle_uplink(now, queued_symbol_count);
 
@@ -137,6 +137,15 @@ class ProducerDistributor final : public Distributor {
     if (had_reference || reference_count_ == 0) return;
     // The confirmation delay depends on the network size, but its spread among stripes does not.
     for (Stripe& stripe : stripes_) stripe.stall_deadline = now + kDataTimeout;
+  }
+
+  /// Returns true if a peer's other neighbours have had time to offer it a stripe, and have not.
+  bool has_unrouted_peer(TimePoint now) const {
+    return now > state_.precedence.turn_time + get_confirmation_timeout() &&
+           std::ranges::any_of(state_.links, [&](const StreamLink& link) {
+             return link.peer_status.sequence_number > 0 &&
+                    (link.peer_status.routed | link.offered) != state_.geometry.get_all_stripes();
+           });
   }
 
   bool is_stalled(TimePoint now, std::uint32_t index) const {
