@@ -59,8 +59,10 @@ MatchCandidates ShortIdIndex::match_manifest(const ShortIdFormat& format,
       result.matches[index] = locate_entry(entry_number);
       if (!is_repeated_[entry_number]) [[likely]]
         continue;
-      const auto others = std::ranges::equal_range(repetitions_, entry_number, {},
-                                                   &MatchTable::Repetitions::value_type::second);
+      const auto representative = &MatchTable::Repetitions::value_type::second;
+      const std::span others(
+          std::ranges::lower_bound(repetitions_, entry_number, {}, representative),
+          std::ranges::upper_bound(repetitions_, entry_number, {}, representative));
       if (others.size() > kMaxRepetitionCount) {
         result.matches[index] = {};
         continue;

@@ -322,8 +322,11 @@ bool DraftReceiver::is_supplying_block(TimePoint now, const SignedHeader& header
         transfer.get_producer_key() != header.header.producer_key) {
       return false;
     }
-    if (transfer.assembly)
-      return now - transfer.progress_time < kDeltaFetchDelay || is_arriving(now, transfer);
+    if (transfer.assembly) {
+      return now - transfer.progress_time < kDeltaFetchDelay || is_arriving(now, transfer) ||
+             (dependencies_.table.belongs_to_segments(transfer.object) &&
+              is_part_arriving(now, {transfer.draft_id, kMaxTransactionCount}));
+    }
     return transfer.delta &&
            (transfer.delta->is_composing || are_parts_arriving(now, *transfer.delta));
   };

@@ -133,6 +133,20 @@ TEST_F(Segments, OnlyAFewAreUnsentAtATimeAndTheLastArrivesWithoutAFetch) {
     EXPECT_EQ(get_counters(node).fetch_fallback_count, 0U);
 }
 
+TEST_F(Segments, ReachPeersThatAreConnectedOnlyToTheProducer) {
+  for (FaultNode& node : correct_nodes) {
+    for (FaultNode& peer : correct_nodes) node.disconnect_from_node(peer);
+    node.disconnect_from_node(faulty_node);
+  }
+  for (FaultNode& node : correct_nodes) {
+    if (&node != &producer) node.connect_to_node(producer);
+  }
+  events.advance_time(2s);
+  ASSERT_TRUE(run_until_delivered(publish_in_segments()));
+  for (const FaultNode& node : correct_nodes)
+    EXPECT_EQ(get_counters(node).fetch_fallback_count, 0U);
+}
+
 TEST_F(Segments, DoNotBypassAFullPublishWindow) {
   for (FaultNode& node : correct_nodes) {
     if (&node != &producer) node.job_delays[JobKind::kUpdateIndex] = 5s;
