@@ -33,6 +33,31 @@ void DtlsEndpoint::dial_peer(TimePoint now, const SocketAddress& address, const 
   }
   start_handshake(now, std::make_unique<DtlsSession>(context_, NetworkPath{address}, node_id),
                   /*is_outbound=*/true);
+  try_temporary_port(now, *handshakes_.at(address).session);
+}
+
+void DtlsEndpoint::try_temporary_port(TimePoint now, const DtlsSession& session) {
+  std::erase_if(silent_addresses_, [&](const auto& entry) {
+    return now - entry.second.last_dial_time > 2 * kTemporaryPortInterval;
+  });
+  const SocketAddress& address = session.get_path().remote_address;
+  SilentAddress& state =
+      silent_addresses_.try_emplace(address, SilentAddress{now + kTemporaryPortInterval})
+          .first->second;
+  state.last_dial_time = now;
+  if (now < state.next_attempt_time) return;
+  state.next_attempt_time = now + kTemporaryPortInterval;
+  context_.send_datagram({.remote_address = address, .has_temporary_port = true},
+                         session.get_client_hello());
+}
+
+bool DtlsEndpoint::is_temporary_port_used() const {
+  return std::ranges::any_of(
+             link_ids_,
+             [&](const auto& entry) { return get_path(entry.second).has_temporary_port; }) ||
+         std::ranges::any_of(handshakes_, [](const auto& entry) {
+           return entry.second.session->get_path().has_temporary_port;
+         });
 }
 
 void DtlsEndpoint::close_link(LinkId link_id) {
@@ -152,7 +177,7 @@ void DtlsEndpoint::route_ssl_record(TimePoint now, TimePoint arrival_time, const
   if (record.client_random) return handle_client_hello(now, path, record);
   // A Finished message may belong to a later handshake than the link's, and an established session
   // ignores the alert for it.
-  if (!handle_handshake_record(now, path.remote_address, record) && record.is_encrypted &&
+  if (!handle_handshake_record(now, path, record) && record.is_encrypted &&
       record.content_type != DtlsContentType::kAlert) {
     context_.send_datagram(path, make_unknown_session_alert(record.bytes));
   }
@@ -244,14 +269,23 @@ void DtlsEndpoint::start_waiting_dial(TimePoint now, const Handshake& failed_han
                   /*is_outbound=*/true);
 }
 
-bool DtlsEndpoint::handle_handshake_record(TimePoint now, const SocketAddress& address,
+bool DtlsEndpoint::handle_handshake_record(TimePoint now, const NetworkPath& path,
                                            const DtlsRecord& record) {
+  const SocketAddress& address = path.remote_address;
   const auto entry = handshakes_.find(address);
   if (entry == handshakes_.end()) return false;
   Handshake& handshake = entry->second;
   if (!handshake.session->is_client() && record.handshake_type == DtlsHandshakeType::kServerHello) {
     handshakes_.erase(entry);  // Both dials have yielded, so neither handshake has a client.
     return false;
+  }
+  if (path.has_temporary_port != handshake.session->get_path().has_temporary_port) {
+    // The first answer selects the port, because its cookie is valid only for that one.
+    if (!handshake.session->is_unanswered_dial() ||
+        record.handshake_type != DtlsHandshakeType::kHelloVerifyRequest)
+      return false;
+    handshake.session->set_path(
+        {.remote_address = address, .has_temporary_port = path.has_temporary_port});
   }
   if (handshake.session->is_cookie_outdated(record)) restart_dial(handshake);
   if (!handshake.session->is_record_expected(record)) return false;
@@ -262,6 +296,7 @@ bool DtlsEndpoint::handle_handshake_record(TimePoint now, const SocketAddress& a
   }
   if (handshake.session->is_client() && !std::exchange(handshake.was_answered, true)) {
     handshake.start_time = now;
+    silent_addresses_.erase(address);
   }
   advance_handshake(now, address, record);
   return true;

@@ -25,6 +25,9 @@ namespace blockrelay {
 /// - If both nodes dial, the one with the lower node ID stays the client, unless its dial is
 ///   still unanswered.
 /// - A dial starts again if the server shows that it has lost the handshake.
+/// - While an address does not answer, a dial is also tried from a temporary port. Rationale: a
+///   router may forward the flow from the listening port to a host that no longer exists, for as
+///   long as dials keep its connection-tracking entry alive.
 /// - If several node IDs are dialled at one address, the certificate that fails one dial selects
 ///   the next. Rationale: an outdated ID must not occupy the address's only handshake.
 /// - Application data without a session is answered with an unknown-session alert, which starts a
@@ -44,6 +47,9 @@ class DtlsEndpoint {
   static constexpr Duration kLostSessionTimeout = 80ms;
   /// Two nodes' dials count as simultaneous within this interval.
   static constexpr Duration kSimultaneousDialInterval = 1s;
+
+  /// The silence of an address after which dials also use a temporary port, and their interval.
+  static constexpr Duration kTemporaryPortInterval = 10s;
 
   /// Two keepalive intervals and a round trip. A longer one delays a node that has really moved.
   static constexpr Duration kLiveLinkTimeout = 2'500ms;
@@ -76,6 +82,8 @@ class DtlsEndpoint {
   void close_link(LinkId link_id);
   void close_all_links();
   bool is_link_open(LinkId link_id) const;
+  /// Returns true if a link or an answered handshake has NetworkPath::has_temporary_port.
+  bool is_temporary_port_used() const;
   /// The next two functions require an open link.
   const NetworkPath& get_path(LinkId link_id) const {
     return get_open_link(link_id).session->get_path();
@@ -156,11 +164,11 @@ class DtlsEndpoint {
   void handle_client_hello(TimePoint now, const NetworkPath& path, const DtlsRecord& record);
   bool admit_handshake(TimePoint now, const SocketAddress& address);
   void start_handshake(TimePoint now, std::unique_ptr<DtlsSession> session, bool is_outbound);
+  void try_temporary_port(TimePoint now, const DtlsSession& session);
   void restart_dial(Handshake& handshake);
   void start_waiting_dial(TimePoint now, const Handshake& failed_handshake);
   /// Returns false if no handshake expects the record.
-  bool handle_handshake_record(TimePoint now, const SocketAddress& address,
-                               const DtlsRecord& record);
+  bool handle_handshake_record(TimePoint now, const NetworkPath& path, const DtlsRecord& record);
   void advance_handshake(TimePoint now, const SocketAddress& address, const DtlsRecord& record);
   void complete_handshake_step(TimePoint now, const SocketAddress& address,
                                const HandshakeStep& step);
@@ -186,6 +194,11 @@ class DtlsEndpoint {
   std::vector<ByteSpan> packets_;
   LinkId packet_link_id_ = 0;
   std::map<SocketAddress, Handshake> handshakes_;
+  struct SilentAddress {
+    TimePoint next_attempt_time, last_dial_time;
+  };
+  /// The addresses that have not answered their recent dials.
+  std::map<SocketAddress, SilentAddress> silent_addresses_;
   /// Those of the latest inbound handshakes. A late duplicate must not start a second session,
   /// which would receive the client's reply to the first.
   std::deque<Hash> admitted_client_randoms_;

@@ -146,6 +146,7 @@ void DtlsSession::send_close_notify() {
 }
 
 void DtlsSession::send_datagram(ByteSpan datagram) {
+  if (is_unanswered_dial()) client_hello_.assign(datagram.begin(), datagram.end());
   if (flight_) {
     flight_->emplace_back(datagram.begin(), datagram.end());
   } else {

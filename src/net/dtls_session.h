@@ -104,6 +104,9 @@ class DtlsSession {
   State get_state() const { return state_; }
   bool is_client() const { return expected_node_id_.has_value(); }
   const NetworkPath& get_path() const { return path_; }
+  void set_path(const NetworkPath& path) { path_ = path; }
+  /// Requires an unanswered dial.
+  ByteSpan get_client_hello() const { return client_hello_; }
   /// Authenticated once established. Until then, a client returns the expected ID.
   const NodeId& get_peer_node_id() const {
     return is_client() ? *expected_node_id_ : peer_node_id_;
@@ -154,6 +157,7 @@ class DtlsSession {
   /// These two are a client's progress. The first is the end of its HelloVerifyRequest.
   std::optional<RecordSuffix> cookie_suffix_;
   bool has_server_hello_ = false;
+  Bytes client_hello_;
   std::size_t early_record_count_ = 0;
   std::uint64_t key_use_count_ = 0;
   std::uint64_t rejected_record_count_ = 0;

@@ -21,6 +21,8 @@ struct NetworkPath {
   /// A reply must leave from the address that the peer used, which on a host with several addresses
   /// may not be the kernel's choice. All zeros lets the kernel choose.
   IpAddress local_ip_address{};
+  /// The local port is a temporary one instead of the listening port.
+  bool has_temporary_port = false;
 
   bool operator==(const NetworkPath&) const = default;
 };

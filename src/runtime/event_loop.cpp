@@ -23,11 +23,13 @@ void EventLoop::report_allocation_failure() {
   wake_loop();
 }
 
-TimePoint EventLoop::process_events(int descriptor, short poll_events, TimePoint deadline) {
+TimePoint EventLoop::process_events(int descriptor, short poll_events, TimePoint deadline,
+                                    int other_descriptor) {
   const TimePoint now = std::chrono::steady_clock::now();
   const Duration remainder = due_tasks_.empty() ? std::max(deadline, now) - now : 0s;
   const timespec timeout{remainder / 1s, (remainder % 1s).count()};
-  pollfd requests[] = {{descriptor, poll_events}, {wakeup_event_.get(), POLLIN}};
+  pollfd requests[] = {
+      {descriptor, poll_events}, {wakeup_event_.get(), POLLIN}, {other_descriptor, POLLIN}};
   ppoll(requests, std::size(requests), &timeout, nullptr);  // A failure leaves revents 0.
   const TimePoint wakeup_time = std::chrono::steady_clock::now();
   if (requests[1].revents != 0 && due_tasks_.empty()) take_posted_tasks();

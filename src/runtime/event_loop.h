@@ -21,10 +21,11 @@ class EventLoop {
   void wake_loop();
   /// Makes process_events throw std::bad_alloc. Allocates nothing. Thread safety: any thread.
   void report_allocation_failure();
-  /// Waits with one system call until descriptor has one of poll_events, a task is posted or
-  /// deadline passes. Then runs the posted tasks in order. If one throws, the others stay queued.
-  /// Returns the time at which the wait ended.
-  TimePoint process_events(int descriptor, short poll_events, TimePoint deadline);
+  /// Waits with one system call until descriptor has one of poll_events, other_descriptor is
+  /// readable, a task is posted or deadline passes. Then runs the posted tasks in order. If one
+  /// throws, the others stay queued. Returns the time at which the wait ended.
+  TimePoint process_events(int descriptor, short poll_events, TimePoint deadline,
+                           int other_descriptor = -1);
 
  private:
   void take_posted_tasks();

@@ -16,7 +16,8 @@ NetworkDriver::NetworkDriver(const SocketAddress& listen_address, const NodeKey&
       dtls_context_(key, {.chain_id = chain_id},
                     [this](const NetworkPath& path, ByteSpan datagram) {
                       counters_.sent_bytes += datagram.size();
-                      socket_.queue_datagram(path, datagram);
+                      if (auto* socket = select_socket(path))
+                        socket->queue_datagram(path, datagram);
                     }),
       resolver_(std::bind_front(&EventLoop::post_task, &event_loop), logger,
                 has_ipv4_address(listen_address) ? AF_INET : AF_UNSPEC) {}
@@ -30,10 +31,11 @@ void NetworkDriver::run_engine(Engine& engine, Transport& transport) {
         transport.get_host_load().is_overloaded(now_) ? TimeSlice::kDefault : TimeSlice::kShort;
     if (std::exchange(time_slice, required_slice) != required_slice) set_time_slice(required_slice);
     const Wait wait = get_next_wait();
-    const TimePoint wakeup_time =
-        event_loop_.process_events(wait.is_ended_by_packet ? socket_.get_descriptor() : -1,
-                                   socket_.is_blocked() ? POLLIN | POLLOUT : POLLIN,
-                                   std::min(wait.deadline, endpoint_.get_next_deadline()));
+    const TimePoint wakeup_time = event_loop_.process_events(
+        wait.is_ended_by_packet ? socket_.get_descriptor() : -1,
+        socket_.is_blocked() ? POLLIN | POLLOUT : POLLIN,
+        std::min(wait.deadline, endpoint_.get_next_deadline()),
+        wait.is_ended_by_packet && temporary_socket_ ? temporary_socket_->get_descriptor() : -1);
     run_iteration(wait, wakeup_time);
     ++counters_.loop_iteration_count;
   }
@@ -41,22 +43,52 @@ void NetworkDriver::run_engine(Engine& engine, Transport& transport) {
 
 void NetworkDriver::close_all_links() {
   endpoint_.close_all_links();
-  socket_.flush_datagrams();
+  flush_sockets();
 }
 
-void NetworkDriver::receive_packets() {
+BatchedUdpSocket* NetworkDriver::select_socket(const NetworkPath& path) {
+  if (!path.has_temporary_port) return &socket_;
+  if (temporary_socket_) return temporary_socket_.get();
+  try {
+    temporary_socket_ =
+        std::make_unique<BatchedUdpSocket>(SocketAddress{get_listen_address().ip_address}, logger_);
+    temporary_socket_expiry_time_ = now_ + DtlsEndpoint::kHandshakeTimeout;
+  } catch (const std::system_error& error) {
+    logger_.write_limited_log(LogSeverity::kWarning, "cannot dial peer",
+                              {{"reason", error.what()}});
+  }
+  return temporary_socket_.get();
+}
+
+void NetworkDriver::flush_sockets() {
+  socket_.flush_datagrams();
+  if (temporary_socket_) temporary_socket_->flush_datagrams();
+}
+
+void NetworkDriver::receive_from_socket(BatchedUdpSocket& socket) {
   // Timers that ran before a backlog was read would mistake it for loss. The limit keeps a
   // flood from stopping the timers and the sender.
   constexpr int kMaxBatchCount = 16;
   const BatchedUdpSocket::DatagramHandler handle_datagrams =
-      [&](TimePoint arrival_time, const NetworkPath& path,
-          std::span<const MutableByteSpan> datagrams) {
+      [&](TimePoint arrival_time, NetworkPath path, std::span<const MutableByteSpan> datagrams) {
         now_ = std::max(now_, arrival_time);
+        path.has_temporary_port = &socket != &socket_;
         for (const ByteSpan datagram : datagrams) counters_.received_bytes += datagram.size();
         endpoint_.handle_datagrams(now_, arrival_time, path, datagrams);
       };
   for (int index = 0; index < kMaxBatchCount; ++index) {
-    if (!socket_.receive_datagrams(handle_datagrams)) break;
+    if (!socket.receive_datagrams(handle_datagrams)) break;
+  }
+}
+
+void NetworkDriver::receive_packets() {
+  receive_from_socket(socket_);
+  if (temporary_socket_) {
+    receive_from_socket(*temporary_socket_);
+    if (temporary_socket_expiry_time_ <= now_ && !endpoint_.is_temporary_port_used()) {
+      flush_sockets();
+      temporary_socket_.reset();
+    }
   }
   now_ = steady_clock::now();
   // Before the engine's timers, because an expired handshake would suppress the engine's dial.
@@ -77,18 +109,18 @@ void NetworkDriver::execute_handshake_step(std::function<void()> run,
 
 bool NetworkDriver::send_packets(std::span<OutgoingPacket> packets) {
   for (const OutgoingPacket& packet : packets) {
-    const MutableByteSpan record = socket_.allocate_datagram(
-        endpoint_.get_path(packet.link_id),
-        packet.head.size() + packet.tail.bytes.size() + PacketCipher::kOverheadBytes);
+    const NetworkPath& path = endpoint_.get_path(packet.link_id);
+    const MutableByteSpan record = select_socket(path)->allocate_datagram(
+        path, packet.head.size() + packet.tail.bytes.size() + PacketCipher::kOverheadBytes);
     if (record.empty()) continue;
     std::uint8_t* tail =
         std::copy_n(packet.head.data(), packet.head.size(), &record[PacketCipher::kHeaderBytes]);
     std::copy_n(packet.tail.bytes.data(), packet.tail.bytes.size(), tail);
     endpoint_.encrypt_packet(packet.link_id, record);
     counters_.sent_bytes += record.size();
-    if (packet.is_probe) socket_.flush_datagrams();
+    if (packet.is_probe) flush_sockets();
   }
-  socket_.flush_datagrams();
+  flush_sockets();
   return !socket_.is_blocked();
 }
 

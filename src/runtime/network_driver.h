@@ -44,11 +44,18 @@ class NetworkDriver final : public Connector, private NodeLoop {
   TimePoint read_clock() const override { return std::chrono::steady_clock::now(); }
   void receive_packets() override;
   bool send_packets(std::span<OutgoingPacket> packets) override;
+  /// Opens the temporary socket on demand. Returns null if that fails.
+  BatchedUdpSocket* select_socket(const NetworkPath& path);
+  void receive_from_socket(BatchedUdpSocket& socket);
+  void flush_sockets();
   void execute_handshake_step(std::function<void()> run, std::function<void(TimePoint)> complete);
 
   EventLoop& event_loop_;
   Logger& logger_;
   BatchedUdpSocket socket_;
+  /// For NetworkPath::has_temporary_port. It closes when unused, so a later one has another port.
+  std::unique_ptr<BatchedUdpSocket> temporary_socket_;
+  TimePoint temporary_socket_expiry_time_;
   DtlsContext dtls_context_;
   DtlsEndpoint endpoint_{dtls_context_, *this, logger_,
                          std::bind_front(&NetworkDriver::execute_handshake_step, this)};

@@ -60,6 +60,10 @@ def drop_packets(cluster: Cluster, node: Node, kind: str, duration_s: float) -> 
         pairs |= {(b, a) for a, b in pairs}
     condition = "numgen random mod 100 < 15" if kind == "packet_loss" else ""
     rules = [f"udp sport {a} udp dport {b} {condition} drop" for a, b in pairs]
+    if kind != "packet_loss":
+        # An unanswered node also dials from a temporary port, which does not identify it.
+        ports = ", ".join(str(other.peer_port) for other in cluster.nodes)
+        rules += [f"udp sport != {{ {ports} }} udp dport {b} drop" for b in {b for _, b in pairs}]
     cluster.firewall.set_rules(node.name, rules)
     if kind != "isolation":
         cluster.load_stopped.wait(duration_s)
