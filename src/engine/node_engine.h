@@ -33,6 +33,10 @@ class NodeEngine final : public Engine, TransportListener {
 
   void handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& peer) override;
   void handle_link_down(TimePoint now, LinkId link_id) override;
+  void handle_address_change(LinkId link_id, const IpAddress& ip_address,
+                             std::uint16_t port) override {
+    links_.change_address(link_id, ip_address, port);
+  }
   void handle_faulty_packet(TimePoint now, LinkId link_id, std::string_view reason) override;
   void handle_timeout(TimePoint now) override;
   TimePoint get_next_deadline() const override;

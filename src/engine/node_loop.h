@@ -42,6 +42,10 @@ class NodeLoop : protected LinkListener {
  private:
   void handle_link_up(LinkId link_id, const PeerInfo& peer) final;
   void handle_link_down(LinkId link_id) final;
+  void handle_address_change(LinkId link_id, const IpAddress& ip_address,
+                             std::uint16_t port) final {
+    engine_->handle_address_change(link_id, ip_address, port);
+  }
   void handle_packets(TimePoint arrival_time, LinkId link_id,
                       std::span<const ByteSpan> packets) final;
   /// Returns true if there was any packet.

@@ -36,30 +36,6 @@ void DtlsEndpoint::dial_peer(TimePoint now, const SocketAddress& address, const 
   try_temporary_port(now, *handshakes_.at(address).session);
 }
 
-void DtlsEndpoint::try_temporary_port(TimePoint now, const DtlsSession& session) {
-  std::erase_if(silent_addresses_, [&](const auto& entry) {
-    return now - entry.second.last_dial_time > 2 * kTemporaryPortInterval;
-  });
-  const SocketAddress& address = session.get_path().remote_address;
-  SilentAddress& state =
-      silent_addresses_.try_emplace(address, SilentAddress{now + kTemporaryPortInterval})
-          .first->second;
-  state.last_dial_time = now;
-  if (now < state.next_attempt_time) return;
-  state.next_attempt_time = now + kTemporaryPortInterval;
-  context_.send_datagram({.remote_address = address, .has_temporary_port = true},
-                         session.get_client_hello());
-}
-
-bool DtlsEndpoint::is_temporary_port_used() const {
-  return std::ranges::any_of(
-             link_ids_,
-             [&](const auto& entry) { return get_path(entry.second).has_temporary_port; }) ||
-         std::ranges::any_of(handshakes_, [](const auto& entry) {
-           return entry.second.session->get_path().has_temporary_port;
-         });
-}
-
 void DtlsEndpoint::close_link(LinkId link_id) {
   if (is_link_open(link_id)) remove_link(link_id)->send_close_notify();
 }
@@ -101,7 +77,7 @@ void DtlsEndpoint::handle_datagrams(TimePoint now, TimePoint arrival_time, const
     for (ByteSpan remainder = datagram; const auto record = take_dtls_record(remainder);) {
       if (record->has_exported_key) {
         handle_packet_record(
-            arrival_time, path,
+            now, arrival_time, path,
             datagram.subspan(record->bytes.data() - datagram.data(), record->bytes.size()));
       } else {
         deliver_packets(arrival_time);
@@ -135,12 +111,13 @@ bool DtlsEndpoint::defer_record(TimePoint arrival_time, const NetworkPath& path,
   return step != nullptr;
 }
 
-void DtlsEndpoint::handle_packet_record(TimePoint arrival_time, const NetworkPath& path,
-                                        MutableByteSpan record) {
+void DtlsEndpoint::handle_packet_record(TimePoint now, TimePoint arrival_time,
+                                        const NetworkPath& path, MutableByteSpan record) {
   // The link ignores the later repetition of a record of its own.
   defer_record(arrival_time, path, record);
   const auto link_id = packets_.empty() ? find_link(path.remote_address) : packet_link_id_;
   if (!link_id) {
+    if (handle_moved_record(now, arrival_time, path, record)) return;
     // A packet may overtake the last flight of its handshake.
     if (handshakes_.contains(path.remote_address)) return;
     return context_.send_datagram(path, make_unknown_session_alert(record));
@@ -151,6 +128,8 @@ void DtlsEndpoint::handle_packet_record(TimePoint arrival_time, const NetworkPat
   if (packet.empty()) return;
   link.last_packet_time = arrival_time;
   link.redial_time = kNoDeadline;
+  if (DtlsContentType{record.front()} == DtlsContentType::kPathValidation)
+    return handle_path_message(link, path, packet);
   packet_link_id_ = *link_id;
   packets_.push_back(packet);
 }

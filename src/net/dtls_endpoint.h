@@ -25,6 +25,9 @@ namespace blockrelay {
 /// - If both nodes dial, the one with the lower node ID stays the client, unless its dial is
 ///   still unanswered.
 /// - A dial starts again if the server shows that it has lost the handshake.
+/// - On a link of wire version 3, a record from an unknown address is accepted if one of the links'
+///   keys authenticates it. The link moves there once that address has answered a challenge.
+///   Rationale: otherwise a peer could direct the link's traffic at any host.
 /// - While an address does not answer, a dial is also tried from a temporary port. Rationale: a
 ///   router may forward the flow from the listening port to a host that no longer exists, for as
 ///   long as dials keep its connection-tracking entry alive.
@@ -141,14 +144,24 @@ class DtlsEndpoint {
     int address_change_count = 0;
     /// The key use count at which the next attempt to renew the keys starts.
     std::uint64_t renewal_use_count = 0;
+    /// The path that has been challenged with path_nonce.
+    std::optional<NetworkPath> new_path;
+    std::array<std::uint8_t, 8> path_nonce{};
+    TimePoint next_challenge_time = kDistantPast;
   };
 
   void handle_unknown_session_alert(TimePoint now, const SocketAddress& address,
                                     const RecordSuffix& suffix);
   /// Returns true if the record must wait for a handshake step, and keeps a copy.
   bool defer_record(TimePoint arrival_time, const NetworkPath& path, ByteSpan record);
-  void handle_packet_record(TimePoint arrival_time, const NetworkPath& path,
+  void handle_packet_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
                             MutableByteSpan record);
+  /// Returns false unless record belongs to a link that has another address.
+  bool handle_moved_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
+                           ByteSpan record);
+  void challenge_path(TimePoint now, Link& link, const NetworkPath& path);
+  void handle_path_message(Link& link, const NetworkPath& path, ByteSpan message);
+  void send_path_message(Link& link, const NetworkPath& path, std::uint8_t type, ByteSpan nonce);
   void deliver_packets(TimePoint arrival_time);
   void route_ssl_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
                         const DtlsRecord& record);
@@ -186,6 +199,7 @@ class DtlsEndpoint {
   HandshakeExecutor execute_step_;
   const std::uint64_t max_key_use_count_;
   HandshakeBudget handshake_budget_;
+  TokenBucket trial_budget_;
   TimePoint cookie_renewal_time_ = kDistantPast;
   std::array<Link, kMaxLinkCount> links_;
   /// A linear search of a dozen entries touches fewer cache lines than a tree.

@@ -35,7 +35,8 @@ std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
                     .is_encrypted = epoch > 0,
                     .has_exported_key = epoch == 2,
                     .bytes = datagram.first(kHeaderBytes + payload_bytes)};
-  if (record.has_exported_key && record.content_type != DtlsContentType::kApplicationData) {
+  if (record.has_exported_key && record.content_type != DtlsContentType::kApplicationData &&
+      record.content_type != DtlsContentType::kPathValidation) {
     return std::nullopt;
   }
   if (record.content_type == DtlsContentType::kHandshake && !record.is_encrypted) {

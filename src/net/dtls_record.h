@@ -12,6 +12,7 @@ enum class DtlsContentType : std::uint8_t {
   kAlert = 21,
   kHandshake = 22,
   kApplicationData = 23,
+  kPathValidation = 27,
 };
 
 enum class DtlsHandshakeType : std::uint8_t {

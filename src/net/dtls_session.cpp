@@ -113,9 +113,9 @@ ByteSpan DtlsSession::decrypt_packet(MutableByteSpan record) {
   return packet;
 }
 
-void DtlsSession::encrypt_packet(MutableByteSpan record) {
+void DtlsSession::encrypt_packet(MutableByteSpan record, DtlsContentType content_type) {
   ++key_use_count_;
-  packet_cipher_->encrypt_packet(record);
+  packet_cipher_->encrypt_packet(record, content_type);
   record_sent_suffix(record);
 }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <mutex>
+#include <utility>
 
 #include "base/clock.h"
 #include "net/dtls_record.h"
@@ -85,7 +86,16 @@ class DtlsSession {
   std::vector<Bytes> compute_handshake_step(const DtlsRecord& record);
   /// Returns an empty span unless record is new and authentic. See PacketCipher.
   ByteSpan decrypt_packet(MutableByteSpan record);
-  void encrypt_packet(MutableByteSpan record);
+  void encrypt_packet(MutableByteSpan record,
+                      DtlsContentType content_type = DtlsContentType::kApplicationData);
+  /// These two look only at the unauthenticated sequence number.
+  bool is_sequence_plausible(ByteSpan record) const {
+    return std::cmp_less_equal(std::abs(packet_cipher_->get_sequence_gap(record)),
+                               PacketCipher::kReplayWindowSize);
+  }
+  bool is_sequence_newest(ByteSpan record) const {
+    return packet_cipher_->get_sequence_gap(record) >= 0;
+  }
   /// Takes an established session's other records: alerts and repeated handshake messages.
   void handle_ssl_record(ByteSpan record);
   void send_close_notify();

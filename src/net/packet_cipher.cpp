@@ -32,15 +32,20 @@ PacketCipher::PacketCipher(const Key& send_key, const Key& receive_key)
       send_iv_(send_key.iv),
       receive_iv_(receive_key.iv) {}
 
-void PacketCipher::encrypt_packet(MutableByteSpan record) {
+void PacketCipher::encrypt_packet(MutableByteSpan record, DtlsContentType content_type) {
   BLOCKRELAY_CHECK(record.size() > kOverheadBytes);
   std::uint8_t* sequence_field = std::ranges::copy(kPacketHeaderPrefix, record.data()).out;
+  record.front() = static_cast<std::uint8_t>(content_type);
   boost::endian::store_big_u48(sequence_field, next_send_sequence_++);
   boost::endian::store_big_u16(sequence_field + kPacketSequenceBytes, record.size() - kHeaderBytes);
   const ByteSpan header = record.first(kHeaderBytes);
   const AesGcm::Tag tag =
       send_cipher_->encrypt_text(compute_nonce(send_iv_, header), header, get_record_text(record));
   std::ranges::copy(tag, record.last(tag.size()).begin());
+}
+
+std::int64_t PacketCipher::get_sequence_gap(ByteSpan record) const {
+  return boost::endian::load_big_u48(&record[kPacketHeaderPrefix.size()]) - window_end_;
 }
 
 ByteSpan PacketCipher::decrypt_record(MutableByteSpan record) {

@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "net/aes_gcm.h"
+#include "net/dtls_record.h"
 
 namespace blockrelay {
 
@@ -24,7 +25,11 @@ class PacketCipher {
   PacketCipher(const Key& send_key, const Key& receive_key);
 
   /// record has the packet at kHeaderBytes, and room for the tag after it.
-  void encrypt_packet(MutableByteSpan record);
+  void encrypt_packet(MutableByteSpan record,
+                      DtlsContentType content_type = DtlsContentType::kApplicationData);
+  /// Returns how many sequence numbers lie between the greatest authentic one and that of record.
+  /// The result is negative for a record that is not newer.
+  std::int64_t get_sequence_gap(ByteSpan record) const;
   /// Overwrites record. Returns the packet within it, or an empty span unless it is new and
   /// authentic.
   ByteSpan decrypt_record(MutableByteSpan record);

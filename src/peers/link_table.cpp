@@ -37,6 +37,13 @@ void LinkTable::remove_link(TimePoint now, LinkId link_id) {
   transport_.remove_link(link_id);
 }
 
+void LinkTable::change_address(LinkId link_id, const IpAddress& ip_address, std::uint16_t port) {
+  PeerInfo& peer = links_.at(link_id).peer;
+  peer.ip_address = ip_address;
+  peer.port = port;
+  peer_manager_.handle_address_change(link_id, ip_address, port);
+}
+
 bool LinkTable::ban_peer(TimePoint now, LinkId link_id) {
   const auto link = links_.find(link_id);
   if (link == links_.end() || std::exchange(link->second.is_banned, true)) return false;

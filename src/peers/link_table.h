@@ -24,6 +24,7 @@ class LinkTable {
 
   const Link& add_link(TimePoint now, LinkId link_id, const PeerInfo& peer);
   void remove_link(TimePoint now, LinkId link_id);
+  void change_address(LinkId link_id, const IpAddress& ip_address, std::uint16_t port);
   /// Deactivates the link at once; the PeerManager then requests its disconnection. Returns false
   /// if the link is unknown or banned already.
   bool ban_peer(TimePoint now, LinkId link_id);

@@ -142,6 +142,12 @@ class DefaultPeerManager final : public PeerManager {
     }
   }
 
+  void handle_address_change(LinkId link_id, const IpAddress& ip_address,
+                             std::uint16_t port) override {
+    AddressRecord& address = peers_.get_peer(link_id).address;
+    address = {address.node_id, ip_address, port};
+  }
+
   void handle_message(TimePoint now, LinkId link_id, ByteSpan bytes) override {
     ManagedPeer& peer = peers_.get_peer(link_id);
     const PeerMessage message = parse_peer_message(bytes, peer.wire_version);

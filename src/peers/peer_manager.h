@@ -61,6 +61,8 @@ class PeerManager {
                                                  const PeerInfo& peer) = 0;
   /// Call for every link's end, whichever side closed it.
   virtual void handle_link_down(TimePoint now, LinkId link_id) = 0;
+  /// The link keeps the network group of its handshake.
+  virtual void handle_address_change(LinkId, const IpAddress&, std::uint16_t /*port*/) {}
   /// Takes a whole message of MessageGroup::kPeers. Throws InputError if it is malformed.
   virtual void handle_message(TimePoint now, LinkId link_id, ByteSpan message) = 0;
   virtual void handle_timeout(TimePoint now) = 0;

@@ -10,6 +10,7 @@ namespace {
 
 /// Corresponds to DtlsEndpoint::kHandshakeTimeout.
 constexpr Duration kFlightTimeout = 3'800ms;
+constexpr Duration kChallengeInterval = 100ms;
 
 /// With P-256 certificates on both sides, the six flights total about 1,800 B.
 constexpr std::size_t get_control_record_bytes(RecordType type) {
@@ -72,7 +73,7 @@ void SimulatedEndpoint::handle_delivery(const Delivery& delivery) {
   const std::optional<LinkId> link_id = find_link(record.session_id);
   const NodePort source{delivery.source, record.source_port};
   if (record.type == RecordType::kHolePunch) return;
-  if (link_id && sessions_[get_link_index(*link_id)].peer != source) return;
+  if (link_id && !validate_path(sessions_[get_link_index(*link_id)], source, record.type)) return;
   if (!link_id) {
     handle_flight({source, record.session_id}, record.type);
   } else if (record.type == RecordType::kData) {
@@ -86,6 +87,24 @@ void SimulatedEndpoint::handle_delivery(const Delivery& delivery) {
   } else if (record.type == RecordType::kClientFinished) {
     send_control_record(sessions_[get_link_index(*link_id)], RecordType::kServerFinished);
   }
+}
+
+bool SimulatedEndpoint::validate_path(Session& session, NodePort source, RecordType type) {
+  if (type == RecordType::kPathChallenge) {
+    send_control_record({source, session.session_id}, RecordType::kPathResponse);
+    return false;
+  }
+  if (source == session.peer) return true;
+  if (get_wire_version(source.node) < 3) return false;
+  if (type == RecordType::kPathResponse) {
+    session.peer = source;
+    const AddressRecord address = network_.get_address(source);
+    listener_.handle_address_change(session.link_id, address.ip_address, address.port);
+  } else if (type == RecordType::kData && session.next_challenge_time <= now_) {
+    session.next_challenge_time = now_ + kChallengeInterval;
+    send_control_record({source, session.session_id}, RecordType::kPathChallenge);
+  }
+  return type == RecordType::kData;
 }
 
 std::optional<LinkId> SimulatedEndpoint::find_link(std::uint32_t session_id) const {
@@ -158,8 +177,7 @@ void SimulatedEndpoint::establish_link(const Session& session, bool is_outbound)
   const LinkId link_id = *find_link(0);
   sessions_[get_link_index(link_id)] = {session.peer, session.session_id, link_id, address.node_id};
   const PeerInfo peer{address.node_id, address.ip_address, address.port, is_outbound,
-                      std::min(network_.get_max_wire_version(node_),
-                               network_.get_max_wire_version(session.peer.node))};
+                      get_wire_version(session.peer.node)};
   listener_.handle_link_up(link_id, peer);
 }
 

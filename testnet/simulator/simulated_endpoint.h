@@ -29,6 +29,7 @@ class SimulatedEndpoint final : public Connector {
     std::uint32_t session_id = 0;
     LinkId link_id = 0;
     NodeId peer_id{};
+    TimePoint next_challenge_time = kDistantPast;
   };
   struct Handshake {
     std::uint32_t session_id = 0;
@@ -41,6 +42,11 @@ class SimulatedEndpoint final : public Connector {
   std::optional<LinkId> find_link(std::uint32_t session_id) const;
   /// Returns null if there is none or it has expired.
   const Handshake* find_handshake(NodePort peer) const;
+  WireVersion get_wire_version(NodeIndex peer) const {
+    return std::min(network_.get_max_wire_version(node_), network_.get_max_wire_version(peer));
+  }
+  /// Handles a record of session from any port. Returns false if nothing else is left to do.
+  bool validate_path(Session& session, NodePort source, RecordType type);
   void handle_flight(const Session& session, RecordType flight);
   void advance_handshake(const Session& session, RecordType flight);
   void send_control_record(const Session& session, RecordType type);

@@ -5,7 +5,7 @@ import select
 import socket
 import threading
 
-from node_process import LISTEN_HOST
+from node_process import LISTEN_HOST, wait_until
 
 
 class UdpNat:
@@ -61,3 +61,20 @@ def test_stale_connection_tracking_entry_does_not_cut_a_node_off(node, start_nod
         block_id = node.publish_block([b"transaction"])
         client.wait_for_status(tip_id=block_id)
         node.wait_for_status(tip_id=client.publish_block([b"other"], block_id))
+
+
+def test_link_survives_repeated_changes_of_the_port(node, start_node):
+    def list_addresses():
+        return [peer["address"] for peer in node.get_json("/v1/peers")["peers"]]
+
+    with UdpNat(node) as nat:
+        client = start_node(peer=nat.address)
+        tip_id = node.publish_block([b"transaction"])
+        for _ in range(5):
+            client.wait_for_status(tip_id=tip_id)
+            old_addresses = list_addresses()
+            nat.external_sockets = {}
+            tip_id = node.publish_block([b"transaction"], tip_id)
+            wait_until(lambda old=old_addresses: list_addresses() != old, "the new address")
+        client.wait_for_status(tip_id=tip_id)
+    assert node.read_log().count("peer connected") == 1

@@ -42,7 +42,7 @@ def read_report(directory):
 
 @pytest.mark.parametrize("mode", ["simulate", "run"])
 def test_every_node_gets_every_block_under_churn(tmp_path, mode):
-    churn = "percent_per_minute=250", "downtime_s=1"
+    churn = "percent_per_minute=250", "downtime_s=1", "rebinding_percent_per_minute=200"
     result = run_testnet(tmp_path, mode, *(f"churn.{setting}" for setting in churn))
     if "needs root or user namespaces" in result.stderr:
         pytest.skip("the host has no user namespaces")
