@@ -1,5 +1,5 @@
 // The BlockTracker's division of each producer's memory among its blocks.
-#include <ranges>
+#include <algorithm>
 #include <set>
 
 #include "engine/block_tracker.h"
@@ -48,7 +48,8 @@ void BlockTracker::release_excess_symbols() {
     if (record.state == State::kAssembling && !record.has_reservation())
       candidates.push_back(&record);
   }
-  for (Record* record : std::views::reverse(candidates)) {
+  std::ranges::reverse(candidates);
+  for (Record* record : candidates) {
     const ProducerBudget::Usage usage = symbol_budget_.get_usage(record->payer);
     if (usage.block_count > 1 && usage.byte_count > ProducerBudget::kMaxBytes)
       return_to_missing(*record);
