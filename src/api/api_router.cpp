@@ -95,6 +95,8 @@ void ApiRouter::handle_request(HttpExchange& exchange, AccessLevel level) {
     throw HttpError(404, "draft_not_found", error.what());
   } catch (const BlockUnavailableError& error) {
     throw make_unavailable_error(error);
+  } catch (const OverloadError& error) {
+    throw HttpError(503, "overloaded", error.what());
   } catch (const StorageError& error) {
     throw HttpError(503, "storage_failure", error.what());
   }

@@ -123,6 +123,11 @@ struct PublishResult {
   bool is_new = false;
   /// The block's state when it became held. A prune may have deleted it since.
   BlockState state = BlockState::kDelivered;
+  /// With either of these the call has changed nothing, and storage_error only describes the cause.
+  /// The peers are too far behind.
+  bool is_overloaded = false;
+  /// A decision has taken effect while the call was waiting. A repetition gets the exact result.
+  bool requires_repetition = false;
 };
 
 /// A callback runs exactly once unless the call throws or the engine is destroyed, possibly before

@@ -78,9 +78,11 @@ void NodeEngine::postpone_publish_call(WaitingPublish call) {
   for (const WaitingPublish& other : waiting_publishes_)
     waiting_bytes += other.block->header.get_list_bytes();
   if (waiting_bytes < kMaxWaitingPublishBytes) return waiting_publishes_.push_back(std::move(call));
-  call.callback(call.start_time,
-                {fmt::format("the network is too slow: waiting_bytes={}; repeat the request later",
-                             waiting_bytes)});
+  call.callback(
+      call.start_time,
+      {.storage_error = fmt::format(
+           "the network is too slow: waiting_bytes={}; repeat the request later", waiting_bytes),
+       .is_overloaded = true});
 }
 
 void NodeEngine::update_publish_window(TimePoint now) {
@@ -96,20 +98,21 @@ void NodeEngine::resume_publish_calls(TimePoint now) {
     if (!fits && now < waiting_publishes_.front().start_time + kMaxPublishWait) return;
     const WaitingPublish call = std::move(waiting_publishes_.front());
     waiting_publishes_.pop_front();
-    std::string cause;
     if (!fits) {
-      cause = fmt::format("the peers have not delivered the previous blocks within {} s",
-                          kMaxPublishWait / 1s);
-    } else if (!call.lookups.empty() && call.lookup_generation != index_.get_lookup_generation()) {
-      cause = "a decision has preceded the block";
-    } else {
-      try {
-        publish_block(now, call.block, call.lookups, call.callback);
-      } catch (const InputError& error) {
-        cause = error.what();  // The repeated request gets this error with its own status.
-      }
+      call.callback(now,
+                    {.storage_error = fmt::format("the network is too slow: the block has waited "
+                                                  "{} s for the peers; repeat the request later",
+                                                  kMaxPublishWait / 1s),
+                     .is_overloaded = true});
+      continue;
     }
-    if (!cause.empty()) call.callback(now, {cause + "; repeat the request later"});
+    try {
+      if (!call.lookups.empty() && call.lookup_generation != index_.get_lookup_generation())
+        throw ConflictError("a decision has preceded the block");
+      publish_block(now, call.block, call.lookups, call.callback);
+    } catch (const InputError& error) {
+      call.callback(now, {.storage_error = error.what(), .requires_repetition = true});
+    }
   }
 }
 

@@ -57,11 +57,15 @@ std::optional<PublishResult> try_publish_block(NodeRuntime& runtime, const Block
       engine.publish_block(
           now, block, lookups,
           [&publish_result, callback](TimePoint time, const PublishResult& result) {
-            publish_result = result;
-            callback(time, result.storage_error);
+            if (!result.requires_repetition) publish_result = result;
+            callback(time, result.is_overloaded || result.requires_repetition
+                               ? ""
+                               : result.storage_error);
           });
     });
   });
+  if (publish_result && publish_result->is_overloaded)
+    throw OverloadError(publish_result->storage_error);
   return publish_result;
 }
 

@@ -33,6 +33,12 @@ struct SideBlockPage {
   std::optional<std::uint64_t> next_cursor;
 };
 
+/// A publish call has changed nothing, because the peers lag behind this node's earlier blocks.
+class OverloadError : public StorageError {
+ public:
+  using StorageError::StorageError;
+};
+
 class BlockUnavailableError : public std::runtime_error {
  public:
   enum class Reason {

@@ -92,6 +92,14 @@ TEST_F(BackpressureTest, CallWaitsUntilThePeerDeliversTheOldestBlock) {
   EXPECT_EQ(producer.streamed_ids.back(), chain.back()->block_id);
 }
 
+TEST_F(BackpressureTest, CallIsRefusedAfterALongWait) {
+  producer.upload_rate = 10;  // The oldest block's timeout becomes a minute.
+  peer.store.failure = MemoryStore::Failure::kWrite;
+  EXPECT_TRUE(run_until([&] { return result.has_value(); }, 21s));
+  EXPECT_TRUE(result.value().is_overloaded);
+  EXPECT_FALSE(producer.store.inspect_entry(chain.back()->block_id));
+}
+
 TEST_F(BackpressureTest, CallContinuesWhenTheLastPeerLeaves) {
   stop_node(peer);
   EXPECT_TRUE(run_until_delivered(producer, chain.back(), 50ms));
@@ -100,7 +108,7 @@ TEST_F(BackpressureTest, CallContinuesWhenTheLastPeerLeaves) {
 TEST_F(BackpressureTest, WaitingBlockIsCheckedAgainAfterADecision) {
   ASSERT_EQ(set_rejected(producer, chain[chain.size() - 2]), DecisionResult::Status::kSuccess);
   ASSERT_TRUE(run_until_answered());
-  EXPECT_NE(result->storage_error, "");
+  EXPECT_TRUE(result->requires_repetition);
   EXPECT_FALSE(producer.store.inspect_entry(chain.back()->block_id));
 }
 
