@@ -96,6 +96,12 @@ bool BlockTracker::handle_supply(TimePoint now, const BlockId& block_id, const S
   if (!record.holders.empty() && now - get_last_transfer_time() < kMaxFetchGap) {
     record.progress_time = std::min(now, record.progress_time + elapsed);
   }
+  // The peers, too, obtain the parent first, so none may hold this block yet.
+  const Record* parent = find_record(record.get_header().parent_id);
+  if (record.holders.empty() && parent != nullptr && parent->state == State::kAssembling &&
+      parent->get_header().height < record.get_header().height) {
+    record.progress_time = std::max(record.progress_time, parent->progress_time);
+  }
   record_fetch_time(record, supply.fetch_time);
   if (!record.has_reservation()) {
     charge_budget(record, -1);

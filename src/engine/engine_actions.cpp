@@ -118,7 +118,11 @@ void NodeEngine::answer_announcement(TimePoint now, const HeaderOffer& offer,
   AdmissionResult result{outcome == AdmissionOutcome::kUnneeded ? Admission::kComplete
                                                                 : Admission::kRefused};
   BlockAssembly* assembly = tracker_.find_assembly(offer.header.block_id);
-  if (outcome == AdmissionOutcome::kTracked && assembly != nullptr) {
+  // Without a pool, the stream would bring all of a block that delivery does not wait for yet.
+  const bool is_premature = readiness_.has_catch_up_priority() &&
+                            offer.header.header.height > index_.get_tip().height + 1 &&
+                            count_entries(get_pool_snapshot_()) == 0;
+  if (outcome == AdmissionOutcome::kTracked && assembly != nullptr && !is_premature) {
     const Duration link_age = now - links_.get_links().at(offer.link_id).connect_time;
     result = {Admission::kAssembling, assembly,
               tracker_.prefers_fetch(offer.header.header, link_age)};

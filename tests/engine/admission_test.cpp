@@ -128,6 +128,7 @@ TEST_F(AdmissionTest, CatchUpWithoutAPoolJoinsOnlyTheStreamOfTheNextBlock) {
   start_node(node);
   ASSERT_TRUE(run_until([&] { return get_status(node).peer_count > 0; }));
   EXPECT_EQ(admit_header(*chain[1]), Admission::kRefused);
+  EXPECT_EQ(get_status(node).assembling_block_count, 1u) << "the header must stay known";
   EXPECT_EQ(admit_header(*chain[0]), Admission::kAssembling);
 }
 

@@ -89,6 +89,16 @@ TEST_F(TrackerTest, WaitingBehindASlowStreamIsNoStall) {
   }
 }
 
+TEST_F(TrackerTest, BlockWithoutAHolderStallsOnlyAfterItsParentsProgressHasEnded) {
+  const std::vector<BlockPtr> chain = announce_chain(3);
+  for (int count = 0; count < 100; ++count, now += 500ms) {
+    for (const BlockPtr& queued_block : chain)
+      poll_supply(queued_block, /*is_supplying=*/queued_block == chain[0]);
+    ASSERT_TRUE(stalled_ids.empty());
+  }
+  EXPECT_LE(measure_stall_timeout(chain[2]), BlockTracker::kStallTimeout);
+}
+
 TEST_F(TrackerTest, StalledBlockYieldsToAHigherOne) {
   const BlockPtr higher_block = offer_held_blocks({block, make_block(0), make_block(0, block)});
   EXPECT_EQ(find_state(higher_block), State::kMissing);
