@@ -2,6 +2,7 @@
 
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <bit>
@@ -14,6 +15,15 @@ namespace blockrelay {
 namespace {
 
 std::size_t get_size_class(std::size_t byte_count) { return std::bit_width(byte_count - 1); }
+
+bool requires_exact_mapping(std::size_t byte_count) {
+  const auto is_limited = [](auto resource) {
+    rlimit limit{};
+    return getrlimit(resource, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
+  };
+  return byte_count > MappingCache::kMaxLimitedBytes &&
+         (is_limited(RLIMIT_AS) || is_limited(RLIMIT_DATA));
+}
 
 }  // namespace
 
@@ -46,7 +56,22 @@ void* MappingCache::map_pages(std::size_t byte_count, std::size_t used_bytes) {
   }
 }
 
+void* MappingCache::take_exact_mapping(std::size_t byte_count) {
+  std::list<void*> entry(1);
+  void* address = entry.front() = map_pages(byte_count, byte_count);
+  const std::lock_guard lock(mutex_);
+  exact_addresses_.splice(exact_addresses_.end(), entry);
+  return address;
+}
+
+bool MappingCache::release_exact_mapping(void* address, std::size_t byte_count) {
+  if (const std::lock_guard lock(mutex_); exact_addresses_.remove(address) == 0) return false;
+  munmap(address, byte_count);
+  return true;
+}
+
 void* MappingCache::take_mapping(std::size_t byte_count) {
+  if (requires_exact_mapping(byte_count)) return take_exact_mapping(byte_count);
   const std::optional<Mapping> mapping =
       remove_mapping([&] { return find_reusable_mapping(byte_count); });
   void* address = mapping ? mapping->address : map_pages(std::bit_ceil(byte_count), byte_count);
@@ -72,7 +97,7 @@ void MappingCache::begin_use(std::size_t byte_count) {
 }
 
 void MappingCache::release_mapping(void* address, std::size_t byte_count) {
-  retain_mapping({address, byte_count});
+  if (!release_exact_mapping(address, byte_count)) retain_mapping({address, byte_count});
 }
 
 void MappingCache::retain_mapping(Mapping mapping) {
@@ -108,6 +133,7 @@ void MappingCache::reserve_mappings(std::span<const std::size_t> sizes) {
     for (const Mapping& mapping : mappings_) ++available_counts[get_size_class(mapping.used_bytes)];
     std::size_t total_bytes = 0;
     for (const std::size_t byte_count : sizes) {
+      if (requires_exact_mapping(byte_count)) continue;
       total_bytes += byte_count;
       std::size_t& available_count = available_counts[get_size_class(byte_count)];
       if (available_count == 0) missing_sizes.push_back(byte_count);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <list>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -16,12 +17,15 @@ namespace blockrelay {
 /// - The recent peak covers the current period and the kPeriodCount - 1 before it.
 /// - Each mapping is a power of two long, so that blocks of similar sizes share it. Its unwritten
 ///   part takes no memory.
+/// - RLIMIT_AS and RLIMIT_DATA count that part too. Under either, a mapping above kMaxLimitedBytes
+///   therefore has its exact size and is not retained.
 /// The functions that map throw std::bad_alloc. Thread safety: any thread.
 class MappingCache {
  public:
   /// The transaction lists of two 32 MB blocks.
   static constexpr std::size_t kSpareBytes = 80 << 20;
   static constexpr std::size_t kPeriodCount = 4;
+  static constexpr std::size_t kMaxLimitedBytes = 64 << 20;
 
   MappingCache() { mappings_.reserve(kMaxMappingCount); }
   ~MappingCache();
@@ -56,6 +60,9 @@ class MappingCache {
   std::optional<Mapping> remove_mapping(const auto& find_mapping);
   /// Also unmaps it. Returns false if there was none.
   bool discard_mapping(const auto& find_mapping);
+  void* take_exact_mapping(std::size_t byte_count);
+  /// Returns false if address is not from take_exact_mapping.
+  bool release_exact_mapping(void* address, std::size_t byte_count);
   Iterator find_reusable_mapping(std::size_t byte_count);
   void discard_excess_mappings();
   void begin_use(std::size_t byte_count);
@@ -65,6 +72,7 @@ class MappingCache {
   std::mutex mutex_;
   /// In the order of release.
   std::vector<Mapping> mappings_;
+  std::list<void*> exact_addresses_;
   std::size_t retained_bytes_ = 0;
   /// The mappings that are in use: their bytes, and their number for each power of two.
   std::size_t active_bytes_ = 0;

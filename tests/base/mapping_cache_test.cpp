@@ -1,6 +1,7 @@
 #include "base/mapping_cache.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include "tests/support/random.h"
 
@@ -36,6 +37,21 @@ TEST(MappingCache, ReleasesALargeListAfterBlocksShrinkOrStop) {
       cache.start_period();
     }
     EXPECT_EQ(cache.get_retained_bytes(), later_bytes);
+  }
+}
+
+TEST(MappingCache, RetainsNoLargeListUnderAnAddressSpaceLimit) {
+  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    rlimit original_limit{};
+    ASSERT_EQ(getrlimit(resource, &original_limit), 0);
+    const rlimit limit{std::min(rlim_t{1} << 62, original_limit.rlim_max), original_limit.rlim_max};
+    ASSERT_EQ(setrlimit(resource, &limit), 0);
+    MappingCache cache;
+    cache.reserve_mappings(std::vector{kLargeListBytes});
+    use_mapping(cache, kLargeListBytes);
+    use_mapping(cache, kNominalListBytes);
+    EXPECT_EQ(cache.get_retained_bytes(), kNominalListBytes);
+    ASSERT_EQ(setrlimit(resource, &original_limit), 0);
   }
 }
 
