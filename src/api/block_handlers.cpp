@@ -72,7 +72,7 @@ Block receive_unsigned_block(ApiRequest& request, PublishProgress& progress) {
   }
   progress.publication = request.relay.prepare_publication(header.parent_id);
   BlockBody body =
-      receive_published_body(request, progress, progress.publication->get_segment_handler());
+      receive_published_body(request, progress, progress.publication->make_segment_handler({}));
   set_header_commitment(header, body);
   return {request.relay.complete_header(header), std::move(body)};
 }
@@ -95,8 +95,8 @@ Block receive_signed_block(ApiRequest& request, PublishProgress& progress) {
         fmt::format("header of {} bytes is malformed: {}", header_bytes.size(), error.what()));
   }
   progress.publication = request.relay.prepare_publication(signed_header.header.parent_id);
-  // A segment needs an authorization by the producer key, which only the ledger has.
-  BlockBody body = receive_published_body(request, progress, /*handle_segment=*/{});
+  BlockBody body = receive_published_body(
+      request, progress, progress.publication->make_segment_handler(signed_header));
   return {std::move(signed_header), std::move(body)};
 }
 

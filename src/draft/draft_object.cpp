@@ -8,8 +8,8 @@ namespace {
 
 constexpr std::string_view kDraftAuthorizationDomain = "blockrelay/draft/v1";
 constexpr std::string_view kDraftObjectDomain = "blockrelay/draft-object/v1";
-/// Like kDraftPartChainId, the hash of no known chain name.
-constexpr Hash kDraftDeltaChainId{2};
+/// Leaves room for the other fields of an object's extra.
+constexpr std::size_t kMaxAuthorizingExtraBytes = 320;
 
 Bytes serialize_authorized_fields(const Hash& chain_id, std::uint64_t height,
                                   const PublicKey& stream_key) {
@@ -21,7 +21,33 @@ Bytes serialize_authorized_fields(const Hash& chain_id, std::uint64_t height,
   return message;
 }
 
+/// Returns a header with only the fields of DraftAuthorization::header_fields. Throws InputError.
+Header parse_header_fields(ByteSpan header_fields) {
+  WireReader reader(header_fields);
+  Header header;
+  header.parent_id = reader.read_array<sizeof(BlockId)>("parent_id");
+  header.transaction_count = reader.read_integer<std::uint32_t>("transaction_count");
+  header.transaction_bytes = reader.read_integer<std::uint64_t>("transaction_bytes");
+  header.transaction_root = reader.read_array<sizeof(Hash)>("transaction_root");
+  header.extra.assign(reader.get_remainder().begin(), reader.get_remainder().end());
+  check_range("extra_length", header.extra.size(), 0, kMaxAuthorizingExtraBytes);
+  return header;
+}
+
 }  // namespace
+
+std::optional<DraftAuthorization> make_header_authorization(const SignedHeader& signed_header) {
+  const Header& header = signed_header.header;
+  if (header.extra.size() > kMaxAuthorizingExtraBytes) return std::nullopt;
+  DraftAuthorization authorization{header.producer_key, signed_header.signature};
+  WireWriter writer(authorization.header_fields);
+  writer.write_bytes(header.parent_id);
+  writer.write_integer(header.transaction_count);
+  writer.write_integer(header.transaction_bytes);
+  writer.write_bytes(header.transaction_root);
+  writer.write_bytes(header.extra);
+  return authorization;
+}
 
 DraftAuthorization authorize_draft(const SigningKey& producer_key, const Hash& chain_id,
                                    std::uint64_t height, const PublicKey& stream_key) {
@@ -36,6 +62,15 @@ DraftId DraftOrigin::compute_draft_id() const {
 }
 
 bool DraftOrigin::verify_authorization(const Hash& chain_id) const {
+  if (!authorization.header_fields.empty()) {
+    Header header = parse_header_fields(authorization.header_fields);
+    header.chain_id = chain_id;
+    header.height = height;
+    header.producer_key = authorization.producer_key;
+    header.stream_key = stream_key;
+    const BlockId block_id = compute_sha256({serialize_header(header)});
+    return verify_header_signature({std::move(header), block_id, authorization.signature});
+  }
   return verify_signature(authorization.producer_key, kDraftAuthorizationDomain,
                           serialize_authorized_fields(chain_id, height, stream_key),
                           authorization.signature);
@@ -66,6 +101,7 @@ SignedHeader sign_draft_object(Header header, const DraftObject& object, const S
     writer.write_varint(object.segment->list_bytes);
     writer.write_varint(object.segment->list_offset);
   }
+  writer.write_bytes(origin.authorization.header_fields);
   const BlockId object_id = compute_sha256({serialize_header(header)});
   return {std::move(header), object_id, key.sign_message(kDraftObjectDomain, object_id)};
 }
@@ -95,7 +131,10 @@ DraftObject parse_draft_object(const Header& header) {
     object.segment = {reader.read_varint("list_offset", list_bytes - header.get_list_bytes()),
                       list_bytes};
   }
-  reader.expect_end();
+  if (const ByteSpan header_fields = reader.get_remainder(); !header_fields.empty()) {
+    parse_header_fields(header_fields);
+    object.origin.authorization.header_fields.assign(header_fields.begin(), header_fields.end());
+  }
   return object;
 }
 

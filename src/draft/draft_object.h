@@ -24,7 +24,13 @@ class UnknownDraftError : public InputError {
 struct DraftAuthorization {
   PublicKey producer_key{};
   Signature signature{};
+  /// If not empty, signature is that of a block header with this height and stream key, and these
+  /// are its other fields.
+  Bytes header_fields{};
 };
+
+/// Returns nothing if the header's extra is too long for the objects to contain it.
+std::optional<DraftAuthorization> make_header_authorization(const SignedHeader& signed_header);
 
 DraftAuthorization authorize_draft(const SigningKey& producer_key, const Hash& chain_id,
                                    std::uint64_t height, const PublicKey& stream_key);

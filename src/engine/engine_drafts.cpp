@@ -12,13 +12,11 @@ DraftId NodeEngine::create_draft(TimePoint now, std::uint64_t height,
     throw ConflictError(fmt::format("height={} is not within {} heights from tip_height={}", height,
                                     kMaxDraftHeightLead, tip_height));
   }
-  const DraftOrigin origin = make_draft_origin(now, height, authorization);
+  const DraftOrigin origin = add_nonce(now, publisher_.make_draft_origin(height, authorization));
   return draft_sender_.create_draft(now, origin, *publisher_.find_stream_key(origin.stream_key));
 }
 
-DraftOrigin NodeEngine::make_draft_origin(TimePoint now, std::uint64_t height,
-                                          const std::optional<DraftAuthorization>& authorization) {
-  DraftOrigin origin = publisher_.make_draft_origin(height, authorization);
+DraftOrigin NodeEngine::add_nonce(TimePoint now, DraftOrigin origin) {
   const std::array<std::uint64_t, 3> nonce_input = {
       random_seed_, static_cast<std::uint64_t>(now.time_since_epoch().count()),
       ++created_draft_count_};
@@ -38,7 +36,8 @@ void NodeEngine::delete_draft(TimePoint now, const DraftId& draft_id) {
   run_actions(now);
 }
 
-std::optional<DraftId> NodeEngine::start_sequence(TimePoint now, const BlockId& parent_id) {
+std::optional<DraftId> NodeEngine::start_sequence(TimePoint now, const BlockId& parent_id,
+                                                  const std::optional<SignedHeader>& header) {
   // Segments cannot wait for the window, and a block that has to wait gains nothing from them.
   update_publish_window(now);
   if (!waiting_publishes_.empty() ||
@@ -51,13 +50,15 @@ std::optional<DraftId> NodeEngine::start_sequence(TimePoint now, const BlockId& 
     return std::nullopt;
   }
   try {
-    const DraftOrigin origin = make_draft_origin(now, tip_height + 1, std::nullopt);
+    const DraftOrigin origin =
+        add_nonce(now, header ? publisher_.make_header_origin(*header, tip_height + 1)
+                              : publisher_.make_draft_origin(tip_height + 1, std::nullopt));
     const auto draft_id =
         segment_sender_.start_sequence(now, origin, *publisher_.find_stream_key(origin.stream_key));
     run_actions(now);
     return draft_id;
   } catch (const InputError&) {
-    return std::nullopt;  // The node may not produce this block, which publish_block reports.
+    return std::nullopt;  // publish_block streams the block whole, or reports its defect.
   }
 }
 

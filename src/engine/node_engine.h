@@ -66,7 +66,8 @@ class NodeEngine final : public Engine, TransportListener {
   std::size_t append_to_draft(TimePoint now, const DraftId& draft_id, std::size_t first_index,
                               BodyPtr body) override;
   void delete_draft(TimePoint now, const DraftId& draft_id) override;
-  std::optional<DraftId> start_sequence(TimePoint now, const BlockId& parent_id) override;
+  std::optional<DraftId> start_sequence(TimePoint now, const BlockId& parent_id,
+                                        const std::optional<SignedHeader>& header) override;
   void send_segment(TimePoint now, const DraftId& draft_id, ListSegment segment) override;
   void abandon_sequence(TimePoint now, const DraftId& draft_id) override;
   TransactionSequence get_draft(const DraftId& draft_id) const override {
@@ -197,8 +198,7 @@ class NodeEngine final : public Engine, TransportListener {
 
   /// Stops the deltas of a block that must no longer spread, whether sent or received. Peers need
   /// a delta for some seconds after this node has saved its block.
-  DraftOrigin make_draft_origin(TimePoint now, std::uint64_t height,
-                                const std::optional<DraftAuthorization>& authorization);
+  DraftOrigin add_nonce(TimePoint now, DraftOrigin origin);
   bool is_stream_premature(const Header& header) const;
   bool is_stream_starting(const BlockId& block_id) const;
   void release_drafted_block(const BlockId& block_id);

@@ -79,6 +79,19 @@ DraftOrigin Publisher::make_draft_origin(
                                height));
 }
 
+DraftOrigin Publisher::make_header_origin(const SignedHeader& header, std::uint64_t height) const {
+  if (const auto reason = validator_.check_policy(header.header)) {
+    throw InputError(describe_refusal(header, *reason));
+  }
+  const auto authorization = make_header_authorization(header);
+  if (authorization && find_stream_key(header.header.stream_key) != nullptr) {
+    DraftOrigin origin{height, *authorization, header.header.stream_key};
+    if (origin.verify_authorization(validator_.get_chain_id())) return origin;
+  }
+  throw InputError(fmt::format("block_id={} authorizes no segments of this node at height={}",
+                               to_hex(header.block_id), height));
+}
+
 void Publisher::load_latest_block(const BlockId& latest_block_id) {
   reader_.read_header(latest_block_id, [this](TimePoint now, std::optional<SignedHeader> header) {
     if (!header || find_stream_key(header->header.stream_key) == nullptr) return;

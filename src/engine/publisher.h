@@ -21,6 +21,9 @@ class Publisher {
   /// Throws as Engine::create_draft does. Leaves the nonce empty.
   DraftOrigin make_draft_origin(std::uint64_t height,
                                 const std::optional<DraftAuthorization>& authorization) const;
+  /// The same for the segments of a block that the ledger has signed. Throws InputError unless
+  /// header authorizes a key of this node at height.
+  DraftOrigin make_header_origin(const SignedHeader& header, std::uint64_t height) const;
   /// Returns null if this node lacks the key.
   const SigningKey* find_stream_key(const PublicKey& public_key) const;
 

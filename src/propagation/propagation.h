@@ -19,10 +19,17 @@ namespace blockrelay {
 
 /// Marks the header of a draft's part. It is the hash of no known chain name.
 constexpr Hash kDraftPartChainId{1};
+constexpr Hash kDraftDeltaChainId{2};
 
 /// Such a stream must not delay any other.
 inline bool is_background_stream(const Header& header) {
   return header.chain_id == kDraftPartChainId;
+}
+
+/// Returns true for a part or delta whose authorization is a block header.
+inline bool has_header_authorization(const Header& header) {
+  return (header.chain_id == kDraftPartChainId || header.chain_id == kDraftDeltaChainId) &&
+         header.extra.size() > sizeof(Signature) + sizeof(BlockId);
 }
 
 enum class Admission {

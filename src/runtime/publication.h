@@ -19,12 +19,14 @@ class Publication {
   Publication(const Publication&) = delete;
   ~Publication();
 
-  /// For the list of a block that the node signs itself. The transactions that the result receives
+  /// header is empty if the node signs the block itself. The transactions that the result receives
   /// become public, even if the request then fails.
-  SegmentHandler get_segment_handler() { return std::bind_front(&Publication::send_segment, this); }
+  SegmentHandler make_segment_handler(const std::optional<SignedHeader>& header) {
+    return std::bind_front(&Publication::send_segment, this, header);
+  }
 
  private:
-  void send_segment(ListSegment segment);
+  void send_segment(const std::optional<SignedHeader>& header, ListSegment segment);
 
   NodeRuntime& runtime_;
   const BlockId parent_id_;

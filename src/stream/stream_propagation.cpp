@@ -284,7 +284,8 @@ class StreamPropagation final : public Propagation {
   }
 
   bool can_carry_stream(LinkId link_id, const BlockStream& stream) const {
-    return !is_segment(stream.get_state().announcement.signed_header.header) ||
+    const Header& header = stream.get_state().announcement.signed_header.header;
+    return (!is_segment(header) && !has_header_authorization(header)) ||
            can_carry_segments(link_id);
   }
 

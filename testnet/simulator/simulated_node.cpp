@@ -144,7 +144,7 @@ void SimulatedNode::continue_upload(const std::shared_ptr<Upload>& upload) {
     if (!upload->segments.empty()) {
       ListSegment& segment = upload->segments.front();
       if (segment.first_index == 0)
-        upload->sequence_id = engine.start_sequence(now, upload->request.parent_id);
+        upload->sequence_id = engine.start_sequence(now, upload->request.parent_id, {});
       if (upload->sequence_id) engine.send_segment(now, *upload->sequence_id, std::move(segment));
       upload->segments.pop_front();
     }

@@ -45,7 +45,18 @@ struct Segments : testing::Test, FaultNetwork {
   Upload start_upload(const BlockPtr& parent = nullptr) {
     Upload upload = cut_block({.parent = parent.get()});
     upload.sequence_id =
-        engine.start_sequence(events.get_time(), upload.block->header.parent_id).value();
+        engine.start_sequence(events.get_time(), upload.block->header.parent_id, {}).value();
+    return upload;
+  }
+
+  /// The header names the node's separate stream key.
+  Upload start_signed_upload() {
+    Upload upload = cut_block({.extra = Bytes(320, 7)});
+    upload.block->header.stream_key = make_test_key(1).get_public_key();
+    static_cast<SignedHeader&>(*upload.block) = sign_header(upload.block->header, make_test_key(0));
+    upload.sequence_id =
+        engine.start_sequence(events.get_time(), upload.block->header.parent_id, *upload.block)
+            .value();
     return upload;
   }
 
@@ -157,7 +168,7 @@ TEST_F(Segments, DoNotBypassAFullPublishWindow) {
     block = publish_in_segments(block);
     ASSERT_TRUE(events.run_until([&] { return producer.has_delivered(block); }, 1s));
   }
-  EXPECT_FALSE(engine.start_sequence(events.get_time(), block->block_id));
+  EXPECT_FALSE(engine.start_sequence(events.get_time(), block->block_id, {}));
 }
 
 TEST_F(Segments, ServeBlocksInImmediateSuccession) {
@@ -190,7 +201,7 @@ TEST_F(Segments, FailedRequestFreesTheirMemoryAndItsRepetitionSucceeds) {
   send_segment(upload, 0);
   events.advance_time(1s);
   EXPECT_GT(receiver.get_status().draft_bytes, upload.block->header.get_list_bytes());
-  EXPECT_FALSE(engine.start_sequence(events.get_time(), upload.block->header.parent_id));
+  EXPECT_FALSE(engine.start_sequence(events.get_time(), upload.block->header.parent_id, {}));
   engine.abandon_sequence(events.get_time(), upload.sequence_id);
   events.advance_time(1s);
   for (const FaultNode& node : correct_nodes) EXPECT_EQ(node.get_status().draft_bytes, 0U);
@@ -209,9 +220,10 @@ TEST_F(Segments, AnotherBlockOfTheSameTransactionsIsStreamedWhole) {
 
 TEST_F(Segments, RepeatedRequestStartsNoSequence) {
   const BlockPtr block = publish_in_segments();
-  EXPECT_FALSE(engine.start_sequence(events.get_time(), block->header.parent_id));
+  EXPECT_FALSE(engine.start_sequence(events.get_time(), block->header.parent_id, {}));
   ASSERT_TRUE(run_until_delivered(block));
-  EXPECT_FALSE(receiver.get_engine().start_sequence(events.get_time(), block->header.parent_id));
+  EXPECT_FALSE(
+      receiver.get_engine().start_sequence(events.get_time(), block->header.parent_id, {}));
 }
 
 TEST_F(Segments, PeerOfWireVersion2GetsNoneAndFetchesAsSoonAsAPeerHoldsTheBlock) {
@@ -221,13 +233,49 @@ TEST_F(Segments, PeerOfWireVersion2GetsNoneAndFetchesAsSoonAsAPeerHoldsTheBlock)
   receiver.connect_to_node(relay);
   events.advance_time(2s);
   EXPECT_FALSE(
-      relay.get_engine().start_sequence(events.get_time(), compute_chain_id(kTestChainName)));
+      relay.get_engine().start_sequence(events.get_time(), compute_chain_id(kTestChainName), {}));
   const BlockPtr block = publish_in_segments();
   ASSERT_TRUE(events.run_until([&] { return relay.has_delivered(block); }, 3s));
   EXPECT_TRUE(
       events.run_until([&] { return get_counters(receiver).fetch_fallback_count > 0; }, 200ms));
   EXPECT_EQ(receiver.get_status().draft_bytes, 0U);
   EXPECT_TRUE(run_until_delivered(block));
+}
+
+TEST_F(Segments, LedgersHeaderAuthorizesThemAndNoneOfTheirObjectsReachesWireVersion2) {
+  FaultNode& relay = correct_nodes[2];
+  for (FaultNode& node : correct_nodes) receiver.disconnect_from_node(node);
+  receiver.wire_version = 2;
+  receiver.connect_to_node(relay);
+  events.advance_time(2s);
+  Upload upload = start_signed_upload();
+  send_segment(upload, 0);
+  events.advance_time(1s);
+  engine.abandon_sequence(events.get_time(), upload.sequence_id);
+  events.advance_time(1s);
+  EXPECT_EQ(relay.get_status().draft_bytes, 0U);
+  upload = start_signed_upload();
+  for (std::size_t index = 0; index < upload.segments.size(); ++index) send_segment(upload, index);
+  producer.publish_block(upload.block);
+  ASSERT_TRUE(run_until_delivered(upload.block));
+  EXPECT_EQ(get_counters(relay).composed_block_count, 1U);
+  EXPECT_EQ(count_symbols(receiver), 0U);
+}
+
+TEST_F(Segments, HeaderThatAuthorizesNoneStartsNoSequence) {
+  const BlockPtr block = make_test_block({});
+  const auto start_sequence = [&](const SignedHeader& header) {
+    return engine.start_sequence(events.get_time(), block->header.parent_id, header);
+  };
+  std::vector<Header> headers(4, block->header);
+  headers[0].height = 2;
+  headers[1].chain_id = {9};
+  headers[2].stream_key = make_test_key(77).get_public_key();
+  headers[3].extra.resize(321);
+  for (const Header& header : headers)
+    EXPECT_FALSE(start_sequence(sign_header(header, make_test_key(0))));
+  EXPECT_FALSE(start_sequence(sign_header(block->header, make_test_key(1))));
+  EXPECT_TRUE(start_sequence(*block));
 }
 
 TEST_F(Segments, RelayThatCatchesUpForwardsThemFarAboveItsTip) {
@@ -297,6 +345,21 @@ TEST_F(Segments, ThatContradictTheirSealLeaveTheBlockToTheFetch) {
   ASSERT_TRUE(run_until_delivered(block, 5s));
   EXPECT_EQ(get_counters(correct_nodes[0]).false_delta_count, 1U);
   EXPECT_EQ(get_counters(receiver).composed_block_count, 0U);
+}
+
+TEST(SegmentHeader, BlockHeaderAuthorizesOnlyItsOwnChainHeightAndStreamKey) {
+  const BlockPtr block = make_test_block({}, {.extra = {1, 2}});
+  const auto verify_object = [&](std::uint64_t height, std::uint64_t key_index,
+                                 const Hash& chain_id) {
+    const SigningKey key = make_test_key(key_index);
+    const DraftOrigin origin{height, make_header_authorization(*block).value(),
+                             key.get_public_key()};
+    return verify_draft_object(sign_draft_object({}, {origin}, key), chain_id);
+  };
+  EXPECT_TRUE(verify_object(1, 0, block->header.chain_id));
+  EXPECT_FALSE(verify_object(2, 0, block->header.chain_id));
+  EXPECT_FALSE(verify_object(1, 1, block->header.chain_id));
+  EXPECT_FALSE(verify_object(1, 0, Hash{9}));
 }
 
 TEST(SegmentHeader, RangeBeyondItsListIsMalformed) {

@@ -1,12 +1,14 @@
 """Blocks above 40 MiB, which the producer streams in segments while it reads them."""
 
 import contextlib
+import hashlib
 import json
 import random
 
 import pytest
+from nacl.signing import SigningKey
 
-from block_format import CHAIN_ID, encode_list
+from block_format import CHAIN_ID, SIGNATURE_DOMAIN, encode_header, encode_list
 from node_process import wait_until
 from test_handles import add_entries, publish_handles
 from test_upgrade import PREVIOUS_PROGRAM
@@ -82,6 +84,26 @@ def test_block_of_handles_is_streamed_in_segments(node, start_receiver, transact
     add_entries(node, enumerate(transactions, 1)).get_json()
     block_id = publish_handles(node, range(1, TRANSACTION_COUNT + 1)).get_json(201)["block_id"]
     assert receiver.wait_for_transactions(block_id) == encode_list(transactions)
+    assert get_counters(receiver)["composed_block_count"] == 1
+
+
+def test_ledger_signed_block_is_streamed_in_segments(start_node, start_receiver, transactions):
+    ledger_key = SigningKey(bytes(range(32)))
+    producer_key = bytes(ledger_key.verify_key).hex()
+    node = start_node(producer=producer_key, producer_key=None)
+    receiver = start_receiver(node, producer=producer_key)
+    stream_key = node.get_status()["stream_key"]
+    header = encode_header(transactions, producer_key=producer_key, stream_key=stream_key)
+    block_id = hashlib.sha256(header).digest()
+    signature = ledger_key.sign(SIGNATURE_DOMAIN + block_id).signature
+    target = f"/v1/blocks?header={header.hex()}&signature={signature.hex()}"
+
+    response = node.send_request("POST", target, encode_list(transactions[::-1]))
+    assert "transaction_root" in response.get_error_message(400)
+    for process in node, receiver:
+        process.wait_for_status(draft_bytes=0, held_block_count=0)
+    node.send_request("POST", target, encode_list(transactions)).get_json(201)
+    assert receiver.wait_for_transactions(block_id.hex()) == encode_list(transactions)
     assert get_counters(receiver)["composed_block_count"] == 1
 
 
