@@ -50,11 +50,6 @@ void NodeEngine::execute_action(TimePoint now, const Propagation::AdmitHeader& a
       record_provenance(action.link_id, action.header, action.age);
     return;
   }
-  if (is_stream_premature(action.header.header) && links_.is_active(action.link_id)) {
-    return answer_announcement(
-        now, {action.link_id, action.header, HeaderSource::kPropagation, action.context},
-        AdmissionOutcome::kRefused);
-  }
   HeaderOffer offer{action.link_id, action.header, HeaderSource::kPropagation, action.context};
   offer.age = action.age;
   execute_action(now, offer);
@@ -118,11 +113,8 @@ void NodeEngine::answer_announcement(TimePoint now, const HeaderOffer& offer,
   AdmissionResult result{outcome == AdmissionOutcome::kUnneeded ? Admission::kComplete
                                                                 : Admission::kRefused};
   BlockAssembly* assembly = tracker_.find_assembly(offer.header.block_id);
-  // Without a pool, the stream would bring all of a block that delivery does not wait for yet.
-  const bool is_premature = readiness_.has_catch_up_priority() &&
-                            offer.header.header.height > index_.get_tip().height + 1 &&
-                            count_entries(get_pool_snapshot_()) == 0;
-  if (outcome == AdmissionOutcome::kTracked && assembly != nullptr && !is_premature) {
+  if (outcome == AdmissionOutcome::kTracked && assembly != nullptr &&
+      !is_stream_premature(offer.header.header)) {
     const Duration link_age = now - links_.get_links().at(offer.link_id).connect_time;
     result = {Admission::kAssembling, assembly,
               tracker_.prefers_fetch(offer.header.header, link_age)};
