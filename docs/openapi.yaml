@@ -584,7 +584,7 @@ components:
     Status:
       type: object
       required: [node_id, stream_key, chain, chain_id, listen, version, ready, not_ready_reason,
-                 warnings, peer_count, tip_id, tip_height, head_id, head_height, finalized_id,
+                 warnings, peer_count, reachability, tip_id, tip_height, head_id, head_height, finalized_id,
                  finalized_height, prune_height, has_ledger_producers, held_block_count,
                  undelivered_block_count, missing_block_count, delayed_block_count, stored_bytes,
                  draft_count, draft_bytes, pool_transaction_count, pool_bytes, pool_epoch,
@@ -604,6 +604,10 @@ components:
           description: The conditions that need the operator, each with its cause and remedy.
           items: {$ref: "#/components/schemas/Warning"}
         peer_count: {$ref: "#/components/schemas/Unsigned"}
+        reachability:
+          type: string
+          enum: [unknown, public, nat, symmetric_nat]
+          description: Whether other nodes can dial this one. Only a node with discovery tests it.
         tip_id: {$ref: "#/components/schemas/Hash"}
         tip_height: {$ref: "#/components/schemas/Unsigned"}
         head_id: {type: [string, "null"], description: Null until the ledger reports one.}

@@ -68,6 +68,7 @@ void handle_get_status(ApiRequest& request) {
        {"ready", status.is_ready()},
        {"not_ready_reason", status.is_ready() ? JsonText() : JsonText(status.not_ready_reason)},
        {"peer_count", status.peer_count},
+       {"reachability", kReachabilityNames[static_cast<std::size_t>(status.reachability)]},
        {"warnings", std::move(warnings)},
        {"has_ledger_producers", status.has_ledger_producers},
        {"prune_height", status.prune_height},

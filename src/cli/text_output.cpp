@@ -109,6 +109,13 @@ std::string format_status_text(const json& status) {
   append_row(text, "Pool", "{} transactions, {}", get_text(status, "pool_transaction_count"),
              format_size(status, "pool_bytes"));
   append_row(text, "Peers", "{}", get_text(status, "peer_count"));
+  if (const std::string reachability = status.value("reachability", ""); reachability == "public") {
+    append_row(text, "Network", "Other nodes can dial this one.");
+  } else if (reachability.ends_with("nat")) {
+    append_row(text, "Network", "Behind a {}. Forward the UDP port of `listen` for {}.",
+               reachability == "nat" ? "NAT or firewall" : "symmetric NAT",
+               reachability == "nat" ? "other nodes to dial it" : "more peers");
+  }
   append_network_rows(text, diagnostics);
   if (const json& blocks = diagnostics.at("blocks"); !blocks.empty()) {
     append_last_block_rows(text, blocks.back());

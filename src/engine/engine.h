@@ -74,6 +74,7 @@ struct EngineStatus {
   bool has_ledger_producers = false;
   std::uint64_t prune_height = 0;
   std::size_t peer_count = 0;
+  Reachability reachability = Reachability::kUnknown;
   std::size_t held_block_count = 0;
   /// Held blocks whose parent is not delivered.
   std::size_t undelivered_block_count = 0;
@@ -151,6 +152,7 @@ class Engine {
   virtual void handle_link_down(TimePoint now, LinkId link_id) = 0;
   virtual void handle_address_change(LinkId link_id, const IpAddress& ip_address,
                                      std::uint16_t port) = 0;
+  virtual void handle_probe() = 0;
   /// Transport::handle_packets has thrown an InputError. Bans the peer and closes the link.
   virtual void handle_faulty_packet(TimePoint now, LinkId link_id, std::string_view reason) = 0;
   virtual void handle_timeout(TimePoint now) = 0;

@@ -117,6 +117,7 @@ EngineStatus NodeEngine::get_status(TimePoint now) const {
                       .has_ledger_producers = has_ledger_producers_,
                       .prune_height = totals.prune_height,
                       .peer_count = links_.get_active_links().count(),
+                      .reachability = peer_manager_->get_reachability(),
                       .held_block_count = totals.held_count,
                       .undelivered_block_count = index_.get_waiting_count(),
                       .assembling_block_count = tracker_.get_count(State::kAssembling),

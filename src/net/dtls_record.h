@@ -7,6 +7,9 @@
 
 namespace blockrelay {
 
+/// The two datagrams that are not records.
+constexpr std::uint8_t kHolePunchByte = 0, kProbeByte = 1;
+
 enum class DtlsContentType : std::uint8_t {
   kChangeCipherSpec = 20,
   kAlert = 21,

@@ -159,8 +159,8 @@ void BatchedUdpSocket::queue_datagram(const NetworkPath& path, ByteSpan datagram
   std::copy_n(datagram.data(), slot.size(), slot.data());
 }
 
-void BatchedUdpSocket::send_byte(const SocketAddress& address, int ttl) {
-  std::uint8_t byte = 0;
+void BatchedUdpSocket::send_byte(const SocketAddress& address, std::uint8_t byte, int ttl) {
+  if (!can_send_to(address)) return;
   iovec payload{&byte, sizeof byte};
   sockaddr_storage destination;
   ControlBuffer control;

@@ -37,8 +37,8 @@ class BatchedUdpSocket {
   /// Flushes a full queue first. If it stays full, the datagram is lost and the result is empty.
   MutableByteSpan allocate_datagram(const NetworkPath& path, std::size_t byte_count);
   void queue_datagram(const NetworkPath& path, ByteSpan datagram);
-  /// Sends one byte with this TTL, ahead of the queue, and ignores errors.
-  void send_byte(const SocketAddress& address, int ttl);
+  /// Sends byte with this TTL, ahead of the queue, and ignores errors.
+  void send_byte(const SocketAddress& address, std::uint8_t byte, int ttl);
   /// Preserves the order within each path. Datagrams for which the send buffer has no room stay
   /// queued. One that the kernel refuses for another reason counts as lost.
   void flush_datagrams();

@@ -57,6 +57,7 @@ void AddressBook::add_entry(const Entry& new_entry) {
       if (new_entry.origin >= entry->origin) *entry = new_entry;
       entry->is_confirmed = is_confirmed;
       entry->audience = new_entry.audience;
+      entry->audience_end_time = kNoDeadline;
       return;
     }
     remove_address(new_entry.record.node_id);
@@ -114,8 +115,27 @@ bool AddressBook::is_confirmed(const NodeId& node_id) {
   return entry && entry->is_confirmed;
 }
 
-void AddressBook::set_audience(const NodeId& node_id, Audience audience) {
-  if (Entry* const entry = find_entry(node_id)) entry->audience = audience;
+void AddressBook::set_audience(const NodeId& node_id, Audience audience, TimePoint end_time) {
+  if (Entry* const entry = find_entry(node_id)) {
+    entry->audience = audience;
+    entry->audience_end_time = end_time;
+  }
+}
+
+void AddressBook::expire_audiences(TimePoint now) {
+  for (Entry& entry : entries_) {
+    if (entry.audience_end_time <= now && entry.origin != Origin::kOutboundLink)
+      entry.audience = Audience::kNobody;
+  }
+}
+
+void AddressBook::mark_unreachable(const NodeId& node_id) {
+  if (Entry* const entry = find_entry(node_id)) {
+    has_changed_ = true;
+    entry->origin = Origin::kReported;
+    entry->audience = Audience::kNobody;
+    entry->next_dial_time = kNoDeadline;
+  }
 }
 
 void AddressBook::remove_address(const NodeId& node_id) {
@@ -221,7 +241,8 @@ std::optional<Bytes> AddressBook::serialize_changes() {
   for (const Origin origin : kSavedOriginOrder) {
     std::vector<AddressRecord> records;
     for (const Entry& entry : entries_) {
-      if (entry.origin == origin) records.push_back(entry.record);
+      if (entry.origin == origin && entry.next_dial_time != kNoDeadline)
+        records.push_back(entry.record);
     }
     write_address_records(writer, records);
   }

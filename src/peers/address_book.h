@@ -35,7 +35,11 @@ class AddressBook {
   /// Call when a handshake has proved that the node is in the network group of observed_address.
   void confirm_group(const AddressRecord& observed_address);
   bool is_confirmed(const NodeId& node_id);
-  void set_audience(const NodeId& node_id, Audience audience);
+  /// From end_time on, the audience is kNobody unless the address was dialled successfully.
+  void set_audience(const NodeId& node_id, Audience audience, TimePoint end_time = kNoDeadline);
+  void expire_audiences(TimePoint now);
+  /// Until its node advertises it again, the address counts only for the density of its group.
+  void mark_unreachable(const NodeId& node_id);
   /// While set, a group may supply more of its own addresses, and samples ignore the groups.
   void set_group_shortage(bool has_shortage) { has_group_shortage_ = has_shortage; }
   void remove_address(const NodeId& node_id);
@@ -81,6 +85,7 @@ class AddressBook {
     /// Makes each entry a group of its own.
     std::uint64_t node_key = WireReader(record.node_id).read_integer<std::uint64_t>("node_id");
     TimePoint next_dial_time = kDistantPast;
+    TimePoint audience_end_time = kNoDeadline;
   };
 
   /// Both are sorted.

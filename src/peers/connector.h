@@ -35,6 +35,9 @@ class Connector {
   /// packets from address.
   virtual void punch_hole(const AddressRecord& /*address*/, int /*ttl*/) {}
 
+  /// Sends one byte, which the receiver reports as LinkListener::handle_probe.
+  virtual void send_probe(const AddressRecord& /*address*/) {}
+
   /// Notifies the peer and releases link_id. The driver does not report this link's end.
   virtual void close_link(LinkId link_id) = 0;
 };
@@ -49,6 +52,8 @@ class LinkListener {
   virtual void handle_link_down(LinkId link_id) = 0;
   /// The peer has proved that it now receives the link's packets at this address.
   virtual void handle_address_change(LinkId, const IpAddress&, std::uint16_t /*port*/) {}
+  /// Not authenticated.
+  virtual void handle_probe() {}
   virtual void handle_packets(TimePoint arrival_time, LinkId link_id,
                               std::span<const ByteSpan> packets) = 0;
 };

@@ -32,6 +32,8 @@ constexpr Duration kRedialDelayAfterLinkDown = 1s;
 constexpr Duration kLinkCheckInterval = 1s;
 /// A path's MTU seldom changes, and discovery has other addresses.
 constexpr Duration kUnusablePathRedialDelay = 10min;
+/// By then, a refused node has filled its slots, or has found that it is behind a NAT.
+constexpr Duration kRefusedAddressLifetime = 10s;
 /// Limits the replies to one peer to 1.6 kB/s.
 constexpr Duration kMinAddressReplyInterval = 1s;
 /// A peer that does not acknowledge its replies gets no more.
@@ -89,8 +91,9 @@ class DefaultPeerManager final : public PeerManager {
     };
     discovery_ = std::make_unique<Discovery>(config_, dial_filter, peers_, book_, slots_, ranker_,
                                              transport, connector);
+    tester_ = std::make_unique<ReachabilityTester>(config_, peers_, walks_, transport, connector);
     introducer_ = std::make_unique<Introducer>(config_, dial_filter, peers_, slots_, *discovery_,
-                                               transport, connector);
+                                               *tester_, walks_, connector);
   }
 
   Admission handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& info) override {
@@ -115,6 +118,7 @@ class DefaultPeerManager final : public PeerManager {
     }
     if (discovery_) send_peer_message(transport_, link_id, advertisement_);
     if (discovery_ && !peer->has_inbound_role()) discovery_->request_addresses(link_id);
+    if (tester_) tester_->handle_link_up(now, peers_.get_peer(link_id));
     if (introducer_) introducer_->handle_peer_change(now);
     link_check_time_ = std::min(link_check_time_, now + kLinkCheckInterval);
     return Admission::kAccepted;
@@ -148,6 +152,14 @@ class DefaultPeerManager final : public PeerManager {
     address = {address.node_id, ip_address, port};
   }
 
+  void handle_probe() override {
+    if (tester_) tester_->handle_probe();
+  }
+
+  Reachability get_reachability() const override {
+    return tester_ ? tester_->get_reachability() : Reachability::kUnknown;
+  }
+
   void handle_message(TimePoint now, LinkId link_id, ByteSpan bytes) override {
     ManagedPeer& peer = peers_.get_peer(link_id);
     const PeerMessage message = parse_peer_message(bytes, peer.wire_version);
@@ -172,6 +184,14 @@ class DefaultPeerManager final : public PeerManager {
       case PeerMessage::Type::kOffer:
         if (introducer_) introducer_->handle_offer(now, peer, message);
         return;
+      case PeerMessage::Type::kProbe:
+        if (tester_) tester_->handle_walk(now, peer, message);
+        return;
+      case PeerMessage::Type::kProbeReply:
+        if (tester_) tester_->handle_reply(now, peer, message);
+        return;
+      case PeerMessage::Type::kUnreachable:
+        return book_.mark_unreachable(peer.address.node_id);
     }
   }
 
@@ -184,6 +204,7 @@ class DefaultPeerManager final : public PeerManager {
     configured_peers_.dial_due_peers(now, connector_);
     seeds_.dial_due_seed(now, connector_);
     if (discovery_) discovery_->handle_timeout(now);
+    if (tester_) tester_->handle_timeout(now);
     if (introducer_) introducer_->handle_timeout(now);
     if (link_check_time_ <= now) check_links(now);
     if (exchange_deadline_ <= now) close_expired_exchanges(now);
@@ -195,6 +216,7 @@ class DefaultPeerManager final : public PeerManager {
     return std::min({configured_peers_.get_next_deadline(), exchange_deadline_, link_check_time_,
                      seeds_.get_next_deadline(),
                      discovery_ ? discovery_->get_next_deadline() : kNoDeadline,
+                     tester_ ? tester_->get_next_deadline() : kNoDeadline,
                      introducer_ ? introducer_->get_next_deadline() : kNoDeadline});
   }
 
@@ -367,6 +389,7 @@ class DefaultPeerManager final : public PeerManager {
     if (peer.role == PeerRole::kClosing) return;
     PeerMessage message{PeerMessage::Type::kRefusal};
     if (!config_.is_private && !is_banned(now, peer.address.node_id)) {
+      book_.expire_audiences(now);
       message.records = list_addresses(peer, Audience::kRefusedNodes);
     }
     send_peer_message(transport_, link_id, message);
@@ -428,9 +451,7 @@ class DefaultPeerManager final : public PeerManager {
   /// nodes learn it, because they need a node with free slots (journal/discovery.md).
   void add_advertised_address(TimePoint now, ManagedPeer& peer,
                               std::span<const AddressRecord> records) {
-    if (std::exchange(peer.has_advertised, true) || peer.was_introduced ||
-        is_banned(now, peer.address.node_id))
-      return;
+    if (std::exchange(peer.has_advertised, true) || is_banned(now, peer.address.node_id)) return;
     const AddressRecord record = records.empty() ? peer.address : records.front();
     if (record.node_id != peer.address.node_id ||
         !is_address_permitted(record, peer.address.ip_address)) {
@@ -440,7 +461,9 @@ class DefaultPeerManager final : public PeerManager {
         peer.is_outbound && record == peer.address ? Origin::kOutboundLink : Origin::kInboundLink;
     book_.add_address(record, peer.is_accepted() ? origin : Origin::kReported, peer.group);
     book_.confirm_group(peer.address);
-    if (!peer.is_accepted()) book_.set_audience(record.node_id, Audience::kRefusedNodes);
+    if (!peer.is_accepted())
+      book_.set_audience(record.node_id, Audience::kRefusedNodes, now + kRefusedAddressLifetime);
+    if (peer.was_introduced) book_.mark_unreachable(record.node_id);
   }
 
   void handle_address_list(TimePoint now, ManagedPeer& peer, const PeerMessage& message) {
@@ -497,7 +520,7 @@ class DefaultPeerManager final : public PeerManager {
       if (record.node_id == config_.local_node_id) {
         if (!source.is_outbound && source.role != PeerRole::kConfigured) continue;
         ranker_.add_observation(source.address, record.ip_address);
-        introducer_->add_observation(source.address, record);
+        tester_->add_observation(source.address, record);
       } else if (is_address_permitted(record, source.address.ip_address)) {
         book_.add_address(record, Origin::kReported, source.group);
         has_other_nodes = true;
@@ -515,8 +538,10 @@ class DefaultPeerManager final : public PeerManager {
   ConfiguredPeers configured_peers_;
   SeedDialer seeds_{config_.seeds, config_.local_node_id, config_.random_seed + 2};
   BanList bans_;
-  /// Both are null if discovery is disabled.
+  WalkRouter walks_{config_, peers_, transport_};
+  /// These three are null if discovery is disabled.
   std::unique_ptr<Discovery> discovery_;
+  std::unique_ptr<ReachabilityTester> tester_;
   std::unique_ptr<Introducer> introducer_;
   TimePoint exchange_deadline_ = kNoDeadline;
   TimePoint link_check_time_ = kNoDeadline;

@@ -37,6 +37,10 @@ struct PeerManagerConfig {
   std::uint64_t random_seed = 0;
 };
 
+/// kNat includes a firewall. Behind kSymmetricNat, a node can connect only to public nodes.
+enum class Reachability : std::uint8_t { kUnknown, kPublic, kNat, kSymmetricNat };
+inline constexpr std::array kReachabilityNames{"unknown", "public", "nat", "symmetric_nat"};
+
 /// A link that the owner must now close in its usual way, including handle_link_down.
 struct DisconnectRequest {
   LinkId link_id = 0;
@@ -63,6 +67,8 @@ class PeerManager {
   virtual void handle_link_down(TimePoint now, LinkId link_id) = 0;
   /// The link keeps the network group of its handshake.
   virtual void handle_address_change(LinkId, const IpAddress&, std::uint16_t /*port*/) {}
+  virtual void handle_probe() {}
+  virtual Reachability get_reachability() const { return Reachability::kUnknown; }
   /// Takes a whole message of MessageGroup::kPeers. Throws InputError if it is malformed.
   virtual void handle_message(TimePoint now, LinkId link_id, ByteSpan message) = 0;
   virtual void handle_timeout(TimePoint now) = 0;

@@ -21,7 +21,10 @@ constexpr PeerMessageFormat kPeerMessageFormats[] = {{},
                                                      {true},
                                                      {true},
                                                      {true, 1, 1},
-                                                     {false, 2, 2}};
+                                                     {false, 2, 2},
+                                                     {true, 1, 1},
+                                                     {false, 1, 1},
+                                                     {}};
 constexpr std::uint8_t kMaxPeerMessageType = std::size(kPeerMessageFormats) - 1;
 static_assert(get_message_group(kMaxPeerMessageType) == MessageGroup::kPeers);
 

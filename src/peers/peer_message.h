@@ -26,6 +26,11 @@ struct PeerMessage {
     kIntroduction,
     /// Answers kIntroduction: the node of the second record expects a dial from that of the first.
     kOffer,
+    /// Travels like kIntroduction. Its last node sends a probe to the node of the record.
+    kProbe,
+    kProbeReply,
+    /// No node can dial the sender, whatever it has advertised.
+    kUnreachable,
   };
 
   Type type = Type::kGetAddresses;

@@ -52,7 +52,7 @@ struct ManagedPeer {
   bool has_requested_slot = false;
   /// Both NATs were opened for this link, so its address is of no use to other nodes.
   bool was_introduced = false;
-  TokenBucket introduction_budget;
+  TokenBucket walk_budget;
   std::uint64_t group = get_network_group(address);
 
   bool is_accepted() const { return role < PeerRole::kExchangeOnly; }

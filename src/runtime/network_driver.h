@@ -30,8 +30,10 @@ class NetworkDriver final : public Connector, private NodeLoop {
 
   void dial_peer(const PeerAddress& address) override;
   void punch_hole(const AddressRecord& address, int ttl) override {
-    const SocketAddress socket_address{address.ip_address, address.port};
-    if (socket_.can_send_to(socket_address)) socket_.send_byte(socket_address, ttl);
+    socket_.send_byte({address.ip_address, address.port}, kHolePunchByte, ttl);
+  }
+  void send_probe(const AddressRecord& address) override {
+    socket_.send_byte({address.ip_address, address.port}, kProbeByte, /*ttl=*/64);
   }
   void close_link(LinkId link_id) override { endpoint_.close_link(link_id); }
 

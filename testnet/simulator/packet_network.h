@@ -25,8 +25,9 @@ enum class RecordType : std::uint8_t {
   kServerHello,
   kClientFinished,
   kServerFinished,
-  /// Connector::punch_hole.
+  /// These two are not records, but the bytes that a Connector sends.
   kHolePunch,
+  kProbe,
   kPathChallenge,
   kPathResponse,
 };

@@ -38,6 +38,12 @@ void SimulatedEndpoint::punch_hole(const AddressRecord& address, int ttl) {
                        {.type = RecordType::kHolePunch, .destination_port = peer.port}, ttl);
 }
 
+void SimulatedEndpoint::send_probe(const AddressRecord& address) {
+  const NodePort peer = find_node_port(address.node_id, address.port);
+  network_.send_record(now_, node_, peer.node,
+                       {.type = RecordType::kProbe, .destination_port = peer.port});
+}
+
 void SimulatedEndpoint::dial_peer(const PeerAddress& address) {
   const auto is_linked = [&](const Session& session) {
     return session.session_id != 0 && session.peer_id == address.node_id;
@@ -73,6 +79,7 @@ void SimulatedEndpoint::handle_delivery(const Delivery& delivery) {
   const std::optional<LinkId> link_id = find_link(record.session_id);
   const NodePort source{delivery.source, record.source_port};
   if (record.type == RecordType::kHolePunch) return;
+  if (record.type == RecordType::kProbe) return listener_.handle_probe();
   if (link_id && !validate_path(sessions_[get_link_index(*link_id)], source, record.type)) return;
   if (!link_id) {
     handle_flight({source, record.session_id}, record.type);

@@ -16,6 +16,7 @@ class SimulatedEndpoint final : public Connector {
 
   void dial_peer(const PeerAddress& address) override;
   void punch_hole(const AddressRecord& address, int ttl) override;
+  void send_probe(const AddressRecord& address) override;
   void close_link(LinkId link_id) override;
 
   /// Takes packet.tail without copying its bytes.

@@ -81,6 +81,36 @@ TEST_F(IntroductionTest, AnIntroducedAddressIsNotPassedOn) {
   EXPECT_EQ(request_addresses(1), (std::vector{make_public_record(2), make_public_record(1)}));
 }
 
+TEST_F(IntroductionTest, AnUnreachableAddressIsNeitherPassedOnNorDialled) {
+  receive_message(2, {kUnreachable});
+  manager_->handle_link_down(now_, 2);
+  EXPECT_EQ(advance_time(1h), 0);
+  EXPECT_EQ(request_addresses(1), std::vector{make_public_record(1)});
+}
+
+TEST(Reachability, NearlyEveryNodeFindsItsKindOfNat) {
+  DiscoveryMesh mesh({.node_count = 300,
+                      .first_ip_address = 0x20000001,
+                      .ip_address_step = 1 << 16,
+                      .nat_nodes_per_ten = 7,
+                      .symmetric_nat_percent = 30,
+                      .is_seed_configured_peer = false});
+  mesh.advance_time(2min);
+  std::size_t error_count = 0;
+  for (std::uint32_t index = 1; index < 300; ++index) {
+    const testnet::NatKind kind = mesh.get_nat_kind(index);
+    if (kind == testnet::NatKind::kPublic) {
+      EXPECT_EQ(mesh.get_reachability(index), Reachability::kPublic) << "index=" << index;
+    } else {
+      error_count +=
+          mesh.get_reachability(index) !=
+          (kind == testnet::NatKind::kCone ? Reachability::kNat : Reachability::kSymmetricNat);
+    }
+  }
+  // A probe passes a NAT whose node has recently sent to the prober.
+  EXPECT_LE(error_count, 20);
+}
+
 TEST(Introductions, ANewcomerBehindANatSoonHasEightPeers) {
   for (const auto kind : {testnet::NatKind::kCone, testnet::NatKind::kUnfilteredCone}) {
     DiscoveryMesh mesh({.node_count = 200,

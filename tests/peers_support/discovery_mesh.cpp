@@ -152,14 +152,10 @@ void DiscoveryMesh::poll_node(std::uint32_t index) {
   Node& node = nodes_[index];
   if (!node.manager) return;
   if (node.manager->get_next_deadline() <= get_time()) node.manager->handle_timeout(get_time());
-  for (const auto& [address, ttl] : std::exchange(node.driver.punches, {})) {
-    const testnet::NodePort target = find_node_port(to_peer_address(address));
-    const auto port = nats_.translate_packet(get_time(), index, target, ttl);
-    if (!port) continue;
-    schedule_event(get_time() + get_one_way_delay(index, target.node), [=, this] {
-      nats_.admit_packet(get_time(), {index, *port}, target);
-    });
-  }
+  for (const auto& [address, ttl] : std::exchange(node.driver.punches, {}))
+    send_byte(index, address, ttl, /*is_probe=*/false);
+  for (const AddressRecord& address : std::exchange(node.driver.probes, {}))
+    send_byte(index, address, testnet::NatModel::kDefaultTtl, /*is_probe=*/true);
   for (const PeerAddress& address : std::exchange(node.driver.dials, {})) {
     send_first_flight(index, find_node_port(address), kFlightCountPerDial);
   }
@@ -185,6 +181,19 @@ void DiscoveryMesh::poll_node(std::uint32_t index) {
   if (std::exchange(node.timer_deadline, deadline) != deadline || deadline <= get_time()) {
     schedule_event(deadline, [=, this] { poll_node(index); });
   }
+}
+
+void DiscoveryMesh::send_byte(std::uint32_t index, const AddressRecord& address, unsigned ttl,
+                              bool is_probe) {
+  const testnet::NodePort target = find_node_port(to_peer_address(address));
+  const auto port = nats_.translate_packet(get_time(), index, target, ttl);
+  if (!port) return;
+  schedule_event(get_time() + get_one_way_delay(index, target.node), [=, this] {
+    if (nats_.admit_packet(get_time(), {index, *port}, target) && is_probe &&
+        can_communicate(index, target.node)) {
+      nodes_[target.node].manager->handle_probe();
+    }
+  });
 }
 
 void DiscoveryMesh::send_first_flight(std::uint32_t client, testnet::NodePort server,

@@ -34,8 +34,8 @@ struct MeshOptions {
   std::uint32_t sybil_subnet_count = 0;
   /// Each correct node sees only one identity of each of those subnets, and none reports others.
   bool uses_one_sybil_per_subnet = false;
-  /// The party also claims to have no peer wherever it is refused, answers every introduction with
-  /// an identity of its own, and requests introductions all the time.
+  /// The party also claims to have no peer wherever it is refused, answers every probe falsely and
+  /// every introduction with an identity of its own, and requests introductions all the time.
   bool are_sybils_abusive = false;
   /// If set, every correct node that can receive it verifies a block each minute.
   std::optional<SybilService> sybil_service;
@@ -71,6 +71,9 @@ class DiscoveryMesh : public TestEventQueue {
   /// order, with Duration::max() for an unreachable node.
   std::vector<Duration> compute_path_delays(std::uint32_t source) const;
   testnet::NatKind get_nat_kind(std::uint32_t index) const;
+  Reachability get_reachability(std::uint32_t index) const {
+    return nodes_[index].manager->get_reachability();
+  }
   std::size_t get_handshake_count() const { return handshake_count_; }
   /// Counts the handshakes whose link both ends accepted.
   std::size_t get_accepted_link_count() const { return accepted_link_count_; }
@@ -109,6 +112,7 @@ class DiscoveryMesh : public TestEventQueue {
   bool receive_block(std::uint32_t index);
   void answer_audit(std::uint32_t index, LinkId link_id, const FetchRequest& request);
   void poll_node(std::uint32_t index);
+  void send_byte(std::uint32_t index, const AddressRecord& address, unsigned ttl, bool is_probe);
   /// Repeats the flight, flight_count times in all, until it starts a handshake.
   void send_first_flight(std::uint32_t client, testnet::NodePort server, int flight_count);
   void connect_nodes(testnet::NodePort client_port, testnet::NodePort server_port);

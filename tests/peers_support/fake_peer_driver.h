@@ -32,6 +32,7 @@ struct FakePeerDriver final : StubTransport, Connector {
   void punch_hole(const AddressRecord& address, int ttl) override {
     punches.emplace_back(address, ttl);
   }
+  void send_probe(const AddressRecord& address) override { probes.push_back(address); }
   void send_message(LinkId link_id, Channel, SharedBytes message) override {
     if (get_message_group(message.bytes[0]) == MessageGroup::kPeers) {
       messages.emplace_back(link_id, parse_peer_message(message.bytes));
@@ -47,6 +48,7 @@ struct FakePeerDriver final : StubTransport, Connector {
   void close_link(LinkId) override {}
 
   std::vector<PeerAddress> dials;
+  std::vector<AddressRecord> probes;
   std::vector<std::pair<AddressRecord, int>> punches;
   std::vector<std::pair<LinkId, PeerMessage>> messages;
   std::vector<std::pair<LinkId, FetchRequest>> audit_requests;

@@ -37,6 +37,8 @@ class SybilPeerManager final : public PeerManager {
       const AddressRecord& identity = options_.party[random_() % options_.party.size()];
       send_peer_message(driver_, link_id, {kOffer, {parsed.records[0], identity}});
     }
+    if (parsed.type == kProbe && options_.is_abusive)
+      send_peer_message(driver_, link_id, {kProbeReply, parsed.records});
     if (parsed.type == kOffer) driver_.dial_peer(to_peer_address(parsed.records[1]));
     if (parsed.type != kGetAddresses) return;
     PeerMessage reply{PeerMessage::Type::kAddresses};

@@ -73,6 +73,7 @@ class Status(ChainState):
     warnings: list[OperatorWarning]
     has_ledger_producers: bool
     peer_count: int
+    reachability: Literal["unknown", "public", "nat", "symmetric_nat"]
     prune_height: int
     held_block_count: int
     undelivered_block_count: int

@@ -1,0 +1,117 @@
+#include "peers/reachability_tester.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace blockrelay {
+namespace {
+
+/// One lost probe, or one false reply, must not decide a test.
+constexpr std::size_t kWalkCountPerTest = 3;
+constexpr std::size_t kMinProbeReplyCount = 2;
+/// Lets the first peer's advertisement arrive.
+constexpr Duration kFirstTestDelay = 400ms;
+constexpr Duration kTestDuration = 1'500ms;
+/// The interval doubles with each test. A test that gets no replies is repeated soon at first.
+constexpr Duration kMinTestInterval = 1s;
+constexpr Duration kMinConclusiveTestInterval = 30s;
+constexpr Duration kMaxTestInterval = 15min;
+/// A node sends 4 probes per second after a burst of 8, whichever peers ask.
+constexpr Duration kProbeCost = 250ms;
+constexpr Duration kMaxProbeDebt = 7 * kProbeCost;
+constexpr std::size_t kMaxPortObservationCount = 5;
+
+}  // namespace
+
+ReachabilityTester::ReachabilityTester(const PeerManagerConfig& config, ManagedPeerTable& peers,
+                                       WalkRouter& walks, Transport& transport,
+                                       Connector& connector)
+    : peers_(peers),
+      walks_(walks),
+      transport_(transport),
+      connector_(connector),
+      is_enabled_(!config.advertised_address),
+      test_interval_(kMinTestInterval) {}
+
+void ReachabilityTester::add_observation(const AddressRecord& observer,
+                                         const AddressRecord& local_address) {
+  if (!is_ipv4_address(observer.ip_address)) return;
+  const std::uint64_t group = get_network_group(observer);
+  std::erase_if(observations_, [&](const auto& entry) { return entry.first == group; });
+  if (observations_.size() == kMaxPortObservationCount) observations_.erase(observations_.begin());
+  observations_.emplace_back(group, local_address);
+  has_varying_port_ = std::ranges::none_of(observations_, [&](const auto& entry) {
+    const auto is_equal = [&](const auto& other) { return other.second == entry.second; };
+    return 2 * std::ranges::count_if(observations_, is_equal) > std::ssize(observations_);
+  });
+}
+
+Reachability ReachabilityTester::get_reachability() const {
+  if (is_reachable_ == true) return Reachability::kPublic;
+  if (has_varying_port_) return Reachability::kSymmetricNat;
+  return is_reachable_ ? Reachability::kNat : Reachability::kUnknown;
+}
+
+void ReachabilityTester::handle_link_up(TimePoint now, const ManagedPeer& peer) {
+  send_verdict(peer);
+  if (is_enabled_ && deadline_ == kNoDeadline && peer.is_accepted())
+    deadline_ = now + kFirstTestDelay;
+}
+
+void ReachabilityTester::handle_walk(TimePoint now, ManagedPeer& sender,
+                                     const PeerMessage& message) {
+  walks_.handle_walk(now, sender, message, [&](const AddressRecord& requester) {
+    if (probe_budget_.get_debt(now) > kMaxProbeDebt) return false;
+    probe_budget_.take_tokens(now, kProbeCost);
+    connector_.send_probe(requester);
+    return true;
+  });
+}
+
+void ReachabilityTester::handle_reply(TimePoint now, const ManagedPeer& sender,
+                                      const PeerMessage& message) {
+  reply_count_ += walks_.handle_reply(now, sender, message).has_value();
+}
+
+void ReachabilityTester::handle_probe() {
+  if (!is_testing_) return;
+  has_received_probe_ = true;
+  is_reachable_ = true;
+}
+
+void ReachabilityTester::handle_timeout(TimePoint now) {
+  if (now < deadline_) return;
+  if (is_testing_) return finish_test(now);
+  if (peers_.count_accepted_peers() == 0) {
+    deadline_ = kNoDeadline;
+    test_interval_ = kMinTestInterval;
+    return;
+  }
+  is_testing_ = true;
+  has_received_probe_ = false;
+  reply_count_ = 0;
+  deadline_ = now + kTestDuration;
+  for (std::size_t count = 0; count < kWalkCountPerTest; ++count)
+    walks_.start_walk(now, PeerMessage::Type::kProbe);
+}
+
+void ReachabilityTester::finish_test(TimePoint now) {
+  is_testing_ = false;
+  if (has_received_probe_ || reply_count_ >= kMinProbeReplyCount) {
+    test_interval_ = std::max(test_interval_, kMinConclusiveTestInterval);
+    if (std::exchange(is_reachable_, has_received_probe_) != has_received_probe_) {
+      for (const auto& [link_id, peer] : peers_) send_verdict(peer);
+    }
+  }
+  deadline_ = now + test_interval_;
+  test_interval_ = std::min(2 * test_interval_, kMaxTestInterval);
+}
+
+void ReachabilityTester::send_verdict(const ManagedPeer& peer) {
+  constexpr auto kType = PeerMessage::Type::kUnreachable;
+  if (get_reachability() >= Reachability::kNat && is_enabled_ &&
+      is_message_supported(kType, peer.wire_version))
+    send_peer_message(transport_, peer.link_id, {kType});
+}
+
+}  // namespace blockrelay
