@@ -1,7 +1,5 @@
 #include "cli/api_client.h"
 
-#include <future>
-
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
@@ -20,7 +18,9 @@ constexpr Duration kClientTimeout = 120s;
   const auto body = nlohmann::json::parse(response.body, nullptr, false);
   const std::string message =
       body.contains("error") ? body["error"].value("message", "") : quote_text(response.body);
-  throw ApiResponseError(response.status, fmt::format("{} (HTTP {})", message, response.status));
+  const std::string code = body.contains("error") ? body["error"].value("code", "") : "";
+  throw ApiResponseError(response.status, code,
+                         fmt::format("{} (HTTP {})", message, response.status));
 }
 
 ApiEndpoint make_tcp_endpoint(const SocketAddress& address) {
@@ -66,11 +66,7 @@ void NodeApiClient::stream_response(const ApiCall& call,
                       .timeout = kClientTimeout,
                       .handle_data = handle_part};
   if (call.method != "GET") request.build_body = [&] { return SharedBytes{.bytes = call.body}; };
-  const auto result = std::make_shared<std::promise<HttpResponse>>();
-  std::future<HttpResponse> future = result->get_future();
-  client_.send_request(std::move(request),
-                       [result](const HttpResponse& response) { result->set_value(response); });
-  const HttpResponse response = future.get();
+  const HttpResponse response = client_.wait_for_response(std::move(request));
   if (response.status == 0) {
     throw std::runtime_error(fmt::format(
         "the request to the node's API at {} failed: {}",

@@ -24,10 +24,12 @@ struct ApiCall {
 };
 
 struct ApiResponseError : std::runtime_error {
-  ApiResponseError(unsigned status, const std::string& message)
-      : std::runtime_error(message), http_status(status) {}
+  ApiResponseError(unsigned status, std::string code, const std::string& message)
+      : std::runtime_error(message), http_status(status), code(std::move(code)) {}
 
   unsigned http_status;
+  /// Empty if the body is not one of the API's errors.
+  std::string code;
 };
 
 /// An error response throws ApiResponseError, and any other failure std::runtime_error.

@@ -4,6 +4,7 @@
 
 #include "cli/client_commands.h"
 #include "cli/command_files.h"
+#include "cli/process_setup.h"
 #include "daemon/daemon.h"
 #include "daemon/data_directory.h"
 #include "daemon/directory_owner.h"
@@ -208,7 +209,7 @@ class CommandLine {
 
 int run_command_line(int argc, char** argv, const NodeExtensions& extensions) {
   try {
-    reserve_standard_descriptors();
+    prepare_process();
     return CommandLine(extensions).run_command(argc, argv);
   } catch (const std::exception& error) {
     std::cerr << "blockrelay: " << error.what() << '\n';

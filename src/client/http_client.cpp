@@ -5,6 +5,7 @@
 #include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/redirect_error.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
@@ -15,6 +16,7 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
+#include <future>
 #include <map>
 #include <mutex>
 #include <sstream>
@@ -56,7 +58,7 @@ std::string serialize_request_header(const HttpRequest& request, std::size_t bod
   header.set(http::field::host, endpoint.socket_path.empty()
                                     ? (std::ostringstream() << get_tcp_address(endpoint)).str()
                                     : "localhost");
-  header.set(http::field::authorization, "Bearer " + endpoint.token);
+  header.set(http::field::authorization, endpoint.token_scheme + " " + endpoint.token);
   if (!endpoint.directory_id.empty()) header.set("Blockrelay-Directory-Id", endpoint.directory_id);
   if (!request.last_event_id.empty()) header.set("Last-Event-ID", request.last_event_id);
   if (request.build_body) {
@@ -142,10 +144,14 @@ struct HttpClient::State {
       }
       const std::array<asio::const_buffer, 2> buffers{
           asio::buffer(header), asio::buffer(body.bytes.data(), body.bytes.size())};
+      // A server may refuse a request, and close the connection, before the upload has ended.
+      boost::system::error_code write_error;
       co_await asio::async_write(restart_timeout(stream, request), buffers, get_max_write_bytes,
-                                 asio::use_awaitable);
+                                 asio::redirect_error(asio::use_awaitable, write_error));
+      if (write_error == boost::beast::error::timeout)
+        throw boost::system::system_error(write_error);
       response = co_await read_response(stream, request);
-      return_connection(address, stream.release_socket());
+      if (!write_error) return_connection(address, stream.release_socket());
     } catch (const boost::system::system_error& error) {
       response.body = error.code().message();
     } catch (const std::exception& error) {
@@ -173,6 +179,14 @@ void HttpClient::send_request(HttpRequest request,
   asio::co_spawn(state_->threads,
                  state_->run_request(std::move(request), std::move(handle_response)),
                  asio::detached);
+}
+
+HttpResponse HttpClient::wait_for_response(HttpRequest request) {
+  const auto result = std::make_shared<std::promise<HttpResponse>>();
+  std::future<HttpResponse> future = result->get_future();
+  send_request(std::move(request),
+               [result](const HttpResponse& response) { result->set_value(response); });
+  return future.get();
 }
 
 }  // namespace blockrelay

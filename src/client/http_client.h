@@ -17,6 +17,8 @@ struct ApiEndpoint {
   std::string socket_path;
   /// If not empty, only the node in this data directory serves the request.
   std::string directory_id;
+  /// Precedes token in the Authorization header.
+  std::string token_scheme = "Bearer";
 };
 
 struct HttpRequest {
@@ -51,6 +53,8 @@ class HttpClient {
   /// An exception from one of the request's callbacks becomes a response with status 0.
   /// handle_response must not throw.
   void send_request(HttpRequest request, std::function<void(const HttpResponse&)> handle_response);
+  /// The same, but blocks the caller, which is not one of the client's threads.
+  HttpResponse wait_for_response(HttpRequest request);
 
  private:
   struct State;

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from litecoin_site import open_sites
 from node_process import NodeProcess, get_program_output
 
 
@@ -37,3 +38,10 @@ def start_node(tmp_path, producer_key):
 @pytest.fixture
 def node(start_node):
     return start_node()
+
+
+@pytest.fixture
+def start_site(start_node):
+    """Returns a function that starts a litecoind with its relay and its bridge."""
+    with open_sites(start_node) as start_processes:
+        yield start_processes

@@ -1,20 +1,20 @@
-"""A regtest litecoind without peers, with its relay and its bridge."""
+"""A regtest litecoind with its relay, and its bridge as its only peer."""
 
 import contextlib
 import hashlib
-import os
 import shutil
 import signal
 import socket
 import struct
 import subprocess
-import sys
 
-from bitcoin_bridge.rpc import RpcClient, RpcError
+from block_format import CHAIN_ID
 from blockrelay_client import RelayClient
-from node_process import REPOSITORY, TIMEOUT_S, wait_until
+from litecoin_rpc import RpcError, call_method
+from node_process import PROGRAM, TIMEOUT_S, wait_until
 
-ENVIRONMENT = os.environ | {"PYTHONPATH": f"{REPOSITORY}/clients/python:{REPOSITORY}/examples"}
+BRIDGE_PROGRAM = PROGRAM.with_name("blockrelay-bitcoin-bridge")
+REGTEST_MAGIC = "fabfb5da"
 # Pays to the hash of the witness script OP_TRUE, so spending needs no wallet.
 OUTPUT_SCRIPT = b"\x00\x20" + hashlib.sha256(b"\x51").digest()
 FEE = 100_000
@@ -51,7 +51,7 @@ class ChildProcess:
 
     def start(self):
         with self.log_path.open("ab") as log:
-            self.process = subprocess.Popen(self.command, env=ENVIRONMENT, stdout=log, stderr=log)
+            self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
 
     def stop(self, stop_signal=signal.SIGKILL):
         process, self.process = self.process, None
@@ -73,24 +73,28 @@ class ChildProcess:
 
 
 class LitecoinSite:
-    def __init__(self, relay, port, ledger_options):
+    def __init__(self, relay, port, peer_port, ledger_options):
         self.relay = relay
         self.client = RelayClient(relay.directory)
         directory = relay.directory.with_suffix(".litecoin")
         directory.mkdir()
         self.rpc_arguments = (f"127.0.0.1:{port}", directory / "regtest/.cookie")
+        self.peer_address = f"127.0.0.1:{peer_port}"
         self.ledger = ChildProcess(
             directory / "litecoind.log",
             *("litecoind", "-regtest", f"-datadir={directory}", f"-rpcport={port}", "-par=1"),
-            *("-listen=0", "-connect=0", "-dnsseed=0", "-disablewallet", *ledger_options),
+            *(f"-whitebind=noban@{self.peer_address}", "-listenonion=0"),
+            *("-connect=0", "-dnsseed=0", "-disablewallet", *ledger_options),
         )
         self.bridge = ChildProcess(directory / "bridge.log")
 
     def start_bridge(self, *options, rpc_address=None):
-        """Replaces a running bridge."""
+        """Replaces a running bridge. With rpc_address, a proxy's, it is not the node's peer."""
+        if not rpc_address:
+            options += ("--p2p-address", self.peer_address, "--p2p-magic", REGTEST_MAGIC)
         self.bridge.stop()
         self.bridge.command = (
-            *(sys.executable, "-m", "bitcoin_bridge", f"--data-dir={self.relay.directory}"),
+            *(BRIDGE_PROGRAM, f"--data-dir={self.relay.directory}"),
             *("--rpc-address", rpc_address or self.rpc_arguments[0]),
             *("--rpc-cookie", self.rpc_arguments[1], *options),
         )
@@ -107,7 +111,7 @@ class LitecoinSite:
         self.relay.start()
 
     def call_method(self, method, *parameters):
-        return RpcClient(*self.rpc_arguments).call_method(method, *parameters)
+        return call_method(*self.rpc_arguments, method, *parameters)
 
     def find_best_id(self):
         try:
@@ -120,7 +124,7 @@ class LitecoinSite:
         return self.call_method("generatetodescriptor", block_count, f"raw({script.hex()})")
 
     def read_block(self, native_id):
-        return RpcClient(*self.rpc_arguments).read_block(native_id)
+        return bytes.fromhex(self.call_method("getblock", native_id, 0))
 
     def copy_blocks(self, source, native_ids):
         """Stands in for the native gossip."""
@@ -128,13 +132,22 @@ class LitecoinSite:
         for native_id in native_ids:
             self.call_method("submitblock", source.read_block(native_id).hex())
 
+    def publish_copies(self, native_ids, convert_block=lambda data: [data], parent_id=CHAIN_ID):
+        """The default encoding gives other IDs than a bridge's, as another producer's key would."""
+        block_ids = [parent_id]
+        for native_id in native_ids:
+            entries, extra = convert_block(self.read_block(native_id)), bytes.fromhex(native_id)
+            block_ids.append(self.client.publish_block(block_ids[-1], entries, extra)["block_id"])
+        return block_ids[1:]
+
     def wait_for_rejection(self, block_id):
         target = f"/v1/blocks/{block_id}"
         wait_until(lambda: self.relay.send_request("GET", target).status == 410, target)
 
     def find_relay_head(self):
         head_id = self.relay.get_status()["head_id"]
-        return self.relay.get_json(f"/v1/blocks/{head_id}") if head_id else {}
+        response = self.relay.send_request("GET", f"/v1/blocks/{head_id or CHAIN_ID}")
+        return response.get_json() if response.status == 200 else {}
 
     def wait_for_head(self, native_id):
         wait_until(lambda: self.find_best_id() == native_id, f"best block {native_id}")
@@ -150,7 +163,8 @@ def open_sites(start_node):
             peer_sites, *bridge_options, has_bridge=True, ledger_options=(), **relay_options
         ):
             relay = start_node(*(peer.relay for peer in peer_sites), **relay_options)
-            site = LitecoinSite(relay, cleanup.enter_context(reserve_port()), ledger_options)
+            ports = [cleanup.enter_context(reserve_port()) for _ in range(2)]
+            site = LitecoinSite(relay, *ports, ledger_options)
             cleanup.callback(site.ledger.stop)
             cleanup.callback(site.bridge.stop)
             site.ledger.start()

@@ -5,7 +5,7 @@ import json
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from bitcoin_bridge.rpc import RpcError
+from litecoin_rpc import RpcError
 
 
 class RpcHandler(BaseHTTPRequestHandler):
@@ -16,15 +16,22 @@ class RpcHandler(BaseHTTPRequestHandler):
         with contextlib.suppress(ConnectionError):
             super().handle()
 
-    def do_POST(self):
-        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+    def run_call(self, request):
         self.server.methods.append(request["method"])
         try:
             self.server.inspect_call(request["method"], request["params"])
             result = self.server.site.call_method(request["method"], *request["params"])
-            reply = {"result": result, "error": None}
+            return {"result": result, "error": None}
         except RpcError as error:
-            reply = {"result": None, "error": {"code": error.code, "message": str(error)}}
+            return {"result": None, "error": {"code": error.code, "message": str(error)}}
+
+    def do_POST(self):
+        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        reply = (
+            list(map(self.run_call, request))
+            if isinstance(request, list)
+            else self.run_call(request)
+        )
         body = json.dumps(reply).encode()
         self.send_response_only(200)
         self.send_header("Content-Length", str(len(body)))

@@ -1,22 +1,24 @@
-"""Runs examples/bitcoin_bridge between unmodified litecoind nodes that have no peers."""
+"""Runs the bridge between unmodified litecoind nodes that have no other peers."""
 
+import itertools
+import re
 import signal
+import threading
 import time
 
-import pytest
-
-from bitcoin_bridge.native_block import join_block, split_block
 from blockrelay_client import RelayClient
-from litecoin_site import COINBASE_VALUE, FEE, OUTPUT_SCRIPT, make_transaction, open_sites
-from node_process import wait_until
+from litecoin_site import (
+    COINBASE_VALUE,
+    FEE,
+    OUTPUT_SCRIPT,
+    REGTEST_MAGIC,
+    make_transaction,
+)
+from native_block import split_block
+from node_process import TIMEOUT_S, wait_until
+from rpc_proxy import run_rpc_proxy
 
 OUTPUT_COUNT = 120
-
-
-@pytest.fixture
-def start_site(start_node):
-    with open_sites(start_node) as start_processes:
-        yield start_processes
 
 
 def wait_for_head(sites, native_id):
@@ -39,7 +41,9 @@ def test_six_unlinked_nodes_stay_on_one_chain(start_site):
     sites = []
     for index in range(6):
         options = ["--publish"] if index in (0, 5) else []
-        sites.append(start_site(sites[-2:], "--finality-depth=20", *options))
+        # A killed litecoind loses all blocks since its last flush, and needs them from its relay.
+        options += [] if index in (0, 2) else ["--prune-depth=20"]
+        sites.append(start_site(sites[-2:], *options))
     first_miner, second_miner = sites[0], sites[5]
     payments = create_payments(sites)
 
@@ -55,6 +59,12 @@ def test_six_unlinked_nodes_stay_on_one_chain(start_site):
         wait_for_head(sites, native_id)
         assert miner.call_method("getblockheader", native_id)["nTx"] == transaction_count
         assert len({site.call_method("getblock", native_id, 0) for site in sites}) == 1
+        for site in sites:
+            text = "published" if site is miner else "submitted as a compact block"
+            pattern = f"{text} native_id={native_id} .*bridge_ms"
+            wait_until(
+                lambda log=site.bridge, pattern=pattern: re.search(pattern, log.read_log()), pattern
+            )
     for site in sites:
         site.relay.wait_for_status(pool_transaction_count=0)
 
@@ -78,8 +88,13 @@ def test_six_unlinked_nodes_stay_on_one_chain(start_site):
 
     wait_for_head(sites, first_miner.mine_blocks(1)[0])
     for site in sites:
-        assert site.call_method("getconnectioncount") == 0
-        assert site.relay.get_status()["finalized_height"] == site.call_method("getblockcount") - 20
+        assert [peer["subver"] for peer in site.call_method("getpeerinfo")] in (
+            [],
+            ["/blockrelay/"],
+        )
+    for site in (sites[1], *sites[3:]):
+        prune_height = site.call_method("getblockcount") - 20
+        site.relay.wait_for_status(prune_height=prune_height, finalized_id=None)
 
 
 def test_invalid_blocks_are_rejected_and_the_valid_one_is_accepted(start_site):
@@ -118,17 +133,6 @@ def test_block_from_the_future_is_submitted_once_its_time_has_come(start_site):
     site.wait_for_head(native_id)
 
 
-def test_extension_block_travels_in_the_first_entry():
-    witness_transaction = make_transaction("11" * 32, 0, COINBASE_VALUE, 3)
-    body = witness_transaction[6:-7]
-    transactions = [witness_transaction, b"\2\0\0\0" + body + bytes(4)] * 150
-    transactions.append(b"\2\0\0\0\0\x08" + body + bytes(5))
-    prefix = bytes(80) + b"\xfd\x2d\x01"
-    block = prefix + b"".join(transactions) + b"extension"
-    assert split_block(block) == [prefix + b"extension", *transactions]
-    assert join_block(split_block(block)) == block
-
-
 def test_bridge_joins_a_running_chain_and_publishes_a_gossiped_ancestor(start_site):
     outsider = start_site([])
     miner = start_site([], "--base-height=2", "--publish", f"--coinbase-tag={OUTPUT_SCRIPT.hex()}")
@@ -140,3 +144,42 @@ def test_bridge_joins_a_running_chain_and_publishes_a_gossiped_ancestor(start_si
             receiver.call_method("submitblock", outsider.call_method("getblock", native_id, 0))
     site.wait_for_head(miner.mine_blocks(1)[0])
     assert site.relay.get_status()["held_block_count"] == 2
+
+
+def test_bridge_without_a_peer_connection_relays_through_rpc(start_site):
+    miner = start_site([], has_bridge=False)
+    site = start_site([miner], has_bridge=False)
+    miner.start_bridge("--publish", rpc_address=miner.rpc_arguments[0])
+    site.start_bridge(rpc_address=site.rpc_arguments[0])
+    (payment, *_) = create_payments([miner, site])
+    miner.call_method("sendrawtransaction", payment.hex(), 0)
+    miner.relay.wait_for_status(pool_transaction_count=1)
+    site.wait_for_head(miner.mine_blocks(1)[0])
+    assert site.call_method("getconnectioncount") == 0
+
+
+def test_node_requests_the_transactions_that_have_left_its_pool(start_site):
+    """The bridge's mirror is out of date, so the node lacks what a short ID stands for."""
+    miner = start_site([], "--publish")
+    site = start_site([miner])
+    payments = create_payments([miner, site])[:5]
+    for payment, receiver in itertools.product(payments, (miner, site)):
+        receiver.call_method("sendrawtransaction", payment.hex(), 0)
+    site.relay.wait_for_status(pool_transaction_count=5)
+    resumption = threading.Event()
+
+    def delay_pool_listing(method, _parameters):
+        if method == "getrawmempool" and proxy.methods.count(method) > 1:
+            resumption.wait(TIMEOUT_S)
+
+    with run_rpc_proxy(site, delay_pool_listing) as proxy:
+        peer_options = ("--p2p-address", site.peer_address, "--p2p-magic", REGTEST_MAGIC)
+        site.start_bridge(*peer_options, rpc_address=proxy.address)
+        wait_until(lambda: proxy.methods.count("getrawmempool") > 1, "the mirror")
+        site.ledger.stop(signal.SIGKILL)  # A kill does not save the pool.
+        site.ledger.start()
+        wait_until(lambda: site.find_best_id() == miner.find_best_id(), "the node's chain")
+        wait_until(lambda: site.call_method("getconnectioncount"), "the bridge's connection")
+        site.wait_for_head(miner.mine_blocks(1)[0])
+        resumption.set()
+        assert site.call_method("getpeerinfo")[0]["bytesrecv_per_msg"]["blocktxn"] > 5 * 100

@@ -1,62 +1,27 @@
-"""The bridge builds only on a copy of its node's block, and finalizes no disputed copy."""
-
-import contextlib
-from types import SimpleNamespace
+"""Bridges build only on a copy of their node's block, and converge after any prune or split."""
 
 import pytest
 
-from bitcoin_bridge import finality
-from bitcoin_bridge.bridge import Bridge
-from bitcoin_bridge.errors import ChainBlockedError
-from bitcoin_bridge.native_block import split_block
-from bitcoin_bridge.publisher import ChainOptions
-from bitcoin_bridge.rpc import RpcClient
 from block_format import CHAIN_ID
-from blockrelay_client import ConflictError
-from litecoin_site import open_sites
+from native_block import split_block
 from node_process import get_program_output, wait_until
 from rpc_proxy import run_rpc_proxy
 
 
-@pytest.fixture
-def start_site(start_node):
-    with open_sites(start_node) as start_processes:
-        yield start_processes
-
-
-@pytest.fixture
-def site(start_site, producer_key, tmp_path):
-    second_key = get_program_output("keygen", "--output", tmp_path / "second.key")
-    site = start_site([], has_bridge=False, producer=[producer_key.public_key, second_key])
-    wait_until(lambda: site.find_best_id() and site.client.is_ready(), "both processes")
+def start_publisher(start_site, start_node, *options, **relay_options):
+    """Without a peer, a backlog would wait 20 s for copies."""
+    site = start_site([], has_bridge=False, **relay_options)
+    site.peer = start_node(site.relay, **relay_options)
+    site.start_bridge("--publish", *options)
     return site
 
 
-def create_bridge(site, finality_depth=None, rpc_address=None):
-    options = ChainOptions(
-        base_height=0,
-        has_explicit_base_height=True,
-        is_publishing=True,
-        coinbase_tag=b"",
-        finality_depth=finality_depth,
-    )
-    address, cookie_path = site.rpc_arguments
-    return Bridge(lambda: RpcClient(rpc_address or address, cookie_path), site.client, options)
-
-
-def update_chain(site, bridge):
-    for _ in range(3):
-        bridge._update_chain(site.client.get_status(), site.find_best_id())
-    return site.client.get_status()
-
-
-def publish_copies(site, native_ids, convert_block=lambda data: [data], parent_id=CHAIN_ID):
-    """The default encoding gives other IDs than a bridge's, as another producer's key would."""
-    block_ids = [parent_id]
-    for native_id in native_ids:
-        entries, extra = convert_block(site.read_block(native_id)), bytes.fromhex(native_id)
-        block_ids.append(site.client.publish_block(block_ids[-1], entries, extra)["block_id"])
-    return block_ids[1:]
+def list_head_chain(site, block_count):
+    """Returns the native IDs of the head and its ancestors, from the lowest."""
+    blocks = [site.find_relay_head()]
+    while len(blocks) < block_count:
+        blocks.insert(0, site.client.get_block(blocks[0]["parent_id"]))
+    return [block["extra"] for block in blocks]
 
 
 def add_stale_block(site):
@@ -65,174 +30,147 @@ def add_stale_block(site):
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_replaced_pruned_head_is_no_parent(site, start_node, is_restarted):
-    bridge = create_bridge(site)
-    update_chain(site, bridge)
+def test_replaced_pruned_head_is_no_parent(start_site, start_node, is_restarted):
+    site = start_publisher(start_site, start_node)
     native_ids = site.mine_blocks(2)
-    update_chain(site, bridge)
-    start_node(site.relay).wait_for_status(tip_height=2)
+    site.wait_for_head(native_ids[1])
+    site.peer.wait_for_status(tip_height=2)
     site.client.prune_blocks(3)
+    if is_restarted:
+        site.bridge.stop()
     site.call_method("invalidateblock", native_ids[1])
     branch_ids = site.mine_blocks(2, script=b"\x51")
     if is_restarted:
-        bridge = create_bridge(site)
-    with pytest.raises(ChainBlockedError, match="prune --undo"):
-        update_chain(site, bridge)
-    assert site.client.list_blocks(3) == []
-
-    site.client.undo_prune(1)
-    site.relay.wait_for_status(held_block_count=2, missing_block_count=0, ready=True)
-    wait_until(lambda: update_chain(site, bridge)["head_height"] == 3, "the new branch")
-    assert site.client.get_block(site.find_relay_head()["parent_id"])["extra"] == branch_ids[0]
+        site.bridge.start()
+    site.wait_for_head(branch_ids[1])
+    assert list_head_chain(site, 3) == [native_ids[0], *branch_ids]
+    assert len(site.client.list_blocks(3)) == 1
 
 
 @pytest.mark.parametrize(("is_restarted", "stale_height"), [(False, 2), (True, 1), (True, 3)])
-def test_pruned_head_on_the_best_chain_is_a_parent(site, is_restarted, stale_height):
-    bridge = create_bridge(site)
-    update_chain(site, bridge)
+def test_pruned_head_on_the_best_chain_is_a_parent(
+    start_site, start_node, is_restarted, stale_height
+):
+    site = start_publisher(start_site, start_node)
     for height in (1, 2, 3):
         if height == stale_height:
+            site.bridge.stop()
             add_stale_block(site)
+            site.bridge.start()
         if height == 3:
+            parent_id = site.client.get_status()["head_id"]
             site.client.prune_blocks(3)
-            bridge = create_bridge(site) if is_restarted else bridge
-            update_chain(site, bridge)
-        site.mine_blocks(1)
-        assert update_chain(site, bridge)["head_height"] == height
+            if is_restarted:
+                site.start_bridge("--publish")
+        site.wait_for_head(site.mine_blocks(1)[0])
+    assert site.find_relay_head()["parent_id"] == parent_id
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the API does not report a pruned block's extra"
-)
-def test_pruned_head_that_the_node_never_had_is_no_parent(site):
+def test_pruned_head_that_the_node_never_had_is_no_parent(start_site, start_node):
+    site = start_site([], has_bridge=False)
     block = site.client.publish_block(CHAIN_ID, [b"replaced block"], bytes(32))
     site.client.set_head(block["block_id"])
     site.client.prune_blocks(2)
-    bridge = create_bridge(site)
-    for _ in range(2):
-        site.mine_blocks(1)
-        with contextlib.suppress(ChainBlockedError):
-            update_chain(site, bridge)
-    assert site.client.list_blocks(2) == []
+    start_node(site.relay)
+    site.start_bridge("--publish")
+    native_ids = site.mine_blocks(2)
+    site.wait_for_head(native_ids[1])
+    assert list_head_chain(site, 2) == native_ids
+    assert len(site.client.list_blocks(2)) == 1
 
 
-def test_checkpoint_beside_a_stale_block_is_a_parent(start_site):
-    site = start_site([], has_bridge=False, checkpoint=f"1:{'ab' * 32}")
+def test_checkpoint_beside_a_stale_block_is_a_parent(start_site, start_node):
+    checkpoint = f"1:{'ab' * 32}"
+    site = start_site([], has_bridge=False, checkpoint=checkpoint)
+    start_node(site.relay, checkpoint=checkpoint)
     add_stale_block(site)
     site.mine_blocks(1)
-    bridge = create_bridge(site)
-    update_chain(site, bridge)
-    site.mine_blocks(1)
-    assert update_chain(site, bridge)["head_height"] == 2
+    site.start_bridge("--publish")
+    site.wait_for_head(site.mine_blocks(1)[0])
+    assert site.find_relay_head()["parent_id"] == "ab" * 32
 
 
-def test_batch_ends_at_a_copy_that_arrives_during_it(site):
-    native_ids, block_ids = [], []
+def test_batch_ends_at_a_copy_that_arrives_during_it(start_site, start_node):
+    site = start_site([], has_bridge=False)
+    start_node(site.relay)
+    native_ids, block_ids = site.mine_blocks(4), []
 
     def publish_concurrently(method, parameters):
         if method == "getblock" and parameters[0] == native_ids[1] and not block_ids:
-            block_ids.extend(publish_copies(site, native_ids))
+            block_ids.extend(site.publish_copies(native_ids))
 
     with run_rpc_proxy(site, publish_concurrently) as proxy:
-        bridge = create_bridge(site, rpc_address=proxy.address)
-        update_chain(site, bridge)
-        native_ids += site.mine_blocks(4)
-        status = update_chain(site, bridge)
+        site.start_bridge("--publish", rpc_address=proxy.address)
+        site.wait_for_head(native_ids[-1])
+    status = site.client.get_status()
     assert (status["head_id"], status["held_block_count"]) == (block_ids[-1], 5)
 
 
-@pytest.mark.parametrize("is_growing", [False, True])
-def test_finality_waits_for_concurrent_copies(site, monkeypatch, is_growing):
-    bridge = create_bridge(site, finality_depth=2)
-
-    def update_finalized_id(elapsed_s):
-        monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda: elapsed_s))
-        return update_chain(site, bridge)["finalized_id"]
-
-    def extend_chain():
-        block_ids.extend(publish_copies(site, site.mine_blocks(1), parent_id=block_ids[-1]))
-
-    native_ids = site.mine_blocks(4)
-    first_ids = publish_copies(site, native_ids, split_block)
-    assert update_finalized_id(0) is None
-    block_ids = min(first_ids, publish_copies(site, native_ids), key=lambda chain: chain[-1])
-    assert update_finalized_id(9) is None
-    if not is_growing:
-        assert update_finalized_id(19) == block_ids[1]
-        return
-    # The other chain may be growing too, until height 5 has had only one copy for the delay.
-    extend_chain()
-    assert update_finalized_id(19) is None
-    extend_chain()
-    assert update_finalized_id(29) == block_ids[2]
+@pytest.mark.parametrize("has_archive", [False, True])
+def test_bridges_follow_a_reorganisation_below_their_prune_height(
+    start_site, start_node, has_archive
+):
+    miner = start_site([], "--publish", "--prune-depth=1")
+    site = start_site([miner], "--prune-depth=1")
+    if has_archive:
+        archive = start_node(miner.relay, site.relay)
+        archive.wait_for_status(peer_count=2)
+    native_ids = []
+    for _ in range(24):
+        native_ids += miner.mine_blocks(1)
+        site.wait_for_head(native_ids[-1])
+    for relay in (miner.relay, site.relay):
+        relay.wait_for_status(prune_height=23)
+    miner.call_method("invalidateblock", native_ids[3])
+    site.wait_for_head(miner.mine_blocks(22, script=b"\x51")[-1])
+    assert site.relay.get_status()["finalized_id"] is None
 
 
-def test_finality_waits_for_copies_that_arrive_slowly(site, monkeypatch):
-    bridge, native_ids = create_bridge(site, finality_depth=2), site.mine_blocks(6)
-    publish_copies(site, native_ids, split_block)
-    for count in (1, 2, 3):
-        publish_copies(site, native_ids[:count])
-        monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda now=8 * count: now))
-        assert update_chain(site, bridge)["finalized_id"] is None
-    # Neither an abandoned chain nor another block at one of its heights extends the wait.
-    site.client.publish_block(CHAIN_ID, [b"faulty"], bytes(32))
-    monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda: 34))
-    assert update_chain(site, bridge)["finalized_height"] == 4
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no relay has the pruned copies")
+def test_block_crosses_relays_that_pruned_different_copies(start_site, producer_key, tmp_path):
+    """Each relay has had its own publisher, whose chain the other one never received."""
+    key_path = tmp_path / "second.key"
+    keys = [producer_key.public_key, get_program_output("keygen", "--output", key_path)]
+    miner = start_site([], has_bridge=False, producer=keys)
+    site = start_site([], has_bridge=False, producer=keys, producer_key=key_path)
+    native_ids = miner.mine_blocks(4)
+    site.copy_blocks(miner, native_ids)
+    for publisher in (miner, site):
+        publisher.publish_copies(native_ids, split_block)
+        publisher.start_bridge("--publish", "--prune-depth=1")
+        publisher.relay.wait_for_status(prune_height=3)
+    site.client.add_peer(miner.relay.address)
+    (native_id,) = miner.mine_blocks(1)
+    wait_until(
+        lambda: site.find_best_id() == native_id or "chain_gap" in site.relay.read_log(),
+        "the block or the report of a gap",
+    )
+    assert site.find_best_id() == native_id
 
 
-def test_finality_waits_for_a_transfer_until_its_timeout(site, monkeypatch):
-    bridge, native_ids = create_bridge(site, finality_depth=2), site.mine_blocks(4)
-    publish_copies(site, native_ids)
-    for elapsed_s, status_fields, expected_height in (
-        (0, {}, 0),
-        (100, {"ready": False}, 0),
-        (299, {"missing_block_count": 1}, 0),
-        (300, {"missing_block_count": 1, "ready": False}, 2),
-    ):
-        monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda now=elapsed_s: now))
-        bridge._update_chain(site.client.get_status() | status_fields, native_ids[-1])
-        assert site.client.get_status()["finalized_height"] == expected_height
+def test_bridges_choose_one_chain_of_concurrent_copies(start_site):
+    sites = [start_site([], has_bridge=False)]
+    sites.append(start_site(sites, has_bridge=False))
+    native_ids = sites[0].mine_blocks(4)
+    sites[1].copy_blocks(sites[0], native_ids)
+    chains = [sites[0].publish_copies(native_ids), sites[1].publish_copies(native_ids, split_block)]
+    for site in sites:
+        site.relay.wait_for_status(held_block_count=8, undelivered_block_count=0)
+    for site in sites:
+        site.start_bridge("--publish", "--prune-depth=2")
+        site.relay.wait_for_status(head_id=min(chain[-1] for chain in chains), prune_height=2)
+    sites[1].wait_for_head(sites[0].mine_blocks(1)[0])
 
 
-def test_finality_waits_through_an_interruption_of_a_transfer(site, monkeypatch):
-    bridge, native_ids = create_bridge(site, finality_depth=2), site.mine_blocks(4)
-    publish_copies(site, native_ids)
-    # The relay counts no missing block while the only holder restarts.
-    # The outage may have begun just before the sample at 19 s.
-    for elapsed_s, missing_count, expected_height in (14, 4, 0), (19, 0, 0), (28, 0, 0), (29, 0, 2):
-        monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda now=elapsed_s: now))
-        status = site.client.get_status() | {"missing_block_count": missing_count}
-        bridge._update_chain(status, native_ids[-1])
-        assert site.client.get_status()["finalized_height"] == expected_height
-
-
-@pytest.mark.xfail(
-    strict=True, raises=ConflictError, reason="a relay sees no transfer beyond its own links"
-)
-def test_finality_waits_for_copies_behind_another_relay(site, monkeypatch):
-    bridge, native_ids = create_bridge(site, finality_depth=2), site.mine_blocks(4)
-    publish_copies(site, native_ids)
-    for elapsed_s in (0, 15):
-        monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda now=elapsed_s: now))
-        update_chain(site, bridge)
-    # The neighbour has now received another publisher's copies, and forwards them at once.
-    block_ids = publish_copies(site, native_ids, split_block)
-    assert site.client.get_block(block_ids[-1])["delivered"]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the lower ID can change chains at each height"
-)
-def test_bridge_that_compares_copies_later_finalizes_the_same_chain(site, monkeypatch):
-    native_ids = site.mine_blocks(4)
-    chains = [publish_copies(site, native_ids), publish_copies(site, native_ids, split_block)]
-    # A bridge that has both chains at this time finalizes expected_ids.
-    expected_ids, other_ids = sorted(chains, key=lambda chain: chain[-1])
-    while expected_ids[-1] < other_ids[-1]:
-        native_ids = site.mine_blocks(1)
-        for chain in chains:
-            chain.extend(publish_copies(site, native_ids, parent_id=chain[-1]))
-    bridge = create_bridge(site, finality_depth=2)
-    for elapsed_s in (0, 10):
-        monkeypatch.setattr(finality, "time", SimpleNamespace(monotonic=lambda now=elapsed_s: now))
-        assert update_chain(site, bridge)["finalized_id"] not in other_ids
+def test_reorganisation_below_a_block_that_an_earlier_version_finalized_is_reported(start_site):
+    site = start_site([], has_bridge=False)
+    native_ids = site.mine_blocks(2)
+    block_ids = site.publish_copies(native_ids, split_block)
+    site.client.set_head(block_ids[1], block_ids[0])
+    site.call_method("invalidateblock", native_ids[0])
+    site.mine_blocks(2, script=b"\x51")
+    site.start_bridge("--publish")
+    site.bridge.wait_for_log("unless the node returns to the relay's chain")
+    site.call_method("reconsiderblock", native_ids[0])
+    site.call_method("preciousblock", native_ids[1])
+    site.wait_for_head(site.mine_blocks(1)[0])

@@ -2,26 +2,21 @@
 
 import contextlib
 import signal
+import time
 
 import pytest
 
-from bitcoin_bridge.copy_check import find_copy_defect, get_extension
-from bitcoin_bridge.errors import ChainBlockedError
-from bitcoin_bridge.native_block import compute_native_id, join_block, split_block
-from bitcoin_bridge.rpc import RpcClient
 from block_format import CHAIN_ID
+from litecoin_rpc import RpcError
 from litecoin_site import open_sites, strip_coinbase_witness
+from native_block import HEADER_BYTES, compute_native_id, join_block, read_compact_size, split_block
 from node_process import NodeProcess, get_program_output, wait_until
+from rpc_proxy import run_rpc_proxy
 
 # The last regtest height without an extension block.
 BASE_HEIGHT = 431
 
 pytestmark = pytest.mark.xdist_group("extension_blocks")
-
-
-class PrunedNodeClient(RpcClient):
-    def find_block_summary(self, native_id):
-        return None
 
 
 @pytest.fixture(scope="module")
@@ -59,6 +54,7 @@ def flip_bit(data, byte_index):
 
 
 def test_node_that_omits_extension_blocks_rejects_only_wrong_ones(site):
+    site.wipe_relay()
     site.start_bridge(f"--base-height={BASE_HEIGHT}")
     parent_id = CHAIN_ID
     for data in site.blocks:
@@ -69,26 +65,62 @@ def test_node_that_omits_extension_blocks_rejects_only_wrong_ones(site):
         site.relay.wait_for_status(head_id=parent_id)
 
 
-def test_tolerated_encodings_of_a_block_with_an_extension_are_accepted(site):
-    for node in (RpcClient(*site.rpc_arguments), PrunedNodeClient(*site.rpc_arguments)):
-        for data in site.blocks:
-            prefix, coinbase, *entries = split_block(data)
-            stripped_data = join_block([prefix, strip_coinbase_witness(coinbase), *entries])
-            for copy in (data, data + b"\0", stripped_data):
-                assert find_copy_defect(node, copy) is None
+def get_extension_bytes(data):
+    prefix = split_block(data)[0]
+    return len(prefix) - read_compact_size(prefix, HEADER_BYTES)[1]
+
+
+@contextlib.contextmanager
+def judge_copies(site, block_index, is_pruned):
+    """Yields a function that returns "accepted", "rejected" or "deferred" for a block's copy."""
+
+    def refuse_pruned_blocks(method, _parameters):
+        if is_pruned and method == "getblock":
+            raise RpcError("Block not available (pruned data)", -1)
+
+    def judge_copy(data):
+        extra = bytes.fromhex(compute_native_id(data))
+        block_id = site.client.publish_block(CHAIN_ID, split_block(data), extra)["block_id"]
+
+        def find_verdict():
+            if site.relay.get_status()["head_id"] == block_id:
+                return "accepted"
+            if f"block_id={block_id}: cannot check" in site.bridge.read_log():
+                return "deferred"
+            is_rejected = site.relay.send_request("GET", f"/v1/blocks/{block_id}").status == 410
+            return "rejected" if is_rejected else None
+
+        return wait_until(find_verdict, "a verdict")
+
+    site.bridge.stop()
+    site.wipe_relay()
+    with run_rpc_proxy(site, refuse_pruned_blocks) as proxy:
+        site.start_bridge(f"--base-height={BASE_HEIGHT + block_index}", rpc_address=proxy.address)
+        yield judge_copy
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_tolerated_encodings_of_a_block_with_an_extension_are_accepted(site, is_pruned):
+    for block_index, data in enumerate(site.blocks):
+        prefix, coinbase, *entries = split_block(data)
+        stripped_data = join_block([prefix, strip_coinbase_witness(coinbase), *entries])
+        for copy in (data, data + b"\0", stripped_data):
+            with judge_copies(site, block_index, is_pruned) as judge_copy:
+                assert judge_copy(copy) == "accepted"
 
 
 def test_no_changed_field_of_an_extension_block_is_accepted(site):
-    node, data = RpcClient(*site.rpc_arguments), site.blocks[1]
-    for byte_index in range(-len(get_extension(data)), 0, 32):
-        with contextlib.suppress(ChainBlockedError):
-            assert find_copy_defect(node, flip_bit(data, byte_index)), byte_index
+    data = site.blocks[1]
+    with judge_copies(site, 1, is_pruned=False) as judge_copy:
+        for byte_index in range(-get_extension_bytes(data), 0, 32):
+            assert judge_copy(flip_bit(data, byte_index)) != "accepted", byte_index
 
 
 def test_pruned_node_detects_a_missing_extension_block_and_a_wrong_header(site):
-    node, data = PrunedNodeClient(*site.rpc_arguments), site.blocks[1]
-    assert find_copy_defect(node, site.read_block(compute_native_id(data)))
-    assert find_copy_defect(node, flip_bit(data, 10 - len(get_extension(data))))
+    data = site.blocks[1]
+    with judge_copies(site, 1, is_pruned=True) as judge_copy:
+        assert judge_copy(site.read_block(compute_native_id(data))) == "rejected"
+        assert judge_copy(flip_bit(data, 10 - get_extension_bytes(data))) == "rejected"
 
 
 @pytest.mark.xfail(
@@ -97,5 +129,17 @@ def test_pruned_node_detects_a_missing_extension_block_and_a_wrong_header(site):
     reason="a pruned node keeps only the extension block's header",
 )
 def test_pruned_node_detects_a_wrong_body_of_an_extension_block(site):
-    # This byte is in the range proof of the last output.
-    assert find_copy_defect(PrunedNodeClient(*site.rpc_arguments), flip_bit(site.blocks[1], -400))
+    with judge_copies(site, 1, is_pruned=True) as judge_copy:
+        # This byte is in the range proof of the last output.
+        assert judge_copy(flip_bit(site.blocks[1], -400)) == "rejected"
+
+
+def test_block_with_an_extension_is_not_published_from_its_compact_form(site):
+    site.bridge.stop()
+    site.wipe_relay()
+    site.start_bridge("--publish", f"--base-height={site.call_method('getblockcount')}")
+    wait_until(lambda: site.call_method("getconnectioncount"), "the bridge's connection")
+    time.sleep(1)
+    site.mine_blocks(1)
+    site.bridge.wait_for_log("restart the node without -rpcserialversion")
+    assert site.relay.get_status()["held_block_count"] == 0

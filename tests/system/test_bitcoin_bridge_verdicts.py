@@ -8,19 +8,12 @@ import time
 
 import pytest
 
-from bitcoin_bridge.native_block import compute_hash, compute_native_id, split_block
-from bitcoin_bridge.rejections import compute_transaction_root
-from bitcoin_bridge.rpc import RpcError
 from block_format import CHAIN_ID
-from litecoin_site import COINBASE_VALUE, make_transaction, open_sites, strip_coinbase_witness
+from litecoin_rpc import RpcError
+from litecoin_site import COINBASE_VALUE, make_transaction, strip_coinbase_witness
+from native_block import compute_hash, compute_native_id, split_block
 from node_process import wait_until
 from rpc_proxy import run_rpc_proxy
-
-
-@pytest.fixture
-def start_site(start_node):
-    with open_sites(start_node) as start_processes:
-        yield start_processes
 
 
 def publish_copy(site, parent_id, entries):
@@ -120,6 +113,26 @@ def test_block_above_the_rpc_body_limit_is_rejected(start_site):
     publish_copies(site, miner, native_ids)
     site.wait_for_head(native_ids[0])
     site.wait_for_rejection(block_id)
+    site.bridge.wait_for_log("the node refuses a request of")
+
+
+def test_size_limit_is_that_of_the_node(start_site):
+    """The proxy takes a request of any size, as a node with larger blocks would."""
+    site = start_site([], has_bridge=False)
+    wait_until(site.find_best_id, "litecoind's start")
+    submitted_lengths = []
+
+    def record_submission(method, parameters):
+        if method == "submitblock":
+            submitted_lengths.append(len(parameters[0]))
+            raise RpcError("injected error", -1)
+
+    with run_rpc_proxy(site, record_submission) as proxy:
+        block_id = publish_copy(site, CHAIN_ID, [bytes(80) + b"\1", *[bytes(1_000_000)] * 17])
+        site.start_bridge(rpc_address=proxy.address)
+        site.bridge.wait_for_log("injected error")
+    assert submitted_lengths[0] == 2 * 17_000_081
+    assert site.client.get_block(block_id)["delivered"]
 
 
 def test_blocks_arrive_without_gossip_after_reconsiderblock(start_site):
@@ -201,7 +214,7 @@ def test_rejected_copy_in_another_encoding_causes_a_message_whose_remedy_works(s
     site.client.reject_block(block_id)
     site.copy_blocks(miner, native_ids[:1])
     site.start_bridge()
-    site.bridge.wait_for_log(f"block_id={block_id}; run `blockrelay reject --undo`")
+    site.bridge.wait_for_log(f'block_id={block_id} remedy="run `blockrelay reject --undo`')
     site.client.undo_rejection(block_id)
     site.wait_for_head(native_ids[1])
 
@@ -216,13 +229,6 @@ def test_kill_after_an_undo_keeps_the_rejection_of_a_valid_side_block(start_site
     site.bridge.wait_for_log(f"the rejection of block_id={block_id}")
     site.bridge.stop()
     assert site.relay.send_request("GET", f"/v1/blocks/{block_id}").status == 410
-
-
-def test_transaction_root_equals_that_of_the_relay(node):
-    for entry_count in range(1, 10):
-        entries = [bytes([index]) for index in range(entry_count)]
-        block = node.get_json(f"/v1/blocks/{node.publish_block(entries)}")
-        assert compute_transaction_root(entries).hex() == block["transaction_root"]
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,6 @@ import time
 import pytest
 
 import blockrelay_client as relay
-from bitcoin_bridge.rpc import RpcClient, RpcError
 from block_format import CHAIN_ID, encode_list
 from node_process import PROGRAM, run_program
 
@@ -105,17 +104,6 @@ def test_impossible_body_length_is_an_unavailable_error(mock, status):
             mock.client.get_block_transactions(CHAIN_ID)
         with pytest.raises(relay.RelayUnavailableError):
             next(mock.client.follow_events(reconnect_timeout_s=0))
-
-
-def test_malformed_response_of_a_native_node_is_an_rpc_error(mock, tmp_path):
-    (tmp_path / "cookie").write_text("user:password")
-    client = RpcClient(mock.address, tmp_path / "cookie")
-    responses = [format_response(body, 502) for body in (b"\xe9chec", b"[" * 100_000)]
-    responses += [b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % 2**bits for bits in (50, 64)]
-    for response in responses:
-        mock.responses.append(response)
-        with pytest.raises(RpcError, match="did not answer"):
-            client.call_method("getblockcount")
 
 
 def test_deeply_nested_json_is_a_relay_error(mock, tmp_path):

@@ -1,4 +1,4 @@
-"""Converts between a serialized Bitcoin block and the entries of a relay block.
+"""Converts between a Bitcoin block and the entries of a relay block, independently of the bridge.
 
 Entry 0 is everything but the transactions: the header, the transaction count, and any bytes after
 the last transaction, such as Litecoin's extension block. The other entries are the transactions.
@@ -7,7 +7,6 @@ the last transaction, such as Litecoin's extension block. The other entries are 
 import hashlib
 
 HEADER_BYTES = 80
-NONCE_OFFSET = 76
 OUTPOINT_BYTES = 36
 WITNESS_FLAG = 1
 # Litecoin: one byte, which is 0 inside a block, precedes the lock time.
@@ -21,15 +20,6 @@ def compute_hash(data: bytes) -> bytes:
 def compute_native_id(header: bytes) -> str:
     """Returns the block hash in the byte order of the RPC interface."""
     return compute_hash(header[:HEADER_BYTES])[::-1].hex()
-
-
-def get_native_parent_id(header: bytes) -> str:
-    return header[4:36][::-1].hex()
-
-
-def invert_nonce(data: bytes) -> bytes:
-    nonce = bytes(byte ^ 0xFF for byte in data[NONCE_OFFSET:HEADER_BYTES])
-    return data[:NONCE_OFFSET] + nonce + data[HEADER_BYTES:]
 
 
 def read_compact_size(data: bytes, offset: int) -> tuple[int, int]:

@@ -1,0 +1,1 @@
+add_blockrelay_test(bridge blockrelay_bridge blockrelay_test_support)
