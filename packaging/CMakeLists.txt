@@ -20,8 +20,9 @@ install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright)
 # On x86-64, the program contains this library.
 install(FILES /usr/share/doc/libipsec-mb-dev/copyright TYPE DOC RENAME copyright.ipsec-mb OPTIONAL)
 install_compressed_file(${PROJECT_SOURCE_DIR}/CHANGELOG.md changelog ${CMAKE_INSTALL_DOCDIR})
-install_compressed_file(${CMAKE_CURRENT_SOURCE_DIR}/blockrelay.1 blockrelay.1
-  ${CMAKE_INSTALL_MANDIR}/man1)
+foreach(page blockrelay.1 blockrelay-bitcoin-bridge.1)
+  install_compressed_file(${CMAKE_CURRENT_SOURCE_DIR}/${page} ${page} ${CMAKE_INSTALL_MANDIR}/man1)
+endforeach()
 
 set(CPACK_PACKAGE_CONTACT "The blockrelay authors <maintainers@blockrelay.invalid>"
   CACHE STRING "The package's Maintainer field")

@@ -145,7 +145,8 @@ BlockBody resolve_handle_list(const TransactionPool& pool, std::span<const PoolH
   }
   if (unknown_handles.empty()) return std::move(resolver).build_body(std::move(handle_segment));
   std::ranges::sort(unknown_handles);
-  unknown_handles.erase(std::ranges::unique(unknown_handles).begin(), unknown_handles.end());
+  unknown_handles.erase(std::unique(unknown_handles.begin(), unknown_handles.end()),
+                        unknown_handles.end());
   throw UnknownHandleError(std::move(unknown_handles));
 }
 

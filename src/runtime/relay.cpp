@@ -243,26 +243,31 @@ HeldBlock Relay::get_block(const BlockId& block_id) {
 
 HeldBlock Relay::wait_for_block(const BlockId& block_id, Duration timeout,
                                 const std::function<bool()>& is_cancelled) {
-  // A block that returns after an undo has no new event, so the wait also polls.
-  constexpr Duration kPollInterval = 100ms;
+  // A block that returns after an undo has no new event, so the wait also repeats the query.
+  constexpr Duration kQueryInterval = 1s, kPollInterval = 100ms;
   using enum BlockUnavailableError::Reason;
   if (timeout <= 0s) return get_block(block_id);
   const TimePoint start_time = std::chrono::steady_clock::now();
+  const auto get_elapsed_time = [&] { return std::chrono::steady_clock::now() - start_time; };
   EventNotifier::Subscription subscription(runtime_->get_event_notifier());
   while (true) {
     subscription.clear_notification();
     try {
       return get_block(block_id);
     } catch (const BlockUnavailableError& error) {
-      const Duration remaining_time = timeout - (std::chrono::steady_clock::now() - start_time);
-      if (error.reason == kPruned || error.reason == kRejected || remaining_time <= 0s ||
-          (is_cancelled && is_cancelled())) {
+      if (error.reason == kPruned || error.reason == kRejected || get_elapsed_time() >= timeout)
         throw;
-      }
+      const Duration query_time = std::min(timeout, get_elapsed_time() + kQueryInterval);
       pollfd request{subscription.get_descriptor(), POLLIN};
-      poll(&request, 1,
-           std::chrono::ceil<std::chrono::milliseconds>(std::min(remaining_time, kPollInterval))
-               .count());
+      for (Duration delay; (delay = query_time - get_elapsed_time()) > 0s && !request.revents;) {
+        if (is_cancelled && is_cancelled()) {
+          if (error.reason != kUnknown) throw;
+          // kUnknown would claim that the block did not arrive within the timeout.
+          throw BlockUnavailableError(kCatchingUp, "the wait for the block ended early");
+        }
+        poll(&request, 1,
+             std::chrono::ceil<std::chrono::milliseconds>(std::min(delay, kPollInterval)).count());
+      }
     }
   }
 }

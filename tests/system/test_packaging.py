@@ -53,7 +53,7 @@ def test_package_depends_on_runtime_libraries(package_path):
 def test_cmake_installs_the_files_of_the_package(package_prefix, tmp_path):
     run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", tmp_path)
     assert list_files(tmp_path) == list_files(package_prefix)
-    assert list_files(tmp_path / "bin") == {"blockrelay"}
+    assert list_files(tmp_path / "bin") == {"blockrelay", "blockrelay-bitcoin-bridge"}
     assert set(os.listdir(tmp_path / "share/blockrelay")) == {
         "alerts.yml",
         "dashboard.json",

@@ -135,4 +135,4 @@ def test_wait_does_not_delay_a_stop(node):
         connection.request("GET", f"/v1/blocks/{UNKNOWN_ID}?wait_s=60", headers=headers)
         time.sleep(0.2)
         node.stop()
-        assert connection.getresponse().status == 404
+        assert connection.getresponse().status == 503

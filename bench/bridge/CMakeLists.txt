@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(bridge blockrelay_bridge)
