@@ -20,4 +20,4 @@ end-to-end value exists. In its tests, `bridge_ms` is 1 to 11 ms for blocks of a
 - A killed `litecoind` loses every block since its last flush. If its relay has pruned them, it needs its own peers.
 - Publishers that each prune their own copies cannot converge: a copy's ID depends on its parent's, which is pruned too.
   Submitting undelivered blocks whose native parent the node has would keep the nodes on one chain meanwhile.
-- Without finality, a duplicate backlog only costs bandwidth, so the wait's early end depends on the backlog's length alone.
+- For that reason, a backlog above `--prune-depth` still waits for existing copies.

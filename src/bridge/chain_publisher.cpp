@@ -44,9 +44,13 @@ PeerWait::Sample ChainPublisher::sample_peers(std::uint64_t common_height,
   const nlohmann::json peers = context_.relay.request_json({.target = "/v1/peers"}).at("peers");
   const RelayStatus status = context_.relay.get_status();
   PeerWait::Sample sample{std::chrono::steady_clock::now(), common_height, best_height};
+  // A peer may be wiped too, and other relays may have pruned the copies of a longer backlog.
+  const bool is_duplication_safe =
+      sample.get_backlog_count() <= context_.options.prune_depth.value_or(UINT64_MAX);
   for (const nlohmann::json& peer : peers) {
     // An undelivered block may have ancestors that the relay refuses, and so does not count.
-    sample.has_peer_blocks |= peer.at("synchronised") == true && status.is_ready &&
+    sample.has_peer_blocks |= is_duplication_safe && peer.at("synchronised") == true &&
+                              status.is_ready &&
                               status.missing_count + status.undelivered_count == 0;
     sample.has_new_peer |= peer.at("connected_s") < to_seconds(PeerWait::kSyncTimeout);
   }

@@ -25,7 +25,7 @@ class PeerWait {
     /// Of the highest block that the relay and the node share, and of the node's best one.
     std::uint64_t common_height = 0;
     std::uint64_t best_height = 0;
-    /// The relay has delivered all blocks of some peer.
+    /// The relay has delivered all blocks of some peer, and the backlog is within --prune-depth.
     bool has_peer_blocks = false;
     /// A peer has connected within kSyncTimeout.
     bool has_new_peer = false;

@@ -95,9 +95,9 @@ def test_late_publisher_with_a_wrong_base_height_does_not_stop_a_pruning_miner(s
     miner.wait_for_head(miner.mine_blocks(1)[0])
 
 
-def assert_publication_waits(site):
+def assert_publication_waits(site, *options):
     wait_for_peer_log(site)
-    site.start_bridge("--publish")
+    site.start_bridge("--publish", *options)
     site.bridge.wait_for_log("waiting for the blocks")
     time.sleep(2)
     assert site.relay.get_status()["held_block_count"] == 0
@@ -105,10 +105,10 @@ def assert_publication_waits(site):
 
 def test_peer_that_is_catching_up_does_not_end_the_wait(start_site, start_node):
     site, holder = start_site([], has_bridge=False), start_node()
-    publish_single_entry_copies(RelayClient(holder.directory), site, site.mine_blocks(101))
+    publish_single_entry_copies(RelayClient(holder.directory), site, site.mine_blocks(3))
     holder.stop()
     start_node(site.relay, holder)
-    assert_publication_waits(site)
+    assert_publication_waits(site, "--prune-depth=1")
 
 
 def test_wiped_peer_causes_no_long_second_chain(start_site, start_node):
