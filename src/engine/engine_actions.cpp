@@ -37,10 +37,11 @@ void NodeEngine::run_actions(TimePoint now) {
 
 // A header arrives.
 
-// Without a pool, the stream would bring all of a block that delivery does not wait for yet.
+// Without a pool, the stream would bring all of a block that delivery does not wait for yet. After
+// the first catch-up the node always joins, because its peers learn of new blocks through it.
 bool NodeEngine::is_stream_premature(const Header& header) const {
-  return readiness_.has_catch_up_priority() && header.height > index_.get_tip().height + 1 &&
-         count_entries(get_pool_snapshot_()) == 0;
+  return readiness_.has_catch_up_priority() && !growth_limiter_.has_caught_up() &&
+         header.height > index_.get_tip().height + 1 && count_entries(get_pool_snapshot_()) == 0;
 }
 
 void NodeEngine::execute_action(TimePoint now, const Propagation::AdmitHeader& action) {

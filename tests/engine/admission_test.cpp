@@ -132,6 +132,14 @@ TEST_F(AdmissionTest, CatchUpWithoutAPoolJoinsOnlyTheStreamOfTheNextBlock) {
   EXPECT_EQ(admit_header(*chain[0]), Admission::kAssembling);
 }
 
+TEST_F(AdmissionTest, NodeThatFallsBehindLaterStillJoinsStreams) {
+  const std::vector<BlockPtr> chain = make_chain(6, {}, 600);
+  peer.upload_rate = 100'000;
+  publish_blocks(peer, std::span(chain).first(5));
+  ASSERT_TRUE(run_until([&] { return get_status(node).is_catching_up; }));
+  EXPECT_EQ(admit_header(*chain.back()), Admission::kAssembling);
+}
+
 TEST_F(AdmissionTest, ClosesASilentLink) {
   node.last_receive_time = get_time();
   const auto is_closed = [&] { return get_status(node).peer_count == 0; };
