@@ -39,8 +39,8 @@ void CongestionControl::add_sent_packet(LinkId link_id, SentPacket& packet, Dura
   }
 }
 
-void CongestionControl::start_block() {
-  controller_.finish_burst();
+void CongestionControl::start_block(TimePoint now) {
+  controller_.start_block(now);
   monitor_.discard_intervals();
 }
 
@@ -91,7 +91,7 @@ void CongestionControl::update_rates(TimePoint now) {
 
 void CongestionControl::start_batch(TimePoint now) {
   if (probe_.get_train()) probe_.get_train()->confirm_departure(now);
-  if (!monitor_.is_in_burst(now)) controller_.finish_burst();
+  if (!monitor_.is_in_burst(now)) controller_.finish_burst(now);
   pacer_.set_rate(get_pacing_rate(), controller_.get_queue_room(now),
                   host_load_.is_overloaded(now));
 }

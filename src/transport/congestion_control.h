@@ -24,7 +24,7 @@ class CongestionControl {
   void add_sent_packet(LinkId link_id, SentPacket& packet, Duration min_rtt);
   void add_received_packet(TimePoint now, LinkId link_id, const ReceivedPacket& packet);
   void handle_report(TimePoint now, LinkId link_id, const AckReport& report);
-  void start_block();
+  void start_block(TimePoint now);
   /// Call about once per second.
   void handle_keepalive_timer(TimePoint now) { update_rates(now); }
 

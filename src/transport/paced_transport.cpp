@@ -62,7 +62,7 @@ class PacedTransport final : public Transport {
     return congestion_.is_downlink_saturated(now);
   }
   Duration get_bulk_duration() const override { return scheduler_.get_bulk_duration(); }
-  void start_block() override { congestion_.start_block(); }
+  void start_block() override { congestion_.start_block(now_); }
   const HostLoad& get_host_load() const override { return host_load_; }
 
   void add_scheduling_delay(TimePoint now, Duration delay) override {

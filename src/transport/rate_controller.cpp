@@ -32,7 +32,7 @@ double get_weight(const UplinkSample& sample, Duration time_constant) {
 RateController::RateController(double max_rate, const HostLoad& host_load)
     : max_rate_(max_rate), host_load_(host_load), capacity_{std::min(kInitialRate, max_rate)} {
   BLOCKRELAY_CHECK(max_rate > 0);
-  finish_burst();
+  finish_burst(kDistantPast);
 }
 
 void RateController::set_capacity(const Capacity& capacity) {
@@ -40,6 +40,10 @@ void RateController::set_capacity(const Capacity& capacity) {
     // The lower capacity explains what resembled another flow.
     if (burst_.state == State::kSharing) shared_queue_end_time_ = kDistantPast;
     burst_ = {.state = std::min(burst_.state, State::kFollowing)};
+    // A probe beside other traffic may show a part of it.
+    initial_rate_.share = capacity.rate > capacity_.rate
+                              ? 1
+                              : std::min(1.0, initial_rate_.share * capacity_.rate / capacity.rate);
   }
   capacity_ = capacity;
   burst_.share_at_probe = burst_.available_share;
@@ -47,16 +51,31 @@ void RateController::set_capacity(const Capacity& capacity) {
   needs_probe_ = false;
 }
 
-void RateController::finish_burst() { burst_ = {.gain = 1 + kMinExcessShare}; }
+void RateController::finish_burst(TimePoint now) {
+  if (now >= initial_rate_.expiry_time) initial_rate_ = {};
+  const double share = initial_rate_.share;
+  // The node is idle between the start of a block and its first symbol.
+  burst_ = {.available_share = share,
+            .initial_share = share,
+            .is_block = burst_.is_block && burst_.sent_bytes == 0,
+            .share_at_probe = share,
+            .gain = std::max(initial_rate_.gain, 1 + kMinExcessShare)};
+}
+
+void RateController::start_block(TimePoint now) {
+  finish_burst(now);
+  burst_.is_block = true;
+}
 
 bool RateController::add_packet(LinkId link_id, const SentPacket& packet) {
   burst_.sent_bytes += packet.wire_bytes;
-  if (!packet.has_load || burst_.available_share == 1 || burst_.sampled_links[link_id])
+  if (!packet.has_load || burst_.available_share >= burst_.initial_share ||
+      burst_.sampled_links[link_id])
     return false;
   const std::size_t link_count = burst_.unsampled_links.set(link_id).count();
   if (link_count < std::max(kQuorumLinkCount, burst_.sampled_links.count())) return false;
   shared_queue_end_time_ = kDistantPast;
-  finish_burst();
+  finish_burst(packet.send_time);
   return true;
 }
 
@@ -92,6 +111,7 @@ void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
     has_queue || is_overloaded ? reduce_rate(now, sample, is_overloaded)
                                : raise_rate(now, sample, tolerance);
   }
+  update_initial_rate(now, sample, is_overloaded);
   burst_.state = select_state(now, sample, has_queue);
   if (burst_.state >= State::kSharing) {
     burst_.available_share = kFairShare;
@@ -101,15 +121,36 @@ void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
                   burst_.available_share < (1 - kRateTolerance) * burst_.share_at_probe;
 }
 
+double RateController::compute_delivered_share(const UplinkSample& sample) const {
+  // The queue has grown by what the uplink has neither delivered nor dropped.
+  return sample.send_rate / capacity_.rate * (sample.loss.is_overflow ? 1 - sample.loss.share : 1) -
+         to_seconds(sample.queue_growth) / to_seconds(sample.duration);
+}
+
+void RateController::update_initial_rate(TimePoint now, const UplinkSample& sample,
+                                         bool is_overloaded) {
+  // TCP yields to a block, so what it leaves now says nothing about the next one.
+  if (!burst_.is_block || !sample.covers_most_links || is_queue_shared(now) ||
+      burst_.state > State::kFollowing)
+    return;
+  if (is_overloaded) {
+    // Once the queue is full, the node also gets what the other traffic loses.
+    burst_.min_delivered_share =
+        std::clamp(compute_delivered_share(sample), kFairShare, burst_.min_delivered_share);
+    initial_rate_ = {burst_.min_delivered_share, 0, now + kPathMemoryTime};
+  } else if (!burst_.was_congested || burst_.state == State::kFollowing) {
+    // A block is too short for the whole search for a higher rate, so the next one continues it.
+    initial_rate_.share = burst_.available_share;
+    initial_rate_.gain = burst_.gain;
+  }
+}
+
 void RateController::reduce_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded) {
   burst_.uncongested_time.reset();
   burst_.was_congested = true;
   burst_.gain = is_overloaded || is_queue_shared(now) ? 1 : 1 - 2 * kMinExcessShare;
   if (burst_.state == State::kHolding) return;
-  // The queue has grown by what the uplink has neither delivered nor dropped.
-  const double delivered_share =
-      sample.send_rate / capacity_.rate * (sample.loss.is_overflow ? 1 - sample.loss.share : 1) -
-      to_seconds(sample.queue_growth) / to_seconds(sample.duration);
+  const double delivered_share = compute_delivered_share(sample);
   double& share = burst_.available_share;
   const Duration time_constant =
       std::max(kMinDrainTime, from_seconds(to_seconds(sample.noise) / kMinExcessShare));

@@ -6,8 +6,8 @@
 
 namespace blockrelay {
 
-/// Only a probe changes the capacity. Each burst starts with all of it as its available rate, so no
-/// block slows the next, and passes through these states:
+/// Only a probe changes the capacity. Each burst starts with the share of it that other traffic
+/// left during the last block as its available rate, and passes through these states:
 /// - kHolding: congestion does not lower the available rate, because an underestimate costs a block
 ///   more than a queue or some lost symbols.
 /// - kFollowing: a long transfer follows the delivery rate, and keeps the queue empty.
@@ -28,7 +28,9 @@ class RateController {
   void handle_sample(TimePoint now, const UplinkSample& sample);
   /// Notes that another flow is filling the uplink's queue.
   void mark_queue_shared(TimePoint now);
-  void finish_burst();
+  void finish_burst(TimePoint now);
+  /// Starts a new burst, whose samples may change the share at which later ones start.
+  void start_block(TimePoint now);
 
   /// Returns true if traffic has contradicted the last probe.
   bool needs_probe() const { return needs_probe_; }
@@ -54,6 +56,8 @@ class RateController {
     State state = State::kHolding;
     double sent_bytes = 0;
     double available_share = 1;
+    double initial_share = 1;
+    bool is_block = false;
     double share_at_probe = 1;
     double share_before_test = 1;
     double gain = 1;
@@ -61,6 +65,7 @@ class RateController {
     std::optional<TimePoint> uncongested_time;
     bool was_congested = false;
     bool has_overflowed = false;
+    double min_delivered_share = 1;
     TimePoint probe_request_time = kDistantPast;
     /// The time with unexplained loss or a refilled queue, less the time without.
     Duration contended_time{};
@@ -73,6 +78,15 @@ class RateController {
     LinkSet unsampled_links;
   };
 
+  /// The values at which a burst starts.
+  struct InitialRate {
+    double share = 1;
+    double gain = 0;
+    TimePoint expiry_time = kDistantPast;
+  };
+
+  double compute_delivered_share(const UplinkSample& sample) const;
+  void update_initial_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded);
   void reduce_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded);
   void raise_rate(TimePoint now, const UplinkSample& sample, Duration tolerance);
   void request_upward_probe(TimePoint now);
@@ -81,6 +95,7 @@ class RateController {
   double max_rate_;
   const HostLoad& host_load_;
   Capacity capacity_;
+  InitialRate initial_rate_;
   bool needs_probe_ = false;
   TimePoint shared_queue_end_time_ = kDistantPast;
   Burst burst_;

@@ -108,7 +108,8 @@ class Transport {
   virtual bool is_downlink_saturated(TimePoint /*now*/) const { return false; }
   /// Returns the total time for which bulk messages have occupied the uplink.
   virtual Duration get_bulk_duration() const { return {}; }
-  /// A new block starts to spread. It gets the whole capacity, whatever earlier traffic has left.
+  /// A new block starts to spread. It gets the whole available rate, whatever the node's own
+  /// earlier traffic has left.
   virtual void start_block() {}
   virtual const HostLoad& get_host_load() const = 0;
 

@@ -157,6 +157,8 @@ UplinkSample UplinkMonitor::build_sample() const {
   sample.send_rate = sent_bytes / to_seconds(sample.duration);
   sample.is_pacer_limited = sent_bytes >= (1 - kRateTolerance) * paced_bytes;
   sample.loss = measure_loss(count);
+  sample.covers_most_links =
+      last.links.size() >= kQuorumLinkCount && 2 * last.links.size() > responsive_link_count_;
   for (std::size_t index = 0; index < evaluated_count_; ++index) {
     sample.loaded_links |= intervals_[index].loaded_links;
   }

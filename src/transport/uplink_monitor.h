@@ -32,6 +32,8 @@ struct UplinkSample {
   Duration noise{};
   /// The links that have recently carried a packet with has_load.
   LinkSet loaded_links;
+  /// The delay is that of more than half of the node's links, so no few peers can have caused it.
+  bool covers_most_links = false;
 };
 
 /// Divides the sent packets into intervals, and produces one sample after each.
@@ -43,6 +45,7 @@ struct UplinkSample {
 class UplinkMonitor {
  public:
   void set_responsive_link_count(std::size_t count) {
+    responsive_link_count_ = count;
     min_quorum_ = std::min(count, kQuorumLinkCount);
   }
   /// Sets the measurement_number of packet.
@@ -107,6 +110,7 @@ class UplinkMonitor {
   std::size_t evaluated_count_ = 0;
   std::size_t measured_count_ = 0;
   std::uint32_t first_interval_number_ = 0;
+  std::size_t responsive_link_count_ = 0;
   std::size_t min_quorum_ = 0;
   bool needs_another_link_ = false;
   /// The loss rate of keepalives between bursts, which the node's own rate cannot have caused.

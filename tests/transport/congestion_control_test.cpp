@@ -183,6 +183,26 @@ TEST(CongestionControl, LeavesAConstantFlowItsRate) {
   EXPECT_LT(result.queue_delay_ms, 20);
 }
 
+TEST(CongestionControl, StartsABlockAtTheRateThatAConstantFlowLeftTheLastOne) {
+  StarNetwork network({.uplink_mbps = 100});
+  const auto send_block = [&] {
+    network.advance_time(5s);
+    network.get_sender().transport->start_block();
+    return network.send_burst(network.get_all_links(), 500ms);
+  };
+  network.advance_time(3s);
+  network.start_competing_flow({.mbps = 35});
+  EXPECT_GT(send_block().queue_delay_ms, 40);
+  const TransferResult result = send_block();
+  EXPECT_NEAR(network.get_estimated_mbps(), 65, 5);
+  EXPECT_LT(result.queue_delay_ms, 20);
+  EXPECT_EQ(result.lost_share, 0);
+
+  network.start_competing_flow({.mbps = 0.01});
+  for (int index = 0; index < 4; ++index) send_block();
+  EXPECT_GT(network.get_estimated_mbps(), 95);
+}
+
 TEST(CongestionControl, SharesTheUplinkWithAnAimdFlow) {
   StarNetwork network({.uplink_mbps = 20});
   network.send_continuously(network.get_all_links(), 2s);
