@@ -96,10 +96,15 @@ void DemandTracker::update_expected_counts() {
                                                        get_required_body_symbol_count());
   const double max_need = kOutlierFactor * median_need + 2 * deviation + 4 * kMaxStripeCount;
   is_outlier_ = get_required_body_symbol_count() > max_need;
-  const double redundancy =
-      state_.announcement.uses_standing_trees ? kStandingManifestRedundancy : kOverSubscription;
+  // The stripes of one or two parents arrive together.
+  const double redundancy = state_.announcement.uses_standing_trees || state_.links.size() <= 2
+                                ? kStandingManifestRedundancy
+                                : kManifestRedundancy;
+  const double manifest_count =
+      std::min(redundancy * rows.manifest,
+               kExactSubscription * rows.manifest + kMaxRedundantManifestSymbolCount);
   state_.expected_position_counts = {
-      std::max(1U, count_positions(StreamObject::kManifest, redundancy * rows.manifest)),
+      std::max(1U, count_positions(StreamObject::kManifest, manifest_count)),
       count_positions(StreamObject::kBody, is_outlier_ || state_.is_producer
                                                ? median_need
                                                : get_required_body_symbol_count())};

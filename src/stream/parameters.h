@@ -37,6 +37,8 @@ constexpr Duration kMinStreamDuration = 70ms;
 /// A short path to the subscriber implies a large subtree, so higher values favour such subtrees
 /// over leaves.
 constexpr double kPathWeight = 2.5;
+/// Lets a late stripe's manifest overtake the body of an early one, because the match waits for it.
+constexpr Duration kManifestRankLead = 500ms;
 /// A peer that subscribes to more stripes gets only idle uplink. Lower values protect other
 /// subscribers from a greedy one, and slow a node that has few parents.
 constexpr int kFairStripeCount = 11;
@@ -57,8 +59,12 @@ constexpr double kExactSubscription = 1.02;
 // Subscription limits. Higher values cost surplus symbols; lower values cost round trips.
 /// Requested symbols over missing symbols.
 constexpr double kOverSubscription = 1.2;
-/// Replaces that factor for the manifest in standing trees, whose stripes arrive more evenly.
+/// Replace that factor for the manifest. The stripes of standing trees arrive more evenly.
+constexpr double kManifestRedundancy = 1.4;
 constexpr double kStandingManifestRedundancy = 1.1;
+/// Bounds that redundancy beyond kExactSubscription. It saves a fixed time, which is not worth a
+/// share of a long manifest.
+constexpr double kMaxRedundantManifestSymbolCount = 170;
 /// A stripe that has delivered some share of its expected symbols may carry this multiple of that
 /// share of its expected manifest. The extension is sent this many times slower than the stripe.
 constexpr double kManifestExtensionFactor = 2.5;

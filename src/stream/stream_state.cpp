@@ -66,6 +66,8 @@ Duration StreamState::get_nominal_time(SymbolAddress address) const {
     preceding_count += manifest_count;
   } else if (address.position >= manifest_count) {
     preceding_count *= kManifestExtensionFactor;
+  } else if (!is_producer) {
+    return preceding_count * position_interval - kManifestRankLead;
   }
   return preceding_count * position_interval;
 }

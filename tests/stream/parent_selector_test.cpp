@@ -175,6 +175,25 @@ TEST_F(ParentSelectorTest, HalfOfTheStripesAreExtendedToCarryTheManifest) {
   EXPECT_EQ(demand.get_limit(8), manifest_count);
 }
 
+TEST_F(ParentSelectorTest, ALongManifestHasLittleRedundancy) {
+  Announcement announcement = state.announcement;
+  announcement.layout.manifest_bytes = 4'000 * kSymbolBytes;
+  StreamState long_state(now, 0, announcement);
+  DemandTracker(long_state, 0.05).update_limits(now);
+  EXPECT_NEAR(long_state.expected_position_counts.manifest * kMaxStripeCount, 4'250, 20);
+}
+
+TEST_F(ParentSelectorTest, AStreamWithASuccessorRequestsNoSurplusUntilItStalls) {
+  const std::uint32_t body = get_substream(StreamObject::kBody, 0);
+  state.precedence.has_successor = true;
+  demand.set_demand({SymbolDemand::Phase::kAwaitingBody, 1'600});
+  deliver_symbols(0, body, 100);
+  advance_time(1ms);
+  EXPECT_EQ(demand.get_limit(body), 102U);
+  advance_time(kFetchDuration);
+  EXPECT_GE(demand.get_limit(body), 1'600U);
+}
+
 TEST_F(ParentSelectorTest, TheBodysLimitsAddUpToLittleMoreThanItsEstimatedDeficit) {
   for (std::uint32_t stripe = 0; stripe < kMaxStripeCount; ++stripe) {
     deliver_symbols(0, get_substream(StreamObject::kBody, stripe), stripe < 8 ? 130 : 30);

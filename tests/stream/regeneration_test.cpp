@@ -12,7 +12,8 @@ struct Regeneration : Stream {
     mesh.emplace(3);
     const std::vector<Bytes> transactions = make_random_transactions(random, 20'000);
     block = make_test_block(transactions);
-    for (const auto& [index, miss_percent] : {std::pair{kHolder, 4U}, {kNeedy, 7U}}) {
+    for (const LinkId index : {kHolder, kNeedy}) {
+      const unsigned miss_percent = index == kHolder ? 4 : 7;
       std::vector<Bytes> known = transactions;
       std::erase_if(known, [&](const Bytes&) { return random() % 100 < miss_percent; });
       mesh->nodes[index].pool.add_transactions(make_transaction_list(known));

@@ -51,6 +51,14 @@ TEST_F(SendQueueTest, ServesTheLowestRankAmongTheWritableLinks) {
   EXPECT_EQ(drain_queue(), Transfers{});
 }
 
+TEST_F(SendQueueTest, TheManifestOfALongPathPrecedesTheBodyOfAShortOne) {
+  const std::uint32_t body = get_substream(StreamObject::kBody, 0);
+  store_symbols(body, 0, 1);
+  store_symbols(1, 0, 1);
+  set_flows({{&get_link(0), body, {0, 1}, 0ms}, {&get_link(1), 1, {0, 1}, 300ms}});
+  EXPECT_EQ(drain_queue().front().first, 1U);
+}
+
 TEST_F(SendQueueTest, OffersTheNextRequestedDescriptorOnceAfterARun) {
   store_symbols(0, 0, 40);
   set_flows({{&get_link(0), 0, {14, 18}}});
