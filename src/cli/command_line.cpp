@@ -14,6 +14,12 @@ namespace blockrelay {
 namespace {
 
 /// Holds the parsed values, which the callback of the selected command reads.
+/// An environment file with CRLF leaves one at the end of each variable.
+std::string remove_carriage_return(std::string text) {
+  if (text.ends_with('\r')) text.pop_back();
+  return text;
+}
+
 class CommandLine {
  public:
   explicit CommandLine(const NodeExtensions& extensions) {
@@ -58,6 +64,7 @@ class CommandLine {
         ->add_option_function<std::string>("--data-dir", set_directory, "The node's data directory")
         ->type_name("DIR")
         ->envname("BLOCKRELAY_DATA_DIR")
+        ->transform(remove_carriage_return)
         ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; })
         ->required();
     return command;
@@ -103,9 +110,11 @@ class CommandLine {
     CLI::App* command = add_node_command("run", "Run a node until SIGINT or SIGTERM");
     command->add_option("--config", config_path_, "Read this file instead of DIR/config.toml")
         ->type_name("FILE")
-        ->envname("BLOCKRELAY_CONFIG");
+        ->envname("BLOCKRELAY_CONFIG")
+        ->transform(remove_carriage_return);
     command->add_flag("--init", should_initialize_, "First do what the command init does")
-        ->envname("BLOCKRELAY_INIT");
+        ->envname("BLOCKRELAY_INIT")
+        ->transform(remove_carriage_return);
     for (const ConfigOption& option : get_config_options()) {
       CLI::Option* flag = option.type == ConfigOption::Type::kBoolean
                               ? command->add_flag(option.get_flag(), option.description)

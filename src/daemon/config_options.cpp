@@ -49,7 +49,8 @@ HostPort parse_advertised_address(std::string_view field_name, std::string_view 
 }
 
 bool parse_boolean(std::string_view field_name, std::string_view text) {
-  return text == "1" || (text != "0" && parse_choice<bool>(field_name, text, {"false", "true"}));
+  const std::string word = boost::algorithm::to_lower_copy(std::string(text));
+  return word == "1" || (word != "0" && parse_choice<bool>(field_name, word, {"false", "true"}));
 }
 
 using OptionType = ConfigOption::Type;

@@ -21,7 +21,7 @@ from node_process import (
 def test_init_creates_a_node_once_and_the_environment_configures_it(tmp_path, producer_key):
     directory = tmp_path / "node"
     environment = {
-        "BLOCKRELAY_DATA_DIR": directory,
+        "BLOCKRELAY_DATA_DIR": f"{directory}\r",
         "BLOCKRELAY_LISTEN": f"{LISTEN_HOST}:0",
         "BLOCKRELAY_API_LISTEN": "127.0.0.1:0",
         "BLOCKRELAY_CHAIN": "parvane\r",
@@ -34,7 +34,7 @@ def test_init_creates_a_node_once_and_the_environment_configures_it(tmp_path, pr
     outputs = set()
     for expected_height, arguments, variables in (
         (1, ["--init"], {}),
-        (2, [], {"BLOCKRELAY_INIT": "true"}),
+        (2, [], {"BLOCKRELAY_INIT": "true\r", "BLOCKRELAY_NO_DISCOVERY": "TRUE"}),
     ):
         command = [PROGRAM, "run", *arguments]
         with subprocess.Popen(command, env=environment | variables, stdout=subprocess.PIPE) as node:
