@@ -8,6 +8,10 @@
 namespace blockrelay {
 namespace {
 
+/// During a backlog, a slow root is usually still relaying the previous block. A further root would
+/// take the uplink from the next block, whose stripes would then stall too (journal/overload.md).
+constexpr Duration kBacklogStallMargin = 300ms;
+
 class ProducerDistributor final : public Distributor {
  public:
   explicit ProducerDistributor(StreamState& state)
@@ -150,8 +154,9 @@ class ProducerDistributor final : public Distributor {
 
   bool is_stalled(TimePoint now, std::uint32_t index) const {
     const Stripe& stripe = stripes_[index];
-    return now > std::max(stripe.stall_deadline,
-                          state_.get_waiting_end_time() + get_confirmation_timeout()) &&
+    const TimePoint deadline =
+        std::max(stripe.stall_deadline, state_.get_waiting_end_time() + get_confirmation_timeout());
+    return now > deadline + (state_.precedence.has_successor ? kBacklogStallMargin : 0ms) &&
            2 * stripe.confirmed_count <= reference_count_ && !state_.are_most_peers_complete();
   }
 

@@ -99,6 +99,17 @@ TEST_F(ProducerDistributorTest, TwoRootsThatConfirmEachOtherLoseTheUplinkAndThei
   EXPECT_EQ(get_link(0).failed_stripes | get_link(1).failed_stripes, kWithheld);
 }
 
+TEST_F(ProducerDistributorTest, ARootHasLongerToConfirmWhileAnotherBlockWaits) {
+  state.precedence.has_successor = true;
+  for (LinkId link_id = 0; link_id < 8; ++link_id) report_held_count(link_id, 0xfffe, 50);
+  plan_flow(0, 0);
+  for (const StripeMask expected_stripes : {0, 1}) {
+    now += 2 * kDataTimeout;
+    plan_flow(0, 0);
+    EXPECT_EQ(get_link(0).failed_stripes, expected_stripes);
+  }
+}
+
 TEST_F(ProducerDistributorTest, OnlyAMajorityOfRootsExtendsTheManifestDuringTheTransfer) {
   for (const LinkId link_id : {0, 1, 2, 3}) subscribe_to_stripes(link_id, 0xffff);
   EXPECT_LE(plan_flow(0, 0).positions.end, 1.2 * state.expected_position_counts.manifest);
