@@ -8,6 +8,9 @@ namespace {
 
 /// The period of retries and of coarse timeouts. A shorter one costs idle wake-ups.
 constexpr Duration kMaintenanceInterval = 500ms;
+/// The pool of a node that lags by this time also has the transactions of that time's blocks. Each
+/// doubling of the assumed pool costs a bit per transaction.
+constexpr Duration kAssumedLag = 5s;
 /// A shorter interval costs an fsync more often, and saves reading a few entries after a restart.
 constexpr Duration kCursorSaveInterval = 30s;
 /// For a node that always has a block in progress.
@@ -123,7 +126,11 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
        [this](const PublicKey& key, std::uint64_t height) {
          return validator_.get_producers().contains_producer(key, height);
        },
-       [this] { return count_entries(get_pool_snapshot_()); },
+       [this] {
+         // Short IDs that are too narrow for a lagging node's pool would move it to the fetch.
+         return count_entries(get_pool_snapshot_()) +
+                static_cast<std::size_t>(recent_transaction_count_);
+       },
        [this](const SignedHeader& header) {
          const std::optional<BlockId> block_id = find_supplied_block_id(header);
          return block_id ? provenances_.get_provenance(*block_id).age : std::nullopt;
@@ -277,6 +284,7 @@ void NodeEngine::run_maintenance(TimePoint now) {
   if (links_.get_active_links().any()) last_connected_time_ = now;
   if (index_.get_damaged_blocks().empty() || tracker_.is_repairing()) last_repair_time_ = now;
   job_runner_.add_elapsed_time(kMaintenanceInterval);
+  recent_transaction_count_ *= 1 - to_seconds(kMaintenanceInterval) / to_seconds(kAssumedLag);
   draft_sender_.expire_drafts(now);
   draft_table_.expire_drafts(now);
   draft_receiver_.run_maintenance(now);

@@ -311,6 +311,10 @@ void NodeEngine::execute_action(TimePoint now, const FinishedSave& action) {
       orphan_checker_.handle_waiting_block(now);
       evict_block_transactions(action.block);
     }
+    // A faulty producer's blocks can then widen the short IDs by only three bits.
+    recent_transaction_count_ =
+        std::min(recent_transaction_count_ + action.block->header.transaction_count,
+                 7.0 * count_entries(get_pool_snapshot_()));
     summary.written_time = action.written_time;
     summary.held_time = now;
     summary.provenance = provenances_.get_provenance(action.block->block_id);

@@ -292,6 +292,8 @@ class NodeEngine final : public Engine, TransportListener {
   bool has_ledger_producers_;
   bool is_reading_available_bytes_ = false;
   bool has_rejection_lookup_failed_ = false;
+  /// The transactions of the held blocks, with an exponential decay.
+  double recent_transaction_count_ = 0;
   std::uint64_t random_seed_;
   std::uint64_t created_draft_count_ = 0;
   /// The latest block whose assembly has failed to allocate memory, and when.

@@ -60,6 +60,19 @@ TEST_F(PublishWindowTest, StoppedPeersCostOneTimeout) {
   }
 }
 
+TEST(AssumedPool, IncludesTheBlocksOfTheLastSeconds) {
+  TestNetwork network;
+  TestNode& node = network.start_new_node();
+  node.pool = {make_block_segment(network.make_chain(1, {}, 200)[0])};
+  const auto& get_count = node.producer_context.get_pool_transaction_count;
+  network.publish_blocks(node, network.make_chain(5, {}, 100));
+  EXPECT_EQ(get_count(), 700u);
+  network.publish_blocks(node, network.make_chain(30, {}, 100));
+  EXPECT_EQ(get_count(), 8 * 200u);
+  network.advance_time(60s);
+  EXPECT_EQ(get_count(), 200u);
+}
+
 struct BackpressureTest : testing::Test, TestNetwork {
   /// The peer's disk holds up its deliveries, so the last block of chain waits.
   BackpressureTest() {

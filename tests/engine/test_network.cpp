@@ -15,6 +15,9 @@ class RecordingPropagation final : public Propagation {
   void publish_block(TimePoint, BlockPtr block, const SigningKey&) override {
     node_.streamed_ids.push_back(block->block_id);
   }
+  void set_producer_context(ProducerContext context) override {
+    node_.producer_context = std::move(context);
+  }
   bool is_supplying_block(TimePoint, const BlockId&) const override { return node_.is_supplying; }
 
   void handle_message(TimePoint, LinkId, ByteSpan) override {}
@@ -239,9 +242,9 @@ void TestNetwork::start_node(TestNode& node) {
   const auto create_propagation = [&node](Transport&, JobRunner&) {
     return std::make_unique<RecordingPropagation>(node);
   };
-  node.engine = create_engine(
-      now_, node.config,
-      {*driver, *driver, *driver, node.store, node, create_propagation, node.create_assembly});
+  node.engine = create_engine(now_, node.config,
+                              {*driver, *driver, *driver, node.store, node, create_propagation,
+                               node.create_assembly, [&node] { return node.pool; }});
 }
 
 void TestNetwork::stop_node(TestNode& node) {

@@ -34,6 +34,7 @@ struct TestNode final : EngineObserver {
   EngineConfig config;
   MemoryStore store;
   Script script;
+  PoolSnapshot pool;
   AssemblyFactory create_assembly = create_block_assembly;
   /// The result of Propagation::is_supplying_block.
   bool is_supplying = false;
@@ -44,6 +45,7 @@ struct TestNode final : EngineObserver {
   /// Added to the duration of each write of a block.
   Duration write_duration{};
 
+  ProducerContext producer_context;
   std::vector<BlockId> streamed_ids;
   std::vector<Admission> deferred_admissions;
   std::vector<BlockEvent> reported_events;
