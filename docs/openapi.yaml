@@ -36,7 +36,7 @@ paths:
         - {$ref: "#/components/parameters/Format"}
         - {$ref: "#/components/parameters/PoolEpoch"}
       requestBody:
-        description: Up to 2,097,152 concatenated 32-byte IDs, or with format=handles, u64 handles.
+        description: Up to 4,194,304 concatenated 32-byte IDs, or with format=handles, u64 handles.
         content: {application/octet-stream: {schema: {type: string, format: binary}}}
       responses:
         "200":

@@ -18,3 +18,24 @@ already, so a segment adds only a position, a shared buffer and a shared index.
 
 The first design of the shared buffer trusted `list_offset`. Two overlapping segments could then have changed verified bytes, so each range is
 granted once, and the block uses the buffer only if verified segments fill all of it in order.
+
+## Segment sizes do not matter; parent switches do
+
+On separate machines, segments made 326 MB faster (9.7-12.4 s to 7.6-8.8) and a warm 130 MB slower (3.2 s to 3.6-4.0). These are five blocks of 130 MB in
+`scenarios/machines/operators.toml`, on 64 modelled nodes with one seed:
+
+| Segments | Mean t95, ms | Delivered over required bytes |
+| --- | --- | --- |
+| None | 2,828 | 1.15 |
+| 8 to 28 MB | 2,877 | 1.29 |
+| 16 to 74 MB | 2,870 | 1.25 |
+| 28 to 36 MB | 3,099 | 1.27 |
+| 36 to 74 MB | 2,985 | 1.21 |
+
+The manifests are not the cost: they have 1,977 rows in all, against 2,090 for the whole block. Duplicates are, with 11% of the symbols against 4%. In
+trials, 200 ms more before a segment with a successor changes its parent gave 2,748 ms and 1.24, against 2,918 and 1.28.
+
+## The largest block
+
+1 GiB in 4,194,304 transactions reached a receiver that lacked 5% in 5.7 s, and an empty node fetched it in 9.2 s (once, on loopback with six cores).
+Drafts and audits keep the limits of wire version 2, because a node of that version would ban the peer that relays a higher index.

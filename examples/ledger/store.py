@@ -28,7 +28,7 @@ CREATE TABLE IF NOT EXISTS handles (handle INTEGER PRIMARY KEY, body BLOB UNIQUE
 """
 SET_CURSOR_STATEMENT = "REPLACE INTO event_cursor VALUES (1, ?)"
 LOCK_TIMEOUT_S = 60
-# Together these keep every request and block below the relay's limit of 512 MiB.
+# Together these keep every request and block below the relay's limit of 1 GiB.
 MAX_TRANSACTION_BYTES = 2048
 MAX_BATCH_COUNT = 150_000
 

@@ -9,13 +9,16 @@ namespace blockrelay {
 
 using BlockId = Hash;
 
-constexpr std::size_t kMaxTransactionCount = 2'097'152;
+constexpr std::size_t kMaxTransactionCount = 4'194'304;
 constexpr std::size_t kMaxTransactionBytes = 4 << 20;
-constexpr std::size_t kMaxBlockBytes = 512 << 20;
+constexpr std::size_t kMaxBlockBytes = 1 << 30;
 constexpr std::size_t kMaxExtraBytes = 512;
 /// Each transaction of a transaction list follows its length.
 constexpr std::size_t kLengthPrefixBytes = 4;
 constexpr std::size_t kMaxListBytes = kMaxBlockBytes + kLengthPrefixBytes * kMaxTransactionCount;
+/// The limits of wire version 2, whose nodes ban the sender of a header beyond them.
+constexpr std::size_t kMaxVersion2TransactionCount = 2'097'152;
+constexpr std::size_t kMaxVersion2BlockBytes = 512 << 20;
 
 struct Header {
   Hash chain_id{};

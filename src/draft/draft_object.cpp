@@ -121,8 +121,11 @@ DraftObject parse_draft_object(const Header& header) {
   if (header.chain_id == kDraftDeltaChainId) {
     object.block_id = reader.read_array<sizeof(BlockId)>("block_id");
   } else {
-    object.first_index =
-        reader.read_varint("first_index", kMaxTransactionCount - header.transaction_count);
+    // A peer of wire version 2 would ban the relay of a part beyond its limit.
+    const std::size_t max_count =
+        is_segment(header) ? kMaxTransactionCount : kMaxVersion2TransactionCount;
+    check_range("transaction_count", header.transaction_count, 0, max_count);
+    object.first_index = reader.read_varint("first_index", max_count - header.transaction_count);
   }
   if (header.chain_id == kSegmentChainId) {
     check_range("transaction_count", header.transaction_count, 1, kMaxTransactionCount);

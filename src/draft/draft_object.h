@@ -11,7 +11,7 @@ namespace blockrelay {
 using DraftId = Hash;
 
 /// A larger limit lets more producers draft large blocks at once, and gives faulty ones more
-/// memory. Half of it fits the largest block.
+/// memory. Half of it fits the largest draft.
 constexpr std::uint64_t kDefaultMaxDraftBytes = std::uint64_t{1'280} << 20;
 
 /// The draft does not exist, or has expired (HTTP 404).

@@ -73,11 +73,13 @@ std::size_t DraftSender::append_to_draft(TimePoint now, const DraftId& draft_id,
         first_index, count));
   }
   Draft& draft = drafts_.at(draft_id);
+  // Parts also travel on links of wire version 2.
   const std::size_t new_count = check_range(
-      "transaction_count", count + body->get_transaction_count(), 0, kMaxTransactionCount);
+      "transaction_count", count + body->get_transaction_count(), 0, kMaxVersion2TransactionCount);
   const std::size_t list_bytes =
       draft.parts.get_list_bytes() + draft.pending.get_list_bytes() + body->get_list().size();
-  check_range("transaction_bytes", list_bytes - kLengthPrefixBytes * new_count, 0, kMaxBlockBytes);
+  check_range("transaction_bytes", list_bytes - kLengthPrefixBytes * new_count, 0,
+              kMaxVersion2BlockBytes);
   std::uint64_t total_bytes =
       DraftTable::get_part_bytes(body->get_transaction_count(), body->get_list().size());
   std::uint64_t reclaimable_bytes = 0;

@@ -1,5 +1,7 @@
 #include "fetch/client.h"
 
+#include "propagation/propagation.h"
+
 #include "block/merkle.h"
 #include "compact/manifest.h"
 #include "fetch/reply_payload.h"
@@ -179,6 +181,9 @@ void FetchClient::send_interest(BlockEntry& block, LinkId link_id, InterestLevel
 void FetchClient::relay_header(BlockEntry& block) {
   for (const auto& [link_id, pipeline] : pipelines_) {
     if (!block.header_request_links[link_id] || block.header_sent_links[link_id]) continue;
+    if (!is_header_supported(block.download.get_header(),
+                             transport_.get_link_statistics(link_id).wire_version))
+      continue;
     transport_.send_message(link_id, Channel::kControl,
                             serialize_fetch_message(block.download.get_assembly().get_header()));
   }

@@ -41,7 +41,9 @@ void PeerAuditor::remove_block(const BlockId& block_id) {
 }
 
 AuditSample PeerAuditor::create_sample(const BlockPtr& block) {
-  const std::size_t index = random_() % block->body.get_transaction_count();
+  // A peer of wire version 2 bans the sender of a higher chunk_index.
+  const std::size_t index =
+      random_() % std::min(block->body.get_transaction_count(), kMaxVersion2TransactionCount);
   FetchRequest request{next_request_id_++, block->block_id, RequestKind::kShortIds,
                        static_cast<std::uint32_t>(index / kChunkTransactionCount)};
   // The short IDs of its chunk replace a transaction that may not fit into one reply part.

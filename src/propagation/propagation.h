@@ -11,6 +11,7 @@
 #include "base/jobs.h"
 #include "base/release_guard.h"
 #include "block/block.h"
+#include "block/list_segment.h"
 #include "compact/symbol_sink.h"
 #include "propagation/block_age.h"
 #include "transport/transport.h"
@@ -26,10 +27,15 @@ inline bool is_background_stream(const Header& header) {
   return header.chain_id == kDraftPartChainId;
 }
 
-/// Returns true for a part or delta whose authorization is a block header.
-inline bool has_header_authorization(const Header& header) {
-  return (header.chain_id == kDraftPartChainId || header.chain_id == kDraftDeltaChainId) &&
-         header.extra.size() > sizeof(Signature) + sizeof(BlockId);
+/// Returns false if a peer of wire_version would ban the sender of header.
+inline bool is_header_supported(const Header& header, WireVersion wire_version) {
+  if (wire_version >= kMinSegmentWireVersion) return true;
+  const bool has_header_authorization =
+      (header.chain_id == kDraftPartChainId || header.chain_id == kDraftDeltaChainId) &&
+      header.extra.size() > sizeof(Signature) + sizeof(BlockId);
+  return !has_header_authorization && !is_segment(header) &&
+         header.transaction_count <= kMaxVersion2TransactionCount &&
+         header.transaction_bytes <= kMaxVersion2BlockBytes;
 }
 
 enum class Admission {

@@ -284,9 +284,8 @@ class StreamPropagation final : public Propagation {
   }
 
   bool can_carry_stream(LinkId link_id, const BlockStream& stream) const {
-    const Header& header = stream.get_state().announcement.signed_header.header;
-    return (!is_segment(header) && !has_header_authorization(header)) ||
-           can_carry_segments(link_id);
+    return is_header_supported(stream.get_state().announcement.signed_header.header,
+                               transport_.get_link_statistics(link_id).wire_version);
   }
 
   bool should_use_trees(TimePoint now, const Announcement& announcement) const {

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "index/block_reader.h"
+#include "propagation/propagation.h"
 
 namespace blockrelay {
 namespace {
@@ -128,11 +129,14 @@ void SyncServer::read_headers(TimePoint now, LinkId link_id, Peer& peer) {
   }
   peer.header_request.reset();
   const auto reply = std::make_shared<HeadersMessage>();
-  const auto run = [blocks, reply](BlockStore& store) {
+  const WireVersion wire_version = transport_.get_link_statistics(link_id).wire_version;
+  const auto run = [blocks, reply, wire_version](BlockStore& store) {
     for (const auto& [block_id, is_stored] : blocks) {
       try {
-        if (is_stored || find_stored_height(store, block_id)) {
-          reply->headers.push_back(store.read_header(block_id));
+        std::optional<SignedHeader> header;
+        if (is_stored || find_stored_height(store, block_id)) header = store.read_header(block_id);
+        if (header && is_header_supported(header->header, wire_version)) {
+          reply->headers.push_back(std::move(*header));
         } else {
           reply->absent_ids.push_back(block_id);
         }

@@ -107,7 +107,10 @@ TEST(Header, NamesTheViolatedLimit) {
                                     text);
   };
   EXPECT_TRUE(is_rejected({.height = 0}, "height=0"));
-  EXPECT_TRUE(is_rejected({.height = 1, .transaction_count = 2'097'153}, "count=2097153"));
+  EXPECT_TRUE(is_rejected({.height = 1, .transaction_count = 4'194'305}, "count=4194305"));
+  EXPECT_TRUE(
+      is_rejected({.height = 1, .transaction_count = 999, .transaction_bytes = (1 << 30) + 1},
+                  "transaction_bytes=1073741825"));
   EXPECT_TRUE(is_rejected({.height = 1, .transaction_bytes = 1}, "transaction_bytes=1"));
   EXPECT_TRUE(
       is_rejected({.height = 1, .transaction_count = 2, .transaction_bytes = 1}, "bytes=1"));
@@ -132,18 +135,18 @@ TEST(TransactionList, EnforcesTheCountLimitExactly) {
   EXPECT_EQ(parse_transaction_offsets(list).size(), kMaxTransactionCount + 1);
   append_transaction(list, Bytes{1});
   EXPECT_TRUE(throws_error<InputError>([&] { parse_transaction_offsets(list); },
-                                       "transaction_count=2097153"));
+                                       "transaction_count=4194305"));
 }
 
 TEST(TransactionList, EnforcesTheByteLimitExactly) {
   constexpr std::size_t kStride = kLengthPrefixBytes + kMaxTransactionBytes;
-  const PageBuffer list(128 * kStride + 5);
+  const PageBuffer list(256 * kStride + 5);
   madvise(list.data(), list.size(), MADV_NOHUGEPAGE);  // Only the length prefixes become resident.
-  for (std::size_t index = 0; index < 128; ++index) list.data()[index * kStride + 2] = 0x40;
-  list.data()[128 * kStride] = 1;
-  EXPECT_EQ(parse_transaction_list(list.get_span().first(128 * kStride)).size(), 128U);
+  for (std::size_t index = 0; index < 256; ++index) list.data()[index * kStride + 2] = 0x40;
+  list.data()[256 * kStride] = 1;
+  EXPECT_EQ(parse_transaction_list(list.get_span().first(256 * kStride)).size(), 256U);
   EXPECT_TRUE(throws_error<InputError>([&] { parse_transaction_list(list.get_span()); },
-                                       "transaction_bytes=536870913"));
+                                       "transaction_bytes=1073741825"));
 }
 
 TEST(BlockBodyBuilder, ResultDoesNotDependOnHowTheListIsSplit) {

@@ -145,7 +145,7 @@ TEST(Composition, RejectsRunsBeyondTheSequenceOrTheLimitsOfABlock) {
   const TransactionSequence sequence = make_sequence(
       random, make_random_transactions(random, 1, kMaxTransactionBytes, kMaxTransactionBytes));
   EXPECT_THROW(compose_body(sequence, std::vector<TransactionRun>{{UINT32_MAX, 2}}), InputError);
-  EXPECT_THROW(compose_body(sequence, std::vector<TransactionRun>(129, {0, 1})), InputError);
+  EXPECT_THROW(compose_body(sequence, std::vector<TransactionRun>(257, {0, 1})), InputError);
 }
 
 }  // namespace

@@ -95,8 +95,8 @@ struct DraftLimits : testing::Test, FaultNetwork {
   /// Announces as many blocks as the budget admits, and withholds them.
   void exhaust_producer_budget() {
     for (std::size_t count = 0; count < ProducerBudget::kMaxBlockCount; ++count) {
-      const BlockPtr block =
-          make_block([&](Header& header) { header.transaction_bytes = kMaxBlockBytes - count; });
+      const BlockPtr block = make_block(
+          [&](Header& header) { header.transaction_bytes = kMaxVersion2BlockBytes - count; });
       receiver.receive_datagram(
           faulty_node, ForgedStream(*block, Bytes(1), {}, ++forged_handle).make_announcement());
     }

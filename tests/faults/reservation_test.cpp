@@ -44,7 +44,7 @@ TEST(Reservation, OneChunkOfTheLargestBlockTakesNoSlotsForTheOthers) {
   AssemblyHarness harness(make_bodyless_block(kMaxTransactionCount), {});
   harness.send_reply(0, 0, reply);
   ASSERT_TRUE(harness.assembly->get_chunk_status(0).missing.none());
-  EXPECT_LT(measure_allocated_bytes() - initial_bytes, 4'000'000);
+  EXPECT_LT(measure_allocated_bytes() - initial_bytes, 8'000'000);
 }
 
 TEST(Reservation, ManifestOfUnknownTransactionsMapsNoList) {

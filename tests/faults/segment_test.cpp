@@ -362,6 +362,23 @@ TEST(SegmentHeader, BlockHeaderAuthorizesOnlyItsOwnChainHeightAndStreamKey) {
   EXPECT_FALSE(verify_object(1, 0, Hash{9}));
 }
 
+TEST(SegmentHeader, OnlySegmentsAndBlocksMayExceedTheLimitsOfWireVersion2) {
+  constexpr std::uint32_t kCount = kMaxVersion2TransactionCount;
+  const Header largest{.transaction_count = kCount, .transaction_bytes = kMaxVersion2BlockBytes};
+  EXPECT_TRUE(is_header_supported(largest, 2));
+  for (const Header& header : {Header{.transaction_count = kCount + 1},
+                               Header{.transaction_bytes = kMaxVersion2BlockBytes + 1}}) {
+    EXPECT_FALSE(is_header_supported(header, 2));
+    EXPECT_TRUE(is_header_supported(header, 3));
+  }
+  const auto parse_object = [&](const DraftObject& object) {
+    const Header header{.transaction_count = 1, .transaction_bytes = 1};
+    parse_draft_object(sign_draft_object(header, object, make_test_key()).header);
+  };
+  EXPECT_NO_THROW(parse_object({.first_index = kCount, .segment = SegmentPosition{0, 5}}));
+  EXPECT_THROW(parse_object({.first_index = kCount}), InputError);
+}
+
 TEST(SegmentHeader, RangeBeyondItsListIsMalformed) {
   const SigningKey key = make_test_key();
   const auto parse_position = [&](SegmentPosition position) {

@@ -15,6 +15,7 @@ from test_upgrade import PREVIOUS_PROGRAM
 
 TRANSACTION_COUNT = 45_000
 MISS_INTERVAL = 20
+LONGEST_LIST = encode_list([bytes([index]) for index in range(256)]) * (4_194_304 // 256)
 
 
 @pytest.fixture(scope="module")
@@ -105,6 +106,28 @@ def test_ledger_signed_block_is_streamed_in_segments(start_node, start_receiver,
     node.send_request("POST", target, encode_list(transactions)).get_json(201)
     assert receiver.wait_for_transactions(block_id.hex()) == encode_list(transactions)
     assert get_counters(receiver)["composed_block_count"] == 1
+
+
+def test_block_beyond_the_limits_of_wire_version_2_is_streamed_and_fetched(node, start_node):
+    receiver = start_node(node)
+    receiver.wait_for_status(peer_count=1)
+    body = LONGEST_LIST
+    block_id = node.send_request("POST", f"/v1/blocks?parent={CHAIN_ID}", body).get_json(201)[
+        "block_id"
+    ]
+    assert receiver.wait_for_transactions(block_id) == body
+    assert start_node(receiver).wait_for_transactions(block_id) == body
+
+
+@pytest.mark.skipif(not PREVIOUS_PROGRAM, reason="BLOCKRELAY_PREVIOUS_PROGRAM is unset")
+def test_previous_release_is_not_sent_a_block_beyond_its_limits(node, start_node):
+    previous = start_node(node, launcher=(PREVIOUS_PROGRAM,))
+    node.wait_for_status(peer_count=1)
+    node.send_request("POST", f"/v1/blocks?parent={CHAIN_ID}", LONGEST_LIST).get_json(201)
+    block_id = node.publish_block([b"sibling"])
+    assert previous.wait_for_transactions(block_id) == encode_list([b"sibling"])
+    assert previous.get_status()["held_block_count"] == 1
+    assert "banned" not in previous.read_log()
 
 
 @pytest.mark.skipif(not PREVIOUS_PROGRAM, reason="BLOCKRELAY_PREVIOUS_PROGRAM is unset")
