@@ -166,9 +166,9 @@ class ProducerDistributor final : public Distributor {
     std::pair<int, double> root_cost;
     for (StreamLink& link : state_.links) {
       if (link.peer_status.is_complete || has_stripe(link.offered, stripe)) continue;
-      const std::pair cost{
-          std::popcount(link.failed_stripes) + link.has_timed_out,
-          get_root_cost_ms(to_milliseconds(link.rtt) / 2, std::popcount(link.offered))};
+      const std::pair cost{std::popcount(link.failed_stripes) + link.has_timed_out,
+                           get_root_cost_ms(to_milliseconds(link.rtt) / 2,
+                                            std::popcount(link.offered), link.relative_uplink)};
       if (root != nullptr && cost >= root_cost) continue;
       root = &link;
       root_cost = cost;

@@ -27,6 +27,10 @@ double select_advertised_value(double advertised_value, double value) {
   return is_close ? advertised_value : value;
 }
 
+double compute_relative_uplink(std::uint32_t uplink, std::uint32_t mean_uplink) {
+  return uplink == 0 ? 1 : std::min(1.0 * uplink / std::max(1U, mean_uplink), kMaxRelativeUplink);
+}
+
 }  // namespace
 
 const TreeAdvertisement& StandingTrees::Peer::get_advertisement(
@@ -199,10 +203,9 @@ void StandingTrees::update_tree(TimePoint now, Tree& tree) {
   peers_.visit_entries([&](LinkId link_id, const Peer& peer) {
     const TreeAdvertisement& advertisement = peer.get_advertisement(tree.beacon.producer_key);
     tree.subscription_count += count_subscriptions(advertisement);
-    const double mean_uplink = std::max(1U, is_own_tree ? mean_uplink_ : peer.mean_uplink);
     neighbors.push_back(
         {link_id, to_milliseconds(transport_.get_link_statistics(link_id).min_rtt) / 2,
-         peer.uplink == 0 ? 1 : std::min(peer.uplink / mean_uplink, kMaxRelativeUplink),
+         compute_relative_uplink(peer.uplink, is_own_tree ? mean_uplink_ : peer.mean_uplink),
          peer_history_.get_debt(link_id), &advertisement});
   });
   if (is_own_tree) {
@@ -255,6 +258,10 @@ std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer) {
 bool StandingTrees::has_own_trees(TimePoint now, const PublicKey& producer_key) const {
   const Tree* tree = find_tree(producer_key);
   return is_own_key(producer_key) && tree != nullptr && now >= tree->ready_time;
+}
+
+StandingLink StandingTrees::get_link_without_trees(LinkId link_id) const {
+  return {.relative_uplink = compute_relative_uplink(peers_.at(link_id).uplink, mean_uplink_)};
 }
 
 StandingLink StandingTrees::get_link(const PublicKey& producer_key, LinkId link_id) const {

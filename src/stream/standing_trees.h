@@ -16,6 +16,8 @@ struct StandingLink {
   StripeMask peer_routed = 0;
   /// This node's paths.
   std::array<TreePath, kMaxStripeCount> paths;
+  /// The peer's claimed uplink over the mean of this node and its peers, or 1 if it is unknown.
+  double relative_uplink = 1;
 };
 
 /// Selects the producers, runs a TreeRouter for each in rounds, and sends the changes to the peers
@@ -48,6 +50,8 @@ class StandingTrees {
   double get_mean_uplink_rate() const { return 1e3 * mean_uplink_; }
   /// Returns no stripes if the node has no trees for the producer.
   StandingLink get_link(const PublicKey& producer_key, LinkId link_id) const;
+  /// Returns what the node knows of the link for a stream that uses no trees.
+  StandingLink get_link_without_trees(LinkId link_id) const;
 
  private:
   struct Tree {

@@ -36,6 +36,7 @@ StreamPlanner::StreamPlanner(StreamState& state, SendQueue& send_queue, const Tr
 void StreamPlanner::add_link(TimePoint now, StreamLink& link, const StandingLink& standing) {
   update_rtts();
   link.offered = link.peer_status.subscribed = standing.child_stripes;
+  link.relative_uplink = standing.relative_uplink;
   link.peer_status.routed = standing.peer_routed;
   visit_stripes(standing.parent_stripes, [&](std::uint32_t stripe) {
     parents_.set_standing_parent(

@@ -272,7 +272,7 @@ class StreamPropagation final : public Propagation {
       stream->add_link(now, link_id,
                        announcement.uses_standing_trees
                            ? trees_.get_link(header.producer_key, link_id)
-                           : StandingLink{});
+                           : trees_.get_link_without_trees(link_id));
     });
     if (!is_background_stream(header)) trees_.postpone_round(now);
     schedule_cleanup(now);

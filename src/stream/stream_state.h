@@ -22,6 +22,8 @@ struct LinkBatch {
 struct StreamLink {
   LinkId link_id = 0;
   Duration rtt{};
+  /// See StandingLink.
+  double relative_uplink = 1;
   TimePoint last_data_time = kDistantPast;
   /// The peer holds requested symbols and has sent none for kDataTimeout, or it is suspect and has
   /// sent none in this stream.

@@ -60,6 +60,14 @@ TEST_F(DistributorTest, OnlyAShortPathSendsSymbolsBeforeTheSubscription) {
   EXPECT_THROW(plan_flow(0, 1), std::logic_error);
 }
 
+TEST_F(DistributorTest, APeerWithASlowUplinkIsTheRootOfFewStripes) {
+  get_link(0).relative_uplink = 0.25;
+  distributor = create_producer_distributor(state);
+  plan_flow(1, 0);
+  EXPECT_EQ(std::popcount(get_link(0).offered), 1);
+  EXPECT_EQ(std::popcount(get_link(1).offered), 5);
+}
+
 /// Link i is the root of the stripes i and i + 8.
 struct ProducerDistributorTest : DistributorTest {
   ProducerDistributorTest() : DistributorTest(8) {
