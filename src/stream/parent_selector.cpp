@@ -58,7 +58,7 @@ void ParentSelector::handle_tick(TimePoint now) {
       state_.find_stripes_active_since(now - kLatencyMargin - state_.position_interval);
   StripeMask movable = state_.geometry.get_all_stripes() & ~arriving;
   visit_stripes(routed_, [&](std::uint32_t stripe) {
-    if (is_kept_under_overload(now, stripe)) {
+    if (is_kept_under_overload(now, stripe) || is_kept_under_saturation(now, stripe)) {
       movable &= ~(1U << stripe);
     } else {
       check_route(now, stripe);
@@ -101,6 +101,12 @@ bool ParentSelector::is_kept_under_overload(TimePoint now, std::uint32_t stripe)
     response_time = std::max(response_time, route.parent->peer_status_time);
   return now < std::min(response_time, demand_.get_last_progress_time()) +
                    state_.get_status_interval(now) + kDataTimeout;
+}
+
+bool ParentSelector::is_kept_under_saturation(TimePoint now, std::uint32_t stripe) const {
+  // The parent may be sending a preceding stream.
+  return state_.is_downlink_saturated && state_.get_waiting_end_time() != kDistantPast &&
+         now < routes_[stripe].parent->last_load_time + kDataTimeout;
 }
 
 void ParentSelector::check_route(TimePoint now, std::uint32_t stripe) {

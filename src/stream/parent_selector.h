@@ -17,7 +17,8 @@ namespace blockrelay {
 ///   process ran last, and the duplicates of a switch add to the load.
 /// - While its deficit would last several round trips, a node moves even arriving stripes to peers
 ///   that have regenerated them. Rationale: those are not bound to the producer's rate.
-/// - A node whose downlink is saturated keeps each parent that sends. Rationale: the pauses come
+/// - A node whose downlink is saturated keeps each parent that sends, in a backlog
+///   on any stream. Rationale: the pauses come
 ///   from its own queue, and the duplicates of a switch would displace new symbols.
 /// - A node that receives nothing asks its parents to repeat what it lacks.
 class ParentSelector {
@@ -60,6 +61,7 @@ class ParentSelector {
   /// Requests what the node lacks of the stripes.
   void reset_subscriptions(StripeMask stripes);
   bool is_kept_under_overload(TimePoint now, std::uint32_t stripe) const;
+  bool is_kept_under_saturation(TimePoint now, std::uint32_t stripe) const;
   /// Returns how many more of the stripe's requested symbols the peer claims to hold.
   std::uint32_t get_lead(const StreamLink& link, std::uint32_t stripe) const;
   bool has_earned_another_stripe(const StreamLink& link) const;

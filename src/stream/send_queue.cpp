@@ -173,7 +173,11 @@ SendQueue::SentRun SendQueue::poll_run(TimePoint now, FlowClass flow_class,
 
 bool SendQueue::poll_lead_descriptor(Group& group, OutgoingDatagram& datagram) {
   const StreamGeometry& geometry = state_.geometry;
-  const std::uint32_t round_count = state_.uses_regeneration() ? geometry.round_counts.body : 0;
+  // Holders regenerate no further.
+  const std::uint32_t round_count =
+      state_.uses_regeneration()
+          ? divide_rounding_up(state_.max_position_counts.body, kBatchSymbolCount)
+          : 0;
   for (Entry* entry : group.entries) {
     if (get_object(entry->substream) != StreamObject::kBody || entry->positions.end == 0) continue;
     for (; entry->lead_round < round_count; entry->lead_round += get_lead_stride()) {

@@ -98,7 +98,8 @@ Precedence StreamOrder::compute_precedence(TimePoint now, std::size_t index) con
   }
   // A trickle does not occupy the links.
   if (preceding_rate >
-      std::max(own_and_following_rate, kMinRateShare * state.uplink_rate / kSymbolWireBytes))
+      std::max(own_and_following_rate,
+               kMinRateShare * state.geometry.stripe_count / to_seconds(state.position_interval)))
     precedence.turn_time = now;
   return precedence;
 }

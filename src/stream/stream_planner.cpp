@@ -123,7 +123,9 @@ void StreamPlanner::handle_timeout(TimePoint now) {
 
 void StreamPlanner::update_rtts() {
   for (StreamLink& link : state_.links) {
-    link.rtt = transport_.get_link_statistics(link.link_id).min_rtt;
+    const LinkStatistics& statistics = transport_.get_link_statistics(link.link_id);
+    link.rtt = statistics.min_rtt;
+    link.last_load_time = statistics.last_load_time;
   }
   if (!std::ranges::is_sorted(state_.links, {}, &StreamLink::rtt)) {
     state_.links.sort([](const auto& first, const auto& second) { return first.rtt < second.rtt; });

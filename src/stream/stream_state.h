@@ -25,6 +25,8 @@ struct StreamLink {
   /// See StandingLink.
   double relative_uplink = 1;
   TimePoint last_data_time = kDistantPast;
+  /// See LinkStatistics. It covers all streams.
+  TimePoint last_load_time = kDistantPast;
   /// The peer holds requested symbols and has sent none for kDataTimeout, or it is suspect and has
   /// sent none in this stream.
   bool has_timed_out = false;

@@ -109,6 +109,7 @@ std::optional<ReceivedPacket> TransportLink::handle_packet(TimePoint now, TimePo
       received.has_load = false;
     }
   }
+  if (received.has_load) statistics_.last_load_time = now;
   return received;
 }
 

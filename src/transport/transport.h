@@ -48,6 +48,8 @@ struct LinkStatistics {
   /// Recent share of sent packets that were lost.
   double loss_rate = 0;
   TimePoint last_receive_time;
+  /// When a packet last arrived that datagrams or fragments had filled by more than half.
+  TimePoint last_load_time = kDistantPast;
   /// The kernel's timestamp of that packet, which is much earlier after a pause of the process.
   TimePoint last_arrival_time;
   std::uint64_t sent_bytes = 0;

@@ -14,6 +14,14 @@ TEST(Schedule, TheFirstOfFiveCompetitorsIsNearlyAsFastAsASingleBlock) {
   EXPECT_LT(last_ms, 3.5 * times_ms[0]);
 }
 
+TEST(Schedule, FiveCompetitorsOnTheSlowestUplinksArriveWithinThreeSeconds) {
+  EXPECT_LE(std::ranges::max(simulate_block_times(
+                {.network = {.node_count = 100, .uplink_mbps = {50, 50}, .scale = 8},
+                 .workload = {.block_count = 2},
+                 .forks = {{.competitor_count = 5}}})),
+            3'000);
+}
+
 TEST(Schedule, ABurstArrivesInOrderWithoutAFetch) {
   const nlohmann::json report =
       simulate_report({.network = {.node_count = 40, .uplink_mbps = {50, 50}, .scale = 16},

@@ -98,6 +98,21 @@ TEST_F(ParentSelectorTest, ASaturatedDownlinkKeepsASlowParentButNotASilentOne) {
   EXPECT_EQ(get_status(1).subscribed, 1);
 }
 
+TEST_F(ParentSelectorTest, ASaturatedDownlinkKeepsAParentThatSendsAnEarlierStream) {
+  state.is_downlink_saturated = true;
+  state.precedence.turn_time = now + 1ms;
+  offer_stripes(0, 1, 150);
+  offer_stripes(1, 1, 150);
+  for (int step = 0; step < 5; ++step) {
+    get_link(0).last_load_time = now;
+    advance_time(100ms);
+  }
+  EXPECT_EQ(get_status(0).subscribed, 1);
+  EXPECT_EQ(get_link(0).failed_stripes, 0);
+  advance_time(100ms);
+  EXPECT_EQ(get_status(1).subscribed, 1);
+}
+
 TEST_F(ParentSelectorTest, ASilentParentLosesItsStripeAndIsRemembered) {
   offer_stripes(0, 1, 150);
   advance_time(2 * kRtt);
