@@ -67,7 +67,11 @@ std::optional<PublicKey> BlockTracker::find_payer(const Record& record, bool mus
                               key, ProducerBudget::get_assembly_bytes(record.get_header()));
   };
   const PublicKey& producer_key = record.get_header().producer_key;
-  if (!exceeds_growth_limit(record.summary.header) && has_capacity(producer_key)) {
+  // An announced block has passed the GrowthLimit, and would otherwise be neither fetched nor
+  // delayed.
+  const bool is_admitted =
+      record.state == State::kAssembling || !exceeds_growth_limit(record.summary.header);
+  if (is_admitted && has_capacity(producer_key)) {
     return producer_key;
   }
   return record.sponsor && has_capacity(*record.sponsor) ? record.sponsor : std::nullopt;

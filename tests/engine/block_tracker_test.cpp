@@ -181,6 +181,14 @@ TEST_F(TrackerTest, LimitedProducerIsDelayedOnEveryPathUntilTimePasses) {
   EXPECT_EQ(find_state(block), State::kAssembling);
 }
 
+TEST_F(TrackerTest, AdmittedBlockIsFetchedAlthoughItsProducerHasBecomeLimited) {
+  offer_header(block, HeaderSource::kPropagation);
+  exceed_growth_limit(0);
+  offer_held_blocks({block});
+  poll_supply(block, /*is_supplying=*/false);
+  EXPECT_TRUE(assemblies.at(block->block_id).is_fetching);
+}
+
 TEST_F(TrackerTest, SponsorPaysForTheBlocksOfALimitedProducer) {
   exceed_growth_limit(0);
   std::vector<BlockPtr> chain{block};

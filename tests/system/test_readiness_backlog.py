@@ -1,5 +1,6 @@
 """Readiness while the disk rate delays a peer's chain."""
 
+import signal
 import time
 
 import pytest
@@ -84,4 +85,19 @@ def test_delayed_branch_that_finality_excludes_is_no_catch_up(node, start_node):
     block_id = CHAIN_ID
     for index in range(200):
         block_id = node.publish_block([str(index).encode()], block_id)
+    assert_delay_is_no_catch_up(receiver)
+
+
+def test_blocks_announced_before_the_delay_are_no_catch_up(node, start_node):
+    """The pause lets the node admit many announcements at once, whose streams have expired."""
+    receiver = start_node(node, **LOW_LIMITS)
+    tip_id = publish_shared_chain(receiver, node)
+    assert set_head(receiver, tip_id, tip_id).status == 200
+    receiver.process.send_signal(signal.SIGSTOP)
+    try:
+        block_id = CHAIN_ID
+        for index in range(200):
+            block_id = node.publish_block([str(index).encode()], block_id)
+    finally:
+        receiver.process.send_signal(signal.SIGCONT)
     assert_delay_is_no_catch_up(receiver)
