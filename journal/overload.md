@@ -1,0 +1,94 @@
+# Recovery from a backlog under load
+
+## Problem
+
+In 0.5.0, a burst of 12 blocks at 70% load stopped delivery until publishing ended, and a node that was killed for 3 s at such a load often never caught up.
+The median t95 hid both, because newer blocks were held but not delivered. An open-loop load test showed five causes:
+
+1. Each receiver refused a producer's ninth block in progress. All fetched it from the producer alone, behind its newer streams.
+2. The ledger removed nothing meanwhile, so the pool evicted the transactions of exactly that block.
+3. A fetch's priority was fixed at its start, and new blocks preceded old ones.
+4. Each batch of short IDs hashed the whole pool, and retained a snapshot of it.
+5. The storage rate throttled an unpruned chain of 32 MB/s after 104 minutes.
+
+A budget of 2 GiB only moved the first limit. The policy now is that a backlog waits at its source, and that elsewhere the block that delivery waits for comes first.
+
+## Method
+
+Blocks have 32 MB and 150,000 transactions, of which pools lack 5%. Process runs have four nodes behind the link emulator on six cores, with their data on a
+tmpfs. A script is their ledger: it adds each block's transactions 2 to 3 s early, sends its pool again after a restart, and times a block from its scheduled
+publication until the last receiver's `delivered`. Builds ran on the same host, and the six cores were often saturated. `scenarios/overload/` has the same cases
+for the testnet, whose restarted nodes get no pool back. Simulations are modelled, with the producer of median uplink.
+
+## Results
+
+| Case | 0.5.0 | Now | Limit | Target |
+| --- | --- | --- | --- | --- |
+| Burst of 12 at 70% of 50 Mbit/s: worst block | Undelivered at the end, 3 of 3 runs | 5.7, 5.8, 5.8 s | 5 s | 7.5 s |
+| The same: time with blocks over 1.5 s | The whole run | 10.6, 10.6, 11.3 s | 12 s | 18 s |
+| 3 s kill at 89 MB/s, until the lag is under 3 s | 13.3 s; twice not within the run | 4.4, 5.6, **7.1 s** | 0.8 s | 5 s |
+| 3 s pause | Not run again | 1.6, 1.6, 2.2 s | 0.8 s | 5 s |
+| 3 s wipe | Not run again | 6.3, 7.6, 13.8 s | 9.8 s without a pool | 20 s |
+| Twice the sustainable load for 317 s at 50 Mbit/s, one run | | 67 MB/s; at most 1.3 GB per node | 77 MB/s | |
+| Catch-up from one holder at 200 Mbit/s and 250 ms: list bytes over the line | | **88, 89%** | 93% | 90% |
+| Catch-up through a 200 Mbit/s downlink, a block per second: received bytes; peers' t95 | | 94%; 1.1 times | | 90%; 1.1 |
+| The same from three peers, whose uplinks are the limit: their use; their t95 | | 97%; **1.2 times** | | 90%; 1.1 |
+| Simulated burst of 16 on 100 nodes, worst block | 9.4 s | 3.9, **4.0, 4.1 s** | 2.6 to 2.9 s | 3.9 s |
+| Simulated burst of 100 on 48 nodes | | **26.2 s** | 16 s | 24 s |
+| Simulated sustained rate; the rate at twice that load | 128 MB/s; a third | **128**; 136 MB/s | 192 MB/s | 160; 90% |
+| Simulated burst of four 256 MB blocks, then one every 2 s, 12 nodes: worst block | | 6.0 s | About 5 s | 1.5 times |
+
+With a saturated host, the ledger's own pool updates came up to 3 s late. A pause then took 14 s, and a kill up to 21 s before the last change below.
+The run at twice the load kept the ledger's pool within 12 blocks. No eviction order helps if that pool outgrows `max_pool_bytes`.
+
+## Changes
+
+Each row was measured on top of the previous ones, in one run unless it has several values.
+
+| Change | Effect |
+| --- | --- |
+| The publish window | Simulated burst of 16, until the last block: 10.1 to 3.8 s. Burst of 12 on processes: 7.3 s. Kill: 8.2 s. |
+| Fetch order, batched and repeated matches, reservations | Kill: 5.7 s. These three were not timed separately. A block with a pool of 540,000 entries now takes at most two scans. |
+| A read-ahead of 32 small chunks instead of 4 | Kill: 3.8 s, on a less busy host. The fetch rose from 6 to 10 MB/s. |
+| A sample decides whether an old block is matched; one download window | Catch-up from three peers: 35.0 to 36.0 MB/s, without the dips to 27 |
+| Eviction of held blocks' transactions | In that catch-up, the pool stayed at 0.88 GB instead of overflowing, and memory fell from 1.65 to 1.16 GB. |
+| Streams in the order of their heights ([schedule](../docs/protocol-stream.md)) | Burst of 12: 7.2, 7.2 and 7.7 s to 5.8 s. The third run had not recovered. |
+| Fetches of announced blocks use the download window | Kill on a saturated host: 20.9 s to 4.1 and 20.0 s, so it was not the only cause. |
+| 300 ms more before a root is replaced during a backlog | Simulated, 50 blocks at 0.2 s: 17.9 to 13.5 s. Burst of 100: 35.7 to 26.2 s. A margin of 100 s gave the same. |
+| Short IDs for the pool of a node that lags by 5 s | Kill on a saturated host: 20.6 s and no recovery to 6.0 and 4.3 s; 13 fetched blocks instead of 36. It costs about 2% of the bytes at that rate, by calculation. |
+
+### The window's size
+
+| Blocks in the window | 3 | 4 | 6 | 8 |
+| --- | --- | --- | --- | --- |
+| Burst of 16 on 100 nodes, until the last block, s | 4.23 | 3.93 | 3.85 | 3.79 |
+| Duplicate bytes, MB | 40 | 52 | 95 | 150 |
+
+Six leaves a quarter of the receivers' budget for distant nodes. Peers' tips release a block, because the stream's own statuses would miss a slow disk and the fetch.
+Delaying only the previous call's response would not pace a ledger that follows events.
+
+### The storage rate
+
+A higher rate would let a faulty producer fill the disk sooner, and an exemption for finalized blocks would not serve a ledger without finality. The burst now ends only
+at nine tenths of the free space. On a 2 TB disk, a producer that sends 25 MB/s needs about 75 hours to fill it instead of 56, but the node warns after 20 hours instead of 2.4.
+
+### A home line
+
+A new node downloaded from eight holders through 38 Mbit/s with a queue of 1 s. The median RTT was 780 ms. The fetch window followed the link's recent minimum RTT, which came
+to include that queue. With the lowest RTT of the whole transfer it is 330 to 480 ms, and 160 to 220 ms with three holders; the goal is 250. A periodic pause that drains the
+queue ([experiments/fetch_drain](../experiments/fetch_drain)) gave 425 ms. Each holder sent 27 MB and served 14, without loss, so the rest is probably repeated uplink probes.
+
+## Wrong guesses and regressions
+
+- The producer's extra roots for an idle uplink were not what slowed sustained load. Disabling them changed nothing.
+- A fetch at first took the reservations of announced blocks. After a restart the backlog had them all, and new streams expired while they waited.
+- Declining later blocks' streams in every catch-up without a pool hid those blocks from the node's peers for seconds. It now applies only after a start, and keeps the header.
+- A block without a holder stalled while it waited behind its parent, and the node answered 404 for it.
+- An announced block that waited for the download window was refused there by the storage rate, and kept the node catching up.
+
+## What stands in the way
+
+- **Sustained rate.** The producer's uplink is full at 0.24 s per block, where 0.175 s carries the needed bytes, and receivers get 7% duplicates. Single blocks
+  trade surplus symbols for round trips, and a backlog pays for that surplus.
+- **Recovery from a kill.** Peers cache two blocks, so they read each older one twice and hash it once. Their work budget allows 1.5 such blocks per second and holder.
+- **A late pool.** Only a fetch matches again. If most pools are late, the stream carries the whole block.
