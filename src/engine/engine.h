@@ -152,7 +152,7 @@ class Engine {
   virtual void handle_link_down(TimePoint now, LinkId link_id) = 0;
   virtual void handle_address_change(LinkId link_id, const IpAddress& ip_address,
                                      std::uint16_t port) = 0;
-  virtual void handle_probe() = 0;
+  virtual void handle_probe(const IpAddress& ip_address, std::uint16_t port) = 0;
   /// Transport::handle_packets has thrown an InputError. Bans the peer and closes the link.
   virtual void handle_faulty_packet(TimePoint now, LinkId link_id, std::string_view reason) = 0;
   virtual void handle_timeout(TimePoint now) = 0;

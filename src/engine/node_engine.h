@@ -37,7 +37,9 @@ class NodeEngine final : public Engine, TransportListener {
                              std::uint16_t port) override {
     links_.change_address(link_id, ip_address, port);
   }
-  void handle_probe() override { peer_manager_->handle_probe(); }
+  void handle_probe(const IpAddress& ip_address, std::uint16_t port) override {
+    peer_manager_->handle_probe(ip_address, port);
+  }
   void handle_faulty_packet(TimePoint now, LinkId link_id, std::string_view reason) override;
   void handle_timeout(TimePoint now) override;
   TimePoint get_next_deadline() const override;

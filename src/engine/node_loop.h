@@ -46,7 +46,9 @@ class NodeLoop : protected LinkListener {
                              std::uint16_t port) final {
     engine_->handle_address_change(link_id, ip_address, port);
   }
-  void handle_probe() final { engine_->handle_probe(); }
+  void handle_probe(const IpAddress& ip_address, std::uint16_t port) final {
+    engine_->handle_probe(ip_address, port);
+  }
   void handle_packets(TimePoint arrival_time, LinkId link_id,
                       std::span<const ByteSpan> packets) final;
   /// Returns true if there was any packet.

@@ -70,7 +70,8 @@ void DtlsEndpoint::handle_datagrams(TimePoint now, TimePoint arrival_time, const
   if (next_deadline_ < now) handle_timeout(now);
   packets_.clear();  // The listener may have thrown.
   for (const MutableByteSpan datagram : datagrams) {
-    if (datagram.size() == 1 && datagram.front() == kProbeByte) listener_.handle_probe();
+    if (datagram.size() == 1 && datagram.front() == kProbeByte)
+      listener_.handle_probe(path.remote_address.ip_address, path.remote_address.port);
     if (is_unknown_session_alert(datagram)) {
       handle_unknown_session_alert(now, path.remote_address, get_record_suffix(datagram));
       continue;

@@ -52,8 +52,8 @@ class LinkListener {
   virtual void handle_link_down(LinkId link_id) = 0;
   /// The peer has proved that it now receives the link's packets at this address.
   virtual void handle_address_change(LinkId, const IpAddress&, std::uint16_t /*port*/) {}
-  /// Not authenticated.
-  virtual void handle_probe() {}
+  /// Takes the source of a probe, which is not authenticated.
+  virtual void handle_probe(const IpAddress&, std::uint16_t /*port*/) {}
   virtual void handle_packets(TimePoint arrival_time, LinkId link_id,
                               std::span<const ByteSpan> packets) = 0;
 };

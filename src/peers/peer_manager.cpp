@@ -90,10 +90,10 @@ class DefaultPeerManager final : public PeerManager {
              !bans_.is_banned(now, node_id);
     };
     discovery_ = std::make_unique<Discovery>(config_, dial_filter, peers_, book_, slots_, ranker_,
-                                             transport, connector);
-    tester_ = std::make_unique<ReachabilityTester>(config_, peers_, walks_, transport, connector);
+                                             transport, connector_);
+    tester_ = std::make_unique<ReachabilityTester>(config_, peers_, walks_, transport, connector_);
     introducer_ = std::make_unique<Introducer>(config_, dial_filter, peers_, slots_, *discovery_,
-                                               *tester_, walks_, connector);
+                                               *tester_, walks_, connector_);
   }
 
   Admission handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& info) override {
@@ -129,6 +129,7 @@ class DefaultPeerManager final : public PeerManager {
     if (discovery_) discovery_->handle_link_down(now, peers_.get_peer(link_id));
     last_removed_peer_ = peers_.get_peer(link_id);
     last_removal_time_ = now;
+    connector_.add_contact(last_removed_peer_->address);
     if (introducer_ && last_removed_peer_->has_occupied_slot) introducer_->handle_peer_change(now);
     peers_.remove_peer(link_id);
     configured_peers_.set_connected(node_id, false);
@@ -152,8 +153,8 @@ class DefaultPeerManager final : public PeerManager {
     address = {address.node_id, ip_address, port};
   }
 
-  void handle_probe() override {
-    if (tester_) tester_->handle_probe();
+  void handle_probe(const IpAddress& ip_address, std::uint16_t port) override {
+    if (tester_) tester_->handle_probe(ip_address, port);
   }
 
   Reachability get_reachability() const override {
@@ -201,6 +202,7 @@ class DefaultPeerManager final : public PeerManager {
       config_.low_latency_slot_count -= config_.producer_slot_count;
       config_.max_peer_count -= config_.producer_slot_count;
     }
+    connector_.advance_time(now);
     configured_peers_.dial_due_peers(now, connector_);
     seeds_.dial_due_seed(now, connector_);
     if (discovery_) discovery_->handle_timeout(now);
@@ -531,7 +533,7 @@ class DefaultPeerManager final : public PeerManager {
 
   PeerManagerConfig config_;
   Transport& transport_;
-  Connector& connector_;
+  ContactLog connector_;
   ManagedPeerTable peers_;
   std::optional<ManagedPeer> last_removed_peer_;
   TimePoint last_removal_time_ = kDistantPast;

@@ -67,7 +67,7 @@ class PeerManager {
   virtual void handle_link_down(TimePoint now, LinkId link_id) = 0;
   /// The link keeps the network group of its handshake.
   virtual void handle_address_change(LinkId, const IpAddress&, std::uint16_t /*port*/) {}
-  virtual void handle_probe() {}
+  virtual void handle_probe(const IpAddress&, std::uint16_t /*port*/) {}
   virtual Reachability get_reachability() const { return Reachability::kUnknown; }
   /// Takes a whole message of MessageGroup::kPeers. Throws InputError if it is malformed.
   virtual void handle_message(TimePoint now, LinkId link_id, ByteSpan message) = 0;

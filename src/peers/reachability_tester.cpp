@@ -25,7 +25,7 @@ constexpr std::size_t kMaxPortObservationCount = 5;
 
 ReachabilityTester::ReachabilityTester(const PeerManagerConfig& config, ManagedPeerTable& peers,
                                        WalkRouter& walks, Transport& transport,
-                                       Connector& connector)
+                                       ContactLog& connector)
     : peers_(peers),
       walks_(walks),
       transport_(transport),
@@ -73,8 +73,12 @@ void ReachabilityTester::handle_reply(TimePoint now, const ManagedPeer& sender,
   reply_count_ += walks_.handle_reply(now, sender, message).has_value();
 }
 
-void ReachabilityTester::handle_probe() {
+void ReachabilityTester::handle_probe(const IpAddress& ip_address, std::uint16_t port) {
   if (!is_testing_) return;
+  if (connector_.contains_contact(ip_address, port)) {
+    ++void_probe_count_;
+    return;
+  }
   has_received_probe_ = true;
   is_reachable_ = true;
 }
@@ -89,7 +93,7 @@ void ReachabilityTester::handle_timeout(TimePoint now) {
   }
   is_testing_ = true;
   has_received_probe_ = false;
-  reply_count_ = 0;
+  reply_count_ = void_probe_count_ = 0;
   deadline_ = now + kTestDuration;
   for (std::size_t count = 0; count < kWalkCountPerTest; ++count)
     walks_.start_walk(now, PeerMessage::Type::kProbe);
@@ -97,7 +101,7 @@ void ReachabilityTester::handle_timeout(TimePoint now) {
 
 void ReachabilityTester::finish_test(TimePoint now) {
   is_testing_ = false;
-  if (has_received_probe_ || reply_count_ >= kMinProbeReplyCount) {
+  if (has_received_probe_ || reply_count_ >= kMinProbeReplyCount + void_probe_count_) {
     test_interval_ = std::max(test_interval_, kMinConclusiveTestInterval);
     if (std::exchange(is_reachable_, has_received_probe_) != has_received_probe_) {
       for (const auto& [link_id, peer] : peers_) send_verdict(peer);

@@ -1,6 +1,7 @@
 // Finds out whether other nodes can dial this one.
 #pragma once
 
+#include "peers/contact_log.h"
 #include "peers/walk_router.h"
 
 namespace blockrelay {
@@ -13,7 +14,7 @@ class ReachabilityTester {
  public:
   /// The references must outlive this object.
   ReachabilityTester(const PeerManagerConfig& config, ManagedPeerTable& peers, WalkRouter& walks,
-                     Transport& transport, Connector& connector);
+                     Transport& transport, ContactLog& connector);
 
   /// observer, which this node has dialled, reports that the dial came from local_address.
   void add_observation(const AddressRecord& observer, const AddressRecord& local_address);
@@ -23,7 +24,8 @@ class ReachabilityTester {
   void handle_link_up(TimePoint now, const ManagedPeer& peer);
   void handle_walk(TimePoint now, ManagedPeer& sender, const PeerMessage& message);
   void handle_reply(TimePoint now, const ManagedPeer& sender, const PeerMessage& message);
-  void handle_probe();
+  /// A probe from a recent contact shows nothing, since any NAT would admit it.
+  void handle_probe(const IpAddress& ip_address, std::uint16_t port);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return deadline_; }
 
@@ -34,7 +36,7 @@ class ReachabilityTester {
   ManagedPeerTable& peers_;
   WalkRouter& walks_;
   Transport& transport_;
-  Connector& connector_;
+  ContactLog& connector_;
   /// An operator's advertised address is not tested.
   const bool is_enabled_;
   /// Each is a group and the address that it has reported. The oldest is first.
@@ -43,7 +45,7 @@ class ReachabilityTester {
   std::optional<bool> is_reachable_;
   bool is_testing_ = false;
   bool has_received_probe_ = false;
-  std::size_t reply_count_ = 0;
+  std::size_t reply_count_ = 0, void_probe_count_ = 0;
   Duration test_interval_;
   TokenBucket probe_budget_;
   TimePoint deadline_ = kNoDeadline;

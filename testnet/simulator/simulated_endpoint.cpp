@@ -79,7 +79,10 @@ void SimulatedEndpoint::handle_delivery(const Delivery& delivery) {
   const std::optional<LinkId> link_id = find_link(record.session_id);
   const NodePort source{delivery.source, record.source_port};
   if (record.type == RecordType::kHolePunch) return;
-  if (record.type == RecordType::kProbe) return listener_.handle_probe();
+  if (record.type == RecordType::kProbe) {
+    const AddressRecord address = network_.get_address(source);
+    return listener_.handle_probe(address.ip_address, address.port);
+  }
   if (link_id && !validate_path(sessions_[get_link_index(*link_id)], source, record.type)) return;
   if (!link_id) {
     handle_flight({source, record.session_id}, record.type);

@@ -107,8 +107,7 @@ TEST(Reachability, NearlyEveryNodeFindsItsKindOfNat) {
           (kind == testnet::NatKind::kCone ? Reachability::kNat : Reachability::kSymmetricNat);
     }
   }
-  // A probe passes a NAT whose node has recently sent to the prober.
-  EXPECT_LE(error_count, 20);
+  EXPECT_LE(error_count, 3);
 }
 
 TEST(Introductions, ANewcomerBehindANatSoonHasEightPeers) {

@@ -191,7 +191,8 @@ void DiscoveryMesh::send_byte(std::uint32_t index, const AddressRecord& address,
   schedule_event(get_time() + get_one_way_delay(index, target.node), [=, this] {
     if (nats_.admit_packet(get_time(), {index, *port}, target) && is_probe &&
         can_communicate(index, target.node)) {
-      nodes_[target.node].manager->handle_probe();
+      const AddressRecord source = get_address(index);
+      nodes_[target.node].manager->handle_probe(source.ip_address, source.port + *port);
     }
   });
 }

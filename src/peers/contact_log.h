@@ -1,0 +1,51 @@
+// Remembers the addresses for which the node's NAT may have a mapping.
+#pragma once
+
+#include <set>
+#include <utility>
+
+#include "peers/connector.h"
+
+namespace blockrelay {
+
+/// Passes every call on, and records its destination.
+class ContactLog final : public Connector {
+ public:
+  explicit ContactLog(Connector& connector) : connector_(connector) {}
+
+  /// Call regularly. An address is remembered for 2 to 4 minutes, which most NATs do not exceed.
+  void advance_time(TimePoint now) {
+    if (now < rotation_time_) return;
+    rotation_time_ = now + 2min;
+    previous_contacts_ = std::exchange(contacts_, {});
+  }
+  void add_contact(const AddressRecord& address) {
+    contacts_.emplace(address.ip_address, address.port);
+  }
+  bool contains_contact(const IpAddress& ip_address, std::uint16_t port) const {
+    return contacts_.contains({ip_address, port}) ||
+           previous_contacts_.contains({ip_address, port});
+  }
+
+  void dial_peer(const PeerAddress& address) override {
+    if (const auto ip_address = parse_ip_address(address.host))
+      add_contact({{}, *ip_address, address.port});
+    connector_.dial_peer(address);
+  }
+  void punch_hole(const AddressRecord& address, int ttl) override {
+    add_contact(address);
+    connector_.punch_hole(address, ttl);
+  }
+  void send_probe(const AddressRecord& address) override {
+    add_contact(address);
+    connector_.send_probe(address);
+  }
+  void close_link(LinkId link_id) override { connector_.close_link(link_id); }
+
+ private:
+  Connector& connector_;
+  std::set<std::pair<IpAddress, std::uint16_t>> contacts_, previous_contacts_;
+  TimePoint rotation_time_ = kDistantPast;
+};
+
+}  // namespace blockrelay
