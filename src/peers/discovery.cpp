@@ -122,7 +122,8 @@ void Discovery::handle_link_down(TimePoint now, const ManagedPeer& peer) {
   if (peer.has_occupied_slot || peer.redial_role) schedule_update(now);
   if (peer.redial_role) {
     std::erase_if(dials_, [&](const Dial& dial) { return dial.address == peer.address; });
-    dials_.push_back({peer.address, *peer.redial_role});
+    dials_.push_back(
+        {.address = peer.address, .role = *peer.redial_role, .is_granted = !peer.is_trial});
   }
   if (now - peer.connect_time < kMinLastingLinkAge) last_link_time_ = now;
   if (!peer.is_outbound || !peer.is_accepted() || peer.was_introduced) return;
@@ -174,9 +175,19 @@ std::size_t Discovery::get_min_random_count() const {
 }
 
 std::size_t Discovery::count_links_and_dials(PeerRole role) const {
-  return peers_.count_peers(role) +
+  return peers_.count_peers(role) - (role == PeerRole::kRandom ? count_borrowed_slots() : 0) +
          std::count_if(dials_.begin(), dials_.end(),
                        [&](const Dial& dial) { return dial.role == role && is_slot_dial(dial); });
+}
+
+std::size_t Discovery::count_borrowed_slots() const {
+  return std::ranges::count_if(peers_,
+                               [](const auto& entry) {
+                                 return entry.second.role == PeerRole::kRandom &&
+                                        entry.second.is_slot_borrowed;
+                               }) +
+         std::ranges::count_if(
+             dials_, [&](const Dial& dial) { return dial.is_granted && is_slot_dial(dial); });
 }
 
 bool Discovery::start_dial(TimePoint now, PeerRole role, Urgency urgency) {
@@ -236,6 +247,7 @@ std::optional<AddressRecord> Discovery::choose_ranked_address(TimePoint now,
 void Discovery::fill_slots(TimePoint now) {
   const std::size_t excess_suspect_count =
       std::max<std::ptrdiff_t>(0, -slots_.count_free_suspect_slots(now));
+  const std::size_t min_link_count = config_.min_peer_count + count_borrowed_slots();
   for (std::size_t link_count = peers_.count_accepted_peers() + count_slot_dials();
        link_count < config_.max_peer_count; ++link_count) {
     PeerRole role = PeerRole::kRandom;
@@ -243,9 +255,9 @@ void Discovery::fill_slots(TimePoint now) {
     if (count_links_and_dials(PeerRole::kRandom) >= get_min_random_count()) {
       if (count_links_and_dials(PeerRole::kLowLatency) < config_.low_latency_slot_count) {
         role = PeerRole::kLowLatency;
-      } else if (link_count >= config_.min_peer_count + excess_suspect_count) {
+      } else if (link_count >= min_link_count + excess_suspect_count) {
         return;
-      } else if (link_count >= config_.min_peer_count) {
+      } else if (link_count >= min_link_count) {
         urgency = Urgency::kOptional;
       }
     }

@@ -63,6 +63,7 @@ class Discovery {
     TimePoint next_attempt_time = kDistantPast;
     unsigned attempt_count = 0;
     bool is_trial = false;
+    bool is_granted = false;
   };
 
   struct LostPeer {
@@ -73,7 +74,10 @@ class Discovery {
   std::size_t get_min_random_count() const;
   bool has_few_peers() const;
   bool is_slot_dial(const Dial& dial) const;
+  /// Excludes the reserve slots of other nodes. Rationale: this node will leave them, and by then a
+  /// party may have filled the slots that its dials would have taken.
   std::size_t count_links_and_dials(PeerRole role) const;
+  std::size_t count_borrowed_slots() const;
   enum class Urgency : std::uint8_t { kOptional, kRequired };
   /// Only a required dial without an alternative exceeds the limit of suspects.
   bool start_dial(TimePoint now, PeerRole role, Urgency urgency);
