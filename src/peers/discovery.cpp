@@ -393,11 +393,17 @@ void Discovery::request_addresses_from_random_peer(TimePoint now) {
 }
 
 /// An outbound link that the node cannot spare moves to an inbound slot, which frees its own.
+/// An introduced peer goes first, because a node behind a NAT gets no other while most are suspect.
 void Discovery::close_failed_links(TimePoint now) {
   for (auto& [link_id, peer] : peers_) {
     if (!peer.is_replaceable() || !peer.audit.has_failed(now)) continue;
-    if (peer.has_inbound_role() ? now - peer.audit.start_time >= kMaxAuditDuration
-                                : peers_.count_accepted_peers() > config_.min_peer_count) {
+    const bool is_replaceable_by_request =
+        peer.was_introduced && peers_.count_accepted_peers() >= config_.min_peer_count &&
+        (peer.is_outbound || slots_.count_free_suspect_slots(now) < 0);
+    if (is_replaceable_by_request) {
+      close_peer(now, peer, "the peer supplies no block data");
+    } else if (peer.has_inbound_role() ? now - peer.audit.start_time >= kMaxAuditDuration
+                                       : peers_.count_accepted_peers() > config_.min_peer_count) {
       close_peer(now, peer, "the peer supplies no block data");
     } else if (!peer.has_inbound_role()) {
       peer.role = PeerRole::kInbound;

@@ -13,6 +13,7 @@ constexpr Duration kReachableNodeRequestDelay = 4s;
 /// The interval grows by half with each round, until the node gains or loses a peer.
 constexpr Duration kMinRequestInterval = 1s;
 constexpr Duration kMaxRequestInterval = 1min;
+constexpr Duration kSuspectCheckInterval = 3s;
 constexpr std::size_t kMaxRequestCountPerRound = 6;
 /// A node makes one offer per second after a burst of 4, whichever peers ask.
 constexpr Duration kOfferCost = 1s;
@@ -90,8 +91,12 @@ void Introducer::handle_timeout(TimePoint now) {
 
 void Introducer::request_introductions(TimePoint now) {
   const std::size_t peer_count = peers_.count_accepted_peers();
-  if (peer_count == 0 || peer_count >= config_.min_peer_count) {
-    request_time_ = shortage_start_time_ = kNoDeadline;
+  // Discovery closes a suspect once another peer has replaced it.
+  const std::size_t required_count =
+      config_.min_peer_count + (slots_.count_free_suspect_slots(now) < 0 ? 2 : 0);
+  if (peer_count == 0 || peer_count >= required_count) {
+    request_time_ = peer_count == 0 ? kNoDeadline : now + kSuspectCheckInterval;
+    shortage_start_time_ = kNoDeadline;
     return;
   }
   shortage_start_time_ = std::min(shortage_start_time_, now);
@@ -104,8 +109,7 @@ void Introducer::request_introductions(TimePoint now) {
   request_interval_ = std::min(request_interval_ * 3 / 2, kMaxRequestInterval);
   if (reachability == Reachability::kSymmetricNat) return;
   const std::size_t expected_count = peer_count + punches_.size();
-  const std::size_t end_count =
-      std::min(config_.min_peer_count, expected_count + kMaxRequestCountPerRound);
+  const std::size_t end_count = std::min(required_count, expected_count + kMaxRequestCountPerRound);
   for (std::size_t count = expected_count; count < end_count; ++count)
     walks_.start_walk(now, PeerMessage::Type::kIntroduction);
 }

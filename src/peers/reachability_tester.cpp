@@ -76,7 +76,7 @@ void ReachabilityTester::handle_reply(TimePoint now, const ManagedPeer& sender,
 void ReachabilityTester::handle_probe(const IpAddress& ip_address, std::uint16_t port) {
   if (!is_testing_) return;
   if (connector_.contains_contact(ip_address, port)) {
-    ++void_probe_count_;
+    has_received_void_probe_ = true;
     return;
   }
   has_received_probe_ = true;
@@ -92,8 +92,8 @@ void ReachabilityTester::handle_timeout(TimePoint now) {
     return;
   }
   is_testing_ = true;
-  has_received_probe_ = false;
-  reply_count_ = void_probe_count_ = 0;
+  has_received_probe_ = has_received_void_probe_ = false;
+  reply_count_ = 0;
   deadline_ = now + kTestDuration;
   for (std::size_t count = 0; count < kWalkCountPerTest; ++count)
     walks_.start_walk(now, PeerMessage::Type::kProbe);
@@ -101,7 +101,7 @@ void ReachabilityTester::handle_timeout(TimePoint now) {
 
 void ReachabilityTester::finish_test(TimePoint now) {
   is_testing_ = false;
-  if (has_received_probe_ || reply_count_ >= kMinProbeReplyCount + void_probe_count_) {
+  if (has_received_probe_ || (reply_count_ >= kMinProbeReplyCount && !has_received_void_probe_)) {
     test_interval_ = std::max(test_interval_, kMinConclusiveTestInterval);
     if (std::exchange(is_reachable_, has_received_probe_) != has_received_probe_) {
       for (const auto& [link_id, peer] : peers_) send_verdict(peer);

@@ -44,8 +44,8 @@ class ReachabilityTester {
   bool has_varying_port_ = false;
   std::optional<bool> is_reachable_;
   bool is_testing_ = false;
-  bool has_received_probe_ = false;
-  std::size_t reply_count_ = 0, void_probe_count_ = 0;
+  bool has_received_probe_ = false, has_received_void_probe_ = false;
+  std::size_t reply_count_ = 0;
   Duration test_interval_;
   TokenBucket probe_budget_;
   TimePoint deadline_ = kNoDeadline;

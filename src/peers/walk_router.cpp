@@ -78,8 +78,10 @@ bool WalkRouter::forward_walk(TimePoint now, const PeerMessage& message,
                               const std::function<bool(const ManagedPeer&)>& filter) {
   std::vector<LinkId> link_ids;
   for (const auto& [link_id, peer] : peers_) {
+    const bool is_unproven =
+        peer.audit.is_running() && (!peer.audit.has_ever_passed || peer.audit.has_failed(now));
     // A peer without an advertisement has no discovery.
-    if (peer.is_accepted() && peer.has_advertised &&
+    if (peer.is_accepted() && peer.has_advertised && !is_unproven &&
         is_message_supported(message.type, peer.wire_version) && filter(peer)) {
       link_ids.push_back(link_id);
     }
