@@ -211,6 +211,7 @@ void NodeEngine::run_update(TimePoint now) {
   progress.are_peers_connected = !readiness_.is_catching_up() || links_.are_peers_connected(now);
   if (readiness_.is_catching_up()) add_peer_progress(progress);
   readiness_.update_state(now, progress);
+  if (!readiness_.is_catching_up()) peer_manager_->end_start();
   // The first peer to connect may be stale, so the other peers get kCatchUpTimeout to follow.
   const auto is_old_link = [&](const auto& entry) {
     return now - entry.second.connect_time >= ReadinessTracker::kCatchUpTimeout;

@@ -152,7 +152,7 @@ void Discovery::remove_lost_peer(const NodeId& node_id) {
 void Discovery::handle_timeout(TimePoint now) {
   if (now < deadline_) return;
   if (deadline_ == kDistantPast && !book_.is_empty()) settle_time_ = now + kRestartSettleDuration;
-  const bool is_settled = settle_time_ <= now;
+  const bool is_settled = settle_time_ <= now && !slots_.is_starting(now);
   deadline_ = now + kUpdateInterval;
   if (!slots_.is_block_in_transit(now)) {
     close_failed_links(now);
@@ -164,7 +164,7 @@ void Discovery::handle_timeout(TimePoint now) {
   fill_slots(now);
   check_group_shortage(now);
   if (is_settled) start_optional_dial(now);
-  if (is_settled) start_sampling_dial(now);
+  if (settle_time_ <= now) start_sampling_dial(now);
   start_confirming_dial(now);
   advance_dials(now);
   dial_lost_peers(now);

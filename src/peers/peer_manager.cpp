@@ -203,6 +203,7 @@ class DefaultPeerManager final : public PeerManager {
       config_.max_peer_count -= config_.producer_slot_count;
     }
     connector_.advance_time(now);
+    slots_.begin_start(now);
     configured_peers_.dial_due_peers(now, connector_);
     seeds_.dial_due_seed(now, connector_);
     if (discovery_) discovery_->handle_timeout(now);
@@ -222,6 +223,7 @@ class DefaultPeerManager final : public PeerManager {
                      introducer_ ? introducer_->get_next_deadline() : kNoDeadline});
   }
 
+  void end_start() override { slots_.end_start(); }
   void record_block_start(TimePoint now) override { slots_.record_block_start(now); }
 
   void record_verified_block(TimePoint now, const BlockPtr& block) override {
@@ -470,7 +472,8 @@ class DefaultPeerManager final : public PeerManager {
 
   void handle_address_list(TimePoint now, ManagedPeer& peer, const PeerMessage& message) {
     if (std::exchange(peer.is_address_request_pending, false)) {
-      const bool has_other_nodes = add_reported_addresses(peer, message.records);
+      const bool has_other_nodes = add_reported_addresses(
+          peer, message.records, /*is_new_link=*/now - peer.connect_time < kExchangeTimeout);
       if (peer.is_trial)
         discovery_->finish_trial(now, peer, message.type == PeerMessage::Type::kRefusal);
       if (peer.is_seed) seeds_.record_answer(now);
@@ -516,13 +519,14 @@ class DefaultPeerManager final : public PeerManager {
   }
 
   /// Returns true if any record is a permitted address of another node.
-  bool add_reported_addresses(const ManagedPeer& source, std::span<const AddressRecord> records) {
+  bool add_reported_addresses(const ManagedPeer& source, std::span<const AddressRecord> records,
+                              bool is_new_link) {
     bool has_other_nodes = false;
     for (const AddressRecord& record : records) {
       if (record.node_id == config_.local_node_id) {
         if (!source.is_outbound && source.role != PeerRole::kConfigured) continue;
         ranker_.add_observation(source.address, record.ip_address);
-        tester_->add_observation(source.address, record);
+        if (is_new_link) tester_->add_observation(source.address, record);
       } else if (is_address_permitted(record, source.address.ip_address)) {
         book_.add_address(record, Origin::kReported, source.group);
         has_other_nodes = true;

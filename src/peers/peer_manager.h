@@ -35,6 +35,8 @@ struct PeerManagerConfig {
   /// Further such links, beyond max_peer_count, of a recent producer in a large network.
   std::size_t producer_slot_count = 6;
   std::uint64_t random_seed = 0;
+  /// See PeerManager::end_start.
+  bool waits_for_start = false;
 };
 
 /// kNat includes a firewall. Behind kSymmetricNat, a node can connect only to public nodes.
@@ -75,6 +77,9 @@ class PeerManager {
   [[nodiscard]] virtual std::optional<DisconnectRequest> poll_disconnect() = 0;
   virtual TimePoint get_next_deadline() const = 0;
 
+  /// Call once the node has caught up. Until then, at most for 90 s, a node with waits_for_start
+  /// closes no link by choice. Rationale: each closed link prolongs the start at both ends.
+  virtual void end_start() {}
   /// Call when this node starts to assemble a block, so that links stay open during its transfer.
   virtual void record_block_start(TimePoint now) = 0;
   /// Call for each received or local block. Every peer must then supply data of a recent block, or

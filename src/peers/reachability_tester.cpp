@@ -12,7 +12,8 @@ constexpr std::size_t kMinProbeReplyCount = 2;
 /// Lets the first peer's advertisement arrive.
 constexpr Duration kFirstTestDelay = 400ms;
 constexpr Duration kTestDuration = 1'500ms;
-/// The interval doubles with each test. A test that gets no replies is repeated soon at first.
+/// The interval grows by half with each test. A test that gets no replies is repeated soon at
+/// first.
 constexpr Duration kMinTestInterval = 1s;
 constexpr Duration kMinConclusiveTestInterval = 30s;
 constexpr Duration kMaxTestInterval = 15min;
@@ -40,10 +41,12 @@ void ReachabilityTester::add_observation(const AddressRecord& observer,
   std::erase_if(observations_, [&](const auto& entry) { return entry.first == group; });
   if (observations_.size() == kMaxPortObservationCount) observations_.erase(observations_.begin());
   observations_.emplace_back(group, local_address);
-  has_varying_port_ = std::ranges::none_of(observations_, [&](const auto& entry) {
+  walks_.set_external_port(local_address.port);
+  const auto is_unique = [&](const auto& entry) {
     const auto is_equal = [&](const auto& other) { return other.second == entry.second; };
-    return 2 * std::ranges::count_if(observations_, is_equal) > std::ssize(observations_);
-  });
+    return std::ranges::count_if(observations_, is_equal) == 1;
+  };
+  has_varying_port_ = observations_.size() > 1 && std::ranges::all_of(observations_, is_unique);
 }
 
 Reachability ReachabilityTester::get_reachability() const {
@@ -108,7 +111,7 @@ void ReachabilityTester::finish_test(TimePoint now) {
     }
   }
   deadline_ = now + test_interval_;
-  test_interval_ = std::min(2 * test_interval_, kMaxTestInterval);
+  test_interval_ = std::min(test_interval_ * 3 / 2, kMaxTestInterval);
 }
 
 void ReachabilityTester::send_verdict(const ManagedPeer& peer) {

@@ -16,6 +16,8 @@ constexpr Duration kFirstAuditTimeout = 5s;
 /// correct nodes of a penalized subnet are suspect.
 constexpr Duration kPenaltyDuration = 1h;
 constexpr std::size_t kMaxPenaltyCount = 1'024;
+/// Exceeds the timeout of a start, but not a long catch-up.
+constexpr Duration kMaxStartDuration = 90s;
 /// Peers may still depend on a node for this long after it has verified a block.
 constexpr Duration kForwardingDuration = 2s;
 /// Neither a withheld block nor a sequence of blocks postpones evictions for longer.
@@ -75,7 +77,8 @@ ManagedPeer* SlotPolicy::find_evictable_peer(TimePoint now, const AddressRecord&
            (has_preferred_slots && is_sole_peer_of_ip_version(address));
   };
   const std::size_t group_count = count_group_peers(group);
-  const bool is_newcomer_preferred = group_count == 0 && is_preferred(newcomer);
+  const bool is_newcomer_preferred =
+      group_count == 0 && is_preferred(newcomer) && !is_starting(now);
   return find_worst_peer(now, [&](const ManagedPeer& peer) {
     if (peer.role != PeerRole::kInbound) return false;
     if (peer.audit.has_failed(now)) return true;
@@ -181,6 +184,10 @@ std::ptrdiff_t SlotPolicy::count_free_suspect_slots(TimePoint now) const {
   return static_cast<std::ptrdiff_t>(config_.min_peer_count / 4) -
          std::ranges::count_if(
              peers_, [&](const auto& entry) { return is_suspect_peer(now, entry.second); });
+}
+
+void SlotPolicy::begin_start(TimePoint now) {
+  start_end_time_ = std::min(start_end_time_, now + kMaxStartDuration);
 }
 
 void SlotPolicy::record_block_start(TimePoint now) { set_transit_end(now, kMaxTransitDuration); }

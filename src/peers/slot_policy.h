@@ -75,6 +75,11 @@ class SlotPolicy {
   /// Returns how many more links may go to suspects; negative if the limit is exceeded.
   std::ptrdiff_t count_free_suspect_slots(TimePoint now) const;
 
+  /// Only the first call has an effect. See PeerManager::end_start.
+  void begin_start(TimePoint now);
+  void end_start() { start_end_time_ = kDistantPast; }
+  bool is_starting(TimePoint now) const { return config_.waits_for_start && now < start_end_time_; }
+
   void record_block_start(TimePoint now);
   void record_verified_block(TimePoint now);
   bool is_block_in_transit(TimePoint now) const;
@@ -117,6 +122,7 @@ class SlotPolicy {
   /// The groups whose newcomers have evicted a peer, in the same order.
   std::vector<Penalty> eviction_penalties_;
   bool has_group_shortage_ = false;
+  TimePoint start_end_time_ = kNoDeadline;
   TimePoint transit_start_time_ = kDistantPast;
   TimePoint transit_end_time_ = kDistantPast;
 };

@@ -19,12 +19,19 @@ PeerMessage::Type get_reply_type(PeerMessage::Type walk_type) {
   return walk_type == kIntroduction ? kOffer : kProbeReply;
 }
 
+/// A peer may name its port, but no other host.
+AddressRecord get_own_address(const ManagedPeer& peer, const AddressRecord& claim) {
+  return {peer.address.node_id, peer.address.ip_address,
+          claim.port != 0 ? claim.port : peer.address.port};
+}
+
 }  // namespace
 
 void WalkRouter::start_walk(TimePoint now, PeerMessage::Type type) {
-  forward_walk(now, {type, {{config_.local_node_id}}}, std::nullopt, [](const ManagedPeer& peer) {
-    return peer.is_outbound || peer.role == PeerRole::kConfigured;
-  });
+  forward_walk(now, {type, {{config_.local_node_id, {}, external_port_}}}, std::nullopt,
+               [](const ManagedPeer& peer) {
+                 return peer.is_outbound || peer.role == PeerRole::kConfigured;
+               });
 }
 
 void WalkRouter::handle_walk(TimePoint now, ManagedPeer& sender, const PeerMessage& message,
@@ -32,7 +39,8 @@ void WalkRouter::handle_walk(TimePoint now, ManagedPeer& sender, const PeerMessa
   if (!sender.is_accepted() || sender.walk_budget.get_debt(now) > kMaxWalkDebt) return;
   sender.walk_budget.take_tokens(now, kWalkCost);
   const bool is_first_link = message.records.front().node_id == sender.address.node_id;
-  const AddressRecord requester = is_first_link ? sender.address : message.records.front();
+  const AddressRecord requester =
+      is_first_link ? get_own_address(sender, message.records.front()) : message.records.front();
   if (!is_address_permitted(requester, sender.address.ip_address)) return;
   const int link_count = is_first_link ? 1 : std::max(2, message.count + 1);
   const auto try_reply = [&] {
@@ -41,7 +49,8 @@ void WalkRouter::handle_walk(TimePoint now, ManagedPeer& sender, const PeerMessa
       return false;
     }
     PeerMessage reply{get_reply_type(message.type), {requester}};
-    if (reply.type == PeerMessage::Type::kOffer) reply.records.push_back({config_.local_node_id});
+    if (reply.type == PeerMessage::Type::kOffer)
+      reply.records.push_back({config_.local_node_id, {}, external_port_});
     send_peer_message(transport_, sender.link_id, reply);
     return true;
   };
@@ -64,7 +73,7 @@ std::optional<AddressRecord> WalkRouter::handle_reply(TimePoint now, const Manag
   const std::optional<LinkId> upstream_link_id = route->upstream_link_id;
   routes_.erase(route);
   AddressRecord& address = reply.records.back();
-  if (address.node_id == sender.address.node_id) address = sender.address;
+  if (address.node_id == sender.address.node_id) address = get_own_address(sender, address);
   if (!is_address_permitted(address, sender.address.ip_address)) return std::nullopt;
   if (!upstream_link_id) return address;
   const ManagedPeer* peer = peers_.find_peer(*upstream_link_id);

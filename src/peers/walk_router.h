@@ -20,6 +20,9 @@ class WalkRouter {
   WalkRouter(const PeerManagerConfig& config, ManagedPeerTable& peers, Transport& transport)
       : config_(config), peers_(peers), transport_(transport), random_(config.random_seed + 3) {}
 
+  /// Sets the port that the node's NAT has given to its latest flow. A walk or an offer names it,
+  /// because an older link may still have another one.
+  void set_external_port(std::uint16_t port) { external_port_ = port; }
   /// Does nothing if no configured or outbound peer can forward it.
   void start_walk(TimePoint now, PeerMessage::Type type);
   /// Calls end_walk from the third link on, or at a dead end. Sends the reply if it succeeds.
@@ -49,6 +52,7 @@ class WalkRouter {
   Transport& transport_;
   std::mt19937_64 random_;
   std::vector<Route> routes_;
+  std::uint16_t external_port_ = 0;
 };
 
 }  // namespace blockrelay

@@ -40,6 +40,7 @@ EngineConfig make_engine_config(const RelayConfig& config, const NodeId& node_id
   engine_config.growth_limit = config.growth_limit;
   if (config.max_draft_bytes) engine_config.max_draft_bytes = *config.max_draft_bytes;
   engine_config.peers.is_private = config.is_private;
+  engine_config.peers.waits_for_start = true;
   engine_config.peers.advertised_address = config.advertised_address;
   engine_config.peers.max_inbound_peer_count = config.max_inbound_peer_count;
   engine_config.peers.local_node_id = node_id;

@@ -34,6 +34,7 @@ std::optional<std::uint16_t> NatModel::translate_packet(TimePoint now, NodeIndex
     const bool is_new = mapping.expiry_time <= now;
     if (is_new ? kind == NatKind::kSymmetric : mapping.is_reserved) {
       port = draw_other_port(node);
+      if (kind == NatKind::kUnfilteredCone) node.port = port;
     } else if (!is_new) {
       port = mapping.port;
     }

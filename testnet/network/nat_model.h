@@ -19,8 +19,8 @@ enum class NatKind : std::uint8_t {
   kPublic,
   /// Has one external port for all destinations.
   kCone,
-  /// The same, but an unsolicited packet reserves that port, so its sender then sees another one.
-  /// A Linux router does this unless its firewall drops the packet.
+  /// The same, but an unsolicited packet reserves that port, so a packet to its sender gets another
+  /// one, as do all later flows. A Linux router does this unless its firewall drops the packet.
   kUnfilteredCone,
   /// Has a new external port for each destination.
   kSymmetric,

@@ -47,6 +47,7 @@ EngineConfig SimulatedNode::make_engine_config() const {
   }
   if (const auto& discovery = environment_.plan.scenario.network.discovery) {
     config.peers.is_discovery_enabled = true;
+    config.peers.waits_for_start = true;
     for (NodeIndex seed = 0; seed < discovery->seed_count; ++seed)
       config.peers.seeds.push_back(to_peer_address(environment_.network.get_address({seed})));
   }

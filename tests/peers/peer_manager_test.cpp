@@ -275,6 +275,22 @@ TEST_F(PeerManagerTest, ClosesNoSurplusLinkSoonAfterARestart) {
   EXPECT_FALSE(close_requested_links().empty());
 }
 
+TEST_F(PeerManagerTest, ClosesNoSurplusLinkUntilItsStartHasEnded) {
+  start_manager({.configured_peers = {make_address(99)}, .waits_for_start = true});
+  ASSERT_TRUE(connect_peer(99));
+  PeerMessage message{PeerMessage::Type::kAddresses};
+  for (LinkId index = 1; index <= 7; ++index)
+    message.records.push_back(make_record(index, "127.0.0.1"));
+  receive_message(99, message);
+  advance_time(1ms);
+  for (LinkId index = 1; index <= 11; ++index) ASSERT_TRUE(connect_peer(index));
+  advance_time(60s);
+  EXPECT_TRUE(close_requested_links().empty());
+  manager_->end_start();
+  advance_time(2s);
+  EXPECT_FALSE(close_requested_links().empty());
+}
+
 TEST_F(PeerManagerTest, ClosesOnlyADiscoveredPeerThatRelaysNoBlocks) {
   start_manager({.configured_peers = {make_address(1)}});
   ASSERT_TRUE(connect_peer(1) && connect_peer(2) && connect_peer(3));

@@ -91,6 +91,7 @@ class SybilSimulation {
   void configure_node(NodeIndex node, EngineConfig& config) {
     config.peers.configured_peers = {make_simulated_address(seed_node_)};
     config.peers.is_discovery_enabled = true;
+    config.peers.waits_for_start = true;
     if (!is_sybil(node)) return;
     config.peers.max_inbound_peer_count = kMaxInboundPeerLimit;
     if (options_.behavior == SybilBehavior::kSilent) config.producers.clear();

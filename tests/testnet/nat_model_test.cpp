@@ -35,8 +35,10 @@ TEST(NatModel, ASymmetricNatHasAPortForEachDestination) {
 TEST(NatModel, AnUnfilteredConeKeepsItsPortOnlyIfItsNodeSendsFirst) {
   NatModel nats = create_nat_model(NatKind::kUnfilteredCone);
   EXPECT_FALSE(nats.admit_packet(kNatTestTime, {1}, {0}));
-  EXPECT_NE(nats.translate_packet(kNatTestTime, 0, {1}), 0);
   EXPECT_EQ(nats.translate_packet(kNatTestTime, 0, {2}, /*ttl=*/2), std::nullopt);
+  const auto changed_port = nats.translate_packet(kNatTestTime, 0, {1});
+  EXPECT_NE(changed_port, 0);
+  EXPECT_EQ(nats.translate_packet(kNatTestTime, 0, {1, 7}), changed_port);
   EXPECT_TRUE(nats.admit_packet(kNatTestTime, {2}, {0}));
 }
 
