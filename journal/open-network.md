@@ -1,0 +1,106 @@
+# The open network
+
+## Problem
+
+Every earlier figure used a configured graph of reachable nodes. In other networks, 50 to 90% of the nodes accept no inbound packet. With 10 of 60
+processes reachable, 17 had no peer and got no block. With 8,000 peer managers, the seed's refusals collapsed.
+
+Two tools measure this. `scenarios/open-network.toml` simulates whole nodes, at about 10 minutes of CPU time for 1,000; 8,000 whole nodes were not run.
+`peers_bench --benchmark_filter=behind_nats` runs only the peer managers, all started at once, with 16% of the NATs symmetric. Every row below has one seed.
+
+## Starting figures and results: 1,000 whole nodes, 32 MB, 1% churn per minute
+
+| Graph | t95 of five blocks, ms | Limit, ms | Isolated | Peers: cone / symmetric, minimum and median | 4 peers, p95 |
+| --- | --- | --- | --- | --- | --- |
+| Configured, no NAT, no churn | 529, 499, 537, 492, 519 | 317 to 351 | | | |
+| 70% unreachable, with only the seed changes | 557, 559, 704, 1,036, 632 | 342 to 433 | 2 to 4 | 3, 7 / 0, 4 | 60 s |
+| 70%, with reserve slots and introductions | 558, 512, 675, 552, 521 | 321 to 357 | 0 | 6, 9 / 4, 6 | 5.2 s |
+| 90%, the same | 572, 631, 622, 636, 553 | 341 to 395 | 0 | 7, 9 / 2, 4 | 26 s |
+
+The last column is for the formation. After it, a restarted node took 2.8 and 3.1 s in the third and fourth rows.
+
+## Seeds: 8,000 peer managers, 70% unreachable
+
+| Change | Seed handshakes in the first 2 minutes | Per second in the third | Isolated |
+| --- | --- | --- | --- |
+| 0.5.0 | 82,578 | 544 | 70 |
+| A busy seed closes its oldest refused link; nodes back off | 30,770 | 15 | 40 |
+| `seed` instead of `peer` | 26,665 | 10 | 23 |
+
+A seed above 32 refused links used to close the newest without addresses, so its handshake was wasted and repeated. The mesh limits pending handshakes
+to 256, but charges no CPU time.
+
+## Each later change: 1,000 peer managers
+
+The join time is until a restarted node has 4 peers, as median / p95 of 50 nodes, and 60 means never.
+
+| Change, each including those above | 70%: isolated; join, s | 90%: isolated; join, s | 70%: handshakes per node and hour |
+| --- | --- | --- | --- |
+| 0.5.0 | 6; 60 / 60 | 55; 60 / 60 | 543 |
+| Seed changes and reserve slots | 0; 4.9 / 14.3 | 0; 45 / 60 | 539 |
+| (Half of each reply has dialled addresses; rejected) | 0; 4.4 / 14.7 | 0; 60 / 60 | 576 |
+| Also: an unanswered dial reserves no slot; a budget for dials | 0; 2.3 / 7.9 | 0; 31 / 60 | 329 |
+| (Four dialled addresses per reply instead of half; rejected) | 0; 2.8 / 7.9 | 0; 25 / 60 | 321 |
+| Neither of those two; introductions; trials without a slot | 0; 1.6 / 3.1 | 0; 2.8 / 39 | 215 |
+| Reachability tests | 0; 1.1 / 2.8 | 0; 2.2 / 7.6 | 361 |
+
+`experiments/dialled_addresses` has the rejected two. The first also gave 16 subnets half of a reply. The wrong guess was that the sender of an address
+could judge it; only its owner can find out cheaply, with a probe from a stranger.
+
+**Reserve slots.** A claim to have no peer costs nothing, and discovery.md shows that each eviction moves links towards a party. The reserve therefore
+displaces nobody. It is a second dial after a grant, so that a link is still accepted or refused once, at its start.
+
+**Introductions.** The prototype listed a refusing node's neighbours and let one of them take the refused dial's outbound slot. A party fills the
+neighbours of full nodes, which is the probable reason why it isolated 5 nodes instead of 1; its other four failures were the new message. Here a walk needs
+no list, the target consents before any packet is sent, and the link takes an inbound slot.
+
+On 40 processes behind nftables NATs with a firewall, 80% unreachable, newcomers had 8 peers after 4.3 to 5.8 s. **Without the firewall the check still
+fails:** those nodes get about 6 peers. Low TTLs do open such a NAT in a test of two namespaces, and longer intervals between them changed nothing. The
+connection table showed the cause: after one collision, Linux gives the new port to all later flows, while old links keep the old one. The model lacked
+that and passed. With it, and 90% of such NATs, 1,000 peer managers have a median of 6 peers. Naming the port of the latest flow cut the late newcomers of a
+mesh of 200 from at least three to one of ten.
+
+## Hostile parties
+
+Peer managers, 30% of the identities, seeds 101 to 103. Cells are the worst share of nodes with a correct majority.
+
+| Party | 110 nodes, 16 subnets | 300, 45 | 300, 16 |
+| --- | --- | --- | --- |
+| Silent | 100% | 99.5% | 100% |
+| Silent, and abuses reserve slots and walks | 100% | 99.5% | 100% |
+| Relays | 39% | 37% | 100% |
+| Relays and abuses | **0%** | **0%** | 98.6% |
+
+The last party adds 12 to 16 links to each node, and the mean of correct links stays at 5 to 6. No reserve can tell it from nodes behind NAT.
+
+Isolated samples with 300 nodes and 45 subnets, summed over six runs, were 6 before and 30 with reserve slots: a restarted node left its borrowed links
+after the party had filled its other slots. Counting no borrowed link towards its own dials gave 7, and a later commit 21. One node can give six samples,
+so **a regression is not excluded**; it needs many more seeds. With 110 nodes, variants of 90 seeds each lay between 22 and 45 without a clear order.
+
+With five of seven correct nodes behind NAT, a silent party left 87 to 95% with a majority, because failed introduced peers were not replaced. That is
+fixed, but was checked only with four of seven, on five seeds. Before that fix, a relaying party that abuses both isolated about 8% of the samples with 45 subnets, and had
+the majority at 90% of the nodes in two of three runs with 16 dense subnets. 0.5.0 was not measured in that setting.
+
+## One subnet
+
+The limit of 3 links is lifted while a node finds no further subnet, which replaces the sole-subnet rules. Alone, that left simultaneous starts of 100 and 200
+nodes split for 120 and 305 s of 600. A larger book for the subnet did not change that. The cause was the limit of one refused link per subnet. No
+mesh of 5 to 32, 100 or 200 nodes now splits.
+
+## A restart of the whole network: 24 processes, until all are ready
+
+| Change, each including those above | Time |
+| --- | --- |
+| 0.5.0, and with reserve slots | 81 s |
+| A trial takes no slot: 39 instead of 180 accepted links in 75 s | 60 s |
+| No wait for a seed that has refused the node | 80 s |
+| No optional close for 20 s after a restart | 15 s |
+
+Any one close restarts the termination detection, so fewer closes gain nothing reliably. First starts and staggered restarts still took up to 78 s, so
+the hold now lasts until the node has caught up. 30 processes without delay then took 1 to 3 s.
+
+## Paths
+
+A stale DNAT entry cut a node off for over 150 s, and now for 10 s. Pausing the redials for the kernel's 120 s was rejected by argument. Only a copy of the
+ClientHello uses the temporary port, so a link still prefers the listening one. A moved link is found by trial decryption, which saves a connection ID in
+every packet. Five port changes cost five handshakes before, and now none.
