@@ -1,5 +1,5 @@
-// The CPU and disk time that the simulator charges. journal/simulator.md has the source of each
-// value.
+// The CPU and disk time that the simulator charges. journal/simulator.md and
+// journal/simulator-calibration.md have the source of each value.
 #pragma once
 
 #include "base/jobs.h"
