@@ -25,8 +25,7 @@ void StreamOrder::update_streams(TimePoint now) {
   std::erase_if(members_, [&](const Member& member) { return member.stream->is_stale(now); });
   update_symbol_rates(now);
   assign_shares(now);
-  for (std::size_t index = 0; index < members_.size(); ++index)
-    members_[index].stream->set_precedence(compute_precedence(now, index));
+  for (const Member& member : members_) update_precedence(now, member);
 }
 
 void StreamOrder::update_symbol_rates(TimePoint now) {
@@ -42,66 +41,63 @@ void StreamOrder::update_symbol_rates(TimePoint now) {
 }
 
 void StreamOrder::assign_shares(TimePoint now) {
-  share_ids_.assign(1, kOrderedShareId);
-  for (std::size_t index = 0; index < members_.size(); ++index) {
-    Member& member = members_[index];
+  producers_.clear();
+  shares_.assign(1, {});
+  for (Member& member : members_) {
     member.nominal_duration =
         std::max(member.nominal_duration, member.get_state().get_nominal_duration());
-    member.producer_index = index;
-    Duration own_duration = member.nominal_duration;
-    int other_producer_count = 0;
-    for (std::size_t other_index = 0; other_index < index; ++other_index) {
-      const Member& other = members_[other_index];
-      if (other.get_header().producer_key == member.get_header().producer_key) {
-        member.producer_index = other.producer_index;
-        own_duration += other.nominal_duration;
-      } else {
-        other_producer_count += other.producer_index == other_index;
-      }
-    }
+    const PublicKey& key = member.get_header().producer_key;
+    member.producer_index = std::ranges::find(producers_, key, &Producer::key) - producers_.begin();
+    if (member.producer_index == producers_.size()) producers_.push_back({key});
+    Producer& producer = producers_[member.producer_index];
+    member.successor = nullptr;
+    if (producer.last_member != nullptr) producer.last_member->successor = &member;
+    producer.last_member = &member;
+    producer.nominal_duration += member.nominal_duration;
+    const std::int64_t other_producer_count = std::ssize(producers_) - 1;
     if (other_producer_count == 0) continue;
     // The first symbols follow the announcement by about kDataTimeout.
     member.yield_end_time =
         std::max(member.yield_end_time, member.get_state().start_time + kDataTimeout +
-                                            other_producer_count * own_duration);
-    if (now >= member.yield_end_time && std::ranges::count(share_ids_, member.producer_index) == 0)
-      share_ids_.push_back(member.producer_index);
+                                            other_producer_count * producer.nominal_duration);
+    if (now >= member.yield_end_time && producer.share_index == kOrderedShareIndex) {
+      producer.share_index = shares_.size();
+      shares_.emplace_back();
+    }
   }
   for (Member& member : members_) {
-    const bool has_share = std::ranges::count(share_ids_, member.producer_index) > 0;
-    member.share_id = has_share ? member.producer_index : kOrderedShareId;
+    member.share_index = producers_[member.producer_index].share_index;
+    shares_[member.share_index].total_rate += member.symbol_rate;
   }
 }
 
-Precedence StreamOrder::compute_precedence(TimePoint now, std::size_t index) const {
-  const Member& member = members_[index];
+void StreamOrder::update_precedence(TimePoint now, const Member& member) {
   const StreamState& state = member.get_state();
+  Share& share = shares_[member.share_index];
   Precedence precedence = state.precedence;
-  double preceding_rate = 0, own_and_following_rate = member.symbol_rate;
-  for (std::size_t other_index = 0; other_index < members_.size(); ++other_index) {
-    const Member& other = members_[other_index];
-    if (other_index == index || other.share_id != member.share_id) continue;
-    if (other_index > index) {
-      own_and_following_rate += other.symbol_rate;
-      precedence.has_successor |=
-          other.producer_index == member.producer_index &&
-          other.get_state().precedence.turn_time >= state.start_time &&
-          other.get_state().start_time < precedence.turn_time + member.nominal_duration;
-      continue;
-    }
-    preceding_rate += other.symbol_rate;
-    const TimePoint earliest_turn_time = other.get_state().precedence.turn_time +
-                                         std::min(other.nominal_duration / 2, kMaxTurnInterval);
-    precedence.turn_time = std::max(precedence.turn_time, std::min(now, earliest_turn_time));
-    precedence.has_preceding_competitor |= other.producer_index != member.producer_index &&
-                                           other.get_header().height == member.get_header().height;
+  precedence.turn_time = std::max(precedence.turn_time, std::min(now, share.earliest_turn_time));
+  if (!share.first_of_height ||
+      share.first_of_height->get_header().height != member.get_header().height)
+    share.first_of_height = &member;
+  precedence.has_preceding_competitor |=
+      share.first_of_height->producer_index != member.producer_index;
+  if (member.successor != nullptr) {
+    const StreamState& successor = member.successor->get_state();
+    precedence.has_successor |=
+        successor.precedence.turn_time >= state.start_time &&
+        successor.start_time < precedence.turn_time + member.nominal_duration;
   }
   // A trickle does not occupy the links.
-  if (preceding_rate >
-      std::max(own_and_following_rate,
+  if (share.preceding_rate >
+      std::max(share.total_rate - share.preceding_rate,
                kMinRateShare * state.geometry.stripe_count / to_seconds(state.position_interval)))
     precedence.turn_time = now;
-  return precedence;
+  member.stream->set_precedence(precedence);
+
+  share.preceding_rate += member.symbol_rate;
+  share.earliest_turn_time =
+      std::max(share.earliest_turn_time,
+               precedence.turn_time + std::min(member.nominal_duration / 2, kMaxTurnInterval));
 }
 
 }  // namespace blockrelay

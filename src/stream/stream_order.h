@@ -24,7 +24,7 @@ bool poll_in_turn(auto& items, std::size_t& index, auto poll) {
 ///   so no number, size or height of blocks confines another producer.
 /// - A stream waits while the streams to which it yields transfer most of the node's symbols.
 ///   Its timeouts start afterwards.
-/// Complexity: O(n²) per update for n streams that are not stale.
+/// Complexity: O(n p) per update for n streams of p producers that are not stale.
 class StreamOrder {
  public:
   /// stream stays a member until it is stale or removed.
@@ -36,23 +36,24 @@ class StreamOrder {
   /// Calls poll with the members in the order of their claims to the next run, until it returns
   /// true. Returns false if it never does.
   bool poll_streams(auto poll) {
-    return poll_in_turn(share_ids_, share_index_, [&](std::size_t share_id) {
+    return poll_in_turn(shares_, polled_share_index_, [&](const Share& share) {
       return std::ranges::any_of(members_, [&](const Member& member) {
-        return member.share_id == share_id && poll(*member.stream);
+        return &shares_[member.share_index] == &share && poll(*member.stream);
       });
     });
   }
 
  private:
   /// The share of the uplink for all producers that still yield, or have nobody to yield to.
-  static constexpr std::size_t kOrderedShareId = SIZE_MAX;
+  static constexpr std::size_t kOrderedShareIndex = 0;
 
   struct Member {
     BlockStream* stream;
     std::tuple<std::uint64_t, Hash, std::size_t, StreamHandle> order_key;
-    /// The index of the producer's first member.
-    std::size_t producer_index = 0;
-    std::size_t share_id = kOrderedShareId;
+    /// Into producers_ and shares_.
+    std::size_t producer_index = 0, share_index = kOrderedShareIndex;
+    /// The producer's next member. Like the other pointers to members, valid only in an update.
+    const Member* successor = nullptr;
     /// The highest value so far, so that a competitor's lower need does not shorten the yielding.
     Duration nominal_duration{};
     TimePoint yield_end_time = kDistantPast;
@@ -64,14 +65,32 @@ class StreamOrder {
     const Header& get_header() const { return get_state().announcement.signed_header.header; }
   };
 
+  /// The sums over a producer's members up to last_member.
+  struct Producer {
+    PublicKey key;
+    Member* last_member = nullptr;
+    Duration nominal_duration{};
+    std::size_t share_index = kOrderedShareIndex;
+  };
+
+  /// Except for total_rate, the fields cover the members whose Precedence has been updated.
+  struct Share {
+    double total_rate = 0, preceding_rate = 0;
+    TimePoint earliest_turn_time = kDistantPast;
+    /// The first member at the greatest height.
+    const Member* first_of_height = nullptr;
+  };
+
   void update_symbol_rates(TimePoint now);
   void assign_shares(TimePoint now);
-  Precedence compute_precedence(TimePoint now, std::size_t index) const;
+  /// Requires a call for each member, in their order.
+  void update_precedence(TimePoint now, const Member& member);
 
   /// In ascending order of order_key.
   std::vector<Member> members_;
-  std::vector<std::size_t> share_ids_{kOrderedShareId};
-  std::size_t share_index_ = 0;
+  std::vector<Producer> producers_;
+  std::vector<Share> shares_ = std::vector<Share>(1);
+  std::size_t polled_share_index_ = 0;
   TimePoint rate_sample_time_ = kDistantPast;
 };
 
