@@ -16,8 +16,14 @@ Two tools measure this. `scenarios/open-network.toml` simulates whole nodes, at 
 | 70% unreachable, with only the seed changes | 557, 559, 704, 1,036, 632 | 342 to 433 | 2 to 4 | 3, 7 / 0, 4 | 60 s |
 | 70%, with reserve slots and introductions | 558, 512, 675, 552, 521 | 321 to 357 | 0 | 6, 9 / 4, 6 | 5.2 s |
 | 90%, the same | 572, 631, 622, 636, 553 | 341 to 395 | 0 | 7, 9 / 2, 4 | 26 s |
+| 70%, also reachability tests; a fresh seed | 547, 490, 557, 535, 570 | 320 to 418 | 0 | 8, 9 / 4, 6 | 4.4 s |
 
-The last column is for the formation. After it, a restarted node took 2.8 and 3.1 s in the third and fourth rows.
+The last column is for the formation. After it, a restarted node took 2.8, 3.1 and 1.3 s in the last three rows.
+
+200 processes on four saturated cores, at 70%, had no isolated node, 4 peers after 5.4 s and a t95 of 1.0 to 1.5 s with 5 starts per second, 8 MB and
+scale 32. **With 50 starts per second, 32 MB and scale 64, the formation overloaded that host:** up to 15 nodes were isolated 40 s later, 4 peers took
+72 s, and t95 fell from 24 to 4.3 s over five blocks. A configured graph took 1.4 s there, and the simulation of the same scenario 1.1 to 1.4 s with none
+isolated. A node with fewer than 4 peers has no budget for dials, which may prolong such an overload; that was not tested.
 
 ## Seeds: 8,000 peer managers, 70% unreachable
 
@@ -26,6 +32,10 @@ The last column is for the formation. After it, a restarted node took 2.8 and 3.
 | 0.5.0 | 82,578 | 544 | 70 |
 | A busy seed closes its oldest refused link; nodes back off | 30,770 | 15 | 40 |
 | `seed` instead of `peer` | 26,665 | 10 | 23 |
+| With the changes below, on a fresh seed | 12,437 | 0.6 | 0 |
+| The same with 90% unreachable | 18,704 | 1.5 | 0 |
+
+In the last two rows every node had at least 4 peers, and a restarted one had them after 1.3 and 2.2 s (p95: 2.0 and 3.4 s).
 
 A seed above 32 refused links used to close the newest without addresses, so its handshake was wasted and repeated. The mesh limits pending handshakes
 to 256, but charges no CPU time.
@@ -54,7 +64,7 @@ displaces nobody. It is a second dial after a grant, so that a link is still acc
 neighbours of full nodes, which is the probable reason why it isolated 5 nodes instead of 1; its other four failures were the new message. Here a walk needs
 no list, the target consents before any packet is sent, and the link takes an inbound slot.
 
-On 40 processes behind nftables NATs with a firewall, 80% unreachable, newcomers had 8 peers after 4.3 to 5.8 s. **Without the firewall the check still
+On 40 processes behind nftables NATs with a firewall, 80% unreachable, newcomers had 8 peers after 2.5 to 8.1 s in two runs. **Without the firewall the check still
 fails:** those nodes get about 6 peers. Low TTLs do open such a NAT in a test of two namespaces, and longer intervals between them changed nothing. The
 connection table showed the cause: after one collision, Linux gives the new port to all later flows, while old links keep the old one. The model lacked
 that and passed. With it, and 90% of such NATs, 1,000 peer managers have a median of 6 peers. Naming the port of the latest flow cut the late newcomers of a
@@ -97,7 +107,7 @@ mesh of 5 to 32, 100 or 200 nodes now splits.
 | No optional close for 20 s after a restart | 15 s |
 
 Any one close restarts the termination detection, so fewer closes gain nothing reliably. First starts and staggered restarts still took up to 78 s, so
-the hold now lasts until the node has caught up. 30 processes without delay then took 1 to 3 s.
+the hold now lasts until the node has caught up. The 24 processes then took 2.8 s, and 30 without delay 1 to 3 s, also with restarts spread over 11 s.
 
 ## Paths
 
