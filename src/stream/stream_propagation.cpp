@@ -351,7 +351,7 @@ class StreamPropagation final : public Propagation {
     std::optional<BlockAge> age;
     if (const LinkStatistics link = transport_.get_link_statistics(link_id);
         link.wire_version >= kMinAgeWireVersion && !reader.is_empty()) {
-      age = read_block_age(reader, link.last_arrival_time - link.min_rtt / 2);
+      age = read_block_age(reader, link.last_arrival_time - link.claimed_rtt / 2);
     }
     reader.expect_end();
     const SignedHeader& header = announcement.signed_header;

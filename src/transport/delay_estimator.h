@@ -75,6 +75,8 @@ class RttEstimator {
   void add_sample(TimePoint now, Duration elapsed_time, Duration claimed_ack_delay) {
     min_elapsed_time_ = std::clamp<Duration>(elapsed_time, 1us, min_elapsed_time_);
     const Duration claimed_rtt = elapsed_time - claimed_ack_delay;
+    min_claimed_rtt_ = std::clamp<Duration>(
+        claimed_rtt, 0s, sample_count_ == 0 ? Duration::max() : min_claimed_rtt_);
     has_unconfirmed_claim_ = claimed_rtt + 1ms < min_elapsed_time_ - min_elapsed_time_ / 16;
     const Duration rtt = std::max(claimed_rtt, min_elapsed_time_);
     sample_count_ = std::min(sample_count_ + 1, 8);
@@ -94,6 +96,8 @@ class RttEstimator {
   /// Returns true if the last sample claimed a clearly lower RTT, which a ping could confirm.
   bool has_unconfirmed_claim() const { return has_unconfirmed_claim_; }
   Duration get_min_rtt() const { return min_rtt_; }
+  /// Returns the lowest RTT less the claimed delay, or 0 before the first sample.
+  Duration get_claimed_rtt() const { return min_claimed_rtt_; }
   Duration get_smoothed_rtt() const { return smoothed_rtt_; }
   /// Returns a time that few round trips exceed, not counting the acknowledgement delay.
   Duration get_rtt_bound(Duration min_margin = {}) const {
@@ -108,6 +112,7 @@ class RttEstimator {
   int sample_count_ = 0;
   bool has_unconfirmed_claim_ = false;
   Duration min_elapsed_time_ = Duration::max();
+  Duration min_claimed_rtt_{};
   RecentMinimum recent_minimum_;
   Duration min_rtt_ = kInitialRtt;
   Duration smoothed_rtt_ = kInitialRtt;

@@ -313,6 +313,7 @@ SentPacket& TransportLink::finish_packet(TimePoint now, bool has_recent_loss,
 }
 
 void TransportLink::update_rtt_statistics() {
+  statistics_.claimed_rtt = loss_detector_.get_rtt_estimator().get_claimed_rtt();
   statistics_.min_rtt = loss_detector_.get_rtt_estimator().get_min_rtt();
   statistics_.smoothed_rtt = loss_detector_.get_rtt_estimator().get_smoothed_rtt();
 }
