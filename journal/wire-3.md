@@ -75,3 +75,12 @@ instead of the index, so that an unknown age needs no value and the stream store
 
 Types `0x04` to `0x0f` of group 0 are for slot requests and introductions. A path is validated by a challenge and a response under the packet keys, in records of
 content type 27. TCP carries the same records, each after a u16 length, and a version 3 advertisement has a flags byte that says whether the node accepts TCP.
+
+## The stream
+
+None of these is built. A flag for inheriting subscriptions is not needed, because copying a predecessor's parents [gained nothing](network-schedule.md).
+
+- **A status names the sender's downlink rate, and may decline unrequested symbols.** Only nodes with a spare downlink would then get duplicates.
+- **A round's signature crosses a link once,** and hashes have 12 B. Descriptors would be about 1.3% of the bytes instead of 2.1%.
+- **An empty pool needs signatures beyond the signed rounds** to pull coded symbols from holders. An unsigned symbol may never be forwarded, and a node
+  must take such symbols from one holder per attempt, or be able to name the one that lied.
