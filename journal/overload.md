@@ -38,7 +38,7 @@ for the testnet, whose restarted nodes get no pool back. Simulations are modelle
 | Simulated sustained rate; the rate at twice that load | 128 MB/s; a third | **128**; 136 MB/s | 192 MB/s | 160; 90% |
 | Simulated burst of four 256 MB blocks, then one every 2 s, 12 nodes: worst block | | 6.0 s | About 5 s | 1.5 times |
 
-With a saturated host, the ledger's own pool updates came up to 3 s late. A pause then took 14 s, and a kill up to 21 s before the last change below.
+The testnet's `run` of `burst-under-load.toml` agrees, with a worst `delivered_t95_ms` of 5.7 s. With a saturated host, the ledger's own pool updates came up to 3 s late. A pause then took 14 s, and a kill up to 21 s before the last change below.
 The run at twice the load kept the ledger's pool within 12 blocks. No eviction order helps if that pool outgrows `max_pool_bytes`.
 
 ## Changes
