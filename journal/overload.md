@@ -83,6 +83,7 @@ queue ([experiments/fetch_drain](../experiments/fetch_drain)) gave 425 ms. Each 
 - The producer's extra roots for an idle uplink were not what slowed sustained load. Disabling them changed nothing.
 - A fetch at first took the reservations of announced blocks. After a restart the backlog had them all, and new streams expired while they waited.
 - Declining later blocks' streams in every catch-up without a pool hid those blocks from the node's peers for seconds. It now applies only after a start, and keeps the header.
+- The window first had 48 blocks, but a node retains only 32 streams. A burst of small blocks lost its lowest ones, and random seed 4011 was still fetching them from the producer after 30 s.
 - A block without a holder stalled while it waited behind its parent, and the node answered 404 for it.
 - An announced block that waited for the download window was refused there by the storage rate, and kept the node catching up.
 

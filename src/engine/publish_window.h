@@ -21,8 +21,9 @@ class PublishWindow {
  public:
   /// One block is being sent while one is being hashed and one is being saved by the peers.
   static constexpr std::size_t kMinBlockCount = 3;
+  /// Three quarters of the streams that a node retains, so that the producer drops none too early.
+  static constexpr std::size_t kMaxBlockCount = 24;
   /// Three quarters of the receivers' ProducerBudget, because distant nodes lag behind the peers.
-  static constexpr std::size_t kMaxBlockCount = 48;
   static constexpr std::size_t kMaxBytes = 192 << 20;
 
   /// Peers whose tips are below tip_height do not count until they have caught up.

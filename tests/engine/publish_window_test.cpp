@@ -29,7 +29,7 @@ struct PublishWindowTest : testing::Test {
 
 TEST_F(PublishWindowTest, LimitsBytesAndBlocks) {
   for (const auto& [block_bytes, expected_count] :
-       {std::pair{1'000u, 48u}, {32'000'000u, 6u}, {512'000'000u, 3u}}) {
+       {std::pair{1'000u, 24u}, {32'000'000u, 6u}, {512'000'000u, 3u}}) {
     EXPECT_EQ(fill_window(block_bytes), expected_count);
     window.release_blocks(now, {header.height}, kUplinkRate);
     EXPECT_TRUE(window.is_empty());

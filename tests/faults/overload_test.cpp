@@ -1,8 +1,13 @@
 // Backlogs of a correct producer, with the real stream and transport.
+#include "engine/publish_window.h"
+#include "stream/stream_table.h"
 #include "tests/faults/fault_test.h"
 
 namespace blockrelay {
 namespace {
+
+static_assert(PublishWindow::kMaxBlockCount <= StreamTable::kMaxRetainedStreamCount,
+              "a producer would drop the streams of its lowest blocks during a burst");
 
 using Overload = FaultTest;
 
