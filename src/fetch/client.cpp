@@ -36,7 +36,7 @@ void add_payload(TimePoint now, BlockDownload& download, SourceId source_id,
 void FetchClient::add_peer(TimePoint now, LinkId link_id) {
   pipelines_.try_emplace(link_id, transport_, link_id, next_source_id_++);
   for (auto& [block_id, block] : blocks_) {
-    if (!block.download.is_fetching()) continue;
+    if (!block.download.is_fetching() || !is_block_supported(block, link_id)) continue;
     send_interest(block, link_id, InterestLevel::kChunks);
     // Saves the round trip for the peer's held log.
     block.download.assume_holder(link_id);
@@ -172,6 +172,11 @@ FetchClient::BlockEntry* FetchClient::find_block(const BlockId& block_id) {
   return entry == blocks_.end() ? nullptr : &entry->second;
 }
 
+bool FetchClient::is_block_supported(const BlockEntry& block, LinkId link_id) const {
+  return is_header_supported(block.download.get_header(),
+                             transport_.get_link_statistics(link_id).wire_version);
+}
+
 void FetchClient::send_interest(BlockEntry& block, LinkId link_id, InterestLevel level) {
   block.interest_links.set(link_id);
   const FetchInterest interest{block.download.get_assembly().get_header().block_id, level};
@@ -181,9 +186,7 @@ void FetchClient::send_interest(BlockEntry& block, LinkId link_id, InterestLevel
 void FetchClient::relay_header(BlockEntry& block) {
   for (const auto& [link_id, pipeline] : pipelines_) {
     if (!block.header_request_links[link_id] || block.header_sent_links[link_id]) continue;
-    if (!is_header_supported(block.download.get_header(),
-                             transport_.get_link_statistics(link_id).wire_version))
-      continue;
+    if (!is_block_supported(block, link_id)) continue;
     transport_.send_message(link_id, Channel::kControl,
                             serialize_fetch_message(block.download.get_assembly().get_header()));
   }

@@ -45,6 +45,8 @@ class FetchClient {
   };
 
   BlockEntry* find_block(const BlockId& block_id);
+  /// Returns false if the block exceeds the limits of the link's wire version.
+  bool is_block_supported(const BlockEntry& block, LinkId link_id) const;
   void send_interest(BlockEntry& block, LinkId link_id, InterestLevel level);
   /// Answers the header requests once the block's data flows, so an abandoned block does not
   /// spread.

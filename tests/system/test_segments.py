@@ -131,6 +131,19 @@ def test_previous_release_is_not_sent_a_block_beyond_its_limits(node, start_node
 
 
 @pytest.mark.skipif(not PREVIOUS_PROGRAM, reason="BLOCKRELAY_PREVIOUS_PROGRAM is unset")
+def test_previous_release_is_not_asked_for_a_block_beyond_its_limits(start_node):
+    holder = start_node(max_upload_mbps=40)
+    response = holder.send_request("POST", f"/v1/blocks?parent={CHAIN_ID}", LONGEST_LIST)
+    holder.stop()
+    holder.start()
+    receiver = start_node(holder)
+    wait_until(lambda: get_counters(receiver)["fetch_received_bytes"] > 2**20, "the fetch starts")
+    previous = start_node(receiver, launcher=(PREVIOUS_PROGRAM,))
+    assert receiver.wait_for_transactions(response.get_json(201)["block_id"]) == LONGEST_LIST
+    assert "banned" not in previous.read_log()
+
+
+@pytest.mark.skipif(not PREVIOUS_PROGRAM, reason="BLOCKRELAY_PREVIOUS_PROGRAM is unset")
 def test_previous_release_gets_the_block_and_bans_nobody(node, start_receiver, transactions):
     relay = start_receiver(node)
     previous = start_receiver(relay, launcher=(PREVIOUS_PROGRAM,))
