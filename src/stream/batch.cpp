@@ -8,8 +8,9 @@ namespace {
 constexpr std::string_view kBatchDomain = "blockrelay/batch/v2";
 /// The block's Merkle tree uses the prefixes 0 and 1.
 constexpr std::array<std::uint8_t, 1> kSymbolHashPrefix{2}, kBatchHashPrefix{3}, kPairHashPrefix{4};
-/// Exceeds the number of rounds that are in transit at once for a few competing blocks.
-constexpr std::size_t kMaxVerifiedSignatureCount = 64;
+/// Exceeds the rounds of the largest block's segments at 5% misses, all of which a late stripe may
+/// still deliver.
+constexpr std::size_t kMaxVerifiedSignatureCount = 1'024;
 
 using ShortHash = std::array<std::uint8_t, kSymbolHashBytes>;
 
