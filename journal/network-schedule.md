@@ -52,6 +52,10 @@ On 24 processes (6 cores, scale 8, symmetric lines, 1% loss, trees, seeds 801 to
 | The last | 1,885, 2,417, 2,484 | 1,134, 1,564, 1,647 |
 | `wire_bytes_ratio` | 1.64, 1.79, 1.66 | 1.23, 1.35, 1.38 |
 
+With all changes, on 100 simulated nodes and seeds 701 to 703, `headline`, `withhold`, `withhold-third`, `false-claims`, `flood`, `crash`,
+`corrupt` and `combined` are within 1.1% of the earlier stream. On 96 nodes and seeds 911 to 913, `field` takes 991 (limit 576, `wire_bytes_ratio`
+1.59) and `operators` 973 (limit 589, 1.43 times the needed bytes on a full downlink).
+
 ## Choices
 
 - **The order** by block ID could be ground, and a fixed share for the others confined them to a sixteenth. A hash of height and key
@@ -76,6 +80,7 @@ On 24 processes (6 cores, scale 8, symmetric lines, 1% loss, trees, seeds 801 to
 | Smaller offer budgets for slow nodes, a cap per parent, prompt refusals | Within 2% |
 | Gentler limits for links with little to send | t95 unchanged, t50 5% slower |
 | No push and a later switch after waiting | 1.7 ± 0.9% faster, but `ServeBlocksInImmediateSuccession` fell back to the fetch |
+| No reset of the probe's back-off with fewer than three links | A download from eight single-link holders through a 1 s queue still has a median RTT of 434 ms, against 440. |
 | Equal ranks served link by link | A yielding draft part starved one peer until its retries ranked it last. |
 
 ## What stands in the way
