@@ -39,3 +39,32 @@ trials, 200 ms more before a segment with a successor changes its parent gave 2,
 
 1 GiB in 4,194,304 transactions reached a receiver that lacked 5% in 5.7 s, and an empty node fetched it in 9.2 s (once, on loopback with six cores).
 Drafts and audits keep the limits of wire version 2, because a node of that version would ban the peer that relays a higher index.
+
+## Result against 0.5.0
+
+`tools/measure_pair.py` with the AVX2 kernels: medians of 3 to 10 warm blocks, on six cores of a loaded host. Busy is one spinning process
+per node and a disk of 125 MB/s. The figures are the receiver's, with 0.5.0 first. At 320 MB the second figure is from a later run.
+
+| Block | Held, ms | CPU, ms | Peak memory, MB | Hop delay p99, ms |
+| --- | --- | --- | --- | --- |
+| 32 MB, idle | 234; 237 | 133; 138 | 137; 150 | 0.8; 1.0 |
+| 32 MB, busy | 666; 493 | 136; 136 | 143; 144 | 6; 5 |
+| 320 MB, idle | 2,243; 2,328 | 1,413; 1,467 | 941; 576 | 1.0; 3.5 |
+| 320 MB, busy | 5,815; 3,199 | 1,470; 1,527 | 923; 564 | 6; 10 |
+
+**What got worse.**
+
+- **Faults.** `scenarios/targets/combined.toml` with two competing blocks of 130 MB, on 80 modelled nodes and two seeds, has a t95 of 5.4 to 6.8 s in
+  segments and 3.0 to 4.4 s whole. Probably each segment has to find the faulty parents again.
+- **CPU time.** On a quiet machine and before the larger signature cache, a receiver needed 1.35 s instead of 1.04 when busy, and 1.45 instead of 1.14 when
+  idle. The target was 0.6 times. The network thread accounts for 0.1 s. The producer signs about 20 rounds for a segment of which the receiver
+  needs 7, because each encoding pass at least doubles the rounds, and a relay verifies each one.
+- **The idle hop delay,** and the idle time to `held`, because a relay with a single parent gets only 13 of the 16 stripes at first.
+
+## Hop delay
+
+| Cause | Evidence | State |
+| --- | --- | --- |
+| A late stripe's rounds had left the cache of 64 signatures | Iterations with 20 to 30 ms of CPU time, mostly in libsodium | 1,024 entries: idle p99 from 18 ms (12 to 20) to 3.5 (2.5 to 4) |
+| The network thread waits for a core | Run-queue waits of 4 to 8 ms | Open. `SCHED_BATCH` for the workers gave 4 ms against 2.5. |
+| A symbol waits for its lost descriptor | `operators.toml`, 32 MB, simulated: 1.13% of the symbols wait for a median of 115 ms at 1% loss, and 0.27% without loss | Open. This alone gives a p99 of 23 ms. |
