@@ -29,7 +29,14 @@ def read_monitoring_data(node, index):
 def read_recent_block(node, index):
     height = max(0, node.get_status()["tip_height"] - index % 6)
     for block in node.list_held_blocks(height):
-        response = node.send_request("GET", f"/v1/blocks/{block['block_id']}/transactions")
+        target = f"/v1/blocks/{block['block_id']}/transactions"
+        try:
+            response = node.send_request("GET", target)
+        except http.client.IncompleteRead as error:
+            # As docs/api.md says, a deletion ends a response that has begun. Nothing else may.
+            assert node.send_request("GET", target).status == 410
+            assert encode_list(make_block_transactions(height)).startswith(error.partial)
+            continue
         if response.status != 410:
             assert response.body == encode_list(make_block_transactions(height))
 
