@@ -54,12 +54,28 @@ per node and a disk of 125 MB/s. The figures are the receiver's, with 0.5.0 firs
 
 **What got worse.**
 
-- **Faults.** `scenarios/targets/combined.toml` with two competing blocks of 130 MB, on 80 modelled nodes and two seeds, has a t95 of 5.4 to 6.8 s in
-  segments and 3.0 to 4.4 s whole. Probably each segment has to find the faulty parents again.
+- **Faults and forks,** as the next section shows.
 - **CPU time.** On a quiet machine and before the larger signature cache, a receiver needed 1.35 s instead of 1.04 when busy, and 1.45 instead of 1.14 when
   idle. The target was 0.6 times. The network thread accounts for 0.1 s. The producer signs about 20 rounds for a segment of which the receiver
   needs 7, because each encoding pass at least doubles the rounds, and a relay verifies each one.
 - **The idle hop delay,** and the idle time to `held`, because a relay with a single parent gets only 13 of the 16 stripes at first.
+
+## Faults
+
+A stream with a successor requests only 1.02 equal shares of each stripe until it stalls, so one dead stripe stalled every segment in turn. Now the
+rest of a list's segments use the usual limits after the first stall. The table has t95 in ms, on 80 modelled nodes with one seed; the whole blocks are
+from a slightly earlier commit.
+
+| Scenario in `scenarios/targets` | Whole | Segments before | After |
+| --- | --- | --- | --- |
+| No fault, 260 MB | 2,214 | 2,368 | 2,368 |
+| `crash.toml`, 130 MB | 1,440 | 3,249 | 1,926 |
+| `crash.toml`, 260 MB | 2,491 | 6,197 | 3,596 |
+| `combined.toml`, 130 MB | 2,951 and 2,980 | 4,791 and 5,734 | 3,441 and 4,700 |
+| `fork.toml`, 130 MB | 1,288 and 1,660 | 2,168 and 2,466 | 2,167 and 2,476 |
+
+Without faults, `operators.toml` changed by under 2%. Using the usual limits always cost 2,865 ms without a fault. Replacing a silent parent while
+its segment still waits, and a shorter timeout for the producer's roots, changed nothing. The fork's cause was not examined.
 
 ## Hop delay
 

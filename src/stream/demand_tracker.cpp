@@ -159,9 +159,12 @@ void DemandTracker::set_body_limits(TimePoint now) {
 }
 
 void DemandTracker::restrict_limits_to_need(TimePoint now) {
-  has_stalled_ |= now > std::max(last_progress_time_ + kDataTimeout,
-                                 state_.precedence.turn_time + kFetchDuration);
-  if (has_stalled_ || is_outlier_) return;
+  if (now >
+      std::max(last_progress_time_ + kDataTimeout, state_.precedence.turn_time + kFetchDuration)) {
+    has_stalled_ = true;
+    has_lacked_symbols_ |= needs_symbols();
+  }
+  if (has_stalled_ || state_.precedence.follows_stalled_segment || is_outlier_) return;
   const ObjectCounts needs{state_.geometry.row_counts.manifest,
                            measured_need_.value_or(estimated_need_)};
   visit_substreams(state_.geometry.get_all_stripes(), [&](std::uint32_t substream) {

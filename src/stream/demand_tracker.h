@@ -48,6 +48,8 @@ class DemandTracker {
   double get_symbol_rate() const { return symbol_rate_; }
   /// Returns the number of symbols that the current phase still requires.
   std::uint32_t get_deficit() const;
+  /// Returns true if the stream has stalled for lack of symbols while it had a successor.
+  bool has_lacked_symbols() const { return has_lacked_symbols_; }
 
  private:
   /// Returns the positions per stripe that carry symbol_count symbols of object.
@@ -67,6 +69,7 @@ class DemandTracker {
   std::optional<std::uint32_t> measured_need_;
   bool is_outlier_ = false;
   bool has_stalled_ = false;
+  bool has_lacked_symbols_ = false;
   TimePoint last_progress_time_ = state_.start_time;
   /// Symbols per second, averaged over kDataTimeout.
   double symbol_rate_ = 0;

@@ -94,6 +94,14 @@ void StreamOrder::update_precedence(TimePoint now, const Member& member) {
     precedence.turn_time = now;
   member.stream->set_precedence(precedence);
 
+  if (member.successor != nullptr && is_segment(member.get_header()) &&
+      member.successor->get_header().parent_id == member.get_header().parent_id &&
+      (precedence.follows_stalled_segment || member.stream->get_demand().has_lacked_symbols())) {
+    Precedence successor_precedence = member.successor->get_state().precedence;
+    successor_precedence.follows_stalled_segment = true;
+    member.successor->stream->set_precedence(successor_precedence);
+  }
+
   share.preceding_rate += member.symbol_rate;
   share.earliest_turn_time =
       std::max(share.earliest_turn_time,

@@ -67,6 +67,8 @@ struct Precedence {
   TimePoint turn_time;
   /// Another stream of the same producer waits for this one.
   bool has_successor = false;
+  /// An earlier segment of the same list has stalled, so a stripe of this one will probably fail.
+  bool follows_stalled_segment = false;
   /// Another producer's block of the same height precedes this one.
   bool has_preceding_competitor = false;
 };
