@@ -1,4 +1,5 @@
 // All times are virtual, so the bounds do not depend on the host.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/fetch/harness/fetch_network.h"
@@ -154,6 +155,44 @@ TEST(FetchBalance, AsksANewPeerBeforeItAnnouncesTheBlock) {
               is_holder);
     EXPECT_EQ(client.fetcher.get_counters().timeout_count, 0);
   }
+}
+
+/// Returns the median RTT of another program on a 38 Mbit/s line with queues of 1 s, while the node
+/// fetches a chain over new links. The idle RTT is 50 ms.
+double measure_rtt_ms_during_catch_up(std::size_t holder_count) {
+  TestRandom random(1);
+  FetchNetwork network({.node_count = holder_count + 1,
+                        .rtt = 50ms,
+                        .uplink_mbps = {9.5, 100},
+                        .client_queue_capacity = 1s,
+                        .warm_up_duration = 0s});
+  FetchNode& client = network.get_node(0);
+  std::vector<BlockPtr> chain;
+  while (chain.size() < 6) {
+    chain.push_back(
+        make_random_block(random, 150'000, {chain.empty() ? nullptr : chain.back().get()}));
+    network.cache_at_peers(chain.back());
+    client.fetch_block(*chain.back(), FetchMode::kWhole);
+  }
+  network.advance_time(10s);
+  const TimePoint end_time = network.get_time() + 20s;
+  std::vector<Duration> rtts;
+  while (network.get_time() < end_time) rtts.push_back(network.measure_rtt());
+  EXPECT_FALSE(client.assemblies.empty()) << "the fetch ended before the last RTT sample";
+  network.run_until_complete();
+  for (const BlockPtr& block : chain) EXPECT_TRUE(client.has_block(*block));
+  std::ranges::sort(rtts);
+  return to_milliseconds(rtts[rtts.size() / 2]);
+}
+
+TEST(FetchQueue, CatchUpFromOneHolderKeepsTheRttBelow250Ms) {
+  EXPECT_LT(measure_rtt_ms_during_catch_up(1), 250);
+}
+
+// Expected to fail: journal/overload.md, "A home line".
+TEST(FetchQueue, CatchUpFromEightHoldersKeepsTheRttBelow250Ms) {
+  const double median_rtt_ms = measure_rtt_ms_during_catch_up(8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(median_rtt_ms, 250), "median_rtt_ms");
 }
 
 TEST(FetchRelay, ForwardsChunksBeforeTheBlockIsComplete) {

@@ -12,6 +12,7 @@ testnet::NetworkConfig make_model_config(const FetchNetworkOptions& options) {
         testnet::from_mbps(options.uplink_mbps[std::min(index, options.uplink_mbps.size() - 1)]);
     config.nodes.push_back({rate, 4 * rate});
   }
+  config.nodes.front().queue_capacity = options.client_queue_capacity;
   config.get_path = [options](testnet::NodeIndex, testnet::NodeIndex) {
     return testnet::PathProperties{options.rtt / 2, options.loss_rate};
   };
@@ -26,7 +27,7 @@ FetchNetwork::FetchNetwork(const FetchNetworkOptions& options)
     nodes_.emplace_back(*this, index, FetchConfig{index});
     if (index > 0) connect_nodes(options.is_chain ? index - 1 : 0, index);
   }
-  advance_time(5s);
+  advance_time(options.warm_up_duration);
 }
 
 FetchNetwork::~FetchNetwork() {
@@ -75,6 +76,21 @@ Duration FetchNetwork::run_until_complete() {
 
 void FetchNetwork::advance_time(Duration duration) {
   run_until([] { return false; }, duration);
+}
+
+Duration FetchNetwork::measure_rtt() {
+  constexpr std::size_t kPayloadBytes = 8;
+  const TimePoint start_time = now_;
+  for (const auto& [source, destination] : {std::pair(0, 1), std::pair(1, 0)}) {
+    const auto arrival_time =
+        model_.send_packet(now_, source, destination, kPayloadBytes).arrival_time;
+    if (!arrival_time) return Duration::max();
+    advance_time(*arrival_time - now_);
+    const auto delivery_time = model_.receive_packet(now_, source, destination, kPayloadBytes);
+    if (!delivery_time) return Duration::max();
+    advance_time(*delivery_time - now_);
+  }
+  return now_ - start_time;
 }
 
 void FetchNetwork::schedule_event(TimePoint time, LinkId node_index, std::function<void()> action) {

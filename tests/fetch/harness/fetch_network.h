@@ -73,11 +73,14 @@ struct FetchNetworkOptions {
   double loss_rate = 0;
   /// Per node; the last entry repeats. Each downlink has four times the rate.
   std::vector<double> uplink_mbps{50};
+  /// Of node 0's uplink and downlink.
+  Duration client_queue_capacity = 100ms;
+  /// The idle time before the constructor returns, in which the transports measure their links.
+  Duration warm_up_duration = 5s;
 };
 
 class FetchNetwork {
  public:
-  /// Runs until the transports have measured their links.
   explicit FetchNetwork(const FetchNetworkOptions& options = {});
   ~FetchNetwork();
 
@@ -91,6 +94,9 @@ class FetchNetwork {
   /// Returns the time until no node has an assembly.
   Duration run_until_complete();
   void advance_time(Duration duration);
+  /// Runs until a small packet of another program has gone from node 0 to node 1 and back. Returns
+  /// the elapsed time, or Duration::max() if a queue has dropped it.
+  Duration measure_rtt();
 
   void schedule_event(TimePoint time, LinkId node_index, std::function<void()> action);
   void send_packet(LinkId source, const OutgoingPacket& packet);
