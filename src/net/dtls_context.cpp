@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/best_effort.h"
 #include "base/input_error.h"
 #include "crypto/signature.h"
 #include "net/dtls_session.h"
@@ -112,20 +113,24 @@ struct DtlsCallbacks {
                               offer_bytes) == OPENSSL_NPN_NEGOTIATED) {
       return SSL_TLSEXT_ERR_OK;
     }
-    session.close_reason_ =
-        fmt::format("the peer has another chain or wire version: protocol={}, expected {}",
-                    quote_first_protocol({offer, offer_bytes}), quote_first_protocol(local_list));
+    try_allocating([&] {
+      session.close_reason_ =
+          fmt::format("the peer has another chain or wire version: protocol={}, expected {}",
+                      quote_first_protocol({offer, offer_bytes}), quote_first_protocol(local_list));
+    });
     return SSL_TLSEXT_ERR_ALERT_FATAL;
   }
 
   static WireVersion get_negotiated_version(SSL* ssl) {
-    const ProtocolOffer& offer = get_session(ssl).context_.offer_;
+    const DtlsContext& context = get_session(ssl).context_;
     const unsigned char* protocol = nullptr;
     unsigned protocol_bytes = 0;
     SSL_get0_alpn_selected(ssl, &protocol, &protocol_bytes);
-    const std::string name(protocol, protocol + protocol_bytes);
-    for (WireVersion version = offer.min_version; version <= offer.max_version; ++version) {
-      if (name == format_protocol_name(offer.chain_id, version)) return version;
+    WireVersion version = context.offer_.max_version;
+    for (ByteSpan list = context.protocol_list_; !list.empty(); list = list.subspan(1 + list[0])) {
+      if (std::ranges::equal(list.subspan(1, list[0]), ByteSpan(protocol, protocol_bytes)))
+        return version;
+      --version;
     }
     throw InputError("the peer named no supported chain and wire version");
   }
@@ -151,7 +156,8 @@ struct DtlsCallbacks {
       X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REVOKED);
       return 0;
     } catch (const std::exception& error) {
-      session.close_reason_ = error.what();
+      // An exception that passed through OpenSSL would leak its allocations.
+      try_allocating([&] { session.close_reason_ = error.what(); });
       X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REJECTED);
       return 0;
     }
