@@ -13,7 +13,7 @@ import pytest
 
 import node_process
 from block_format import CHAIN_ID, encode_list
-from node_process import NodeProcess, get_program_output, wait_until
+from node_process import LISTEN_HOST, NodeProcess, get_program_output, wait_until
 
 # The size of each image in MiB, and the command that formats it.
 FORMATS = {
@@ -120,6 +120,8 @@ def run_node(directory, data_directory, blocks_directory=None):
     key_path = directory / "producer.key"
     public_key = get_program_output("keygen", "--output", key_path)
     options = {"producer": public_key, "producer_key": key_path, "no_discovery": True}
+    # A restart reuses the TCP port. On 127.0.0.1, another test process could bind it first.
+    options["api_listen"] = f"{LISTEN_HOST}:0"
     node = UnprivilegedNode(data_directory, options)
     node.log_path = directory / "node.log"
     if blocks_directory:
