@@ -2,3 +2,80 @@
 
 **Question.** Do the gains that one host and the simulator show survive on 96 separate machines under operators' conditions, and which phase is then the longest?
 One host cannot answer it: 96 nodes with 326 MB blocks need 200 GB and two busy cores each, and earlier gains shrank from 60% to 14 to 24% on separate machines.
+
+**Method.** `tools/measure_machines.py`, with the conditions in [docs/performance.md](../docs/performance.md#separate-machines). Each of the three measurements had
+its own set of machines, all with GFNI. Every copy of every block had the right bytes, apart from one block of 0.5.0 that 22 nodes lacked after 15 s.
+
+## Each step
+
+t95 in seconds, for each block. The first block of a size is the node's first that large. Only the last two rows alternated, on the same machines and seeds.
+
+| Code | 33 MB, median | 130 MB | 326 MB |
+| --- | --- | --- | --- |
+| Limit | 0.48 | 1.5 | 3.5 |
+| 0.5.0, first set of machines | 1.32 | 6.8, 6.7 | 17.4, over 15 |
+| f7c3203: priority, recycling, pool index, regeneration | 1.12 | 5.3, 3.2 | 9.7, 11.4 |
+| The same with handles | 1.04 | 4.2, 3.1 | 10.3, 12.4 |
+| 5df8cd7: segments, second set | 1.11 | 3.8, 4.0 | 8.8, 8.1, 7.6 |
+| The same with handles | 1.05 | 3.9, 3.6 | 8.4, 7.7, 7.6 |
+| 0.5.0, third set, two seeds | 1.29 | 6.6, 7.0; 6.1, 5.4 | 16.5, 15.8; 18.0, 15.5 |
+| b5ce5b0, the same | **1.10** | **4.0, 3.5; 4.0, 3.0** | **9.5, 7.4; 8.6, 7.1** |
+
+An earlier driver measured 1.18, 4.7 and 11.8 s for 0.5.0. It filled each pool in the block's order, and ran on other machines; which of the two explains the
+difference was not measured. Compare only rows of this table.
+
+## Where the time goes
+
+Producers with 200 Mbit/s, seed 4104, and the second block of 326 MB. Cells are the ms at which half / 90% / all of the nodes had finished. With segments, the three
+middle rows are those of the last segment.
+
+| | 33 MB, 0.5.0 | 33 MB, b5ce5b0 | 326 MB, 0.5.0 | 326 MB, b5ce5b0 |
+| --- | --- | --- | --- | --- |
+| t95; limit | 1,318; 473 | 1,077; 473 | 15,539; 3,505 | 7,133; 3,505 |
+| The first node has a header | 249 | 132 | 2,737 | 63 |
+| Header | 362 / 400 / 436 | 261 / 296 / 328 | 2,852 / 2,896 / 2,935 | 173 / 220 / 269 |
+| Manifest | 714 / 805 / 883 | 603 / 667 / 734 | 4,019 / 4,876 / 6,286 | 5,114 / 6,286 / 6,991 |
+| Matched | 839 / 960 / 1,014 | 687 / 749 / 812 | 6,050 / 6,923 / 8,989 | 5,147 / 6,340 / 7,059 |
+| Enough symbols | 891 / 1,058 / 1,278 | 777 / 904 / 1,067 | 6,515 / 9,202 / 9,975 | 5,150 / 6,427 / 7,059 |
+| Verified | 1,023 / 1,174 / 1,328 | 833 / 953 / 1,349 | 11,507 / 13,503 / 17,061 | 5,281 / 6,467 / 7,220 |
+| Held | 1,134 / 1,276 / 1,365 | 950 / 1,030 / 1,400 | 12,940 / 14,673 / 17,266 | 5,591 / 6,877 / 7,720 |
+| Until the 90%, per second: computing; waiting for a core | 0.15; 0.63 | 0.17; 0.52 | 0.22; 1.06 | 0.29; 1.03 |
+| Uplink; downlink; disk | 0.28; 0.31; 0.16 | 0.32; 0.34; 0.21 | 0.20; 0.24; 0.17 | 0.40; 0.47; 0.37 |
+| CPU per node, ms; of that in the kernel | 222; 90 | 230; 80 | 3,153; 2,000 | 2,242; 700 |
+| Peak memory beyond the pool, MB | 127 | 134 | 1,006 | 636 |
+| Received / needed bytes at 50 Mbit/s, until enough | 1.71 | 1.60 | 1.56 | 1.46 |
+| Last tenth: nodes with 50 Mbit/s | 6 of 9 | 4 of 9 | 5 of 9 | 9 of 9 |
+
+The limit is the 95th percentile of the path delay plus the needed bytes (3.5 B per transaction, and the misses) at the lowest of the node's, the producer's and the mean line.
+
+## What stands in the way
+
+1. **A large block now waits for the network.** The first symbol leaves within 0.2 s, and a warm block is held 0.45 s after its last symbol. The last nodes have 50 Mbit/s: they
+   receive 1.46 times their need, which alone takes 5.0 s, and their line is idle for a quarter of the time.
+2. **A node's first large block takes 1.4 to 2.1 s longer,** with 1.1 to 1.3 s more kernel time and about twice the page faults. A fresh page is expensive on these machines.
+3. **At 33 MB the manifest takes 340 ms after the header,** and the disk 120 ms after the verification. The pool log would remove the latter.
+4. **Segments lose where the machine is not the bottleneck, and the loss grows with the network.** These runs are simulated, on 1,000 modelled nodes with the seeds 830001 and 830002.
+   "Whole" raises `kMaxWholeListBytes` in c9408d4.
+
+   | Scenario | Segments (b5ce5b0) | Whole |
+   | --- | --- | --- |
+   | `targets/256-mb`: four idle cores and fast disks | 3,352; 3,481 | 2,573; 2,564 |
+   | `capacity.toml` | 5,687, 4,579, 6,004; 5,118, 4,578, 4,554 | 4,552, 4,304; 4,494, 4,281 |
+
+   On 80 to 100 nodes the two were within 7%. In the second block of seed 830002, nodes waited for 94% of the time for segments, with uplinks 68% and downlinks 14% busy, and the
+   disk caused 5 of the last 100. They also lose [under faults](segments.md).
+
+**Decision.** Segments stay on. On real machines they cut 326 MB by a quarter to a third and nearly halve the memory, and the simulator predicted whole blocks of that size 21 to 44% too fast there.
+But they do not yet win overall: a warm 130 MB block was faster whole. One subscription for a whole sequence, or the ordered manifest over one body, has to be built and compared on at least 1,000 nodes.
+
+## The pair benchmark
+
+320 MB on an otherwise idle 32-core host; three alternating runs of three warm blocks, 0.5.0 against 346f035. The figures are the receiver's medians of each run.
+
+| | 0.5.0 | 346f035 | Target |
+| --- | --- | --- | --- |
+| Held, busy cores and 125 MB/s, ms | 5,026, 5,027, 5,422 | 3,168, 3,082, 3,134 | 2,200; the block file alone needs 2,600 |
+| Held, idle, ms | 2,163, 2,158, 2,256 | **2,423, 2,248, 2,257** | |
+| CPU, idle, ms | 1,097, 1,140, 1,353 | **1,579, 1,417, 1,451** | 0.6 times |
+| Peak memory, idle, MB | 935, 941, 934 | 552, 570, 566 | 400 |
+| Hop delay p99, idle, ms | 1, 1, 5 | **15, 12, 25**; [3.5 after a later fix](segments.md#hop-delay) | 3 |

@@ -1,6 +1,7 @@
 # Wire version 3
 
-**Status: a design.** `docs/protocol*.md` describe what is built. This page fixes the formats that several parts of the program must agree on.
+**Status: partly built.** Versions, segments, the larger limits, the age in announcements, introductions and path validation exist; the header log, the notice, TCP and the changes under
+"The stream" do not. `docs/protocol*.md` describe what is built. This page fixes the formats that several parts of the program must agree on.
 
 ## Problem
 
