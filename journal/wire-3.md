@@ -69,7 +69,7 @@ unknown producers, stay in memory only, within a quota per peer. Their blocks fo
 ## A block's age
 
 **Built.** On a version 3 link, the announcement of a block or its delta ends with the unsigned varints `age_ms` and `hop_count`, unless the sender does not know
-them. A relay adds half of the link's minimum RTT and the time since the kernel received the packet, so a pause counts. No decision uses them. They follow the signature
+them. A relay adds half of the link's lowest claimed RTT and the time since the kernel received the packet, so a pause counts. No decision uses them. They follow the signature
 instead of the index, so that an unknown age needs no value and the stream stores nothing: it asks the engine when it sends.
 
 ## Peers

@@ -11,6 +11,9 @@ constexpr std::array<std::uint8_t, 1> kSymbolHashPrefix{2}, kBatchHashPrefix{3},
 /// Exceeds the rounds of the largest block's segments at 5% misses, all of which a late stripe may
 /// still deliver.
 constexpr std::size_t kMaxVerifiedSignatureCount = 1'024;
+/// Exceeds the segments of that block. A round is forgotten after so many later streams, so a chain
+/// of small blocks does not fill the cache.
+constexpr std::size_t kMaxVerifiedStreamCount = 64;
 
 using ShortHash = std::array<std::uint8_t, kSymbolHashBytes>;
 
@@ -146,10 +149,16 @@ std::shared_ptr<Batch> BatchCache::verify_descriptor(const PublicKey& stream_key
       build_round_message(stream_id, round, compute_round_root(stream_id, stripe, descriptor))};
   auto& [signature, message] = signed_message;
   std::copy_n(&descriptor[kSignatureOffset], signature.size(), signature.begin());
-  if (std::ranges::find(verified_signatures_, signed_message) == verified_signatures_.end()) {
+  if (std::ranges::find(verified_rounds_, signed_message, &VerifiedRound::signed_message) ==
+      verified_rounds_.end()) {
     if (!verify_signature(stream_key, kBatchDomain, message, signature)) return nullptr;
-    verified_signatures_.push_front(std::move(signed_message));
-    if (verified_signatures_.size() > kMaxVerifiedSignatureCount) verified_signatures_.pop_back();
+    stream_count_ +=
+        std::ranges::count(verified_rounds_, stream_id, &VerifiedRound::stream_id) == 0;
+    verified_rounds_.push_front({std::move(signed_message), stream_id, stream_count_});
+    while (verified_rounds_.size() > kMaxVerifiedSignatureCount ||
+           verified_rounds_.back().stream_count + kMaxVerifiedStreamCount <= stream_count_) {
+      verified_rounds_.pop_back();
+    }
   }
   // make_shared would keep the symbol storage allocated until the weak_ptr is erased.
   batch = std::make_unique<Batch>(descriptor);

@@ -76,10 +76,19 @@ class BatchCache {
                                           std::uint32_t stripe, std::shared_ptr<Batch> batch);
 
  private:
+  struct VerifiedRound {
+    std::pair<Signature, Bytes> signed_message;
+    Hash stream_id;
+    /// stream_count_ at the verification.
+    std::uint64_t stream_count;
+  };
+
   std::map<std::pair<std::uint32_t, Hash>, std::weak_ptr<Batch>> batches_;
   std::size_t cleanup_size_ = 0;
-  /// The latest valid signatures, each with its message.
-  std::deque<std::pair<Signature, Bytes>> verified_signatures_;
+  /// The latest first.
+  std::deque<VerifiedRound> verified_rounds_;
+  /// The streams that have entered verified_rounds_.
+  std::uint64_t stream_count_ = 0;
 };
 
 }  // namespace blockrelay
