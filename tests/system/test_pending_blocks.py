@@ -76,7 +76,16 @@ def test_delayed_block_gets_503(node, start_node):
     receiver = start_node(node, max_producer_bytes_per_s=1_000, max_producer_burst_bytes=1_000_000)
     receiver.wait_for_status(ready=True)
     time.sleep(3)  # Ends the exemption of the first catch-up from the disk rate.
-    block_ids = {node.publish_block([bytes([index]) * 600_000]) for index in range(6)}
+
+    def count_held_or_delayed_blocks():
+        status = receiver.get_status()
+        return status["held_block_count"] + status["delayed_block_count"]
+
+    block_ids = set()
+    for index in range(6):
+        block_ids.add(node.publish_block([bytes([index]) * 600_000]))
+        # The limit does not delay a block that was admitted before the previous one was saved.
+        wait_until(lambda: count_held_or_delayed_blocks() == len(block_ids), "the block's outcome")
     wait_until(lambda: receiver.get_status()["delayed_block_count"], "a delayed block")
 
     def list_known_ids():
