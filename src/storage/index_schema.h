@@ -6,7 +6,7 @@
 namespace blockrelay {
 
 /// The format of the whole data directory, stored as the index's user_version.
-constexpr std::uint64_t kFormatVersion = 4;
+constexpr std::uint64_t kFormatVersion = 5;
 
 /// Raises the index from format_version to kFormatVersion in one transaction, so an interruption
 /// leaves it unchanged. An empty database has version 0.

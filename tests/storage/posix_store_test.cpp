@@ -310,8 +310,8 @@ TEST_F(PosixStore, RefusesAnotherChainAndANewerFormat) {
   store.reset();
   EXPECT_TRUE(
       throws_error<StorageError>([&] { store.emplace(DiskStoreOptions{data_path}); }, "chain_id="));
-  Database(index_path, "unix").run_script("PRAGMA user_version = 5");
-  EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "format_version=5"));
+  Database(index_path, "unix").run_script("PRAGMA user_version = 6");
+  EXPECT_TRUE(throws_error<StorageError>([&] { reopen_store(); }, "format_version=6"));
 }
 
 TEST_F(PosixStore, ReaderSeesOnlySavedBlocksDuringConcurrentWrites) {

@@ -1,13 +1,14 @@
 """Networks that also run the previous release, whose program is $BLOCKRELAY_PREVIOUS_PROGRAM."""
 
 import os
+import subprocess
 
 import pytest
 
-from block_format import CHAIN_ID, encode_list, make_transactions
+from block_format import CHAIN, CHAIN_ID, encode_list, make_transactions
 from disk_faults import back_up_index
 from ledger_requests import read_block
-from node_process import PROGRAM
+from node_process import PROGRAM, TIMEOUT_S
 from test_producer_limits import OTHER_KEY, set_producers
 from test_undo_files import restart_with_index
 
@@ -63,11 +64,31 @@ def test_link_uses_the_highest_common_wire_version(start_node, is_previous_clien
         previous.start()
 
 
-def test_index_from_before_an_admission_by_the_previous_release_loses_no_block(node, producer_key):
+def test_previous_release_refuses_an_upgraded_directory_and_loses_nothing(start_node):
+    node = start_node(launcher=(PREVIOUS_PROGRAM,))
+    (first_id,) = node.publish_chain(1)
+    node.stop()
+    node.launcher = (PROGRAM,)
+    node.start()
+    second_id = node.publish_block([b"transaction"], first_id)
+    events = node.read_events(4)
+    node.stop()
+    command = [PREVIOUS_PROGRAM, "run", "--data-dir", node.directory, "--chain", CHAIN]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S, check=False)
+    assert result.returncode != 0
+    assert "format_version=5, but this program supports only 4; upgrade it" in result.stderr
+    node.start()
+    assert node.read_events(4) == events
+    assert [read_block(node, block_id).status for block_id in (first_id, second_id)] == [200, 200]
+
+
+def test_index_from_before_an_admission_by_the_previous_release_loses_no_block(
+    start_node, producer_key
+):
+    node = start_node(launcher=(PREVIOUS_PROGRAM,))
     set_producers(node, {"key": OTHER_KEY})
     node.stop()
     backup = back_up_index(node)
-    node.launcher = (PREVIOUS_PROGRAM,)
     node.start()
     set_producers(node, {"key": producer_key.public_key})
     (block_id,) = node.publish_chain(1)
