@@ -117,9 +117,11 @@ HeldBlock wait_for_requested_block(ApiRequest& request) {
   const BlockId block_id = parse_hex_array<32>("block_id", request.path_parameter);
   const std::uint64_t wait_s =
       parse_unsigned("wait_s", request.find_parameter("wait_s").value_or("0"));
-  return request.relay.wait_for_block(
-      block_id, std::chrono::seconds(check_range("wait_s", wait_s, 0, kMaxWaitSeconds)),
-      [&] { return request.exchange.is_disconnected(); });
+  if (check_range("wait_s", wait_s, 0, kMaxWaitSeconds) > 0) request.exchange.begin_wait();
+  HeldBlock block = request.relay.wait_for_block(
+      block_id, std::chrono::seconds(wait_s), [&] { return request.exchange.is_disconnected(); });
+  request.exchange.end_wait();
+  return block;
 }
 
 void handle_publish_block(ApiRequest& request) {

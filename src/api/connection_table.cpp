@@ -14,7 +14,8 @@ namespace {
 
 void evict_connection(ConnectionTable::Connection& connection) {
   connection.is_evicted = true;
-  shutdown(connection.socket.get(), SHUT_RDWR);
+  const bool is_waiting = connection.activity == ConnectionTable::Activity::kWait;
+  shutdown(connection.socket.get(), is_waiting ? SHUT_RD : SHUT_RDWR);
 }
 
 auto get_eviction_rank(const ConnectionTable::Connection& connection) {
@@ -70,6 +71,9 @@ void ConnectionTable::begin_request(Handle connection, AccessLevel level) {
 
 void ConnectionTable::record_activity(Handle connection, Activity activity) {
   const std::lock_guard lock(mutex_);
+  if (connection->is_evicted && activity == Activity::kRequest) {
+    throw HttpError(503, "too_many_connections", "a new connection has replaced this one");
+  }
   connection->activity = activity;
   connection->activity_time = std::chrono::steady_clock::now();
 }
@@ -79,7 +83,10 @@ void ConnectionTable::close_connections(Duration timeout) {
   const auto is_empty = [this] { return connections_.empty(); };
   for (const Connection& connection : connections_) shutdown(connection.socket.get(), SHUT_RD);
   connection_removed_.wait_for(lock, timeout, is_empty);
-  for (Connection& connection : connections_) evict_connection(connection);
+  for (Connection& connection : connections_) {
+    connection.is_evicted = true;
+    shutdown(connection.socket.get(), SHUT_RDWR);
+  }
   connection_removed_.wait(lock, is_empty);
 }
 

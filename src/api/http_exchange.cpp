@@ -92,7 +92,7 @@ void HttpExchange::begin_response(std::string_view content_type,
   is_stream_ = !body_bytes;
   if (is_stream_) {
     set_socket_option(connection_.get_socket(), SOL_SOCKET, SO_SNDTIMEO, timeval{});
-    report_stream_progress_();
+    report_activity_(Activity::kStream);
   }
   prepare_response(200, content_type, body_bytes);
   connection_.write_response_head();
@@ -101,7 +101,7 @@ void HttpExchange::begin_response(std::string_view content_type,
 void HttpExchange::write_body(ByteSpan bytes) {
   if (bytes.empty() || head_.method == "HEAD") return;
   connection_.write_response_body(bytes, /*is_last=*/false);
-  if (is_stream_) report_stream_progress_();
+  if (is_stream_) report_activity_(Activity::kStream);
 }
 
 HttpExchange::WaitResult HttpExchange::wait_until_readable(int descriptor, Duration timeout) const {

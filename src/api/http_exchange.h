@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "api/connection_table.h"
 #include "api/http_connection.h"
 #include "base/clock.h"
 
@@ -12,10 +13,12 @@ class HttpExchange {
  public:
   enum class WaitResult { kReadable, kTimeout, kDisconnected };
 
-  /// report_stream_progress is called when a stream begins, and after each write of its body.
+  using Activity = ConnectionTable::Activity;
+
+  /// report_activity gets kStream when a stream begins, and after each write of its body.
   explicit HttpExchange(
-      HttpConnection& connection, std::function<void()> report_stream_progress = [] {})
-      : connection_(connection), report_stream_progress_(std::move(report_stream_progress)) {}
+      HttpConnection& connection, std::function<void(Activity)> report_activity = [](Activity) {})
+      : connection_(connection), report_activity_(std::move(report_activity)) {}
 
   void read_head() { head_ = connection_.read_head(); }
   const HttpHead& get_head() const { return head_; }
@@ -42,6 +45,11 @@ class HttpExchange {
   WaitResult wait_until_readable(int descriptor, Duration timeout) const;
   bool is_disconnected() const { return wait_until_readable(-1, 0s) == WaitResult::kDisconnected; }
 
+  /// Between these two calls a new connection may replace this one, which then is_disconnected.
+  /// end_wait throws HttpError 503 in that case.
+  void begin_wait() { report_activity_(Activity::kWait); }
+  void end_wait() { report_activity_(Activity::kRequest); }
+
   bool has_begun_response() const { return has_begun_response_; }
   /// Ends the response. Returns whether the connection can carry another request.
   bool finish_response();
@@ -52,7 +60,7 @@ class HttpExchange {
   void check_body_size(std::uint64_t body_bytes) const;
 
   HttpConnection& connection_;
-  std::function<void()> report_stream_progress_;
+  std::function<void(Activity)> report_activity_;
   HttpHead head_;
   std::size_t max_body_bytes_ = 0;
   std::size_t received_body_bytes_ = 0;

@@ -136,8 +136,9 @@ class HttpServer::State {
 
   bool serve_request(ConnectionTable::Handle handle, HttpConnection& connection) {
     using enum ConnectionTable::Activity;
-    HttpExchange exchange(connection,
-                          [this, handle] { connections_.record_activity(handle, kStream); });
+    HttpExchange exchange(connection, [this, handle](ConnectionTable::Activity activity) {
+      connections_.record_activity(handle, activity);
+    });
     try {
       exchange.read_head();
       const AccessLevel level = handler_.authenticate_request(exchange);

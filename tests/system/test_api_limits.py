@@ -5,6 +5,7 @@ import http.client
 import os
 import re
 import resource
+import select
 import socket
 import time
 from pathlib import Path
@@ -175,3 +176,16 @@ def test_upload_reserves_memory_only_for_the_received_bytes(node, target):
         connection.request("POST", target, body, headers)
         connection.sock.shutdown(socket.SHUT_WR)
         assert connection.sock.recv(100) == b""
+
+
+def test_waiting_readers_cannot_lock_the_ledger_out(limited_node):
+    node = limited_node
+    headers = {"Authorization": f"Bearer {node.token}"}
+    with contextlib.ExitStack() as cleanup:
+        readers = [cleanup.enter_context(node.open_connection()) for _ in range(128 // 5)]
+        for reader in readers:
+            reader.request("GET", f"/v1/blocks/{'ab' * 32}?wait_s=60", headers=headers)
+        time.sleep(1)  # No request shows that a wait has begun.
+        assert node.publish_block([b"a"])
+        (replaced,), _, _ = select.select([reader.sock for reader in readers], [], [], TIMEOUT_S)
+        assert replaced.recv(100).startswith(b"HTTP/1.1 503 ")
