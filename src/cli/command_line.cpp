@@ -91,12 +91,17 @@ class CommandLine {
 
   void initialize_node() const {
     check_directory_owner(arguments_.data_directory, DirectoryUse::kInitialize);
-    write_standard_output(to_hex(initialize_data_directory(arguments_.data_directory)) + "\n");
+    const NodeId node_id = initialize_data_directory(
+        arguments_.data_directory,
+        should_create_new_key_ ? LostKeyPolicy::kCreateNewKey : LostKeyPolicy::kRefuse);
+    write_standard_output(to_hex(node_id) + "\n");
   }
 
   void add_setup_commands() {
     add_node_command("init", "Create a node's keys and configuration, and print its ID")
-        ->callback([this] { initialize_node(); });
+        ->callback([this] { initialize_node(); })
+        ->add_flag("--new-node-key", should_create_new_key_,
+                   "Create a new ID if the directory has lost its node.key");
     CLI::App* keygen =
         program_.add_subcommand("keygen", "Create a producer key, and print its public key");
     keygen->add_option("--output", key_path_, "The key file, which must not exist")
@@ -210,6 +215,7 @@ class CommandLine {
   ClientArguments arguments_;
   std::string key_path_;
   std::string config_path_;
+  bool should_create_new_key_ = false;
   bool should_initialize_ = false;
   ConfigOverrides overrides_;
 };

@@ -25,8 +25,8 @@ std::string get_addresses_path(const std::string& data_directory) {
   return data_directory + "/addresses.json";
 }
 
-NodeId initialize_data_directory(const std::string& data_directory) {
-  const NodeId node_id = create_node_keys(data_directory);
+NodeId initialize_data_directory(const std::string& data_directory, LostKeyPolicy policy) {
+  const NodeId node_id = create_node_keys(data_directory, policy);
   const auto create_missing_file = [](const std::string& path, std::string_view contents) {
     if (!has_file(path)) create_durable_file(path, contents);
   };

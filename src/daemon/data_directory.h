@@ -10,7 +10,8 @@ std::string get_config_path(const std::string& data_directory);
 std::string get_addresses_path(const std::string& data_directory);
 
 /// Creates the directory, the keys, the API tokens and the configuration, keeping existing files.
-NodeId initialize_data_directory(const std::string& data_directory);
+NodeId initialize_data_directory(const std::string& data_directory,
+                                 LostKeyPolicy policy = LostKeyPolicy::kRefuse);
 
 /// The load functions throw for an unreadable file, and InputError for a malformed or short token.
 std::string load_token_file(const std::string& path);

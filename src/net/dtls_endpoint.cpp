@@ -354,8 +354,9 @@ void DtlsEndpoint::report_handshake_failure(const DtlsSession& session) {
     ++duplicate_key_count_;
     fields.push_back({"node_id", to_hex(session.is_client() ? context_.get_node_id()
                                                             : session.get_peer_node_id())});
-    fields.push_back(
-        {"remedy", "on all but one of them, delete node.key, run `blockrelay init` and restart"});
+    fields.push_back({"remedy",
+                      "on all but one of them, delete node.key, run `blockrelay init "
+                      "--new-node-key` and restart"});
     return logger_.write_limited_log(LogSeverity::kWarning, "several nodes use one node.key",
                                      std::move(fields));
   }

@@ -21,9 +21,18 @@ std::string read_trimmed_file(const std::string& path) {
   return text.erase(0, text.find_first_not_of(kWhitespace));
 }
 
-NodeId create_node_keys(const std::string& data_directory) {
+NodeId create_node_keys(const std::string& data_directory, LostKeyPolicy policy) {
   create_durable_directory(data_directory);
+  // Both files are created only after node.key is durable.
+  const bool had_node_key =
+      has_file(data_directory + kStreamKeySuffix) || has_file(data_directory + "/index.sqlite");
   if (const std::string path = data_directory + kNodeKeySuffix; !has_file(path)) {
+    if (had_node_key && policy == LostKeyPolicy::kRefuse) {
+      throw InputError(fmt::format(
+          "{} is missing from an initialized data directory; restore it, or give the node a new ID "
+          "with `blockrelay init --new-node-key --data-dir {}`",
+          path, data_directory));
+    }
     create_durable_file(path, format_node_key(generate_node_key()));
   }
   if (const std::string path = data_directory + kStreamKeySuffix; !has_file(path)) {

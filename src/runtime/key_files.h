@@ -9,8 +9,13 @@ namespace blockrelay {
 constexpr const char* kNodeKeySuffix = "/node.key";
 constexpr const char* kStreamKeySuffix = "/stream.key";
 
-/// Creates the directory, node.key and stream.key, keeping existing files.
-NodeId create_node_keys(const std::string& data_directory);
+/// What to do in a directory that has had a node.key and lacks it now.
+enum class LostKeyPolicy { kRefuse, kCreateNewKey };
+
+/// Creates the directory, node.key and stream.key, keeping existing files. kRefuse throws
+/// InputError.
+NodeId create_node_keys(const std::string& data_directory,
+                        LostKeyPolicy policy = LostKeyPolicy::kRefuse);
 
 /// The load functions throw InputError for a missing or malformed file.
 NodeKey load_node_key(const std::string& data_directory);

@@ -19,7 +19,7 @@ def test_command_on_a_copied_directory_does_not_reach_the_original(node, tmp_pat
     copy = shutil.copytree(node.directory, tmp_path / "copy")
     if has_new_key:
         (copy / "node.key").unlink()
-        run_program("init", "--data-dir", copy)
+        run_program("init", "--new-node-key", "--data-dir", copy)
     error = get_error_output("publish", "--data-dir", copy, "--parent", CHAIN_ID, "-")
     assert "another data directory" in error
     assert node.get_status()["tip_height"] == 0

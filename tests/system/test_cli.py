@@ -5,6 +5,8 @@ import re
 import signal
 import subprocess
 
+import pytest
+
 from block_format import CHAIN_ID, encode_list
 from node_process import PROGRAM, get_program_output, run_program
 
@@ -147,3 +149,18 @@ def test_client_commands_explain_a_failed_request(node):
     node.stop(signal.SIGKILL)
     error = get_error_output("status", *directory)
     assert node.api_address in error and "refused" in error
+
+
+@pytest.mark.parametrize("command", [["init"], ["run", "--init", "--listen=127.0.0.1:0"]])
+@pytest.mark.parametrize("lost_names", [["node.key"], ["node.key", "stream.key"]])
+def test_lost_node_key_is_replaced_only_on_request(node, command, lost_names):
+    node.stop()
+    for name in lost_names:
+        (node.directory / name).unlink()
+    names = set(node.directory.iterdir())
+    options = "--data-dir", node.directory
+    assert "init --new-node-key" in get_error_output(*command, *options)
+    assert set(node.directory.iterdir()) == names
+    new_id = get_program_output("init", "--new-node-key", *options)
+    assert new_id != node.node_id
+    assert get_program_output("init", "--new-node-key", *options) == new_id

@@ -63,7 +63,7 @@ def test_restore_of_the_former_node_key_and_index_loses_no_block(node, producer_
     backup = back_up_index(node)
     key_path = node.directory / "node.key"
     former_key_path = key_path.rename(node.directory / "former.key")
-    run_program("init", "--data-dir", node.directory)
+    run_program("init", "--new-node-key", "--data-dir", node.directory)
     node.start()
     set_producers(node, {"key": producer_key.public_key})
     (block_id,) = node.publish_chain(1)

@@ -48,7 +48,7 @@ def test_node_of_root_runs_in_the_directory_of_another_user(node, key_owner):
     os.chown(node.directory, SERVICE_ID, SERVICE_ID)
     os.chown(node.directory / "stream.key", key_owner, key_owner)
     (node.directory / "node.key").unlink()
-    run_program("init", "--data-dir", node.directory)
+    run_program("init", "--new-node-key", "--data-dir", node.directory)
     node.start()
     assert node.get_status()["tip_id"] == block_id
 
