@@ -70,12 +70,13 @@ class HandleBenchmark(Benchmark):
         request = self.connection.build_request("GET", target)
         with self.measure_operation("read handles, HTTP", self.megabytes, "MB"):
             body = self.connection.send_sequentially([request])
-        results = [decode_handle_list("", body).resolve_transactions(self.pool.__getitem__)]
+        results = [decode_handle_list("", body).resolve_transactions(self.pool)]
         with self.measure_operation("read list, Python", self.megabytes, "MB"):
             results.append(self.client.get_block_transactions(self.tip_id))
-        with self.measure_operation("read and resolve handles, Python", self.megabytes, "MB"):
+        with self.measure_operation("read handles, Python", self.megabytes, "MB"):
             received = self.client.get_block_handles(self.tip_id)
-            results.append(received.resolve_transactions(self.pool.__getitem__))
+        with self.measure_operation("resolve handles, Python", self.megabytes, "MB"):
+            results.append(received.resolve_transactions(self.pool))
         check_equal("lists_match", results == 3 * [self.transactions], True)
 
     def measure_all_operations(self, repetition_count: int) -> None:

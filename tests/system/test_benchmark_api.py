@@ -21,4 +21,4 @@ def test_benchmark_reports_every_operation():
 
 
 def test_handle_benchmark_reports_both_formats_and_clients():
-    assert len(list_operations("benchmark_handles.py")) == 8
+    assert len(list_operations("benchmark_handles.py")) == 9

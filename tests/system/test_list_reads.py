@@ -30,7 +30,8 @@ def test_every_range_reads_as_bytes_and_as_handles(node, is_stored):
         received = client.get_block_handles(block_id, **options)
         assert received.pool_epoch == pool_epoch
         assert list(received.handles) == expected_handles[first_index:end]
-        assert received.resolve_transactions(pool.__getitem__) == transactions[first_index:end]
+        for lookup in (pool, pool.__getitem__):
+            assert received.resolve_transactions(lookup) == transactions[first_index:end]
 
 
 def test_handle_list_has_the_documented_bytes(node):

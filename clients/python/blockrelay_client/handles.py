@@ -1,16 +1,19 @@
 """Handles, which are the ledger's own 64-bit names for pool transactions."""
 
+import re
 import struct
 import sys
 from array import array
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from operator import itemgetter
 
 from .errors import MalformedDataError
 from .transactions import decode_transaction_list, encode_transaction_list
 
 HANDLE_BYTES = 8
 COUNT_BYTES = 4
+LOOKUP_BATCH_COUNT = 2_048
 POOL_ENTRY_PREFIX = struct.Struct("<QI")
 
 
@@ -30,16 +33,36 @@ class PoolSelection:
 
 @dataclass(frozen=True)
 class HandleList:
-    """A block's transactions as they were in pool_epoch. Each 0 stands for one of transactions."""
+    """A list's transactions as they were in pool_epoch.
+
+    The handle at zero_indexes[i] is 0, and stands for transactions[i].
+    """
 
     pool_epoch: str
     handles: Sequence[int]
     transactions: list[bytes]
+    zero_indexes: list[int]
 
-    def resolve_transactions(self, get_transaction: Callable[[int], bytes]) -> list[bytes]:
-        """get_transaction returns the bytes of a handle of pool_epoch."""
-        get_next = iter(self.transactions).__next__
-        return [get_transaction(handle) if handle else get_next() for handle in self.handles]
+    def resolve_transactions(
+        self, pool: Sequence[bytes] | Mapping[int, bytes] | Callable[[int], bytes]
+    ) -> list[bytes]:
+        """pool maps each handle of pool_epoch to its bytes. A list is the fastest."""
+        if len(self.transactions) == len(self.handles):
+            return self.transactions.copy()
+        # Without zeros, the lookups need no Python code, so their cache misses overlap.
+        handles, placeholder = array("Q", self.handles), next(filter(None, self.handles))
+        for index in self.zero_indexes:
+            handles[index] = placeholder
+        result: list[bytes] = []
+        for start in range(0, len(handles), LOOKUP_BATCH_COUNT):
+            batch = handles[start : start + LOOKUP_BATCH_COUNT].tolist()
+            if callable(pool):
+                result += map(pool, batch)
+            else:
+                result += itemgetter(*batch)(pool) if len(batch) > 1 else [pool[batch[0]]]
+        for index, transaction in zip(self.zero_indexes, self.transactions, strict=True):
+            result[index] = transaction
+        return result
 
 
 def encode_handles(handles: Iterable[int]) -> bytes:
@@ -64,15 +87,13 @@ def encode_pool_entries(entries: Iterable[tuple[int, bytes]]) -> bytes:
 
 
 def find_zero_indexes(encoded_handles: bytes) -> list[int]:
-    """A search of the bytes creates no object for each handle."""
-    indexes = []
-    zero, offset = bytes(HANDLE_BYTES), 0
-    while (offset := encoded_handles.find(zero, offset)) >= 0:
-        index, remainder = divmod(offset, HANDLE_BYTES)
-        if remainder == 0:
-            indexes.append(index)
-        offset = (index + 1) * HANDLE_BYTES
-    return indexes
+    """Combines each handle's bytes by OR in big integers, which creates no object per handle."""
+    combined, count = 0, len(encoded_handles) // HANDLE_BYTES
+    zeros = bytes(count)
+    for byte_index in range(HANDLE_BYTES):
+        if (column := encoded_handles[byte_index::HANDLE_BYTES]) != zeros:
+            combined |= int.from_bytes(column, "little")
+    return list(map(re.Match.start, re.finditer(b"\0", combined.to_bytes(count, "little"))))
 
 
 def encode_handle_list(selection: PoolSelection, unknown_handles: Collection[int]) -> bytes:
@@ -92,12 +113,13 @@ def decode_handle_list(pool_epoch: str, encoded: bytes) -> HandleList:
     if list_offset > len(encoded):
         raise MalformedDataError(f"handle_count={count} exceeds {len(encoded)} bytes")
     encoded_handles = encoded[COUNT_BYTES:list_offset]
-    transactions = decode_transaction_list(encoded[list_offset:])
-    if (zero_count := len(find_zero_indexes(encoded_handles))) != len(transactions):
+    transactions = decode_transaction_list(encoded, list_offset)
+    zero_indexes = find_zero_indexes(encoded_handles)
+    if (zero_count := len(zero_indexes)) != len(transactions):
         raise MalformedDataError(
             f"zero_handle_count={zero_count} differs from transaction_count={len(transactions)}"
         )
     handles = array("Q", encoded_handles)
     if sys.byteorder == "big":
         handles.byteswap()
-    return HandleList(pool_epoch, handles, transactions)
+    return HandleList(pool_epoch, handles, transactions, zero_indexes)

@@ -28,17 +28,16 @@ def encode_transaction_list(transactions: Iterable[bytes]) -> bytes:
     return output.getvalue()
 
 
-def decode_transaction_list(encoded: bytes) -> list[bytes]:
-    """Raises MalformedDataError if the last transaction is truncated."""
+def decode_transaction_list(encoded: bytes, offset: int = 0) -> list[bytes]:
+    """Decodes from offset on. Raises MalformedDataError if the last transaction is truncated."""
     transactions = []
-    offset = 0
-    while offset < len(encoded):
-        start = offset + LENGTH_PREFIX_BYTES
-        end = start + int.from_bytes(encoded[offset:start], "little")
-        if end > len(encoded):
-            raise MalformedDataError(
-                f"the transaction at offset={offset} exceeds {len(encoded)} bytes"
-            )
+    size, unpack_length = len(encoded), LENGTH_PREFIX.unpack_from
+    while (start := offset + LENGTH_PREFIX_BYTES) <= size:
+        end = start + unpack_length(encoded, offset)[0]
+        if end > size:
+            break
         transactions.append(encoded[start:end])
         offset = end
+    if offset < size:
+        raise MalformedDataError(f"the transaction at {offset=} exceeds {size} bytes")
     return transactions
