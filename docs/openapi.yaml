@@ -104,21 +104,10 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/WaitSeconds"}
         - {$ref: "#/components/parameters/Format"}
-        - {name: first_index, in: query, schema: {$ref: "#/components/schemas/Unsigned"}}
-        - name: count
-          in: query
-          description: By default, up to the end. A range that exceeds the block gets 400.
-          schema: {$ref: "#/components/schemas/Unsigned"}
+        - {$ref: "#/components/parameters/FirstIndex"}
+        - {$ref: "#/components/parameters/Count"}
       responses:
-        "200":
-          description: >-
-            The transaction list, exactly as published. With format=handles, a handle list in which
-            each transaction that has a handle now is that handle.
-          headers:
-            Blockrelay-Pool-Epoch:
-              description: With format=handles, the epoch of the handles.
-              schema: {type: string}
-          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        "200": {$ref: "#/components/responses/TransactionList"}
         default: {$ref: "#/components/responses/Error"}
   /v1/side-blocks:
     get:
@@ -153,6 +142,17 @@ paths:
               schema: {type: string}
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/hints:
+    get:
+      operationId: follow_hints
+      summary: Follow the headers and drafts that arrive from now on
+      responses:
+        "200":
+          description: >-
+            Server-sent events without IDs. The data of the type header is a HeaderHint, and that of
+            draft a DraftHint. The stream ends if its reader is too slow.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/drafts:
     post:
@@ -176,6 +176,16 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/drafts/{draft_id}/transactions:
     parameters: [{$ref: "#/components/parameters/DraftId"}]
+    get:
+      operationId: get_draft_transactions
+      summary: Read a received or own draft
+      parameters:
+        - {$ref: "#/components/parameters/Format"}
+        - {$ref: "#/components/parameters/FirstIndex"}
+        - {$ref: "#/components/parameters/Count"}
+      responses:
+        "200": {$ref: "#/components/responses/TransactionList"}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: append_to_draft
       summary: Append transactions to a draft, and spread them
@@ -377,6 +387,12 @@ components:
       in: query
       description: Selects the format with handles, which are the ledger's names for pool transactions.
       schema: {type: string, enum: [handles]}
+    FirstIndex: {name: first_index, in: query, schema: {$ref: "#/components/schemas/Unsigned"}}
+    Count:
+      name: count
+      in: query
+      description: By default, up to the end. A range that exceeds the list gets 400.
+      schema: {$ref: "#/components/schemas/Unsigned"}
     PoolEpoch:
       name: pool_epoch
       in: query
@@ -395,6 +411,15 @@ components:
         one transaction for each zero handle.
       content: {application/octet-stream: {schema: {type: string, format: binary}}}
   responses:
+    TransactionList:
+      description: >-
+        The transaction list, exactly as the producer gave it. With format=handles, a handle list in
+        which each transaction that has a handle now is that handle.
+      headers:
+        Blockrelay-Pool-Epoch:
+          description: With format=handles, the epoch of the handles.
+          schema: {type: string}
+      content: {application/octet-stream: {schema: {type: string, format: binary}}}
     Block:
       description: The block.
       content: {application/json: {schema: {$ref: "#/components/schemas/Block"}}}
@@ -504,6 +529,25 @@ components:
       properties:
         blocks: {type: array, items: {$ref: "#/components/schemas/Block"}}
         next_cursor: {type: [string, "null"], description: Null on the last page.}
+    HeaderHint:
+      description: A signed header has passed its checks, and the block is not held yet.
+      type: object
+      required: [block_id, parent_id, height, header, signature]
+      properties:
+        block_id: {$ref: "#/components/schemas/Hash"}
+        parent_id: {$ref: "#/components/schemas/Hash"}
+        height: {$ref: "#/components/schemas/Unsigned"}
+        header: {$ref: "#/components/schemas/Hex"}
+        signature: {$ref: "#/components/schemas/Hex"}
+    DraftHint:
+      description: The first transaction_count transactions of a received draft are readable.
+      type: object
+      required: [draft_id, height, producer_key, transaction_count]
+      properties:
+        draft_id: {$ref: "#/components/schemas/Hash"}
+        height: {$ref: "#/components/schemas/Unsigned"}
+        producer_key: {$ref: "#/components/schemas/Hash"}
+        transaction_count: {$ref: "#/components/schemas/Unsigned"}
     EventData:
       type: object
       description: Only a pruned event has below_height, and its other fields are zero.

@@ -28,9 +28,11 @@ void handle_undo_prune(ApiRequest& request);
 
 void handle_create_draft(ApiRequest& request);
 void handle_append_to_draft(ApiRequest& request);
+void handle_get_draft_transactions(ApiRequest& request);
 void handle_delete_draft(ApiRequest& request);
 
 void handle_stream_events(ApiRequest& request);
+void handle_stream_hints(ApiRequest& request);
 
 void handle_list_peers(ApiRequest& request);
 void handle_add_peer(ApiRequest& request);

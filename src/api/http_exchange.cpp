@@ -88,12 +88,11 @@ void HttpExchange::send_response(int status, std::string_view content_type, Byte
 }
 
 void HttpExchange::begin_response(std::string_view content_type,
-                                  std::optional<std::size_t> body_bytes) {
-  is_stream_ = !body_bytes;
-  if (is_stream_) {
+                                  std::optional<std::size_t> body_bytes, StalledReader policy) {
+  if (policy == StalledReader::kKeep)
     set_socket_option(connection_.get_socket(), SOL_SOCKET, SO_SNDTIMEO, timeval{});
-    report_activity_(Activity::kStream);
-  }
+  is_stream_ = !body_bytes;
+  if (is_stream_) report_activity_(Activity::kStream);
   prepare_response(200, content_type, body_bytes);
   connection_.write_response_head();
 }

@@ -12,6 +12,8 @@ namespace blockrelay {
 class HttpExchange {
  public:
   enum class WaitResult { kReadable, kTimeout, kDisconnected };
+  /// Whether a response ends after a minute of blocked output.
+  enum class StalledReader { kDisconnect, kKeep };
 
   using Activity = ConnectionTable::Activity;
 
@@ -38,8 +40,9 @@ class HttpExchange {
   void add_response_header(std::string_view name, std::string_view value);
   void send_response(int status, std::string_view content_type, ByteSpan body);
   /// Starts a response of status 200 whose body follows through write_body. Without body_bytes, it
-  /// is a stream, whose writes have no timeout.
-  void begin_response(std::string_view content_type, std::optional<std::size_t> body_bytes);
+  /// is a stream.
+  void begin_response(std::string_view content_type, std::optional<std::size_t> body_bytes,
+                      StalledReader policy = StalledReader::kDisconnect);
   void write_body(ByteSpan bytes);
   /// Lets a stream wait for descriptor. kDisconnected also means that the server is stopping.
   WaitResult wait_until_readable(int descriptor, Duration timeout) const;

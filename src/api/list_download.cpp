@@ -1,4 +1,4 @@
-// GET /v1/blocks/ID/transactions.
+// GET /v1/blocks/ID/transactions and /v1/drafts/ID/transactions.
 #include "api/handlers.h"
 #include "api/list_upload.h"
 #include "base/parse_number.h"
@@ -28,7 +28,7 @@ void send_transaction_list(ApiRequest& request, const BlockListReader& reader, L
     exchange.write_body(part);
   };
   const std::size_t checked_bytes = std::min(range.end - range.begin, kPrecheckedListBytes);
-  if (!reader.is_in_memory() && checked_bytes > kPartBytes) {
+  if (reader.is_on_disk() && checked_bytes > kPartBytes) {
     // One request at a time keeps the checked bytes in memory. The others read them twice.
     if (const std::unique_lock lock(request.large_read_mutex, std::try_to_lock); lock) {
       write_part(
@@ -59,14 +59,25 @@ void send_handle_list(ApiRequest& request, const BlockListReader& reader,
   reader.read_ranges(result.missing_ranges, std::bind_front(&HttpExchange::write_body, &exchange));
 }
 
+/// The parameters are checked before open_reader, which may wait.
+void send_requested_list(ApiRequest& request, const std::function<BlockListReader()>& open_reader) {
+  const bool has_handles = has_handle_format(request);
+  const TransactionRange range = parse_transaction_range(request);
+  const BlockListReader reader = open_reader();
+  if (has_handles) return send_handle_list(request, reader, reader.find_handles(range));
+  send_transaction_list(request, reader, reader.locate_transactions(range));
+}
+
 }  // namespace
 
 void handle_get_block_transactions(ApiRequest& request) {
-  const bool has_handles = has_handle_format(request);
-  const TransactionRange range = parse_transaction_range(request);
-  const BlockListReader reader(request.relay, wait_for_requested_block(request));
-  if (has_handles) return send_handle_list(request, reader, reader.find_handles(range));
-  send_transaction_list(request, reader, reader.locate_transactions(range));
+  send_requested_list(
+      request, [&] { return BlockListReader(request.relay, wait_for_requested_block(request)); });
+}
+
+void handle_get_draft_transactions(ApiRequest& request) {
+  const DraftId draft_id = parse_hex_array<32>("draft_id", request.path_parameter);
+  send_requested_list(request, [&] { return BlockListReader(request.relay, draft_id); });
 }
 
 }  // namespace blockrelay

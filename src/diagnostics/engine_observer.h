@@ -96,6 +96,14 @@ struct BlockSummary {
   }
 };
 
+/// The first transaction_count transactions of a received draft are readable.
+struct DraftProgress {
+  Hash draft_id{};
+  std::uint64_t height = 0;
+  PublicKey producer_key{};
+  std::size_t transaction_count = 0;
+};
+
 /// Totals since the node started.
 struct EngineCounters {
   /// Indexed by BlockState.
@@ -125,6 +133,9 @@ class EngineObserver {
   virtual void handle_events(TimePoint /*now*/, std::span<const BlockEvent> /*events*/) {}
   /// A prune, a new head, a rejection or its undo is durable, and the engine's getters reflect it.
   virtual void handle_decision(TimePoint /*now*/) {}
+  /// The node starts to obtain or to save a peer's block, perhaps not for the first time.
+  virtual void handle_admitted_header(const SignedHeader& /*header*/) {}
+  virtual void handle_draft_progress(const DraftProgress& /*progress*/) {}
   /// This node is about to stream a part or a delta of its own drafts.
   virtual void handle_draft_object(const BlockPtr& /*object*/) {}
   /// The producer has signed a delta that does not yield its block. The rate of deltas is limited.

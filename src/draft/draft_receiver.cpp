@@ -145,10 +145,19 @@ void DraftReceiver::handle_update(TimePoint now, const TransferPtr& transfer,
   } else if (object->header.transaction_count > 0) {
     if (transfer->object.segment)
       dependencies_.table.find_segments(transfer->draft_id)->add_statistics(statistics);
-    dependencies_.table.add_part(*transfer, object, /*is_received=*/true);
+    add_part(*transfer, object);
   }
   start_compositions();
   if (transfer->delta) promote_awaited_parts();
+}
+
+void DraftReceiver::add_part(DraftTransfer& transfer, const BlockPtr& object) {
+  const TransactionSequence& sequence = *dependencies_.table.find_sequence(transfer.draft_id);
+  const std::size_t previous_count = sequence.get_transaction_count();
+  dependencies_.table.add_part(transfer, object, /*is_received=*/true);
+  if (sequence.get_transaction_count() == previous_count) return;
+  push_action(DraftProgress{transfer.draft_id, transfer.object.origin.height,
+                            transfer.get_producer_key(), sequence.get_transaction_count()});
 }
 
 void DraftReceiver::promote_awaited_parts() {

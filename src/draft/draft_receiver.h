@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/action_queue.h"
+#include "diagnostics/engine_observer.h"
 #include "draft/draft_table.h"
 #include "index/block_cache.h"
 #include "index/producer_set.h"
@@ -40,7 +41,8 @@ struct OverdueDelta {
 
 /// A draft is only a hint. Nothing here is fetched or retried: if a part or a delta is missing or
 /// false, the engine fetches the block and matches it with whatever did arrive.
-class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDelta, OverdueDelta> {
+class DraftReceiver
+    : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDelta, OverdueDelta, DraftProgress> {
  public:
   struct Dependencies {
     Hash chain_id{};
@@ -81,6 +83,7 @@ class DraftReceiver : public ActionQueue<ComposedBlock, FalseDelta, UnadmittedDe
   TransferPtr reserve_transfer(TimePoint now, const DraftObject& object, const Header& header);
   AssemblyContext create_context(const TransferPtr& transfer, const Header& header);
   void handle_update(TimePoint now, const TransferPtr& transfer, const AssemblyUpdate& update);
+  void add_part(DraftTransfer& transfer, const BlockPtr& object);
   void add_delta(DraftTransfer& transfer, const BlockPtr& object,
                  const AssemblyStatistics& statistics);
   void discard_false_delta(const DraftTransfer& transfer, std::string reason);

@@ -217,6 +217,8 @@ class Engine {
   virtual void delete_draft(TimePoint now, const DraftId& draft_id) = 0;
   /// Returns a snapshot for concatenate_body, which any thread may use.
   virtual TransactionSequence get_draft(const DraftId& draft_id) const = 0;
+  /// Like get_draft, but also returns the parts of a received draft, up to the first gap.
+  virtual TransactionSequence read_draft(const DraftId& draft_id) const = 0;
 
   /// Returns the ID under which send_segment streams the list of this node's child of parent_id, or
   /// nothing if that block is better streamed whole. header is set if the ledger has signed the

@@ -166,6 +166,8 @@ void NodeEngine::execute_action(TimePoint now, const ReportDelay& action) {
 
 void NodeEngine::execute_action(TimePoint now, const StartAssembly& action) {
   peer_manager_->record_block_start(now);
+  if (!index_.is_damaged(action.header.block_id))
+    reporter_.get_observer().handle_admitted_header(action.header);
   const BlockId block_id = action.header.block_id;
   // A log's headers are recorded only now, because a catch-up queues thousands of them.
   if (const std::vector<LinkId>& holders = tracker_.find_record(block_id)->holders;

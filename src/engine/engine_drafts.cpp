@@ -36,6 +36,16 @@ void NodeEngine::delete_draft(TimePoint now, const DraftId& draft_id) {
   run_actions(now);
 }
 
+TransactionSequence NodeEngine::read_draft(const DraftId& draft_id) const {
+  try {
+    return draft_sender_.get_draft(draft_id);
+  } catch (const UnknownDraftError&) {
+    const TransactionSequence* parts = draft_table_.find_sequence(draft_id);
+    if (parts == nullptr || parts->get_transaction_count() == 0) throw;
+    return *parts;
+  }
+}
+
 std::optional<DraftId> NodeEngine::start_sequence(TimePoint now, const BlockId& parent_id,
                                                   const std::optional<SignedHeader>& header) {
   // Segments cannot wait for the window, and a block that has to wait gains nothing from them.
@@ -101,6 +111,10 @@ void NodeEngine::admit_draft_object(TimePoint now, const Propagation::AdmitHeade
 void NodeEngine::execute_action(TimePoint now, const ComposedBlock& action) {
   ++reporter_.get_counters().composed_block_count;
   submit_block(now, action, {});
+}
+
+void NodeEngine::execute_action(TimePoint, const DraftProgress& action) {
+  reporter_.get_observer().handle_draft_progress(action);
 }
 
 void NodeEngine::execute_action(TimePoint now, const FalseDelta& action) {
@@ -180,6 +194,7 @@ void NodeEngine::submit_block(TimePoint now, const ComposedBlock& submission,
       {.start_time = submission.start_time, .assembly = submission.statistics});
   if (verdict.refusal_reason) reporter_.report_refusal(now, *block, *verdict.refusal_reason);
   if (verdict.outcome == BlockTracker::Verdict::Outcome::kTracked) {
+    reporter_.get_observer().handle_admitted_header(*block);
     return fetcher_.announce_block(block->block_id);
   }
   if (verdict.outcome != BlockTracker::Verdict::Outcome::kRequiresLookup) {

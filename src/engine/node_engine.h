@@ -76,6 +76,7 @@ class NodeEngine final : public Engine, TransportListener {
   TransactionSequence get_draft(const DraftId& draft_id) const override {
     return draft_sender_.get_draft(draft_id);
   }
+  TransactionSequence read_draft(const DraftId& draft_id) const override;
   void add_peer(TimePoint now, const PeerAddress& address) override;
   bool remove_peer(TimePoint now, const NodeId& node_id) override;
   std::vector<PeerAddress> get_configured_peers() const override;
@@ -198,6 +199,7 @@ class NodeEngine final : public Engine, TransportListener {
   void execute_action(TimePoint now, const FalseDelta& action);
   void execute_action(TimePoint now, const UnadmittedDelta& action);
   void execute_action(TimePoint now, const OverdueDelta& action);
+  void execute_action(TimePoint now, const DraftProgress& action);
 
   /// Stops the deltas of a block that must no longer spread, whether sent or received. Peers need
   /// a delta for some seconds after this node has saved its block.

@@ -22,6 +22,12 @@ void EngineMonitor::handle_events(TimePoint, std::span<const BlockEvent> events)
   }
 }
 
+void EngineMonitor::handle_admitted_header(const SignedHeader& header) {
+  if (hinted_ids_.contains(header.block_id)) return;
+  hinted_ids_.insert(header.block_id);
+  hints_.broadcast_hint(header);
+}
+
 void EngineMonitor::handle_block_summary(const BlockSummary& summary) {
   if (history_.recent_blocks.size() == EngineHistory::kMaxBlockCount) {
     history_.recent_blocks.pop_front();

@@ -6,7 +6,8 @@
 #include "base/duration_histogram.h"
 #include "base/logger.h"
 #include "diagnostics/block_stages.h"
-#include "runtime/event_notifier.h"
+#include "index/recent_ids.h"
+#include "runtime/hints.h"
 
 namespace blockrelay {
 
@@ -31,8 +32,14 @@ class EngineMonitor final : public EngineObserver {
   EngineMonitor(EventNotifier& notifier, Logger& logger) : notifier_(notifier), logger_(logger) {}
 
   const EngineHistory& get_history() const { return history_; }
+  /// Thread safety: any thread.
+  HintBroadcaster& get_hint_broadcaster() { return hints_; }
 
   void handle_events(TimePoint now, std::span<const BlockEvent> events) override;
+  void handle_admitted_header(const SignedHeader& header) override;
+  void handle_draft_progress(const DraftProgress& progress) override {
+    hints_.broadcast_hint(progress);
+  }
   void handle_block_summary(const BlockSummary& summary) override;
   void handle_refusal(TimePoint now, const SignedHeader& header, RefusalReason reason) override;
   void handle_false_delta(TimePoint now, const PublicKey& producer_key, const BlockId& block_id,
@@ -47,6 +54,8 @@ class EngineMonitor final : public EngineObserver {
   EventNotifier& notifier_;
   Logger& logger_;
   EngineHistory history_;
+  HintBroadcaster hints_;
+  RecentIds hinted_ids_;
 };
 
 }  // namespace blockrelay

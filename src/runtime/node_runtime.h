@@ -49,6 +49,7 @@ class NodeRuntime {
   TransactionPool& get_pool() { return pool_; }
   DiskBlockStore& get_store() { return store_; }
   EventNotifier& get_event_notifier() { return event_notifier_; }
+  HintBroadcaster& get_hint_broadcaster() { return monitor_.get_hint_broadcaster(); }
 
  private:
   EngineStatus read_status(const Engine& engine, TimePoint now) const;

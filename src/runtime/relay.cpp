@@ -221,6 +221,10 @@ TransactionSequence Relay::get_draft(const DraftId& draft_id) {
   return query_engine(*runtime_, [&](Engine& engine) { return engine.get_draft(draft_id); });
 }
 
+TransactionSequence Relay::read_draft(const DraftId& draft_id) {
+  return query_engine(*runtime_, [&](Engine& engine) { return engine.read_draft(draft_id); });
+}
+
 HeldBlock Relay::get_block(const BlockId& block_id) {
   using enum BlockUnavailableError::Reason;
   const auto [view, pending_ids, recent_block, is_catching_up] =
@@ -329,6 +333,10 @@ std::unique_ptr<EventReader> Relay::open_event_reader(std::string_view last_even
                                                       std::uint64_t from_height) {
   const std::optional<EventCursor> cursor = EventReader::find_cursor(*runtime_, last_event_id);
   return cursor ? std::make_unique<EventReader>(*runtime_, *cursor, from_height) : nullptr;
+}
+
+std::unique_ptr<HintReader> Relay::open_hint_reader() {
+  return std::make_unique<HintReader>(runtime_->get_hint_broadcaster());
 }
 
 void Relay::add_peer(const PeerAddress& address) {

@@ -5,6 +5,7 @@
 #include "net/socket_address.h"
 #include "pool/transaction_pool.h"
 #include "runtime/event_reader.h"
+#include "runtime/hints.h"
 #include "runtime/publication.h"
 #include "runtime/relay_config.h"
 
@@ -65,7 +66,7 @@ class Relay {
   explicit Relay(const RelayConfig& config);
   Relay(const RelayConfig& config, const NodeExtensions& extensions);
   /// Notifies the peers, and waits for the running jobs. No call may be in progress, and no
-  /// EventReader may remain.
+  /// EventReader or HintReader may remain.
   ~Relay();
 
   TransactionPool& get_pool();
@@ -105,6 +106,8 @@ class Relay {
   void delete_draft(const DraftId& draft_id);
   /// Returns the draft's transactions, for concatenate_body.
   TransactionSequence get_draft(const DraftId& draft_id);
+  /// Like get_draft, but also for a received draft. BlockListReader reads one as handles.
+  TransactionSequence read_draft(const DraftId& draft_id);
 
   /// Throws BlockUnavailableError. A block that is reported as delivered can always be a parent.
   HeldBlock get_block(const BlockId& block_id);
@@ -129,6 +132,7 @@ class Relay {
   /// node's log did not issue last_event_id.
   std::unique_ptr<EventReader> open_event_reader(std::string_view last_event_id = {},
                                                  std::uint64_t from_height = 0);
+  std::unique_ptr<HintReader> open_hint_reader();
 
   void add_peer(const PeerAddress& address);
   /// Returns false if node_id is neither configured nor connected.

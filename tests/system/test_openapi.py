@@ -85,13 +85,13 @@ def test_every_documented_response_matches_a_real_one(start_node):
         fork = call_operation("POST /v1/blocks", body=body, parent=CHAIN_ID, extra="ab")
     draft_id = call_operation("POST /v1/drafts", height=2)["draft_id"]
     call_operation("POST /v1/drafts/{draft_id}/transactions", draft_id, body, first_index=0)
-    call_operation("DELETE /v1/drafts/{draft_id}", draft_id)
     call_operation("GET /v1/blocks", height=1)
     call_operation("POST /v1/peers", body={"address": f"{'12' * 32}@{peer.options['listen']}"})
     call_operation("PUT /v1/producers", body=node.get_json("/v1/producers"))
     for name in OPERATIONS:
         if name.startswith("GET"):
-            call_operation(name, fork["block_id"])
+            call_operation(name, draft_id if "draft_id" in name else fork["block_id"])
+    call_operation("DELETE /v1/drafts/{draft_id}", draft_id)
     call_operation("DELETE /v1/peers/{node_id}", "12" * 32)
     call_operation("POST /v1/blocks/{block_id}/reject", fork["block_id"])
     call_operation("DELETE /v1/blocks/{block_id}/reject", fork["block_id"])

@@ -4,8 +4,8 @@ import json
 import logging
 import math
 import time
-from collections.abc import Generator, Iterable
-from contextlib import AbstractContextManager
+from collections.abc import Generator, Iterable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from http.client import HTTPResponse
 from pathlib import Path
 from typing import Any, cast
@@ -19,7 +19,7 @@ from .errors import (
     UnknownHandleError,
     convert_parse_errors,
 )
-from .event_stream import check_header_value, parse_events
+from .event_stream import check_header_value, parse_events, parse_hints
 from .handles import (
     HandleList,
     PoolSelection,
@@ -32,7 +32,9 @@ from .models import (
     Block,
     BlockList,
     ChainState,
+    DraftHint,
     Event,
+    HeaderHint,
     Peer,
     PeerList,
     PoolAddResult,
@@ -61,12 +63,14 @@ def make_target(path: str, **parameters: str | int | None) -> str:
 
 
 def make_list_target(
-    block_id: str, first_index: int, count: int | None, wait_s: int, **parameters: str
+    collection: str,
+    list_id: str,
+    first_index: int,
+    count: int | None,
+    **parameters: str | int | None,
 ) -> str:
-    path = f"/v1/blocks/{quote(block_id, safe='')}/transactions"
-    return make_target(
-        path, first_index=first_index or None, count=count, wait_s=wait_s or None, **parameters
-    )
+    path = f"/v1/{collection}/{quote(list_id, safe='')}/transactions"
+    return make_target(path, first_index=first_index or None, count=count, **parameters)
 
 
 class RelayClient:
@@ -182,6 +186,20 @@ class RelayClient:
     def delete_draft(self, draft_id: str) -> None:
         self._request_bytes("DELETE", f"/v1/drafts/{quote(draft_id, safe='')}")
 
+    def get_draft_transactions(
+        self, draft_id: str, *, first_index: int = 0, count: int | None = None
+    ) -> list[bytes]:
+        """Reads a received or own draft, by default up to its current end."""
+        target = make_list_target("drafts", draft_id, first_index, count)
+        return decode_transaction_list(self._request_bytes("GET", target))
+
+    def get_draft_handles(
+        self, draft_id: str, *, first_index: int = 0, count: int | None = None
+    ) -> HandleList:
+        """Like get_draft_transactions, but transfers only the bytes that have no handle."""
+        target = make_list_target("drafts", draft_id, first_index, count, format="handles")
+        return self._request_handles(target, wait_s=0)
+
     def get_block(self, block_id: str, *, wait_s: int = 0) -> Block:
         """Waits up to wait_s, at most 60, for a block that is not held yet."""
         target = make_target(f"/v1/blocks/{quote(block_id, safe='')}", wait_s=wait_s or None)
@@ -191,19 +209,17 @@ class RelayClient:
         self, block_id: str, *, first_index: int = 0, count: int | None = None, wait_s: int = 0
     ) -> list[bytes]:
         """Returns count transactions from first_index, by default up to the end."""
-        target = make_list_target(block_id, first_index, count, wait_s)
+        target = make_list_target("blocks", block_id, first_index, count, wait_s=wait_s or None)
         return decode_transaction_list(self._request_bytes("GET", target, wait_s=wait_s))
 
     def get_block_handles(
         self, block_id: str, *, first_index: int = 0, count: int | None = None, wait_s: int = 0
     ) -> HandleList:
         """Like get_block_transactions, but transfers only the bytes that have no handle."""
-        target = make_list_target(block_id, first_index, count, wait_s, format="handles")
-        with self._open_response("GET", target, None, wait_s) as response:
-            body, pool_epoch = read_whole_body(response), response.getheader(POOL_EPOCH_HEADER)
-        if not pool_epoch:
-            raise MalformedDataError(f"the response to GET {target} lacks {POOL_EPOCH_HEADER}")
-        return decode_handle_list(pool_epoch, body)
+        target = make_list_target(
+            "blocks", block_id, first_index, count, wait_s=wait_s or None, format="handles"
+        )
+        return self._request_handles(target, wait_s)
 
     def list_blocks(self, height: int) -> list[Block]:
         """Raises BlockNotHeldError instead of an empty result while the node is catching up."""
@@ -328,6 +344,27 @@ class RelayClient:
                     raise
             time.sleep(RECONNECT_INTERVAL_S)
 
+    @contextmanager
+    def open_hints(self) -> Iterator[Iterator[HeaderHint | DraftHint]]:
+        """Subscribes to the hints from now on, and yields their iterator.
+
+        That never ends normally: it raises RelayUnavailableError if the node stops, or disconnects
+        a slow reader. The hints until the next subscription are lost.
+        """
+
+        def read_hints(response: HTTPResponse) -> Iterator[HeaderHint | DraftHint]:
+            yield from parse_hints(response)
+            raise RelayUnavailableError("the node closed the hint stream")
+
+        with open_response(
+            self._get_endpoint(),
+            "GET",
+            "/v1/hints",
+            timeout_s=self._timeout_s,
+            body_timeout_s=EVENT_STREAM_TIMEOUT_S,
+        ) as response:
+            yield read_hints(response)
+
     def _get_endpoint(self) -> Endpoint:
         return self._node if isinstance(self._node, Endpoint) else read_endpoint(Path(self._node))
 
@@ -342,6 +379,13 @@ class RelayClient:
     ) -> bytes:
         with self._open_response(method, target, body, wait_s) as response:
             return read_whole_body(response)
+
+    def _request_handles(self, target: str, wait_s: int) -> HandleList:
+        with self._open_response("GET", target, None, wait_s) as response:
+            body, pool_epoch = read_whole_body(response), response.getheader(POOL_EPOCH_HEADER)
+        if not pool_epoch:
+            raise MalformedDataError(f"the response to GET {target} lacks {POOL_EPOCH_HEADER}")
+        return decode_handle_list(pool_epoch, body)
 
     def _request_json(
         self,

@@ -1,10 +1,13 @@
-"""Parses the server-sent events of /v1/events."""
+"""Parses the server-sent events of /v1/events and /v1/hints."""
 
+import dataclasses
 import json
 from collections.abc import Iterable, Iterator
 
 from .errors import MalformedDataError, convert_parse_errors
-from .models import Event
+from .models import DraftHint, Event, HeaderHint
+
+HINT_TYPES: dict[bytes, type[HeaderHint | DraftHint]] = {b"header": HeaderHint, b"draft": DraftHint}
 
 
 def check_header_value(name: str, value: str) -> str:
@@ -27,7 +30,7 @@ def parse_event(fields: dict[bytes, bytes]) -> Event:
         )
 
 
-def parse_events(lines: Iterable[bytes]) -> Iterator[Event]:
+def parse_fields(lines: Iterable[bytes]) -> Iterator[dict[bytes, bytes]]:
     """Yields an event only after its terminating empty line, so a truncated one is discarded."""
     fields: dict[bytes, bytes] = {}
     for line in lines:
@@ -36,5 +39,19 @@ def parse_events(lines: Iterable[bytes]) -> Iterator[Event]:
             fields[name] = value.removeprefix(b" ")
             continue
         if b"data" in fields:
-            yield parse_event(fields)
+            yield fields
         fields = {}
+
+
+def parse_events(lines: Iterable[bytes]) -> Iterator[Event]:
+    return map(parse_event, parse_fields(lines))
+
+
+def parse_hints(lines: Iterable[bytes]) -> Iterator[HeaderHint | DraftHint]:
+    """Skips the types and members that later versions of the node may add."""
+    for fields in parse_fields(lines):
+        if hint_type := HINT_TYPES.get(fields.get(b"event", b"")):
+            with convert_parse_errors("a hint"):
+                data = json.loads(fields[b"data"])
+                values = [data[field.name] for field in dataclasses.fields(hint_type)]
+            yield hint_type(*values)

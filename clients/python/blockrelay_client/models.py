@@ -19,6 +19,27 @@ class Event:
     below_height: int = 0
 
 
+@dataclass(frozen=True)
+class HeaderHint:
+    """A signed header has passed the node's checks, and its block is not held yet."""
+
+    block_id: str
+    parent_id: str
+    height: int
+    header: str
+    signature: str
+
+
+@dataclass(frozen=True)
+class DraftHint:
+    """The first transaction_count transactions of a received draft are readable."""
+
+    draft_id: str
+    height: int
+    producer_key: str
+    transaction_count: int
+
+
 class OperatorWarning(TypedDict):
     kind: str
     message: str
