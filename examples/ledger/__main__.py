@@ -14,6 +14,7 @@ from pathlib import Path
 from blockrelay_client import RelayClient, RelayError
 
 from .consumer import MissingParentError, consume_blocks
+from .early_validation import validate_drafts
 from .head import report_head
 from .producer import Schedule, produce_blocks
 from .store import MAX_TRANSACTION_BYTES, LedgerStore
@@ -68,6 +69,7 @@ def run_ledger(arguments: argparse.Namespace) -> None:
     LedgerStore(arguments.database)
     run_until_failure(
         lambda: consume_blocks(client, LedgerStore(arguments.database)),
+        lambda: validate_drafts(client, LedgerStore(arguments.database)),
         lambda: report_head(client, LedgerStore(arguments.database), schedule.interval_s),
         lambda: produce_blocks(client, LedgerStore(arguments.database), schedule),
     )

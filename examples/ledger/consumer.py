@@ -15,7 +15,7 @@ from blockrelay_client import (
 
 from .mirror import read_transactions
 from .retry import suppress_transient_errors
-from .store import MAX_TRANSACTION_BYTES, LedgerStore
+from .store import LedgerStore, is_valid_transaction
 
 RETRY_INTERVAL_S = 0.2
 
@@ -37,8 +37,8 @@ def consume_block(client: RelayClient, store: LedgerStore, event: Event) -> None
             f"parent_id={event.parent_id} of the block at height={event.height} was never "
             "consumed; the relay has pruned it or started at a checkpoint"
         )
-    transactions = read_transactions(client, store, event.block_id)
-    is_valid = all(len(transaction) <= MAX_TRANSACTION_BYTES for transaction in transactions)
+    transactions, unvalidated = read_transactions(client, store, event.block_id)
+    is_valid = all(map(is_valid_transaction, unvalidated))
     tip_id = store.find_block_id(tip_height) or block["chain_id"]
     if not is_valid or event.parent_id != tip_id:
         client.reject_block(event.block_id)

@@ -25,12 +25,19 @@ CREATE TABLE IF NOT EXISTS proposal_keys (height INTEGER PRIMARY KEY, producer_k
 CREATE TABLE IF NOT EXISTS pool (body BLOB PRIMARY KEY, is_executed DEFAULT 0);
 -- pool_epoch identifies the relay pool that has the transaction under this handle.
 CREATE TABLE IF NOT EXISTS handles (handle INTEGER PRIMARY KEY, body BLOB UNIQUE, pool_epoch TEXT);
+-- Valid transactions of other producers' drafts. They have handles until the tip reaches height.
+CREATE TABLE IF NOT EXISTS drafted (body BLOB PRIMARY KEY, height INTEGER, producer_key TEXT);
 """
 SET_CURSOR_STATEMENT = "REPLACE INTO event_cursor VALUES (1, ?)"
 LOCK_TIMEOUT_S = 60
 # Together these keep every request and block below the relay's limit of 1 GiB.
 MAX_TRANSACTION_BYTES = 2048
 MAX_BATCH_COUNT = 150_000
+
+
+def is_valid_transaction(transaction: bytes) -> bool:
+    """A real ledger checks signatures here. Only a valid transaction ever gets a handle."""
+    return len(transaction) <= MAX_TRANSACTION_BYTES
 
 
 class Proposal(NamedTuple):
@@ -83,10 +90,26 @@ class LedgerStore:
         return self._read_pool("is_executed")
 
     def delete_pool_transactions(self, transactions: Iterable[bytes]) -> None:
-        rows = [(transaction,) for transaction in transactions]
+        self._delete_transactions("pool", transactions)
+
+    def add_drafted_transactions(
+        self, transactions: Iterable[bytes], height: int, producer_key: str
+    ) -> None:
+        rows = ((transaction, height, producer_key) for transaction in transactions)
         with self._database as database:
-            database.executemany("DELETE FROM pool WHERE body = ?", rows)
-            database.executemany("DELETE FROM handles WHERE body = ?", rows)
+            database.executemany("REPLACE INTO drafted VALUES (?, ?, ?)", rows)
+
+    def count_drafted_transactions(self, producer_key: str) -> int:
+        query = "SELECT count(*) FROM drafted WHERE producer_key = ?"
+        return int(self._database.execute(query, (producer_key,)).fetchone()[0])
+
+    def list_expired_drafted_transactions(self) -> list[bytes]:
+        query = f"SELECT body FROM drafted WHERE height <= ? LIMIT {MAX_BATCH_COUNT}"
+        return [body for (body,) in self._database.execute(query, (self.get_tip_height(),))]
+
+    def delete_drafted_transactions(self, transactions: Iterable[bytes]) -> None:
+        """One that is pending here too loses its handle, and is therefore mirrored again."""
+        self._delete_transactions("drafted", transactions)
 
     def get_event_cursor(self) -> str | None:
         row = self._database.execute("SELECT event_id FROM event_cursor").fetchone()
@@ -147,6 +170,12 @@ class LedgerStore:
     def set_proposal_key(self, height: int, producer_key: str | None) -> None:
         with self._database as database:
             database.execute("REPLACE INTO proposal_keys VALUES (?, ?)", (height, producer_key))
+
+    def _delete_transactions(self, table: str, transactions: Iterable[bytes]) -> None:
+        rows = [(transaction,) for transaction in transactions]
+        with self._database as database:
+            database.executemany(f"DELETE FROM {table} WHERE body = ?", rows)
+            database.executemany("DELETE FROM handles WHERE body = ?", rows)
 
     def _read_pool(self, condition: str, *parameters: str) -> list[bytes]:
         query = f"SELECT body FROM pool WHERE {condition} ORDER BY rowid LIMIT {MAX_BATCH_COUNT}"

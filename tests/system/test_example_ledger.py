@@ -261,8 +261,11 @@ def test_ledger_publishes_and_reads_by_handles(node, tmp_path, monkeypatch):
     block_id, expected = node.get_status()["tip_id"], [b"first", b"second", b"unmirrored"]
     with monkeypatch.context() as patch:
         patch.setattr(client, "get_block_transactions", None)
-        assert read_transactions(client, store, block_id) == expected
-    assert read_transactions(client, LedgerStore(tmp_path / "other.sqlite"), block_id) == expected
+        assert read_transactions(client, store, block_id)[0] == expected
+    assert read_transactions(client, LedgerStore(tmp_path / "other.sqlite"), block_id) == (
+        expected,
+        expected,
+    )
 
 
 def test_resubmitted_transaction_is_not_executed_again(node, start_ledger):
@@ -301,3 +304,34 @@ def test_ledger_rejects_a_side_branch_whose_start_is_pruned(node, start_ledger):
     wait_until(lambda: node.send_request("GET", f"/v1/blocks/{side_id}").status == 410, "rejection")
     node.publish_block([b"first"], block_ids[-1])
     ledger.wait_for_executions([b"first"])
+
+
+def test_drafted_transactions_are_validated_before_their_block(node, start_node, start_ledger):
+    receiver = start_node(node)
+    for process in (node, receiver):
+        process.wait_for_status(ready=True, peer_count=1)
+    ledger = start_ledger(receiver, 4, 5)
+    client, store = RelayClient(node.directory), LedgerStore(ledger.database_path)
+    draft_id, drafted = client.create_draft(1), []
+
+    def append_transaction():
+        """The ledger misses the hints before its subscription."""
+        drafted.append(b"drafted %d" % len(drafted))
+        client.append_to_draft(draft_id, len(drafted) - 1, drafted[-1:])
+        return ledger.query_rows("SELECT 1 FROM handles")
+
+    wait_until(append_transaction, "the first validation")
+    invalid = bytes(3_000)
+    client.append_to_draft(draft_id, len(drafted), [invalid, b"never published"])
+    expected = {(transaction,) for transaction in [*drafted, b"never published"]}
+    wait_until(lambda: set(ledger.query_rows("SELECT body FROM handles")) == expected, "validation")
+    ledger.stop()
+    chain_id = client.get_status()["chain_id"]
+    invalid_id = node.publish_block([*drafted, invalid], chain_id)
+    receiver.wait_for_transactions(invalid_id)
+    assert read_transactions(RelayClient(receiver.directory), store, invalid_id)[1] == [invalid]
+    block_id = node.publish_block(drafted, chain_id)
+    ledger.start()
+    ledger.wait_for_executions(drafted)
+    assert ledger.list_blocks() == [(1, block_id)]
+    receiver.wait_for_status(pool_transaction_count=0)
