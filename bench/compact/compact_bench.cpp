@@ -4,7 +4,9 @@
 
 #include <ctime>
 
+#include "block/body_builder.h"
 #include "compact/block_encoder.h"
+#include "compact/segment_group.h"
 #include "tests/compact/harness/assembly_harness.h"
 
 namespace blockrelay {
@@ -117,6 +119,70 @@ BENCHMARK(measure_stream_stages)
     ->Args({5, 1, 10})
     ->Iterations(7)
     ->Unit(benchmark::kMillisecond);
+
+/// One segment with its encoded symbols.
+struct EncodedSegment {
+  EncodedSegment(ListSegment segment, std::size_t pool_count) : position(segment.position) {
+    Header header{.chain_id = kSegmentChainId, .parent_id = compute_sha256({})};
+    set_header_commitment(header, segment.body);
+    block = std::make_shared<Block>(
+        Block{sign_header(header, make_test_key()), std::move(segment.body)});
+    const BlockEncoder encoder(block, pool_count);
+    layout = encoder.get_layout();
+    manifest->resize(get_row_count(layout.manifest_bytes) * kSymbolBytes);
+    body->resize(get_row_count(header.get_list_bytes()) / 8 * kSymbolBytes);
+    encoder.encode_object(StreamObject::kManifest, 0, *manifest);
+    encoder.encode_object(StreamObject::kBody, 0, *body);
+  }
+
+  SegmentPosition position;
+  BlockPtr block;
+  StreamLayout layout;
+  std::shared_ptr<Bytes> manifest = std::make_shared<Bytes>(), body = std::make_shared<Bytes>();
+};
+
+/// A receiver's jobs for the segments of 320 MB with 5% misses.
+void measure_segments(benchmark::State& state) {
+  constexpr std::size_t kSizeFactor = 10;
+  TestRandom random(1);
+  Block list{{},
+             build_block_body(make_transaction_list(make_lognormal_transactions(1, kSizeFactor)))};
+  set_header_commitment(list.header, list.body);
+  const PoolSnapshot pool =
+      make_partial_pool(random, list, 0.05, make_lognormal_transactions(2, kSizeFactor));
+  std::vector<EncodedSegment> segments;
+  SegmentCutter(
+      [&](ListSegment segment) { segments.emplace_back(std::move(segment), count_entries(pool)); },
+      list.header.get_list_bytes())
+      .cut_segments(list.body, list.body.offsets, [](std::size_t) {});
+  for (auto _ : state) {
+    const auto group = std::make_shared<SegmentGroup>(list.header.get_list_bytes());
+    std::deque<AssemblyHarness> harnesses;
+    measure_stage(state, "total", [&] {
+      for (const EncodedSegment& segment : segments) {
+        AssemblyHarness& harness = harnesses.emplace_back(
+            segment.block, pool, SegmentContext{group, segment.position.list_offset});
+        harness.assembly->start_stream(harness.now, segment.layout);
+        for (const auto& [object, symbols] : {std::pair(StreamObject::kManifest, segment.manifest),
+                                              std::pair(StreamObject::kBody, segment.body)}) {
+          for (std::size_t index = 0; index < symbols->size() / kSymbolBytes; ++index) {
+            harness.assembly->add_symbol(
+                harness.now, object, index,
+                {symbols, ByteSpan(*symbols).subspan(index * kSymbolBytes, kSymbolBytes)});
+            harness.run_jobs();
+          }
+        }
+        harness.assembly.reset();
+        harness.run_jobs();
+      }
+    });
+    state.PauseTiming();
+    if (!std::ranges::all_of(harnesses, &AssemblyHarness::has_source_block))
+      state.SkipWithError("a reconstructed segment is wrong");
+    state.ResumeTiming();
+  }
+}
+BENCHMARK(measure_segments)->Iterations(7)->Unit(benchmark::kMillisecond);
 
 /// The manifest has the short ID of a pool entry that differs from the block's transaction.
 void measure_false_match(benchmark::State& state) {

@@ -7,14 +7,16 @@
 #include <algorithm>
 #include <bit>
 #include <new>
+#include <numeric>
 
-#include "base/page_buffer.h"
 #include "base/page_mapping.h"
 
 namespace blockrelay {
 namespace {
 
-std::size_t get_size_class(std::size_t byte_count) { return std::bit_width(byte_count - 1); }
+std::size_t add_headroom(std::size_t byte_count) {
+  return byte_count > MappingCache::kMaxLimitedBytes ? byte_count + byte_count / 4 : byte_count;
+}
 
 bool requires_exact_mapping(std::size_t byte_count) {
   const auto is_limited = [](auto resource) {
@@ -26,6 +28,22 @@ bool requires_exact_mapping(std::size_t byte_count) {
 }
 
 }  // namespace
+
+bool MappingCache::Mapping::can_hold(std::size_t byte_count) const {
+  return !is_exact && byte_count <= mapped_bytes &&
+         mapped_bytes <= std::bit_ceil(add_headroom(add_headroom(byte_count)));
+}
+
+MappingCache::Mapping MappingCache::create_mapping(std::size_t byte_count) {
+  const bool is_exact = requires_exact_mapping(byte_count);
+  const std::size_t mapped_bytes = is_exact ? byte_count : std::bit_ceil(add_headroom(byte_count));
+  return {map_pages(mapped_bytes, byte_count), mapped_bytes, byte_count, false, is_exact};
+}
+
+void MappingCache::unmap_pages(const Mapping& mapping) {
+  const std::lock_guard lock(unmap_mutex_);
+  munmap(mapping.address, mapping.mapped_bytes);
+}
 
 std::optional<MappingCache::Mapping> MappingCache::remove_mapping(const auto& find_mapping) {
   const std::lock_guard lock(mutex_);
@@ -40,7 +58,7 @@ std::optional<MappingCache::Mapping> MappingCache::remove_mapping(const auto& fi
 
 bool MappingCache::discard_mapping(const auto& find_mapping) {
   const std::optional<Mapping> mapping = remove_mapping(find_mapping);
-  if (mapping) munmap(mapping->address, std::bit_ceil(mapping->used_bytes));
+  if (mapping) unmap_pages(*mapping);
   return mapping.has_value();
 }
 
@@ -56,58 +74,43 @@ void* MappingCache::map_pages(std::size_t byte_count, std::size_t used_bytes) {
   }
 }
 
-void* MappingCache::take_exact_mapping(std::size_t byte_count) {
-  std::list<void*> entry(1);
-  void* address = entry.front() = map_pages(byte_count, byte_count);
-  const std::lock_guard lock(mutex_);
-  exact_addresses_.splice(exact_addresses_.end(), entry);
-  return address;
-}
-
-bool MappingCache::release_exact_mapping(void* address, std::size_t byte_count) {
-  if (const std::lock_guard lock(mutex_); exact_addresses_.remove(address) == 0) return false;
-  munmap(address, byte_count);
-  return true;
-}
-
 void* MappingCache::take_mapping(std::size_t byte_count) {
-  if (requires_exact_mapping(byte_count)) return take_exact_mapping(byte_count);
-  const std::optional<Mapping> mapping =
-      remove_mapping([&] { return find_reusable_mapping(byte_count); });
-  void* address = mapping ? mapping->address : map_pages(std::bit_ceil(byte_count), byte_count);
-  begin_use(byte_count);
-  return address;
-}
-
-MappingCache::Iterator MappingCache::find_reusable_mapping(std::size_t byte_count) {
-  for (auto position = mappings_.end(); position != mappings_.begin();) {
-    if (get_size_class((--position)->used_bytes) == get_size_class(byte_count)) return position;
-  }
-  return mappings_.end();
-}
-
-void MappingCache::begin_use(std::size_t byte_count) {
+  // The entry is allocated first, so that a failure leaks no mapping.
+  auto entry = decltype(active_mappings_){{nullptr, {}}}.extract(nullptr);
+  const std::optional<Mapping> retained = remove_mapping([&] {
+    const auto position =
+        std::find_if(mappings_.rbegin(), mappings_.rend(),
+                     [&](const Mapping& other) { return other.can_hold(byte_count); });
+    return position == mappings_.rend() ? mappings_.end() : std::prev(position.base());
+  });
+  const Mapping mapping = retained ? Mapping{retained->address, retained->mapped_bytes, byte_count}
+                                   : create_mapping(byte_count);
+  entry.key() = mapping.address;
+  entry.mapped() = mapping;
   {
     const std::lock_guard lock(mutex_);
-    ++active_counts_[get_size_class(byte_count)];
-    active_bytes_ += byte_count;
+    active_mappings_.insert(std::move(entry));
+    if (!mapping.is_exact) active_bytes_ += byte_count;
     peak_bytes_[0] = std::max(peak_bytes_[0], active_bytes_);
   }
   discard_excess_mappings();
+  return mapping.address;
 }
 
-void MappingCache::release_mapping(void* address, std::size_t byte_count) {
-  if (!release_exact_mapping(address, byte_count)) retain_mapping({address, byte_count});
+void MappingCache::release_mapping(void* address) {
+  std::unique_lock lock(mutex_);
+  const Mapping mapping = active_mappings_.extract(address).mapped();
+  if (!mapping.is_exact) active_bytes_ -= mapping.used_bytes;
+  lock.unlock();
+  mapping.is_exact ? unmap_pages(mapping) : retain_mapping(mapping);
 }
 
-void MappingCache::retain_mapping(Mapping mapping) {
+void MappingCache::retain_mapping(const Mapping& mapping) {
   const auto insert_or_find_oldest = [&] {
     if (mappings_.size() == kMaxMappingCount) return mappings_.begin();
     ASAN_POISON_MEMORY_REGION(mapping.address, mapping.used_bytes);
     mappings_.push_back(mapping);
     retained_bytes_ += mapping.used_bytes;
-    --active_counts_[get_size_class(mapping.used_bytes)];
-    active_bytes_ -= mapping.used_bytes;
     return mappings_.end();
   };
   while (discard_mapping(insert_or_find_oldest)) {
@@ -123,31 +126,61 @@ void MappingCache::discard_excess_mappings() {
   }
 }
 
-void MappingCache::reserve_mappings(std::span<const std::size_t> sizes) {
-  while (discard_mapping([&] { return std::ranges::find_if(mappings_, &Mapping::is_reserved); })) {
-  }
-  std::vector<std::size_t> missing_sizes;
-  {
-    const std::lock_guard lock(mutex_);
-    std::array available_counts = active_counts_;
-    for (const Mapping& mapping : mappings_) ++available_counts[get_size_class(mapping.used_bytes)];
-    std::size_t total_bytes = 0;
-    for (const std::size_t byte_count : sizes) {
-      if (requires_exact_mapping(byte_count)) continue;
-      total_bytes += byte_count;
-      std::size_t& available_count = available_counts[get_size_class(byte_count)];
-      if (available_count == 0) missing_sizes.push_back(byte_count);
-      available_count -= available_count > 0;
+std::vector<void*> MappingCache::assign_mappings(std::span<const std::size_t> sizes) {
+  std::vector<void*> addresses(sizes.size());
+  const auto assign_mapping = [&](const Mapping& mapping) -> std::size_t {
+    for (std::size_t index = 0; index < sizes.size(); ++index) {
+      if (addresses[index] != nullptr || !mapping.can_hold(sizes[index])) continue;
+      addresses[index] = mapping.address;
+      return sizes[index];
     }
-    peak_bytes_[0] = std::max(peak_bytes_[0], total_bytes);
+    return 0;
+  };
+  const std::lock_guard lock(mutex_);
+  peak_bytes_[0] = std::max(peak_bytes_[0], std::reduce(sizes.begin(), sizes.end()));
+  for (const auto& [address, mapping] : active_mappings_) assign_mapping(mapping);
+  for (Mapping& mapping : mappings_) {
+    const std::size_t used_bytes = std::max(mapping.used_bytes, assign_mapping(mapping));
+    retained_bytes_ += used_bytes - std::exchange(mapping.used_bytes, used_bytes);
   }
-  for (const std::size_t byte_count : missing_sizes) {
-    void* address = map_pages(std::bit_ceil(byte_count), byte_count);
-    begin_use(byte_count);
-    for (std::size_t offset = 0; offset < byte_count; offset += PageBuffer::kPageBytes) {
-      static_cast<volatile std::uint8_t*>(address)[offset] = 0;
+  return addresses;
+}
+
+void MappingCache::reserve_mappings(std::span<const std::size_t> all_sizes) {
+  std::vector sizes(all_sizes.begin(), all_sizes.end());
+  std::erase_if(sizes, requires_exact_mapping);
+  std::vector<void*> addresses = assign_mappings(sizes);
+  const auto is_obsolete = [&](const Mapping& mapping) {
+    return mapping.is_reserved && std::ranges::count(addresses, mapping.address) == 0;
+  };
+  while (discard_mapping([&] { return std::ranges::find_if(mappings_, is_obsolete); })) {
+  }
+  for (std::size_t index = 0; index < sizes.size(); ++index) {
+    if (addresses[index] != nullptr) continue;
+    Mapping mapping = create_mapping(sizes[index]);
+    mapping.is_reserved = true;
+    retain_mapping(mapping);
+    addresses[index] = mapping.address;
+  }
+  discard_excess_mappings();
+  for (std::size_t index = 0; index < sizes.size(); ++index)
+    populate_mapping(addresses[index], sizes[index]);
+}
+
+void MappingCache::populate_mapping(void* address, std::size_t byte_count) {
+  for (std::size_t offset = 0; offset < byte_count; offset += kHugePageBytes) {
+    const std::lock_guard unmap_lock(unmap_mutex_);
+    {
+      const std::lock_guard lock(mutex_);
+      const Iterator retained = std::ranges::find(mappings_, address, &Mapping::address);
+      const auto active = active_mappings_.find(address);
+      const Mapping* mapping = retained != mappings_.end()        ? &*retained
+                               : active != active_mappings_.end() ? &active->second
+                                                                  : nullptr;
+      if (mapping == nullptr || mapping->mapped_bytes < byte_count) return;
     }
-    retain_mapping({.address = address, .used_bytes = byte_count, .is_reserved = true});
+    populate_pages({static_cast<std::uint8_t*>(address) + offset,
+                    std::min(kHugePageBytes, byte_count - offset)});
   }
 }
 
@@ -163,7 +196,7 @@ void MappingCache::start_period() {
 std::size_t MappingCache::get_mapped_bytes() {
   const std::lock_guard lock(mutex_);
   std::size_t mapped_bytes = 0;
-  for (const Mapping& mapping : mappings_) mapped_bytes += std::bit_ceil(mapping.used_bytes);
+  for (const Mapping& mapping : mappings_) mapped_bytes += mapping.mapped_bytes;
   return mapped_bytes;
 }
 

@@ -7,13 +7,16 @@
 namespace blockrelay {
 
 /// Ensures that PageBuffer::allocate_recycled has resident memory, in use or not, for all of
-/// buffer_sizes at once. First releases the large buffers of earlier calls that were never used.
+/// buffer_sizes at once. Releases the other buffers of earlier calls that were never used.
 void reserve_recycled_buffers(std::span<const std::size_t> buffer_sizes);
 
 /// Releases the recycled buffers that exceed the need of the recent periods; see MappingCache.
 void start_recycling_period();
 
-/// Ensures that the heap has byte_count of free, resident memory, if its trim threshold permits.
+/// The heap retains this much free memory beyond that of the last reserve_heap_memory.
+constexpr int kMinHeapTrimBytes = 18 << 20;
+
+/// Ensures that the heap has byte_count of free, resident memory.
 void reserve_heap_memory(std::size_t byte_count);
 
 }  // namespace blockrelay

@@ -1,9 +1,10 @@
 #include "base/page_arena.h"
 
 #include <sanitizer/asan_interface.h>
-#include <sys/mman.h>
 
 #include <algorithm>
+
+#include "base/page_mapping.h"
 
 namespace blockrelay {
 
@@ -45,12 +46,7 @@ void PageArena::mark_pages(std::size_t first_index, std::size_t byte_count, bool
 }
 
 void PageArena::populate_pages(std::size_t byte_count) {
-  // Each call holds the address space lock. A failure, as before Linux 5.14, affects only speed.
-  constexpr std::size_t kStepBytes = 256 << 10;
-  for (std::size_t offset = 0; offset < std::min(byte_count, kCapacityBytes);
-       offset += kStepBytes) {
-    madvise(pages_ + offset, kStepBytes, MADV_POPULATE_WRITE);
-  }
+  blockrelay::populate_pages({pages_, std::min(byte_count, kCapacityBytes)});
 }
 
 std::size_t PageArena::get_free_bytes() {

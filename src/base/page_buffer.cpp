@@ -1,5 +1,6 @@
 #include "base/page_buffer.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -47,7 +48,7 @@ void* take_pages(std::size_t byte_count) {
 void release_pages(void* address, std::size_t byte_count) {
   if (byte_count <= kMaxArenaBufferBytes && get_page_arena().release_range(address, byte_count))
     return;
-  get_mapping_cache().release_mapping(address, byte_count);
+  get_mapping_cache().release_mapping(address);
 }
 
 }  // namespace
@@ -148,6 +149,7 @@ void start_recycling_period() { get_mapping_cache().start_period(); }
 
 void reserve_heap_memory(std::size_t byte_count) {
   constexpr std::size_t kChunkBytes = 16 << 10;
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(kMinHeapTrimBytes + byte_count));
   std::vector<Bytes> chunks(byte_count / kChunkBytes);
   for (Bytes& chunk : chunks) chunk.resize(kChunkBytes);
 }

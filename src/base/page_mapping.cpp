@@ -19,8 +19,15 @@ void* try_map_pages(std::size_t byte_count, std::size_t used_bytes) {
   void* address = mmap(nullptr, byte_count + kMemoryHeadroomBytes, PROT_READ | PROT_WRITE,
                        MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) return nullptr;
-  munmap(address, kMemoryHeadroomBytes);
-  address = static_cast<std::uint8_t*>(address) + kMemoryHeadroomBytes;
+  // A huge page needs an aligned address, which mmap chooses only from Linux 6.7 on.
+  const std::size_t tail_bytes =
+      byte_count < kHugePageBytes ? 0 : reinterpret_cast<std::uintptr_t>(address) % kHugePageBytes;
+  munmap(address, kMemoryHeadroomBytes - tail_bytes);
+  address = static_cast<std::uint8_t*>(address) + kMemoryHeadroomBytes - tail_bytes;
+  if (tail_bytes > 0) {
+    munmap(static_cast<std::uint8_t*>(address) + byte_count + -byte_count % PageBuffer::kPageBytes,
+           tail_bytes);
+  }
   const std::size_t huge_bytes =
       used_bytes >= 8 * kHugePageBytes
           ? byte_count
@@ -28,6 +35,13 @@ void* try_map_pages(std::size_t byte_count, std::size_t used_bytes) {
   // A failure affects only speed.
   madvise(address, std::min(byte_count, huge_bytes), MADV_HUGEPAGE);
   return address;
+}
+
+void populate_pages(MutableByteSpan bytes) {
+  // Each call holds the address space lock, which delays the mmap calls of other threads.
+  constexpr std::size_t kStepBytes = 256 << 10;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kStepBytes)
+    madvise(&bytes[offset], std::min(kStepBytes, bytes.size() - offset), MADV_POPULATE_WRITE);
 }
 
 void* try_remap_pages([[maybe_unused]] MutableByteSpan mapping,

@@ -6,28 +6,48 @@
 #include "fec/codec.h"
 
 namespace blockrelay {
+namespace {
 
-std::vector<std::size_t> estimate_buffer_sizes(BlockSize size) {
-  if (size.list_bytes > kMaxWholeListBytes) {
-    // The IDs exist in the segments and in the block, and the parent is not cached.
-    const std::size_t id_bytes = size.transaction_count * sizeof(Hash);
-    std::vector<std::size_t> sizes{size.list_bytes, id_bytes};
-    sizes.insert(sizes.end(), size.list_bytes / kMaxSegmentBytes,
-                 id_bytes * kMaxSegmentBytes / size.list_bytes);
-    return sizes;
-  }
+/// Trades idle memory against page faults during a block with many misses.
+constexpr std::size_t kExpectedSymbolCount = 4'096;
+constexpr std::size_t kConcurrentSegmentCount = 2;
+
+/// Returns the buffers that a reconstruction releases when it ends.
+std::vector<std::size_t> estimate_temporary_sizes(BlockSize size) {
   const std::size_t count = size.transaction_count, row_count = get_row_count(size.list_bytes);
   const std::size_t prepared_symbol_count =
       std::bit_ceil(std::max(row_count / 10, std::min(row_count, kExpectedSymbolCount)));
-  std::vector<std::size_t> sizes(2, size.list_bytes);
-  sizes.insert(sizes.end(), 2, count * sizeof(Hash));
-  sizes.push_back(count * sizeof(ByteSpan));
-  sizes.push_back(prepared_symbol_count * kSymbolBytes * 3 / 2);  // With their locators.
-  sizes.push_back(count * sizeof(std::uint64_t));                 // Short IDs.
-  sizes.push_back(count * sizeof(std::uint32_t));                 // Lengths.
-  // The decoder's scratch memory and the staging buffer of the block file.
-  sizes.push_back(prepared_symbol_count * kSymbolBytes * 3 / 4);
+  return {count * sizeof(ByteSpan),
+          prepared_symbol_count * kSymbolBytes * 3 / 2,  // With their locators.
+          count * sizeof(std::uint64_t),                 // Short IDs.
+          count * sizeof(std::uint32_t),                 // Lengths.
+          // The decoder's scratch memory and the staging buffer of the block file.
+          prepared_symbol_count * kSymbolBytes * 3 / 4};
+}
+
+}  // namespace
+
+std::vector<std::size_t> estimate_buffer_sizes(BlockSize size) {
+  const std::size_t id_bytes = size.transaction_count * sizeof(Hash);
+  if (size.list_bytes <= kMaxWholeListBytes) {
+    std::vector<std::size_t> sizes = estimate_temporary_sizes(size);
+    sizes.insert(sizes.end(), {size.list_bytes, size.list_bytes, id_bytes, id_bytes});
+    return sizes;
+  }
+  // The IDs exist in the segments and in the block, and the parent is not cached.
+  std::vector<std::size_t> sizes{size.list_bytes, id_bytes};
+  const std::size_t segment_count = size.list_bytes / kMaxSegmentBytes;
+  sizes.insert(sizes.end(), segment_count, id_bytes / segment_count);
+  const std::vector<std::size_t> temporary_sizes = estimate_temporary_sizes(
+      {kMaxSegmentBytes, size.transaction_count * kMaxSegmentBytes / size.list_bytes});
+  for (std::size_t index = 0; index < kConcurrentSegmentCount; ++index)
+    sizes.insert(sizes.end(), temporary_sizes.begin(), temporary_sizes.end());
   return sizes;
+}
+
+std::size_t estimate_symbol_bytes(BlockSize size) {
+  return std::max(std::min(size.list_bytes, kExpectedSymbolCount * kSymbolBytes) * 4 / 3,
+                  size.list_bytes / 10);
 }
 
 }  // namespace blockrelay

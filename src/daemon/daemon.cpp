@@ -7,6 +7,7 @@
 #include <csignal>
 #include <system_error>
 
+#include "base/memory_reservation.h"
 #include "crypto/cpu_features.h"
 #include "daemon/api_service.h"
 #include "daemon/data_directory.h"
@@ -36,7 +37,7 @@ void configure_process() {
   mallopt(M_TOP_PAD, 8 << 20);
   // Any thread can then reuse the pages that an earlier block or the prefaulter has touched.
   mallopt(M_ARENA_MAX, 1);
-  mallopt(M_TRIM_THRESHOLD, 24 << 20);
+  mallopt(M_TRIM_THRESHOLD, kMinHeapTrimBytes);
 }
 
 /// Access by the group is how a ledger with another user shares a token.

@@ -126,6 +126,7 @@ class TransactionPool::State {
   /// The values after the last completed update.
   std::atomic<std::size_t> reported_count = 0, reported_used_bytes = 0,
                            reported_allocated_bytes = 0;
+  std::atomic<std::uint64_t> reported_inflow_count = 0, reported_inflow_bytes = 0;
 
  private:
   using LocationGroup = std::array<EntryLocation, kPrefetchGroupSize>;
@@ -194,6 +195,8 @@ class TransactionPool::State {
       id_index_.reserve_entry();
       location = arenas_.append_entry(id, transaction);
       id_index_.insert_entry(get_id_prefix(id), location);
+      ++inflow_.transaction_count;
+      inflow_.transaction_bytes += transaction.size();
     } else if (const PoolHandle previous = handle != 0 ? get_handle(location) : 0) {
       handle_index_.erase_entry(previous, location);
     }
@@ -250,6 +253,8 @@ class TransactionPool::State {
     }
     id_index_.shrink_table();
     handle_index_.shrink_table();
+    reported_inflow_count = inflow_.transaction_count;
+    reported_inflow_bytes = inflow_.transaction_bytes;
     reported_count = id_index_.get_entry_count();
     reported_used_bytes = get_used_bytes();
     reported_allocated_bytes = arenas_.get_capacity_bytes() + id_index_.get_allocated_bytes() +
@@ -266,6 +271,7 @@ class TransactionPool::State {
   /// this one for a group of entries at a time, so that it does not delay a block's lookups.
   FairMutex index_mutex_;
   ArenaList arenas_;
+  PoolInflow inflow_;
   PoolIndex id_index_, handle_index_;
 };
 
@@ -331,6 +337,9 @@ void TransactionPool::find_handles(std::span<const Hash> ids, std::span<PoolHand
 
 PoolSnapshot TransactionPool::get_snapshot() const { return state_->get_snapshot(); }
 std::size_t TransactionPool::get_transaction_count() const { return state_->reported_count; }
+PoolInflow TransactionPool::get_inflow() const {
+  return {state_->reported_inflow_count, state_->reported_inflow_bytes};
+}
 std::size_t TransactionPool::get_used_bytes() const { return state_->reported_used_bytes; }
 std::size_t TransactionPool::get_allocated_bytes() const {
   return state_->reported_allocated_bytes;

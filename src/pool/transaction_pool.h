@@ -22,6 +22,11 @@ struct PoolAddResult {
   bool operator==(const PoolAddResult&) const = default;
 };
 
+/// The transactions that a pool has added since its construction.
+struct PoolInflow {
+  std::uint64_t transaction_count = 0, transaction_bytes = 0;
+};
+
 /// A bounded set of transactions that evicts the oldest first.
 /// - get_used_bytes() never exceeds max_bytes.
 /// - Removed transactions occupy memory until compaction, which keeps them below half of the used
@@ -67,6 +72,7 @@ class TransactionPool {
   /// Copies no transactions: the cost is one reference count for each segment of up to 2 MiB.
   PoolSnapshot get_snapshot() const;
   std::size_t get_transaction_count() const;
+  PoolInflow get_inflow() const;
   /// Returns the transactions' sizes plus kPoolEntryOverheadBytes for each, and
   /// kPoolHandleOverheadBytes for each handle.
   std::size_t get_used_bytes() const;

@@ -5,7 +5,7 @@
 #include "base/background_thread.h"
 #include "base/best_effort.h"
 #include "base/memory_reservation.h"
-#include "compact/buffer_sizes.h"
+#include "runtime/block_size_predictor.h"
 #include "runtime/node_runtime.h"
 
 namespace blockrelay {
@@ -14,21 +14,10 @@ namespace {
 /// Polling keeps pool insertions free of notifications, and skips the sizes that a filling pool
 /// has only briefly.
 constexpr Duration kPrefaultPollInterval = 250ms;
-/// A large pool does not imply large blocks.
-constexpr std::size_t kMaxEstimatedListBytes = 32 << 20;
 /// A node still forwards a block after it holds it, and page faults would compete with that.
 constexpr Duration kForwardingDuration = 3s;
 /// A recycling period ends after each block, or else after this time.
 constexpr Duration kMaxRecyclingPeriod = 3min;
-
-BlockSize estimate_block_size(const TransactionPool& pool) {
-  const std::size_t count = pool.get_transaction_count(), used_bytes = pool.get_used_bytes();
-  const std::size_t overhead_bytes = count * (kPoolEntryOverheadBytes - kLengthPrefixBytes);
-  if (used_bytes <= overhead_bytes) return {};
-  const std::size_t pool_list_bytes = used_bytes - overhead_bytes;
-  const std::size_t list_bytes = std::min(pool_list_bytes / 2, kMaxEstimatedListBytes);
-  return {list_bytes, count * list_bytes / pool_list_bytes};
-}
 
 class BufferPrefaulter {
  public:
@@ -36,44 +25,39 @@ class BufferPrefaulter {
 
   void update_reservation() {
     const BlockEvent event = node_.get_event_notifier().get_last_event();
-    if (event.height == 0) {
-      return grow_reservation(estimate_block_size(node_.get_pool()));
-    }
     const TimePoint now = std::chrono::steady_clock::now();
-    if (std::exchange(last_block_id_, event.block_id) != event.block_id) {
+    if (event.height > 0 && std::exchange(last_block_id_, event.block_id) != event.block_id) {
       update_time_ = std::min(update_time_, now + kForwardingDuration);
+      const std::optional<IndexedBlock> block = node_.get_store().find_block(event.block_id);
+      if (block && block->signed_header) predictor_.add_block(block->signed_header->header);
     }
-    if (now >= std::min(update_time_, period_start_time_ + kMaxRecyclingPeriod)) {
+    if (event.height > 0 &&
+        now >= std::min(update_time_, period_start_time_ + kMaxRecyclingPeriod)) {
       period_start_time_ = now;
       start_recycling_period();
     }
-    if (now < update_time_) return;
+    if (update_time_ != kNoDeadline && now < update_time_) return;
     update_time_ = kNoDeadline;
-    const std::optional<IndexedBlock> block = node_.get_store().find_block(event.block_id);
-    if (!block || !block->signed_header) return;
-    const Header& header = block->signed_header->header;
-    // The first block replaces the pool's estimate, even if it is smaller.
-    if (!std::exchange(has_block_size_, true)) list_bytes_.reset();
-    grow_reservation({header.get_list_bytes(), header.transaction_count});
+    reserve_buffers(predictor_.predict_block_size());
   }
 
  private:
-  /// Ignores growth by less than an eighth, so the total work is bounded.
-  void grow_reservation(BlockSize size) {
-    if (list_bytes_ && size.list_bytes <= *list_bytes_ + *list_bytes_ / 8) return;
+  /// Ignores small changes, so that the reservation of a constant size expires with its period.
+  void reserve_buffers(BlockSize size) {
+    if (size.list_bytes <= list_bytes_ + list_bytes_ / 32 && size.list_bytes >= list_bytes_ / 2)
+      return;
     list_bytes_ = size.list_bytes;
     reserve_recycled_buffers(estimate_buffer_sizes(size));
-    // The stream's symbols, with their batches.
-    reserve_heap_memory(std::min(size.list_bytes, kExpectedSymbolCount * kSymbolBytes) * 4 / 3);
+    reserve_heap_memory(estimate_symbol_bytes(size));
   }
 
   NodeRuntime& node_;
+  BlockSizePredictor predictor_{node_.get_pool()};
   BlockId last_block_id_{};
   TimePoint update_time_ = kNoDeadline;
   TimePoint period_start_time_ = std::chrono::steady_clock::now();
-  /// The size of the last reservation, and whether it was that of a block.
-  std::optional<std::size_t> list_bytes_ = 0;
-  bool has_block_size_ = false;
+  /// The size of the last reservation.
+  std::size_t list_bytes_ = 0;
 };
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Takes the page faults of a node's first blocks before they arrive; see journal/block-cpu.md.
+// Takes the page faults of a block before it arrives; see journal/fresh-memory.md.
 #pragma once
 
 #include <thread>
@@ -7,9 +7,9 @@ namespace blockrelay {
 
 class NodeRuntime;
 
-/// Returns a background thread that reserves the buffers for the largest block so far, or before
-/// the first block for half of the pool. It also releases the buffers that recent blocks have not
-/// needed. node must outlive the thread.
+/// Returns a background thread that reserves the buffers for the block that a BlockSizePredictor
+/// expects. It also releases the buffers that recent blocks have not needed. node must outlive the
+/// thread.
 std::jthread start_buffer_prefaulter(NodeRuntime& node);
 
 }  // namespace blockrelay

@@ -1,7 +1,10 @@
 #include "base/mapping_cache.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
+
+#include <thread>
 
 #include "tests/support/random.h"
 
@@ -14,7 +17,7 @@ constexpr std::size_t kLargeListBytes = 326'000'000, kNominalListBytes = 33'000'
 int use_mapping(MappingCache& cache, std::size_t byte_count) {
   auto* bytes = static_cast<std::uint8_t*>(cache.take_mapping(byte_count));
   const int first_byte = std::exchange(*bytes, 1);
-  cache.release_mapping(bytes, byte_count);
+  cache.release_mapping(bytes);
   return first_byte;
 }
 
@@ -61,6 +64,50 @@ TEST(MappingCache, RetainsAReservationBeyondTheSpareBytes) {
   EXPECT_EQ(cache.get_retained_bytes(), 3 * kNominalListBytes);
 }
 
+bool is_resident(void* address, std::size_t byte_count) {
+  std::vector<unsigned char> flags(byte_count / getpagesize());
+  EXPECT_EQ(mincore(address, flags.size() * getpagesize(), flags.data()), 0);
+  return std::ranges::all_of(flags, [](unsigned char flag) { return (flag & 1) != 0; });
+}
+
+TEST(MappingCache, SimilarLargeSizesShareAMappingAcrossAPowerOfTwo) {
+  for (std::size_t byte_count = 90'000'000; byte_count < 900'000'000; byte_count *= 1.1) {
+    for (const std::size_t next_bytes : {byte_count * 5 / 6, byte_count * 6 / 5}) {
+      MappingCache cache;
+      use_mapping(cache, byte_count);
+      EXPECT_EQ(use_mapping(cache, next_bytes), 1) << byte_count << " then " << next_bytes;
+    }
+  }
+}
+
+TEST(MappingCache, ReservationExtendsAMappingInUseWithoutChangingIt) {
+  MappingCache cache;
+  auto* bytes = static_cast<std::uint8_t*>(cache.take_mapping(5'000'000));
+  std::fill_n(bytes, 5'000'000, 7);
+  cache.reserve_mappings(std::vector<std::size_t>{8'000'000});
+  EXPECT_EQ(cache.get_retained_bytes(), 0U);
+  EXPECT_TRUE(is_resident(bytes, 8'000'000));
+  EXPECT_EQ(std::count(bytes, bytes + 5'000'000, 7), 5'000'000);
+  cache.release_mapping(bytes);
+}
+
+TEST(MappingCache, ReservationsLeaveTheBytesOfConcurrentUsers) {
+  MappingCache cache;
+  const std::jthread thread([&](const std::stop_token& stop_token) {
+    for (TestRandom random(2); !stop_token.stop_requested();)
+      cache.reserve_mappings(std::vector<std::size_t>(2, 1 + random() % 3'000'000));
+  });
+  TestRandom random(1);
+  for (int index = 0; index < 100; ++index) {
+    const std::ptrdiff_t byte_count = 1 + random() % 3'000'000;
+    auto* bytes = static_cast<std::uint8_t*>(cache.take_mapping(byte_count));
+    std::fill_n(bytes, byte_count, index);
+    cache.start_period();
+    EXPECT_EQ(std::count(bytes, bytes + byte_count, index), byte_count);
+    cache.release_mapping(bytes);
+  }
+}
+
 TEST(MappingCache, RetainedMemoryAddsAtMostTheSpareBytesToThePeak) {
   MappingCache cache;
   TestRandom random(1);
@@ -69,7 +116,7 @@ TEST(MappingCache, RetainedMemoryAddsAtMostTheSpareBytesToThePeak) {
   for (int index = 0; index < 2000; ++index) {
     auto& [address, byte_count] = buffers[random() % buffers.size()];
     if (address != nullptr) {
-      cache.release_mapping(std::exchange(address, nullptr), byte_count);
+      cache.release_mapping(std::exchange(address, nullptr));
       active_bytes -= byte_count;
     } else {
       byte_count = 1 + random() % (std::size_t{1} << (20 + random() % 9));
@@ -80,7 +127,7 @@ TEST(MappingCache, RetainedMemoryAddsAtMostTheSpareBytesToThePeak) {
   }
   EXPECT_GT(cache.get_retained_bytes(), 0U);
   for (const auto& [address, byte_count] : buffers) {
-    if (address != nullptr) cache.release_mapping(address, byte_count);
+    if (address != nullptr) cache.release_mapping(address);
   }
 }
 

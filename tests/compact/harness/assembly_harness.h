@@ -19,7 +19,7 @@ Bytes forge_manifest(const Block& block, std::span<const Bytes> transactions);
 
 class AssemblyHarness final : public JobRunner {
  public:
-  AssemblyHarness(BlockPtr source_block, PoolSnapshot pool);
+  AssemblyHarness(BlockPtr source_block, PoolSnapshot pool, SegmentContext segment = {});
 
   void submit_job(Job job) override { jobs.push_back(std::move(job)); }
   /// Runs and completes jobs until none is left.
