@@ -78,6 +78,7 @@ A new node downloaded from eight holders through 38 Mbit/s with a queue of 1 s. 
 to include that queue. With the lowest RTT of the whole transfer it is 330 to 480 ms, and 160 to 220 ms with three holders; the goal is 250. A periodic pause that drains the
 queue ([experiments/fetch_drain](../experiments/fetch_drain)) gave 425 ms. Each holder sent 27 MB and served 14, without loss, so the rest is probably repeated uplink probes.
 The fetch and the transport alone show it in virtual time (`FetchQueue`): 400 ms with eight holders and 54 ms with one. On links that were idle for 5 s before the fetch, eight give 258 ms.
+[Grants](downlink-grants.md) later brought it to 76 ms.
 
 ## Wrong guesses and regressions
 

@@ -77,6 +77,10 @@ instead of the index, so that an unknown age needs no value and the stream store
 Types `0x04` to `0x0f` of group 0 are for slot requests and introductions. A path is validated by a challenge and a response under the packet keys, in records of
 content type 27. TCP carries the same records, each after a u16 length, and a version 3 advertisement has a flags byte that says whether the node accepts TCP.
 
+## The transport
+
+**Built.** Packet flag 8 announces a [grant](downlink-grants.md) after the acknowledgement.
+
 ## The stream
 
 None of these is built. A flag for inheriting subscriptions is not needed, because copying a predecessor's parents [gained nothing](network-schedule.md).

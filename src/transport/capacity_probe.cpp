@@ -76,7 +76,7 @@ void CapacityProbe::set_links(const LinkSet& responsive_links) {
 }
 
 void CapacityProbe::start_train(TimePoint now, bool is_result_contradicted) {
-  if (train_ || link_count_ == 0) return;
+  if (train_ || link_count_ == 0 || now < full_downlink_end_time_) return;
   if ((has_result_ || state_ == State::kIdle) && host_load_.is_overloaded(now)) return;
   if (state_ == State::kIdle) {
     // More links matter until a majority of them is a quorum.
@@ -106,12 +106,13 @@ std::optional<Capacity> CapacityProbe::poll_result(TimePoint now, double current
   if (!train_ || !train_->is_complete(now)) return std::nullopt;
   const TrainResult train = train_->compute_result();
   const bool was_overloaded = host_load_.get_overload_end_time() > train_->get_start_time();
+  const bool has_met_full_downlinks = full_downlink_end_time_ > train_->get_start_time();
   train_.reset();
   last_train_time_ = now;
-  // A train that has measured its sender gives only a lower bound of the capacity.
+  // A train that has measured its sender or its receivers gives only a lower bound of the capacity.
   const FitSummary fits = summarize_fits(train.fits);
   const double rate = train.tail_rate.value_or(fits.rate);
-  const bool is_preempted = (train.tail_rate && was_overloaded) ||
+  const bool is_preempted = has_met_full_downlinks || (train.tail_rate && was_overloaded) ||
                             (2 * rate > train.max_visible_rate &&
                              (was_overloaded || rate < (1 - kMaxRateStep) * current_rate));
   std::optional<Capacity> result;

@@ -29,6 +29,9 @@ class CapacityProbe {
       : max_rate_(max_rate), host_load_(host_load) {}
 
   void set_links(const LinkSet& responsive_links);
+  /// Until end_time, a train would measure the peers' downlinks. None starts, and one that has
+  /// started is only a lower bound.
+  void mark_downlinks_full(TimePoint end_time) { full_downlink_end_time_ = end_time; }
   bool has_result() const { return has_result_; }
   /// Starts a train if one is due.
   void start_train(TimePoint now, bool is_result_contradicted);
@@ -67,6 +70,7 @@ class CapacityProbe {
   std::size_t probed_link_count_ = 0;
   std::size_t previous_link_index_ = kMaxLinkCount - 1;
   TimePoint last_train_time_ = kDistantPast;
+  TimePoint full_downlink_end_time_ = kDistantPast;
   Duration back_off_{};
 };
 

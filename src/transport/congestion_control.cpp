@@ -9,13 +9,16 @@ CongestionControl::CongestionControl(std::optional<double> max_rate, const HostL
       probe_(max_rate.value_or(HUGE_VAL), host_load) {}
 
 const PathLimiter& CongestionControl::add_link(LinkId link_id) {
+  allocator_.add_link(link_id);
   return links_.emplace(link_id, std::make_unique<LinkState>())->limiter;
 }
 
 void CongestionControl::remove_link(LinkId link_id) {
   set_responsive(link_id, false);
   limited_links_.reset(link_id);
+  granted_links_.reset(link_id);
   downlink_.remove_link(link_id);
+  allocator_.remove_link(link_id);
   links_.erase(link_id);
 }
 
@@ -33,7 +36,7 @@ void CongestionControl::add_sent_packet(LinkId link_id, SentPacket& packet, Dura
   }
   pacer_.add_packet(packet.send_time, packet.wire_bytes);
   if (packet.kind != PacketKind::kRegular) return;
-  if (limited_links_[link_id]) links_.at(link_id)->limiter.add_packet(packet, min_rtt);
+  links_.at(link_id)->limiter.add_packet(packet, min_rtt);
   if (monitor_.is_in_burst(packet.send_time) && controller_.add_packet(link_id, packet)) {
     monitor_.discard_intervals();
   }
@@ -46,11 +49,20 @@ void CongestionControl::start_block(TimePoint now) {
 
 void CongestionControl::add_received_packet(TimePoint now, LinkId link_id,
                                             const ReceivedPacket& packet) {
+  LinkState& link = *links_.at(link_id);
+  if (packet.one_way_delay) {
+    link.limiter.set_grant(now, packet.grant);
+    granted_links_[link_id] = packet.grant.has_value();
+    if (packet.grant &&
+        2 * (granted_links_ & responsive_links_).count() > responsive_links_.count())
+      probe_.mark_downlinks_full(now + kFeedbackTimeout);
+  }
   if (packet.downlink_rate) {
-    links_.at(link_id)->limiter.set_downlink_rate(now, *packet.downlink_rate);
+    link.limiter.set_downlink_rate(now, *packet.downlink_rate);
     limited_links_.set(link_id);
   }
-  downlink_.add_packet(link_id, packet, links_.at(link_id)->jitter.get_range());
+  allocator_.add_packet(link_id, packet,
+                        downlink_.add_packet(link_id, packet, link.jitter.get_range()));
 }
 
 void CongestionControl::handle_report(TimePoint now, LinkId link_id, const AckReport& report) {
@@ -78,7 +90,7 @@ void CongestionControl::handle_report(TimePoint now, LinkId link_id, const AckRe
   }
   // The nearest links notice the uplink's overflow before the monitor can attribute it.
   if (controller_.has_block_overflowed()) link.limiter.clear_congestion_limit();
-  limited_links_[link_id] = link.limiter.has_limit(now);
+  limited_links_[link_id] = link.limiter.needs_single_packets(now);
   update_rates(now);
 }
 
@@ -87,6 +99,7 @@ void CongestionControl::update_rates(TimePoint now) {
   if (const auto capacity = probe_.poll_result(now, controller_.get_capacity().rate)) {
     controller_.set_capacity(*capacity);
   }
+  allocator_.set_uplink_rate(get_available_rate());
 }
 
 void CongestionControl::start_batch(TimePoint now) {

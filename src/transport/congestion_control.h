@@ -1,6 +1,7 @@
 // Decides how much a node may send, in total and on each link.
 #pragma once
 
+#include "transport/downlink_allocator.h"
 #include "transport/downlink_monitor.h"
 #include "transport/pacer.h"
 #include "transport/path_limiter.h"
@@ -63,6 +64,8 @@ class CongestionControl {
     return downlink_.get_reported_rate(now, link_id);
   }
   bool is_downlink_saturated(TimePoint now) const { return downlink_.is_saturated(now); }
+  /// See DownlinkAllocator.
+  std::optional<double> get_grant(TimePoint now) const { return allocator_.get_grant(now); }
   /// Returns true unless enough packets have been delivered since the last loss on any link.
   bool has_recent_loss() const { return loss_countdown_ > 0; }
 
@@ -80,14 +83,17 @@ class CongestionControl {
   const HostLoad& host_load_;
   LinkMap<std::unique_ptr<LinkState>> links_;
   LinkSet responsive_links_;
-  /// The links whose PathLimiter spaces their packets.
+  /// The links whose PathLimiter spaces single packets.
   LinkSet limited_links_;
+  /// The links whose latest acknowledgement had a grant.
+  LinkSet granted_links_;
   int loss_countdown_ = kLossHistoryPackets / 10;
   Pacer pacer_;
   RateController controller_;
   UplinkMonitor monitor_;
   CapacityProbe probe_;
   DownlinkMonitor downlink_;
+  DownlinkAllocator allocator_;
 };
 
 }  // namespace blockrelay

@@ -20,7 +20,8 @@ void DownlinkMonitor::remove_link(LinkId link_id) {
   delayed_links_.reset(link_id);
 }
 
-void DownlinkMonitor::add_packet(LinkId link_id, const ReceivedPacket& packet, Duration jitter) {
+std::optional<Duration> DownlinkMonitor::add_packet(LinkId link_id, const ReceivedPacket& packet,
+                                                    Duration jitter) {
   LinkState& link = links_.contains(link_id) ? links_.at(link_id) : links_.emplace(link_id);
   ++link.packet_count;
   // Gaps say nothing about the downlink if they come from reordering, or from a train, which may
@@ -29,9 +30,9 @@ void DownlinkMonitor::add_packet(LinkId link_id, const ReceivedPacket& packet, D
   if (packet.has_load && packet.arrival_time - link.reordering_time > kPathMemoryTime) {
     link.skipped_count += packet.skipped_count;
   }
+  std::optional<Duration> queue_delay;
   if (const std::optional<Duration> delay = packet.one_way_delay) {
-    const Duration queue_delay =
-        *delay - link.min_one_way_delay.add_sample(packet.arrival_time, *delay) - jitter;
+    queue_delay = *delay - link.min_one_way_delay.add_sample(packet.arrival_time, *delay) - jitter;
     sampled_links_.set(link_id);
     delayed_links_[link_id] = queue_delay > kMinDownlinkQueueDelay;
     if (delayed_links_[link_id] && delayed_links_.count() >= kQuorumLinkCount &&
@@ -44,6 +45,7 @@ void DownlinkMonitor::add_packet(LinkId link_id, const ReceivedPacket& packet, D
       packet.arrival_time - period_start_time_ >= 2 * kMinIntervalDuration) {
     finish_period(packet.arrival_time);
   }
+  return queue_delay;
 }
 
 void DownlinkMonitor::finish_period(TimePoint end_time) {

@@ -12,8 +12,9 @@ namespace blockrelay {
 /// A queue that delays the packets of half of the links is the downlink's own.
 class DownlinkMonitor {
  public:
-  /// jitter is the range of the link's delay without a queue.
-  void add_packet(LinkId link_id, const ReceivedPacket& packet, Duration jitter);
+  /// jitter is the range of the link's delay without a queue. Returns the packet's delay beyond
+  /// that range, if it has a timestamp.
+  std::optional<Duration> add_packet(LinkId link_id, const ReceivedPacket& packet, Duration jitter);
   void remove_link(LinkId link_id);
   bool is_saturated(TimePoint now) const { return now < saturation_end_time_; }
   /// Returns the bytes per second to report to the link's peer, 0 to withdraw an earlier report, or

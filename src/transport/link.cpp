@@ -90,6 +90,10 @@ std::optional<ReceivedPacket> TransportLink::handle_packet(TimePoint now, TimePo
     received.one_way_delay = arrival_time.time_since_epoch() - ack.timestamp;
     handle_ack(now, arrival_time, ack, report);
   }
+  if (header.has_grant) {
+    check_range("wire_version", statistics_.wire_version, kMinGrantWireVersion, kMaxWireVersion);
+    received.grant = read_grant(reader);
+  }
   received.input_cost = header.has_ack || reader.is_empty() ? 1 : 0;
   while (!reader.is_empty()) {
     const FrameHeader frame = read_frame_header(reader);
@@ -226,8 +230,11 @@ void TransportLink::start_packet(TimePoint now, std::size_t first_frame_bytes,
   write_packet_header(writer, header_);
   if (2 * first_frame_bytes < kMaxPacketBytes &&
       (header_.ack_policy != AckPolicy::kNone || ack_tracker_.get_ack_deadline() != kNoDeadline)) {
-    header_.has_ack =
-        ack_tracker_.write_ack(now, get_free_bytes(packet) - first_frame_bytes, packet.head);
+    header_.has_ack = ack_tracker_.write_ack(
+        now, get_free_bytes(packet) - first_frame_bytes - kMaxGrantBytes, packet.head);
+    header_.has_grant =
+        header_.has_ack && grant_ && statistics_.wire_version >= kMinGrantWireVersion;
+    if (header_.has_grant) write_grant(writer, *grant_);
   }
 }
 

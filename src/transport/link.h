@@ -30,6 +30,8 @@ class TransportLink {
   /// downlink_rate, if present, is sent to the peer.
   void handle_keepalive_timer(TimePoint now, std::optional<double> downlink_rate,
                               AckReport& report);
+  /// Later acknowledgements carry grant, if it is present and the link's version allows that.
+  void set_grant(std::optional<double> grant) { grant_ = grant; }
   void request_ping() { requested_policy_ = AckPolicy::kImmediate; }
 
   // A packet is assembled by start_packet, any number of append calls, and finish_packet.
@@ -98,6 +100,7 @@ class TransportLink {
   bool has_new_fragment_ = false;
   MtuFailureState mtu_failure_state_ = MtuFailureState::kNone;
   std::optional<double> unsent_downlink_rate_;
+  std::optional<double> grant_;
   unsigned timeout_count_ = 0;
   std::uint64_t keepalive_count_ = 0;
   TimePoint ack_timeout_deadline_ = kNoDeadline;

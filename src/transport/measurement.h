@@ -24,6 +24,9 @@ constexpr double kRateTolerance = 0.1;
 /// The largest share by which a sender departs from a known rate, to find a higher one or to drain
 /// a queue. A larger step takes less time, and overshoots more.
 constexpr double kMaxRateStep = 0.25;
+/// The share of a line that the node keeps against flows that fill its queue. They get the rest,
+/// less what their own back-off leaves unused.
+constexpr double kFairShare = 0.47;
 /// Feedback is evaluated in intervals of at least these bytes and this duration. Longer intervals
 /// filter more jitter, and delay the reaction to a queue.
 constexpr std::size_t kMinIntervalBytes = 20 * kMaxWireBytes;

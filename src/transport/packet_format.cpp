@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::uint8_t kAckPolicyMask = 3;
 constexpr std::uint8_t kHasAckFlag = 4;
+constexpr std::uint8_t kHasGrantFlag = 8;
+constexpr std::uint64_t kMaxGrantKilobytesPerSecond = (1 << 7 * kMaxGrantBytes) - 1;
 constexpr std::uint16_t kFrameTypeMask = 3;
 constexpr std::uint16_t kMessageEndFlag = 4;
 constexpr unsigned kPayloadBytesShift = 3;
@@ -20,7 +22,8 @@ static_assert((1 + 8) + (2 + 8) + kMaxDatagramBytes <= kMaxPacketBytes);
 }  // namespace
 
 std::uint8_t encode_packet_flags(const PacketHeader& header) {
-  return static_cast<std::uint8_t>(header.ack_policy) | (header.has_ack ? kHasAckFlag : 0);
+  return static_cast<std::uint8_t>(header.ack_policy) | (header.has_ack ? kHasAckFlag : 0) |
+         (header.has_grant ? kHasGrantFlag : 0);
 }
 
 void write_packet_header(WireWriter& writer, const PacketHeader& header) {
@@ -30,10 +33,11 @@ void write_packet_header(WireWriter& writer, const PacketHeader& header) {
 
 PacketHeader read_packet_header(WireReader& reader) {
   const auto flags = reader.read_integer<std::uint8_t>("packet_flags");
-  check_range("packet_flags", flags, 0, kAckPolicyMask | kHasAckFlag);
+  check_range("packet_flags", flags, 0, kAckPolicyMask | kHasAckFlag | kHasGrantFlag);
   return {.packet_number = reader.read_varint("packet_number", kMaxWireNumber),
           .ack_policy = static_cast<AckPolicy>(flags & kAckPolicyMask),
-          .has_ack = (flags & kHasAckFlag) != 0};
+          .has_ack = (flags & kHasAckFlag) != 0,
+          .has_grant = (flags & kHasGrantFlag) != 0};
 }
 
 void write_acknowledgement(WireWriter& writer, const Acknowledgement& ack) {
@@ -75,6 +79,15 @@ Acknowledgement read_acknowledgement(WireReader& reader) {
     arrival.age = std::chrono::microseconds(reader.read_varint("arrival_age", timestamp_us));
   }
   return ack;
+}
+
+void write_grant(WireWriter& writer, double rate) {
+  writer.write_varint(
+      static_cast<std::uint64_t>(std::min<double>(rate / 1e3, kMaxGrantKilobytesPerSecond)));
+}
+
+double read_grant(WireReader& reader) {
+  return 1e3 * static_cast<double>(reader.read_varint("grant", kMaxGrantKilobytesPerSecond));
 }
 
 std::size_t get_frame_bytes(const FrameHeader& header) {

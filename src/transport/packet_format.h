@@ -15,6 +15,8 @@ constexpr std::size_t kMaxAckRangeCount = 32;
 /// Keeps the largest acknowledgement within one packet.
 constexpr std::size_t kMaxAckArrivalCount = 96;
 
+constexpr std::size_t kMaxGrantBytes = 4;
+
 /// When the receiver acknowledges a packet. It reports arrival times for all but kNone.
 enum class AckPolicy : std::uint8_t { kNone, kWithNextAck, kDelayed, kImmediate };
 
@@ -22,6 +24,8 @@ struct PacketHeader {
   std::uint64_t packet_number = 0;
   AckPolicy ack_policy = AckPolicy::kNone;
   bool has_ack = false;
+  /// A grant follows the acknowledgement.
+  bool has_grant = false;
 };
 
 /// The packet numbers [begin, end).
@@ -75,6 +79,10 @@ PacketHeader read_packet_header(WireReader& reader);
 
 void write_acknowledgement(WireWriter& writer, const Acknowledgement& ack);
 Acknowledgement read_acknowledgement(WireReader& reader);
+
+/// rate is in bytes per second.
+void write_grant(WireWriter& writer, double rate);
+double read_grant(WireReader& reader);
 
 inline FrameHeader make_datagram_header(const OutgoingDatagram& datagram) {
   return {FrameType::kDatagram, datagram.head.size() + datagram.tail.bytes.size()};

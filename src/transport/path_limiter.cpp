@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMaxPathQueueDelay = 20ms;
 /// The limit grows by 5% in the first RTT after its last step, by 10% in the second, and so on.
 constexpr double kGrowthAcceleration = 0.05;
+/// A link keeps the unused grant of this time, because it waits for the pacer and for other links.
+constexpr Duration kMaxGrantCredit = 20ms;
 
 }  // namespace
 
@@ -23,7 +25,7 @@ void PathLimiter::handle_outcome(TimePoint now, const SentPacket& packet, bool i
   if (interval_.sent_bytes == 0 || gap > kMaxPacketGap) interval_ = {packet.send_time};
   interval_.sent_bytes += packet.wire_bytes;
   if (is_lost) interval_.lost_bytes += packet.wire_bytes;
-  if (queue_delay) {
+  if (queue_delay && !has_grant(now)) {
     interval_.min_queue_delay =
         std::min(interval_.min_queue_delay.value_or(*queue_delay), *queue_delay);
   }
@@ -80,11 +82,24 @@ void PathLimiter::set_downlink_rate(TimePoint now, double rate) {
   downlink_limit_ = {(1 + kMaxRateStep) * rate, rate > 0 ? now + kPathMemoryTime : kDistantPast};
 }
 
+void PathLimiter::set_grant(TimePoint now, std::optional<double> rate) {
+  // The peer's downlink explains the queue and the losses so far.
+  if (rate && !has_grant(now)) {
+    congestion_limit_ = {};
+    interval_ = {};
+    step_time_ = now;
+  }
+  grant_ = rate ? Limit{std::max(*rate, kMinRate), now + kFeedbackTimeout} : Limit{};
+}
+
 void PathLimiter::add_packet(const SentPacket& packet, Duration rtt) {
   const TimePoint now = packet.send_time;
-  const double rate = std::min(congestion_limit_.get_rate(now), downlink_limit_.get_rate(now));
+  const double rate = std::min(
+      {congestion_limit_.get_rate(now), downlink_limit_.get_rate(now), grant_.get_rate(now)});
+  if (std::isinf(rate)) return;
+  const Duration max_credit = needs_single_packets(now) ? kMaxQuantum : kMaxGrantCredit;
   // Urgent packets do not wait, so the upper bound keeps them from postponing data indefinitely.
-  release_time_ = std::clamp(release_time_, now - kMaxQuantum, now + rtt) +
+  release_time_ = std::clamp(release_time_, now - max_credit, now + rtt) +
                   from_seconds(packet.wire_bytes / rate);
 }
 

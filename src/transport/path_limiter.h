@@ -23,8 +23,13 @@ class PathLimiter {
   /// Takes the bytes per second that the peer reports for its downlink, or 0.
   void set_downlink_rate(TimePoint now, double rate);
   void clear_congestion_limit() { congestion_limit_ = {}; }
-  bool has_limit(TimePoint now) const {
-    return now < std::max(congestion_limit_.expiry_time, downlink_limit_.expiry_time);
+  /// Takes the grant of each acknowledgement. See DownlinkAllocator.
+  void set_grant(TimePoint now, std::optional<double> rate);
+  bool has_grant(TimePoint now) const { return now < grant_.expiry_time; }
+  /// Returns true if a run could overflow the path's queue. A grant implies a queue with room.
+  bool needs_single_packets(TimePoint now) const {
+    return now < congestion_limit_.expiry_time ||
+           (now < downlink_limit_.expiry_time && !has_grant(now));
   }
   void add_packet(const SentPacket& packet, Duration rtt);
   /// Returns the earliest time of the link's next data packet.
@@ -52,6 +57,7 @@ class PathLimiter {
 
   Limit congestion_limit_;
   Limit downlink_limit_;
+  Limit grant_;
   /// The limit returns to this rate once the queue has drained.
   double drained_rate_ = 0;
   /// When the limit was last reduced or restored. Earlier packets say nothing about it.

@@ -5,9 +5,6 @@ namespace {
 
 /// 10 Mbit/s, until the first train's result.
 constexpr double kInitialRate = 1.25e6;
-/// The share of the capacity that the node keeps against flows that fill the queue. They get the
-/// rest, less what their own back-off leaves unused.
-constexpr double kFairShare = 0.47;
 /// The least excess over the available rate. A larger one finds free capacity sooner, and causes a
 /// longer queue.
 constexpr double kMinExcessShare = 0.015;

@@ -98,8 +98,7 @@ bool SendScheduler::add_priority_run(const LinkSet& links) {
   } else {
     if ((links & due_links_).none()) return false;
     previous_due_link_id_ = find_next_link(links & due_links_, previous_due_link_id_);
-    open_packet_ = &batch_->add_packet(previous_due_link_id_);
-    links_.at(previous_due_link_id_)->start_due_packet(now_, *open_packet_);
+    open_packet(previous_due_link_id_).start_due_packet(now_, *open_packet_);
     return true;
   }
   if (!shares_.get_demoted_links()[open_packet_->link_id]) append_datagrams(DatagramClass::kUrgent);
@@ -137,10 +136,16 @@ std::optional<SendScheduler::RunClass> SendScheduler::add_background_run(const L
   return std::nullopt;
 }
 
-TransportLink& SendScheduler::start_packet(LinkId link_id, std::size_t first_frame_bytes) {
+TransportLink& SendScheduler::open_packet(LinkId link_id) {
   if (open_packet_ != nullptr) finish_packet();
   TransportLink& link = *links_.at(link_id);
+  link.set_grant(congestion_.get_grant(now_));
   open_packet_ = &batch_->add_packet(link_id);
+  return link;
+}
+
+TransportLink& SendScheduler::start_packet(LinkId link_id, std::size_t first_frame_bytes) {
+  TransportLink& link = open_packet(link_id);
   link.start_packet(now_, first_frame_bytes, *open_packet_);
   return link;
 }

@@ -55,6 +55,7 @@ class SendScheduler {
   std::optional<RunClass> add_background_run(const LinkSet& links);
 
   /// Finishes the run's previous packet, if any.
+  TransportLink& open_packet(LinkId link_id);
   TransportLink& start_packet(LinkId link_id, std::size_t first_frame_bytes);
   void finish_packet();
   void add_fragment_packet(LinkId link_id, Channel channel);

@@ -61,6 +61,8 @@ struct ReceivedPacket {
   std::optional<Duration> one_way_delay;
   /// The bytes per second that the peer reports for its downlink, or 0 to withdraw a report.
   std::optional<double> downlink_rate;
+  /// The bytes per second that the peer grants this node. An acknowledgement without one ends it.
+  std::optional<double> grant;
 };
 
 /// Loss rates cover this many packets, so that one loss burst does not resemble congestion.

@@ -13,5 +13,7 @@ constexpr WireVersion kMinWireVersion = 2;
 constexpr WireVersion kMaxWireVersion = 3;
 /// An earlier version bans the sender of a segment, whose header it takes for a false block.
 constexpr WireVersion kMinSegmentWireVersion = 3;
+/// An earlier version knows only the first three packet flags.
+constexpr WireVersion kMinGrantWireVersion = 3;
 
 }  // namespace blockrelay

@@ -1,5 +1,4 @@
 // All times are virtual, so the bounds do not depend on the host.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/fetch/harness/fetch_network.h"
@@ -189,10 +188,8 @@ TEST(FetchQueue, CatchUpFromOneHolderKeepsTheRttBelow250Ms) {
   EXPECT_LT(measure_rtt_ms_during_catch_up(1), 250);
 }
 
-// Expected to fail: journal/overload.md, "A home line".
 TEST(FetchQueue, CatchUpFromEightHoldersKeepsTheRttBelow250Ms) {
-  const double median_rtt_ms = measure_rtt_ms_during_catch_up(8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(median_rtt_ms, 250), "median_rtt_ms");
+  EXPECT_LT(measure_rtt_ms_during_catch_up(8), 250);
 }
 
 TEST(FetchRelay, ForwardsChunksBeforeTheBlockIsComplete) {

@@ -226,6 +226,22 @@ TEST(FalseHeader, ADownlinkRateLimitsOnlyItsOwnLink) {
   EXPECT_LT(statistics.sent_bytes - initial_bytes, 5'000);
 }
 
+TEST(FalseHeader, AGrantLimitsOnlyItsOwnLink) {
+  StarNetwork network({.uplink_mbps = 20, .rtts = {20ms, 60ms, 60ms}});
+  Transport& transport = *network.get_sender().transport;
+  network.advance_time(3s);
+  network.get_model().add_partition(std::array{testnet::NodeIndex{1}});
+  Bytes packet;
+  WireWriter writer(packet);
+  write_packet_header(writer, {.packet_number = 1'000, .has_ack = true, .has_grant = true});
+  write_acknowledgement(writer, {.ranges = {{0, 1}}});
+  write_grant(writer, 0);
+  transport.handle_packets(network.get_time(), network.get_time(), 0, make_run(packet));
+  const std::uint64_t initial_bytes = transport.get_link_statistics(0).sent_bytes;
+  EXPECT_GT(network.send_burst(network.get_all_links(), 200ms).delivered_mbps, 18.5);
+  EXPECT_LT(transport.get_link_statistics(0).sent_bytes - initial_bytes, 15'000);
+}
+
 TEST(FalseHeader, AnMtuFailureAffectsOnlyItsOwnLink) {
   StarNetwork network({.uplink_mbps = 10});
   network.advance_time(1s);

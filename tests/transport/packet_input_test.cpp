@@ -23,9 +23,10 @@ Bytes make_fragment_packet(std::uint64_t packet_number, const FrameHeader& heade
 }
 
 /// Returns the message of the first InputError that the packets cause on a new link.
-std::string get_input_error(const std::vector<Bytes>& packets) {
+std::string get_input_error(const std::vector<Bytes>& packets,
+                            WireVersion wire_version = kMaxWireVersion) {
   TestEndpoint endpoint;
-  endpoint.transport->add_link(kStartTime, 0);
+  endpoint.transport->add_link(kStartTime, 0, /*subnet_id=*/0, wire_version);
   try {
     for (const Bytes& packet : packets)
       endpoint.transport->handle_packets(kStartTime, kStartTime, 0, make_run(packet));
@@ -37,7 +38,9 @@ std::string get_input_error(const std::vector<Bytes>& packets) {
 
 TEST(PacketInput, NamesTheInvalidField) {
   EXPECT_TRUE(get_input_error({Bytes{}}).starts_with("packet_flags"));
-  EXPECT_TRUE(get_input_error({Bytes{8, 0}}).starts_with("packet_flags"));
+  EXPECT_TRUE(get_input_error({Bytes{16, 0}}).starts_with("packet_flags"));
+  EXPECT_TRUE(get_input_error({Bytes{8, 0}}).starts_with("grant"));
+  EXPECT_TRUE(get_input_error({Bytes{8, 0, 1}}, /*wire_version=*/2).starts_with("wire_version"));
   EXPECT_TRUE(get_input_error({Bytes{2, 0, 0x0a, 0}}).starts_with("frame_payload"));
   const Bytes unsent_packet_ack{4, 0, 0, 1, 1, 1, 0};
   EXPECT_TRUE(get_input_error({unsent_packet_ack}).starts_with("ack_end_number"));

@@ -81,8 +81,10 @@ StarNetwork::StarNetwork(StarOptions options)
     schedule_event(get_time() + 3 * options_.rtts[index], [this, index, &peer] {
       const auto& subnet_ids = options_.subnet_ids;
       get_sender().transport->add_link(get_time(), static_cast<LinkId>(index),
-                                       index < subnet_ids.size() ? subnet_ids[index] : 0);
-      peer.endpoint.transport->add_link(scale_time(get_time(), peer.clock_speed), 0);
+                                       index < subnet_ids.size() ? subnet_ids[index] : 0,
+                                       options_.wire_version);
+      peer.endpoint.transport->add_link(scale_time(get_time(), peer.clock_speed), 0,
+                                        /*subnet_id=*/0, options_.wire_version);
       poll_endpoints();
     });
   }

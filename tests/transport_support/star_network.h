@@ -49,6 +49,7 @@ struct StarOptions {
   Duration sender_wakeup_interval = 1ns;
   /// The subnets of the first peers. The others are in subnet 0.
   std::vector<std::uint64_t> subnet_ids;
+  WireVersion wire_version = kMaxWireVersion;
   /// Alters each acknowledgement that a peer sends.
   std::function<void(std::size_t peer_index, Acknowledgement& ack)> falsify_ack;
 };
