@@ -61,6 +61,11 @@ DraftId DraftOrigin::compute_draft_id() const {
       {authorization.producer_key, serialize_authorized_fields(nonce, height, stream_key)});
 }
 
+bool verify_turn_notice(const Hash& chain_id, const TurnNotice& notice) {
+  return DraftOrigin{notice.height, {notice.producer_key, notice.signature}, notice.stream_key}
+      .verify_authorization(chain_id);
+}
+
 bool DraftOrigin::verify_authorization(const Hash& chain_id) const {
   if (!authorization.header_fields.empty()) {
     Header header = parse_header_fields(authorization.header_fields);

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "block/list_segment.h"
+#include "propagation/propagation.h"
 
 namespace blockrelay {
 
@@ -45,6 +46,8 @@ struct DraftOrigin {
   DraftId compute_draft_id() const;
   [[nodiscard]] bool verify_authorization(const Hash& chain_id) const;
 };
+
+[[nodiscard]] bool verify_turn_notice(const Hash& chain_id, const TurnNotice& notice);
 
 struct DraftObject {
   DraftOrigin origin;

@@ -134,7 +134,8 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
        [this](const SignedHeader& header) {
          const std::optional<BlockId> block_id = find_supplied_block_id(header);
          return block_id ? provenances_.get_provenance(*block_id).age : std::nullopt;
-       }});
+       },
+       std::bind_front(verify_turn_notice, validator_.get_chain_id())});
   if (const ByteSpan book = get_record(state, kAddressBookRecord); !book.empty()) {
     peer_manager_->load_address_book(book);
   }

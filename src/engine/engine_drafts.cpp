@@ -13,7 +13,12 @@ DraftId NodeEngine::create_draft(TimePoint now, std::uint64_t height,
                                     kMaxDraftHeightLead, tip_height));
   }
   const DraftOrigin origin = add_nonce(now, publisher_.make_draft_origin(height, authorization));
-  return draft_sender_.create_draft(now, origin, *publisher_.find_stream_key(origin.stream_key));
+  const DraftId draft_id =
+      draft_sender_.create_draft(now, origin, *publisher_.find_stream_key(origin.stream_key));
+  propagation_->give_notice(now, {height, origin.authorization.producer_key, origin.stream_key,
+                                  origin.authorization.signature});
+  cached_deadline_.reset();
+  return draft_id;
 }
 
 DraftOrigin NodeEngine::add_nonce(TimePoint now, DraftOrigin origin) {

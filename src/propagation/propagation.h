@@ -52,6 +52,14 @@ struct AdmissionResult {
   bool prefers_fetch = false;
 };
 
+/// A draft's authorization, which tells the network that the producer's turn is near.
+struct TurnNotice {
+  std::uint64_t height = 0;
+  PublicKey producer_key{};
+  PublicKey stream_key{};
+  Signature signature{};
+};
+
 /// What a Propagation needs to publish, and to prepare routes for the likely producers. The
 /// functions only read.
 struct ProducerContext {
@@ -63,6 +71,7 @@ struct ProducerContext {
   std::function<std::size_t()> get_pool_transaction_count;
   /// Optional. Returns the age of the block that the stream with this header supplies.
   std::function<std::optional<BlockAge>(const SignedHeader& header)> find_block_age;
+  std::function<bool(const TurnNotice& notice)> verify_notice;
 };
 
 /// Totals since the node started.
@@ -125,6 +134,8 @@ class Propagation : public TransportListener {
   virtual void add_peer(TimePoint now, LinkId link_id, std::uint64_t network_group) = 0;
   virtual void remove_peer(TimePoint now, LinkId link_id) = 0;
 
+  /// This node expects to publish the block of a verified notice.
+  virtual void give_notice(TimePoint /*now*/, const TurnNotice& /*notice*/) {}
   /// Starts to spread a local block, which may not be saved yet. stream_key matches its header.
   virtual void publish_block(TimePoint now, BlockPtr block, const SigningKey& stream_key) = 0;
   /// Returns true if publish_block would spread the segments of a list to nearly all peers.

@@ -47,7 +47,8 @@ void StandingTrees::set_context(ProducerContext context) {
   random_.seed(seed);
   own_filter_ = 0;
   while (std::popcount(own_filter_) < 3) own_filter_ |= 1U << random_() % 32;
-  if (context.producer_key) own_beacon_ = sign_tree_beacon(0, *context.producer_key);
+  if (const auto& key = context.producer_key)
+    own_beacons_[key->get_public_key()] = sign_tree_beacon(0, *key);
   context_ = std::move(context);
 }
 
@@ -55,7 +56,7 @@ void StandingTrees::add_link(TimePoint now, LinkId link_id) {
   peers_.emplace(link_id);
   // The selection of roots needs measured links.
   if (last_round_time_ == kDistantPast) postpone_round(now);
-  if (own_beacon_ || !trees_.empty()) schedule_all_trees(now);
+  if (!own_beacons_.empty() || !trees_.empty()) schedule_all_trees(now);
 }
 
 void StandingTrees::remove_link(TimePoint now, LinkId link_id) {
@@ -89,9 +90,33 @@ void StandingTrees::handle_message(TimePoint now, LinkId link_id, ByteSpan messa
   schedule_round(now);
 }
 
-void StandingTrees::signal_turn(TimePoint now, const Header& header) {
-  if (!is_own_key(header.producer_key) || header.height <= own_beacon_->height) return;
-  own_beacon_ = sign_tree_beacon(header.height, *context_->producer_key);
+void StandingTrees::signal_turn(TimePoint now, const PublicKey& producer_key,
+                                std::uint64_t height) {
+  if (has_signing_key(producer_key))
+    add_own_beacon(now, sign_tree_beacon(height, *context_->producer_key));
+}
+
+void StandingTrees::give_notice(TimePoint now, const TurnNotice& notice) {
+  // A beacon without a stream key also crosses links of wire version 2.
+  if (has_signing_key(notice.producer_key))
+    return signal_turn(now, notice.producer_key, notice.height);
+  add_own_beacon(now, {notice.height, notice.producer_key, notice.signature, notice.stream_key});
+}
+
+void StandingTrees::add_own_beacon(TimePoint now, const TreeBeacon& beacon) {
+  const auto [entry, is_new] = own_beacons_.try_emplace(beacon.producer_key, beacon);
+  if (!is_new && beacon.height <= entry->second.height) return;
+  entry->second = beacon;
+  // After a restart, the node may have taken its earlier notice for that of another node.
+  for (Tree& tree : trees_) {
+    if (is_new && tree.beacon.producer_key == beacon.producer_key)
+      tree = {tree.beacon, now + kMinTreeAge};
+  }
+  // A notice that has lost its tree is obsolete.
+  std::erase_if(own_beacons_, [&](const auto& other) {
+    return other.second.stream_key && other.second.height <= context_->get_tip_height() &&
+           find_tree(other.first) == nullptr;
+  });
   schedule_round(now);
 }
 
@@ -112,8 +137,20 @@ void StandingTrees::refresh_trees(TimePoint now) {
   schedule_all_trees(now);
 }
 
-bool StandingTrees::is_own_key(const PublicKey& producer_key) const {
-  return own_beacon_ && own_beacon_->producer_key == producer_key;
+bool StandingTrees::has_signing_key(const PublicKey& producer_key) const {
+  return context_ && context_->producer_key &&
+         context_->producer_key->get_public_key() == producer_key;
+}
+
+bool StandingTrees::verify_beacon(const TreeBeacon& beacon) const {
+  if (!beacon.stream_key) return verify_tree_beacon(beacon);
+  return context_->verify_notice(
+      {beacon.height, beacon.producer_key, *beacon.stream_key, beacon.signature});
+}
+
+bool StandingTrees::can_carry_tree(LinkId link_id, const Tree& tree) const {
+  return !tree.beacon.stream_key ||
+         transport_.get_link_statistics(link_id).wire_version >= kMinNoticeWireVersion;
 }
 
 const StandingTrees::Tree* StandingTrees::find_tree(const PublicKey& producer_key) const {
@@ -138,10 +175,17 @@ bool StandingTrees::offer_beacon(TimePoint now, const TreeBeacon& beacon) {
       !context_->is_producer(beacon.producer_key, std::max(beacon.height, tip_height + 1))) {
     return true;
   }
-  if (!verify_tree_beacon(beacon)) return false;
+  if (!verify_beacon(beacon)) return false;
   Tree& tree =
       replaced_tree != nullptr ? trees_[replaced_tree - trees_.data()] : trees_.emplace_back();
-  if (known_tree == nullptr) tree = {.ready_time = now + kMinTreeAge};
+  // Another node publishes for that producer now.
+  const bool has_new_source = std::erase_if(own_beacons_, [&](const auto& own) {
+    return own.first == beacon.producer_key && own.second.stream_key &&
+           own.second.height < beacon.height;
+  });
+  if (known_tree == nullptr || has_new_source) tree = {.ready_time = now + kMinTreeAge};
+  // The set of links that can carry the tree changes.
+  tree.needs_update |= tree.beacon.stream_key.has_value() != beacon.stream_key.has_value();
   tree.beacon = beacon;
   return true;
 }
@@ -158,7 +202,7 @@ void StandingTrees::schedule_all_trees(TimePoint now) {
 void StandingTrees::handle_timeout(TimePoint now) {
   if (now >= round_deadline_ && transport_.get_host_load().is_overloaded(now)) postpone_round(now);
   if (now < round_deadline_) return;
-  if (own_beacon_) offer_beacon(now, *own_beacon_);
+  for (const auto& [producer_key, beacon] : own_beacons_) offer_beacon(now, beacon);
   update_uplinks();
   for (Tree& tree : trees_) {
     if (tree.needs_update) update_tree(now, tree);
@@ -201,6 +245,7 @@ void StandingTrees::update_tree(TimePoint now, Tree& tree) {
   std::vector<TreeNeighbor> neighbors;
   tree.subscription_count = 0;
   peers_.visit_entries([&](LinkId link_id, const Peer& peer) {
+    if (!can_carry_tree(link_id, tree)) return;
     const TreeAdvertisement& advertisement = peer.get_advertisement(tree.beacon.producer_key);
     tree.subscription_count += count_subscriptions(advertisement);
     neighbors.push_back(
@@ -225,7 +270,11 @@ std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer) {
     TreeUpdate update{.slot = slot, .advertisement = {.paths = tree.router.get_paths()}};
     TreeAdvertisement& advertisement = update.advertisement;
     int subscription_count = 0;
-    if (is_own_key(key)) {
+    const bool can_carry = can_carry_tree(link_id, tree);
+    if (!can_carry) {
+      // Withdraws the slot's earlier tree.
+      advertisement = {};
+    } else if (is_own_key(key)) {
       visit_stripes(~selected, [&](std::uint32_t stripe) { advertisement.paths[stripe] = {}; });
     } else {
       advertisement.subscribed = selected;
@@ -233,7 +282,8 @@ std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer) {
           tree.subscription_count - count_subscriptions(peer.get_advertisement(key));
     }
     Slot& sent = peer.sent_slots[slot];
-    if (sent.beacon.get_priority() != tree.beacon.get_priority()) update.beacon = tree.beacon;
+    if (can_carry && sent.beacon.get_priority() != tree.beacon.get_priority())
+      update.beacon = tree.beacon;
     advertisement.subscription_count =
         select_advertised_value(sent.advertisement.subscription_count, subscription_count);
     if (!update.beacon && advertisement == sent.advertisement) continue;
@@ -241,7 +291,7 @@ std::size_t StandingTrees::send_changes(LinkId link_id, Peer& peer) {
     update.changed = find_stripes([&](std::uint32_t stripe) {
       return advertisement.paths[stripe] != sent.advertisement.paths[stripe];
     });
-    sent = {tree.beacon, advertisement};
+    sent = {update.beacon.value_or(sent.beacon), advertisement};
     message.updates.push_back(update);
   }
   if (message.updates.empty() && peer.sent_uplink == uplink_ &&
@@ -266,7 +316,7 @@ StandingLink StandingTrees::get_link_without_trees(LinkId link_id) const {
 
 StandingLink StandingTrees::get_link(const PublicKey& producer_key, LinkId link_id) const {
   const Tree* tree = find_tree(producer_key);
-  if (tree == nullptr) return {};
+  if (tree == nullptr || !can_carry_tree(link_id, *tree)) return {};
   const TreeAdvertisement& advertisement = peers_.at(link_id).get_advertisement(producer_key);
   const StripeMask selected = tree->router.get_selected_stripes(link_id);
   if (is_own_key(producer_key)) return {.child_stripes = selected};

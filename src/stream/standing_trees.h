@@ -35,8 +35,11 @@ class StandingTrees {
   void remove_link(TimePoint now, LinkId link_id);
   /// Throws InputError.
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message);
-  /// Call for a local block or draft. Gives this node's trees the priority of its height.
-  void signal_turn(TimePoint now, const Header& header);
+  /// Call for a local block or draft. If this node has the producer's key, its trees get the
+  /// priority of height.
+  void signal_turn(TimePoint now, const PublicKey& producer_key, std::uint64_t height);
+  /// Makes this node the source of the producer's trees, even without its key.
+  void give_notice(TimePoint now, const TurnNotice& notice);
   /// Call when a stream starts, which then has the links to itself.
   void postpone_round(TimePoint now);
   /// Call after each block, because the tip, the producer set and the PeerHistory may have changed.
@@ -75,7 +78,13 @@ class StandingTrees {
     const TreeAdvertisement& get_advertisement(const PublicKey& producer_key) const;
   };
 
-  bool is_own_key(const PublicKey& producer_key) const;
+  bool is_own_key(const PublicKey& producer_key) const {
+    return own_beacons_.contains(producer_key);
+  }
+  bool has_signing_key(const PublicKey& producer_key) const;
+  void add_own_beacon(TimePoint now, const TreeBeacon& beacon);
+  bool verify_beacon(const TreeBeacon& beacon) const;
+  bool can_carry_tree(LinkId link_id, const Tree& tree) const;
   const Tree* find_tree(const PublicKey& producer_key) const;
   /// Returns false if the beacon would have been kept but has an invalid signature.
   bool offer_beacon(TimePoint now, const TreeBeacon& beacon);
@@ -89,7 +98,8 @@ class StandingTrees {
   Transport& transport_;
   const PeerHistory& peer_history_;
   std::optional<ProducerContext> context_;
-  std::optional<TreeBeacon> own_beacon_;
+  /// The highest beacon of each producer for which this node publishes.
+  std::map<PublicKey, TreeBeacon> own_beacons_;
   std::minstd_rand random_;
   std::uint32_t own_filter_ = 0;
   LinkMap<Peer> peers_;

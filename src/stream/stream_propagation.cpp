@@ -62,6 +62,10 @@ class StreamPropagation final : public Propagation {
     for (StreamEntry& entry : streams_.get_entries()) entry.stream->remove_link(now, link_id);
   }
 
+  void give_notice(TimePoint now, const TurnNotice& notice) override {
+    trees_.give_notice(now, notice);
+  }
+
   void publish_block(TimePoint now, BlockPtr block, const SigningKey& stream_key) override {
     if (block->header.transaction_count == 0) return start_producer(now, *block, {}, stream_key);
     publishes_.add_object(block, stream_key);
@@ -326,7 +330,7 @@ class StreamPropagation final : public Propagation {
     StreamEntry& entry = add_stream(now, announcement, 0ms, nullptr, encoder != nullptr);
     if (encoder) entry.stream->start_encoding(job_runner_, encoder, stream_key);
     entry.finish_time = now;
-    trees_.signal_turn(now, header.header);
+    trees_.signal_turn(now, header.header.producer_key, header.header.height);
     discard_old_streams(now);
   }
 

@@ -8,18 +8,24 @@ namespace {
 constexpr std::string_view kBeaconDomain = "blockrelay/tree/v2";
 constexpr std::uint8_t kTreeMessageType =
     static_cast<std::uint8_t>(MessageGroup::kPropagation) << 4 | 0xf;
+/// Added to an update's first varint if its beacon has a stream key.
+constexpr std::uint64_t kNoticeFlag = 2 * kMaxTreeCount;
 
 auto encode_beacon_height(std::uint64_t height) {
   return std::bit_cast<std::array<std::uint8_t, sizeof(height)>>(height);
 }
 
 TreeUpdate read_tree_update(WireReader& reader) {
-  const std::uint64_t slot_and_flag = reader.read_varint("tree_slot", 2 * kMaxTreeCount - 1);
-  TreeUpdate update{.slot = slot_and_flag / 2};
-  if (slot_and_flag % 2 != 0) {
+  const std::uint64_t slot_and_flags = reader.read_varint("tree_slot", 2 * kNoticeFlag - 1);
+  TreeUpdate update{.slot = slot_and_flags % kNoticeFlag / 2};
+  if (slot_and_flags % 2 != 0) {
     update.beacon = {reader.read_varint("beacon_height"),
                      reader.read_array<sizeof(PublicKey)>("producer_key"),
                      reader.read_array<sizeof(Signature)>("beacon_signature")};
+    if (slot_and_flags >= kNoticeFlag)
+      update.beacon->stream_key = reader.read_array<sizeof(PublicKey)>("stream_key");
+  } else {
+    check_range("tree_slot", slot_and_flags, 0, kNoticeFlag - 1);
   }
   update.advertisement.subscribed = reader.read_integer<StripeMask>("subscribed");
   update.advertisement.subscription_count = reader.read_varint("subscription_count", UINT16_MAX);
@@ -61,11 +67,13 @@ Bytes serialize_tree_message(const TreeMessage& message) {
   writer.write_varint(message.uplink_kilobytes_per_second);
   writer.write_varint(message.mean_uplink_kilobytes_per_second);
   for (const TreeUpdate& update : message.updates) {
-    writer.write_varint(2 * update.slot + update.beacon.has_value());
+    const bool is_notice = update.beacon && update.beacon->stream_key;
+    writer.write_varint(2 * update.slot + update.beacon.has_value() + is_notice * kNoticeFlag);
     if (update.beacon) {
       writer.write_varint(update.beacon->height);
       writer.write_bytes(update.beacon->producer_key);
       writer.write_bytes(update.beacon->signature);
+      if (is_notice) writer.write_bytes(*update.beacon->stream_key);
     }
     writer.write_integer(update.advertisement.subscribed);
     writer.write_varint(update.advertisement.subscription_count);

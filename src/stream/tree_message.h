@@ -4,11 +4,13 @@
 #include <optional>
 
 #include "stream/geometry.h"
+#include "transport/wire_version.h"
 
 namespace blockrelay {
 
 /// The producers for which a node keeps trees. Each costs idle traffic whenever a link changes.
 constexpr std::size_t kMaxTreeCount = 16;
+constexpr WireVersion kMinNoticeWireVersion = 3;
 
 /// A producer's signed request for trees. Those with the greatest heights are kept.
 struct TreeBeacon {
@@ -16,11 +18,14 @@ struct TreeBeacon {
   std::uint64_t height = 0;
   PublicKey producer_key{};
   Signature signature{};
+  /// If set, the beacon is a TurnNotice, and signature authorizes this key.
+  std::optional<PublicKey> stream_key{};
 
   auto get_priority() const { return std::tie(height, producer_key); }
 };
 
 TreeBeacon sign_tree_beacon(std::uint64_t height, const SigningKey& producer_key);
+/// beacon has no stream_key.
 [[nodiscard]] bool verify_tree_beacon(const TreeBeacon& beacon);
 
 /// How one stripe gets from the producer to a node.

@@ -73,6 +73,19 @@ TEST(AssumedPool, IncludesTheBlocksOfTheLastSeconds) {
   EXPECT_EQ(get_count(), 200u);
 }
 
+TEST(TurnNotice, AnEmptyDraftGivesOneThatPeersCanVerify) {
+  TestNetwork network;
+  TestNode& node = network.start_new_node();
+  node.engine->create_draft(network.get_time(), /*height=*/2, std::nullopt);
+  ASSERT_EQ(node.notices.size(), 1U);
+  TurnNotice notice = node.notices[0];
+  EXPECT_EQ(notice.height, 2U);
+  const auto& verify_notice = network.start_new_node().producer_context.verify_notice;
+  EXPECT_TRUE(verify_notice(notice));
+  ++notice.height;
+  EXPECT_FALSE(verify_notice(notice));
+}
+
 struct BackpressureTest : testing::Test, TestNetwork {
   /// The peer's disk holds up its deliveries, so the last block of chain waits.
   BackpressureTest() {

@@ -15,6 +15,9 @@ class RecordingPropagation final : public Propagation {
   void publish_block(TimePoint, BlockPtr block, const SigningKey&) override {
     node_.streamed_ids.push_back(block->block_id);
   }
+  void give_notice(TimePoint, const TurnNotice& notice) override {
+    node_.notices.push_back(notice);
+  }
   void set_producer_context(ProducerContext context) override {
     node_.producer_context = std::move(context);
   }

@@ -47,6 +47,7 @@ struct TestNode final : EngineObserver {
 
   ProducerContext producer_context;
   std::vector<BlockId> streamed_ids;
+  std::vector<TurnNotice> notices;
   std::vector<Admission> deferred_admissions;
   std::vector<BlockEvent> reported_events;
   std::vector<BlockSummary> summaries;

@@ -42,6 +42,7 @@ struct StandingTreesTest : testing::Test {
                               [this](const PublicKey& key, std::uint64_t) {
                                 return std::ranges::count(keys, key) > 0;
                               }};
+      context.verify_notice = [](const TurnNotice& notice) { return notice.signature[0] == 1; };
       if (index < producer_count)
         keys.push_back(context.producer_key.emplace(make_test_key(index)).get_public_key());
       nodes.emplace_back().trees.set_context(context);
@@ -111,6 +112,12 @@ struct StandingTreesTest : testing::Test {
     }
   }
 
+  /// Returns a notice of a new producer whose key no node has.
+  TurnNotice add_external_producer() {
+    keys.push_back(make_test_key(kNodeCount).get_public_key());
+    return {.height = 1, .producer_key = keys.back(), .stream_key = {7}, .signature = {1}};
+  }
+
   void alter_updates(LinkId faulty_index, void (*alter_advertisement)(TreeAdvertisement&)) {
     alter_message = [=](LinkId sender, TreeMessage& message) {
       if (sender != faulty_index) return;
@@ -137,6 +144,41 @@ TEST_F(StandingTreesTest, ReachEveryNodeAndFallSilentAfterEachChange) {
   for (const LinkId index : {1, 3, 8, 20, 21}) disconnect_node(index);
   advance_time(60s);
   expect_converged_trees(0);
+}
+
+TEST_F(StandingTreesTest, ANoticeBuildsTreesFromTheNodeThatGaveTheLatestOne) {
+  create_network(0);
+  TurnNotice notice = add_external_producer();
+  nodes[0].trees.give_notice(now, notice);
+  advance_time(10s);
+  EXPECT_TRUE(nodes[0].trees.has_own_trees(now, keys[0]));
+  expect_converged_trees(0);
+
+  ++notice.height;
+  nodes[9].trees.give_notice(now, notice);
+  advance_time(30s);
+  EXPECT_FALSE(nodes[0].trees.has_own_trees(now, keys[0]));
+  keys.resize(10, keys[0]);
+  expect_converged_trees(9);
+}
+
+TEST_F(StandingTreesTest, ANoticeAvoidsLinksOfWireVersion2) {
+  constexpr LinkId kOldIndex = 1;
+  create_network(0);
+  for (auto& [peer, statistics] : nodes[kOldIndex].links)
+    statistics.wire_version = nodes[peer].links[kOldIndex].wire_version = 2;
+  nodes[0].trees.give_notice(now, add_external_producer());
+  advance_time(10s);
+  EXPECT_EQ(nodes[kOldIndex].sent_bytes, 0U);
+  for (LinkId index = 2; index < kNodeCount; ++index)
+    EXPECT_EQ(count_connected_stripes(0, index), kMaxStripeCount) << "node=" << index;
+}
+
+TEST_F(StandingTreesTest, ANoticeWithAFalseAuthorizationIsAnError) {
+  create_network(0);
+  const TurnNotice notice = add_external_producer();
+  EXPECT_THROW(receive_beacon({notice.height, notice.producer_key, {2}, notice.stream_key}),
+               InputError);
 }
 
 TEST_F(StandingTreesTest, ChangesWaitForAChannelWithUnsentBytes) {
@@ -248,7 +290,7 @@ TEST_F(StandingTreesTest, AProducerThatSignalsItsTurnReplacesAnother) {
   advance_time(20s);
   const LinkId producer = std::ranges::min_element(keys) - keys.begin();
   EXPECT_EQ(count_connected_stripes(producer, kNodeCount - 1), 0U);
-  nodes[producer].trees.signal_turn(now, {.height = 1, .producer_key = keys[producer]});
+  nodes[producer].trees.signal_turn(now, keys[producer], /*height=*/1);
   advance_time(30s);
   expect_converged_trees(producer);
   EXPECT_TRUE(nodes[producer].trees.has_own_trees(now, keys[producer]));
