@@ -15,7 +15,7 @@ USER 65534:65534
 ENV BLOCKRELAY_DATA_DIR=/data
 VOLUME /data
 WORKDIR /data
-EXPOSE 7340/udp
+EXPOSE 7340/udp 7340/tcp
 HEALTHCHECK CMD ["/usr/bin/blockrelay", "status"]
 ENTRYPOINT ["/usr/bin/blockrelay"]
 CMD ["run", "--init"]

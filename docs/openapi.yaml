@@ -650,8 +650,10 @@ components:
         peer_count: {$ref: "#/components/schemas/Unsigned"}
         reachability:
           type: string
-          enum: [unknown, public, nat, symmetric_nat]
-          description: Whether other nodes can dial this one. Only a node with discovery tests it.
+          enum: [unknown, public, nat, symmetric_nat, tcp]
+          description: >-
+            Whether other nodes can dial this one. Only a node with discovery tests it. With tcp,
+            UDP is blocked and the node reaches its peers over TCP.
         tip_id: {$ref: "#/components/schemas/Hash"}
         tip_height: {$ref: "#/components/schemas/Unsigned"}
         head_id: {type: [string, "null"], description: Null until the ledger reports one.}

@@ -111,8 +111,12 @@ std::string format_status_text(const json& status) {
   append_row(text, "Peers", "{}", get_text(status, "peer_count"));
   if (const std::string reachability = status.value("reachability", ""); reachability == "public") {
     append_row(text, "Network", "Other nodes can dial this one.");
+  } else if (reachability == "tcp") {
+    append_row(
+        text, "Network",
+        "UDP is blocked, so links use TCP. Allow outbound UDP for faster blocks and more peers.");
   } else if (reachability.ends_with("nat")) {
-    append_row(text, "Network", "Behind a {}. Forward the UDP port of `listen` for {}.",
+    append_row(text, "Network", "Behind a {}. Forward the UDP and TCP port of `listen` for {}.",
                reachability == "nat" ? "NAT or firewall" : "symmetric NAT",
                reachability == "nat" ? "other nodes to dial it" : "more peers");
   }

@@ -57,7 +57,7 @@ using OptionType = ConfigOption::Type;
 
 const std::vector<ConfigOption> kConfigOptions{
     {"listen", OptionType::kString, "HOST:PORT", "0.0.0.0:7340",
-     "UDP address for peers. [::]:PORT serves both IPv6 and IPv4.",
+     "UDP and TCP address for peers. [::]:PORT serves both IPv6 and IPv4.",
      [](auto& config, auto name, auto value) { config.listen = parse_host_port(name, value); }},
     {"api_listen", OptionType::kString, "HOST:PORT", "127.0.0.1:7341",
      "TCP address of the HTTP API, which is not encrypted.",

@@ -60,6 +60,7 @@ void run_node(const NodeConfig& config, const NodeExtensions& extensions,
   const ApiCredentials credentials = load_api_credentials(config.data_directory);
   Relay relay(config, extensions);
   const ApiService api_service(relay, config, credentials);
+  relay.listen_on_tcp();
   const SocketAddress api_address = api_service.get_address();
   logger.write_log(LogSeverity::kInfo, "node started",
                    {{"version", std::string(get_program_version())},

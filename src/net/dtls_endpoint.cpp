@@ -33,7 +33,7 @@ void DtlsEndpoint::dial_peer(TimePoint now, const SocketAddress& address, const 
   }
   start_handshake(now, std::make_unique<DtlsSession>(context_, NetworkPath{address}, node_id),
                   /*is_outbound=*/true);
-  try_temporary_port(now, *handshakes_.at(address).session);
+  if (!address.is_tcp()) try_temporary_port(now, *handshakes_.at(address).session);
 }
 
 void DtlsEndpoint::close_link(LinkId link_id) {
@@ -42,6 +42,14 @@ void DtlsEndpoint::close_link(LinkId link_id) {
 
 void DtlsEndpoint::close_all_links() {
   while (!link_ids_.empty()) close_link(link_ids_.begin()->second);
+}
+
+void DtlsEndpoint::handle_connection_close(const SocketAddress& address) {
+  if (const auto entry = handshakes_.find(address);
+      entry != handshakes_.end() && entry->second.running_step.expired()) {
+    handshakes_.erase(entry);
+  }
+  if (const auto link_id = find_link(address)) end_link(*link_id, "the TCP connection has ended");
 }
 
 bool DtlsEndpoint::is_link_open(LinkId link_id) const {
@@ -70,7 +78,7 @@ void DtlsEndpoint::handle_datagrams(TimePoint now, TimePoint arrival_time, const
   if (next_deadline_ < now) handle_timeout(now);
   packets_.clear();  // The listener may have thrown.
   for (const MutableByteSpan datagram : datagrams) {
-    if (datagram.size() == 1 && datagram.front() == kProbeByte)
+    if (datagram.size() == 1 && datagram.front() == kProbeByte && !path.remote_address.is_tcp())
       listener_.handle_probe(path.remote_address.ip_address, path.remote_address.port);
     if (is_unknown_session_alert(datagram)) {
       handle_unknown_session_alert(now, path.remote_address, get_record_suffix(datagram));
@@ -373,8 +381,9 @@ void DtlsEndpoint::add_link(TimePoint now, std::unique_ptr<DtlsSession> session,
       link_id && link_id == find_link(session->get_peer_node_id())) {
     is_outbound = links_[get_link_index(*link_id)].is_outbound;
   }
-  const PeerInfo peer{session->get_peer_node_id(), address.ip_address, address.port, is_outbound,
-                      session->get_wire_version(), was_any_id_accepted};
+  const PeerInfo peer{
+      session->get_peer_node_id(), address.ip_address,  address.port,    is_outbound,
+      session->get_wire_version(), was_any_id_accepted, address.is_tcp()};
   if (peer.node_id == context_.get_node_id()) return session->send_close_notify();
   std::erase_if(handshakes_, [&](const auto& entry) {
     const DtlsSession& dial = *entry.second.session;
@@ -431,6 +440,7 @@ TimePoint DtlsEndpoint::redial_due_links(TimePoint now) {
   TimePoint deadline = kNoDeadline;
   for (Link& link : links_) {
     if (!link.session) continue;
+    deadline = std::min(deadline, try_udp_path(now, link));
     const std::uint64_t use_count = link.session->get_key_use_count();
     if (use_count >= max_key_use_count_) {
       link.session->send_close_notify();

@@ -1,4 +1,4 @@
-// All DTLS sessions of one UDP socket.
+// All DTLS sessions of a node.
 #pragma once
 
 #include <deque>
@@ -28,6 +28,8 @@ namespace blockrelay {
 /// - On a link of wire version 3, a record from an unknown address is accepted if one of the links'
 ///   keys authenticates it. The link moves there once that address has answered a challenge.
 ///   Rationale: otherwise a peer could direct the link's traffic at any host.
+/// - The end that has dialled over TCP challenges the same port over UDP from time to time, and an
+///   answer moves the link there. No link moves to TCP.
 /// - While an address does not answer, a dial is also tried from a temporary port. Rationale: a
 ///   router may forward the flow from the listening port to a host that no longer exists, for as
 ///   long as dials keep its connection-tracking entry alive.
@@ -85,6 +87,9 @@ class DtlsEndpoint {
   void close_link(LinkId link_id);
   void close_all_links();
   bool is_link_open(LinkId link_id) const;
+  bool has_link(const SocketAddress& address) const { return find_link(address).has_value(); }
+  /// Ends the link and the handshake of a TCP address.
+  void handle_connection_close(const SocketAddress& address);
   /// Returns true if a link or an answered handshake has NetworkPath::has_temporary_port.
   bool is_temporary_port_used() const;
   /// The next two functions require an open link.
@@ -148,6 +153,7 @@ class DtlsEndpoint {
     std::optional<NetworkPath> new_path;
     std::array<std::uint8_t, 8> path_nonce{};
     TimePoint next_challenge_time = kDistantPast;
+    TimePoint udp_attempt_time = start_time;
   };
 
   void handle_unknown_session_alert(TimePoint now, const SocketAddress& address,
@@ -160,6 +166,8 @@ class DtlsEndpoint {
   bool handle_moved_record(TimePoint now, TimePoint arrival_time, const NetworkPath& path,
                            ByteSpan record);
   void challenge_path(TimePoint now, Link& link, const NetworkPath& path);
+  /// Returns the time of the link's next attempt.
+  TimePoint try_udp_path(TimePoint now, Link& link);
   void handle_path_message(Link& link, const NetworkPath& path, ByteSpan message);
   void send_path_message(Link& link, const NetworkPath& path, std::uint8_t type, ByteSpan nonce);
   void deliver_packets(TimePoint arrival_time);

@@ -71,8 +71,18 @@ bool DtlsEndpoint::handle_moved_record(TimePoint now, TimePoint arrival_time,
   return false;
 }
 
+TimePoint DtlsEndpoint::try_udp_path(TimePoint now, Link& link) {
+  const SocketAddress& address = link.session->get_path().remote_address;
+  if (!address.is_tcp() || !link.is_outbound) return kNoDeadline;
+  if (link.udp_attempt_time <= now) {
+    link.udp_attempt_time = now + get_udp_attempt_interval(now - link.start_time);
+    challenge_path(now, link, {{address.ip_address, address.port}});
+  }
+  return link.udp_attempt_time;
+}
+
 void DtlsEndpoint::challenge_path(TimePoint now, Link& link, const NetworkPath& path) {
-  if (now < link.next_challenge_time) return;
+  if (now < link.next_challenge_time || path.remote_address.is_tcp()) return;
   link.next_challenge_time = now + kPathChallengeInterval;
   if (std::exchange(link.new_path, path) != path) fill_random_bytes(link.path_nonce);
   send_path_message(link, path, static_cast<std::uint8_t>(PathMessageType::kChallenge),
@@ -87,7 +97,8 @@ void DtlsEndpoint::handle_path_message(Link& link, const NetworkPath& path, Byte
     return send_path_message(link, path, static_cast<std::uint8_t>(PathMessageType::kResponse),
                              nonce);
   }
-  if (type != PathMessageType::kResponse || link.new_path != path ||
+  if (type != PathMessageType::kResponse || !link.new_path ||
+      link.new_path->remote_address != path.remote_address ||
       !std::ranges::equal(nonce, link.path_nonce)) {
     return;
   }

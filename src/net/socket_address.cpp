@@ -17,7 +17,8 @@ bool has_ipv4_address(const SocketAddress& address) {
 }
 
 std::string format_socket_address(const SocketAddress& address) {
-  return format_host_port(format_ip_address(address.ip_address), address.port);
+  return format_host_port(format_ip_address(address.ip_address), address.port) +
+         (address.is_tcp() ? "/tcp" : "");
 }
 
 SocketAddress from_native_address(const sockaddr& native_address) {

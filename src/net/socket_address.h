@@ -8,14 +8,20 @@
 
 namespace blockrelay {
 
+/// Has 16 bits, so that a SocketAddress has no padding.
+enum class IpProtocol : std::uint16_t { kUdp, kTcp };
+
 struct SocketAddress {
   IpAddress ip_address{};
   std::uint16_t port = 0;
+  /// Distinguishes a peer's two addresses. Sockets ignore it.
+  IpProtocol protocol = IpProtocol::kUdp;
 
+  bool is_tcp() const { return protocol == IpProtocol::kTcp; }
   auto operator<=>(const SocketAddress&) const = default;
 };
 
-/// Both ends of a UDP flow.
+/// Both ends of a flow.
 struct NetworkPath {
   SocketAddress remote_address;
   /// A reply must leave from the address that the peer used, which on a host with several addresses

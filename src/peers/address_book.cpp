@@ -4,6 +4,7 @@
 #include <utility>
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "peers/peer_message.h"
 
@@ -207,6 +208,16 @@ bool AddressBook::is_dense_group(std::uint64_t group) const {
 
 bool AddressBook::may_be_dense_group(std::uint64_t group) const {
   return std::ranges::binary_search(get_dense_groups().reported, group);
+}
+
+std::size_t AddressBook::count_reachable_groups(
+    const std::function<bool(std::uint64_t group)>& filter) const {
+  boost::unordered_flat_set<std::uint64_t> groups(entries_.size());
+  for (const Entry& entry : entries_) {
+    if (entry.next_dial_time != kNoDeadline && entry.failure_count == 0 && filter(entry.group))
+      groups.insert(entry.group);
+  }
+  return groups.size();
 }
 
 const AddressBook::DenseGroups& AddressBook::get_dense_groups() const {

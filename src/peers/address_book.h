@@ -64,6 +64,8 @@ class AddressBook {
   bool is_dense_group(std::uint64_t group) const;
   /// Returns true if the group would be dense once all its IDs were confirmed.
   bool may_be_dense_group(std::uint64_t group) const;
+  /// Counts the groups that pass filter and have an address that is not known to be unreachable.
+  std::size_t count_reachable_groups(const std::function<bool(std::uint64_t group)>& filter) const;
   std::size_t get_entry_count() const { return entries_.size(); }
   bool is_empty() const { return entries_.empty(); }
 

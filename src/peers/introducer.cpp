@@ -51,7 +51,7 @@ Introducer::Introducer(const PeerManagerConfig& config, Discovery::DialFilter di
 void Introducer::handle_introduction(TimePoint now, ManagedPeer& sender,
                                      const PeerMessage& message) {
   walks_.handle_walk(now, sender, message, [&](const AddressRecord& requester) {
-    if (offer_budget_.get_debt(now) > kMaxOfferDebt ||
+    if (offer_budget_.get_debt(now) > kMaxOfferDebt || !slots_.admits_rank(requester) ||
         !start_punch(now, requester, /*is_requester=*/false)) {
       return false;
     }
@@ -107,7 +107,7 @@ void Introducer::request_introductions(TimePoint now) {
       (reachability == Reachability::kUnknown && peer_count < config_.min_peer_count / 2);
   if (!is_urgent && now - shortage_start_time_ < kReachableNodeRequestDelay) return;
   request_interval_ = std::min(request_interval_ * 3 / 2, kMaxRequestInterval);
-  if (reachability == Reachability::kSymmetricNat) return;
+  if (reachability >= Reachability::kSymmetricNat) return;
   const std::size_t expected_count = peer_count + punches_.size();
   const std::size_t end_count = std::min(required_count, expected_count + kMaxRequestCountPerRound);
   for (std::size_t count = expected_count; count < end_count; ++count)
@@ -118,7 +118,7 @@ bool Introducer::start_punch(TimePoint now, const AddressRecord& address, bool i
   const auto is_same_node = [&](const Punch& punch) {
     return punch.address.node_id == address.node_id;
   };
-  if (tester_.get_reachability() == Reachability::kSymmetricNat ||
+  if (tester_.get_reachability() >= Reachability::kSymmetricNat ||
       !dial_filter_(now, address.node_id) || peers_.find_peer(address.node_id) ||
       std::ranges::any_of(punches_, is_same_node) ||
       !slots_.has_introduced_slot(now, get_network_group(address), discovery_.count_slot_dials(),

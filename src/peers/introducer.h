@@ -13,8 +13,8 @@ namespace blockrelay {
 ///   walk can choose its result, so it must not replace the links that discovery chooses.
 /// - A node that offers a link cannot verify the address, so it sends it only five packets of one
 /// byte.
-/// - A node behind a symmetric NAT forwards introductions, but neither requests nor accepts any.
-/// journal/open-network.md has the measurements.
+/// - A node behind a symmetric NAT or without UDP forwards introductions, but neither requests nor
+/// accepts any. journal/open-network.md has the measurements.
 class Introducer {
  public:
   /// The references must outlive this object.

@@ -24,6 +24,9 @@ constexpr Duration kDialDuration = 2s;
 const LinkTable::Link& LinkTable::add_link(TimePoint now, LinkId link_id, const PeerInfo& peer) {
   const std::uint64_t network_group = get_network_group({peer.node_id, peer.ip_address, peer.port});
   transport_.add_link(now, link_id, network_group, peer.wire_version);
+  if (peer.is_tcp)
+    transport_.set_link_protocol(
+        link_id, peer.is_outbound ? LinkProtocol::kOutboundTcp : LinkProtocol::kInboundTcp);
   const bool is_accepted =
       peer_manager_.handle_link_up(now, link_id, peer) == PeerManager::Admission::kAccepted;
   active_links_.set(link_id, is_accepted);
@@ -41,6 +44,7 @@ void LinkTable::change_address(LinkId link_id, const IpAddress& ip_address, std:
   PeerInfo& peer = links_.at(link_id).peer;
   peer.ip_address = ip_address;
   peer.port = port;
+  if (std::exchange(peer.is_tcp, false)) transport_.set_link_protocol(link_id, LinkProtocol::kUdp);
   peer_manager_.handle_address_change(link_id, ip_address, port);
 }
 

@@ -8,6 +8,7 @@
 #include "peers/peer_message.h"
 #include "peers/reserve_slots.h"
 #include "peers/seed_dialer.h"
+#include "peers/tcp_fallback.h"
 
 namespace blockrelay {
 namespace {
@@ -78,7 +79,7 @@ class DefaultPeerManager final : public PeerManager {
   DefaultPeerManager(const PeerManagerConfig& config, Transport& transport, Connector& connector)
       : config_(normalize_config(config)),
         transport_(transport),
-        connector_(connector),
+        tcp_fallback_(connector, peers_),
         book_(config.random_seed) {
     for (const PeerAddress& address : config.configured_peers) {
       // Operators give all their nodes one list of peers.
@@ -101,6 +102,8 @@ class DefaultPeerManager final : public PeerManager {
     std::optional<ManagedPeer> peer = take_replaced_peer(now, address);
     if (!peer) peer = admit_peer(now, address, info);
     peer->wire_version = info.wire_version;
+    peer->is_tcp = info.is_tcp;
+    tcp_fallback_.handle_link_up(info);
     peers_.add_peer(link_id, *peer);
     const PeerRole role = peer->role;
     if (role != PeerRole::kExchangeOnly) configured_peers_.cancel_deferral(now, info.node_id);
@@ -149,8 +152,12 @@ class DefaultPeerManager final : public PeerManager {
 
   void handle_address_change(LinkId link_id, const IpAddress& ip_address,
                              std::uint16_t port) override {
-    AddressRecord& address = peers_.get_peer(link_id).address;
-    address = {address.node_id, ip_address, port};
+    ManagedPeer& peer = peers_.get_peer(link_id);
+    peer.address = {peer.address.node_id, ip_address, port};
+    peer.is_tcp = false;
+    tcp_fallback_.record_udp_answer(ip_address);
+    if (std::exchange(peer.awaits_udp_address, false) && peer.is_accepted())
+      book_.add_address(peer.address, Origin::kInboundLink, peer.group);
   }
 
   void handle_probe(const IpAddress& ip_address, std::uint16_t port) override {
@@ -158,7 +165,8 @@ class DefaultPeerManager final : public PeerManager {
   }
 
   Reachability get_reachability() const override {
-    return tester_ ? tester_->get_reachability() : Reachability::kUnknown;
+    if (tester_) return tester_->get_reachability();
+    return peers_.depends_on_tcp() ? Reachability::kTcp : Reachability::kUnknown;
   }
 
   void handle_message(TimePoint now, LinkId link_id, ByteSpan bytes) override {
@@ -192,6 +200,8 @@ class DefaultPeerManager final : public PeerManager {
         if (tester_) tester_->handle_reply(now, peer, message);
         return;
       case PeerMessage::Type::kUnreachable:
+        reserve_.record_demand(now, peer.group);
+        peer.awaits_udp_address = false;
         return book_.mark_unreachable(peer.address.node_id);
     }
   }
@@ -203,6 +213,7 @@ class DefaultPeerManager final : public PeerManager {
       config_.max_peer_count -= config_.producer_slot_count;
     }
     connector_.advance_time(now);
+    tcp_fallback_.advance_time(now);
     slots_.begin_start(now);
     configured_peers_.dial_due_peers(now, connector_);
     seeds_.dial_due_seed(now, connector_);
@@ -375,9 +386,11 @@ class DefaultPeerManager final : public PeerManager {
     }
     const std::uint64_t group = get_network_group(address);
     const std::size_t dial_count = discovery_ ? discovery_->count_slot_dials() : 0;
-    if (!slots_.has_inbound_slot(now, group, dial_count)) {
-      if (has_reserve_slot) return PeerRole::kReserve;
-      if (!slots_.evict_for_newcomer(now, address)) return PeerRole::kExchangeOnly;
+    if (slots_.has_inbound_slot(now, group, dial_count)) {
+      if (!slots_.admits_rank(address) && !has_reserve_slot) return PeerRole::kExchangeOnly;
+    } else {
+      if (!slots_.evict_for_newcomer(now, address))
+        return has_reserve_slot ? PeerRole::kReserve : PeerRole::kExchangeOnly;
       peer.has_evicted_peer = true;
     }
     return PeerRole::kInbound;
@@ -467,7 +480,8 @@ class DefaultPeerManager final : public PeerManager {
     book_.confirm_group(peer.address);
     if (!peer.is_accepted())
       book_.set_audience(record.node_id, Audience::kRefusedNodes, now + kRefusedAddressLifetime);
-    if (peer.was_introduced) book_.mark_unreachable(record.node_id);
+    peer.awaits_udp_address = peer.is_tcp && !peer.is_outbound && records.empty();
+    if (peer.was_introduced || peer.awaits_udp_address) book_.mark_unreachable(record.node_id);
   }
 
   void handle_address_list(TimePoint now, ManagedPeer& peer, const PeerMessage& message) {
@@ -526,7 +540,7 @@ class DefaultPeerManager final : public PeerManager {
       if (record.node_id == config_.local_node_id) {
         if (!source.is_outbound && source.role != PeerRole::kConfigured) continue;
         ranker_.add_observation(source.address, record.ip_address);
-        if (is_new_link) tester_->add_observation(source.address, record);
+        if (is_new_link && !source.is_tcp) tester_->add_observation(source.address, record);
       } else if (is_address_permitted(record, source.address.ip_address)) {
         book_.add_address(record, Origin::kReported, source.group);
         has_other_nodes = true;
@@ -537,8 +551,9 @@ class DefaultPeerManager final : public PeerManager {
 
   PeerManagerConfig config_;
   Transport& transport_;
-  ContactLog connector_;
   ManagedPeerTable peers_;
+  TcpFallback tcp_fallback_;
+  ContactLog connector_{tcp_fallback_};
   std::optional<ManagedPeer> last_removed_peer_;
   TimePoint last_removal_time_ = kDistantPast;
   ConfiguredPeers configured_peers_;
@@ -560,7 +575,7 @@ class DefaultPeerManager final : public PeerManager {
   AddressBook book_;
   LinkRanker ranker_{config_.local_node_id};
   SlotPolicy slots_{config_, peers_, book_, ranker_};
-  ReserveSlots reserve_{config_, peers_, slots_, transport_};
+  ReserveSlots reserve_{config_, peers_, slots_, book_, ranker_, transport_};
   PeerAuditor auditor_{transport_, config_.random_seed + 1};
   PeerMessage advertisement_ = make_advertisement(config_);
 };

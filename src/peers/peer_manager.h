@@ -39,9 +39,10 @@ struct PeerManagerConfig {
   bool waits_for_start = false;
 };
 
-/// kNat includes a firewall. Behind kSymmetricNat, a node can connect only to public nodes.
-enum class Reachability : std::uint8_t { kUnknown, kPublic, kNat, kSymmetricNat };
-inline constexpr std::array kReachabilityNames{"unknown", "public", "nat", "symmetric_nat"};
+/// kNat includes a firewall. Behind kSymmetricNat, and with kTcp, a node can connect only to public
+/// nodes.
+enum class Reachability : std::uint8_t { kUnknown, kPublic, kNat, kSymmetricNat, kTcp };
+inline constexpr std::array kReachabilityNames{"unknown", "public", "nat", "symmetric_nat", "tcp"};
 
 /// A link that the owner must now close in its usual way, including handle_link_down.
 struct DisconnectRequest {

@@ -34,6 +34,16 @@ std::size_t ManagedPeerTable::count_accepted_peers(TimePoint max_connect_time) c
   });
 }
 
+bool ManagedPeerTable::depends_on_tcp() const {
+  std::optional<AddressScope> tcp_scope, udp_scope;
+  for (const auto& [link_id, peer] : peers_) {
+    if (!peer.is_accepted() || (peer.is_tcp && !peer.is_outbound)) continue;
+    auto& scope = peer.is_tcp ? tcp_scope : udp_scope;
+    scope = std::max(scope, std::optional(get_address_scope(peer.address.ip_address)));
+  }
+  return tcp_scope > udp_scope;
+}
+
 void ManagedPeerTable::request_disconnect(ManagedPeer& peer, std::string_view reason) {
   if (peer.role != PeerRole::kClosing) disconnect_requests_.push_back({peer.link_id, reason});
   peer.role = PeerRole::kClosing;

@@ -41,6 +41,9 @@ struct ManagedPeer {
   bool has_caused_sampling = false;
   bool is_seed = false;
   WireVersion wire_version = kMinWireVersion;
+  bool is_tcp = false;
+  /// The peer has dialled over TCP, and its address may be passed on once the link moves to UDP.
+  bool awaits_udp_address = false;
   /// The link only measures the RTT of a candidate for a low-latency slot.
   bool is_trial = false;
   /// If set, the node dials the peer for this role once the link has closed.
@@ -73,6 +76,8 @@ class ManagedPeerTable {
   std::size_t count_peers(PeerRole role) const;
   /// Counts the accepted peers that had connected by max_connect_time, except for kReserve.
   std::size_t count_accepted_peers(TimePoint max_connect_time = kNoDeadline) const;
+  /// Returns true if the node has dialled a peer over TCP, and has no UDP peer of as wide a scope.
+  bool depends_on_tcp() const;
 
   /// Gives the peer PeerRole::kClosing. Only the first request for a link is returned.
   void request_disconnect(ManagedPeer& peer, std::string_view reason);

@@ -50,12 +50,20 @@ void ReachabilityTester::add_observation(const AddressRecord& observer,
 }
 
 Reachability ReachabilityTester::get_reachability() const {
+  if (peers_.depends_on_tcp()) return Reachability::kTcp;
   if (is_reachable_ == true) return Reachability::kPublic;
   if (has_varying_port_) return Reachability::kSymmetricNat;
   return is_reachable_ ? Reachability::kNat : Reachability::kUnknown;
 }
 
 void ReachabilityTester::handle_link_up(TimePoint now, const ManagedPeer& peer) {
+  const AddressRecord& address = peer.address;
+  if (!peer.is_outbound && !peer.was_introduced && !peer.is_tcp &&
+      get_address_scope(address.ip_address) == AddressScope::kPublic &&
+      !connector_.contains_contact(address.ip_address, address.port)) {
+    has_been_dialled_ = true;
+    is_reachable_ = true;
+  }
   send_verdict(peer);
   if (is_enabled_ && deadline_ == kNoDeadline && peer.is_accepted())
     deadline_ = now + kFirstTestDelay;
@@ -94,6 +102,10 @@ void ReachabilityTester::handle_timeout(TimePoint now) {
     test_interval_ = kMinTestInterval;
     return;
   }
+  if (peers_.depends_on_tcp()) {
+    deadline_ = now + kMinConclusiveTestInterval;
+    return;
+  }
   is_testing_ = true;
   has_received_probe_ = has_received_void_probe_ = false;
   reply_count_ = 0;
@@ -104,6 +116,7 @@ void ReachabilityTester::handle_timeout(TimePoint now) {
 
 void ReachabilityTester::finish_test(TimePoint now) {
   is_testing_ = false;
+  has_received_probe_ |= std::exchange(has_been_dialled_, false);
   if (has_received_probe_ || (reply_count_ >= kMinProbeReplyCount && !has_received_void_probe_)) {
     test_interval_ = std::max(test_interval_, kMinConclusiveTestInterval);
     if (std::exchange(is_reachable_, has_received_probe_) != has_received_probe_) {
@@ -116,8 +129,10 @@ void ReachabilityTester::finish_test(TimePoint now) {
 
 void ReachabilityTester::send_verdict(const ManagedPeer& peer) {
   constexpr auto kType = PeerMessage::Type::kUnreachable;
-  if (get_reachability() >= Reachability::kNat && is_enabled_ &&
-      is_message_supported(kType, peer.wire_version))
+  // A peer infers Reachability::kTcp from the link.
+  const Reachability reachability = get_reachability();
+  if ((reachability == Reachability::kNat || reachability == Reachability::kSymmetricNat) &&
+      is_enabled_ && is_message_supported(kType, peer.wire_version))
     send_peer_message(transport_, peer.link_id, {kType});
 }
 

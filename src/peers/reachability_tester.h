@@ -45,6 +45,8 @@ class ReachabilityTester {
   std::optional<bool> is_reachable_;
   bool is_testing_ = false;
   bool has_received_probe_ = false, has_received_void_probe_ = false;
+  /// A stranger has connected since the end of the last test, which outweighs any reply.
+  bool has_been_dialled_ = false;
   std::size_t reply_count_ = 0;
   Duration test_interval_;
   TokenBucket probe_budget_;

@@ -1,6 +1,7 @@
 #include "peers/reserve_slots.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "peers/peer_message.h"
@@ -13,6 +14,11 @@ namespace {
 constexpr std::array<std::size_t, ReserveSlots::kSufficientPeerCount> kReserveSizes{16, 10, 8, 6};
 /// Exceeds a dial with two retries.
 constexpr Duration kGrantTimeout = 4s;
+/// Such a link is nearly always preferred anyway, and refused nodes dial these ranks first.
+constexpr double kMinReserveRankLimit = kPreferredRankLimit / 4;
+/// In a small network, about this many nodes admit any one subnet.
+constexpr double kReserveNodeCountPerGroup = 4;
+constexpr Duration kDemandHistoryDuration = 1h;
 
 }  // namespace
 
@@ -45,14 +51,34 @@ void ReserveSlots::handle_reply(TimePoint now, ManagedPeer& peer, bool is_grante
 void ReserveSlots::handle_request(TimePoint now, ManagedPeer& peer, std::size_t peer_count) {
   if (peer.role != PeerRole::kExchangeOnly || std::exchange(peer.has_requested_slot, true)) return;
   take_grant(grants_, now, peer.address.node_id);
+  record_demand(now, peer.group);
   const bool is_granted =
       config_.is_discovery_enabled && !config_.max_inbound_peer_count &&
       peer_count < kReserveSizes.size() &&
       peers_.count_peers(PeerRole::kReserve) + grants_.size() < kReserveSizes[peer_count] &&
-      slots_.admits_reserve_peer(now, peer.group);
+      slots_.admits_reserve_peer(now, peer.group) &&
+      (slots_.has_group_shortage() ||
+       ranker_.get_inbound_rank(peer.address) <= compute_rank_limit());
   if (is_granted) grants_.push_back({peer.address.node_id, now + kGrantTimeout});
   send_peer_message(transport_, peer.link_id,
                     {.type = PeerMessage::Type::kSlotReply, .count = is_granted});
+}
+
+void ReserveSlots::record_demand(TimePoint now, std::uint64_t group) {
+  std::erase_if(demand_times_,
+                [&](const auto& entry) { return entry.second + kDemandHistoryDuration <= now; });
+  if (demand_times_.size() < AddressBook::kMaxEntryCount || demand_times_.contains(group))
+    demand_times_[group] = now;
+}
+
+double ReserveSlots::compute_rank_limit() const {
+  const double reachable_count =
+      std::max<std::size_t>(1, book_.count_reachable_groups([&](std::uint64_t group) {
+        return !demand_times_.contains(group);
+      }));
+  // The cube keeps a party with 30% of the subnets below kPreferredRankLimit.
+  return std::max({kMinReserveRankLimit, kReserveNodeCountPerGroup / reachable_count,
+                   std::pow(demand_times_.size() / reachable_count, 3)});
 }
 
 bool ReserveSlots::claim_slot(TimePoint now, const ManagedPeer& newcomer) {

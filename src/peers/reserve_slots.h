@@ -11,6 +11,9 @@ namespace blockrelay {
 ///   are reachable, a node's first link matters more than another node's fourth.
 /// - Anybody can claim to have no peer, so a reserve slot displaces nobody, and the rules for
 ///   subnets, suspects and audits apply.
+/// - The link must also have a low rank (LinkRanker), so that a subnet is admitted at a few nodes
+///   instead of at each. Only the number of requesting subnets raises that limit. Rationale: slots
+///   are scarce only if those outnumber the reachable ones, and a party cannot invent subnets.
 /// - An operator's max_inbound_peer_count leaves no reserve.
 class ReserveSlots {
  public:
@@ -18,8 +21,13 @@ class ReserveSlots {
 
   /// The references must outlive this object.
   ReserveSlots(const PeerManagerConfig& config, ManagedPeerTable& peers, const SlotPolicy& slots,
-               Transport& transport)
-      : config_(config), peers_(peers), slots_(slots), transport_(transport) {}
+               const AddressBook& book, const LinkRanker& ranker, Transport& transport)
+      : config_(config),
+        peers_(peers),
+        slots_(slots),
+        book_(book),
+        ranker_(ranker),
+        transport_(transport) {}
 
   /// Call when peer has refused this node. Returns true if the link must wait for a kSlotReply.
   bool request_slot(TimePoint now, ManagedPeer& peer);
@@ -29,6 +37,8 @@ class ReserveSlots {
     return take_grant(received_grants_, now, node_id);
   }
 
+  /// Call when a peer says that it lacks peers or cannot be dialled.
+  void record_demand(TimePoint now, std::uint64_t group);
   void handle_request(TimePoint now, ManagedPeer& peer, std::size_t peer_count);
   /// Returns true, and consumes its grant, if newcomer may take a reserve slot.
   bool claim_slot(TimePoint now, const ManagedPeer& newcomer);
@@ -42,10 +52,16 @@ class ReserveSlots {
   /// Also removes the expired grants.
   static bool take_grant(std::vector<Grant>& grants, TimePoint now, const NodeId& node_id);
 
+  double compute_rank_limit() const;
+
   const PeerManagerConfig& config_;
   ManagedPeerTable& peers_;
   const SlotPolicy& slots_;
+  const AddressBook& book_;
+  const LinkRanker& ranker_;
   Transport& transport_;
+  /// The time of each group's latest record_demand.
+  std::map<std::uint64_t, TimePoint> demand_times_;
   std::vector<Grant> grants_, received_grants_;
 };
 

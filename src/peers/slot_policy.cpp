@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMinRandomPeerCount = 2;
 /// Trades one subnet's share of a node against the peer count of a network with few subnets.
 constexpr std::size_t kMaxPeersPerGroup = 3;
+/// Trades a party's share of the links against the refusals before a newcomer finds a slot.
+constexpr std::size_t kRankedSlotCount = 2;
 /// A new peer is suspect if its first audit takes longer. This allows one request for each sample.
 constexpr Duration kFirstAuditTimeout = 5s;
 /// Trades the rate at which a party's subnets get a new chance against the time for which the
@@ -47,12 +49,16 @@ bool SlotPolicy::has_introduced_slot(TimePoint now, std::uint64_t group, std::si
          admits_group(now, group) && admits_unproven_peer(now);
 }
 
+bool SlotPolicy::admits_rank(const AddressRecord& newcomer) const {
+  return !config_.is_discovery_enabled || config_.max_inbound_peer_count || has_group_shortage_ ||
+         get_address_scope(newcomer.ip_address) != AddressScope::kPublic ||
+         peers_.count_accepted_peers() + kRankedSlotCount < config_.max_peer_count ||
+         ranker_.get_inbound_rank(newcomer) < kPreferredRankLimit;
+}
+
 bool SlotPolicy::admits_reserve_peer(TimePoint now, std::uint64_t group) const {
-  const auto is_in_reserve = [&](const auto& entry) {
-    return entry.second.role == PeerRole::kReserve && entry.second.group == group;
-  };
   return admits_group(now, group) && admits_unproven_peer(now) &&
-         (has_group_shortage_ || std::ranges::none_of(peers_, is_in_reserve));
+         (has_group_shortage_ || count_group_peers(group) == 0);
 }
 
 bool SlotPolicy::evict_for_newcomer(TimePoint now, const AddressRecord& newcomer) {

@@ -43,7 +43,11 @@ class SlotPolicy {
   /// further ones are expected.
   bool has_introduced_slot(TimePoint now, std::uint64_t group, std::size_t dial_count,
                            std::size_t pending_count = 0) const;
-  /// Applies the limits of subnets, suspects and unproven peers. A subnet gets one reserve slot.
+  /// Returns false if a public link would take one of the last slots without having a low rank.
+  /// Rationale: a party that dials every node would take them all, and the node would then close
+  /// its surplus outbound links.
+  bool admits_rank(const AddressRecord& newcomer) const;
+  /// Applies the limits of subnets, suspects and unproven peers. The subnet must have no link yet.
   bool admits_reserve_peer(TimePoint now, std::uint64_t group) const;
   /// Evicts the peer that newcomer may replace. Returns false if there is none.
   bool evict_for_newcomer(TimePoint now, const AddressRecord& newcomer);

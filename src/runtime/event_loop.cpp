@@ -1,7 +1,9 @@
 #include "runtime/event_loop.h"
 
-#include <poll.h>
 #include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
 
 namespace blockrelay {
 
@@ -23,16 +25,16 @@ void EventLoop::report_allocation_failure() {
   wake_loop();
 }
 
-TimePoint EventLoop::process_events(int descriptor, short poll_events, TimePoint deadline,
-                                    int other_descriptor) {
+TimePoint EventLoop::process_events(std::span<pollfd> requests, TimePoint deadline) {
   const TimePoint now = std::chrono::steady_clock::now();
   const Duration remainder = due_tasks_.empty() ? std::max(deadline, now) - now : 0s;
   const timespec timeout{remainder / 1s, (remainder % 1s).count()};
-  pollfd requests[] = {
-      {descriptor, poll_events}, {wakeup_event_.get(), POLLIN}, {other_descriptor, POLLIN}};
-  ppoll(requests, std::size(requests), &timeout, nullptr);  // A failure leaves revents 0.
+  std::array<pollfd, 1 + kMaxRequestCount> entries{{{wakeup_event_.get(), POLLIN}}};
+  std::ranges::copy(requests, &entries[1]);
+  ppoll(entries.data(), 1 + requests.size(), &timeout, nullptr);  // A failure leaves revents 0.
+  std::copy_n(&entries[1], requests.size(), requests.begin());
   const TimePoint wakeup_time = std::chrono::steady_clock::now();
-  if (requests[1].revents != 0 && due_tasks_.empty()) take_posted_tasks();
+  if (entries[0].revents != 0 && due_tasks_.empty()) take_posted_tasks();
   while (!due_tasks_.empty()) {
     const std::function<void()> task = std::move(due_tasks_.front());
     due_tasks_.pop_front();

@@ -1,10 +1,13 @@
 // The network thread's wait for a socket, a deadline or another thread.
 #pragma once
 
+#include <poll.h>
+
 #include <atomic>
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <span>
 
 #include "base/clock.h"
 #include "base/file_descriptor.h"
@@ -13,6 +16,8 @@ namespace blockrelay {
 
 class EventLoop {
  public:
+  static constexpr std::size_t kMaxRequestCount = 3;
+
   EventLoop();
 
   /// Queues task for the loop's thread. Thread safety: any thread.
@@ -21,11 +26,10 @@ class EventLoop {
   void wake_loop();
   /// Makes process_events throw std::bad_alloc. Allocates nothing. Thread safety: any thread.
   void report_allocation_failure();
-  /// Waits with one system call until descriptor has one of poll_events, other_descriptor is
-  /// readable, a task is posted or deadline passes. Then runs the posted tasks in order. If one
-  /// throws, the others stay queued. Returns the time at which the wait ended.
-  TimePoint process_events(int descriptor, short poll_events, TimePoint deadline,
-                           int other_descriptor = -1);
+  /// Waits with one system call until one of at most kMaxRequestCount requests has an event, which
+  /// it reports in revents, a task is posted or deadline passes. Then runs the posted tasks in
+  /// order. If one throws, the others stay queued. Returns the time at which the wait ended.
+  TimePoint process_events(std::span<pollfd> requests, TimePoint deadline);
 
  private:
   void take_posted_tasks();

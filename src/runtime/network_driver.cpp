@@ -1,6 +1,6 @@
 #include "runtime/network_driver.h"
 
-#include <poll.h>
+#include <sys/resource.h>
 
 #include "base/time_slice.h"
 
@@ -8,16 +8,28 @@ namespace blockrelay {
 
 using std::chrono::steady_clock;
 
+namespace {
+
+/// The API takes up to half of the descriptors, and saving blocks needs some too.
+std::size_t compute_max_tcp_connection_count() {
+  rlimit limit{};
+  check_errno(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  return std::min<rlim_t>(limit.rlim_cur / 4, 2 * kMaxLinkCount);
+}
+
+}  // namespace
+
 NetworkDriver::NetworkDriver(const SocketAddress& listen_address, const NodeKey& key,
                              const Hash& chain_id, EventLoop& event_loop, Logger& logger)
     : event_loop_(event_loop),
       logger_(logger),
       socket_(listen_address, logger),
+      tcp_connections_(get_listen_address(), compute_max_tcp_connection_count(),
+                       create_tcp_callbacks(), logger),
       dtls_context_(key, {.chain_id = chain_id},
                     [this](const NetworkPath& path, ByteSpan datagram) {
-                      counters_.sent_bytes += datagram.size();
-                      if (auto* socket = select_socket(path))
-                        socket->queue_datagram(path, datagram);
+                      const MutableByteSpan buffer = allocate_datagram(path, datagram.size());
+                      std::copy_n(datagram.data(), buffer.size(), buffer.data());
                     }),
       resolver_(std::bind_front(&EventLoop::post_task, &event_loop), logger,
                 has_ipv4_address(listen_address) ? AF_INET : AF_UNSPEC) {}
@@ -31,11 +43,21 @@ void NetworkDriver::run_engine(Engine& engine, Transport& transport) {
         transport.get_host_load().is_overloaded(now_) ? TimeSlice::kDefault : TimeSlice::kShort;
     if (std::exchange(time_slice, required_slice) != required_slice) set_time_slice(required_slice);
     const Wait wait = get_next_wait();
-    const TimePoint wakeup_time = event_loop_.process_events(
-        wait.is_ended_by_packet ? socket_.get_descriptor() : -1,
-        socket_.is_blocked() ? POLLIN | POLLOUT : POLLIN,
-        std::min(wait.deadline, endpoint_.get_next_deadline()),
-        wait.is_ended_by_packet && temporary_socket_ ? temporary_socket_->get_descriptor() : -1);
+    const auto select_descriptor = [&](int descriptor) {
+      return wait.is_ended_by_packet ? descriptor : -1;
+    };
+    std::array<pollfd, EventLoop::kMaxRequestCount> requests{
+        {{select_descriptor(socket_.get_descriptor()),
+          static_cast<short>(socket_.is_blocked() ? POLLIN | POLLOUT : POLLIN)},
+         {select_descriptor(temporary_socket_ ? temporary_socket_->get_descriptor() : -1), POLLIN},
+         // Without a connection, an iteration makes no system call for TCP unless this reports one.
+         {wait.is_ended_by_packet || tcp_connections_.is_empty() ? tcp_connections_.get_descriptor()
+                                                                 : -1,
+          POLLIN}}};
+    const TimePoint wakeup_time =
+        event_loop_.process_events(requests, std::min({wait.deadline, endpoint_.get_next_deadline(),
+                                                       tcp_connections_.get_next_deadline()}));
+    has_tcp_event_ = requests.back().revents != 0;
     run_iteration(wait, wakeup_time);
     ++counters_.loop_iteration_count;
   }
@@ -44,6 +66,34 @@ void NetworkDriver::run_engine(Engine& engine, Transport& transport) {
 void NetworkDriver::close_all_links() {
   endpoint_.close_all_links();
   flush_sockets();
+}
+
+TcpConnections::Callbacks NetworkDriver::create_tcp_callbacks() {
+  return {.has_link = [this](const SocketAddress& address) { return endpoint_.has_link(address); },
+          .handle_datagrams =
+              [this](const SocketAddress& address, auto datagrams) {
+                handle_datagrams(steady_clock::now(), {address}, datagrams);
+              },
+          .handle_close =
+              [this](const SocketAddress& address) { endpoint_.handle_connection_close(address); }};
+}
+
+MutableByteSpan NetworkDriver::allocate_datagram(const NetworkPath& path, std::size_t byte_count) {
+  MutableByteSpan buffer;
+  if (path.remote_address.is_tcp()) {
+    buffer = tcp_connections_.allocate_datagram(path.remote_address, byte_count);
+  } else if (BatchedUdpSocket* const socket = select_socket(path)) {
+    buffer = socket->allocate_datagram(path, byte_count);
+  }
+  counters_.sent_bytes += buffer.size();
+  return buffer;
+}
+
+void NetworkDriver::handle_datagrams(TimePoint arrival_time, const NetworkPath& path,
+                                     std::span<const MutableByteSpan> datagrams) {
+  now_ = std::max(now_, arrival_time);
+  for (const ByteSpan datagram : datagrams) counters_.received_bytes += datagram.size();
+  endpoint_.handle_datagrams(now_, arrival_time, path, datagrams);
 }
 
 BatchedUdpSocket* NetworkDriver::select_socket(const NetworkPath& path) {
@@ -63,21 +113,20 @@ BatchedUdpSocket* NetworkDriver::select_socket(const NetworkPath& path) {
 void NetworkDriver::flush_sockets() {
   socket_.flush_datagrams();
   if (temporary_socket_) temporary_socket_->flush_datagrams();
+  tcp_connections_.flush_datagrams();
 }
 
 void NetworkDriver::receive_from_socket(BatchedUdpSocket& socket) {
   // Timers that ran before a backlog was read would mistake it for loss. The limit keeps a
   // flood from stopping the timers and the sender.
   constexpr int kMaxBatchCount = 16;
-  const BatchedUdpSocket::DatagramHandler handle_datagrams =
+  const BatchedUdpSocket::DatagramHandler handle_batch =
       [&](TimePoint arrival_time, NetworkPath path, std::span<const MutableByteSpan> datagrams) {
-        now_ = std::max(now_, arrival_time);
         path.has_temporary_port = &socket != &socket_;
-        for (const ByteSpan datagram : datagrams) counters_.received_bytes += datagram.size();
-        endpoint_.handle_datagrams(now_, arrival_time, path, datagrams);
+        handle_datagrams(arrival_time, path, datagrams);
       };
   for (int index = 0; index < kMaxBatchCount; ++index) {
-    if (!socket.receive_datagrams(handle_datagrams)) break;
+    if (!socket.receive_datagrams(handle_batch)) break;
   }
 }
 
@@ -90,6 +139,8 @@ void NetworkDriver::receive_packets() {
       temporary_socket_.reset();
     }
   }
+  if (has_tcp_event_ || tcp_connections_.get_next_deadline() != kNoDeadline)
+    tcp_connections_.handle_events(now_);
   now_ = steady_clock::now();
   // Before the engine's timers, because an expired handshake would suppress the engine's dial.
   if (endpoint_.get_next_deadline() <= now_) endpoint_.handle_timeout(now_);
@@ -110,24 +161,25 @@ void NetworkDriver::execute_handshake_step(std::function<void()> run,
 bool NetworkDriver::send_packets(std::span<OutgoingPacket> packets) {
   for (const OutgoingPacket& packet : packets) {
     const NetworkPath& path = endpoint_.get_path(packet.link_id);
-    const MutableByteSpan record = select_socket(path)->allocate_datagram(
+    const MutableByteSpan record = allocate_datagram(
         path, packet.head.size() + packet.tail.bytes.size() + PacketCipher::kOverheadBytes);
     if (record.empty()) continue;
     std::uint8_t* tail =
         std::copy_n(packet.head.data(), packet.head.size(), &record[PacketCipher::kHeaderBytes]);
     std::copy_n(packet.tail.bytes.data(), packet.tail.bytes.size(), tail);
     endpoint_.encrypt_packet(packet.link_id, record);
-    counters_.sent_bytes += record.size();
     if (packet.is_probe) flush_sockets();
   }
   flush_sockets();
   return !socket_.is_blocked();
 }
 
-void NetworkDriver::dial_peer(const PeerAddress& address) {
-  const auto dial_ip_address = [this, address](const IpAddress& ip_address) {
-    const SocketAddress socket_address{ip_address, address.port};
+void NetworkDriver::dial_host(const PeerAddress& address, IpProtocol protocol) {
+  const auto dial_ip_address = [this, address, protocol](const IpAddress& ip_address) {
+    const SocketAddress socket_address{ip_address, address.port, protocol};
     if (socket_.can_send_to(socket_address)) {
+      if (socket_address.is_tcp())
+        tcp_connections_.dial_address(steady_clock::now(), socket_address);
       return endpoint_.dial_peer(steady_clock::now(), socket_address, address.node_id);
     }
     logger_.write_limited_log(

@@ -1,10 +1,11 @@
-// Connects the sans-I/O engine and transport to a UDP socket and the clock.
+// Connects the sans-I/O engine and transport to the sockets and the clock.
 #pragma once
 
 #include "base/worker_pool.h"
 #include "engine/node_loop.h"
 #include "net/dtls_endpoint.h"
 #include "net/host_resolver.h"
+#include "net/tcp_connections.h"
 #include "net/udp_socket.h"
 #include "runtime/event_loop.h"
 #include "runtime/node_report.h"
@@ -28,7 +29,10 @@ class NetworkDriver final : public Connector, private NodeLoop {
     event_loop_.wake_loop();
   }
 
-  void dial_peer(const PeerAddress& address) override;
+  void listen_on_tcp() { tcp_connections_.start_listening(); }
+
+  void dial_peer(const PeerAddress& address) override { dial_host(address, IpProtocol::kUdp); }
+  void dial_tcp_peer(const PeerAddress& address) override { dial_host(address, IpProtocol::kTcp); }
   void punch_hole(const AddressRecord& address, int ttl) override {
     socket_.send_byte({address.ip_address, address.port}, kHolePunchByte, ttl);
   }
@@ -46,6 +50,12 @@ class NetworkDriver final : public Connector, private NodeLoop {
   TimePoint read_clock() const override { return std::chrono::steady_clock::now(); }
   void receive_packets() override;
   bool send_packets(std::span<OutgoingPacket> packets) override;
+  void dial_host(const PeerAddress& address, IpProtocol protocol);
+  TcpConnections::Callbacks create_tcp_callbacks();
+  /// Returns an empty span if the datagram is lost.
+  MutableByteSpan allocate_datagram(const NetworkPath& path, std::size_t byte_count);
+  void handle_datagrams(TimePoint arrival_time, const NetworkPath& path,
+                        std::span<const MutableByteSpan> datagrams);
   /// Opens the temporary socket on demand. Returns null if that fails.
   BatchedUdpSocket* select_socket(const NetworkPath& path);
   void receive_from_socket(BatchedUdpSocket& socket);
@@ -58,6 +68,8 @@ class NetworkDriver final : public Connector, private NodeLoop {
   /// For NetworkPath::has_temporary_port. It closes when unused, so a later one has another port.
   std::unique_ptr<BatchedUdpSocket> temporary_socket_;
   TimePoint temporary_socket_expiry_time_;
+  TcpConnections tcp_connections_;
+  bool has_tcp_event_ = false;
   DtlsContext dtls_context_;
   DtlsEndpoint endpoint_{dtls_context_, *this, logger_,
                          std::bind_front(&NetworkDriver::execute_handshake_step, this)};

@@ -243,6 +243,10 @@ NodeReport NodeRuntime::collect_report() {
 
 const NodeId& NodeRuntime::get_node_id() const { return driver_->get_node_id(); }
 
+void NodeRuntime::listen_on_tcp() {
+  call_engine([&](Engine&, TimePoint) { driver_->listen_on_tcp(); });
+}
+
 SocketAddress NodeRuntime::get_listen_address() const { return driver_->get_listen_address(); }
 
 }  // namespace blockrelay

@@ -45,6 +45,7 @@ class NodeRuntime {
   const PublicKey& get_stream_key() const { return stream_key_.get_public_key(); }
   const std::optional<SigningKey>& get_producer_key() const { return engine_config_.producer_key; }
   SocketAddress get_listen_address() const;
+  void listen_on_tcp();
   const std::string& get_pool_epoch() const { return pool_epoch_; }
   TransactionPool& get_pool() { return pool_; }
   DiskBlockStore& get_store() { return store_; }

@@ -372,6 +372,8 @@ std::optional<PublicKey> Relay::find_producer_key() const {
   return key ? std::optional(key->get_public_key()) : std::nullopt;
 }
 
+void Relay::listen_on_tcp() { runtime_->listen_on_tcp(); }
+
 SocketAddress Relay::get_listen_address() const { return runtime_->get_listen_address(); }
 
 }  // namespace blockrelay

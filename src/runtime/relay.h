@@ -151,6 +151,9 @@ class Relay {
   /// The key with which complete_header signs, if one is configured.
   std::optional<PublicKey> find_producer_key() const;
   SocketAddress get_listen_address() const;
+  /// Also accepts peers at that address over TCP. A failure is only logged. Call this after binding
+  /// the process's other ports, since one of them may have the same number.
+  void listen_on_tcp();
 
  private:
   /// Starts the repair, and throws BlockUnavailableError.

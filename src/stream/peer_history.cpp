@@ -59,7 +59,8 @@ std::vector<LinkId> PeerHistory::record_stream(const StreamState& state) {
   }
   const double median_debt = select_lower_median(debts);
   for (const StreamLink& link : state.links) {
-    accounts_.at(link.link_id).debt = std::max(0.0, get_debt(link.link_id) - median_debt);
+    double& debt = accounts_.at(link.link_id).debt;
+    debt = std::max(0.0, debt - median_debt);
   }
   for (auto& [network_group, debt] : group_debts_) {
     debt = std::max(0.0, kDebtRetention * debt - median_debt);

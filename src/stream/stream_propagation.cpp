@@ -428,7 +428,9 @@ class StreamPropagation final : public Propagation {
   Transport& transport_;
   JobRunner& job_runner_;
   PropagationCounters counters_;
-  PeerHistory peer_history_;
+  PeerHistory peer_history_{[this](LinkId link_id) {
+    return transport_.get_link_statistics(link_id).protocol == LinkProtocol::kInboundTcp;
+  }};
   StandingTrees trees_{transport_, peer_history_};
   StreamTable streams_;
   PublishQueue publishes_{streams_};

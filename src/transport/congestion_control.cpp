@@ -15,6 +15,7 @@ const PathLimiter& CongestionControl::add_link(LinkId link_id) {
 
 void CongestionControl::remove_link(LinkId link_id) {
   set_responsive(link_id, false);
+  tcp_links_.reset(link_id);
   limited_links_.reset(link_id);
   granted_links_.reset(link_id);
   downlink_.remove_link(link_id);
@@ -24,12 +25,18 @@ void CongestionControl::remove_link(LinkId link_id) {
 
 void CongestionControl::set_responsive(LinkId link_id, bool is_responsive) {
   if (responsive_links_[link_id] == is_responsive) return;
-  monitor_.set_responsive_link_count(responsive_links_.set(link_id, is_responsive).count());
-  probe_.set_links(responsive_links_);
+  responsive_links_.set(link_id, is_responsive);
+  set_tcp(link_id, tcp_links_[link_id]);
+}
+
+void CongestionControl::set_tcp(LinkId link_id, bool is_tcp) {
+  const LinkSet measured_links = responsive_links_ & ~tcp_links_.set(link_id, is_tcp);
+  monitor_.set_responsive_link_count(measured_links.count());
+  probe_.set_links(measured_links);
 }
 
 void CongestionControl::add_sent_packet(LinkId link_id, SentPacket& packet, Duration min_rtt) {
-  monitor_.add_packet(link_id, packet, get_pacing_rate());
+  monitor_.add_packet(link_id, packet, get_pacing_rate(), /*is_measured=*/!tcp_links_[link_id]);
   if (packet.kind == PacketKind::kTrain) {
     pacer_.add_train_packet(packet.send_time);
     return probe_.get_train()->add_packet(packet);
@@ -61,6 +68,7 @@ void CongestionControl::add_received_packet(TimePoint now, LinkId link_id,
     link.limiter.set_downlink_rate(now, *packet.downlink_rate);
     limited_links_.set(link_id);
   }
+  if (tcp_links_[link_id]) return;
   allocator_.add_packet(link_id, packet,
                         downlink_.add_packet(link_id, packet, link.jitter.get_range()));
 }
@@ -78,7 +86,8 @@ void CongestionControl::handle_report(TimePoint now, LinkId link_id, const AckRe
     monitor_.handle_outcome(now, link_id, packet, outcome);
     loss_countdown_ = outcome.is_lost ? kLossHistoryPackets : std::max(loss_countdown_ - 1, 0);
     std::optional<Duration> path_delay;
-    if (outcome.delay) {
+    // TCP controls its own path, and its slow start would pass for a standing queue.
+    if (outcome.delay && !tcp_links_[link_id]) {
       if (!is_in_burst && packet.kind == PacketKind::kKeepalive &&
           monitor_.add_idle_delay_change(link.jitter.add_sample(outcome.delay->one_way_delay))) {
         controller_.mark_queue_shared(now);

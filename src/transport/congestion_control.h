@@ -20,6 +20,8 @@ class CongestionControl {
   const PathLimiter& add_link(LinkId link_id);
   void remove_link(LinkId link_id);
   void set_responsive(LinkId link_id, bool is_responsive);
+  /// A TCP link takes part in no measurement of the node's uplink or downlink.
+  void set_tcp(LinkId link_id, bool is_tcp);
 
   /// Sets the measurement_number of packet.
   void add_sent_packet(LinkId link_id, SentPacket& packet, Duration min_rtt);
@@ -53,8 +55,9 @@ class CongestionControl {
   std::optional<PacketTrain::Packet> poll_train_packet(TimePoint now);
   /// The caller sends a ping on the nearest of these links, if any, to complete a measurement.
   LinkSet get_ping_candidates() const {
-    return monitor_.needs_another_link() ? responsive_links_ & ~monitor_.get_used_links()
-                                         : LinkSet();
+    return monitor_.needs_another_link()
+               ? responsive_links_ & ~tcp_links_ & ~monitor_.get_used_links()
+               : LinkSet();
   }
 
   double get_available_rate() const { return controller_.get_available_rate(); }
@@ -83,6 +86,7 @@ class CongestionControl {
   const HostLoad& host_load_;
   LinkMap<std::unique_ptr<LinkState>> links_;
   LinkSet responsive_links_;
+  LinkSet tcp_links_;
   /// The links whose PathLimiter spaces single packets.
   LinkSet limited_links_;
   /// The links whose latest acknowledgement had a grant.

@@ -70,6 +70,7 @@ class TransportLink {
     return senders_[static_cast<std::size_t>(channel)];
   }
   const LinkStatistics& get_statistics() const { return statistics_; }
+  void set_protocol(LinkProtocol protocol) { statistics_.protocol = protocol; }
 
  private:
   /// The fourth timeout comes 175 ms after the first, which is longer than a scheduling delay.

@@ -33,6 +33,11 @@ class PacedTransport final : public Transport {
     scheduler_.update_link(now, link_id);
   }
 
+  void set_link_protocol(LinkId link_id, LinkProtocol protocol) override {
+    links_.at(link_id)->set_protocol(protocol);
+    congestion_.set_tcp(link_id, protocol != LinkProtocol::kUdp);
+  }
+
   void remove_link(LinkId link_id) override {
     scheduler_.remove_link(link_id);
     shares_.remove_link(link_id);

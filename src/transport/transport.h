@@ -40,6 +40,9 @@ struct OutgoingDatagram {
   SharedBytes tail;
 };
 
+/// With kInboundTcp the peer has dialled, so it is usually the one that lacks UDP.
+enum class LinkProtocol : std::uint8_t { kUdp, kOutboundTcp, kInboundTcp };
+
 /// The RTTs are 150 ms until the first sample. Byte counts include the IP, UDP and DTLS overhead.
 struct LinkStatistics {
   /// Measured with the local clock alone, so a peer's false timestamps cannot reduce it.
@@ -66,6 +69,7 @@ struct LinkStatistics {
   Duration claimed_rtt{};
   /// Decides which messages either end may send.
   WireVersion wire_version = kMaxWireVersion;
+  LinkProtocol protocol = LinkProtocol::kUdp;
 };
 
 /// The protocol's side. Spans are not retained. A callback may call send_message and the getters,
@@ -99,6 +103,8 @@ class Transport {
   void add_link(TimePoint now, LinkId link_id, std::uint64_t subnet_id = 0) {
     add_link(now, link_id, subnet_id, kMaxWireVersion);
   }
+  /// A link starts with kUdp. The delays on a TCP link say nothing about the node's uplink.
+  virtual void set_link_protocol(LinkId, LinkProtocol) {}
   virtual void remove_link(LinkId link_id) = 0;
   virtual void send_message(LinkId link_id, Channel channel, SharedBytes message) = 0;
   /// Returns the unsent and unacknowledged bytes, from which callers derive backpressure.

@@ -23,7 +23,8 @@ constexpr int kMinTrendLength = 16;
 
 }  // namespace
 
-void UplinkMonitor::add_packet(LinkId link_id, SentPacket& packet, double pacing_rate) {
+void UplinkMonitor::add_packet(LinkId link_id, SentPacket& packet, double pacing_rate,
+                               bool is_measured) {
   const TimePoint now = packet.send_time;
   const auto is_complete = [&](const Interval& interval) {
     return interval.regular_bytes >= kMinIntervalBytes &&
@@ -41,7 +42,8 @@ void UplinkMonitor::add_packet(LinkId link_id, SentPacket& packet, double pacing
   Interval& interval = intervals_.back();
   interval.sent_bytes += packet.wire_bytes;
   interval.is_disturbed |= packet.kind == PacketKind::kTrain;
-  if (packet.kind == PacketKind::kRegular) {
+  if (!is_measured) packet.measurement_number = first_interval_number_ - 1;
+  if (is_measured && packet.kind == PacketKind::kRegular) {
     interval.regular_bytes += packet.wire_bytes;
     interval.used_links.set(link_id);
     if (packet.has_load) interval.loaded_links.set(link_id);

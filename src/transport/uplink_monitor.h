@@ -49,7 +49,7 @@ class UplinkMonitor {
     min_quorum_ = std::min(count, kQuorumLinkCount);
   }
   /// Sets the measurement_number of packet.
-  void add_packet(LinkId link_id, SentPacket& packet, double pacing_rate);
+  void add_packet(LinkId link_id, SentPacket& packet, double pacing_rate, bool is_measured = true);
   void handle_outcome(TimePoint now, LinkId link_id, const SentPacket& packet,
                       const PacketOutcome& outcome);
   /// Takes the change of a link's delay between two packets outside a burst. Returns true if the

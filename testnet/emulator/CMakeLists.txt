@@ -1,1 +1,1 @@
-add_blockrelay_library(emulator blockrelay_hosts)
+add_blockrelay_library(emulator blockrelay_hosts blockrelay_net)

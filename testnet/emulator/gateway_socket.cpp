@@ -29,20 +29,7 @@ struct MessageStorage {
   alignas(cmsghdr) std::array<char, 128> control;
 };
 
-in_addr to_address(NodeIndex node) { return {htonl(kFirstNodeAddress + node)}; }
 NodeIndex to_node_index(in_addr address) { return ntohl(address.s_addr) - kFirstNodeAddress; }
-
-in_addr to_public_address(const NatModel& nats, NodePort node_port) {
-  return {htonl(nats.get_public_address(
-      node_port.node, (node_port.node + 1) * kEmulatedPortCount + node_port.port))};
-}
-
-NodePort to_node_port(in_addr address) {
-  const std::uint32_t value = ntohl(address.s_addr);
-  if (value - kFirstPublicAddress >= kPublicSubnetCount << 16) return {to_node_index(address)};
-  return {value % 65'536 / kEmulatedPortCount - 1,
-          static_cast<std::uint16_t>(value % kEmulatedPortCount)};
-}
 
 std::string format_host(in_addr address) {
   std::array<char, INET_ADDRSTRLEN> text;
@@ -74,7 +61,7 @@ void append_segments(mmsghdr& message, Duration clock_offset,
   msghdr& header = message.msg_hdr;
   const auto& source_address = *static_cast<const sockaddr_in*>(header.msg_name);
   const NodeIndex source = to_node_index(source_address.sin_addr);
-  const auto [destination, destination_port] =
+  const auto [destination, destination_port, is_tcp] =
       to_node_port(find_control_message<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)
                        .value_or(in_pktinfo{})
                        .ipi_addr);
@@ -94,7 +81,7 @@ void append_segments(mmsghdr& message, Duration clock_offset,
     const std::size_t size =
         segment_bytes == 0 ? data.size() : std::min(segment_bytes, data.size());
     packets.push_back({time, source, destination, payloads.copy_payload(data.first(size)), 0,
-                       static_cast<std::uint8_t>(destination_port), ttl});
+                       static_cast<std::uint8_t>(destination_port), ttl, is_tcp});
     data = data.subspan(size);
   } while (!data.empty());
 }
@@ -125,6 +112,20 @@ void send_messages(const UniqueDescriptor& socket, std::span<mmsghdr> messages) 
 }
 
 }  // namespace
+
+in_addr to_address(NodeIndex node) { return {htonl(kFirstNodeAddress + node)}; }
+
+in_addr to_public_address(const NatModel& nats, NodePort node_port) {
+  return {htonl(nats.get_public_address(
+      node_port.node, (node_port.node + 1) * kEmulatedPortCount + node_port.port))};
+}
+
+NodePort to_node_port(in_addr address) {
+  const std::uint32_t value = ntohl(address.s_addr);
+  if (value - kFirstPublicAddress >= kPublicSubnetCount << 16) return {to_node_index(address)};
+  return {value % 65'536 / kEmulatedPortCount - 1,
+          static_cast<std::uint16_t>(value % kEmulatedPortCount)};
+}
 
 std::string get_node_host(NodeIndex node) { return format_host(to_address(node)); }
 

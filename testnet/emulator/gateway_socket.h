@@ -1,6 +1,8 @@
 // The UDP socket through which a group of nodes exchanges all its packets with the emulator.
 #pragma once
 
+#include <netinet/in.h>
+
 #include <span>
 
 #include "base/bytes.h"
@@ -18,6 +20,10 @@ std::string get_node_host(NodeIndex node);
 constexpr std::uint16_t kEmulatedPortCount = 64;
 constexpr std::size_t kMaxEmulatedNatCount = 1'024 - 2;
 std::string get_public_host(const NatModel& nats, NodeIndex node);
+in_addr to_address(NodeIndex node);
+in_addr to_public_address(const NatModel& nats, NodePort node_port);
+/// Takes the result of either function.
+NodePort to_node_port(in_addr address);
 
 struct Packet {
   /// When the packet reaches its next stage: the uplink, the downlink or the destination.
@@ -27,6 +33,7 @@ struct Packet {
   Bytes payload;
   /// Used only with NATs.
   std::uint8_t source_port = 0, destination_port = 0, ttl = 0;
+  bool is_tcp = false;
 };
 
 /// One port on every address of the loopback interface, and on no other interface. A node reaches a

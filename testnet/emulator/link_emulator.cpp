@@ -13,6 +13,7 @@
 #include "base/time_slice.h"
 #include "testnet/emulator/gateway_socket.h"
 #include "testnet/emulator/posix_clock.h"
+#include "testnet/emulator/tcp_gateway.h"
 #include "testnet/emulator/timing_wheel.h"
 #include "testnet/hosts/time_encoding.h"
 
@@ -54,6 +55,7 @@ class LinkEmulator::Shard {
       unused_buffer_bytes_ = sockets_.emplace_back(nats).get_receive_buffer_bytes();
       poll_entries_.push_back({.fd = sockets_.back().get_descriptor(), .events = POLLIN});
       due_packets_.emplace_back();
+      if (nats) tcp_gateway_.emplace(*nats, sockets_.back().get_port());
     }
     unused_buffer_bytes_ -= bytes;
     return sockets_.size() - 1;
@@ -119,20 +121,24 @@ class LinkEmulator::Shard {
   }
 
   void apply_uplinks() {
-    if (poll(poll_entries_.data(), poll_entries_.size(), /*timeout=*/0) <= 0) return;
+    poll(poll_entries_.data(), poll_entries_.size(), /*timeout=*/0);
     for (std::size_t index = 0; index < sockets_.size(); ++index) {
       if (poll_entries_[index].revents == 0) continue;
       sockets_[index].receive_packets(emulator_.node_ports_, payloads_, batch_);
     }
+    if (tcp_gateway_)
+      tcp_gateway_->receive_packets(emulator_.node_ports_.size(), payloads_, batch_);
     for (Packet& packet : batch_) {
       if (NatModel* const nats = emulator_.model_.get_nat_model()) {
         const auto port = nats->translate_packet(
-            packet.time, packet.source, {packet.destination, packet.destination_port}, packet.ttl);
+            packet.time, packet.source,
+            {packet.destination, packet.destination_port, packet.is_tcp}, packet.ttl);
         if (!port) continue;
         packet.source_port = *port;
       }
-      const Transmission transmission = emulator_.model_.send_packet(
-          packet.time, packet.source, packet.destination, packet.payload.size());
+      const Transmission transmission = std::invoke(
+          packet.is_tcp ? &NetworkModel::send_tcp_record : &NetworkModel::send_packet,
+          emulator_.model_, packet.time, packet.source, packet.destination, packet.payload.size());
       if (transmission.duplicate_arrival_time) {
         route_packet({{},
                       packet.source,
@@ -196,8 +202,9 @@ class LinkEmulator::Shard {
     arrivals_.take_due_packets(now, batch_);
     for (Packet& packet : batch_) {
       NatModel* const nats = emulator_.model_.get_nat_model();
-      if (nats && !nats->admit_packet(packet.time, {packet.source, packet.source_port},
-                                      {packet.destination, packet.destination_port})) {
+      if (nats &&
+          !nats->admit_packet(packet.time, {packet.source, packet.source_port, packet.is_tcp},
+                              {packet.destination, packet.destination_port})) {
         continue;
       }
       const std::optional<TimePoint> delivery_time = emulator_.model_.receive_packet(
@@ -211,6 +218,11 @@ class LinkEmulator::Shard {
   void release_packets(TimePoint now) {
     deliveries_.take_due_packets(now, batch_);
     for (Packet& packet : batch_) {
+      if (packet.is_tcp) {
+        tcp_gateway_->send_packet(packet, emulator_.node_ports_[packet.destination]);
+        finish_packet(now, packet);
+        continue;
+      }
       due_packets_[emulator_.routes_[packet.destination].socket_index].push_back(std::move(packet));
     }
     batch_.clear();
@@ -222,14 +234,16 @@ class LinkEmulator::Shard {
       });
       sockets_[index].send_packets(emulator_.node_ports_, packets);
       const TimePoint release_time = std::chrono::steady_clock::now();
-      for (Packet& packet : packets) {
-        record_lateness(release_time - packet.time);
-        emulator_.released_bytes_[packet.destination].add_value(packet.payload.size() +
-                                                                kPacketHeaderBytes);
-        payloads_.release_payload(std::move(packet.payload));
-      }
+      for (Packet& packet : packets) finish_packet(release_time, packet);
       packets.clear();
     }
+  }
+
+  void finish_packet(TimePoint release_time, Packet& packet) {
+    record_lateness(release_time - packet.time);
+    emulator_.released_bytes_[packet.destination].add_value(packet.payload.size() +
+                                                            kPacketHeaderBytes);
+    payloads_.release_payload(std::move(packet.payload));
   }
 
   void record_lateness(Duration lateness) {
@@ -247,6 +261,8 @@ class LinkEmulator::Shard {
   std::vector<pollfd> poll_entries_;
   std::vector<std::vector<Packet>> due_packets_;
   double unused_buffer_bytes_ = 0;
+  /// Present with NATs.
+  std::optional<TcpGateway> tcp_gateway_;
 
   /// Empty between the steps of the loop.
   std::vector<Packet> batch_;

@@ -18,6 +18,9 @@ class TransportDecorator : public Transport, protected TransportListener {
                 WireVersion wire_version) override {
     inner_->add_link(now, link_id, subnet_id, wire_version);
   }
+  void set_link_protocol(LinkId link_id, LinkProtocol protocol) override {
+    inner_->set_link_protocol(link_id, protocol);
+  }
   void remove_link(LinkId link_id) override { inner_->remove_link(link_id); }
   void send_message(LinkId link_id, Channel channel, SharedBytes message) override {
     inner_->send_message(link_id, channel, std::move(message));

@@ -21,7 +21,9 @@ std::optional<std::uint16_t> NatModel::translate_packet(TimePoint now, NodeIndex
                                                         NodePort destination, unsigned ttl) {
   Node& node = nodes_[source];
   const std::lock_guard lock(node.mutex);
-  const NatKind kind = node.settings.kind;
+  const NatKind kind = destination.is_tcp && node.settings.kind != NatKind::kPublic
+                           ? NatKind::kCone
+                           : node.settings.kind;
   if (kind == NatKind::kUdpBlocked) ++drop_count_;
   if (kind == NatKind::kUdpBlocked || ttl < 2) return std::nullopt;
   std::uint16_t port = node.port;
@@ -48,6 +50,10 @@ bool NatModel::admit_packet(TimePoint now, NodePort source, NodePort destination
   const std::lock_guard lock(node.mutex);
   if (node.settings.kind == NatKind::kPublic) return destination.port == node.port;
   const auto entry = node.mappings.find(get_key(source));
+  if (source.is_tcp) {
+    return entry != node.mappings.end() && entry->second.port == destination.port &&
+           nodes_[source.node].settings.kind == NatKind::kPublic;
+  }
   if (entry != node.mappings.end() && now < entry->second.expiry_time &&
       !entry->second.is_reserved) {
     if (entry->second.port == destination.port) return true;

@@ -24,6 +24,7 @@ enum class NatKind : std::uint8_t {
   kUnfilteredCone,
   /// Has a new external port for each destination.
   kSymmetric,
+  /// Passes only TCP, which any NAT admits only from a public node to which its node has sent.
   kUdpBlocked,
 };
 constexpr std::array<std::string_view, 5> kNatKindNames{"public", "cone", "unfiltered_cone",
@@ -45,6 +46,7 @@ struct NatSettings {
 struct NodePort {
   NodeIndex node = 0;
   std::uint16_t port = 0;
+  bool is_tcp = false;
 
   auto operator<=>(const NodePort&) const = default;
 };
@@ -92,7 +94,7 @@ class NatModel {
   };
 
   static std::uint64_t get_key(NodePort remote) {
-    return std::uint64_t{remote.node} << 16 | remote.port;
+    return std::uint64_t{remote.node} << 17 | remote.is_tcp << 16 | remote.port;
   }
   std::uint16_t draw_other_port(Node& node) const;
 

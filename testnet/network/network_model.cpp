@@ -2,17 +2,21 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 #include <stdexcept>
 
 #include "testnet/network/cubic_flow.h"
 #include "testnet/network/packet_queue.h"
 #include "testnet/network/single_writer_counter.h"
+#include "testnet/network/tcp_flow.h"
 
 namespace blockrelay::testnet {
 namespace {
 
 /// A TCP flow has run for this long before its node's first packet, so it has left slow start.
 constexpr Duration kTcpWarmUpTime = 3s;
+/// The IPv4 and TCP headers with timestamps, and the record's length.
+constexpr std::size_t kTcpRecordHeaderBytes = 52 + 2;
 
 /// The Gilbert model: returns the loss probability that gives bursts their mean length and keeps
 /// the overall loss_rate. Bursts are never shorter than those of independent losses.
@@ -29,7 +33,7 @@ struct NetworkModel::Path {
   NodeIndex destination = 0;
   bool was_previous_lost = false;
   PathProperties properties;
-  TimePoint last_arrival_time = kDistantPast;
+  TimePoint last_arrival_time = kDistantPast, last_tcp_arrival_time = kDistantPast;
 };
 
 struct alignas(64) NetworkModel::Node {
@@ -66,6 +70,8 @@ struct alignas(64) NetworkModel::Node {
   // The state of send_packet.
   Random random;
   std::vector<Path> paths;
+  /// By destination.
+  std::map<NodeIndex, TcpFlow> record_flows;
   std::vector<CubicFlow> tcp_flows;
   TimePoint tcp_time;
   SingleWriterCounter sent_packet_count;
@@ -100,10 +106,9 @@ NetworkModel::NetworkModel(NetworkConfig config)
 
 NetworkModel::~NetworkModel() = default;
 
-Transmission NetworkModel::send_packet(TimePoint now, NodeIndex source, NodeIndex destination,
-                                       std::size_t payload_bytes) {
+std::optional<TimePoint> NetworkModel::pass_uplink(TimePoint now, NodeIndex source,
+                                                   NodeIndex destination, std::size_t wire_bytes) {
   Node& node = nodes_[source];
-  const std::size_t wire_bytes = payload_bytes + kPacketHeaderBytes;
   node.sent_packet_count.add_value(1);
   node.sent_bytes.add_value(wire_bytes);
   const AccessLink& link = config_.nodes[source];
@@ -120,16 +125,45 @@ Transmission NetworkModel::send_packet(TimePoint now, NodeIndex source, NodeInde
     return {};
   }
   node.uplink_queue_time_ns.add_value(node.uplink.get_last_wait_time().count());
-  if (is_partitioned(source, destination)) return {};
+  return departure_time;
+}
 
-  Path& path = get_path_state(source, destination);
-  if (wire_bytes > path.properties.mtu_bytes) return {};
+bool NetworkModel::draw_path_loss(NodeIndex source, Path& path) {
+  Node& node = nodes_[source];
   path.was_previous_lost = node.random.draw_boolean(get_loss_probability(
       path.properties.loss_rate, config_.loss_burst_length, path.was_previous_lost));
-  if (path.was_previous_lost) {
-    node.path_loss_count.add_value(1);
-    return {};
-  }
+  if (path.was_previous_lost) node.path_loss_count.add_value(1);
+  return path.was_previous_lost;
+}
+
+Transmission NetworkModel::send_tcp_record(TimePoint now, NodeIndex source, NodeIndex destination,
+                                           std::size_t payload_bytes) {
+  const std::size_t wire_bytes = payload_bytes + kTcpRecordHeaderBytes;
+  // The uplink needs its packets in order of time, so the record passes it before it waits.
+  const auto departure_time = pass_uplink(now, source, destination, wire_bytes);
+  if (is_partitioned(source, destination)) return {};
+  Path& path = get_path_state(source, destination);
+  const Duration one_way_delay = path.properties.one_way_delay;
+  const bool is_client = !config_.nats.empty() && config_.nats[source].kind != NatKind::kPublic;
+  const auto delay = nodes_[source].record_flows[destination].add_record(
+      now, std::max<Duration>(2 * one_way_delay, 1ms), wire_bytes,
+      /*is_lost=*/!departure_time || draw_path_loss(source, path), is_client);
+  if (!delay) return {};
+  path.last_tcp_arrival_time =
+      std::max(path.last_tcp_arrival_time,
+               std::max(departure_time.value_or(now), now + *delay) + one_way_delay);
+  return {.arrival_time = path.last_tcp_arrival_time};
+}
+
+Transmission NetworkModel::send_packet(TimePoint now, NodeIndex source, NodeIndex destination,
+                                       std::size_t payload_bytes) {
+  const std::size_t wire_bytes = payload_bytes + kPacketHeaderBytes;
+  const auto departure_time = pass_uplink(now, source, destination, wire_bytes);
+  if (!departure_time || is_partitioned(source, destination)) return {};
+  Path& path = get_path_state(source, destination);
+  if (wire_bytes > path.properties.mtu_bytes || draw_path_loss(source, path)) return {};
+  Node& node = nodes_[source];
+  const AccessLink& link = config_.nodes[source];
   const auto draw_arrival_time = [&] {
     const Duration jitter = from_seconds(to_seconds(link.jitter) * node.random.draw_fraction());
     const TimePoint time = *departure_time + path.properties.one_way_delay + jitter;

@@ -105,6 +105,10 @@ class NetworkModel {
 
   Transmission send_packet(TimePoint now, NodeIndex source, NodeIndex destination,
                            std::size_t payload_bytes);
+  /// The same for a record on a TCP connection, which arrives in order despite loss (TcpFlow). Only
+  /// a partition, or a full queue at the sender or at the downlink, drops it.
+  Transmission send_tcp_record(TimePoint now, NodeIndex source, NodeIndex destination,
+                               std::size_t payload_bytes);
   /// Returns the time at which destination has the whole packet, or std::nullopt for a drop. The
   /// results for one destination never decrease.
   std::optional<TimePoint> receive_packet(TimePoint arrival_time, NodeIndex source,
@@ -130,6 +134,10 @@ class NetworkModel {
   struct Node;
   struct Path;
 
+  /// Returns the departure time, or std::nullopt for a drop.
+  std::optional<TimePoint> pass_uplink(TimePoint now, NodeIndex source, NodeIndex destination,
+                                       std::size_t wire_bytes);
+  bool draw_path_loss(NodeIndex source, Path& path);
   Path& get_path_state(NodeIndex source, NodeIndex destination);
   bool is_partitioned(NodeIndex source, NodeIndex destination) const;
 

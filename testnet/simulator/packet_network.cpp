@@ -20,13 +20,14 @@ PacketNetwork::PacketNetwork(const NetworkConfig& config, EventLoop& event_loop)
 void PacketNetwork::send_record(TimePoint now, NodeIndex source, NodeIndex destination,
                                 Record&& record, unsigned ttl) {
   if (NatModel* nats = model_.get_nat_model()) {
-    const auto port =
-        nats->translate_packet(now, source, {destination, record.destination_port}, ttl);
+    const auto port = nats->translate_packet(
+        now, source, {destination, record.destination_port, record.is_tcp}, ttl);
     if (!port) return;
     record.source_port = *port;
   }
   const auto [arrival_time, duplicate_arrival_time] =
-      model_.send_packet(now, source, destination, record.get_payload_bytes());
+      record.is_tcp ? model_.send_tcp_record(now, source, destination, record.get_payload_bytes())
+                    : model_.send_packet(now, source, destination, record.get_payload_bytes());
   std::vector<SentRecord>& records =
       get_outbox(event_loop_.find_shard(source), event_loop_.find_shard(destination)).records;
   if (duplicate_arrival_time)
@@ -87,8 +88,10 @@ TimePoint PacketNetwork::find_next_delivery_time(NodeIndex node, TimePoint end_t
     delivery.record = std::move(queue.front().record);
     const std::size_t payload_bytes = delivery.record.get_payload_bytes();
     NatModel* const nats = model_.get_nat_model();
-    if (!nats || nats->admit_packet(*first_time, {delivery.source, delivery.record.source_port},
-                                    {node, delivery.record.destination_port})) {
+    if (!nats ||
+        nats->admit_packet(*first_time,
+                           {delivery.source, delivery.record.source_port, delivery.record.is_tcp},
+                           {node, delivery.record.destination_port})) {
       delivery.time = model_.receive_packet(*first_time, delivery.source, node, payload_bytes)
                           .value_or(kNoDeadline);
     }

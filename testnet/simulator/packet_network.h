@@ -35,6 +35,7 @@ enum class RecordType : std::uint8_t {
 /// A DTLS record whose plaintext is head followed by tail.
 struct Record {
   RecordType type = RecordType::kData;
+  bool is_tcp = false;
   /// See NodePort. The network sets the first.
   std::uint16_t source_port = 0, destination_port = 0;
   /// Stands for the session's keys: a record of another session is discarded.

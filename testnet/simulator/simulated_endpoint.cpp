@@ -44,12 +44,14 @@ void SimulatedEndpoint::send_probe(const AddressRecord& address) {
                        {.type = RecordType::kProbe, .destination_port = peer.port});
 }
 
-void SimulatedEndpoint::dial_peer(const PeerAddress& address) {
+void SimulatedEndpoint::dial_node(const PeerAddress& address, bool is_tcp) {
   const auto is_linked = [&](const Session& session) {
     return session.session_id != 0 && session.peer_id == address.node_id;
   };
   if (std::ranges::any_of(sessions_, is_linked)) return;
-  const NodePort peer = find_node_port(address.node_id, address.port);
+  NodePort peer = find_node_port(address.node_id, address.port);
+  peer.is_tcp = is_tcp;
+  if (is_tcp && get_wire_version(peer.node) < 3) return;
   const Handshake* handshake = find_handshake(peer);
   if (!handshake) {
     advance_handshake({peer, network_.allocate_session_id(node_)}, RecordType::kClientHello);
@@ -64,11 +66,17 @@ void SimulatedEndpoint::close_link(LinkId link_id) {
 
 void SimulatedEndpoint::send_packet(OutgoingPacket& packet) {
   check_range("packet_bytes", packet.head.size() + packet.tail.bytes.size(), 1, kMaxPacketBytes);
-  const Session& session = sessions_.at(get_link_index(packet.link_id));
+  Session& session = sessions_.at(get_link_index(packet.link_id));
   if (session.session_id == 0 || session.link_id != packet.link_id)
     throw std::logic_error("a packet was sent on a closed link");
+  if (session.peer.is_tcp && session.udp_attempt_time <= now_) {
+    session.udp_attempt_time = now_ + get_udp_attempt_interval(now_ - session.start_time);
+    send_control_record({{session.peer.node, session.peer.port}, session.session_id},
+                        RecordType::kPathChallenge);
+  }
   network_.send_record(now_, node_, session.peer.node,
-                       {.destination_port = session.peer.port,
+                       {.is_tcp = session.peer.is_tcp,
+                        .destination_port = session.peer.port,
                         .session_id = session.session_id,
                         .head = {packet.head.data(), packet.head.data() + packet.head.size()},
                         .tail = std::exchange(packet.tail, {})});
@@ -77,7 +85,7 @@ void SimulatedEndpoint::send_packet(OutgoingPacket& packet) {
 void SimulatedEndpoint::handle_delivery(const Delivery& delivery) {
   const Record& record = delivery.record;
   const std::optional<LinkId> link_id = find_link(record.session_id);
-  const NodePort source{delivery.source, record.source_port};
+  const NodePort source{delivery.source, record.source_port, record.is_tcp};
   if (record.type == RecordType::kHolePunch) return;
   if (record.type == RecordType::kProbe) {
     const AddressRecord address = network_.get_address(source);
@@ -106,6 +114,8 @@ bool SimulatedEndpoint::validate_path(Session& session, NodePort source, RecordT
   }
   if (source == session.peer) return true;
   if (get_wire_version(source.node) < 3) return false;
+  // A connection does not survive a change of its port, and no link moves to TCP.
+  if (source.is_tcp) return !session.peer.is_tcp && type == RecordType::kData;
   if (type == RecordType::kPathResponse) {
     session.peer = source;
     const AddressRecord address = network_.get_address(source);
@@ -151,6 +161,12 @@ void SimulatedEndpoint::handle_flight(const Session& session, RecordType flight)
     return advance_handshake({session.peer, network_.allocate_session_id(node_)}, kClientHello);
   }
   if (static_cast<int>(flight) != static_cast<int>(handshake->last_flight) + 1) return;
+  if (flight == kHelloVerifyRequest) {
+    // Only the first of two dials to be answered continues.
+    const Handshake* other =
+        find_handshake({session.peer.node, session.peer.port, !session.peer.is_tcp});
+    if (other && other->last_flight != kClientHello) return;
+  }
   if (flight == kHelloVerifyRequest) return advance_handshake(session, kClientHelloWithCookie);
   if (flight == kServerHello) return advance_handshake(session, kClientFinished);
   if (flight == kClientFinished) send_control_record(session, kServerFinished);
@@ -165,14 +181,17 @@ void SimulatedEndpoint::advance_handshake(const Session& session, RecordType fli
 }
 
 void SimulatedEndpoint::send_control_record(const Session& session, RecordType type) {
-  Record record{
-      .type = type, .destination_port = session.peer.port, .session_id = session.session_id};
+  Record record{.type = type,
+                .is_tcp = session.peer.is_tcp,
+                .destination_port = session.peer.port,
+                .session_id = session.session_id};
   record.head.resize(get_control_record_bytes(type));
   network_.send_record(now_, node_, session.peer.node, std::move(record));
 }
 
 void SimulatedEndpoint::establish_link(const Session& session, bool is_outbound) {
-  handshakes_.erase(session.peer);
+  for (const bool is_tcp : {false, true})
+    handshakes_.erase({session.peer.node, session.peer.port, is_tcp});
   const AddressRecord address = network_.get_address(session.peer);
   for (std::size_t index = 0; index < sessions_.size(); ++index) {
     if (sessions_[index].session_id != 0 && sessions_[index].peer_id == address.node_id) {
@@ -185,9 +204,17 @@ void SimulatedEndpoint::establish_link(const Session& session, bool is_outbound)
     sessions_.push_back({.link_id = static_cast<LinkId>(sessions_.size())});
   }
   const LinkId link_id = *find_link(0);
-  sessions_[get_link_index(link_id)] = {session.peer, session.session_id, link_id, address.node_id};
-  const PeerInfo peer{address.node_id, address.ip_address, address.port, is_outbound,
-                      get_wire_version(session.peer.node)};
+  sessions_[get_link_index(link_id)] = {session.peer, session.session_id,
+                                        link_id,      address.node_id,
+                                        kDistantPast, is_outbound ? now_ : kNoDeadline,
+                                        now_};
+  const PeerInfo peer{address.node_id,
+                      address.ip_address,
+                      address.port,
+                      is_outbound,
+                      get_wire_version(session.peer.node),
+                      /*was_any_id_accepted=*/false,
+                      session.peer.is_tcp};
   listener_.handle_link_up(link_id, peer);
 }
 

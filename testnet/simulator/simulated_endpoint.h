@@ -14,7 +14,8 @@ class SimulatedEndpoint final : public Connector {
                     LinkListener& listener)
       : node_(node), now_(now), network_(network), listener_(listener) {}
 
-  void dial_peer(const PeerAddress& address) override;
+  void dial_peer(const PeerAddress& address) override { dial_node(address, /*is_tcp=*/false); }
+  void dial_tcp_peer(const PeerAddress& address) override { dial_node(address, /*is_tcp=*/true); }
   void punch_hole(const AddressRecord& address, int ttl) override;
   void send_probe(const AddressRecord& address) override;
   void close_link(LinkId link_id) override;
@@ -31,6 +32,9 @@ class SimulatedEndpoint final : public Connector {
     LinkId link_id = 0;
     NodeId peer_id{};
     TimePoint next_challenge_time = kDistantPast;
+    /// Is kNoDeadline unless this node has dialled over TCP.
+    TimePoint udp_attempt_time = kNoDeadline;
+    TimePoint start_time;
   };
   struct Handshake {
     std::uint32_t session_id = 0;
@@ -40,6 +44,7 @@ class SimulatedEndpoint final : public Connector {
     bool is_client() const { return last_flight != RecordType::kServerHello; }
   };
 
+  void dial_node(const PeerAddress& address, bool is_tcp);
   std::optional<LinkId> find_link(std::uint32_t session_id) const;
   /// Returns null if there is none or it has expired.
   const Handshake* find_handshake(NodePort peer) const;

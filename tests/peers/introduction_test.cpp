@@ -97,6 +97,18 @@ TEST_F(IntroductionTest, AnUnreachableAddressIsNeitherPassedOnNorDialled) {
   EXPECT_EQ(request_addresses(1), std::vector{make_public_record(1)});
 }
 
+TEST_F(IntroductionTest, FalseProbeRepliesDoNotOutweighADialFromAStranger) {
+  ASSERT_TRUE(connect_peer(3, get_host(3), /*is_outbound=*/true));
+  advertise_peers(3, 3);
+  advance_time(1s);
+  const auto probes = take_messages(kProbe);
+  ASSERT_EQ(probes.size(), 3);
+  for (const auto& [link_id, probe] : probes)
+    receive_message(link_id, {kProbeReply, {make_public_record(0)}});
+  advance_time(2s);
+  EXPECT_EQ(manager_->get_reachability(), Reachability::kPublic);
+}
+
 TEST(Reachability, NearlyEveryNodeFindsItsKindOfNat) {
   DiscoveryMesh mesh({.node_count = 300,
                       .first_ip_address = 0x20000001,
@@ -164,6 +176,22 @@ TEST(Introductions, APartyThatAbusesThemAndTheReserveGainsNoMajorityWithoutRelay
   for (std::uint32_t minute = 1; minute <= 4; ++minute) {
     mesh.restart_nodes(minute);
     EXPECT_GE(mesh.get_correct_majority_share(), 0.99) << "minute=" << minute;
+  }
+}
+
+TEST(Introductions, ARelayingPartyGainsNoLinksByAbusingThemAndTheReserve) {
+  DiscoveryMesh mesh({.node_count = 110,
+                      .first_ip_address = 0x20000001,
+                      .ip_address_step = 1 << 16,
+                      .sybil_subnet_count = 16,
+                      .uses_one_sybil_per_subnet = true,
+                      .are_sybils_abusive = true,
+                      .sybil_service = SybilService::kEverything});
+  mesh.advance_time(90s);
+  for (std::uint32_t minute = 1; minute <= 6; ++minute) {
+    mesh.restart_nodes(minute);
+    // The mean of version 0.5.0's worst samples, which had neither mechanism.
+    EXPECT_GE(mesh.get_correct_majority_share(), 0.42) << "minute=" << minute;
   }
 }
 

@@ -32,7 +32,8 @@ class PeerManagerTest : public testing::Test {
     driver_.statistics[index] = {};
     return manager_->handle_link_up(now_, index,
                                     {record.node_id, record.ip_address, record.port, is_outbound,
-                                     wire_version_}) == PeerManager::Admission::kAccepted;
+                                     wire_version_, /*was_any_id_accepted=*/false, is_tcp_}) ==
+           PeerManager::Admission::kAccepted;
   }
 
   void receive_message(LinkId index, const PeerMessage& message) {
@@ -96,8 +97,9 @@ class PeerManagerTest : public testing::Test {
     }
   }
 
-  /// That of the next links.
+  /// These two apply to the next links.
   WireVersion wire_version_ = kMinWireVersion;
+  bool is_tcp_ = false;
   TestRandom random_{1};
   /// The peers hold these blocks, and supply them except on withholding_links_.
   std::vector<BlockPtr> blocks_;

@@ -235,7 +235,9 @@ void DiscoveryMesh::connect_nodes(testnet::NodePort client_port, testnet::NodePo
     AddressRecord address = get_address(remote_index);
     address.port += (index == client ? server_port : client_port).port;
     const auto admission = node.manager->handle_link_up(
-        get_time(), link_id, {address.node_id, address.ip_address, address.port, index == client});
+        get_time(), link_id,
+        {address.node_id, address.ip_address, address.port, index == client, kMaxWireVersion,
+         /*was_any_id_accepted=*/false, /*is_tcp=*/options_.do_sybils_use_tcp && is_sybil(client)});
     return std::pair(link_id, admission == PeerManager::Admission::kAccepted);
   };
   const auto [client_link_id, has_client_accepted] = add_link(client, server);

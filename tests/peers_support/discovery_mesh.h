@@ -37,6 +37,8 @@ struct MeshOptions {
   /// The party also claims to have no peer wherever it is refused, answers every probe falsely and
   /// every introduction with an identity of its own, and requests introductions all the time.
   bool are_sybils_abusive = false;
+  /// The party dials over TCP.
+  bool do_sybils_use_tcp = false;
   /// If set, every correct node that can receive it verifies a block each minute.
   std::optional<SybilService> sybil_service;
 };

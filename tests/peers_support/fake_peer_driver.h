@@ -29,6 +29,7 @@ inline SharedBytes make_audit_reply(const FetchRequest& request, const BlockPtr&
 
 struct FakePeerDriver final : StubTransport, Connector {
   void dial_peer(const PeerAddress& address) override { dials.push_back(address); }
+  void dial_tcp_peer(const PeerAddress&) override { ++tcp_dial_count; }
   void punch_hole(const AddressRecord& address, int ttl) override {
     punches.emplace_back(address, ttl);
   }
@@ -48,6 +49,7 @@ struct FakePeerDriver final : StubTransport, Connector {
   void close_link(LinkId) override {}
 
   std::vector<PeerAddress> dials;
+  std::size_t tcp_dial_count = 0;
   std::vector<AddressRecord> probes;
   std::vector<std::pair<AddressRecord, int>> punches;
   std::vector<std::pair<LinkId, PeerMessage>> messages;

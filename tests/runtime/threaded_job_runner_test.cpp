@@ -15,7 +15,7 @@ class ThreadedJobRunnerTest : public testing::Test {
     runner_.submit_job({kind, 0, std::move(run), [this](TimePoint) { ++completion_count_; }});
     const TimePoint deadline = std::chrono::steady_clock::now() + 60s;
     while (completion_count_ < expected_count) {
-      ASSERT_LT(event_loop_.process_events(/*descriptor=*/-1, 0, deadline), deadline);
+      ASSERT_LT(event_loop_.process_events(/*requests=*/{}, deadline), deadline);
     }
   }
 

@@ -70,5 +70,15 @@ TEST_F(PeerHistoryTest, ADisconnectionDuringAStreamHidesNoFailure) {
   EXPECT_DOUBLE_EQ(history.get_debt(4), 6);
 }
 
+TEST(PeerHistory, APeerIsSuspectForAsLongAsItLacksUdp) {
+  bool lacks_udp = true;
+  PeerHistory history([&](LinkId link_id) { return lacks_udp && link_id == 1; });
+  for (const LinkId link_id : {0, 1}) history.add_link(link_id, /*network_group=*/0);
+  EXPECT_FALSE(history.is_suspect(0));
+  EXPECT_TRUE(history.is_suspect(1));
+  lacks_udp = false;
+  EXPECT_EQ(history.get_debt(1), 0);
+}
+
 }  // namespace
 }  // namespace blockrelay

@@ -1,4 +1,5 @@
 import contextlib
+import ctypes
 import itertools
 from types import SimpleNamespace
 
@@ -6,6 +7,22 @@ import pytest
 
 from litecoin_site import open_sites
 from node_process import NodeProcess, get_program_output
+from shaped_links.loopback import CLONE_NEWNET
+from shaped_links.shaper import run_command
+
+
+@pytest.fixture
+def network_namespace():
+    """Affects this thread, and the threads and processes that it starts."""
+    libc = ctypes.CDLL(None)
+    with open("/proc/thread-self/ns/net") as original_namespace:
+        if libc.unshare(CLONE_NEWNET) != 0:
+            pytest.skip("creating a network namespace requires root")
+        try:
+            run_command("ip link set lo up mtu 1500 gso_max_segs 1")
+            yield
+        finally:
+            assert libc.setns(original_namespace.fileno(), CLONE_NEWNET) == 0
 
 
 @pytest.fixture

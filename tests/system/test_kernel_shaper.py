@@ -1,7 +1,6 @@
 """Runs nodes behind the token buckets of Linux, in network namespaces of their own."""
 
 import contextlib
-import ctypes
 import json
 import os
 import socket
@@ -15,24 +14,12 @@ import pytest
 from blockrelay_client import RelayClient
 from node_process import BIN_DIRECTORY, REPOSITORY, TIMEOUT_S, wait_until
 from shaped_links.host import get_estimated_mbps
-from shaped_links.loopback import CLONE_NEWNET, SHAPED_ADDRESS, run_cubic_upload, shape_uplink
+from shaped_links.loopback import SHAPED_ADDRESS, run_cubic_upload, shape_uplink
 from shaped_links.shaper import run_command
 
 SO_TIMESTAMPNS = 35
 
-
-@pytest.fixture(autouse=True)
-def enter_network_namespace():
-    """Affects this thread, and the threads and processes that it starts."""
-    libc = ctypes.CDLL(None)
-    with open("/proc/thread-self/ns/net") as original_namespace:
-        if libc.unshare(CLONE_NEWNET) != 0:
-            pytest.skip("creating a network namespace requires root")
-        try:
-            run_command("ip link set lo up mtu 1500 gso_max_segs 1")
-            yield
-        finally:
-            assert libc.setns(original_namespace.fileno(), CLONE_NEWNET) == 0
+pytestmark = pytest.mark.usefixtures("network_namespace")
 
 
 def measure_delays_ms(packet_count, interval_s):

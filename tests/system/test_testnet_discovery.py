@@ -40,15 +40,19 @@ def read_report(directory):
     return json.loads((directory / "report.json").read_text())
 
 
-@pytest.mark.parametrize("mode", ["simulate", "run"])
-def test_every_node_gets_every_block_under_churn(tmp_path, mode):
-    churn = "percent_per_minute=250", "downtime_s=1", "rebinding_percent_per_minute=200"
-    result = run_testnet(tmp_path, mode, *(f"churn.{setting}" for setting in churn))
+def read_successful_report(directory, mode, result):
     if "needs root or user namespaces" in result.stderr:
         pytest.skip("the host has no user namespaces")
     # Status 3 only means that the host was too slow for promise 5.
     assert result.returncode in ((0, 3) if mode == "run" else (0,)), result.stdout + result.stderr
-    report = read_report(tmp_path)
+    return read_report(directory)
+
+
+@pytest.mark.parametrize("mode", ["simulate", "run"])
+def test_every_node_gets_every_block_under_churn(tmp_path, mode):
+    churn = "percent_per_minute=250", "downtime_s=1", "rebinding_percent_per_minute=200"
+    result = run_testnet(tmp_path, mode, *(f"churn.{setting}" for setting in churn))
+    report = read_successful_report(tmp_path, mode, result)
     assert {fault["kind"] for fault in report["faults"]} == {"kill", "wipe"}
     assert report["summary"]["seed_handshakes_per_s"] > 0
     for block in report["blocks"]:
@@ -58,14 +62,26 @@ def test_every_node_gets_every_block_under_churn(tmp_path, mode):
         assert block["peer_counts"]["cone"]["minimum"] > 0
 
 
+@pytest.mark.parametrize("mode", ["simulate", "run"])
+def test_nodes_without_udp_get_every_block_despite_loss(tmp_path, mode):
+    result = run_testnet(tmp_path, mode, "network.udp_blocked_percent=30", "network.loss_percent=1")
+    for block in read_successful_report(tmp_path, mode, result)["blocks"]:
+        assert None not in block["held_ms"]
+        assert block["peer_counts"]["udp_blocked"]["minimum"] > 0
+        assert block["t95_ms_by_class"]["tcp"] > 0
+
+
 def test_isolated_nodes_count_against_t95(tmp_path):
-    assert run_testnet(tmp_path, "simulate", "network.udp_blocked_percent=30").returncode == 3
+    """The seed has 24 slots, and no other node can be dialled."""
+    settings = "unreachable_percent=100", "symmetric_nat_percent=100", "unfiltered_nat_percent=0"
+    overrides = [f"network.{setting}" for setting in (*settings, "node_count=32")]
+    assert run_testnet(tmp_path, "simulate", *overrides).returncode == 3
     report = read_report(tmp_path)
     assert report["violations"] == []
     for block in report["blocks"]:
-        assert block["isolated_count"] == block["peer_counts"]["udp_blocked"]["node_count"] > 0
+        assert block["isolated_count"] == block["held_ms"].count(None) > 0
         assert block["t95_ms"] is None
-        assert block["t95_ms_by_class"]["tcp"] is None
+        assert block["t95_ms_by_class"]["symmetric_nat"] is None
         assert block["t95_ms_by_class"]["public"] < 3000
 
 

@@ -42,5 +42,17 @@ TEST(NatModel, AnUnfilteredConeKeepsItsPortOnlyIfItsNodeSendsFirst) {
   EXPECT_TRUE(nats.admit_packet(kNatTestTime, {2}, {0}));
 }
 
+TEST(NatModel, ANodeWithoutUdpCanOnlyOpenTcpConnectionsToPublicNodes) {
+  NatModel nats({{NatKind::kUdpBlocked}, {}, {NatKind::kCone}}, /*seed=*/1);
+  const auto make_tcp_port = [](NodeIndex node) { return NodePort{node, 0, /*is_tcp=*/true}; };
+  EXPECT_EQ(nats.translate_packet(kNatTestTime, 0, {1}), std::nullopt);
+  EXPECT_FALSE(nats.admit_packet(kNatTestTime, make_tcp_port(1), {0}));
+  for (const NodeIndex node : {1, 2})
+    EXPECT_EQ(nats.translate_packet(kNatTestTime, 0, make_tcp_port(node)), 0);
+  EXPECT_TRUE(nats.admit_packet(kNatTestTime, make_tcp_port(1), {0}));
+  EXPECT_FALSE(nats.admit_packet(kNatTestTime, {1}, {0}));
+  EXPECT_FALSE(nats.admit_packet(kNatTestTime, make_tcp_port(2), {0}));
+}
+
 }  // namespace
 }  // namespace blockrelay::testnet

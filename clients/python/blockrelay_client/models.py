@@ -94,7 +94,7 @@ class Status(ChainState):
     warnings: list[OperatorWarning]
     has_ledger_producers: bool
     peer_count: int
-    reachability: Literal["unknown", "public", "nat", "symmetric_nat"]
+    reachability: Literal["unknown", "public", "nat", "symmetric_nat", "tcp"]
     prune_height: int
     held_block_count: int
     undelivered_block_count: int
