@@ -7,8 +7,10 @@ PoolArena::PoolArena(std::size_t capacity_bytes)
       boundary_buffer_((capacity_bytes / (sizeof(Hash) + 1) + 1) * sizeof(std::uint32_t)),
       prefix_buffer_(2 * boundary_buffer_.size()),
       handle_buffer_(prefix_buffer_.size()),
+      log_state_buffer_(prefix_buffer_.size()),
       boundaries_(boundary_buffer_.get_span<std::uint32_t>()),
-      handles_(handle_buffer_.get_span<PoolHandle>()) {
+      handles_(handle_buffer_.get_span<PoolHandle>()),
+      log_states_(log_state_buffer_.get_span<std::uint64_t>()) {
   boundaries_[0] = static_cast<std::uint32_t>(capacity_bytes);
   is_live_.reserve(boundaries_.size());
 }
@@ -32,6 +34,34 @@ std::uint32_t PoolArena::find_oldest_live_entry() {
   BLOCKRELAY_CHECK(live_bytes_ > 0);
   while (!is_live_[oldest_index_]) ++oldest_index_;
   return oldest_index_;
+}
+
+void PoolArena::set_log_state(std::uint32_t index, std::uint64_t log_state) {
+  if (log_state == 0 && !has_log_states_) return;
+  has_log_states_ = true;
+  log_states_[index] = log_state;
+  if (logged_count_.load(std::memory_order_relaxed) == index && get_log_sequence(index) != 0)
+    logged_count_.store(index + 1, std::memory_order_release);
+}
+
+std::uint32_t PoolArena::find_unlogged_entry() {
+  std::uint32_t index = logged_count_.load(std::memory_order_relaxed);
+  while (index < get_entry_count() && (!is_live_[index] || get_log_sequence(index) != 0)) ++index;
+  logged_count_.store(index, std::memory_order_release);
+  return index;
+}
+
+void PoolArena::clear_log_sequences() {
+  for (std::uint64_t& log_state : log_states_.first(has_log_states_ ? get_entry_count() : 0))
+    log_state &= kRestoredFlag;
+  logged_count_ = 0;
+}
+
+std::size_t PoolArena::estimate_unlogged_bytes() const {
+  const std::uint32_t begin = logged_count_.load(std::memory_order_acquire);
+  const std::uint32_t end = get_entry_count();
+  return begin == end ? 0
+                      : boundaries_[begin] - boundaries_[end] + kLengthPrefixBytes * (end - begin);
 }
 
 PoolSegment PoolArena::get_segment() const {

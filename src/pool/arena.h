@@ -13,7 +13,10 @@ namespace blockrelay {
 /// Thread safety: get_segment may run concurrently with one thread that calls anything.
 class PoolArena : public std::enable_shared_from_this<PoolArena> {
  public:
-  static constexpr unsigned kBoundaryField = 1, kHandleField = 2;
+  static constexpr unsigned kBoundaryField = 1, kHandleField = 2, kLogField = 4;
+  /// An entry's log state is its sequence number in the pool log, or 0. It also has this bit if it
+  /// was restored from the log, and the ledger has not added it since.
+  static constexpr std::uint64_t kRestoredFlag = std::uint64_t{1} << 63;
 
   static std::size_t get_entry_bytes(ByteSpan transaction) {
     return sizeof(Hash) + transaction.size();
@@ -33,6 +36,20 @@ class PoolArena : public std::enable_shared_from_this<PoolArena> {
   void set_handle(std::uint32_t index, PoolHandle handle) { handles_[index] = handle; }
   std::uint32_t find_oldest_live_entry();
 
+  std::uint64_t get_log_state(std::uint32_t index) const {
+    return has_log_states_ ? log_states_[index] : 0;
+  }
+  std::uint64_t get_log_sequence(std::uint32_t index) const {
+    return get_log_state(index) & ~kRestoredFlag;
+  }
+  void set_log_state(std::uint32_t index, std::uint64_t log_state);
+  /// Returns the first live entry without a sequence number, or get_entry_count().
+  std::uint32_t find_unlogged_entry();
+  void clear_log_sequences();
+  /// Returns an upper bound on the size of those entries as a transaction list. Like get_segment,
+  /// it may run concurrently.
+  std::size_t estimate_unlogged_bytes() const;
+
   PoolSegment get_segment() const;
   const Hash& get_id(std::uint32_t index) const { return buffer_.get_span<Hash>()[index]; }
   ByteSpan get_transaction(std::uint32_t index) const {
@@ -45,6 +62,7 @@ class PoolArena : public std::enable_shared_from_this<PoolArena> {
     prefetch_line(&get_id(index));
     if constexpr ((kFields & kBoundaryField) != 0) prefetch_line(&boundaries_[index]);
     if constexpr ((kFields & kHandleField) != 0) prefetch_line(&handles_[index]);
+    if constexpr ((kFields & kLogField) != 0) prefetch_line(&log_states_[index]);
   }
   /// For a pass over the entries in their order.
   [[gnu::always_inline]] void prefetch_successor(std::uint32_t index) const {
@@ -62,9 +80,14 @@ class PoolArena : public std::enable_shared_from_this<PoolArena> {
  private:
   PageBuffer buffer_;
   /// Sized for one-byte transactions; only the used part becomes resident.
-  PageBuffer boundary_buffer_, prefix_buffer_, handle_buffer_;
+  PageBuffer boundary_buffer_, prefix_buffer_, handle_buffer_, log_state_buffer_;
   std::span<std::uint32_t> boundaries_;
   std::span<PoolHandle> handles_;
+  std::span<std::uint64_t> log_states_;
+  /// Without a pool log, the pages of log_states_ are never accessed.
+  bool has_log_states_ = false;
+  /// The live entries below this index have a sequence number.
+  std::atomic<std::uint32_t> logged_count_ = 0;
   std::atomic<std::uint32_t> entry_count_ = 0;
   std::vector<bool> is_live_;
   std::uint32_t oldest_index_ = 0;

@@ -38,6 +38,13 @@ PoolSnapshot ArenaList::get_snapshot() const {
   return snapshot;
 }
 
+std::size_t ArenaList::estimate_unlogged_bytes() const {
+  const std::lock_guard lock(list_mutex_);
+  std::size_t byte_count = 0;
+  for (const NumberedArena& entry : arenas_) byte_count += entry.arena->estimate_unlogged_bytes();
+  return byte_count;
+}
+
 std::size_t ArenaList::get_garbage_bytes() const {
   return arenas_.empty() ? 0
                          : capacity_bytes_ - live_bytes_ - arenas_.back().arena->get_free_bytes();
@@ -105,10 +112,11 @@ std::size_t ArenaList::rewrite_arenas(std::size_t list_index, std::size_t live_b
       is_target_full = target.get_free_bytes() < PoolArena::get_entry_bytes(transaction);
       if (is_target_full) break;
       source.prefetch_successor(index);
-      moves[move_count++] = {
-          {arenas_[list_index].number, index},
-          {arenas_[list_index - 1].number,
-           target.append_entry(source.get_id(index), transaction, source.get_handle(index))}};
+      const std::uint32_t target_index =
+          target.append_entry(source.get_id(index), transaction, source.get_handle(index));
+      target.set_log_state(target_index, source.get_log_state(index));
+      moves[move_count++] = {{arenas_[list_index].number, index},
+                             {arenas_[list_index - 1].number, target_index}};
       live_bytes -= source.remove_entry(index);
     }
     handle_moves(std::span(moves).first(move_count));

@@ -22,7 +22,8 @@ struct EntryMove {
 };
 
 /// A function that throws std::bad_alloc leaves every entry at its last reported location.
-/// Thread safety: get_snapshot may run concurrently with one thread that calls anything.
+/// Thread safety: get_snapshot and estimate_unlogged_bytes may run concurrently with one thread
+/// that calls anything.
 class ArenaList {
  public:
   /// Receives entries that have been copied. Both of their locations are valid during the call.
@@ -45,7 +46,14 @@ class ArenaList {
   const Hash& get_id(EntryLocation location) const {
     return get_arena(location).get_id(location.index);
   }
+  /// Calls visit with each arena and its number, oldest first, until it returns false.
+  void visit_arenas(auto visit) const {
+    for (const NumberedArena& entry : arenas_) {
+      if (!visit(*entry.arena, entry.number)) return;
+    }
+  }
   PoolSnapshot get_snapshot() const;
+  std::size_t estimate_unlogged_bytes() const;
   /// These three count each entry's ID and transaction.
   std::size_t get_live_bytes() const { return live_bytes_; }
   std::size_t get_capacity_bytes() const { return capacity_bytes_; }

@@ -62,6 +62,8 @@ class TransactionPool::State {
                                  std::span<const PoolHandle> handles) {
     const std::lock_guard lock(writer_mutex_);
     check_unused_handles(handles, ids);
+    if (has_restored_entries_ && estimate_used_bytes(transactions, handles.size()) > max_bytes_)
+      remove_restored_entries();
     PoolAddResult result;
     visit_groups(0, ids.size(), [&](std::size_t begin, std::size_t count) {
       const std::lock_guard index_lock(index_mutex_);
@@ -121,7 +123,62 @@ class TransactionPool::State {
     return get_snapshot();
   }
 
+  LogBatch assign_log_sequences(std::uint64_t first_sequence, std::size_t max_list_bytes) {
+    const std::lock_guard index_lock(index_mutex_);
+    LogBatch batch{get_snapshot()};
+    arenas_.visit_arenas([&](PoolArena& arena, std::uint32_t) {
+      for (std::uint32_t index; (index = arena.find_unlogged_entry()) < arena.get_entry_count();) {
+        const ByteSpan transaction = arena.get_transaction(index);
+        const std::size_t list_bytes = batch.list_bytes + kLengthPrefixBytes + transaction.size();
+        if (list_bytes > max_list_bytes && !batch.transactions.empty()) return false;
+        batch.transactions.push_back(transaction);
+        batch.list_bytes = list_bytes;
+        arena.set_log_state(index, arena.get_log_state(index) | first_sequence++);
+      }
+      return true;
+    });
+    return batch;
+  }
+
+  void clear_log_sequences() {
+    const std::lock_guard index_lock(index_mutex_);
+    arenas_.visit_arenas([](PoolArena& arena, std::uint32_t) {
+      arena.clear_log_sequences();
+      return true;
+    });
+  }
+
+  bool restore_transactions(std::span<const ByteSpan> transactions, std::span<const Hash> ids,
+                            std::uint64_t first_sequence) {
+    const std::lock_guard lock(writer_mutex_);
+    if (estimate_used_bytes(transactions, 0) > max_bytes_ / 4 * 3) return false;
+    has_restored_entries_ = true;
+    visit_groups(0, ids.size(), [&](std::size_t begin, std::size_t count) {
+      const std::lock_guard index_lock(index_mutex_);
+      for (const Hash& id : ids.subspan(begin, count)) id_index_.prefetch_slot(get_id_prefix(id));
+      for (std::size_t index = begin; index < begin + count; ++index) {
+        EntryLocation location = find_entry(ids[index]);
+        const std::uint64_t flag = location ? 0 : PoolArena::kRestoredFlag;
+        if (!location) location = insert_entry(ids[index], transactions[index]);
+        PoolArena& arena = arenas_.get_arena(location);
+        if (arena.get_log_sequence(location.index) != 0) continue;
+        arena.set_log_state(location.index, arena.get_log_state(location.index) | flag |
+                                                (first_sequence == 0 ? 0 : first_sequence + index));
+      }
+    });
+    finish_update(0);
+    return true;
+  }
+
+  void remove_restored_transactions() {
+    const std::lock_guard lock(writer_mutex_);
+    remove_restored_entries();
+    finish_update(0);
+  }
+
   PoolSnapshot get_snapshot() const { return arenas_.get_snapshot(); }
+  std::size_t estimate_unlogged_bytes() const { return arenas_.estimate_unlogged_bytes(); }
+  std::size_t get_max_bytes() const { return max_bytes_; }
 
   /// The values after the last completed update.
   std::atomic<std::size_t> reported_count = 0, reported_used_bytes = 0,
@@ -135,6 +192,15 @@ class TransactionPool::State {
     return arenas_.get_live_bytes() +
            id_index_.get_entry_count() * (kPoolEntryOverheadBytes - sizeof(Hash)) +
            handle_index_.get_entry_count() * kPoolHandleOverheadBytes;
+  }
+
+  /// Returns the used bytes after adding transactions, if none is a duplicate.
+  std::size_t estimate_used_bytes(std::span<const ByteSpan> transactions,
+                                  std::size_t handle_count) const {
+    std::size_t used_bytes = get_used_bytes() + handle_count * kPoolHandleOverheadBytes;
+    for (const ByteSpan transaction : transactions)
+      used_bytes += transaction.size() + kPoolEntryOverheadBytes;
+    return used_bytes;
   }
 
   EntryLocation find_entry(PoolHandle handle) const { return handle_index_.find_entry(handle); }
@@ -192,18 +258,45 @@ class TransactionPool::State {
         return;
       }
       result.evicted_count += evict_oldest_entries(max_bytes_ - charged_bytes);
-      id_index_.reserve_entry();
-      location = arenas_.append_entry(id, transaction);
-      id_index_.insert_entry(get_id_prefix(id), location);
-      ++inflow_.transaction_count;
-      inflow_.transaction_bytes += transaction.size();
-    } else if (const PoolHandle previous = handle != 0 ? get_handle(location) : 0) {
-      handle_index_.erase_entry(previous, location);
+      location = insert_entry(id, transaction);
+    } else {
+      if (const PoolHandle previous = handle != 0 ? get_handle(location) : 0)
+        handle_index_.erase_entry(previous, location);
+      if (PoolArena& arena = arenas_.get_arena(location); has_restored_entries_)
+        arena.set_log_state(location.index, arena.get_log_sequence(location.index));
     }
     if (handle == 0) return;
     arenas_.get_arena(location).set_handle(location.index, handle);
     handle_index_.insert_entry(handle, location);
     result.evicted_count += evict_oldest_entries(max_bytes_);
+  }
+
+  EntryLocation insert_entry(const Hash& id, ByteSpan transaction) {
+    id_index_.reserve_entry();
+    const EntryLocation location = arenas_.append_entry(id, transaction);
+    id_index_.insert_entry(get_id_prefix(id), location);
+    ++inflow_.transaction_count;
+    inflow_.transaction_bytes += transaction.size();
+    return location;
+  }
+
+  void remove_restored_entries() {
+    std::vector<EntryLocation> locations;
+    arenas_.visit_arenas([&](const PoolArena& arena, std::uint32_t arena_number) {
+      const std::lock_guard index_lock(index_mutex_);
+      for (std::uint32_t index = 0; index < arena.get_entry_count(); ++index) {
+        if (arena.is_live(index) && (arena.get_log_state(index) & PoolArena::kRestoredFlag) != 0)
+          locations.push_back({arena_number, index});
+      }
+      return true;
+    });
+    visit_groups(0, locations.size(), [&](std::size_t begin, std::size_t count) {
+      const std::lock_guard index_lock(index_mutex_);
+      const std::span<const EntryLocation> group = std::span(locations).subspan(begin, count);
+      for (const EntryLocation location : group) prefetch_slots(location);
+      for (const EntryLocation location : group) remove_entry(location);
+    });
+    has_restored_entries_ = false;
   }
 
   /// Returns their number.
@@ -267,8 +360,10 @@ class TransactionPool::State {
   const EvictionHandler handle_eviction_;
   /// Held for a whole batch of changes.
   std::mutex writer_mutex_;
-  /// Changing the members below takes both mutexes, and reading them takes either. A writer holds
-  /// this one for a group of entries at a time, so that it does not delay a block's lookups.
+  bool has_restored_entries_ = false;
+  /// Changing the members below takes both mutexes, and reading them takes either. The entries' log
+  /// states need only this one, for both. A writer holds it for a group of entries at a time, so
+  /// that it does not delay a block's lookups.
   FairMutex index_mutex_;
   ArenaList arenas_;
   PoolInflow inflow_;
@@ -335,6 +430,38 @@ void TransactionPool::find_handles(std::span<const Hash> ids, std::span<PoolHand
       });
 }
 
+LogBatch TransactionPool::assign_log_sequences(std::uint64_t first_sequence,
+                                               std::size_t max_list_bytes) {
+  return state_->assign_log_sequences(first_sequence, max_list_bytes);
+}
+
+void TransactionPool::find_log_sequences(std::span<const Hash> ids,
+                                         std::span<std::uint64_t> sequences) const {
+  /// Bounds the time for which the ledger's requests wait.
+  constexpr std::size_t kMaxBatchCount = 1 << 18;
+  BLOCKRELAY_CHECK(sequences.size() == ids.size());
+  for (std::size_t begin = 0; begin < ids.size(); begin += kMaxBatchCount) {
+    state_->read_entries<PoolArena::kLogField>(
+        ids.subspan(begin, std::min(kMaxBatchCount, ids.size() - begin)),
+        [&](std::size_t index, const PoolArena* arena, std::uint32_t entry_index) {
+          sequences[begin + index] = arena != nullptr ? arena->get_log_sequence(entry_index) : 0;
+        });
+  }
+}
+
+bool TransactionPool::restore_transactions(std::span<const ByteSpan> transactions,
+                                           std::uint64_t first_sequence) {
+  std::vector<Hash> ids(transactions.size());
+  compute_transaction_ids(transactions, ids);
+  return state_->restore_transactions(transactions, ids, first_sequence);
+}
+
+void TransactionPool::clear_log_sequences() { state_->clear_log_sequences(); }
+void TransactionPool::remove_restored_transactions() { state_->remove_restored_transactions(); }
+std::size_t TransactionPool::estimate_unlogged_bytes() const {
+  return state_->estimate_unlogged_bytes();
+}
+std::size_t TransactionPool::get_max_bytes() const { return state_->get_max_bytes(); }
 PoolSnapshot TransactionPool::get_snapshot() const { return state_->get_snapshot(); }
 std::size_t TransactionPool::get_transaction_count() const { return state_->reported_count; }
 PoolInflow TransactionPool::get_inflow() const {

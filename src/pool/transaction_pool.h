@@ -27,6 +27,13 @@ struct PoolInflow {
   std::uint64_t transaction_count = 0, transaction_bytes = 0;
 };
 
+/// Transactions that have consecutive sequence numbers in the pool log.
+struct LogBatch {
+  PoolSnapshot owner;
+  std::vector<ByteSpan> transactions;
+  std::size_t list_bytes = 0;
+};
+
 /// A bounded set of transactions that evicts the oldest first.
 /// - get_used_bytes() never exceeds max_bytes.
 /// - Removed transactions occupy memory until compaction, which keeps them below half of the used
@@ -68,6 +75,22 @@ class TransactionPool {
                                                std::span<Hash> ids) const;
   /// Sets handles[i] to the handle of ids[i], or to zero. Uses several cores.
   void find_handles(std::span<const Hash> ids, std::span<PoolHandle> handles) const;
+
+  // The pool log gives each transaction that it writes a nonzero sequence number.
+  /// Numbers the oldest transactions that have no number, from first_sequence on. Their list has
+  /// at most max_list_bytes, or one transaction.
+  LogBatch assign_log_sequences(std::uint64_t first_sequence, std::size_t max_list_bytes);
+  /// Sets sequences[i] to the number of ids[i], or to zero. Uses several cores.
+  void find_log_sequences(std::span<const Hash> ids, std::span<std::uint64_t> sequences) const;
+  void clear_log_sequences();
+  /// Adds transactions from the log, numbered from first_sequence on unless that is zero. Until the
+  /// ledger adds them too, they count as restored, and are removed before any eviction. Returns
+  /// false, and adds nothing, if they could fill over 3/4 of max_bytes.
+  bool restore_transactions(std::span<const ByteSpan> transactions, std::uint64_t first_sequence);
+  void remove_restored_transactions();
+  /// Returns an upper bound on the list size of the transactions without a number.
+  std::size_t estimate_unlogged_bytes() const;
+  std::size_t get_max_bytes() const;
 
   /// Copies no transactions: the cost is one reference count for each segment of up to 2 MiB.
   PoolSnapshot get_snapshot() const;
