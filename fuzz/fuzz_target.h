@@ -30,6 +30,7 @@ std::vector<FuzzTarget> get_file_targets();
 std::vector<FuzzTarget> get_http_targets();
 std::vector<FuzzTarget> get_message_targets();
 std::vector<FuzzTarget> get_packet_targets();
+std::vector<FuzzTarget> get_pool_log_targets();
 std::vector<FuzzTarget> get_response_targets();
 std::vector<FuzzTarget> get_storage_targets();
 std::vector<FuzzTarget> get_text_targets();

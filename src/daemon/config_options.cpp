@@ -144,6 +144,11 @@ const std::vector<ConfigOption> kConfigOptions{
      [](auto& config, auto name, auto value) {
        config.max_pool_bytes = parse_unsigned(name, value);
      }},
+    {"pool_log", OptionType::kString, "MODE", "auto",
+     "Log the pool to disk, so that a save writes little: on, off, or auto for a slow disk only.",
+     [](auto& config, auto name, auto value) {
+       config.pool_log_mode = parse_choice<PoolLogMode>(name, value, {"auto", "on", "off"});
+     }},
     {"max_draft_bytes", OptionType::kNumber, "BYTES",
      std::to_string(EngineConfig().max_draft_bytes),
      "Memory for the drafts of all producers, of which each may use half. 0 disables drafts.",

@@ -141,6 +141,15 @@ void add_gauges(MetricList& metrics, const NodeReport& report) {
   metrics.add_gauge("pool_transactions", "Transactions in the pool.",
                     report.pool_transaction_count);
   metrics.add_gauge("pool_bytes", "Bytes charged against max_pool_bytes.", report.pool_bytes);
+  metrics.add_gauge("pool_log_active", "1 while the node logs its pool.",
+                    status.is_pool_log_active);
+  metrics.add_gauge("pool_log_bytes", "Size of the pool log.", report.pool_log.log_bytes);
+  metrics.add_gauge("unlogged_pool_bytes", "Transactions that the active pool log still lacks.",
+                    report.unlogged_pool_bytes);
+  metrics.add_gauge("deferred_block_bytes", "Held blocks whose block files are not written yet.",
+                    report.pool_log.deferred_bytes);
+  metrics.add_gauge("disk_write_bytes_per_second", "Measured sustained write rate, or 0.",
+                    report.pool_log.write_rate.value_or(0));
   metrics.add_gauge("drafts", "Drafts in memory.", status.draft_count);
   metrics.add_gauge("draft_bytes", "Bytes charged against max_draft_bytes.", status.draft_bytes);
   metrics.add_gauge("stored_bytes", "Size of the unpruned blocks.", report.stored_bytes);

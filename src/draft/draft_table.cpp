@@ -256,9 +256,8 @@ void DraftTable::add_part(DraftTransfer& transfer, BlockPtr part, bool is_receiv
   if (is_received && !draft.early_data)
     draft.early_data = early_writes_.create_data(/*is_background=*/!draft.segments);
   while (is_received && draft.written_count < draft.sequence.get_bodies().size()) {
-    const BodyPtr& body = draft.sequence.get_bodies()[draft.written_count++];
-    const ByteSpan list = body->get_list();
-    early_writes_.append_bytes(*draft.early_data, body, {&list, 1});
+    early_writes_.append_body(*draft.early_data,
+                              draft.sequence.get_bodies()[draft.written_count++]);
   }
   prepare_parts(record);
 }

@@ -82,6 +82,7 @@ struct EngineStatus {
   /// Blocks with a checked header that a peer holds and this node needs.
   std::size_t missing_block_count = 0;
   std::size_t unsaved_block_count = 0;
+  bool is_pool_log_active = false;
   std::size_t damaged_block_count = 0;
   /// Blocks that peers hold and that wait because their producer exceeds its GrowthLimit.
   std::size_t delayed_block_count = 0;

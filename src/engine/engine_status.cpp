@@ -122,6 +122,7 @@ EngineStatus NodeEngine::get_status(TimePoint now) const {
                       .undelivered_block_count = index_.get_waiting_count(),
                       .assembling_block_count = tracker_.get_count(State::kAssembling),
                       .unsaved_block_count = tracker_.get_count(State::kSaving),
+                      .is_pool_log_active = writer_.is_pool_log_active(),
                       .damaged_block_count = index_.get_damaged_blocks().size(),
                       .delayed_block_count = tracker_.get_count(State::kDelayed),
                       .draft_count = draft_table_.get_draft_count(),

@@ -6,6 +6,7 @@
 
 #include "block/block.h"
 #include "index/early_write.h"
+#include "index/pool_log.h"
 
 namespace blockrelay {
 
@@ -189,6 +190,8 @@ class BlockStore {
                                   std::span<const ListExtent> extents) = 0;
   /// Deletes the bytes of each EarlyWrite that was destroyed without being adopted.
   virtual void remove_abandoned_writes() = 0;
+  /// Does not block. Returns null if the store has no pool log.
+  virtual PoolLog* get_pool_log() { return nullptr; }
   /// Appends events to the log in one transaction, skipping each one that the log already has.
   /// held_headers has the header of each kHeld event, in the same order; write_block has succeeded
   /// for each. A kHeld event of a kAbsent block restores it: the block keeps its state, gets a new

@@ -20,6 +20,14 @@ constexpr std::size_t kMinEarlyWriteBytes = 2 << 20;
 
 EarlyOffer BlockWriter::write_partial_list(const SharedBytes& list,
                                            std::span<const ByteRange> missing_ranges) {
+  std::size_t missing_bytes = 0;
+  for (const ByteRange& range : missing_ranges) missing_bytes += range.end - range.begin;
+  if (log_scheduler_.expects_references(list.bytes.size(), list.bytes.size() - missing_bytes)) {
+    // The empty data keeps the background jobs short.
+    EarlyOffer offer{early_writes_.create_data(/*is_background=*/false)};
+    log_scheduler_.request_flush();
+    return offer;
+  }
   std::vector<ByteSpan> parts;
   std::vector<ListExtent> extents;
   parts.reserve(missing_ranges.size() + 1);
@@ -73,6 +81,7 @@ EarlyBytes BlockWriter::take_early_bytes(Save& save) {
 void BlockWriter::save_block(const BlockPtr& block, EarlyOffer early_offer,
                              std::function<bool()> is_refused) {
   saves_.emplace(save_count_++, Save{block, std::move(early_offer), std::move(is_refused)});
+  log_scheduler_.record_block(block->header.get_list_bytes());
   start_writes();
 }
 
@@ -105,6 +114,7 @@ void BlockWriter::retry_failed_saves(const std::function<bool(const SignedHeader
     saves_.erase(entry);
   }
   start_writes();
+  log_scheduler_.run_maintenance();
 }
 
 bool BlockWriter::has_pending_save(
@@ -149,25 +159,37 @@ void BlockWriter::start_write(Save& save) {
     return compare_partial_list(save);
   }
   save.may_be_deleted = false;
-  const auto producer = writing_producers_.insert(save.block->header.producer_key);
-  const auto complete = [this, &save, producer](TimePoint now, const StoreResult& result) {
-    writing_producers_.erase(producer);
-    if (result.is_success()) {
-      save.stage = Stage::kAwaitingStream;
-      save.written_time = now;
-      commit_streamed_blocks();
-    } else {
-      save.stage = Stage::kWriteFailed;
-      save.write_error = result.error;
-      early_writes_.abandon_all_data();  // The retry may need their space.
-      push_action(FailedSave{{save.block->block_id}, result.error});
-    }
-    start_writes();
+  writing_producers_.insert(save.block->header.producer_key);
+  const std::size_t list_bytes = save.block->header.get_list_bytes();
+  const EarlyOffer& offer = save.early_offer;
+  if (offer.data) save.references = early_writes_.take_references(*offer.data, offer.extents);
+  EarlyBytes early_bytes = take_early_bytes(save);
+  const std::size_t remaining_bytes = list_bytes - early_bytes.byte_count;
+  if (!log_scheduler_.permits_references(remaining_bytes)) {
+    save.references.reset();
+    return write_block_file(save, std::move(early_bytes));
+  }
+  if (!save.references) {
+    save.references = log_scheduler_.create_reference_queue(kMaxReferenceByteShare *
+                                                            remaining_bytes / list_bytes);
+  }
+  log_scheduler_.finish_reference_file(
+      *save.references, save.block,
+      [this, &save, early_bytes = std::move(early_bytes)](TimePoint now, bool is_saved) mutable {
+        save.references.reset();
+        is_saved ? finish_write(now, save, {}) : write_block_file(save, std::move(early_bytes));
+      });
+}
+
+void BlockWriter::write_block_file(Save& save, EarlyBytes early_bytes) {
+  const auto complete = [this, &save](TimePoint now, const StoreResult& result) {
+    finish_write(now, save, result);
   };
-  if (EarlyBytes bytes = take_early_bytes(save); bytes.early_write) {
-    const std::size_t remaining_bytes = save.block->header.get_list_bytes() - bytes.byte_count +
-                                        kExtentTableBytes * bytes.extents.size();
-    auto run = [block = save.block, bytes = std::move(bytes)](BlockStore& store) {
+  if (early_bytes.early_write) {
+    const std::size_t remaining_bytes = save.block->header.get_list_bytes() -
+                                        early_bytes.byte_count +
+                                        kExtentTableBytes * early_bytes.extents.size();
+    auto run = [block = save.block, bytes = std::move(early_bytes)](BlockStore& store) {
       store.finish_early_write(block, *bytes.early_write, bytes.extents);
     };
     return store_.submit_operation(JobKind::kWriteExtents, remaining_bytes,
@@ -176,6 +198,25 @@ void BlockWriter::start_write(Save& save) {
   store_.submit_operation(
       JobKind::kWriteBlock, save.block->header.get_list_bytes(),
       {[block = save.block](BlockStore& store) { store.write_block(block); }, complete});
+}
+
+void BlockWriter::finish_write(TimePoint now, Save& save, const StoreResult& result) {
+  writing_producers_.erase(writing_producers_.find(save.block->header.producer_key));
+  if (result.is_success()) {
+    save.stage = Stage::kAwaitingStream;
+    save.written_time = now;
+    commit_streamed_blocks();
+  } else {
+    save.stage = Stage::kWriteFailed;
+    save.write_error = result.error;
+    early_writes_.abandon_all_data();  // The retry may need their space.
+    push_action(FailedSave{{save.block->block_id}, result.error});
+  }
+  start_writes();
+}
+
+SaveActivity BlockWriter::get_save_activity() const {
+  return has_pending_save(save_count_) ? SaveActivity::kWriting : early_writes_.get_activity();
 }
 
 void BlockWriter::request_commit() {
@@ -264,6 +305,7 @@ void BlockWriter::finish_commit() {
   // The repetition of a failed commit omits the blocks that were written since.
   const auto is_written = [](const auto& entry) { return entry.second.stage == Stage::kWritten; };
   if (commit.plan.are_deliveries_due || std::ranges::any_of(saves_, is_written)) request_commit();
+  log_scheduler_.start_background_job();
 }
 
 }  // namespace blockrelay

@@ -57,12 +57,15 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
   /// learns of a held block before its stream starts a fetch, which invalidates its decoder.
   BlockWriter(BlockIndex& index, StoreClient& store,
               std::function<bool(const BlockId&)> is_stream_starting)
-      : index_(index), store_(store), is_stream_starting_(std::move(is_stream_starting)) {}
+      : index_(index), store_(store), is_stream_starting_(std::move(is_stream_starting)) {
+    log_scheduler_.start_background_job();
+  }
 
   /// Starts writing the known bytes of a block that is being assembled: those of list outside the
   /// sorted missing_ranges. They must not change.
   EarlyOffer write_partial_list(const SharedBytes& list, std::span<const ByteRange> missing_ranges);
   EarlyWriteQueue& get_early_writes() { return early_writes_; }
+  bool is_pool_log_active() const { return log_scheduler_.is_active(); }
   std::size_t get_early_write_count() const { return early_writes_.get_data_count(); }
 
   /// A new block is discarded if is_refused holds when its commit starts.
@@ -74,8 +77,8 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
   void invalidate_written_contents();
   /// Commits the deliveries that the stored blocks are due, such as those of a new checkpoint.
   void commit_due_deliveries();
-  /// Call periodically. Ends the failed writes of the blocks for which is_discarded holds, and
-  /// deletes the early writes that nothing refers to.
+  /// Call every 0.5 s. Ends the failed writes of the blocks for which is_discarded holds, deletes
+  /// the early writes that nothing refers to, and maintains the pool log.
   void retry_failed_saves(const std::function<bool(const SignedHeader&)>& is_discarded);
 
   /// Returns the number of save_block calls so far.
@@ -100,6 +103,8 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
     bool may_be_deleted = false;
     std::string write_error;
     TimePoint written_time;
+    /// Set while the save writes a reference file.
+    std::shared_ptr<ReferenceQueue> references;
   };
 
   struct Commit {
@@ -114,6 +119,9 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
 
   void start_writes();
   void start_write(Save& save);
+  void write_block_file(Save& save, EarlyBytes early_bytes);
+  void finish_write(TimePoint now, Save& save, const StoreResult& result);
+  SaveActivity get_save_activity() const;
   /// Removes the extents of the early offer that differ from the block, and queues the save again.
   void compare_partial_list(Save& save);
   EarlyBytes take_early_bytes(Save& save);
@@ -124,7 +132,9 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
   BlockIndex& index_;
   StoreClient& store_;
   std::function<bool(const BlockId&)> is_stream_starting_;
-  EarlyWriteQueue early_writes_{store_};
+  PoolLogScheduler log_scheduler_{store_, [this] { return get_save_activity(); },
+                                  [this] { early_writes_.start_next_job(); }};
+  EarlyWriteQueue early_writes_{store_, &log_scheduler_};
   /// Keyed by the number of earlier save_block calls.
   std::map<std::uint64_t, Save> saves_;
   std::uint64_t save_count_ = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "block/list_segment.h"
+
 namespace blockrelay {
 
 struct EarlyData {
@@ -17,6 +19,10 @@ struct EarlyData {
   std::list<Batch> batches;
   std::size_t queued_bytes = 0;
   std::size_t submitted_bytes = 0;
+  /// The batches wait unless this is null or has failed.
+  std::shared_ptr<ReferenceQueue> references;
+
+  bool has_references() const { return references && !references->has_failed(); }
 };
 
 namespace {
@@ -72,6 +78,31 @@ std::size_t EarlyWriteQueue::append_bytes(EarlyData& data, const std::shared_ptr
   return data_offset;
 }
 
+void EarlyWriteQueue::append_body(EarlyData& data, const std::shared_ptr<const BlockBody>& body) {
+  const ByteSpan list = body->get_list();
+  if (scheduler_ != nullptr && data.early_write && !data.is_background && data.queued_bytes == 0 &&
+      scheduler_->permits_references(kMaxWholeListBytes)) {
+    data.references = scheduler_->create_reference_queue(kMaxReferenceByteShare);
+  }
+  if (data.references) data.references->append_body(body);
+  append_bytes(data, body, {&list, 1});
+}
+
+std::shared_ptr<ReferenceQueue> EarlyWriteQueue::take_references(
+    EarlyData& data, std::span<const ListExtent> extents) {
+  if (!data.has_references()) return nullptr;
+  std::size_t prefix_bytes = 0;
+  for (const ListExtent& extent : extents) {
+    if (extent.list_offset != prefix_bytes || extent.data_offset != prefix_bytes) break;
+    prefix_bytes += extent.byte_count;
+  }
+  std::shared_ptr<ReferenceQueue> references = std::exchange(data.references, nullptr);
+  data.early_write.reset();
+  data.batches.clear();
+  std::erase_if(active_data_, [&](const EarlyDataPtr& entry) { return entry.get() == &data; });
+  return references->get_list_bytes() <= prefix_bytes ? references : nullptr;
+}
+
 EarlyBytes EarlyWriteQueue::take_bytes(EarlyData& data, std::vector<ListExtent> extents,
                                        std::size_t list_bytes) {
   const std::size_t data_bytes = data.submitted_bytes;
@@ -96,6 +127,7 @@ EarlyBytes EarlyWriteQueue::take_bytes(EarlyData& data, std::vector<ListExtent> 
 void EarlyWriteQueue::abandon_all_data() {
   for (const EarlyDataPtr& data : std::exchange(active_data_, {})) {
     data->early_write.reset();
+    data->references.reset();
     data->batches.clear();
     has_abandoned_files_ = true;
   }
@@ -108,12 +140,22 @@ void EarlyWriteQueue::remove_unused_data() {
   start_next_job();
 }
 
+SaveActivity EarlyWriteQueue::get_activity() const {
+  if (is_job_running_) return SaveActivity::kWriting;
+  const auto is_arriving = [](const EarlyDataPtr& data) {
+    return !data->is_background && data.use_count() > 1;
+  };
+  return std::ranges::any_of(active_data_, is_arriving) ? SaveActivity::kImminent
+                                                        : SaveActivity::kIdle;
+}
+
 void EarlyWriteQueue::start_next_job() {
   if (is_job_running_) return;
   // A failure costs only the gain. If it persists, the block's save reports it.
   const auto complete = [this](TimePoint, const StoreResult&) {
     is_job_running_ = false;
     start_next_job();
+    if (scheduler_ != nullptr) scheduler_->start_background_job();
   };
   if (std::exchange(has_abandoned_files_, false)) {
     is_job_running_ = true;
@@ -122,7 +164,7 @@ void EarlyWriteQueue::start_next_job() {
   }
   EarlyData* next_data = nullptr;
   for (const EarlyDataPtr& data : active_data_) {
-    if (data->batches.empty()) continue;
+    if (data->batches.empty() || data->has_references()) continue;
     if (!next_data || (next_data->is_background && !data->is_background)) next_data = data.get();
   }
   if (!next_data) return;

@@ -1,10 +1,12 @@
 // Runs early writes as jobs, and decides whether a save adopts one.
 #pragma once
 
-#include "index/store_client.h"
+#include "index/pool_log_scheduler.h"
 
 namespace blockrelay {
 
+/// References are used if they save half of the bytes that the block file still needs.
+constexpr double kMaxReferenceByteShare = 0.5;
 /// The table entries of an extent and of the gap before it.
 constexpr std::size_t kExtentTableBytes = 16;
 
@@ -24,13 +26,21 @@ struct EarlyBytes {
 /// Runs one short job at a time, so a save finds a free thread and waits little for the disk.
 class EarlyWriteQueue {
  public:
-  explicit EarlyWriteQueue(StoreClient& store) : store_(store) {}
+  explicit EarlyWriteQueue(StoreClient& store, PoolLogScheduler* scheduler = nullptr)
+      : store_(store), scheduler_(scheduler) {}
 
   /// Background data, such as a draft's, is written only while no other data waits.
   EarlyDataPtr create_data(bool is_background);
   /// Queues parts, which owner keeps alive and unchanged. Returns the data_offset of the first.
   std::size_t append_bytes(EarlyData& data, const std::shared_ptr<const void>& owner,
                            std::span<const ByteSpan> parts);
+  /// Appends the list of a verified body. If all foreground data comes from this function, it may
+  /// be written as references instead.
+  void append_body(EarlyData& data, const std::shared_ptr<const BlockBody>& body);
+  /// Returns data's references if, according to extents, they are the start of a list. Abandons the
+  /// rest of data then.
+  std::shared_ptr<ReferenceQueue> take_references(EarlyData& data,
+                                                  std::span<const ListExtent> extents);
   /// extents are disjoint, are sorted by list_offset, and name bytes of data that equal those of a
   /// list of list_bytes. Gives data's file to that list's save, unless the result would be too
   /// large or too slow to read.
@@ -40,11 +50,13 @@ class EarlyWriteQueue {
   /// Call after releasing a reference, or periodically.
   void remove_unused_data();
   std::size_t get_data_count() const { return active_data_.size(); }
-
- private:
+  SaveActivity get_activity() const;
+  /// Call when a ReferenceQueue may have failed.
   void start_next_job();
 
+ private:
   StoreClient& store_;
+  PoolLogScheduler* const scheduler_;
   /// The data whose file is in use, oldest first.
   std::vector<EarlyDataPtr> active_data_;
   bool has_abandoned_files_ = false;

@@ -34,6 +34,7 @@ class StoreClient {
   void enqueue_update(UpdateFactory create_update);
   /// These do not block.
   std::shared_ptr<EarlyWrite> begin_early_write() { return store_.begin_early_write(); }
+  PoolLog* get_pool_log() const { return store_.get_pool_log(); }
   IndexTotals get_totals() const { return store_.get_totals(); }
   ProducerUsage get_producer_usage(const PublicKey& producer_key) const {
     return store_.get_producer_usage(producer_key);

@@ -37,6 +37,9 @@ struct NodeReport {
   std::size_t pool_transaction_count = 0;
   std::size_t pool_bytes = 0;
   std::uint64_t pool_evicted_count = 0;
+  PoolLogStatus pool_log;
+  /// 0 while the log is inactive.
+  std::size_t unlogged_pool_bytes = 0;
   std::uint64_t stored_bytes = 0;
   std::uint64_t disk_available_bytes = 0;
 };

@@ -68,7 +68,10 @@ NodeRuntime::NodeRuntime(const RelayConfig& config, const NodeExtensions& extens
             [this](std::size_t evicted_count) {
               eviction_monitor_.record_evictions(std::chrono::steady_clock::now(), evicted_count);
             }),
-      store_({.data_directory = config.data_directory, .chain_id = compute_chain_id(config.chain)}),
+      store_({.data_directory = config.data_directory,
+              .chain_id = compute_chain_id(config.chain),
+              .pool = &pool_,
+              .pool_log_mode = config.pool_log_mode}),
       driver_(std::make_unique<NetworkDriver>(
           resolve_host(config.listen).front(), load_node_key(config.data_directory),
           compute_chain_id(config.chain), event_loop_, logger_)),
@@ -171,6 +174,11 @@ NodeRuntime::~NodeRuntime() {
   driver_->request_stop();
   network_thread_.join();
   job_runner_.stop_workers();
+  try {
+    store_.write_deferred_blocks();
+  } catch (const std::exception&) {
+    // The next start loads them from their reference files.
+  }
 }
 
 void NodeRuntime::call_engine(const std::function<void(Engine&, TimePoint)>& function) {
@@ -234,6 +242,9 @@ NodeReport NodeRuntime::collect_report() {
   report.pool_transaction_count = pool_.get_transaction_count();
   report.pool_bytes = pool_.get_used_bytes();
   report.pool_evicted_count = eviction_monitor_.get_evicted_count();
+  report.pool_log = store_.get_pool_log()->get_status();
+  report.unlogged_pool_bytes =
+      report.status.is_pool_log_active ? pool_.estimate_unlogged_bytes() : 0;
   report.stored_bytes = store_.get_totals().list_bytes;
   report.disk_available_bytes =
       std::min(get_available_disk_bytes(config_.data_directory),

@@ -70,7 +70,7 @@ class Relay {
   ~Relay();
 
   TransactionPool& get_pool();
-  /// Differs at every start, because the pool is not saved.
+  /// Differs at every start, because a restart loses the handles, and may lose the transactions.
   const std::string& get_pool_epoch() const;
 
   /// Optional, before building a child of parent_id. Keep the result until publish_block returns.

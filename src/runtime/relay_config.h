@@ -27,6 +27,7 @@ struct RelayConfig {
   GrowthLimit growth_limit;
   std::optional<std::size_t> max_draft_bytes;
   std::size_t max_pool_bytes = 1 << 30;
+  PoolLogMode pool_log_mode = PoolLogMode::kAuto;
   std::optional<double> max_upload_mbps;
   /// Without a sink, nothing is logged.
   LogSink log_sink;

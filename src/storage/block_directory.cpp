@@ -5,22 +5,30 @@
 #include <fmt/core.h>
 
 #include "index/block_store.h"
+#include "storage/reference_file.h"
 #include "storage/unreadable_data_error.h"
 
 namespace blockrelay {
 namespace {
 
 constexpr std::string_view kBlockSuffix = ".block";
+constexpr std::string_view kReferenceSuffix = ".references";
 constexpr std::string_view kTemporarySuffix = ".incoming";
 /// One save in this many pays for a directory sync.
 constexpr std::size_t kTemporaryBatchSize = 16;
 /// Covers the blocks that a node's peers fetch at one time.
 constexpr std::size_t kMaxOpenBlockCount = 16;
 
+/// Returns the hexadecimal digits at the start of name, and the rest.
+std::pair<std::string_view, std::string_view> split_block_file_name(std::string_view name) {
+  const std::string_view stem = name.substr(0, name.find_first_not_of("0123456789abcdef"));
+  return {stem, name.substr(stem.size())};
+}
+
 }  // namespace
 
-BlockDirectory::BlockDirectory(FileSystem& file_system, std::string path)
-    : file_system_(file_system), path_(std::move(path)) {
+BlockDirectory::BlockDirectory(FileSystem& file_system, std::string path, WriteMeter& write_meter)
+    : file_system_(file_system), path_(std::move(path)), write_meter_(write_meter) {
   // Start-up acts on the names that it finds, so they must be durable.
   file_system_.sync_directory(path_);
 }
@@ -37,13 +45,9 @@ class BlockDirectory::EarlyFile final : public EarlyWrite,
     std::optional<ExtentFileWriter> writer = std::exchange(writer_, std::nullopt);
     if (!writer) return;
     prepare_append_();
-    if (path_.empty()) {
-      path_ = directory_.take_temporary_path();
-      const std::lock_guard temporary_lock(directory_.temporary_mutex_);
-      directory_.early_files_.emplace(path_, weak_from_this());
-    }
+    if (path_.empty()) path_ = directory_.reserve_temporary_file(weak_from_this());
     try {
-      const auto file = directory_.file_system_.open_file(path_, OpenMode::kDirectWrite);
+      const auto file = directory_.open_temporary_file(path_);
       writer->append_bytes(*file, parts);
       file->sync_data();
     } catch (...) {
@@ -60,8 +64,7 @@ class BlockDirectory::EarlyFile final : public EarlyWrite,
     if (!writer || path_.empty()) return false;
     directory_.complete_file(path_, block.block_id,
                              [&](File& file) { writer->finish_file(file, block, extents); });
-    const std::lock_guard temporary_lock(directory_.temporary_mutex_);
-    directory_.early_files_.erase(path_);
+    directory_.release_temporary_file(path_);
     return true;
   }
 
@@ -89,22 +92,132 @@ void BlockDirectory::finish_early_write(const Block& block, EarlyWrite& early_wr
 }
 
 void BlockDirectory::remove_abandoned_writes() {
-  std::unique_lock lock(temporary_mutex_);
+  std::unique_lock lock(reservation_mutex_);
   // A save must not wait for the removal of a large file.
-  for (const auto& [path, file] : std::map(early_files_)) {
+  for (const auto& [path, file] : std::map(reserved_files_)) {
     if (!file.expired()) continue;
     lock.unlock();
     file_system_.remove_file(path);
     lock.lock();
-    early_files_.erase(path);
+    reserved_files_.erase(path);
   }
+}
+
+bool BlockDirectory::has_abandoned_writes() {
+  const std::lock_guard lock(reservation_mutex_);
+  return std::ranges::any_of(reserved_files_,
+                             [](const auto& entry) { return entry.second.expired(); });
+}
+
+std::string BlockDirectory::reserve_temporary_file(std::weak_ptr<const void> owner) {
+  std::string path = take_temporary_path();
+  const std::lock_guard lock(reservation_mutex_);
+  reserved_files_.emplace(path, std::move(owner));
+  return path;
+}
+
+void BlockDirectory::release_temporary_file(const std::string& path) {
+  const std::lock_guard lock(reservation_mutex_);
+  reserved_files_.erase(path);
+}
+
+void BlockDirectory::sync_temporary_file(const std::string& path, File& file) {
+  try {
+    file.sync_data();
+  } catch (...) {
+    // A restart would find the file complete, and its own sync could falsely succeed.
+    file_system_.remove_file(path);
+    throw;
+  }
+}
+
+void BlockDirectory::adopt_reference_file(const std::string& path, const BlockPtr& block,
+                                          const PoolLogLease& lease) {
+  DeferredBlock entry{block->block_id, wrap_block_in_memory(block), lease};
+  const std::lock_guard lock(reference_mutex_);
+  file_system_.rename_file(path, get_reference_path(block->block_id));
+  replace_deferred_block(block->block_id, std::move(entry));
+  release_temporary_file(path);
+}
+
+void BlockDirectory::adopt_deferred_file(const std::string& path, const BlockId& block_id) {
+  const std::lock_guard lock(reference_mutex_);
+  if (!find_deferred_block(block_id)) return;
+  file_system_.rename_file(path, get_block_path(block_id));
+  release_temporary_file(path);
+  close_block(block_id);
+  file_system_.remove_file(get_reference_path(block_id));
+  replace_deferred_block(block_id, std::nullopt);
+}
+
+void BlockDirectory::replace_deferred_block(const BlockId& block_id,
+                                            std::optional<DeferredBlock> new_entry) {
+  // Releases the block's memory after the lock.
+  const std::shared_ptr<const BlockContents> former_contents = find_deferred_block(block_id);
+  const std::lock_guard lock(reader_mutex_);
+  deferred_blocks_.reserve(deferred_blocks_.size() + 1);
+  std::erase_if(deferred_blocks_, [&](const auto& entry) { return entry.block_id == block_id; });
+  if (new_entry) deferred_blocks_.push_back(std::move(*new_entry));
+}
+
+std::shared_ptr<const BlockContents> BlockDirectory::find_deferred_block(const BlockId& block_id) {
+  const std::lock_guard lock(reader_mutex_);
+  const auto entry = std::ranges::find(deferred_blocks_, block_id, &DeferredBlock::block_id);
+  return entry == deferred_blocks_.end() ? nullptr : entry->contents;
+}
+
+std::vector<BlockPtr> BlockDirectory::list_deferred_blocks() {
+  const std::lock_guard lock(reader_mutex_);
+  std::vector<BlockPtr> blocks;
+  for (const DeferredBlock& entry : deferred_blocks_)
+    blocks.push_back(entry.contents->read_block());
+  return blocks;
+}
+
+std::uint64_t BlockDirectory::read_available_bytes() {
+  std::uint64_t available_bytes = file_system_.read_available_bytes(path_);
+  for (const BlockPtr& block : list_deferred_blocks())
+    available_bytes -= std::min<std::uint64_t>(available_bytes, block->header.get_list_bytes());
+  return available_bytes;
+}
+
+void BlockDirectory::load_reference_files(const PoolLogFiles& log_files) {
+  std::vector<std::string> paths;
+  file_system_.visit_directory(path_, [&](std::string_view name) {
+    const auto [stem, suffix] = split_block_file_name(name);
+    if (suffix == kTemporarySuffix ||
+        (suffix == kReferenceSuffix && stem.size() == 2 * sizeof(BlockId))) {
+      paths.push_back(fmt::format("{}/{}", path_, name));
+    }
+  });
+  std::ranges::sort(paths);
+  for (const std::string& path : paths) load_reference_file(path, log_files);
+}
+
+void BlockDirectory::load_reference_file(const std::string& path, const PoolLogFiles& log_files) {
+  const std::unique_ptr<File> file = file_system_.open_file(path, OpenMode::kRead);
+  if (!file) return;
+  const BlockPtr block = resolve_reference_file(*file, log_files);
+  if (!block) {
+    // resolve_temporary_file examines the others.
+    if (path.ends_with(kReferenceSuffix)) file_system_.remove_file(path);
+    return;
+  }
+  file->sync_data();
+  if (path != get_reference_path(block->block_id)) {
+    file_system_.rename_file(path, get_reference_path(block->block_id));
+    // The temporary name is about to be reused.
+    file_system_.sync_directory(path_);
+  }
+  replace_deferred_block(
+      block->block_id,
+      DeferredBlock{block->block_id, wrap_block_in_memory(block), log_files.acquire_lease()});
 }
 
 void BlockDirectory::complete_file(const std::string& temporary_path, const BlockId& block_id,
                                    const std::function<void(File&)>& write_contents) {
   try {
-    const std::unique_ptr<File> file =
-        file_system_.open_file(temporary_path, OpenMode::kDirectWrite);
+    const std::unique_ptr<File> file = open_temporary_file(temporary_path);
     write_contents(*file);
     file->sync_data();
     file_system_.rename_file(temporary_path, get_block_path(block_id));
@@ -116,7 +229,8 @@ void BlockDirectory::complete_file(const std::string& temporary_path, const Bloc
   close_block(block_id);
 }
 
-std::shared_ptr<const BlockFileReader> BlockDirectory::open_block(const BlockId& block_id) {
+std::shared_ptr<const BlockContents> BlockDirectory::open_block(const BlockId& block_id) {
+  if (auto contents = find_deferred_block(block_id)) return contents;
   std::unique_lock lock(reader_mutex_);
   for (const auto& reader : readers_) {
     if (reader->get_signed_header().block_id == block_id) return reader;
@@ -138,6 +252,11 @@ std::shared_ptr<const BlockFileReader> BlockDirectory::open_block(const BlockId&
 }
 
 void BlockDirectory::remove_block(const BlockId& block_id) {
+  if (find_deferred_block(block_id)) {
+    const std::lock_guard lock(reference_mutex_);
+    file_system_.remove_file(get_reference_path(block_id));
+    replace_deferred_block(block_id, std::nullopt);
+  }
   file_system_.remove_file(get_block_path(block_id));
   close_block(block_id);
 }
@@ -146,18 +265,20 @@ std::vector<std::string> BlockDirectory::scan_files(
     const std::function<void(const BlockId&)>& visitor) {
   std::vector<std::string> temporary_paths;
   file_system_.visit_directory(path_, [&](std::string_view name) {
-    const std::string_view stem = name.substr(0, name.find_first_not_of("0123456789abcdef"));
-    const std::string_view suffix = name.substr(stem.size());
+    const auto [stem, suffix] = split_block_file_name(name);
     if (suffix == kTemporarySuffix) {
       temporary_paths.push_back(fmt::format("{}/{}", path_, name));
     } else if (suffix == kBlockSuffix && stem.size() == 2 * sizeof(BlockId)) {
-      visitor(parse_hex_array<sizeof(BlockId)>("block_id", stem));
+      const BlockId block_id = parse_hex_array<sizeof(BlockId)>("block_id", stem);
+      if (!find_deferred_block(block_id)) visitor(block_id);
     }
   });
+  for (const BlockPtr& block : list_deferred_blocks()) visitor(block->block_id);
   return temporary_paths;
 }
 
 bool BlockDirectory::has_block_file(const BlockId& block_id) {
+  if (find_deferred_block(block_id)) return true;
   try {
     return file_system_.open_file(get_block_path(block_id), OpenMode::kRead) != nullptr;
   } catch (const UnreadableDataError&) {
@@ -184,7 +305,7 @@ std::optional<BlockId> BlockDirectory::resolve_temporary_file(const std::string&
 }
 
 void BlockDirectory::sync_block(const BlockId& block_id) {
-  open_existing_file(get_block_path(block_id))->sync_data();
+  if (!find_deferred_block(block_id)) open_existing_file(get_block_path(block_id))->sync_data();
 }
 
 void BlockDirectory::create_temporary_files() {
@@ -207,6 +328,10 @@ void BlockDirectory::create_temporary_files() {
 
 std::string BlockDirectory::get_block_path(const BlockId& block_id) const {
   return fmt::format("{}/{}{}", path_, to_hex(block_id), kBlockSuffix);
+}
+
+std::string BlockDirectory::get_reference_path(const BlockId& block_id) const {
+  return fmt::format("{}/{}{}", path_, to_hex(block_id), kReferenceSuffix);
 }
 
 std::unique_ptr<File> BlockDirectory::open_existing_file(const std::string& path) {

@@ -3,6 +3,7 @@
 
 #include "block/block.h"
 #include "index/early_write.h"
+#include "storage/block_contents.h"
 #include "storage/file_system.h"
 
 namespace blockrelay {
@@ -10,10 +11,23 @@ namespace blockrelay {
 /// Writes directly from the block's buffer, with the alignment that OpenMode::kDirectWrite needs.
 void write_block_file(File& file, const Block& block);
 
-/// Writes a file in steps. It copies the bytes to an aligned buffer, because a direct write of the
-/// list would include the ranges that a decoder is changing, which breaks btrfs's checksums. The
-/// first page stays empty until the end, so recovery never parses unverified data as metadata.
-/// After an exception, only destruction is allowed. Thread safety: one caller at a time.
+/// Writes the same file in steps. After an exception, only destruction is allowed.
+class ContiguousFileWriter {
+ public:
+  /// Writes about max_bytes more, which is not 0. Returns true once the file is complete.
+  bool write_part(File& file, const Block& block, std::size_t max_bytes);
+  std::size_t get_written_bytes() const { return written_bytes_; }
+
+ private:
+  std::size_t written_bytes_ = 0;
+  std::vector<std::uint64_t> checksums_;
+};
+
+/// Writes an incomplete block's file in steps. It copies the bytes to an aligned buffer, because a
+/// direct write of the list would include the ranges that a decoder is changing, which breaks
+/// btrfs's checksums. The first page stays empty until the end, so recovery never parses unverified
+/// data as metadata. After an exception, only destruction is allowed. Thread safety: one caller at
+/// a time.
 class ExtentFileWriter {
  public:
   void append_bytes(File& file, std::span<const ByteSpan> parts);
@@ -39,22 +53,20 @@ class ExtentFileWriter {
 /// Every function, including the constructor, throws DamagedBlockError instead of returning bytes
 /// that fail a check. A failed read is no evidence of damage, so its error passes unchanged.
 /// Thread safety: that of the file's read_bytes.
-class BlockFileReader {
+class BlockFileReader final : public BlockContents {
  public:
   /// Reads and checks the metadata. path is used only in messages.
   BlockFileReader(std::unique_ptr<File> file, std::string path);
 
-  const SignedHeader& get_signed_header() const { return signed_header_; }
-  const std::vector<Hash>& get_chunk_roots() const { return chunk_roots_; }
-  const std::vector<std::uint32_t>& get_chunk_offsets() const { return chunk_offsets_; }
-  /// Returns up to max_bytes of the transaction list from offset.
-  SharedBytes read_list(std::size_t offset, std::size_t max_bytes) const;
+  const SignedHeader& get_signed_header() const override { return signed_header_; }
+  const std::vector<Hash>& get_chunk_roots() const override { return chunk_roots_; }
+  const std::vector<std::uint32_t>& get_chunk_offsets() const override { return chunk_offsets_; }
+  SharedBytes read_list(std::size_t offset, std::size_t max_bytes) const override;
   /// Reads the whole list, in constant memory.
   void verify_checksums() const;
-  /// Throws InputError if there is no chunk with chunk_index.
-  Bytes read_chunk(std::size_t chunk_index) const;
+  Bytes read_chunk(std::size_t chunk_index) const override;
   /// Hashes every transaction, and verifies the header's commitment.
-  BlockPtr read_block() const;
+  BlockPtr read_block() const override;
 
  private:
   void read_metadata();

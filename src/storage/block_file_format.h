@@ -37,6 +37,6 @@ Span get_part(Span bytes, std::size_t index, std::size_t part_bytes) {
   return bytes.subspan(offset, std::min(part_bytes, bytes.size() - offset));
 }
 
-std::uint64_t compute_checksum(ByteSpan bytes);
+std::uint64_t compute_checksum(ByteSpan bytes, std::uint64_t seed = 0);
 
 }  // namespace blockrelay

@@ -179,10 +179,7 @@ void BlockFileReader::verify_checksums() const {
 }
 
 Bytes BlockFileReader::read_chunk(std::size_t chunk_index) const {
-  if (chunk_index >= chunk_roots_.size()) {
-    throw InputError(fmt::format("chunk_index={} is not below chunk_count={}", chunk_index,
-                                 chunk_roots_.size()));
-  }
+  check_chunk_index(chunk_index);
   const std::size_t begin = chunk_offsets_[chunk_index];
   const std::size_t end = chunk_offsets_[chunk_index + 1];
   if (!extents_.empty()) {

@@ -53,24 +53,35 @@ void write_first_pages(File& file, ByteSpan bytes) {
 
 }  // namespace
 
-std::uint64_t compute_checksum(ByteSpan bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+std::uint64_t compute_checksum(ByteSpan bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
 
 void write_block_file(File& file, const Block& block) {
+  ContiguousFileWriter().write_part(file, block, kMaxListBytes);
+}
+
+bool ContiguousFileWriter::write_part(File& file, const Block& block, std::size_t max_bytes) {
   Bytes metadata = serialize_file_header(kContiguousFileMagic, block);
   const ByteSpan list = block.body.get_list();
   const std::size_t list_offset =
       round_up_to_page(metadata.size() + get_table_bytes(block.header, list.size()));
-  std::vector<std::uint64_t> checksums;
-  // For a large block, another thread computes the checksums during the write.
-  run_in_parallel(2, list.size(), [&](std::size_t task_index) {
+  const ByteSpan part =
+      list.subspan(written_bytes_, std::min(list.size() - written_bytes_,
+                                            get_checksum_count(max_bytes) * kChecksumSegmentBytes));
+  // For a large part, another thread computes the checksums during the write.
+  run_in_parallel(2, part.size(), [&](std::size_t task_index) {
     if (task_index == 0) {
-      file.write_bytes(list_offset, {list.data(), round_up_to_page(list.size())});
+      file.write_bytes(list_offset + written_bytes_, {part.data(), round_up_to_page(part.size())});
     } else {
-      append_checksums(checksums, list);
+      append_checksums(checksums_, part);
     }
   });
-  append_tables(metadata, block.body, checksums);
+  written_bytes_ += part.size();
+  if (written_bytes_ < list.size()) return false;
+  append_tables(metadata, block.body, checksums_);
   write_first_pages(file, metadata);
+  return true;
 }
 
 void ExtentFileWriter::append_bytes(File& file, std::span<const ByteSpan> parts) {

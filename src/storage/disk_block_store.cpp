@@ -7,6 +7,7 @@
 #include "crypto/random.h"
 #include "index/records.h"
 #include "storage/block_directory_binding.h"
+#include "storage/disk_pool_log.h"
 #include "storage/recovery.h"
 #include "storage/space_reserve.h"
 #include "storage/unreadable_data_error.h"
@@ -47,10 +48,11 @@ struct DiskBlockStore::State {
         block_directory_lock(lock_block_directory(file_system, path)),
         binding(file_system, path, path + "/blocks", has_index_file(file_system, path)),
         reserve(file_system, path + "/reserved-space"),
-        directory(file_system, path + "/blocks"),
+        log_files(file_system, path, write_meter),
+        directory(file_system, path + "/blocks", write_meter),
         generation(file_system, path, path + "/blocks") {}
 
-  /// Calls a member function of the block's BlockFileReader.
+  /// Calls a member function of the block's BlockContents.
   auto read_block_file(const BlockId& block_id, auto read_function, auto... arguments) {
     try {
       return std::invoke(read_function, directory.open_block(block_id), arguments...);
@@ -60,6 +62,17 @@ struct DiskBlockStore::State {
     } catch (const DamagedBlockError&) {
       directory.close_block(block_id);
       throw;
+    }
+  }
+
+  void load_reference_files() {
+    try {
+      directory.load_reference_files(log_files);
+    } catch (const UnreadableDataError& error) {
+      throw StorageError(fmt::format("{}; {}", error.what(), kUnreadableFileAdvice));
+    } catch (const std::bad_alloc&) {
+      throw StorageError(fmt::format("the memory limit is too low to load blocks/*.references; {}",
+                                     kUnreadableFileAdvice));
     }
   }
 
@@ -118,6 +131,8 @@ struct DiskBlockStore::State {
   const std::shared_ptr<void> block_directory_lock;
   BlockDirectoryBinding binding;
   SpaceReserve reserve;
+  WriteMeter write_meter{[] { return std::chrono::steady_clock::now(); }};
+  PoolLogFiles log_files;
   BlockDirectory directory;
   IndexGeneration generation;
   std::optional<IndexWriter> writer;
@@ -132,6 +147,7 @@ struct DiskBlockStore::State {
   std::mutex discard_mutex;
   /// The files of saves that ended without a held block.
   GarbageFiles discarded_files{directory};
+  std::optional<DiskPoolLog> pool_log;
 };
 
 DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file_system)
@@ -147,9 +163,21 @@ DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file
     file_system.sync_directory(options.data_directory);
     state.reader.emplace(index_path, file_system.get_sqlite_vfs_name());
     state.generation.load_generations(*state.reader, event_epoch);
+    state.load_reference_files();
     state.missing_blocks = recover_blocks(state.directory, state.generation, state.garbage_files,
                                           *state.writer, *state.reader);
   });
+  state.pool_log.emplace(DiskPoolLog::Dependencies{
+      .files = state.log_files,
+      .directory = state.directory,
+      .pool = options.pool,
+      .mode = options.pool_log_mode,
+      .get_write_rate =
+          [&state, rate = options.write_rate] {
+            return rate ? rate : state.write_meter.get_write_rate();
+          },
+      .prepare_save = std::bind_front(&State::prepare_save, &state),
+      .prepare_adoption = std::bind_front(&State::cancel_discard, &state)});
   try {
     state.prepare_save();
     state.directory.create_temporary_files();
@@ -202,6 +230,13 @@ void DiskBlockStore::finish_early_write(const BlockPtr& block, EarlyWrite& early
 }
 
 void DiskBlockStore::remove_abandoned_writes() { state_->directory.remove_abandoned_writes(); }
+
+PoolLog* DiskBlockStore::get_pool_log() { return &*state_->pool_log; }
+
+void DiskBlockStore::write_deferred_blocks() {
+  PoolLog& log = *get_pool_log();
+  while (log.get_status().next_deferred_bytes > 0) log.write_deferred_part(kMaxListBytes);
+}
 
 void DiskBlockStore::append_events(std::span<const BlockEvent> events,
                                    std::span<const SignedHeader> held_headers) {
@@ -314,24 +349,24 @@ SignedHeader DiskBlockStore::read_header(const BlockId& block_id) {
 }
 
 std::vector<Hash> DiskBlockStore::read_chunk_roots(const BlockId& block_id) {
-  return state_->read_block_file(block_id, &BlockFileReader::get_chunk_roots);
+  return state_->read_block_file(block_id, &BlockContents::get_chunk_roots);
 }
 
 Bytes DiskBlockStore::read_chunk(const BlockId& block_id, std::size_t chunk_index) {
-  return state_->read_block_file(block_id, &BlockFileReader::read_chunk, chunk_index);
+  return state_->read_block_file(block_id, &BlockContents::read_chunk, chunk_index);
 }
 
 BlockPtr DiskBlockStore::read_block(const BlockId& block_id) {
-  return state_->read_block_file(block_id, &BlockFileReader::read_block);
+  return state_->read_block_file(block_id, &BlockContents::read_block);
 }
 
 SharedBytes DiskBlockStore::read_transaction_list(const BlockId& block_id, std::size_t offset,
                                                   std::size_t max_bytes) {
-  return state_->read_block_file(block_id, &BlockFileReader::read_list, offset, max_bytes);
+  return state_->read_block_file(block_id, &BlockContents::read_list, offset, max_bytes);
 }
 
 std::vector<std::uint32_t> DiskBlockStore::read_chunk_offsets(const BlockId& block_id) {
-  return state_->read_block_file(block_id, &BlockFileReader::get_chunk_offsets);
+  return state_->read_block_file(block_id, &BlockContents::get_chunk_offsets);
 }
 
 std::optional<IndexedBlock> DiskBlockStore::find_block(const BlockId& block_id) {

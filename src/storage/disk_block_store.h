@@ -1,6 +1,7 @@
 // Durable storage in a data directory: one file per block, and an SQLite index.
 #pragma once
 
+#include "pool/transaction_pool.h"
 #include "storage/file_system.h"
 #include "storage/index_types.h"
 
@@ -14,6 +15,11 @@ struct DiskStoreOptions {
   /// Part of the IDs of this instance's events, so it must differ at every start. The default is a
   /// random value; a simulation derives it from its seed.
   std::optional<std::uint64_t> event_epoch;
+  /// The pool to log, which must outlive the store. Without one, pool_log_mode counts as kOff.
+  TransactionPool* pool = nullptr;
+  PoolLogMode pool_log_mode = PoolLogMode::kAuto;
+  /// In bytes per second. The default is to measure it, which a simulation cannot.
+  std::optional<double> write_rate;
 };
 
 /// Thread safety: all functions may run concurrently. Reads never wait for a write's fsync, and
@@ -35,6 +41,7 @@ class DiskBlockStore final : public BlockStore {
   void finish_early_write(const BlockPtr& block, EarlyWrite& early_write,
                           std::span<const ListExtent> extents) override;
   void remove_abandoned_writes() override;
+  PoolLog* get_pool_log() override;
   void append_events(std::span<const BlockEvent> events,
                      std::span<const SignedHeader> held_headers) override;
   void discard_block(const BlockId& block_id) override;
@@ -57,6 +64,9 @@ class DiskBlockStore final : public BlockStore {
   std::vector<Hash> read_chunk_roots(const BlockId& block_id) override;
   Bytes read_chunk(const BlockId& block_id, std::size_t chunk_index) override;
   BlockPtr read_block(const BlockId& block_id) override;
+
+  /// Writes the files of all deferred blocks. No job of the pool log may be running.
+  void write_deferred_blocks();
 
   /// Returns up to max_bytes of the transaction list from offset. Verifies checksums instead of
   /// hashes, so it is several times as fast as read_block. Throws DamagedBlockError.

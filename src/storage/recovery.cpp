@@ -228,10 +228,7 @@ std::vector<BlockReference> recover_blocks(BlockDirectory& directory, IndexGener
     if (is_index_stale) generation.adopt_stale_index(writer);
     return missing_blocks;
   } catch (const UnreadableDataError& error) {
-    throw StorageError(fmt::format(
-        "{}; the file may contain a held block, so make it readable, or move it out of the "
-        "directory to fetch that block from a peer",
-        error.what()));
+    throw StorageError(fmt::format("{}; {}", error.what(), kUnreadableFileAdvice));
   }
 }
 

@@ -14,10 +14,10 @@ from node_process import BIN_DIRECTORY, REPOSITORY, wait_until
 from power_loss.check import check_height_index
 
 
-def make_command(name, directory):
+def make_command(name, directory, options):
     command = [sys.executable, REPOSITORY / "tools/check_power_loss.py", name]
     command += ["--bin-directory", BIN_DIRECTORY, "--data-directory", directory / "data"]
-    return [*command, "--record-directory", directory]
+    return [*command, "--record-directory", directory, *options]
 
 
 def read_entries(directory, entry_type):
@@ -28,7 +28,7 @@ def read_entries(directory, entry_type):
     return [entry for entry in entries if entry["type"] == entry_type and entry["node"] in names]
 
 
-def run_and_kill_load(directory):
+def run_and_kill_load(directory, options=()):
     expected_counts = {
         key: len(read_entries(directory, key)) + 5 for key in ("publish", "event", "heights")
     }
@@ -37,7 +37,7 @@ def run_and_kill_load(directory):
         assert load.poll() is None
         return all(len(read_entries(directory, key)) >= n for key, n in expected_counts.items())
 
-    command = make_command("load", directory)
+    command = make_command("load", directory, options)
     with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as load:
         try:
             wait_until(has_enough_entries, f"entry counts {expected_counts}")
@@ -46,8 +46,9 @@ def run_and_kill_load(directory):
             load.communicate()  # The nodes share the pipe, so this waits for them too.
 
 
-def run_check(directory, expected_status):
-    result = subprocess.run(make_command("check", directory), capture_output=True, text=True)
+def run_check(directory, expected_status, options=()):
+    command = make_command("check", directory, options)
+    result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == expected_status, result.stdout + result.stderr
     return result.stdout + result.stderr
 
@@ -56,6 +57,12 @@ def test_blocks_and_events_survive_two_rounds(tmp_path):
     for _ in range(2):
         run_and_kill_load(tmp_path)
         assert "every node has delivered all" in run_check(tmp_path, expected_status=0)
+
+
+def test_blocks_survive_with_the_pool_log(tmp_path):
+    run_and_kill_load(tmp_path, ["--pool-log"])
+    assert any(tmp_path.glob("data/node0/pool/*.log"))
+    assert "every node has delivered all" in run_check(tmp_path, 0, ["--pool-log"])
 
 
 def test_check_detects_a_deleted_block_file(tmp_path):

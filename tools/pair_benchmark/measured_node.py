@@ -38,6 +38,16 @@ class MeasuredNode:
         wait_until(lambda: block_id in read_summaries(), description, TIMEOUT_S)
         return read_summaries()[block_id]
 
+    def wait_for_pool_log(self) -> None:
+        """A real pool has had its transactions for many seconds when their block arrives."""
+
+        def is_pool_logged() -> bool:
+            metrics = self.send_request("GET", "/metrics").decode()
+            return not re.search(r"^blockrelay_unlogged_pool_bytes [1-9]", metrics, re.MULTILINE)
+
+        description = f"the {self.local_node.directory.name} has logged its pool"
+        wait_until(is_pool_logged, description, TIMEOUT_S)
+
     def read_hop_delays(self) -> Counter[float]:
         """Returns the number of symbols for each bucket's upper bound in ms."""
         buckets = self.client.get_diagnostics()["hop_delay"]["buckets"]

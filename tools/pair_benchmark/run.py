@@ -126,6 +126,8 @@ def measure_run(
             for core in get_cores(role) * conditions.busy_count:
                 cleanup.enter_context(occupy_core(core))
         time.sleep(conditions.pause_s)
+        for node in nodes.values():
+            node.wait_for_pool_log()
         results = []
         for tip_height in range(conditions.warmup_count + conditions.block_count):
             for node in nodes.values() if tip_height > 2 else ():

@@ -125,6 +125,8 @@ def check_nodes(cluster: Cluster, record: Record) -> None:
     if not record.publish_counts or not record.publish_counts[-1] or not record.events:
         raise CheckError(f"{record.path} has no event, or no publish reply from the latest load")
     print(f"confirmed publish calls in each load: {record.publish_counts}", flush=True)
+    reference_file_count = len(list(cluster.directory.glob("*/blocks/*.references")))
+    print(f"blocks that depend on the pool log: {reference_file_count}", flush=True)
     with cluster.run_node(LEDGER_NODE_NAME, record.public_key) as ledger_client:
         check_decisions(cluster, ledger_client, record)
     logs = {}

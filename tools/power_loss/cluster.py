@@ -9,13 +9,18 @@ from local_node import NodeLauncher, wait_until
 
 NODE_NAMES = ("node0", "node1", "node2", "node3")
 LEDGER_NODE_NAME = "ledger-node"
+# The small pool makes the log's ring wrap within seconds.
+POOL_LOG_OPTIONS = ("--pool-log", "on", "--max-pool-bytes", "30000000")
 
 
 class Cluster(NodeLauncher):
     """No node has a peer until it is given one."""
 
-    def __init__(self, program: Path, directory: Path, timeout_s: float) -> None:
+    def __init__(
+        self, program: Path, directory: Path, timeout_s: float, uses_pool_log: bool
+    ) -> None:
         super().__init__(program, directory)
+        self.uses_pool_log = uses_pool_log
         self.timeout_s = timeout_s
 
     def create_nodes(self) -> str:
@@ -27,7 +32,8 @@ class Cluster(NodeLauncher):
 
     @contextlib.contextmanager
     def run_node(self, name: str, public_key: str) -> Iterator[RelayClient]:
-        with self.launch_node(name, public_key, "--no-discovery") as node:
+        options = POOL_LOG_OPTIONS if self.uses_pool_log else ()
+        with self.launch_node(name, public_key, "--no-discovery", *options) as node:
             self.wait_until(node.has_started, f"{name} has started")
             yield RelayClient(node.directory, timeout_s=self.timeout_s)
 

@@ -23,10 +23,11 @@ def main(description: str) -> None:
     parser.add_argument("--record-directory", type=Path, required=True, help="keeps its power")
     parser.add_argument("--timeout-s", type=float, default=60, help="for the load and each wait")
     parser.add_argument("--seed", type=int, default=1, help="selects the requests of the load")
+    parser.add_argument("--pool-log", action="store_true", help="save large blocks by references")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # The exception stops the nodes.
     program = options.bin_directory.resolve() / "blockrelay"
-    cluster = Cluster(program, options.data_directory, options.timeout_s)
+    cluster = Cluster(program, options.data_directory, options.timeout_s, options.pool_log)
     try:
         record = Record(options.record_directory / "record.jsonl")
         if options.command == "load":

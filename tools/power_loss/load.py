@@ -20,6 +20,9 @@ from .record import Record
 # and its receiver writes the known transactions early.
 TRANSACTION_COUNTS = (0, 1, 20, 300, 3_000, 20_000)
 TRANSACTION_COUNT_WEIGHTS = (5, 20, 40, 26, 6, 3)
+# With the pool log, most blocks are large enough for references, and wait until they are logged.
+POOL_LOG_COUNT_WEIGHTS = (1, 1, 3, 20, 35, 40)
+POOL_LOG_LEAD_S = 0.6
 MAX_TRANSACTION_BYTES = 425
 POOL_HIT_RATE = 0.95
 MAX_PUBLISH_INTERVAL_S = 0.1
@@ -52,18 +55,23 @@ def _spread_draft(producer: RelayClient, transactions: list[bytes]) -> None:
             raise
 
 
-def _publish_blocks(name: str, clients: Clients, record: Record, seed: int) -> None:
+def _publish_blocks(
+    name: str, clients: Clients, record: Record, seed: int, uses_pool_log: bool
+) -> None:
     """extra is the transaction list's SHA-256, so even an unconfirmed block can be checked."""
     producer = clients[name]
     generator = random.Random(f"{seed} {len(record.publish_counts)} {name}")
     block_ids = [producer.get_status()["chain_id"], *record.signatures[name]]
     first_call = None
+    weights = POOL_LOG_COUNT_WEIGHTS if uses_pool_log else TRANSACTION_COUNT_WEIGHTS
     while True:
-        (count,) = generator.choices(TRANSACTION_COUNTS, TRANSACTION_COUNT_WEIGHTS)
+        (count,) = generator.choices(TRANSACTION_COUNTS, weights)
         sizes = generator.choices(range(1, MAX_TRANSACTION_BYTES + 1), k=count)
         transactions = [generator.randbytes(size) for size in sizes]
         for client in clients.values():
             client.add_transactions(generator.sample(transactions, int(count * POOL_HIT_RATE)))
+        if uses_pool_log:
+            time.sleep(POOL_LOG_LEAD_S)
         extra = sha256(encode_transaction_list(transactions)).digest()
         has_draft = count >= MIN_DRAFT_TRANSACTION_COUNT and generator.random() < DRAFT_RATE
         with _DRAFT_LOCK:
@@ -92,9 +100,10 @@ def _record_events(name: str, clients: Clients, record: Record) -> None:
 
 
 def _run_workers(
-    clients: Clients, ledger_client: RelayClient, record: Record, timeout_s: float, seed: int
+    cluster: Cluster, clients: Clients, ledger_client: RelayClient, record: Record, seed: int
 ) -> str:
     """Returns the first error."""
+    timeout_s = cluster.timeout_s
     errors: queue.Queue[str] = queue.Queue()
 
     def run_worker(worker: Callable[[], None], name: str) -> None:
@@ -107,7 +116,8 @@ def _run_workers(
     workers = [(partial(make_decisions, ledger_client, record), LEDGER_NODE_NAME)]
     for name in clients:
         workers.append((partial(_record_events, name, clients, record), name))
-        workers.append((partial(_publish_blocks, name, clients, record, seed), name))
+        publish = partial(_publish_blocks, name, clients, record, seed, cluster.uses_pool_log)
+        workers.append((publish, name))
     for arguments in workers:
         threading.Thread(target=run_worker, args=arguments, daemon=True).start()
     print(f"publishing; cut the power within {timeout_s:g} s", flush=True)
@@ -127,7 +137,7 @@ def run_load(cluster: Cluster, record: Record, seed: int) -> None:
             cluster.run_connected_nodes(public_key, LINKS) as clients,
             cluster.run_node(LEDGER_NODE_NAME, public_key) as ledger_client,
         ):
-            raise CheckError(_run_workers(clients, ledger_client, record, cluster.timeout_s, seed))
+            raise CheckError(_run_workers(cluster, clients, ledger_client, record, seed))
     except BaseException as error:
         record.append_entry("load_end", error=repr(error))
         raise
