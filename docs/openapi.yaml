@@ -311,6 +311,9 @@ paths:
     get:
       operationId: get_producers
       summary: Read the producer set
+      description: A set of more than 65,536 entries comes in pages of that size, sorted by key.
+      parameters:
+        - {name: after, in: query, description: A previous next_cursor., schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/ProducerSet"}
         default: {$ref: "#/components/responses/Error"}
@@ -322,6 +325,28 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/ProducerSet"}}}
       responses:
         "200": {$ref: "#/components/responses/ProducerSet"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: change_producers
+      summary: Remove keys from the producer set, and then add entries
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                add: {$ref: "#/components/schemas/ProducerList"}
+                remove: {type: array, maxItems: 65536, items: {$ref: "#/components/schemas/Hash"}}
+      responses:
+        "200":
+          description: The change is durable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [producer_count]
+                properties: {producer_count: {$ref: "#/components/schemas/Unsigned"}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/status:
@@ -615,16 +640,19 @@ components:
       type: object
       required: [producers]
       properties:
-        producers:
-          type: array
-          items:
-            type: object
-            description: The heights are inclusive. An absent one is unbounded.
-            required: [key]
-            properties:
-              key: {$ref: "#/components/schemas/Hash"}
-              first_height: {$ref: "#/components/schemas/Unsigned"}
-              last_height: {$ref: "#/components/schemas/Unsigned"}
+        producers: {$ref: "#/components/schemas/ProducerList"}
+        next_cursor: {type: string, readOnly: true, description: Present if a further page follows.}
+    ProducerList:
+      type: array
+      maxItems: 65536
+      items:
+        type: object
+        description: The heights are inclusive. An absent one is unbounded.
+        required: [key]
+        properties:
+          key: {$ref: "#/components/schemas/Hash"}
+          first_height: {$ref: "#/components/schemas/Unsigned"}
+          last_height: {$ref: "#/components/schemas/Unsigned"}
     Status:
       type: object
       required: [node_id, stream_key, chain, chain_id, listen, version, ready, not_ready_reason,

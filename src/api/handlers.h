@@ -39,6 +39,7 @@ void handle_add_peer(ApiRequest& request);
 void handle_remove_peer(ApiRequest& request);
 void handle_get_producers(ApiRequest& request);
 void handle_set_producers(ApiRequest& request);
+void handle_change_producers(ApiRequest& request);
 
 void handle_get_status(ApiRequest& request);
 void handle_get_diagnostics(ApiRequest& request);

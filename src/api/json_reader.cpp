@@ -9,7 +9,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-/// Suffices for the largest producer set.
+/// Suffices for 65,536 producers.
 constexpr std::size_t kMaxJsonBytes = 12 << 20;
 
 [[noreturn]] void throw_json_type_error(std::string_view field_name, const Json& value,
@@ -23,8 +23,8 @@ constexpr std::size_t kMaxJsonBytes = 12 << 20;
 /// Keeps the members of the body and of the current element, and skips all deeper values.
 class JsonBodyHandler final : public Json::json_sax_t {
  public:
-  JsonBodyHandler(const JsonSchema& schema, const JsonArraySchema* array_schema)
-      : body_{"body", &schema}, array_schema_(array_schema) {}
+  JsonBodyHandler(const JsonSchema& schema, std::span<const JsonArraySchema> array_schemas)
+      : body_{"body", &schema}, array_schemas_(array_schemas) {}
 
   JsonMembers take_members() { return std::move(body_.members); }
 
@@ -41,12 +41,17 @@ class JsonBodyHandler final : public Json::json_sax_t {
   bool key(string_t& name) override {
     OpenObject* object = find_open_object();
     if (object == nullptr) return true;
-    if (name != object->schema->required_key &&
+    if ((name.empty() || name != object->schema->required_key) &&
         std::ranges::count(object->schema->optional_keys, name) == 0) {
       throw InputError(
           fmt::format("{} has the unknown key {}", object->field_name, quote_text(name)));
     }
     object->key = name;
+    if (object == &body_) {
+      const auto schema = std::ranges::find(array_schemas_, name, &JsonArraySchema::key);
+      array_schema_ = schema == array_schemas_.end() ? nullptr : &*schema;
+      element_count_ = 0;
+    }
     if (object->members.contains(name)) {
       throw InputError(fmt::format("{} repeats the key {}", object->field_name, name));
     }
@@ -56,7 +61,8 @@ class JsonBodyHandler final : public Json::json_sax_t {
   bool end_object() override {
     OpenObject* object = find_open_object();
     --depth_;
-    if (object != nullptr && !object->members.contains(object->schema->required_key)) {
+    if (object != nullptr && !object->schema->required_key.empty() &&
+        !object->members.contains(object->schema->required_key)) {
       throw InputError(
           fmt::format("{} lacks the key {}", object->field_name, object->schema->required_key));
     }
@@ -84,9 +90,7 @@ class JsonBodyHandler final : public Json::json_sax_t {
     JsonMembers members;
   };
 
-  bool is_in_array_member() const {
-    return array_schema_ != nullptr && body_.key == body_.schema->required_key;
-  }
+  bool is_in_array_member() const { return array_schema_ != nullptr; }
 
   OpenObject* find_open_object() {
     if (depth_ == kBodyDepth) return &body_;
@@ -98,12 +102,18 @@ class JsonBodyHandler final : public Json::json_sax_t {
     if (depth_ == kBodyDepth && is_in_array_member() && !value.is_array())
       throw_json_type_error(body_.key, value, "an array");
     if (depth_ == kArrayDepth && is_in_array_member()) {
-      element_ = {fmt::format("{}[{}]", body_.key, element_count_), &array_schema_->element_schema};
+      element_ = {fmt::format("{}[{}]", body_.key, element_count_)};
       if (++element_count_ > array_schema_->max_count) {
         throw InputError(
             fmt::format("{} has more than {} elements", body_.key, array_schema_->max_count));
       }
-      if (!value.is_object()) throw_json_type_error(element_.field_name, value, "an object");
+      if (array_schema_->element_schema) {
+        if (!value.is_object()) throw_json_type_error(element_.field_name, value, "an object");
+        element_.schema = &*array_schema_->element_schema;
+      } else {
+        element_.members[""] = get_json_string(element_.field_name, value);
+        array_schema_->handle_element(element_.field_name, element_.members);
+      }
     }
     OpenObject* object = find_open_object();
     depth_ += value.is_structured();
@@ -113,7 +123,9 @@ class JsonBodyHandler final : public Json::json_sax_t {
 
   OpenObject body_;
   OpenObject element_;
-  const JsonArraySchema* array_schema_;
+  std::span<const JsonArraySchema> array_schemas_;
+  /// That of the body's current member, or null.
+  const JsonArraySchema* array_schema_ = nullptr;
   std::size_t depth_ = 0;
   std::size_t element_count_ = 0;
 };
@@ -121,13 +133,13 @@ class JsonBodyHandler final : public Json::json_sax_t {
 }  // namespace
 
 JsonMembers read_json_object(HttpExchange& exchange, const JsonSchema& schema,
-                             const JsonArraySchema* array_schema) {
+                             std::span<const JsonArraySchema> array_schemas) {
   const SharedBytes text = exchange.read_whole_body(kMaxJsonBytes);
   // The parser would take a NUL byte for the end of the body.
   if (std::ranges::count(text.bytes, 0) > 0) {
     throw InputError("the body is not valid JSON: it contains a NUL byte");
   }
-  JsonBodyHandler handler(schema, array_schema);
+  JsonBodyHandler handler(schema, array_schemas);
   Json::sax_parse(text.bytes.data(), text.bytes.data() + text.bytes.size(), &handler);
   return handler.take_members();
 }

@@ -13,13 +13,16 @@ namespace blockrelay {
 using JsonMembers = std::map<std::string, nlohmann::json>;
 
 struct JsonSchema {
+  /// May be empty.
   std::string required_key;
   std::vector<std::string_view> optional_keys;
 };
 
-/// Describes the value of a body's required_key as an array of objects.
+/// Describes a member of the body as an array of objects, or of strings.
 struct JsonArraySchema {
-  JsonSchema element_schema;
+  std::string key;
+  /// Absent for strings. handle_element then gets each as the member with the empty name.
+  std::optional<JsonSchema> element_schema;
   std::size_t max_count = 0;
   /// Receives each element, and its name for error messages.
   std::function<void(const std::string& field_name, JsonMembers& members)> handle_element;
@@ -27,7 +30,7 @@ struct JsonArraySchema {
 
 /// Reads a body that is an object with schema.required_key, and otherwise only optional_keys.
 JsonMembers read_json_object(HttpExchange& exchange, const JsonSchema& schema,
-                             const JsonArraySchema* array_schema = nullptr);
+                             std::span<const JsonArraySchema> array_schemas = {});
 /// Reads a body that is an object with one member, and returns that member's value.
 nlohmann::json read_json_member(HttpExchange& exchange, const std::string& key);
 

@@ -1,4 +1,4 @@
-// /v1/peers and /v1/producers.
+// /v1/peers.
 #include <fmt/core.h>
 
 #include "api/handlers.h"
@@ -27,30 +27,6 @@ JsonObject make_connected_peer_object(const PeerStatus& peer, TimePoint now) {
                  {"sent_bytes", peer.link.sent_bytes},
                  {"received_bytes", peer.link.received_bytes}});
   return object;
-}
-
-Producer parse_producer(const std::string& field_name, JsonMembers& object) {
-  const std::string key_name = field_name + ".key";
-  Producer producer{parse_hex_array<32>(key_name, get_json_string(key_name, object["key"]))};
-  const auto read_height = [&](const std::string& key, std::uint64_t& height) {
-    if (object[key].is_null()) return;
-    height = get_json_unsigned(field_name + "." + key, object[key]);
-  };
-  read_height("first_height", producer.first_height);
-  read_height("last_height", producer.last_height);
-  return producer;
-}
-
-void send_producers(HttpExchange& exchange, const std::vector<Producer>& producers) {
-  constexpr Producer kUnbounded;
-  JsonArray objects;
-  for (const auto& [key, first_height, last_height] : producers) {
-    JsonObject object{{"key", to_hex(key)}};
-    if (first_height != kUnbounded.first_height) object["first_height"] = first_height;
-    if (last_height != kUnbounded.last_height) object["last_height"] = last_height;
-    objects.emplace_back(object);
-  }
-  send_json(exchange, {{"producers", objects}});
 }
 
 }  // namespace
@@ -87,22 +63,6 @@ void handle_remove_peer(ApiRequest& request) {
                     fmt::format("node_id={} is neither configured nor connected", to_hex(node_id)));
   }
   send_json(request.exchange, {{"node_id", to_hex(node_id)}});
-}
-
-void handle_get_producers(ApiRequest& request) {
-  send_producers(request.exchange, request.relay.get_producers());
-}
-
-void handle_set_producers(ApiRequest& request) {
-  std::vector<Producer> producers;
-  const JsonArraySchema schema{{"key", {"first_height", "last_height"}},
-                               ProducerSet::kMaxProducerCount,
-                               [&](const std::string& field_name, JsonMembers& object) {
-                                 producers.push_back(parse_producer(field_name, object));
-                               }};
-  read_json_object(request.exchange, {"producers"}, &schema);
-  request.relay.set_producers(producers);
-  send_producers(request.exchange, producers);
 }
 
 }  // namespace blockrelay

@@ -199,9 +199,16 @@ class Engine {
   virtual void undo_rejection(TimePoint now, const BlockId& block_id,
                               DecisionCallback callback) = 0;
   /// Throws InputError.
-  virtual void set_producers(TimePoint now, std::vector<Producer> producers,
-                             WriteCallback callback) = 0;
-  virtual const std::vector<Producer>& get_producers() const = 0;
+  void set_producers(TimePoint now, std::vector<Producer> producers, WriteCallback callback) {
+    replace_producer_set(now, ProducerSet(std::move(producers)), {}, std::move(callback));
+  }
+  /// change, if given, leads from the preceding set to producers. It may spare a reading of the
+  /// peers' held logs.
+  virtual void replace_producer_set(TimePoint now, const ProducerSet& producers,
+                                    std::optional<ProducerChange> change,
+                                    WriteCallback callback) = 0;
+  virtual const ProducerSet& get_producer_set() const = 0;
+  const std::vector<Producer>& get_producers() const { return get_producer_set().get_producers(); }
   /// A read of a held block has thrown DamagedBlockError. The engine fetches the block again.
   virtual void report_damaged_block(TimePoint now, const BlockReference& block) = 0;
 

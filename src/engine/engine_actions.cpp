@@ -45,6 +45,9 @@ bool NodeEngine::is_stream_premature(const Header& header) const {
 }
 
 void NodeEngine::execute_action(TimePoint now, const Propagation::AdmitHeader& action) {
+  if (const Header& header = action.header.header;
+      !get_producer_set().contains_producer(header.producer_key, header.height))
+    unknown_producers_.keep_announcement(now, action);
   if (is_draft_object(action.header.header)) {
     admit_draft_object(now, action);
     if (links_.is_active(action.link_id) && propagation_->has_stream(action.header.block_id))
@@ -104,6 +107,8 @@ void NodeEngine::execute_action(TimePoint now, const HeaderOffer& offer) {
   if (offer.source == HeaderSource::kPropagation) {
     answer_announcement(now, offer, outcome);
   } else if (offer.source == HeaderSource::kHeldLog) {
+    if (refusal_reason == RefusalReason::kUnknownProducer)
+      unknown_producers_.add_skipped_key(offer.header.header.producer_key);
     sync_client_.handle_header_verdict(offer.link_id, offer.header.block_id);
     update_time_ = now;
   }

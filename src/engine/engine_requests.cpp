@@ -194,6 +194,12 @@ void NodeEngine::execute_action(TimePoint now, const AppliedDecision& action) {
   writer_.commit_due_deliveries();
   if (sync_client_.set_policy_digest(compute_policy_digest())) readiness_.handle_log_restart(now);
   sync_server_.send_pending_replies(now);
+  for (const auto& [arrival_time, request] :
+       unknown_producers_.take_announcements(now, get_producer_set())) {
+    if (links_.is_active(request.link_id) &&
+        links_.get_links().at(request.link_id).connect_time <= arrival_time)
+      execute_action(now, request);
+  }
   reporter_.get_observer().handle_decision(now);
   update_time_ = now;
 }
@@ -231,14 +237,19 @@ void NodeEngine::execute_action(TimePoint now, const FinishedDecision& action) {
   update_time_ = now;  // Deleted blocks count for the GrowthLimit.
 }
 
-void NodeEngine::set_producers(TimePoint, std::vector<Producer> producers, WriteCallback callback) {
-  const ProducerSet producer_set(std::move(producers));
-  const auto apply_producers = [this, producer_set] {
+void NodeEngine::replace_producer_set(TimePoint, const ProducerSet& producers,
+                                      std::optional<ProducerChange> change,
+                                      WriteCallback callback) {
+  const auto apply_producers = [this, producers, change = std::move(change)] {
     has_ledger_producers_ = true;
-    validator_.set_producers(producer_set);
+    if (producers.get_digest() == get_producer_set().get_digest())
+      return validator_.set_producers(producers);
+    validator_.set_producers(producers);
+    if (!unknown_producers_.apply_change(change))
+      sync_client_.relabel_cursors(compute_policy_digest());
   };
   decisions_.save_producers(
-      producer_set.serialize_record(), apply_producers,
+      producers, apply_producers,
       [callback = std::move(callback)](TimePoint now, const DecisionResult& result) {
         callback(now, result.message);
       });

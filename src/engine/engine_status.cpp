@@ -150,10 +150,6 @@ EngineResources NodeEngine::count_resources() const {
           writer_.get_early_write_count(), draft_table_.get_total_bytes()};
 }
 
-const std::vector<Producer>& NodeEngine::get_producers() const {
-  return validator_.get_producers().get_producers();
-}
-
 std::vector<PeerAddress> NodeEngine::get_configured_peers() const {
   return peer_manager_->get_configured_peers();
 }

@@ -23,6 +23,7 @@
 #include "sync/header_checker.h"
 #include "sync/readiness.h"
 #include "sync/sync_server.h"
+#include "sync/unknown_producers.h"
 
 namespace blockrelay {
 
@@ -60,9 +61,9 @@ class NodeEngine final : public Engine, TransportListener {
                 DecisionCallback callback) override;
   void reject_block(TimePoint now, const BlockId& block_id, DecisionCallback callback) override;
   void undo_rejection(TimePoint now, const BlockId& block_id, DecisionCallback callback) override;
-  void set_producers(TimePoint now, std::vector<Producer> producers,
-                     WriteCallback callback) override;
-  const std::vector<Producer>& get_producers() const override;
+  void replace_producer_set(TimePoint now, const ProducerSet& producers,
+                            std::optional<ProducerChange> change, WriteCallback callback) override;
+  const ProducerSet& get_producer_set() const override { return validator_.get_producers(); }
   void report_damaged_block(TimePoint now, const BlockReference& block) override;
   DraftId create_draft(TimePoint now, std::uint64_t height,
                        const std::optional<DraftAuthorization>& authorization) override;
@@ -292,6 +293,7 @@ class NodeEngine final : public Engine, TransportListener {
   GapFinder gap_finder_;
   ExcludedBranchFinder excluded_branch_finder_;
 
+  UnknownProducers unknown_producers_;
   std::vector<Producer> configured_producers_;
   bool has_ledger_producers_;
   bool is_reading_available_bytes_ = false;

@@ -141,10 +141,11 @@ void DecisionQueue::undo_rejection(const BlockId& block_id, DecisionCallback cal
   enqueue_decision({apply, std::move(callback)});
 }
 
-void DecisionQueue::save_producers(Bytes record, std::function<void()> apply_producers,
+void DecisionQueue::save_producers(const ProducerSet& producers,
+                                   std::function<void()> apply_producers,
                                    DecisionCallback callback) {
-  const auto apply = [record = std::move(record)](BlockStore& store, Effects&) {
-    store.write_record(kProducersRecord, record);
+  const auto apply = [producers](BlockStore& store, Effects&) {
+    store.write_record(kProducersRecord, producers.serialize_record());
   };
   enqueue_decision({.apply = apply,
                     .callback = std::move(callback),

@@ -3,6 +3,7 @@
 
 #include "index/block_writer.h"
 #include "index/decision_result.h"
+#include "index/producer_set.h"
 
 namespace blockrelay {
 
@@ -40,7 +41,7 @@ class DecisionQueue : public ActionQueue<AppliedDecision, FinishedDecision> {
   void reject_block(const BlockId& block_id, DecisionCallback callback);
   void undo_rejection(const BlockId& block_id, DecisionCallback callback);
   /// apply_producers runs after a successful write, before the next index update.
-  void save_producers(Bytes record, std::function<void()> apply_producers,
+  void save_producers(const ProducerSet& producers, std::function<void()> apply_producers,
                       DecisionCallback callback);
   /// Calls callback after the queued decisions have taken effect.
   void await_decisions(DecisionCallback callback);

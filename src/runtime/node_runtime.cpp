@@ -99,11 +99,31 @@ void NodeRuntime::apply_producer_limits() {
 void NodeRuntime::set_producers(const std::vector<Producer>& producers) {
   const ProducerSet valid_set(producers);  // An InputError must precede every write.
   const std::lock_guard lock(producer_mutex_);
+  save_producer_set(valid_set, std::nullopt);
+}
+
+ProducerSet NodeRuntime::change_producers(const ProducerChange& change) {
+  const std::lock_guard lock(producer_mutex_);
+  // Keeping the previous set until the end frees it on this thread.
+  const ProducerSet previous_set = get_producer_set();
+  ProducerSet producers = previous_set.apply_change(change);
+  save_producer_set(producers, change);
+  return producers;
+}
+
+ProducerSet NodeRuntime::get_producer_set() {
+  std::optional<ProducerSet> producers;
+  call_engine([&](Engine& engine, TimePoint) { producers = engine.get_producer_set(); });
+  return *producers;
+}
+
+void NodeRuntime::save_producer_set(const ProducerSet& producers,
+                                    const std::optional<ProducerChange>& change) {
   producer_limits_.save_digest(store_);
   wait_for_write([&](Engine& engine, TimePoint now, WriteCallback callback) {
-    engine.set_producers(now, producers, std::move(callback));
+    engine.replace_producer_set(now, producers, change, std::move(callback));
   });
-  producer_limits_.save_limits(store_, valid_set.get_producers());
+  producer_limits_.save_limits(store_, producers.get_sorted_producers());
 }
 
 void NodeRuntime::change_peers(const std::function<void(Engine&, TimePoint)>& function) {

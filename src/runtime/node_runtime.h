@@ -30,9 +30,10 @@ class NodeRuntime {
   void call_engine(const std::function<void(Engine& engine, TimePoint now)>& function);
   /// Like call_engine, and then waits for the callback. Throws its error as a StorageError.
   void wait_for_write(const std::function<void(Engine&, TimePoint, WriteCallback)>& start_write);
-  /// Saves the set, and then its limits on the configured producers. In that order, a full disk
-  /// cannot prevent a revocation.
   void set_producers(const std::vector<Producer>& producers);
+  /// Returns the resulting set.
+  ProducerSet change_producers(const ProducerChange& change);
+  ProducerSet get_producer_set();
   /// Like call_engine, for a function that changes the configured peers.
   void change_peers(const std::function<void(Engine& engine, TimePoint now)>& function);
   /// Like the report, adds the warnings of the parts outside the engine.
@@ -55,6 +56,9 @@ class NodeRuntime {
  private:
   EngineStatus read_status(const Engine& engine, TimePoint now) const;
   void apply_producer_limits();
+  /// Saves the set, and then its limits on the configured producers. In that order, a full disk
+  /// cannot prevent a revocation. Requires producer_mutex_.
+  void save_producer_set(const ProducerSet& producers, const std::optional<ProducerChange>& change);
   void start_engine();
   void run_network_thread();
   /// Returns false if the node stops first.

@@ -190,9 +190,11 @@ void Relay::set_producers(const std::vector<Producer>& producers) {
 
 EngineStatus Relay::get_status() { return runtime_->get_status(); }
 
-std::vector<Producer> Relay::get_producers() {
-  return query_engine(*runtime_, &Engine::get_producers);
+ProducerSet Relay::change_producers(const ProducerChange& change) {
+  return runtime_->change_producers(change);
 }
+
+ProducerSet Relay::get_producer_set() { return runtime_->get_producer_set(); }
 
 DraftId Relay::create_draft(std::uint64_t height,
                             const std::optional<DraftAuthorization>& authorization) {

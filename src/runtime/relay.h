@@ -95,7 +95,10 @@ class Relay {
   /// Fetches and accepts the pruned blocks from from_height on again.
   void undo_prune(std::uint64_t from_height, ChainState* state = nullptr);
   void set_producers(const std::vector<Producer>& producers);
-  std::vector<Producer> get_producers();
+  /// Changes the ledger's set, or else the configured one. Returns the result.
+  ProducerSet change_producers(const ProducerChange& change);
+  std::vector<Producer> get_producers() { return get_producer_set().get_producers(); }
+  ProducerSet get_producer_set();
 
   // Drafts are kept only in memory. An unknown or expired draft_id throws UnknownDraftError.
   /// Without authorization, the node's producer key signs.

@@ -15,6 +15,11 @@ class CursorTable {
   CursorTable(const Hash& policy_digest, ByteSpan record);
 
   const Hash& get_policy_digest() const { return policy_digest_; }
+  /// Keeps the cursors for a policy that needs no block that they have passed.
+  void relabel_cursors(const Hash& policy_digest) {
+    policy_digest_ = policy_digest;
+    has_changed_ = true;
+  }
   LogCursor get_cursor(const NodeId& node_id) const;
   /// Forgets the least recently changed cursor if the table is full.
   void set_cursor(const NodeId& node_id, const LogCursor& cursor);

@@ -70,6 +70,7 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   void remove_peer(LinkId link_id);
   /// Reads every log from its start and returns true if policy_digest has changed; see CursorTable.
   bool set_policy_digest(const Hash& policy_digest);
+  void relabel_cursors(const Hash& policy_digest) { cursors_.relabel_cursors(policy_digest); }
 
   void handle_message(TimePoint now, LinkId link_id, const LogEntriesMessage& message);
   void handle_message(TimePoint now, LinkId link_id, const HeadersMessage& message);

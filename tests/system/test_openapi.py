@@ -88,6 +88,7 @@ def test_every_documented_response_matches_a_real_one(start_node):
     call_operation("GET /v1/blocks", height=1)
     call_operation("POST /v1/peers", body={"address": f"{'12' * 32}@{peer.options['listen']}"})
     call_operation("PUT /v1/producers", body=node.get_json("/v1/producers"))
+    call_operation("PATCH /v1/producers", body={"add": [{"key": "12" * 32}], "remove": ["34" * 32]})
     for name in OPERATIONS:
         if name.startswith("GET"):
             call_operation(name, draft_id if "draft_id" in name else fork["block_id"])

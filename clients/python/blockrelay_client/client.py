@@ -232,17 +232,7 @@ class RelayClient:
 
     def list_side_blocks(self) -> Generator[Block, None, None]:
         """Yields the stored orphans and side branches, which reject_block can delete."""
-        query = ""
-        while True:
-            page = self._request_json(
-                "GET", f"/v1/side-blocks{query}", required_keys=("blocks", "next_cursor")
-            )
-            with convert_parse_errors("a page of side blocks"):
-                blocks = list(page["blocks"])
-                query = "?" + urlencode({"after": page["next_cursor"]})
-            yield from blocks
-            if not page["next_cursor"]:
-                return
+        return self._read_pages("/v1/side-blocks", "blocks", "next_cursor")
 
     def set_head(self, head_id: str, finalized_id: str | None = None) -> ChainState:
         """Reports the ledger's fork choice. finalized_id never moves back."""
@@ -279,11 +269,16 @@ class RelayClient:
         self._request_bytes("DELETE", f"/v1/peers/{quote(node_id, safe='')}")
 
     def get_producers(self) -> list[Producer]:
-        return cast(list[Producer], self._request_member("producers", "GET", "/v1/producers"))
+        return list(self._read_pages("/v1/producers", "producers"))
 
     def set_producers(self, producers: Iterable[Producer]) -> None:
         body = json.dumps({"producers": list(producers)}).encode()
         self._request_bytes("PUT", "/v1/producers", body)
+
+    def change_producers(self, add: Iterable[Producer] = (), remove: Iterable[str] = ()) -> int:
+        """Removes the keys, and then adds the entries. Returns the resulting number of entries."""
+        body = json.dumps({"add": list(add), "remove": list(remove)}).encode()
+        return cast(int, self._request_member("producer_count", "PATCH", "/v1/producers", body))
 
     def get_status(self) -> Status:
         return cast(Status, self._request_json("GET", "/v1/status"))
@@ -405,6 +400,19 @@ class RelayClient:
 
     def _request_member(self, key: str, method: str, target: str, body: bytes | None = None) -> Any:
         return self._request_json(method, target, body, required_keys=(key,))[key]
+
+    def _read_pages(
+        self, path: str, key: str, *other_required_keys: str
+    ) -> Generator[Any, None, None]:
+        target = path
+        while True:
+            page = self._request_json("GET", target, required_keys=(key, *other_required_keys))
+            with convert_parse_errors(f"a page of {path}"):
+                items = list(page[key])
+                target = make_target(path, after=page.get("next_cursor"))
+            yield from items
+            if not page.get("next_cursor"):
+                return
 
     def _post_list(
         self,
