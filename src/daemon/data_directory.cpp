@@ -10,7 +10,6 @@
 namespace blockrelay {
 namespace {
 
-constexpr const char* kApiTokenSuffix = "/api.token";
 constexpr const char* kReadOnlyTokenSuffix = "/api-read.token";
 /// 64 bits in hexadecimal.
 constexpr std::size_t kMinTokenLength = 16;

@@ -23,9 +23,10 @@ std::string read_trimmed_file(const std::string& path) {
 
 NodeId create_node_keys(const std::string& data_directory, LostKeyPolicy policy) {
   create_durable_directory(data_directory);
-  // Both files are created only after node.key is durable.
+  // These are created only after node.key is durable. An operator may supply one secret beforehand.
   const bool had_node_key =
-      has_file(data_directory + kStreamKeySuffix) || has_file(data_directory + "/index.sqlite");
+      (has_file(data_directory + kStreamKeySuffix) && has_file(data_directory + kApiTokenSuffix)) ||
+      has_file(data_directory + "/index.sqlite");
   if (const std::string path = data_directory + kNodeKeySuffix; !has_file(path)) {
     if (had_node_key && policy == LostKeyPolicy::kRefuse) {
       throw InputError(fmt::format(

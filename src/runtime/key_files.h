@@ -8,6 +8,7 @@ namespace blockrelay {
 
 constexpr const char* kNodeKeySuffix = "/node.key";
 constexpr const char* kStreamKeySuffix = "/stream.key";
+constexpr const char* kApiTokenSuffix = "/api.token";
 
 /// What to do in a directory that has had a node.key and lacks it now.
 enum class LostKeyPolicy { kRefuse, kCreateNewKey };

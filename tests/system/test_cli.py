@@ -164,3 +164,8 @@ def test_lost_node_key_is_replaced_only_on_request(node, command, lost_names):
     new_id = get_program_output("init", "--new-node-key", *options)
     assert new_id != node.node_id
     assert get_program_output("init", "--new-node-key", *options) == new_id
+
+
+def test_init_completes_a_directory_with_a_supplied_stream_key(tmp_path):
+    get_program_output("keygen", "--output", tmp_path / "stream.key")
+    assert re.fullmatch("[0-9a-f]{64}", get_program_output("init", "--data-dir", tmp_path))
