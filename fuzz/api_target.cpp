@@ -126,7 +126,10 @@ std::vector<Bytes> make_api_seeds() {
        format_api_request("GET /v1/side-blocks?after=0"),
        format_api_request("POST /v1/prune/undo", R"({"from_height": 1})"),
        format_api_request("POST /v1/prune", R"({"below_height": 2})"),
-       format_api_request("PUT /v1/producers", kProducersSeed), format_api_request("HEAD /livez")});
+       format_api_request("PATCH /v1/producers",
+                          fmt::format(R"({{"add":[{{"key":"{0}"}}],"remove":["{0}"]}})", kSeedHex)),
+       format_api_request("GET /v1/hints"), format_api_request("PUT /v1/producers", kProducersSeed),
+       format_api_request("HEAD /livez")});
 }
 
 /// A mutation of a whole request rarely changes both the body's size and Content-Length.

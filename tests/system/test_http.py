@@ -101,7 +101,7 @@ def test_routing_errors(node):
     assert "/v1/absent" in node.send_request("GET", "/v1/absent").get_error_message(404)
     response = node.send_request("DELETE", "/v1/producers")
     assert "DELETE" in response.get_error_message(405)
-    assert response.headers["Allow"] == "GET, HEAD, PUT"
+    assert response.headers["Allow"] == "GET, HEAD, PUT, PATCH"
     for target, expected_text in [
         ("/v1/events?form_height=1", "form_height"),
         ("/v1/events?from_height=-1", "-1"),
