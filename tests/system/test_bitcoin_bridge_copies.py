@@ -174,3 +174,25 @@ def test_reorganisation_below_a_block_that_an_earlier_version_finalized_is_repor
     site.call_method("reconsiderblock", native_ids[0])
     site.call_method("preciousblock", native_ids[1])
     site.wait_for_head(site.mine_blocks(1)[0])
+
+
+@pytest.mark.parametrize("has_lower_id", [False, True])
+def test_bridge_that_has_pruned_follows_copies_that_arrive_later(start_site, has_lower_id):
+    """The miner's chain of copies reaches the other relay only after that has pruned its own."""
+    miner, site = start_site([], has_bridge=False), start_site([], has_bridge=False)
+    native_ids = miner.mine_blocks(4)
+    site.copy_blocks(miner, native_ids)
+    chains = [miner.publish_copies(native_ids), site.publish_copies(native_ids, split_block)]
+    while (chains[0][-1] < chains[1][-1]) != has_lower_id:
+        native_ids = miner.mine_blocks(1)
+        site.copy_blocks(miner, native_ids)
+        for publisher, chain in zip((miner, site), chains, strict=True):
+            chain += publisher.publish_copies(native_ids, parent_id=chain[-1])
+    site.start_bridge("--prune-depth=1")
+    site.relay.wait_for_status(prune_height=len(chains[1]) - 1)
+    miner.start_bridge("--publish")
+    miner.wait_for_head(native_ids[-1])
+    site.client.add_peer(miner.relay.address)
+    for _ in range(2):
+        site.wait_for_head(miner.mine_blocks(1)[0])
+    miner.relay.wait_for_status(head_id=site.client.get_status()["head_id"])
