@@ -1,0 +1,1 @@
+add_blockrelay_benchmark(ledger blockrelay_daemon blockrelay_client blockrelay_test_support)
