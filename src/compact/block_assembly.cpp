@@ -25,6 +25,9 @@ class JobAssembly final : public BlockAssembly {
   void add_symbol(TimePoint now, StreamObject object, std::size_t symbol_index,
                   const SharedBytes& symbol) override;
   void add_sample(TimePoint now, ByteSpan sample) override;
+  void postpone_match(bool is_postponed) override {
+    if (std::exchange(is_match_postponed_, is_postponed) && !is_postponed) start_step_if_needed();
+  }
   SymbolDemand get_symbol_demand() const override;
 
   const SignedHeader& get_header() const override { return worker_->signed_header; }
@@ -83,7 +86,8 @@ class JobAssembly final : public BlockAssembly {
   AssemblyStatistics statistics_;
   TransactionTotal matched_;
   bool has_sample_ = false;
-  bool is_match_deferred_ = false;
+  /// For lack of memory, and by postpone_match.
+  bool is_match_deferred_ = false, is_match_postponed_ = false;
   bool is_step_running_ = false;
   bool is_finished_ = false;
 };
@@ -186,6 +190,7 @@ void JobAssembly::mark_input_pending(const FetchedTransactions& reply) {
 }
 
 void JobAssembly::start_step_if_needed() {
+  if (is_match_postponed_ && symbols_.get_demand().phase == SymbolDemand::Phase::kMatching) return;
   if (context_.reserve_memory && symbols_.get_demand().phase == SymbolDemand::Phase::kMatching) {
     is_match_deferred_ = !std::exchange(context_.reserve_memory, {})();
   }

@@ -35,6 +35,8 @@ class SymbolSink {
   /// symbol is authenticated and is not a duplicate. Body symbols may precede the manifest.
   virtual void add_symbol(TimePoint now, StreamObject object, std::size_t symbol_index,
                           const SharedBytes& symbol) = 0;
+  /// While is_postponed, a complete manifest is not matched, and the phase stays kMatching.
+  virtual void postpone_match(bool /*is_postponed*/) {}
   virtual SymbolDemand get_symbol_demand() const = 0;
 };
 

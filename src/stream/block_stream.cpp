@@ -161,6 +161,13 @@ void BlockStream::handle_demand_change(TimePoint now) {
 void BlockStream::handle_verified_block(TimePoint now) {
   sink_ = nullptr;
   planner_.set_demand(now, std::nullopt);
+  // A competitor's match may be waiting for the next update of the StreamOrder.
+  planner_.schedule_plan(now);
+}
+
+void BlockStream::set_precedence(const Precedence& precedence) {
+  state_.precedence = precedence;
+  if (sink_ != nullptr) sink_->postpone_match(precedence.awaits_competitor);
 }
 
 void BlockStream::handle_timeout(TimePoint now) {

@@ -47,7 +47,7 @@ class BlockStream {
   /// Makes a relay a source of the body symbols that it has not received.
   void enable_regeneration(TimePoint now, JobRunner& job_runner, const BlockPtr& block);
   /// Takes effect at the next tick.
-  void set_precedence(const Precedence& precedence) { state_.precedence = precedence; }
+  void set_precedence(const Precedence& precedence);
   void handle_timeout(TimePoint now);
 
   bool poll_control(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram) {
@@ -61,6 +61,7 @@ class BlockStream {
   TimePoint get_next_deadline() const { return planner_.get_next_deadline(); }
   const StreamState& get_state() const { return state_; }
   const DemandTracker& get_demand() const { return planner_.get_demand(); }
+  bool has_block() const { return sink_ == nullptr; }
   bool is_stale(TimePoint now) const { return planner_.is_stale(now); }
   /// Returns the new symbols that a relay has received, or the symbols that the producer has sent.
   std::uint64_t get_transferred_symbol_count() const { return transferred_symbol_count_; }

@@ -71,6 +71,21 @@ void StreamOrder::assign_shares(TimePoint now) {
   }
 }
 
+bool StreamOrder::should_await_competitor(TimePoint now, const Member& member) const {
+  // One segment supplies little of another block's segment.
+  if (member.stream->has_block() || is_segment(member.get_header())) return false;
+  bool is_competitor_arriving = false;
+  for (const Member& other : members_) {
+    if (other.get_header().height != member.get_header().height ||
+        other.producer_index == member.producer_index)
+      continue;
+    if (other.stream->has_block()) return false;
+    is_competitor_arriving |= &other < &member && other.share_index == member.share_index &&
+                              other.stream->get_demand().is_completion_expected(now);
+  }
+  return is_competitor_arriving;
+}
+
 void StreamOrder::update_precedence(TimePoint now, const Member& member) {
   const StreamState& state = member.get_state();
   Share& share = shares_[member.share_index];
@@ -81,6 +96,8 @@ void StreamOrder::update_precedence(TimePoint now, const Member& member) {
     share.first_of_height = &member;
   precedence.has_preceding_competitor |=
       share.first_of_height->producer_index != member.producer_index;
+  precedence.awaits_competitor =
+      precedence.has_preceding_competitor && should_await_competitor(now, member);
   if (member.successor != nullptr) {
     const StreamState& successor = member.successor->get_state();
     precedence.has_successor |=

@@ -24,7 +24,11 @@ bool poll_in_turn(auto& items, std::size_t& index, auto poll) {
 ///   so no number, size or height of blocks confines another producer.
 /// - A stream waits while the streams to which it yields transfer most of the node's symbols.
 ///   Its timeouts start afterwards.
-/// Complexity: O(n p) per update for n streams of p producers that are not stale.
+/// - While it yields, a later competitor is not matched before the node has some block of its
+///   height. Rationale: its manifest can arrive first, and it would then need the common
+///   transactions again.
+/// Complexity: O(n p) per update for n streams of p producers that are not stale, and O(n) more for
+/// each competitor.
 class StreamOrder {
  public:
   /// stream stays a member until it is stale or removed.
@@ -83,6 +87,7 @@ class StreamOrder {
 
   void update_symbol_rates(TimePoint now);
   void assign_shares(TimePoint now);
+  bool should_await_competitor(TimePoint now, const Member& member) const;
   /// Requires a call for each member, in their order.
   void update_precedence(TimePoint now, const Member& member);
 

@@ -71,6 +71,8 @@ struct Precedence {
   bool follows_stalled_segment = false;
   /// Another producer's block of the same height precedes this one.
   bool has_preceding_competitor = false;
+  /// Such a block is arriving, and the node has no competitor yet to match this block against.
+  bool awaits_competitor = false;
 };
 
 struct StreamState {

@@ -22,6 +22,19 @@ TEST(Schedule, FiveCompetitorsOnTheSlowestUplinksArriveWithinThreeSeconds) {
             3'000);
 }
 
+TEST(Schedule, CompetitorsWhoseManifestsArriveEarlyReuseTheFirstBlock) {
+  const std::vector<double> times_ms = simulate_block_times(
+      {.network = {.node_count = 30, .uplink_mbps = {200, 200}, .rtt_ms = {20, 140}, .scale = 4},
+       .workload = {.block_count = 2,
+                    .block_interval_s = 2,
+                    .block_bytes = 2'000'000,
+                    .transaction_count = 10'000,
+                    .miss_percent = {30, 30}},
+       .forks = {{.competitor_count = 7, .offset_ms = 0}}});
+  const auto [first_ms, last_ms] = std::ranges::minmax(std::span(times_ms).subspan(1));
+  EXPECT_LT(last_ms, 1.4 * first_ms);
+}
+
 TEST(Schedule, ABurstArrivesInOrderWithoutAFetch) {
   const nlohmann::json report =
       simulate_report({.network = {.node_count = 40, .uplink_mbps = {50, 50}, .scale = 16},
