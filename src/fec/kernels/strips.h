@@ -11,11 +11,13 @@ namespace {
 constexpr std::size_t kRowPrefetchDistance = 48;
 constexpr std::ptrdiff_t kRunPrefetchDistance = 16;
 
-/// Prefetches the cache lines that start in the vector at offset.
+/// Prefetches the cache lines that start in the vector at offset. The rows of a list's segment have
+/// any alignment, so the last vector may end in a further line.
 [[gnu::always_inline]] inline void prefetch_vector(const void* base, std::size_t row_offset,
                                                    std::size_t offset) {
   if (offset % kCacheLineBytes == 0) prefetch_line(base, row_offset + offset);
   if (kVectorBytes > kCacheLineBytes) prefetch_line(base, row_offset + kCacheLineBytes);
+  if (offset + kVectorBytes == kStripBytes) prefetch_line(base, row_offset + kStripBytes - 1);
 }
 
 /// Returns the view of the leaf at first_row, which is in scratch if it needs padding.
@@ -177,8 +179,10 @@ class StripCorrector {
     for (; task.runs != end_run; ++task.runs) {
       if (end_run_ - task.runs > kRunPrefetchDistance) {
         const ErasedRun later_run = task.runs[kRunPrefetchDistance];
-        __builtin_prefetch(task.output + later_run.row * task.row_stride);
-        __builtin_prefetch(task.output + later_run.row * task.row_stride + kStripBytes - 1);
+        const std::uint8_t* row = task.output + later_run.row * task.row_stride;
+        __builtin_prefetch(row + later_run.begin);
+        __builtin_prefetch(row + (later_run.begin + later_run.end) / 2);
+        __builtin_prefetch(row + later_run.end - 1);
         __builtin_prefetch(task.inverse_loss_locator + later_run.row);
       }
       const ErasedRun run = *task.runs;
