@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "block/list_segment.h"
+#include "compact/short_id_index.h"
 #include "fec/codec.h"
 
 namespace blockrelay {
@@ -27,7 +28,7 @@ std::vector<std::size_t> estimate_temporary_sizes(BlockSize size) {
 
 }  // namespace
 
-std::vector<std::size_t> estimate_buffer_sizes(BlockSize size) {
+std::vector<std::size_t> estimate_buffer_sizes(BlockSize size, std::size_t pool_count) {
   const std::size_t id_bytes = size.transaction_count * sizeof(Hash);
   if (size.list_bytes <= kMaxWholeListBytes) {
     std::vector<std::size_t> sizes = estimate_temporary_sizes(size);
@@ -36,6 +37,7 @@ std::vector<std::size_t> estimate_buffer_sizes(BlockSize size) {
   }
   // The IDs exist in the segments and in the block, and the parent is not cached.
   std::vector<std::size_t> sizes{size.list_bytes, id_bytes};
+  std::ranges::copy(ShortIdIndex::estimate_buffer_sizes(pool_count), std::back_inserter(sizes));
   const std::size_t segment_count = size.list_bytes / kMaxSegmentBytes;
   sizes.insert(sizes.end(), segment_count, id_bytes / segment_count);
   const std::vector<std::size_t> temporary_sizes = estimate_temporary_sizes(

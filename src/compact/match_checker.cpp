@@ -11,11 +11,12 @@ constexpr std::size_t kColumnsPerTask = 64;
 }  // namespace
 
 MatchChecker::MatchChecker(const SignedHeader& header, const PoolSnapshot& pool,
-                           MatchCandidates candidates, ByteSpan manifest_elements)
+                           LoadedCandidates loaded, ByteSpan manifest_elements)
     : geometry_(header.header),
       pool_(pool),
-      candidates_(std::move(candidates)),
-      matrix_(geometry_, load_candidates(header.block_id)),
+      candidates_(std::move(loaded.candidates)),
+      matched_(std::move(loaded.transactions)),
+      matrix_(geometry_, loaded.check_values),
       columns_(geometry_.column_count) {
   std::span<const PoolMatch> matches = candidates_.matches;
   std::vector<std::uint32_t> erased_columns(columns_.size());
@@ -46,12 +47,6 @@ MatchChecker::MatchChecker(const SignedHeader& header, const PoolSnapshot& pool,
   Bytes own_elements(manifest_elements.size());
   matrix_.encode_elements(0, own_elements);
   add_elements(0, manifest_elements, own_elements);
-}
-
-std::vector<CheckValue> MatchChecker::load_candidates(const BlockId& block_id) {
-  std::vector<CheckValue> check_values(candidates_.matches.size());
-  matched_ = load_matches(pool_, candidates_.matches, block_id, check_values);
-  return check_values;
 }
 
 void MatchChecker::replace_match(std::size_t index, PoolMatch match) {

@@ -16,7 +16,7 @@ class MatchChecker {
   static constexpr std::size_t kMaxDiscardedMatchCount = 16;
 
   /// manifest_elements are the manifest's repair elements. pool must outlive this object.
-  MatchChecker(const SignedHeader& header, const PoolSnapshot& pool, MatchCandidates candidates,
+  MatchChecker(const SignedHeader& header, const PoolSnapshot& pool, LoadedCandidates loaded,
                ByteSpan manifest_elements);
 
   /// symbols are check symbols, and may be empty. Returns the least number of further ones
@@ -38,8 +38,6 @@ class MatchChecker {
     std::size_t false_match_count = 0;
   };
 
-  /// Sets matched_, and returns its check values.
-  std::vector<CheckValue> load_candidates(const BlockId& block_id);
   void replace_match(std::size_t index, PoolMatch match);
   /// own_elements are the same elements of matrix_.
   void add_elements(std::size_t first_element, ByteSpan elements, ByteSpan own_elements);

@@ -1,5 +1,7 @@
 #include "compact/match_table.h"
 
+#include <bit>
+
 #include "crypto/random.h"
 
 namespace blockrelay {
@@ -7,8 +9,9 @@ namespace {
 
 /// The low bits of a bucket, of which each key sets one. They reject 93% of an unrelated pool.
 constexpr unsigned kFilterBitCount = 8;
-static_assert(MatchTable::kMaxKeyCount <= UINT32_MAX >> kFilterBitCount);
-static_assert(kMaxTransactionCount <= MatchTable::kMaxKeyCount);
+static_assert(kMaxTransactionCount <= UINT32_MAX >> kFilterBitCount);
+/// A key is exact for short IDs of up to 41 bits.
+constexpr unsigned kKeyLengthShift = std::countl_zero(std::uint64_t{kMaxTransactionBytes});
 
 /// A hash table with chaining, of 12 to 16 bytes for each key. Lookups run as passes over many
 /// keys, whose iterations are independent and do not branch; see journal/reconstruction-passes.md.
@@ -142,13 +145,10 @@ std::unique_ptr<MatchTable> create_match_table(std::span<const std::uint64_t> sh
                                                std::span<const std::uint32_t> lengths) {
   UninitializedVector<std::uint64_t> keys(short_ids.size());
   for (std::size_t index = 0; index < keys.size(); ++index) {
-    keys[index] = MatchTable::make_key(short_ids[index], lengths.empty() ? 0 : lengths[index]);
+    keys[index] =
+        short_ids[index] + (std::uint64_t{lengths.empty() ? 0 : lengths[index]} << kKeyLengthShift);
   }
   return std::make_unique<ChainedTable>(std::move(keys), !lengths.empty());
-}
-
-std::unique_ptr<MatchTable> create_match_table(UninitializedVector<std::uint64_t> keys) {
-  return std::make_unique<ChainedTable>(std::move(keys), /*has_lengths=*/true);
 }
 
 }  // namespace blockrelay

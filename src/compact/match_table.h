@@ -1,8 +1,6 @@
 // An index of a block's transactions by short ID and length.
 #pragma once
 
-#include <bit>
-
 #include "pool/pool_snapshot.h"
 
 namespace blockrelay {
@@ -16,14 +14,6 @@ class MatchTable {
  public:
   using Repetitions = std::vector<std::pair<std::uint32_t, std::uint32_t>>;
 
-  static constexpr std::size_t kMaxKeyCount = (1 << 24) - 1;
-  static constexpr unsigned kKeyLengthShift = std::countl_zero(std::uint64_t{kMaxTransactionBytes});
-
-  /// A key is exact for short IDs of up to 41 bits.
-  static std::uint64_t make_key(std::uint64_t short_id, std::uint64_t length) {
-    return short_id + (length << kKeyLengthShift);
-  }
-
   virtual ~MatchTable() = default;
   /// Returns the hits of the entries from first_entry_index on, which have entry_short_ids.
   virtual std::vector<PoolHit> find_hits(const PoolSegment& segment,
@@ -36,7 +26,5 @@ class MatchTable {
 /// lengths is empty, or parallels short_ids.
 std::unique_ptr<MatchTable> create_match_table(std::span<const std::uint64_t> short_ids,
                                                std::span<const std::uint32_t> lengths);
-/// keys are results of make_key.
-std::unique_ptr<MatchTable> create_match_table(UninitializedVector<std::uint64_t> keys);
 
 }  // namespace blockrelay

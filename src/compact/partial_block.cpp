@@ -29,9 +29,8 @@ void PartialBlock::allocate_slots(std::size_t chunk_index) {
   if (!slot_buffer_ || used_slot_count_ * kChunkTransactionCount == slot_buffer_->ids.size()) {
     const std::size_t count =
         std::min(chunks_.size() - slot_count_, manifest_ ? chunks_.size() : slot_count_ + 1);
-    slot_buffer_ = std::make_shared<SlotBuffer>();
-    slot_buffer_->ids.resize(count * kChunkTransactionCount);
-    slot_buffer_->transactions.resize(count * kChunkTransactionCount);
+    slot_buffer_ = std::make_shared<SlotBuffer>(
+        SlotBuffer{MatchedTransactions(count * kChunkTransactionCount)});
     used_slot_count_ = 0;
     slot_count_ += count;
   }

@@ -42,6 +42,28 @@ std::vector<std::uint64_t> compute_entry_short_ids(const ShortIdFormat format,
   return short_ids;
 }
 
+/// Calls handle_ids with the first index and the IDs of each part, while they are in the cache.
+MatchedTransactions load_in_parts(const PoolSnapshot& pool, std::span<const PoolMatch> matches,
+                                  const auto& handle_ids) {
+  MatchedTransactions result(matches.size());
+  const auto load_part = [&](std::size_t task_index) {
+    const std::size_t begin = task_index * kPoolEntriesPerTask;
+    const std::size_t end = std::min(matches.size(), begin + kPoolEntriesPerTask);
+    for (std::size_t index = begin; index < end; ++index) {
+      const PoolMatch later_match = matches[std::min(index + kLookupPrefetchDistance, end - 1)];
+      if (later_match.is_found()) later_match.prefetch_entry(pool);
+      prefetch_line(&matches[index], kScanPrefetchBytes);
+      result.prefetch_slot(index);
+      result.set_match(index, pool, matches[index]);
+    }
+    handle_ids(begin, {&result.ids[begin], end - begin});
+  };
+  run_in_parallel(divide_rounding_up(matches.size(), kPoolEntriesPerTask),
+                  matches.size() * (kCacheLineBytes + sizeof(Hash)) / kOverlappedWorkDivisor,
+                  load_part);
+  return result;
+}
+
 }  // namespace
 
 [[gnu::noinline]] void MatchCandidates::add_further_candidate(const PoolSnapshot& pool,
@@ -134,35 +156,18 @@ std::shared_ptr<const PoolSnapshot> select_matched_segments(const PoolSnapshot& 
   return segments;
 }
 
-MatchedTransactions load_matches(const PoolSnapshot& pool, std::span<const PoolMatch> matches,
-                                 const BlockId& block_id, std::span<std::uint16_t> check_values) {
-  MatchedTransactions result{UninitializedVector<ByteSpan>(matches.size()),
-                             UninitializedVector<Hash>(matches.size())};
-  const auto load_part = [&](std::size_t task_index) {
-    const std::size_t begin = task_index * kPoolEntriesPerTask;
-    const std::size_t end = std::min(matches.size(), begin + kPoolEntriesPerTask);
-    for (std::size_t index = begin; index < end; ++index) {
-      // Block order is unrelated to pool order, so each access would otherwise wait for main
-      // memory.
-      const PoolMatch later_match = matches[std::min(index + kLookupPrefetchDistance, end - 1)];
-      if (later_match.is_found()) {
-        __builtin_prefetch(&later_match.get_id(pool));
-        __builtin_prefetch(pool[later_match.segment_index].boundaries + later_match.entry_index);
-      }
-      prefetch_line(&matches[index], kScanPrefetchBytes);
-      prefetch_line(&result.ids[index], kScanPrefetchBytes);
-      prefetch_line(&result.transactions[index], kScanPrefetchBytes);
-      result.set_match(index, pool, matches[index]);
-    }
-    if (check_values.empty()) return;
-    // The IDs are still in the cache.
-    std::ranges::copy(compute_check_values(block_id, {&result.ids[begin], end - begin}),
-                      &check_values[begin]);
-  };
-  run_in_parallel(divide_rounding_up(matches.size(), kPoolEntriesPerTask),
-                  matches.size() * (kCacheLineBytes + sizeof(Hash)) / kOverlappedWorkDivisor,
-                  load_part);
-  return result;
+MatchedTransactions load_matches(const PoolSnapshot& pool, std::span<const PoolMatch> matches) {
+  return load_in_parts(pool, matches, [](std::size_t, std::span<const Hash>) {});
+}
+
+LoadedCandidates load_candidates(const PoolSnapshot& pool, MatchCandidates candidates,
+                                 const BlockId& block_id) {
+  std::vector<CheckValue> check_values(candidates.matches.size());
+  MatchedTransactions transactions =
+      load_in_parts(pool, candidates.matches, [&](std::size_t begin, std::span<const Hash> ids) {
+        std::ranges::copy(compute_check_values(block_id, ids), &check_values[begin]);
+      });
+  return {std::move(candidates), std::move(transactions), std::move(check_values)};
 }
 
 }  // namespace blockrelay

@@ -22,6 +22,12 @@ struct PoolMatch {
   ByteSpan get_transaction(const PoolSnapshot& pool) const {
     return pool[segment_index].get_transaction(entry_index);
   }
+  /// Block order is unrelated to pool order, so each access would otherwise wait for main memory.
+  [[gnu::always_inline]] void prefetch_entry(const PoolSnapshot& pool) const {
+    __builtin_prefetch(&get_id(pool));
+    __builtin_prefetch(pool[segment_index].boundaries + entry_index);
+    __builtin_prefetch(pool[segment_index].boundaries + entry_index + 1);
+  }
 };
 
 struct MatchCandidates {
@@ -53,6 +59,13 @@ struct MatchedTransactions {
   UninitializedVector<ByteSpan> transactions;
   UninitializedVector<Hash> ids;
 
+  explicit MatchedTransactions(std::size_t count = 0) : transactions(count), ids(count) {}
+
+  /// For a pass in ascending order.
+  [[gnu::always_inline]] void prefetch_slot(std::size_t index) const {
+    prefetch_line(&ids[index], kScanPrefetchBytes);
+    prefetch_line(&transactions[index], kScanPrefetchBytes);
+  }
   void set_match(std::size_t index, const PoolSnapshot& pool, PoolMatch match) {
     if (match.is_found()) {
       transactions[index] = match.get_transaction(pool);
@@ -62,6 +75,14 @@ struct MatchedTransactions {
       ids[index] = {};
     }
   }
+};
+
+/// The input of a MatchChecker.
+struct LoadedCandidates {
+  MatchCandidates candidates;
+  MatchedTransactions transactions;
+  /// Those of transactions.ids.
+  std::vector<std::uint16_t> check_values;
 };
 
 /// Returns for each short ID the transaction of pool that has it. lengths is either empty, or has
@@ -76,9 +97,8 @@ MatchCandidates match_pool(const PoolSnapshot& pool, const ShortIdFormat& format
 std::shared_ptr<const PoolSnapshot> select_matched_segments(const PoolSnapshot& pool,
                                                             std::span<const PoolMatch> matches);
 
-/// Unless check_values is empty, it receives the check value of each ID for block_id.
-MatchedTransactions load_matches(const PoolSnapshot& pool, std::span<const PoolMatch> matches,
-                                 const BlockId& block_id = {},
-                                 std::span<std::uint16_t> check_values = {});
+MatchedTransactions load_matches(const PoolSnapshot& pool, std::span<const PoolMatch> matches);
+LoadedCandidates load_candidates(const PoolSnapshot& pool, MatchCandidates candidates,
+                                 const BlockId& block_id);
 
 }  // namespace blockrelay

@@ -114,21 +114,24 @@ void PartialBlockReconstructor::decode_manifest(StepInput& input) {
   }
   stream_.object = StreamObject::kBody;
   const Manifest& manifest = *partial_block_->get_manifest();
-  const ShortIdIndex* index =
-      input.segment.group ? input.segment.group->find_index(input.pool, manifest.format) : nullptr;
-  if (index != nullptr) input.pool = index->get_pool();
-  MatchCandidates candidates =
-      index != nullptr
-          ? index->match_manifest(manifest.format, manifest.short_ids, manifest.lengths)
-          : match_pool(*input.pool, manifest.format, manifest.short_ids, manifest.lengths);
-  if (!manifest.format.is_checked) {
+  const ShortIdFormat& format = manifest.format;
+  const auto scan_pool = [&] {
+    return match_pool(*input.pool, format, manifest.short_ids, manifest.lengths);
+  };
+  if (!format.is_checked) {
+    const MatchCandidates candidates = scan_pool();
     return partial_block_->add_block_matches(
         select_matched_segments(*input.pool, candidates.matches),
         load_matches(*input.pool, candidates.matches));
   }
+  const ShortIdIndex* index =
+      input.segment.group ? input.segment.group->find_index(input.pool, format) : nullptr;
   stream_.has_check_symbols = true;
-  checked_pool_ = input.pool;
-  checker_.emplace(partial_block_->get_header(), *checked_pool_, std::move(candidates),
+  checked_pool_ = index != nullptr ? index->get_pool() : input.pool;
+  checker_.emplace(partial_block_->get_header(), *checked_pool_,
+                   index != nullptr
+                       ? index->match_manifest(format, manifest.short_ids, manifest.lengths)
+                       : load_candidates(*input.pool, scan_pool(), format.block_id),
                    manifest.check_elements);
 }
 

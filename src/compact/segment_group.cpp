@@ -12,8 +12,8 @@ const ShortIdIndex* SegmentGroup::find_index(const std::shared_ptr<const PoolSna
                                              const ShortIdFormat& format) {
   if (!format.is_checked) return nullptr;
   const std::lock_guard lock(index_mutex_);
-  if (!index_ && count_entries(*pool) <= MatchTable::kMaxKeyCount) index_.emplace(pool, format);
-  return index_ && index_->get_bit_count() == format.bit_count ? &*index_ : nullptr;
+  if (!index_ && ShortIdIndex::can_index(*pool)) index_.emplace(pool, format);
+  return index_ && index_->supports_width(format.bit_count) ? &*index_ : nullptr;
 }
 
 double SegmentGroup::estimate_miss_fraction(const PoolSnapshot& pool, ByteSpan sample) {

@@ -82,7 +82,12 @@ AssemblyContext DraftReceiver::create_context(const TransferPtr& transfer, const
       [this, owner = std::weak_ptr(transfer)](TimePoint time, const AssemblyUpdate& update) {
         handle_update(time, TransferPtr(owner), update);
       }};
-  if (transfer->object.block_id) return context;
+  if (transfer->object.block_id) {
+    // A seal has no transaction of the block, so a scan of the pool would find nothing.
+    if (dependencies_.table.belongs_to_segments(transfer->object))
+      context.get_known_transactions = [] { return PoolSnapshot(); };
+    return context;
+  }
   const std::optional<SegmentPosition>& segment = transfer->object.segment;
   if (segment) {
     context.segment = {dependencies_.table.find_segments(transfer->draft_id)->group,

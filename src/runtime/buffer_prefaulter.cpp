@@ -47,7 +47,7 @@ class BufferPrefaulter {
     if (size.list_bytes <= list_bytes_ + list_bytes_ / 32 && size.list_bytes >= list_bytes_ / 2)
       return;
     list_bytes_ = size.list_bytes;
-    reserve_recycled_buffers(estimate_buffer_sizes(size));
+    reserve_recycled_buffers(estimate_buffer_sizes(size, node_.get_pool().get_transaction_count()));
     reserve_heap_memory(estimate_symbol_bytes(size));
   }
 

@@ -25,12 +25,8 @@ struct SegmentGroupTest : testing::Test {
   SegmentGroup group{/*list_bytes=*/1};
 };
 
-TEST_F(SegmentGroupTest, IndexFindsTheCandidatesOfAScan) {
+TEST_F(SegmentGroupTest, IndexFindsTheCandidatesOfAScanAtEachSupportedWidth) {
   const Manifest manifest = parse_manifest(*block, serialize_manifest(*block, kMaxShortIdBits));
-  const auto short_ids = compute_short_ids(format, block->body.transaction_ids);
-  const MatchCandidates expected = match_pool(*pool, format, short_ids, manifest.lengths);
-  const MatchCandidates actual =
-      group.find_index(pool, format)->match_manifest(format, short_ids, manifest.lengths);
   const std::vector<CheckValue> check_values =
       compute_check_values(block->block_id, block->body.transaction_ids);
   const auto find_id = [&](const MatchCandidates& candidates, std::size_t index) {
@@ -39,20 +35,34 @@ TEST_F(SegmentGroupTest, IndexFindsTheCandidatesOfAScan) {
       match = candidates.find_alternative(index, check_values[index]);
     return match.is_found() ? match.get_id(*pool) : Hash{};
   };
-  for (std::size_t index = 0; index < short_ids.size(); ++index) {
-    ASSERT_EQ(find_id(actual, index), find_id(expected, index)) << index;
+  ShortIdFormat manifest_format = format;
+  for (const unsigned bit_count : {format.bit_count + 1, format.bit_count, kMaxShortIdBits}) {
+    manifest_format.bit_count = bit_count;
+    const auto short_ids = compute_short_ids(manifest_format, block->body.transaction_ids);
+    const LoadedCandidates expected = load_candidates(
+        *pool, match_pool(*pool, manifest_format, short_ids, manifest.lengths), block->block_id);
+    const LoadedCandidates actual =
+        group.find_index(pool, manifest_format)
+            ->match_manifest(manifest_format, short_ids, manifest.lengths);
+    for (std::size_t index = 0; index < short_ids.size(); ++index) {
+      ASSERT_EQ(find_id(actual.candidates, index), find_id(expected.candidates, index)) << index;
+      ASSERT_TRUE(std::ranges::equal(actual.transactions.transactions[index],
+                                     expected.transactions.transactions[index]));
+    }
+    EXPECT_EQ(actual.transactions.ids, expected.transactions.ids);
+    EXPECT_EQ(actual.check_values, expected.check_values);
+    EXPECT_EQ(actual.candidates.alternatives.size() > 1'000, bit_count < kMaxShortIdBits);
   }
-  EXPECT_GT(actual.alternatives.size(), 1'000U);
 }
 
-TEST_F(SegmentGroupTest, IndexServesOnlyTheFirstWidth) {
+TEST_F(SegmentGroupTest, IndexServesNoWidthTwoBitsBelowTheFirst) {
   EXPECT_EQ(group.find_index(pool, {block->block_id}), nullptr);
-  const ShortIdIndex* index = group.find_index(pool, format);
-  EXPECT_NE(index, nullptr);
-  EXPECT_EQ(group.find_index(std::make_shared<PoolSnapshot>(), format), index);
   ShortIdFormat wider_format = format;
-  ++wider_format.bit_count;
-  EXPECT_EQ(group.find_index(pool, wider_format), nullptr);
+  wider_format.bit_count += 2;
+  const ShortIdIndex* index = group.find_index(pool, wider_format);
+  EXPECT_NE(index, nullptr);
+  EXPECT_EQ(group.find_index(std::make_shared<PoolSnapshot>(), wider_format), index);
+  EXPECT_EQ(group.find_index(pool, format), nullptr);
 }
 
 TEST_F(SegmentGroupTest, KeyOfManyPoolEntriesYieldsNoCandidates) {
@@ -61,7 +71,8 @@ TEST_F(SegmentGroupTest, KeyOfManyPoolEntriesYieldsNoCandidates) {
   const MatchCandidates candidates =
       group.find_index(crowded_pool, format)
           ->match_manifest(format, std::vector<std::uint64_t>(1'000, 1),
-                           std::vector<std::uint32_t>(1'000, 8));
+                           std::vector<std::uint32_t>(1'000, 8))
+          .candidates;
   EXPECT_TRUE(candidates.alternatives.empty());
   EXPECT_EQ(candidates.matches[0].segment_index, PoolMatch::kAbsent);
 }
