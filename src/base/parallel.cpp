@@ -15,6 +15,9 @@ constexpr std::size_t kBytesPerThread = 4 << 20;
 /// The nine strips of the erasure code take two rounds with five threads, as with eight. Further
 /// threads add wake-ups, and compete for memory bandwidth.
 constexpr std::size_t kMaxThreadCount = 5;
+/// The scheduler divides a core among threads, so beside one busy ledger thread two threads get two
+/// thirds of it instead of half (journal/busy-cores.md).
+constexpr std::size_t kThreadsPerCore = 2;
 
 /// Shared ownership lets a pool thread start after the caller has returned; it then finds no task.
 struct TaskGroup {
@@ -44,14 +47,15 @@ struct TaskGroup {
 
 void run_in_parallel(std::size_t task_count, std::size_t byte_count,
                      const std::function<void(std::size_t)>& run_task) {
-  static const std::size_t core_count = std::min(get_core_count(), kMaxThreadCount);
+  static const std::size_t max_thread_count =
+      get_core_count() == 1 ? 1 : std::min(kThreadsPerCore * get_core_count(), kMaxThreadCount);
   const auto group = std::make_shared<TaskGroup>(task_count, run_task);
   const std::size_t thread_count =
-      std::min({core_count, task_count, 1 + byte_count / kBytesPerThread});
+      std::min({max_thread_count, task_count, 1 + byte_count / kBytesPerThread});
   try {
     for (std::size_t index = 1; index < thread_count; ++index) {
       // Never destroyed: its threads would end after OpenSSL's exit handler and leak their state.
-      static auto* const pool = new WorkerPool("parallel", core_count - 1);
+      static auto* const pool = new WorkerPool("parallel", max_thread_count - 1);
       pool->submit_task([group] { group->run_tasks(); });
     }
   } catch (const std::exception&) {

@@ -8,7 +8,8 @@ namespace blockrelay {
 
 /// Calls run_task for each index in [0, task_count) and returns when all calls have returned.
 /// byte_count is the size of the whole input: the caller's thread is joined by one more thread for
-/// each 4 MiB, up to the core count and at most 5 in total. Rethrows the first exception.
+/// each 4 MiB, up to twice the core count and at most 5 in total; one core has no further thread.
+/// Rethrows the first exception.
 void run_in_parallel(std::size_t task_count, std::size_t byte_count,
                      const std::function<void(std::size_t task_index)>& run_task);
 

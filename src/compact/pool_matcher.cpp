@@ -12,6 +12,8 @@ namespace {
 /// A task's temporary arrays stay in the L2 cache, and below the size at which glibc trims the
 /// heap.
 constexpr std::size_t kPoolEntriesPerTask = 4'096;
+/// The probe of an entry takes as long as a sequential pass over this many bytes.
+constexpr std::size_t kProbeCostBytes = 48;
 
 struct ProbeTask {
   std::uint32_t segment_index, first_entry_index;
@@ -116,26 +118,24 @@ MatchCandidates match_pool(const PoolSnapshot& pool, const ShortIdFormat& format
 
   const std::unique_ptr<MatchTable> table = create_match_table(short_ids, lengths);
   std::mutex result_mutex;
-  run_in_parallel(
-      tasks.size(), count_entries(pool) * sizeof(std::uint64_t), [&](std::size_t task_index) {
-        const ProbeTask& task = tasks[task_index];
-        const PoolSegment& segment = pool[task.segment_index];
-        const std::vector<PoolHit> hits = table->find_hits(
-            segment, task.first_entry_index, compute_entry_short_ids(format, segment, task));
-        const std::lock_guard lock(result_mutex);
-        for (std::size_t index = 0; index < hits.size(); ++index) {
-          const PoolHit later_hit =
-              hits[std::min(index + kLookupPrefetchDistance, hits.size() - 1)];
-          __builtin_prefetch(&result.matches[later_hit.transaction_index]);
-          const auto [transaction_index, entry_index] = hits[index];
-          const PoolMatch candidate{task.segment_index, entry_index};
-          if (result.matches[transaction_index].segment_index == PoolMatch::kAbsent) [[likely]] {
-            result.matches[transaction_index] = candidate;
-          } else {
-            result.add_further_candidate(pool, format, transaction_index, candidate);
-          }
-        }
-      });
+  run_in_parallel(tasks.size(), count_entries(pool) * kProbeCostBytes, [&](std::size_t task_index) {
+    const ProbeTask& task = tasks[task_index];
+    const PoolSegment& segment = pool[task.segment_index];
+    const std::vector<PoolHit> hits = table->find_hits(
+        segment, task.first_entry_index, compute_entry_short_ids(format, segment, task));
+    const std::lock_guard lock(result_mutex);
+    for (std::size_t index = 0; index < hits.size(); ++index) {
+      const PoolHit later_hit = hits[std::min(index + kLookupPrefetchDistance, hits.size() - 1)];
+      __builtin_prefetch(&result.matches[later_hit.transaction_index]);
+      const auto [transaction_index, entry_index] = hits[index];
+      const PoolMatch candidate{task.segment_index, entry_index};
+      if (result.matches[transaction_index].segment_index == PoolMatch::kAbsent) [[likely]] {
+        result.matches[transaction_index] = candidate;
+      } else {
+        result.add_further_candidate(pool, format, transaction_index, candidate);
+      }
+    }
+  });
   for (const auto& [index, earlier_index] : table->get_repetitions()) {
     result.matches[index] = result.matches[earlier_index];
   }
