@@ -124,7 +124,7 @@ void PartialBlockReconstructor::decode_manifest(StepInput& input) {
         select_matched_segments(*input.pool, candidates.matches),
         load_matches(*input.pool, candidates.matches));
   }
-  const ShortIdIndex* index =
+  const auto index =
       input.segment.group ? input.segment.group->find_index(input.pool, format) : nullptr;
   stream_.has_check_symbols = true;
   checked_pool_ = index != nullptr ? index->get_pool() : input.pool;

@@ -16,10 +16,10 @@ class SegmentGroup {
 
   /// The first call allocates the list. The ranges of different segments must be disjoint.
   PageBuffer share_range(std::size_t list_offset, std::size_t byte_count);
-  /// The first call with a checked format indexes pool. Returns null if the index does not suit
-  /// format.
-  const ShortIdIndex* find_index(const std::shared_ptr<const PoolSnapshot>& pool,
-                                 const ShortIdFormat& format);
+  /// The first call with a checked format indexes pool, and so does one whose pool has grown by an
+  /// eighth, as it does with a competing block. Returns null if the index does not suit format.
+  std::shared_ptr<const ShortIdIndex> find_index(const std::shared_ptr<const PoolSnapshot>& pool,
+                                                 const ShortIdFormat& format);
   /// The first call scans pool, and later ones ignore it.
   double estimate_miss_fraction(const PoolSnapshot& pool, ByteSpan sample);
 
@@ -27,7 +27,7 @@ class SegmentGroup {
   const std::size_t list_bytes_;
   std::mutex list_mutex_, index_mutex_, sample_mutex_;
   PageBuffer list_;
-  std::optional<ShortIdIndex> index_;
+  std::shared_ptr<const ShortIdIndex> index_;
   std::optional<SampledIdSet> sampled_ids_;
 };
 

@@ -59,10 +59,19 @@ TEST_F(SegmentGroupTest, IndexServesNoWidthTwoBitsBelowTheFirst) {
   EXPECT_EQ(group.find_index(pool, {block->block_id}), nullptr);
   ShortIdFormat wider_format = format;
   wider_format.bit_count += 2;
-  const ShortIdIndex* index = group.find_index(pool, wider_format);
+  const auto index = group.find_index(pool, wider_format);
   EXPECT_NE(index, nullptr);
   EXPECT_EQ(group.find_index(std::make_shared<PoolSnapshot>(), wider_format), index);
   EXPECT_EQ(group.find_index(pool, format), nullptr);
+}
+
+TEST_F(SegmentGroupTest, IndexIncludesALaterCompetitor) {
+  const auto index = group.find_index(pool, format);
+  const auto later_pool = std::make_shared<PoolSnapshot>(*pool);
+  later_pool->push_back(make_block_segment(make_random_block(random, 100)));
+  EXPECT_EQ(group.find_index(later_pool, format), index);
+  later_pool->push_back(make_block_segment(block));
+  EXPECT_EQ(group.find_index(later_pool, format)->get_pool(), later_pool);
 }
 
 TEST_F(SegmentGroupTest, KeyOfManyPoolEntriesYieldsNoCandidates) {
