@@ -108,7 +108,7 @@ void CongestionControl::update_rates(TimePoint now) {
   if (const auto capacity = probe_.poll_result(now, controller_.get_capacity().rate)) {
     controller_.set_capacity(*capacity);
   }
-  allocator_.set_uplink_rate(get_available_rate());
+  allocator_.set_uplink_rate(controller_.get_available_rate());
 }
 
 void CongestionControl::start_batch(TimePoint now) {

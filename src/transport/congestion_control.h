@@ -60,7 +60,7 @@ class CongestionControl {
                : LinkSet();
   }
 
-  double get_available_rate() const { return controller_.get_available_rate(); }
+  double get_delivery_rate() const { return controller_.get_delivery_rate(); }
   double get_pacing_rate() const { return controller_.get_pacing_rate(); }
   /// See DownlinkMonitor::get_reported_rate.
   std::optional<double> get_downlink_rate(TimePoint now, LinkId link_id) const {

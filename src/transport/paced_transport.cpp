@@ -62,7 +62,7 @@ class PacedTransport final : public Transport {
     return links_.at(link_id)->get_statistics();
   }
 
-  double get_uplink_rate() const override { return congestion_.get_available_rate(); }
+  double get_uplink_rate() const override { return congestion_.get_delivery_rate(); }
   bool is_downlink_saturated(TimePoint now) const override {
     return congestion_.is_downlink_saturated(now);
   }

@@ -18,6 +18,11 @@ constexpr Duration kYieldTime = 700ms;
 constexpr Duration kSharingTime = 20s;
 /// The keepalives between bursts would have revealed more random loss than this.
 constexpr double kMaxHiddenLossShare = 0.03;
+/// Together these show a full queue whose drops hit too few links to count as an overflow.
+constexpr Duration kMinFullQueueDelay = 30ms;
+constexpr double kMinFullQueueLossShare = 0.05;
+/// An undetected TCP flow can make a block's delivery rate appear as 0.
+constexpr double kMinDeliveryShare = 0.2;
 
 /// Returns the weight of sample in a moving average over time_constant.
 double get_weight(const UplinkSample& sample, Duration time_constant) {
@@ -37,6 +42,7 @@ void RateController::set_capacity(const Capacity& capacity) {
     // The lower capacity explains what resembled another flow.
     if (burst_.state == State::kSharing) shared_queue_end_time_ = kDistantPast;
     burst_ = {.state = std::min(burst_.state, State::kFollowing)};
+    delivery_ = {};
     // A probe beside other traffic may show a part of it.
     initial_rate_.share = capacity.rate > capacity_.rate
                               ? 1
@@ -50,6 +56,7 @@ void RateController::set_capacity(const Capacity& capacity) {
 
 void RateController::finish_burst(TimePoint now) {
   if (now >= initial_rate_.expiry_time) initial_rate_ = {};
+  if (now >= delivery_.expiry_time) delivery_ = {};
   const double share = initial_rate_.share;
   // The node is idle between the start of a block and its first symbol.
   burst_ = {.available_share = share,
@@ -92,12 +99,13 @@ void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
   const bool has_stalled = now - host_load_.get_last_stall_time() < kFeedbackTimeout;
   // A transfer that is limited by its peers' request windows can also crowd out other flows.
   const bool is_large = sample.is_pacer_limited || sample.send_rate > kFairShare * capacity_.rate;
-  if (!sample.loss.is_overflow && (has_stalled || (!is_large && sample.duration > 0s))) {
-    return burst_.uncongested_time.reset();
-  }
   const bool is_overloaded =
       sample.loss.is_overflow ||
       (has_queue && sample.queue_growth > tolerance + kRateTolerance * sample.duration);
+  update_delivery_estimate(now, sample, is_overloaded);
+  if (!sample.loss.is_overflow && (has_stalled || (!is_large && sample.duration > 0s))) {
+    return burst_.uncongested_time.reset();
+  }
   needs_probe_ |= is_overloaded && burst_.state == State::kHolding && !is_queue_shared(now);
   burst_.has_overflowed |= sample.loss.is_overflow;
   if (sample.duration == 0s) return;
@@ -118,10 +126,29 @@ void RateController::handle_sample(TimePoint now, const UplinkSample& sample) {
                   burst_.available_share < (1 - kRateTolerance) * burst_.share_at_probe;
 }
 
-double RateController::compute_delivered_share(const UplinkSample& sample) const {
+double RateController::compute_delivered_share(const UplinkSample& sample,
+                                               double lost_share) const {
   // The queue has grown by what the uplink has neither delivered nor dropped.
-  return sample.send_rate / capacity_.rate * (sample.loss.is_overflow ? 1 - sample.loss.share : 1) -
+  return sample.send_rate / capacity_.rate * (1 - lost_share) -
          to_seconds(sample.queue_growth) / to_seconds(sample.duration);
+}
+
+void RateController::update_delivery_estimate(TimePoint now, const UplinkSample& sample,
+                                              bool is_overloaded) {
+  if (!burst_.is_block || sample.duration == 0s || !sample.covers_most_links ||
+      is_queue_shared(now))
+    return;
+  const bool is_line_busy =
+      is_overloaded || (sample.queue_delay + sample.jitter_delay > kMinFullQueueDelay &&
+                        sample.loss.share > kMinFullQueueLossShare);
+  const double share =
+      std::max(compute_delivered_share(sample, sample.loss.share), kMinDeliveryShare);
+  // An idle line shows only a lower bound.
+  if (!is_line_busy && share < delivery_.share) return;
+  const bool is_first = is_line_busy && now >= delivery_.expiry_time;
+  delivery_.share = std::lerp(delivery_.share, std::min(share, 1.0),
+                              is_first ? 0.5 : get_weight(sample, kMinDrainTime));
+  if (is_line_busy) delivery_.expiry_time = now + kPathMemoryTime;
 }
 
 void RateController::update_initial_rate(TimePoint now, const UplinkSample& sample,
@@ -133,7 +160,8 @@ void RateController::update_initial_rate(TimePoint now, const UplinkSample& samp
   if (is_overloaded) {
     // Once the queue is full, the node also gets what the other traffic loses.
     burst_.min_delivered_share =
-        std::clamp(compute_delivered_share(sample), kFairShare, burst_.min_delivered_share);
+        std::clamp(compute_delivered_share(sample, sample.loss.get_overflow_share()), kFairShare,
+                   burst_.min_delivered_share);
     initial_rate_ = {burst_.min_delivered_share, 0, now + kPathMemoryTime};
   } else if (!burst_.was_congested || burst_.state == State::kFollowing) {
     // A block is too short for the whole search for a higher rate, so the next one continues it.
@@ -147,7 +175,7 @@ void RateController::reduce_rate(TimePoint now, const UplinkSample& sample, bool
   burst_.was_congested = true;
   burst_.gain = is_overloaded || is_queue_shared(now) ? 1 : 1 - 2 * kMinExcessShare;
   if (burst_.state == State::kHolding) return;
-  const double delivered_share = compute_delivered_share(sample);
+  const double delivered_share = compute_delivered_share(sample, sample.loss.get_overflow_share());
   double& share = burst_.available_share;
   const Duration time_constant =
       std::max(kMinDrainTime, from_seconds(to_seconds(sample.noise) / kMinExcessShare));
@@ -205,7 +233,8 @@ RateController::State RateController::select_state(TimePoint now, const UplinkSa
     case State::kHolding:
       // If heavy loss has ended although the node has kept its rate, another flow has backed off.
       burst_.max_lost_share = std::max(burst_.max_lost_share, lost_share);
-      if (burst_.max_lost_share > 2 * (lost_share + kMaxHiddenLossShare)) mark_queue_shared(now);
+      if (sample.is_pacer_limited && burst_.max_lost_share > 2 * (lost_share + kMaxHiddenLossShare))
+        mark_queue_shared(now);
       // No other flow takes this much, so the capacity has fallen.
       if (sample.loss.is_overflow && 2 * (1 - lost_share) < kFairShare) break;
       if (burst_.sent_bytes < kHoldingSeconds * capacity_.rate) return State::kHolding;

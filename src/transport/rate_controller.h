@@ -45,6 +45,11 @@ class RateController {
   }
   const Capacity& get_capacity() const { return capacity_; }
   double get_available_rate() const { return burst_.available_share * capacity_.rate; }
+  /// Returns the rate that blocks really get. Unlike the available rate, it follows at once, and
+  /// goes below the fair share. It sets no pace, so an underestimate never idles the line.
+  double get_delivery_rate() const {
+    return std::min(get_available_rate(), delivery_.share * capacity_.rate);
+  }
   /// It is below the available rate while a queue drains, and otherwise slightly above it.
   double get_pacing_rate() const { return std::min(burst_.gain * get_available_rate(), max_rate_); }
 
@@ -85,7 +90,14 @@ class RateController {
     TimePoint expiry_time = kDistantPast;
   };
 
-  double compute_delivered_share(const UplinkSample& sample) const;
+  /// A moving average of the share that the uplink has delivered of blocks while it was busy.
+  struct DeliveryEstimate {
+    double share = 1;
+    TimePoint expiry_time = kDistantPast;
+  };
+
+  double compute_delivered_share(const UplinkSample& sample, double lost_share) const;
+  void update_delivery_estimate(TimePoint now, const UplinkSample& sample, bool is_overloaded);
   void update_initial_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded);
   void reduce_rate(TimePoint now, const UplinkSample& sample, bool is_overloaded);
   void raise_rate(TimePoint now, const UplinkSample& sample, Duration tolerance);
@@ -96,6 +108,7 @@ class RateController {
   const HostLoad& host_load_;
   Capacity capacity_;
   InitialRate initial_rate_;
+  DeliveryEstimate delivery_;
   bool needs_probe_ = false;
   TimePoint shared_queue_end_time_ = kDistantPast;
   Burst burst_;

@@ -155,7 +155,8 @@ UplinkSample UplinkMonitor::build_sample() const {
     sample.queue_growth = last.delay - interval.delay;
     if (count <= kSampleLength) sample.queue_delay = std::min(sample.queue_delay, interval.delay);
   }
-  sample.queue_delay -= std::min(min_burst_delay_.get_value(), kMaxJitterNoiseRatio * noise_);
+  sample.jitter_delay = std::min(min_burst_delay_.get_value(), kMaxJitterNoiseRatio * noise_);
+  sample.queue_delay -= sample.jitter_delay;
   sample.send_rate = sent_bytes / to_seconds(sample.duration);
   sample.is_pacer_limited = sent_bytes >= (1 - kRateTolerance) * paced_bytes;
   sample.loss = measure_loss(count);

@@ -13,6 +13,8 @@ struct UplinkLoss {
   double share = 0;
   /// Most links have lost so many packets that the uplink must have dropped them.
   bool is_overflow = false;
+
+  double get_overflow_share() const { return is_overflow ? share : 0; }
 };
 
 /// The feedback for the packets that the node sent on all links during duration, up to end_time.
@@ -28,6 +30,8 @@ struct UplinkSample {
   /// The queue that has persisted near end_time, and the change of the queue during the sample.
   Duration queue_delay{};
   Duration queue_growth{};
+  /// The part of the links' delay that queue_delay omits, because ordered jitter could explain it.
+  Duration jitter_delay{};
   /// Either of those can reach this value without any queue.
   Duration noise{};
   /// The links that have recently carried a packet with has_load.

@@ -203,6 +203,24 @@ TEST(CongestionControl, StartsABlockAtTheRateThatAConstantFlowLeftTheLastOne) {
   EXPECT_GT(network.get_estimated_mbps(), 95);
 }
 
+TEST(CongestionControl, ReportsTheLittleThatAConstantFlowLeavesABlock) {
+  StarNetwork network({.uplink_mbps = 50, .queue_capacity = 200ms});
+  const auto send_blocks = [&](int block_count) {
+    for (int index = 0; index < block_count; ++index) {
+      network.advance_time(5s);
+      network.get_sender().transport->start_block();
+      network.send_burst(network.get_all_links(), 400ms);
+    }
+  };
+  network.advance_time(3s);
+  network.start_competing_flow({.mbps = 36});
+  send_blocks(2);
+  EXPECT_NEAR(network.get_estimated_mbps(), 14, 3);
+  network.start_competing_flow({.mbps = 0.01});
+  send_blocks(5);
+  EXPECT_GT(network.get_estimated_mbps(), 47);
+}
+
 TEST(CongestionControl, SharesTheUplinkWithAnAimdFlow) {
   StarNetwork network({.uplink_mbps = 20});
   network.send_continuously(network.get_all_links(), 2s);
