@@ -75,11 +75,11 @@ instead of the index, so that an unknown age needs no value and the stream store
 ## Peers
 
 Types `0x04` to `0x0f` of group 0 are for slot requests and introductions. A path is validated by a challenge and a response under the packet keys, in records of
-content type 27. TCP carries the same records, each datagram after a u16 length. No advertisement says whether a node accepts TCP, because a refused connection shows that as cheaply.
+content type 33. TCP carries the same records, each datagram after a u16 length. No advertisement says whether a node accepts TCP, because a refused connection shows that as cheaply.
 
 ## The transport
 
-**Built.** Packet flag 8 announces a [grant](downlink-grants.md) after the acknowledgement.
+**Built.** Packet flag 8 announces a [grant](downlink-grants.md) after the acknowledgement. A packet's record header has [4 B instead of 13](packet-overhead.md).
 
 ## The stream
 

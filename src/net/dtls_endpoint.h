@@ -92,7 +92,10 @@ class DtlsEndpoint {
   void handle_connection_close(const SocketAddress& address);
   /// Returns true if a link or an answered handshake has NetworkPath::has_temporary_port.
   bool is_temporary_port_used() const;
-  /// The next two functions require an open link.
+  /// The next three functions require an open link.
+  WireVersion get_wire_version(LinkId link_id) const {
+    return get_open_link(link_id).session->get_wire_version();
+  }
   const NetworkPath& get_path(LinkId link_id) const {
     return get_open_link(link_id).session->get_path();
   }

@@ -113,9 +113,9 @@ void DtlsEndpoint::handle_path_message(Link& link, const NetworkPath& path, Byte
 
 void DtlsEndpoint::send_path_message(Link& link, const NetworkPath& path, std::uint8_t type,
                                      ByteSpan nonce) {
-  std::array<std::uint8_t, PacketCipher::kOverheadBytes + kPathMessageBytes> record{};
-  record[PacketCipher::kHeaderBytes] = type;
-  std::ranges::copy(nonce, &record[PacketCipher::kHeaderBytes + 1]);
+  std::array<std::uint8_t, kShortRecordHeaderBytes + kPathMessageBytes + kRecordTagBytes> record{};
+  record[kShortRecordHeaderBytes] = type;
+  std::ranges::copy(nonce, &record[kShortRecordHeaderBytes + 1]);
   link.session->encrypt_packet(record, DtlsContentType::kPathValidation);
   context_.send_datagram(path, record);
 }

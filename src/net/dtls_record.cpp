@@ -1,6 +1,7 @@
 #include "net/dtls_record.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -10,6 +11,13 @@ namespace {
 /// A record header of epoch 0 and length 10, followed by a close_notify warning.
 constexpr std::array<std::uint8_t, 15> kUnknownSessionPrefix{21, 0xfe, 0xfd, 0, 0,  0, 0, 0,
                                                              0,  0,    0,    0, 10, 1, 0};
+/// Replaces that prefix in the reply to a record with a short header.
+constexpr std::array<std::uint8_t, 1> kShortUnknownSessionPrefix{34};
+
+bool has_short_header(ByteSpan record) {
+  const DtlsContentType type{record.front()};
+  return type == DtlsContentType::kPacket || type == DtlsContentType::kPathValidation;
+}
 
 }  // namespace
 
@@ -21,6 +29,13 @@ std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
   constexpr std::size_t kSessionIdOffset = kRandomOffset + sizeof(Hash) + 1;
 
   if (datagram.size() < kHeaderBytes) return std::nullopt;
+  if (has_short_header(datagram)) {
+    if (datagram.size() <= kShortRecordHeaderBytes + kRecordTagBytes) return std::nullopt;
+    return DtlsRecord{.content_type = DtlsContentType{datagram[0]},
+                      .is_encrypted = true,
+                      .has_exported_key = true,
+                      .bytes = std::exchange(datagram, {})};
+  }
   const auto read_uint16 = [&](std::size_t offset) -> std::size_t {
     return datagram[offset] << 8 | datagram[offset + 1];
   };
@@ -35,8 +50,7 @@ std::optional<DtlsRecord> take_dtls_record(ByteSpan& datagram) {
                     .is_encrypted = epoch > 0,
                     .has_exported_key = epoch == 2,
                     .bytes = datagram.first(kHeaderBytes + payload_bytes)};
-  if (record.has_exported_key && record.content_type != DtlsContentType::kApplicationData &&
-      record.content_type != DtlsContentType::kPathValidation) {
+  if (record.has_exported_key && record.content_type != DtlsContentType::kApplicationData) {
     return std::nullopt;
   }
   if (record.content_type == DtlsContentType::kHandshake && !record.is_encrypted) {
@@ -71,15 +85,18 @@ RecordSuffix get_record_suffix(ByteSpan record) {
 }
 
 Bytes make_unknown_session_alert(ByteSpan record) {
-  Bytes alert(kUnknownSessionPrefix.size() + sizeof(RecordSuffix));
-  const auto suffix_start = std::ranges::copy(kUnknownSessionPrefix, alert.begin()).out;
-  std::ranges::copy(get_record_suffix(record), suffix_start);
+  const ByteSpan prefix = has_short_header(record) ? ByteSpan(kShortUnknownSessionPrefix)
+                                                   : ByteSpan(kUnknownSessionPrefix);
+  Bytes alert(prefix.size() + sizeof(RecordSuffix));
+  std::ranges::copy(get_record_suffix(record), std::ranges::copy(prefix, alert.begin()).out);
   return alert;
 }
 
 bool is_unknown_session_alert(ByteSpan datagram) {
-  return datagram.size() == kUnknownSessionPrefix.size() + sizeof(RecordSuffix) &&
-         std::ranges::equal(datagram.first(kUnknownSessionPrefix.size()), kUnknownSessionPrefix);
+  if (datagram.size() <= sizeof(RecordSuffix)) return false;
+  const ByteSpan prefix = datagram.first(datagram.size() - sizeof(RecordSuffix));
+  return std::ranges::equal(prefix, kUnknownSessionPrefix) ||
+         std::ranges::equal(prefix, kShortUnknownSessionPrefix);
 }
 
 }  // namespace blockrelay

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "crypto/sha256.h"
+#include "transport/wire_version.h"
 
 namespace blockrelay {
 
@@ -15,7 +16,9 @@ enum class DtlsContentType : std::uint8_t {
   kAlert = 21,
   kHandshake = 22,
   kApplicationData = 23,
-  kPathValidation = 27,
+  /// These two have a short header, and extend to the end of their datagram.
+  kPacket = 32,
+  kPathValidation = 33,
 };
 
 enum class DtlsHandshakeType : std::uint8_t {
@@ -27,7 +30,7 @@ enum class DtlsHandshakeType : std::uint8_t {
 struct DtlsRecord {
   DtlsContentType content_type;
   bool is_encrypted = false;
-  /// The record has epoch 2, which belongs to the PacketCipher.
+  /// The record has epoch 2 or a short header, so it belongs to the PacketCipher.
   bool has_exported_key = false;
   /// Present if the record is an unencrypted handshake message.
   std::optional<DtlsHandshakeType> handshake_type;

@@ -98,7 +98,7 @@ void DtlsSession::export_packet_keys() {
         SSL_export_keying_material(ssl_.get(), reinterpret_cast<std::uint8_t*>(&keys), sizeof keys,
                                    kLabel.data(), kLabel.size(), nullptr, 0, 0) == 1,
         "export the packet keys");
-    packet_cipher_.emplace(keys[is_client()], keys[!is_client()]);
+    packet_cipher_.emplace(keys[is_client()], keys[!is_client()], wire_version_);
   } catch (const std::exception& error) {
     state_ = State::kClosed;
     close_reason_ = error.what();
@@ -107,7 +107,8 @@ void DtlsSession::export_packet_keys() {
 }
 
 ByteSpan DtlsSession::decrypt_packet(MutableByteSpan record) {
-  const bool is_too_long = record.size() > kMaxPacketBytes + PacketCipher::kOverheadBytes;
+  const bool is_too_long =
+      record.size() > get_record_header_bytes(wire_version_) + kMaxPacketBytes + kRecordTagBytes;
   const ByteSpan packet = is_too_long ? ByteSpan() : packet_cipher_->decrypt_record(record);
   ++(packet.empty() ? rejected_record_count_ : key_use_count_);
   return packet;

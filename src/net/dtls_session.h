@@ -87,7 +87,7 @@ class DtlsSession {
   /// Returns an empty span unless record is new and authentic. See PacketCipher.
   ByteSpan decrypt_packet(MutableByteSpan record);
   void encrypt_packet(MutableByteSpan record,
-                      DtlsContentType content_type = DtlsContentType::kApplicationData);
+                      DtlsContentType content_type = DtlsContentType::kPacket);
   /// These two look only at the unauthenticated sequence number.
   bool is_sequence_plausible(ByteSpan record) const {
     return std::cmp_less_equal(std::abs(packet_cipher_->get_sequence_gap(record)),

@@ -10,56 +10,65 @@ namespace blockrelay {
 namespace {
 
 /// Application data, DTLS 1.2, epoch 2. The sequence number (6 B) and the length (2 B) follow.
-constexpr std::array<std::uint8_t, 5> kPacketHeaderPrefix{23, 0xfe, 0xfd, 0, 2};
-constexpr std::size_t kPacketSequenceBytes = 6;
+constexpr std::array<std::uint8_t, 5> kLongHeaderPrefix{23, 0xfe, 0xfd, 0, 2};
+constexpr std::size_t kSequenceBytes = 6;
 
-AesGcm::Nonce compute_nonce(AesGcm::Nonce iv, ByteSpan header) {
-  for (std::size_t index = 0; index < kPacketSequenceBytes; ++index) {
-    iv[iv.size() - kPacketSequenceBytes + index] ^= header[kPacketHeaderPrefix.size() + index];
-  }
+AesGcm::Nonce compute_nonce(AesGcm::Nonce iv, std::uint64_t sequence) {
+  std::uint8_t* field = &iv[iv.size() - kSequenceBytes];
+  boost::endian::store_big_u48(field, boost::endian::load_big_u48(field) ^ sequence);
   return iv;
-}
-
-MutableByteSpan get_record_text(MutableByteSpan record) {
-  return record.subspan(PacketCipher::kHeaderBytes, record.size() - PacketCipher::kOverheadBytes);
 }
 
 }  // namespace
 
-PacketCipher::PacketCipher(const Key& send_key, const Key& receive_key)
-    : send_cipher_(AesGcm::create_cipher(send_key.aes_key)),
+PacketCipher::PacketCipher(const Key& send_key, const Key& receive_key, WireVersion wire_version)
+    : header_bytes_(get_record_header_bytes(wire_version)),
+      send_cipher_(AesGcm::create_cipher(send_key.aes_key)),
       receive_cipher_(AesGcm::create_cipher(receive_key.aes_key)),
       send_iv_(send_key.iv),
       receive_iv_(receive_key.iv) {}
 
+MutableByteSpan PacketCipher::get_text(MutableByteSpan record) const {
+  return record.subspan(header_bytes_, record.size() - header_bytes_ - kRecordTagBytes);
+}
+
 void PacketCipher::encrypt_packet(MutableByteSpan record, DtlsContentType content_type) {
-  BLOCKRELAY_CHECK(record.size() > kOverheadBytes);
-  std::uint8_t* sequence_field = std::ranges::copy(kPacketHeaderPrefix, record.data()).out;
-  record.front() = static_cast<std::uint8_t>(content_type);
-  boost::endian::store_big_u48(sequence_field, next_send_sequence_++);
-  boost::endian::store_big_u16(sequence_field + kPacketSequenceBytes, record.size() - kHeaderBytes);
-  const ByteSpan header = record.first(kHeaderBytes);
-  const AesGcm::Tag tag =
-      send_cipher_->encrypt_text(compute_nonce(send_iv_, header), header, get_record_text(record));
+  BLOCKRELAY_CHECK(record.size() > header_bytes_ + kRecordTagBytes);
+  const std::uint64_t sequence = next_send_sequence_++;
+  if (header_bytes_ == kShortRecordHeaderBytes) {
+    record.front() = static_cast<std::uint8_t>(content_type);
+    boost::endian::store_big_u24(&record[1], static_cast<std::uint32_t>(sequence));
+  } else {
+    std::uint8_t* sequence_field = std::ranges::copy(kLongHeaderPrefix, record.data()).out;
+    boost::endian::store_big_u48(sequence_field, sequence);
+    boost::endian::store_big_u16(sequence_field + kSequenceBytes, record.size() - header_bytes_);
+  }
+  const AesGcm::Tag tag = send_cipher_->encrypt_text(compute_nonce(send_iv_, sequence),
+                                                     record.first(header_bytes_), get_text(record));
   std::ranges::copy(tag, record.last(tag.size()).begin());
 }
 
+std::uint64_t PacketCipher::read_sequence(ByteSpan record) const {
+  return header_bytes_ == kShortRecordHeaderBytes
+             ? boost::endian::load_big_u24(&record[1])
+             : boost::endian::load_big_u48(&record[kLongHeaderPrefix.size()]);
+}
+
 std::int64_t PacketCipher::get_sequence_gap(ByteSpan record) const {
-  return boost::endian::load_big_u48(&record[kPacketHeaderPrefix.size()]) - window_end_;
+  return read_sequence(record) - window_end_;
 }
 
 ByteSpan PacketCipher::decrypt_record(MutableByteSpan record) {
-  if (record.size() <= kOverheadBytes) return {};
-  const std::uint64_t sequence = boost::endian::load_big_u48(&record[kPacketHeaderPrefix.size()]);
+  if (record.size() <= header_bytes_ + kRecordTagBytes) return {};
+  const std::uint64_t sequence = read_sequence(record);
   if (sequence < window_end_ && (window_end_ - sequence > kReplayWindowSize ||
                                  received_sequences_[sequence % kReplayWindowSize])) {
     return {};
   }
   AesGcm::Tag tag;
   std::ranges::copy(record.last(tag.size()), tag.begin());
-  const ByteSpan header = record.first(kHeaderBytes);
-  if (!receive_cipher_->decrypt_text(compute_nonce(receive_iv_, header), header,
-                                     get_record_text(record), tag)) {
+  if (!receive_cipher_->decrypt_text(compute_nonce(receive_iv_, sequence),
+                                     record.first(header_bytes_), get_text(record), tag)) {
     return {};
   }
   if (sequence >= window_end_ + kReplayWindowSize) {
@@ -69,7 +78,7 @@ ByteSpan PacketCipher::decrypt_record(MutableByteSpan record) {
   for (; window_end_ <= sequence; ++window_end_)
     received_sequences_[window_end_ % kReplayWindowSize] = false;
   received_sequences_[sequence % kReplayWindowSize] = true;
-  return get_record_text(record);
+  return get_text(record);
 }
 
 }  // namespace blockrelay

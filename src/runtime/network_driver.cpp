@@ -161,11 +161,12 @@ void NetworkDriver::execute_handshake_step(std::function<void()> run,
 bool NetworkDriver::send_packets(std::span<OutgoingPacket> packets) {
   for (const OutgoingPacket& packet : packets) {
     const NetworkPath& path = endpoint_.get_path(packet.link_id);
+    const std::size_t header_bytes =
+        get_record_header_bytes(endpoint_.get_wire_version(packet.link_id));
     const MutableByteSpan record = allocate_datagram(
-        path, packet.head.size() + packet.tail.bytes.size() + PacketCipher::kOverheadBytes);
+        path, header_bytes + packet.head.size() + packet.tail.bytes.size() + kRecordTagBytes);
     if (record.empty()) continue;
-    std::uint8_t* tail =
-        std::copy_n(packet.head.data(), packet.head.size(), &record[PacketCipher::kHeaderBytes]);
+    std::uint8_t* tail = std::copy_n(packet.head.data(), packet.head.size(), &record[header_bytes]);
     std::copy_n(packet.tail.bytes.data(), packet.tail.bytes.size(), tail);
     endpoint_.encrypt_packet(packet.link_id, record);
     if (packet.is_probe) flush_sockets();

@@ -5,7 +5,7 @@
 
 namespace blockrelay {
 
-/// The IPv4 (20), UDP (8) and DTLS record (37) overhead, which every rate and window includes.
+/// The overhead that every rate and window includes. IP, UDP and the record add 48 to 77 B.
 constexpr std::size_t kPacketOverheadBytes = 65;
 constexpr std::size_t kMaxWireBytes = kMaxPacketBytes + kPacketOverheadBytes;
 

@@ -1,6 +1,7 @@
 // The version of the messages on a link.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 namespace blockrelay {
@@ -15,5 +16,13 @@ constexpr WireVersion kMaxWireVersion = 3;
 constexpr WireVersion kMinSegmentWireVersion = 3;
 /// An earlier version knows only the first three packet flags.
 constexpr WireVersion kMinGrantWireVersion = 3;
+
+/// The record of a packet is a header, the packet and a tag.
+constexpr std::size_t kLongRecordHeaderBytes = 13, kShortRecordHeaderBytes = 4;
+constexpr std::size_t kRecordTagBytes = 16;
+
+constexpr std::size_t get_record_header_bytes(WireVersion wire_version) {
+  return wire_version < 3 ? kLongRecordHeaderBytes : kShortRecordHeaderBytes;
+}
 
 }  // namespace blockrelay

@@ -25,6 +25,8 @@ void PacketNetwork::send_record(TimePoint now, NodeIndex source, NodeIndex desti
     if (!port) return;
     record.source_port = *port;
   }
+  record.header_bytes = get_record_header_bytes(
+      std::min(get_max_wire_version(source), get_max_wire_version(destination)));
   const auto [arrival_time, duplicate_arrival_time] =
       record.is_tcp ? model_.send_tcp_record(now, source, destination, record.get_payload_bytes())
                     : model_.send_packet(now, source, destination, record.get_payload_bytes());

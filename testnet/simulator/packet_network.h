@@ -12,9 +12,6 @@
 
 namespace blockrelay::testnet {
 
-/// The header, nonce and tag of a DTLS 1.2 record with AES-128-GCM.
-constexpr std::size_t kRecordOverheadBytes = 37;
-
 /// The six flights of a DTLS handshake are consecutive.
 enum class RecordType : std::uint8_t {
   kData,
@@ -36,6 +33,8 @@ enum class RecordType : std::uint8_t {
 struct Record {
   RecordType type = RecordType::kData;
   bool is_tcp = false;
+  /// The network sets it by the wire version.
+  std::uint8_t header_bytes = 0;
   /// See NodePort. The network sets the first.
   std::uint16_t source_port = 0, destination_port = 0;
   /// Stands for the session's keys: a record of another session is discarded.
@@ -45,7 +44,7 @@ struct Record {
   SharedBytes tail;
 
   std::size_t get_payload_bytes() const {
-    return kRecordOverheadBytes + head.size() + tail.bytes.size();
+    return header_bytes + head.size() + tail.bytes.size() + kRecordTagBytes;
   }
 };
 

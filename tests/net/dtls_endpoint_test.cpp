@@ -62,18 +62,21 @@ Bytes decrypt_copy(PacketCipher& cipher, Bytes record) {
   return {packet.begin(), packet.end()};
 }
 
-TEST(PacketCipher, EveryKernelAgreesWithOpenSslAtEveryLength) {
+using PacketCipherTest = testing::TestWithParam<WireVersion>;
+INSTANTIATE_TEST_SUITE_P(WireVersions, PacketCipherTest, testing::Values(2, 3));
+
+TEST_P(PacketCipherTest, EveryKernelAgreesWithOpenSslAtEveryLength) {
   const auto create_cipher = [](SimdLevel level) {
     const ScopedSimdLimit limit(level);
     const PacketCipher::Key key{{1, 2, 3}, {4, 5, 6}};
-    return PacketCipher(key, key);
+    return PacketCipher(key, key, GetParam());
   };
   TestRandom random(1);
   for (const SimdLevel level : kAllSimdLevels) {
     PacketCipher reference = create_cipher(SimdLevel::kPortable), cipher = create_cipher(level);
     for (std::size_t byte_count = 1; byte_count <= kMaxPacketBytes; ++byte_count) {
       const Bytes packet = make_random_bytes(random, byte_count);
-      Bytes record = make_plaintext_record(packet), expected = record;
+      Bytes record = make_plaintext_record(packet, GetParam()), expected = record;
       reference.encrypt_packet(expected);
       cipher.encrypt_packet(record);
       ASSERT_EQ(record, expected);
@@ -84,15 +87,18 @@ TEST(PacketCipher, EveryKernelAgreesWithOpenSslAtEveryLength) {
   }
 }
 
-TEST(PacketCipher, AcceptsEachAuthenticRecordOnceWithinItsWindow) {
+TEST_P(PacketCipherTest, AcceptsEachAuthenticRecordOnceWithinItsWindow) {
   constexpr std::size_t kWindowSize = PacketCipher::kReplayWindowSize;
   const PacketCipher::Key first_key{{1}}, second_key{{2}};
-  PacketCipher sender(first_key, second_key), receiver(second_key, first_key);
+  PacketCipher sender(first_key, second_key, GetParam()),
+      receiver(second_key, first_key, GetParam());
   std::vector<Bytes> records;
   while (records.size() < 3 * kWindowSize) {
-    sender.encrypt_packet(records.emplace_back(make_plaintext_record(Bytes(16))));
+    sender.encrypt_packet(records.emplace_back(make_plaintext_record(Bytes(16), GetParam())));
   }
-  EXPECT_FALSE(std::equal(&records[0][13], &records[0][29], &records[1][13])) << "repeated nonce";
+  EXPECT_EQ(records[0].size(), GetParam() == 2 ? 45U : 36U);
+  const auto get_text = [](ByteSpan record) { return record.last(32).first(16); };
+  EXPECT_FALSE(std::ranges::equal(get_text(records[0]), get_text(records[1]))) << "repeated nonce";
   EXPECT_TRUE(decrypt_copy(sender, records[0]).empty());
   for (std::size_t offset = 0; offset < records[0].size(); ++offset) {
     Bytes corrupt_record = records[0];
@@ -314,6 +320,17 @@ TEST_F(DtlsEndpointTest, UnknownSessionAlertNeedsASentRecordAndASilentPeer) {
   EXPECT_EQ(count_handshakes_after_alert(Bytes(sent_record.size()), /*is_peer_silent=*/true), 0U);
   EXPECT_EQ(count_handshakes_after_alert(sent_record, /*is_peer_silent=*/false), 0U);
   EXPECT_EQ(count_handshakes_after_alert(sent_record, /*is_peer_silent=*/true), 1U);
+}
+
+TEST_F(DtlsEndpointTest, UnknownSessionAlertIsShorterThanItsCause) {
+  EndpointHost &sender = start_host(1), &receiver = start_host(2);
+  for (std::size_t byte_count = 1; byte_count < 40; ++byte_count) {
+    Bytes record(byte_count, static_cast<std::uint8_t>(DtlsContentType::kPacket));
+    receiver.endpoint.handle_datagram(now_, now_, {sender.address}, record);
+    ASSERT_EQ(queue_.size(), byte_count > kShortRecordHeaderBytes + kRecordTagBytes);
+    for (const QueuedDatagram& reply : queue_) EXPECT_LT(reply.bytes.size(), byte_count);
+    queue_.clear();
+  }
 }
 
 TEST_F(DtlsEndpointTest, FirstClientHelloCausesNoStateAndASmallerReply) {
