@@ -12,8 +12,22 @@ BIP 152 as a fast path. A failure of the fast path falls back to RPC, so only RP
 | `cmpctblock` to handles, with the Merkle root | 125 ms | 121–136 ms |
 | Handles to `cmpctblock` | 35 ms | 20–46 ms |
 
-These exclude sockets and the relay's API. Litecoin, the only node available for tests, cannot make such a block, so no
-end-to-end value exists. In its tests, `bridge_ms` is 1 to 11 ms for blocks of a few transactions.
+These exclude sockets and the relay's API. Litecoin, the only node available for tests, cannot make such a block, so
+`test_bitcoin_bridge_scripted.py` has a scripted peer. With `BLOCKRELAY_TEST_TRANSACTION_COUNT=150000`, one run on two cores at a load average of about 100 took 322 ms
+from the `cmpctblock` to the signed header, and 237 ms from `held` to the other peer's `cmpctblock`. The target of 0.3 s for both is not shown.
+With Litecoin, `bridge_ms` is 1 to 11 ms for blocks of a few transactions.
+
+## The tests of the Python bridge
+
+Twenty of their names no longer exist.
+
+| Former tests | Now |
+| --- | --- |
+| Five on the wait for peers, and the extension block's entry | Unit tests in `tests/bridge` |
+| Late publisher, wiped peer, idle connection | Renamed system tests |
+| Four on a reorganisation below, or a split at, the finalized block | The same scenarios with pruning. Relays that pruned different copies are an expected failure. |
+| Six on finality's wait for competing copies | There is no finality. One test has both chains of copies before the prune, and a new one has the second chain after it. |
+| The Python function for the relay's root | The bridge no longer computes that root. |
 
 ## Findings
 
