@@ -98,7 +98,8 @@ void validate_transactions(std::span<const ByteSpan> transactions) {
 class Consumer {
  public:
   Consumer(Site& site, bool reads_draft)
-      : site_(site),
+      : transactions(2 * site.pool.size()),
+        site_(site),
         reads_draft_(reads_draft),
         events_(site.relay.open_event_reader({}, site.relay.get_status().tip.height + 1)) {}
 
@@ -106,8 +107,9 @@ class Consumer {
     const BlockId block_id = wait_for_block();
     held_time = steady_clock::now();
     const ReceivedList& list = lists_.emplace_back(site_.ledger_interface->read_block(block_id));
+    read_time = steady_clock::now();
     const std::vector<ByteSpan> missing = parse_transaction_list(list.missing_list);
-    transactions.reserve(list.handles.size());
+    transactions.clear();
     auto next_missing = missing.begin();
     for (const PoolHandle handle : list.handles)
       transactions.push_back(handle != 0 ? site_.pool[handle] : *next_missing++);
@@ -116,7 +118,8 @@ class Consumer {
     validated_time = steady_clock::now();
   }
 
-  TimePoint held_time, resolved_time, validated_time;
+  TimePoint held_time, read_time, resolved_time, validated_time;
+  /// Its pages are mapped beforehand, as those of a buffer that a ledger reuses.
   std::vector<ByteSpan> transactions;
 
  private:
@@ -192,6 +195,7 @@ void measure_ledger_to_ledger(benchmark::State& state) {
     BLOCKRELAY_CHECK(
         std::ranges::equal(consumer.transactions, workload.transactions, std::ranges::equal));
     state.counters["held_ms"] = to_milliseconds(consumer.held_time - start_time);
+    state.counters["read_ms"] = to_milliseconds(consumer.read_time - consumer.held_time);
     state.counters["resolve_ms"] = to_milliseconds(consumer.resolved_time - consumer.held_time);
     state.counters["validate_ms"] =
         to_milliseconds(consumer.validated_time - consumer.resolved_time);

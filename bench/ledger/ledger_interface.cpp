@@ -46,6 +46,9 @@ class LibraryInterface final : public LedgerInterface {
   static ReceivedList read_list(const BlockListReader& reader, std::size_t first_index) {
     BlockHandles found = reader.find_handles({first_index});
     ReceivedList result{std::move(found.handles)};
+    std::size_t list_bytes = 0;
+    for (const ListRange& range : found.missing_ranges) list_bytes += range.end - range.begin;
+    result.missing_list.reserve(list_bytes);
     reader.read_ranges(found.missing_ranges,
                        [&](ByteSpan part) { WireWriter(result.missing_list).write_bytes(part); });
     return result;
@@ -109,6 +112,7 @@ class HttpInterface final : public LedgerInterface {
   /// Copies the response to its final location as it arrives.
   ReceivedList read_list(const std::string& target) {
     ReceivedList result;
+    constexpr std::size_t kExpectedMissingBytes = 16;  // For each transaction of the list.
     std::uint32_t count = 0;
     std::size_t offset = 0;
     const auto handle_data = [&](std::string_view data) {
@@ -122,6 +126,7 @@ class HttpInterface final : public LedgerInterface {
       fill_field(&count, 0, sizeof(count));
       result.handles.resize(count);
       fill_field(result.handles.data(), sizeof(count), count * sizeof(PoolHandle));
+      result.missing_list.reserve(count * kExpectedMissingBytes);
       WireWriter(result.missing_list).write_bytes(to_byte_span(data));
     };
     send_request({.endpoint = endpoint_, .target = target, .handle_data = handle_data});
