@@ -14,7 +14,8 @@ BIP 152 as a fast path. A failure of the fast path falls back to RPC, so only RP
 
 These exclude sockets and the relay's API. Litecoin, the only node available for tests, cannot make such a block, so
 `test_bitcoin_bridge_scripted.py` has a scripted peer. With `BLOCKRELAY_TEST_TRANSACTION_COUNT=150000`, one run on two cores at a load average of about 100 took 322 ms
-from the `cmpctblock` to the signed header, and 237 ms from `held` to the other peer's `cmpctblock`. The target of 0.3 s for both is not shown.
+from the `cmpctblock` to the signed header, and 237 ms from `held` to the other peer's `cmpctblock`.
+A second run, at about 50, took 269 and 260 ms. Together they miss the target of 0.3 s.
 With Litecoin, `bridge_ms` is 1 to 11 ms for blocks of a few transactions.
 
 ## The tests of the Python bridge
