@@ -20,11 +20,10 @@ fetch may need.
 delta and pauses for 0.3 s starts a fetch, even if no peer holds the block yet.
 
 **Still open.** A node that does not receive the delta has no header, and gets the block only when a peer has saved it
-or fetches it. That includes a node that starts just after the publication, because it ignores drafts while it catches
-up. Admitting deltas during a catch-up was not attempted: peers retain those of finished heights, which would compete
-with it. A composition that fails to allocate memory also still waits for a holder.
+or fetches it. A node that is catching up now admits a delta above its voters' tips; the lower ones, which peers retain, would compete with the catch-up.
+A composition that fails to allocate memory also still waits for a holder.
 
 **Tests.** In `tests/faults`, `NodeThatMissedAPartFetchesFromARelayWhoseSavesFail` and
 `RelayWhoseSavesFailAnnouncesABlockThatItComposesDuringAPeersFetch` fail without the fix.
 `PartThatFollowsItsDeltaCausesNoFetch` and `DeltaWithoutItsPartStartsNoFetchForAFalseBlockSignature` cover its limits.
-`NodeThatCatchesUpDuringADeltaFetchesFromARelayWhoseSavesFail` is expected to fail.
+`NodeThatCatchesUpDuringADeltaFetchesFromARelayWhoseSavesFail` covers the catch-up.

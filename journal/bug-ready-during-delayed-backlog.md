@@ -18,5 +18,6 @@ causes that state until the ledger rejects the chain or [finalizes another](bug-
 **Tests.** `test_node_behind_a_delayed_backlog_is_not_ready`, `DelayedBacklogOfMostVotersIsACatchUpAcrossARestart` and
 `DelayedBranchOfMostVotersIsACatchUpUntilItIsRejected`.
 
-**Open.** The symptom remains if only a minority or inbound peers hold the backlog (`test_node_behind_an_inbound_backlog_is_not_ready`, expected to fail).
-Counting any holder's descendants of the tip caused [a regression](bug-minority-backlog-prolongs-catch-up.md).
+**Later.** The symptom remained if only a minority or inbound peers held the backlog, because counting any holder's descendants of the tip caused
+[a regression](bug-minority-backlog-prolongs-catch-up.md). With the [header tree](header-tree.md) those blocks are pending, and such a backlog counts while the tip
+follows it (`test_node_behind_an_inbound_backlog_is_not_ready`).

@@ -79,8 +79,8 @@ A frame of `blockrelay/commits/v1` is one atomic commit: the u64 sequence number
 
 ## The index
 
-The `blocks` table becomes the header tree. Every connected header has a row, held or not, with its position in the header log, its `extra` (indexed) and whether it or an
-ancestor is rejected. Pruning keeps the signed header, which costs about 250 B per block. `refused_blocks` merges into it, and the producer set gets a table.
+The header tree is [built](header-tree.md), as the table `headers`. Every connected header has a row, held or not, with its position in the header log and whether it
+is rejected. Pruning keeps the signed header, which costs about 330 B per block. `refused_blocks` has merged into it. The producer set still needs a table.
 
 ## Migration
 

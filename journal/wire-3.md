@@ -1,6 +1,6 @@
 # Wire version 3
 
-**Status: partly built.** Versions, segments, the larger limits, the age in announcements, introductions and path validation exist; the header log, the notice, TCP and the changes under
+**Status: partly built.** Versions, segments, the larger limits, the age in announcements, introductions, path validation and the header log exist; the notice, TCP and the changes under
 "The stream" do not. `docs/protocol*.md` describe what is built. This page fixes the formats that several parts of the program must agree on.
 
 ## Problem
@@ -46,25 +46,15 @@ header first, and leaves the whole decoding after the last symbol. It absorbs an
 
 ## Headers
 
-Each node has a second log, the **header log**: its connected headers in the order of their insertion, so parents come first. It includes pruned and rejected
-blocks. It uses the held log's messages and cursors, with its own subscription and credit, because a held entry keeps its credit until the block is held.
+**Built.** `docs/protocol-sync.md` has the result, and [header-tree.md](header-tree.md) the reasons for these changes.
 
-| Type | Change in version 3 |
+| The design had | Built instead |
 | --- | --- |
-| `0x10` SubscribeLog, `0x11` LogCredit, `0x12` LogEntries | A first byte names the log: 0 held, 1 headers. Only the header log has `sync_depth`. The held log keeps the tip, which needs no credit, because the publish window reads it. There is no catch-up status. |
-| `0x13` GetHeaders | At most 512 IDs and four requests at a time, answered in order. A varint `ancestor_count` of up to 511 adds the ancestors of a single ID. |
-| `0x14` Headers | Each header is followed by varints `age_ms` and `hop_count`, which are 0 if unknown. |
-
-`sync_depth` = d means: before this message, the log had every header that any node within d hops had at its start. A node reports the lowest value of its peers
-plus 1, and 64 at once if its voters report 64. At 64 it has caught up with its peers' headers, and may answer 404. Headers need no download, so this
-takes at most 8 s for a whole network, and the echo protocol is deleted. That gives up wiped regions that are more than 64 hops deep. Readiness never
-requires that no block is missing, which is never true under load. A peer stops counting after 10 s without a new valid header or a greater depth.
-
-A version 2 peer has only the held log. Its entries supply the headers, and its depth of 8 counts as 64. It is told a depth only once the node holds its peers' blocks.
-
-A connected header costs its producer 64 KiB of its storage rate, except an ancestor of a block that the ledger has named. The list is charged at its save, because
-it may never arrive. Side headers below the finalized height leave the log, and a node with a checkpoint subscribes from that height. Unconnected headers, and those of
-unknown producers, stay in memory only, within a quota per peer. Their blocks forward symbols but reserve no memory, or a node that is far behind would verify and drop each one.
+| A first byte that names the log in types `0x10` to `0x12` | Types `0x15` to `0x19`, so version 2 needs no translation |
+| 512 headers per request and four requests at a time, each header with its age | 128 and one, without ages |
+| Rejected headers in the log | They are skipped, but served as ancestors |
+| Side headers below the finalized height leave the log | The reader subscribes above its own finalized height |
+| 64 KiB of the storage rate per header | 1 KiB of a second allowance |
 
 ## A block's age
 

@@ -15,17 +15,36 @@ std::optional<BlockTracker::Verdict> check_offer_signature(const HeaderOffer& of
 }  // namespace
 
 BlockTracker::Verdict BlockTracker::admit_header(TimePoint now, const HeaderOffer& offer) {
+  if (offer.source == HeaderSource::kHeaderLog) return admit_tree_header(now, offer);
   const Verdict verdict = check_offer(offer);
-  if (verdict.has_rejected_parent) refuse_descendant(offer.header);
+  if (verdict.has_rejected_parent) add_rejected_header(now, offer);
   if (verdict.outcome != TrackerOutcome::kTracked) return verdict;
   Record& record = add_record(offer.header);
   record.is_lost |= index_.get_presence(offer.header, offer.lookups) == Presence::kLost;
   if (offer.source == HeaderSource::kHeldLog) {
+    const Duration delay = record.state >= State::kAssembling ? HeaderTree::kStreamSaveDelay : 0s;
+    tree_.add_source(record.get_block_id(), offer.link_id, now + delay);
     add_holder(now, record.get_block_id(), offer.link_id);
   } else if (record.state != State::kAssembling) {
     start_assembly(now, record, offer.source, record.get_header().producer_key);
   }
   return verdict;
+}
+
+BlockTracker::Verdict BlockTracker::admit_tree_header(TimePoint now, const HeaderOffer& offer) {
+  const Header& header = offer.header.header;
+  if (const auto reason = validator_.check_format(header))
+    return {TrackerOutcome::kRefused, reason};
+  if (validator_.check_policy(header) == RefusalReason::kUnknownProducer)
+    return {TrackerOutcome::kRefused, RefusalReason::kUnknownProducer};
+  Duration delay = HeaderTree::kStreamSaveDelay;
+  if (tree_.find_node(offer.header.block_id) == nullptr) {
+    if (const auto verdict = check_offer_signature(offer)) return *verdict;
+    tree_.add_header(offer.header, /*is_rejected=*/std::nullopt);
+    delay = 0s;
+  }
+  tree_.add_source(offer.header.block_id, offer.link_id, now + delay);
+  return {TrackerOutcome::kUnneeded};
 }
 
 BlockTracker::Verdict BlockTracker::submit_block(TimePoint now, const SaveBlock& save,
@@ -34,7 +53,7 @@ BlockTracker::Verdict BlockTracker::submit_block(TimePoint now, const SaveBlock&
   const SignedHeader& header = *save.block;
   const Verdict verdict =
       check_offer({.header = header, .lookups = lookups, .is_signature_valid = true});
-  if (verdict.has_rejected_parent) refuse_descendant(header);
+  if (verdict.has_rejected_parent) add_rejected_header(now, {.header = header});
   if (verdict.outcome != TrackerOutcome::kTracked) return verdict;
   Record& record = add_record(header);
   BLOCKRELAY_CHECK(record.state != State::kAssembling);
@@ -78,7 +97,7 @@ std::optional<BlockTracker::Verdict> BlockTracker::check_new_block(const HeaderO
   const Presence presence = index_.get_presence(offer.header, offer.lookups);
   if (presence == Presence::kUnknown) return {{TrackerOutcome::kRequiresLookup}};
   if (presence == Presence::kStored) return {{TrackerOutcome::kUnneeded}};
-  if (presence == Presence::kRejected || rejected_ids_.contains(block_id)) {
+  if (presence == Presence::kRejected || tree_.get_connection(block_id) == Connection::kRejected) {
     return {{TrackerOutcome::kRefused, RefusalReason::kRejected}};
   }
   std::optional<RefusalReason> reason;
@@ -89,8 +108,9 @@ std::optional<BlockTracker::Verdict> BlockTracker::check_new_block(const HeaderO
   }
   // This precedes the other checks of the height, which the block's descendants may pass.
   const std::optional<bool> is_parent_rejected =
-      rejected_ids_.contains(header.parent_id) ? true
-                                               : index_.is_parent_rejected(header, offer.lookups);
+      tree_.get_connection(header.parent_id) == Connection::kRejected
+          ? true
+          : index_.is_parent_rejected(header, offer.lookups);
   if (!is_parent_rejected) return {{TrackerOutcome::kRequiresLookup}};
   if (*is_parent_rejected) {
     // Only a producer may cause an index entry.
@@ -129,10 +149,15 @@ bool BlockTracker::exceeds_growth_limit(const SignedHeader& header) const {
          !index_.is_damaged(header.block_id);
 }
 
-void BlockTracker::refuse_descendant(const SignedHeader& header) {
-  rejected_ids_.insert(header.block_id);
-  has_new_rejections_ = true;
-  push_action(SaveRefusal{header});
+bool BlockTracker::is_expected(const SignedHeader& header) const {
+  return !index_.is_height_obsolete(header.header.height) && !is_discarded(header) &&
+         !validator_.check_policy(header.header) && !invalid_ids_.contains(header.block_id);
+}
+
+// Its entry makes the node refuse the block's descendants, also after a restart.
+void BlockTracker::add_rejected_header(TimePoint now, const HeaderOffer& offer) {
+  tree_.add_header(offer.header, /*is_rejected=*/true);
+  tree_.add_source(offer.header.block_id, offer.link_id, now);
 }
 
 }  // namespace blockrelay

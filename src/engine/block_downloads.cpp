@@ -21,7 +21,6 @@ bool is_download_candidate(const BlockRecord& record) {
 }  // namespace
 
 void BlockTracker::start_downloads(TimePoint now, const std::multimap<PublicKey, BlockId>& gaps) {
-  if (has_new_rejections_) apply_decisions();
   growth_limiter_.update_levels(now, save_budget_);
   assign_sponsors(gaps);
   grant_reservations();

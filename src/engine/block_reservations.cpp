@@ -20,7 +20,7 @@ void BlockTracker::grant_reservations() {
   std::set<PublicKey> full_producers;
   for (auto& [block, record] : records_) {
     if (record.state != State::kAssembling || record.reservation != Reservation::kAwaited ||
-        full_producers.contains(record.payer)) {
+        full_producers.contains(record.payer) || get_connection(record) != Connection::kConnected) {
       continue;
     }
     if (announced_budget_.has_capacity(record.payer,

@@ -191,7 +191,11 @@ void BlockTracker::publish_block(TimePoint now, const BlockPtr& block) {
 }
 
 bool BlockTracker::can_save(const Record& record) const {
-  return has_save_capacity(record.get_header()) && is_ancestry_checked_(record.summary.header);
+  return has_save_capacity(record.get_header()) && get_connection(record) == Connection::kConnected;
+}
+
+Connection BlockTracker::get_connection(const Record& record) const {
+  return record.is_lost ? Connection::kConnected : tree_.get_connection(record.get_block_id());
 }
 
 void BlockTracker::save_or_defer(TimePoint now, Record& record, SaveBlock save) {
@@ -206,6 +210,7 @@ void BlockTracker::save_or_defer(TimePoint now, Record& record, SaveBlock save) 
 
 void BlockTracker::start_save(TimePoint now, Record& record, SaveBlock save) {
   growth_limiter_.begin_save(now, record.get_header(), record.payer);
+  tree_.save_ancestors(now, record.get_header());
   set_state(record, State::kSaving);
   record.summary.verified_time = now;
   record.block = save.block;
@@ -226,6 +231,8 @@ BlockSummary BlockTracker::handle_finished_save(const BlockId& block_id, bool is
 
 bool BlockTracker::add_held_block(const SignedHeader& header) {
   if (records_.contains(get_block_reference(header)) || is_discarded(header)) return false;
+  // The ledger may have rejected the block during its read.
+  tree_.add_header(header, /*is_rejected=*/std::nullopt);
   set_state(add_record(header), State::kHeld);
   return true;
 }
@@ -249,16 +256,10 @@ void BlockTracker::update_verified_blocks(TimePoint now, bool has_disk_failure,
   }
 }
 
-void BlockTracker::apply_decisions(std::span<const BlockId> rejected_ids) {
-  for (const BlockId& block_id : rejected_ids) rejected_ids_.insert(block_id);
-  // A parent precedes its children in the order of heights.
+void BlockTracker::apply_decisions() {
   for (auto entry = records_.begin(); entry != records_.end();) {
     Record& record = (entry++)->second;
     const SignedHeader& header = record.summary.header;
-    if (rejected_ids_.contains(header.header.parent_id) &&
-        !rejected_ids_.contains(header.block_id)) {
-      refuse_descendant(header);
-    }
     const bool is_new = !record.is_lost && record.state != State::kHeld;
     const bool is_refused = is_new && validator_.check_policy(header.header);
     if (!is_refused && !is_discarded(header)) continue;
@@ -269,12 +270,11 @@ void BlockTracker::apply_decisions(std::span<const BlockId> rejected_ids) {
       push_action(ReleaseBlock{header.block_id});
     }
   }
-  has_new_rejections_ = false;
 }
 
 bool BlockTracker::is_discarded(const SignedHeader& header) const {
   return header.header.height < index_.get_prune_height() ||
-         rejected_ids_.contains(header.block_id);
+         tree_.get_connection(header.block_id) == Connection::kRejected;
 }
 
 BlockTracker::Record* BlockTracker::find_mutable_record(const BlockId& block_id) const {
@@ -303,8 +303,10 @@ std::optional<PublicKey> BlockTracker::find_producer(const BlockId& block_id) co
 BlockProgress BlockTracker::get_progress(const BlockId& block_id) const {
   const Record* record = find_record(block_id);
   if (record == nullptr) {
-    return rejected_ids_.contains(block_id) ? BlockProgress::kRejected : BlockProgress::kNone;
+    const bool is_rejected = tree_.get_connection(block_id) == Connection::kRejected;
+    return is_rejected ? BlockProgress::kRejected : BlockProgress::kNone;
   }
+  if (get_connection(*record) == Connection::kUnconnected) return BlockProgress::kStalled;
   if (record->state == State::kDelayed) return BlockProgress::kDelayed;
   return record->stall_time && !record->has_data() ? BlockProgress::kStalled
                                                    : BlockProgress::kActive;
@@ -319,7 +321,10 @@ std::uint64_t BlockTracker::get_max_missing_height() const {
   std::set<BlockId> arriving_ids;
   std::uint64_t max_height = 0;
   for (const auto& [block, record] : records_) {
-    if (record.state == State::kDelayed || record.holders.empty()) continue;
+    if (record.state == State::kDelayed || record.holders.empty() ||
+        get_connection(record) == Connection::kUnconnected) {
+      continue;
+    }
     const BlockId& parent_id = record.get_header().parent_id;
     if (stalled_links.any() &&
         (record.has_data() ||
@@ -334,9 +339,9 @@ std::uint64_t BlockTracker::get_max_missing_height() const {
 }
 
 bool BlockTracker::is_following_streams() const {
-  return std::ranges::all_of(records_by_id_, [](const auto& entry) {
+  return std::ranges::all_of(records_by_id_, [this](const auto& entry) {
     const Record& record = *entry.second;
-    return record.holders.empty() ||
+    return record.holders.empty() || get_connection(record) == Connection::kUnconnected ||
            (record.state >= State::kAssembling &&
             record.summary.origin == BlockOrigin::kPropagation && !record.summary.fetch_start_time);
   });
@@ -358,8 +363,9 @@ bool BlockTracker::has_save_capacity(const Header& header) const {
 }
 
 void BlockTracker::check_invariants() const {
-  BlockTracker expected(index_, validator_, growth_limiter_);
+  BlockTracker expected(index_, tree_, validator_, growth_limiter_);
   for (const auto& [block, record] : records_) {
+    BLOCKRELAY_CHECK(tree_.find_node(block.block_id) != nullptr);
     Record& copy = expected.add_record(record.summary.header);
     copy.reservation = record.reservation;
     copy.symbol_bytes = record.symbol_bytes;
@@ -394,6 +400,7 @@ BlockTracker::Record& BlockTracker::add_record(const SignedHeader& header) {
   const BlockReference block = get_block_reference(header);
   if (const auto held = records_.find(block); held != records_.end()) erase_record(held->second);
   ++counts_[static_cast<std::size_t>(State::kMissing)];
+  tree_.add_header(header, /*is_rejected=*/false);
   Record& record = records_[block];
   record.summary.header = header;
   record.payer = header.header.producer_key;

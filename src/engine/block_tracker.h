@@ -4,7 +4,7 @@
 #include "base/action_queue.h"
 #include "engine/block_record.h"
 #include "fetch/fetcher.h"
-#include "index/growth_limiter.h"
+#include "index/header_tree.h"
 #include "index/recent_ids.h"
 #include "sync/block_progress.h"
 #include "sync/header_offer.h"
@@ -47,10 +47,6 @@ struct SaveBlock {
   BlockPtr block;
   EarlyOffer early_offer;
 };
-/// The block descends from a rejected one.
-struct SaveRefusal {
-  SignedHeader header;
-};
 /// The block has entered kDelayed.
 struct ReportDelay {
   SignedHeader header;
@@ -67,12 +63,12 @@ struct ResolveBlock {
 ///   missing     Room in the DownloadWindow, or an announcement: assembling.
 ///               Its producer exceeds the GrowthLimit, and it has no sponsor: delayed.
 ///   delayed     The end of either condition: missing.
-///   assembling  Verification: saving, or verified if too much is unsaved or the ancestry is
-///               unchecked.
+///   assembling  Verification: saving, or verified if too much is unsaved or the header does not
+///               connect.
 ///               A stall or a failed allocation: missing, behind all other blocks.
 ///               Invalid contents: erased.
 ///   verified    The end of both conditions: saving. It keeps its reservation unless the disk
-///   fails.
+///               fails.
 ///               Eviction from the BlockCache without one: missing.
 ///   saving      The commit: held. A published or composed block starts here.
 ///   held        The end of its streams and its eviction: erased. Damage: missing.
@@ -81,6 +77,8 @@ struct ResolveBlock {
 /// missing or delayed record is erased with its last holder. Any record that is not being saved is
 /// erased when a decision of the ledger makes it unneeded. The BlockIndex has the durable states.
 ///
+/// - A block is downloaded, given memory or saved only while its header connects. Its symbols are
+///   forwarded regardless. Rationale: it may descend from a rejected block.
 /// - An assembling block is fetched unless the Propagation is supplying it; see handle_supply.
 /// - An announced block is charged for its symbols until its match or fetch needs memory for the
 ///   whole block. It then waits for a reservation, lowest height first, and still forwards symbols.
@@ -102,9 +100,9 @@ struct ResolveBlock {
 /// ProducerBudgets of blocks assembling and stores blocks at its GrowthLimit. Neither delays
 /// another's block. Complexity for n records: O(log n), or O(n log n) for the functions that name
 /// no block.
-class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, ResumeMatch,
-                                        ReleaseAssembly, ReleaseBlock, ReportStall, SaveBlock,
-                                        ReportDelay, ResolveBlock, SaveRefusal> {
+class BlockTracker
+    : public ActionQueue<StartAssembly, AddHolder, StartFetch, ResumeMatch, ReleaseAssembly,
+                         ReleaseBlock, ReportStall, SaveBlock, ReportDelay, ResolveBlock> {
  public:
   using Record = BlockRecord;
   using State = BlockRecord::State;
@@ -131,26 +129,19 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   /// The first stall's timeout; each stall of a block doubles it, so that a slow holder succeeds.
   static constexpr Duration kStallTimeout = 10s;
 
-  /// Returns false while a block must wait for the AncestryChecker.
-  using AncestryQuery = std::function<bool(const SignedHeader& header)>;
+  BlockTracker(const BlockIndex& index, HeaderTree& tree, const HeaderValidator& validator,
+               GrowthLimiter& growth_limiter)
+      : index_(index), tree_(tree), validator_(validator), growth_limiter_(growth_limiter) {}
 
-  BlockTracker(
-      const BlockIndex& index, const HeaderValidator& validator, GrowthLimiter& growth_limiter,
-      AncestryQuery is_ancestry_checked = [](const SignedHeader&) { return true; })
-      : index_(index),
-        validator_(validator),
-        growth_limiter_(growth_limiter),
-        is_ancestry_checked_(std::move(is_ancestry_checked)) {}
-
-  /// The only way in which a peer's header gets a record. An outcome that requires evidence has
-  /// changed nothing.
+  /// The only way in which a peer's header gets a record or enters the tree. An outcome that
+  /// requires evidence has changed nothing.
   Verdict admit_header(TimePoint now, const HeaderOffer& offer);
   /// Does nothing for a block without a record, like remove_holder.
   void add_holder(TimePoint now, const BlockId& block_id, LinkId link_id);
   void remove_holder(const BlockId& block_id, LinkId link_id);
   void remove_peer(LinkId link_id);
   /// Applies the GrowthLimit to the missing and delayed blocks, and starts what fits the window.
-  /// gaps is the result of GapFinder::list_gaps.
+  /// gaps has the missing ancestors of each producer's waiting blocks.
   void start_downloads(TimePoint now, const std::multimap<PublicKey, BlockId>& gaps);
 
   // These require an assembling block.
@@ -188,10 +179,10 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
                               const std::function<BlockPtr(const BlockId&)>& find_block,
                               const std::function<bool(const BlockId&)>& has_stream);
 
-  /// Erases the records that the index or the validator no longer admits, the blocks of
-  /// rejected_ids, and their descendants.
-  void apply_decisions(std::span<const BlockId> rejected_ids = {});
-  void forget_rejections() { rejected_ids_.clear(); }
+  /// Erases the records that the index, the tree or the validator no longer admits.
+  void apply_decisions();
+  /// Returns true if the node would obtain the block of a checked header that it has not held.
+  bool is_expected(const SignedHeader& header) const;
 
   /// Returns null for a held block.
   const Record* find_record(const BlockId& block_id) const { return find_mutable_record(block_id); }
@@ -204,8 +195,8 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   std::size_t get_count(State state) const { return counts_[static_cast<std::size_t>(state)]; }
   std::optional<PublicKey> find_producer(const BlockId& block_id) const;
   BlockProgress get_progress(const BlockId& block_id) const;
-  /// Returns the greatest height that the node expects to fetch, or 0. Ignores delayed blocks, and
-  /// the holders of stalled ones except on a branch that is arriving.
+  /// Returns the greatest height that the node expects to fetch, or 0. Ignores delayed and
+  /// unconnected blocks, and the holders of stalled ones except on a branch that is arriving.
   std::uint64_t get_max_missing_height() const;
   /// Returns true if streams alone supply every unfinished block that a peer holds.
   bool is_following_streams() const;
@@ -231,7 +222,10 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   std::optional<Verdict> check_new_block(const HeaderOffer& offer) const;
   std::optional<Verdict> check_budgets(const HeaderOffer& offer) const;
   bool exceeds_growth_limit(const SignedHeader& header) const;
-  void refuse_descendant(const SignedHeader& header);
+  Verdict admit_tree_header(TimePoint now, const HeaderOffer& offer);
+  void add_rejected_header(TimePoint now, const HeaderOffer& offer);
+  /// A block that the node has held counts as connected.
+  Connection get_connection(const Record& record) const;
 
   void assign_sponsors(const std::multimap<PublicKey, BlockId>& gaps);
   void update_delay(Record& record);
@@ -262,9 +256,9 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   void record_fetch_time(Record& record, TimePoint fetch_time);
 
   const BlockIndex& index_;
+  HeaderTree& tree_;
   const HeaderValidator& validator_;
   GrowthLimiter& growth_limiter_;
-  AncestryQuery is_ancestry_checked_;
   std::map<BlockReference, Record> records_;
   /// Omits the held blocks.
   std::map<BlockId, Record*> records_by_id_;
@@ -276,9 +270,7 @@ class BlockTracker : public ActionQueue<StartAssembly, AddHolder, StartFetch, Re
   ProducerBudget save_budget_;
   // A forgotten ID costs another download.
   RecentIds invalid_ids_;
-  RecentIds rejected_ids_;
   RecentIds relayed_ids_;
-  bool has_new_rejections_ = false;
   TimePoint last_fetch_time_ = kDistantPast;
   TimePoint last_slow_stream_time_ = kDistantPast;
   /// The pool supplied most of the latest block near the tip since this process started.

@@ -1,5 +1,4 @@
 // Construction and timers.
-#include "engine/delayed_backlog.h"
 #include "engine/node_engine.h"
 #include "index/records.h"
 
@@ -24,19 +23,6 @@ bool is_root_waiting(BlockStore& store, const StoredState& state) {
 ProducerSet load_producers(const EngineConfig& config, const StoredState& state) {
   const ByteSpan record = get_record(state, kProducersRecord);
   return record.empty() ? ProducerSet(config.producers) : ProducerSet::parse_record(record);
-}
-
-/// Returns the blocks that are being assembled or saved, and the gaps, which may be fetched next.
-std::vector<BlockId> list_awaited_blocks(const BlockTracker& tracker, const GapFinder& gap_finder) {
-  std::vector<BlockId> block_ids;
-  for (const auto& [block, record] : tracker.get_records()) {
-    if (record.state >= BlockRecord::State::kAssembling &&
-        record.state != BlockRecord::State::kHeld) {
-      block_ids.push_back(block.block_id);
-    }
-  }
-  for (const auto& [producer_key, block_id] : gap_finder.list_gaps()) block_ids.push_back(block_id);
-  return block_ids;
 }
 
 std::optional<TimePoint> find_oldest_save_time(const BlockTracker& tracker) {
@@ -77,16 +63,19 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
       reporter_(dependencies.observer),
       store_(dependencies.store, job_runner_),
       index_(state, config.working_set_size, is_root_waiting(dependencies.store, state)),
-      writer_(index_, store_, std::bind_front(&NodeEngine::is_stream_starting, this)),
+      growth_limiter_(config.growth_limit,
+                      std::bind_front(&StoreClient::get_producer_usage, &store_)),
+      tree_(index_, growth_limiter_,
+            [this] {
+              has_tree_changed_ = true;
+              request_update();
+            }),
+      writer_(index_, tree_, store_, std::bind_front(&NodeEngine::is_stream_starting, this)),
       reader_(index_, store_),
       decisions_(index_, store_, writer_, state, config.retain_height_count,
                  [this](const BlockId& block_id) { return pending_publishes_.contains(block_id); }),
       validator_(config.chain_id, load_producers(config, state), index_),
-      growth_limiter_(config.growth_limit,
-                      std::bind_front(&StoreClient::get_producer_usage, &store_)),
-      refusals_(index_, store_, growth_limiter_),
-      tracker_(index_, validator_, growth_limiter_,
-               std::bind_front(&AncestryChecker::is_checked, &ancestry_checker_)),
+      tracker_(index_, tree_, validator_, growth_limiter_),
       cache_(job_runner_, index_),
       publisher_(config, index_, validator_, reader_),
       fetcher_(config.fetch, served_blocks_, transport_, job_runner_),
@@ -100,21 +89,18 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
                        std::bind_front(&BlockTracker::would_admit, &tracker_), cache_}),
       work_queue_(store_),
       header_checker_(index_, work_queue_),
-      sync_server_(index_, work_queue_, transport_),
+      sync_server_(index_, tree_, work_queue_, transport_),
       sync_client_(index_, std::bind_front(&BlockTracker::get_progress, &tracker_),
                    std::bind_front(&BlockTracker::find_producer, &tracker_), work_queue_,
                    transport_,
                    CursorTable(compute_policy_digest(), get_record(state, kCursorsRecord))),
-      readiness_(now, config.peers.local_node_id),
-      chain_monitor_(config.chain_id, index_,
+      header_client_(index_, tree_, work_queue_, transport_,
+                     CursorTable(compute_policy_digest(), get_record(state, kHeaderCursorsRecord))),
+      readiness_(now, /*has_known_peers=*/false),
+      chain_monitor_(config.chain_id, index_, tree_,
                      std::bind_front(&BlockTracker::get_progress, &tracker_), store_),
-      waiting_branch_monitor_(
-          index_, std::bind_front(&BlockTracker::get_progress, &tracker_),
-          [this] { return list_awaited_blocks(tracker_, gap_finder_); }, store_,
-          [this](TimePoint time) { update_time_ = time; }),
-      gap_finder_(std::bind_front(&BlockTracker::get_progress, &tracker_), store_),
-      excluded_branch_finder_(index_, tracker_, store_,
-                              [this](TimePoint time) { update_time_ = time; }),
+      target_finder_(index_, tree_, tracker_, growth_limiter_, store_,
+                     [this] { request_update(); }),
       configured_producers_(config.producers),
       has_ledger_producers_(!get_record(state, kProducersRecord).empty()),
       random_seed_(config.peers.random_seed),
@@ -140,10 +126,9 @@ NodeEngine::NodeEngine(TimePoint now, const EngineConfig& config, EngineDependen
     peer_manager_->load_address_book(book);
   }
   growth_limiter_.load_record(now, get_record(state, kGrowthLevelsRecord));
-  for (const SignedHeader& header : state.waiting_headers) gap_finder_.add_waiting_block(header);
   // Nothing below throws, so no job outlives a failed construction.
-  if (peer_manager_->has_known_peers()) readiness_.await_peers();
-  announce_readiness(now);
+  readiness_ = ReadinessTracker(now, peer_manager_->has_known_peers());
+  sync_server_.set_depths(now, readiness_.get_held_depth(), readiness_.get_header_depth());
   transport_.set_listener(*this);
   writer_.commit_due_deliveries();
   if (!growth_limiter_.is_idle()) read_available_bytes();
@@ -181,93 +166,80 @@ void NodeEngine::run_update(TimePoint now) {
   while (const auto request = peer_manager_->poll_disconnect()) close_link(now, *request);
   update_time_ = kNoDeadline;
   finish_delivery_waits(now);
-  check_ancestries(now);
+  if (std::exchange(has_tree_changed_, false)) tracker_.apply_decisions();
   const bool has_disk_failure = !describe_disk_failure().empty();
   tracker_.update_verified_blocks(now, has_disk_failure,
                                   std::bind_front(&BlockCache::find_block, &cache_),
                                   std::bind_front(&NodeEngine::has_stream, this));
   fetcher_.set_tip_height(index_.get_tip().height);
-  tracker_.start_downloads(now, gap_finder_.list_gaps());
+  tracker_.start_downloads(now, target_finder_.list_gaps());
   run_actions(now);
   resume_publish_calls(now);
+  draft_table_.set_disk_failure(has_disk_failure);
+  update_tree(now);
+  update_readiness(now);
+}
 
-  SyncProgress progress{.are_connected_peers_synchronised = sync_client_.are_all_synchronised(),
-                        .tip_height = index_.get_tip().height,
-                        .target_height = poll_target_height(),
+void NodeEngine::update_tree(TimePoint now) {
+  // The peers of a node that starts may wait for its header log.
+  tree_.update_headers(
+      now, readiness_.has_all_headers() ? now : kNoDeadline, store_,
+      [this](const BlockReference& block) { return tracker_.get_records().contains(block); });
+  if (tree_.requires_commit()) writer_.commit_due_headers();
+  const std::set<BlockReference> missing_parents = target_finder_.list_missing_parents();
+  header_client_.send_requests(now, missing_parents);
+  const std::set<BlockReference> gaps = target_finder_.list_untracked_gaps();
+  for (const auto& [link_id, link] : links_.get_links()) {
+    if (!links_.is_active(link_id)) continue;
+    std::set<BlockReference> blocks = gaps;
+    // A peer without a header log supplies an ancestor only as its holder.
+    if (link.peer.wire_version < kMinHeaderLogWireVersion && sync_client_.is_at_log_end(link_id) &&
+        tree_.get_usage(link_id).has_ancestor_quota()) {
+      blocks.insert(missing_parents.begin(), missing_parents.end());
+    }
+    sync_client_.query_missing_blocks(now, link_id, blocks);
+  }
+}
+
+void NodeEngine::update_readiness(TimePoint now) {
+  const bool is_starting = readiness_.is_starting() || !readiness_.has_all_headers();
+  SyncProgress progress{.are_peers_connected = !is_starting || links_.are_peers_connected(now),
+                        .is_tree_settled = tree_.is_settled(),
+                        .header_count = index_.get_totals().header_log_end.entry_count,
                         .oldest_save_time = find_oldest_save_time(tracker_),
-                        .has_disk_failure = has_disk_failure,
+                        .has_disk_failure = !describe_disk_failure().empty(),
                         .last_fetch_time = tracker_.get_last_fetch_time(),
                         .last_transfer_time = tracker_.get_last_transfer_time()};
-  draft_table_.set_disk_failure(progress.has_disk_failure);
-  if (tracker_.get_count(BlockTracker::State::kDelayed) > 0) {
-    const LinkSet chosen_links = links_.get_chosen_links() & links_.get_active_links();
-    if (const auto backlog = find_delayed_backlog(index_, tracker_, sync_client_, chosen_links,
-                                                  excluded_branch_finder_.update_excluded_ids())) {
-      excluded_branch_finder_.start_search(now, backlog->last_block);
-      progress.active_holders = backlog->holders;
-      progress.target_height = std::max(progress.target_height, backlog->last_block.height);
-      progress.is_target_delayed = true;
+  const bool has_delayed_blocks = tracker_.get_count(BlockTracker::State::kDelayed) > 0;
+  target_finder_.update_target(
+      now, sync_client_,
+      has_delayed_blocks ? links_.get_chosen_links() & links_.get_active_links() : LinkSet(),
+      readiness_.is_catching_up(), progress);
+  if (is_starting || readiness_.is_catching_up() ||
+      progress.target_height > progress.tip_height + 1) {
+    const LinkSet voter_links = get_voter_links();
+    for (const auto& [link_id, link] : links_.get_links()) {
+      if (!links_.is_active(link_id)) continue;
+      const LogProgress held_log = sync_client_.get_log_progress(link_id);
+      // Without a header log, the held log supplies the headers.
+      LogProgress header_log = held_log;
+      if (held_log.sync_depth == kMaxSyncDepth) header_log.sync_depth = kMaxHeaderDepth;
+      progress.peers.push_back({voter_links[link_id], link.connect_time, held_log,
+                                header_client_.find_progress(link_id).value_or(header_log)});
     }
   }
-  progress.are_peers_connected = !readiness_.is_catching_up() || links_.are_peers_connected(now);
-  if (readiness_.is_catching_up()) add_peer_progress(progress);
-  readiness_.update_state(now, progress);
+  const bool are_peers_connected = progress.are_peers_connected;
+  readiness_.update_state(now, std::move(progress));
   if (!readiness_.is_catching_up()) peer_manager_->end_start();
   // The first peer to connect may be stale, so the other peers get kCatchUpTimeout to follow.
   const auto is_old_link = [&](const auto& entry) {
     return now - entry.second.connect_time >= ReadinessTracker::kCatchUpTimeout;
   };
   if (!growth_limiter_.has_caught_up() && has_initial_chain() &&
-      (progress.are_peers_connected || std::ranges::any_of(links_.get_links(), is_old_link))) {
+      (are_peers_connected || std::ranges::any_of(links_.get_links(), is_old_link))) {
     growth_limiter_.finish_catch_up();
   }
-  announce_readiness(now);
-}
-
-void NodeEngine::add_peer_progress(SyncProgress& progress) const {
-  progress.peers = sync_client_.get_peer_readiness(links_.get_chosen_links());
-  progress.unread_logs = sync_client_.get_unread_logs();
-  if (progress.are_peers_connected && progress.are_connected_peers_synchronised &&
-      !sync_client_.has_skipped_delayed_blocks()) {
-    progress.complete_holders = links_.get_active_links();
-  }
-  for (const auto& [block, record] : tracker_.get_records()) {
-    if (record.holders.empty()) continue;
-    const LinkSet holders = record.get_holder_set();
-    progress.complete_holders &= holders;
-    if (tracker_.get_progress(block.block_id) == BlockProgress::kActive) {
-      progress.active_holders |= holders;
-    }
-  }
-}
-
-void NodeEngine::announce_readiness(TimePoint now) {
-  sync_server_.set_readiness(now, readiness_.get_sync_depth(), readiness_.list_statuses());
-}
-
-void NodeEngine::check_ancestries(TimePoint now) {
-  const LinkSet links = links_.get_active_links();
-  ancestry_checker_.check_tracked_blocks(now, links);
-  orphan_checker_.check_orphans(now, links);
-  ancestor_search_.finish_polling();
-}
-
-std::uint64_t NodeEngine::poll_target_height() {
-  std::uint64_t missing_height = tracker_.get_max_missing_height();
-  // When blocks overlap, a current node always lacks some that the producer holds.
-  if (missing_height > 0 && tracker_.is_following_streams() &&
-      !sync_client_.has_initial_entries() && describe_disk_failure().empty()) {
-    missing_height = 0;
-  }
-  const std::uint64_t next_height = index_.get_tip().height + 1;
-  if (missing_height > next_height) return missing_height;
-  // Polled while nothing is missing too, so that the answer is known when a short fetch begins.
-  const std::optional<bool> is_connected = waiting_branch_monitor_.poll_is_connected();
-  if (missing_height == 0 && !index_.are_deliveries_due()) return 0;
-  // A running lookup neither starts nor ends a catch-up. max_height may be that of an orphan.
-  if (is_connected.value_or(readiness_.is_catching_up())) return next_height + 1;
-  return missing_height > 0 ? missing_height
-                            : std::min(next_height, index_.get_totals().max_height);
+  sync_server_.set_depths(now, readiness_.get_held_depth(), readiness_.get_header_depth());
 }
 
 bool NodeEngine::has_initial_chain() const {
@@ -294,10 +266,8 @@ void NodeEngine::run_maintenance(TimePoint now) {
   decisions_.run_maintenance();
   reader_.recheck_damaged_blocks(
       [this](const BlockId& block_id) { return tracker_.find_record(block_id) != nullptr; });
-  refusals_.start_update(now);
-  if (std::exchange(has_rejection_lookup_failed_, false)) look_up_rejected_blocks();
+  if (std::exchange(has_rejection_lookup_failed_, false)) clear_rejected_damage();
   if (!growth_limiter_.is_idle()) read_available_bytes();
-  gap_finder_.run_maintenance(now);
   header_checker_.retry_failed_checks(now);
   sync_server_.send_pending_replies(now);
   sync_client_.run_maintenance(now);
@@ -321,11 +291,13 @@ void NodeEngine::run_maintenance(TimePoint now) {
   // An index update in progress would delay the commit of a block.
   const bool is_idle = tracker_.get_count(BlockTracker::State::kAssembling) == 0 &&
                        tracker_.get_count(BlockTracker::State::kSaving) == 0;
-  if (!refusals_.has_unsaved_blocks() &&
-      restart_if_elapsed(last_cursor_save_time_, now,
+  if (restart_if_elapsed(last_cursor_save_time_, now,
                          is_idle ? kCursorSaveInterval : kBusyCursorSaveInterval)) {
     if (auto cursors = sync_client_.poll_cursor_record()) {
       save_record(kCursorsRecord, std::move(*cursors));
+    }
+    if (auto cursors = header_client_.poll_cursor_record()) {
+      save_record(kHeaderCursorsRecord, std::move(*cursors));
     }
   }
   update_time_ = now;

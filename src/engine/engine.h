@@ -65,6 +65,8 @@ struct EngineStatus {
   /// Empty if the node is ready.
   std::string not_ready_reason;
   bool is_catching_up = false;
+  /// The node has caught up with its peers' headers, so it may deny that a block exists.
+  bool has_all_headers = false;
   /// The first block delivered at the greatest height, among the head and its descendants if there
   /// is a head; initially the checkpoint, or the chain ID at height 0.
   BlockReference tip;
@@ -102,6 +104,8 @@ struct EngineResources {
   std::size_t stream_count = 0;
   std::size_t early_write_count = 0;
   std::uint64_t draft_bytes = 0;
+  /// Omits the rejected headers, of which a few stay.
+  std::size_t header_count = 0;
 
   bool operator==(const EngineResources&) const = default;
 };
@@ -245,9 +249,11 @@ class Engine {
 
   /// Knows only the recent blocks. Read any block from the store, and its state from the IndexView.
   virtual const BlockIndex& get_block_index() const = 0;
-  /// Returns the sorted IDs of the selected blocks that are announced, queued, delayed, arriving or
-  /// being saved, and are not refused. That includes a held block that is being repaired.
+  /// Returns the sorted IDs of the selected blocks whose headers are in memory, and that are
+  /// neither held nor refused. That includes a held block that is being repaired.
   virtual std::vector<BlockId> list_pending_ids(const BlockSelector& selector) const = 0;
+  /// Returns true unless the node refuses the block of a header from its store.
+  virtual bool is_block_expected(const SignedHeader& header) const = 0;
   /// Returns a held block that is still in memory, or null.
   virtual BlockPtr find_recent_block(const BlockId& block_id) const = 0;
   /// Evicts the large block that the publication of a child of parent_id would, and returns it or

@@ -26,12 +26,11 @@ void NodeEngine::run_actions(TimePoint now) {
          run_next_action(now, writer_) || run_next_action(now, decisions_) ||
          run_next_action(now, *propagation_) || run_next_action(now, sync_client_) ||
          run_next_action(now, fetcher_) || run_next_action(now, reader_) ||
-         run_next_action(now, gap_finder_) || run_next_action(now, refusals_) ||
-         run_next_action(now, draft_sender_) || run_next_action(now, segment_sender_) ||
-         run_next_action(now, draft_receiver_) || run_next_action(now, ancestor_search_) ||
-         run_next_action(now, orphan_checker_)) {
+         run_next_action(now, header_client_) || run_next_action(now, draft_sender_) ||
+         run_next_action(now, segment_sender_) || run_next_action(now, draft_receiver_)) {
   }
   writer_.commit_streamed_blocks();
+  if (std::exchange(is_update_requested_, false)) update_time_ = now;
   cached_deadline_.reset();
 }
 
@@ -82,7 +81,11 @@ void NodeEngine::execute_action(TimePoint now, const Fetcher::RelayedHeader& act
 }
 
 void NodeEngine::execute_action(TimePoint now, const ReceivedHeader& action) {
-  if (ancestor_search_.handle_header(action.header)) update_time_ = now;
+  // A block that is refused for its height can still connect its descendants.
+  const std::uint64_t height = action.header.header.height;
+  if (!header_client_.find_progress(action.link_id) &&
+      (index_.is_height_obsolete(height) || height <= index_.get_finalized_height()))
+    execute_action(now, HeaderOffer{action.link_id, action.header, HeaderSource::kHeaderLog});
   execute_action(now, HeaderOffer{action.link_id, action.header, HeaderSource::kHeldLog});
 }
 
@@ -94,12 +97,16 @@ void NodeEngine::execute_action(TimePoint now, const HeaderOffer& offer) {
     if (header_checker_.check_offer(now, offer, requires_lookup)) return;
     outcome = AdmissionOutcome::kRefused;
   }
-  if (outcome == AdmissionOutcome::kTracked && offer.source != HeaderSource::kHeldLog)
+  if (outcome == AdmissionOutcome::kTracked && offer.source < HeaderSource::kHeldLog)
     record_provenance(offer.link_id, offer.header, offer.age);
   while (run_next_action(now, tracker_)) {
   }
   if (refusal_reason) {
-    reporter_.report_refusal(now, offer.header, *refusal_reason);
+    if (refusal_reason == RefusalReason::kUnknownProducer && offer.source >= HeaderSource::kHeldLog)
+      unknown_producers_.add_skipped_key(offer.header.header.producer_key);
+    // The held log lists the block too.
+    if (offer.source != HeaderSource::kHeaderLog)
+      reporter_.report_refusal(now, offer.header, *refusal_reason);
     if (is_sender_faulty(*refusal_reason)) {
       ban_peer(now, offer.link_id, describe_refusal(offer.header, *refusal_reason));
     }
@@ -107,11 +114,11 @@ void NodeEngine::execute_action(TimePoint now, const HeaderOffer& offer) {
   if (offer.source == HeaderSource::kPropagation) {
     answer_announcement(now, offer, outcome);
   } else if (offer.source == HeaderSource::kHeldLog) {
-    if (refusal_reason == RefusalReason::kUnknownProducer)
-      unknown_producers_.add_skipped_key(offer.header.header.producer_key);
     sync_client_.handle_header_verdict(offer.link_id, offer.header.block_id);
-    update_time_ = now;
+  } else if (offer.source == HeaderSource::kHeaderLog) {
+    header_client_.handle_header_verdict(offer.link_id);
   }
+  if (offer.source >= HeaderSource::kHeldLog || has_rejected_parent) update_time_ = now;
 }
 
 void NodeEngine::answer_announcement(TimePoint now, const HeaderOffer& offer,
@@ -136,29 +143,15 @@ void NodeEngine::execute_action(TimePoint now, const FoundHolder& action) {
   tracker_.add_holder(now, action.block_id, action.link_id);
 }
 
-void NodeEngine::execute_action(TimePoint now, const LostHolder& action) {
+void NodeEngine::execute_action(TimePoint, const LostHolder& action) {
   tracker_.remove_holder(action.block_id, action.link_id);
   if (!action.is_absent) return;
-  if (ancestor_search_.handle_absence(action.link_id, action.block_id)) update_time_ = now;
   publisher_.handle_absent_block(action.block_id, [this](TimePoint time, const BlockPtr& block) {
     if (!block || !tracker_.add_held_block(*block)) return;
     propagation_->publish_block(time, block, *publisher_.find_stream_key(block->header.stream_key));
     propagation_->handle_saved_block(time, block);
-    look_up_rejected_blocks();  // The ledger may have rejected the block during the read.
   });
 }
-
-void NodeEngine::execute_action(TimePoint, const FoundGap& action) {
-  sync_client_.query_block(action.block, links_.get_active_links());
-}
-
-void NodeEngine::execute_action(TimePoint now, const SaveRefusal& action) {
-  const Header& header = action.header.header;
-  refusals_.add_refused_block(now, header.producer_key,
-                              {get_block_reference(action.header), header.parent_id});
-}
-
-void NodeEngine::execute_action(TimePoint now, const AdvancedSearch&) { update_time_ = now; }
 
 void NodeEngine::execute_action(TimePoint now, const FinishedLookup&) { update_time_ = now; }
 
@@ -295,17 +288,15 @@ void NodeEngine::execute_action(TimePoint now, const SaveBlock& action) {
 }
 
 void NodeEngine::execute_action(TimePoint now, const CommittedEvents& action) {
-  reporter_.report_events(now, action.events);
   update_time_ = now;
+  if (action.has_rejected_blocks) {
+    decisions_.request_garbage_collection();
+    invalidate_connections(/*is_undo=*/false);
+  }
+  if (action.events.empty()) return sync_server_.send_pending_replies(now);
+  reporter_.report_events(now, action.events);
   read_available_bytes();
   decisions_.save_finality_tip_height();
-  if (action.has_rejected_blocks) execute_action(now, RejectedOrphans());
-}
-
-void NodeEngine::execute_action(TimePoint now, const RejectedOrphans&) {
-  update_time_ = now;
-  decisions_.request_garbage_collection();
-  look_up_rejected_blocks();
 }
 
 void NodeEngine::execute_action(TimePoint now, const FinishedSave& action) {
@@ -313,11 +304,7 @@ void NodeEngine::execute_action(TimePoint now, const FinishedSave& action) {
       action.block->block_id, action.outcome != FinishedSave::Outcome::kDiscarded);
   if (action.outcome == FinishedSave::Outcome::kHeld) {
     propagation_->handle_saved_block(now, action.block);
-    if (action.state == BlockState::kHeld) {
-      gap_finder_.add_waiting_block(*action.block);
-      orphan_checker_.handle_waiting_block(now);
-      evict_block_transactions(action.block);
-    }
+    if (action.state == BlockState::kHeld) evict_block_transactions(action.block);
     // A faulty producer's blocks can then widen the short IDs by only three bits.
     recent_transaction_count_ =
         std::min(recent_transaction_count_ + action.block->header.transaction_count,
@@ -329,7 +316,7 @@ void NodeEngine::execute_action(TimePoint now, const FinishedSave& action) {
   }
   sync_server_.send_pending_replies(now);
   PublishResult result{.state = action.state};
-  if (action.outcome == FinishedSave::Outcome::kDiscarded || action.may_be_rejected) {
+  if (action.outcome == FinishedSave::Outcome::kDiscarded) {
     result.storage_error = "the block was pruned, rejected or refused while its save was failing";
   }
   finish_publish_calls(now, action.block->block_id, result);

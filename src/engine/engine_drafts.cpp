@@ -96,11 +96,16 @@ void NodeEngine::execute_action(TimePoint now, const StartStream& action) {
 void NodeEngine::admit_draft_object(TimePoint now, const Propagation::AdmitHeader& request) {
   if (!links_.is_active(request.link_id)) return;
   try {
-    // Peers retain the drafts of finished heights, which would compete with a catch-up.
+    // Peers retain the drafts of finished heights, which would compete with a catch-up. The
+    // delta of a block above their tips may be the only source of its header.
     const bool is_catching_up = readiness_.has_catch_up_priority();
+    const auto is_current = [&](const DraftObject& object) {
+      const auto is_lower = [&](std::uint64_t height) { return height < object.origin.height; };
+      return draft_table_.belongs_to_segments(object) ||
+             (object.block_id && std::ranges::all_of(list_voter_heights(), is_lower));
+    };
     AdmissionResult result;
-    if ((!is_catching_up ||
-         draft_table_.belongs_to_segments(parse_draft_object(request.header.header))) &&
+    if ((!is_catching_up || is_current(parse_draft_object(request.header.header))) &&
         !is_stream_premature(request.header.header) &&
         work_queue_.charge_cost(now, request.link_id, 2 * kSignatureCheckCost)) {
       result = draft_receiver_.admit_object(now, request.header);
@@ -200,6 +205,7 @@ void NodeEngine::submit_block(TimePoint now, const ComposedBlock& submission,
   if (verdict.refusal_reason) reporter_.report_refusal(now, *block, *verdict.refusal_reason);
   if (verdict.outcome == BlockTracker::Verdict::Outcome::kTracked) {
     reporter_.get_observer().handle_admitted_header(*block);
+    cache_.add_block(block);  // Its save may have to wait.
     return fetcher_.announce_block(block->block_id);
   }
   if (verdict.outcome != BlockTracker::Verdict::Outcome::kRequiresLookup) {

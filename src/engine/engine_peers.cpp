@@ -12,8 +12,10 @@ void NodeEngine::handle_link_up(TimePoint now, LinkId link_id, const PeerInfo& p
     work_queue_.add_peer(link_id, link.network_group);
     sync_server_.add_peer(link_id);
     sync_client_.add_peer(link_id, peer.node_id);
-    readiness_.handle_link_up(now, link_id, peer.node_id);
-    announce_readiness(now);
+    if (peer.wire_version >= kMinHeaderLogWireVersion)
+      header_client_.add_peer(link_id, peer.node_id);
+    readiness_.handle_link_up(now);
+    sync_server_.set_depths(now, readiness_.get_held_depth(), readiness_.get_header_depth());
     if (const auto block = publisher_.poll_latest_block(now)) {
       sync_client_.query_block(*block, LinkSet().set(link_id));
     }
@@ -31,7 +33,9 @@ void NodeEngine::handle_link_down(TimePoint now, LinkId link_id) {
     work_queue_.remove_peer(now, link_id);
     header_checker_.remove_peer(link_id);
     sync_server_.remove_peer(link_id);
-    readiness_.handle_link_down(link_id, sync_client_.get_log_state(link_id));
+    readiness_.handle_link_down(now);
+    header_client_.remove_peer(link_id);
+    tree_.remove_peer(link_id);
     sync_client_.remove_peer(link_id);
     tracker_.remove_peer(link_id);
   }
@@ -95,7 +99,8 @@ void NodeEngine::handle_message(TimePoint now, LinkId link_id, ByteSpan message)
     peer_manager_->handle_message(now, link_id, message);
     update_time_ = now;
   } else if (group == MessageGroup::kSync) {
-    handle_sync_message(now, link_id, parse_sync_message(message));
+    const WireVersion wire_version = links_.get_links().at(link_id).peer.wire_version;
+    handle_sync_message(now, link_id, parse_sync_message(message, wire_version));
   } else if (group == MessageGroup::kFetch) {
     if (!peer_manager_->handle_audit_reply(link_id, message))
       fetcher_.handle_message(now, link_id, message);
@@ -108,19 +113,21 @@ void NodeEngine::handle_message(TimePoint now, LinkId link_id, ByteSpan message)
 }
 
 void NodeEngine::handle_sync_message(TimePoint now, LinkId link_id, const SyncMessage& message) {
+  if (sync_server_.handle_message(now, link_id, message)) return;
   const auto route_message = [&](const auto& fields) {
-    if constexpr (requires(SyncServer & server) { server.handle_message(now, link_id, fields); }) {
-      sync_server_.handle_message(now, link_id, fields);
-    } else {
+    if constexpr (requires(HeaderClient & client) {
+                    client.handle_message(now, link_id, fields);
+                  }) {
+      header_client_.handle_message(now, link_id, fields);
+    } else if constexpr (requires(SyncClient & client) {
+                           client.handle_message(now, link_id, fields);
+                         }) {
       sync_client_.handle_message(now, link_id, fields);
-      // An update visits every record, so a peer beyond its budget waits for the next one.
-      if (work_queue_.charge_cost(now, link_id, kSignatureCheckCost)) update_time_ = now;
     }
   };
   std::visit(route_message, message);
-  if (const auto* entries = std::get_if<LogEntriesMessage>(&message)) {
-    readiness_.handle_message(link_id, *entries);
-  }
+  // An update visits every record, so a peer beyond its budget waits for the next one.
+  if (work_queue_.charge_cost(now, link_id, kSignatureCheckCost)) update_time_ = now;
 }
 
 void NodeEngine::execute_action(TimePoint now, const Propagation::BanPeer& action) {

@@ -172,11 +172,7 @@ void NodeEngine::set_head(TimePoint, const BlockId& head_id,
 }
 
 void NodeEngine::reject_block(TimePoint, const BlockId& block_id, DecisionCallback callback) {
-  decisions_.reject_block(block_id, [=, this](TimePoint now, const DecisionResult& result) {
-    if (!callback) return;
-    if (result.status != DecisionResult::Status::kSuccess) return callback(now, result);
-    orphan_checker_.await_pass(now, [=](TimePoint time) { callback(time, result); });
-  });
+  decisions_.reject_block(block_id, std::move(callback));
 }
 
 void NodeEngine::undo_rejection(TimePoint, const BlockId& block_id, DecisionCallback callback) {
@@ -184,15 +180,11 @@ void NodeEngine::undo_rejection(TimePoint, const BlockId& block_id, DecisionCall
 }
 
 void NodeEngine::execute_action(TimePoint now, const AppliedDecision& action) {
-  if (action.is_undo) tracker_.forget_rejections();
-  if (action.is_undo || action.is_rejection) {
-    look_up_rejected_blocks();
-    ancestry_checker_.forget_results();
-  }
-  if (action.is_rejection) orphan_checker_.restart_pass();
+  if (action.is_undo || action.is_rejection) invalidate_connections(action.is_undo);
   tracker_.apply_decisions();
   writer_.commit_due_deliveries();
-  if (sync_client_.set_policy_digest(compute_policy_digest())) readiness_.handle_log_restart(now);
+  sync_client_.set_policy_digest(compute_policy_digest());
+  header_client_.set_policy_digest(compute_policy_digest());
   sync_server_.send_pending_replies(now);
   for (const auto& [arrival_time, request] :
        unknown_producers_.take_announcements(now, get_producer_set())) {
@@ -204,12 +196,14 @@ void NodeEngine::execute_action(TimePoint now, const AppliedDecision& action) {
   update_time_ = now;
 }
 
-void NodeEngine::look_up_rejected_blocks() {
+void NodeEngine::invalidate_connections(bool is_undo) {
+  tree_.invalidate_connections(is_undo);
+  clear_rejected_damage();
+}
+
+void NodeEngine::clear_rejected_damage() {
+  if (index_.get_damaged_blocks().empty()) return;
   const auto block_ids = std::make_shared<std::vector<BlockId>>();
-  for (const auto& [block, record] : tracker_.get_records()) {
-    block_ids->push_back(block.block_id);
-    block_ids->push_back(record.get_header().parent_id);
-  }
   for (const BlockReference& block : index_.get_damaged_blocks())
     block_ids->push_back(block.block_id);
   const auto run = [block_ids](BlockStore& store) {
@@ -223,7 +217,6 @@ void NodeEngine::look_up_rejected_blocks() {
     has_rejection_lookup_failed_ |= !result.is_success();
     if (!result.is_success() || generation != index_.get_lookup_generation()) return;
     for (const BlockId& block_id : *block_ids) index_.clear_damage(block_id);
-    tracker_.apply_decisions(*block_ids);
   };
   store_.submit_operation(JobKind::kReadBlock, block_ids->size() * sizeof(StoredBlock),
                           {run, complete});
@@ -245,8 +238,9 @@ void NodeEngine::replace_producer_set(TimePoint, const ProducerSet& producers,
     if (producers.get_digest() == get_producer_set().get_digest())
       return validator_.set_producers(producers);
     validator_.set_producers(producers);
-    if (!unknown_producers_.apply_change(change))
-      sync_client_.relabel_cursors(compute_policy_digest());
+    if (unknown_producers_.apply_change(change)) return;
+    sync_client_.relabel_cursors(compute_policy_digest());
+    header_client_.relabel_cursors(compute_policy_digest());
   };
   decisions_.save_producers(
       producers, apply_producers,

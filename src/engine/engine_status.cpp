@@ -111,6 +111,7 @@ EngineStatus NodeEngine::get_status(TimePoint now) const {
   using State = BlockTracker::State;
   const IndexTotals& totals = index_.get_totals();
   EngineStatus status{.is_catching_up = readiness_.is_catching_up(),
+                      .has_all_headers = readiness_.has_all_headers(),
                       .tip = index_.get_tip(),
                       .head = totals.head,
                       .finalized = totals.finalized,
@@ -146,8 +147,12 @@ EngineStatus NodeEngine::get_status(TimePoint now) const {
 }
 
 EngineResources NodeEngine::count_resources() const {
-  return {tracker_.get_records().size(), cache_.get_block_count(), propagation_->get_stream_count(),
-          writer_.get_early_write_count(), draft_table_.get_total_bytes()};
+  const std::size_t header_count = std::ranges::count_if(tree_.get_nodes(), [](const auto& entry) {
+    return entry.second.connection != Connection::kRejected;
+  });
+  return {tracker_.get_records().size(),    cache_.get_block_count(),
+          propagation_->get_stream_count(), writer_.get_early_write_count(),
+          draft_table_.get_total_bytes(),   header_count};
 }
 
 std::vector<PeerAddress> NodeEngine::get_configured_peers() const {
@@ -178,6 +183,12 @@ std::vector<BlockId> NodeEngine::list_pending_ids(const BlockSelector& selector)
   };
   for (const TransferPtr& transfer : draft_table_.find_transfers(is_selected_delta))
     block_ids.insert(*transfer->object.block_id);
+  for (const auto& [block_id, node] : tree_.get_nodes()) {
+    if (node.stage != HeaderTree::Node::Stage::kSaved && node.save_time != kNoDeadline &&
+        is_selected(block_id, node.header.header.height) && tracker_.is_expected(node.header)) {
+      block_ids.insert(block_id);
+    }
+  }
   for (const auto& [block, record] : tracker_.get_records()) {
     const bool is_excluded = record.state == BlockTracker::State::kSaving && !record.block;
     if (is_excluded || record.state == BlockTracker::State::kHeld ||

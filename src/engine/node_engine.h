@@ -8,19 +8,16 @@
 #include "diagnostics/reporter.h"
 #include "draft/draft_receiver.h"
 #include "draft/segment_sender.h"
-#include "engine/ancestry_checker.h"
-#include "engine/excluded_branch_finder.h"
 #include "engine/job_monitor.h"
-#include "engine/orphan_checker.h"
 #include "engine/publish_window.h"
 #include "engine/publisher.h"
+#include "engine/target_finder.h"
 #include "index/block_cache.h"
 #include "index/decision_queue.h"
-#include "index/refusal_writer.h"
 #include "peers/link_table.h"
 #include "sync/chain_monitor.h"
-#include "sync/gap_finder.h"
 #include "sync/header_checker.h"
+#include "sync/header_client.h"
 #include "sync/readiness.h"
 #include "sync/sync_server.h"
 #include "sync/unknown_producers.h"
@@ -84,6 +81,9 @@ class NodeEngine final : public Engine, TransportListener {
   std::vector<PeerStatus> get_connected_peers() const override;
   const BlockIndex& get_block_index() const override { return index_; }
   std::vector<BlockId> list_pending_ids(const BlockSelector& selector) const override;
+  bool is_block_expected(const SignedHeader& header) const override {
+    return tracker_.is_expected(header);
+  }
   BlockPtr find_recent_block(const BlockId& block_id) const override;
   BlockPtr take_cached_ancestor(const BlockId& parent_id) override {
     return cache_.take_ancestor(parent_id);
@@ -140,11 +140,11 @@ class NodeEngine final : public Engine, TransportListener {
   void close_link(TimePoint now, const DisconnectRequest& request);
   /// Closes the links that the PeerManager names, starts downloads and updates the readiness.
   void run_update(TimePoint now);
-  /// Sets progress.peers and the holders.
-  void add_peer_progress(SyncProgress& progress) const;
-  void announce_readiness(TimePoint now);
-  /// See SyncProgress::target_height.
-  std::uint64_t poll_target_height();
+  /// Saves the due headers, and requests the missing ones.
+  void update_tree(TimePoint now);
+  void update_readiness(TimePoint now);
+  /// Makes run_update due from the end of run_actions.
+  void request_update() { is_update_requested_ = true; }
   /// Returns true if the node has the chain that its peers had when they connected.
   bool has_initial_chain() const;
   void run_maintenance(TimePoint now);
@@ -169,10 +169,6 @@ class NodeEngine final : public Engine, TransportListener {
   void execute_action(TimePoint now, const ReleaseAssembly& action);
   void execute_action(TimePoint now, const ReleaseBlock& action);
   void execute_action(TimePoint now, const ReportStall& action);
-  void execute_action(TimePoint now, const SaveRefusal& action);
-  void execute_action(TimePoint now, const RejectedOrphans& action);
-  void execute_action(TimePoint now, const FoundGap& action);
-  void execute_action(TimePoint now, const AdvancedSearch& action);
   void execute_action(TimePoint now, const SaveBlock& action);
   void execute_action(TimePoint now, const ReportDelay& action);
   void execute_action(TimePoint now, const ResolveBlock& action);
@@ -237,8 +233,9 @@ class NodeEngine final : public Engine, TransportListener {
   void resume_publish_calls(TimePoint now);
   void finish_publish_calls(TimePoint now, const BlockId& block_id, PublishResult result);
   void finish_delivery_waits(TimePoint now);
-  void check_ancestries(TimePoint now);
-  void look_up_rejected_blocks();
+  /// Call after a rejection or an undo.
+  void invalidate_connections(bool is_undo);
+  void clear_rejected_damage();
   void ban_peer(TimePoint now, LinkId link_id, std::string_view reason);
   void credit_peer(TimePoint now, LinkId link_id);
 
@@ -259,16 +256,13 @@ class NodeEngine final : public Engine, TransportListener {
   ProvenanceTable provenances_;
   StoreClient store_;
   BlockIndex index_;
+  GrowthLimiter growth_limiter_;
+  HeaderTree tree_;
   BlockWriter writer_;
   BlockReader reader_;
   DecisionQueue decisions_;
   HeaderValidator validator_;
-  GrowthLimiter growth_limiter_;
-  RefusalWriter refusals_;
   BlockTracker tracker_;
-  AncestorSearch ancestor_search_{tracker_, store_};
-  AncestryChecker ancestry_checker_{index_, tracker_, ancestor_search_, refusals_};
-  OrphanChecker orphan_checker_{index_, store_, writer_, ancestor_search_, refusals_};
   BlockCache cache_;
   Publisher publisher_;
   ServedBlocks served_blocks_{*this};
@@ -287,16 +281,17 @@ class NodeEngine final : public Engine, TransportListener {
   HeaderChecker header_checker_;
   SyncServer sync_server_;
   SyncClient sync_client_;
+  HeaderClient header_client_;
   ReadinessTracker readiness_;
   ChainMonitor chain_monitor_;
-  WaitingBranchMonitor waiting_branch_monitor_;
-  GapFinder gap_finder_;
-  ExcludedBranchFinder excluded_branch_finder_;
+  TargetFinder target_finder_;
 
   UnknownProducers unknown_producers_;
   std::vector<Producer> configured_producers_;
   bool has_ledger_producers_;
   bool is_reading_available_bytes_ = false;
+  bool is_update_requested_ = false;
+  bool has_tree_changed_ = false;
   bool has_rejection_lookup_failed_ = false;
   /// The transactions of the held blocks, with an exponential decay.
   double recent_transaction_count_ = 0;

@@ -34,7 +34,7 @@ inline BlockReference get_block_reference(const SignedHeader& header) {
   return {header.header.height, header.block_id};
 }
 
-/// A position in a held log. The default is the start of every log.
+/// A position in a held log or a header log. The default is the start of every log.
 struct LogCursor {
   std::uint64_t entry_count = 0;
   /// Commits to the IDs of those entries and to their order, so a log that was wiped or restored
@@ -61,15 +61,15 @@ enum class Availability : std::uint8_t {
   kAbsent,
 };
 
-/// The index entry of a block that had a kHeld event, or of a RefusedBlock. Pruning and rejection
-/// preserve it, and do not change its state. A block is waiting if it is kStored and in state
-/// kHeld.
+/// The index entry of a block that had a kHeld event, or of a rejected header. Pruning and
+/// rejection preserve it, and do not change its state. A block is waiting if it is kStored and in
+/// state kHeld.
 struct StoredBlock {
   BlockId block_id{};
   BlockId parent_id{};
   std::uint64_t height = 0;
   BlockState state = BlockState::kHeld;
-  /// The sequence number of the kHeld event. A log numbers its events from 1. 0 for a RefusedBlock.
+  /// The sequence number of the kHeld event. A log numbers its events from 1. 0 if never held.
   std::uint64_t held_sequence = 0;
   /// That of the kDelivered or kInvalid event, or 0.
   std::uint64_t outcome_sequence = 0;
@@ -77,12 +77,8 @@ struct StoredBlock {
   /// The main chain is the tip and its ancestors. Every other block is a side block: it is on
   /// another branch, undelivered or invalid.
   bool is_on_main_chain = false;
-};
-
-/// A descendant of a rejected block, of which the node has seen only the header.
-struct RefusedBlock {
-  BlockReference block;
-  BlockId parent_id{};
+  /// Valid for a kStored block.
+  PublicKey producer_key{};
 };
 
 /// The blocks of one producer whose contents are on disk.
@@ -98,11 +94,12 @@ struct IndexTotals {
   /// The sequence number of the latest event.
   std::uint64_t event_sequence = 0;
   LogCursor log_end;
+  LogCursor header_log_end;
   /// The first block delivered at the greatest height, among the head and its descendants if there
   /// is a head. Never rejected. If its height does not exceed the root's, the root is the tip.
   BlockReference tip;
   std::uint64_t max_height = 0;
-  /// No RefusedBlock is higher.
+  /// No rejected header without a kHeld event is higher. 0 until the first rejection.
   std::uint64_t max_refused_height = 0;
   // These include a pruned or rejected block only until collect_garbage has deleted it.
   std::uint64_t held_count = 0;
@@ -118,9 +115,6 @@ struct IndexTotals {
   bool operator==(const IndexTotals&) const = default;
 };
 
-/// Bounds the queries that one producer's waiting blocks can cause.
-constexpr std::size_t kMaxGapCountPerProducer = 16;
-
 struct StoredState {
   IndexTotals totals;
   /// The end of the event log, oldest first. Omits revoked kInvalid events and the events of
@@ -128,8 +122,6 @@ struct StoredState {
   std::vector<BlockEvent> latest_events;
   /// The block with the latest kHeld event, if it is kStored.
   std::optional<BlockId> latest_block_id;
-  /// The latest waiting block for each of a producer's latest gaps, oldest first.
-  std::vector<SignedHeader> waiting_headers;
   /// Start-up found the contents of these unpruned blocks missing, so the engine fetches them
   /// again.
   std::vector<BlockReference> damaged_blocks;
@@ -192,14 +184,13 @@ class BlockStore {
   virtual void remove_abandoned_writes() = 0;
   /// Does not block. Returns null if the store has no pool log.
   virtual PoolLog* get_pool_log() { return nullptr; }
-  /// Appends events to the log in one transaction, skipping each one that the log already has.
-  /// held_headers has the header of each kHeld event, in the same order; write_block has succeeded
-  /// for each. A kHeld event of a kAbsent block restores it: the block keeps its state, gets a new
+  /// In one transaction, adds headers to the header tree and appends events to the log, skipping
+  /// what either already has. A header inherits its parent's rejection, and a rejected block gets
+  /// no further event. headers includes the header of each kHeld event, for which write_block has
+  /// succeeded. A kHeld event of a kAbsent block restores it: the block keeps its state, gets a new
   /// entry in the held log but no new event, and its pruned events return with their former IDs.
-  /// A new child of a rejected block is rejected with its descendants, and a rejected block gets
-  /// no further event.
   virtual void append_events(std::span<const BlockEvent> events,
-                             std::span<const SignedHeader> held_headers) = 0;
+                             std::span<const SignedHeader> headers) = 0;
   /// Deletes what write_block wrote, unless the index has those contents. For a save that ends
   /// without a kHeld event. Must not overlap another save of the same block.
   virtual void discard_block(const BlockId& block_id) = 0;
@@ -214,15 +205,11 @@ class BlockStore {
   /// finalized_id, the finalized block stays.
   virtual void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) = 0;
   /// Makes the block and its descendants kRejected. Their events stay until they are pruned. Throws
-  /// DecisionError for the root, the head, their ancestors, and an unknown block.
+  /// DecisionError for the root, the head, their possible ancestors, and a block never held.
   virtual void reject_block(const BlockId& block_id) = 0;
-  /// Adds a kRejected entry without events for each block that has no entry and a rejected parent,
-  /// and rejects its descendants. Parents precede their children. Returns true if that has rejected
-  /// a block that had a kHeld event.
-  virtual bool add_refused_blocks(std::span<const RefusedBlock> refused_blocks) = 0;
-  /// Makes the block and its descendants kAbsent, or kStored if not deleted yet, and erases the
-  /// entries of the refused ones, except below a descendant that was rejected itself. Throws
-  /// DecisionError if the block is unknown or its parent is rejected.
+  /// Makes the block and its descendants kAbsent, or kStored if not deleted yet, except below a
+  /// descendant that was rejected itself. Throws DecisionError if the block was never held or its
+  /// parent is rejected.
   virtual void undo_rejection(const BlockId& block_id) = 0;
   /// Makes the blocks below below_height kPruned. A lower value than the current one undoes a
   /// prune: the deleted blocks from that height on become kAbsent. The caller checks the limits.
@@ -240,18 +227,27 @@ class BlockStore {
 
   // These read only the index.
   virtual std::optional<StoredBlock> find_entry(const BlockId& block_id) = 0;
+  /// Returns any header of the tree, unless a release before format 5 has discarded it.
+  virtual std::optional<SignedHeader> find_header(const BlockId& block_id) = 0;
+  /// Returns the greatest height of a pending header after the first entry_count of the header
+  /// log, or 0. A header is pending if its block was never held and is not rejected.
+  virtual std::uint64_t find_pending_height(std::uint64_t entry_count) = 0;
   /// Returns at most max_count waiting children of parent_id, in the order of their kHeld events.
   virtual std::vector<StoredBlock> find_waiting_children(const BlockId& parent_id,
                                                          std::size_t max_count) = 0;
   /// Returns at most max_count waiting blocks whose parents are in state kDelivered.
   virtual std::vector<StoredBlock> find_due_blocks(std::size_t max_count) = 0;
-  /// Returns the lowest waiting block whose height is at least min_height.
-  virtual std::optional<StoredBlock> find_lowest_waiting_block(std::uint64_t min_height) = 0;
+  /// Returns the max_count lowest waiting blocks from min_height on, by height and kHeld event.
+  virtual std::vector<StoredBlock> find_waiting_blocks(std::uint64_t min_height,
+                                                       std::size_t max_count) = 0;
   /// Returns at most max_entry_count kStored entries of the held log that ends at end. They follow
   /// cursor, or the start if cursor is not in that log. It may stop early after many pruned
   /// entries.
   virtual LogPage read_log(const LogCursor& cursor, const LogCursor& end,
                            std::size_t max_entry_count) = 0;
+  /// The same for the header log. Omits the headers that are rejected or below min_height.
+  virtual LogPage read_header_log(const LogCursor& cursor, const LogCursor& end,
+                                  std::size_t max_entry_count, std::uint64_t min_height) = 0;
 
   // Each read checks its result against block_id, and throws DamagedBlockError if the check fails
   // or the block is absent.

@@ -241,6 +241,7 @@ StoreOperation BlockWriter::create_commit() {
   }
   CommitRequest request(index_, headers);
   request.refused_ids = std::move(refused_ids);
+  request.due_headers = tree_.list_due_headers();
   auto run = [commit = commit_, save_indexes, block_ids = failure.block_ids, rewritten_blocks,
               request = std::move(request)](BlockStore& store) {
     for (const BlockPtr& block : rewritten_blocks) store.write_block(block);
@@ -279,7 +280,8 @@ void BlockWriter::finish_commit() {
   if (commit.plan.has_rejected_blocks || events.size() != commit.plan.events.size()) {
     index_.clear_working_set();
   }
-  if (!events.empty()) push_action(CommittedEvents{events, commit.plan.has_rejected_blocks});
+  tree_.handle_commit(commit.plan.headers);
+  push_action(CommittedEvents{events, commit.plan.has_rejected_blocks});
   for (const std::uint64_t save_index : commit.save_indexes) {
     const Save save = std::move(saves_.extract(save_index).mapped());
     const BlockId& block_id = save.block->block_id;
@@ -297,8 +299,6 @@ void BlockWriter::finish_commit() {
       } else {
         result.outcome = FinishedSave::Outcome::kDiscarded;
       }
-    } else {
-      result.may_be_rejected = commit.plan.has_rejected_blocks && result.state == BlockState::kHeld;
     }
     push_action(std::move(result));
   }

@@ -5,6 +5,7 @@
 #include "fec/codec.h"
 #include "index/delivery_order.h"
 #include "index/early_write_queue.h"
+#include "index/header_tree.h"
 
 namespace blockrelay {
 
@@ -17,10 +18,10 @@ struct EarlyOffer {
   SharedBytes partial_list;
 };
 
-/// The events are durable, and the BlockIndex reflects them.
+/// The events, if any, and the due headers are durable, and the BlockIndex reflects them.
 struct CommittedEvents {
   std::vector<BlockEvent> events;
-  /// One of the blocks descends from a rejected block, so the store has garbage.
+  /// As in CommitPlan.
   bool has_rejected_blocks = false;
 };
 
@@ -37,9 +38,6 @@ struct FinishedSave {
   TimePoint written_time;
   /// The block's state after this commit.
   BlockState state = BlockState::kHeld;
-  /// The block is new and undelivered, and its commit has found a rejected parent. For a published
-  /// block, whose parent was delivered, this implies its rejection.
-  bool may_be_rejected = false;
 };
 
 /// The blocks stay queued.
@@ -55,9 +53,12 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
  public:
   /// A written block is not committed while is_stream_starting holds for it. Rationale: a peer that
   /// learns of a held block before its stream starts a fetch, which invalidates its decoder.
-  BlockWriter(BlockIndex& index, StoreClient& store,
+  BlockWriter(BlockIndex& index, HeaderTree& tree, StoreClient& store,
               std::function<bool(const BlockId&)> is_stream_starting)
-      : index_(index), store_(store), is_stream_starting_(std::move(is_stream_starting)) {
+      : index_(index),
+        tree_(tree),
+        store_(store),
+        is_stream_starting_(std::move(is_stream_starting)) {
     log_scheduler_.start_background_job();
   }
 
@@ -77,6 +78,10 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
   void invalidate_written_contents();
   /// Commits the deliveries that the stored blocks are due, such as those of a new checkpoint.
   void commit_due_deliveries();
+  /// After a failure, only retry_failed_saves repeats the commit.
+  void commit_due_headers() {
+    if (commit_error_.empty()) request_commit();
+  }
   /// Call every 0.5 s. Ends the failed writes of the blocks for which is_discarded holds, deletes
   /// the early writes that nothing refers to, and maintains the pool log.
   void retry_failed_saves(const std::function<bool(const SignedHeader&)>& is_discarded);
@@ -130,6 +135,7 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
   void finish_commit();
 
   BlockIndex& index_;
+  HeaderTree& tree_;
   StoreClient& store_;
   std::function<bool(const BlockId&)> is_stream_starting_;
   PoolLogScheduler log_scheduler_{store_, [this] { return get_save_activity(); },

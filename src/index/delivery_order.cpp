@@ -14,6 +14,14 @@ class CommitPlanner {
 
   CommitPlan create_plan() && {
     plan_.discarded_ids = request_.discarded_ids;
+    plan_.headers = request_.due_headers;
+    // Only an earlier release, or a rebuilt index, can have held a block before its parent's
+    // header.
+    plan_.has_rejected_blocks =
+        request_.has_waiting_blocks && store_.get_totals().max_refused_height > 0 &&
+        std::ranges::any_of(plan_.headers, [this](const SignedHeader& header) {
+          return !store_.find_waiting_children(header.block_id, 1).empty();
+        });
     std::vector<const CommitRequest::WrittenBlock*> new_blocks;
     for (const CommitRequest::WrittenBlock& block : request_.blocks) {
       const auto& [header, block_id, signature] = block.header;
@@ -25,7 +33,7 @@ class CommitPlanner {
         continue;
       }
       new_blocks.push_back(&block);
-      plan_.held_headers.push_back(block.header);
+      plan_.headers.push_back(block.header);
       plan_.events.push_back({BlockState::kHeld, block_id, header.parent_id, header.height});
       new_children_.emplace(header.parent_id, get_block_reference(block.header));
     }
@@ -132,7 +140,7 @@ std::vector<BlockEvent> find_new_events(BlockStore& store, const CommitPlan& pla
 CommitResult execute_commit(BlockStore& store, const CommitPlan& plan,
                             std::uint64_t event_sequence) {
   for (const BlockId& block_id : plan.discarded_ids) store.discard_block(block_id);
-  if (!plan.events.empty()) store.append_events(plan.events, plan.held_headers);
+  if (!plan.events.empty() || !plan.headers.empty()) store.append_events(plan.events, plan.headers);
   const IndexTotals totals = store.get_totals();
   const bool are_all_new = totals.event_sequence == event_sequence + plan.events.size();
   return {are_all_new ? plan.events : find_new_events(store, plan, event_sequence), totals};

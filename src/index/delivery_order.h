@@ -18,6 +18,8 @@ struct CommitRequest {
   CommitRequest(const BlockIndex& index, std::span<const SignedHeader> written_headers);
 
   std::vector<WrittenBlock> blocks;
+  /// The result of HeaderTree::list_due_headers.
+  std::vector<SignedHeader> due_headers;
   /// Written blocks whose heights have become obsolete.
   std::vector<BlockId> discarded_ids;
   /// Written blocks that the producer set or the finalized height excludes if they are new.
@@ -34,10 +36,10 @@ struct CommitRequest {
 /// The arguments of one BlockStore::append_events.
 struct CommitPlan {
   std::vector<BlockEvent> events;
-  std::vector<SignedHeader> held_headers;
+  std::vector<SignedHeader> headers;
   /// Written blocks that are pruned, rejected or refused, and must be deleted.
   std::vector<BlockId> discarded_ids;
-  /// A block of held_headers has a rejected parent, so the store rejects it too.
+  /// A header may connect stored blocks to a rejected one, so the store may reject them.
   bool has_rejected_blocks = false;
   /// The plan has reached batch_size, so another commit must continue it.
   bool are_deliveries_due = false;

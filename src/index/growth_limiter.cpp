@@ -22,10 +22,8 @@ void GrowthLimiter::begin_save(TimePoint now, const Header& header, const Public
       static_cast<double>(header.get_list_bytes() + kBlockOverheadBytes);
 }
 
-bool GrowthLimiter::charge_index_entry(TimePoint now, const PublicKey& producer_key) {
-  if (is_limited(producer_key)) return false;
-  get_bucket(now, producer_key).level_bytes += kBlockOverheadBytes;
-  return true;
+void GrowthLimiter::charge_header(TimePoint now, const PublicKey& producer_key) {
+  get_bucket(now, producer_key).header_bytes += kHeaderBytes;
 }
 
 void GrowthLimiter::update_levels(TimePoint now, const ProducerBudget& unsaved) {
@@ -38,11 +36,12 @@ void GrowthLimiter::update_levels(TimePoint now, const ProducerBudget& unsaved) 
     bucket.stored_bytes = stored_bytes;
     bucket.level_bytes = std::max(0.0, bucket.level_bytes + growth_bytes - drained_bytes);
     bucket.sponsored_bytes = std::max(0.0, bucket.sponsored_bytes - drained_bytes);
+    bucket.header_bytes = std::max(0.0, bucket.header_bytes - drained_bytes);
   }
   std::erase_if(buckets_, [&](const auto& entry) {
     const Bucket& bucket = entry.second;
-    return bucket.level_bytes + bucket.sponsored_bytes + bucket.saved_level_bytes +
-                   bucket.saved_sponsored_bytes ==
+    return bucket.level_bytes + bucket.sponsored_bytes + bucket.header_bytes +
+                   bucket.saved_level_bytes + bucket.saved_sponsored_bytes ==
                0 &&
            unsaved.get_usage(entry.first).block_count == 0;
   });
@@ -52,7 +51,7 @@ void GrowthLimiter::update_levels(TimePoint now, const ProducerBudget& unsaved) 
 void GrowthLimiter::finish_catch_up() {
   has_caught_up_ = true;
   for (auto& [producer_key, bucket] : buckets_) {
-    if (!bucket.is_loaded) bucket.level_bytes = bucket.sponsored_bytes = 0;
+    if (!bucket.is_loaded) bucket.level_bytes = bucket.sponsored_bytes = bucket.header_bytes = 0;
   }
 }
 
@@ -113,6 +112,18 @@ bool GrowthLimiter::can_sponsor(const PublicKey& producer_key) const {
   return entry == buckets_.end() ||
          std::max(entry->second.level_bytes, entry->second.sponsored_bytes) <=
              get_burst_bytes(entry->second);
+}
+
+bool GrowthLimiter::has_header_quota(const PublicKey& producer_key) const {
+  const auto entry = buckets_.find(producer_key);
+  return entry == buckets_.end() || entry->second.header_bytes <= get_burst_bytes(entry->second);
+}
+
+Duration GrowthLimiter::get_delay(const PublicKey& producer_key) const {
+  if (!is_limited(producer_key)) return {};
+  const Bucket& bucket = buckets_.at(producer_key);
+  const double excess_bytes = bucket.level_bytes - get_burst_bytes(bucket);
+  return from_seconds(std::min(excess_bytes / static_cast<double>(limit_.bytes_per_s), 1e9));
 }
 
 double GrowthLimiter::get_burst_bytes(const Bucket& bucket) const {

@@ -23,6 +23,7 @@ struct GrowthLimit {
 /// - Deletions lower the level. Rationale: a chain that is pruned may have any rate.
 /// - The blocks that a producer sponsors have a second level. Rationale: they must not delay its
 ///   own.
+/// - So have its headers without blocks. Rationale: a delayed block must stay known.
 /// - burst_bytes applies only from finish_catch_up on. Rationale: a new node lacks the whole chain.
 /// - A level above a sixteenth of the burst is saved, and its producer gets no such exemption after
 ///   a start. Rationale: each restart would otherwise permit another burst.
@@ -30,6 +31,8 @@ class GrowthLimiter {
  public:
   /// Added to each block's bytes for its file and its index entries.
   static constexpr std::int64_t kBlockOverheadBytes = 64 << 10;
+  /// Exceeds the index entries of the largest header.
+  static constexpr std::int64_t kHeaderBytes = 1 << 10;
   using UsageQuery = std::function<ProducerUsage(const PublicKey& producer_key)>;
 
   GrowthLimiter(const GrowthLimit& limit, UsageQuery get_usage)
@@ -37,8 +40,7 @@ class GrowthLimiter {
 
   /// Call before each save. If the block's producer is limited, payer sponsors the block.
   void begin_save(TimePoint now, const Header& header, const PublicKey& payer);
-  /// Charges kBlockOverheadBytes. Returns false, and charges nothing, if the producer is limited.
-  [[nodiscard]] bool charge_index_entry(TimePoint now, const PublicKey& producer_key);
+  void charge_header(TimePoint now, const PublicKey& producer_key);
   /// unsaved has the blocks whose saves have begun and not finished.
   void update_levels(TimePoint now, const ProducerBudget& unsaved);
   /// The value is forgotten when the limiter becomes idle.
@@ -56,6 +58,9 @@ class GrowthLimiter {
   /// As of the latest update_levels.
   bool is_limited(const PublicKey& producer_key) const;
   bool can_sponsor(const PublicKey& producer_key) const;
+  bool has_header_quota(const PublicKey& producer_key) const;
+  /// Returns the time after which the producer is no longer limited, unless it stores more.
+  Duration get_delay(const PublicKey& producer_key) const;
   bool has_caught_up() const { return has_caught_up_; }
   bool is_idle() const { return buckets_.empty(); }
 
@@ -65,6 +70,7 @@ class GrowthLimiter {
     std::int64_t stored_bytes = 0;
     double level_bytes = 0;
     double sponsored_bytes = 0;
+    double header_bytes = 0;
     double saved_level_bytes = 0;
     double saved_sponsored_bytes = 0;
     bool is_loaded = false;

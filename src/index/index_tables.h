@@ -7,6 +7,7 @@
 
 namespace blockrelay {
 
+/// A node of the header tree. Until its kHeld event it has neither contents nor events.
 struct BlockRow {
   BlockId block_id{};
   BlockId parent_id{};
@@ -22,11 +23,12 @@ struct BlockRow {
   /// The ledger has rejected this block itself, not only an ancestor.
   bool is_rejection_root = false;
   bool has_contents = true;
-  /// The header and the events are deleted together, and only by a prune.
+  /// Only a prune deletes the events.
   bool has_events = true;
 
   BlockReference get_reference() const { return {height, block_id}; }
-  bool is_refused() const { return held_sequence == 0; }
+  bool was_held() const { return held_sequence != 0; }
+  bool is_pending() const { return !was_held() && !is_rejected; }
 
   Availability get_availability(std::uint64_t prune_height) const {
     if (is_rejected) return Availability::kRejected;
@@ -42,11 +44,12 @@ struct BlockRow {
             .held_sequence = held_sequence,
             .outcome_sequence = outcome_sequence,
             .availability = get_availability(prune_height),
-            .is_on_main_chain = is_on_main_chain};
+            .is_on_main_chain = is_on_main_chain,
+            .producer_key = producer_key};
   }
 };
 
-/// Stores rows and applies no rule. Only the row of a RefusedBlock is ever deleted.
+/// Stores rows and applies no rule. No row is ever deleted.
 class IndexTables {
  public:
   /// Returns whether to continue. It may call find_row.
@@ -63,11 +66,11 @@ class IndexTables {
   /// rejected and have contents. The result is empty only if there is no such row.
   virtual std::vector<BlockRow> find_garbage(std::uint64_t prune_height, std::size_t max_count) = 0;
 
-  /// Inserts a row whose state and flags have their default values.
+  /// Inserts a pending row, appends it to the header log, and advances log_end.
+  virtual void insert_header(const SignedHeader& header, LogCursor& log_end) = 0;
+  /// Replaces a pending row with one whose state and flags have their default values.
   virtual void insert_row(const BlockRow& row, const SignedHeader& header) = 0;
-  virtual void insert_refused_row(const RefusedBlock& refused) = 0;
-  virtual void delete_refused_row(const BlockId& block_id) = 0;
-  /// Deletes the header and the events if has_events becomes false.
+  /// Deletes the events if has_events becomes false.
   virtual void update_row(const BlockRow& previous_row, const BlockRow& row) = 0;
   virtual void restore_header(const BlockRow& row, const SignedHeader& header) = 0;
   virtual void insert_event(std::uint64_t sequence, BlockState type, const BlockRow& row) = 0;

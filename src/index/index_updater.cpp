@@ -35,14 +35,16 @@ std::optional<BlockRow> find_side_block(IndexTables& tables, std::uint64_t min_h
 }  // namespace
 
 std::vector<BlockId> IndexUpdater::append_events(std::span<const BlockEvent> events,
-                                                 std::span<const SignedHeader> held_headers) {
+                                                 std::span<const SignedHeader> headers) {
+  std::map<BlockId, const SignedHeader*> headers_by_id;
+  for (const SignedHeader& header : headers) {
+    add_header(header);
+    headers_by_id[header.block_id] = &header;
+  }
   std::vector<BlockId> unused_ids;
-  auto next_header = held_headers.begin();
   for (const BlockEvent& event : events) {
     if (event.type == BlockState::kHeld) {
-      BLOCKRELAY_CHECK(next_header != held_headers.end() &&
-                       next_header->block_id == event.block_id);
-      if (!add_held_block(*next_header++)) unused_ids.push_back(event.block_id);
+      if (!add_held_block(*headers_by_id.at(event.block_id))) unused_ids.push_back(event.block_id);
     } else {
       set_outcome(event);
     }
@@ -50,8 +52,16 @@ std::vector<BlockId> IndexUpdater::append_events(std::span<const BlockEvent> eve
   return unused_ids;
 }
 
+void IndexUpdater::add_header(const SignedHeader& header) {
+  if (tables_.find_row(header.block_id)) return;
+  tables_.insert_header(header, totals_.header_log_end);
+  if (totals_.max_refused_height == 0) return;
+  const std::optional<BlockRow> parent = tables_.find_row(header.header.parent_id);
+  if (parent && parent->is_rejected) reject_subtree(tables_.find_row(header.block_id).value());
+}
+
 bool IndexUpdater::add_held_block(const SignedHeader& header) {
-  if (const std::optional<BlockRow> row = tables_.find_row(header.block_id)) {
+  if (const std::optional<BlockRow> row = find_entry_row(header.block_id)) {
     const bool is_absent = row->get_availability(totals_.prune_height) == Availability::kAbsent;
     if (is_absent) restore_block(*row, header);
     return is_absent || row->has_contents;
@@ -67,8 +77,6 @@ bool IndexUpdater::add_held_block(const SignedHeader& header) {
   tables_.append_log_entry(row, totals_.log_end);
   count_row(row, 1);
   totals_.max_height = std::max(totals_.max_height, row.height);
-  const std::optional<BlockRow> parent = tables_.find_row(row.parent_id);
-  if (parent && parent->is_rejected) reject_subtree(row);
   return true;
 }
 
@@ -91,7 +99,7 @@ void IndexUpdater::restore_block(const BlockRow& row, const SignedHeader& header
 }
 
 void IndexUpdater::set_outcome(const BlockEvent& event) {
-  std::optional<BlockRow> row = tables_.find_row(event.block_id);
+  std::optional<BlockRow> row = find_entry_row(event.block_id);
   if (!row || row->state != BlockState::kHeld || !row->has_events || row->is_rejected) return;
   if (event.type == BlockState::kInvalid && row->outcome_sequence != 0) {
     return set_state_without_event(*row, BlockState::kInvalid);
@@ -141,7 +149,11 @@ void IndexUpdater::reject_block(const BlockId& block_id) {
         "block_id={} is the {} {} or its ancestor", to_hex(block_id),
         tip_ancestor == totals_.head ? "head" : "checkpoint", to_hex(tip_ancestor.block_id)));
   }
-  // The engine checks the ancestry of new blocks once this is nonzero.
+  if (!row.is_rejected && may_precede_root(row.get_reference())) {
+    throw_decision_conflict(
+        fmt::format("block_id={} is or may be an ancestor of checkpoint={}:{}; prune it instead",
+                    to_hex(block_id), totals_.root.height, to_hex(totals_.root.block_id)));
+  }
   totals_.max_refused_height = std::max(totals_.max_refused_height, row.height);
   if (row.is_on_main_chain) move_tip({row.height - 1, row.parent_id});
   reject_subtree(
@@ -159,43 +171,35 @@ void IndexUpdater::reject_block(const BlockId& block_id) {
   for (const BlockId& candidate_id : candidate_ids) offer_tip(get_known_row(candidate_id));
 }
 
-bool IndexUpdater::add_refused_blocks(std::span<const RefusedBlock> blocks) {
-  bool has_rejected_blocks = false;
-  for (const RefusedBlock& refused : blocks) {
-    const auto& [height, block_id] = refused.block;
-    const std::optional<BlockRow> parent = tables_.find_row(refused.parent_id);
-    if (!parent || !parent->is_rejected || block_id == totals_.root.block_id ||
-        tables_.find_row(block_id)) {
-      continue;
-    }
-    tables_.insert_refused_row(refused);
-    totals_.max_refused_height = std::max(totals_.max_refused_height, height);
-    for (const BlockRow& child : tables_.find_children(block_id)) {
-      has_rejected_blocks |= reject_subtree(child);
-    }
+bool IndexUpdater::may_precede_root(const BlockReference& block) {
+  BlockReference ancestor = totals_.root;
+  while (ancestor.height > block.height) {
+    const std::optional<BlockRow> row = tables_.find_row(ancestor.block_id);
+    if (!row) return true;
+    ancestor = {ancestor.height - 1, row->parent_id};
   }
-  return has_rejected_blocks;
+  return ancestor == block;
 }
 
-bool IndexUpdater::reject_subtree(const BlockRow& row) {
+void IndexUpdater::reject_subtree(const BlockRow& row) {
   const auto reject_row = [&](const BlockRow& descendant, std::uint64_t /*parent_height*/) {
     if (descendant.is_rejected || descendant.is_on_main_chain ||
         descendant.block_id == totals_.root.block_id) {
       return false;
     }
     update_row(descendant, [](BlockRow& block) { block.is_rejected = true; });
+    if (!descendant.was_held())
+      totals_.max_refused_height = std::max(totals_.max_refused_height, descendant.height);
     return true;
   };
-  if (!reject_row(row, 0)) return false;
-  visit_descendants(row.get_reference(), reject_row);
-  return true;
+  if (reject_row(row, 0)) visit_descendants(row.get_reference(), reject_row);
 }
 
 void IndexUpdater::undo_rejection(const BlockId& block_id) {
   const BlockRow row = get_known_row(block_id);
   if (!row.is_rejected) return;
-  for (auto ancestor = tables_.find_row(row.parent_id); ancestor && ancestor->is_rejected;
-       ancestor = tables_.find_row(ancestor->parent_id)) {
+  for (auto ancestor = find_entry_row(row.parent_id); ancestor && ancestor->is_rejected;
+       ancestor = find_entry_row(ancestor->parent_id)) {
     if (!ancestor->is_rejection_root) continue;
     throw_decision_conflict(
         fmt::format("block_id={} descends from the rejected block {}; undo that rejection first",
@@ -203,10 +207,6 @@ void IndexUpdater::undo_rejection(const BlockId& block_id) {
   }
   const auto accept_row = [&](const BlockRow& descendant, std::uint64_t /*parent_height*/) {
     if (descendant.is_rejection_root && descendant.block_id != block_id) return false;
-    if (descendant.is_refused()) {
-      tables_.delete_refused_row(descendant.block_id);
-      return true;
-    }
     const BlockRow accepted_row = update_row(
         descendant, [](BlockRow& block) { block.is_rejected = block.is_rejection_root = false; });
     if (accepted_row.has_contents) tables_.append_log_entry(accepted_row, totals_.log_end);
@@ -245,7 +245,7 @@ void IndexUpdater::set_prune_height(std::uint64_t below_height) {
 
 void IndexUpdater::set_root(const BlockReference& root) {
   if (root == totals_.root) return;
-  if (const auto row = tables_.find_row(root.block_id); row && row->is_rejected) {
+  if (const auto row = find_entry_row(root.block_id); row && row->is_rejected) {
     throw_decision_conflict(fmt::format(
         "checkpoint={}:{} is a rejected block; start without it and undo the rejection first",
         root.height, to_hex(root.block_id)));
@@ -261,7 +261,7 @@ void IndexUpdater::set_root(const BlockReference& root) {
   if (std::ranges::any_of(tables_.find_children(root.block_id), continues_root)) {
     if (totals_.tip != previous_root) return;
     // The marked blocks are only assumed to be the ancestors of the previous root.
-    const std::optional<BlockRow> row = tables_.find_row(previous_root.block_id);
+    const std::optional<BlockRow> row = find_entry_row(previous_root.block_id);
     if (row && row->state == BlockState::kDelivered) return;
     if (totals_.finalized == previous_root) totals_.finalized.reset();
     if (totals_.head == previous_root) totals_.head = totals_.finalized;
@@ -277,7 +277,7 @@ void IndexUpdater::revoke_invalid_verdicts(const BlockId& parent_id) {
   std::optional<std::uint64_t> parent_height;
   if (parent_id == totals_.root.block_id) {
     parent_height = totals_.root.height;
-  } else if (const std::optional<BlockRow> parent = tables_.find_row(parent_id)) {
+  } else if (const std::optional<BlockRow> parent = find_entry_row(parent_id)) {
     parent_height = parent->height;
   }
   for (const BlockRow& child : tables_.find_children(parent_id)) {
@@ -308,8 +308,13 @@ std::vector<BlockId> IndexUpdater::release_garbage() {
   return block_ids;
 }
 
+std::optional<BlockRow> IndexUpdater::find_entry_row(const BlockId& block_id) {
+  const std::optional<BlockRow> row = tables_.find_row(block_id);
+  return row && !row->is_pending() ? row : std::nullopt;
+}
+
 BlockRow IndexUpdater::get_known_row(const BlockId& block_id) {
-  if (const auto row = tables_.find_row(block_id); row && !row->is_refused()) return *row;
+  if (const auto row = find_entry_row(block_id); row && row->was_held()) return *row;
   throw DecisionError(DecisionError::Reason::kNotHeld,
                       fmt::format("block_id={} is not held", to_hex(block_id)));
 }
@@ -319,7 +324,7 @@ BlockReference IndexUpdater::get_delivered_block(std::string_view field_name,
   if (block_id == totals_.root.block_id) return totals_.root;
   // It may be a former root, which has no row.
   if (totals_.finalized && block_id == totals_.finalized->block_id) return *totals_.finalized;
-  const std::optional<BlockRow> row = tables_.find_row(block_id);
+  const std::optional<BlockRow> row = find_entry_row(block_id);
   const bool is_rejected = row && row->is_rejected;
   if (!row || is_rejected || row->state != BlockState::kDelivered) {
     throw_decision_conflict(fmt::format("{}={} is {}", field_name, to_hex(block_id),
@@ -335,14 +340,14 @@ BlockReference IndexUpdater::get_delivered_block(std::string_view field_name,
 
 bool IndexUpdater::is_on_main_chain(const BlockReference& block) {
   if (block == totals_.root) return true;
-  const std::optional<BlockRow> row = tables_.find_row(block.block_id);
+  const std::optional<BlockRow> row = find_entry_row(block.block_id);
   return row ? row->is_on_main_chain : block.height < totals_.root.height;
 }
 
 bool IndexUpdater::is_ancestor(const BlockReference& ancestor, BlockReference block) {
   if (ancestor == BlockReference()) return true;  // The root before the first set_root.
   while (block.height > ancestor.height) {
-    const std::optional<BlockRow> row = tables_.find_row(block.block_id);
+    const std::optional<BlockRow> row = find_entry_row(block.block_id);
     if (!row || row->is_on_main_chain || block == totals_.root) {
       return is_on_main_chain(block) && is_on_main_chain(ancestor);
     }
@@ -364,7 +369,7 @@ bool IndexUpdater::is_tip_candidate(const BlockRow& row) const {
 bool IndexUpdater::is_better_tip(const BlockRow& row, const BlockReference& tip) {
   if (!is_tip_candidate(row)) return false;
   if (row.height != tip.height) return row.height > tip.height;
-  const std::optional<BlockRow> tip_row = tables_.find_row(tip.block_id);
+  const std::optional<BlockRow> tip_row = find_entry_row(tip.block_id);
   return tip_row && row.outcome_sequence < tip_row->outcome_sequence;
 }
 
@@ -399,14 +404,14 @@ void IndexUpdater::move_tip(const BlockReference& tip) {
   // The fork point is the first main block below tip, or else the first block without a row.
   BlockReference fork_point = tip;
   std::vector<BlockId> branch_ids;
-  for (auto row = tables_.find_row(tip.block_id); row && !row->is_on_main_chain;
-       row = tables_.find_row(row->parent_id)) {
+  for (auto row = find_entry_row(tip.block_id); row && !row->is_on_main_chain;
+       row = find_entry_row(row->parent_id)) {
     branch_ids.push_back(row->block_id);
     fork_point = {row->height - 1, row->parent_id};
   }
-  for (auto row = tables_.find_row(totals_.tip.block_id);
+  for (auto row = find_entry_row(totals_.tip.block_id);
        row && row->block_id != fork_point.block_id && row->height >= fork_point.height;
-       row = tables_.find_row(row->parent_id)) {
+       row = find_entry_row(row->parent_id)) {
     set_mark(*row, false);
   }
   // The previous main chain may have a gap below its root, which that loop does not cross.

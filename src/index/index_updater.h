@@ -24,12 +24,12 @@ class IndexUpdater {
   IndexUpdater(IndexTables& tables, const IndexTotals& totals, DetachedBlockCache& detached_ids)
       : tables_(tables), totals_(totals), detached_ids_(detached_ids) {}
 
-  /// Returns the held_headers whose contents remain deleted, because they are pruned or rejected.
+  /// Returns the blocks of kHeld events whose contents remain deleted, because they are pruned or
+  /// rejected.
   std::vector<BlockId> append_events(std::span<const BlockEvent> events,
-                                     std::span<const SignedHeader> held_headers);
+                                     std::span<const SignedHeader> headers);
   void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id);
   void reject_block(const BlockId& block_id);
-  bool add_refused_blocks(std::span<const RefusedBlock> blocks);
   void undo_rejection(const BlockId& block_id);
   void set_prune_height(std::uint64_t below_height);
   void set_root(const BlockReference& root);
@@ -40,16 +40,20 @@ class IndexUpdater {
   const UsageTable& get_usage_changes() const { return usage_changes_; }
 
  private:
+  void add_header(const SignedHeader& header);
   /// Returns whether the index has the contents afterwards.
   bool add_held_block(const SignedHeader& header);
   void restore_block(const BlockRow& row, const SignedHeader& header);
   void set_outcome(const BlockEvent& event);
-  /// Returns false if row is exempt or already rejected.
-  bool reject_subtree(const BlockRow& row);
+  /// Returns false if the headers from the root down to the block's height lead to another block.
+  bool may_precede_root(const BlockReference& block);
+  void reject_subtree(const BlockRow& row);
   /// The blocks keep their outcome_sequence, so that the same verdict causes no second event.
   void revoke_invalid_verdicts(const BlockId& parent_id);
   void set_state_without_event(const BlockRow& row, BlockState state);
 
+  /// Omits pending rows, which are never on the main chain.
+  std::optional<BlockRow> find_entry_row(const BlockId& block_id);
   BlockRow get_known_row(const BlockId& block_id);
   BlockReference get_delivered_block(std::string_view field_name, const BlockId& block_id);
   bool is_on_main_chain(const BlockReference& block);

@@ -8,8 +8,9 @@ namespace blockrelay {
 namespace {
 
 bool is_root_contradicted(BlockStore& store, const BlockReference& root) {
-  const std::optional<StoredBlock> block = store.find_lowest_waiting_block(root.height + 1);
-  return block && block->height == root.height + 1 && block->parent_id != root.block_id;
+  const std::vector<StoredBlock> blocks = store.find_waiting_blocks(root.height + 1, 1);
+  return !blocks.empty() && blocks[0].height == root.height + 1 &&
+         blocks[0].parent_id != root.block_id;
 }
 
 /// Returns true if the index shows that no chain has both root and main_block.

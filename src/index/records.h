@@ -7,6 +7,7 @@ namespace blockrelay {
 
 constexpr std::string_view kProducersRecord = "producers";
 constexpr std::string_view kCursorsRecord = "peer_cursors";
+constexpr std::string_view kHeaderCursorsRecord = "peer_header_cursors";
 constexpr std::string_view kAddressBookRecord = "address_book";
 /// The root of a store from before BlockStore::set_root.
 constexpr std::string_view kCheckpointRecord = "checkpoint";

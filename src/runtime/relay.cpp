@@ -105,6 +105,7 @@ struct EngineKnowledge {
   IndexView view;
   std::vector<BlockId> pending_ids;
   BlockPtr recent_block;
+  /// The node may lack a header that its peers have.
   bool is_catching_up = false;
 };
 
@@ -112,11 +113,25 @@ EngineKnowledge query_knowledge(NodeRuntime& runtime, const BlockSelector& selec
   EngineKnowledge knowledge;
   runtime.call_engine([&](Engine& engine, TimePoint now) {
     const BlockId* block_id = std::get_if<BlockId>(&selector);
+    const EngineStatus status = engine.get_status(now);
     knowledge = {engine.get_block_index().get_view(), engine.list_pending_ids(selector),
                  block_id != nullptr ? engine.find_recent_block(*block_id) : nullptr,
-                 engine.get_status(now).is_catching_up};
+                 status.is_catching_up || !status.has_all_headers};
   });
   return knowledge;
+}
+
+/// Returns the IDs of those saved headers whose blocks the node does not refuse.
+std::vector<BlockId> list_expected_ids(NodeRuntime& runtime,
+                                       std::span<const SignedHeader> headers) {
+  std::vector<BlockId> block_ids;
+  if (headers.empty()) return block_ids;
+  runtime.call_engine([&](Engine& engine, TimePoint) {
+    for (const SignedHeader& header : headers) {
+      if (engine.is_block_expected(header)) block_ids.push_back(header.block_id);
+    }
+  });
+  return block_ids;
 }
 
 }  // namespace
@@ -240,7 +255,11 @@ HeldBlock Relay::get_block(const BlockId& block_id) {
   if (availability == Availability::kRejected) throw make_error(kRejected, "rejected");
   const auto state =
       availability != Availability::kAbsent ? view.get_state(*indexed_block) : std::nullopt;
-  if (!state && !pending_ids.empty()) throw make_error(kPending, "announced, but not held yet");
+  if (!state) {
+    const std::optional<SignedHeader> header = runtime_->get_store().find_header(block_id);
+    if (!pending_ids.empty() || (header && !list_expected_ids(*runtime_, {&*header, 1}).empty()))
+      throw make_error(kPending, "announced, but not held yet");
+  }
   if (!state && is_catching_up) throw make_error(kCatchingUp, "not held; the node is catching up");
   if (!state) throw make_error(kUnknown, "not held");
   if (!indexed_block->signed_header) throw make_error(kPruned, "pruned");
@@ -280,16 +299,23 @@ HeldBlock Relay::wait_for_block(const BlockId& block_id, Duration timeout,
 
 BlockList Relay::list_blocks(std::uint64_t height) {
   const EngineKnowledge knowledge = query_knowledge(*runtime_, height);
-  BlockList list{
-      to_held_blocks(knowledge.view, runtime_->get_store().find_blocks_at_height(height)),
-      knowledge.pending_ids};
+  DiskBlockStore& store = runtime_->get_store();
+  BlockList list{to_held_blocks(knowledge.view, store.find_blocks_at_height(height))};
   if (list.blocks.empty() && knowledge.is_catching_up) {
     throw BlockUnavailableError(
         BlockUnavailableError::Reason::kCatchingUp,
         fmt::format("no block is held at height={}; the node is catching up", height));
   }
-  for (const HeldBlock& block : list.blocks)
-    std::erase(list.pending_ids, block.signed_header.block_id);
+  std::set<BlockId> pending_ids(knowledge.pending_ids.begin(), knowledge.pending_ids.end());
+  std::vector<SignedHeader> headers = store.find_headers_at_height(height);
+  for (const HeldBlock& block : list.blocks) {
+    const BlockId& held_id = block.signed_header.block_id;
+    pending_ids.erase(held_id);
+    std::erase_if(headers, [&](const SignedHeader& header) { return header.block_id == held_id; });
+  }
+  for (const BlockId& block_id : list_expected_ids(*runtime_, headers))
+    pending_ids.insert(block_id);
+  list.pending_ids.assign(pending_ids.begin(), pending_ids.end());
   return list;
 }
 

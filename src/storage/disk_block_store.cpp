@@ -239,10 +239,11 @@ void DiskBlockStore::write_deferred_blocks() {
 }
 
 void DiskBlockStore::append_events(std::span<const BlockEvent> events,
-                                   std::span<const SignedHeader> held_headers) {
+                                   std::span<const SignedHeader> headers) {
   std::vector<BlockId> unused_ids;
-  state_->writer->update_index(IndexWriter::UpdateKind::kSave, [&](IndexUpdater& updater) {
-    unused_ids = updater.append_events(events, held_headers);
+  using enum IndexWriter::UpdateKind;
+  state_->writer->update_index(events.empty() ? kRecord : kSave, [&](IndexUpdater& updater) {
+    unused_ids = updater.append_events(events, headers);
   });
   for (const BlockId& block_id : unused_ids) state_->discard_file(block_id);
   try {
@@ -263,15 +264,6 @@ void DiskBlockStore::set_head(const BlockId& head_id, const std::optional<BlockI
 void DiskBlockStore::reject_block(const BlockId& block_id) {
   state_->commit_decision([&](IndexUpdater& updater) { updater.reject_block(block_id); });
   state_->generation.append_rejection(*state_->writer, *state_->reader, block_id);
-}
-
-bool DiskBlockStore::add_refused_blocks(std::span<const RefusedBlock> refused_blocks) {
-  bool has_rejected_blocks = false;
-  // Peers cause these rows, so they must not take the space that is reserved for decisions.
-  state_->writer->update_index(IndexWriter::UpdateKind::kRecord, [&](IndexUpdater& updater) {
-    has_rejected_blocks = updater.add_refused_blocks(refused_blocks);
-  });
-  return has_rejected_blocks;
 }
 
 void DiskBlockStore::undo_rejection(const BlockId& block_id) {
@@ -332,8 +324,26 @@ std::vector<StoredBlock> DiskBlockStore::find_due_blocks(std::size_t max_count) 
   return state_->reader->find_due_blocks(max_count);
 }
 
-std::optional<StoredBlock> DiskBlockStore::find_lowest_waiting_block(std::uint64_t min_height) {
-  return state_->reader->find_lowest_waiting_block(min_height);
+std::vector<StoredBlock> DiskBlockStore::find_waiting_blocks(std::uint64_t min_height,
+                                                             std::size_t max_count) {
+  return state_->reader->find_waiting_blocks(min_height, max_count);
+}
+
+std::optional<SignedHeader> DiskBlockStore::find_header(const BlockId& block_id) {
+  return state_->reader->find_header(block_id);
+}
+
+std::uint64_t DiskBlockStore::find_pending_height(std::uint64_t entry_count) {
+  return state_->reader->find_pending_height(entry_count);
+}
+
+std::vector<SignedHeader> DiskBlockStore::find_headers_at_height(std::uint64_t height) {
+  return state_->reader->find_headers_at_height(height);
+}
+
+LogPage DiskBlockStore::read_header_log(const LogCursor& cursor, const LogCursor& end,
+                                        std::size_t max_entry_count, std::uint64_t min_height) {
+  return state_->reader->read_header_log(cursor, end, max_entry_count, min_height);
 }
 
 LogPage DiskBlockStore::read_log(const LogCursor& cursor, const LogCursor& end,

@@ -43,11 +43,10 @@ class DiskBlockStore final : public BlockStore {
   void remove_abandoned_writes() override;
   PoolLog* get_pool_log() override;
   void append_events(std::span<const BlockEvent> events,
-                     std::span<const SignedHeader> held_headers) override;
+                     std::span<const SignedHeader> headers) override;
   void discard_block(const BlockId& block_id) override;
   void set_head(const BlockId& head_id, const std::optional<BlockId>& finalized_id) override;
   void reject_block(const BlockId& block_id) override;
-  bool add_refused_blocks(std::span<const RefusedBlock> refused_blocks) override;
   void undo_rejection(const BlockId& block_id) override;
   void set_prune_height(std::uint64_t below_height) override;
   void set_root(const BlockReference& root) override;
@@ -57,7 +56,12 @@ class DiskBlockStore final : public BlockStore {
   std::vector<StoredBlock> find_waiting_children(const BlockId& parent_id,
                                                  std::size_t max_count) override;
   std::vector<StoredBlock> find_due_blocks(std::size_t max_count) override;
-  std::optional<StoredBlock> find_lowest_waiting_block(std::uint64_t min_height) override;
+  std::vector<StoredBlock> find_waiting_blocks(std::uint64_t min_height,
+                                               std::size_t max_count) override;
+  std::optional<SignedHeader> find_header(const BlockId& block_id) override;
+  std::uint64_t find_pending_height(std::uint64_t entry_count) override;
+  LogPage read_header_log(const LogCursor& cursor, const LogCursor& end,
+                          std::size_t max_entry_count, std::uint64_t min_height) override;
   LogPage read_log(const LogCursor& cursor, const LogCursor& end,
                    std::size_t max_entry_count) override;
   SignedHeader read_header(const BlockId& block_id) override;
@@ -78,7 +82,10 @@ class DiskBlockStore final : public BlockStore {
   std::optional<IndexedBlock> find_block(const BlockId& block_id);
   /// Returns the stored blocks in the order of their kHeld events.
   std::vector<IndexedBlock> find_blocks_at_height(std::uint64_t height);
-  /// The same for at most max_count side blocks whose kHeld events follow after_held_sequence.
+  /// Omits the rejected ones.
+  std::vector<SignedHeader> find_headers_at_height(std::uint64_t height);
+  /// Like find_blocks_at_height, for at most max_count side blocks whose kHeld events follow
+  /// after_held_sequence.
   std::vector<IndexedBlock> find_side_blocks(std::uint64_t after_held_sequence,
                                              std::size_t max_count);
 

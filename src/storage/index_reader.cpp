@@ -38,6 +38,16 @@ IndexedBlock get_indexed_block(const Query& query) {
   return block;
 }
 
+/// The columns are a cursor, a BlockReference, and whether to list it.
+LogPage read_log_page(LogPageBuilder& page, Query query) {
+  while (query.read_row()) {
+    std::optional<BlockReference> block;
+    if (query.get_integer(4) != 0) block = {query.get_integer(2), query.get_hash(3)};
+    if (!page.add_entry(block, {query.get_integer(0), query.get_integer(1)})) break;
+  }
+  return page.take_page();
+}
+
 std::vector<IndexedBlock> read_indexed_blocks(Query query) {
   std::vector<IndexedBlock> blocks;
   while (query.read_row()) blocks.push_back(get_indexed_block(query));
@@ -70,30 +80,6 @@ StoredState IndexReader::load_state(std::size_t max_event_count) {
       "SELECT block_id FROM stored_blocks"
       " WHERE held_sequence = (SELECT max(held_sequence) FROM blocks)");
   if (latest_block.read_row()) state.latest_block_id = latest_block.get_hash(0);
-  // The substring is the producer key.
-  Query waiting_blocks = database_.start_query(
-      "WITH RECURSIVE waiting AS NOT MATERIALIZED ("
-      " SELECT held_sequence, block_id, parent_id, substr(signed_header, 121, 32) AS producer_key"
-      " FROM blocks INDEXED BY waiting_blocks WHERE state = 0 AND signed_header IS NOT NULL),"
-      " branches AS (SELECT *, parent_id AS gap_id FROM waiting WHERE NOT EXISTS ("
-      " SELECT 1 FROM blocks WHERE block_id = waiting.parent_id"
-      " AND state = 0 AND signed_header IS NOT NULL)"
-      " UNION ALL SELECT waiting.*, gap_id FROM branches"
-      " CROSS JOIN waiting ON waiting.parent_id = branches.block_id)"
-      " SELECT stored_blocks.* FROM (SELECT max(held_sequence) AS held_sequence, row_number()"
-      " OVER (PARTITION BY producer_key ORDER BY max(held_sequence) DESC) AS age"
-      " FROM branches WHERE EXISTS ("
-      " SELECT 1 FROM stored_blocks WHERE held_sequence = branches.held_sequence)"
-      " GROUP BY producer_key, gap_id)"
-      " CROSS JOIN stored_blocks USING (held_sequence) WHERE age <= ?1 ORDER BY held_sequence",
-      std::uint64_t{kMaxGapCountPerProducer});
-  while (waiting_blocks.read_row()) {
-    try {
-      state.waiting_headers.push_back(get_signed_header(waiting_blocks));
-    } catch (const StorageError&) {
-      // One damaged header must not prevent a start. A read of that block reports it.
-    }
-  }
   Query records = database_.start_query("SELECT name, value FROM records");
   while (records.read_row()) {
     const ByteSpan name = records.get_bytes(0);
@@ -113,8 +99,37 @@ std::string IndexReader::read_text_record(std::string_view name) {
 std::optional<StoredBlock> IndexReader::find_entry(const BlockId& block_id) {
   const std::lock_guard lock(mutex_);
   Query query = database_.start_query("SELECT * FROM known_rows WHERE block_id = ?", block_id);
-  if (!query.read_row()) return std::nullopt;
+  if (!query.read_row() || get_block_row(query).is_pending()) return std::nullopt;
   return get_stored_block(query);
+}
+
+std::optional<SignedHeader> IndexReader::find_header(const BlockId& block_id) {
+  const std::lock_guard lock(mutex_);
+  Query query = database_.start_query(
+      "SELECT signed_header, block_id FROM headers WHERE block_id = ? AND signed_header NOT NULL",
+      block_id);
+  return query.read_row() ? std::optional(get_signed_header(query, 0)) : std::nullopt;
+}
+
+std::uint64_t IndexReader::find_pending_height(std::uint64_t entry_count) {
+  const std::lock_guard lock(mutex_);
+  return database_.read_integer(
+      "SELECT height FROM headers INDEXED BY pending_headers WHERE status = 0 AND entry_count > ?"
+      " ORDER BY height DESC LIMIT 1",
+      entry_count);
+}
+
+std::vector<SignedHeader> IndexReader::find_headers_at_height(std::uint64_t height) {
+  const std::lock_guard lock(mutex_);
+  Query query = database_.start_query(
+      "SELECT headers.signed_header, block_id"
+      " FROM headers LEFT JOIN blocks USING (block_id) LEFT JOIN marks USING (held_sequence)"
+      " WHERE headers.height = ? AND headers.signed_header NOT NULL"
+      " AND status != 1 AND ifnull(flags, 0) & 2 = 0",
+      height);
+  std::vector<SignedHeader> headers;
+  while (query.read_row()) headers.push_back(get_signed_header(query, 0));
+  return headers;
 }
 
 std::vector<StoredBlock> IndexReader::find_waiting_children(const BlockId& parent_id,
@@ -136,16 +151,15 @@ std::vector<StoredBlock> IndexReader::find_due_blocks(std::size_t max_count) {
       max_count));
 }
 
-std::optional<StoredBlock> IndexReader::find_lowest_waiting_block(std::uint64_t min_height) {
+std::vector<StoredBlock> IndexReader::find_waiting_blocks(std::uint64_t min_height,
+                                                          std::size_t max_count) {
   const std::lock_guard lock(mutex_);
-  Query query = database_.start_query(
+  return read_stored_blocks(database_.start_query(
       "SELECT stored_blocks.* FROM blocks AS waiting INDEXED BY waiting_blocks"
       " CROSS JOIN stored_blocks USING (held_sequence)"
       " WHERE waiting.state = 0 AND waiting.signed_header IS NOT NULL AND waiting.height >= ?"
-      " ORDER BY waiting.height, waiting.held_sequence LIMIT 1",
-      clamp_to_sql_integer(min_height));
-  if (!query.read_row()) return std::nullopt;
-  return get_stored_block(query);
+      " ORDER BY waiting.height, waiting.held_sequence LIMIT ?",
+      clamp_to_sql_integer(min_height), max_count));
 }
 
 LogPage IndexReader::read_log(const LogCursor& cursor, const LogCursor& end,
@@ -155,24 +169,47 @@ LogPage IndexReader::read_log(const LogCursor& cursor, const LogCursor& end,
     return database_.read_integer("SELECT digest = ? FROM held_log WHERE entry_count = ?",
                                   position.digest, position.entry_count) != 0;
   });
-  Query query = database_.start_query(
-      "SELECT entry_count, digest, height, block_id,"
-      " signed_header IS NOT NULL AND flags & 6 = 0 AND height >= prune_height"
-      " FROM held_log JOIN block_rows USING (held_sequence)"
-      " WHERE entry_count > ? AND entry_count <= ? ORDER BY entry_count",
-      page.get_position(), std::min(end.entry_count, page.get_position() + kMaxLogScanCount));
-  while (query.read_row()) {
-    std::optional<BlockReference> stored_block;
-    if (query.get_integer(4) != 0) stored_block = {query.get_integer(2), query.get_hash(3)};
-    if (!page.add_entry(stored_block, {query.get_integer(0), query.get_integer(1)})) break;
+  return read_log_page(
+      page,
+      database_.start_query(
+          "SELECT entry_count, digest, height, block_id,"
+          " signed_header IS NOT NULL AND flags & 6 = 0 AND height >= prune_height"
+          " FROM held_log JOIN block_rows USING (held_sequence)"
+          " WHERE entry_count > ? AND entry_count <= ? ORDER BY entry_count",
+          page.get_position(), std::min(end.entry_count, page.get_position() + kMaxLogScanCount)));
+}
+
+LogPage IndexReader::read_header_log(const LogCursor& cursor, const LogCursor& end,
+                                     std::size_t max_entry_count, std::uint64_t min_height) {
+  const std::lock_guard lock(mutex_);
+  LogPageBuilder page(cursor, end, max_entry_count, [this](const LogCursor& position) {
+    return database_.read_integer("SELECT digest = ? FROM headers WHERE entry_count = ?",
+                                  position.digest, position.entry_count) != 0;
+  });
+  min_height = clamp_to_sql_integer(min_height);
+  std::uint64_t position = page.get_position();
+  if (position == 0 && min_height > 1) {
+    // The scan includes the last of the lower entries, which has the cursor.
+    const std::uint64_t lower_count = database_.read_integer(
+        "SELECT min(?2, ifnull(min(entry_count) - 1, ?2)) FROM headers INDEXED BY headers_by_height"
+        " WHERE height >= ?1",
+        min_height, end.entry_count);
+    position = std::max<std::uint64_t>(lower_count, 1) - 1;
   }
-  return page.take_page();
+  return read_log_page(
+      page,
+      database_.start_query(
+          "SELECT entry_count, digest, headers.height, block_id, headers.signed_header NOT NULL"
+          " AND status != 1 AND ifnull(flags, 0) & 2 = 0 AND headers.height >= ?"
+          " FROM headers LEFT JOIN blocks USING (block_id) LEFT JOIN marks USING (held_sequence)"
+          " WHERE entry_count > ? AND entry_count <= ? ORDER BY entry_count",
+          min_height, position, std::min(end.entry_count, position + kMaxLogScanCount)));
 }
 
 std::optional<IndexedBlock> IndexReader::find_block(const BlockId& block_id) {
   const std::lock_guard lock(mutex_);
   Query query = database_.start_query("SELECT * FROM known_rows WHERE block_id = ?", block_id);
-  if (!query.read_row()) return std::nullopt;
+  if (!query.read_row() || get_block_row(query).is_pending()) return std::nullopt;
   return get_indexed_block(query);
 }
 

@@ -22,7 +22,12 @@ class IndexReader {
   std::optional<StoredBlock> find_entry(const BlockId& block_id);
   std::vector<StoredBlock> find_waiting_children(const BlockId& parent_id, std::size_t max_count);
   std::vector<StoredBlock> find_due_blocks(std::size_t max_count);
-  std::optional<StoredBlock> find_lowest_waiting_block(std::uint64_t min_height);
+  std::vector<StoredBlock> find_waiting_blocks(std::uint64_t min_height, std::size_t max_count);
+  std::optional<SignedHeader> find_header(const BlockId& block_id);
+  std::uint64_t find_pending_height(std::uint64_t entry_count);
+  std::vector<SignedHeader> find_headers_at_height(std::uint64_t height);
+  LogPage read_header_log(const LogCursor& cursor, const LogCursor& end,
+                          std::size_t max_entry_count, std::uint64_t min_height);
   LogPage read_log(const LogCursor& cursor, const LogCursor& end, std::size_t max_entry_count);
   std::optional<IndexedBlock> find_block(const BlockId& block_id);
   std::vector<IndexedBlock> find_blocks_at_height(std::uint64_t height);

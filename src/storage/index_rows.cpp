@@ -11,7 +11,6 @@ namespace {
 static_assert(static_cast<int>(BlockState::kHeld) == 0 &&
               static_cast<int>(BlockState::kDelivered) == 1);
 
-constexpr int kHeaderColumn = 7;
 constexpr std::size_t kProducerKeyOffset = 120;
 
 std::uint64_t get_mark_flags(const BlockRow& row) {
@@ -68,10 +67,10 @@ BlockRow get_block_row(const Query& query) {
   return row;
 }
 
-SignedHeader get_signed_header(const Query& query) {
+SignedHeader get_signed_header(const Query& query, int header_column) {
   const BlockId block_id = query.get_hash(1);
   try {
-    WireReader reader(query.get_bytes(kHeaderColumn));
+    WireReader reader(query.get_bytes(header_column));
     SignedHeader signed_header = read_signed_header(reader);
     if (signed_header.block_id != block_id) throw InputError("it has a different hash");
     return signed_header;
@@ -97,8 +96,14 @@ IndexTotals read_index_totals(Database& database) {
       "SELECT ifnull(max(height), 0) FROM marks CROSS JOIN blocks USING (held_sequence) WHERE "
       "flags & ?",
       std::uint64_t{kRejectionRootMark});
+  Query header_log =
+      database.start_query("SELECT entry_count, digest FROM headers ORDER BY 1 DESC LIMIT 1");
+  const bool has_headers = header_log.read_row();
   return {.event_sequence = query.get_integer(0),
           .log_end = {query.get_integer(1), query.get_integer(2)},
+          .header_log_end = has_headers
+                                ? LogCursor{header_log.get_integer(0), header_log.get_integer(1)}
+                                : LogCursor(),
           .tip = {query.get_integer(3), query.get_hash(4)},
           .max_height = query.get_integer(5),
           .max_refused_height = std::max(query.get_integer(15), max_rejected_height),
@@ -162,23 +167,33 @@ std::vector<BlockRow> SqliteTables::find_garbage(std::uint64_t prune_height,
       prune_height, max_count));
 }
 
+void SqliteTables::insert_header(const SignedHeader& header, LogCursor& log_end) {
+  log_end = advance_log_cursor(log_end, header.block_id);
+  database_.run_update("INSERT INTO headers VALUES (?, ?, ?, ?, ?, 0, ?)", log_end.entry_count,
+                       log_end.digest, header.block_id, header.header.parent_id,
+                       header.header.height, serialize_signed_header(header));
+}
+
+// This also supplies a header that an earlier version has discarded.
+void SqliteTables::mark_header_held(const SignedHeader& header) {
+  database_.run_update("UPDATE headers SET status = 2, signed_header = ? WHERE block_id = ?",
+                       serialize_signed_header(header), header.block_id);
+}
+
 void SqliteTables::insert_row(const BlockRow& row, const SignedHeader& header) {
+  mark_header_held(header);
   database_.run_update("INSERT INTO blocks VALUES (?, ?, ?, ?, 0, NULL, ?, ?)", row.held_sequence,
                        row.block_id, row.parent_id, row.height, row.list_bytes,
                        serialize_signed_header(header));
   database_.run_update("INSERT INTO marks VALUES (?, ?)", row.held_sequence, get_mark_flags(row));
 }
 
-void SqliteTables::insert_refused_row(const RefusedBlock& refused) {
-  database_.run_update("INSERT INTO refused_blocks VALUES (?, ?, ?)", refused.block.block_id,
-                       refused.parent_id, refused.block.height);
-}
-
-void SqliteTables::delete_refused_row(const BlockId& block_id) {
-  database_.run_update("DELETE FROM refused_blocks WHERE block_id = ?", block_id);
-}
-
 void SqliteTables::update_row(const BlockRow& previous_row, const BlockRow& row) {
+  if (!row.was_held()) {
+    database_.run_update("UPDATE headers SET status = ? WHERE block_id = ?",
+                         std::uint64_t{row.is_rejected}, row.block_id);
+    return;
+  }
   if (row.outcome_sequence != previous_row.outcome_sequence) {
     database_.run_update(
         "UPDATE blocks SET state = ?, outcome_sequence = nullif(?, 0) WHERE held_sequence = ?",
@@ -204,6 +219,7 @@ void SqliteTables::update_row(const BlockRow& previous_row, const BlockRow& row)
 }
 
 void SqliteTables::restore_header(const BlockRow& row, const SignedHeader& header) {
+  mark_header_held(header);
   database_.run_update("UPDATE blocks SET signed_header = ? WHERE held_sequence = ?",
                        serialize_signed_header(header), row.held_sequence);
 }

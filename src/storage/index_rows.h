@@ -16,10 +16,12 @@ enum BlockMark : std::uint8_t {
   kRejectionRootMark = 8,
 };
 
+constexpr int kHeaderColumn = 7;
+
 BlockState get_block_state(const Query& query, int column);
 // These convert the columns of the view block_rows.
 BlockRow get_block_row(const Query& query);
-SignedHeader get_signed_header(const Query& query);
+SignedHeader get_signed_header(const Query& query, int header_column = kHeaderColumn);
 std::vector<BlockRow> read_block_rows(Query query);
 
 IndexTotals read_index_totals(Database& database);
@@ -33,15 +35,16 @@ class SqliteTables final : public IndexTables {
   std::vector<BlockRow> find_children(const BlockId& parent_id) override;
   void visit_rows_downwards(std::uint64_t max_height, const RowVisitor& visitor) override;
   std::vector<BlockRow> find_garbage(std::uint64_t prune_height, std::size_t max_count) override;
+  void insert_header(const SignedHeader& header, LogCursor& log_end) override;
   void insert_row(const BlockRow& row, const SignedHeader& header) override;
-  void insert_refused_row(const RefusedBlock& refused) override;
-  void delete_refused_row(const BlockId& block_id) override;
   void update_row(const BlockRow& previous_row, const BlockRow& row) override;
   void restore_header(const BlockRow& row, const SignedHeader& header) override;
   void insert_event(std::uint64_t sequence, BlockState type, const BlockRow& row) override;
   void append_log_entry(const BlockRow& row, LogCursor& log_end) override;
 
  private:
+  void mark_header_held(const SignedHeader& header);
+
   Database& database_;
 };
 

@@ -2,13 +2,14 @@
 
 #include <fmt/core.h>
 
+#include "index/held_log.h"
 #include "storage/index_rows.h"
 
 namespace blockrelay {
 namespace {
 
 constexpr const char* kVersion1Schema = R"sql(
-  -- Has one row from the first event on, so that a mistyped chain name can still be corrected.
+  -- Has one row from the first header on, so that a mistyped chain name can still be corrected.
   CREATE TABLE chain (chain_id BLOB NOT NULL);
   CREATE TABLE pruning (below_height INTEGER NOT NULL);
   INSERT INTO pruning VALUES (0);
@@ -99,6 +100,40 @@ constexpr const char* kVersion4Additions = R"sql(
   DELETE FROM records WHERE CAST(name AS TEXT) = 'peer_cursors';
 )sql";
 
+constexpr const char* kVersion5Additions = R"sql(
+  -- The header tree, in the order of the header log. Never pruned.
+  CREATE TABLE headers (
+    entry_count INTEGER PRIMARY KEY,
+    digest INTEGER NOT NULL,
+    block_id BLOB NOT NULL UNIQUE,
+    parent_id BLOB NOT NULL,
+    height INTEGER NOT NULL,
+    status INTEGER NOT NULL,  -- 0 pending, 1 rejected, 2 described by its row in blocks.
+    signed_header BLOB);      -- NULL if an earlier version has discarded it.
+  INSERT INTO headers SELECT NULL, 0, block_id, parent_id, height, 1 + (held_sequence != 0),
+    signed_header FROM known_rows ORDER BY height, held_sequence;
+  CREATE INDEX headers_by_height ON headers (height);
+  CREATE INDEX pending_headers ON headers (height) WHERE status = 0;
+  CREATE INDEX unheld_headers ON headers (parent_id) WHERE status < 2;
+  DROP VIEW known_rows;
+  DROP TABLE refused_blocks;
+  -- A header that was never held has no events, and is marked as a deleted side block.
+  CREATE VIEW known_rows AS SELECT * FROM block_rows UNION ALL
+    SELECT 0, block_id, parent_id, height, 0, NULL, 0, NULL, 5 + 2 * status, 0
+    FROM headers WHERE status < 2;
+)sql";
+
+void upgrade_to_version_5(Database& database) {
+  database.run_script(kVersion5Additions);
+  LogCursor log_end;
+  for (Query rows = database.start_query("SELECT block_id FROM headers ORDER BY entry_count");
+       rows.read_row();) {
+    log_end = advance_log_cursor(log_end, rows.get_hash(0));
+    database.run_update("UPDATE headers SET digest = ? WHERE entry_count = ?", log_end.digest,
+                        log_end.entry_count);
+  }
+}
+
 void upgrade_to_version_2(Database& database) {
   database.run_script(kVersion2Additions);
   LogCursor log_end;
@@ -120,6 +155,7 @@ void upgrade_index(Database& database, std::uint64_t format_version) {
     if (format_version < 2) upgrade_to_version_2(database);
     if (format_version < 3) database.run_script(kVersion3Additions);
     if (format_version < 4) database.run_script(kVersion4Additions);
+    if (format_version < 5) upgrade_to_version_5(database);
     database.run_script(fmt::format("PRAGMA user_version = {}", kFormatVersion).c_str());
   });
 }

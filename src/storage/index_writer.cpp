@@ -113,6 +113,8 @@ void IndexWriter::update_index(UpdateKind kind, const std::function<void(IndexUp
     update(updater);
     for (const Record& record : records) replace_record(record);
     if (new_totals != totals_) write_index_totals(database_, new_totals);
+    if (totals_.header_log_end == LogCursor() && new_totals.header_log_end != LogCursor())
+      database_.run_update("INSERT INTO chain VALUES (?)", chain_id_);
     if (new_totals.event_sequence > totals_.event_sequence) {
       record_event_epoch(totals_.event_sequence + 1);
     }
@@ -153,7 +155,6 @@ void IndexWriter::run_transaction(UpdateKind kind, const std::function<void()>& 
 }
 
 void IndexWriter::record_event_epoch(std::uint64_t first_sequence) {
-  if (first_sequence == 1) database_.run_update("INSERT INTO chain VALUES (?)", chain_id_);
   database_.run_update(
       "INSERT INTO epochs SELECT ?1, ?2"
       " WHERE ?2 IS NOT (SELECT epoch FROM epochs ORDER BY first_sequence DESC LIMIT 1)",

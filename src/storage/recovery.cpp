@@ -73,7 +73,7 @@ void undo_stale_decisions(BlockDirectory& directory, IndexGeneration& generation
          entry && entry->availability == Availability::kRejected &&
          visited_ids.insert(entry->block_id).second;
          entry = reader.find_entry(entry->parent_id)) {
-      // The undo of an ancestor erases the entry of a RefusedBlock.
+      // The undo of an ancestor covers a header that was never held.
       if (entry->held_sequence != 0) ancestor_ids.push_back(entry->block_id);
     }
     rejected_ids.insert(rejected_ids.end(), ancestor_ids.rbegin(), ancestor_ids.rend());
@@ -124,7 +124,8 @@ void undo_stale_decisions(BlockDirectory& directory, IndexGeneration& generation
     for (const BlockId& block_id : rejected_ids) updater.undo_rejection(block_id);
   };
   // The peers' cursors may have passed blocks that the index refused.
-  writer.update_index(IndexWriter::UpdateKind::kDecision, undo_decisions, {{kCursorsRecord, {}}});
+  writer.update_index(IndexWriter::UpdateKind::kDecision, undo_decisions,
+                      {{kCursorsRecord, {}}, {kHeaderCursorsRecord, {}}});
 }
 
 /// Returns the header if the file contains a valid block that is not below the prune height.

@@ -12,7 +12,7 @@ enum class BlockProgress : std::uint8_t {
   kNone,      ///< The node has no checked header.
   kActive,    ///< The block is queued for a download, or is being assembled or saved.
   kDelayed,   ///< The block's producer exceeds its GrowthLimit.
-  kStalled,   ///< The holders have not supplied the block.
+  kStalled,   ///< The holders have not supplied the block, or its header does not connect.
   kRejected,  ///< The block descends from one that the ledger has rejected.
 };
 

@@ -16,6 +16,33 @@ constexpr Duration kChainCheckInterval = 2s;
 
 }  // namespace
 
+void ChainMonitor::Evidence::read_tips(BlockStore& store, std::span<const PeerTip> tips,
+                                       const IndexTotals& totals) {
+  std::set<BlockId> undelivered_ids;
+  for (const PeerTip& tip : tips) {
+    const std::optional<StoredBlock>& entry = add_lookup(store, tip.block.block_id, lookups);
+    if (entry && entry->state != BlockState::kDelivered &&
+        entry->availability == Availability::kStored) {
+      undelivered_ids.insert(entry->block_id);
+      gaps[entry->block_id] = {entry->height - 1, entry->parent_id};
+    }
+  }
+  if (gaps.empty()) return;
+  const TreeSummary summary = read_tree_summary(store, totals, 0, undelivered_ids);
+  for (auto& [block_id, gap] : gaps) {
+    if (summary.gaps_by_waiting_id.contains(block_id))
+      gap = summary.gaps_by_waiting_id.at(block_id);
+    // A wrong checkpoint height makes a block invalid, and the lowest waiting block shows that.
+    const std::optional<StoredBlock>& entry = add_lookup(store, gap.block_id, lookups);
+    if (!entry || entry->state == BlockState::kHeld) continue;
+    for (const StoredBlock& block :
+         store.find_waiting_blocks(BlockIndex::get_tip(totals).height + 1, 1)) {
+      gap = {block.height - 1, block.parent_id};
+      add_lookup(store, gap.block_id, lookups);
+    }
+  }
+}
+
 void ChainMonitor::update_state(TimePoint now, std::vector<PeerTip> tips,
                                 const std::function<LinkSet()>& get_chosen_links) {
   const bool has_all_tips = std::ranges::all_of(tips, [&](const PeerTip& tip) {
@@ -34,21 +61,10 @@ void ChainMonitor::update_state(TimePoint now, std::vector<PeerTip> tips,
   if (now < check_time_ || std::exchange(is_check_running_, true)) return;
 
   const auto evidence = std::make_shared<Evidence>();
-  auto run = [evidence, tips, previous_tips = snapshot_.peer_tips,
-              tip_height = index_.get_tip().height](BlockStore& store) {
-    for (const PeerTip& tip : tips) add_lookup(store, tip.block.block_id, evidence->lookups);
-    for (const PeerTip& tip : previous_tips)
-      add_lookup(store, tip.block.block_id, evidence->lookups);
-    for (const auto& [block_id, entry] : evidence->lookups) {
-      if (!entry || entry->state == BlockState::kDelivered ||
-          entry->availability != Availability::kStored) {
-        continue;
-      }
-      WaitingBranch branch = follow_waiting_branch(store, *entry);
-      if (branch.has_parent_entry)
-        branch = find_waiting_branch(store, tip_height + 1).value_or(branch);
-      evidence->branches.emplace(block_id, branch);
-    }
+  std::vector<PeerTip> all_tips = tips;
+  all_tips.insert(all_tips.end(), snapshot_.peer_tips.begin(), snapshot_.peer_tips.end());
+  auto run = [evidence, all_tips, totals = index_.get_totals()](BlockStore& store) {
+    evidence->read_tips(store, all_tips, totals);
   };
   auto complete = [this, evidence, tips = std::move(tips), chosen_links = get_chosen_links(),
                    own_tip = index_.get_tip(), now,
@@ -97,13 +113,15 @@ bool ChainMonitor::has_kept_up(const PeerTip& tip, const Evidence& evidence) con
          (tip.block.height + 1 < index_.get_tip().height || is_claim(tip.block, evidence));
 }
 
-std::optional<WaitingBranch> ChainMonitor::find_peer_branch(const PeerTip& tip,
-                                                            const Evidence& evidence) const {
+std::optional<BlockReference> ChainMonitor::find_peer_gap(const PeerTip& tip,
+                                                          const Evidence& evidence) const {
+  if (tree_.get_connection(tip.block.block_id) == Connection::kUnconnected)
+    return tree_.find_branch_parent(tip.block);
   const auto previous = std::ranges::find(snapshot_.peer_tips, tip.link_id, &PeerTip::link_id);
   const bool uses_previous =
       !evidence.lookups.at(tip.block.block_id) && previous != snapshot_.peer_tips.end();
-  const auto branch = evidence.branches.find((uses_previous ? *previous : tip).block.block_id);
-  return branch == evidence.branches.end() ? std::nullopt : std::optional(branch->second);
+  const auto gap = evidence.gaps.find((uses_previous ? *previous : tip).block.block_id);
+  return gap == evidence.gaps.end() ? std::nullopt : std::optional(gap->second);
 }
 
 std::optional<ChainMonitor::Stall> ChainMonitor::count_votes(std::span<const PeerTip> tips,
@@ -113,12 +131,12 @@ std::optional<ChainMonitor::Stall> ChainMonitor::count_votes(std::span<const Pee
   std::size_t voter_count = 0;
   for (const PeerTip& tip : tips) {
     const std::optional<StoredBlock>& entry = evidence.lookups.at(tip.block.block_id);
-    const std::optional<WaitingBranch> branch = find_peer_branch(tip, evidence);
-    const BlockProgress gap_progress =
-        branch ? get_progress_(branch->first_block.parent_id) : BlockProgress::kNone;
+    const std::optional<BlockReference> gap = find_peer_gap(tip, evidence);
+    const BlockProgress gap_progress = gap ? get_progress_(gap->block_id) : BlockProgress::kNone;
     // A block may have become held since the lookups.
-    const bool is_gap_held =
-        branch && index_.is_held(branch->first_block.parent_id) && !branch->has_parent_entry;
+    const bool is_gap_held = gap && index_.is_held(gap->block_id) &&
+                             evidence.lookups.contains(gap->block_id) &&
+                             !evidence.lookups.at(gap->block_id);
     const BlockProgress progress = entry ? gap_progress : get_progress_(tip.block.block_id);
     const bool is_only_claim = is_claim(tip.block, evidence);
     if (is_only_claim && !chosen_links[tip.link_id]) continue;
@@ -140,10 +158,7 @@ std::optional<ChainMonitor::Stall> ChainMonitor::count_votes(std::span<const Pee
   std::ranges::sort(stalled_tips, {}, &PeerTip::block);
   const PeerTip& median_tip = stalled_tips[stalled_tips.size() / 2];
   const BlockReference& peer_tip = median_tip.block;
-  std::optional<StoredBlock> waiting_block;
-  if (const auto branch = find_peer_branch(median_tip, evidence))
-    waiting_block = branch->first_block;
-  Stall stall{describe_stall(peer_tip, waiting_block,
+  Stall stall{describe_stall(peer_tip, find_peer_gap(median_tip, evidence),
                              std::ranges::any_of(tips, &PeerTip::has_skipped_delayed_blocks)),
               index_.get_tip()};
   if (!is_claim(peer_tip, evidence) || snapshot_.own_tip != index_.get_tip())
@@ -152,15 +167,12 @@ std::optional<ChainMonitor::Stall> ChainMonitor::count_votes(std::span<const Pee
 }
 
 OperatorWarning ChainMonitor::describe_stall(const BlockReference& peer_tip,
-                                             const std::optional<StoredBlock>& waiting_block,
+                                             const std::optional<BlockReference>& gap,
                                              bool has_skipped_delayed_blocks) const {
   const std::string prefix =
       fmt::format("cannot deliver the peers' tip {}: ", format_checkpoint(peer_tip));
   const BlockReference& root = index_.get_root();
-  const BlockReference missing_block =
-      waiting_block && waiting_block->height <= peer_tip.height
-          ? BlockReference{waiting_block->height - 1, waiting_block->parent_id}
-          : peer_tip;
+  const BlockReference missing_block = gap && gap->height < peer_tip.height ? *gap : peer_tip;
   if (const auto& finalized = index_.get_totals().finalized;
       finalized && finalized->height > root.height && missing_block.height <= finalized->height) {
     return {WarningKind::kChainGap,

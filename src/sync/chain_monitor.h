@@ -2,8 +2,8 @@
 #pragma once
 
 #include "diagnostics/engine_observer.h"
+#include "index/tree_summary.h"
 #include "sync/sync_client.h"
-#include "sync/waiting_branch.h"
 
 namespace blockrelay {
 
@@ -18,9 +18,13 @@ namespace blockrelay {
 /// - Orphans alone cause no stall. Rationale: one faulty producer can send them to every node.
 class ChainMonitor {
  public:
-  ChainMonitor(const Hash& chain_id, const BlockIndex& index, BlockProgressQuery get_progress,
-               StoreClient& store)
-      : chain_id_(chain_id), index_(index), get_progress_(std::move(get_progress)), store_(store) {}
+  ChainMonitor(const Hash& chain_id, const BlockIndex& index, const HeaderTree& tree,
+               BlockProgressQuery get_progress, StoreClient& store)
+      : chain_id_(chain_id),
+        index_(index),
+        tree_(tree),
+        get_progress_(std::move(get_progress)),
+        store_(store) {}
 
   /// Call periodically. The chosen links are those of the
   /// configured and the outbound peers.
@@ -34,9 +38,10 @@ class ChainMonitor {
  private:
   struct Evidence {
     IndexLookups lookups;
-    /// Keyed by each undelivered block in lookups. If no missing ancestor was found, the branch is
-    /// that of the lowest waiting block above the node's tip.
-    std::map<BlockId, WaitingBranch> branches;
+    /// The ancestor that each undelivered block in lookups lacks.
+    std::map<BlockId, BlockReference> gaps;
+
+    void read_tips(BlockStore& store, std::span<const PeerTip> tips, const IndexTotals& totals);
   };
   /// The tips at the start of the interval that a check ends.
   struct TipSnapshot {
@@ -56,16 +61,17 @@ class ChainMonitor {
   /// Returns true if the node's tip has moved since snapshot_, and the peer's tip of that time is
   /// delivered, or has stayed and is lower or only a claim.
   bool has_kept_up(const PeerTip& tip, const Evidence& evidence) const;
-  /// Returns the branch of the peer's tip, or of its tip in snapshot_ if the node lacks the former.
-  std::optional<WaitingBranch> find_peer_branch(const PeerTip& tip, const Evidence& evidence) const;
+  /// Returns the gap of the peer's tip, or of its tip in snapshot_ if the node lacks the former.
+  std::optional<BlockReference> find_peer_gap(const PeerTip& tip, const Evidence& evidence) const;
   std::optional<Stall> count_votes(std::span<const PeerTip> tips, const LinkSet& chosen_links,
                                    const Evidence& evidence) const;
   OperatorWarning describe_stall(const BlockReference& peer_tip,
-                                 const std::optional<StoredBlock>& waiting_block,
+                                 const std::optional<BlockReference>& gap,
                                  bool has_skipped_delayed_blocks) const;
 
   Hash chain_id_;
   const BlockIndex& index_;
+  const HeaderTree& tree_;
   BlockProgressQuery get_progress_;
   StoreClient& store_;
   TipSnapshot snapshot_;

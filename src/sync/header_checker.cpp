@@ -22,7 +22,7 @@ bool add_offer_lookups(BlockStore& store, HeaderOffer& offer) {
 }  // namespace
 
 bool HeaderChecker::check_offer(TimePoint now, const HeaderOffer& offer, bool requires_lookup) {
-  const bool is_announcement = offer.source != HeaderSource::kHeldLog;
+  const bool is_announcement = offer.source < HeaderSource::kHeldLog;
   if (is_announcement && !requires_lookup &&
       work_queue_.charge_cost(now, offer.link_id, kSignatureCheckCost)) {
     HeaderOffer checked_offer = offer;

@@ -21,8 +21,8 @@ class HeaderChecker : public ActionQueue<HeaderOffer> {
   HeaderChecker(const BlockIndex& index, PeerWorkQueue& work_queue)
       : index_(index), work_queue_(work_queue) {}
 
-  /// Returns false if the link has too many waiting offers. The SyncClient bounds its own offers,
-  /// so they are always accepted.
+  /// Returns false if the link has too many waiting offers. The readers of the logs bound their own
+  /// offers, so those are always accepted.
   [[nodiscard]] bool check_offer(TimePoint now, const HeaderOffer& offer, bool requires_lookup);
   void remove_peer(LinkId link_id) { links_.erase(link_id); }
   void retry_failed_checks(TimePoint now);

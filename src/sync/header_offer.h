@@ -11,6 +11,7 @@ enum class HeaderSource : std::uint8_t {
   kPropagation,  ///< The peer announces a stream.
   kFetchRelay,   ///< The peer is fetching the block.
   kHeldLog,      ///< The peer holds the block.
+  kHeaderLog,    ///< The peer has the header.
 };
 
 struct HeaderOffer {
@@ -27,5 +28,8 @@ struct HeaderOffer {
   /// That of Propagation::AdmitHeader.
   std::optional<BlockAge> age;
 };
+
+/// A lookup has completed, which may have resolved a peer's last entries.
+struct FinishedLookup {};
 
 }  // namespace blockrelay

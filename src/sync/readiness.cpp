@@ -6,100 +6,41 @@
 #include <utility>
 
 #include "base/check.h"
-#include "sync/sync_messages.h"
 
 namespace blockrelay {
 namespace {
 
-/// After the last missing block, the time for an unsynchronised peer to send further headers.
-constexpr Duration kNextHeadersTimeout = 1s;
 /// For peers that are all catching up to obtain their next block, which may be large. Correct peers
 /// end that state by their own timeouts, so this one bounds only a false claim or a very slow link.
 constexpr Duration kPeerCatchUpTimeout = 60s;
-/// After the first connection, the time in which duplicate links routinely close.
-constexpr Duration kLinkSetupDuration = 3s;
+/// For an unreachable peer, if all connected voters are ready.
+constexpr Duration kUnreachablePeerTimeout = 2s;
+/// After the last missing block, the time for a peer with an unread log to send further headers.
+constexpr Duration kNextHeadersTimeout = 1s;
+/// A voter gets this time for each page of its log, up to the pages that the node's own tree fills.
+constexpr Duration kPageTimeout = 1s;
 /// A shorter save cannot cause the timeout for data. If it counted, frequent blocks would keep that
 /// timeout from expiring.
 constexpr Duration kSlowSaveDuration = ReadinessTracker::kCatchUpTimeout / 2;
 
 }  // namespace
 
-void ReadinessTracker::handle_link_up(TimePoint now, LinkId link_id, const NodeId& node_id) {
-  coordinator_.add_peer(link_id);
-  node_ids_[link_id] = node_id;
-  progress_.complete_holders = {};
+void ReadinessTracker::handle_link_up(TimePoint now) {
   if (std::exchange(has_connected_, true)) return;
-  start_deadline_ = now + kCatchUpTimeout;
-  last_unconfirmed_time_ = now;
-  start_sync_depth_ = 0;
-  is_starting_ = had_known_peers_;
+  start_time_ = activity_time_ = last_wait_time_ = now;
+  is_starting_ = !has_all_headers();
 }
 
-void ReadinessTracker::handle_link_down(LinkId link_id, const PeerLogState& log_state) {
-  const TimePoint first_link_time = start_deadline_ - kCatchUpTimeout;
-  const TimePoint activity_time =
-      std::max({first_link_time, progress_.last_transfer_time, last_wait_time_});
-  const LinkSet link = LinkSet().set(link_id);
-  const bool is_needed_holder =
-      progress_.active_holders[link_id] && (progress_.complete_holders & ~link).none();
-  const bool is_sole_holder =
-      is_needed_holder && (progress_.active_holders == link || progress_.complete_holders == link);
-  const bool is_being_reread = reread_period_ && progress_.unread_logs.links[link_id];
-  const bool is_awaited = is_needed_holder || is_being_reread ||
-                          (coordinator_.get_pending_links()[link_id] &&
-                           get_peer_sync_depth(activity_time) < kMaxSyncDepth);
-  // The loss of an awaited peer is no evidence that the node is current. get_peer_deadline bounds
-  // the wait for a peer that reconnects repeatedly.
-  if (is_catching_up() && log_state.has_answered && (is_awaited || !log_state.is_synchronised)) {
-    // A download from the sole holder may outlast that deadline.
-    const TimePoint latest_time =
-        std::max(get_peer_deadline(), is_sole_holder ? progress_.last_transfer_time : kDistantPast);
-    // An unread log may be a false claim, so it gets only the timeout of the start.
-    const TimePoint deadline =
-        is_awaited ? std::min(activity_time, latest_time) + kCatchUpTimeout : start_deadline_;
-    LostPeer& peer = lost_peers_[node_ids_.at(link_id)];
-    peer.deadline = std::max(peer.deadline, deadline);
-    peer.height = std::max({peer.height, log_state.tip_height, progress_.target_height});
-    peer.may_be_duplicate = activity_time < first_link_time + kLinkSetupDuration;
-  }
-  node_ids_.erase(link_id);
-  coordinator_.remove_peer(link_id);
-  progress_.active_holders.reset(link_id);
-  progress_.complete_holders.reset(link_id);
-  progress_.unread_logs.links.reset(link_id);
-}
-
-void ReadinessTracker::handle_log_restart(TimePoint now) {
+void ReadinessTracker::handle_link_down(TimePoint now) {
   if (!is_catching_up()) return;
-  // Pages are only claims, so neither they nor a further restart move the deadline.
-  reread_period_ = {now, std::max(get_peer_deadline(), last_disk_wait_time_ + kPeerCatchUpTimeout)};
+  // A peer that reconnects repeatedly gets no more time than one that stays.
+  const TimePoint max_time = std::max(activity_time_ + kPeerCatchUpTimeout,
+                                      progress_.target_height > 0 ? now : kDistantPast);
+  lost_peer_deadline_ =
+      std::min(std::max(progress_.last_transfer_time, last_wait_time_), max_time) + kCatchUpTimeout;
 }
 
-TimePoint ReadinessTracker::get_last_reread_time() const {
-  const UnreadLogs& logs = progress_.unread_logs;
-  if (logs.links.none()) return kDistantPast;
-  if (reread_period_) {
-    return std::min(std::max(reread_period_->start_time, logs.last_page_time),
-                    reread_period_->deadline);
-  }
-  // A start without a saved cursor also passes the entries of held blocks.
-  return is_starting_ && !logs.is_any_log_read ? std::min(logs.last_page_time, get_peer_deadline())
-                                               : kDistantPast;
-}
-
-void ReadinessTracker::update_lost_peers(TimePoint now, const SyncProgress& progress) {
-  const bool has_target_risen =
-      progress.active_holders.any() && progress.target_height > progress_.target_height;
-  std::erase_if(lost_peers_, [&](const auto& entry) {
-    const LostPeer& peer = entry.second;
-    const auto is_same_node = [&](const auto& link) { return link.second == entry.first; };
-    return now >= peer.deadline || (has_target_risen && progress.target_height >= peer.height) ||
-           (peer.may_be_duplicate && progress.are_connected_peers_synchronised &&
-            std::ranges::any_of(node_ids_, is_same_node));
-  });
-}
-
-void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress) {
+void ReadinessTracker::record_progress(TimePoint now, SyncProgress progress) {
   const bool has_fetched = progress.last_fetch_time > progress_.last_fetch_time;
   const bool is_awaiting_save =
       progress.target_height > 0 && progress.oldest_save_time &&
@@ -108,106 +49,124 @@ void ReadinessTracker::update_state(TimePoint now, const SyncProgress& progress)
   if (!progress.oldest_save_time) has_unsaved_catch_up_ = false;
   const bool is_awaiting_disk =
       progress.is_target_delayed || (is_awaiting_save && has_unsaved_catch_up_);
-  if (is_awaiting_peers(now) || is_awaiting_disk) last_wait_time_ = now;
-  if (is_awaiting_disk) last_disk_wait_time_ = now;
-  // A block that was fetched since the last update may be saved already.
-  const bool was_following = is_following_ready_peers();
-  update_lost_peers(now, progress);
-  progress_ = progress;
-  if (has_fetched && !(was_following && is_following_ready_peers())) {
-    last_catch_up_fetch_time_ = now;
-    if (!progress.peers.is_ready_peer_ahead) last_unconfirmed_time_ = now;
+  const std::uint64_t next_height = progress.tip_height + 1;
+  const bool is_target_far = progress.target_height > next_height;
+  is_behind_ |= is_target_far && (has_fetched || is_awaiting_disk);
+
+  const auto is_ready = [](const PeerProgress& peer) {
+    return peer.held_log.sync_depth == kMaxSyncDepth;
+  };
+  const std::uint64_t pending_height = progress.pending_height.value_or(0);
+  if (is_awaiting_disk || pending_height > std::max(max_pending_height_, next_height) ||
+      (has_fetched && (is_target_far || max_pending_height_ > next_height ||
+                       std::ranges::none_of(progress.peers, is_ready)))) {
+    activity_time_ = now;
   }
-  const TimePoint last_reread_time = get_last_reread_time();
-  last_wait_time_ = std::max(last_wait_time_, last_reread_time);
-  const bool is_rereading = now < last_reread_time + kCatchUpTimeout;
-  const Duration idle_duration = now - std::max(progress.last_transfer_time, last_wait_time_);
+  if (is_awaiting_disk) last_wait_time_ = now;
+  max_pending_height_ = std::max(max_pending_height_, pending_height);
+  progress_ = std::move(progress);
+}
+
+void ReadinessTracker::update_state(TimePoint now, SyncProgress progress) {
+  record_progress(now, std::move(progress));
+  const bool has_headers = update_header_depth(now);
+  held_depth_ = 0;
+  if (!is_catching_up()) return;
+  const bool is_reading = is_reading_logs(now, &PeerProgress::held_log);
+  const std::uint64_t pending_height = progress_.pending_height.value_or(UINT64_MAX);
+  const bool is_awaiting_peers =
+      is_starting_ && pending_height > 0 && is_awaiting_voters(now, &PeerProgress::held_log);
+  if (progress_.target_height == 0 && (is_reading || is_awaiting_peers)) last_wait_time_ = now;
+  const Duration idle_duration = now - std::max(progress_.last_transfer_time, last_wait_time_);
   const bool is_stalled = idle_duration >= kCatchUpTimeout;
-  const bool are_headers_complete = progress.are_connected_peers_synchronised ||
-                                    (idle_duration >= kNextHeadersTimeout && !is_rereading);
+  const bool is_peer_lost = now < lost_peer_deadline_;
 
-  const bool is_target_far = progress.target_height > progress.tip_height + 1;
-  if (is_target_far && (has_fetched || is_awaiting_disk)) is_behind_ = true;
-  const bool is_lost_peer_far = std::ranges::any_of(lost_peers_, [&](const auto& entry) {
-    return entry.second.height > progress.tip_height + 1;
+  const std::uint64_t next_height = progress_.tip_height + 1;
+  const bool expects_holder =
+      (pending_height > next_height && (is_reading || is_peer_lost)) ||
+      (is_reading && now - progress_.last_transfer_time < kNextHeadersTimeout);
+  is_behind_ &= !is_stalled && (progress_.target_height > next_height || expects_holder ||
+                                !progress_.pending_height);
+
+  const bool has_blocks = (progress_.target_height == 0 || is_stalled) && !is_reading &&
+                          !is_awaiting_peers && progress_.pending_height &&
+                          (pending_height == 0 || !is_peer_lost);
+  if (has_blocks && has_headers) is_starting_ = false;
+  if (has_blocks && !is_behind_) held_depth_ = std::min(header_depth_, kMaxSyncDepth - 1);
+}
+
+bool ReadinessTracker::update_header_depth(TimePoint now) {
+  if (has_all_headers()) return true;
+  const bool has_timed_out = now >= start_time_ + kCatchUpTimeout;
+  if (progress_.peers.empty()) return has_timed_out;
+  if (!progress_.is_tree_settled || is_reading_logs(now, &PeerProgress::header_log)) return false;
+  if (!progress_.are_peers_connected && !has_timed_out) {
+    return now >= start_time_ + kUnreachablePeerTimeout &&
+           count_votes(&PeerProgress::held_log).incomplete_count == 0;
+  }
+  std::size_t depth = kMaxHeaderDepth;
+  if (is_awaiting_voters(now, &PeerProgress::header_log)) {
+    for (const PeerProgress& peer : progress_.peers)
+      depth = std::min(depth, peer.header_log.sync_depth + 1);
+  }
+  header_depth_ = std::max(header_depth_, depth);
+  return has_all_headers();
+}
+
+ReadinessTracker::Votes ReadinessTracker::count_votes(Log log) const {
+  const std::size_t max_depth = log == &PeerProgress::held_log ? kMaxSyncDepth : kMaxHeaderDepth;
+  Votes votes;
+  for (const PeerProgress& peer : progress_.peers) {
+    if (peer.is_voter)
+      ++((peer.*log).sync_depth == max_depth ? votes.complete_count : votes.incomplete_count);
+  }
+  return votes;
+}
+
+bool ReadinessTracker::is_reading_logs(TimePoint now, Log log) const {
+  const auto is_current = [log](const PeerProgress& peer) {
+    return peer.is_voter && (peer.*log).is_read && peer.held_log.sync_depth == kMaxSyncDepth;
+  };
+  // An endless log may be false, and one ready voter may be outdated.
+  const bool needs_long_logs = std::ranges::count_if(progress_.peers, is_current) < 2;
+  const std::uint64_t max_page_count = progress_.header_count / (kMaxLogCredit / 2);
+  return std::ranges::any_of(progress_.peers, [&](const PeerProgress& peer) {
+    const auto page_count = static_cast<std::int64_t>(
+        peer.is_voter && needs_long_logs ? std::min((peer.*log).page_count, max_page_count) : 0);
+    const TimePoint time =
+        std::clamp(peer.connect_time, activity_time_, activity_time_ + kPeerCatchUpTimeout);
+    return !(peer.*log).is_read && now < time + kCatchUpTimeout + page_count * kPageTimeout;
   });
-  if (is_stalled || (!is_target_far && !is_lost_peer_far && are_headers_complete)) {
-    is_behind_ = false;
-  }
-
-  const bool is_awaiting_holder = !lost_peers_.empty();
-  if (is_awaiting_holder) progress_.complete_holders = {};
-  const bool has_all_blocks = progress.target_height == 0 && !is_awaiting_holder;
-  const bool has_timed_out = now >= start_deadline_;
-  const bool are_logs_read =
-      has_timed_out ? are_headers_complete
-                    : progress.are_peers_connected && progress.are_connected_peers_synchronised;
-  if (is_catching_up()) coordinator_.update_echo(has_all_blocks && are_logs_read);
-  if (has_all_blocks && are_logs_read) {
-    start_sync_depth_ = std::max(start_sync_depth_, get_peer_sync_depth(now) + 1);
-  }
-  if (start_sync_depth_ >= kMaxSyncDepth || (has_timed_out && is_stalled)) is_starting_ = false;
-  if (is_catching_up()) return;
-  coordinator_.reset_echo();
-  reread_period_.reset();
 }
 
-std::size_t ReadinessTracker::get_peer_sync_depth(TimePoint now) const {
-  const PeerReadiness& peers = progress_.peers;
-  // If only one voter is catching up, its claim may be the false one.
-  const Duration timeout = peers.catching_up_count > 1 ? kPeerCatchUpTimeout : kCatchUpTimeout;
-  const bool is_trusted = peers.catching_up_count == 0 || peers.ready_count > 1 ||
-                          (peers.ready_count == 1 && now >= last_unconfirmed_time_ + timeout);
-  const bool are_others_redundant =
-      coordinator_.get_ready_links().any() && coordinator_.get_pending_links().none();
-  if (is_trusted || are_others_redundant || now >= get_peer_deadline() + kCatchUpTimeout) {
-    return kMaxSyncDepth;
-  }
-  const bool has_terminated = peers.ready_count > 0 || coordinator_.has_terminated();
-  return has_terminated ? peers.min_sync_depth : std::min(peers.min_sync_depth, kMaxSyncDepth - 2);
-}
-
-bool ReadinessTracker::is_awaiting_peers(TimePoint now) const {
-  return is_starting_ && progress_.target_height == 0 &&
-         progress_.are_connected_peers_synchronised && get_peer_sync_depth(now) < kMaxSyncDepth &&
-         now < get_peer_deadline();
-}
-
-TimePoint ReadinessTracker::get_peer_deadline() const {
-  return std::max(start_deadline_, last_catch_up_fetch_time_) + kPeerCatchUpTimeout;
-}
-
-bool ReadinessTracker::is_following_ready_peers() const {
-  return progress_.target_height <= progress_.tip_height + 1 &&
-         (progress_.active_holders & ~coordinator_.get_ready_links()).none();
-}
-
-std::map<LinkId, CatchUpStatus> ReadinessTracker::list_statuses() const {
-  if (!is_catching_up()) return {};
-  return coordinator_.list_statuses(progress_.complete_holders);
-}
-
-std::size_t ReadinessTracker::get_sync_depth() const {
-  if (is_behind_) return 0;
-  return is_starting_ ? start_sync_depth_ : kMaxSyncDepth;
+bool ReadinessTracker::is_awaiting_voters(TimePoint now, Log log) const {
+  const Votes votes = count_votes(log);
+  if (votes.incomplete_count == 0 || votes.complete_count > 1) return false;
+  // Between two voters, the claim of either may be the false one.
+  const bool is_tied = votes.complete_count == 1 && votes.incomplete_count == 1;
+  return now < activity_time_ + kCatchUpTimeout + (is_tied ? 0s : kPeerCatchUpTimeout);
 }
 
 std::string ReadinessTracker::describe_state() const {
   BLOCKRELAY_CHECK(is_catching_up());
   if (progress_.target_height > 0) {
     return fmt::format(
-        "catching up: fetching blocks up to height={}, tip_height={}{}", progress_.target_height,
+        "catching up: fetching blocks up to height={}, tip_height={}{}",
+        std::max(progress_.target_height, progress_.pending_height.value_or(0)),
         progress_.tip_height,
         progress_.is_target_delayed
             ? "; they are delayed, because their producer exceeds max_producer_bytes_per_s"
             : "");
   }
   if (!progress_.are_peers_connected) return "catching up: connecting to peers";
-  if (!progress_.are_connected_peers_synchronised)
-    return "catching up: reading the peers' held logs";
-  if (!lost_peers_.empty()) return "catching up: waiting for a disconnected peer";
-  return progress_.peers.ready_count == 0 ? "catching up: every peer is catching up too"
-                                          : "catching up: every peer but one is catching up too";
+  const auto is_read = [](const PeerProgress& peer) {
+    return peer.held_log.is_read && peer.header_log.is_read;
+  };
+  if (!std::ranges::all_of(progress_.peers, is_read)) return "catching up: reading the peers' logs";
+  const Votes votes = count_votes(&PeerProgress::held_log);
+  if (votes.incomplete_count == 0) return "catching up: waiting for a disconnected peer";
+  return votes.complete_count == 0 ? "catching up: every peer is catching up too"
+                                   : "catching up: every peer but one is catching up too";
 }
 
 }  // namespace blockrelay

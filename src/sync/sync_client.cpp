@@ -12,8 +12,6 @@ constexpr std::size_t kCreditStep = kMaxLogCredit / 2;
 constexpr std::size_t kExhaustedCreditStep = 16;
 /// Further queries are dropped; their callers repeat them.
 constexpr std::size_t kMaxQueuedQueryCount = 2 * kMaxLogCredit;
-/// A shorter interval obtains a block that was skipped sooner, and reads the log more often.
-constexpr Duration kLogRereadInterval = 30s;
 /// A subscription grants kMaxLogCredit, so it waits while a peer has more unresolved entries.
 constexpr std::size_t kMaxEntryCountAtSubscription =
     SyncClient::kRetainedEntryCount + kMaxLogCredit;
@@ -67,11 +65,10 @@ void SyncClient::remove_peer(LinkId link_id) {
   peers_.erase(link_id);
 }
 
-bool SyncClient::set_policy_digest(const Hash& policy_digest) {
-  if (policy_digest == cursors_.get_policy_digest()) return false;
+void SyncClient::set_policy_digest(const Hash& policy_digest) {
+  if (policy_digest == cursors_.get_policy_digest()) return;
   cursors_ = CursorTable(policy_digest, {});
   for (auto& [link_id, peer] : peers_) restart_log(link_id, peer, {});
-  return true;
 }
 
 void SyncClient::handle_message(TimePoint now, LinkId link_id, const LogEntriesMessage& message) {
@@ -95,7 +92,7 @@ void SyncClient::handle_message(TimePoint now, LinkId link_id, const LogEntriesM
   ++peer.page_count;
   if (message.is_log_end)
     peer.initial_page_count = std::min(peer.initial_page_count, peer.page_count);
-  peer.last_page_time = now;
+  peer.partial_page_count += !message.is_log_end;
   peer.skipped.remove_page(peer.read_position, end, message.is_log_end);
   if (peer.resume_position && (message.is_log_end || !(end < *peer.resume_position))) {
     peer.resume_position.reset();
@@ -172,6 +169,16 @@ void SyncClient::query_block(const BlockReference& block, const LinkSet& links) 
   }
 }
 
+void SyncClient::query_missing_blocks(TimePoint now, LinkId link_id,
+                                      const std::set<BlockReference>& blocks) {
+  Peer& peer = peers_.at(link_id);
+  const std::size_t free_count =
+      kMaxQueuedQueryCount - std::min(kMaxQueuedQueryCount, peer.queued_requests.size());
+  for (const BlockReference& block : peer.queries.take_due_blocks(now, blocks, free_count))
+    peer.queued_requests.insert(block);
+  send_requests(link_id, peer);
+}
+
 void SyncClient::run_maintenance(TimePoint now) {
   query_damaged_blocks();
   for (auto& [link_id, peer] : peers_) {
@@ -193,11 +200,6 @@ bool SyncClient::is_synchronised(LinkId link_id) const {
   return peer.is_at_log_end && std::ranges::all_of(peer.unresolved_entries, [](const auto& entry) {
            return entry.second.stage == Stage::kTracked;
          });
-}
-
-bool SyncClient::are_all_synchronised() const {
-  return std::ranges::all_of(peers_,
-                             [this](const auto& entry) { return is_synchronised(entry.first); });
 }
 
 bool SyncClient::is_any_synchronised() const {
@@ -225,41 +227,10 @@ std::uint64_t SyncClient::get_tip_height(LinkId link_id) const {
   return tip ? tip->block.height : 0;
 }
 
-PeerLogState SyncClient::get_log_state(LinkId link_id) const {
-  return {.has_answered = peers_.at(link_id).page_count > 0,
-          .is_synchronised = is_synchronised(link_id),
-          .tip_height = get_tip_height(link_id)};
-}
-
-UnreadLogs SyncClient::get_unread_logs() const {
-  UnreadLogs logs;
-  logs.is_any_log_read = is_any_synchronised();
-  for (const auto& [link_id, peer] : peers_) {
-    if (get_tip_height(link_id) <= index_.get_tip().height || !peer.has_pending_headers()) continue;
-    logs.links.set(link_id);
-    logs.last_page_time = std::max(logs.last_page_time, peer.last_page_time);
-  }
-  return logs;
-}
-
-PeerReadiness SyncClient::get_peer_readiness(const LinkSet& chosen_links) const {
-  const bool has_chosen_peer =
-      std::ranges::any_of(peers_, [&](const auto& entry) { return chosen_links[entry.first]; });
-  const auto is_active = [this](const auto& entry) {
-    return get_progress_(entry.first) == BlockProgress::kActive;
-  };
-  PeerReadiness readiness{.min_sync_depth = kMaxSyncDepth};
-  for (const auto& [link_id, peer] : peers_) {
-    readiness.min_sync_depth = std::min(readiness.min_sync_depth, peer.sync_depth);
-    if (has_chosen_peer && !chosen_links[link_id]) continue;
-    if (peer.sync_depth < kMaxSyncDepth) {
-      ++readiness.catching_up_count;
-    } else {
-      ++readiness.ready_count;
-      readiness.is_ready_peer_ahead |= std::ranges::any_of(peer.unresolved_entries, is_active);
-    }
-  }
-  return readiness;
+LogProgress SyncClient::get_log_progress(LinkId link_id) const {
+  const Peer& peer = peers_.at(link_id);
+  const bool is_idle = peer.sent_requests.empty() && peer.unchecked_header_count == 0;
+  return {is_idle && !peer.has_pending_headers(), peer.partial_page_count, peer.sync_depth};
 }
 
 std::vector<PeerTip> SyncClient::get_peer_tips() const {
@@ -316,6 +287,7 @@ void SyncClient::restart_log(LinkId link_id, Peer& peer, const LogCursor& cursor
   peer.skipped = {};
   peer.absence_range.reset();
   peer.queued_requests.clear();
+  peer.queries = {};
   subscribe_to_log(link_id, peer, {.cursor = cursor});
 }
 
@@ -438,7 +410,7 @@ void SyncClient::skip_blocked_entries(TimePoint now, LinkId link_id, Peer& peer)
         blocks_by_producer, {}, [](const auto& entry) { return entry.second.size(); });
     const BlockReference block = blocks.extract(std::prev(blocks.end())).value().second;
     peer.skipped.add_page(producer_key, peer.unresolved_entries.at(block.block_id).page);
-    peer.reread_time = std::min(peer.reread_time, now + kLogRereadInterval);
+    peer.reread_time = std::min(peer.reread_time, now + kRequeryInterval);
     peer.resolve_entry(block.block_id);
     push_action(LostHolder{link_id, block.block_id});
   }
@@ -455,7 +427,7 @@ void SyncClient::update_subscription(TimePoint now, LinkId link_id, Peer& peer) 
     subscribe_to_log(link_id, peer, *peer.resume_position);
     peer.resume_position.reset();
   } else if (peer.is_at_log_end && now >= peer.reread_time) {
-    peer.reread_time = now + kLogRereadInterval;
+    peer.reread_time = now + kRequeryInterval;
     subscribe_to_log(link_id, peer, peer.get_resolved_position());
   } else if (refill_position) {
     peer.resume_position = peer.read_position;

@@ -4,7 +4,9 @@
 #include "base/action_queue.h"
 #include "sync/block_progress.h"
 #include "sync/cursor_table.h"
+#include "sync/header_offer.h"
 #include "sync/peer_work_queue.h"
+#include "sync/query_schedule.h"
 #include "sync/readiness.h"
 #include "sync/skipped_ranges.h"
 #include "transport/transport.h"
@@ -27,8 +29,6 @@ struct LostHolder {
   /// The peer has answered that it does not hold the block. Otherwise its entry was skipped.
   bool is_absent = false;
 };
-/// A lookup has completed, which may have resolved a peer's last entries.
-struct FinishedLookup {};
 
 struct PeerTip {
   LinkId link_id = 0;
@@ -68,8 +68,8 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
 
   void add_peer(LinkId link_id, const NodeId& node_id);
   void remove_peer(LinkId link_id);
-  /// Reads every log from its start and returns true if policy_digest has changed; see CursorTable.
-  bool set_policy_digest(const Hash& policy_digest);
+  /// Reads every log from its start if policy_digest has changed; see CursorTable.
+  void set_policy_digest(const Hash& policy_digest);
   void relabel_cursors(const Hash& policy_digest) { cursors_.relabel_cursors(policy_digest); }
 
   void handle_message(TimePoint now, LinkId link_id, const LogEntriesMessage& message);
@@ -80,22 +80,21 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
   void resolve_block(const BlockId& block_id);
   /// Asks the peers in links whether they hold the block, regardless of the cursors.
   void query_block(const BlockReference& block, const LinkSet& links);
+  /// The same for one peer, unless it was asked within kRequeryInterval.
+  void query_missing_blocks(TimePoint now, LinkId link_id, const std::set<BlockReference>& blocks);
   /// Queries damaged blocks, repeats failed lookups and unanswered requests, and skips entries.
   void run_maintenance(TimePoint now);
 
   /// Returns true if the peer's log was read to its end, and every needed header has arrived.
   bool is_synchronised(LinkId link_id) const;
-  bool are_all_synchronised() const;
+  bool is_at_log_end(LinkId link_id) const { return peers_.at(link_id).is_at_log_end; }
   bool is_any_synchronised() const;
   /// Returns true while the node may lack a block that a peer held when its log was first read.
   bool has_initial_entries() const;
   bool has_skipped_delayed_blocks() const;
   /// Returns the height of the tip that the peer claims, or 0 if it has reported none.
   std::uint64_t get_tip_height(LinkId link_id) const;
-  PeerLogState get_log_state(LinkId link_id) const;
-  UnreadLogs get_unread_logs() const;
-  /// The voters are the peers in chosen_links, or all peers if there is none.
-  PeerReadiness get_peer_readiness(const LinkSet& chosen_links) const;
+  LogProgress get_log_progress(LinkId link_id) const;
   /// Returns the claims of the peers that are not catching up.
   std::vector<PeerTip> get_peer_tips() const;
   /// Returns the median of the first tip heights that the peers in links reported while ready.
@@ -130,7 +129,8 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
     std::uint64_t page_count = 0;
     /// The page_count at the first end of the log.
     std::uint64_t initial_page_count = UINT64_MAX;
-    TimePoint last_page_time = kDistantPast;
+    /// The messages that did not end the log.
+    std::size_t partial_page_count = 0;
     LogPosition read_position;
     /// Set during a refill: where reading continues afterwards.
     std::optional<LogPosition> resume_position;
@@ -154,6 +154,7 @@ class SyncClient : public ActionQueue<ReceivedHeader, FoundHolder, LostHolder, F
     /// Lasts until no entry is skipped, and the unresolved ones are fewer than kMaxLogCredit.
     bool has_skipped_delayed_blocks = false;
     bool is_lookup_running = false;
+    QuerySchedule queries;
     std::set<BlockReference> queued_requests;
     std::vector<BlockReference> sent_requests;
     /// The value of page_count when sent_requests was sent.

@@ -24,10 +24,21 @@ void write_block_ids(WireWriter& writer, const std::vector<BlockId>& block_ids) 
   for (const BlockId& block_id : block_ids) writer.write_bytes(block_id);
 }
 
-std::vector<BlockId> read_block_ids(WireReader& reader) {
-  std::vector<BlockId> block_ids(reader.read_varint("block_id_count", kMaxRequestedHeaderCount));
+std::vector<BlockId> read_block_ids(WireReader& reader, std::size_t max_count) {
+  std::vector<BlockId> block_ids(reader.read_varint("block_id_count", max_count));
   for (BlockId& block_id : block_ids) block_id = reader.read_array<sizeof(BlockId)>("block_id");
   return block_ids;
+}
+
+void write_headers(WireWriter& writer, const std::vector<SignedHeader>& headers) {
+  writer.write_varint(headers.size());
+  for (const SignedHeader& header : headers) write_signed_header(writer, header);
+}
+
+std::vector<SignedHeader> read_headers(WireReader& reader, std::size_t max_count) {
+  std::vector<SignedHeader> headers(reader.read_varint("header_count", max_count));
+  for (SignedHeader& header : headers) header = read_signed_header(reader);
+  return headers;
 }
 
 void write_fields(WireWriter& writer, const SubscribeLogMessage& message) {
@@ -35,16 +46,16 @@ void write_fields(WireWriter& writer, const SubscribeLogMessage& message) {
   write_log_cursor(writer, message.cursor);
 }
 
-SyncMessage read_subscribe_log(WireReader& reader) {
-  return SubscribeLogMessage{reader.read_varint("subscription_id"), read_log_cursor(reader)};
+void read_fields(WireReader& reader, SubscribeLogMessage& message) {
+  message = {reader.read_varint("subscription_id"), read_log_cursor(reader)};
 }
 
 void write_fields(WireWriter& writer, const LogCreditMessage& message) {
   writer.write_varint(message.entry_count);
 }
 
-SyncMessage read_log_credit(WireReader& reader) {
-  return LogCreditMessage{reader.read_varint("entry_count", kMaxLogCredit)};
+void read_fields(WireReader& reader, LogCreditMessage& message) {
+  message.entry_count = reader.read_varint("entry_count", kMaxLogCredit);
 }
 
 void write_fields(WireWriter& writer, const LogEntriesMessage& message) {
@@ -61,47 +72,77 @@ void write_fields(WireWriter& writer, const LogEntriesMessage& message) {
   if (tip_encoding == TipEncoding::kExplicit) write_block_reference(writer, *message.tip);
 }
 
-SyncMessage read_log_entries(WireReader& reader) {
-  LogEntriesMessage message{reader.read_varint("subscription_id"), read_log_cursor(reader)};
+void read_fields(WireReader& reader, LogEntriesMessage& message,
+                 std::size_t max_depth = kMaxSyncDepth) {
+  message = {reader.read_varint("subscription_id"), read_log_cursor(reader)};
   const std::uint64_t flags = reader.read_varint("flags", kMaxLogEntriesFlags);
   message.is_log_end = flags % 2 == 1;
   message.entries.resize(reader.read_varint("entry_count", kMaxLogCredit));
   for (BlockReference& entry : message.entries) entry = read_block_reference(reader);
-  message.sync_depth = reader.read_varint("sync_depth", kMaxSyncDepth);
+  message.sync_depth = reader.read_varint("sync_depth", max_depth);
   const auto tip_encoding = static_cast<TipEncoding>(flags / 2);
   if (tip_encoding == TipEncoding::kExplicit) message.tip = read_block_reference(reader);
   if (tip_encoding == TipEncoding::kLastEntry) {
     check_range("entry_count", message.entries.size(), 1, kMaxLogCredit);
     message.tip = message.entries.back();
   }
-  return message;
 }
 
 void write_fields(WireWriter& writer, const GetHeadersMessage& message) {
   write_block_ids(writer, message.block_ids);
 }
 
-SyncMessage read_get_headers(WireReader& reader) {
-  return GetHeadersMessage{read_block_ids(reader)};
+void read_fields(WireReader& reader, GetHeadersMessage& message) {
+  message.block_ids = read_block_ids(reader, kMaxRequestedHeaderCount);
 }
 
 void write_fields(WireWriter& writer, const HeadersMessage& message) {
-  writer.write_varint(message.headers.size());
-  for (const SignedHeader& header : message.headers) write_signed_header(writer, header);
+  write_headers(writer, message.headers);
   write_block_ids(writer, message.absent_ids);
 }
 
-SyncMessage read_headers(WireReader& reader) {
-  HeadersMessage message;
-  message.headers.resize(reader.read_varint("header_count", kMaxRequestedHeaderCount));
-  for (SignedHeader& header : message.headers) header = read_signed_header(reader);
-  message.absent_ids = read_block_ids(reader);
-  return message;
+void read_fields(WireReader& reader, HeadersMessage& message) {
+  message = {read_headers(reader, kMaxRequestedHeaderCount),
+             read_block_ids(reader, kMaxRequestedHeaderCount)};
 }
 
-constexpr std::array kSyncMessageReaders = {read_subscribe_log, read_log_credit, read_log_entries,
-                                            read_get_headers, read_headers};
-static_assert(kSyncMessageReaders.size() == std::variant_size_v<SyncMessage>);
+void write_fields(WireWriter& writer, const SubscribeHeaderLogMessage& message) {
+  write_fields(writer, static_cast<const SubscribeLogMessage&>(message));
+  writer.write_varint(message.min_height);
+}
+
+void read_fields(WireReader& reader, SubscribeHeaderLogMessage& message) {
+  read_fields(reader, static_cast<SubscribeLogMessage&>(message));
+  message.min_height = reader.read_varint("min_height");
+}
+
+void read_fields(WireReader& reader, HeaderLogEntriesMessage& message) {
+  read_fields(reader, message, kMaxHeaderDepth);
+}
+
+void write_fields(WireWriter& writer, const GetTreeHeadersMessage& message) {
+  writer.write_varint(message.path_length);
+  write_block_ids(writer, message.block_ids);
+}
+
+void read_fields(WireReader& reader, GetTreeHeadersMessage& message) {
+  message.path_length =
+      check_range("path_length", reader.read_varint("path_length"), 1, kMaxTreeHeaderCount);
+  message.block_ids = read_block_ids(reader, kMaxTreeHeaderCount / message.path_length);
+}
+
+void write_fields(WireWriter& writer, const TreeHeadersMessage& message) {
+  write_headers(writer, message.headers);
+}
+
+void read_fields(WireReader& reader, TreeHeadersMessage& message) {
+  message.headers = read_headers(reader, kMaxTreeHeaderCount);
+}
+
+template <typename... Alternatives>
+std::variant<Alternatives...> make_alternative(std::size_t index, std::variant<Alternatives...>) {
+  return std::array{std::variant<Alternatives...>(Alternatives())...}[index];
+}
 
 }  // namespace
 
@@ -113,12 +154,15 @@ SharedBytes serialize_sync_message(const SyncMessage& message) {
   return share_bytes(std::move(bytes));
 }
 
-SyncMessage parse_sync_message(ByteSpan bytes) {
+SyncMessage parse_sync_message(ByteSpan bytes, WireVersion wire_version) {
   WireReader reader(bytes);
+  const std::size_t type_count =
+      std::variant_size_v<SyncMessage> / (wire_version < kMinHeaderLogWireVersion ? 2 : 1);
   const std::size_t type =
       check_range("sync_message_type", reader.read_integer<std::uint8_t>("sync_message_type"),
-                  kFirstSyncType, kFirstSyncType + kSyncMessageReaders.size() - 1);
-  SyncMessage message = kSyncMessageReaders[type - kFirstSyncType](reader);
+                  kFirstSyncType, kFirstSyncType + type_count - 1);
+  SyncMessage message = make_alternative(type - kFirstSyncType, SyncMessage());
+  std::visit([&](auto& fields) { read_fields(reader, fields); }, message);
   reader.expect_end();
   return message;
 }

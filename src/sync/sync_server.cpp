@@ -12,122 +12,184 @@ namespace {
 /// series of such changes sooner, and gives a faulty peer up to 20 kB more often.
 constexpr Duration kSubscriptionInterval = 1s;
 constexpr int kSubscriptionBurstCount = 3;
+/// The heights whose index entries the search for a subscription's start reads in kIndexRowCost.
+constexpr std::uint64_t kScannedHeightsPerRow = 200;
 
 }  // namespace
 
-void SyncServer::handle_message(TimePoint now, LinkId link_id, const SubscribeLogMessage& message) {
-  Peer& peer = peers_.at(link_id);
-  peer.subscription = message;
-  peer.is_subscription_new = peer.is_message_due = true;
-  peer.sent_tip = {};
-  peer.credit = kMaxLogCredit;
-  send_replies(now, link_id, peer);
+void SyncServer::Subscriber::start_subscription(const SubscribeHeaderLogMessage& message) {
+  subscription = message;
+  is_subscription_new = is_message_due = true;
+  sent_tip = {};
+  credit = kMaxLogCredit;
 }
 
-void SyncServer::handle_message(TimePoint now, LinkId link_id, const LogCreditMessage& message) {
-  Peer& peer = peers_.at(link_id);
-  peer.credit = check_range("log_credit", peer.credit + message.entry_count, 0, kMaxLogCredit);
-  send_replies(now, link_id, peer);
+void SyncServer::Subscriber::add_credit(const LogCreditMessage& message) {
+  credit = check_range("log_credit", credit + message.entry_count, 0, kMaxLogCredit);
 }
 
-void SyncServer::handle_message(TimePoint now, LinkId link_id, const GetHeadersMessage& message) {
+template <typename Message>
+void SyncServer::Request<Message>::start_request(const Message& new_message) {
+  if (std::exchange(is_unanswered, true))
+    throw InputError("a header request precedes the reply to the previous one");
+  message = new_message;
+}
+
+bool SyncServer::handle_message(TimePoint now, LinkId link_id, const SyncMessage& message) {
   Peer& peer = peers_.at(link_id);
-  if (peer.header_request || peer.is_reading_headers) {
-    throw InputError("GetHeaders precedes the reply to the previous GetHeaders");
+  if (const auto* subscription = std::get_if<SubscribeLogMessage>(&message)) {
+    peer.held_log.start_subscription({*subscription});
+  } else if (const auto* header_subscription = std::get_if<SubscribeHeaderLogMessage>(&message)) {
+    peer.header_log.start_subscription(*header_subscription);
+  } else if (const auto* credit = std::get_if<LogCreditMessage>(&message)) {
+    peer.held_log.add_credit(*credit);
+  } else if (const auto* header_credit = std::get_if<HeaderLogCreditMessage>(&message)) {
+    peer.header_log.add_credit(*header_credit);
+  } else if (const auto* held_request = std::get_if<GetHeadersMessage>(&message)) {
+    peer.held_request.start_request(*held_request);
+  } else if (const auto* tree_request = std::get_if<GetTreeHeadersMessage>(&message)) {
+    peer.tree_request.start_request(*tree_request);
+  } else {
+    return false;
   }
-  peer.header_request = message;
   send_replies(now, link_id, peer);
+  return true;
 }
 
-void SyncServer::set_readiness(TimePoint now, std::size_t sync_depth,
-                               const std::map<LinkId, CatchUpStatus>& statuses) {
-  const bool has_depth_changed = std::exchange(sync_depth_, sync_depth) != sync_depth;
+void SyncServer::set_depths(TimePoint now, std::size_t held_depth, std::size_t header_depth) {
+  const bool is_held_depth_new = std::exchange(held_depth_, held_depth) != held_depth;
+  const bool is_header_depth_new = std::exchange(header_depth_, header_depth) != header_depth;
+  if (!is_held_depth_new && !is_header_depth_new) return;
   for (auto& [link_id, peer] : peers_) {
-    const auto entry = statuses.find(link_id);
-    const auto status = entry == statuses.end() ? std::nullopt : std::optional(entry->second);
-    if (!has_depth_changed && status == peer.status) continue;
-    peer.status = status;
-    peer.is_message_due = true;
-    send_replies(now, link_id, peer);
+    peer.held_log.is_message_due |= is_held_depth_new;
+    peer.header_log.is_message_due |= is_header_depth_new;
   }
+  send_pending_replies(now);
 }
 
 void SyncServer::send_pending_replies(TimePoint now) {
   for (auto& [link_id, peer] : peers_) send_replies(now, link_id, peer);
 }
 
+const HeldLog& SyncServer::get_log(const Subscriber& subscriber) const {
+  return subscriber.is_header_log ? tree_.get_log() : index_.get_held_log();
+}
+
 // The root is not announced, because a wrong checkpoint says nothing about the chain.
-bool SyncServer::is_tip_due(const Peer& peer) const {
-  return peer.sent_tip != index_.get_tip() &&
-         (index_.get_tip() != index_.get_root() || peer.sent_tip != BlockReference());
+bool SyncServer::is_tip_due(const Subscriber& subscriber) const {
+  return !subscriber.is_header_log && subscriber.sent_tip != index_.get_tip() &&
+         (index_.get_tip() != index_.get_root() || subscriber.sent_tip != BlockReference());
+}
+
+bool SyncServer::has_entries(TimePoint now, const Subscriber& subscriber) const {
+  if (!subscriber.subscription || subscriber.is_reading) return false;
+  if (subscriber.is_subscription_new) {
+    return subscriber.subscription_bucket.get_debt(now) <=
+           kSubscriptionBurstCount * kSubscriptionInterval;
+  }
+  const bool is_at_end = subscriber.subscription->cursor == get_log(subscriber).get_end();
+  return subscriber.is_message_due || (is_at_end ? is_tip_due(subscriber) : subscriber.credit > 0);
 }
 
 void SyncServer::send_replies(TimePoint now, LinkId link_id, Peer& peer) {
-  bool has_entries =
-      peer.subscription && !peer.is_reading_log &&
-      (!peer.is_subscription_new ||
-       peer.subscription_bucket.get_debt(now) <= kSubscriptionBurstCount * kSubscriptionInterval);
-  if (has_entries && !peer.is_message_due) {
-    const bool is_at_end = peer.subscription->cursor == index_.get_held_log().get_end();
-    has_entries = is_at_end ? is_tip_due(peer) : peer.credit > 0;
+  const auto has_room = [&] {
+    return transport_.get_queued_bytes(link_id, Channel::kControl) < kMaxQueuedSyncBytes;
+  };
+  for (Subscriber* subscriber : {&peer.held_log, &peer.header_log}) {
+    if (has_entries(now, *subscriber) && has_room()) read_entries(now, link_id, *subscriber);
   }
-  if (!has_entries && !peer.header_request) return;
-  if (transport_.get_queued_bytes(link_id, Channel::kControl) >= kMaxQueuedSyncBytes) return;
-  if (has_entries) read_entries(now, link_id, peer);
-  if (peer.header_request) read_headers(now, link_id, peer);
+  if (peer.held_request.message && has_room()) read_held_headers(now, link_id, peer.held_request);
+  if (peer.tree_request.message && has_room()) read_tree_headers(now, link_id, peer.tree_request);
 }
 
-void SyncServer::read_entries(TimePoint now, LinkId link_id, Peer& peer) {
-  if (std::exchange(peer.is_subscription_new, false)) {
-    peer.subscription_bucket.take_tokens(now, kSubscriptionInterval);
+void SyncServer::read_entries(TimePoint now, LinkId link_id, Subscriber& subscriber) {
+  const bool is_new = std::exchange(subscriber.is_subscription_new, false);
+  if (is_new) subscriber.subscription_bucket.take_tokens(now, kSubscriptionInterval);
+  const HeldLog& log = get_log(subscriber);
+  const LogCursor cursor = subscriber.subscription->cursor;
+  const bool is_header_log = subscriber.is_header_log;
+  const std::uint64_t min_height =
+      is_header_log ? subscriber.subscription->min_height : index_.get_prune_height();
+  if (auto page = log.read_entries(cursor, subscriber.credit, min_height)) {
+    return send_entries(link_id, subscriber, std::move(*page));
   }
-  const HeldLog& log = index_.get_held_log();
-  const LogCursor cursor = peer.subscription->cursor;
-  if (auto page = log.read_entries(cursor, peer.credit, index_.get_prune_height())) {
-    return send_entries(link_id, peer, std::move(*page));
-  }
-  peer.is_reading_log = true;
+  subscriber.is_reading = true;
   const auto page = std::make_shared<LogPage>();
-  const auto run = [page, cursor, end = log.get_end(), credit = peer.credit](BlockStore& store) {
-    *page = store.read_log(cursor, end, credit);
+  const auto run = [=, end = log.get_end(), credit = subscriber.credit](BlockStore& store) {
+    *page = is_header_log ? store.read_header_log(cursor, end, credit, min_height)
+                          : store.read_log(cursor, end, credit);
   };
-  const auto complete = [this, &peer, link_id, page](TimePoint time, const StoreResult& result) {
-    peer.is_reading_log = false;
+  const auto complete = [this, &subscriber, link_id, page](TimePoint time,
+                                                           const StoreResult& result) {
+    subscriber.is_reading = false;
     if (!result.is_success()) return;  // send_pending_replies repeats the read.
-    if (!peer.is_subscription_new) send_entries(link_id, peer, std::move(*page));
-    send_replies(time, link_id, peer);
+    if (!subscriber.is_subscription_new) send_entries(link_id, subscriber, std::move(*page));
+    send_replies(time, link_id, peers_.at(link_id));
   };
-  // A read may also pass a page of pruned entries.
-  const std::size_t row_count = index_.get_prune_height() > 0 ? kMaxLogCredit : peer.credit + 1;
+  // A read may also pass a page of lower entries.
+  std::size_t row_count = min_height > 1 ? kMaxLogCredit : subscriber.credit + 1;
+  if (const std::uint64_t count = log.get_end().entry_count; is_header_log && is_new)
+    row_count += (count - std::min(count, min_height)) / kScannedHeightsPerRow;
   work_queue_.submit_operation(now, link_id, row_count * kIndexRowCost, {run, complete});
 }
 
-void SyncServer::send_entries(LinkId link_id, Peer& peer, LogPage page) {
-  if (std::exchange(peer.sent_status, peer.status) != peer.status && peer.status) {
-    transport_.send_message(link_id, Channel::kControl,
-                            serialize_sync_message(encode_catch_up_status(*peer.status)));
-  }
-  peer.subscription->cursor = page.cursor;
-  peer.is_message_due = false;
-  peer.credit -= page.entries.size();
-  LogEntriesMessage message{.subscription_id = peer.subscription->subscription_id,
+void SyncServer::send_entries(LinkId link_id, Subscriber& subscriber, LogPage page) {
+  subscriber.subscription->cursor = page.cursor;
+  subscriber.is_message_due = false;
+  subscriber.credit -= page.entries.size();
+  LogEntriesMessage message{.subscription_id = subscriber.subscription->subscription_id,
                             .cursor = page.cursor,
-                            .is_log_end = page.cursor == index_.get_held_log().get_end(),
+                            .is_log_end = page.cursor == get_log(subscriber).get_end(),
                             .entries = std::move(page.entries),
-                            .sync_depth = sync_depth_};
-  if (is_tip_due(peer)) message.tip = peer.sent_tip = index_.get_tip();
-  transport_.send_message(link_id, Channel::kControl, serialize_sync_message(std::move(message)));
+                            .sync_depth = subscriber.is_header_log ? header_depth_ : held_depth_};
+  if (is_tip_due(subscriber)) message.tip = subscriber.sent_tip = index_.get_tip();
+  transport_.send_message(link_id, Channel::kControl,
+                          subscriber.is_header_log
+                              ? serialize_sync_message(HeaderLogEntriesMessage{std::move(message)})
+                              : serialize_sync_message(std::move(message)));
 }
 
-void SyncServer::read_headers(TimePoint now, LinkId link_id, Peer& peer) {
-  peer.is_reading_headers = true;
+void SyncServer::read_tree_headers(TimePoint now, LinkId link_id,
+                                   Request<GetTreeHeadersMessage>& request) {
+  const auto reply = std::make_shared<TreeHeadersMessage>();
+  // The paths that continue in the store: each one's next ID and remaining length.
+  std::vector<std::pair<BlockId, std::size_t>> paths;
+  for (BlockId block_id : request.message->block_ids) {
+    std::size_t length = request.message->path_length;
+    for (const HeaderTree::Node* node = nullptr; length > 0 && (node = tree_.find_node(block_id));
+         --length) {
+      block_id = reply->headers.emplace_back(node->header).header.parent_id;
+    }
+    if (length > 0) paths.emplace_back(block_id, length);
+  }
+  const std::size_t header_count = request.message->block_ids.size() * request.message->path_length;
+  request.message.reset();
+  const auto run = [paths, reply](BlockStore& store) {
+    for (auto [block_id, length] : paths) {
+      for (; length > 0; --length) {
+        std::optional<SignedHeader> header = store.find_header(block_id);
+        if (!header) break;
+        block_id = reply->headers.emplace_back(std::move(*header)).header.parent_id;
+      }
+    }
+  };
+  // The peer asks again for the headers that a failed read has omitted.
+  const auto complete = [this, &request, link_id, reply](TimePoint, const StoreResult&) {
+    request.is_unanswered = false;
+    transport_.send_message(link_id, Channel::kControl, serialize_sync_message(std::move(*reply)));
+  };
+  work_queue_.submit_operation(now, link_id, (header_count + 1) * kIndexRowCost, {run, complete});
+}
+
+void SyncServer::read_held_headers(TimePoint now, LinkId link_id,
+                                   Request<GetHeadersMessage>& request) {
   // Each ID is paired with whether the block is known to be stored. A damaged block is in neither
   // list of the reply, so that the peer asks again instead of fetching it in vain.
   std::vector<std::pair<BlockId, bool>> blocks;
-  for (const BlockId& block_id : peer.header_request->block_ids) {
+  for (const BlockId& block_id : request.message->block_ids) {
     if (!index_.is_damaged(block_id)) blocks.emplace_back(block_id, index_.is_held(block_id));
   }
-  peer.header_request.reset();
+  request.message.reset();
   const auto reply = std::make_shared<HeadersMessage>();
   const WireVersion wire_version = transport_.get_link_statistics(link_id).wire_version;
   const auto run = [blocks, reply, wire_version](BlockStore& store) {
@@ -145,8 +207,8 @@ void SyncServer::read_headers(TimePoint now, LinkId link_id, Peer& peer) {
       }
     }
   };
-  const auto complete = [this, &peer, link_id, reply](TimePoint, const StoreResult&) {
-    peer.is_reading_headers = false;
+  const auto complete = [this, &request, link_id, reply](TimePoint, const StoreResult&) {
+    request.is_unanswered = false;
     transport_.send_message(link_id, Channel::kControl, serialize_sync_message(std::move(*reply)));
   };
   work_queue_.submit_operation(now, link_id, (blocks.size() + 1) * kHeaderReadCost,

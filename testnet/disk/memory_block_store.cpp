@@ -16,25 +16,6 @@ StoredState MemoryBlockStore::load_state(std::size_t max_event_count) {
     }
   }
   if (!rows_.empty() && is_stored(rows_.back())) state.latest_block_id = rows_.back().block_id;
-  // Pointer jumping leads from each waiting block to its first ancestor that is not waiting.
-  std::map<BlockId, BlockId> ancestor_ids;
-  for (const BlockRow& row : rows_) {
-    if (is_waiting(row)) ancestor_ids[row.block_id] = row.parent_id;
-  }
-  for (auto& [block_id, ancestor_id] : ancestor_ids) {
-    while (ancestor_ids.contains(ancestor_id)) ancestor_id = ancestor_ids.at(ancestor_id);
-  }
-  std::map<PublicKey, std::set<BlockId>> gap_ids;
-  for (auto row = rows_.rbegin(); row != rows_.rend(); ++row) {
-    if (!is_waiting(*row) || !blocks.contains(row->block_id)) continue;
-    const BlockId& gap_id = ancestor_ids.at(row->block_id);
-    std::set<BlockId>& producer_gap_ids = gap_ids[row->producer_key];
-    if (producer_gap_ids.size() < kMaxGapCountPerProducer &&
-        producer_gap_ids.insert(gap_id).second) {
-      state.waiting_headers.push_back(*blocks.at(row->block_id));
-    }
-  }
-  std::ranges::reverse(state.waiting_headers);
   return state;
 }
 
@@ -63,9 +44,9 @@ void MemoryBlockStore::finish_early_write(const BlockPtr& block, EarlyWrite&,
 }
 
 void MemoryBlockStore::append_events(std::span<const BlockEvent> new_events,
-                                     std::span<const SignedHeader> held_headers) {
+                                     std::span<const SignedHeader> headers) {
   update_index([&](IndexUpdater& updater) {
-    for (const BlockId& block_id : updater.append_events(new_events, held_headers)) {
+    for (const BlockId& block_id : updater.append_events(new_events, headers)) {
       blocks.erase(block_id);
     }
   });
@@ -83,14 +64,6 @@ void MemoryBlockStore::set_head(const BlockId& head_id,
 
 void MemoryBlockStore::reject_block(const BlockId& block_id) {
   update_index([&](IndexUpdater& updater) { updater.reject_block(block_id); });
-}
-
-bool MemoryBlockStore::add_refused_blocks(std::span<const RefusedBlock> refused_blocks) {
-  bool has_rejected_blocks = false;
-  update_index([&](IndexUpdater& updater) {
-    has_rejected_blocks = updater.add_refused_blocks(refused_blocks);
-  });
-  return has_rejected_blocks;
 }
 
 void MemoryBlockStore::undo_rejection(const BlockId& block_id) {
@@ -127,7 +100,7 @@ void MemoryBlockStore::write_record(std::string_view name, ByteSpan value) {
 
 std::optional<StoredBlock> MemoryBlockStore::inspect_entry(const BlockId& block_id) const {
   const std::optional<BlockRow> row = inspect_row(block_id);
-  if (!row) return std::nullopt;
+  if (!row || row->is_pending()) return std::nullopt;
   return row->make_entry(totals_.prune_height);
 }
 
@@ -154,15 +127,44 @@ std::vector<StoredBlock> MemoryBlockStore::find_due_blocks(std::size_t max_count
   return due_blocks;
 }
 
-std::optional<StoredBlock> MemoryBlockStore::find_lowest_waiting_block(std::uint64_t min_height) {
-  std::optional<StoredBlock> lowest_block;
+std::vector<StoredBlock> MemoryBlockStore::find_waiting_blocks(std::uint64_t min_height,
+                                                               std::size_t max_count) {
+  std::vector<StoredBlock> waiting_blocks;
   for (const BlockRow& row : rows_) {
-    if (!is_waiting(row) || row.height < min_height) continue;
-    if (!lowest_block || row.height < lowest_block->height) {
-      lowest_block = row.make_entry(totals_.prune_height);
-    }
+    if (is_waiting(row) && row.height >= min_height)
+      waiting_blocks.push_back(row.make_entry(totals_.prune_height));
   }
-  return lowest_block;
+  std::ranges::stable_sort(waiting_blocks, {}, &StoredBlock::height);
+  waiting_blocks.resize(std::min(waiting_blocks.size(), max_count));
+  return waiting_blocks;
+}
+
+std::optional<SignedHeader> MemoryBlockStore::find_header(const BlockId& block_id) {
+  if (!header_indexes_.contains(block_id)) return std::nullopt;
+  return headers_[header_indexes_.at(block_id)];
+}
+
+std::uint64_t MemoryBlockStore::find_pending_height(std::uint64_t entry_count) {
+  std::uint64_t height = 0;
+  for (const auto& [block_id, row] : unheld_rows_) {
+    if (row.is_pending() && header_indexes_.at(block_id) >= entry_count)
+      height = std::max(height, row.height);
+  }
+  return height;
+}
+
+LogPage MemoryBlockStore::read_header_log(const LogCursor& cursor, const LogCursor& end,
+                                          std::size_t max_entry_count, std::uint64_t min_height) {
+  LogPageBuilder page(cursor, end, max_entry_count, [this](const LogCursor& position) {
+    return header_cursors_[position.entry_count] == position;
+  });
+  for (std::size_t index = page.get_position(); index < end.entry_count; ++index) {
+    const BlockRow row = inspect_row(headers_[index].block_id).value();
+    const bool is_listed = !row.is_rejected && row.height >= min_height;
+    const auto block = is_listed ? std::optional(row.get_reference()) : std::nullopt;
+    if (!page.add_entry(block, header_cursors_[index + 1])) break;
+  }
+  return page.take_page();
 }
 
 LogPage MemoryBlockStore::read_log(const LogCursor& cursor, const LogCursor& end,

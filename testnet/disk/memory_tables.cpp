@@ -7,7 +7,7 @@
 namespace blockrelay {
 
 std::optional<BlockRow> MemoryTables::inspect_row(const BlockId& block_id) const {
-  if (refused_rows_.contains(block_id)) return refused_rows_.at(block_id);
+  if (unheld_rows_.contains(block_id)) return unheld_rows_.at(block_id);
   if (!row_indexes_.contains(block_id)) return std::nullopt;
   return get_row(block_id);
 }
@@ -17,7 +17,7 @@ std::vector<BlockRow> MemoryTables::find_children(const BlockId& parent_id) {
   for (auto [entry, end] = child_indexes_.equal_range(parent_id); entry != end; ++entry) {
     children.push_back(rows_[entry->second]);
   }
-  for (const auto& [block_id, row] : refused_rows_) {
+  for (const auto& [block_id, row] : unheld_rows_) {
     if (row.parent_id == parent_id) children.insert(children.begin(), row);
   }
   return children;
@@ -44,24 +44,25 @@ std::vector<BlockRow> MemoryTables::find_garbage(std::uint64_t prune_height,
 }
 
 void MemoryTables::insert_row(const BlockRow& row, const SignedHeader&) {
+  unheld_rows_.erase(row.block_id);
   row_indexes_.emplace(row.block_id, rows_.size());
   child_indexes_.emplace(row.parent_id, rows_.size());
   rows_.push_back(row);
 }
 
-void MemoryTables::insert_refused_row(const RefusedBlock& refused) {
-  refused_rows_[refused.block.block_id] = {.block_id = refused.block.block_id,
-                                           .parent_id = refused.parent_id,
-                                           .height = refused.block.height,
-                                           .is_rejected = true,
-                                           .has_contents = false,
-                                           .has_events = false};
+void MemoryTables::insert_header(const SignedHeader& header, LogCursor& log_end) {
+  unheld_rows_[header.block_id] = {.block_id = header.block_id,
+                                   .parent_id = header.header.parent_id,
+                                   .height = header.header.height,
+                                   .has_contents = false,
+                                   .has_events = false};
+  header_indexes_[header.block_id] = headers_.size();
+  headers_.push_back(header);
+  header_cursors_.push_back(log_end = advance_log_cursor(log_end, header.block_id));
 }
 
-void MemoryTables::delete_refused_row(const BlockId& block_id) { refused_rows_.erase(block_id); }
-
 void MemoryTables::update_row(const BlockRow&, const BlockRow& row) {
-  rows_[row_indexes_.at(row.block_id)] = row;
+  (row.was_held() ? rows_[row_indexes_.at(row.block_id)] : unheld_rows_.at(row.block_id)) = row;
 }
 
 void MemoryTables::insert_event(std::uint64_t sequence, BlockState type, const BlockRow& row) {

@@ -305,8 +305,11 @@ ReadReply SimulatedNode::read_held_block(TimePoint now, const BlockId& block_id)
   const Availability availability = entry ? entry->availability : Availability::kAbsent;
   if (availability == Availability::kRejected) return {{kStatusGone, "the block is rejected"}};
   if (availability == Availability::kAbsent || !index.get_view().get_state(*entry)) {
-    const bool is_expected =
-        engine.get_status(now).is_catching_up || !engine.list_pending_ids(block_id).empty();
+    const EngineStatus status = engine.get_status(now);
+    const std::optional<SignedHeader> header = store_.find_header(block_id);
+    const bool is_expected = status.is_catching_up || !status.has_all_headers ||
+                             !engine.list_pending_ids(block_id).empty() ||
+                             (header && engine.is_block_expected(*header));
     return {{is_expected ? 503u : 404u, "the block is not held"}};
   }
   if (availability == Availability::kPruned) return {{kStatusGone, "the block is pruned"}};

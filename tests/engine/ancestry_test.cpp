@@ -1,4 +1,5 @@
-// A descendant of a rejected block is not held while the node has or can get the headers between.
+// A descendant of a rejected block is never held, and an orphan of an earlier release is deleted
+// once the node can get the headers between.
 #include <gtest/gtest.h>
 
 #include <array>
@@ -8,10 +9,13 @@
 namespace blockrelay {
 namespace {
 
-/// The parameter is the working set's size. The node has chain and the first block of branch.
-class AncestryTest : public testing::TestWithParam<std::size_t>, public TestNetwork {
+/// The parameters are the working set's size and the peer's wire version. The node has chain and
+/// the first block of branch.
+class AncestryTest : public testing::TestWithParam<std::tuple<std::size_t, int>>,
+                     public TestNetwork {
  protected:
-  AncestryTest() : TestNetwork(GetParam()) {
+  AncestryTest() : TestNetwork(std::get<0>(GetParam())) {
+    peer.wire_version = std::get<1>(GetParam());
     publish_blocks(peer, chain);
     publish_block(peer, branch[0]);
     publish_blocks(node, chain);
@@ -33,8 +37,9 @@ class AncestryTest : public testing::TestWithParam<std::size_t>, public TestNetw
   const std::vector<BlockPtr> branch = make_chain(12, {chain[0].get(), 1});
 };
 
-INSTANTIATE_TEST_SUITE_P(WorkingSet, AncestryTest, testing::Values(1, kDefaultWorkingSetSize),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(WorkingSetAndWireVersion, AncestryTest,
+                         testing::Values(std::tuple(1, 3), std::tuple(kDefaultWorkingSetSize, 3),
+                                         std::tuple(kDefaultWorkingSetSize, 2)));
 
 TEST_P(AncestryTest, DescendantThatOvertakesItsAncestorsIsNotHeld) {
   set_rejected(node, branch[0]);
@@ -68,7 +73,7 @@ TEST_P(AncestryTest, PeerThatConnectsDuringASearchIsQueried) {
   publish_blocks(peer, std::span(branch).first(6));
   const std::size_t event_count = node.store.events.size();
   TestNode& orphan_holder = start_new_node();
-  receive_block(orphan_holder, branch[6]);
+  hold_orphans(orphan_holder, {&branch[6], 1});
   connect_to(orphan_holder);
   advance_time(1s);
   connect_to(peer);
@@ -77,12 +82,12 @@ TEST_P(AncestryTest, PeerThatConnectsDuringASearchIsQueried) {
   EXPECT_TRUE(is_rejected(branch[6]));
 }
 
-TEST_P(AncestryTest, PeerThatConnectsAfterASearchIsQueriedOnceTheOrphanIsHeld) {
+TEST_P(AncestryTest, PeerThatConnectsAfterASearchIsQueried) {
   set_rejected(node, branch[0]);
   prune_blocks(node, 8);
   publish_blocks(peer, std::span(branch).first(6));
   TestNode& orphan_holder = start_new_node();
-  receive_block(orphan_holder, branch[6]);
+  hold_orphans(orphan_holder, {&branch[6], 1});
   node.write_duration = 3s;
   connect_to(orphan_holder);
   advance_time(4s);
@@ -102,7 +107,7 @@ TEST_P(AncestryTest, RejectionReachesHeldOrphansBeforeItsAnswer) {
 
 TEST_P(AncestryTest, RejectionReachesOrphansAboveSeveralGapsBeforeItsAnswer) {
   // Finality leaves a gap of four blocks below this one, and of one block above it.
-  receive_block(node, branch[5]);
+  hold_orphans(node, {&branch[5], 1});
   set_head(node, chain.back(), chain.back());
   publish_blocks(peer, branch);
   connect_to(peer);
@@ -113,7 +118,7 @@ TEST_P(AncestryTest, RejectionReachesOrphansAboveSeveralGapsBeforeItsAnswer) {
 }
 
 TEST_P(AncestryTest, HeldOrphanIsRejectedOnceAPeerHasTheHeaders) {
-  receive_block(node, branch.back());
+  hold_orphans(node, {&branch.back(), 1});
   prune_blocks(node, 9);
   set_rejected(node, branch[0]);
   start_node(node);
@@ -124,14 +129,15 @@ TEST_P(AncestryTest, HeldOrphanIsRejectedOnceAPeerHasTheHeaders) {
   EXPECT_TRUE(run_until([&] { return !node.store.blocks.contains(branch.back()->block_id); }));
 }
 
-TEST_P(AncestryTest, RejectionReachesMoreOrphansThanOneScanKeeps) {
+TEST_P(AncestryTest, RejectionReachesHundredsOfOrphans) {
   std::vector<BlockPtr> orphans;
   publish_blocks(peer, std::span(branch).first(6));
   for (int count = 0; count < 600; ++count) {
     const auto blocks = make_chain(2, {branch[5].get(), 1}, 1);
     publish_block(peer, blocks[0]);
-    receive_block(node, orphans.emplace_back(blocks[1]));
+    orphans.push_back(blocks[1]);
   }
+  hold_orphans(node, orphans);
   prune_blocks(node, 9);
   connect_to(peer);
   advance_time(2s);
@@ -141,13 +147,14 @@ TEST_P(AncestryTest, RejectionReachesMoreOrphansThanOneScanKeeps) {
             600);
 }
 
-TEST_P(AncestryTest, FailedSearchesAreRepeatedForMoreOrphansThanOneScanKeeps) {
+TEST_P(AncestryTest, FailedSearchesAreRepeatedForHundredsOfOrphans) {
   std::vector<BlockPtr> orphans;
   for (int count = 0; count < 520; ++count) {
     const auto blocks = make_chain(2, {branch[0].get(), 1}, 1);
     publish_block(peer, blocks[0]);
-    receive_block(node, orphans.emplace_back(blocks[1]));
+    orphans.push_back(blocks[1]);
   }
+  hold_orphans(node, orphans);
   prune_blocks(node, 4);
   set_rejected(node, branch[0]);
   advance_time(10s);
@@ -158,33 +165,35 @@ TEST_P(AncestryTest, FailedSearchesAreRepeatedForMoreOrphansThanOneScanKeeps) {
 }
 
 TEST_P(AncestryTest, LongSearchDelaysNoRepetitionOfAnotherSearch) {
-  // The search from the last block takes 200 round trips, which is more than 8 s.
+  // From a peer of version 2, the search from the last block takes 200 round trips, or over 8 s.
   const auto fork = make_chain(200, {chain.back().get()}, 1);
   publish_blocks(peer, fork);
+  ASSERT_EQ(set_rejected(node, branch[0]), DecisionResult::Status::kSuccess);
   node.config.checkpoint = BlockReference{fork.back()->header.height - 1, {1}};
-  start_node(node);
   SignedHeader parent = *branch[0];
   parent.header.height = node.config.checkpoint->height - 1;
   const auto descendants = make_chain(2, {&parent, 1}, 1);
-  receive_block(node, descendants[1]);
+  hold_orphans(node, {&descendants[1], 1});
   connect_to(peer);
-  ASSERT_TRUE(run_until([&] { return node.has_state(fork.back(), BlockState::kHeld); }));
-  ASSERT_EQ(set_rejected(node, branch[0]), DecisionResult::Status::kSuccess);
+  advance_time(1s);
   ASSERT_FALSE(is_rejected(descendants[1]));
   connect_to(start_withholding_peer({*descendants[0]}));
   EXPECT_TRUE(run_until([&] { return is_rejected(descendants[1]); }, 2s));
 }
 
-TEST_P(AncestryTest, OrphanOfAnotherBranchIsHeldBesideASilentPeer) {
+TEST_P(AncestryTest, OrphanIsPendingUntilItsHeaderConnectsBesideASilentPeer) {
   set_rejected(node, branch[0]);
   TestNode& silent_peer = create_node();
   silent_peer.script = [](LinkId, const SyncMessage&) {};
   start_node(silent_peer);
   connect_to(silent_peer);
   advance_time(1s);
-  const BlockPtr orphan = make_chain(2, {chain.back().get()}).back();
-  receive_block(node, orphan);
-  EXPECT_TRUE(run_until([&] { return node.has_state(orphan, BlockState::kHeld); }, 6s));
+  const auto blocks = make_chain(2, {chain.back().get()});
+  receive_block(node, blocks[1]);
+  EXPECT_FALSE(run_until([&] { return node.has_state(blocks[1], BlockState::kHeld); }, 6s));
+  EXPECT_EQ(node.engine->list_pending_ids(blocks[1]->block_id).size(), 1u);
+  connect_to(start_header_peer({*blocks[0]}));
+  EXPECT_TRUE(run_until([&] { return node.has_state(blocks[1], BlockState::kHeld); }, 1s));
 }
 
 TEST_P(AncestryTest, CatchUpAfterARejectionIsNotDelayed) {
@@ -195,8 +204,8 @@ TEST_P(AncestryTest, CatchUpAfterARejectionIsNotDelayed) {
   EXPECT_TRUE(run_until_delivered(node, blocks.back(), 1500ms));
 }
 
-TEST_P(AncestryTest, LongSearchBelowTheCheckpointDelaysNoBlockBeyondItsTimeout) {
-  // The search to height 1 takes 500 round trips, which is more than 20 s.
+TEST_P(AncestryTest, LongSearchBelowTheCheckpointDelaysNoConnectedBlock) {
+  // From a peer of version 2, the search to height 1 takes 500 round trips, or over 20 s.
   const auto long_chain = make_chain(500, {chain.back().get()}, 1);
   publish_blocks(peer, long_chain);
   node.config.checkpoint = get_block_reference(*long_chain.back());
@@ -216,11 +225,11 @@ TEST_P(AncestryTest, LongSearchBelowTheCheckpointDelaysNoBlockBeyondItsTimeout) 
     advance_time(2s);
     set_rejected(node, block);
   }
-  EXPECT_TRUE(run_until([&] { return node.has_state(fork[1], BlockState::kHeld); }, 3s));
-  EXPECT_TRUE(run_until_delivered(node, valid_block, 5s));
+  EXPECT_TRUE(node.has_delivered(valid_block));
+  EXPECT_TRUE(run_until([&] { return node.has_state(fork[1], BlockState::kHeld); }, 30s));
 }
 
-TEST_P(AncestryTest, DescendantBeyondTheSearchTimeoutIsRejectedLater) {
+TEST_P(AncestryTest, DescendantAboveALongPrunedBranchIsNeverHeld) {
   set_rejected(node, branch[0]);
   const auto descendants = make_chain(200, {branch.back().get(), 1}, 1);
   publish_blocks(peer, branch);
@@ -230,6 +239,7 @@ TEST_P(AncestryTest, DescendantBeyondTheSearchTimeoutIsRejectedLater) {
   prune_blocks(node, descendants.back()->header.height);
   connect_to(peer);
   EXPECT_TRUE(run_until([&] { return is_rejected(descendants.back()); }, 1min));
+  EXPECT_EQ(node.store.inspect_entry(descendants.back()->block_id)->held_sequence, 0u);
 }
 
 }  // namespace

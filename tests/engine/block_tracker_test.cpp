@@ -147,10 +147,12 @@ TEST_F(TrackerTest, IdleDownloadsLeaveTheWindowButNotTheBudget) {
 TEST_F(TrackerTest, RefusedHeaderEndsTheDownloadsOfItsDescendants) {
   const BlockPtr child = make_block(0, block);
   const BlockPtr grandchild = offer_held_blocks({make_block(0, child)});
-  tracker.apply_decisions({&block->block_id, 1});
-  offer_held_blocks({child});
+  ASSERT_FALSE(assemblies.empty());
+  set_rejections({block->block_id});
+  EXPECT_EQ(offer_header(child, HeaderSource::kHeldLog), Outcome::kRefused);
   EXPECT_TRUE(assemblies.empty());
-  EXPECT_EQ(refused_ids, (std::set{child->block_id, grandchild->block_id}));
+  for (const BlockPtr& descendant : {child, grandchild})
+    EXPECT_EQ(tracker.get_progress(descendant->block_id), BlockProgress::kRejected);
 }
 
 TEST_F(TrackerTest, RelayedHeaderGetsOneAttempt) {

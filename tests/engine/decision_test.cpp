@@ -195,7 +195,7 @@ TEST_P(DecisionTest, ImportFillsAGapThatThePeersHavePruned) {
 
 TEST_P(DecisionTest, SlowHeadersAreNoGap) {
   TestNode& late_node = start_new_node();
-  receive_block(late_node, chain.back());
+  hold_orphans(late_node, {&chain.back(), 1});
   peer.read_completion_delay = 4s;
   late_node.engine->add_peer(get_time(), {peer.get_node_id(), "127.0.0.1", 1});
   EXPECT_TRUE(run_until_delivered(late_node, chain.back(), 30s));
@@ -239,8 +239,9 @@ TEST_P(DecisionTest, RefusedDescendantsStayRefusedAfterARestart) {
 TEST_P(DecisionTest, OrphanIsDeletedOnceItsRejectedAncestorIsKnown) {
   set_rejected(node, chain.back());
   const auto branch = make_chain(3, {chain.back().get()});
-  receive_block(node, branch.back());
-  ASSERT_TRUE(run_until([&] { return is_stored(node, branch.back()); }, 3s));
+  hold_orphans(node, {&branch.back(), 1});
+  advance_time(1s);
+  ASSERT_TRUE(is_stored(node, branch.back()));
   node.store.failure = MemoryStore::Failure::kBeforeCommit;
   publish_blocks(peer, branch);
   advance_time(1s);
@@ -266,9 +267,10 @@ TEST_P(DecisionTest, NoCheckpointIsAdvisedAgainstTheFinalizedBlock) {
 }
 
 TEST_P(DecisionTest, RejectionOfAnOrphanLeavesNoDeliveryDue) {
-  const BlockPtr orphan = make_chain(2, {chain.back().get()}).back();
-  receive_block(node, orphan);
-  set_rejected(node, orphan);
+  const auto blocks = make_chain(2, {chain.back().get()});
+  receive_headers(node, blocks);
+  receive_block(node, blocks[1]);
+  ASSERT_EQ(set_rejected(node, blocks[1]), DecisionStatus::kSuccess);
   EXPECT_TRUE(run_until([&] { return !node.engine->get_block_index().are_deliveries_due(); }));
 }
 
@@ -344,9 +346,12 @@ TEST_P(DecisionTest, OrphansLeaveTheNodeReady) {
   SignedHeader unknown_parent = *make_chain(1)[0];
   unknown_parent.header.height = std::uint64_t{1} << 62;
   const auto orphans = make_chain(3, {&unknown_parent, 1});
-  for (const BlockPtr& block : orphans) receive_block(peer, block);
-  advance_time(1s);
-  ASSERT_TRUE(is_stored(node, orphans.back()));
+  hold_orphans(peer, orphans);
+  ASSERT_TRUE(run_until([&] { return get_status(node).missing_block_count == orphans.size(); }));
+  EXPECT_FALSE(run_until([&] { return !get_status(node).is_ready(); }, 10s));
+  EXPECT_FALSE(is_stored(node, orphans[0]));
+  hold_orphans(node, orphans);
+  ASSERT_TRUE(run_until_ready(node, 1s));
   EXPECT_FALSE(run_until([&] { return !get_status(node).is_ready(); }, 10s));
   set_rejected(node, orphans[0]);
   EXPECT_EQ(node.store.blocks.size(), chain.size());

@@ -87,6 +87,7 @@ TEST_F(DeliveryTest, LedgerSignedHeaderIsStreamedOnlyWithTheNodesStreamKey) {
 }
 
 TEST_F(DeliveryTest, DeliversChildrenThatPrecedeTheirParentInOrder) {
+  receive_headers(node, chain);
   for (const std::size_t index : {2, 1, 0}) receive_block(node, chain[index]);
   const std::vector expected = {make_event(kHeld, chain[2]),      make_event(kHeld, chain[1]),
                                 make_event(kHeld, chain[0]),      make_event(kDelivered, chain[0]),
@@ -96,6 +97,7 @@ TEST_F(DeliveryTest, DeliversChildrenThatPrecedeTheirParentInOrder) {
 
 TEST_F(DeliveryTest, DeliversAllCompetitorsAndKeepsTheFirstAsTipAcrossARestart) {
   const auto fork = make_chain(2);
+  receive_headers(node, fork);
   for (const BlockPtr& block : {fork[1], chain[0], chain[1], fork[0]}) receive_block(node, block);
   EXPECT_TRUE(node.has_delivered(fork[1]));
   EXPECT_EQ(get_status(node).tip.block_id, chain[1]->block_id);
@@ -107,6 +109,7 @@ TEST_F(DeliveryTest, ContradictoryHeightIsInvalidAndItsDescendantsStayHeld) {
   SignedHeader false_parent = *chain[0];
   false_parent.header.height = 5;
   const auto fork = make_chain(2, {.parent = &false_parent});
+  receive_headers(node, std::array{chain[0], fork[0]});
   for (const BlockPtr& block : {fork[1], fork[0], chain[0]}) receive_block(node, block);
   EXPECT_TRUE(node.has_state(fork[0], kInvalid));
   EXPECT_TRUE(node.has_state(fork[1], kHeld));
@@ -222,6 +225,7 @@ TEST_F(DeliveryTest, CommitThatIsQueuedBehindARevocationAppliesIt) {
 }
 
 TEST_F(DeliveryTest, CheckpointIsSavedAndCannotBeLowered) {
+  receive_headers(node, chain);
   receive_block(node, chain[2]);
   node.config.checkpoint = get_block_reference(*chain[1]);
   start_node(node);

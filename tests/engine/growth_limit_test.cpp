@@ -151,7 +151,9 @@ TEST_P(GrowthLimitTest, BlockThatWasHeldBeforeARestartSponsorsItsAncestors) {
   start_limited_node(/*blocks_per_s=*/0.001);
   const auto winning_blocks = make_chain(2, {.key_index = 1});
   const BlockPtr child = make_chain(1, {winning_blocks.back().get()})[0];
+  receive_headers(node, winning_blocks);
   receive_block(node, child);
+  ASSERT_TRUE(node.has_state(child, BlockState::kHeld));
   start_limited_node(/*blocks_per_s=*/0.001);
   publish_faulty_competitors(2 * kMaxInitialCount);
   publish_blocks(peer, winning_blocks);
@@ -164,7 +166,9 @@ TEST_P(GrowthLimitTest, ProducerSponsorsEachBranchThatItBuildsOn) {
   std::vector<BlockPtr> children;
   for (const auto& branch : branches) {
     children.push_back(make_chain(1, {branch.back().get()})[0]);
+    receive_headers(node, branch);
     receive_block(node, children.back());
+    ASSERT_TRUE(node.has_state(children.back(), BlockState::kHeld));
   }
   start_limited_node(/*blocks_per_s=*/0.001);
   publish_faulty_competitors(2 * kMaxInitialCount);
@@ -197,14 +201,15 @@ TEST_P(GrowthLimitTest, RestartPermitsNoNewBurst) {
   EXPECT_TRUE(run_until_complete(5s));
 }
 
-TEST_P(GrowthLimitTest, RefusedDescendantsCountAsBlocks) {
-  start_limited_node(/*blocks_per_s=*/0.001);
+TEST_P(GrowthLimitTest, RefusedDescendantsUseTheHeaderQuota) {
+  constexpr std::size_t kHeaderCount = kBurstCount * kChargeBytes / GrowthLimiter::kHeaderBytes;
+  start_limited_node(/*blocks_per_s=*/0.0001);
   const BlockPtr rejected_block = publish_chain(1, {})[0];
   ASSERT_TRUE(run_until_delivered(node, rejected_block));
   set_rejected(node, rejected_block);
-  const auto branch = publish_chain(3 * kBurstCount, {rejected_block.get(), 1});
+  const auto branch = publish_chain(2 * kHeaderCount, {rejected_block.get(), 1});
   advance_time(40s);
-  EXPECT_EQ(node.store.get_totals().max_refused_height, branch[kBurstCount]->header.height);
+  EXPECT_EQ(node.store.get_totals().max_refused_height, branch[kHeaderCount]->header.height);
   start_limited_node(/*blocks_per_s=*/0.001);  // No cursor has passed the others.
   const std::size_t write_count = node.store.write_count;
   publish_chain(1, {branch.back().get()});

@@ -10,13 +10,15 @@ void MemoryStore::write_block(const BlockPtr& block) {
 }
 
 void MemoryStore::append_events(std::span<const BlockEvent> new_events,
-                                std::span<const SignedHeader> held_headers) {
+                                std::span<const SignedHeader> headers) {
   throw_if_failing(Failure::kAppend);
   throw_if_failing(Failure::kBeforeCommit);
-  for (const SignedHeader& header : held_headers) {
-    if (!inspect_entry(header.block_id)) read_block(header.block_id);
+  for (const BlockEvent& event : new_events) {
+    if (event.type == BlockState::kHeld && !inspect_entry(event.block_id))
+      read_block(event.block_id);
   }
-  MemoryBlockStore::append_events(new_events, held_headers);
+  MemoryBlockStore::append_events(new_events, headers);
+  ++commit_count;
   throw_if_failing(Failure::kAfterCommit);
 }
 
@@ -45,6 +47,17 @@ std::vector<StoredBlock> MemoryStore::find_waiting_children(const BlockId& paren
 std::vector<StoredBlock> MemoryStore::find_due_blocks(std::size_t max_count) {
   begin_query();
   return MemoryBlockStore::find_due_blocks(max_count);
+}
+
+std::optional<SignedHeader> MemoryStore::find_header(const BlockId& block_id) {
+  begin_query();
+  return MemoryBlockStore::find_header(block_id);
+}
+
+LogPage MemoryStore::read_header_log(const LogCursor& cursor, const LogCursor& end,
+                                     std::size_t max_entry_count, std::uint64_t min_height) {
+  begin_query();
+  return MemoryBlockStore::read_header_log(cursor, end, max_entry_count, min_height);
 }
 
 LogPage MemoryStore::read_log(const LogCursor& cursor, const LogCursor& end,

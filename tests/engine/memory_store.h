@@ -14,7 +14,7 @@ class MemoryStore final : public MemoryBlockStore {
 
   void write_block(const BlockPtr& block) override;
   void append_events(std::span<const BlockEvent> new_events,
-                     std::span<const SignedHeader> held_headers) override;
+                     std::span<const SignedHeader> headers) override;
   void write_record(std::string_view name, ByteSpan value) override;
   std::optional<StoredBlock> find_entry(const BlockId& block_id) override;
   std::vector<StoredBlock> find_waiting_children(const BlockId& parent_id,
@@ -22,6 +22,9 @@ class MemoryStore final : public MemoryBlockStore {
   std::vector<StoredBlock> find_due_blocks(std::size_t max_count) override;
   LogPage read_log(const LogCursor& cursor, const LogCursor& end,
                    std::size_t max_entry_count) override;
+  std::optional<SignedHeader> find_header(const BlockId& block_id) override;
+  LogPage read_header_log(const LogCursor& cursor, const LogCursor& end,
+                          std::size_t max_entry_count, std::uint64_t min_height) override;
   BlockPtr read_block(const BlockId& block_id) override;
 
   Failure failure = Failure::kNone;
@@ -31,6 +34,7 @@ class MemoryStore final : public MemoryBlockStore {
   /// Counts the reads of the index.
   std::size_t query_count = 0;
   std::size_t write_count = 0;
+  std::size_t commit_count = 0;
 
  private:
   void update_index(const std::function<void(IndexUpdater&)>& update) override;

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "sync/catch_up_status.h"
 #include "tests/engine/test_network.h"
 
 namespace blockrelay {
@@ -139,8 +138,8 @@ TEST_P(ReadinessTest, HighOrphanLeavesTheNodeReadyWhileItFetchesTheNextBlock) {
   TestNode& node = start_new_node({&producer});
   SignedHeader unknown_parent = *make_chain(1)[0];
   unknown_parent.header.height = 1'000;
+  hold_orphans(node, make_chain(1, {&unknown_parent, 1}));
   ASSERT_TRUE(run_until_ready(node));
-  receive_block(node, make_chain(1, {&unknown_parent, 1})[0]);
   producer.upload_rate = 200e3;
   for (const BlockPtr& block : make_chain(3, {}, 2'000)) {
     publish_block(producer, block);
@@ -156,7 +155,7 @@ TEST_P(ReadinessTest, UnrelatedOrphanCausesNoChainGapDuringAFetch) {
   BlockPtr orphan;
   // The index returns the orphan first, whether it orders by ID or by arrival.
   while (!orphan || orphan->block_id > chain[1]->block_id) orphan = make_chain(2)[1];
-  for (const BlockPtr& block : {orphan, chain[1], chain[2]}) receive_block(node, block);
+  hold_orphans(node, std::array{orphan, chain[1], chain[2]});
   advance_time(1s);
   producer.upload_rate = 12e3;
   publish_block(producer, chain[0]);
@@ -169,7 +168,9 @@ TEST_P(ReadinessTest, FetchOfTheNextBlockIsACatchUpIfHeldBlocksWaitForIt) {
   const auto chain = make_chain(3, {}, 2'000);
   TestNode& node = start_new_node({&producer});
   ASSERT_TRUE(run_until_ready(node));
+  receive_headers(node, chain);
   for (const BlockPtr& block : {chain[1], chain[2]}) receive_block(node, block);
+  ASSERT_EQ(get_status(node).undelivered_block_count, 2u);
   producer.upload_rate = 200e3;
   publish_block(producer, chain[0]);
   ASSERT_TRUE(run_until([&] { return get_status(node).is_catching_up; }));
@@ -180,8 +181,8 @@ TEST_P(ReadinessTest, FetchOfTheNextBlockIsACatchUpIfHeldBlocksWaitForIt) {
 TEST_P(ReadinessTest, UnrelatedOrphanHidesNoCatchUp) {
   const auto chain = make_chain(3, {}, 300);
   TestNode& node = start_new_node({&producer});
+  hold_orphans(node, std::array{make_chain(2)[1], chain[1], chain[2]});
   ASSERT_TRUE(run_until_ready(node));
-  for (const BlockPtr& block : {make_chain(2)[1], chain[1], chain[2]}) receive_block(node, block);
   producer.upload_rate = 30e3;
   publish_block(producer, chain[0]);
   ASSERT_TRUE(run_until([&] { return get_status(node).is_catching_up; }));
@@ -220,7 +221,7 @@ TEST_P(ReadinessTest, InboundPeersFalseReadinessEndsNoCatchUp) {
   EXPECT_EQ(get_status(node).tip.height, 1u);
 }
 
-TEST_P(ReadinessTest, WipedConfiguredPeerDelaysNoRestartBesideAReadyInboundPeer) {
+TEST_P(ReadinessTest, WipedConfiguredPeerDelaysNoRestart) {
   const auto chain = make_chain(10, {}, 1'000);
   TestNode& wiped_peer = start_new_node();
   TestNode& node = create_node({&wiped_peer});
@@ -228,12 +229,9 @@ TEST_P(ReadinessTest, WipedConfiguredPeerDelaysNoRestartBesideAReadyInboundPeer)
   stop_node(wiped_peer);
   start_node(node);
   publish_blocks(node, chain);
-  publish_blocks(producer, chain);
   wiped_peer.config.peers.configured_peers = {{node.get_node_id(), "127.0.0.1", 1}};
   start_node(node);
   start_node(wiped_peer);
-  EXPECT_FALSE(run_until_ready(node, 3s));
-  producer.engine->add_peer(get_time(), {node.get_node_id(), "127.0.0.1", 1});
   const bool is_ready = run_until_ready(node, 3s);
   EXPECT_TRUE(is_ready);
   EXPECT_FALSE(get_status(wiped_peer).is_ready());
@@ -375,14 +373,8 @@ TEST_P(ReadinessTest, LongLineOfNewNodesIsReadyWithoutATimeout) {
   expect_readiness(nodes, 0, 2s);
 }
 
-TEST_P(ReadinessTest, FalseEchoDelaysAStartByAtMost80Seconds) {
-  TestNode& peer = start_withholding_peer({});
-  peer.script = [&peer](LinkId link_id, const SyncMessage&) {
-    peer.send_sync_message(link_id, encode_catch_up_status({.echo_id = {UINT64_MAX}}));
-    peer.send_sync_message(
-        link_id, LogEntriesMessage{
-                     .subscription_id = 1, .is_log_end = true, .sync_depth = kMaxSyncDepth - 1});
-  };
+TEST_P(ReadinessTest, FalseHeaderDepthDelaysAStartByAtMost80Seconds) {
+  TestNode& peer = start_header_peer({}, /*sync_depth=*/kMaxHeaderDepth - 2);
   TestNode& node = start_new_node({&peer});
   EXPECT_FALSE(run_until_ready(node, 65s));
   EXPECT_TRUE(run_until_ready(node, 16s));
@@ -393,7 +385,7 @@ TEST_P(ReadinessTest, ReconnectingPeerDelaysAStartByAtMost80Seconds) {
   TestNode& node = start_new_node({&start_lying_peer(0), &peer});
   producer.engine->add_peer(get_time(), {node.get_node_id(), "127.0.0.1", 1});
   for (const BlockPtr& block : make_chain(16)) {
-    EXPECT_FALSE(get_status(node).is_ready());
+    EXPECT_EQ(get_status(node).is_ready(), block->header.height > 14);
     publish_block(producer, block);
     advance_time(4s);
     ASSERT_EQ(get_status(node).peer_count, 3u);
@@ -515,9 +507,9 @@ TEST_P(ReadinessTest, DelayedBranchIsACatchUpUntilFinalityExcludesIt) {
   publish_block(node, head);
   set_head(node, head);
   const auto branch = make_chain(620, {.key_index = 1}, 1);
-  // The search needs two jobs for these delivered blocks.
   for (TestNode* holder : {&node, &producer}) publish_blocks(*holder, std::span(branch).first(540));
   publish_blocks(producer, std::span(branch).subspan(540));
+  ASSERT_TRUE(run_until([&] { return get_status(node).is_catching_up; }, 2s));
   EXPECT_FALSE(run_until([&] { return !get_status(node).is_catching_up; }, 3s));
   set_head(node, head, head);
   EXPECT_TRUE(run_until([&] { return !get_status(node).is_catching_up; }, 2s));
@@ -540,7 +532,8 @@ TEST_P(ReadinessTest, DelayedBranchThatTheCheckpointExcludesIsNoCatchUp) {
   start_node(node);
   ASSERT_TRUE(run_until_ready(node));
   publish_blocks(producer, make_chain(80, {.key_index = 1}, 1));
-  EXPECT_TRUE(run_until([&] { return !get_status(node).is_catching_up; }, 2s));
+  ASSERT_TRUE(run_until([&] { return get_status(node).delayed_block_count > 1; }, 1s));
+  EXPECT_TRUE(run_until([&] { return !get_status(node).is_catching_up; }, 1s));
   EXPECT_FALSE(run_until([&] { return get_status(node).is_catching_up; }, 3s));
   EXPECT_GT(get_status(node).delayed_block_count, 1u);
 }
@@ -624,29 +617,34 @@ TEST_P(ReadinessTest, ProducerChangeOrUndoEndsNoCatchUp) {
   }
 }
 
-TEST_P(ReadinessTest, RereadOfAnEndlessLogDelaysAStartByAtMost80Seconds) {
+TEST_P(ReadinessTest, RereadOfAnEndlessLogDelaysAStartByOneTimeout) {
   TestNode& node = start_new_node({&start_peer_with_endless_log({1'000, {1}}), &producer});
-  for (int change_count = 0; change_count < 5; ++change_count) {
+  for (int change_count = 0; change_count < 3; ++change_count) {
     add_producer_key(node);
-    EXPECT_FALSE(run_until_catch_up_ends(node, 15s));
+    EXPECT_FALSE(run_until_catch_up_ends(node, 3s));
   }
   add_producer_key(node);
-  EXPECT_TRUE(run_until_catch_up_ends(node, 6s));
+  EXPECT_TRUE(run_until_catch_up_ends(node, 2s));
 }
 
-TEST_P(ReadinessTest, LongLogDelaysAStartOnlyUntilAnotherLogIsRead) {
+TEST_P(ReadinessTest, EndlessLogDelaysAStartByOneTimeout) {
   const TestNode& peer = start_peer_with_endless_log({1'000, {1}});
   EXPECT_TRUE(run_until_ready(start_new_node({&peer, &producer}), 11s));
   TestNode& node = start_new_node({&start_peer_with_endless_log({1'000, {1}})});
-  EXPECT_FALSE(run_until_catch_up_ends(node, 75s));
-  EXPECT_TRUE(run_until_catch_up_ends(node, 6s));
+  EXPECT_FALSE(run_until_catch_up_ends(node, 9s));
+  EXPECT_TRUE(run_until_catch_up_ends(node, 2s));
 }
 
-// Until a log ends, the node cannot tell a correct peer's long log from this endless one.
 TEST_P(ReadinessTest, LongLogOfAHigherPeerEndsNoStart) {
-  const TestNode& peer = start_peer_with_endless_log({1'000, {1}});
-  const bool is_ready_early = run_until_ready(start_new_node({&peer, &producer}), 15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_ready_early), "is_ready_early");
+  std::vector<SignedHeader> headers;
+  for (const BlockPtr& block : make_chain(18 * kMaxLogCredit, {}, 0)) headers.push_back(*block);
+  TestNode& node = create_node({&start_header_peer(headers), &producer});
+  node.store.append_events({}, std::span(headers).first(headers.size() - 1));
+  node.read_completion_delay = 900ms;  // For each page.
+  start_node(node);
+  EXPECT_FALSE(run_until_catch_up_ends(node, 15s));
+  ASSERT_TRUE(run_until([&] { return get_status(node).has_all_headers; }, 10s));
+  EXPECT_TRUE(node.store.find_header(headers.back().block_id));
 }
 
 TEST_P(ReadinessTest, RereadDelaysNoStartAtThePeersHeightAndNoReadyNode) {

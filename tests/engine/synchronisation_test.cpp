@@ -79,7 +79,8 @@ TEST_P(SynchronisationTest, NewNetworkIsReadyWithoutATimeout) {
   first.config.peers.configured_peers = third.config.peers.configured_peers;
   for (TestNode* node : {&first, &second, &third}) start_node(*node);
   for (const TestNode* node : {&first, &second, &third}) EXPECT_FALSE(get_status(*node).is_ready());
-  for (const TestNode* node : {&first, &second, &third}) EXPECT_TRUE(run_until_ready(*node, 1s));
+  for (const TestNode* node : {&first, &second, &third})
+    EXPECT_TRUE(run_until_ready(*node, (kMaxHeaderDepth + 8) * kLinkDelay));
 }
 
 TEST_P(SynchronisationTest, BlocksQueuedBehindOthersOnASlowLinkAreNotStalled) {
@@ -126,7 +127,7 @@ TEST_P(SynchronisationTest, CatchesUpFromAllPeers) {
   EXPECT_NEAR(relay_share, 0.5, 0.25);
 }
 
-TEST_P(SynchronisationTest, SteadyStateCostsOneSmallMessagePerLinkAndBlock) {
+TEST_P(SynchronisationTest, SteadyStateCostsOneSmallMessagePerLinkLogAndBlock) {
   TestNode& node = start_new_node({&producer});
   advance_time(1s);
   node.sent_sync_message_count = node.sent_sync_bytes = 0;
@@ -135,8 +136,8 @@ TEST_P(SynchronisationTest, SteadyStateCostsOneSmallMessagePerLinkAndBlock) {
     receive_block(node, block);
     EXPECT_FALSE(run_until([&] { return !get_status(node).is_ready(); }, 5s));
   }
-  EXPECT_EQ(node.sent_sync_message_count, chain.size());
-  EXPECT_EQ(node.sent_sync_bytes, 47 * chain.size());
+  EXPECT_EQ(node.sent_sync_message_count, 2 * chain.size());
+  EXPECT_EQ(node.sent_sync_bytes, 2 * 47 * chain.size());
 }
 
 TEST_P(SynchronisationTest, RestartResumesFromTheSavedCursor) {
@@ -149,7 +150,7 @@ TEST_P(SynchronisationTest, RestartResumesFromTheSavedCursor) {
   start_node(node);
   EXPECT_FALSE(get_status(node).is_ready());
   EXPECT_TRUE(run_until_ready(node, 1s));
-  EXPECT_LT(producer.sent_sync_bytes, 2 * sizeof(BlockId)) << "expected only the tip's ID";
+  EXPECT_LT(producer.sent_sync_bytes, 3 * sizeof(BlockId)) << "expected only the tip's ID";
 }
 
 TEST_P(SynchronisationTest, NodeThatIsNeverIdleSavesItsCursor) {
@@ -165,7 +166,7 @@ TEST_P(SynchronisationTest, NodeThatIsNeverIdleSavesItsCursor) {
   producer.sent_sync_bytes = 0;
   start_node(node);
   EXPECT_TRUE(run_until_ready(node, 1s));
-  EXPECT_LT(producer.sent_sync_bytes, 2 * sizeof(BlockId)) << "expected only the tip's ID";
+  EXPECT_LT(producer.sent_sync_bytes, 3 * sizeof(BlockId)) << "expected only the tip's ID";
 }
 
 TEST_P(SynchronisationTest, CursorDoesNotPassABlockThatIsNotHeld) {
@@ -407,7 +408,12 @@ TEST(SyncMessages, MutatedMessageIsRejectedOrSurvivesARoundTrip) {
       LogEntriesMessage{2, {5, 6}, true, {{7, {1}}}, 3, {{7, {1}}}},
       LogEntriesMessage{2, {5, 6}, false, {}, 3, {{7, {1}}}},
       GetHeadersMessage{{block->block_id}},
-      HeadersMessage{{*block}, {block->block_id}}};
+      HeadersMessage{{*block}, {block->block_id}},
+      SubscribeHeaderLogMessage{{1, {300, 7}}, 9},
+      HeaderLogCreditMessage{{256}},
+      HeaderLogEntriesMessage{{2, {5, 6}, true, {{7, {1}}}, kMaxHeaderDepth}},
+      GetTreeHeadersMessage{{block->block_id}, 16},
+      TreeHeadersMessage{{*block}}};
   const auto reserialize = [](ByteSpan bytes) {
     return serialize_sync_message(parse_sync_message(bytes));
   };

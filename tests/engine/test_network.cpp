@@ -148,8 +148,11 @@ class TestNetwork::Driver final : public StubTransport,
 
   void open_link(LinkId link_id, const Link& link, bool is_outbound) {
     links_[link_id] = std::make_shared<Link>(link);
-    const PeerInfo peer{link.remote.node_.get_node_id(), make_ipv4_address(0x7f000001), 1,
-                        is_outbound};
+    PeerInfo peer{link.remote.node_.get_node_id(), make_ipv4_address(0x7f000001), 1, is_outbound};
+    for (const TestNode* node : {&node_, &link.remote.node_}) {
+      peer.wire_version = std::min(peer.wire_version,
+                                   node->wire_version.value_or(node->script ? 2 : kMaxWireVersion));
+    }
     if (node_.engine) node_.engine->handle_link_up(network_.now_, link_id, peer);
   }
 
@@ -235,6 +238,59 @@ TestNode& TestNetwork::start_withholding_peer(const std::vector<SignedHeader>& h
   };
   start_node(peer);
   return peer;
+}
+
+TestNode& TestNetwork::start_header_peer(const std::vector<SignedHeader>& headers,
+                                         std::size_t sync_depth) {
+  TestNode& peer = start_withholding_peer({});
+  peer.wire_version = kMaxWireVersion;
+  peer.script = [&peer, headers, sync_depth, held_script = peer.script,
+                 page = HeaderLogEntriesMessage()](LinkId link_id,
+                                                   const SyncMessage& message) mutable {
+    held_script(link_id, message);
+    if (const auto* request = std::get_if<GetTreeHeadersMessage>(&message)) {
+      const std::set<BlockId> block_ids(request->block_ids.begin(), request->block_ids.end());
+      TreeHeadersMessage reply;
+      for (const SignedHeader& header : headers) {
+        if (block_ids.contains(header.block_id)) reply.headers.push_back(header);
+      }
+      return peer.send_sync_message(link_id, reply);
+    }
+    std::size_t credit = kMaxLogCredit;
+    if (const auto* subscription = std::get_if<SubscribeHeaderLogMessage>(&message)) {
+      page = {{.subscription_id = subscription->subscription_id, .sync_depth = sync_depth}};
+    } else if (const auto* grant = std::get_if<HeaderLogCreditMessage>(&message)) {
+      credit = grant->entry_count;
+    } else {
+      return;
+    }
+    page.entries.clear();
+    while (page.entries.size() < credit && page.cursor.entry_count < headers.size())
+      page.entries.push_back(get_block_reference(headers[page.cursor.entry_count++]));
+    page.is_log_end = page.cursor.entry_count == headers.size();
+    peer.send_sync_message(link_id, page);
+  };
+  return peer;
+}
+
+void TestNetwork::receive_headers(TestNode& node, std::span<const BlockPtr> blocks) {
+  std::vector<SignedHeader> headers;
+  for (const BlockPtr& block : blocks) headers.push_back(*block);
+  TestNode& peer = start_header_peer(headers);
+  node.engine->add_peer(now_, {peer.get_node_id(), "127.0.0.1", 1});
+  advance_time(1s);
+  node.engine->remove_peer(now_, peer.get_node_id());
+  stop_node(peer);
+}
+
+void TestNetwork::hold_orphans(TestNode& node, std::span<const BlockPtr> blocks) {
+  for (const BlockPtr& block : blocks) {
+    const BlockEvent event{BlockState::kHeld, block->block_id, block->header.parent_id,
+                           block->header.height};
+    node.store.write_block(block);
+    node.store.append_events({&event, 1}, std::vector<SignedHeader>{*block});
+  }
+  start_node(node);
 }
 
 void TestNetwork::start_node(TestNode& node) {

@@ -34,6 +34,8 @@ struct TestNode final : EngineObserver {
   EngineConfig config;
   MemoryStore store;
   Script script;
+  /// By default, a scripted peer has only the held log of version 2.
+  std::optional<WireVersion> wire_version;
   PoolSnapshot pool;
   AssemblyFactory create_assembly = create_block_assembly;
   /// The result of Propagation::is_supplying_block.
@@ -82,6 +84,9 @@ class TestNetwork {
   /// false_entries, which precede the headers in its log.
   TestNode& start_withholding_peer(const std::vector<SignedHeader>& headers,
                                    std::vector<BlockReference> false_entries = {});
+  /// Answers like a ready node that has headers, but holds no block.
+  TestNode& start_header_peer(const std::vector<SignedHeader>& headers,
+                              std::size_t sync_depth = kMaxHeaderDepth);
   /// Restarts the node if it is running.
   void start_node(TestNode& node);
   /// Discards the node's jobs without running them, as a crash does.
@@ -90,6 +95,10 @@ class TestNetwork {
   /// Returns when the publish callback has run.
   PublishResult publish_block(TestNode& node, const BlockPtr& block);
   void publish_blocks(TestNode& node, std::span<const BlockPtr> blocks);
+  /// Adds the blocks' headers to the node's tree, through a peer that then disconnects.
+  void receive_headers(TestNode& node, std::span<const BlockPtr> blocks);
+  /// Restarts the node with blocks that an earlier release has held without their ancestors.
+  void hold_orphans(TestNode& node, std::span<const BlockPtr> blocks);
   /// Passes the block in as a Propagation does, and waits for its save.
   void receive_block(TestNode& node, const BlockPtr& block);
   /// Acts as the stream on link 0. Connects a silent peer if there is none. Returns nothing if the

@@ -35,7 +35,18 @@ class TrackerHarness : private JobRunner {
                         .transaction_count = 100,
                         .transaction_bytes = kBlockBytes,
                         .producer_key = {producer}};
-    return std::make_shared<Block>(Block{{header, BlockId{1, ++block_count_}}});
+    blocks_.push_back(std::make_shared<Block>(Block{{header, BlockId{1, ++block_count_}}}));
+    add_tree_header(*blocks_.back());
+    return blocks_.back();
+  }
+
+  /// Replaces the rejections. The tree has the header of every block that make_block has made.
+  void set_rejections(std::set<BlockId> block_ids) {
+    rejected_ids = std::move(block_ids);
+    std::destroy_at(&tree);
+    std::construct_at(&tree, index, limiter, [] {});
+    for (const BlockPtr& block : blocks_) add_tree_header(*block);
+    tracker.apply_decisions();
   }
 
   Outcome offer_header(const BlockPtr& block, HeaderSource source, LinkId link_id = 0) {
@@ -125,7 +136,7 @@ class TrackerHarness : private JobRunner {
   /// Stands for the BlockCache.
   std::map<BlockId, BlockPtr> verified_blocks;
   std::set<BlockId> stream_ids, saving_ids, stored_ids;
-  std::set<BlockId> resolved_ids, refused_ids, delayed_ids, stalled_ids;
+  std::set<BlockId> resolved_ids, rejected_ids, delayed_ids, stalled_ids;
   std::map<PublicKey, std::int64_t> stored_counts;
   BlockIndex index{{}, /*capacity=*/256};
   HeaderValidator validator{{}, ProducerSet({{{0}}, {{1}}, {{2}}}), index};
@@ -133,10 +144,17 @@ class TrackerHarness : private JobRunner {
                           const std::int64_t count = stored_counts[key];
                           return ProducerUsage{count, count * std::int64_t{kBlockBytes}};
                         }};
-  BlockTracker tracker{index, validator, limiter};
+  HeaderTree tree{index, limiter, [] {}};
+  BlockTracker tracker{index, tree, validator, limiter};
 
  private:
   void submit_job(Job /*job*/) override {}
+
+  void add_tree_header(const SignedHeader& header) {
+    tree.add_header(header,
+                    rejected_ids.contains(header.block_id) ||
+                        tree.get_connection(header.header.parent_id) == Connection::kRejected);
+  }
 
   void execute_action(const StartAssembly& action) {
     const BlockId& block_id = action.header.block_id;
@@ -170,8 +188,8 @@ class TrackerHarness : private JobRunner {
   void execute_action(const ReportStall& action) { stalled_ids.insert(action.block.block_id); }
   void execute_action(const ReportDelay& action) { delayed_ids.insert(action.header.block_id); }
   void execute_action(const ResolveBlock& action) { resolved_ids.insert(action.block_id); }
-  void execute_action(const SaveRefusal& action) { refused_ids.insert(action.header.block_id); }
 
+  std::vector<BlockPtr> blocks_;
   std::uint8_t block_count_ = 0;
 };
 

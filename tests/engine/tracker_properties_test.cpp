@@ -83,7 +83,9 @@ class RandomTrackerRun : public TrackerHarness {
   }
 
   bool is_rejected(const BlockId& block_id) const {
-    return rejected_ids_.contains(block_id) || refused_ids.contains(block_id);
+    const auto block = std::ranges::find(blocks_, block_id, &Block::block_id);
+    return block != blocks_.end() &&
+           (rejected_ids.contains(block_id) || is_rejected((*block)->header.parent_id));
   }
 
   bool is_deleted(const BlockPtr& block) const {
@@ -188,10 +190,8 @@ class RandomTrackerRun : public TrackerHarness {
     // A holder's copy of a known header is not used.
     EXPECT_TRUE(tracker.admit_header(now, forged_offer).outcome != Outcome::kTracked ||
                 (previous_state && source == HeaderSource::kHeldLog));
-    const std::size_t refused_count = refused_ids.size();
     execute_actions();
     EXPECT_EQ(find_state(block), previous_state);
-    EXPECT_EQ(refused_ids.size(), refused_count);
 
     offer_header(block, source, link_id);
     EXPECT_TRUE(!is_rejected(block->header.parent_id) || is_refused(block) || previous_state ||
@@ -224,16 +224,14 @@ class RandomTrackerRun : public TrackerHarness {
   void apply_random_decision(const BlockId& block_id) {
     IndexTotals totals = index.get_totals();
     if (const auto choice = random_() % 8; choice < 4) {
-      rejected_ids_.insert(block_id);
-      return tracker.apply_decisions({&block_id, 1});
+      rejected_ids.insert(block_id);
+      return set_rejections(rejected_ids);
     } else if (choice == 4) {
       totals.finalized = {1, block_id};
     } else if (choice == 5) {
       totals.prune_height = random_() % 4;
     } else {
-      tracker.forget_rejections();
-      rejected_ids_.clear();
-      refused_ids.clear();
+      set_rejections({});
     }
     index.apply_decision(totals);
     tracker.apply_decisions();
@@ -242,7 +240,7 @@ class RandomTrackerRun : public TrackerHarness {
   TestRandom random_;
   /// A parent precedes its children.
   std::vector<BlockPtr> blocks_;
-  std::set<BlockId> relayed_ids_, published_ids_, rejected_ids_, invalid_ids_;
+  std::set<BlockId> relayed_ids_, published_ids_, invalid_ids_;
   std::map<BlockId, std::weak_ptr<int>> partial_lists_;
 };
 

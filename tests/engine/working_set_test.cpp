@@ -21,12 +21,14 @@ class WorkingSetTest : public testing::Test, public TestNetwork {
 
   BlockPtr make_child(const BlockPtr& parent) { return make_chain(1, {parent.get()})[0]; }
 
-  /// Passes the node blocks of an unknown parent until they fill its working set twice.
+  /// Passes the node blocks of an unheld parent until they fill its working set twice.
   void receive_orphans(std::uint64_t height) {
-    SignedHeader parent = *make_chain(1)[0];
-    parent.header.height = height - 1;
+    SignedHeader grandparent = *chain[0];
+    grandparent.header.height = height - 2;
+    const BlockPtr parent = make_chain(1, {&grandparent})[0];
+    receive_headers(node, {&parent, 1});
     for (std::size_t index = 0; index < 2 * kWorkingSetSize; ++index) {
-      receive_block(node, make_chain(1, {&parent, /*key_index=*/1})[0]);
+      receive_block(node, make_chain(1, {parent.get(), /*key_index=*/1})[0]);
     }
   }
 
@@ -102,6 +104,7 @@ TEST_F(WorkingSetTest, PublishesAndDeliversAChildOfAnOldOrPrunedParent) {
 TEST_F(WorkingSetTest, DeliversManyWaitingDescendantsInBatchesAndAcrossARestart) {
   std::vector<BlockPtr> branch = make_chain(70, {chain[0].get()});
   for (int count = 0; count < 70; ++count) branch.push_back(make_child(branch[1]));
+  receive_headers(node, std::span(branch).first(1));
   for (const BlockPtr& block : std::span(branch).subspan(1)) receive_block(node, block);
   ASSERT_EQ(get_status(node).undelivered_block_count, branch.size() - 1);
   publish_block(node, branch[0]);

@@ -169,7 +169,6 @@ TEST_F(Drafts, NodeThatMissedAPartFetchesFromARelayWhoseSavesFail) {
   EXPECT_FALSE(relay.has_delivered(block));
 }
 
-// Expected to fail: journal/bug-drafted-block-stops-at-failing-saves.md.
 TEST_F(Drafts, NodeThatCatchesUpDuringADeltaFetchesFromARelayWhoseSavesFail) {
   FaultNode& relay = correct_nodes[2];
   for (FaultNode& node : correct_nodes) receiver.disconnect_from_node(node);
@@ -191,7 +190,7 @@ TEST_F(Drafts, NodeThatCatchesUpDuringADeltaFetchesFromARelayWhoseSavesFail) {
   const bool is_delivered = events.run_until([&] { return receiver.has_delivered(block); }, 10s);
   EXPECT_TRUE(receiver.has_delivered(parent));
   EXPECT_EQ(relay.get_engine().get_counters().composed_block_count, 1u);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
+  EXPECT_TRUE(is_delivered);
 }
 
 TEST_F(Drafts, RelayWhoseSavesFailDuringACatchUpForwardsADraftedBlock) {

@@ -96,7 +96,9 @@ TEST_F(Decisions, RejectionReachesOrphansThroughALateLink) {
   save_block(*store, chain[1]);
   EXPECT_EQ(get_availability(get_id(3)), Availability::kRejected);
   EXPECT_TRUE(store->find_due_blocks(9).empty());
+  EXPECT_EQ(store->find_entry(get_id(2))->held_sequence, 0U);
   store->undo_rejection(get_id(1));
+  hold_block(*store, chain[1]);
   EXPECT_EQ(store->find_due_blocks(9).at(0).block_id, get_id(2));
 }
 
@@ -114,7 +116,7 @@ TEST_F(Decisions, SaveSucceedsBetweenTheBatchesOfAPrune) {
   EXPECT_TRUE(has_intact_block(*store, block));
 }
 
-TEST_F(Decisions, IndexReusesTheSpaceOfPrunedHeaders) {
+TEST_F(Decisions, IndexKeepsOnlyTheRowAndHeaderOfAPrunedBlock) {
   const auto extend_and_prune = [&](std::size_t round_count) {
     for (std::size_t round = 0; round < round_count; ++round) {
       store->prune_blocks(append_branch(store->get_totals().tip, 100).back().header.height);
@@ -122,27 +124,28 @@ TEST_F(Decisions, IndexReusesTheSpaceOfPrunedHeaders) {
     return disk.get_used_bytes();
   };
   const std::uint64_t initial_bytes = extend_and_prune(5);
-  EXPECT_LT((extend_and_prune(30) - initial_bytes) / 3'000, 300U);
+  EXPECT_LT((extend_and_prune(30) - initial_bytes) / 3'000, 600U);
 }
 
 TEST_F(Decisions, RefusedDescendantsAreDurableUntilTheUndo) {
-  const auto refuse_heights = [&](std::initializer_list<std::uint64_t> heights) {
-    std::vector<RefusedBlock> blocks;
-    for (const auto height : heights) blocks.push_back({get_reference(height), get_id(height - 1)});
-    return store->add_refused_blocks(blocks);
+  const auto add_headers = [&](std::initializer_list<std::uint64_t> heights) {
+    std::vector<SignedHeader> headers;
+    for (const auto height : heights) headers.push_back(*chain[height - 1]);
+    store->append_events({}, headers);
   };
   save_block(*store, chain[0]);
   hold_block(*store, chain[4]);
-  EXPECT_FALSE(refuse_heights({2}));
+  add_headers({2});
   EXPECT_FALSE(store->find_entry(get_id(2))) << "the parent is not rejected";
   store->reject_block(get_id(1));
-  EXPECT_FALSE(refuse_heights({2, 3, 3}));
+  add_headers({2, 3, 3});
+  EXPECT_EQ(get_availability(get_id(5)), Availability::kStored);
   lose_power();
   EXPECT_EQ(get_availability(get_id(3)), Availability::kRejected);
   EXPECT_EQ(store->get_totals().max_refused_height, 3U);
   EXPECT_THROW(store->reject_block(get_id(3)), DecisionError);
   EXPECT_THROW(store->set_root(get_reference(3)), DecisionError);
-  EXPECT_TRUE(refuse_heights({4}));
+  add_headers({4});
   EXPECT_EQ(get_availability(get_id(5)), Availability::kRejected);
   EXPECT_THROW(store->undo_rejection(get_id(5)), DecisionError);
 
@@ -161,7 +164,7 @@ TEST_F(Decisions, OrphanAtAnyHeightIsListedAndReclaimed) {
             (ProducerUsage{.block_count = 1, .list_bytes = 100}));
   const IndexedBlock listed_block = store->find_side_blocks(0, 9).at(0);
   EXPECT_TRUE(store->find_side_blocks(listed_block.held_sequence, 9).empty());
-  EXPECT_EQ(store->find_lowest_waiting_block(0).value().block_id, orphan->block_id);
+  EXPECT_EQ(store->find_waiting_blocks(0, 1).at(0).block_id, orphan->block_id);
   store->reject_block(listed_block.block_id);
   store->prune_blocks(0);
   // The generation file lists the rejected block.

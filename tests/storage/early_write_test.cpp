@@ -85,7 +85,10 @@ TEST_F(EarlyWrites, SaveAfterAFalseMatchReplacesOnlyItsExtent) {
     missing_ranges.push_back({offset, offset + 100});
   }
   BlockIndex index(store.load_state(/*max_event_count=*/16), /*capacity=*/16);
-  BlockWriter writer(index, client, /*is_stream_starting=*/[](const BlockId&) { return false; });
+  GrowthLimiter limiter({}, {});
+  HeaderTree tree(index, limiter, [] {});
+  BlockWriter writer(index, tree, client,
+                     /*is_stream_starting=*/[](const BlockId&) { return false; });
   EarlyOffer offer = writer.write_partial_list({partial_list, *partial_list}, missing_ranges);
   run_jobs();
   const std::uint64_t early_bytes = disk.get_used_bytes();

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "index/held_log.h"
+#include "index/tree_summary.h"
 #include "storage/database.h"
 #include "testnet/disk/memory_file_system.h"
 #include "tests/storage/store_helpers.h"
@@ -46,6 +47,7 @@ TEST(StoredLog, CursorsOutliveAPruneOfSeveralBatches) {
   EXPECT_EQ(store.read_log(skipping_cursor, end, 1).cursor, store.read_log({}, end, 1).cursor);
   const IndexTotals expected{.event_sequence = kBlockCount,
                              .log_end = pruned_end,
+                             .header_log_end = end,
                              .max_height = kBlockCount,
                              .held_count = 1,
                              .waiting_count = 1,
@@ -53,22 +55,24 @@ TEST(StoredLog, CursorsOutliveAPruneOfSeveralBatches) {
   EXPECT_EQ(store.get_totals(), expected);
 }
 
-TEST(StoredState, HasTheLatestWaitingBlockOfEachProducerAndGap) {
+TEST(TreeSummary, HasTheLatestGapsOfEachProducer) {
   MemoryFileSystem disk(1);
   DiskBlockStore store(make_store_options(), disk);
   TestRandom random(1);
-  std::vector<BlockId> block_ids;
-  for (std::size_t index = 0; index < kMaxGapCountPerProducer + 2; ++index) {
+  std::map<BlockReference, std::uint64_t> expected_heights, heights;
+  for (std::size_t index = 0; index < 16 + 2; ++index) {
     SignedHeader header = *make_random_block(random, 1);
+    if (index != 1) expected_heights[get_block_reference(header)] = index + 2;
     for (std::size_t count = 0; count <= index; ++count) {
       header = *make_test_block({}, {.parent = &header, .key_index = index > 0});
       store.append_events(std::array{make_event(BlockState::kHeld, header)}, {&header, 1});
     }
-    block_ids.push_back(header.block_id);
   }
-  block_ids.erase(block_ids.begin() + 1);
-  EXPECT_TRUE(std::ranges::equal(store.load_state(0).waiting_headers, block_ids, {},
-                                 &SignedHeader::block_id));
+  for (const auto& [block, gap] : read_tree_summary(store, store.get_totals(), 0).gaps) {
+    heights[block] = gap.max_height;
+    EXPECT_EQ(gap.producer_keys, std::set{make_test_key(gap.max_height > 2).get_public_key()});
+  }
+  EXPECT_EQ(heights, expected_heights);
 }
 
 /// Each directory's README.md has the origin of the expected values.
@@ -100,6 +104,7 @@ void check_migrated_store(const FormatFixture& fixture, MemoryFileSystem& disk) 
   ASSERT_EQ(log.size(), 4U);
   const IndexTotals expected{.event_sequence = 11,
                              .log_end = {6, fixture.log_digest},
+                             .header_log_end = {6, fixture.log_digest},
                              .tip = log[1],
                              .max_height = 5,
                              .held_count = 4,
@@ -107,6 +112,7 @@ void check_migrated_store(const FormatFixture& fixture, MemoryFileSystem& disk) 
                              .list_bytes = 9'767,
                              .prune_height = 3};
   ASSERT_EQ(store.get_totals(), expected);
+  ASSERT_EQ(store.read_header_log({}, expected.header_log_end, 9, 0).entries, log);
   for (const BlockReference& block : log) ASSERT_TRUE(store.read_block(block.block_id));
   const BlockId parent_id = store.read_header(log[3].block_id).header.parent_id;
   ASSERT_EQ(store.find_waiting_children(parent_id, 9).size(), 1U);

@@ -16,7 +16,8 @@ class LoggedWriter : public LoggedStore, public JobRunner {
     jobs.clear();
     client.emplace(*store, *this);
     index.emplace(store->load_state(/*max_event_count=*/16), /*capacity=*/16);
-    writer.emplace(*index, *client, /*is_stream_starting=*/[](const BlockId&) { return false; });
+    tree.emplace(*index, limiter, [] {});
+    writer.emplace(*index, *tree, *client, /*is_stream_starting=*/[](const BlockId&) { return false; });
   }
 
   void submit_job(Job job) override { jobs.push_back(std::move(job)); }
@@ -82,6 +83,8 @@ class LoggedWriter : public LoggedStore, public JobRunner {
   std::list<Job> jobs;
   std::optional<StoreClient> client;
   std::optional<BlockIndex> index;
+  GrowthLimiter limiter{{}, {}};
+  std::optional<HeaderTree> tree;
   std::optional<BlockWriter> writer;
 };
 

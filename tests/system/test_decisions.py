@@ -1,6 +1,7 @@
 """Head, finality, rejection, pruning and import, through the API and the commands."""
 
 import json
+import shutil
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -116,6 +117,13 @@ def test_orphans_at_a_huge_height_can_be_listed_and_reclaimed(start_node):
     node = start_node(producer)
     main_id = node.publish_block([])
     orphan_ids = producer.publish_chain(3, UNKNOWN_ID)
+    node.wait_for_status(missing_block_count=3, held_block_count=1)
+    assert {read_block(node, block_id).status for block_id in orphan_ids} == {503}
+    # Only a start holds a block without its parent's header, if it finds that block's file.
+    node.stop()
+    for block_id in orphan_ids:
+        shutil.copy(producer.directory / f"blocks/{block_id}.block", node.directory / "blocks")
+    node.start()
     node.wait_for_status(held_block_count=4)
     listed_blocks = json.loads(run_command(node, "side-blocks", "--json"))["blocks"]
     assert {block["block_id"] for block in listed_blocks} == set(orphan_ids)

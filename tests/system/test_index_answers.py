@@ -66,10 +66,7 @@ def test_descendant_is_refused_through_headers_below_the_prune_height(start_node
     assert [read_block(node, block_id).status for block_id in branch[3:]] == [410] * 4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no node has the header that connects the descendant"
-)
-def test_descendant_is_refused_without_a_connecting_header(start_node):
+def test_descendant_is_refused_through_a_pruned_header(start_node):
     producer = start_node()
     node = start_node(producer)
     rejected_id = producer.publish_block([b"invalid"])
@@ -215,11 +212,6 @@ def test_head_at_a_delivered_checkpoint_is_replaced_with_it(node):
     assert node.get_status()["tip_id"] == correct_id
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="no header connects the checkpoint to the stored blocks",
-)
 def test_ancestor_below_a_checkpoint_gap_cannot_be_rejected(start_node):
     producer = start_node()
     node = start_node(producer)

@@ -1,7 +1,5 @@
 """Readiness and the answers of a node that lacks blocks."""
 
-import pytest
-
 from block_format import CHAIN_ID
 from node_process import wait_until
 
@@ -51,11 +49,6 @@ def test_lost_blocks_that_the_peers_have_pruned_get_503_and_not_404(node, start_
         assert response.get_json(503)["error"]["code"] == "block_damaged"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a start waits 10 s for a peer that may hold more blocks",
-)
 def test_unreachable_peer_does_not_prolong_the_catch_up(node, start_node):
     stopped_peer = start_node()
     stopped_peer.stop()

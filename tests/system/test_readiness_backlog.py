@@ -34,11 +34,8 @@ def test_node_behind_a_delayed_backlog_is_not_ready(node, start_node):
     assert_backlog_is_a_catch_up(node, start_node, is_inbound=False, sample_count=40)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-ready-during-delayed-backlog.md"
-)
 def test_node_behind_an_inbound_backlog_is_not_ready(node, start_node):
-    # The node is ready only intermittently, so the samples cover most of the backlog.
+    # The samples cover most of the backlog, because readiness could be intermittent.
     assert_backlog_is_a_catch_up(node, start_node, is_inbound=True, sample_count=200)
 
 

@@ -1,6 +1,7 @@
 """Networks that also run the previous release, whose program is $BLOCKRELAY_PREVIOUS_PROGRAM."""
 
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -41,6 +42,29 @@ def test_every_block_reaches_every_node_during_a_rolling_upgrade(start_node):
             nodes[upgraded_index].start()
     for node in nodes:
         assert {block_id: node.wait_for_transactions(block_id) for block_id in lists} == lists
+        assert "banned" not in node.read_log()
+
+
+def test_mixed_network_restarts_without_a_timeout_and_serves_wiped_nodes(start_node):
+    nodes = []
+    for program in PREVIOUS_PROGRAM, PROGRAM, PROGRAM, PREVIOUS_PROGRAM, PREVIOUS_PROGRAM, PROGRAM:
+        nodes.append(start_node(*nodes[-1:], launcher=(program,)))
+    nodes[0].options["peer"] = [nodes[-1].address]
+    tip_id = nodes[0].publish_chain(600)[-1]
+    for node in nodes:
+        node.wait_for_status(tip_id=tip_id)
+    for node in nodes:
+        node.stop()
+    for node in nodes[1:]:
+        shutil.rmtree(node.directory / "blocks")
+        for path in node.directory.glob("index.sqlite*"):
+            path.unlink()
+    for node in nodes:
+        node.start()
+    # A node that waited for a peer's timeout would need 70 s.
+    for node in reversed(nodes):
+        node.wait_for_status(ready=True)
+        assert node.get_status()["tip_id"] == tip_id
         assert "banned" not in node.read_log()
 
 

@@ -1,0 +1,45 @@
+# One header tree
+
+## Problem
+
+In 0.5.0 a node learned of a block only once a peer had saved it, saved it whatever its ancestry, and deleted its header with it. Seven classes then reconstructed
+ancestry, each with its own searches and timeouts, and an echo protocol guessed whether any node still had something to send. A review traced seven known issues and
+35 fixed bugs to that. [Wire 3](wire-3.md#headers) and [format 5](storage-5.md#the-index) gave the outline, and `docs/protocol-sync.md` has the result.
+
+## Decisions
+
+The alternatives were rejected by argument, except where a number is given.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Where the tree lives | In SQLite. Memory has only unsaved headers and those of blocks in progress. | All in memory: about 400 MB for a million headers. |
+| When a streamed header is saved | With its block, or with the first descendant that is saved. A peer's listing forces a commit only after 1 s. | At its announcement: that commit could delay the block's own, and an abandoned announcement would be pending for ever. |
+| What the header log carries | IDs from `min_height` on; the headers follow on request | Whole headers cost 300 B instead of 40 for each block and new link. Exchanging leaves needs a backward walk, whose headers cannot be saved until it ends. |
+| Its messages | Five new types | A byte that names the log would change the five old ones per link. |
+| Rejected headers | Skipped in the log, but served as ancestors | Listed: a newcomer would have a pending block that no peer will ever supply. |
+| A header's quota | 1 KiB in a second bucket | 64 KiB of the storage rate: a delayed backlog would use the rate that its blocks wait for, and its other headers would get 404. |
+| The table | `headers` beside `blocks` | Merging them rewrites every row in the migration, and `events`, `marks` and `held_log` all use the `held` sequence as their key. The price is a second copy of each unpruned header. |
+| Downloads | Still driven by the held logs | Pending headers do not say who holds a block. |
+| Depth | 64 | 16 would save 48 one-way delays when a whole network restarts, but a wrong 404 matters more. |
+| An unreachable peer at a start | Ready after 2 s, and 404 only after 10 s | One timeout for both either delays every such restart or denies blocks. |
+| A checkpoint above a gap | A rejection below the gap gets 409 | Fetching the gap's headers backwards costs the whole chain, for blocks that a prune removes anyway. |
+
+The questions that remain about unheld blocks, which are the gaps below waiting blocks, the pending heights and the exclusion of a delayed branch, are one read of
+the index (`TreeSummary`). It runs only during a catch-up or while a block waits.
+
+Each change of the tree is a header in `append_events`, or a rejection or its undo, so the commit log needs only its records 3, 6 and 7 for it.
+
+## Wrong guesses
+
+- Saving every ancestor that a tracked child retains spread the headers of abandoned announcements through the network. They are now saved only with a descendant.
+- A request for an update first used a past time as its deadline. The loop measures its lateness against that deadline, so the node would have reported an overload.
+- Fetches at the next height at first restarted no timeout. A node behind a slow wiped peer and one liar was then ready at height 4 of 45.
+- A rejected header left memory as soon as it was saved, so the delta of its child was composed before a lookup refused it. The highest 16 now stay.
+
+## What no node can know
+
+- **A wiped node whose only voter lies.** A peer that reports an empty log and the greatest depth sends exactly what the seed of a new chain sends. Any rule that waits
+  here also keeps every new network from starting. Give a node two voters.
+- **Which of two voters lies about catching up.** It costs 10 s, and 70 s if the liar is the only voter, because a correct peer may be reading a long log.
+- **A branch beyond both allowances** ([bug](bug-branch-beyond-both-allowances.md)). The tree shows that a producer has built on it, but not that the producer is
+  correct. An exemption for ancestors of a block that the ledger names would need a call that names an unheld block; the API has none.
