@@ -104,7 +104,7 @@ struct EngineResources {
   std::size_t stream_count = 0;
   std::size_t early_write_count = 0;
   std::uint64_t draft_bytes = 0;
-  /// Omits the rejected headers, of which a few stay.
+  /// The headers without a record. Omits the rejected ones, of which a few stay.
   std::size_t header_count = 0;
 
   bool operator==(const EngineResources&) const = default;

@@ -40,11 +40,11 @@ void SimulatedCluster::audit_resources(const Task& advance_clock) {
       const std::size_t cached_count = resources.cached_block_count;
       if (resources == EngineResources{cached_count, cached_count}) break;
       if (get_time() >= deadline) {
-        throw std::runtime_error(
-            fmt::format("node {} keeps record_count={} for cached_block_count={}, stream_count={}, "
-                        "early_write_count={} and draft_bytes={}",
-                        node, resources.record_count, cached_count, resources.stream_count,
-                        resources.early_write_count, resources.draft_bytes));
+        throw std::runtime_error(fmt::format(
+            "node {} keeps record_count={} for cached_block_count={}, stream_count={}, "
+            "early_write_count={}, draft_bytes={} and header_count={}",
+            node, resources.record_count, cached_count, resources.stream_count,
+            resources.early_write_count, resources.draft_bytes, resources.header_count));
       }
       advance_clock();
     }

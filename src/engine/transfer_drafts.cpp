@@ -1,27 +1,27 @@
 // Connects the drafts to the ledger, the Propagation and the BlockTracker.
 #include <fmt/core.h>
 
-#include "engine/node_engine.h"
+#include "engine/block_transfer.h"
 
 namespace blockrelay {
 
-DraftId NodeEngine::create_draft(TimePoint now, std::uint64_t height,
-                                 const std::optional<DraftAuthorization>& authorization) {
+DraftId BlockTransfer::create_draft(TimePoint now, std::uint64_t height,
+                                    const std::optional<DraftAuthorization>& authorization) {
   const std::uint64_t tip_height = index_.get_tip().height;
-  if (height == 0 || !draft_table_.is_height_current(height)) {
+  if (height == 0 || !draft_table.is_height_current(height)) {
     throw ConflictError(fmt::format("height={} is not within {} heights from tip_height={}", height,
                                     kMaxDraftHeightLead, tip_height));
   }
-  const DraftOrigin origin = add_nonce(now, publisher_.make_draft_origin(height, authorization));
+  const DraftOrigin origin = add_nonce(now, publisher.make_draft_origin(height, authorization));
   const DraftId draft_id =
-      draft_sender_.create_draft(now, origin, *publisher_.find_stream_key(origin.stream_key));
-  propagation_->give_notice(now, {height, origin.authorization.producer_key, origin.stream_key,
-                                  origin.authorization.signature});
-  cached_deadline_.reset();
+      draft_sender.create_draft(now, origin, *publisher.find_stream_key(origin.stream_key));
+  propagation->give_notice(now, {height, origin.authorization.producer_key, origin.stream_key,
+                                 origin.authorization.signature});
+  context_.cached_deadline.reset();
   return draft_id;
 }
 
-DraftOrigin NodeEngine::add_nonce(TimePoint now, DraftOrigin origin) {
+DraftOrigin BlockTransfer::add_nonce(TimePoint now, DraftOrigin origin) {
   const std::array<std::uint64_t, 3> nonce_input = {
       random_seed_, static_cast<std::uint64_t>(now.time_since_epoch().count()),
       ++created_draft_count_};
@@ -30,29 +30,29 @@ DraftOrigin NodeEngine::add_nonce(TimePoint now, DraftOrigin origin) {
   return origin;
 }
 
-std::size_t NodeEngine::append_to_draft(TimePoint now, const DraftId& draft_id,
-                                        std::size_t first_index, BodyPtr body) {
-  cached_deadline_.reset();
-  return draft_sender_.append_to_draft(now, draft_id, first_index, std::move(body));
+std::size_t BlockTransfer::append_to_draft(TimePoint now, const DraftId& draft_id,
+                                           std::size_t first_index, BodyPtr body) {
+  context_.cached_deadline.reset();
+  return draft_sender.append_to_draft(now, draft_id, first_index, std::move(body));
 }
 
-void NodeEngine::delete_draft(TimePoint now, const DraftId& draft_id) {
-  draft_sender_.delete_draft(now, draft_id);
+void BlockTransfer::delete_draft(TimePoint now, const DraftId& draft_id) {
+  draft_sender.delete_draft(now, draft_id);
   run_actions(now);
 }
 
-TransactionSequence NodeEngine::read_draft(const DraftId& draft_id) const {
+TransactionSequence BlockTransfer::read_draft(const DraftId& draft_id) const {
   try {
-    return draft_sender_.get_draft(draft_id);
+    return draft_sender.get_draft(draft_id);
   } catch (const UnknownDraftError&) {
-    const TransactionSequence* parts = draft_table_.find_sequence(draft_id);
+    const TransactionSequence* parts = draft_table.find_sequence(draft_id);
     if (parts == nullptr || parts->get_transaction_count() == 0) throw;
     return *parts;
   }
 }
 
-std::optional<DraftId> NodeEngine::start_sequence(TimePoint now, const BlockId& parent_id,
-                                                  const std::optional<SignedHeader>& header) {
+std::optional<DraftId> BlockTransfer::start_sequence(TimePoint now, const BlockId& parent_id,
+                                                     const std::optional<SignedHeader>& header) {
   // Segments cannot wait for the window, and a block that has to wait gains nothing from them.
   update_publish_window(now);
   if (!waiting_publishes_.empty() ||
@@ -60,16 +60,16 @@ std::optional<DraftId> NodeEngine::start_sequence(TimePoint now, const BlockId& 
     return std::nullopt;
   // A block at or below the tip's height is probably a repeated request.
   const std::uint64_t tip_height = index_.get_tip().height;
-  if (!propagation_->should_stream_segments() ||
-      index_.find_delivered_height(parent_id) != tip_height || draft_sender_.has_unused_parts()) {
+  if (!propagation->should_stream_segments() ||
+      index_.find_delivered_height(parent_id) != tip_height || draft_sender.has_unused_parts()) {
     return std::nullopt;
   }
   try {
     const DraftOrigin origin =
-        add_nonce(now, header ? publisher_.make_header_origin(*header, tip_height + 1)
-                              : publisher_.make_draft_origin(tip_height + 1, std::nullopt));
+        add_nonce(now, header ? publisher.make_header_origin(*header, tip_height + 1)
+                              : publisher.make_draft_origin(tip_height + 1, std::nullopt));
     const auto draft_id =
-        segment_sender_.start_sequence(now, origin, *publisher_.find_stream_key(origin.stream_key));
+        segment_sender_.start_sequence(now, origin, *publisher.find_stream_key(origin.stream_key));
     run_actions(now);
     return draft_id;
   } catch (const InputError&) {
@@ -77,79 +77,79 @@ std::optional<DraftId> NodeEngine::start_sequence(TimePoint now, const BlockId& 
   }
 }
 
-void NodeEngine::send_segment(TimePoint now, const DraftId& draft_id, ListSegment segment) {
+void BlockTransfer::send_segment(TimePoint now, const DraftId& draft_id, ListSegment segment) {
   segment_sender_.send_segment(now, draft_id, std::move(segment));
   run_actions(now);
 }
 
-void NodeEngine::abandon_sequence(TimePoint now, const DraftId& draft_id) {
+void BlockTransfer::abandon_sequence(TimePoint now, const DraftId& draft_id) {
   segment_sender_.abandon_sequence(now, draft_id);
   run_actions(now);
 }
 
-void NodeEngine::execute_action(TimePoint now, const StartStream& action) {
+void BlockTransfer::execute_action(TimePoint now, const StartStream& action) {
   if (is_draft_object(action.object->header))
     reporter_.get_observer().handle_draft_object(action.object);
-  propagation_->publish_block(now, action.object, *action.stream_key);
+  propagation->publish_block(now, action.object, *action.stream_key);
 }
 
-void NodeEngine::admit_draft_object(TimePoint now, const Propagation::AdmitHeader& request) {
+void BlockTransfer::admit_draft_object(TimePoint now, const Propagation::AdmitHeader& request) {
   if (!links_.is_active(request.link_id)) return;
   try {
     // Peers retain the drafts of finished heights, which would compete with a catch-up. The
     // delta of a block above their tips may be the only source of its header.
-    const bool is_catching_up = readiness_.has_catch_up_priority();
+    const bool is_catching_up = peers_.readiness.has_catch_up_priority();
     const auto is_current = [&](const DraftObject& object) {
       const auto is_lower = [&](std::uint64_t height) { return height < object.origin.height; };
-      return draft_table_.belongs_to_segments(object) ||
-             (object.block_id && std::ranges::all_of(list_voter_heights(), is_lower));
+      return draft_table.belongs_to_segments(object) ||
+             (object.block_id && std::ranges::all_of(peers_.list_voter_heights(), is_lower));
     };
     AdmissionResult result;
     if ((!is_catching_up || is_current(parse_draft_object(request.header.header))) &&
         !is_stream_premature(request.header.header) &&
-        work_queue_.charge_cost(now, request.link_id, 2 * kSignatureCheckCost)) {
+        peers_.work_queue.charge_cost(now, request.link_id, 2 * kSignatureCheckCost)) {
       result = draft_receiver_.admit_object(now, request.header);
       result.prefers_fetch = is_catching_up;
     }
-    propagation_->handle_admission(now, request, result);
-    if (propagation_->has_stream(request.header.block_id)) draft_receiver_.promote_awaited_parts();
+    propagation->handle_admission(now, request, result);
+    if (propagation->has_stream(request.header.block_id)) draft_receiver_.promote_awaited_parts();
   } catch (const InputError& error) {
-    ban_peer(now, request.link_id, error.what());
+    peers_.ban_peer(now, request.link_id, error.what());
   }
 }
 
-void NodeEngine::execute_action(TimePoint now, const ComposedBlock& action) {
+void BlockTransfer::execute_action(TimePoint now, const ComposedBlock& action) {
   ++reporter_.get_counters().composed_block_count;
   submit_block(now, action, {});
 }
 
-void NodeEngine::execute_action(TimePoint, const DraftProgress& action) {
+void BlockTransfer::execute_action(TimePoint, const DraftProgress& action) {
   reporter_.get_observer().handle_draft_progress(action);
 }
 
-void NodeEngine::execute_action(TimePoint now, const FalseDelta& action) {
+void BlockTransfer::execute_action(TimePoint now, const FalseDelta& action) {
   ++reporter_.get_counters().false_delta_count;
   reporter_.get_observer().handle_false_delta(now, action.delta.origin.authorization.producer_key,
                                               *action.delta.block_id, action.reason);
 }
 
 // A node forwards no block that it refuses, and therefore no delta of one.
-void NodeEngine::execute_action(TimePoint, const UnadmittedDelta& action) {
+void BlockTransfer::execute_action(TimePoint, const UnadmittedDelta& action) {
   const bool is_served =
       index_.is_held(action.block_id) || served_blocks_.find_cached_block(action.block_id);
   if (!is_served) release_drafted_block(action.block_id);
 }
 
 // A peer whose saves fail lists the block in no held log, so only a fetch's Interest finds it.
-void NodeEngine::execute_action(TimePoint now, const OverdueDelta& action) {
+void BlockTransfer::execute_action(TimePoint now, const OverdueDelta& action) {
   admit_drafted_header(now, action.header, {});
 }
 
-void NodeEngine::admit_drafted_header(TimePoint now, const SignedHeader& header,
-                                      const IndexLookups& lookups) {
+void BlockTransfer::admit_drafted_header(TimePoint now, const SignedHeader& header,
+                                         const IndexLookups& lookups) {
   if (tracker_.find_record(header.block_id) != nullptr) return;
   // During a catch-up, the download window decides.
-  if (readiness_.has_catch_up_priority() && tracker_.has_unfinished_blocks()) return;
+  if (peers_.readiness.has_catch_up_priority() && tracker_.has_unfinished_blocks()) return;
   const BlockTracker::Verdict verdict =
       tracker_.admit_header(now, {.header = header,
                                   .lookups = lookups,
@@ -160,44 +160,44 @@ void NodeEngine::admit_drafted_header(TimePoint now, const SignedHeader& header,
   });
 }
 
-bool NodeEngine::has_stream(const BlockId& block_id) const {
+bool BlockTransfer::has_stream(const BlockId& block_id) const {
   const auto is_delta = [&](const DraftTransfer& transfer) {
     return transfer.object.block_id == block_id;
   };
-  return propagation_->has_stream(block_id) || draft_sender_.is_encoding_block(block_id) ||
-         !draft_table_.find_transfers(is_delta).empty();
+  return propagation->has_stream(block_id) || draft_sender.is_encoding_block(block_id) ||
+         !draft_table.find_transfers(is_delta).empty();
 }
 
-bool NodeEngine::is_stream_starting(const BlockId& block_id) const {
+bool BlockTransfer::is_stream_starting(const BlockId& block_id) const {
   const auto is_starting_delta = [&](const DraftTransfer& transfer) {
     return transfer.object.block_id == block_id &&
-           propagation_->is_stream_starting(transfer.object_id);
+           propagation->is_stream_starting(transfer.object_id);
   };
-  return propagation_->is_stream_starting(block_id) || draft_sender_.is_encoding_block(block_id) ||
-         !draft_table_.find_transfers(is_starting_delta).empty();
+  return propagation->is_stream_starting(block_id) || draft_sender.is_encoding_block(block_id) ||
+         !draft_table.find_transfers(is_starting_delta).empty();
 }
 
-void NodeEngine::release_drafted_block(const BlockId& block_id) {
-  draft_sender_.cancel_block(block_id);
-  draft_table_.release_block(block_id);
+void BlockTransfer::release_drafted_block(const BlockId& block_id) {
+  draft_sender.cancel_block(block_id);
+  draft_table.release_block(block_id);
 }
 
-void NodeEngine::execute_action(TimePoint now, const Propagation::SubmitBlock& action) {
+void BlockTransfer::execute_action(TimePoint now, const Propagation::SubmitBlock& action) {
   if (const BlockAssembly* assembly = tracker_.find_assembly(action.block->block_id)) {
     return finish_assembly(now, {.block = action.block}, assembly->get_statistics());
   }
   submit_block(now, {action.block, now}, {});
 }
 
-void NodeEngine::submit_block(TimePoint now, const ComposedBlock& submission,
-                              const IndexLookups& lookups) {
+void BlockTransfer::submit_block(TimePoint now, const ComposedBlock& submission,
+                                 const IndexLookups& lookups) {
   const BlockPtr& block = submission.block;
   if (tracker_.find_assembly(block->block_id) != nullptr) {
     tracker_.set_early_offer(block->block_id, {submission.early_data, submission.extents});
-    propagation_->handle_verified_block(now, block);
+    propagation->handle_verified_block(now, block);
     tracker_.set_start_time(block->block_id, submission.start_time);
     finish_assembly(now, {.block = block}, submission.statistics);
-    return fetcher_.announce_block(block->block_id);
+    return fetcher.announce_block(block->block_id);
   }
   const BlockTracker::Verdict verdict = tracker_.submit_block(
       now, {block, {submission.early_data, submission.extents}}, lookups,
@@ -205,8 +205,8 @@ void NodeEngine::submit_block(TimePoint now, const ComposedBlock& submission,
   if (verdict.refusal_reason) reporter_.report_refusal(now, *block, *verdict.refusal_reason);
   if (verdict.outcome == BlockTracker::Verdict::Outcome::kTracked) {
     reporter_.get_observer().handle_admitted_header(*block);
-    cache_.add_block(block);  // Its save may have to wait.
-    return fetcher_.announce_block(block->block_id);
+    cache.add_block(block);  // Its save may have to wait.
+    return fetcher.announce_block(block->block_id);
   }
   if (verdict.outcome != BlockTracker::Verdict::Outcome::kRequiresLookup) {
     return execute_action(now, UnadmittedDelta{block->block_id});
@@ -216,7 +216,7 @@ void NodeEngine::submit_block(TimePoint now, const ComposedBlock& submission,
   });
 }
 
-void NodeEngine::look_up_block_and_parent(
+void BlockTransfer::look_up_block_and_parent(
     const SignedHeader& header, std::function<void(TimePoint, const IndexLookups&)> callback) {
   const auto results = std::make_shared<IndexLookups>();
   const auto run = [header, results](BlockStore& store) {
@@ -229,7 +229,7 @@ void NodeEngine::look_up_block_and_parent(
     if (generation != index_.get_lookup_generation()) results->clear();
     if (result.is_success()) callback(time, *results);
   };
-  store_.submit_operation(JobKind::kReadBlock, sizeof(StoredBlock), {run, complete});
+  chain_.store.submit_operation(JobKind::kReadBlock, sizeof(StoredBlock), {run, complete});
 }
 
 }  // namespace blockrelay
