@@ -219,6 +219,8 @@ void BlockTransfer::answer_announcement(TimePoint now, const HeaderOffer& offer,
 }
 
 void BlockTransfer::execute_action(TimePoint now, const FoundHolder& action) {
+  if (!peers_.header_client.find_progress(action.link_id))  // The peer has no header log.
+    chain_.tree.add_source(action.block_id, action.link_id, now + HeaderTree::kStreamSaveDelay);
   tracker_.add_holder(now, action.block_id, action.link_id);
 }
 

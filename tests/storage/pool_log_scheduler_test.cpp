@@ -17,7 +17,8 @@ class LoggedWriter : public LoggedStore, public JobRunner {
     client.emplace(*store, *this);
     index.emplace(store->load_state(/*max_event_count=*/16), /*capacity=*/16);
     tree.emplace(*index, limiter, [] {});
-    writer.emplace(*index, *tree, *client, /*is_stream_starting=*/[](const BlockId&) { return false; });
+    writer.emplace(*index, *tree, *client,
+                   /*is_stream_starting=*/[](const BlockId&) { return false; });
   }
 
   void submit_job(Job job) override { jobs.push_back(std::move(job)); }
