@@ -98,12 +98,13 @@ TEST_F(SimulatedLink, ChargesRecordAndPacketHeadersOnBothAccessLinks) {
   dial_peer(0);
   advance_time(1s);
   const TimePoint send_time = event_loop.get_time();
-  OutgoingPacket packet{.head = Bytes(35, 7), .tail = share_bytes(Bytes(900, 7))};
+  // IPv4, UDP and the record add 48 B.
+  OutgoingPacket packet{.head = Bytes(52, 7), .tail = share_bytes(Bytes(900, 7))};
   nodes[0]->endpoint.send_packet(packet);
   advance_time(1s);
   ASSERT_EQ(nodes[1]->packets.size(), 1u);
   const auto& [arrival_time, bytes] = *nodes[1]->packets.begin();
-  EXPECT_EQ(bytes, Bytes(935, 7));
+  EXPECT_EQ(bytes, Bytes(952, 7));
   EXPECT_NEAR(to_milliseconds(arrival_time - send_time - kOneWayDelay), 2, 1e-4);
 }
 

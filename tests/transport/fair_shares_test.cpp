@@ -49,10 +49,17 @@ TEST(FairShares, ABlockKeepsTheCapacityThoughEarlierTrafficHasNearlyEndedItsHold
   network.get_model().set_uplink_rate(0, testnet::from_mbps(12));
   network.send_continuously(LinkSet(0b1'111), 900ms);
   network.get_sender().transport->start_block();
-  network.send_continuously(network.get_all_links(), 800ms);
-  EXPECT_NEAR(network.get_estimated_mbps(), 20, 1);
+  const auto measure_sent_mbps = [&](Duration duration) {
+    const std::uint64_t initial_bytes = network.get_model().get_node_counters(0).sent_bytes;
+    network.advance_time(duration);
+    const double sent_bytes = network.get_model().get_node_counters(0).sent_bytes - initial_bytes;
+    return sent_bytes / to_seconds(duration) / testnet::from_mbps(1);
+  };
+  network.send_continuously(network.get_all_links(), 600ms);
+  EXPECT_NEAR(measure_sent_mbps(200ms), 20, 1);
   network.advance_time(2s);
   EXPECT_LT(network.get_estimated_mbps(), 13);
+  EXPECT_LT(measure_sent_mbps(1s), 13);
 }
 
 TEST(FairShares, ControlRepliesDoNotStarveBulkMessages) {
