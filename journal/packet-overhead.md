@@ -21,6 +21,7 @@ payload, over all nodes of `scenarios/machines/operators.toml` (48 modelled node
 | --- | --- | --- |
 | A record header of 4 B instead of 13 | -1.0% by calculation; 1.472 to 1.453 times the need on full downlinks | Built. Keys are replaced within 2^24 records, and the datagram gives the length. |
 | No descriptors for holders in segments | 1.453 to 1.422 | It belongs to the schedule of segments. |
+| A tail ping waits for at least 48 packets' time on the uplink | At 3 to 10 Mbit/s (random seed 12006): 1.0 to 0.07 pings per symbol; no change from 50 Mbit/s | Built. Ten links that take turns each pause for over 10 ms after every packet. |
 | Symbols of 1,408 B for an MTU of 1,500 | -1.5% by calculation | Not built. A symbol crosses many links unchanged, so every path of the network would need that MTU. |
 | 1,500 B packets that split symbols | -1.0%, and 0.8% more symbols lost at 1% loss | Not built |
 | A round's signature once per link | -0.25% by calculation | Not built. A link carries only a few stripes, and one loss would then delay them all. |

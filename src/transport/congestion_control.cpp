@@ -103,6 +103,14 @@ void CongestionControl::handle_report(TimePoint now, LinkId link_id, const AckRe
   update_rates(now);
 }
 
+std::optional<Duration> CongestionControl::get_min_tail_ping_delay() const {
+  // The links take turns, so on a slow uplink each of them pauses after every packet.
+  constexpr double kTurnPacketCount = 48;
+  if (loss_countdown_ == 0) return std::nullopt;
+  return std::max<Duration>(10ms,
+                            from_seconds(kTurnPacketCount * kMaxWireBytes / get_pacing_rate()));
+}
+
 void CongestionControl::update_rates(TimePoint now) {
   while (const auto sample = monitor_.poll_sample(now)) controller_.handle_sample(now, *sample);
   if (const auto capacity = probe_.poll_result(now, controller_.get_capacity().rate)) {

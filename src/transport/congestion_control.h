@@ -69,8 +69,9 @@ class CongestionControl {
   bool is_downlink_saturated(TimePoint now) const { return downlink_.is_saturated(now); }
   /// See DownlinkAllocator.
   std::optional<double> get_grant(TimePoint now) const { return allocator_.get_grant(now); }
-  /// Returns true unless enough packets have been delivered since the last loss on any link.
-  bool has_recent_loss() const { return loss_countdown_ > 0; }
+  /// Returns the least pause after which a link's last packet counts as the end of a burst, or
+  /// std::nullopt if the network has lost too little for a ping to be worth its bytes.
+  std::optional<Duration> get_min_tail_ping_delay() const;
 
  private:
   /// Twice the mean distance between bursts of 10 packets at 1% loss.

@@ -7,7 +7,6 @@ namespace {
 
 /// Doubles with each timeout up to 200 ms, so traffic resumes that soon after an outage.
 constexpr Duration kMinPingInterval = 25ms;
-constexpr Duration kMinTailPingDelay = 10ms;
 /// A peer whose keepalive is overdue gets keepalives more often. Rationale: if it restarts and does
 /// not dial, the link returns only after its answer to one of them.
 constexpr Duration kMaxRegularSilence = 1'250ms;
@@ -291,7 +290,7 @@ void TransportLink::append_train_padding(bool is_ping, OutgoingPacket& packet) {
       std::max(header_.ack_policy, is_ping ? AckPolicy::kImmediate : AckPolicy::kDelayed);
 }
 
-SentPacket& TransportLink::finish_packet(TimePoint now, bool has_recent_loss,
+SentPacket& TransportLink::finish_packet(TimePoint now, std::optional<Duration> min_tail_ping_delay,
                                          OutgoingPacket& packet) {
   SentPacket sent_packet{
       .send_time = now,
@@ -310,9 +309,9 @@ SentPacket& TransportLink::finish_packet(TimePoint now, bool has_recent_loss,
     if (!has_window_space()) header_.ack_policy = AckPolicy::kImmediate;
     if (ack_timeout_deadline_ == kNoDeadline) ack_timeout_deadline_ = now + get_ack_timeout();
     // A ping behind the last packet of a burst reveals that packet's loss one RTT earlier than the
-    // timeout would. It is not worth its bytes on a network that loses nothing.
-    tail_ping_deadline_ = header_.ack_policy == AckPolicy::kDelayed && has_recent_loss
-                              ? now + std::max(statistics_.min_rtt / 4, kMinTailPingDelay)
+    // timeout would.
+    tail_ping_deadline_ = header_.ack_policy == AckPolicy::kDelayed && min_tail_ping_delay
+                              ? now + std::max(statistics_.min_rtt / 4, *min_tail_ping_delay)
                               : kNoDeadline;
   }
   packet.head.front() = encode_packet_flags(header_);

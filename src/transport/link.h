@@ -46,8 +46,10 @@ class TransportLink {
   void append_train_padding(bool is_ping, OutgoingPacket& packet);
   /// Replaces start_packet if is_packet_due() and there is nothing to append.
   void start_due_packet(TimePoint now, OutgoingPacket& packet);
-  /// The result is valid until the next non-const call.
-  SentPacket& finish_packet(TimePoint now, bool has_recent_loss, OutgoingPacket& packet);
+  /// The result is valid until the next non-const call. See
+  /// CongestionControl::get_min_tail_ping_delay.
+  SentPacket& finish_packet(TimePoint now, std::optional<Duration> min_tail_ping_delay,
+                            OutgoingPacket& packet);
 
   /// Returns true if an acknowledgement, a ping, a keepalive, an MTU probe or a report is due.
   bool is_packet_due(TimePoint now) const {

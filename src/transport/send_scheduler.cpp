@@ -153,7 +153,7 @@ TransportLink& SendScheduler::start_packet(LinkId link_id, std::size_t first_fra
 void SendScheduler::finish_packet() {
   const LinkId link_id = open_packet_->link_id;
   TransportLink& link = *links_.at(link_id);
-  SentPacket& packet = link.finish_packet(now_, congestion_.has_recent_loss(),
+  SentPacket& packet = link.finish_packet(now_, congestion_.get_min_tail_ping_delay(),
                                           *std::exchange(open_packet_, nullptr));
   congestion_.add_sent_packet(link_id, packet, link.get_statistics().min_rtt);
   run_bytes_ += packet.wire_bytes;

@@ -56,6 +56,12 @@ TEST(CongestionControl, DoesNotMistakeJitterOrStallsForCongestionOrLoss) {
   }
 }
 
+TEST(CongestionControl, SendsNoPingBetweenTheTurnsOfASlowUplinksLinks) {
+  const auto result = measure_steady_transfer(
+      {.uplink_mbps = 5, .rtts = std::vector<Duration>(10, 20ms), .loss_rate = 0.01});
+  EXPECT_GT(result.delivered_mbps, 0.97 * 5);
+}
+
 TEST(CongestionControl, RespectsTheUploadLimit) {
   const auto result = measure_steady_transfer({.sender_config = {testnet::from_mbps(10)}});
   EXPECT_GT(result.delivered_mbps, 9.8);
