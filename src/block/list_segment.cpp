@@ -9,11 +9,13 @@ constexpr std::size_t kMinSegmentBytes = 8'000'000;
 
 }  // namespace
 
-std::size_t get_first_segment_index(const Header& header) {
-  if (!is_segment(header)) return 0;
+SegmentExtent read_segment_extent(const Header& header) {
   WireReader reader(header.extra);
   reader.read_bytes("authorization", sizeof(Signature));
-  return reader.read_varint("first_index", kMaxTransactionCount);
+  const std::size_t first_index = reader.read_varint("first_index");
+  const std::size_t list_bytes = reader.read_varint("list_bytes");
+  return {first_index, reader.read_varint("list_offset") + header.get_list_bytes() == list_bytes,
+          1.0 * header.get_list_bytes() / list_bytes};
 }
 
 ListSegment cut_segment(BlockBody& body, std::size_t first_index,

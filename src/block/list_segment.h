@@ -12,8 +12,6 @@ namespace blockrelay {
 constexpr Hash kSegmentChainId{3};
 
 inline bool is_segment(const Header& header) { return header.chain_id == kSegmentChainId; }
-/// Returns the position of a valid segment's first transaction, and 0 for any other header.
-std::size_t get_first_segment_index(const Header& header);
 
 /// A list up to this size is streamed whole, which wire version 2 can do too.
 constexpr std::size_t kMaxWholeListBytes = 40 << 20;
@@ -25,6 +23,17 @@ struct SegmentPosition {
   /// The size of the whole list.
   std::size_t list_bytes = 0;
 };
+
+/// What a segment's header says about its part of the list.
+struct SegmentExtent {
+  std::size_t first_index = 0;
+  bool is_last = false;
+  /// The segment's share of the list's bytes.
+  double list_share = 1;
+};
+
+/// Requires the header of a valid segment.
+SegmentExtent read_segment_extent(const Header& header);
 
 struct ListSegment {
   /// Its buffer is a range of the whole list's.

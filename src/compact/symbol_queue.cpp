@@ -92,9 +92,11 @@ SymbolDemand SymbolQueue::get_demand() const {
   if (progress_.object == StreamObject::kBody) {
     std::size_t missing_count = required_count - std::min(required_count, body_.received_count);
     std::size_t used_count = required_count - missing_count + checks_.received_count;
+    std::size_t base_count = required_count;
     if (progress_.has_check_symbols) {
       const std::size_t stride = check_geometry_.symbol_stride;
       missing_count += missing_count / stride;
+      base_count = used_count + missing_count;
       if (checks_.symbols.size() < progress_.missing_check_count) {
         used_count = body_.received_count + checks_.received_count;
         missing_count = std::max(missing_count,
@@ -102,7 +104,7 @@ SymbolDemand SymbolQueue::get_demand() const {
       }
     }
     return {missing_count > 0 ? Phase::kAwaitingBody : Phase::kDecoding, used_count + missing_count,
-            progress_.sampled_miss_fraction};
+            progress_.sampled_miss_fraction, used_count + missing_count - base_count};
   }
   const bool has_manifest_symbols =
       manifest_.received_count >= std::max({std::size_t{1}, manifest_.row_count, required_count});

@@ -22,6 +22,9 @@ struct SymbolDemand {
   std::size_t required_body_count = 0;
   /// The share of the body that the pool lacks, as estimated by the job of add_sample.
   std::optional<double> sampled_miss_fraction;
+  /// The part of required_body_count that only serves to reach further check symbols. It is
+  /// unnecessary if these are among the symbols that are on their way.
+  std::size_t check_wait_count = 0;
 };
 
 /// Every call returns in microseconds; computation runs in jobs. Thread safety: event loop only.

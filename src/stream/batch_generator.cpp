@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/parallel.h"
+#include "block/list_segment.h"
 
 namespace blockrelay {
 
@@ -43,7 +44,8 @@ BatchGenerator::BatchGenerator(JobRunner& job_runner, std::shared_ptr<const Bloc
       inputs_(std::make_shared<Inputs>(Inputs{std::move(encoder), object,
                                               compute_geometry(announcement),
                                               compute_stream_id(announcement), stream_key})),
-      handle_batches_(std::make_shared<BatchHandler>(std::move(handle_batches))) {}
+      handle_batches_(std::make_shared<BatchHandler>(std::move(handle_batches))),
+      growth_factor_(is_segment(announcement.signed_header.header) ? 1.25 : 2) {}
 
 void BatchGenerator::request_positions(std::uint32_t position_count) {
   requested_round_count_ = std::clamp<std::uint32_t>(
@@ -55,9 +57,9 @@ void BatchGenerator::request_positions(std::uint32_t position_count) {
 void BatchGenerator::encode_rounds() {
   const StreamGeometry& geometry = inputs_->geometry;
   const std::uint32_t round_size = geometry.get_round_symbol_count();
-  // Each pass reads the whole object, so it at least doubles the number of rounds.
-  const std::uint32_t end_round = std::clamp(2 * generated_round_count_, requested_round_count_,
-                                             geometry.round_counts[inputs_->object]);
+  const std::uint32_t end_round =
+      std::clamp<std::uint32_t>(growth_factor_ * generated_round_count_, requested_round_count_,
+                                geometry.round_counts[inputs_->object]);
   const auto symbols = std::make_shared<PageBuffer>();
   is_generating_ = true;
   job_runner_.submit_job(

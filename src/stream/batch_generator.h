@@ -32,6 +32,9 @@ class BatchGenerator {
   std::shared_ptr<const Inputs> inputs_;
   /// Jobs hold a weak reference, which tells their completions whether this object exists.
   std::shared_ptr<BatchHandler> handle_batches_;
+  /// Each pass reads the whole object, so it multiplies the rounds by at least this. A segment's
+  /// first pass already covers the expected need.
+  double growth_factor_;
   std::uint32_t generated_round_count_ = 0;
   std::uint32_t requested_round_count_ = 0;
   bool is_generating_ = false;

@@ -30,7 +30,7 @@ void BlockStream::start_encoding(JobRunner& job_runner,
 
 void BlockStream::add_link(TimePoint now, LinkId link_id, const StandingLink& standing) {
   StreamLink& link = state_.links.emplace_back(StreamLink{.link_id = link_id});
-  link.has_timed_out = peer_history_.is_suspect(link_id);
+  link.has_timed_out = link.is_suspect = peer_history_.is_suspect(link_id);
   link.is_late = now > state_.start_time;
   links_by_id_.emplace(link_id, &link);
   planner_.add_link(now, link, standing);
@@ -184,7 +184,10 @@ std::size_t BlockStream::poll_data(TimePoint now, FlowClass flow_class,
   const SendQueue::SentRun sent = send_queue_.poll_run(now, flow_class, writable_links, run);
   if (state_.is_producer && flow_class == FlowClass::kRegular)
     transferred_symbol_count_ += sent.symbol_count;
-  if (sent.datagram_count > 0) last_send_time_ = now;
+  if (sent.datagram_count > 0) {
+    last_send_time_ = now;
+    links_by_id_.at(run.front().link_id)->sent_symbol_count += sent.symbol_count;
+  }
   counters_.sent_symbol_count += sent.symbol_count;
   counters_.uplink_queue_time += sent.queue_time;
   return sent.datagram_count;

@@ -50,6 +50,19 @@ class BlockStream {
   void set_precedence(const Precedence& precedence);
   void handle_timeout(TimePoint now);
 
+  // For the SegmentSequence.
+  StreamState& get_state() { return state_; }
+  void update_limits(TimePoint now) { planner_.update_limits(now); }
+  void schedule_status(StreamLink& link) { planner_.get_control_sender().schedule_status(link); }
+  std::size_t count_queued_symbols() const { return send_queue_.count_queued_symbols(); }
+  std::optional<Duration> find_next_rank(FlowClass flow_class, const LinkSet& writable_links) {
+    return send_queue_.find_next_rank(flow_class, writable_links);
+  }
+  /// Returns when a relay last received a new symbol, or when the producer last sent one.
+  TimePoint get_last_transfer_time() const {
+    return state_.is_producer ? last_send_time_ : std::ranges::max(state_.last_symbol_times);
+  }
+
   bool poll_control(TimePoint now, const LinkSet& writable_links, OutgoingDatagram& datagram) {
     return planner_.get_control_sender().poll_datagram(now, writable_links, datagram);
   }

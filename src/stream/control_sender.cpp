@@ -19,6 +19,10 @@ StreamStatus ControlSender::build_status(const StreamLink& link) const {
                       .uplink_kilobytes_per_second = to_kilobytes_per_second(state_.uplink_rate)};
   status.queue_ms = queue_ms_;
   parents_.fill_status(link, status);
+  if (state_.segment && !state_.is_producer) {
+    std::ranges::transform(state_.path_latencies, status.offered_paths.emplace().begin(),
+                           encode_path_latency);
+  }
   for (const StreamLink& other : state_.links) {
     if (&other == &link || state_.is_excessive_subscriber(other)) continue;
     status.subscription_count += std::popcount(other.peer_status.subscribed);
@@ -37,6 +41,12 @@ TimePoint ControlSender::get_status_deadline(TimePoint now, const StreamLink& li
                    (sent.routed & ~parents_.get_routed_stripes()) != 0 ||
                    (subscribed != 0 && parents_.get_retry_count() != sent.retry_count);
   bool has_change = false;
+  if (state_.segment && !received.is_producer) {
+    // An unanswered offer occupies the peer's offer window.
+    const StripeMask newly_routed = parents_.get_routed_stripes() & ~sent.routed;
+    is_urgent |= (newly_routed & received.offered) != 0;
+    has_change = newly_routed != 0;
+  }
   visit_substreams(subscribed, [&](std::uint32_t substream) {
     const std::int64_t frontier = state_.symbols.get_frontier(substream);
     const std::int64_t remaining_count = demand_.get_limit(substream) - frontier;

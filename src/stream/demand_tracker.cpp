@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "compact/id_sample.h"
-#include "stream/parameters.h"
+#include "stream/segment_parameters.h"
 
 namespace blockrelay {
 
@@ -12,10 +12,13 @@ using Phase = SymbolDemand::Phase;
 
 void DemandTracker::set_demand(const SymbolDemand& demand) {
   demand_ = demand;
-  if (demand.phase == Phase::kAwaitingBody || demand.phase == Phase::kDecoding) {
-    measured_need_ =
-        std::min<std::size_t>(demand.required_body_count, state_.geometry.row_counts.body);
-  }
+  if (demand.phase != Phase::kAwaitingBody && demand.phase != Phase::kDecoding) return;
+  std::size_t need = demand.required_body_count;
+  // The check symbols may be in late stripes. A segment's path would carry the further symbols
+  // from the producer on, at the next segment's expense.
+  if (state_.segment && state_.symbols.get_object_counts().body < need - demand.check_wait_count)
+    need -= demand.check_wait_count;
+  measured_need_ = std::min<std::size_t>(need, state_.geometry.row_counts.body);
 }
 
 void DemandTracker::clear_demand() {
@@ -26,10 +29,14 @@ void DemandTracker::clear_demand() {
 
 void DemandTracker::update_limits(TimePoint now) {
   last_progress_time_ = std::max(last_progress_time_, state_.precedence.turn_time);
+  if (state_.segment)
+    last_progress_time_ = std::max(last_progress_time_, state_.segment->progress_time);
   update_symbol_rate(now);
   update_expected_counts();
   limits_.fill(0);
-  if (!is_complete()) {
+  if (!is_complete() && state_.segment) {
+    set_segment_limits(now);
+  } else if (!is_complete()) {
     set_manifest_limits();
     set_body_limits(now);
     if (state_.precedence.has_successor) restrict_limits_to_need(now);
@@ -39,7 +46,8 @@ void DemandTracker::update_limits(TimePoint now) {
 
 std::uint32_t DemandTracker::get_required_body_symbol_count() const {
   return measured_need_.value_or(
-      std::min<double>(kNeedEstimateFactor * estimated_need_, state_.geometry.row_counts.body));
+      std::min<double>((state_.segment ? 1 : kNeedEstimateFactor) * estimated_need_,
+                       state_.geometry.row_counts.body));
 }
 
 void DemandTracker::add_subscriber_limits() {
@@ -49,7 +57,7 @@ void DemandTracker::add_subscriber_limits() {
     // A longer manifest displaces body symbols upstream, which a claim must not do during the
     // transfer. A subscriber of nearly all stripes can decode from what this node has.
     ObjectCounts max_counts = state_.max_position_counts;
-    if (!is_complete() || is_excessive) {
+    if ((!is_complete() && !state_.segment) || is_excessive) {
       max_counts.manifest = std::min<double>(
           max_counts.manifest, kOverSubscription * state_.expected_position_counts.manifest);
     }
@@ -62,30 +70,38 @@ void DemandTracker::add_subscriber_limits() {
 }
 
 double DemandTracker::estimate_need_fraction() const {
+  const bool has_competitor = state_.precedence.has_preceding_competitor;
+  const std::optional<double> segment_fraction =
+      state_.segment ? state_.segment->need_fraction : std::nullopt;
+  // A segment's sample was evaluated before the competitor arrived.
+  if (has_competitor && segment_fraction) return *segment_fraction;
+  return (has_competitor ? kCompetitorNeedShare : 1) *
+         correct_prior_by_sample(segment_fraction ? segment_fraction : previous_need_fraction_);
+}
+
+double DemandTracker::correct_prior_by_sample(std::optional<double> prior_fraction) const {
   if (!demand_.sampled_miss_fraction) {
     // Without a history or a sample, any miss rate is possible.
-    return previous_need_fraction_.value_or(
+    return prior_fraction.value_or(
         state_.announcement.sample_hash == Hash{} ? 1 : kNominalNeedFraction);
   }
   // The prior is more precise than the sample, unless the sample contradicts it.
   const double sampled = *demand_.sampled_miss_fraction;
-  const double prior = previous_need_fraction_.value_or(kNominalNeedFraction);
+  const double prior = prior_fraction.value_or(kNominalNeedFraction);
   const auto get_error = [](double fraction) { return std::sqrt(fraction / kSampledIdCount); };
   return std::abs(sampled - prior) <= 3 * get_error(prior) ? prior : sampled + get_error(sampled);
 }
 
 void DemandTracker::update_expected_counts() {
   const ObjectCounts& rows = state_.geometry.row_counts;
-  const double need_fraction =
-      estimate_need_fraction() *
-      (state_.precedence.has_preceding_competitor ? kCompetitorNeedShare : 1);
+  const double need_fraction = estimate_need_fraction();
   // With few transactions, the count of missing ones varies widely among nodes and blocks.
   const double transaction_count =
       std::max(1U, state_.announcement.signed_header.header.transaction_count);
   const double deviation =
       (1 + std::sqrt(need_fraction * transaction_count)) * rows.body / transaction_count;
   // No limit is revised sooner than a tick, so it covers at least the symbols of one.
-  const double min_need = state_.is_background
+  const double min_need = state_.is_background || state_.segment
                               ? 0
                               : state_.geometry.stripe_count * to_seconds(kMinTickInterval) /
                                     to_seconds(state_.position_interval) / kNeedEstimateFactor;
@@ -94,12 +110,19 @@ void DemandTracker::update_expected_counts() {
 
   const double median_need = state_.find_status_median(&StreamStatus::required_body_symbol_count,
                                                        get_required_body_symbol_count());
-  const double max_need = kOutlierFactor * median_need + 2 * deviation + 4 * kMaxStripeCount;
+  median_need_ = median_need;
+  // A segment that was matched before its competitor arrived must not cause the whole block's
+  // fetch.
+  const double usual_need = state_.segment && state_.precedence.has_preceding_competitor
+                                ? previous_need_fraction_.value_or(kNominalNeedFraction) * rows.body
+                                : 0;
+  const double max_need =
+      kOutlierFactor * std::max(median_need, usual_need) + 2 * deviation + 4 * kMaxStripeCount;
   is_outlier_ = get_required_body_symbol_count() > max_need;
   // The stripes of one or two parents arrive together.
-  const double redundancy = state_.announcement.uses_standing_trees || state_.links.size() <= 2
-                                ? kStandingManifestRedundancy
-                                : kManifestRedundancy;
+  const bool is_even = state_.announcement.uses_standing_trees || state_.links.size() <= 2;
+  const double redundancy =
+      state_.segment ? 1 : (is_even ? kStandingManifestRedundancy : kManifestRedundancy);
   const double manifest_count =
       std::min(redundancy * rows.manifest,
                kExactSubscription * rows.manifest + kMaxRedundantManifestSymbolCount);
@@ -160,16 +183,79 @@ void DemandTracker::set_body_limits(TimePoint now) {
 
 void DemandTracker::restrict_limits_to_need(TimePoint now) {
   if (now >
-      std::max(last_progress_time_ + kDataTimeout, state_.precedence.turn_time + kFetchDuration)) {
+      std::max(last_progress_time_ + kDataTimeout, state_.precedence.turn_time + kFetchDuration))
     has_stalled_ = true;
-    has_lacked_symbols_ |= needs_symbols();
-  }
-  if (has_stalled_ || state_.precedence.follows_stalled_segment || is_outlier_) return;
+  if (has_stalled_ || is_outlier_) return;
   const ObjectCounts needs{state_.geometry.row_counts.manifest,
                            measured_need_.value_or(estimated_need_)};
   visit_substreams(state_.geometry.get_all_stripes(), [&](std::uint32_t substream) {
     const StreamObject object = get_object(substream);
     limits_[substream] = count_positions(object, kExactSubscription * needs[object]);
+  });
+}
+
+void DemandTracker::set_segment_limits(TimePoint now) {
+  if (state_.precedence.awaits_competitor) return;
+  const SegmentSchedule& schedule = *state_.segment;
+  const StripeMask all_stripes = state_.geometry.get_all_stripes();
+  ObjectCounts counts = state_.expected_position_counts;
+  // Every node on the stripe's path would carry one wrong estimate.
+  if (!measured_need_)
+    counts.body = std::min(counts.body, count_positions(StreamObject::kBody, median_need_));
+  visit_substreams(all_stripes, [&](std::uint32_t substream) {
+    limits_[substream] = counts[get_object(substream)];
+  });
+  if (schedule.get_lateness(now) > kAbsentStripeLateness) replace_absent_stripes(now);
+  const bool is_late = schedule.get_lateness(now) > kUnfinishedStripeLateness ||
+                       (schedule.is_last && !state_.precedence.has_successor);
+  const bool is_idle = now > last_progress_time_ + kSequenceIdleTimeout;
+  if (needs_symbols() && !is_outlier_ && (is_idle || (is_late && !state_.is_downlink_saturated)))
+    extend_finished_stripes();
+}
+
+void DemandTracker::replace_absent_stripes(TimePoint now) {
+  StripeMask existing = state_.find_stripes_active_since(now - kAbsentStripeLateness);
+  visit_stripes(state_.geometry.get_all_stripes() & ~existing, [&](std::uint32_t stripe) {
+    const std::uint32_t held_count = state_.symbols.get_stripe_held_count(stripe);
+    const auto has_more = [&](const StreamLink& link) {
+      return !link.has_timed_out && !link.is_silent &&
+             link.peer_status.get_stripe_held_count(stripe) > held_count;
+    };
+    if (state_.is_finished_stripe(stripe) || std::ranges::any_of(state_.links, has_more))
+      existing |= 1U << stripe;
+  });
+  ObjectCounts lost_counts;
+  visit_substreams(state_.geometry.get_all_stripes() & ~existing, [&](std::uint32_t substream) {
+    lost_counts[get_object(substream)] +=
+        limits_[substream] - std::min(limits_[substream], state_.symbols.get_held_count(substream));
+  });
+  if (!needs_manifest()) lost_counts.manifest = 0;
+  visit_substreams(existing, [&](std::uint32_t substream) {
+    const StreamObject object = get_object(substream);
+    const double count = std::ceil(lost_counts[object] / count_sharing_stripes(existing));
+    limits_[substream] =
+        std::min<double>(limits_[substream] + std::min<double>(count, limits_[substream]),
+                         state_.geometry.get_position_count(object));
+  });
+}
+
+double DemandTracker::count_sharing_stripes(StripeMask stripes) const {
+  return std::max<double>(std::popcount(stripes), state_.geometry.stripe_count / 2.0);
+}
+
+void DemandTracker::extend_finished_stripes() {
+  const StreamObject object = needs_manifest() ? StreamObject::kManifest : StreamObject::kBody;
+  const StripeMask finished =
+      state_.geometry.get_all_stripes() & find_stripes([&](std::uint32_t stripe) {
+        const std::uint32_t substream = get_substream(object, stripe);
+        return state_.symbols.get_frontier(substream) >= limits_[substream];
+      });
+  const double count =
+      std::ceil(kOverSubscription * get_deficit() / count_sharing_stripes(finished));
+  visit_stripes(finished, [&](std::uint32_t stripe) {
+    const std::uint32_t substream = get_substream(object, stripe);
+    limits_[substream] = std::min<double>(state_.symbols.get_frontier(substream) + count,
+                                          state_.geometry.get_position_count(object));
   });
 }
 

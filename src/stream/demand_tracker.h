@@ -13,6 +13,8 @@ namespace blockrelay {
 ///   the manifest long before the body's end, and no claim can prevent this extension.
 /// - While the producer's next stream waits, each stripe carries only an equal share of the need,
 ///   unless this one stalls. Rationale: a surplus symbol would displace one of that stream.
+/// - Each stripe of a segment carries an equal share. The others replace one that no peer has, or
+///   that is very late. Rationale: any earlier surplus would displace the next segment.
 /// - A limit covers the subscribers' limits, except those of outliers. Rationale: one empty pool or
 ///   false claim must not pull the whole block through every node upstream.
 class DemandTracker {
@@ -37,7 +39,7 @@ class DemandTracker {
   }
   /// Returns the measured need if the manifest has been matched.
   std::optional<std::uint32_t> get_measured_need() const { return measured_need_; }
-  /// An estimate includes kNeedEstimateFactor.
+  /// An estimate includes kNeedEstimateFactor, except for a segment.
   std::uint32_t get_required_body_symbol_count() const;
   /// Returns the end of the substream's subscription, or 0 if nobody needs it.
   std::uint32_t get_limit(std::uint32_t substream) const { return limits_[substream]; }
@@ -48,28 +50,38 @@ class DemandTracker {
   double get_symbol_rate() const { return symbol_rate_; }
   /// Returns the number of symbols that the current phase still requires.
   std::uint32_t get_deficit() const;
-  /// Returns true if the stream has stalled for lack of symbols while it had a successor.
-  bool has_lacked_symbols() const { return has_lacked_symbols_; }
+  /// Returns the measured need, or at the producer the median of those that its peers report.
+  std::optional<std::uint32_t> find_known_need() const {
+    return state_.is_producer ? std::optional(median_need_) : measured_need_;
+  }
 
  private:
   /// Returns the positions per stripe that carry symbol_count symbols of object.
   std::uint32_t count_positions(StreamObject object, double symbol_count) const;
   double estimate_need_fraction() const;
+  double correct_prior_by_sample(std::optional<double> prior_fraction) const;
   void update_expected_counts();
   void set_manifest_limits();
   void set_body_limits(TimePoint now);
   void restrict_limits_to_need(TimePoint now);
+  void set_segment_limits(TimePoint now);
+  /// Raises the other limits for each unfinished stripe that has stopped, and of which no peer has
+  /// more.
+  void replace_absent_stripes(TimePoint now);
+  /// Returns the number of stripes, but so many that none carries more than two equal shares.
+  double count_sharing_stripes(StripeMask stripes) const;
+  /// Divides the deficit among the stripes that have reached their limits.
+  void extend_finished_stripes();
   void add_subscriber_limits();
   void update_symbol_rate(TimePoint now);
 
   StreamState& state_;
   SymbolDemand demand_;
   const std::optional<double> previous_need_fraction_;
-  std::uint32_t estimated_need_ = 0;
+  std::uint32_t estimated_need_ = 0, median_need_ = 0;
   std::optional<std::uint32_t> measured_need_;
   bool is_outlier_ = false;
   bool has_stalled_ = false;
-  bool has_lacked_symbols_ = false;
   TimePoint last_progress_time_ = state_.start_time;
   /// Symbols per second, averaged over kDataTimeout.
   double symbol_rate_ = 0;

@@ -24,14 +24,19 @@ void ParentSelector::handle_offers(TimePoint now, StreamLink& link) {
   const std::uint32_t stripe_count = state_.geometry.stripe_count;
   for (std::uint32_t step = 0; step < stripe_count && has_earned_another_stripe(link); ++step) {
     const std::uint32_t stripe = (link.rtt / 1us + step) % stripe_count;
-    if (has_stripe(candidates, stripe)) accept_offer(now, stripe, link);
+    if (!has_stripe(candidates, stripe)) continue;
+    state_.segment ? accept_segment_offer(now, stripe, link) : accept_offer(now, stripe, link);
   }
+}
+
+bool ParentSelector::is_first_offer(std::uint32_t stripe) const {
+  return !has_stripe(routed_ | state_.accepted_stripes | state_.symbols.get_nonempty_stripes(),
+                     stripe);
 }
 
 void ParentSelector::accept_offer(TimePoint now, std::uint32_t stripe, StreamLink& link) {
   const bool is_held = link.peer_status.get_stripe_held_count(stripe) > 0;
-  const bool is_first = !has_stripe(
-      routed_ | state_.accepted_stripes | state_.symbols.get_nonempty_stripes(), stripe);
+  const bool is_first = is_first_offer(stripe);
   // A later offer without symbols may come from the node's own subtree.
   if (!is_held && !is_first) return;
   set_parent(now, stripe, link);
@@ -51,6 +56,7 @@ void ParentSelector::handle_first_symbol(TimePoint now, StreamLink& link, std::u
 }
 
 void ParentSelector::handle_tick(TimePoint now) {
+  if (state_.segment) return handle_segment_tick(now);
   for (Route& route : routes_)
     route.data_deadline =
         std::max(route.data_deadline, state_.get_waiting_end_time() + 2 * kLatencyMargin);
@@ -139,7 +145,9 @@ void ParentSelector::skip_regenerated_positions() {
 }
 
 StripeMask ParentSelector::get_routed_stripes() const {
-  return demand_.is_complete() ? state_.geometry.get_all_stripes() : routed_ & ~overdue_;
+  const bool needs_offers =
+      !demand_.is_complete() && (!state_.segment || state_.segment->accepts_offers);
+  return needs_offers ? routed_ & ~overdue_ : state_.geometry.get_all_stripes();
 }
 
 StripeMask ParentSelector::get_subscribed_stripes(const StreamLink& link) const {
@@ -184,7 +192,9 @@ void ParentSelector::reset_subscriptions(StripeMask stripes) {
     const std::uint32_t frontier = symbols.get_frontier(substream);
     Subscription& subscription = subscriptions_[substream] = {};
     // Later body symbols replace a few old gaps more cheaply than the duplicates beyond the window.
-    if (get_object(substream) == StreamObject::kBody && frontier > Subscription::kSkipWindow &&
+    // A segment's limits allow for no gap.
+    if (!state_.segment && get_object(substream) == StreamObject::kBody &&
+        frontier > Subscription::kSkipWindow &&
         frontier - symbols.get_held_count(substream) < frontier / 4) {
       subscription.begin = frontier - Subscription::kSkipWindow;
     }
@@ -214,7 +224,8 @@ bool ParentSelector::has_earned_another_stripe(const StreamLink& link) const {
   // A peer is not charged for stripes that it lacks itself, and a stalled node tries further ones.
   const StripeMask charged = link.parent_stripes & ~(link.has_timed_out ? 0 : overdue_);
   return static_cast<std::uint32_t>(std::popcount(charged)) <
-         kUnearnedStripeCount + retry_count_ + link.delivered_symbol_count / symbols_per_stripe;
+         kUnearnedStripeCount + retry_count_ +
+             std::max(link.delivered_symbol_count, link.sequence_symbol_count) / symbols_per_stripe;
 }
 
 void ParentSelector::move_stripe_to_holder(TimePoint now) {

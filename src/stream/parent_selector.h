@@ -21,6 +21,9 @@ namespace blockrelay {
 ///   on any stream. Rationale: the pauses come
 ///   from its own queue, and the duplicates of a switch would displace new symbols.
 /// - A node that receives nothing asks its parents to repeat what it lacks.
+/// A segment's stripe also goes to its first offer. It moves only if it is late relative to the
+/// segment's first whole stripe, by more than the new parent's queue, or if its parent has failed
+/// in any segment. Rationale: under a backlog, a long pause is the send order and not a fault.
 class ParentSelector {
  public:
   /// The arguments must outlive this object.
@@ -51,9 +54,12 @@ class ParentSelector {
     StreamLink* parent = nullptr;
     /// The parent keeps the stripe at least until its first symbol is due.
     TimePoint data_deadline;
+    /// For a segment: since when the parent has claimed symbols that this node lacks.
+    TimePoint lead_time = kDistantPast;
   };
 
   void set_parent(TimePoint now, std::uint32_t stripe, StreamLink& link);
+  bool is_first_offer(std::uint32_t stripe) const;
   void accept_offer(TimePoint now, std::uint32_t stripe, StreamLink& link);
   void check_route(TimePoint now, std::uint32_t stripe);
   /// Does nothing unless the stream has stalled.
@@ -68,6 +74,18 @@ class ParentSelector {
   void move_stripe_to_holder(TimePoint now);
   /// Returns whether a stripe has moved.
   bool switch_best_stripe(TimePoint now, StripeMask candidates);
+
+  // parent_selector_segments.cpp
+  void accept_segment_offer(TimePoint now, std::uint32_t stripe, StreamLink& link);
+  void handle_segment_tick(TimePoint now);
+  /// Returns for how long the stripe's parent has had requested symbols and has sent none of any
+  /// segment.
+  Duration get_withheld_duration(TimePoint now, std::uint32_t stripe) const;
+  void check_segment_route(TimePoint now, std::uint32_t stripe);
+  /// Returns by how much the stripe has exceeded its timeout. It keeps its parent unless that is
+  /// positive.
+  Duration get_lateness(TimePoint now, std::uint32_t stripe) const;
+  void move_late_stripe(TimePoint now, std::uint32_t stripe);
 
   StreamState& state_;
   const DemandTracker& demand_;

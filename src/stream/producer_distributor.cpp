@@ -3,6 +3,7 @@
 
 #include "stream/distributor.h"
 #include "stream/root_cost.h"
+#include "stream/segment_parameters.h"
 #include "transport/order_statistics.h"
 
 namespace blockrelay {
@@ -22,6 +23,7 @@ class ProducerDistributor final : public Distributor {
     if (state_.links.empty()) return;
     if (!std::exchange(has_started_, true)) adopt_standing_roots(now);
     update_confirmations(now);
+    if (state_.segment) return plan_segment_flows(now, queued_symbol_count, flows);
     // All failures are recorded first, so that no stalled stripe moves to another one's root.
     for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
       if (!is_stalled(now, index)) continue;
@@ -57,11 +59,70 @@ class ProducerDistributor final : public Distributor {
     /// The held counts that more than a quarter, and more than half, of the peers that are not
     /// roots of the stripe report. The first detects a stall; the second divides the uplink.
     std::uint32_t confirmed_count = 0, majority_count = 0;
+    /// The highest such count.
+    std::uint32_t max_count = 0;
     TimePoint stall_deadline;
     /// Empty once this root has been charged with a stall.
     std::optional<LinkId> latest_root;
     std::map<LinkId, Duration> rank_offsets;
   };
+
+  void plan_segment_flows(TimePoint now, std::size_t queued_symbol_count,
+                          std::vector<Flow>& flows) {
+    const SegmentSchedule& schedule = *state_.segment;
+    const TimePoint send_time =
+        std::max(std::min(schedule.due_time, std::max(state_.start_time, schedule.progress_time)),
+                 state_.get_waiting_end_time());
+    const bool is_overdue = now > send_time + 2 * get_confirmation_timeout();
+    check_segment_roots(now, is_overdue);
+    const bool is_idle =
+        queued_symbol_count == 0 && now > state_.start_time + get_confirmation_timeout();
+    for (StreamLink& link : state_.links) {
+      const StreamStatus& status = link.peer_status;
+      // A peer without other neighbours shows that sooner than one that has too few.
+      if (is_idle && status.sequence_number > 0 &&
+          (is_overdue || (status.routed & ~link.offered) == 0)) {
+        link.offered |= state_.geometry.get_all_stripes() & ~status.routed;
+      }
+      const StripeMask needed = status.subscribed | ~status.routed;
+      visit_substreams(link.offered & needed, [&](std::uint32_t substream) {
+        flows.push_back({&link, substream, state_.get_requested_positions(link, substream),
+                         link.retry_rank_offset});
+      });
+    }
+  }
+
+  /// The other stripes replace one whose root has failed, because their trees exist. It gets a
+  /// further root only if the segment is overdue nevertheless, or if no tree has formed yet.
+  void check_segment_roots(TimePoint now, bool is_overdue) {
+    if (2 * reference_count_ >= state_.expected_position_counts.get_sum())
+      reference_time_ = std::min(reference_time_, now);
+    StripeMask failed = 0;
+    for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
+      const Stripe& stripe = stripes_[index];
+      const auto root = std::ranges::find(state_.links, stripe.latest_root, &StreamLink::link_id);
+      if (root == state_.links.end()) {
+        add_root(now, index);
+        continue;
+      }
+      if (2 * stripe.confirmed_count > reference_count_ || state_.are_most_peers_complete())
+        continue;
+      const bool is_stalled = is_overdue && now > stripe.stall_deadline;
+      const bool is_absent = stripe.max_count == 0;
+      if (!has_stripe(root->failed_stripes, index) &&
+          (is_stalled || (is_absent && now - kWithholdingTimeout > reference_time_))) {
+        root->failed_stripes |= 1U << index;
+        if (is_absent) root->timeout_time = now;
+      }
+      const bool has_failed = root->is_silent || (root->has_timed_out && is_absent);
+      if (has_failed) failed |= 1U << index;
+      if (is_stalled ||
+          (has_failed && state_.precedence.awaits_competitor && now > stripe.stall_deadline)) {
+        add_root(now, index);
+      }
+    }
+    state_.segment->failed_stripes = 2 * std::popcount(failed) > std::ssize(stripes_) ? 0 : failed;
+  }
 
   std::size_t count_roots(std::uint32_t stripe) const {
     return std::ranges::count_if(
@@ -127,6 +188,7 @@ class ProducerDistributor final : public Distributor {
     for (std::uint32_t index = 0; index < stripes_.size(); ++index) {
       Stripe& stripe = stripes_[index];
       if (const auto reported_counts = list_reported_counts(index); !reported_counts.empty()) {
+        stripe.max_count = reported_counts.front();
         stripe.majority_count = reported_counts[reported_counts.size() / 2];
         const std::uint32_t held_count = reported_counts[reported_counts.size() / 4];
         if (held_count > std::exchange(stripe.confirmed_count, held_count)) {
@@ -166,7 +228,9 @@ class ProducerDistributor final : public Distributor {
     std::pair<int, double> root_cost;
     for (StreamLink& link : state_.links) {
       if (link.peer_status.is_complete || has_stripe(link.offered, stripe)) continue;
-      const std::pair cost{std::popcount(link.failed_stripes) + link.has_timed_out,
+      const int failure_count =
+          std::max<int>(std::popcount(link.failed_stripes), link.sequence_failure_count);
+      const std::pair cost{failure_count + link.has_timed_out + 2 * link.is_silent,
                            get_root_cost_ms(to_milliseconds(link.rtt) / 2,
                                             std::popcount(link.offered), link.relative_uplink)};
       if (root != nullptr && cost >= root_cost) continue;
@@ -210,6 +274,8 @@ class ProducerDistributor final : public Distributor {
   bool has_started_ = false;
   /// The confirmed count that a quarter of the stripes have reached.
   std::uint32_t reference_count_ = 0;
+  /// When it reached half of a segment's stripe.
+  TimePoint reference_time_ = kNoDeadline;
 };
 
 }  // namespace

@@ -1,12 +1,13 @@
 #include "stream/publish_queue.h"
 
 #include "block/list_segment.h"
+#include "stream/segment_parameters.h"
 
 namespace blockrelay {
 namespace {
 
-/// From 2 to 5, the delivery time is equal.
-constexpr std::size_t kMaxUnsentSegmentCount = 3;
+/// Further segments would only wait for the producer's processors.
+constexpr std::size_t kMaxUnencodedSegmentCount = 3;
 /// A segment that has had its turn and has sent nothing for this long no longer delays others.
 constexpr Duration kSegmentSendTimeout = 500ms;
 
@@ -31,11 +32,10 @@ std::optional<PublishQueue::Publish> PublishQueue::poll_object(TimePoint now) {
   std::vector<Hash> waiting_nonces;
   for (auto position = objects_.begin(); position != objects_.end(); ++position) {
     const Header& header = position->object->header;
-    const bool is_due =
-        is_segment(header)
-            ? waiting_nonces.empty() && count_unsent_segments(now) < kMaxUnsentSegmentCount
-            : header.parent_id == started_nonce_ ||
-                  std::ranges::count(waiting_nonces, header.parent_id) == 0;
+    const bool is_due = is_segment(header)
+                            ? waiting_nonces.empty() && is_next_segment_due(now)
+                            : header.parent_id == started_nonce_ ||
+                                  std::ranges::count(waiting_nonces, header.parent_id) == 0;
     if (is_due && position->encoder) {
       if (is_segment(header)) started_nonce_ = header.parent_id;
       Publish publish = std::move(*position);
@@ -48,19 +48,23 @@ std::optional<PublishQueue::Publish> PublishQueue::poll_object(TimePoint now) {
   return std::nullopt;
 }
 
-std::size_t PublishQueue::count_unsent_segments(TimePoint now) const {
-  return std::ranges::count_if(streams_.get_entries(), [&](const StreamEntry& entry) {
-    const BlockStream& stream = *entry.stream;
-    const StreamState& state = stream.get_state();
-    // The expected count includes a margin, and may be far too high.
-    const std::uint64_t expected_count =
-        state.expected_position_counts.get_sum() * state.geometry.stripe_count;
+bool PublishQueue::is_next_segment_due(TimePoint now) const {
+  Duration duration{};
+  std::size_t unencoded_count = 0;
+  for (const StreamEntry& entry : streams_.get_entries()) {
+    const StreamState& state = entry.stream->get_state();
+    if (!state.is_producer || !state.segment || state.are_most_peers_complete()) continue;
+    const SegmentSchedule& schedule = *state.segment;
     const TimePoint active_time =
-        std::max({state.start_time, state.precedence.turn_time, stream.get_last_send_time()});
-    return state.is_producer && is_segment(state.announcement.signed_header.header) &&
-           2 * stream.get_transferred_symbol_count() < expected_count &&
-           !state.are_most_peers_complete() && now < active_time + kSegmentSendTimeout;
-  });
+        std::max({state.start_time, state.precedence.turn_time,
+                  schedule.due_time == kNoDeadline ? schedule.progress_time : schedule.due_time});
+    if (now >= active_time + kSegmentSendTimeout) continue;
+    unencoded_count += state.symbols.get_object_counts().body == 0;
+    const double unsent_count =
+        1.0 * state.count_expected_symbols() - entry.stream->get_transferred_symbol_count();
+    duration += from_seconds(std::max(0.0, unsent_count) * kSymbolWireBytes / state.uplink_rate);
+  }
+  return duration < kSegmentLead && unencoded_count < kMaxUnencodedSegmentCount;
 }
 
 }  // namespace blockrelay

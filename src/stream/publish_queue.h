@@ -8,7 +8,8 @@
 namespace blockrelay {
 
 /// An object starts once a job has built its manifest.
-/// - Segments start in their order, and only while few earlier ones are unsent. Rationale: each
+/// - Segments start in their order, and only shortly before the uplink can send them. Rationale:
+/// each
 ///   stream costs every node statuses and memory while it waits, but must have its routes in time.
 /// - A seal waits for its first segment, because its peers would otherwise fetch its block.
 class PublishQueue {
@@ -35,7 +36,7 @@ class PublishQueue {
   TimePoint get_next_deadline() const { return poll_deadline_; }
 
  private:
-  std::size_t count_unsent_segments(TimePoint now) const;
+  bool is_next_segment_due(TimePoint now) const;
 
   const StreamTable& streams_;
   std::list<Publish> objects_;

@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "stream/distributor.h"
-#include "stream/parameters.h"
+#include "stream/segment_parameters.h"
 
 namespace blockrelay {
 namespace {
@@ -13,14 +13,16 @@ class RelayDistributor final : public Distributor {
   void plan_flows(TimePoint /*now*/, std::size_t /*queued_symbol_count*/,
                   std::vector<Flow>& flows) override {
     const StripeMask rare = find_rare_stripes();
-    make_offers();
+    // A SegmentSequence makes the offers of its segments.
+    if (!state_.segment) make_offers();
     const bool can_flood = state_.get_capacity() >=
                            static_cast<double>(state_.geometry.stripe_count * state_.links.size());
     for (StreamLink& link : state_.links) {
       const auto add_flows = [&](std::uint32_t stripe, FlowClass flow_class) {
         const Duration rank_offset =
             link.retry_rank_offset + link.rtt / 2 +
-            from_seconds(kPathWeight * to_seconds(state_.path_latencies[stripe]));
+            from_seconds((state_.segment ? kSegmentPathWeight : kPathWeight) *
+                         to_seconds(state_.path_latencies[stripe]));
         visit_substreams(1U << stripe, [&](std::uint32_t substream) {
           flows.push_back(
               {&link, substream, get_flow_positions(link, substream), rank_offset, flow_class});
@@ -30,9 +32,10 @@ class RelayDistributor final : public Distributor {
           state_.is_excessive_subscriber(link) ? FlowClass::kIdle : FlowClass::kRegular;
       visit_stripes(link.peer_status.subscribed,
                     [&](std::uint32_t stripe) { add_flows(stripe, flow_class); });
-      if (state_.is_background) continue;
-      visit_stripes(get_unanswered_offers(link), [&](std::uint32_t stripe) {
-        const bool is_near = get_path_latency(link, stripe) < kPushLatency;
+      // The offers of a later segment are answered before its symbols arrive.
+      if (state_.is_background || (state_.segment && state_.segment->first_index > 0)) continue;
+      visit_stripes(link.get_unanswered_offers(), [&](std::uint32_t stripe) {
+        const bool is_near = state_.get_path_latency(link, stripe) < kPushLatency;
         if (can_flood || (is_near && has_stripe(rare, stripe))) add_flows(stripe, FlowClass::kIdle);
       });
     }
@@ -54,20 +57,6 @@ class RelayDistributor final : public Distributor {
     return positions;
   }
 
-  static StripeMask get_unanswered_offers(const StreamLink& link) {
-    return link.offered & ~link.peer_status.routed & ~link.peer_status.subscribed;
-  }
-
-  Duration get_path_latency(const StreamLink& link, std::uint32_t stripe) const {
-    return state_.path_latencies[stripe] + link.rtt / 2;
-  }
-
-  /// Near the root, no other offer can arrive first.
-  static double estimate_acceptance_probability(Duration path_latency) {
-    return std::clamp(1 - to_seconds(path_latency - kRootLatency) / to_seconds(kOfferDecayLatency),
-                      kMinOfferProbability, 1.0);
-  }
-
   void make_offers() {
     struct Candidate {
       Duration path_latency;
@@ -81,12 +70,11 @@ class RelayDistributor final : public Distributor {
       // A standing subscription uses no uplink until its stripe arrives.
       const StripeMask served = link.peer_status.subscribed & available;
       if (!state_.is_excessive_subscriber(link)) budget -= std::popcount(served);
-      visit_stripes(get_unanswered_offers(link), [&](std::uint32_t stripe) {
-        budget -= estimate_acceptance_probability(get_path_latency(link, stripe));
+      visit_stripes(link.get_unanswered_offers(), [&](std::uint32_t stripe) {
+        budget -= estimate_acceptance_probability(state_.get_path_latency(link, stripe));
       });
-      const StripeMask unoffered = ~(link.offered | link.peer_status.routed | link.parent_stripes);
-      visit_stripes(available & unoffered, [&](std::uint32_t stripe) {
-        candidates.push_back({get_path_latency(link, stripe), &link, stripe});
+      visit_stripes(available & link.get_unoffered_stripes(), [&](std::uint32_t stripe) {
+        candidates.push_back({state_.get_path_latency(link, stripe), &link, stripe});
       });
     }
 

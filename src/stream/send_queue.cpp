@@ -171,6 +171,16 @@ SendQueue::SentRun SendQueue::poll_run(TimePoint now, FlowClass flow_class,
   return sent;
 }
 
+std::optional<Duration> SendQueue::find_next_rank(FlowClass flow_class,
+                                                  const LinkSet& writable_links) {
+  for (const auto& [link, batch_index] : lost_descriptors_) {
+    if (writable_links[link->link_id]) return Duration::min();
+  }
+  ClassQueue& queue = get_queue(flow_class);
+  const Entry* entry = queue.may_have_datagram ? select_entry(queue, writable_links) : nullptr;
+  return entry == nullptr ? std::nullopt : std::optional(entry->rank);
+}
+
 bool SendQueue::poll_lead_descriptor(Group& group, OutgoingDatagram& datagram) {
   const StreamGeometry& geometry = state_.geometry;
   // Holders regenerate no further.
@@ -211,7 +221,8 @@ SendQueue::Entry* SendQueue::select_entry(ClassQueue& queue, const LinkSet& writ
   queue.may_have_datagram = false;
   Entry* best = nullptr;
   for (const Group& group : queue.groups) {
-    queue.may_have_datagram |= group.first_entry != nullptr || group.has_lead_descriptor;
+    queue.may_have_datagram |=
+        group.first_entry != nullptr || (group.has_lead_descriptor && state_.uses_regeneration());
     if (group.first_entry == nullptr || !writable_links[group.link_id]) continue;
     if (best == nullptr || group.first_entry->get_order_key() < best->get_order_key())
       best = group.first_entry;

@@ -49,6 +49,8 @@ class SendQueue {
   /// can be a descriptor.
   SentRun poll_run(TimePoint now, FlowClass flow_class, const LinkSet& writable_links,
                    std::span<OutgoingDatagram> run);
+  /// Returns the rank of the symbol with which poll_run would start, if there is one.
+  std::optional<Duration> find_next_rank(FlowClass flow_class, const LinkSet& writable_links);
   /// Returns the descriptor that the flow of the last run will need next, if it is known and
   /// unsent.
   bool poll_next_descriptor(OutgoingDatagram& datagram);

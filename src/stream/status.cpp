@@ -6,7 +6,8 @@ void write_status(WireWriter& writer, const StreamStatus& status) {
   const StripeMask nonempty =
       find_stripes([&](std::uint32_t stripe) { return status.get_stripe_held_count(stripe) > 0; });
   writer.write_varint(status.sequence_number);
-  writer.write_varint(status.is_complete | status.is_producer << 1);
+  writer.write_varint(status.is_complete | status.is_producer << 1 |
+                      status.offered_paths.has_value() << 2);
   for (const StripeMask mask : {status.routed, status.offered, status.subscribed, nonempty}) {
     writer.write_integer(mask);
   }
@@ -25,6 +26,10 @@ void write_status(WireWriter& writer, const StreamStatus& status) {
     writer.write_varint(subscription.begin);
     writer.write_varint(subscription.skip_mask);
   });
+  if (!status.offered_paths) return;
+  visit_stripes(status.offered, [&](std::uint32_t stripe) {
+    writer.write_integer((*status.offered_paths)[stripe]);
+  });
 }
 
 StreamStatus read_status(WireReader& reader, const StreamGeometry& geometry) {
@@ -37,7 +42,7 @@ StreamStatus read_status(WireReader& reader, const StreamGeometry& geometry) {
   };
   StreamStatus status;
   status.sequence_number = reader.read_varint("sequence_number", UINT32_MAX);
-  const std::uint64_t flags = reader.read_varint("flags", 3);
+  const std::uint64_t flags = reader.read_varint("flags", 7);
   status.is_complete = flags & 1;
   status.is_producer = flags & 2;
   status.routed = read_mask("routed");
@@ -59,6 +64,11 @@ StreamStatus read_status(WireReader& reader, const StreamGeometry& geometry) {
     if (subscription.end == 0) return;
     subscription.begin = read_position("subscription_begin", substream);
     subscription.skip_mask = reader.read_varint("skip_mask");
+  });
+  if ((flags & 4) == 0) return status;
+  auto& paths = status.offered_paths.emplace();
+  visit_stripes(status.offered, [&](std::uint32_t stripe) {
+    paths[stripe] = reader.read_integer<std::uint8_t>("offered_path");
   });
   return status;
 }

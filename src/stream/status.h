@@ -1,6 +1,8 @@
 // The scheduler's only control message.
 #pragma once
 
+#include <optional>
+
 #include "stream/announcement.h"
 
 namespace blockrelay {
@@ -45,6 +47,9 @@ struct StreamStatus {
   /// An increase asks for the subscribed symbols again, although they have been sent.
   std::uint32_t retry_count = 0;
   std::array<std::uint32_t, kSubstreamCount> held_counts{};
+  /// Only for a segment, whose offers may wait: the sender's encode_path_latency of each offered
+  /// stripe.
+  std::optional<std::array<std::uint8_t, kMaxStripeCount>> offered_paths;
   /// Empty for the stripes that are not subscribed.
   std::array<Subscription, kSubstreamCount> subscriptions{};
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "block/list_segment.h"
+#include "stream/segment_parameters.h"
 
 namespace blockrelay {
 
@@ -11,10 +11,16 @@ void StreamOrder::add_stream(BlockStream& stream) {
   Member member{&stream};
   const Header& header = member.get_header();
   const auto height_bytes = std::bit_cast<std::array<std::uint8_t, 8>>(header.height);
+  const std::optional<SegmentSchedule>& segment = stream.get_state().segment;
   member.order_key = {header.height, compute_sha256({height_bytes, header.producer_key}),
-                      get_first_segment_index(header), stream.get_state().handle};
+                      segment ? segment->first_index + 1 : 0, stream.get_state().handle};
   members_.insert(std::ranges::upper_bound(members_, member.order_key, {}, &Member::order_key),
                   member);
+  for (Member& seal : members_) {
+    seal.is_seal |= std::ranges::any_of(members_, [&](const Member& other) {
+      return seal.get_state().is_seal_of(other.get_state());
+    });
+  }
 }
 
 void StreamOrder::remove_stream(const BlockStream& stream) {
@@ -44,18 +50,23 @@ void StreamOrder::assign_shares(TimePoint now) {
   producers_.clear();
   shares_.assign(1, {});
   for (Member& member : members_) {
-    member.nominal_duration =
-        std::max(member.nominal_duration, member.get_state().get_nominal_duration());
+    const StreamState& state = member.get_state();
+    member.nominal_duration = std::max(member.nominal_duration, state.get_nominal_duration());
     const PublicKey& key = member.get_header().producer_key;
     member.producer_index = std::ranges::find(producers_, key, &Producer::key) - producers_.begin();
     if (member.producer_index == producers_.size()) producers_.push_back({key});
     Producer& producer = producers_[member.producer_index];
     member.successor = nullptr;
-    if (producer.last_member != nullptr) producer.last_member->successor = &member;
-    producer.last_member = &member;
-    producer.nominal_duration += member.nominal_duration;
+    Member* predecessor = std::exchange(producer.last_member, &member);
+    if (predecessor != nullptr) predecessor->successor = &member;
+    if (!state.segment) {
+      producer.nominal_duration += member.nominal_duration;
+    } else if (predecessor == nullptr || !state.is_segment_of_same_list(predecessor->get_state())) {
+      producer.nominal_duration += from_seconds(
+          kListYieldFactor * to_seconds(member.nominal_duration) / state.segment->list_share);
+    }
     const std::int64_t other_producer_count = std::ssize(producers_) - 1;
-    if (other_producer_count == 0) continue;
+    if (other_producer_count == 0 || member.is_seal) continue;
     // The first symbols follow the announcement by about kDataTimeout.
     member.yield_end_time =
         std::max(member.yield_end_time, member.get_state().start_time + kDataTimeout +
@@ -72,8 +83,7 @@ void StreamOrder::assign_shares(TimePoint now) {
 }
 
 bool StreamOrder::should_await_competitor(TimePoint now, const Member& member) const {
-  // One segment supplies little of another block's segment.
-  if (member.stream->has_block() || is_segment(member.get_header())) return false;
+  if (member.stream->has_block()) return false;
   bool is_competitor_arriving = false;
   for (const Member& other : members_) {
     if (other.get_header().height != member.get_header().height ||
@@ -86,19 +96,45 @@ bool StreamOrder::should_await_competitor(TimePoint now, const Member& member) c
   return is_competitor_arriving;
 }
 
+void StreamOrder::update_first_block(TimePoint now, const Member& member) {
+  Share& share = shares_[member.share_index];
+  if (!share.first_of_height ||
+      share.first_of_height->get_header().height != member.get_header().height) {
+    share.first_of_height = &member;
+    share.first_block_symbol_count = 0;
+    share.is_first_block_arriving = false;
+  }
+  if (share.first_of_height->producer_index != member.producer_index) return;
+  share.first_block_symbol_count += member.transferred_symbol_count;
+  share.is_first_block_arriving |=
+      !member.stream->has_block() &&
+      now < member.stream->get_demand().get_last_progress_time() + kFetchDuration;
+}
+
+// The rate is the mean since the start, so that a short stall does not start the competitor.
+bool StreamOrder::Share::is_first_block_flowing(TimePoint now) const {
+  const StreamState& first = first_of_height->get_state();
+  const double nominal_count = first.geometry.stripe_count *
+                               to_seconds(now - first.start_time - kFetchDuration) /
+                               to_seconds(first.position_interval);
+  return is_first_block_arriving && first_block_symbol_count >= kMinRateShare * nominal_count;
+}
+
 void StreamOrder::update_precedence(TimePoint now, const Member& member) {
   const StreamState& state = member.get_state();
   Share& share = shares_[member.share_index];
   Precedence precedence = state.precedence;
   precedence.turn_time = std::max(precedence.turn_time, std::min(now, share.earliest_turn_time));
-  if (!share.first_of_height ||
-      share.first_of_height->get_header().height != member.get_header().height)
-    share.first_of_height = &member;
+  update_first_block(now, member);
   precedence.has_preceding_competitor |=
       share.first_of_height->producer_index != member.producer_index;
   precedence.awaits_competitor =
-      precedence.has_preceding_competitor && should_await_competitor(now, member);
-  if (member.successor != nullptr) {
+      precedence.has_preceding_competitor &&
+      (state.segment ? share.is_first_block_flowing(now) : should_await_competitor(now, member));
+  if (precedence.awaits_competitor && state.segment) precedence.turn_time = now;
+  const bool is_list_continued =
+      member.successor != nullptr && state.is_segment_of_same_list(member.successor->get_state());
+  if (member.successor != nullptr && !is_list_continued) {
     const StreamState& successor = member.successor->get_state();
     precedence.has_successor |=
         successor.precedence.turn_time >= state.start_time &&
@@ -111,15 +147,10 @@ void StreamOrder::update_precedence(TimePoint now, const Member& member) {
     precedence.turn_time = now;
   member.stream->set_precedence(precedence);
 
-  if (member.successor != nullptr && is_segment(member.get_header()) &&
-      member.successor->get_header().parent_id == member.get_header().parent_id &&
-      (precedence.follows_stalled_segment || member.stream->get_demand().has_lacked_symbols())) {
-    Precedence successor_precedence = member.successor->get_state().precedence;
-    successor_precedence.follows_stalled_segment = true;
-    member.successor->stream->set_precedence(successor_precedence);
-  }
-
-  share.preceding_rate += member.symbol_rate;
+  // The segments of a list do not wait for each other.
+  share.list_rate += member.symbol_rate;
+  if (is_list_continued) return;
+  share.preceding_rate += std::exchange(share.list_rate, 0);
   share.earliest_turn_time =
       std::max(share.earliest_turn_time,
                precedence.turn_time + std::min(member.nominal_duration / 2, kMaxTurnInterval));

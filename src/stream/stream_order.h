@@ -26,7 +26,7 @@ bool poll_in_turn(auto& items, std::size_t& index, auto poll) {
 ///   Its timeouts start afterwards.
 /// - While it yields, a later competitor is not matched before the node has some block of its
 ///   height. Rationale: its manifest can arrive first, and it would then need the common
-///   transactions again.
+///   transactions again. A later list of segments requests no symbols until then.
 /// Complexity: O(n p) per update for n streams of p producers that are not stale, and O(n) more for
 /// each competitor.
 class StreamOrder {
@@ -61,6 +61,8 @@ class StreamOrder {
     /// The highest value so far, so that a competitor's lower need does not shorten the yielding.
     Duration nominal_duration{};
     TimePoint yield_end_time = kDistantPast;
+    /// It seals the segments that follow it, and yields for as long as they do.
+    bool is_seal = false;
     /// Symbols per second, averaged over kDataTimeout.
     double symbol_rate = 0;
     std::uint64_t transferred_symbol_count = 0;
@@ -80,15 +82,24 @@ class StreamOrder {
   /// Except for total_rate, the fields cover the members whose Precedence has been updated.
   struct Share {
     double total_rate = 0, preceding_rate = 0;
+    /// Of the segments that precede the next member in its own list.
+    double list_rate = 0;
     TimePoint earliest_turn_time = kDistantPast;
     /// The first member at the greatest height.
     const Member* first_of_height = nullptr;
+    /// Of that member's producer at that height: the symbols that have arrived, and whether
+    /// further ones are needed and still arriving.
+    std::uint64_t first_block_symbol_count = 0;
+    bool is_first_block_arriving = false;
+
+    bool is_first_block_flowing(TimePoint now) const;
   };
 
   void update_symbol_rates(TimePoint now);
   void assign_shares(TimePoint now);
   bool should_await_competitor(TimePoint now, const Member& member) const;
-  /// Requires a call for each member, in their order.
+  // These two require a call for each member, in their order.
+  void update_first_block(TimePoint now, const Member& member);
   void update_precedence(TimePoint now, const Member& member);
 
   /// In ascending order of order_key.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "stream/segment_parameters.h"
+
 namespace blockrelay {
 namespace {
 
@@ -112,7 +114,7 @@ void StreamPlanner::schedule_plan(TimePoint now) {
 }
 
 void StreamPlanner::schedule_tick(TimePoint earliest_time) {
-  const TimePoint next_time = last_tick_time_ + state_.get_tick_interval(last_tick_time_);
+  const TimePoint next_time = state_.get_next_tick_time(last_tick_time_);
   tick_deadline_ = std::min(tick_deadline_, std::max(earliest_time, next_time));
 }
 
@@ -126,6 +128,7 @@ void StreamPlanner::update_rtts() {
     const LinkStatistics& statistics = transport_.get_link_statistics(link.link_id);
     link.rtt = statistics.min_rtt;
     link.last_load_time = statistics.last_load_time;
+    link.last_receive_time = statistics.last_receive_time;
   }
   if (!std::ranges::is_sorted(state_.links, {}, &StreamLink::rtt)) {
     state_.links.sort([](const auto& first, const auto& second) { return first.rtt < second.rtt; });
@@ -156,7 +159,8 @@ void StreamPlanner::run_tick(TimePoint now) {
 
 void StreamPlanner::update_flows(TimePoint now) {
   plan_deadline_ = kNoDeadline;
-  const std::size_t queued_symbol_count = send_queue_.count_queued_symbols();
+  const std::size_t queued_symbol_count =
+      state_.segment ? state_.segment->queued_symbol_count : send_queue_.count_queued_symbols();
   control_.set_queued_symbol_count(queued_symbol_count);
   flows_.clear();
   distributor_->plan_flows(now, queued_symbol_count, flows_);
@@ -173,6 +177,10 @@ std::uint32_t StreamPlanner::count_requested_positions(TimePoint now, StreamObje
     position_count =
         std::max(position_count, std::min(flow.positions.end, state_.max_position_counts[object]));
   }
+  // A segment is encoded well before its turn, and a second pass would read all of it again.
+  if (state_.segment)
+    return std::max<double>(position_count,
+                            kSegmentEncodingFactor * state_.expected_position_counts[object]);
   // Holders can regenerate only signed rounds. The first pass stays short, because it is urgent.
   if (object == StreamObject::kBody && state_.uses_regeneration() &&
       state_.symbols.get_frontier(get_substream(object, 0)) > 0) {

@@ -30,6 +30,7 @@ class StreamPlanner {
   /// Makes the flows due now, and a tick as soon as possible.
   void schedule_plan(TimePoint now);
   void handle_timeout(TimePoint now);
+  void update_limits(TimePoint now) { demand_.update_limits(now); }
 
   TimePoint get_next_deadline() const { return std::min(plan_deadline_, tick_deadline_); }
   const DemandTracker& get_demand() const { return demand_; }

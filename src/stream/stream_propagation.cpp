@@ -122,7 +122,12 @@ class StreamPropagation final : public Propagation {
     stream.handle_verified_block(now);
     stream.enable_regeneration(now, job_runner_, block);
     const auto need = stream.get_demand().get_measured_need();
-    if (need && !is_background_stream(block->header)) {
+    // The needs of a seal, and of segments that a competitor has supplied, predict no other.
+    const bool is_seal = std::ranges::any_of(streams_.get_entries(), [&](const StreamEntry& other) {
+      return stream.get_state().is_seal_of(other.stream->get_state());
+    });
+    if (need && !is_background_stream(block->header) && !is_seal &&
+        !(stream.get_state().segment && stream.get_state().precedence.has_preceding_competitor)) {
       need_fractions_.push_back(1.0 * *need / stream.get_state().geometry.row_counts.body);
       if (need_fractions_.size() > kNeedHistoryCount) need_fractions_.pop_front();
     }
@@ -250,12 +255,8 @@ class StreamPropagation final : public Propagation {
   }
 
   TimePoint get_next_deadline() const override {
-    TimePoint deadline =
-        std::min({cleanup_deadline_, trees_.get_next_deadline(), publishes_.get_next_deadline()});
-    for (const StreamEntry& entry : streams_.get_entries()) {
-      deadline = std::min(deadline, entry.stream->get_next_deadline());
-    }
-    return deadline;
+    return std::min({cleanup_deadline_, trees_.get_next_deadline(), publishes_.get_next_deadline(),
+                     streams_.get_next_deadline()});
   }
 
   const PropagationCounters& get_counters() const override { return counters_; }
@@ -293,6 +294,9 @@ class StreamPropagation final : public Propagation {
   }
 
   bool should_use_trees(TimePoint now, const Announcement& announcement) const {
+    // Later segments have time for offers, which follow the uplinks' actual load.
+    const Header& header = announcement.signed_header.header;
+    if (is_segment(header) && read_segment_extent(header).first_index > 0) return false;
     const StreamGeometry geometry = compute_geometry(announcement);
     // Without a history, the geometric mean of the nominal need and the whole body errs least.
     const double need_fraction =

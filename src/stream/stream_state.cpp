@@ -1,8 +1,10 @@
 #include "stream/stream_state.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "propagation/propagation.h"
+#include "stream/segment_parameters.h"
 
 namespace blockrelay {
 
@@ -17,6 +19,31 @@ StreamState::StreamState(TimePoint now, StreamHandle stream_handle,
       announcement(stream_announcement),
       stream_id(compute_stream_id(stream_announcement)) {
   last_symbol_times.fill(kDistantPast);
+  if (const Header& header = announcement.signed_header.header; is_segment(header))
+    segment = {read_segment_extent(header), nullptr, now, now};
+}
+
+bool StreamState::is_finished_stripe(std::uint32_t stripe) const {
+  // Until the match, the limits may be below the expected counts.
+  constexpr double kFinishedShare = 0.9;
+  return symbols.get_stripe_held_count(stripe) >=
+         kFinishedShare * expected_position_counts.get_sum();
+}
+
+bool StreamState::is_segment_of_same_list(const StreamState& other) const {
+  const auto get_list_key = [](const StreamState& state) {
+    const Header& header = state.announcement.signed_header.header;
+    return std::tie(header.producer_key, header.height, header.parent_id, state.is_producer);
+  };
+  return segment && other.segment && get_list_key(*this) == get_list_key(other);
+}
+
+bool StreamState::is_seal_of(const StreamState& other) const {
+  const Header& header = announcement.signed_header.header;
+  const Header& other_header = other.announcement.signed_header.header;
+  return header.chain_id == kDraftDeltaChainId && other.segment &&
+         header.parent_id == other_header.parent_id &&
+         header.producer_key == other_header.producer_key;
 }
 
 StripeMask StreamState::find_stripes_active_since(TimePoint time) const {
@@ -59,11 +86,27 @@ double StreamState::predict_peer_deficit(const StreamLink& link, double round_tr
   return std::max(0.0, need - link.peer_status.get_object_counts().body - expected_count);
 }
 
+std::uint32_t StreamState::count_typical_positions(StreamObject object) const {
+  const double count = 1.0 * expected_position_counts[object] * geometry.stripe_count /
+                       (geometry.stripe_count - std::popcount(segment->failed_stripes));
+  if (object == StreamObject::kManifest) return std::ceil(count);
+  return count + kTypicalNeedDeviationCount * std::sqrt(count / geometry.stripe_count) + 0.5;
+}
+
 Duration StreamState::get_nominal_time(SymbolAddress address) const {
   const std::uint32_t manifest_count = expected_position_counts.manifest;
   std::int64_t preceding_count = address.position;
+  if (segment && is_producer) {
+    const std::int64_t surplus_count =
+        has_stripe(segment->failed_stripes, get_stripe(address.substream))
+            ? preceding_count
+            : preceding_count - count_typical_positions(get_object(address.substream));
+    if (surplus_count >= 0) return kSurplusRank + surplus_count * kSurplusPositionInterval;
+  }
   if (get_object(address.substream) == StreamObject::kBody) {
     preceding_count += manifest_count;
+  } else if (segment) {
+    return preceding_count * position_interval;
   } else if (address.position >= manifest_count) {
     preceding_count *= kManifestExtensionFactor;
   } else if (!is_producer) {
@@ -72,7 +115,24 @@ Duration StreamState::get_nominal_time(SymbolAddress address) const {
   return preceding_count * position_interval;
 }
 
+TimePoint StreamState::get_last_demand_time() const {
+  TimePoint time = precedence.turn_time;
+  if (!segment) return time;
+  // A peer with a slow downlink takes its parents late.
+  for (const StreamLink& link : links) {
+    if (!link.peer_status.is_complete) time = std::max(time, segment->activity_time);
+  }
+  return time;
+}
+
+TimePoint StreamState::get_next_tick_time(TimePoint last_tick_time) const {
+  const Duration interval = get_tick_interval(last_tick_time);
+  if (!segment) return last_tick_time + interval;
+  return last_tick_time + interval - (last_tick_time - segment->tick_origin) % interval;
+}
+
 Duration StreamState::get_tick_interval(TimePoint now) const {
+  if (segment) return (is_overloaded(now) ? 2 : 1) * kSegmentTickInterval;
   return is_overloaded(now) ? kLatencyMargin
                             : std::clamp(position_interval, kMinTickInterval, kLatencyMargin);
 }
@@ -99,6 +159,11 @@ double StreamState::get_capacity() const {
   const Duration interval = std::max<Duration>(
       position_interval, kMinStreamDuration / expected_position_counts.get_sum());
   return std::max(1.0, uplink_rate * to_seconds(interval) / kSymbolWireBytes);
+}
+
+double estimate_acceptance_probability(Duration path_latency) {
+  return std::clamp(1 - to_seconds(path_latency - kRootLatency) / to_seconds(kOfferDecayLatency),
+                    kMinOfferProbability, 1.0);
 }
 
 double find_median(std::span<double> values) {

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
+#include "block/list_segment.h"
 #include "stream/datagram.h"
 #include "stream/parameters.h"
 #include "stream/symbol_store.h"
@@ -26,12 +28,23 @@ struct StreamLink {
   double relative_uplink = 1;
   TimePoint last_data_time = kDistantPast;
   /// See LinkStatistics. It covers all streams.
-  TimePoint last_load_time = kDistantPast;
+  TimePoint last_load_time = kDistantPast, last_receive_time = kDistantPast;
   /// The peer holds requested symbols and has sent none for kDataTimeout, or it is suspect and has
   /// sent none in this stream.
   bool has_timed_out = false;
   /// The new authenticated symbols that the peer has supplied.
   std::uint32_t delivered_symbol_count = 0;
+  /// The PeerHistory's verdict at the stream's start.
+  bool is_suspect = false;
+  /// When a segment's stream last set has_timed_out.
+  TimePoint timeout_time = kDistantPast;
+  /// For a segment: delivered_symbol_count, the number of failed_stripes and last_data_time over
+  /// all segments.
+  std::uint32_t sequence_symbol_count = 0, sequence_failure_count = 0;
+  TimePoint sequence_data_time = kDistantPast;
+  /// For a segment: the peer has stopped sending packets of any kind, and most others have not.
+  bool is_silent = false;
+  std::uint32_t sent_symbol_count = 0;
   /// The stripes that the peer did not deliver in time as their parent, or relay as their root.
   StripeMask failed_stripes = 0;
   /// The need that the peer last reported without the manifest.
@@ -59,6 +72,15 @@ struct StreamLink {
   /// The latest statuses in each direction. A sequence number of 0 means none.
   StreamStatus peer_status;
   StreamStatus sent_status;
+
+  bool is_producer() const { return peer_status.is_producer; }
+  StripeMask get_unanswered_offers() const {
+    return offered & ~peer_status.routed & ~peer_status.subscribed;
+  }
+  /// Returns the stripes that the peer lacks a parent for, and that have not been offered to it.
+  StripeMask get_unoffered_stripes() const {
+    return ~(offered | peer_status.routed | parent_stripes);
+  }
 };
 
 /// A stream's relation to the node's other streams, as the StreamOrder determines it.
@@ -67,12 +89,37 @@ struct Precedence {
   TimePoint turn_time;
   /// Another stream of the same producer waits for this one.
   bool has_successor = false;
-  /// An earlier segment of the same list has stalled, so a stripe of this one will probably fail.
-  bool follows_stalled_segment = false;
   /// Another producer's block of the same height precedes this one.
   bool has_preceding_competitor = false;
   /// Such a block is arriving, and the node has no competitor yet to match this block against.
   bool awaits_competitor = false;
+};
+
+class SegmentSequence;
+
+/// A segment's relation to the other segments of its list, as their SegmentSequence determines it.
+struct SegmentSchedule : SegmentExtent {
+  SegmentSequence* sequence = nullptr;
+  /// All segments tick at the same multiples of the interval, so their statuses share packets.
+  TimePoint tick_origin;
+  /// When a new symbol of any segment last arrived, or left the producer.
+  TimePoint progress_time;
+  /// When a whole stripe of this or a later segment had arrived, or half of it had left the
+  /// producer. The timeouts of its stripes start then.
+  TimePoint due_time = kNoDeadline;
+  /// The share of the body's rows that the latest preceding segment required.
+  std::optional<double> need_fraction;
+  /// The symbols of all segments that are ready to leave.
+  std::size_t queued_symbol_count = 0;
+  /// False while the preceding segments will occupy the downlink for long.
+  bool accepts_offers = true;
+  /// When a symbol of any segment last arrived or left.
+  TimePoint activity_time;
+  /// At the producer, the stripes whose roots relay nothing.
+  StripeMask failed_stripes = 0;
+
+  /// Returns 0 before due_time.
+  Duration get_lateness(TimePoint now) const { return now - std::min(now, due_time); }
 };
 
 struct StreamState {
@@ -88,7 +135,16 @@ struct StreamState {
   /// Returns the positions that the peer has requested, or presumably will.
   Subscription get_requested_positions(const StreamLink& link, std::uint32_t substream) const;
   bool uses_regeneration() const {
-    return !is_background && geometry.row_counts.body >= kMinRegeneratedRowCount;
+    return !is_background && !segment && geometry.row_counts.body >= kMinRegeneratedRowCount;
+  }
+  /// Returns true if about the expected symbols of the stripe have arrived.
+  bool is_finished_stripe(std::uint32_t stripe) const;
+  bool is_segment_of_same_list(const StreamState& other) const;
+  /// Returns true if this stream's object is the delta of the list of which other is a segment.
+  bool is_seal_of(const StreamState& other) const;
+  /// Returns the path latency that the stripe has at the peer if this node is its parent.
+  Duration get_path_latency(const StreamLink& link, std::uint32_t stripe) const {
+    return path_latencies[stripe] + link.rtt / 2;
   }
   /// Returns the body symbols that the peer needs in total.
   double estimate_peer_need(const StreamLink& link) const;
@@ -97,6 +153,11 @@ struct StreamState {
   double predict_peer_deficit(const StreamLink& link, double round_trip_count) const;
   /// Returns when the symbol is due within its stripe, which determines the send order.
   Duration get_nominal_time(SymbolAddress address) const;
+  /// At the producer: returns the positions of a segment that nearly all nodes' needs fit into.
+  std::uint32_t count_typical_positions(StreamObject object) const;
+  std::uint32_t count_expected_symbols() const {
+    return expected_position_counts.get_sum() * geometry.stripe_count;
+  }
   /// Returns the time in which a typical uplink sends the expected symbols.
   Duration get_nominal_duration() const {
     return expected_position_counts.get_sum() * position_interval;
@@ -105,10 +166,13 @@ struct StreamState {
   TimePoint get_waiting_end_time() const {
     return precedence.turn_time > start_time ? precedence.turn_time : kDistantPast;
   }
+  /// Returns the latest time at which a peer may have been waiting to request symbols.
+  TimePoint get_last_demand_time() const;
   bool is_overloaded(TimePoint now) const { return now < overload_end_time; }
   /// A slow stream has a longer interval, because its statuses would otherwise outnumber its
   /// symbols.
   Duration get_tick_interval(TimePoint now) const;
+  TimePoint get_next_tick_time(TimePoint last_tick_time) const;
   Duration get_status_interval(TimePoint now) const {
     return kTicksPerStatus * get_tick_interval(now);
   }
@@ -126,6 +190,8 @@ struct StreamState {
   const bool is_producer;
   /// Bytes matter more than time, so no symbol is sent speculatively.
   const bool is_background;
+  /// Set if the stream's object is a segment.
+  std::optional<SegmentSchedule> segment;
   /// The sum of the link latencies on the announcement's path to this node.
   Duration announcement_latency{};
   SymbolStore symbols;
@@ -160,6 +226,9 @@ struct StreamState {
  private:
   std::vector<double> median_buffer_;
 };
+
+/// Near the root, no other offer can arrive first.
+double estimate_acceptance_probability(Duration path_latency);
 
 /// Returns the upper median, which a minority of lying peers cannot move far. Reorders values.
 double find_median(std::span<double> values);

@@ -11,12 +11,20 @@ StreamEntry& StreamTable::add_stream(std::unique_ptr<BlockStream> stream) {
   auto partition = std::ranges::find(partitions, key, &Partition::producer_key);
   if (partition == partitions.end()) partition = partitions.insert(partition, Partition{key});
   if (!stream->get_state().is_background) order_.add_stream(*stream);
+  if (stream->get_state().segment) {
+    const auto sequence = std::ranges::find_if(
+        sequences_, [&](const SegmentSequence& other) { return other.is_same_list(*stream); });
+    (sequence != sequences_.end() ? *sequence : sequences_.emplace_back(sequences_))
+        .add_segment(stream->get_state().start_time, *stream);
+  }
   return *partition->entries.emplace_back(&entries_.emplace_back(StreamEntry{std::move(stream)}));
 }
 
 void StreamTable::remove_entry(const StreamEntry& entry) {
   last_run_stream_ = nullptr;
   order_.remove_stream(*entry.stream);
+  for (SegmentSequence& sequence : sequences_) sequence.remove_segment(*entry.stream);
+  sequences_.remove_if(std::mem_fn(&SegmentSequence::is_empty));
   for (PriorityClass& priority_class : classes_) {
     for (Partition& partition : priority_class.partitions) std::erase(partition.entries, &entry);
     std::erase_if(priority_class.partitions,
@@ -44,6 +52,20 @@ const StreamEntry* StreamTable::find_expired_entry(TimePoint now) const {
   return entry != nullptr ? entry : classes_[1].find_expired_entry(now);
 }
 
+void StreamTable::update_order(TimePoint now) {
+  order_.update_streams(now);
+  for (SegmentSequence& sequence : sequences_) sequence.handle_timeout(now);
+}
+
+TimePoint StreamTable::get_next_deadline() const {
+  TimePoint deadline = kNoDeadline;
+  for (const SegmentSequence& sequence : sequences_)
+    deadline = std::min(deadline, sequence.get_next_deadline());
+  for (const StreamEntry& entry : entries_)
+    deadline = std::min(deadline, entry.stream->get_next_deadline());
+  return deadline;
+}
+
 bool StreamTable::poll_control(TimePoint now, const LinkSet& links, OutgoingDatagram& datagram) {
   const auto poll_partition = [&](const Partition& partition) {
     return std::ranges::any_of(partition.entries, [&](const StreamEntry* entry) {
@@ -68,8 +90,15 @@ std::size_t StreamTable::poll_data(TimePoint now, DatagramClass datagram_class,
     return true;
   };
   for (const FlowClass flow_class : kFlowClasses) {
-    if (order_.poll_streams([&](BlockStream& stream) { return poll_flows(stream, flow_class); }))
-      return datagram_count;
+    const SegmentSequence* polled_sequence = nullptr;
+    const auto poll_member = [&](BlockStream& stream) {
+      if (!stream.get_state().segment) return poll_flows(stream, flow_class);
+      SegmentSequence* sequence = stream.get_state().segment->sequence;
+      if (std::exchange(polled_sequence, sequence) == sequence) return false;
+      BlockStream* segment = sequence->select_segment(flow_class, links);
+      return segment != nullptr && poll_flows(*segment, flow_class);
+    };
+    if (order_.poll_streams(poll_member)) return datagram_count;
   }
   const auto poll_entry = [&](StreamEntry& entry) {
     if (datagram_class == DatagramClass::kBlockData && entry.stream->get_state().is_background &&
@@ -116,7 +145,7 @@ const StreamEntry* StreamTable::PriorityClass::find_expired_entry(TimePoint now)
       }
       const Duration idle_time =
           now - std::max({*entry->finish_time, entry->stream->get_last_send_time(),
-                          entry->stream->get_state().precedence.turn_time});
+                          entry->stream->get_state().get_last_demand_time()});
       if (idle_time > kMaxRetention) return entry;
       ++retained_count;
       retained_bytes += entry->stream->get_retained_bytes();

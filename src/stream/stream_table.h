@@ -1,6 +1,7 @@
 // A node's streams, partitioned by producer.
 #pragma once
 
+#include "stream/segment_sequence.h"
 #include "stream/stream_order.h"
 
 namespace blockrelay {
@@ -47,7 +48,9 @@ class StreamTable {
   const StreamEntry* find_expired_entry(TimePoint now) const;
 
   /// Call before the streams' handle_timeout.
-  void update_order(TimePoint now) { order_.update_streams(now); }
+  void update_order(TimePoint now);
+  /// Returns when update_order or a stream's handle_timeout is due.
+  TimePoint get_next_deadline() const;
 
   // See TransportListener::poll_datagrams.
   bool poll_control(TimePoint now, const LinkSet& links, OutgoingDatagram& datagram);
@@ -75,6 +78,8 @@ class StreamTable {
 
   std::list<StreamEntry> entries_;
   StreamOrder order_;
+  /// Each has at least one of the entries' streams.
+  std::list<SegmentSequence> sequences_;
   /// Indexed by is_background_stream.
   std::array<PriorityClass, 2> classes_;
   std::size_t background_poll_index_ = 0;

@@ -1,4 +1,4 @@
-"""A crash must delay a block's segments once, instead of each of them."""
+"""Faults must delay a block's segments no more than they would delay the whole block."""
 
 import json
 import subprocess
@@ -8,29 +8,32 @@ import pytest
 
 from node_process import BIN_DIRECTORY
 
-SCENARIO_PATH = Path(__file__).parents[2] / "scenarios/targets/crash.toml"
-SETTINGS = [
-    "network.node_count=80",
+SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
+BLOCK_SETTINGS = [
     "workload.block_count=1",
     "workload.block_bytes=128000000",
     "workload.transaction_count=600064",
 ]
 
 
-@pytest.fixture(scope="module")
-def t95_ms(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("crash")
-    command = [BIN_DIRECTORY / "blockrelay-testnet", "simulate", SCENARIO_PATH]
+def simulate_blocks(directory, scenario, settings):
+    command = [BIN_DIRECTORY / "blockrelay-testnet", "simulate", SCENARIO_DIRECTORY / scenario]
     command += ["--fidelity=modelled", f"--output-dir={directory}"]
-    subprocess.run(command + [f"--set={setting}" for setting in SETTINGS], check=False)
-    (block,) = json.loads((directory / "report.json").read_text())["blocks"]
-    return block["t95_ms"]
+    command += [f"--set={setting}" for setting in BLOCK_SETTINGS + settings]
+    assert subprocess.run(command, check=False).returncode in (0, 3)
+    for path in directory.glob("blocks/*.txs"):
+        path.unlink()
+    return json.loads((directory / "report.json").read_text())["blocks"]
 
 
-def test_later_segments_do_not_stall_again(t95_ms):
-    assert t95_ms < 2_700
+@pytest.mark.parametrize(("fault", "max_t95_ms"), [("crash", 1_600), ("withhold", 1_700)])
+def test_fault_delays_segments_no_more_than_a_whole_block(tmp_path, fault, max_t95_ms):
+    (block,) = simulate_blocks(tmp_path, f"targets/{fault}.toml", ["network.node_count=80"])
+    assert block["t95_ms"] < max_t95_ms
 
 
-@pytest.mark.xfail(strict=True, reason="journal/segments.md: a whole block takes 1.44 s")
-def test_crash_delays_segments_no_more_than_a_whole_block(t95_ms):
-    assert t95_ms < 1_600
+def test_first_of_two_lists_is_as_fast_as_a_single_one(tmp_path):
+    blocks = simulate_blocks(tmp_path, "targets/fork.toml", ["network.node_count=40"])
+    first, second = sorted(block["t95_ms"] / block["limit_ms"] for block in blocks)
+    assert first < 1.4
+    assert second < 2

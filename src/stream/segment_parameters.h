@@ -1,0 +1,60 @@
+// The constants for a list's segments. journal/segment-sequence.md has the measurements.
+#pragma once
+
+#include "stream/parameters.h"
+
+namespace blockrelay {
+
+constexpr Duration kSegmentTickInterval = 12ms;
+
+// Offers and send order.
+/// The producer announces a segment this long before its uplink can send it. A shorter lead leaves
+/// the answers to the offers on the critical path; a longer one chooses parents by older loads.
+constexpr Duration kSegmentLead = 450ms;
+/// A relay promises no more than its uplink sends in this time. A shorter window leaves it idle
+/// while offers are unanswered; a longer one lets a slow relay queue what a fast one could send.
+constexpr Duration kOfferWindow = 350ms;
+/// The share of that window that one slow or greedy subscriber can occupy.
+constexpr double kMaxPeerWindowShare = 0.5;
+/// The weights of a stripe's path, against its segment's nominal time, in the order of offers and
+/// of symbols. Higher values favour new copies near the roots over the leaves of older segments.
+constexpr double kOfferPathWeight = 3.3;
+constexpr double kSegmentPathWeight = 5;
+/// A node with a saturated downlink takes parents for as much as it receives in this time.
+constexpr Duration kReceiveWindow = 400ms;
+
+// The producer's symbols.
+/// A segment's first encoding pass covers this multiple of the median need.
+constexpr double kSegmentEncodingFactor = 1.1;
+/// The needs within this many square roots of the median need count as typical.
+constexpr double kTypicalNeedDeviationCount = 1.5;
+/// The positions beyond the typical need follow all others. Each further one is due this much
+/// later, so that a few missing symbols of a late segment precede many of an early one.
+constexpr Duration kSurplusRank = 1h;
+constexpr Duration kSurplusPositionInterval = 40ms;
+
+// Failures. The lateness of a stripe counts from SegmentSchedule::due_time.
+/// A peer has fallen silent if its last packet is this much older than that of most peers.
+constexpr Duration kSilenceTimeout = 250ms;
+/// A parent has timed out if it holds requested symbols and sends none for this long, beyond its
+/// queue. A root has if no other peer has its stripe this long after they have the other stripes.
+constexpr Duration kWithholdingTimeout = 200ms;
+/// A peer that has timed out is avoided for this long, or until it delivers a symbol.
+constexpr Duration kAvoidanceDuration = 4s;
+/// A stripe that has stopped, or that still arrives, may move to a peer that has it once it is this
+/// late. Lower values cost duplicates.
+constexpr Duration kStoppedStripeLateness = 150ms;
+constexpr Duration kArrivingStripeLateness = 600ms;
+/// The other stripes replace one that no peer has, or any that is unfinished, once it is this late.
+/// Lower values cost surplus symbols on the whole path from the producer.
+constexpr Duration kAbsentStripeLateness = 200ms;
+constexpr Duration kUnfinishedStripeLateness = 700ms;
+/// A node that receives no symbol of any segment for this long repairs all stripes at once.
+constexpr Duration kSequenceIdleTimeout = 90ms;
+
+// Competitors.
+/// A list yields to each competitor for this multiple of its nominal duration, which omits the
+/// start, the framing and the decoding. With less, it would be matched before that block exists.
+constexpr double kListYieldFactor = 2;
+
+}  // namespace blockrelay
