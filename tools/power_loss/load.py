@@ -20,9 +20,11 @@ from .record import Record
 # and its receiver writes the known transactions early.
 TRANSACTION_COUNTS = (0, 1, 20, 300, 3_000, 20_000)
 TRANSACTION_COUNT_WEIGHTS = (5, 20, 40, 26, 6, 3)
-# With the pool log, most blocks are large enough for references, and wait until they are logged.
-POOL_LOG_COUNT_WEIGHTS = (1, 1, 3, 20, 35, 40)
-POOL_LOG_LEAD_S = 0.6
+# With the pool log, each block repeats its producer's latest large transactions. It is then held
+# after a few writes, and the block files fall behind on a disk below about 50 MB/s.
+REPEATED_TRANSACTION_COUNT = 100
+REPEATED_TRANSACTION_BYTES = 20_000
+POOL_LOG_LEAD_S = 0.25
 MAX_TRANSACTION_BYTES = 425
 POOL_HIT_RATE = 0.95
 MAX_PUBLISH_INTERVAL_S = 0.1
@@ -55,6 +57,18 @@ def _spread_draft(producer: RelayClient, transactions: list[bytes]) -> None:
             raise
 
 
+def _replace_repeated_transactions(
+    repeated: list[bytes], generator: random.Random, clients: Clients
+) -> list[bytes]:
+    """Replaces the oldest two, and gives the nodes time to log the new ones."""
+    new_count = REPEATED_TRANSACTION_COUNT - len(repeated[2:])
+    added = [generator.randbytes(REPEATED_TRANSACTION_BYTES) for _ in range(new_count)]
+    for client in clients.values():
+        client.add_transactions(added)
+    time.sleep(POOL_LOG_LEAD_S)
+    return repeated[2:] + added
+
+
 def _publish_blocks(
     name: str, clients: Clients, record: Record, seed: int, uses_pool_log: bool
 ) -> None:
@@ -63,15 +77,16 @@ def _publish_blocks(
     generator = random.Random(f"{seed} {len(record.publish_counts)} {name}")
     block_ids = [producer.get_status()["chain_id"], *record.signatures[name]]
     first_call = None
-    weights = POOL_LOG_COUNT_WEIGHTS if uses_pool_log else TRANSACTION_COUNT_WEIGHTS
+    repeated: list[bytes] = []
     while True:
-        (count,) = generator.choices(TRANSACTION_COUNTS, weights)
+        (count,) = generator.choices(TRANSACTION_COUNTS, TRANSACTION_COUNT_WEIGHTS)
         sizes = generator.choices(range(1, MAX_TRANSACTION_BYTES + 1), k=count)
         transactions = [generator.randbytes(size) for size in sizes]
         for client in clients.values():
             client.add_transactions(generator.sample(transactions, int(count * POOL_HIT_RATE)))
         if uses_pool_log:
-            time.sleep(POOL_LOG_LEAD_S)
+            repeated = _replace_repeated_transactions(repeated, generator, clients)
+            transactions += repeated
         extra = sha256(encode_transaction_list(transactions)).digest()
         has_draft = count >= MIN_DRAFT_TRANSACTION_COUNT and generator.random() < DRAFT_RATE
         with _DRAFT_LOCK:
