@@ -88,7 +88,8 @@ std::vector<Bytes> make_reference_file_seeds() {
   const BlockPtr& block = get_seed_block();
   ReferenceFileWriter writer(*log.file);
   writer.write_range(
-      find_reference_range(log.pool, log.files.acquire_lease(), {block, &block->body}, 0));
+      find_reference_range(log.pool, log.files.acquire_lease(), {block, &block->body}, 0),
+      /*has_bytes=*/false);
   writer.write_end(*block);
   return {serialize_operations(read_frame_payloads(*log.file, kReferenceFileMagic))};
 }

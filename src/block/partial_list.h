@@ -1,6 +1,7 @@
 // A transaction list whose known bytes can be saved while the others are still in transit.
 #pragma once
 
+#include "block/block.h"
 #include "fec/codec.h"
 
 namespace blockrelay {
@@ -12,6 +13,8 @@ struct PartialList {
   SharedBytes list;
   /// Sorted and disjoint.
   std::vector<ByteRange> missing_ranges;
+  /// Only its offsets and IDs may be read. The ID of a missing transaction is zero.
+  std::shared_ptr<const BlockBody> layout;
 };
 
 }  // namespace blockrelay

@@ -64,7 +64,17 @@ std::shared_ptr<const PartialList> BodyDecoder::share_partial_list() {
   is_list_shared_ = is_partial_list_useful(required_count_, body->offsets.back()) &&
                     gatherer_.gather_transactions();
   if (!is_list_shared_) return nullptr;
-  return std::make_shared<PartialList>(PartialList{{body, body->get_list()}, erased_ranges_});
+  // The decoder is about to change the chunks' IDs, so the save gets a copy.
+  const auto layout = std::make_shared<BlockBody>(BlockBody{.offsets = body->offsets});
+  layout->transaction_ids.resize(body->get_transaction_count());
+  Hash* ids = layout->transaction_ids.data();
+  for (const PartialChunk& chunk : partial_block_.get_chunks()) {
+    if (chunk.has_slots()) std::copy_n(&chunk.get_id(0), chunk.get_transaction_count(), ids);
+    visit_set_bits(chunk.get_missing_mask(), [&](std::size_t index) { ids[index] = {}; });
+    ids += chunk.get_transaction_count();
+  }
+  return std::make_shared<PartialList>(
+      PartialList{{body, body->get_list()}, erased_ranges_, layout});
 }
 
 void BodyDecoder::add_symbols(std::vector<IndexedSymbol> symbols) {

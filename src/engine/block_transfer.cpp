@@ -325,8 +325,7 @@ void BlockTransfer::handle_assembly_update(TimePoint now, BlockId block_id,
   } else {
     tracker_.handle_assembly_progress(now, block_id);
     if (const auto& partial = update.partial_list) {
-      tracker_.set_early_offer(
-          block_id, chain_.writer.write_partial_list(partial->list, partial->missing_ranges));
+      tracker_.set_early_offer(block_id, chain_.writer.write_partial_list(*partial));
     }
     propagation->handle_demand_change(now, block_id);
   }

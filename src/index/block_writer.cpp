@@ -18,16 +18,9 @@ constexpr std::size_t kMinEarlyWriteBytes = 2 << 20;
 
 }  // namespace
 
-EarlyOffer BlockWriter::write_partial_list(const SharedBytes& list,
-                                           std::span<const ByteRange> missing_ranges) {
-  std::size_t missing_bytes = 0;
-  for (const ByteRange& range : missing_ranges) missing_bytes += range.end - range.begin;
-  if (log_scheduler_.expects_references(list.bytes.size(), list.bytes.size() - missing_bytes)) {
-    // The empty data keeps the background jobs short.
-    EarlyOffer offer{early_writes_.create_data(/*is_background=*/false)};
-    log_scheduler_.request_flush();
-    return offer;
-  }
+EarlyOffer BlockWriter::write_partial_list(const PartialList& partial_list) {
+  const SharedBytes& list = partial_list.list;
+  const std::vector<ByteRange>& missing_ranges = partial_list.missing_ranges;
   std::vector<ByteSpan> parts;
   std::vector<ListExtent> extents;
   parts.reserve(missing_ranges.size() + 1);
@@ -48,11 +41,14 @@ EarlyOffer BlockWriter::write_partial_list(const SharedBytes& list,
   add_known_range(offset, list.bytes.size());
   if (known_bytes < kMinEarlyWriteBytes) return {};
   const EarlyDataPtr data = early_writes_.create_data(/*is_background=*/false);
+  if (partial_list.layout) early_writes_.reference_layout(*data, partial_list.layout);
   early_writes_.append_bytes(*data, list.owner, parts);
   return {data, std::move(extents), list};
 }
 
 void BlockWriter::compare_partial_list(Save& save) {
+  // A false match has a wrong reference.
+  if (save.early_offer.data) early_writes_.take_references(*save.early_offer.data, {});
   const auto extents =
       std::make_shared<std::vector<ListExtent>>(std::exchange(save.early_offer.extents, {}));
   auto run = [extents, block = save.block,

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/action_queue.h"
-#include "fec/codec.h"
+#include "block/partial_list.h"
 #include "index/delivery_order.h"
 #include "index/early_write_queue.h"
 #include "index/header_tree.h"
@@ -62,9 +62,8 @@ class BlockWriter : public ActionQueue<CommittedEvents, FinishedSave, FailedSave
     log_scheduler_.start_background_job();
   }
 
-  /// Starts writing the known bytes of a block that is being assembled: those of list outside the
-  /// sorted missing_ranges. They must not change.
-  EarlyOffer write_partial_list(const SharedBytes& list, std::span<const ByteRange> missing_ranges);
+  /// Starts writing the known bytes of a block that is being assembled, or references to them.
+  EarlyOffer write_partial_list(const PartialList& partial_list);
   EarlyWriteQueue& get_early_writes() { return early_writes_; }
   bool is_pool_log_active() const { return log_scheduler_.is_active(); }
   std::size_t get_early_write_count() const { return early_writes_.get_data_count(); }

@@ -88,6 +88,13 @@ void EarlyWriteQueue::append_body(EarlyData& data, const std::shared_ptr<const B
   append_bytes(data, body, {&list, 1});
 }
 
+void EarlyWriteQueue::reference_layout(EarlyData& data,
+                                       const std::shared_ptr<const BlockBody>& layout) {
+  if (scheduler_ == nullptr || !scheduler_->permits_references(layout->offsets.back())) return;
+  data.references = scheduler_->create_reference_queue(kMaxReferenceByteShare);
+  data.references->append_layout(layout);
+}
+
 std::shared_ptr<ReferenceQueue> EarlyWriteQueue::take_references(
     EarlyData& data, std::span<const ListExtent> extents) {
   if (!data.has_references()) return nullptr;

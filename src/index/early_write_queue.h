@@ -37,6 +37,8 @@ class EarlyWriteQueue {
   /// Appends the list of a verified body. If all foreground data comes from this function, it may
   /// be written as references instead.
   void append_body(EarlyData& data, const std::shared_ptr<const BlockBody>& body);
+  /// Precedes the append_bytes of a PartialList, whose layout may be written as references instead.
+  void reference_layout(EarlyData& data, const std::shared_ptr<const BlockBody>& layout);
   /// Returns data's references if, according to extents, they are the start of a list. Abandons the
   /// rest of data then.
   std::shared_ptr<ReferenceQueue> take_references(EarlyData& data,

@@ -6,6 +6,9 @@
 
 namespace blockrelay {
 
+/// A reference file has this for each transaction.
+constexpr std::size_t kReferenceBytes = sizeof(std::uint32_t);
+
 enum class PoolLogMode { kAuto, kOn, kOff };
 
 struct PoolLogStatus {
@@ -37,11 +40,13 @@ struct PoolLogStatus {
 class ReferenceWrite {
  public:
   virtual ~ReferenceWrite() = default;
-  /// Looks up the block's next transactions, which are those of body from body_index on. Returns
-  /// the bytes that the next of the two functions below writes for them.
+  /// Looks up the block's next transactions, which are those of body from body_index on. Reads only
+  /// its offsets and IDs. Returns the size of the references and of the unlogged transactions.
   virtual std::size_t find_references(const std::shared_ptr<const BlockBody>& body,
                                       std::size_t body_index) = 0;
-  virtual void write_references() = 0;
+  /// Writes the results so far. Without has_bytes, the unlogged transactions are left to
+  /// finish_file, and no further lookup may follow.
+  virtual void write_references(bool has_bytes) = 0;
   /// Has the effect of BlockStore::write_block. The lookups must have covered the block.
   virtual void finish_file(const BlockPtr& block) = 0;
 };

@@ -54,11 +54,6 @@ bool PoolLogScheduler::permits_references(std::size_t list_bytes) {
           compute_write_time_s(status, list_bytes) >= to_seconds(kMinDeferredWriteTime));
 }
 
-bool PoolLogScheduler::expects_references(std::size_t list_bytes, std::size_t known_bytes) {
-  return permits_references(list_bytes) &&
-         known_bytes >= log_->estimate_unlogged_bytes() + list_bytes * 2 / 3;
-}
-
 std::shared_ptr<ReferenceQueue> PoolLogScheduler::create_reference_queue(double max_byte_share) {
   return std::make_shared<ReferenceQueue>(*this, log_->begin_reference_write(), max_byte_share);
 }
@@ -94,11 +89,6 @@ void PoolLogScheduler::record_block(std::size_t list_bytes) {
   added_bytes_at_save_ = log_->get_status().added_bytes;
 }
 
-void PoolLogScheduler::request_flush() {
-  is_flush_requested_ = true;
-  start_background_job();
-}
-
 void PoolLogScheduler::run_maintenance() {
   if (log_ == nullptr) return;
   ++tick_;
@@ -106,7 +96,8 @@ void PoolLogScheduler::run_maintenance() {
   update_activation(status);
   if (is_active_) last_active_tick_ = tick_;
   is_cleanup_requested_ = status.log_bytes > 0 || status.is_log_full || status.has_abandoned_writes;
-  request_flush();
+  is_flush_requested_ = true;
+  start_background_job();
 }
 
 void PoolLogScheduler::update_activation(const PoolLogStatus& status) {

@@ -29,8 +29,6 @@ class PoolLogScheduler {
 
   /// Returns whether a list of that size may be saved by references now.
   bool permits_references(std::size_t list_bytes);
-  /// The same, if the log probably has known_bytes of it.
-  bool expects_references(std::size_t list_bytes, std::size_t known_bytes);
   /// The arguments are those of ReferenceQueue.
   std::shared_ptr<ReferenceQueue> create_reference_queue(double max_byte_share);
   /// Calls queue.finish_file, and counts the block as deferred meanwhile.
@@ -41,8 +39,6 @@ class PoolLogScheduler {
 
   /// Call when a save starts.
   void record_block(std::size_t list_bytes);
-  /// Logs the newest transactions soon, however few they are.
-  void request_flush();
   /// Call every 0.5 s.
   void run_maintenance();
   /// Call whenever the SaveActivity may have fallen.

@@ -12,6 +12,13 @@ void ReferenceQueue::append_body(BodyPointer body) {
   start_next_job();
 }
 
+void ReferenceQueue::append_layout(BodyPointer layout) {
+  has_layout_ = true;
+  transaction_count_ = layout->get_transaction_count();
+  lookups_.push_back({std::move(layout)});
+  start_next_job();
+}
+
 void ReferenceQueue::finish_file(const BlockPtr& block, FinishHandler handle_finish) {
   if (transaction_count_ < block->header.transaction_count)
     lookups_.push_back({{block, &block->body}, transaction_count_});
@@ -24,14 +31,16 @@ void ReferenceQueue::start_next_job() {
   if (is_job_running_ || has_failed()) return;
   if (block_ && lookups_.empty()) {
     submit_job(
-        JobKind::kWriteExtents, std::exchange(unwritten_bytes_, 0),
+        JobKind::kWriteExtents, std::exchange(unwritten_bytes_, 0) + postponed_bytes_,
         [block = std::exchange(block_, nullptr)](ReferenceWrite& write) {
           write.finish_file(block);
         },
         [this](TimePoint now) { std::exchange(handle_finish_, nullptr)(now, true); });
   } else if (unwritten_bytes_ > 0) {
-    submit_job(JobKind::kWriteExtents, std::exchange(unwritten_bytes_, 0),
-               &ReferenceWrite::write_references, [](TimePoint) {});
+    submit_job(
+        JobKind::kWriteExtents, std::exchange(unwritten_bytes_, 0),
+        [has_bytes = !has_layout_](ReferenceWrite& write) { write.write_references(has_bytes); },
+        [](TimePoint) {});
   } else if (!lookups_.empty()) {
     start_lookup();
   }
@@ -42,13 +51,14 @@ void ReferenceQueue::start_lookup() {
   lookups_.pop_front();
   const BlockBody& body = *lookup.body;
   const std::size_t id_bytes = (body.get_transaction_count() - lookup.body_index) * sizeof(Hash);
-  const std::size_t list_bytes = body.get_list().size() - body.offsets[lookup.body_index];
+  const std::size_t list_bytes = body.offsets.back() - body.offsets[lookup.body_index];
   const auto byte_count = std::make_shared<std::size_t>();
   auto run = [lookup = std::move(lookup), byte_count](ReferenceWrite& write) {
     *byte_count = write.find_references(lookup.body, lookup.body_index);
   };
   submit_job(JobKind::kMatchPool, id_bytes, std::move(run), [=, this](TimePoint now) {
-    unwritten_bytes_ += *byte_count;
+    if (has_layout_) postponed_bytes_ = *byte_count - transaction_count_ * kReferenceBytes;
+    unwritten_bytes_ += *byte_count - postponed_bytes_;
     const std::optional<double> max_share = std::exchange(max_byte_share_, std::nullopt);
     if (max_share && *byte_count > *max_share * list_bytes) fail_write(now);
   });

@@ -23,6 +23,9 @@ class ReferenceQueue : public std::enable_shared_from_this<ReferenceQueue> {
 
   /// Queues the block's next transactions.
   void append_body(BodyPointer body);
+  /// Instead, queues the references of a PartialList's layout. The other transactions follow in
+  /// finish_file.
+  void append_layout(BodyPointer layout);
   /// The appended bodies are the start of the block's list, and the queue has not failed.
   void finish_file(const BlockPtr& block, FinishHandler handle_finish);
 
@@ -52,6 +55,9 @@ class ReferenceQueue : public std::enable_shared_from_this<ReferenceQueue> {
   std::size_t list_bytes_ = 0;
   /// The result of the lookups since the last write.
   std::size_t unwritten_bytes_ = 0;
+  bool has_layout_ = false;
+  /// The part of a layout's result that only finish_file can write.
+  std::size_t postponed_bytes_ = 0;
   BlockPtr block_;
   FinishHandler handle_finish_;
   bool is_job_running_ = false;

@@ -35,14 +35,15 @@ class DiskPoolLog::ReferenceFile final : public ReferenceWrite,
         .byte_count;
   }
 
-  void write_references() override {
+  void write_references(bool has_bytes) override {
     if (!writer_) {
       dependencies_.prepare_save();
       path_ = dependencies_.directory.reserve_temporary_file(weak_from_this());
       file_ = dependencies_.directory.open_temporary_file(path_);
       writer_.emplace(*file_);
     }
-    for (const ReferenceRange& range : std::exchange(ranges_, {})) writer_->write_range(range);
+    for (ReferenceRange& range : std::exchange(ranges_, {}))
+      writer_->write_range(std::move(range), has_bytes);
   }
 
   void finish_file(const BlockPtr& block) override {
@@ -56,7 +57,7 @@ class DiskPoolLog::ReferenceFile final : public ReferenceWrite,
     }
     dependencies_.prepare_save();
     dependencies_.prepare_adoption(block->block_id);
-    write_references();
+    write_references(/*has_bytes=*/false);
     writer_->write_end(*block);
     dependencies_.directory.sync_temporary_file(path_, *file_);
     dependencies_.directory.adopt_reference_file(path_, block, lease_);

@@ -1,23 +1,24 @@
 #include "storage/reference_file.h"
 
+#include <fmt/core.h>
+
 #include "block/body_builder.h"
 #include "block/transaction_list.h"
+#include "index/block_store.h"
 
 namespace blockrelay {
 namespace {
 
 enum class ReferenceKind : std::uint8_t { kRange = 1, kEnd = 2 };
 
-constexpr std::size_t kReferenceBytes = sizeof(std::uint32_t);
-constexpr std::size_t kRangeFieldBytes = 1 + 2 * sizeof(std::uint32_t) + sizeof(std::uint64_t);
-/// Fills one huge page, which all saves reuse. Only a single larger transaction exceeds it.
-constexpr std::size_t kMaxRangeBytes = (2 << 20) - FrameBuffer::kHeaderBytes - kRangeFieldBytes;
+/// All saves reuse a buffer of one huge page. Only a single larger transaction exceeds it.
+constexpr std::size_t kReferencePayloadBytes = (2 << 20) - FrameBuffer::kHeaderBytes;
+/// Leaves a page for the fields.
+constexpr std::size_t kMaxRangeBytes = kReferencePayloadBytes - PageBuffer::kPageBytes;
 
-/// Returns the length prefix and the bytes of the range's transaction, unless it has a reference.
-ByteSpan get_literal_entry(const ReferenceRange& range, std::size_t index) {
-  if (range.references[index] != 0) return {};
-  const std::uint32_t* offsets = &range.body->offsets[range.body_index + index];
-  return {range.body->buffer.data() + offsets[0], offsets[1] - offsets[0]};
+/// Returns the length prefix and the bytes of a transaction.
+ByteSpan get_list_entry(const BlockBody& body, std::size_t index) {
+  return {body.buffer.data() + body.offsets[index], body.buffer.data() + body.offsets[index + 1]};
 }
 
 using TransactionVisitor = std::function<void(std::size_t index, ByteSpan transaction)>;
@@ -28,13 +29,14 @@ struct ReferenceTable {
   SignedHeader header;
   std::size_t transaction_count = 0;
   std::vector<LogReference> references;
+  /// The transactions that a later list must supply.
+  std::deque<std::uint32_t> pending_indexes;
 };
 
-void read_reference_range(WireReader& reader, ReferenceTable& table,
-                          const TransactionVisitor& visit_literal) {
+void read_reference_range(WireReader& reader, ReferenceTable& table) {
   check_range("first_index", reader.read_integer<std::uint32_t>("first_index"),
               table.transaction_count, table.transaction_count);
-  const std::size_t count = check_range("count", reader.read_integer<std::uint32_t>("count"), 1,
+  const std::size_t count = check_range("count", reader.read_integer<std::uint32_t>("count"), 0,
                                         kMaxTransactionCount - table.transaction_count);
   const auto base = reader.read_integer<std::uint64_t>("base");
   WireReader references(reader.read_bytes("references", count * kReferenceBytes));
@@ -42,8 +44,7 @@ void read_reference_range(WireReader& reader, ReferenceTable& table,
     if (const auto reference = references.read_integer<std::uint32_t>("reference")) {
       table.references.emplace_back(base + reference, table.transaction_count);
     } else {
-      const std::size_t length = reader.read_integer<std::uint32_t>("length");
-      visit_literal(table.transaction_count, reader.read_bytes("transaction", length));
+      table.pending_indexes.push_back(table.transaction_count);
     }
   }
 }
@@ -53,16 +54,22 @@ ReferenceTable read_reference_table(File& file, const TransactionVisitor& visit_
   FrameReader frames(file, kReferenceFileMagic);
   while (const std::optional<ByteSpan> payload = frames.read_frame()) {
     WireReader reader(*payload);
-    const ReferenceKind kind{static_cast<std::uint8_t>(
-        check_range("kind", reader.read_integer<std::uint8_t>("kind"), 1, 2))};
+    const ReferenceKind kind{reader.read_integer<std::uint8_t>("kind")};
     if (kind == ReferenceKind::kEnd) {
       table.header = read_signed_header(reader);
-      check_range("transaction_count", table.header.header.transaction_count,
-                  table.transaction_count, table.transaction_count);
-      return table;
+    } else {
+      check_range("kind", static_cast<std::uint8_t>(kind), 1, 2);
+      read_reference_range(reader, table);
     }
-    read_reference_range(reader, table, visit_literal);
-    reader.expect_end();
+    for (const ByteSpan transaction : parse_transaction_list(reader.get_remainder())) {
+      check_range("pending_count", table.pending_indexes.size(), 1, SIZE_MAX);
+      visit_literal(table.pending_indexes.front(), transaction);
+      table.pending_indexes.pop_front();
+    }
+    if (kind == ReferenceKind::kRange) continue;
+    check_range("transaction_count", table.header.header.transaction_count, table.transaction_count,
+                table.transaction_count);
+    return table;
   }
   throw InputError("the reference file has no end frame");
 }
@@ -140,7 +147,8 @@ ReferenceRange find_reference_range(const TransactionPool& pool, const PoolLogLe
   for (std::size_t index = 0; index < ids.size(); ++index) {
     std::uint64_t& value = range.references[index];
     value = value > range.base && value < lease.end_sequence ? value - range.base : 0;
-    range.byte_count += kReferenceBytes + get_literal_entry(range, index).size();
+    const std::uint32_t* offsets = &range.body->offsets[body_index + index];
+    range.byte_count += kReferenceBytes + (value == 0 ? offsets[1] - offsets[0] : 0);
   }
   return range;
 }
@@ -148,42 +156,76 @@ ReferenceRange find_reference_range(const TransactionPool& pool, const PoolLogLe
 ReferenceFileWriter::ReferenceFileWriter(File& file)
     : file_(file), writer_(FrameWriter::begin_file(file, kReferenceFileMagic)) {}
 
-void ReferenceFileWriter::write_range(const ReferenceRange& range) {
-  std::vector<ByteSpan> literals;
-  for (std::size_t begin = 0, end = 0; begin < range.references.size(); begin = end) {
-    literals.clear();
-    std::size_t byte_count = 0;
-    for (; end < range.references.size(); ++end) {
-      const ByteSpan entry = get_literal_entry(range, end);
-      if (byte_count + kReferenceBytes + entry.size() > kMaxRangeBytes && end > begin) break;
-      byte_count += kReferenceBytes + entry.size();
-      if (!entry.empty()) literals.push_back(entry);
+void ReferenceFileWriter::write_range(ReferenceRange range, bool has_bytes) {
+  BLOCKRELAY_CHECK(!has_bytes || postponed_ranges_.empty());
+  if (postponed_ranges_.empty()) postponed_index_ = transaction_count_;
+  const std::span<const std::uint64_t> references = range.references;
+  std::vector<ByteSpan> entries;
+  for (std::size_t begin = 0, end = 0; begin < references.size(); begin = end) {
+    entries.clear();
+    for (std::size_t byte_count = 0; end < references.size(); ++end) {
+      const ByteSpan entry = has_bytes && references[end] == 0
+                                 ? get_list_entry(*range.body, range.body_index + end)
+                                 : ByteSpan();
+      if ((byte_count += kReferenceBytes + entry.size()) > kMaxRangeBytes && end > begin) break;
+      if (!entry.empty()) entries.push_back(entry);
     }
-    FrameBuffer frame(kRangeFieldBytes + std::max(byte_count, kMaxRangeBytes));
-    frame.append_integer(static_cast<std::uint8_t>(ReferenceKind::kRange));
-    frame.append_integer(static_cast<std::uint32_t>(transaction_count_));
-    frame.append_integer(static_cast<std::uint32_t>(end - begin));
-    frame.append_integer(range.base);
-    for (std::size_t index = begin; index < end; ++index)
-      frame.append_integer(static_cast<std::uint32_t>(range.references[index]));
-    for (std::size_t index = 0; index < literals.size(); ++index) {
-      constexpr std::size_t kPrefetchDistance = 8;
-      const ByteSpan later = literals[std::min(index + kPrefetchDistance, literals.size() - 1)];
-      prefetch_bytes(later.data(), later.size());
-      frame.append_bytes(literals[index]);
-    }
-    writer_.write_frame(file_, frame);
-    transaction_count_ += end - begin;
+    write_range_frame(references.subspan(begin, end - begin), range.base, entries);
   }
+  if (!has_bytes) postponed_ranges_.push_back(std::move(range));
 }
 
-void ReferenceFileWriter::write_end(const SignedHeader& header) {
-  BLOCKRELAY_CHECK(transaction_count_ == header.header.transaction_count);
-  Bytes payload{static_cast<std::uint8_t>(ReferenceKind::kEnd)};
-  WireWriter writer(payload);
-  write_signed_header(writer, header);
-  FrameBuffer frame(payload.size());
-  frame.append_bytes(payload);
+void ReferenceFileWriter::write_end(const Block& block) {
+  BLOCKRELAY_CHECK(transaction_count_ == block.header.transaction_count);
+  std::vector<ByteSpan> entries;
+  std::size_t byte_count = 0, block_index = postponed_index_;
+  for (const ReferenceRange& range : postponed_ranges_) {
+    for (std::size_t index = 0; index < range.references.size(); ++index, ++block_index) {
+      if (range.references[index] == 0) {
+        const ByteSpan entry = get_list_entry(block.body, block_index);
+        if ((byte_count += entry.size()) > kMaxRangeBytes && !entries.empty()) {
+          write_range_frame({}, /*base=*/0, std::exchange(entries, {}));
+          byte_count = entry.size();
+        }
+        entries.push_back(entry);
+      } else if (range.body.get() != &block.body &&
+                 std::memcmp(&range.body->transaction_ids[range.body_index + index],
+                             &block.body.transaction_ids[block_index], sizeof(Hash)) != 0) {
+        throw StorageError(fmt::format("the reference at index={} is a false match", block_index));
+      }
+    }
+  }
+  Bytes fields{static_cast<std::uint8_t>(ReferenceKind::kEnd)};
+  WireWriter writer(fields);
+  write_signed_header(writer, block);
+  write_frame(fields, {}, entries);
+}
+
+void ReferenceFileWriter::write_range_frame(std::span<const std::uint64_t> references,
+                                            std::uint64_t base, std::span<const ByteSpan> entries) {
+  Bytes fields{static_cast<std::uint8_t>(ReferenceKind::kRange)};
+  WireWriter writer(fields);
+  writer.write_integer(static_cast<std::uint32_t>(transaction_count_));
+  writer.write_integer(static_cast<std::uint32_t>(references.size()));
+  writer.write_integer(base);
+  write_frame(fields, references, entries);
+  transaction_count_ += references.size();
+}
+
+void ReferenceFileWriter::write_frame(ByteSpan fields, std::span<const std::uint64_t> references,
+                                      std::span<const ByteSpan> entries) {
+  constexpr std::size_t kPrefetchDistance = 8;
+  std::size_t payload_bytes = fields.size() + references.size() * kReferenceBytes;
+  for (const ByteSpan entry : entries) payload_bytes += entry.size();
+  FrameBuffer frame(std::max(payload_bytes, kReferencePayloadBytes));
+  frame.append_bytes(fields);
+  for (const std::uint64_t reference : references)
+    frame.append_integer(static_cast<std::uint32_t>(reference));
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    const ByteSpan later = entries[std::min(index + kPrefetchDistance, entries.size() - 1)];
+    prefetch_bytes(later.data(), later.size());
+    frame.append_bytes(entries[index]);
+  }
   writer_.write_frame(file_, frame);
 }
 

@@ -1,12 +1,14 @@
 // A reference file: a block whose known transactions are sequence numbers of the pool log.
 //
-// It is a frame file. Each payload starts with its kind:
-// - 1, a range: `u32 first_index || u32 count || u64 base`, a u32 for each transaction, and a
-//   transaction list. The u32 is the sequence number minus base, or 0 for the list's next entry.
-//   Each range starts where the previous one ends.
+// It is a frame file. Each payload is a kind, its fields and a transaction list:
+// - 1, a range: `u32 first_index || u32 count || u64 base`, and a u32 for each transaction, which
+// is
+//   its sequence number minus base, or 0. Each range starts where the previous one ends.
 // - 2, the end: the signed header.
+// The lists supply the transactions with 0, in order, in the frame of their range or a later one.
 #pragma once
 
+#include "index/pool_log.h"
 #include "storage/pool_log_files.h"
 
 namespace blockrelay {
@@ -34,14 +36,24 @@ class ReferenceFileWriter {
   /// Writes the first frame. file must outlive this object.
   explicit ReferenceFileWriter(File& file);
 
-  void write_range(const ReferenceRange& range);
-  /// The ranges must have covered the block.
-  void write_end(const SignedHeader& header);
+  /// Without has_bytes, only write_end writes the transactions that have no reference.
+  void write_range(ReferenceRange range, bool has_bytes);
+  /// The ranges must have covered the block. Throws StorageError if one without bytes refers to
+  /// another transaction than the block's.
+  void write_end(const Block& block);
 
  private:
+  void write_range_frame(std::span<const std::uint64_t> references, std::uint64_t base,
+                         std::span<const ByteSpan> entries);
+  void write_frame(ByteSpan fields, std::span<const std::uint64_t> references,
+                   std::span<const ByteSpan> entries);
+
   File& file_;
   FrameWriter writer_;
   std::size_t transaction_count_ = 0;
+  /// The ranges without bytes, and the block index of the first.
+  std::vector<ReferenceRange> postponed_ranges_;
+  std::size_t postponed_index_ = 0;
 };
 
 /// Returns the block after verifying the header's commitment. Returns null if file is no complete

@@ -80,9 +80,25 @@ void Publisher::fill_pools(std::size_t round, TimePoint earliest_time) {
       [=, this] { agree_on_round_time(round, earliest_time); });
 }
 
+// A real pool fills during a block interval, in which the node can log it.
+Duration Publisher::get_first_log_time() const {
+  constexpr Duration kActivationTime = 1s;
+  constexpr double kSustainedRateShare = 0.8;
+  const Scenario& scenario = context_.plan.scenario;
+  if (!scenario.machine.disk_mb_per_s) return {};
+  const double pool_bytes = context_.record.blocks.front().header.get_list_bytes() +
+                            context_.workload.count_unrelated_bytes();
+  const auto [min_mb_per_s, max_mb_per_s] = *scenario.machine.disk_mb_per_s;
+  return std::min(
+      kActivationTime + from_seconds(pool_bytes / (kSustainedRateShare * min_mb_per_s * 1e6)),
+      from_seconds(scenario.workload.block_interval_s));
+}
+
 void Publisher::agree_on_round_time(std::size_t round, TimePoint earliest_time) {
   TimePoint ready_time = context_.cluster.get_time() +
                          std::max(faults_.get_lead_time(round), drafts_.get_lead_time(round));
+  if (round == 0)
+    ready_time = std::max(ready_time, context_.cluster.get_time() + get_first_log_time());
   if (context_.has_other_hosts()) ready_time += kHostAgreementTime;
   if (is_open_loop() && round > 0) ready_time = earliest_time;
   context_.gather_results(fmt::format("filled/{}", round),

@@ -34,6 +34,7 @@ class Publisher {
   void prepare_round(std::size_t round, TimePoint earliest_time);
   void fill_pools(std::size_t round, TimePoint earliest_time);
   /// The round is due when the last host is ready for it.
+  Duration get_first_log_time() const;
   void agree_on_round_time(std::size_t round, TimePoint earliest_time);
   void schedule_round(std::size_t round, TimePoint time);
   /// Sets the scheduled_times_ of the round's blocks, and schedules their notices.

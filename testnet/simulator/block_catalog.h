@@ -33,16 +33,23 @@ class BlockCatalog {
  public:
   void add_entry(CatalogEntry entry) {
     const std::lock_guard lock(mutex_);
+    // A repeated publish call has another body with the same ID.
+    block_ids_[&entry.block->body] = entry.block->block_id;
     entries_.emplace(BlockId(entry.block->block_id), std::move(entry));
   }
   const CatalogEntry& get_entry(const BlockId& block_id) const {
     const std::lock_guard lock(mutex_);
     return entries_.at(block_id);
   }
+  const CatalogEntry& get_entry(const BlockBody& body) const {
+    const std::lock_guard lock(mutex_);
+    return entries_.at(block_ids_.at(&body));
+  }
 
  private:
   mutable std::mutex mutex_;
   std::map<BlockId, CatalogEntry> entries_;
+  std::map<const BlockBody*, BlockId> block_ids_;
 };
 
 }  // namespace blockrelay::testnet

@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
 #include "testnet/disk/memory_block_store.h"
-#include "testnet/simulator/node_disk.h"
+#include "testnet/simulator/modelled_pool_log.h"
 
 namespace blockrelay::testnet {
 namespace {
@@ -10,7 +10,10 @@ class ModelledDisk final : public NodeDisk, private MemoryBlockStore {
  public:
   explicit ModelledDisk(std::uint64_t log_id) : log_id_(log_id) {}
 
-  BlockStore& open_store() override { return *this; }
+  BlockStore& open_store(const PoolLogSettings& settings) override {
+    pool_log_.restart(settings);
+    return *this;
+  }
   void lose_power(const std::function<void()>&) override {}
 
   std::optional<EventCursor> find_event_cursor(std::string_view event_id) override {
@@ -38,11 +41,14 @@ class ModelledDisk final : public NodeDisk, private MemoryBlockStore {
   }
 
  private:
+  PoolLog* get_pool_log() override { return &pool_log_; }
+
   std::string format_event_id(std::size_t index) const {
     return fmt::format("{:x}-{}", log_id_, index);
   }
 
   std::uint64_t log_id_;
+  ModelledPoolLog pool_log_{*this};
 };
 
 }  // namespace

@@ -29,9 +29,16 @@ class ModelledPool final : public NodePool, private BaselineCodec {
       : workload_(workload), node_(node), catalog_(catalog) {}
 
   void apply_update(const PoolUpdate& update) override {
-    for (const WorkloadBlockPtr& block : update.removed_blocks) entry_counts_.erase(block->ordinal);
+    for (const WorkloadBlockPtr& block : update.removed_blocks) {
+      entry_counts_.erase(block->ordinal);
+      log_backlog_.remove_block(block->ordinal);
+    }
+    const std::size_t unrelated_bytes =
+        update.adds_unrelated_lists ? workload_.count_unrelated_bytes() : 0;
+    log_backlog_.add_insertion(std::nullopt, unrelated_bytes + update.inserted_list.bytes.size());
     for (const WorkloadBlockPtr& block : update.added_blocks) {
       entry_counts_[block->ordinal] = block->get_count();
+      log_backlog_.add_insertion(block->ordinal, block->list.size());
     }
     if (update.adds_unrelated_lists) unrelated_count_ += workload_.count_unrelated_transactions();
     unrelated_count_ += parse_transaction_list(update.inserted_list.bytes).size();
@@ -48,6 +55,17 @@ class ModelledPool final : public NodePool, private BaselineCodec {
       entry_count -= snapshot.back().ids.size();
     }
     return snapshot;
+  }
+
+  LogBacklog* get_log_backlog() override { return &log_backlog_; }
+
+  double find_unlogged_share(const BlockBody& body) const override {
+    const WorkloadBlock& block = *catalog_.get_entry(body).workload_block;
+    double known_bytes = block.offsets.back();
+    for (const std::uint32_t index : workload_.get_missing_indexes(block, node_))
+      known_bytes -= block.offsets[index + 1] - block.offsets[index];
+    return 1 - log_backlog_.find_logged_share(block.ordinal) * known_bytes /
+                   std::max<std::size_t>(block.offsets.back(), 1);
   }
 
   std::unique_ptr<BlockAssembly> create_assembly(const SignedHeader& header,
@@ -104,6 +122,7 @@ class ModelledPool final : public NodePool, private BaselineCodec {
   /// The blocks for which the pool has been filled.
   std::map<BlockOrdinal, std::size_t> entry_counts_;
   std::size_t unrelated_count_ = 0;
+  LogBacklog log_backlog_;
 };
 
 }  // namespace

@@ -45,8 +45,9 @@ class ModelledReconstructor final : public Reconstructor {
       stream_.required_count = count_required_symbols(body_.get_list().size(), ranges);
       stream_.is_decoder_prepared = false;
       if (!had_matches && is_partial_list_useful(stream_.required_count, body_.get_list().size())) {
-        partial_list = std::make_shared<PartialList>(
-            PartialList{{entry_.block, body_.get_list()}, merge_ranges(std::move(ranges))});
+        partial_list = std::make_shared<PartialList>(PartialList{{entry_.block, body_.get_list()},
+                                                                 merge_ranges(std::move(ranges)),
+                                                                 {entry_.block, &body_}});
       }
     }
     if (has_matches_) decode_body(input, changes);

@@ -4,15 +4,24 @@
 #include <functional>
 
 #include "storage/index_types.h"
+#include "testnet/simulator/node_pool.h"
 
 namespace blockrelay::testnet {
+
+struct PoolLogSettings {
+  /// Must remain until the next lose_power. Without it, nothing is logged.
+  NodePool* pool = nullptr;
+  PoolLogMode mode = PoolLogMode::kAuto;
+  /// Stands for the rate that the node would measure, in bytes per second.
+  double write_rate = 0;
+};
 
 /// Calls of open_store and lose_power alternate. The read functions require an open store.
 class NodeDisk {
  public:
   virtual ~NodeDisk() = default;
 
-  virtual BlockStore& open_store() = 0;
+  virtual BlockStore& open_store(const PoolLogSettings& settings) = 0;
   /// Closes the store. run_pending_writes, if it is called, is interrupted at a random operation.
   virtual void lose_power(const std::function<void()>& run_pending_writes) = 0;
 

@@ -6,6 +6,7 @@
 #include "testnet/baselines/baseline_codec.h"
 #include "testnet/driver/cluster.h"
 #include "testnet/simulator/block_catalog.h"
+#include "testnet/simulator/log_backlog.h"
 
 namespace blockrelay::testnet {
 
@@ -18,6 +19,10 @@ class NodePool {
   virtual PoolSnapshot get_snapshot() const = 0;
   /// Returns nullptr if the pool is modelled.
   virtual TransactionPool* get_transaction_pool() { return nullptr; }
+  /// Returns nullptr if the pool is real.
+  virtual LogBacklog* get_log_backlog() { return nullptr; }
+  /// For a modelled pool, returns the share of body's list that the log lacks.
+  virtual double find_unlogged_share(const BlockBody& /*body*/) const { return 1; }
   virtual std::unique_ptr<BlockAssembly> create_assembly(const SignedHeader& header,
                                                          AssemblyContext context) = 0;
   virtual std::shared_ptr<BaselineCodec> create_baseline_codec() = 0;

@@ -13,10 +13,14 @@ class RealDisk final : public NodeDisk {
  public:
   explicit RealDisk(std::uint64_t seed) : random_(seed), file_system_(random_.draw_bits()) {}
 
-  BlockStore& open_store() override {
-    const DiskStoreOptions options{.data_directory = "/data",
-                                   .chain_id = compute_chain_id(kChainName),
-                                   .event_epoch = random_.draw_bits()};
+  BlockStore& open_store(const PoolLogSettings& settings) override {
+    const DiskStoreOptions options{
+        .data_directory = "/data",
+        .chain_id = compute_chain_id(kChainName),
+        .event_epoch = random_.draw_bits(),
+        .pool = settings.pool != nullptr ? settings.pool->get_transaction_pool() : nullptr,
+        .pool_log_mode = settings.mode,
+        .write_rate = settings.write_rate};
     return store_.emplace(options, file_system_);
   }
 

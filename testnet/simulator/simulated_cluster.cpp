@@ -59,7 +59,7 @@ void SimulatedCluster::audit_durability() {
     const LogCursor log_end = index.get_held_log().get_end();
     const std::size_t held_count = index.get_totals().held_count;
     kill_node(node);
-    BlockStore& store = hosts_[node].disk->open_store();
+    BlockStore& store = hosts_[node].disk->open_store({});
     if (store.get_totals().event_sequence < event_sequence) {
       throw std::runtime_error(
           fmt::format("node {} lacks event_sequence={} after a power loss", node, event_sequence));

@@ -25,10 +25,12 @@ SimulatedNode::SimulatedNode(Environment& environment, NodeIndex node, NodeHost&
       host_(host),
       seed_(derive_seed(environment.plan.scenario.seed, "process",
                         host.kill_count * kMaxNodeCount + node)),
-      store_(host.disk->open_store()),
       pool_(environment.is_modelled()
                 ? create_modelled_pool(environment.workload, node, environment.catalog)
                 : create_real_pool(environment.workload, node)),
+      store_(
+          host.disk->open_store({pool_.get(), environment.options.pool_log_mode,
+                                 make_simulated_machine(environment.plan, node).disk_write_rate})),
       event_feed_(environment.event_loop, *host.disk),
       process_(make_engine_config(), make_process_resources()) {}
 

@@ -70,8 +70,8 @@ class SimulatedNode final : private EngineObserver {
   NodeIndex node_;
   NodeHost& host_;
   std::uint64_t seed_;
-  BlockStore& store_;
   std::unique_ptr<NodePool> pool_;
+  BlockStore& store_;
   std::atomic<NodeBehavior> behavior_ = NodeBehavior::kCorrect;
   EventFeed event_feed_;
   NodeStatistics statistics_;

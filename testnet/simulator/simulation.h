@@ -1,6 +1,7 @@
 // Runs a scenario on the real protocol code in virtual time. docs/simulator.md has the model.
 #pragma once
 
+#include "index/pool_log.h"
 #include "testnet/driver/run_scenario.h"
 
 namespace blockrelay::testnet {
@@ -23,6 +24,7 @@ struct SimulationOptions {
   bool audits_nodes = false;
   /// Replaces the default of EngineConfig::working_set_size.
   std::optional<std::size_t> working_set_size;
+  PoolLogMode pool_log_mode = PoolLogMode::kAuto;
 };
 
 /// Equal arguments give equal results. Throws if the run itself or an audit fails.

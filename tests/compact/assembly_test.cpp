@@ -121,7 +121,7 @@ TEST(BlockAssembly, SharesTheKnownBytesOfItsListBeforeAnyBodySymbol) {
   AssemblyHarness harness(block, make_partial_pool(random, *block, 0.05));
   harness.send_manifest();
   ASSERT_TRUE(harness.result.partial_list);
-  const auto& [list, missing_ranges] = *harness.result.partial_list;
+  const auto& [list, missing_ranges, layout] = *harness.result.partial_list;
   Bytes saved(list.bytes.begin(), list.bytes.end());
   harness.satisfy_demand();
   ASSERT_EQ(harness.result.block->body.get_list().data(), list.bytes.data());
@@ -129,6 +129,14 @@ TEST(BlockAssembly, SharesTheKnownBytesOfItsListBeforeAnyBodySymbol) {
     std::ranges::copy(list.bytes.subspan(begin, end - begin), &saved[begin]);
   }
   EXPECT_TRUE(std::ranges::equal(saved, block->body.get_list()));
+  EXPECT_EQ(layout->offsets, block->body.offsets);
+  std::size_t known_count = 0;
+  for (std::size_t index = 0; const Hash& id : layout->transaction_ids) {
+    const Hash& expected_id = block->body.transaction_ids[index++];
+    EXPECT_TRUE(id == Hash{} || id == expected_id);
+    known_count += id == expected_id;
+  }
+  EXPECT_NEAR(known_count, 1'900, 50);
 }
 
 TEST(BlockAssembly, ReusesTheTransactionsOfACompetitor) {

@@ -18,10 +18,11 @@ Scenario make_small_scenario() {
 
 /// Expects a valid run without a violation, and returns its report.
 nlohmann::json simulate_valid_run(const Scenario& scenario, Fidelity fidelity,
-                                  const std::string& protocol = "rateless") {
-  const RunResult result =
-      simulate_scenario(scenario, {.protocol = protocol, .observation_timeout = 180s},
-                        {.fidelity = fidelity, .audits_nodes = true});
+                                  const std::string& protocol = "rateless",
+                                  PoolLogMode pool_log_mode = PoolLogMode::kAuto) {
+  const RunResult result = simulate_scenario(
+      scenario, {.protocol = protocol, .observation_timeout = 180s},
+      {.fidelity = fidelity, .audits_nodes = true, .pool_log_mode = pool_log_mode});
   EXPECT_TRUE(result.violations.empty() && result.failures.empty()) << result.summary;
   return nlohmann::json::parse(result.report_json);
 }
@@ -133,7 +134,7 @@ TEST(Baselines, FallBackToTheFetchAfterFaultyTransfers) {
   EXPECT_THROW(simulate_valid_run(scenario, Fidelity::kModelled, "compact"), InputError);
 }
 
-TEST(Simulation, EachMachineKeyAndWholeListsDelayTheBlock) {
+TEST(Simulation, BusyCoresAndWholeListsDelayTheBlock) {
   const auto measure_t95_ms = [](MachineSettings machine, PublishFormat format) {
     const Scenario scenario{.network = {.node_count = 3, .uplink_mbps = {1'000, 1'000}},
                             .machine = machine,
@@ -148,8 +149,26 @@ TEST(Simulation, EachMachineKeyAndWholeListsDelayTheBlock) {
   const double busy_ms = measure_t95_ms({.core_count = 2, .busy_thread_count = 8}, kList);
   EXPECT_GT(busy_ms, idle_ms + 30);
   EXPECT_LT(measure_t95_ms({.core_count = 2, .busy_thread_count = 8}, kHandles), busy_ms - 10);
-  EXPECT_GT(measure_t95_ms({.core_count = 2, .disk_mb_per_s = Range<double>{8.0, 8.0}}, kList),
-            1'000);
+}
+
+TEST(Simulation, PoolLogHidesASlowDiskOnlyIfItHasTimeForBothWrites) {
+  for (const Fidelity fidelity : {Fidelity::kModelled, Fidelity::kReal}) {
+    const auto measure_t95_ms = [&](PoolLogMode mode, double block_interval_s) {
+      const Scenario scenario{.network = {.node_count = 3, .uplink_mbps = {1'000, 1'000}},
+                              .machine = {.disk_mb_per_s = Range<double>{2.0, 2.0}},
+                              .workload = {.block_count = 5,
+                                           .block_interval_s = block_interval_s,
+                                           .block_bytes = 2'000'000,
+                                           .transaction_count = 10'000,
+                                           .pool_extra_factor = 0.1}};
+      return get_summary_value(simulate_valid_run(scenario, fidelity, "rateless", mode),
+                               "worst_t95_ms");
+    };
+    // A block's file takes 1 s.
+    EXPECT_GT(measure_t95_ms(PoolLogMode::kOff, 6), 1'000);
+    EXPECT_LT(measure_t95_ms(PoolLogMode::kAuto, 6), 600);
+    EXPECT_GT(measure_t95_ms(PoolLogMode::kAuto, 1.3), 1'000);
+  }
 }
 
 TEST(Simulation, ReportShowsWhereTheTimeGoes) {
@@ -158,7 +177,8 @@ TEST(Simulation, ReportShowsWhereTheTimeGoes) {
                                       .busy_thread_count = 2,
                                       .disk_mb_per_s = Range<double>{2.0, 20.0}},
                           .workload = {.block_count = 1, .pool_extra_factor = 0.1}};
-  const nlohmann::json report = simulate_valid_run(scenario, Fidelity::kModelled);
+  const nlohmann::json report =
+      simulate_valid_run(scenario, Fidelity::kModelled, "rateless", PoolLogMode::kOff);
   const nlohmann::json& block = report["blocks"][0];
   ASSERT_EQ(block["phases"].size(), 6u);
   EXPECT_EQ(block["phases"][5]["p50_ms"], block["t50_ms"]);

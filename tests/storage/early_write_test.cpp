@@ -89,7 +89,7 @@ TEST_F(EarlyWrites, SaveAfterAFalseMatchReplacesOnlyItsExtent) {
   HeaderTree tree(index, limiter, [] {});
   BlockWriter writer(index, tree, client,
                      /*is_stream_starting=*/[](const BlockId&) { return false; });
-  EarlyOffer offer = writer.write_partial_list({partial_list, *partial_list}, missing_ranges);
+  EarlyOffer offer = writer.write_partial_list({{partial_list, *partial_list}, missing_ranges});
   run_jobs();
   const std::uint64_t early_bytes = disk.get_used_bytes();
   writer.save_block(block, std::move(offer), /*is_refused=*/[] { return false; });

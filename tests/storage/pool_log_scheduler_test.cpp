@@ -96,6 +96,11 @@ class LoggedSave : public testing::Test, public LoggedWriter {
     run_maintenance();
   }
 
+  std::shared_ptr<BlockBody> copy_layout() const {
+    return std::make_shared<BlockBody>(
+        BlockBody{{}, block->body.offsets, block->body.transaction_ids});
+  }
+
   const std::vector<BlockPtr> chain = make_chain(2, 12'000);
   const BlockPtr block = chain[0];
   const std::size_t list_bytes = block->header.get_list_bytes();
@@ -109,14 +114,38 @@ TEST_F(LoggedSave, HeldNeedsOnlyTheMissesAndTheBlockFileFollows) {
   EXPECT_EQ(get_log().get_status().deferred_count, 0U);
 }
 
-TEST_F(LoggedSave, PartialListIsWrittenOnlyIfTheLogLacksIt) {
-  const SharedBytes list{block, block->body.get_list()};
-  const std::array missing_ranges{ByteRange{100, 200}};
+TEST_F(LoggedSave, PartialListLeavesOnlyTheMissesToTheSave) {
   log_transactions(*block);
-  const EarlyOffer logged_offer = writer->write_partial_list(list, missing_ranges);
-  EXPECT_EQ(run_jobs(), 0U);
-  fill_pool(*chain[1]);
-  EXPECT_FALSE(writer->write_partial_list(list, missing_ranges).extents.empty());
+  EarlyOffer offer =
+      writer->write_partial_list({{block, block->body.get_list()}, {}, copy_layout()});
+  EXPECT_EQ(run_jobs(), 12'000 * kReferenceBytes);
+  EXPECT_LT(hold_block(block, std::move(offer)), list_bytes * 6 / 100);
+  expect_durable_block(block);
+}
+
+TEST_F(LoggedSave, UnloggedPartialListIsWrittenAsBytes) {
+  log_transactions(*chain[1]);
+  EarlyOffer offer =
+      writer->write_partial_list({{block, block->body.get_list()}, {}, copy_layout()});
+  EXPECT_EQ(run_jobs(), list_bytes);
+  EXPECT_LT(hold_block(block, std::move(offer)), 100U);
+}
+
+TEST_F(LoggedSave, FalseMatchIsNeverReferenced) {
+  for (const bool is_list_moved : {false, true}) {
+    LoggedWriter node;
+    node.fill_pool(*block);
+    node.run_maintenance();
+    const std::shared_ptr<BlockBody> layout = copy_layout();
+    layout->transaction_ids[0] = layout->transaction_ids[1];
+    const SharedBytes list{block, block->body.get_list()};
+    EarlyOffer offer = node.writer->write_partial_list(
+        {is_list_moved ? share_bytes({list.bytes.begin(), list.bytes.end()}) : list, {}, layout});
+    node.run_jobs();
+    node.hold_block(block, std::move(offer));
+    EXPECT_EQ(node.get_reference_save_count(), is_list_moved ? 1U : 0U);
+    node.expect_durable_block(block);
+  }
 }
 
 TEST_F(LoggedSave, MostlyUnloggedBlockGetsItsFileAtOnce) {

@@ -76,7 +76,7 @@ TEST_F(PoolLogTest, LargestTransactionsAndRepetitionsAreResolved) {
   TestRandom random(2);
   std::vector<Bytes> transactions =
       make_random_transactions(random, 3, kMaxTransactionBytes, kMaxTransactionBytes);
-  transactions.insert(transactions.end(), {transactions[0], Bytes{1}, Bytes{1}});
+  transactions.insert(transactions.end(), {transactions[0], Bytes{1}, Bytes{2}});
   const BlockPtr large_block = make_test_block(transactions);
   fill_pool(*large_block, /*miss_interval=*/3);
   log_pool();
