@@ -39,11 +39,11 @@ def check_equal(name: str, actual: object, expected: object) -> None:
         raise RuntimeError(f"{name}={actual!r:.200}, expected {expected!r:.200}")
 
 
-def make_transactions(generator: random.Random, count: int) -> list[bytes]:
-    """Sizes are lognormal with a mean of 213 B."""
-    log_mean = math.log(213.5) - 0.6**2 / 2
+def make_transactions(generator: random.Random, count: int, mean_bytes: int = 213) -> list[bytes]:
+    """Sizes are lognormal."""
+    log_mean = math.log(mean_bytes + 0.5) - 0.6**2 / 2
     sizes = (max(8, int(generator.lognormvariate(log_mean, 0.6))) for _ in range(count))
-    return [generator.randbytes(size) for size in sizes]
+    return [generator.randbytes(min(size, 4 << 20)) for size in sizes]
 
 
 def encode_ids(transactions: Sequence[bytes]) -> bytes:

@@ -13,7 +13,7 @@ from local_node import CheckError
 
 from .measured_node import Figures
 from .run import MEASURED_ROLES, Conditions, measure_run
-from .workload import create_workload
+from .workload import BlockShape, create_workload
 
 
 def parse_options(description: str | None) -> argparse.Namespace:
@@ -28,8 +28,11 @@ def parse_options(description: str | None) -> argparse.Namespace:
         required=True,
         help="contains blockrelay; several run alternately",
     )
-    add_option("--block-mb", type=float, default=32, help="of transactions with a mean of 213 B")
+    add_option("--block-mb", type=float, default=32, help="of transactions")
+    add_option("--transaction-bytes", type=int, default=213, help="their mean size")
     add_option("--miss-fraction", type=float, default=0.05, help="that the pools lack")
+    add_option("--unrelated-factor", type=float, default=1, help="the pools' others, in blocks")
+    add_option("--handles", action="store_true", help="fill the pools and publish by handles")
     add_option("--seed", type=int, default=1, help="of the transactions")
     add_option("--run-count", type=int, default=1, help="for each program, with new nodes")
     add_option("--block-count", type=int, default=5, help="measured in each run")
@@ -39,10 +42,17 @@ def parse_options(description: str | None) -> argparse.Namespace:
     add_option("--busy-count", type=int, default=0, help="busy processes on each core")
     add_option("--disk-mb-per-s", type=float, help="limits the writes; needs a C compiler")
     options = parser.parse_args()
-    for name in ("block_mb", "run_count", "block_count", "mbps", "disk_mb_per_s"):
+    for name in (
+        "block_mb",
+        "transaction_bytes",
+        "run_count",
+        "block_count",
+        "mbps",
+        "disk_mb_per_s",
+    ):
         if (value := getattr(options, name)) is not None and not value > 0:
             parser.error(f"{name}={value} is not above 0")
-    for name in ("warmup_count", "pause_s", "busy_count"):
+    for name in ("warmup_count", "pause_s", "busy_count", "unrelated_factor"):
         if not (value := getattr(options, name)) >= 0:
             parser.error(f"{name}={value} is below 0")
     if not 0 <= options.miss_fraction <= 1:
@@ -77,7 +87,8 @@ def main(description: str | None) -> None:
     options = parse_options(description)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Ends the child processes too.
     conditions = Conditions(*(getattr(options, field.name) for field in fields(Conditions)))
-    workload = create_workload(options.block_mb, options.miss_fraction, options.seed)
+    shape = BlockShape(*(getattr(options, field.name) for field in fields(BlockShape)))
+    workload = create_workload(shape)
     results: dict[Path, list[dict[str, Figures]]] = {path: [] for path in options.bin_directory}
     try:
         for _ in range(options.run_count):

@@ -79,15 +79,17 @@ def measure_block(
     nodes: dict[str, MeasuredNode], workload: Workload, pause_s: float
 ) -> dict[str, Figures]:
     """Returns the figures of each measured role."""
-    parent_id = nodes["producer"].client.get_status()["tip_id"]
+    status = nodes["producer"].client.get_status()
+    target = f"/v1/blocks?parent={status['tip_id']}"
+    if workload.uses_handles:
+        target += f"&format=handles&pool_epoch={status['pool_epoch']}"
     initial_delays = nodes["receiver"].read_hop_delays()
     initial_counters = {role: nodes[role].read_counters() for role in MEASURED_ROLES}
     for node in nodes.values():
         node.reset_peak_memory()
     with restrict_affinity(get_cores("producer")):
         start_ms = 1e3 * time.monotonic()
-        target = f"/v1/blocks?parent={parent_id}"
-        block = json.loads(nodes["producer"].send_request("POST", target, workload.block))
+        block = json.loads(nodes["producer"].send_request("POST", target, workload.publish_body))
     # Polling the leaf first spares the receiver's CPU.
     for role in reversed(ROLES):
         nodes[role].wait_for_summary(block["block_id"])
@@ -119,9 +121,10 @@ def measure_run(
     """Returns the results of measure_block, without those of the warm-up."""
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
         nodes = start_nodes(NodeLauncher(program, Path(directory)), conditions, cleanup)
+        pool_target = "/v1/transactions" + ("?format=handles" if workload.uses_handles else "")
         for part in workload.pool_parts:
             for node in nodes.values():
-                node.send_request("POST", "/v1/transactions", part)
+                node.send_request("POST", pool_target, part)
         for role in MEASURED_ROLES:
             for core in get_cores(role) * conditions.busy_count:
                 cleanup.enter_context(occupy_core(core))
