@@ -122,7 +122,8 @@ BENCHMARK(measure_stream_stages)
 
 /// One segment with its encoded symbols.
 struct EncodedSegment {
-  EncodedSegment(ListSegment segment, std::size_t pool_count) : position(segment.position) {
+  EncodedSegment(ListSegment segment, std::size_t pool_count)
+      : position(segment.position), first_index(segment.first_index) {
     Header header{.chain_id = kSegmentChainId, .parent_id = compute_sha256({})};
     set_header_commitment(header, segment.body);
     block = std::make_shared<Block>(
@@ -136,6 +137,7 @@ struct EncodedSegment {
   }
 
   SegmentPosition position;
+  std::size_t first_index;
   BlockPtr block;
   StreamLayout layout;
   std::shared_ptr<Bytes> manifest = std::make_shared<Bytes>(), body = std::make_shared<Bytes>();
@@ -161,7 +163,8 @@ void measure_segments(benchmark::State& state) {
     measure_stage(state, "total", [&] {
       for (const EncodedSegment& segment : segments) {
         AssemblyHarness& harness = harnesses.emplace_back(
-            segment.block, pool, SegmentContext{group, segment.position.list_offset});
+            segment.block, pool,
+            SegmentContext{group, segment.position.list_offset, segment.first_index});
         harness.assembly->start_stream(harness.now, segment.layout);
         for (const auto& [object, symbols] : {std::pair(StreamObject::kManifest, segment.manifest),
                                               std::pair(StreamObject::kBody, segment.body)}) {

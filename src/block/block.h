@@ -5,7 +5,7 @@
 
 #include "base/arithmetic.h"
 #include "base/clock.h"
-#include "base/page_buffer.h"
+#include "base/shared_array.h"
 #include "block/header.h"
 
 namespace blockrelay {
@@ -24,7 +24,7 @@ struct BlockBody {
   PageBuffer buffer;
   /// The offset of each transaction's length prefix, followed by the size of the list.
   std::vector<std::uint32_t> offsets{0};
-  UninitializedVector<Hash> transaction_ids;
+  SharedArray<Hash> transaction_ids;
   std::vector<Hash> chunk_roots;
 
   std::size_t get_transaction_count() const { return offsets.size() - 1; }

@@ -25,8 +25,7 @@ ListSegment cut_segment(BlockBody& body, std::size_t first_index,
   slice.offsets.resize(offsets.size());
   std::ranges::transform(offsets, slice.offsets.begin(),
                          [base = offsets.front()](std::uint32_t offset) { return offset - base; });
-  slice.transaction_ids.resize(count);
-  std::copy_n(&body.transaction_ids[first_index], count, slice.transaction_ids.data());
+  slice.transaction_ids = body.transaction_ids.share_range(first_index, count);
   if (first_index % kChunkTransactionCount == 0 && count % kChunkTransactionCount == 0) {
     const Hash* roots = &body.chunk_roots[first_index / kChunkTransactionCount];
     slice.chunk_roots.assign(roots, roots + get_chunk_count(count));

@@ -36,7 +36,7 @@ struct SegmentExtent {
 SegmentExtent read_segment_extent(const Header& header);
 
 struct ListSegment {
-  /// Its buffer is a range of the whole list's.
+  /// Its buffer and its IDs are ranges of the whole list's.
   BlockBody body;
   std::size_t first_index = 0;
   SegmentPosition position;

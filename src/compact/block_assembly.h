@@ -110,7 +110,7 @@ class SegmentGroup;
 /// Identifies a segment's share of its group. group is null for any other object.
 struct SegmentContext {
   std::shared_ptr<SegmentGroup> group;
-  std::size_t list_offset = 0;
+  std::size_t list_offset = 0, first_index = 0;
 };
 
 struct AssemblyContext {

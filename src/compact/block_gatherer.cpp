@@ -86,7 +86,7 @@ BlockPtr BlockGatherer::finish_block() {
   BLOCKRELAY_CHECK(std::ranges::all_of(partial_block_->get_chunks(), &PartialChunk::is_verified));
   if (!gather_transactions()) return nullptr;
   block_->body.chunk_roots = partial_block_->get_chunk_roots();
-  partial_block_->transfer_ids(block_);
+  block_->body.transaction_ids = partial_block_->share_ids();
   return block_;
 }
 

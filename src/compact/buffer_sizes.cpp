@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "block/list_segment.h"
-#include "compact/short_id_index.h"
+#include "compact/segment_group.h"
 #include "fec/codec.h"
 
 namespace blockrelay {
@@ -35,11 +35,10 @@ std::vector<std::size_t> estimate_buffer_sizes(BlockSize size, std::size_t pool_
     sizes.insert(sizes.end(), {size.list_bytes, size.list_bytes, id_bytes, id_bytes});
     return sizes;
   }
-  // The IDs exist in the segments and in the block, and the parent is not cached.
-  std::vector<std::size_t> sizes{size.list_bytes, id_bytes};
+  // The parent is not cached.
+  std::vector<std::size_t> sizes{
+      size.list_bytes, SegmentGroup::get_id_capacity(size.transaction_count) * sizeof(Hash)};
   std::ranges::copy(ShortIdIndex::estimate_buffer_sizes(pool_count), std::back_inserter(sizes));
-  const std::size_t segment_count = size.list_bytes / kMaxSegmentBytes;
-  sizes.insert(sizes.end(), segment_count, id_bytes / segment_count);
   const std::vector<std::size_t> temporary_sizes = estimate_temporary_sizes(
       {kMaxSegmentBytes, size.transaction_count * kMaxSegmentBytes / size.list_bytes});
   for (std::size_t index = 0; index < kConcurrentSegmentCount; ++index)

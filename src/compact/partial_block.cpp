@@ -29,8 +29,7 @@ void PartialBlock::allocate_slots(std::size_t chunk_index) {
   if (!slot_buffer_ || used_slot_count_ * kChunkTransactionCount == slot_buffer_->ids.size()) {
     const std::size_t count =
         std::min(chunks_.size() - slot_count_, manifest_ ? chunks_.size() : slot_count_ + 1);
-    slot_buffer_ = std::make_shared<SlotBuffer>(
-        SlotBuffer{MatchedTransactions(count * kChunkTransactionCount)});
+    slot_buffer_ = std::make_shared<MatchedTransactions>(count * kChunkTransactionCount);
     used_slot_count_ = 0;
     slot_count_ += count;
   }
@@ -43,18 +42,15 @@ void PartialBlock::attach_next_slots(std::size_t chunk_index) {
       {slot_buffer_, &slot_buffer_->transactions[offset], &slot_buffer_->ids[offset]});
 }
 
-void PartialBlock::transfer_ids(const std::shared_ptr<Block>& block) {
-  UninitializedVector<Hash>& ids = block->body.transaction_ids;
-  if (has_contiguous_slots_) {
-    ids = std::move(slot_buffer_->ids);
-    slot_buffer_->id_owner = block;
-    return;
-  }
-  ids.resize(signed_header_.header.transaction_count);
+SharedArray<Hash> PartialBlock::share_ids() const {
+  const std::size_t count = signed_header_.header.transaction_count;
+  if (has_contiguous_slots_) return slot_buffer_->ids.share_range(0, count);
+  SharedArray<Hash> ids(count);
   for (std::size_t index = 0; index < chunks_.size(); ++index) {
     std::copy_n(&chunks_[index].get_id(0), chunks_[index].get_transaction_count(),
                 &ids[index * kChunkTransactionCount]);
   }
+  return ids;
 }
 
 std::vector<std::uint32_t> PartialBlock::list_missing_transactions() const {
@@ -77,7 +73,7 @@ void PartialBlock::add_block_matches(const std::shared_ptr<const PoolSnapshot>& 
   std::vector<std::size_t> chunk_indexes(chunks_.size());
   std::iota(chunk_indexes.begin(), chunk_indexes.end(), 0);
   if (slot_buffer_) return add_matches(chunk_indexes, pool, matches);
-  slot_buffer_ = std::make_shared<SlotBuffer>(SlotBuffer{std::move(matches)});
+  slot_buffer_ = std::make_shared<MatchedTransactions>(std::move(matches));
   has_contiguous_slots_ = true;
   for (const std::size_t index : chunk_indexes) attach_next_slots(index);
   add_matches(chunk_indexes, pool, *slot_buffer_);

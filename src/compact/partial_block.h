@@ -56,15 +56,10 @@ class PartialBlock {
   void remove_transaction(std::size_t transaction_index);
 
   PartialBlockChanges take_changes();
-  /// Sets the transaction IDs of block, usually without a copy. Every chunk is verified.
-  void transfer_ids(const std::shared_ptr<Block>& block);
+  /// Returns the transaction IDs, usually without a copy. Every chunk is verified.
+  SharedArray<Hash> share_ids() const;
 
  private:
-  struct SlotBuffer : MatchedTransactions {
-    /// The block to which ids has moved. Snapshots still reference its elements.
-    BlockPtr id_owner;
-  };
-
   /// Does nothing if the chunk has slots.
   void allocate_slots(std::size_t chunk_index);
   void attach_next_slots(std::size_t chunk_index);
@@ -85,7 +80,7 @@ class PartialBlock {
   std::vector<PartialChunk> chunks_;
   /// The latest buffer of slots, the number of its used ones, and the number in all buffers. A slot
   /// serves one chunk.
-  std::shared_ptr<SlotBuffer> slot_buffer_;
+  std::shared_ptr<MatchedTransactions> slot_buffer_;
   std::size_t used_slot_count_ = 0, slot_count_ = 0;
   /// slot_buffer_ is the result of the match, so it has all chunks in their order.
   bool has_contiguous_slots_ = false;

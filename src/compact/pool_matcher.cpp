@@ -46,8 +46,8 @@ std::vector<std::uint64_t> compute_entry_short_ids(const ShortIdFormat format,
 
 /// Calls handle_ids with the first index and the IDs of each part, while they are in the cache.
 MatchedTransactions load_in_parts(const PoolSnapshot& pool, std::span<const PoolMatch> matches,
-                                  const auto& handle_ids) {
-  MatchedTransactions result(matches.size());
+                                  SharedArray<Hash> id_memory, const auto& handle_ids) {
+  MatchedTransactions result(matches.size(), std::move(id_memory));
   const auto load_part = [&](std::size_t task_index) {
     const std::size_t begin = task_index * kPoolEntriesPerTask;
     const std::size_t end = std::min(matches.size(), begin + kPoolEntriesPerTask);
@@ -156,17 +156,20 @@ std::shared_ptr<const PoolSnapshot> select_matched_segments(const PoolSnapshot& 
   return segments;
 }
 
-MatchedTransactions load_matches(const PoolSnapshot& pool, std::span<const PoolMatch> matches) {
-  return load_in_parts(pool, matches, [](std::size_t, std::span<const Hash>) {});
+MatchedTransactions load_matches(const PoolSnapshot& pool, std::span<const PoolMatch> matches,
+                                 SharedArray<Hash> id_memory) {
+  return load_in_parts(pool, matches, std::move(id_memory),
+                       [](std::size_t, std::span<const Hash>) {});
 }
 
 LoadedCandidates load_candidates(const PoolSnapshot& pool, MatchCandidates candidates,
-                                 const BlockId& block_id) {
+                                 const BlockId& block_id, SharedArray<Hash> id_memory) {
   std::vector<CheckValue> check_values(candidates.matches.size());
   MatchedTransactions transactions =
-      load_in_parts(pool, candidates.matches, [&](std::size_t begin, std::span<const Hash> ids) {
-        std::ranges::copy(compute_check_values(block_id, ids), &check_values[begin]);
-      });
+      load_in_parts(pool, candidates.matches, std::move(id_memory),
+                    [&](std::size_t begin, std::span<const Hash> ids) {
+                      std::ranges::copy(compute_check_values(block_id, ids), &check_values[begin]);
+                    });
   return {std::move(candidates), std::move(transactions), std::move(check_values)};
 }
 

@@ -57,9 +57,13 @@ struct MatchCandidates {
 /// The pool's entries for a sequence of matches. A miss has an empty transaction and a zero ID.
 struct MatchedTransactions {
   UninitializedVector<ByteSpan> transactions;
-  UninitializedVector<Hash> ids;
+  SharedArray<Hash> ids;
 
-  explicit MatchedTransactions(std::size_t count = 0) : transactions(count), ids(count) {}
+  /// id_memory is used if it has count elements.
+  explicit MatchedTransactions(std::size_t count = 0, SharedArray<Hash> id_memory = {})
+      : transactions(count), ids(std::move(id_memory)) {
+    ids.resize(count);
+  }
 
   /// For a pass in ascending order.
   [[gnu::always_inline]] void prefetch_slot(std::size_t index) const {
@@ -97,8 +101,10 @@ MatchCandidates match_pool(const PoolSnapshot& pool, const ShortIdFormat& format
 std::shared_ptr<const PoolSnapshot> select_matched_segments(const PoolSnapshot& pool,
                                                             std::span<const PoolMatch> matches);
 
-MatchedTransactions load_matches(const PoolSnapshot& pool, std::span<const PoolMatch> matches);
+// These pass id_memory to the MatchedTransactions.
+MatchedTransactions load_matches(const PoolSnapshot& pool, std::span<const PoolMatch> matches,
+                                 SharedArray<Hash> id_memory = {});
 LoadedCandidates load_candidates(const PoolSnapshot& pool, MatchCandidates candidates,
-                                 const BlockId& block_id);
+                                 const BlockId& block_id, SharedArray<Hash> id_memory = {});
 
 }  // namespace blockrelay

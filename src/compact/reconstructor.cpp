@@ -115,6 +115,9 @@ void PartialBlockReconstructor::decode_manifest(StepInput& input) {
   stream_.object = StreamObject::kBody;
   const Manifest& manifest = *partial_block_->get_manifest();
   const ShortIdFormat& format = manifest.format;
+  const std::shared_ptr<SegmentGroup>& group = input.segment.group;
+  SharedArray<Hash> ids = group ? group->share_ids(input.segment.first_index, signed_header_.header)
+                                : SharedArray<Hash>();
   const auto scan_pool = [&] {
     return match_pool(*input.pool, format, manifest.short_ids, manifest.lengths);
   };
@@ -122,17 +125,17 @@ void PartialBlockReconstructor::decode_manifest(StepInput& input) {
     const MatchCandidates candidates = scan_pool();
     return partial_block_->add_block_matches(
         select_matched_segments(*input.pool, candidates.matches),
-        load_matches(*input.pool, candidates.matches));
+        load_matches(*input.pool, candidates.matches, std::move(ids)));
   }
-  const auto index =
-      input.segment.group ? input.segment.group->find_index(input.pool, format) : nullptr;
+  const auto index = group ? group->find_index(input.pool, format) : nullptr;
   stream_.has_check_symbols = true;
   checked_pool_ = index != nullptr ? index->get_pool() : input.pool;
-  checker_.emplace(partial_block_->get_header(), *checked_pool_,
-                   index != nullptr
-                       ? index->match_manifest(format, manifest.short_ids, manifest.lengths)
-                       : load_candidates(*input.pool, scan_pool(), format.block_id),
-                   manifest.check_elements);
+  checker_.emplace(
+      partial_block_->get_header(), *checked_pool_,
+      index != nullptr
+          ? index->match_manifest(format, manifest.short_ids, manifest.lengths, std::move(ids))
+          : load_candidates(*input.pool, scan_pool(), format.block_id, std::move(ids)),
+      manifest.check_elements);
 }
 
 void PartialBlockReconstructor::check_matches(const StepInput& input) {
@@ -155,7 +158,7 @@ void PartialBlockReconstructor::check_matches(const StepInput& input) {
 void PartialBlockReconstructor::decode_body(StepInput& input, bool has_kept_all,
                                             StepResult& result) {
   const bool is_first_call = !body_decoder_;
-  const auto& [group, list_offset] = input.segment;
+  const auto& [group, list_offset, first_index] = input.segment;
   if (is_first_call) {
     const std::size_t list_bytes = signed_header_.header.get_list_bytes();
     body_decoder_.emplace(*partial_block_,

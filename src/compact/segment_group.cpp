@@ -8,6 +8,22 @@ PageBuffer SegmentGroup::share_range(std::size_t list_offset, std::size_t byte_c
   return list_.share_range(list_offset, byte_count);
 }
 
+SharedArray<Hash> SegmentGroup::share_ids(std::size_t first_index, const Header& segment_header) {
+  const std::size_t count = segment_header.transaction_count;
+  const std::size_t begin = first_index, end = begin + count;
+  const std::lock_guard lock(list_mutex_);
+  if (ids_.empty()) {
+    // A faulty producer cannot make the array larger than the list, for which it is charged.
+    ids_.resize(std::min(get_id_capacity(count * list_bytes_ / segment_header.get_list_bytes()),
+                         list_bytes_ / sizeof(Hash)));
+  }
+  const auto next = id_range_ends_.lower_bound(end);
+  if (end > ids_.size() || (next != id_range_ends_.begin() && std::prev(next)->second > begin))
+    return {};
+  id_range_ends_.emplace(begin, end);
+  return ids_.share_range(begin, count);
+}
+
 std::shared_ptr<const ShortIdIndex> SegmentGroup::find_index(
     const std::shared_ptr<const PoolSnapshot>& pool, const ShortIdFormat& format) {
   if (!format.is_checked) return nullptr;

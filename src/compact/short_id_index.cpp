@@ -144,10 +144,11 @@ void ShortIdIndex::find_hits(std::span<const KeyHash> hashes, std::uint32_t firs
 
 LoadedCandidates ShortIdIndex::match_manifest(const ShortIdFormat& format,
                                               std::span<const std::uint64_t> short_ids,
-                                              std::span<const std::uint32_t> lengths) const {
+                                              std::span<const std::uint32_t> lengths,
+                                              SharedArray<Hash> id_memory) const {
   const PoolSnapshot& pool = segments_;
   LoadedCandidates result{{RecycledVector<PoolMatch>(short_ids.size())},
-                          MatchedTransactions(short_ids.size()),
+                          MatchedTransactions(short_ids.size(), std::move(id_memory)),
                           std::vector<CheckValue>(short_ids.size())};
   std::vector<KeyHash> hashes;
   std::vector<Hit> hits;

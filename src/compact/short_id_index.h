@@ -23,7 +23,8 @@ class ShortIdIndex {
   /// Like match_pool followed by load_candidates. format has the constructor's key.
   LoadedCandidates match_manifest(const ShortIdFormat& format,
                                   std::span<const std::uint64_t> short_ids,
-                                  std::span<const std::uint32_t> lengths) const;
+                                  std::span<const std::uint32_t> lengths,
+                                  SharedArray<Hash> id_memory = {}) const;
 
  private:
   static constexpr std::size_t kSlotCount = 16;

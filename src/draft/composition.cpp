@@ -47,7 +47,8 @@ void run_copy_task(const CopyTask& task, BlockBody& body) {
     const std::uint8_t* const bytes = source->buffer.data() + source_offset;
     if (bytes != body.buffer.data() + offset)
       std::copy_n(bytes, byte_count, body.buffer.data() + offset);
-    std::copy_n(&source->transaction_ids[begin], end - begin, &body.transaction_ids[index]);
+    if (&source->transaction_ids[begin] != &body.transaction_ids[index])
+      std::copy_n(&source->transaction_ids[begin], end - begin, &body.transaction_ids[index]);
     for (std::size_t source_index = begin; source_index < end; ++source_index) {
       body.offsets[++index] =
           static_cast<std::uint32_t>(offset + source->offsets[source_index + 1] - source_offset);
@@ -71,6 +72,21 @@ PageBuffer find_filled_buffer(std::span<const CopyTask> tasks) {
   }
   if (address != buffer.data() + buffer.size()) return {};
   return buffer;
+}
+
+/// The same for the IDs of the slices, which need to fill only the start of their array.
+SharedArray<Hash> find_filled_ids(std::span<const CopyTask> tasks) {
+  if (tasks.back().slices.empty()) return {};
+  const CopiedSlice& last = tasks.back().slices.back();
+  SharedArray<Hash> ids = last.source->transaction_ids.share_range(0, last.end).share_prefix();
+  const Hash* address = ids.data();
+  for (const CopyTask& task : tasks) {
+    for (const auto& [source, begin, end] : task.slices) {
+      if (&source->transaction_ids[begin] != address) return {};
+      address += end - begin;
+    }
+  }
+  return ids;
 }
 
 /// body has the first transactions of runs already. Its offsets tell how many.
@@ -103,7 +119,11 @@ void extend_by_runs(BlockBody& body, const TransactionSequence& sequence,
 
   if (body.buffer.size() == 0) {
     body.buffer = find_filled_buffer(tasks);
-    if (body.buffer.size() == 0) body.buffer = PageBuffer::allocate_recycled(list_bytes);
+    if (body.buffer.size() == 0) {
+      body.buffer = PageBuffer::allocate_recycled(list_bytes);
+    } else {
+      body.transaction_ids = find_filled_ids(tasks);
+    }
   } else {
     body.buffer.grow_capacity(list_bytes, kMaxListBytes);
     body.buffer.clear_page_remainder(list_bytes);

@@ -91,7 +91,7 @@ AssemblyContext DraftReceiver::create_context(const TransferPtr& transfer, const
   const std::optional<SegmentPosition>& segment = transfer->object.segment;
   if (segment) {
     context.segment = {dependencies_.table.find_segments(transfer->draft_id)->group,
-                       segment->list_offset};
+                       segment->list_offset, transfer->object.first_index};
     context.get_known_transactions = [this, height = header.height] {
       PoolSnapshot snapshot = dependencies_.get_pool_snapshot();
       dependencies_.cache.append_blocks(/*min_height=*/height, snapshot);

@@ -86,6 +86,21 @@ TEST_F(SegmentGroupTest, KeyOfManyPoolEntriesYieldsNoCandidates) {
   EXPECT_EQ(candidates.matches[0].segment_index, PoolMatch::kAbsent);
 }
 
+TEST_F(SegmentGroupTest, GrantsEachRangeOfTheIdsOnce) {
+  SegmentGroup list_group(/*list_bytes=*/100'000);
+  const auto share_ids = [&](std::size_t first_index, std::uint32_t count) {
+    return list_group.share_ids(first_index,
+                                {.transaction_count = count, .transaction_bytes = 96 * count});
+  };
+  const SharedArray<Hash> middle = share_ids(100, 100);
+  ASSERT_EQ(middle.size(), 100U);
+  for (const std::size_t first_index : {1, 100, 199, 1'026})
+    EXPECT_TRUE(share_ids(first_index, 100).empty());
+  EXPECT_TRUE(share_ids(0, 300).empty());
+  EXPECT_EQ(share_ids(0, 100).end(), middle.begin());
+  EXPECT_EQ(share_ids(200, 925).begin(), middle.end());
+}
+
 TEST_F(SegmentGroupTest, EstimatesTheMissesOfASampleAsAScanDoes) {
   const Bytes sample = build_id_sample(block->body);
   const double miss_fraction = group.estimate_miss_fraction(*pool, sample);

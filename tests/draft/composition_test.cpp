@@ -28,6 +28,9 @@ TEST(SegmentComposition, UsesTheSharedListOnlyIfTheSegmentsFillItInOrder) {
       const BlockBody body = concatenate_body(sequence, {});
       const BlockBody expected = build_block_body(expected_list);
       EXPECT_EQ(body.buffer.data() == source.buffer.data(), expected_list == list);
+      EXPECT_EQ(body.transaction_ids.data() == source.transaction_ids.data(),
+                expected_list == list);
+      EXPECT_EQ(body.transaction_ids, expected.transaction_ids);
       EXPECT_TRUE(std::ranges::equal(body.get_list(), expected_list));
       EXPECT_TRUE(body.offsets == expected.offsets && body.chunk_roots == expected.chunk_roots);
       EXPECT_EQ(std::memcmp(source.buffer.data(), list.data(), list.size()), 0);
