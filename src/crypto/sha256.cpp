@@ -7,6 +7,7 @@
 
 #include "base/arithmetic.h"
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "crypto/cpu_features.h"
 
 namespace blockrelay {
@@ -87,7 +88,10 @@ void hash_window(std::uint8_t prefix, std::span<const ByteSpan> messages, std::s
   std::array<std::size_t, kMaxLaneBlockCount + 1> positions{};
   for (const ByteSpan message : messages) {
     const std::size_t block_count = count_padded_blocks(message);
-    if (block_count <= kMaxLaneBlockCount) ++positions[block_count];
+    if (block_count > kMaxLaneBlockCount) continue;
+    ++positions[block_count];
+    // Adjacent messages load faster in their own order than in the sorted one.
+    prefetch_bytes(message.data(), message.size());
   }
   std::inclusive_scan(positions.rbegin(), positions.rend(), positions.rbegin());
   for (std::size_t index = 0; index < messages.size(); ++index) {
