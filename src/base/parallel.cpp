@@ -45,10 +45,13 @@ struct TaskGroup {
 
 }  // namespace
 
+std::size_t get_max_parallel_thread_count(std::size_t core_count) {
+  return core_count == 1 ? 1 : std::min(kThreadsPerCore * core_count, kMaxThreadCount);
+}
+
 void run_in_parallel(std::size_t task_count, std::size_t byte_count,
                      const std::function<void(std::size_t)>& run_task) {
-  static const std::size_t max_thread_count =
-      get_core_count() == 1 ? 1 : std::min(kThreadsPerCore * get_core_count(), kMaxThreadCount);
+  static const std::size_t max_thread_count = get_max_parallel_thread_count(get_core_count());
   const auto group = std::make_shared<TaskGroup>(task_count, run_task);
   const std::size_t thread_count =
       std::min({max_thread_count, task_count, 1 + byte_count / kBytesPerThread});

@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/parallel.h"
+
 namespace blockrelay::testnet {
 namespace {
 
 /// As in run_in_parallel.
 constexpr std::size_t kBytesPerExtraThread = 4 << 20;
-constexpr std::size_t kMaxParallelThreadCount = 5;
 
 double compute_cost_s(double fixed_ms, double ms_per_mb, std::size_t byte_count) {
   return (fixed_ms + ms_per_mb * static_cast<double>(byte_count) / 1e6) / 1e3;
@@ -162,7 +163,7 @@ void SimulatedJobRunner::assign_threads() {
     }
   }
   RunnableThreads threads{.busy_count = machine_.busy_thread_count};
-  std::size_t idle_helper_count = std::min(machine_.core_count, kMaxParallelThreadCount) - 1;
+  std::size_t idle_helper_count = get_max_parallel_thread_count(machine_.core_count) - 1;
   for (Task& task : running_tasks_) {
     const std::size_t helper_count =
         task.part == Part::kParallel

@@ -33,9 +33,13 @@ TEST(SimulatedJobRunner, HasFourCoresAndOneDiskByDefault) {
 
 TEST(SimulatedJobRunner, SharesTheCoresWithOtherJobsAndBusyThreads) {
   EXPECT_NEAR(measure_relative_duration({.core_count = 1}, JobKind::kServeChunks, 3), 3, 1e-6);
-  EXPECT_NEAR(measure_jobs_s({.core_count = 2, .busy_thread_count = 2}, JobKind::kMatchPool) /
-                  measure_jobs_s({.core_count = 2}, JobKind::kMatchPool),
-              1 + 1 / kWorkerWeight, 1e-5);
+  const auto measure_slowdown = [](JobKind kind) {
+    return measure_jobs_s({.core_count = 2, .busy_thread_count = 2}, kind) /
+           measure_jobs_s({.core_count = 2}, kind);
+  };
+  EXPECT_NEAR(measure_slowdown(JobKind::kServeChunks), 1 + 1 / kWorkerWeight, 1e-5);
+  // This job is almost all parallel, and has two threads on each core.
+  EXPECT_NEAR(measure_slowdown(JobKind::kEncodeSymbols), 1 + 0.5 / kWorkerWeight, 0.015);
 }
 
 TEST(SimulatedJobRunner, WritesAtTheDisksRate) {
