@@ -17,6 +17,9 @@ constexpr std::uint64_t kPartOverheadBytes = 8 << 10;
 /// A smaller draft is composed and saved in about a millisecond anyway.
 constexpr std::size_t kMinPreparedBytes = 1 << 20;
 constexpr Duration kDeltaRefillDuration = kDraftRefillPeriod / kMaxWastedDeltaCount;
+/// A lower cost forwards more frequent blocks while saves fail, and lets a faulty producer cause
+/// more compositions meanwhile.
+constexpr Duration kUnsavableDeltaCost = 250ms;
 /// As for a block. A longer timeout lets a part wait behind more blocks.
 constexpr Duration kTransferStallTimeout = 10s;
 /// A finished transfer lasts this long, and then until its stream has expired.
@@ -206,6 +209,18 @@ void DraftTable::refund_delta(DraftTransfer& transfer) {
   const auto producer = producers_.find(transfer.get_producer_key());
   if (std::exchange(transfer.is_charged, false) && producer != producers_.end()) {
     producer->second.delta_bucket.return_tokens(kDeltaRefillDuration);
+  }
+}
+
+void DraftTable::refund_unsavable_delta(const BlockId& block_id) {
+  if (!has_disk_failure_) return;
+  const auto is_charged_delta = [&](const DraftTransfer& transfer) {
+    return transfer.is_charged && transfer.object.block_id == block_id;
+  };
+  for (const TransferPtr& transfer : find_transfers(is_charged_delta)) {
+    transfer->is_charged = false;
+    producers_[transfer->get_producer_key()].delta_bucket.return_tokens(kDeltaRefillDuration -
+                                                                        kUnsavableDeltaCost);
   }
 }
 

@@ -94,6 +94,8 @@ class DraftTable {
   [[nodiscard]] TransferPtr reserve_delta(TimePoint now, const DraftObject& delta);
   /// The delta's block is saved.
   void refund_delta(DraftTransfer& transfer);
+  /// The block is composed and verified. This refunds most of its delta if no save can succeed.
+  void refund_unsavable_delta(const BlockId& block_id);
   /// Charges nothing. Creates the draft's record if there is none.
   TransferPtr add_transfer(TimePoint now, const DraftObject& object);
   /// Makes transfer the owner of the stream of object_id.

@@ -120,6 +120,7 @@ void BlockTransfer::admit_draft_object(TimePoint now, const Propagation::AdmitHe
 
 void BlockTransfer::execute_action(TimePoint now, const ComposedBlock& action) {
   ++reporter_.get_counters().composed_block_count;
+  draft_table.refund_unsavable_delta(action.block->block_id);
   submit_block(now, action, {});
 }
 

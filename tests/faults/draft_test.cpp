@@ -231,7 +231,6 @@ TEST_F(Drafts, RelayWhoseSavesFailForwardsADraftedBlockFarAboveItsTip) {
   EXPECT_TRUE(events.run_until([&] { return receiver.has_delivered(block); }, 10s));
 }
 
-// Expected to fail: journal/bug-full-relay-limits-drafted-blocks.md.
 TEST_F(Drafts, RelayWhoseSavesFailForwardsFrequentDraftedBlocks) {
   FaultNode& relay = correct_nodes[2];
   for (FaultNode& node : correct_nodes) receiver.disconnect_from_node(node);
@@ -239,15 +238,12 @@ TEST_F(Drafts, RelayWhoseSavesFailForwardsFrequentDraftedBlocks) {
   events.advance_time(2s);
   relay.store.failure = MemoryStore::Failure::kWrite;
   BlockPtr block = publish_small_blocks(70);
-  bool is_delivered = true;
-  for (std::size_t count = 0; count < 8 && is_delivered; ++count) {
+  for (std::size_t count = 0; count < 8; ++count) {
     spread_range(engine.create_draft(events.get_time(), block->header.height + 1, {}), 0, 500);
     block = make_test_block(std::span(transactions).first(500), {.parent = block.get()});
     producer.publish_block(block);
-    is_delivered = events.run_until([&] { return receiver.has_delivered(block); }, 10s);
-    ASSERT_TRUE(is_delivered || count >= 4) << count;
+    ASSERT_TRUE(events.run_until([&] { return receiver.has_delivered(block); }, 10s)) << count;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_delivered), "is_delivered");
 }
 
 TEST_F(Drafts, UnusedDraftLeavesTheBlockToItsOwnStream) {
