@@ -1,6 +1,7 @@
 #include "storage/index_writer.h"
 
 #include <fmt/core.h>
+#include <malloc.h>
 
 #include "storage/index_rows.h"
 #include "storage/index_schema.h"
@@ -29,9 +30,10 @@ IndexWriter::IndexWriter(FileSystem& file_system, const std::string& path, const
         fmt::format("index {} has format_version={}, but this program supports only {}; upgrade it",
                     quote_text(path), format_version, kFormatVersion));
   }
+  // The check and the upgrade probe indexes at random, so they get a larger page cache.
   database_.run_script(
       "PRAGMA synchronous = FULL; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY;"
-      "PRAGMA secure_delete = OFF; PRAGMA cache_size = -512");
+      "PRAGMA secure_delete = OFF; PRAGMA cache_size = -131072");
   database_.disable_truncation();
   // The log then starts with the database header, where IndexFiles reads it.
   database_.run_script("PRAGMA cache_spill = OFF");
@@ -40,6 +42,8 @@ IndexWriter::IndexWriter(FileSystem& file_system, const std::string& path, const
       [this] { return database_.read_integer("PRAGMA wal_checkpoint(TRUNCATE)") == 0; });
   if (format_version < kFormatVersion) upgrade_index(database_, format_version);
   load_totals();
+  database_.run_script("PRAGMA cache_size = -512");
+  malloc_trim(0);
   // Shrinks the log after a large transaction, such as an upgrade.
   database_.run_script(
       fmt::format("PRAGMA journal_size_limit = {}", IndexFiles::kLogBytes).c_str());
