@@ -77,15 +77,20 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: list_blocks
-      summary: List the held blocks at a height
+      summary: List the held blocks at a height, or those with an extra
       parameters:
-        - {name: height, in: query, required: true, schema: {$ref: "#/components/schemas/Unsigned"}}
+        - {name: height, in: query, description: Required without extra., schema: {$ref: "#/components/schemas/Unsigned"}}
+        - {name: extra, in: query, schema: {$ref: "#/components/schemas/Hex"}}
+        - {name: after, in: query, description: A previous next_cursor for that extra., schema: {type: string}}
       responses:
         "200":
           description: >-
             The blocks, in the order in which they became held. A node that is catching up answers
             503 instead of an empty blocks.
-          content: {application/json: {schema: {$ref: "#/components/schemas/BlockList"}}}
+          content:
+            application/json:
+              schema:
+                anyOf: [{$ref: "#/components/schemas/BlockList"}, {$ref: "#/components/schemas/BlockPage"}]
         default: {$ref: "#/components/responses/Error"}
   /v1/blocks/{block_id}:
     parameters: [{$ref: "#/components/parameters/BlockId"}]
@@ -575,12 +580,13 @@ components:
         transaction_count: {$ref: "#/components/schemas/Unsigned"}
     EventData:
       type: object
-      description: Only a pruned event has below_height, and its other fields are zero.
-      required: [block_id, parent_id, height]
+      description: Only a pruned event has below_height, and its other fields are zero or empty.
+      required: [block_id, parent_id, height, extra]
       properties:
         block_id: {$ref: "#/components/schemas/Hash"}
         parent_id: {$ref: "#/components/schemas/Hash"}
         height: {$ref: "#/components/schemas/Unsigned"}
+        extra: {$ref: "#/components/schemas/Hex"}
         below_height: {$ref: "#/components/schemas/Unsigned"}
     HeadRequest:
       type: object

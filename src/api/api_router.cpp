@@ -36,7 +36,7 @@ const ApiRoute kApiRoutes[] = {
      handle_get_draft_transactions,
      {"first_index", "count", "format"}},
     {"DELETE", "/v1/drafts/*", handle_delete_draft},
-    {"GET", "/v1/blocks", handle_list_blocks, {"height"}},
+    {"GET", "/v1/blocks", handle_list_blocks, {"height", "extra", "after"}},
     {"GET", "/v1/blocks/*", handle_get_block, {"wait_s"}},
     {"GET",
      "/v1/blocks/*/transactions",

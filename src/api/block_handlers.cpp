@@ -42,6 +42,17 @@ JsonArray make_block_array(const std::vector<HeldBlock>& blocks) {
   return array;
 }
 
+std::uint64_t parse_page_cursor(ApiRequest& request) {
+  return parse_unsigned("after", request.find_parameter("after").value_or("0"));
+}
+
+void send_block_page(ApiRequest& request, const SideBlockPage& page) {
+  send_json(request.exchange,
+            {{"blocks", make_block_array(page.blocks)},
+             {"next_cursor",
+              page.next_cursor ? JsonText(std::to_string(*page.next_cursor)) : JsonText()}});
+}
+
 /// What a publish request has begun, and must undo if it fails.
 struct PublishProgress {
   std::unique_ptr<Publication> publication;
@@ -153,6 +164,13 @@ void handle_get_block(ApiRequest& request) {
 }
 
 void handle_list_blocks(ApiRequest& request) {
+  if (request.query.contains("height") && request.query.size() > 1)
+    throw InputError("the parameter height cannot be combined with extra or after");
+  if (const auto extra = request.find_parameter("extra")) {
+    return send_block_page(
+        request, request.relay.list_blocks_by_extra(
+                     parse_hex("extra", *extra), parse_page_cursor(request), kSideBlockPageSize));
+  }
   const std::uint64_t height = parse_unsigned("height", request.get_parameter("height"));
   const BlockList list = request.relay.list_blocks(height);
   JsonArray pending_ids;
@@ -162,12 +180,8 @@ void handle_list_blocks(ApiRequest& request) {
 }
 
 void handle_list_side_blocks(ApiRequest& request) {
-  const SideBlockPage page = request.relay.list_side_blocks(
-      parse_unsigned("after", request.find_parameter("after").value_or("0")), kSideBlockPageSize);
-  send_json(request.exchange,
-            {{"blocks", make_block_array(page.blocks)},
-             {"next_cursor",
-              page.next_cursor ? JsonText(std::to_string(*page.next_cursor)) : JsonText()}});
+  send_block_page(request,
+                  request.relay.list_side_blocks(parse_page_cursor(request), kSideBlockPageSize));
 }
 
 }  // namespace blockrelay

@@ -19,17 +19,17 @@ std::string format_event_batch(const EventBatch& batch) {
     // The data of every event has a block's fields, on which clients may rely.
     text = fmt::format(
         "id: {0}\nevent: pruned\n"
-        R"(data: {{"below_height":{1},"block_id":"{2}","parent_id":"{2}","height":0}})"
+        R"(data: {{"below_height":{1},"block_id":"{2}","parent_id":"{2}","height":0,"extra":""}})"
         "\n\n",
         batch.pruned->event_id, batch.pruned->below_height, to_hex(BlockId{}));
   }
   for (const LoggedEvent& event : batch.events) {
     text += fmt::format(
         "id: {}\nevent: {}\n"
-        R"(data: {{"block_id":"{}","parent_id":"{}","height":{}}})"
+        R"(data: {{"block_id":"{}","parent_id":"{}","height":{},"extra":"{}"}})"
         "\n\n",
         event.event_id, get_event_name(event.type), to_hex(event.block_id), to_hex(event.parent_id),
-        event.height);
+        event.height, to_hex(event.extra));
   }
   return text;
 }

@@ -330,6 +330,23 @@ SideBlockPage Relay::list_side_blocks(std::uint64_t cursor, std::size_t max_coun
   return page;
 }
 
+SideBlockPage Relay::list_blocks_by_extra(ByteSpan extra, std::uint64_t cursor,
+                                          std::size_t max_count) {
+  check_range("extra_length", extra.size(), 0, kMaxExtraBytes);
+  check_range("max_count", max_count, 1, INT32_MAX);
+  const EngineKnowledge knowledge = query_knowledge(*runtime_, std::uint64_t{0});
+  const std::vector<IndexedBlock> blocks = runtime_->get_store().find_blocks_by_extra(
+      extra, check_range("cursor", cursor, 0, INT64_MAX), max_count);
+  SideBlockPage page{to_held_blocks(knowledge.view, blocks)};
+  if (cursor == 0 && page.blocks.empty() && knowledge.is_catching_up) {
+    throw BlockUnavailableError(
+        BlockUnavailableError::Reason::kCatchingUp,
+        fmt::format("no block is held with extra={}; the node is catching up", to_hex(extra)));
+  }
+  if (page.blocks.size() == max_count) page.next_cursor = blocks.back().held_sequence;
+  return page;
+}
+
 SharedBytes Relay::read_transaction_list(const BlockId& block_id, std::size_t offset,
                                          std::size_t max_bytes) {
   try {

@@ -123,6 +123,9 @@ class Relay {
   /// Lists the held blocks other than the tip and its ancestors, oldest first. The first cursor is
   /// 0.
   SideBlockPage list_side_blocks(std::uint64_t cursor, std::size_t max_count);
+  /// The same for the held blocks with this extra. Throws BlockUnavailableError instead of an empty
+  /// first page while the node is catching up.
+  SideBlockPage list_blocks_by_extra(ByteSpan extra, std::uint64_t cursor, std::size_t max_count);
   // These two read the disk, and throw BlockUnavailableError. BlockListReader also uses the blocks
   // in memory, and reads by index or as handles.
   /// Reads up to max_bytes from offset.

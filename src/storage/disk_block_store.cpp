@@ -392,6 +392,12 @@ std::vector<IndexedBlock> DiskBlockStore::find_side_blocks(std::uint64_t after_h
   return state_->reader->find_side_blocks(after_held_sequence, max_count);
 }
 
+std::vector<IndexedBlock> DiskBlockStore::find_blocks_by_extra(ByteSpan extra,
+                                                               std::uint64_t after_held_sequence,
+                                                               std::size_t max_count) {
+  return state_->reader->find_blocks_by_extra(extra, after_held_sequence, max_count);
+}
+
 std::optional<EventCursor> DiskBlockStore::find_event_cursor(std::string_view event_id) {
   return state_->reader->find_event_cursor(event_id);
 }

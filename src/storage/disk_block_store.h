@@ -88,6 +88,8 @@ class DiskBlockStore final : public BlockStore {
   /// after_held_sequence.
   std::vector<IndexedBlock> find_side_blocks(std::uint64_t after_held_sequence,
                                              std::size_t max_count);
+  std::vector<IndexedBlock> find_blocks_by_extra(ByteSpan extra, std::uint64_t after_held_sequence,
+                                                 std::size_t max_count);
 
   /// Returns the cursor after event_id, even if that event has been pruned, or nothing if this log
   /// did not issue event_id.

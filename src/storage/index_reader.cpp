@@ -228,6 +228,17 @@ std::vector<IndexedBlock> IndexReader::find_side_blocks(std::uint64_t after_held
       clamp_to_sql_integer(after_held_sequence), max_count));
 }
 
+std::vector<IndexedBlock> IndexReader::find_blocks_by_extra(ByteSpan extra,
+                                                            std::uint64_t after_held_sequence,
+                                                            std::size_t max_count) {
+  const std::lock_guard lock(mutex_);
+  return read_indexed_blocks(database_.start_query(
+      "SELECT * FROM stored_blocks"
+      " WHERE substr(signed_header, 187, length(signed_header) - 250) = ? AND held_sequence > ?"
+      " ORDER BY held_sequence LIMIT ?",
+      extra, clamp_to_sql_integer(after_held_sequence), max_count));
+}
+
 bool IndexReader::has_contents(const BlockId& block_id) {
   const std::lock_guard lock(mutex_);
   const std::optional<BlockRow> row = SqliteTables(database_).find_row(block_id);
@@ -277,7 +288,8 @@ EventPage IndexReader::read_events(EventCursor cursor, std::uint64_t from_height
       "SELECT sequence, type, block_id, parent_id, height,"
       " signed_header IS NULL OR height < (SELECT below_height FROM pruning),"
       " (SELECT epoch FROM epochs WHERE first_sequence <= sequence"
-      "  ORDER BY first_sequence DESC LIMIT 1)"
+      "  ORDER BY first_sequence DESC LIMIT 1),"
+      " substr(signed_header, 187, length(signed_header) - 250)"
       " FROM events JOIN blocks USING (held_sequence) WHERE sequence > ? ORDER BY sequence",
       cursor);
   // Sequence numbers are consecutive, so each missing one is a pruned event. A page has at most one
@@ -296,9 +308,11 @@ EventPage IndexReader::read_events(EventCursor cursor, std::uint64_t from_height
     page.next_cursor = sequence;
     const std::uint64_t height = query.get_integer(4);
     if (is_pruned || height < from_height) continue;
+    const ByteSpan extra = query.get_bytes(7);
     page.events.push_back(
         {{get_block_state(query, 1), query.get_hash(2), query.get_hash(3), height},
-         format_event_id(sequence, query.get_integer(6))});
+         format_event_id(sequence, query.get_integer(6)),
+         Bytes(extra.begin(), extra.end())});
   }
   page.is_at_end = page.next_cursor >= log_end;
   if (pruned_end > cursor) {

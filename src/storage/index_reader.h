@@ -31,6 +31,8 @@ class IndexReader {
   LogPage read_log(const LogCursor& cursor, const LogCursor& end, std::size_t max_entry_count);
   std::optional<IndexedBlock> find_block(const BlockId& block_id);
   std::vector<IndexedBlock> find_blocks_at_height(std::uint64_t height);
+  std::vector<IndexedBlock> find_blocks_by_extra(ByteSpan extra, std::uint64_t after_held_sequence,
+                                                 std::size_t max_count);
   std::vector<IndexedBlock> find_side_blocks(std::uint64_t after_held_sequence,
                                              std::size_t max_count);
   /// These include the garbage that has not been collected. visitor must not call this object.

@@ -115,6 +115,9 @@ constexpr const char* kVersion5Additions = R"sql(
   CREATE INDEX headers_by_height ON headers (height);
   CREATE INDEX pending_headers ON headers (height) WHERE status = 0;
   CREATE INDEX unheld_headers ON headers (parent_id) WHERE status < 2;
+  -- The extra lies between the header's 186 fixed bytes and the signature.
+  CREATE INDEX blocks_by_extra ON blocks (substr(signed_header, 187, length(signed_header) - 250))
+    WHERE signed_header IS NOT NULL;
   DROP VIEW known_rows;
   DROP TABLE refused_blocks;
   -- A header that was never held has no events, and is marked as a deleted side block.

@@ -13,6 +13,7 @@ using EventCursor = std::uint64_t;
 struct LoggedEvent : BlockEvent {
   /// Unique among all logs, including the logs that continue a backup of this one.
   std::string event_id;
+  Bytes extra;
 };
 
 /// A run of consecutive deleted events.

@@ -107,6 +107,9 @@ def test_height_without_a_held_block_gets_503_during_a_catch_up(node, start_node
     assert response.get_json(503)["error"]["code"] == "catching_up"
     assert response.headers["Retry-After"] == "1"
     assert len(receiver.get_json("/v1/blocks?height=1")["blocks"]) == 1
+    response = receiver.send_request("GET", "/v1/blocks?extra=01")
+    assert response.get_json(503)["error"]["code"] == "catching_up"
+    assert len(receiver.get_json("/v1/blocks?extra=")["blocks"]) == 1
 
 
 def test_wait_ends_when_the_block_is_held(node, start_node):

@@ -47,6 +47,30 @@ def test_block_requests(client):
         client.get_block_transactions(block["block_id"])
 
 
+def test_blocks_are_found_by_extra(client, node):
+    extras = [b"", b"ab"] + [b"a"] * 257  # The last one is on a second page.
+    block_ids = [CHAIN_ID]
+    for extra in extras:
+        block_ids.append(client.publish_block(block_ids[-1], [], extra=extra)["block_id"])
+
+    def list_ids(extra):
+        return [block["block_id"] for block in client.list_blocks_by_extra(extra)]
+
+    assert list_ids(b"") == block_ids[1:2]
+    assert list_ids(b"ab") == block_ids[2:3]
+    assert list_ids(b"a") == block_ids[3:]
+    assert list_ids(b"b") == []
+    events = client.follow_events(from_height=1)
+    assert [next(events).extra for _ in range(6)] == ["", "", "6162", "6162", "61", "61"]
+    client.set_head(block_ids[-2])
+    client.prune_blocks(3)
+    client.reject_block(block_ids[-1])
+    assert list_ids(b"ab") == []
+    assert list_ids(b"a") == block_ids[3:-1]
+    for query in ("extra=6", "extra=61&height=1", "height=1&after=1", "extra=61&after=x"):
+        node.send_request("GET", f"/v1/blocks?{query}").get_json(400)
+
+
 def test_ledger_signed_block(client):
     key = SigningKey.generate()
     producer = {"key": bytes(key.verify_key).hex(), "last_height": 9}

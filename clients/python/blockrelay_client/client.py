@@ -230,6 +230,10 @@ class RelayClient:
         result = self._request_json("GET", f"/v1/blocks?height={height}", required_keys=("blocks",))
         return cast(BlockList, result)
 
+    def list_blocks_by_extra(self, extra: bytes) -> Generator[Block, None, None]:
+        """Yields the held blocks with that extra. Raises BlockNotHeldError like list_blocks."""
+        return self._read_pages("/v1/blocks", "blocks", "next_cursor", extra=extra.hex())
+
     def list_side_blocks(self) -> Generator[Block, None, None]:
         """Yields the stored orphans and side branches, which reject_block can delete."""
         return self._read_pages("/v1/side-blocks", "blocks", "next_cursor")
@@ -402,14 +406,14 @@ class RelayClient:
         return self._request_json(method, target, body, required_keys=(key,))[key]
 
     def _read_pages(
-        self, path: str, key: str, *other_required_keys: str
+        self, path: str, key: str, *other_required_keys: str, **parameters: str
     ) -> Generator[Any, None, None]:
-        target = path
+        target = make_target(path, **parameters)
         while True:
             page = self._request_json("GET", target, required_keys=(key, *other_required_keys))
             with convert_parse_errors(f"a page of {path}"):
                 items = list(page[key])
-                target = make_target(path, after=page.get("next_cursor"))
+                target = make_target(path, **parameters, after=page.get("next_cursor"))
             yield from items
             if not page.get("next_cursor"):
                 return

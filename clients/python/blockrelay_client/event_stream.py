@@ -27,6 +27,7 @@ def parse_event(fields: dict[bytes, bytes]) -> Event:
             data["parent_id"],
             data["height"],
             data.get("below_height", 0),
+            data.get("extra", ""),
         )
 
 

@@ -17,6 +17,7 @@ class Event:
     parent_id: str
     height: int
     below_height: int = 0
+    extra: str = ""
 
 
 @dataclass(frozen=True)
