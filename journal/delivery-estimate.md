@@ -26,9 +26,24 @@ delivered rate in all samples with a growing or a full queue, which higher sampl
 | Design | `capacity`, 128 MB | `field`, 32 blocks |
 | --- | --- | --- |
 | The stream uses that estimate (chosen) | -1.8 ± 1.1% (seeds 1 to 5), -2.1 ± 1.7% (seeds 11 to 16); second and third blocks 2,046 | -0.2 ± 0.4% |
+| The same with 64 MB on 1,000 nodes, one seed, second block | 1,648 to 1,673: no gain | |
 | The pacer too, at 1.1 times | -0.8 ± 1.2% | Not run. Beside an undetected TCP flow, a producer would pace at a fifth of its line. |
 
 ## What stands in the way
 
 A node's first block still assumes the whole capacity. A paced train could measure the gossip beforehand, but only for the 60 ms that it lasts, and a
 TCP upload would look the same.
+
+## Single-peer nodes that start together
+
+In the link model, 64 nodes with 100 Mbit/s probe through one peer's downlink of 400 Mbit/s, with RTTs of 1 / 20 ms. The figures are estimates in Mbit/s after 43 to 60 s.
+
+| Rule | Queue of 100 ms: lowest; 10th percentile; highest | Queue of 5 ms |
+| --- | --- | --- |
+| Before grants | 1 / 2; 24 / 55; 443 / 288 | 6 / 11; 15 / 46; 168 / 174 |
+| Probes wait for the end of the grant | 1 / 1; 6 / 7; 400 / 399 | The same |
+| They wait for a random time, and a probe that met contention is repeated (chosen) | 99 / 99; 99 / 99; 100 / 100 | 6 / 17; 98 / 90; 106 / 100 |
+| Any probe with an overflow is repeated | 28 / 52; 99 / 99; 110 / 108 | 96 / 94; 99 / 99; 100 / 100 |
+
+The second rule made all nodes retry at the same moment, and took a train that a draining queue had compressed for a lower bound. The last repeats the probes of every
+slow node with jitter. The random wait has a cost: after 13 s, the median node with the deep queue still had 33 / 74 Mbit/s, against 99 before grants.

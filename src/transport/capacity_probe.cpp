@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <functional>
+#include <random>
 
 #include "transport/order_statistics.h"
 
@@ -24,6 +25,12 @@ constexpr double kMaxDeviationPerFit = 0.004;
 /// A tail is sent at this multiple of the expected rate. A higher one leaves less of the queue to
 /// other traffic, which lowers the result, and wastes more packets.
 constexpr double kTailGain = 3;
+/// A wider window separates more nodes' probes, and leaves a provisional estimate for longer.
+constexpr Duration kMaxRetryWindow = 16s;
+/// Outlasts the first probes of nodes that have started together.
+constexpr Duration kMinRepetitionDelay = 5s;
+/// Bounds the cost on a path whose probes never agree.
+constexpr std::size_t kMaxRepetitionCount = 3;
 
 /// Bounds a head or a tail, and thus the burst above max_rate and the pause that compensates for
 /// it.
@@ -76,9 +83,10 @@ void CapacityProbe::set_links(const LinkSet& responsive_links) {
 }
 
 void CapacityProbe::start_train(TimePoint now, bool is_result_contradicted) {
-  if (train_ || link_count_ == 0 || now < full_downlink_end_time_) return;
+  if (train_ || link_count_ == 0) return;
   if ((has_result_ || state_ == State::kIdle) && host_load_.is_overloaded(now)) return;
   if (state_ == State::kIdle) {
+    is_result_contradicted |= repetition_count_ > 0 && now >= retry_time_;
     // More links matter until a majority of them is a quorum.
     if (probed_link_count_ >= 2 * kQuorumLinkCount - 1 ||
         2 * link_count_ < 3 * probed_link_count_) {
@@ -90,7 +98,12 @@ void CapacityProbe::start_train(TimePoint now, bool is_result_contradicted) {
     state_ = State::kFitting;
     samples_ = {};
     train_count_ = 0;
+    has_met_contention_ = false;
+    overflow_length_ = 0;
+    retry_time_ = now;
   }
+  if (now < retry_time_) return;
+  if (now < full_downlink_end_time_) return postpone_train(now);
   if (samples_.train_count == 0) probed_link_count_ = link_count_;
   if (state_ == State::kFitting) shape_.tail_length = 0;
   const std::size_t packet_count = state_ == State::kFitting ? shape_.head_length : accepted_count_;
@@ -109,10 +122,17 @@ std::optional<Capacity> CapacityProbe::poll_result(TimePoint now, double current
   const bool has_met_full_downlinks = full_downlink_end_time_ > train_->get_start_time();
   train_.reset();
   last_train_time_ = now;
-  // A train that has measured its sender or its receivers gives only a lower bound of the capacity.
+  // A queue that drains compresses a train, so its rate is not even a lower bound.
+  if (has_met_full_downlinks) {
+    samples_ = {};
+    has_met_contention_ = true;
+    if (++train_count_ == kMaxTrainCount) state_ = State::kIdle;
+    return std::nullopt;
+  }
+  // A train that has measured its sender gives only a lower bound of the capacity.
   const FitSummary fits = summarize_fits(train.fits);
   const double rate = train.tail_rate.value_or(fits.rate);
-  const bool is_preempted = has_met_full_downlinks || (train.tail_rate && was_overloaded) ||
+  const bool is_preempted = (train.tail_rate && was_overloaded) ||
                             (2 * rate > train.max_visible_rate &&
                              (was_overloaded || rate < (1 - kMaxRateStep) * current_rate));
   std::optional<Capacity> result;
@@ -122,6 +142,10 @@ std::optional<Capacity> CapacityProbe::poll_result(TimePoint now, double current
   if (state_ != State::kIdle) {
     if (has_result_ || (was_overloaded && !fits.is_precise)) result.reset();
     if (++train_count_ == kMaxTrainCount) state_ = State::kIdle;
+  }
+  if (state_ == State::kIdle) {
+    plan_repetition(
+        now, has_result_ && result && std::abs(result->rate / current_rate - 1) < kRateTolerance);
   }
   if (state_ == State::kIdle && result) {
     has_result_ = true;
@@ -134,6 +158,12 @@ std::optional<Capacity> CapacityProbe::poll_result(TimePoint now, double current
 
 std::optional<Capacity> CapacityProbe::add_train(const TrainResult& train, double current_rate) {
   accepted_count_ = train.accepted_count;
+  // A queue that is the node's own overflows at the same length each time.
+  if (train.has_overflowed) {
+    const auto [lower, higher] = std::minmax(overflow_length_, accepted_count_);
+    has_met_contention_ |= overflow_length_ > 0 && 2 * higher > 3 * lower;
+    overflow_length_ = accepted_count_;
+  }
   const std::size_t max_length = get_max_train_length(max_rate_);
   for (TrainFit fit : train.fits) {
     // The trains are too short to resolve rates far above max_rate_, so such fits count as equal.
@@ -187,6 +217,23 @@ std::optional<Capacity> CapacityProbe::add_train(const TrainResult& train, doubl
   const bool is_usable = fits.is_precise || is_sufficient || (train.has_overflowed && is_long);
   const bool is_confirmed = fits.count > 1 || capacity.rate > current_rate;
   return is_usable && is_confirmed ? std::optional(capacity) : std::nullopt;
+}
+
+void CapacityProbe::plan_repetition(TimePoint now, bool is_result_confirmed) {
+  // Other nodes' probes may have filled the downlinks of the only peers.
+  const bool is_doubtful = link_count_ < kQuorumLinkCount && !is_result_confirmed &&
+                           (repetition_count_ > 0 || has_met_contention_);
+  if (is_doubtful && repetition_count_++ < kMaxRepetitionCount)
+    return postpone_train(now + kMinRepetitionDelay);
+  repetition_count_ = 0;
+  retry_window_ = kFeedbackTimeout;
+}
+
+void CapacityProbe::postpone_train(TimePoint min_time) {
+  // The clock's low digits differ among nodes.
+  std::mt19937_64 random(min_time.time_since_epoch().count());
+  retry_window_ = std::min(2 * retry_window_, kMaxRetryWindow);
+  retry_time_ = min_time + Duration(random() % retry_window_.count());
 }
 
 void CapacityProbe::plan_tail(double expected_rate) {

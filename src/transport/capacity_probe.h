@@ -20,7 +20,8 @@ struct Capacity {
 /// - kCounting: the queue has overflowed before that, as behind a policer or a short queue. Trains
 ///   get a tail, until two tails agree.
 /// - kIdle: another probe starts if links are added or traffic contradicts the result, with
-///   exponential back-off, but not on an overloaded host.
+///   exponential back-off, but not on an overloaded host. Without a quorum of links, a probe that
+///   has met contention is repeated until two agree.
 class CapacityProbe {
  public:
   /// max_rate bounds the length of a train, and higher rates need no exact value.
@@ -30,7 +31,7 @@ class CapacityProbe {
 
   void set_links(const LinkSet& responsive_links);
   /// Until end_time, a train would measure the peers' downlinks. None starts, and one that has
-  /// started is only a lower bound.
+  /// started is discarded.
   void mark_downlinks_full(TimePoint end_time) { full_downlink_end_time_ = end_time; }
   bool has_result() const { return has_result_; }
   /// Starts a train if one is due.
@@ -53,6 +54,9 @@ class CapacityProbe {
 
   /// Selects the next state and shape.
   std::optional<Capacity> add_train(const TrainResult& train, double current_rate);
+  void plan_repetition(TimePoint now, bool is_result_confirmed);
+  /// Waits for a random time, so that nodes that have collided do not retry together.
+  void postpone_train(TimePoint min_time);
   void plan_tail(double expected_rate);
 
   double max_rate_;
@@ -71,6 +75,13 @@ class CapacityProbe {
   std::size_t previous_link_index_ = kMaxLinkCount - 1;
   TimePoint last_train_time_ = kDistantPast;
   TimePoint full_downlink_end_time_ = kDistantPast;
+  TimePoint retry_time_ = kDistantPast;
+  Duration retry_window_ = kFeedbackTimeout;
+  /// These two describe the current probe. The first is accepted_count_ at its last overflow.
+  std::size_t overflow_length_ = 0;
+  bool has_met_contention_ = false;
+  /// The consecutive probes whose results were doubtful.
+  std::size_t repetition_count_ = 0;
   Duration back_off_{};
 };
 

@@ -238,5 +238,23 @@ TEST(UplinkProbe, MeasuresAnUplinkThatIsFasterThanEveryPeersDownlink) {
   EXPECT_NEAR(network.get_estimated_mbps(), 200, 10);
 }
 
+TEST(UplinkProbe, NineTenthsOfTheSinglePeerNodesThatStartTogetherFindTheirRates) {
+  constexpr LinkId kPeerCount = 64;
+  for (const Duration queue_capacity : {5ms, 100ms}) {
+    SCOPED_TRACE("queue_ms=" + std::to_string(queue_capacity / 1ms));
+    // The downlink of the centre carries the trains of four peers.
+    StarNetwork network(
+        {.rtts = std::vector<Duration>(kPeerCount, 20ms), .queue_capacity = queue_capacity});
+    network.advance_time(60s);
+    std::vector<double> rates;
+    for (LinkId link_id = 0; link_id < kPeerCount; ++link_id) {
+      rates.push_back(network.get_peer(link_id).transport->get_uplink_rate());
+    }
+    std::ranges::sort(rates);
+    EXPECT_GT(rates[kPeerCount / 10], testnet::from_mbps(85));
+    EXPECT_LT(rates.back(), testnet::from_mbps(125));
+  }
+}
+
 }  // namespace
 }  // namespace blockrelay
