@@ -107,6 +107,8 @@ void DemandTracker::update_expected_counts() {
                                     to_seconds(state_.position_interval) / kNeedEstimateFactor;
   estimated_need_ = std::min<double>(
       rows.body, std::max(min_need, need_fraction * rows.body + deviation + kMaxStripeCount));
+  state_.update_surplus_factor(rows.manifest + kNeedEstimateFactor * estimated_need_);
+  estimated_need_ = std::min<double>(rows.body, state_.surplus_factor * estimated_need_);
 
   const double median_need = state_.find_status_median(&StreamStatus::required_body_symbol_count,
                                                        get_required_body_symbol_count());
@@ -124,7 +126,7 @@ void DemandTracker::update_expected_counts() {
   const double redundancy =
       state_.segment ? 1 : (is_even ? kStandingManifestRedundancy : kManifestRedundancy);
   const double manifest_count =
-      std::min(redundancy * rows.manifest,
+      std::min(state_.surplus_factor * redundancy * rows.manifest,
                kExactSubscription * rows.manifest + kMaxRedundantManifestSymbolCount);
   state_.expected_position_counts = {
       std::max(1U, count_positions(StreamObject::kManifest, manifest_count)),

@@ -65,6 +65,11 @@ constexpr double kStandingManifestRedundancy = 1.1;
 /// Bounds that redundancy beyond kExactSubscription. It saves a fixed time, which is not worth a
 /// share of a long manifest.
 constexpr double kMaxRedundantManifestSymbolCount = 170;
+/// A stream that a typical uplink sends within its median round trip fills that time with surplus
+/// symbols, up to the factor, so that its earliest stripes suffice (journal/any-traffic.md).
+constexpr double kMaxSurplusFactor = 2;
+/// Replaces kPushLatency at that factor. Higher values add only duplicates.
+constexpr double kSurplusPushRoundTripCount = 1.4;
 /// A stripe that has delivered some share of its expected symbols may carry this multiple of that
 /// share of its expected manifest. The extension is sent this many times slower than the stripe.
 constexpr double kManifestExtensionFactor = 2.5;

@@ -35,7 +35,7 @@ class RelayDistributor final : public Distributor {
       // The offers of a later segment are answered before its symbols arrive.
       if (state_.is_background || (state_.segment && state_.segment->first_index > 0)) continue;
       visit_stripes(link.get_unanswered_offers(), [&](std::uint32_t stripe) {
-        const bool is_near = state_.get_path_latency(link, stripe) < kPushLatency;
+        const bool is_near = state_.get_path_latency(link, stripe) < state_.get_push_latency();
         if (can_flood || (is_near && has_stripe(rare, stripe))) add_flows(stripe, FlowClass::kIdle);
       });
     }

@@ -303,11 +303,13 @@ class StreamPropagation final : public Propagation {
         need_fractions_.empty() ? std::sqrt(kNominalNeedFraction) : need_fractions_.back();
     const double byte_count = kSymbolWireBytes * (geometry.row_counts.manifest +
                                                   need_fraction * geometry.row_counts.body);
-    // A stream that the budget lets every node send twice is faster when it is flooded.
+    // Only a stream that every node can send to all of its peers, with its surplus, is flooded.
+    constexpr double kFloodedCopyCount = 10 * kMaxSurplusFactor;
     return geometry.stripe_count == kMaxStripeCount &&
            trees_.has_own_trees(now, announcement.signed_header.header.producer_key) &&
            (is_background_stream(announcement.signed_header.header) ||
-            2 * byte_count > trees_.get_mean_uplink_rate() * to_seconds(kMinStreamDuration));
+            kFloodedCopyCount * byte_count >
+                trees_.get_mean_uplink_rate() * to_seconds(kMinStreamDuration));
   }
 
   void start_due_publishes(TimePoint now) {

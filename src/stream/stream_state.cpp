@@ -161,6 +161,25 @@ double StreamState::get_capacity() const {
   return std::max(1.0, uplink_rate * to_seconds(interval) / kSymbolWireBytes);
 }
 
+Duration StreamState::get_median_rtt() const {
+  return links.empty() ? 0ms : std::next(links.begin(), std::ssize(links) / 2)->rtt;
+}
+
+void StreamState::update_surplus_factor(double symbol_count) {
+  const bool has_idle_links = !is_background && !segment && !precedence.has_successor &&
+                              !precedence.has_preceding_competitor &&
+                              overload_end_time <= start_time;
+  const double duration_s = symbol_count * to_seconds(position_interval) / geometry.stripe_count;
+  surplus_factor =
+      has_idle_links ? std::clamp(to_seconds(get_median_rtt()) / duration_s, 1.0, kMaxSurplusFactor)
+                     : 1;
+}
+
+Duration StreamState::get_push_latency() const {
+  const double round_trip_count = kSurplusPushRoundTripCount * (surplus_factor - 1);
+  return std::max(kPushLatency, from_seconds(round_trip_count * to_seconds(get_median_rtt())));
+}
+
 double estimate_acceptance_probability(Duration path_latency) {
   return std::clamp(1 - to_seconds(path_latency - kRootLatency) / to_seconds(kOfferDecayLatency),
                     kMinOfferProbability, 1.0);

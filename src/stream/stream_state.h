@@ -182,6 +182,10 @@ struct StreamState {
   void update_rates(double own_uplink_rate);
   /// Returns the number of subscriptions that uplink_rate can serve.
   double get_capacity() const;
+  /// symbol_count is what the node would request without a surplus.
+  void update_surplus_factor(double symbol_count);
+  /// Returns the longest path from a root on which a rare stripe follows its offer.
+  Duration get_push_latency() const;
 
   const StreamHandle handle;
   const StreamGeometry geometry;
@@ -207,6 +211,9 @@ struct StreamState {
   double uplink_rate = 0;
   /// The nominal time between consecutive symbols of a stripe.
   Duration position_interval{1};
+  /// Multiplies the estimated need and the manifest's redundancy. Above 1 for a
+  /// stream whose time depends on round trips rather than on bytes.
+  double surplus_factor = 1;
   /// The number of positions that a subscription is expected to carry.
   ObjectCounts expected_position_counts{1, 0};
   /// The highest limits that a subscriber can make this node request or generate.
@@ -224,6 +231,8 @@ struct StreamState {
   const Hash stream_id;
 
  private:
+  Duration get_median_rtt() const;
+
   std::vector<double> median_buffer_;
 };
 

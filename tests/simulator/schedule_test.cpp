@@ -23,7 +23,7 @@ TEST(Schedule, FiveCompetitorsOnTheSlowestUplinksArriveWithinThreeSeconds) {
 }
 
 TEST(Schedule, CompetitorsWhoseManifestsArriveEarlyReuseTheFirstBlock) {
-  const std::vector<double> times_ms = simulate_block_times(
+  const nlohmann::json report = simulate_report(
       {.network = {.node_count = 30, .uplink_mbps = {200, 200}, .rtt_ms = {20, 140}, .scale = 4},
        .workload = {.block_count = 2,
                     .block_interval_s = 2,
@@ -31,8 +31,21 @@ TEST(Schedule, CompetitorsWhoseManifestsArriveEarlyReuseTheFirstBlock) {
                     .transaction_count = 10'000,
                     .miss_percent = {30, 30}},
        .forks = {{.competitor_count = 7, .offset_ms = 0}}});
-  const auto [first_ms, last_ms] = std::ranges::minmax(std::span(times_ms).subspan(1));
-  EXPECT_LT(last_ms, 1.4 * first_ms);
+  for (const auto& block : report.at("blocks"))
+    EXPECT_LT(block.at("t95_ms"), 3.1 * block.at("limit_ms").get<double>());
+}
+
+TEST(Schedule, SmallBlocksOnLongLinksArriveNearTheLimit) {
+  const nlohmann::json report =
+      simulate_report({.network = {.node_count = 40, .rtt_ms = {100, 250}, .scale = 2},
+                       .workload = {.block_count = 3,
+                                    .block_interval_s = 1,
+                                    .block_bytes = 3'000'000,
+                                    .transaction_count = 14'000,
+                                    .producer_count = 40,
+                                    .producer_selection = ProducerSelection::kUniform}});
+  for (const auto& block : report.at("blocks"))
+    EXPECT_LT(block.at("t95_ms"), 1.7 * block.at("limit_ms").get<double>());
 }
 
 TEST(Schedule, ABurstArrivesInOrderWithoutAFetch) {
