@@ -1,0 +1,79 @@
+# Blocks without notice, small blocks and competitors
+
+## Problem
+
+`field.toml` took 1.05 s against a target of 0.8, and a search of random conditions had a median t95 of 1.85 times the limit.
+
+Figures are mean t95 in ms with modelled nodes, and compare only within a table. Seeds below 100 also tuned. "Field" has 100 nodes, 12 blocks and a fast
+disk, so that the save hides nothing; "operators" is `machines/operators.toml` in the same way. Their standard error is 0.5 to 1%. "Small" is 22 conditions
+of the search with blocks of 1 to 13 MB, on 50 to 70 nodes.
+
+## Where the time goes
+
+A trace recorded each stripe's first symbol. These are two field blocks, in ms from the producer's first symbol, as means over the nodes.
+
+| | Header | First symbol of stripes 1, 5, 9, 13, 16 | Manifest | Matched | Enough: mean, last tenth |
+| --- | --- | --- | --- | --- | --- |
+| Offers, 114 Mbit/s | 140 | 152, 227, 301, 425, 589 | 426 | 514 | 598, 772 |
+| Trees, 99 Mbit/s | 123 | 137, 197, 249, 289, 341 | 372 | 459 | 614, 731 |
+
+The last tenth need 2,100 to 2,400 body symbols against a mean of 1,460, and about half of them have a symmetric line below 75 Mbit/s that is full from 300 ms
+on. Their time is the stripes' mean delay, plus their need at the lower of the producer's rate and their downlink, plus 130 ms of processing at both ends. Symbols
+wait 5 to 25 ms in a relay's queue. The manifest is late, but the last nodes have it 250 ms before they have enough symbols.
+
+A small block is different: its links are idle, and it waits for the 11 of 16 stripes that its limits require, and for the answers to offers.
+
+## Each change alone
+
+| Change | Case | Without | With |
+| --- | --- | --- | --- |
+| An empty draft gives notice, 3 s ahead | Field, 300 nodes, 10 blocks | 955; wire ratio 1.52 | 889; 1.43 |
+| A later competitor's match waits for the first block | Nine conditions with 3 to 8 competitors; the worst t95 / limit | 1,274; 4.32 | 1,015; 2.80 |
+| A short stream fills its round trip with surplus, and uses trees | Small, with wider constants than those chosen | 471; 2.00 | 434; 2.21 |
+| | 5 MB on 1,000 nodes without trees | 396; 1.84 | 343; 3.00 |
+| The same without the longer range of unrequested symbols | | | 364; 2.77 |
+| The same with a range of 280 ms instead of 185 | | | 346; 4.01 |
+| | The same, a third withhold; one block | 616; 2.04 | 567; 3.77 |
+| Trees for streams from 3.5 ms instead of 35, alone | Small | 484; 2.05 | 477; 1.87 |
+
+**The surplus trades bytes for time, against the target for `wire_bytes_ratio`.** It stays, because it is at most one round trip of an idle uplink, and ends as soon as
+the producer's next block waits. Filling 1.5 round trips made 32 MB blocks 1 to 2% slower. A factor of 3 gained 0.7% more for 5% more bytes.
+
+**Competitors.** The order of blocks assumed that a later manifest also arrives later. It does not: the links are idle for the first round trips, so the second and third
+blocks were matched before the first was complete, and needed the common transactions again. Waiting without the order's bound in time gained 1% more, and would let
+a faulty producer delay the others. Matching a second time would cost each competitor 87 ms on a busy machine.
+
+**The notice** of a node that has the producer's key is the beacon of version 0.5.0, so it also crosses old links. Only a ledger's signature needs the new form.
+
+## What failed
+
+| Variant | Field | Small |
+| --- | --- | --- |
+| Oracle: relays request the neediest node's limit from the start | +1.1%, with 6% more bytes | |
+| Twice the offer budget | +1.4%; operators +4% | 0% |
+| Statuses without waiting for a tick | -0.2% | -1.2%, with 4% fewer bytes but more statuses |
+| Unrequested symbols on every path | +10%; operators +19% | |
+| Offers ranked by 1.5 round trips of the link instead of half of one | +1.2% | |
+| A stripe moves before its first symbol, to a nearer peer that has it | +0.5% | -0.8% |
+| Roots chosen by the whole round trip | +1.1% | -0.8% |
+| The manifest's redundancy as 10 ms of the stream | +0.3%; operators -1.1% | -0.5% |
+| The producer extends the manifest only after a stall | +1.0% | +0.3% |
+| A needy node requests no surplus manifest, and a first block trusts the sample | +0.7% | |
+| Holders push high positions to needy peers whose parent they are not | +0.2% | +1.5%, with 16% more bytes |
+| A producer sends its own block before it relays a preceding one | | -0.4%; competitors +2% |
+| A later competitor assumes 40% of the usual need instead of 15% | | -0.2% |
+
+We had guessed that limits throttle the needy nodes, because they receive at half of a fast producer's rate. The oracle refuted that.
+
+Trees that do not depend on the producer were not built. Such a tree's path passes its centre, which doubles the 150 ms of a shortest path, whereas offers add only 80 ms to
+the mean stripe. Trees for all of 500 producers would need 30 times the idle traffic of 16.
+
+## What stands in the way
+
+- **The field** cannot gain more than the 7% of a notice from better parents. A slow producer has to send the smallest need of any node before a holder exists, whereas
+  the limit lets pools supply everything but the common misses.
+- **An empty pool starts late.** In one condition its peers had the header after 139 ms, the match after 336 and the block after 589. Its fetch then ran near its downlink's rate,
+  and ended after 1,075 ms, against a limit of 430 that assumes a start with the header. Requests that wait at the peers would save one round trip, and serving matched but unverified
+  transactions 250 ms more; neither was built. Coded symbols would start no sooner, and need a full decoding.
+- **A TCP flow's standing queue** delays every stripe that passes its node, by up to ten times the round trips of a regional network. The limit's shortest paths avoid such nodes.
+- **The sorted manifest** was not built. It would remove 43% of a manifest whose near removal had gained 11%.
