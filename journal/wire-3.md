@@ -1,6 +1,6 @@
 # Wire version 3
 
-**Status: partly built.** Versions, segments, the larger limits, the age in announcements, introductions, path validation and the header log exist; the notice, TCP and the changes under
+**Status: partly built.** Versions, segments, the larger limits, the age in announcements, introductions, path validation, the header log and the notice exist; TCP and the changes under
 "The stream" do not. `docs/protocol*.md` describe what is built. This page fixes the formats that several parts of the program must agree on.
 
 ## Problem
@@ -17,7 +17,8 @@ A link uses the highest version that both ends offer. Version 3 changes only the
 | Object | On a version 2 link |
 | --- | --- |
 | A block streamed whole | The same announcement, descriptors and symbols, without the unsigned fields of version 3 |
-| Segments, notices | Not sent. The peer fetches the block. |
+| Segments | Not sent. The peer fetches the block. |
+| A notice that the ledger has signed | Not sent. The peer gets the block through offers. |
 | Parts, deltas and seals | The same as in 0.5.0 |
 | A header beyond 2,097,152 transactions or 512 MiB | Never sent or listed, because 0.5.0 bans its sender |
 
@@ -38,7 +39,6 @@ Version 3 allows 4,194,304 transactions and 1 GiB; block IDs and the header's fo
 
 Still open:
 
-- **The notice** that a producer's turn is near.
 - **The remainder of a drafted block** is one delta, however large it is.
 
 Rejected: **one status for all segments** would save control bytes, but replaces the whole planner. **An ordered manifest over one interleaved body** needs the
