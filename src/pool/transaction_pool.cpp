@@ -81,7 +81,7 @@ class TransactionPool::State {
   std::size_t remove_transactions(std::span<const Key> keys, bool is_eviction = false) {
     const std::lock_guard lock(writer_mutex_);
     if (is_eviction && get_used_bytes() <= max_bytes_ / 4 * 3) return 0;
-    const std::size_t previous_count = id_index_.get_entry_count();
+    std::size_t removed_count = 0;
     visit_groups(0, keys.size(), [&](std::size_t begin, std::size_t count) {
       const std::lock_guard index_lock(index_mutex_);
       const std::span<const Key> group = keys.subspan(begin, count);
@@ -91,10 +91,12 @@ class TransactionPool::State {
         if (location) prefetch_slots(location);
       }
       for (const Key& key : group) {
-        if (const EntryLocation location = find_entry(key)) remove_entry(location);
+        const EntryLocation location = find_entry(key);
+        if (!location) continue;
+        removed_count += !is_restored(location);
+        remove_entry(location);
       }
     });
-    const std::size_t removed_count = previous_count - id_index_.get_entry_count();
     finish_update(is_eviction ? removed_count : 0);
     return removed_count;
   }
@@ -208,6 +210,10 @@ class TransactionPool::State {
     return id_index_.find_entry(
         get_id_prefix(id), [&](EntryLocation location) { return arenas_.get_id(location) == id; });
   }
+  bool is_restored(EntryLocation location) const {
+    return has_restored_entries_ && (arenas_.get_arena(location).get_log_state(location.index) &
+                                     PoolArena::kRestoredFlag) != 0;
+  }
   /// Reads no memory if the pool has no handles.
   PoolHandle get_handle(EntryLocation location) const {
     return handle_index_.get_entry_count() > 0
@@ -249,7 +255,7 @@ class TransactionPool::State {
     // A failed allocation must not leave an entry that is in an arena but not in the indexes.
     if (handle != 0) handle_index_.reserve_entry();
     EntryLocation location = find_entry(id);
-    ++(location ? result.duplicate_count : result.added_count);
+    ++(location && !is_restored(location) ? result.duplicate_count : result.added_count);
     if (!location) {
       const std::size_t charged_bytes = transaction.size() + kPoolEntryOverheadBytes +
                                         (handle != 0 ? kPoolHandleOverheadBytes : 0);
@@ -285,7 +291,7 @@ class TransactionPool::State {
     arenas_.visit_arenas([&](const PoolArena& arena, std::uint32_t arena_number) {
       const std::lock_guard index_lock(index_mutex_);
       for (std::uint32_t index = 0; index < arena.get_entry_count(); ++index) {
-        if (arena.is_live(index) && (arena.get_log_state(index) & PoolArena::kRestoredFlag) != 0)
+        if (arena.is_live(index) && is_restored({arena_number, index}))
           locations.push_back({arena_number, index});
       }
       return true;

@@ -84,8 +84,9 @@ class TransactionPool {
   void find_log_sequences(std::span<const Hash> ids, std::span<std::uint64_t> sequences) const;
   void clear_log_sequences();
   /// Adds transactions from the log, numbered from first_sequence on unless that is zero. Until the
-  /// ledger adds them too, they count as restored, and are removed before any eviction. Returns
-  /// false, and adds nothing, if they could fill over 3/4 of max_bytes.
+  /// ledger adds them too, they are restored: no duplicate or removal counts them, and they are
+  /// removed before any eviction. Returns false, and adds nothing, if they could fill over 3/4 of
+  /// max_bytes.
   bool restore_transactions(std::span<const ByteSpan> transactions, std::uint64_t first_sequence);
   void remove_restored_transactions();
   /// Returns an upper bound on the list size of the transactions without a number.

@@ -15,8 +15,8 @@ class LogSequences : public testing::Test {
  protected:
   LogSequences() { compute_transaction_ids(spans, ids); }
 
-  void add_range(std::size_t begin, std::size_t count) {
-    pool.add_transactions(std::span(spans).subspan(begin, count), {});
+  PoolAddResult add_range(std::size_t begin, std::size_t count) {
+    return pool.add_transactions(std::span(spans).subspan(begin, count), {});
   }
 
   std::vector<std::uint64_t> find_sequences() const {
@@ -65,8 +65,10 @@ TEST_F(LogSequences, EachNumberNamesItsTransactionDuringInsertionsAndCompactions
 TEST_F(LogSequences, RestoredTransactionsLastOnlyIfTheLedgerAddsThem) {
   add_range(0, 10);
   ASSERT_TRUE(pool.restore_transactions(std::span(spans).first(1'000), 7));
-  add_range(990, 20);
-  EXPECT_EQ(pool.get_transaction_count(), 1'010U);
+  EXPECT_EQ(add_range(990, 20).added_count, 20U);
+  EXPECT_EQ(add_range(990, 20).duplicate_count, 20U);
+  EXPECT_EQ(pool.remove_transactions(std::span(ids).subspan(500, 5)), 0U);
+  EXPECT_EQ(pool.get_transaction_count(), 1'005U);
   pool.remove_restored_transactions();
   EXPECT_EQ(pool.get_transaction_count(), 30U);
   const std::vector<std::uint64_t> sequences = find_sequences();
