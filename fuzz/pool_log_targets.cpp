@@ -101,7 +101,7 @@ void check_reference_file_input(ByteSpan input) {
   payloads.resize(std::min<std::size_t>(payloads.size(), 16));
   write_frame_payloads(*log.file, FrameWriter::begin_file(*log.file, kReferenceFileMagic),
                        payloads);
-  const BlockPtr block = resolve_reference_file(*log.file, log.files);
+  const BlockPtr block = resolve_reference_file(*log.file, log.files).block;
   if (!block) throw InputError("the reference file yields no block");
   if (block->header.transaction_root != get_seed_block()->header.transaction_root) return;
   check_equal_bytes(block->body.get_list(), get_seed_block()->body.get_list(),

@@ -157,6 +157,7 @@ void BlockDirectory::replace_deferred_block(const BlockId& block_id,
   const std::lock_guard lock(reader_mutex_);
   deferred_blocks_.reserve(deferred_blocks_.size() + 1);
   std::erase_if(deferred_blocks_, [&](const auto& entry) { return entry.block_id == block_id; });
+  unresolved_ids_.erase(block_id);
   if (new_entry) deferred_blocks_.push_back(std::move(*new_entry));
 }
 
@@ -190,28 +191,47 @@ void BlockDirectory::load_reference_files(const PoolLogFiles& log_files) {
       paths.push_back(fmt::format("{}/{}", path_, name));
     }
   });
-  std::ranges::sort(paths);
+  // An unresolved temporary file must not replace a reference file.
+  std::ranges::sort(paths, {}, [](const std::string& path) {
+    return std::pair(path.ends_with(kTemporarySuffix), std::string_view(path));
+  });
   for (const std::string& path : paths) load_reference_file(path, log_files);
 }
 
 void BlockDirectory::load_reference_file(const std::string& path, const PoolLogFiles& log_files) {
   const std::unique_ptr<File> file = file_system_.open_file(path, OpenMode::kRead);
   if (!file) return;
-  const BlockPtr block = resolve_reference_file(*file, log_files);
-  if (!block) {
+  const auto [block_id, block] = resolve_reference_file(*file, log_files);
+  if (!block && (!block_id || has_block_file(*block_id))) {
     // resolve_temporary_file examines the others.
     if (path.ends_with(kReferenceSuffix)) file_system_.remove_file(path);
     return;
   }
   file->sync_data();
-  if (path != get_reference_path(block->block_id)) {
-    file_system_.rename_file(path, get_reference_path(block->block_id));
+  if (path != get_reference_path(*block_id)) {
+    file_system_.rename_file(path, get_reference_path(*block_id));
     // The temporary name is about to be reused.
     file_system_.sync_directory(path_);
   }
-  replace_deferred_block(
-      block->block_id,
-      DeferredBlock{block->block_id, wrap_block_in_memory(block), log_files.acquire_lease()});
+  if (block) {
+    replace_deferred_block(*block_id, DeferredBlock{*block_id, wrap_block_in_memory(block),
+                                                    log_files.acquire_lease()});
+  } else {
+    unresolved_ids_.insert(*block_id);
+  }
+}
+
+std::set<BlockId> BlockDirectory::list_unresolved_blocks() { return unresolved_ids_; }
+
+bool BlockDirectory::is_unresolved(const BlockId& block_id) {
+  const std::lock_guard lock(reader_mutex_);
+  return unresolved_ids_.contains(block_id);
+}
+
+void BlockDirectory::remove_reference_file(const BlockId& block_id) {
+  const std::lock_guard lock(reference_mutex_);
+  file_system_.remove_file(get_reference_path(block_id));
+  replace_deferred_block(block_id, std::nullopt);
 }
 
 void BlockDirectory::complete_file(const std::string& temporary_path, const BlockId& block_id,
@@ -227,10 +247,17 @@ void BlockDirectory::complete_file(const std::string& temporary_path, const Bloc
     throw;
   }
   close_block(block_id);
+  if (is_unresolved(block_id)) remove_reference_file(block_id);
 }
 
 std::shared_ptr<const BlockContents> BlockDirectory::open_block(const BlockId& block_id) {
   if (auto contents = find_deferred_block(block_id)) return contents;
+  if (is_unresolved(block_id)) {
+    throw DamagedBlockError(
+        fmt::format("the pool log that {} refers to is missing or damaged; if you have a copy of "
+                    "pool/, restore it and restart",
+                    quote_text(get_reference_path(block_id))));
+  }
   std::unique_lock lock(reader_mutex_);
   for (const auto& reader : readers_) {
     if (reader->get_signed_header().block_id == block_id) return reader;
@@ -252,11 +279,7 @@ std::shared_ptr<const BlockContents> BlockDirectory::open_block(const BlockId& b
 }
 
 void BlockDirectory::remove_block(const BlockId& block_id) {
-  if (find_deferred_block(block_id)) {
-    const std::lock_guard lock(reference_mutex_);
-    file_system_.remove_file(get_reference_path(block_id));
-    replace_deferred_block(block_id, std::nullopt);
-  }
+  if (find_deferred_block(block_id) || is_unresolved(block_id)) remove_reference_file(block_id);
   file_system_.remove_file(get_block_path(block_id));
   close_block(block_id);
 }
@@ -296,6 +319,7 @@ std::optional<BlockId> BlockDirectory::resolve_temporary_file(const std::string&
     file_system_.rename_file(path, get_block_path(block_id));
     // The temporary name is about to be reused.
     file_system_.sync_directory(path_);
+    if (is_unresolved(block_id)) remove_reference_file(block_id);
     return was_missing ? std::optional(block_id) : std::nullopt;
   } catch (const DamagedBlockError&) {
     // The file is unused, or its write was interrupted.

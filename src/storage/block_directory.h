@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "storage/block_file.h"
 #include "storage/pool_log_files.h"
@@ -57,9 +58,11 @@ class BlockDirectory {
   bool has_block_file(const BlockId& block_id);
 
   // Start-up only.
-  /// Precedes the others. Defers the block of each reference file, even under a temporary name, and
-  /// removes the files that yield none. Throws if a file is unreadable.
+  /// Precedes the others. Defers the block of each reference file, even under a temporary name. A
+  /// file whose log is missing or damaged is unresolved. It stays until its block is saved or
+  /// removed, because the operator may restore the log. Throws if a file is unreadable.
   void load_reference_files(const PoolLogFiles& log_files);
+  std::set<BlockId> list_unresolved_blocks();
   /// Calls visitor for each block file, and returns the paths of the temporary files. Ignores the
   /// files whose names this class does not generate.
   std::vector<std::string> scan_files(const std::function<void(const BlockId&)>& visitor);
@@ -87,6 +90,8 @@ class BlockDirectory {
   std::string get_block_path(const BlockId& block_id) const;
   std::string get_reference_path(const BlockId& block_id) const;
   void load_reference_file(const std::string& path, const PoolLogFiles& log_files);
+  bool is_unresolved(const BlockId& block_id);
+  void remove_reference_file(const BlockId& block_id);
   void release_temporary_file(const std::string& path);
   std::shared_ptr<const BlockContents> find_deferred_block(const BlockId& block_id);
   /// Removes the block's entry, and adds new_entry if there is one.
@@ -116,6 +121,7 @@ class BlockDirectory {
   std::uint64_t close_count_ = 0;
   /// Oldest first.
   std::vector<DeferredBlock> deferred_blocks_;
+  std::set<BlockId> unresolved_ids_;
 };
 
 }  // namespace blockrelay

@@ -76,6 +76,16 @@ struct DiskBlockStore::State {
     }
   }
 
+  /// A crash has interrupted the removal of these.
+  void remove_unresolved_garbage() {
+    for (const BlockId& block_id : directory.list_unresolved_blocks()) {
+      const std::optional<StoredBlock> entry = reader->find_entry(block_id);
+      if (entry && (entry->availability == Availability::kPruned ||
+                    entry->availability == Availability::kRejected))
+        garbage_files.remove_block(block_id);
+    }
+  }
+
   void commit_decision(const std::function<void(IndexUpdater&)>& update) {
     reserve.run_with_reserve(
         [&] { writer->update_index(IndexWriter::UpdateKind::kDecision, update); });
@@ -166,6 +176,7 @@ DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file
     state.load_reference_files();
     state.missing_blocks = recover_blocks(state.directory, state.generation, state.garbage_files,
                                           *state.writer, *state.reader);
+    state.remove_unresolved_garbage();
   });
   state.pool_log.emplace(DiskPoolLog::Dependencies{
       .files = state.log_files,

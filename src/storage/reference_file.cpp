@@ -99,13 +99,14 @@ void visit_logged_transactions(const PoolLogFiles& log_files,
 
 /// Reads everything twice, for the sizes and then for the bytes, so it needs only the list's
 /// memory.
-BlockPtr build_referenced_block(File& file, const PoolLogFiles& log_files) {
+void build_referenced_block(File& file, const PoolLogFiles& log_files, ResolvedFile& result) {
   std::vector<std::uint32_t> lengths;
   const auto set_length = [&](std::size_t index, ByteSpan transaction) {
     if (index >= lengths.size()) lengths.resize(index + 1);
     lengths[index] = check_range("length", transaction.size(), 1, kMaxTransactionBytes);
   };
   ReferenceTable table = read_reference_table(file, set_length);
+  result.block_id = table.header.block_id;
   const Header& header = table.header.header;
   lengths.resize(table.transaction_count);
   std::ranges::sort(table.references);
@@ -129,7 +130,7 @@ BlockPtr build_referenced_block(File& file, const PoolLogFiles& log_files) {
   visit_logged_transactions(log_files, table.references, copy_entry);
   BlockBody body = build_block_body(std::move(list), list_bytes);
   check_body_matches_header(body, header);
-  return std::make_shared<const Block>(Block{table.header, std::move(body)});
+  result.block = std::make_shared<const Block>(Block{table.header, std::move(body)});
 }
 
 }  // namespace
@@ -229,12 +230,14 @@ void ReferenceFileWriter::write_frame(ByteSpan fields, std::span<const std::uint
   writer_.write_frame(file_, frame);
 }
 
-BlockPtr resolve_reference_file(File& file, const PoolLogFiles& log_files) {
+ResolvedFile resolve_reference_file(File& file, const PoolLogFiles& log_files) {
+  ResolvedFile result;
   try {
-    return build_referenced_block(file, log_files);
+    build_referenced_block(file, log_files, result);
   } catch (const InputError&) {
-    return nullptr;
+    // result shows which of the files is invalid.
   }
+  return result;
 }
 
 }  // namespace blockrelay

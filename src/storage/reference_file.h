@@ -56,8 +56,14 @@ class ReferenceFileWriter {
   std::size_t postponed_index_ = 0;
 };
 
-/// Returns the block after verifying the header's commitment. Returns null if file is no complete
-/// reference file, or if the log lacks a transaction. A failed read throws its error.
-BlockPtr resolve_reference_file(File& file, const PoolLogFiles& log_files);
+struct ResolvedFile {
+  /// Absent unless the file is a complete reference file.
+  std::optional<BlockId> block_id;
+  /// Matches its header's commitment. Null if the log lacks a transaction.
+  BlockPtr block;
+};
+
+/// A failed read throws its error.
+ResolvedFile resolve_reference_file(File& file, const PoolLogFiles& log_files);
 
 }  // namespace blockrelay

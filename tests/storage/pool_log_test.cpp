@@ -44,7 +44,6 @@ class PoolLogTest : public testing::Test, public LoggedStore {
   void expect_damaged_block() {
     EXPECT_EQ(store->load_state(1).damaged_blocks, std::vector{get_block_reference(*block)});
     EXPECT_THROW(store->read_block(block->block_id), DamagedBlockError);
-    EXPECT_TRUE(list_paths(".references").empty());
   }
 
   const std::vector<BlockPtr> chain = make_chain(12, 2'000);
@@ -101,6 +100,34 @@ TEST_F(PoolLogTest, DamagedOrMissingFileMakesTheBlockDamagedUntilItIsSavedAgain)
   hold_first_block();
   restart();
   check_every_read();
+}
+
+TEST_F(PoolLogTest, BlockReturnsWithItsLogUntilItIsReplacedOrPruned) {
+  for (const BlockPtr& held_block : std::span(chain).first(3)) {
+    fill_pool(*held_block);
+    log_pool();
+    hold_by_references(held_block);
+  }
+  // A power loss can undo the rename.
+  disk.rename_file(list_paths(".references").at(0), "/data/blocks/99.incoming");
+  const std::string path = list_paths(".log").at(0);
+  disk.rename_file(path, path + ".moved");
+  restart(/*loses_power=*/false);
+  EXPECT_TRUE(
+      throws_error<DamagedBlockError>([&] { store->read_block(block->block_id); }, "pool/"));
+  disk.rename_file(path + ".moved", path);
+  restart(/*loses_power=*/false);
+  for (const BlockPtr& held_block : std::span(chain).first(3))
+    EXPECT_TRUE(has_intact_block(*store, held_block));
+
+  disk.remove_file(path);
+  restart(/*loses_power=*/false);
+  store->write_block(chain[2]);
+  EXPECT_TRUE(has_intact_block(*store, chain[2]));
+  store->prune_blocks(3);
+  EXPECT_TRUE(list_paths(".references").empty());
+  restart();
+  EXPECT_TRUE(list_paths(".references").empty());
 }
 
 TEST_F(PoolLogTest, LogOfAnotherPoolYieldsNoBlock) {
