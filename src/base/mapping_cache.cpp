@@ -137,12 +137,19 @@ std::vector<void*> MappingCache::assign_mappings(std::span<const std::size_t> si
     return 0;
   };
   const std::lock_guard lock(mutex_);
-  peak_bytes_[0] = std::max(peak_bytes_[0], std::reduce(sizes.begin(), sizes.end()));
-  for (const auto& [address, mapping] : active_mappings_) assign_mapping(mapping);
+  std::size_t total_bytes = std::reduce(sizes.begin(), sizes.end());
+  for (const auto& [address, mapping] : active_mappings_) {
+    if (assign_mapping(mapping) == 0 && !mapping.is_exact) total_bytes += mapping.used_bytes;
+  }
+  peak_bytes_[0] = std::max(peak_bytes_[0], total_bytes);
   for (Mapping& mapping : mappings_) {
     const std::size_t used_bytes = std::max(mapping.used_bytes, assign_mapping(mapping));
     retained_bytes_ += used_bytes - std::exchange(mapping.used_bytes, used_bytes);
   }
+  // The assigned mappings count as the most recently released, so an excess discards the others.
+  std::stable_partition(mappings_.begin(), mappings_.end(), [&](const Mapping& mapping) {
+    return std::ranges::count(addresses, mapping.address) == 0;
+  });
   return addresses;
 }
 

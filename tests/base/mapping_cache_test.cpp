@@ -91,6 +91,23 @@ TEST(MappingCache, ReservationExtendsAMappingInUseWithoutChangingIt) {
   cache.release_mapping(bytes);
 }
 
+TEST(MappingCache, RetainsAReservationBesideOtherMappings) {
+  MappingCache cache;
+  // The cached block is in use until the next one starts. The mapping at the front of the cache
+  // suits the reservation, and the later one does not.
+  void* cached_list = cache.take_mapping(kLargeListBytes);
+  void* other_list = cache.take_mapping(2 * kLargeListBytes);
+  use_mapping(cache, 1'000'000);
+  cache.release_mapping(other_list);
+  cache.reserve_mappings(
+      std::vector{std::size_t{1'000'000}, kNominalListBytes, kNominalListBytes, kNominalListBytes});
+  EXPECT_EQ(use_mapping(cache, 1'000'000), 1);
+  for (std::size_t index = 0; index < MappingCache::kPeriodCount; ++index) cache.start_period();
+  cache.reserve_mappings(std::vector(3, kNominalListBytes));
+  EXPECT_GE(cache.get_retained_bytes(), 3 * kNominalListBytes);
+  cache.release_mapping(cached_list);
+}
+
 TEST(MappingCache, ReservationsLeaveTheBytesOfConcurrentUsers) {
   MappingCache cache;
   const std::jthread thread([&](const std::stop_token& stop_token) {
