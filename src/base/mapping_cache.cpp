@@ -14,8 +14,13 @@
 namespace blockrelay {
 namespace {
 
-std::size_t add_headroom(std::size_t byte_count) {
-  return byte_count > MappingCache::kMaxLimitedBytes ? byte_count + byte_count / 4 : byte_count;
+/// Address space costs nothing, and lets a reservation extend the cached block's list instead of
+/// taking a second one.
+constexpr std::size_t kMinLargeMappingBytes = 512 << 20;
+
+std::size_t choose_mapped_bytes(std::size_t byte_count) {
+  if (byte_count <= MappingCache::kMaxLimitedBytes) return std::bit_ceil(byte_count);
+  return std::bit_ceil(std::max(kMinLargeMappingBytes, byte_count + byte_count / 4));
 }
 
 bool requires_exact_mapping(std::size_t byte_count) {
@@ -30,14 +35,16 @@ bool requires_exact_mapping(std::size_t byte_count) {
 }  // namespace
 
 bool MappingCache::Mapping::can_hold(std::size_t byte_count) const {
-  return !is_exact && byte_count <= mapped_bytes &&
-         mapped_bytes <= std::bit_ceil(add_headroom(add_headroom(byte_count)));
+  if (is_exact) return false;
+  if (byte_count <= kMaxLimitedBytes) return mapped_bytes == choose_mapped_bytes(byte_count);
+  return byte_count <= mapped_bytes && resident_bytes <= 2 * byte_count;
 }
 
 MappingCache::Mapping MappingCache::create_mapping(std::size_t byte_count) {
   const bool is_exact = requires_exact_mapping(byte_count);
-  const std::size_t mapped_bytes = is_exact ? byte_count : std::bit_ceil(add_headroom(byte_count));
-  return {map_pages(mapped_bytes, byte_count), mapped_bytes, byte_count, false, is_exact};
+  const std::size_t mapped_bytes = is_exact ? byte_count : choose_mapped_bytes(byte_count);
+  return {
+      map_pages(mapped_bytes, byte_count), mapped_bytes, byte_count, byte_count, false, is_exact};
 }
 
 void MappingCache::unmap_pages(const Mapping& mapping) {
@@ -78,12 +85,17 @@ void* MappingCache::take_mapping(std::size_t byte_count) {
   // The entry is allocated first, so that a failure leaks no mapping.
   auto entry = decltype(active_mappings_){{nullptr, {}}}.extract(nullptr);
   const std::optional<Mapping> retained = remove_mapping([&] {
-    const auto position =
-        std::find_if(mappings_.rbegin(), mappings_.rend(),
-                     [&](const Mapping& other) { return other.can_hold(byte_count); });
-    return position == mappings_.rend() ? mappings_.end() : std::prev(position.base());
+    auto best = mappings_.end();
+    for (auto position = mappings_.begin(); position != mappings_.end(); ++position) {
+      if (position->can_hold(byte_count) &&
+          (best == mappings_.end() ||
+           position->resident_bytes >= std::min(byte_count, best->resident_bytes)))
+        best = position;
+    }
+    return best;
   });
-  const Mapping mapping = retained ? Mapping{retained->address, retained->mapped_bytes, byte_count}
+  const Mapping mapping = retained ? Mapping{retained->address, retained->mapped_bytes, byte_count,
+                                             std::max(retained->resident_bytes, byte_count)}
                                    : create_mapping(byte_count);
   entry.key() = mapping.address;
   entry.mapped() = mapping;
@@ -128,24 +140,27 @@ void MappingCache::discard_excess_mappings() {
 
 std::vector<void*> MappingCache::assign_mappings(std::span<const std::size_t> sizes) {
   std::vector<void*> addresses(sizes.size());
-  const auto assign_mapping = [&](const Mapping& mapping) -> std::size_t {
-    for (std::size_t index = 0; index < sizes.size(); ++index) {
-      if (addresses[index] != nullptr || !mapping.can_hold(sizes[index])) continue;
-      addresses[index] = mapping.address;
-      return sizes[index];
-    }
-    return 0;
-  };
   const std::lock_guard lock(mutex_);
-  std::size_t total_bytes = std::reduce(sizes.begin(), sizes.end());
-  for (const auto& [address, mapping] : active_mappings_) {
-    if (assign_mapping(mapping) == 0 && !mapping.is_exact) total_bytes += mapping.used_bytes;
+  std::vector<Mapping*> unassigned;
+  for (auto& [address, mapping] : active_mappings_) unassigned.push_back(&mapping);
+  for (Mapping& mapping : mappings_) unassigned.push_back(&mapping);
+  std::ranges::stable_sort(unassigned, std::greater(), &Mapping::resident_bytes);
+  std::size_t total_bytes = std::reduce(sizes.begin(), sizes.end(), active_bytes_);
+  for (std::size_t index = 0; index < sizes.size(); ++index) {
+    const auto position = std::ranges::find_if(
+        unassigned, [&](const Mapping* mapping) { return mapping->can_hold(sizes[index]); });
+    if (position == unassigned.end()) continue;
+    Mapping& mapping = **position;
+    unassigned.erase(position);
+    addresses[index] = mapping.address;
+    mapping.resident_bytes = std::max(mapping.resident_bytes, sizes[index]);
+    if (active_mappings_.contains(mapping.address)) {
+      total_bytes -= mapping.used_bytes;
+    } else if (sizes[index] > mapping.used_bytes) {
+      retained_bytes_ += sizes[index] - std::exchange(mapping.used_bytes, sizes[index]);
+    }
   }
   peak_bytes_[0] = std::max(peak_bytes_[0], total_bytes);
-  for (Mapping& mapping : mappings_) {
-    const std::size_t used_bytes = std::max(mapping.used_bytes, assign_mapping(mapping));
-    retained_bytes_ += used_bytes - std::exchange(mapping.used_bytes, used_bytes);
-  }
   // The assigned mappings count as the most recently released, so an excess discards the others.
   std::stable_partition(mappings_.begin(), mappings_.end(), [&](const Mapping& mapping) {
     return std::ranges::count(addresses, mapping.address) == 0;

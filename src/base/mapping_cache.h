@@ -16,7 +16,8 @@ namespace blockrelay {
 ///   and the process needs hardly more memory than without reuse.
 /// - The recent peak covers the current period and the kPeriodCount - 1 before it.
 /// - Each mapping is a power of two long, so that blocks of similar sizes share it. Its unwritten
-///   part takes no memory. Above kMaxLimitedBytes, sizes within a quarter always share one.
+///   part takes no memory. One above kMaxLimitedBytes has room for a block to grow, and serves
+///   any size from half of its resident part on.
 /// - RLIMIT_AS and RLIMIT_DATA count that part too. Under either, a mapping above kMaxLimitedBytes
 ///   therefore has its exact size and is not retained.
 /// The functions that map throw std::bad_alloc. Thread safety: any thread.
@@ -49,6 +50,8 @@ class MappingCache {
   struct Mapping {
     void* address;
     std::size_t mapped_bytes, used_bytes;
+    /// The most that any use or reservation has taken.
+    std::size_t resident_bytes;
     /// No buffer has used the mapping yet.
     bool is_reserved = false;
     /// It is unmapped on release.

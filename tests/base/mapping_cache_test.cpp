@@ -80,6 +80,14 @@ TEST(MappingCache, SimilarLargeSizesShareAMappingAcrossAPowerOfTwo) {
   }
 }
 
+TEST(MappingCache, LargeMappingServesAGrowingListButNoMuchSmallerOne) {
+  MappingCache cache;
+  use_mapping(cache, 130'000'000);
+  EXPECT_EQ(use_mapping(cache, kLargeListBytes), 1);
+  EXPECT_EQ(use_mapping(cache, 170'000'000), 1);
+  EXPECT_EQ(use_mapping(cache, 130'000'000), 0);
+}
+
 TEST(MappingCache, ReservationExtendsAMappingInUseWithoutChangingIt) {
   MappingCache cache;
   auto* bytes = static_cast<std::uint8_t*>(cache.take_mapping(5'000'000));
