@@ -27,9 +27,11 @@ void BlockCache::evict_ancestor(const Header& header) {
 }
 
 BlockPtr BlockCache::take_ancestor(const BlockId& parent_id) {
-  if (BlockPtr grandparent = take_grandparent(parent_id, /*list_bytes=*/0)) return grandparent;
+  BlockPtr grandparent = take_grandparent(parent_id, /*list_bytes=*/0);
   const auto parent = std::ranges::find(blocks_, parent_id, &Block::block_id);
-  return parent != blocks_.end() && is_large_and_held(**parent) ? take_block(parent) : nullptr;
+  if (parent == blocks_.end() || !is_large_and_held(**parent)) return grandparent;
+  release_in_job(std::move(grandparent));
+  return take_block(parent);
 }
 
 void BlockCache::evict_large_blocks(std::uint64_t height) {
