@@ -21,6 +21,7 @@ class RelayDistributor final : public Distributor {
       const auto add_flows = [&](std::uint32_t stripe, FlowClass flow_class) {
         const Duration rank_offset =
             link.retry_rank_offset + link.rtt / 2 +
+            (state_.segment ? state_.get_uplink_penalty(link) : 0s) +
             from_seconds((state_.segment ? kSegmentPathWeight : kPathWeight) *
                          to_seconds(state_.path_latencies[stripe]));
         visit_substreams(1U << stripe, [&](std::uint32_t substream) {

@@ -11,9 +11,13 @@ constexpr Duration kSegmentTickInterval = 12ms;
 /// The producer announces a segment this long before its uplink can send it. A shorter lead leaves
 /// the answers to the offers on the critical path; a longer one chooses parents by older loads.
 constexpr Duration kSegmentLead = 450ms;
-/// A relay promises no more than its uplink sends in this time. A shorter window leaves it idle
+/// A typical relay promises no more than it sends in this time. A shorter window leaves it idle
 /// while offers are unanswered; a longer one lets a slow relay queue what a fast one could send.
-constexpr Duration kOfferWindow = 350ms;
+constexpr Duration kOfferWindow = 300ms;
+/// An uplink counts as at most this multiple of the median, so a false claim gains little.
+constexpr double kMaxRelativeUplinkBonus = 1.2;
+/// The rank that a peer loses with each multiple of the median uplink that it has less.
+constexpr Duration kSlowUplinkPenalty = 150ms;
 /// The share of that window that one slow or greedy subscriber can occupy.
 constexpr double kMaxPeerWindowShare = 0.5;
 /// The weights of a stripe's path, against its segment's nominal time, in the order of offers and

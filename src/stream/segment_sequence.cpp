@@ -163,8 +163,13 @@ void SegmentSequence::update_due_times(TimePoint now, bool awaits_competitor) {
 }
 
 double SegmentSequence::compute_offer_budget() {
+  const StreamState& state = members_.back().get_state();
+  // A promise counts long before its symbols arrive, so a fast uplink needs a long window to stay
+  // busy. A slow one delays a whole subtree if its rate is overestimated, as it is beside gossip.
+  const double relative_uplink =
+      std::min(state.uplink_rate / state.median_uplink_rate, kMaxRelativeUplinkBonus);
   const double window =
-      members_.back().get_state().uplink_rate * to_seconds(kOfferWindow) / kSymbolWireBytes;
+      relative_uplink * state.uplink_rate * to_seconds(kOfferWindow) / kSymbolWireBytes;
   for (const Member& member : members_) {
     for (const StreamLink& link : member.get_state().links)
       get_peer(link.link_id).owed_symbol_count += count_owed_symbols(member.get_state(), link);
@@ -190,9 +195,9 @@ void SegmentSequence::make_offers() {
       if (link.is_silent || link.is_producer()) continue;
       visit_stripes(available & link.get_unoffered_stripes(), [&](std::uint32_t stripe) {
         const Duration path_latency = state.get_path_latency(link, stripe);
-        candidates.push_back(
-            {member.nominal_start + from_seconds(kOfferPathWeight * to_seconds(path_latency)),
-             &member, &link, stripe});
+        candidates.push_back({member.nominal_start + state.get_uplink_penalty(link) +
+                                  from_seconds(kOfferPathWeight * to_seconds(path_latency)),
+                              &member, &link, stripe});
       });
     }
   }

@@ -23,6 +23,15 @@ StreamState::StreamState(TimePoint now, StreamHandle stream_handle,
     segment = {read_segment_extent(header), nullptr, now, now};
 }
 
+Duration StreamState::get_uplink_penalty(const StreamLink& link) const {
+  const double relative_uplink =
+      link.peer_status.sequence_number == 0
+          ? link.relative_uplink
+          : 1e3 * link.peer_status.uplink_kilobytes_per_second / median_uplink_rate;
+  return from_seconds(to_seconds(kSlowUplinkPenalty) *
+                      std::max(0.0, kMaxRelativeUplinkBonus - relative_uplink));
+}
+
 bool StreamState::is_finished_stripe(std::uint32_t stripe) const {
   // Until the match, the limits may be below the expected counts.
   constexpr double kFinishedShare = 0.9;
@@ -147,10 +156,12 @@ double StreamState::find_status_median(std::uint32_t StreamStatus::*field, doubl
 
 void StreamState::update_rates(double own_uplink_rate) {
   uplink_rate = own_uplink_rate;
+  const double median_kilobytes_per_second =
+      find_status_median(&StreamStatus::uplink_kilobytes_per_second, uplink_rate / 1e3);
+  median_uplink_rate = 1e3 * std::max(1.0, median_kilobytes_per_second);
   // The relays cannot sustain more than their typical uplink, however fast the producer is.
-  const double kilobytes_per_second = std::min<double>(
-      find_status_median(&StreamStatus::uplink_kilobytes_per_second, uplink_rate / 1e3),
-      announcement.uplink_kilobytes_per_second);
+  const double kilobytes_per_second =
+      std::min<double>(median_kilobytes_per_second, announcement.uplink_kilobytes_per_second);
   position_interval = 1us + from_seconds(geometry.stripe_count * kSymbolWireBytes /
                                          (1e3 * std::max(1.0, kilobytes_per_second)));
 }

@@ -142,6 +142,9 @@ struct StreamState {
   bool is_segment_of_same_list(const StreamState& other) const;
   /// Returns true if this stream's object is the delta of the list of which other is a segment.
   bool is_seal_of(const StreamState& other) const;
+  /// Returns by how much a segment's offers and symbols for the peer are postponed, so that slow
+  /// uplinks become leaves.
+  Duration get_uplink_penalty(const StreamLink& link) const;
   /// Returns the path latency that the stripe has at the peer if this node is its parent.
   Duration get_path_latency(const StreamLink& link, std::uint32_t stripe) const {
     return path_latencies[stripe] + link.rtt / 2;
@@ -209,6 +212,8 @@ struct StreamState {
   bool is_downlink_saturated = false;
   /// Bytes per second.
   double uplink_rate = 0;
+  /// The median of this node and its peers.
+  double median_uplink_rate = 1;
   /// The nominal time between consecutive symbols of a stripe.
   Duration position_interval{1};
   /// Multiplies the estimated need and the manifest's redundancy. Above 1 for a
