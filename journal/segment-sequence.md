@@ -18,3 +18,59 @@ Neither the machine nor the gossip was the cause. The producer's uplink was full
 A segment that waited behind its predecessor looked stalled. Its nodes changed parents (10 to 17% duplicates) and raised their limits. A limit is the highest
 of a subtree, so one node's guess reached the producer, which sent it before the next segment. That segment then waited longer. In addition, the seal's
 need of 100% entered the need history, so that the producer encoded one segment whole: 20 times the need.
+
+## Options
+
+| Design | Assessment |
+| --- | --- |
+| One set of parents for the whole list | A node completes with the slowest of about 80 relays on its 16 paths, so every relay's load has to fit from the start. Not built. |
+| An ordered manifest over one body | Not built. Its network schedule is that of the whole stream, which took 4,281 to 4,552, and it decodes after the last symbol. |
+| Pull what a peer holds | 4,202 in the model below, against about 3,040 with offers ahead of the symbols |
+| **Parents per segment, chosen ahead by one window of offers** | Chosen. A new choice costs no duplicate, and an uplink takes work as fast as it finishes it. |
+
+A model without transport, loss or processing took 3 s per run instead of 100, and chose the weights. It has 300 or 400 nodes and one seed per row, so differences
+below 3% are noise. In the last column each uplink is overestimated by 36 Mbit/s, as in a node's first block beside gossip.
+
+| Model | True rates | Overestimated |
+| --- | --- | --- |
+| Offers by segment, then by path | 3,040 | |
+| The same with symbols strictly by segment | 3,145 | |
+| Offers by nominal time plus 3.3 times the path | 2,730 | |
+| Symbols by nominal time plus 5 times the path | 2,650 | 3,350 |
+| Instead by the true height of the subscriber's subtree | 2,637 | |
+| A window per segment, by its deadline | 2,971 | |
+| A second window for stripes that have arrived | 2,649 | 3,411 |
+| No offer while 100 ms of symbols are queued | 3,375 | 3,609 |
+| A window that shrinks with a slow uplink, and slow peers last (chosen) | 2,552 | 2,515 |
+| Every relay within 150 ms of the root offers three copies beyond its window | 3,311 | 4,851 |
+| Only the root does, with four (chosen) | 2,527 | 2,505 |
+
+## Each step in the simulator
+
+"Quiet" is `capacity.toml` with uplinks of 14 to 164 Mbit/s instead of gossip. Each cell is one block, and compares only within its row. A block varies by about 3% under any change.
+
+| Step | Case | Before | After |
+| --- | --- | --- | --- |
+| One send order, the offer window, equal limits, timeouts by lateness | Quiet, 200 and 150 nodes | 4,195 | 3,076 |
+| The producer sends a surplus last | Quiet, 300 nodes, fast disk | 2,986 | **3,123** |
+| Other stripes replace a failed root's, and the producer no longer serves every unrouted peer | The same, 250 nodes after | 3,123 | 2,790 |
+| | `crash`, `withhold`, 128 MB, 80 nodes | 1,824; 1,806 | 1,655; 1,461 |
+| They also replace the rest of a stripe that has stopped | `crash` | 1,459 | 1,426 |
+| A later list waits for its competitor | `fork`, 128 MB: first, second | 2,003; 2,015 | 1,346; 1,999 |
+| Slow uplinks become leaves, and a window of 300 ms instead of 350 | 100 nodes: first block, second | 3,906; 3,319 | 3,479; 3,163 |
+| A root exceeds its window, and slow peers are worse roots | 250 nodes: gossip, quiet | 3,351; 2,884 | 3,394; 2,811 |
+
+The last step has no clear gain in these runs. It removes a stall that one trace showed: a root whose window was full offered two stripes to nobody, and the segment took 700 ms longer.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| A new root for each stalled stripe | Its peers already have parents in the dead tree, so the stripe spread by one timeout per hop. |
+| Further roots whenever the producer's uplink is idle | The producer's peers became parents with a path of 0 whose symbols came last. |
+| The competitor waits while the first block has most of the node's symbols | A pause of 200 ms started it for good. The mean rate since the start is used instead. |
+| Skipping old gaps at a change of parent, as a whole stream does | A segment's limits allow for no gap. One node needed 12.6 s. |
+| The pacer follows the delivery estimate | 3,877 and 3,374 against 3,906 and 3,319 |
+| One burst for the whole list, instead of one per segment | No gain in a second pair of runs, and the producer fell to 47% of its uplink in mid-block. |
+| A lead of 250 ms; later timeouts for late stripes | Within 3% |
+| A chain's producer caps its roots at the median need ([patch](../experiments/schedule_rules/backlog_cap.patch)) | `overload/sustained` at 213 MB/s: the 30th block took 3,377 against 3,329, and 4% of the nodes fetched. |

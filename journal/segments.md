@@ -62,6 +62,8 @@ per node and a disk of 125 MB/s. The figures are the receiver's, with 0.5.0 firs
 
 ## Faults
 
+[segment-sequence.md](segment-sequence.md) has since replaced these rules.
+
 A stream with a successor requests only 1.02 equal shares of each stripe until it stalls, so one dead stripe stalled every segment in turn. Now the
 rest of a list's segments use the usual limits after the first stall. The table has t95 in ms, on 80 modelled nodes with one seed; the whole blocks are
 from a slightly earlier commit.

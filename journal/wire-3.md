@@ -34,12 +34,14 @@ Version 3 allows 4,194,304 transactions and 1 GiB; block IDs and the header's fo
 | Flags, an index and a 24 B short-ID key in each segment | A part with `chain_id` 03, the list's size and its own offset | The receiver needs the size to reserve the range. The nonce is fresh for each call, so it can be the key. |
 | The seal as datagram type 6 | A delta without a remainder | It travels while the segments still do, so a faster flood gains nothing. Drafts still cross to 0.5.0. |
 | A ledger-signed seal travels first and authorizes the segments | Each segment has the header's other 76 bytes and its `extra` | A segment that overtakes the seal needs no buffer. An `extra` above 320 bytes does not fit. |
-| Pacing at the producer, and a flag to inherit subscriptions | The streams' order, and a window of three unsent segments | A relay knows the order from the headers. |
+| Pacing at the producer, and a flag to inherit subscriptions | The streams' order, and a lead of 450 ms | A relay knows the order from the headers. |
 | Urgent segments lose their priority after 5 s without a seal | Lists that yield no block are limited to 1,280 MiB per minute | A producer can spend as much on signed blocks, and a slow upload is not punished. |
 
 Still open:
 
 - **The remainder of a drafted block** is one delta, however large it is.
+
+The relays of a segment add each offered stripe's path to their statuses (flag 4), because [their offers may wait](segment-sequence.md).
 
 Rejected: **one status for all segments** would save control bytes, but replaces the whole planner. **An ordered manifest over one interleaved body** needs the
 header first, and leaves the whole decoding after the last symbol. It absorbs an outage better: 1.08 times the missing bytes against 2.4.

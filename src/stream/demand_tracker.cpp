@@ -216,15 +216,17 @@ void DemandTracker::set_segment_limits(TimePoint now) {
 }
 
 void DemandTracker::replace_absent_stripes(TimePoint now) {
-  StripeMask existing = state_.find_stripes_active_since(now - kAbsentStripeLateness);
+  const StripeMask finished = state_.find_finished_stripes();
+  // A root finishes its own stripe long before the others reach any of its peers.
+  if (std::popcount(finished) < kMinFinishedShare * state_.geometry.stripe_count) return;
+  StripeMask existing = finished | state_.find_stripes_active_since(now - kAbsentStripeLateness);
   visit_stripes(state_.geometry.get_all_stripes() & ~existing, [&](std::uint32_t stripe) {
     const std::uint32_t held_count = state_.symbols.get_stripe_held_count(stripe);
     const auto has_more = [&](const StreamLink& link) {
       return !link.has_timed_out && !link.is_silent &&
              link.peer_status.get_stripe_held_count(stripe) > held_count;
     };
-    if (state_.is_finished_stripe(stripe) || std::ranges::any_of(state_.links, has_more))
-      existing |= 1U << stripe;
+    if (std::ranges::any_of(state_.links, has_more)) existing |= 1U << stripe;
   });
   ObjectCounts lost_counts;
   visit_substreams(state_.geometry.get_all_stripes() & ~existing, [&](std::uint32_t substream) {

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "stream/distributor.h"
@@ -73,15 +74,16 @@ class ProducerDistributor final : public Distributor {
     const TimePoint send_time =
         std::max(std::min(schedule.due_time, std::max(state_.start_time, schedule.progress_time)),
                  state_.get_waiting_end_time());
-    const bool is_overdue = now > send_time + 2 * get_confirmation_timeout();
+    // A fast producer has sent a segment long before the relays have finished the earlier ones.
+    const bool is_overdue = now > send_time + 2 * get_confirmation_timeout() &&
+                            now > schedule.preceding_confirmation_time + kFetchDuration;
     check_segment_roots(now, is_overdue);
     const bool is_idle =
         queued_symbol_count == 0 && now > state_.start_time + get_confirmation_timeout();
     for (StreamLink& link : state_.links) {
       const StreamStatus& status = link.peer_status;
       // A peer without other neighbours shows that sooner than one that has too few.
-      if (is_idle && status.sequence_number > 0 &&
-          (is_overdue || (status.routed & ~link.offered) == 0)) {
+      if (is_idle && status.sequence_number > 0 && (is_overdue || !link.has_other_parent)) {
         link.offered |= state_.geometry.get_all_stripes() & ~status.routed;
       }
       const StripeMask needed = status.subscribed | ~status.routed;
@@ -199,7 +201,9 @@ class ProducerDistributor final : public Distributor {
     }
     std::ranges::sort(counts, std::greater<>());
     const bool had_reference = reference_count_ > 0;
-    reference_count_ = counts[(counts.size() - 1) / 4];
+    const std::uint32_t count = counts[(counts.size() - 1) / 4];
+    if (std::exchange(reference_count_, count) < count && state_.segment)
+      state_.segment->confirmation_time = now;
     if (had_reference || reference_count_ == 0) return;
     // The confirmation delay depends on the network size, but its spread among stripes does not.
     for (Stripe& stripe : stripes_) stripe.stall_deadline = now + kDataTimeout;
@@ -228,11 +232,15 @@ class ProducerDistributor final : public Distributor {
     std::pair<int, double> root_cost;
     for (StreamLink& link : state_.links) {
       if (link.peer_status.is_complete || has_stripe(link.offered, stripe)) continue;
+      // Gossip takes the largest share of a slow uplink, and a late root delays every node.
+      const double relative_uplink =
+          state_.segment ? std::pow(std::max(0.01, state_.get_relative_uplink(link)), 2)
+                         : link.relative_uplink;
       const int failure_count =
           std::max<int>(std::popcount(link.failed_stripes), link.sequence_failure_count);
       const std::pair cost{failure_count + link.has_timed_out + 2 * link.is_silent,
                            get_root_cost_ms(to_milliseconds(link.rtt) / 2,
-                                            std::popcount(link.offered), link.relative_uplink)};
+                                            std::popcount(link.offered), relative_uplink)};
       if (root != nullptr && cost >= root_cost) continue;
       root = &link;
       root_cost = cost;

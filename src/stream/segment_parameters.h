@@ -13,12 +13,14 @@ constexpr Duration kSegmentTickInterval = 12ms;
 constexpr Duration kSegmentLead = 450ms;
 /// A typical relay promises no more than it sends in this time. A shorter window leaves it idle
 /// while offers are unanswered; a longer one lets a slow relay queue what a fast one could send.
-constexpr Duration kOfferWindow = 300ms;
+constexpr Duration kOfferWindow = 280ms;
 /// An uplink counts as at most this multiple of the median, so a false claim gains little.
 constexpr double kMaxRelativeUplinkBonus = 1.2;
 /// The rank that a peer loses with each multiple of the median uplink that it has less.
 constexpr Duration kSlowUplinkPenalty = 150ms;
-/// The share of that window that one slow or greedy subscriber can occupy.
+/// A root offers its stripe to so many peers even if its window is full.
+constexpr int kMinRootOfferCount = 4;
+/// The share of the offer window that one slow or greedy subscriber can occupy.
 constexpr double kMaxPeerWindowShare = 0.5;
 /// The weights of a stripe's path, against its segment's nominal time, in the order of offers and
 /// of symbols. Higher values favour new copies near the roots over the leaves of older segments.
@@ -53,6 +55,8 @@ constexpr Duration kArrivingStripeLateness = 600ms;
 /// Lower values cost surplus symbols on the whole path from the producer.
 constexpr Duration kAbsentStripeLateness = 200ms;
 constexpr Duration kUnfinishedStripeLateness = 700ms;
+/// No stripe counts as absent before this share of them is finished.
+constexpr double kMinFinishedShare = 0.4;
 /// A node that receives no symbol of any segment for this long repairs all stripes at once.
 constexpr Duration kSequenceIdleTimeout = 90ms;
 

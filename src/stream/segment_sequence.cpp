@@ -25,8 +25,15 @@ double count_owed_symbols(const StreamState& state, const StreamLink& link) {
          offer_count * state.expected_position_counts.get_sum();
 }
 
-bool has_finished_stripe(const StreamState& state) {
-  return find_stripes([&](std::uint32_t stripe) { return state.is_finished_stripe(stripe); }) != 0;
+/// Returns true if this node is the stripe's root, and too few peers have been offered it. A root
+/// has many stripes first, so the moves of late ones can fill its window for long.
+bool is_unspread_root_stripe(const StreamState& state, std::uint32_t stripe) {
+  const auto has_or_is_offered = [&](const StreamLink& link) {
+    return has_stripe((link.offered | link.peer_status.routed) & ~link.parent_stripes, stripe) &&
+           !link.is_producer() && !link.is_silent;
+  };
+  return state.path_latencies[stripe] == 0s &&
+         std::ranges::count_if(state.links, has_or_is_offered) < kMinRootOfferCount;
 }
 
 }  // namespace
@@ -73,6 +80,7 @@ void SegmentSequence::update_peers(TimePoint now) {
         Peer& peer = get_peer(link.link_id);
         peer.delivered_symbol_count += link.delivered_symbol_count;
         if (&sequence == this) peer.failure_count += std::popcount(link.failed_stripes);
+        peer.has_other_parent |= (link.peer_status.routed & ~link.offered) != 0;
         peer.last_data_time = std::max(peer.last_data_time, link.last_data_time);
         peer.timeout_time = std::max(peer.timeout_time, link.timeout_time);
         peer.last_receive_time = std::max(peer.last_receive_time, link.last_receive_time);
@@ -90,6 +98,7 @@ void SegmentSequence::update_peers(TimePoint now) {
       const Peer& peer = get_peer(link.link_id);
       link.sequence_symbol_count = peer.delivered_symbol_count;
       link.sequence_failure_count = peer.failure_count;
+      link.has_other_parent = peer.has_other_parent;
       link.sequence_data_time = peer.last_data_time;
       link.has_timed_out =
           peer.timeout_time > std::max(peer.last_data_time, now - kAvoidanceDuration) ||
@@ -123,6 +132,7 @@ void SegmentSequence::update_schedules(TimePoint now) {
   Duration nominal_start{};
   std::optional<double> need_fraction;
   double awaited_count = 0;
+  TimePoint confirmation_time = kDistantPast;
   for (Member& member : members_) {
     StreamState& state = member.get_state();
     const DemandTracker& demand = member.stream->get_demand();
@@ -132,11 +142,13 @@ void SegmentSequence::update_schedules(TimePoint now) {
     schedule.activity_time = std::max(progress_time, send_time);
     schedule.queued_symbol_count = queued_symbol_count;
     schedule.need_fraction = need_fraction;
+    schedule.preceding_confirmation_time = confirmation_time;
     schedule.accepts_offers =
         !awaits_competitor &&
         (!is_saturated || awaited_count <= symbol_rate * to_seconds(kReceiveWindow));
 
     nominal_start += state.get_nominal_duration();
+    confirmation_time = std::max(confirmation_time, schedule.confirmation_time);
     if (const auto need = demand.find_known_need())
       need_fraction = 1.0 * *need / state.geometry.row_counts.body;
     if (!demand.is_complete()) {
@@ -155,7 +167,7 @@ void SegmentSequence::update_due_times(TimePoint now, bool awaits_competitor) {
     if (due_time == kNoDeadline &&
         (state.is_producer
              ? 2 * member->stream->get_transferred_symbol_count() >= state.count_expected_symbols()
-             : has_finished_stripe(state))) {
+             : state.find_finished_stripes() != 0)) {
       due_time = now;
     }
     state.segment->due_time = awaits_competitor ? kNoDeadline : due_time;
@@ -204,11 +216,10 @@ void SegmentSequence::make_offers() {
   has_unoffered_stripe_ = !candidates.empty();
   if (candidates.empty()) return;
   double budget = compute_offer_budget();
-  if (budget <= 0) return;
   std::ranges::stable_sort(candidates, {}, &Candidate::rank);
   for (const Candidate& candidate : candidates) {
-    if (budget <= 0) break;
     const StreamState& state = candidate.member->get_state();
+    if (budget <= 0 && !is_unspread_root_stripe(state, candidate.stripe)) continue;
     budget -=
         estimate_acceptance_probability(state.get_path_latency(*candidate.link, candidate.stripe)) *
         state.expected_position_counts.get_sum();

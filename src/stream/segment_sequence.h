@@ -11,7 +11,8 @@ namespace blockrelay {
 ///   its path. Rationale: the first copies of a segment must not wait for the last copies of the
 ///   previous one.
 /// - A relay offers stripes in that order, while it owes its subscribers less than its uplink sends
-///   in kOfferWindow. Rationale: each uplink then takes work at the rate at which it finishes it.
+///   in about kOfferWindow. Rationale: each uplink then takes work at the rate at which it finishes
+///   it.
 /// - What a peer has delivered or failed to deliver counts for all segments, also of other lists.
 /// - A node whose downlink is saturated takes parents for only as much as it can soon receive.
 /// Complexity: O(segments * links * stripes) per tick.
@@ -50,6 +51,7 @@ class SegmentSequence {
     std::uint32_t delivered_symbol_count = 0, failure_count = 0;
     TimePoint last_data_time = kDistantPast, timeout_time = kDistantPast;
     TimePoint last_receive_time = kDistantPast;
+    bool has_other_parent = false;
     double owed_symbol_count = 0;
   };
 

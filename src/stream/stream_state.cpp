@@ -23,20 +23,24 @@ StreamState::StreamState(TimePoint now, StreamHandle stream_handle,
     segment = {read_segment_extent(header), nullptr, now, now};
 }
 
-Duration StreamState::get_uplink_penalty(const StreamLink& link) const {
-  const double relative_uplink =
-      link.peer_status.sequence_number == 0
-          ? link.relative_uplink
-          : 1e3 * link.peer_status.uplink_kilobytes_per_second / median_uplink_rate;
-  return from_seconds(to_seconds(kSlowUplinkPenalty) *
-                      std::max(0.0, kMaxRelativeUplinkBonus - relative_uplink));
+double StreamState::get_relative_uplink(const StreamLink& link) const {
+  return link.peer_status.sequence_number == 0
+             ? link.relative_uplink
+             : 1e3 * link.peer_status.uplink_kilobytes_per_second / median_uplink_rate;
 }
 
-bool StreamState::is_finished_stripe(std::uint32_t stripe) const {
+Duration StreamState::get_uplink_penalty(const StreamLink& link) const {
+  return from_seconds(to_seconds(kSlowUplinkPenalty) *
+                      std::max(0.0, kMaxRelativeUplinkBonus - get_relative_uplink(link)));
+}
+
+StripeMask StreamState::find_finished_stripes() const {
   // Until the match, the limits may be below the expected counts.
   constexpr double kFinishedShare = 0.9;
-  return symbols.get_stripe_held_count(stripe) >=
-         kFinishedShare * expected_position_counts.get_sum();
+  return find_stripes([&](std::uint32_t stripe) {
+    return symbols.get_stripe_held_count(stripe) >=
+           kFinishedShare * expected_position_counts.get_sum();
+  });
 }
 
 bool StreamState::is_segment_of_same_list(const StreamState& other) const {

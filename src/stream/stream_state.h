@@ -44,6 +44,8 @@ struct StreamLink {
   TimePoint sequence_data_time = kDistantPast;
   /// For a segment: the peer has stopped sending packets of any kind, and most others have not.
   bool is_silent = false;
+  /// For a segment: in some segment, the peer has had a stripe that this node did not offer it.
+  bool has_other_parent = false;
   std::uint32_t sent_symbol_count = 0;
   /// The stripes that the peer did not deliver in time as their parent, or relay as their root.
   StripeMask failed_stripes = 0;
@@ -117,6 +119,9 @@ struct SegmentSchedule : SegmentExtent {
   TimePoint activity_time;
   /// At the producer, the stripes whose roots relay nothing.
   StripeMask failed_stripes = 0;
+  /// At the producer: when its peers last reported progress with this segment, and with an earlier
+  /// one.
+  TimePoint confirmation_time = kDistantPast, preceding_confirmation_time = kDistantPast;
 
   /// Returns 0 before due_time.
   Duration get_lateness(TimePoint now) const { return now - std::min(now, due_time); }
@@ -137,11 +142,13 @@ struct StreamState {
   bool uses_regeneration() const {
     return !is_background && !segment && geometry.row_counts.body >= kMinRegeneratedRowCount;
   }
-  /// Returns true if about the expected symbols of the stripe have arrived.
-  bool is_finished_stripe(std::uint32_t stripe) const;
+  /// Returns the stripes of which about the expected symbols have arrived.
+  StripeMask find_finished_stripes() const;
   bool is_segment_of_same_list(const StreamState& other) const;
   /// Returns true if this stream's object is the delta of the list of which other is a segment.
   bool is_seal_of(const StreamState& other) const;
+  /// Returns the peer's claimed uplink over the median.
+  double get_relative_uplink(const StreamLink& link) const;
   /// Returns by how much a segment's offers and symbols for the peer are postponed, so that slow
   /// uplinks become leaves.
   Duration get_uplink_penalty(const StreamLink& link) const;

@@ -73,6 +73,21 @@ TEST_F(SegmentPolicy, OtherStripesReplaceTheRestOfOneThatNoPeerHas) {
   EXPECT_EQ(demand.get_limit(kBody + 1), 100U + 60 / 15);
 }
 
+TEST_F(SegmentPolicy, RootThatFinishesItsStripeFirstRequestsNoSurplus) {
+  finish_stripes_from(14);
+  advance_time(kAbsentStripeLateness + 100ms);
+  EXPECT_EQ(demand.get_limit(kBody + 15), 100U);
+}
+
+TEST_F(SegmentPolicy, NoClaimedUplinkRanksAPeerBeforeAFastOne) {
+  const auto get_penalty = [&](std::uint32_t kilobytes_per_second) {
+    get_link(0).peer_status.uplink_kilobytes_per_second = kilobytes_per_second;
+    return state.get_uplink_penalty(get_link(0));
+  };
+  EXPECT_GT(get_penalty(2'000), get_penalty(12'500));
+  EXPECT_EQ(get_penalty(UINT32_MAX), get_penalty(16'000));
+}
+
 TEST_F(SegmentPolicy, SilentParentIsReplacedBeforeItsTurnButNotByADescendant) {
   get_link(0).is_silent = true;
   advance_time(10ms);

@@ -37,3 +37,11 @@ def test_first_of_two_lists_is_as_fast_as_a_single_one(tmp_path):
     first, second = sorted(block["t95_ms"] / block["limit_ms"] for block in blocks)
     assert first < 1.4
     assert second < 2
+
+
+def test_crash_beside_a_competitor_stays_within_twice_the_limit(tmp_path):
+    settings = ["network.node_count=40", "fork.0.block=0", "fault.0.block=0"]
+    blocks = simulate_blocks(tmp_path, "capacity-faults.toml", [*settings, "fault.0.offset_ms=600"])
+    assert len(blocks) == 2
+    for block in blocks:
+        assert block["t95_ms"] < 2 * block["limit_ms"]
