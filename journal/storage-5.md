@@ -27,21 +27,25 @@ u32 payload bytes, payload, zeros up to a multiple of 4,096
 ```
 
 The first frame has a magic string and the file's ID, and a seed of 0. The padding keeps a torn write away from earlier frames, and the seed invalidates stale data in
-preallocated space. After a failed sync the next frame overwrites the same offset. The two logs never share a sync.
+preallocated space. After a failed sync the commit log overwrites the same offset, and the pool log starts anew. The two logs never share a sync.
 
 ## The pool log
 
-A frame of `blockrelay/pool/v1` has the u64 sequence number of its first transaction, and a transaction list. The files form a ring without compaction. A file is
+This part is built; [pool-log.md](pool-log.md) has the measurements.
+
+A frame of `blockrelay/pool/v1` has the u64 sequence number of its first transaction, the u64 size of the pool, which bounds a restore, and a transaction list. The files form a ring without compaction. A file is
 deleted only when no reference file needs it. The log has no removals or handles, so restored transactions have no handle, and expire.
 
 A reference file, `blockrelay/references/v1`, has frames that are appended as segments are verified:
 
 | Kind | Contents |
 | --- | --- |
-| 1 range | u32 `first_index`, u32 count, u64 base; a u32 per transaction, which is its sequence number minus base, or 0; the list of those with 0 |
-| 2 end | The signed header. A later range replaces an earlier one where they overlap. |
+| 1 range | u32 `first_index`, u32 count, u64 base; a u32 per transaction, which is its sequence number minus base, or 0; a list |
+| 2 end | The signed header; a list |
 
-It may refer only to synced frames. The block stays in memory until its block file is written. A start converts each reference file, and checks the root, so no reader,
+Each range starts where the previous one ends. The lists supply the transactions with 0 in order, so the references can precede the decoding.
+
+It may refer only to synced frames. The block stays in memory until its block file is written. A start resolves each reference file into memory, and checks the root, so no reader,
 prune or export ever resolves a reference. A full log or disk falls back to the block file.
 
 The log doubles the daily writes, to 0.95 TB at 320 MB per minute. A node therefore uses it only while its own measured write rate would delay the recent blocks.
