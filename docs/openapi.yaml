@@ -551,7 +551,7 @@ components:
         blocks: {type: array, items: {$ref: "#/components/schemas/Block"}}
         pending_ids:
           type: array
-          description: The blocks that the node knows and has not refused, but does not hold yet.
+          description: The blocks that the node knows and has not refused, but does not hold. They may never arrive.
           items: {$ref: "#/components/schemas/Hash"}
     BlockPage:
       type: object
