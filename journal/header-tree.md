@@ -29,6 +29,29 @@ the index (`TreeSummary`). It runs only during a catch-up or while a block waits
 
 Each change of the tree is a header in `append_events`, or a rejection or its undo, so the commit log needs only its records 3, 6 and 7 for it.
 
+## Results
+
+"Before" is the tree's parent commit. Simulations are modelled and use the same seeds. Process runs shared four cores with other work.
+
+| Measurement | Before | After |
+| --- | --- | --- |
+| `default.toml`, mean t95 of 15 blocks | 408 ms | 409 ms |
+| `overload/burst.toml`, worst block, 3 seeds | 3.81 to 3.84 s | 3.71 to 3.78 s |
+| `overload/burst-under-load.toml`, the same | 5.60 to 5.67 s | 5.61 to 5.68 s |
+| `overload/fault-at-peak.toml`, worst block, mean of 7 seeds | 12.8 s | 13.1 s; with one seed, blocks over 1 s lasted 11 blocks longer |
+| `overload/sustained.toml` with 40 blocks, mean `delivered_t95_ms`, 1 seed | 1.59 s | 1.51 s |
+| `catch-up.toml`, 7 blocks after a kill or wipe, 2 seeds: rate; first data | 90 to 91%; 250 ms | 88 to 91%; **296 ms** |
+| Processes: a wiped node's CPU time for 6,000 blocks of 200 B, 3 runs | 11.6 to 14.0 s | 12.0 to 17.7 s |
+| Processes: 24 nodes with round trips up to 240 ms restart at once, until all are ready | 14.3 s with the echo at depth 64; 3.0 s before that depth | **9.4, 9.5 s** |
+| Start with a million pruned blocks (rows inserted by SQL): CPU time; index | 0.5.0: 12 to 13 s; 187 MiB | 12 s; **610 MiB** |
+| Its upgrade from format 4: CPU time; peak memory | | 23 s; 260 MB |
+| Lines of `sync`, `engine`, `index` and `storage` | 17,536 | 17,485; 17,800 after the split of `NodeEngine` |
+
+A header from a log has its signature checked once for each log, which probably explains the CPU time. The start took 17 s until its check got a page cache of 128 MiB.
+
+The code shrank less than planned, because `SyncClient` still reads the held logs with its own windows and refills. Querying the tree's pending headers instead would
+remove about 170 lines.
+
 ## Wrong guesses
 
 - Saving every ancestor that a tracked child retains spread the headers of abandoned announcements through the network. They are now saved only with a descendant.
@@ -41,5 +64,6 @@ Each change of the tree is a header in `append_events`, or a rejection or its un
 - **A wiped node whose only voter lies.** A peer that reports an empty log and the greatest depth sends exactly what the seed of a new chain sends. Any rule that waits
   here also keeps every new network from starting. Give a node two voters.
 - **Which of two voters lies about catching up.** It costs 10 s, and 70 s if the liar is the only voter, because a correct peer may be reading a long log.
+- **Whether a pending block still exists.** A holder may be several hops away or offline, so the block stays pending until its height is pruned or finalized.
 - **A branch beyond both allowances** ([bug](bug-branch-beyond-both-allowances.md)). The tree shows that a producer has built on it, but not that the producer is
   correct. An exemption for ancestors of a block that the ledger names would need a call that names an unheld block; the API has none.
