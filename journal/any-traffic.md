@@ -29,6 +29,7 @@ A small block is different: its links are idle, and it waits for the 11 of 16 st
 | --- | --- | --- | --- |
 | An empty draft gives notice, 3 s ahead | Field, 300 nodes, 10 blocks | 955; wire ratio 1.52 | 889; 1.43 |
 | A later competitor's match waits for the first block | Nine conditions with 3 to 8 competitors; the worst t95 / limit | 1,274; 4.32 | 1,015; 2.80 |
+| A late competitor does not overtake a matched block | Eight conditions with offsets of 50 to 213 ms; the same | 713; 9.00 | 626; 5.86 |
 | A short stream fills its round trip with surplus, and uses trees | Small, with wider constants than those chosen | 471; 2.00 | 434; 2.21 |
 | | 5 MB on 1,000 nodes without trees | 396; 1.84 | 343; 3.00 |
 | The same without the longer range of unrequested symbols | | | 364; 2.77 |
@@ -42,6 +43,9 @@ the producer's next block waits. Filling 1.5 round trips made 32 MB blocks 1 to 
 **Competitors.** The order of blocks assumed that a later manifest also arrives later. It does not: the links are idle for the first round trips, so the second and third
 blocks were matched before the first was complete, and needed the common transactions again. Waiting without the order's bound in time gained 1% more, and would let
 a faulty producer delay the others. Matching a second time would cost each competitor 87 ms on a busy machine.
+
+The worst case of a search then had the opposite cause. A block with a lower hash came 200 ms or more after one that was matched and half received, and took its links. The next did the
+same, so three blocks were sent in full. Nodes may now disagree on the order if the offset is about the time until the match, but each still needs only one block in full.
 
 **The notice** of a node that has the producer's key is the beacon of version 0.5.0, so it also crosses old links. Only a ledger's signature needs the new form.
 

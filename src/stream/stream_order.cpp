@@ -7,12 +7,31 @@
 
 namespace blockrelay {
 
+std::size_t StreamOrder::find_generation(const Member& member) const {
+  const auto is_whole_block = [](const Member& candidate) {
+    return !candidate.get_state().segment && candidate.get_header().chain_id != kDraftDeltaChainId;
+  };
+  std::size_t generation = 0;
+  for (const Member& other : members_) {
+    if (other.get_header().height != member.get_header().height || !is_whole_block(member) ||
+        !is_whole_block(other))
+      continue;
+    const DemandTracker& demand = other.stream->get_demand();
+    const bool is_matched = !other.get_state().is_producer && !demand.needs_manifest() &&
+                            !other.get_state().precedence.awaits_competitor;
+    generation = std::max(generation, other.generation + is_matched);
+  }
+  return generation;
+}
+
 void StreamOrder::add_stream(BlockStream& stream) {
   Member member{&stream};
   const Header& header = member.get_header();
   const auto height_bytes = std::bit_cast<std::array<std::uint8_t, 8>>(header.height);
   const std::optional<SegmentSchedule>& segment = stream.get_state().segment;
-  member.order_key = {header.height, compute_sha256({height_bytes, header.producer_key}),
+  member.generation = find_generation(member);
+  member.order_key = {header.height, member.generation,
+                      compute_sha256({height_bytes, header.producer_key}),
                       segment ? segment->first_index + 1 : 0, stream.get_state().handle};
   members_.insert(std::ranges::upper_bound(members_, member.order_key, {}, &Member::order_key),
                   member);

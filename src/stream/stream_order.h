@@ -19,6 +19,8 @@ bool poll_in_turn(auto& items, std::size_t& index, auto poll) {
 ///   fast as a single block, delivery waits for the lowest, and a later competitor is matched
 ///   against the first. A producer cannot choose the hash, and does not have the lowest at every
 ///   height.
+/// - A block does not overtake a competitor that the node has already matched. Rationale: only the
+///   unmatched one can still reuse the other's transactions.
 /// - A producer's streams yield to each other producer for as long as they will take themselves,
 ///   and then get an equal share. Rationale: equal shares from the start would cost them as much,
 ///   so no number, size or height of blocks confines another producer.
@@ -53,7 +55,9 @@ class StreamOrder {
 
   struct Member {
     BlockStream* stream;
-    std::tuple<std::uint64_t, Hash, std::size_t, StreamHandle> order_key;
+    std::tuple<std::uint64_t, std::size_t, Hash, std::size_t, StreamHandle> order_key;
+    /// Exceeds that of each competitor that was already matched when this stream began.
+    std::size_t generation = 0;
     /// Into producers_ and shares_.
     std::size_t producer_index = 0, share_index = kOrderedShareIndex;
     /// The producer's next member. Like the other pointers to members, valid only in an update.
@@ -95,6 +99,7 @@ class StreamOrder {
     bool is_first_block_flowing(TimePoint now) const;
   };
 
+  std::size_t find_generation(const Member& member) const;
   void update_symbol_rates(TimePoint now);
   void assign_shares(TimePoint now);
   bool should_await_competitor(TimePoint now, const Member& member) const;

@@ -35,6 +35,17 @@ TEST(Schedule, CompetitorsWhoseManifestsArriveEarlyReuseTheFirstBlock) {
     EXPECT_LT(block.at("t95_ms"), 3.1 * block.at("limit_ms").get<double>());
 }
 
+TEST(Schedule, ALateCompetitorDoesNotOvertakeAMatchedBlock) {
+  // In this seed, later competitors have lower order hashes than the first.
+  const nlohmann::json report = simulate_report(
+      {.seed = 2,
+       .network = {.node_count = 30, .uplink_mbps = {50, 50}, .rtt_ms = {20, 60}, .scale = 16},
+       .workload = {.block_count = 1, .miss_percent = {15, 15}},
+       .forks = {{.block = 0, .competitor_count = 4, .offset_ms = 350}}});
+  const auto& first_block = report.at("blocks").at(0);
+  EXPECT_LT(first_block.at("t95_ms"), 1.45 * first_block.at("limit_ms").get<double>());
+}
+
 TEST(Schedule, SmallBlocksOnLongLinksArriveNearTheLimit) {
   const nlohmann::json report =
       simulate_report({.network = {.node_count = 40, .rtt_ms = {100, 250}, .scale = 2},
