@@ -21,7 +21,8 @@ enum class JobKind {
   kServeChunks,     ///< Reply bytes, built from memory.
   kComposeBlock,    ///< The result of get_composition_bytes.
   kWriteBlock,      ///< File bytes.
-  kWriteExtents,    ///< Bytes appended to an early write, before or during the save.
+  kWriteExtents,    ///< Bytes appended to an early write, a reference file or the pool log.
+  kFindReferences,  ///< The bytes of the transaction IDs that a save looks up in the pool log.
   kReadBlock,       ///< Bytes read.
   kUpdateIndex,     ///< 0. One durable index transaction.
 };

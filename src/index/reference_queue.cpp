@@ -56,7 +56,7 @@ void ReferenceQueue::start_lookup() {
   auto run = [lookup = std::move(lookup), byte_count](ReferenceWrite& write) {
     *byte_count = write.find_references(lookup.body, lookup.body_index);
   };
-  submit_job(JobKind::kMatchPool, id_bytes, std::move(run), [=, this](TimePoint now) {
+  submit_job(JobKind::kFindReferences, id_bytes, std::move(run), [=, this](TimePoint now) {
     if (has_layout_) postponed_bytes_ = *byte_count - transaction_count_ * kReferenceBytes;
     unwritten_bytes_ += *byte_count - postponed_bytes_;
     const std::optional<double> max_share = std::exchange(max_byte_share_, std::nullopt);

@@ -46,6 +46,8 @@ void ThreadedJobRunner::stop_workers() {
 
 WorkerPool& ThreadedJobRunner::select_pool(JobKind kind) {
   if (kind == JobKind::kWriteBlock || kind == JobKind::kWriteExtents) return write_pool_;
+  // A verified block starts long encoding jobs, which must not delay its save.
+  if (kind == JobKind::kFindReferences) return write_pool_;
   if (kind == JobKind::kUpdateIndex) return index_pool_;
   return kind == JobKind::kReadBlock ? read_pool_ : compute_pool_;
 }

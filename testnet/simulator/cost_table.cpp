@@ -29,6 +29,8 @@ JobCost get_gfni_job_cost(JobKind kind) {
       return {.serial_ms_per_mb = 0.02, .disk_fixed_ms = 2.8, .disk_write_equivalent = 1};
     case JobKind::kWriteExtents:  // The serial part copies the bytes and computes their checksums.
       return {.serial_ms_per_mb = 0.38, .disk_fixed_ms = 2.8, .disk_write_equivalent = 1};
+    case JobKind::kFindReferences:  // 83 ns per transaction.
+      return {.serial_ms_per_mb = 0.4, .parallel_ms_per_mb = 2.2};
     case JobKind::kReadBlock:
       return {.serial_ms_per_mb = 1.1, .disk_fixed_ms = 0.1, .disk_write_equivalent = 0.5};
     case JobKind::kUpdateIndex:

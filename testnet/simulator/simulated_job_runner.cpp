@@ -22,7 +22,7 @@ bool is_write_job(JobKind kind) {
 enum PoolIndex { kComputePool, kWritePool, kIndexPool, kReadPool, kPoolUpdatePool };
 
 PoolIndex select_pool(JobKind kind) {
-  if (is_write_job(kind)) return kWritePool;
+  if (is_write_job(kind) || kind == JobKind::kFindReferences) return kWritePool;
   if (kind == JobKind::kUpdateIndex) return kIndexPool;
   return kind == JobKind::kReadBlock ? kReadPool : kComputePool;
 }

@@ -48,5 +48,15 @@ TEST_F(ThreadedJobRunnerTest, BlockedWritesDelayNoOtherKind) {
   runner_.stop_workers();
 }
 
+TEST_F(ThreadedJobRunnerTest, LongComputationsDelayNoLookupOfASave) {
+  std::latch release(1);
+  for (int index = 0; index < 16; ++index) {
+    runner_.submit_job({JobKind::kEncodeSymbols, 0, [&] { release.wait(); }});
+  }
+  run_job(JobKind::kFindReferences);
+  release.count_down();
+  runner_.stop_workers();
+}
+
 }  // namespace
 }  // namespace blockrelay
