@@ -7,7 +7,7 @@ from typing import NoReturn
 
 from blockrelay_client import ApiError, DraftHint, RelayClient
 
-from .mirror import add_to_relay
+from .mirror import add_to_relay, drafted_lock
 from .retry import suppress_transient_errors
 from .store import MAX_BATCH_COUNT, LedgerStore, is_valid_transaction
 
@@ -25,8 +25,9 @@ def validate_draft(
         return
     received = client.get_draft_handles(hint.draft_id, first_index=first_index, count=count)
     if valid := list(filter(is_valid_transaction, dict.fromkeys(received.transactions))):
-        store.add_drafted_transactions(valid, hint.height, hint.producer_key)
-        add_to_relay(client, store, valid)
+        with drafted_lock:
+            store.add_drafted_transactions(valid, hint.height, hint.producer_key)
+            add_to_relay(client, store, valid)
         logging.info("validated early height=%d transaction_count=%d", hint.height, len(valid))
 
 

@@ -2,6 +2,7 @@
 
 import itertools
 import secrets
+import threading
 
 from blockrelay_client import PoolSelection, RelayClient, compute_transaction_id
 
@@ -9,6 +10,8 @@ from .store import LedgerStore
 
 # A random start repeats no handle, even if the database is replaced while the relay runs.
 next_handles = itertools.count(1 + secrets.randbits(62))
+# A drafted transaction must not expire between its row and its addition, or the relay keeps it.
+drafted_lock = threading.Lock()
 
 
 def add_to_relay(client: RelayClient, store: LedgerStore, transactions: list[bytes]) -> None:
@@ -20,9 +23,10 @@ def mirror_pool(client: RelayClient, store: LedgerStore, pool_epoch: str) -> Non
     if executed := store.list_executed_pool_transactions():
         client.remove_transactions(map(compute_transaction_id, executed))
         store.delete_pool_transactions(executed)
-    if expired := store.list_expired_drafted_transactions():
-        client.remove_transactions(map(compute_transaction_id, expired))
-        store.delete_drafted_transactions(expired)
+    with drafted_lock:
+        if expired := store.list_expired_drafted_transactions():
+            client.remove_transactions(map(compute_transaction_id, expired))
+            store.delete_drafted_transactions(expired)
     if unmirrored := store.list_unmirrored_transactions(pool_epoch):
         add_to_relay(client, store, unmirrored)
 
