@@ -79,8 +79,8 @@ void handle_get_status(ApiRequest& request) {
        {"draft_count", status.draft_count},
        {"draft_bytes", status.draft_bytes},
        {"stored_bytes", relay.get_stored_bytes()},
-       {"pool_transaction_count", relay.get_pool().get_transaction_count()},
-       {"pool_bytes", relay.get_pool().get_used_bytes()},
+       {"pool_transaction_count", relay.get_pool().get_ledger_usage().transaction_count},
+       {"pool_bytes", relay.get_pool().get_ledger_usage().used_bytes},
        {"pool_epoch", relay.get_pool_epoch()},
        {"version", get_program_version()}});
   send_json(request.exchange, body);

@@ -62,7 +62,8 @@ class TransactionPool::State {
                                  std::span<const PoolHandle> handles) {
     const std::lock_guard lock(writer_mutex_);
     check_unused_handles(handles, ids);
-    if (has_restored_entries_ && estimate_used_bytes(transactions, handles.size()) > max_bytes_)
+    if (restored_usage_.transaction_count > 0 &&
+        estimate_used_bytes(transactions, handles.size()) > max_bytes_)
       remove_restored_entries();
     PoolAddResult result;
     visit_groups(0, ids.size(), [&](std::size_t begin, std::size_t count) {
@@ -154,14 +155,17 @@ class TransactionPool::State {
                             std::uint64_t first_sequence) {
     const std::lock_guard lock(writer_mutex_);
     if (estimate_used_bytes(transactions, 0) > max_bytes_ / 4 * 3) return false;
-    has_restored_entries_ = true;
     visit_groups(0, ids.size(), [&](std::size_t begin, std::size_t count) {
       const std::lock_guard index_lock(index_mutex_);
       for (const Hash& id : ids.subspan(begin, count)) id_index_.prefetch_slot(get_id_prefix(id));
       for (std::size_t index = begin; index < begin + count; ++index) {
         EntryLocation location = find_entry(ids[index]);
         const std::uint64_t flag = location ? 0 : PoolArena::kRestoredFlag;
-        if (!location) location = insert_entry(ids[index], transactions[index]);
+        if (!location) {
+          location = insert_entry(ids[index], transactions[index]);
+          ++restored_usage_.transaction_count;
+          restored_usage_.used_bytes += transactions[index].size() + kPoolEntryOverheadBytes;
+        }
         PoolArena& arena = arenas_.get_arena(location);
         if (arena.get_log_sequence(location.index) != 0) continue;
         arena.set_log_state(location.index, arena.get_log_state(location.index) | flag |
@@ -185,6 +189,7 @@ class TransactionPool::State {
   /// The values after the last completed update.
   std::atomic<std::size_t> reported_count = 0, reported_used_bytes = 0,
                            reported_allocated_bytes = 0;
+  std::atomic<std::size_t> reported_ledger_count = 0, reported_ledger_bytes = 0;
   std::atomic<std::uint64_t> reported_inflow_count = 0, reported_inflow_bytes = 0;
 
  private:
@@ -211,8 +216,9 @@ class TransactionPool::State {
         get_id_prefix(id), [&](EntryLocation location) { return arenas_.get_id(location) == id; });
   }
   bool is_restored(EntryLocation location) const {
-    return has_restored_entries_ && (arenas_.get_arena(location).get_log_state(location.index) &
-                                     PoolArena::kRestoredFlag) != 0;
+    return restored_usage_.transaction_count > 0 &&
+           (arenas_.get_arena(location).get_log_state(location.index) & PoolArena::kRestoredFlag) !=
+               0;
   }
   /// Reads no memory if the pool has no handles.
   PoolHandle get_handle(EntryLocation location) const {
@@ -268,8 +274,7 @@ class TransactionPool::State {
     } else {
       if (const PoolHandle previous = handle != 0 ? get_handle(location) : 0)
         handle_index_.erase_entry(previous, location);
-      if (PoolArena& arena = arenas_.get_arena(location); has_restored_entries_)
-        arena.set_log_state(location.index, arena.get_log_sequence(location.index));
+      clear_restored_flag(location);
     }
     if (handle == 0) return;
     arenas_.get_arena(location).set_handle(location.index, handle);
@@ -284,6 +289,15 @@ class TransactionPool::State {
     ++inflow_.transaction_count;
     inflow_.transaction_bytes += transaction.size();
     return location;
+  }
+
+  void clear_restored_flag(EntryLocation location) {
+    if (!is_restored(location)) return;
+    PoolArena& arena = arenas_.get_arena(location);
+    arena.set_log_state(location.index, arena.get_log_sequence(location.index));
+    --restored_usage_.transaction_count;
+    restored_usage_.used_bytes -=
+        arena.get_transaction(location.index).size() + kPoolEntryOverheadBytes;
   }
 
   void remove_restored_entries() {
@@ -302,7 +316,6 @@ class TransactionPool::State {
       for (const EntryLocation location : group) prefetch_slots(location);
       for (const EntryLocation location : group) remove_entry(location);
     });
-    has_restored_entries_ = false;
   }
 
   /// Returns their number.
@@ -319,6 +332,7 @@ class TransactionPool::State {
   }
 
   void remove_entry(EntryLocation location) {
+    clear_restored_flag(location);
     if (const PoolHandle handle = get_handle(location)) handle_index_.erase_entry(handle, location);
     id_index_.erase_entry(get_id_prefix(arenas_.get_id(location)), location);
     arenas_.remove_entry(location);
@@ -356,6 +370,8 @@ class TransactionPool::State {
     reported_inflow_bytes = inflow_.transaction_bytes;
     reported_count = id_index_.get_entry_count();
     reported_used_bytes = get_used_bytes();
+    reported_ledger_count = reported_count - restored_usage_.transaction_count;
+    reported_ledger_bytes = reported_used_bytes - restored_usage_.used_bytes;
     reported_allocated_bytes = arenas_.get_capacity_bytes() + id_index_.get_allocated_bytes() +
                                handle_index_.get_allocated_bytes();
     index_lock.unlock();
@@ -366,7 +382,7 @@ class TransactionPool::State {
   const EvictionHandler handle_eviction_;
   /// Held for a whole batch of changes.
   std::mutex writer_mutex_;
-  bool has_restored_entries_ = false;
+  PoolUsage restored_usage_;
   /// Changing the members below takes both mutexes, and reading them takes either. The entries' log
   /// states need only this one, for both. A writer holds it for a group of entries at a time, so
   /// that it does not delay a block's lookups.
@@ -474,6 +490,9 @@ PoolInflow TransactionPool::get_inflow() const {
   return {state_->reported_inflow_count, state_->reported_inflow_bytes};
 }
 std::size_t TransactionPool::get_used_bytes() const { return state_->reported_used_bytes; }
+PoolUsage TransactionPool::get_ledger_usage() const {
+  return {state_->reported_ledger_count, state_->reported_ledger_bytes};
+}
 std::size_t TransactionPool::get_allocated_bytes() const {
   return state_->reported_allocated_bytes;
 }

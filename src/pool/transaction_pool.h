@@ -27,6 +27,11 @@ struct PoolInflow {
   std::uint64_t transaction_count = 0, transaction_bytes = 0;
 };
 
+/// The part of a pool that the ledger has added.
+struct PoolUsage {
+  std::size_t transaction_count = 0, used_bytes = 0;
+};
+
 /// Transactions that have consecutive sequence numbers in the pool log.
 struct LogBatch {
   PoolSnapshot owner;
@@ -100,6 +105,8 @@ class TransactionPool {
   /// Returns the transactions' sizes plus kPoolEntryOverheadBytes for each, and
   /// kPoolHandleOverheadBytes for each handle.
   std::size_t get_used_bytes() const;
+  /// Unlike the two above, omits the restored transactions.
+  PoolUsage get_ledger_usage() const;
   /// Returns the capacity of the arenas and the hash tables.
   std::size_t get_allocated_bytes() const;
 

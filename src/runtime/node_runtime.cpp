@@ -259,8 +259,8 @@ NodeReport NodeRuntime::collect_report() {
       report.configured_peer_count = engine.get_configured_peers().size();
     }
   });
-  report.pool_transaction_count = pool_.get_transaction_count();
-  report.pool_bytes = pool_.get_used_bytes();
+  report.pool_transaction_count = pool_.get_ledger_usage().transaction_count;
+  report.pool_bytes = pool_.get_ledger_usage().used_bytes;
   report.pool_evicted_count = eviction_monitor_.get_evicted_count();
   report.pool_log = store_.get_pool_log()->get_status();
   report.unlogged_pool_bytes =

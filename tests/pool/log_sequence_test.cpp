@@ -69,7 +69,10 @@ TEST_F(LogSequences, RestoredTransactionsLastOnlyIfTheLedgerAddsThem) {
   EXPECT_EQ(add_range(990, 20).duplicate_count, 20U);
   EXPECT_EQ(pool.remove_transactions(std::span(ids).subspan(500, 5)), 0U);
   EXPECT_EQ(pool.get_transaction_count(), 1'005U);
+  const PoolUsage ledger_usage = pool.get_ledger_usage();
+  EXPECT_EQ(ledger_usage.transaction_count, 30U);
   pool.remove_restored_transactions();
+  EXPECT_EQ(pool.get_used_bytes(), ledger_usage.used_bytes);
   EXPECT_EQ(pool.get_transaction_count(), 30U);
   const std::vector<std::uint64_t> sequences = find_sequences();
   EXPECT_EQ((std::array{sequences[0], sequences[10], sequences[999], sequences[1'000]}),

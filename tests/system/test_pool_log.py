@@ -97,8 +97,13 @@ def test_restarted_node_has_its_pool_in_a_new_epoch(logged_node):
     status = logged_node.get_status()
     kill_node(logged_node)
     logged_node.start()
-    logged_node.wait_for_status(pool_transaction_count=status["pool_transaction_count"])
-    assert logged_node.get_status()["pool_epoch"] != status["pool_epoch"]
+    count = status["pool_transaction_count"]
+    wait_until(lambda: read_metric(logged_node, "restored_transactions_total") == count, "the pool")
+    new_status = logged_node.get_status()
+    assert new_status["pool_epoch"] != status["pool_epoch"]
+    # The ledger cannot remove what it has not added in this epoch.
+    assert (new_status["pool_transaction_count"], new_status["pool_bytes"]) == (0, 0)
+    assert logged_node.add_transactions(TRANSACTIONS)["added_count"] == len(TRANSACTIONS)
 
 
 def test_backup_contains_the_deferred_block(logged_node, source, tmp_path):
