@@ -19,7 +19,7 @@ struct SeedLog {
   const bool has_directory = file_system.create_directory("/data");
   TransactionPool pool{1 << 20};
   WriteMeter write_meter{[] { return TimePoint(); }};
-  PoolLogFiles files{file_system, "/data", write_meter};
+  PoolLogFiles files{file_system, "/data", write_meter, /*initial_sequence=*/1};
   const std::unique_ptr<File> file = file_system.open_file("/data/file", OpenMode::kReadWrite);
 };
 

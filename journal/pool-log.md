@@ -66,7 +66,8 @@ On separate machines, the last `held` followed the last verification by 240 to 3
 - **A reference file whose sync had failed was removed lazily.** A restart found it complete and held its block, which the next power loss destroyed. The test that injects an error
   at each operation, and then restarts twice, found it. For the same reason a restart gives no sequence numbers to a log file's last frame.
 - **A start without `pool/` deleted the reference files,** so the blocks did not return with the log.
-- **A restored transaction counted as a duplicate** when the ledger added it again, which the history checker refused.
+- **A new log started at number 1,** and so overlapped a log that the operator restored later. A block that referred to the overlap was lost at the next kill. A new log now starts at the time in ns.
+- **Restored transactions counted** as duplicates and in the status, although a ledger cannot know or remove them.
 - **The first power loss load was too easy.** Twelve real power losses lost nothing, but in the last four at most one block depended on the log. The load now repeats logged transactions.
 
 ## What the log does not fix

@@ -43,12 +43,12 @@ std::shared_ptr<void> lock_block_directory(FileSystem& file_system,
 }  // namespace
 
 struct DiskBlockStore::State {
-  State(const std::string& path, FileSystem& file_system)
+  State(const std::string& path, FileSystem& file_system, std::uint64_t initial_log_sequence)
       : directory_lock(lock_directory(file_system, path, "data directory")),
         block_directory_lock(lock_block_directory(file_system, path)),
         binding(file_system, path, path + "/blocks", has_index_file(file_system, path)),
         reserve(file_system, path + "/reserved-space"),
-        log_files(file_system, path, write_meter),
+        log_files(file_system, path, write_meter, initial_log_sequence),
         directory(file_system, path + "/blocks", write_meter),
         generation(file_system, path, path + "/blocks") {}
 
@@ -161,7 +161,10 @@ struct DiskBlockStore::State {
 };
 
 DiskBlockStore::DiskBlockStore(const DiskStoreOptions& options, FileSystem& file_system)
-    : state_(std::make_unique<State>(options.data_directory, file_system)) {
+    : state_(
+          std::make_unique<State>(options.data_directory, file_system,
+                                  options.initial_log_sequence.value_or(
+                                      std::chrono::system_clock::now().time_since_epoch() / 1ns))) {
   State& state = *state_;
   const std::string index_path = options.data_directory + kIndexSuffix;
   const std::uint64_t event_epoch =

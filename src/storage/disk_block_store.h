@@ -20,6 +20,9 @@ struct DiskStoreOptions {
   PoolLogMode pool_log_mode = PoolLogMode::kAuto;
   /// In bytes per second. The default is to measure it, which a simulation cannot.
   std::optional<double> write_rate;
+  /// The first number of a new pool log. The default is the Unix time in ns, which exceeds the
+  /// numbers of every earlier log.
+  std::optional<std::uint64_t> initial_log_sequence;
 };
 
 /// Thread safety: all functions may run concurrently. Reads never wait for a write's fsync, and

@@ -187,7 +187,8 @@ void DiskPoolLog::restore_transactions() {
 }
 
 bool DiskPoolLog::restore_file(const PoolLogFile& file) {
-  // Only a successor proves that a frame was synced. The pool logs a file's last frame again.
+  // Only a successor proves that a frame was synced. The pool logs a file's last frame again, and
+  // any that overlaps a later file, as after a merge of two directories.
   std::uint64_t last_sequence = 0, pool_bytes = 0;
   dependencies_.files.read_file(file.first_sequence, [&](const PoolLogFrame& frame) {
     last_sequence = frame.first_sequence;
@@ -196,10 +197,17 @@ bool DiskPoolLog::restore_file(const PoolLogFile& file) {
   });
   if (last_sequence == 0) return true;
   if (!max_restored_bytes_) max_restored_bytes_ = kRestoredPoolCount * pool_bytes;
+  std::uint64_t end_sequence = last_sequence;
+  for (const PoolLogFile& other : dependencies_.files.list_files()) {
+    if (other.first_sequence > file.first_sequence)
+      end_sequence = std::min(end_sequence, other.first_sequence);
+  }
   bool has_room = true;
   dependencies_.files.read_file(file.first_sequence, [&](const PoolLogFrame& frame) {
     has_room = dependencies_.pool->restore_transactions(
-        frame.transactions, frame.first_sequence < last_sequence ? frame.first_sequence : 0);
+        frame.transactions, frame.first_sequence + frame.transactions.size() <= end_sequence
+                                ? frame.first_sequence
+                                : 0);
     if (has_room) restored_count_ += frame.transactions.size();
     return has_room;
   });

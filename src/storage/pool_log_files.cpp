@@ -36,11 +36,12 @@ PoolLogFrame parse_pool_log_frame(ByteSpan payload) {
 }
 
 PoolLogFiles::PoolLogFiles(FileSystem& file_system, std::string data_directory,
-                           WriteMeter& write_meter)
+                           WriteMeter& write_meter, std::uint64_t initial_sequence)
     : file_system_(file_system),
       data_directory_(std::move(data_directory)),
       path_(data_directory_ + "/pool"),
-      write_meter_(write_meter) {
+      write_meter_(write_meter),
+      next_sequence_(std::clamp<std::uint64_t>(initial_sequence, 1, kMaxLogSequence / 4 * 3)) {
   if (file_system_.resolve_path(path_).empty()) return;
   // A power loss must not restore a file whose sequence numbers are used again.
   file_system_.sync_directory(path_);

@@ -46,8 +46,10 @@ class PoolLogFiles {
   /// The transaction list of a frame has at most this size.
   static constexpr std::size_t kMaxBatchBytes = kLengthPrefixBytes + kMaxTransactionBytes;
 
-  /// Lists the files. The directory is created with the first one.
-  PoolLogFiles(FileSystem& file_system, std::string data_directory, WriteMeter& write_meter);
+  /// Lists the files. The directory is created with the first one. A log without files starts at
+  /// initial_sequence, which must exceed the numbers of any log that an operator may restore.
+  PoolLogFiles(FileSystem& file_system, std::string data_directory, WriteMeter& write_meter,
+               std::uint64_t initial_sequence);
 
   // These do not access the disk.
   PoolLogLease acquire_lease() const;
@@ -94,7 +96,7 @@ class PoolLogFiles {
   /// later ones.
   std::deque<std::shared_ptr<PoolLogFile>> files_;
   std::size_t expired_count_ = 0;
-  std::uint64_t next_sequence_ = 1;
+  std::uint64_t next_sequence_;
 };
 
 }  // namespace blockrelay

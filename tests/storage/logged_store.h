@@ -21,6 +21,7 @@ struct LoggedStore {
     options.pool = &*pool;
     options.pool_log_mode = mode;
     options.write_rate = write_rate;
+    options.initial_log_sequence = initial_sequence;
     store.emplace(options, disk);
   }
 
@@ -79,6 +80,7 @@ struct LoggedStore {
   MemoryFileSystem disk;
   PoolLogMode mode;
   double write_rate;
+  std::optional<std::uint64_t> initial_sequence = 1;
   std::size_t max_pool_bytes = 1 << 30;
   std::optional<TransactionPool> pool;
   std::optional<DiskBlockStore> store;

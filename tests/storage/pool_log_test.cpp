@@ -130,6 +130,34 @@ TEST_F(PoolLogTest, BlockReturnsWithItsLogUntilItIsReplacedOrPruned) {
   EXPECT_TRUE(list_paths(".references").empty());
 }
 
+TEST_F(PoolLogTest, RestoredLogJoinsTheOneOfAnInterimRun) {
+  // A fixed number makes the logs overlap, as a clock that was set back could.
+  for (const bool is_overlapping : {false, true}) {
+    LoggedStore node;
+    node.initial_sequence = is_overlapping ? std::optional<std::uint64_t>(1) : std::nullopt;
+    node.open_store();
+    node.fill_pool(*block);
+    node.log_pool();
+    node.hold_by_references(block);
+    const std::string path = node.list_paths(".log").at(0);
+    node.disk.rename_file(path, path + ".moved");
+    if (is_overlapping) node.initial_sequence = 500;
+    node.restart(/*loses_power=*/false);
+    node.fill_pool(*chain[1]);
+    node.log_pool();
+    node.disk.rename_file(path + ".moved", path);
+    node.restart(/*loses_power=*/false);
+    if (!is_overlapping) {
+      EXPECT_TRUE(has_intact_block(*node.store, block));
+    }
+    node.restore_pool();
+    node.hold_by_references(block);
+    node.hold_by_references(chain[1]);
+    node.restart();
+    EXPECT_TRUE(has_intact_block(*node.store, block) && has_intact_block(*node.store, chain[1]));
+  }
+}
+
 TEST_F(PoolLogTest, LogOfAnotherPoolYieldsNoBlock) {
   hold_first_block();
   LoggedStore other;
