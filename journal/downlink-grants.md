@@ -30,8 +30,11 @@ Rates, not windows, because the sender already had a rate limit per link.
 | `field`, 96 nodes, 24 blocks | 984 | 978 |
 | `capacity`, 64 nodes, 6 blocks | 4,030 | 4,046 |
 | A catch-up from eight holders through a 1 s queue: median RTT (50 ms when idle) | 400 ms | 76 ms |
+| The same on processes (`sync_on_bloated_downlink`), one run | 330 to 480 ms earlier | 91 ms, at 94% of the line |
+| Operators' lines on 16 processes, scale 8, 3 cores, seeds 81 to 83, alternating | 2,509, 2,358, 2,414 | 2,188, 2,168, 2,171 |
+| Operators, 130 MB, after the segments became one flow, seeds 61 to 68 | 2,713 | 2,397 |
 
-The received bytes did not fall: they are 1.47 times the need in both. The gain is the line's idle time.
+The received bytes did not fall: they were 1.47 times the need with and without grants. The gain is the line's idle time.
 
 ## What failed
 
@@ -41,3 +44,18 @@ The received bytes did not fall: they are 1.47 times the need in both. The gain 
 - **Grants alone left the home line at up to 900 ms.** The holders had one link each, and probed for ten seconds with trains of up to 1.3 MB, which measured
   only the shared downlink. A node now postpones probes while most of its peers send grants.
 - **A missing sample counted as an empty queue.** One train displaced the timestamps of all other links, so the grants rose when the queue was longest.
+
+## What stands in the way
+
+In the last row, the slow nodes have enough symbols after 2.27 s, and their bytes take 1.87 s of the line. The rest is the 0.15 s until the first symbol, the ramp-up, and
+dips of 200 to 300 ms. In the dips that were traced, some parents had run out of symbols while the grant was already rising. None of these helped:
+
+| Change, seeds 61 to 68 | t95 |
+| --- | --- |
+| A target queue of 50 ms | -0.3 ± 1.6% |
+| Grants in proportion to the symbols that each parent owes | +1.7 ± 1.6% |
+| A saturated node takes parents for 800 ms instead of 400 | -0.1 ± 1.8% |
+| The stream treats the downlink as saturated for as long as grants last | +4.4 ± 2.2% |
+
+A queue of 20 ms is too short to start grants, and needs none: the senders then back off by loss, and t95 was 2,483 against 2,493 with 100 ms (three and six seeds).
+A 32 MB block is over before grants act, and its drops cost little: 810 with queues of 100 ms, and 801 with 500.

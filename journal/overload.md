@@ -98,3 +98,10 @@ The fetch and the transport alone show it in virtual time (`FetchQueue`): 400 ms
   after the last publish call end. They pass with 25 s. Their nodes receive 2.3 to 2.6 times the required bytes, so the limit was left as it is. With [fewer pings](packet-overhead.md), seed 12006
   was within a second of that limit, on either side, and it now passes with 5 s to spare.
 - **A late pool.** Only a fetch matches again. If most pools are late, the stream carries the whole block.
+
+## After the shorter packet headers
+
+Simulated with modelled nodes:
+
+- A wiped node fetches from one holder at 200 Mbit/s and 250 ms with 87% of the line for 13 blocks, and 91% for 41. Before, it was 86 and 90%, so the short run's miss is its start.
+- The burst of 100 on 48 nodes takes 25.1, 22.8 and 25.5 s (seeds 1 to 3), against a target of 24. In the first, the producer's uplink was full throughout, so only fewer surplus symbols can help.
