@@ -96,7 +96,8 @@ The fetch and the transport alone show it in virtual time (`FetchQueue`): 400 ms
 - **Recovery from a kill.** Peers cache two blocks, so they read each older one twice and hash it once. Their work budget allows 1.5 such blocks per second and holder.
 - **Random seeds 12006 and 13024 fail,** of about 230. Both add a burst to overlapping faults on 6 to 8 Mbit/s links, and are still saving blocks when the run's fixed 15 s
   after the last publish call end. They pass with 25 s. Their nodes receive 2.3 to 2.6 times the required bytes, so the limit was left as it is. With [fewer pings](packet-overhead.md), seed 12006
-  was within a second of that limit, on either side, and it now passes with 5 s to spare.
+  misses it by about a second, and has passed in some intermediate versions. Its producer publishes about 30 blocks while it is cut off. The heights from 19 on then arrive
+  first, at 0.25 s each, and the lower ones follow at 0.7 s each, probably because only 32 streams are retained and every peer fetches the others from the producer.
 - **A late pool.** Only a fetch matches again. If most pools are late, the stream carries the whole block.
 
 ## After the shorter packet headers
