@@ -14,7 +14,18 @@ for a retained page. The node reserved memory only for the largest block so far.
 A pool's size predicts nothing once it is full, or while it has a backlog, so the predictor counts arrivals. A reservation now extends the mappings that exist.
 Before, each growth by an eighth replaced them, which touched nine times the final size, and a block that arrived meanwhile allocated a second list.
 
-**Result.** A block of 33 MB, then the pool's transactions for 320 MB, then that block, on loopback. The receiver's resident set grew by 162 MB during the
-block instead of 454, and the producer's by 267 instead of 532. The times did not differ beyond the noise on that host, whose free pages had been used just before.
+**The first version gained nothing on separate machines.** Its only trial had been 33 MB followed by 320 MB. After 130 MB, the cached block counted against
+the limit of the reservation, so the new list was unmapped again. With that fixed, the growing estimate first extended the cached block's mapping to its end, and then
+needed another: the receiver waited with 818 MB beyond its pool. Large mappings now have at least 512 MiB of address space, so the cached block's list is the one that grows.
+
+**Result.** Blocks of 33, 130 and 326 MB on loopback, each 5 s after its transactions; one run of each. The figures are the receiver's.
+
+| | 130 MB, before | After | 326 MB, before | After |
+| --- | --- | --- | --- | --- |
+| Growth of the resident set during the block, MB | 197 | 42 | 303 | 67 |
+| Page faults | 7,780 | 1,233 | 6,069 | 45 |
+| CPU time, ms; includes the [other changes](busy-cores.md) | 614 | 423 | 1,088 | 826 |
+
+The producer still takes 34,000 page faults for the symbols of 326 MB, which it keeps in the heap.
 
 **What got worse.** A node holds the memory of a larger block from the arrival of its transactions on, also if that block never comes.

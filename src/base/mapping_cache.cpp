@@ -8,6 +8,7 @@
 #include <bit>
 #include <new>
 #include <numeric>
+#include <utility>
 
 #include "base/page_mapping.h"
 

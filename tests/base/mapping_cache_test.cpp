@@ -4,7 +4,9 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "tests/support/random.h"
 
