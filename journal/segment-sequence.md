@@ -72,5 +72,6 @@ The last step has no clear gain in these runs. It removes a stall that one trace
 | Skipping old gaps at a change of parent, as a whole stream does | A segment's limits allow for no gap. One node needed 12.6 s. |
 | The pacer follows the delivery estimate | 3,877 and 3,374 against 3,906 and 3,319 |
 | One burst for the whole list, instead of one per segment | No gain in a second pair of runs, and the producer fell to 47% of its uplink in mid-block. |
+| A downlink also counts as saturated while it issues grants | Fewer bytes, but a mean of 5,326 against 5,292 for six blocks of 326 MB on 24 `operators` nodes |
 | A lead of 250 ms; later timeouts for late stripes | Within 3% |
 | A chain's producer caps its roots at the median need ([patch](../experiments/schedule_rules/backlog_cap.patch)) | `overload/sustained` at 213 MB/s: the 30th block took 3,377 against 3,329, and 4% of the nodes fetched. |

@@ -130,12 +130,12 @@ void StreamOrder::update_first_block(TimePoint now, const Member& member) {
       now < member.stream->get_demand().get_last_progress_time() + kFetchDuration;
 }
 
-// The rate is the mean since the start, so that a short stall does not start the competitor.
-bool StreamOrder::Share::is_first_block_flowing(TimePoint now) const {
-  const StreamState& first = first_of_height->get_state();
-  const double nominal_count = first.geometry.stripe_count *
-                               to_seconds(now - first.start_time - kFetchDuration) /
-                               to_seconds(first.position_interval);
+// The rate is the mean since the start, so that a short stall does not start the competitor. That
+// start and the nominal rate are the segment's, because the first block's producer chooses its own.
+bool StreamOrder::Share::is_first_block_flowing(TimePoint now, const StreamState& segment) const {
+  const double nominal_count = segment.geometry.stripe_count *
+                               to_seconds(now - segment.segment->tick_origin - kFetchDuration) /
+                               to_seconds(segment.position_interval);
   return is_first_block_arriving && first_block_symbol_count >= kMinRateShare * nominal_count;
 }
 
@@ -147,9 +147,9 @@ void StreamOrder::update_precedence(TimePoint now, const Member& member) {
   update_first_block(now, member);
   precedence.has_preceding_competitor |=
       share.first_of_height->producer_index != member.producer_index;
-  precedence.awaits_competitor =
-      precedence.has_preceding_competitor &&
-      (state.segment ? share.is_first_block_flowing(now) : should_await_competitor(now, member));
+  precedence.awaits_competitor = precedence.has_preceding_competitor &&
+                                 (state.segment ? share.is_first_block_flowing(now, state)
+                                                : should_await_competitor(now, member));
   if (precedence.awaits_competitor && state.segment) precedence.turn_time = now;
   const bool is_list_continued =
       member.successor != nullptr && state.is_segment_of_same_list(member.successor->get_state());

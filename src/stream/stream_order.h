@@ -96,7 +96,7 @@ class StreamOrder {
     std::uint64_t first_block_symbol_count = 0;
     bool is_first_block_arriving = false;
 
-    bool is_first_block_flowing(TimePoint now) const;
+    bool is_first_block_flowing(TimePoint now, const StreamState& segment) const;
   };
 
   std::size_t find_generation(const Member& member) const;

@@ -1,0 +1,63 @@
+// When a list of segments waits for a competing block.
+#include <gtest/gtest.h>
+
+#include "stream/stream_table.h"
+#include "tests/support/stub_transport.h"
+
+namespace blockrelay {
+namespace {
+
+struct IncompleteSink final : SymbolSink {
+  void start_stream(TimePoint, const StreamLayout&) override {}
+  void add_symbol(TimePoint, StreamObject, std::size_t, const SharedBytes&) override {}
+  SymbolDemand get_symbol_demand() const override { return {}; }
+};
+
+struct SegmentOrder : testing::Test, StubTransport {
+  const LinkStatistics& get_link_statistics(LinkId) const override { return statistics; }
+  double get_uplink_rate() const override { return 12.5e6; }
+
+  /// Adds 8 MB of a list of 256 MB at height 1.
+  const StreamState& add_segment(std::uint8_t key_byte, std::size_t first_index) {
+    Header header{.chain_id = kSegmentChainId,
+                  .height = 1,
+                  .transaction_count = 37'500,
+                  .transaction_bytes = 8'000'000};
+    header.producer_key = {key_byte};
+    header.extra.resize(sizeof(Signature));
+    WireWriter writer(header.extra);
+    for (const std::size_t value : {first_index, std::size_t{256'000'000}, first_index})
+      writer.write_varint(value);
+    const Announcement announcement{{header}, {.manifest_bytes = 120 * kSymbolBytes}, 12'500};
+    const BlockStream::Options options{next_handle++, announcement, *this,
+                                       batch_cache,   counters,     peer_history};
+    return table.add_stream(std::make_unique<BlockStream>(now, options, &sink)).stream->get_state();
+  }
+
+  TimePoint now;
+  LinkStatistics statistics;
+  StreamHandle next_handle = 0;
+  BatchCache batch_cache;
+  PropagationCounters counters;
+  PeerHistory peer_history;
+  IncompleteSink sink;
+  StreamTable table;
+};
+
+TEST_F(SegmentOrder, CompetitorThatOnlyAnnouncesDelaysAListOnce) {
+  std::size_t first_index = 100;
+  const std::array states{&add_segment(0, first_index), &add_segment(1, first_index)};
+  table.update_order(now);
+  const std::uint8_t later_key_byte = states[1]->precedence.has_preceding_competitor;
+  const Precedence& precedence = states[later_key_byte]->precedence;
+  EXPECT_TRUE(precedence.awaits_competitor);
+  for (int step = 0; step < 3; ++step) {
+    now += 200ms;
+    add_segment(1 - later_key_byte, --first_index);
+    table.update_order(now);
+  }
+  EXPECT_FALSE(precedence.awaits_competitor);
+}
+
+}  // namespace
+}  // namespace blockrelay
