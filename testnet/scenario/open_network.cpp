@@ -57,9 +57,13 @@ void read_discovery_keys(TableReader& reader, NetworkSettings& network) {
   read_key("unreachable_percent", settings.unreachable_percent, kShareLimits);
   read_key("symmetric_nat_percent", settings.symmetric_nat_percent, kShareLimits);
   read_key("unfiltered_nat_percent", settings.unfiltered_nat_percent, kShareLimits);
+  read_key("port_mapping_percent", settings.port_mapping_percent, kShareLimits);
   read_key("udp_blocked_percent", settings.udp_blocked_percent, kShareLimits);
   read_key("nat_timeout_s", settings.nat_timeout_s, Range<double>{0.1, 86'400});
   read_key("subnet_count", settings.subnet_count, Range<std::size_t>{1, kPublicSubnetCount});
+  reader.read_string("links_file", network.links_file);
+  if (reader.has_key("links_file") && (is_enabled || reader.has_key("peer_count")))
+    reader.reject_key("links_file", "excludes peer_count and topology = \"discovery\"");
   if (!is_enabled) return;
   if (reader.has_key("peer_count"))
     reader.reject_key("peer_count", "does not apply to topology = \"discovery\"");
@@ -94,7 +98,9 @@ std::vector<NatSettings> draw_nats(const Scenario& scenario) {
     NatKind kind = NatKind::kCone;
     if (percent >= 100 - settings.unfiltered_nat_percent) kind = NatKind::kUnfilteredCone;
     if (percent < settings.symmetric_nat_percent) kind = NatKind::kSymmetric;
-    if (!is_unreachable) kind = NatKind::kPublic;
+    Random mapping_random(derive_seed(scenario.seed, "port mapping", node));
+    const bool is_mapped = mapping_random.draw_boolean(settings.port_mapping_percent / 100);
+    if (!is_unreachable || is_mapped) kind = NatKind::kPublic;
     if (is_blocked) kind = NatKind::kUdpBlocked;
     const auto [min_timeout_s, max_timeout_s] = settings.nat_timeout_s;
     nats.push_back({node < settings.seed_count ? NatKind::kPublic : kind,

@@ -69,9 +69,10 @@ struct DiscoverySettings {
   double start_interval_ms = 20;
   double formation_s = 120;
   double unreachable_percent = 0;
-  /// These two are shares of the unreachable nodes.
+  /// These three are shares of the unreachable nodes.
   double symmetric_nat_percent = 16;
   double unfiltered_nat_percent = 0;
+  double port_mapping_percent = 0;
   double udp_blocked_percent = 0;
   Range<double> nat_timeout_s{30, 120};
   /// If absent, each node has its own.
@@ -116,6 +117,8 @@ struct NetworkSettings {
   double fair_queueing_percent = 0;
   /// If positive, equal groups of nodes have this many evenly spaced uplink rates.
   std::size_t uplink_step_count = 0;
+  /// If not empty, replaces the random graph.
+  std::string links_file;
   /// If present, the nodes form the graph themselves.
   std::optional<DiscoverySettings> discovery;
   bool operator==(const NetworkSettings&) const = default;

@@ -5,6 +5,7 @@
 #include <queue>
 
 #include "testnet/scenario/geography.h"
+#include "testnet/scenario/links_file.h"
 #include "testnet/scenario/open_network.h"
 
 namespace blockrelay::testnet {
@@ -154,7 +155,7 @@ AccessLink draw_access_link(const Scenario& scenario, NodeIndex node, double upl
 Topology generate_topology(const Scenario& scenario) {
   const NetworkSettings& settings = scenario.network;
   Topology topology;
-  topology.peers = settings.discovery
+  topology.peers = settings.discovery || !settings.links_file.empty()
                        ? PeerGraph(settings.node_count)
                        : GraphBuilder(settings, derive_seed(scenario.seed, "graph")).build_graph();
   topology.network = {
@@ -165,6 +166,7 @@ Topology generate_topology(const Scenario& scenario) {
       .duplication_rate = settings.duplication_percent / 100,
       .nats = draw_nats(scenario),
   };
+  if (!settings.links_file.empty()) load_links_file(settings, topology);
   Random random(derive_seed(scenario.seed, "uplinks"));
   for (std::size_t node = 0; node < settings.node_count; ++node) {
     const auto [min_mbps, max_mbps] = settings.uplink_mbps;
