@@ -116,9 +116,11 @@ std::string format_status_text(const json& status) {
         text, "Network",
         "UDP is blocked, so links use TCP. Allow outbound UDP for faster blocks and more peers.");
   } else if (reachability.ends_with("nat")) {
-    append_row(text, "Network", "Behind a {}. Forward the UDP and TCP port of `listen` for {}.",
-               reachability == "nat" ? "NAT or firewall" : "symmetric NAT",
-               reachability == "nat" ? "other nodes to dial it" : "more peers");
+    append_row(
+        text, "Network",
+        "Behind a {}. Forward the UDP and TCP port of `listen`, or set `port_mapping`, for {}.",
+        reachability == "nat" ? "NAT or firewall" : "symmetric NAT",
+        reachability == "nat" ? "other nodes to dial it" : "more peers");
   }
   append_network_rows(text, diagnostics);
   if (const json& blocks = diagnostics.at("blocks"); !blocks.empty()) {

@@ -13,6 +13,7 @@ namespace blockrelay {
 
 /// get_config_options() has the defaults.
 struct NodeConfig : RelayConfig {
+  bool is_port_mapping_enabled = false;
   HostPort api_listen;
   std::optional<std::string> api_socket_path;
   LogFormat log_format{};

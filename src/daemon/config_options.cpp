@@ -101,6 +101,11 @@ const std::vector<ConfigOption> kConfigOptions{
      [](auto& config, auto name, auto value) {
        config.advertised_address = parse_advertised_address(name, value);
      }},
+    {"port_mapping", OptionType::kBoolean, "", "false",
+     "Ask the default gateway, with PCP, to forward the port of listen.",
+     [](auto& config, auto name, auto value) {
+       config.is_port_mapping_enabled = parse_boolean(name, value);
+     }},
     {"max_inbound_peer_count", OptionType::kNumber, "COUNT", "",
      fmt::format("Limit of inbound peers that are not configured, from 0 to {}.",
                  kMaxInboundPeerLimit),

@@ -13,6 +13,7 @@
 #include "daemon/data_directory.h"
 #include "daemon/metrics.h"
 #include "daemon/signal_monitor.h"
+#include "net/port_mapper.h"
 #include "runtime/relay.h"
 #include "runtime/version.h"
 
@@ -61,6 +62,9 @@ void run_node(const NodeConfig& config, const NodeExtensions& extensions,
   Relay relay(config, extensions);
   const ApiService api_service(relay, config, credentials);
   relay.listen_on_tcp();
+  std::jthread port_mapper;
+  if (config.is_port_mapping_enabled)
+    port_mapper = start_port_mapper(relay.get_listen_address(), logger);
   const SocketAddress api_address = api_service.get_address();
   logger.write_log(LogSeverity::kInfo, "node started",
                    {{"version", std::string(get_program_version())},
