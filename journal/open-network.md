@@ -23,7 +23,7 @@ The last column is for the formation. After it, a restarted node took 2.8, 3.1 a
 200 processes on four saturated cores, at 70%, had no isolated node, 4 peers after 5.4 s and a t95 of 1.0 to 1.5 s with 5 starts per second, 8 MB and
 scale 32. **With 50 starts per second, 32 MB and scale 64, the formation overloaded that host:** up to 15 nodes were isolated 40 s later, 4 peers took
 72 s, and t95 fell from 24 to 4.3 s over five blocks. A configured graph took 1.4 s there, and the simulation of the same scenario 1.1 to 1.4 s with none
-isolated. A node with fewer than 4 peers has no budget for dials, which may prolong such an overload; that was not tested.
+isolated. [Dials are now limited under overload](#a-start-on-an-overloaded-host).
 
 ## Seeds: 8,000 peer managers, 70% unreachable
 
@@ -90,6 +90,60 @@ so **a regression is not excluded**; it needs many more seeds. With 110 nodes, v
 With five of seven correct nodes behind NAT, a silent party left 87 to 95% with a majority, because failed introduced peers were not replaced. That is
 fixed, but was checked only with four of seven, on five seeds. Before that fix, a relaying party that abuses both isolated about 8% of the samples with 45 subnets, and had
 the majority at 90% of the nodes in two of three runs with 16 dense subnets. 0.5.0 was not measured in that setting.
+
+### Closing the reserve to a party
+
+The wrong guess above was that no reserve can tell a party from nodes behind NAT. It cannot for one link, but slots are scarce only if unreachable subnets outnumber
+the reachable ones, and a party cannot invent subnets. 110 peer managers, 16 subnets, a party that relays and abuses. The share is the mean of each seed's worst sample.
+
+| Change, each including those above | Seeds | Correct majority | Isolated samples per run |
+| --- | --- | --- | --- |
+| 0.5.0 | 30 | 41% | 0.37 |
+| The open reserve | 3 | 0% | |
+| It requires a low rank, with a limit that rises with U/R | 3 | 38% | 0 |
+| (A borrowed link stays until four chosen ones replace it) | 16 | 38% | 1.44 |
+| (Public nodes make no offers; rejected, and not included below) | 16 | 34% | 0.56 |
+| A stranger's dial outweighs false probe replies | 16 | 39% | 0.75 |
+| The 11th and 12th slot require a low rank | 30 | 48% | 0.23 |
+| Without the rule for borrowed links, which left 13 peers in healthy meshes | 30 | 48% | 0.37 |
+
+Without abuse, the last row has 61% and 0.17. The cost is the join time of 1,000 peer managers, as p95 on two seeds: 2.3 and 2.0 s became 4.7 and 4.0 s with 70%
+unreachable, and 4.6 and 3.2 s became 5.1 and 4.5 s with 90%. While U counted only requests, the latter were 8.4 and 33.5 s. Counting requests for an hour opened
+the seed's reserve to the party, because every node asks it at the start. A restarted node behind a NAT can take a former peer's redial for a stranger's, and then
+reports `public` until its second test.
+
+A silent party held half of the links of restarted nodes behind NAT, in 12 node samples of 8 runs. Ignoring the walks of failed peers left 7. The cause was that
+four suspects among eight peers blocked every introduced replacement; without that rule for a node's own requests, 1 was left.
+
+## Linux NATs without a firewall
+
+A node cannot see its port change after a collision, so it must avoid them. The sender of a packet knows where it may have reserved a port. 40 peer managers, 80%
+behind such NATs, 12 seeds:
+
+| Change, each including those above | Peers: p10, median | Newcomers without 8 peers after 30 s |
+| --- | --- | --- |
+| Before | 5.3, 7.5 | 39% |
+| No offer to a recently contacted address, and no probe of a contact; a reused flow does not set the port | 5.8, 8.2 | 11% |
+| (Introduced peers report the port too; rejected) | 5.8, 7.7 | 6% |
+| A NAT that has once shared a port is not symmetric | 6.1, 8.4 | 8% |
+| A walk names the nodes that must not answer; a declined offer is still punched | 6.2, 8.3 | 3% |
+
+On 40 processes behind nftables, five of five newcomers failed with the third row. With the last, three of three had 8 peers after 6 to 17 s.
+The remaining reservations come from dials of a newcomer's address before its first test. A socket of its own for each introduction would avoid all of them, and was not built.
+
+## A start on an overloaded host
+
+150 processes on three cores, 50 starts per second, scale 64. Each row is one run on a busy machine, and the state is bistable.
+
+| Change, each including those above | Isolated | 4 peers, p95 | Handshakes: completed, failed | t95, s |
+| --- | --- | --- | --- | --- |
+| Before | 0 | 48 s | 17,951, 6,434 | 6.9, 5.2, 5.5 |
+| No inbound handshake while a step has waited 150 ms | 30 | Never | 12,191, 20,413 | 69, 55, 39 |
+| An overloaded node runs two dials at once, and none by choice | 0 | 25 s | 9,143, 458 | 4.2, 3.5, 3.7 |
+| No capacity probe on a link that either end may still refuse | 0 | 28 s | 8,358, 324 | 3.6, 3.8, 3.4 |
+
+The first change alone was worse, probably because refused clients repeat their dials; the second was not run without it. The last gained nothing here. In one
+simulation of 150 nodes at scale 1, it came with 14% fewer bytes during the first block, probably from probes that had finished by then.
 
 ## One subnet
 

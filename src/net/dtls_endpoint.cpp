@@ -224,6 +224,11 @@ bool DtlsEndpoint::admit_handshake(TimePoint now, const SocketAddress& address) 
     handshake.yield_time = std::min(handshake.yield_time, now + kSimultaneousDialInterval);
     return now >= handshake.yield_time;
   }
+  const auto is_delayed = [&](const auto& entry) {
+    const auto step = entry.second.running_step.lock();
+    return step && now - step->start_time > kMaxStepDelay;
+  };
+  if (std::ranges::any_of(handshakes_, is_delayed)) return false;
   const auto is_inbound = [](const auto& entry) { return !entry.second.session->is_client(); };
   const std::size_t inbound_count = std::ranges::count_if(handshakes_, is_inbound);
   if (inbound_count < kMaxInboundHandshakeCount / 2) return true;
@@ -321,6 +326,7 @@ void DtlsEndpoint::advance_handshake(TimePoint now, const SocketAddress& address
                                    {.flight = session.compute_handshake_step(record)});
   }
   const auto step = std::make_shared<HandshakeStep>();
+  step->start_time = now;
   step->record.assign(record.bytes.begin(), record.bytes.end());
   handshakes_.at(address).running_step = step;
   execute_step_(

@@ -46,6 +46,9 @@ class DtlsEndpoint {
   /// A dial has this long to be answered, and as long again to complete, so a client expires before
   /// its server. The value is below the 3.9 s after which OpenSSL abandons a flight.
   static constexpr Duration kHandshakeTimeout = 3'800ms;
+  /// No inbound handshake starts while a step has waited this long for the executor. Rationale: a
+  /// longer queue would make every handshake time out after it has cost its computation.
+  static constexpr Duration kMaxStepDelay = 150ms;
   /// Dials that are at most 1 s apart therefore leave no interval without a ClientHello.
   static constexpr Duration kDialRenewalAge = 2'500ms;
   /// Exceeds the time by which a running peer delays its acknowledgement of the quoted record.
@@ -122,6 +125,7 @@ class DtlsEndpoint {
   static constexpr std::size_t kMaxWaitingRecordCount = 32;
 
   struct HandshakeStep {
+    TimePoint start_time;
     Bytes record;
     std::vector<Bytes> flight;
     /// Those that have arrived from the same address during the step.

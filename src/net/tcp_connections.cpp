@@ -9,6 +9,7 @@ namespace blockrelay {
 namespace {
 
 constexpr Duration kConnectionCheckInterval = 1s;
+constexpr Duration kListenRetryInterval = 10s;
 /// These two keep a flood from stopping the timers and the sender.
 constexpr int kMaxAcceptCount = 16;
 constexpr int kMaxEventCount = 32;
@@ -23,15 +24,19 @@ TcpConnections::TcpConnections(const SocketAddress& local_address, std::size_t m
       logger_(logger),
       epoll_(check_errno(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {}
 
-void TcpConnections::start_listening() {
+void TcpConnections::start_listening(TimePoint now) {
+  const bool is_retry = std::exchange(listen_time_, kNoDeadline) != kNoDeadline;
   try {
     const int descriptor = listener_.emplace(listen_on_tcp_socket("listen", local_address_)).get();
     check_errno(fcntl(descriptor, F_SETFL, O_NONBLOCK), "fcntl");
     check_errno(watch_socket(EPOLL_CTL_ADD, descriptor, EPOLLIN, nullptr) ? 0 : -1, "epoll_ctl");
+    if (is_retry) logger_.write_log(LogSeverity::kInfo, "listening on TCP");
   } catch (const std::system_error& error) {
     listener_.reset();
+    listen_time_ = now + kListenRetryInterval;
+    if (is_retry) return;
     logger_.write_log(LogSeverity::kWarning, "nodes without UDP cannot dial this one",
-                      {{"reason", error.what()}, {"remedy", "free the TCP port and restart"}});
+                      {{"reason", error.what()}, {"remedy", "free the TCP port"}});
   }
 }
 
@@ -106,6 +111,7 @@ void TcpConnections::handle_events(TimePoint now) {
   // Last, because these close connections to which events may refer.
   if (has_new_connections) accept_connections(now);
   if (check_time_ <= now) close_expired_connections(now);
+  if (listen_time_ <= now) start_listening(now);
 }
 
 bool TcpConnections::receive_datagrams(Entry& entry) {

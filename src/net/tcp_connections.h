@@ -34,8 +34,8 @@ class TcpConnections {
   TcpConnections(const SocketAddress& local_address, std::size_t max_connection_count,
                  Callbacks callbacks, Logger& logger);
 
-  /// Accepts connections at local_address from now on. A failure is only logged.
-  void start_listening();
+  /// Accepts connections at local_address from now on. A failure is logged, and retried every 10 s.
+  void start_listening(TimePoint now);
   /// Starts a connection, or renews the timeout of an existing one. A failure is only logged.
   void dial_address(TimePoint now, const SocketAddress& address);
   /// See RecordStream. The result is also empty if address has no connection.
@@ -45,7 +45,7 @@ class TcpConnections {
   /// Is readable while handle_events has work.
   int get_descriptor() const { return epoll_.get(); }
   bool is_empty() const { return connections_.empty(); }
-  TimePoint get_next_deadline() const { return check_time_; }
+  TimePoint get_next_deadline() const { return std::min(check_time_, listen_time_); }
   /// Accepts, receives, and closes the connections that have ended or expired.
   void handle_events(TimePoint now);
 
@@ -80,6 +80,8 @@ class TcpConnections {
   bool is_listener_paused_ = false;
   std::map<SocketAddress, Connection> connections_;
   TimePoint check_time_ = kNoDeadline;
+  /// The next attempt to listen, after a failure.
+  TimePoint listen_time_ = kNoDeadline;
 };
 
 }  // namespace blockrelay

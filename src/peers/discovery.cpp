@@ -16,6 +16,9 @@ constexpr Duration kAddressRequestInterval = 2s;
 /// one against the handshakes that the search costs those nodes.
 constexpr Duration kSustainedDialInterval = 5s;
 constexpr Duration kMaxDialDebt = 5min;
+/// An overloaded node runs this many dials at once. Rationale: further handshakes would slow each
+/// other until all of them time out.
+constexpr std::size_t kMaxOverloadedDialCount = 2;
 /// Trials of low-latency peers are frequent at first, and become rare as they stop paying off.
 constexpr Duration kInitialTrialInterval = 2s;
 constexpr Duration kMaxTrialInterval = 10min;
@@ -163,9 +166,11 @@ void Discovery::handle_timeout(TimePoint now) {
   }
   fill_slots(now);
   check_group_shortage(now);
-  if (is_settled) start_optional_dial(now);
-  if (settle_time_ <= now) start_sampling_dial(now);
-  start_confirming_dial(now);
+  if (!is_overloaded(now)) {
+    if (is_settled) start_optional_dial(now);
+    if (settle_time_ <= now) start_sampling_dial(now);
+    start_confirming_dial(now);
+  }
   advance_dials(now);
   dial_lost_peers(now);
 }
@@ -261,6 +266,7 @@ void Discovery::fill_slots(TimePoint now) {
         urgency = Urgency::kOptional;
       }
     }
+    if (is_overloaded(now) && dials_.size() >= kMaxOverloadedDialCount) return;
     if (dial_budget_.get_debt(now) > kMaxDialDebt && !has_few_peers()) return;
     if (!start_dial(now, role, urgency)) return request_addresses_from_random_peer(now);
     if (has_few_peers()) continue;

@@ -42,6 +42,8 @@ class Discovery {
   /// Counts the dials whose links will occupy a slot. While the node has few peers, a dial that has
   /// had no answer for a second does not count. Rationale: its node is probably behind a NAT.
   std::size_t count_slot_dials() const;
+  /// An overloaded node starts few handshakes, and none by choice.
+  bool is_overloaded(TimePoint now) const { return transport_.get_host_load().is_overloaded(now); }
   void request_addresses(LinkId link_id);
   /// Call when a peer refuses a link that has role.
   void record_refusal(PeerRole role);

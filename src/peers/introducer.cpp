@@ -15,6 +15,8 @@ constexpr Duration kMinRequestInterval = 1s;
 constexpr Duration kMaxRequestInterval = 1min;
 constexpr Duration kSuspectCheckInterval = 3s;
 constexpr std::size_t kMaxRequestCountPerRound = 6;
+/// Includes the punches that are still running.
+constexpr std::size_t kMaxOverloadedRequestCount = 2;
 /// A node makes one offer per second after a burst of 4, whichever peers ask.
 constexpr Duration kOfferCost = 1s;
 constexpr Duration kMaxOfferDebt = 3 * kOfferCost;
@@ -37,7 +39,7 @@ constexpr PunchStep kOfferSteps[] = {{0ms, 1},      {40ms, 2},     {80ms, 4},
 
 Introducer::Introducer(const PeerManagerConfig& config, Discovery::DialFilter dial_filter,
                        ManagedPeerTable& peers, const SlotPolicy& slots, const Discovery& discovery,
-                       const ReachabilityTester& tester, WalkRouter& walks, Connector& connector)
+                       const ReachabilityTester& tester, WalkRouter& walks, ContactLog& connector)
     : config_(config),
       dial_filter_(std::move(dial_filter)),
       peers_(peers),
@@ -50,8 +52,12 @@ Introducer::Introducer(const PeerManagerConfig& config, Discovery::DialFilter di
 
 void Introducer::handle_introduction(TimePoint now, ManagedPeer& sender,
                                      const PeerMessage& message) {
+  // Its walks would take the free slots, and the offers, of the nodes that they reach.
+  if (sender.audit.has_failed(now)) return;
   walks_.handle_walk(now, sender, message, [&](const AddressRecord& requester) {
-    if (offer_budget_.get_debt(now) > kMaxOfferDebt || !slots_.admits_rank(requester) ||
+    if (offer_budget_.get_debt(now) > kMaxOfferDebt || !slots_.admits_rank(now, requester) ||
+        std::ranges::count(connector_.get_attempts(), requester, &ContactLog::Attempt::address) >
+            0 ||
         !start_punch(now, requester, /*is_requester=*/false)) {
       return false;
     }
@@ -62,8 +68,10 @@ void Introducer::handle_introduction(TimePoint now, ManagedPeer& sender,
 
 void Introducer::handle_offer(TimePoint now, const ManagedPeer& sender,
                               const PeerMessage& message) {
-  if (const auto address = walks_.handle_reply(now, sender, message))
-    start_punch(now, *address, /*is_requester=*/true);
+  const auto address = walks_.handle_reply(now, sender, message);
+  if (!address || start_punch(now, *address, /*is_requester=*/true)) return;
+  // The other node's packets are on their way, and must not reserve this node's port.
+  connector_.punch_hole(*address, /*ttl=*/2);
 }
 
 bool Introducer::finish_introduction(const AddressRecord& address) {
@@ -72,8 +80,9 @@ bool Introducer::finish_introduction(const AddressRecord& address) {
          }) > 0;
 }
 
-bool Introducer::has_free_slot(TimePoint now, std::uint64_t group) const {
-  return slots_.has_introduced_slot(now, group, discovery_.count_slot_dials());
+bool Introducer::has_free_slot(TimePoint now, const ManagedPeer& peer) const {
+  return slots_.has_introduced_slot(now, peer.group, /*is_requested=*/peer.is_outbound,
+                                    discovery_.count_slot_dials());
 }
 
 void Introducer::handle_peer_change(TimePoint now) {
@@ -109,9 +118,15 @@ void Introducer::request_introductions(TimePoint now) {
   request_interval_ = std::min(request_interval_ * 3 / 2, kMaxRequestInterval);
   if (reachability >= Reachability::kSymmetricNat) return;
   const std::size_t expected_count = peer_count + punches_.size();
-  const std::size_t end_count = std::min(required_count, expected_count + kMaxRequestCountPerRound);
+  const std::size_t end_count = std::min(
+      required_count, discovery_.is_overloaded(now) ? peer_count + kMaxOverloadedRequestCount
+                                                    : expected_count + kMaxRequestCountPerRound);
+  std::vector<NodeId> excluded_ids;
+  const std::span attempts = connector_.get_attempts();
+  for (const auto& attempt : attempts.last(std::min(attempts.size(), kMaxExcludedNodeCount)))
+    excluded_ids.push_back(attempt.address.node_id);
   for (std::size_t count = expected_count; count < end_count; ++count)
-    walks_.start_walk(now, PeerMessage::Type::kIntroduction);
+    walks_.start_walk(now, PeerMessage::Type::kIntroduction, excluded_ids);
 }
 
 bool Introducer::start_punch(TimePoint now, const AddressRecord& address, bool is_requester) {
@@ -121,8 +136,8 @@ bool Introducer::start_punch(TimePoint now, const AddressRecord& address, bool i
   if (tester_.get_reachability() >= Reachability::kSymmetricNat ||
       !dial_filter_(now, address.node_id) || peers_.find_peer(address.node_id) ||
       std::ranges::any_of(punches_, is_same_node) ||
-      !slots_.has_introduced_slot(now, get_network_group(address), discovery_.count_slot_dials(),
-                                  punches_.size())) {
+      !slots_.has_introduced_slot(now, get_network_group(address), is_requester,
+                                  discovery_.count_slot_dials(), punches_.size())) {
     return false;
   }
   punches_.push_back({address, is_requester, now});

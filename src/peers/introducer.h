@@ -20,13 +20,13 @@ class Introducer {
   /// The references must outlive this object.
   Introducer(const PeerManagerConfig& config, Discovery::DialFilter dial_filter,
              ManagedPeerTable& peers, const SlotPolicy& slots, const Discovery& discovery,
-             const ReachabilityTester& tester, WalkRouter& walks, Connector& connector);
+             const ReachabilityTester& tester, WalkRouter& walks, ContactLog& connector);
 
   void handle_introduction(TimePoint now, ManagedPeer& sender, const PeerMessage& message);
   void handle_offer(TimePoint now, const ManagedPeer& sender, const PeerMessage& message);
   /// Returns true if a new link to address is the result of an introduction.
   bool finish_introduction(const AddressRecord& address);
-  bool has_free_slot(TimePoint now, std::uint64_t group) const;
+  bool has_free_slot(TimePoint now, const ManagedPeer& peer) const;
   /// Call when the node has gained or lost a peer.
   void handle_peer_change(TimePoint now);
   void handle_timeout(TimePoint now);
@@ -52,7 +52,7 @@ class Introducer {
   const Discovery& discovery_;
   const ReachabilityTester& tester_;
   WalkRouter& walks_;
-  Connector& connector_;
+  ContactLog& connector_;
   std::vector<Punch> punches_;
   TokenBucket offer_budget_;
   TimePoint request_time_ = kNoDeadline;

@@ -104,6 +104,7 @@ class DefaultPeerManager final : public PeerManager {
     peer->wire_version = info.wire_version;
     peer->is_tcp = info.is_tcp;
     tcp_fallback_.handle_link_up(info);
+    connector_.remove_attempt(address);
     peers_.add_peer(link_id, *peer);
     const PeerRole role = peer->role;
     if (role != PeerRole::kExchangeOnly) configured_peers_.cancel_deferral(now, info.node_id);
@@ -115,6 +116,10 @@ class DefaultPeerManager final : public PeerManager {
     book_.confirm_group(address);
     if (info.is_outbound && !peer->was_introduced) book_.record_dial_success(address);
     if (discovery_) discovery_->remove_lost_peer(info.node_id);
+    // The answer to a request for addresses shows whether the other end has accepted the link.
+    transport_.set_link_provisional(
+        link_id, role == PeerRole::kExchangeOnly ||
+                     (discovery_ && !peer->has_inbound_role() && peer->connect_time == now));
     if (role == PeerRole::kExchangeOnly) {
       start_exchange(now, link_id);
       return Admission::kExchangeOnly;
@@ -200,7 +205,7 @@ class DefaultPeerManager final : public PeerManager {
         if (tester_) tester_->handle_reply(now, peer, message);
         return;
       case PeerMessage::Type::kUnreachable:
-        reserve_.record_demand(now, peer.group);
+        reserve_.record_unreachable_peer(now, peer.group);
         peer.awaits_udp_address = false;
         return book_.mark_unreachable(peer.address.node_id);
     }
@@ -352,6 +357,7 @@ class DefaultPeerManager final : public PeerManager {
 
   ManagedPeer admit_peer(TimePoint now, const AddressRecord& address, const PeerInfo& info) {
     ManagedPeer peer{.address = address, .is_outbound = info.is_outbound, .connect_time = now};
+    peer.is_tcp = info.is_tcp;
     peer.is_slot_borrowed = reserve_.take_received_grant(now, address.node_id);
     peer.was_introduced = introducer_ && introducer_->finish_introduction(address);
     peer.is_seed = seeds_.is_seed_link(info);
@@ -377,17 +383,18 @@ class DefaultPeerManager final : public PeerManager {
         return has_slot ? *dialled_role : PeerRole::kExchangeOnly;
       }
       if (peer.was_introduced) {
-        return introducer_->has_free_slot(now, peer.group) ? PeerRole::kInbound
-                                                           : PeerRole::kExchangeOnly;
+        return introducer_->has_free_slot(now, peer) ? PeerRole::kInbound : PeerRole::kExchangeOnly;
       }
     } else if (config_.is_private || peer.is_outbound) {
       // An outbound link belongs to a peer that was removed during the handshake.
       return PeerRole::kExchangeOnly;
     }
+    if (peer.is_tcp && !slots_.admits_tcp_peer(address))
+      return has_reserve_slot ? PeerRole::kReserve : PeerRole::kExchangeOnly;
     const std::uint64_t group = get_network_group(address);
     const std::size_t dial_count = discovery_ ? discovery_->count_slot_dials() : 0;
     if (slots_.has_inbound_slot(now, group, dial_count)) {
-      if (!slots_.admits_rank(address) && !has_reserve_slot) return PeerRole::kExchangeOnly;
+      if (!slots_.admits_rank(now, address) && !has_reserve_slot) return PeerRole::kExchangeOnly;
     } else {
       if (!slots_.evict_for_newcomer(now, address))
         return has_reserve_slot ? PeerRole::kReserve : PeerRole::kExchangeOnly;
@@ -486,8 +493,7 @@ class DefaultPeerManager final : public PeerManager {
 
   void handle_address_list(TimePoint now, ManagedPeer& peer, const PeerMessage& message) {
     if (std::exchange(peer.is_address_request_pending, false)) {
-      const bool has_other_nodes = add_reported_addresses(
-          peer, message.records, /*is_new_link=*/now - peer.connect_time < kExchangeTimeout);
+      const bool has_other_nodes = add_reported_addresses(now, peer, message.records);
       if (peer.is_trial)
         discovery_->finish_trial(now, peer, message.type == PeerMessage::Type::kRefusal);
       if (peer.is_seed) seeds_.record_answer(now);
@@ -498,6 +504,7 @@ class DefaultPeerManager final : public PeerManager {
         discovery_->replace_outbound_links(now);
       }
       if (peer.is_accepted()) {
+        transport_.set_link_provisional(peer.link_id, message.type == PeerMessage::Type::kRefusal);
         discovery_->schedule_update(now);
       } else {
         if (peer.is_seed) discovery_->schedule_update(now);
@@ -533,14 +540,15 @@ class DefaultPeerManager final : public PeerManager {
   }
 
   /// Returns true if any record is a permitted address of another node.
-  bool add_reported_addresses(const ManagedPeer& source, std::span<const AddressRecord> records,
-                              bool is_new_link) {
+  bool add_reported_addresses(TimePoint now, const ManagedPeer& source,
+                              std::span<const AddressRecord> records) {
+    const bool is_new_link = now - source.connect_time < kExchangeTimeout;
     bool has_other_nodes = false;
     for (const AddressRecord& record : records) {
       if (record.node_id == config_.local_node_id) {
         if (!source.is_outbound && source.role != PeerRole::kConfigured) continue;
         ranker_.add_observation(source.address, record.ip_address);
-        if (is_new_link && !source.is_tcp) tester_->add_observation(source.address, record);
+        if (is_new_link && !source.is_tcp) tester_->add_observation(now, source.address, record);
       } else if (is_address_permitted(record, source.address.ip_address)) {
         book_.add_address(record, Origin::kReported, source.group);
         has_other_nodes = true;

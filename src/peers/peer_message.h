@@ -7,6 +7,7 @@
 namespace blockrelay {
 
 constexpr std::size_t kMaxAddressesPerMessage = 32;
+constexpr std::size_t kMaxExcludedNodeCount = 16;
 
 struct PeerMessage {
   enum class Type : std::uint8_t {
@@ -22,7 +23,8 @@ struct PeerMessage {
     kSlotRequest,
     /// If count is not 0, the sender will accept the receiver's next dial.
     kSlotReply,
-    /// The node of the record seeks a peer, and the message has passed count earlier links.
+    /// The node of the first record seeks a peer, and the message has passed count earlier links.
+    /// The node IDs of further records must not answer.
     kIntroduction,
     /// Answers kIntroduction: the node of the second record expects a dial from that of the first.
     kOffer,

@@ -21,6 +21,11 @@ constexpr Duration kMaxTestInterval = 15min;
 constexpr Duration kProbeCost = 250ms;
 constexpr Duration kMaxProbeDebt = 7 * kProbeCost;
 constexpr std::size_t kMaxPortObservationCount = 5;
+/// A redial within this time may reuse its flow, whose port is not that of the latest one.
+constexpr Duration kFlowLifetime = 2min;
+/// A NAT that has given two flows one port is not symmetric, even if collisions then change it
+/// often.
+constexpr Duration kSharedPortMemory = 15min;
 
 }  // namespace
 
@@ -34,10 +39,15 @@ ReachabilityTester::ReachabilityTester(const PeerManagerConfig& config, ManagedP
       is_enabled_(!config.advertised_address),
       test_interval_(kMinTestInterval) {}
 
-void ReachabilityTester::add_observation(const AddressRecord& observer,
+void ReachabilityTester::add_observation(TimePoint now, const AddressRecord& observer,
                                          const AddressRecord& local_address) {
   if (!is_ipv4_address(observer.ip_address)) return;
   const std::uint64_t group = get_network_group(observer);
+  std::erase_if(flow_times_, [&](const auto& entry) { return now - entry.second > kFlowLifetime; });
+  if (!flow_times_.insert_or_assign(group, now).second &&
+      std::ranges::count(observations_, local_address,
+                         &decltype(observations_)::value_type::second) > 0)
+    return;
   std::erase_if(observations_, [&](const auto& entry) { return entry.first == group; });
   if (observations_.size() == kMaxPortObservationCount) observations_.erase(observations_.begin());
   observations_.emplace_back(group, local_address);
@@ -46,7 +56,9 @@ void ReachabilityTester::add_observation(const AddressRecord& observer,
     const auto is_equal = [&](const auto& other) { return other.second == entry.second; };
     return std::ranges::count_if(observations_, is_equal) == 1;
   };
-  has_varying_port_ = observations_.size() > 1 && std::ranges::all_of(observations_, is_unique);
+  const bool are_all_unique = std::ranges::all_of(observations_, is_unique);
+  if (!are_all_unique) shared_port_time_ = now;
+  has_varying_port_ = observations_.size() > 1 && shared_port_time_ < now - kSharedPortMemory;
 }
 
 Reachability ReachabilityTester::get_reachability() const {
@@ -72,7 +84,9 @@ void ReachabilityTester::handle_link_up(TimePoint now, const ManagedPeer& peer) 
 void ReachabilityTester::handle_walk(TimePoint now, ManagedPeer& sender,
                                      const PeerMessage& message) {
   walks_.handle_walk(now, sender, message, [&](const AddressRecord& requester) {
-    if (probe_budget_.get_debt(now) > kMaxProbeDebt) return false;
+    if (probe_budget_.get_debt(now) > kMaxProbeDebt ||
+        connector_.contains_contact(requester.ip_address, requester.port))
+      return false;
     probe_budget_.take_tokens(now, kProbeCost);
     connector_.send_probe(requester);
     return true;

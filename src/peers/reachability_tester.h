@@ -17,7 +17,8 @@ class ReachabilityTester {
                      Transport& transport, ContactLog& connector);
 
   /// observer, which this node has dialled, reports that the dial came from local_address.
-  void add_observation(const AddressRecord& observer, const AddressRecord& local_address);
+  void add_observation(TimePoint now, const AddressRecord& observer,
+                       const AddressRecord& local_address);
   Reachability get_reachability() const;
 
   /// Call for each link, after the node's kAdvertisement.
@@ -41,6 +42,9 @@ class ReachabilityTester {
   const bool is_enabled_;
   /// Each is a group and the address that it has reported. The oldest is first.
   std::vector<std::pair<std::uint64_t, AddressRecord>> observations_;
+  /// The time of each group's latest observation.
+  std::map<std::uint64_t, TimePoint> flow_times_;
+  TimePoint shared_port_time_ = kDistantPast;
   bool has_varying_port_ = false;
   std::optional<bool> is_reachable_;
   bool is_testing_ = false;

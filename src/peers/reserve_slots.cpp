@@ -18,7 +18,9 @@ constexpr Duration kGrantTimeout = 4s;
 constexpr double kMinReserveRankLimit = kPreferredRankLimit / 4;
 /// In a small network, about this many nodes admit any one subnet.
 constexpr double kReserveNodeCountPerGroup = 4;
-constexpr Duration kDemandHistoryDuration = 1h;
+/// A reachable node lacks peers only briefly, as at the start of a network.
+constexpr Duration kRequestDemandDuration = 30s;
+constexpr Duration kUnreachableDemandDuration = 1h;
 
 }  // namespace
 
@@ -51,7 +53,7 @@ void ReserveSlots::handle_reply(TimePoint now, ManagedPeer& peer, bool is_grante
 void ReserveSlots::handle_request(TimePoint now, ManagedPeer& peer, std::size_t peer_count) {
   if (peer.role != PeerRole::kExchangeOnly || std::exchange(peer.has_requested_slot, true)) return;
   take_grant(grants_, now, peer.address.node_id);
-  record_demand(now, peer.group);
+  record_demand(now, peer.group, kRequestDemandDuration);
   const bool is_granted =
       config_.is_discovery_enabled && !config_.max_inbound_peer_count &&
       peer_count < kReserveSizes.size() &&
@@ -64,11 +66,14 @@ void ReserveSlots::handle_request(TimePoint now, ManagedPeer& peer, std::size_t 
                     {.type = PeerMessage::Type::kSlotReply, .count = is_granted});
 }
 
-void ReserveSlots::record_demand(TimePoint now, std::uint64_t group) {
-  std::erase_if(demand_times_,
-                [&](const auto& entry) { return entry.second + kDemandHistoryDuration <= now; });
+void ReserveSlots::record_unreachable_peer(TimePoint now, std::uint64_t group) {
+  record_demand(now, group, kUnreachableDemandDuration);
+}
+
+void ReserveSlots::record_demand(TimePoint now, std::uint64_t group, Duration duration) {
+  std::erase_if(demand_times_, [&](const auto& entry) { return entry.second <= now; });
   if (demand_times_.size() < AddressBook::kMaxEntryCount || demand_times_.contains(group))
-    demand_times_[group] = now;
+    demand_times_[group] = std::max(demand_times_[group], now + duration);
 }
 
 double ReserveSlots::compute_rank_limit() const {

@@ -37,8 +37,7 @@ class ReserveSlots {
     return take_grant(received_grants_, now, node_id);
   }
 
-  /// Call when a peer says that it lacks peers or cannot be dialled.
-  void record_demand(TimePoint now, std::uint64_t group);
+  void record_unreachable_peer(TimePoint now, std::uint64_t group);
   void handle_request(TimePoint now, ManagedPeer& peer, std::size_t peer_count);
   /// Returns true, and consumes its grant, if newcomer may take a reserve slot.
   bool claim_slot(TimePoint now, const ManagedPeer& newcomer);
@@ -52,6 +51,7 @@ class ReserveSlots {
   /// Also removes the expired grants.
   static bool take_grant(std::vector<Grant>& grants, TimePoint now, const NodeId& node_id);
 
+  void record_demand(TimePoint now, std::uint64_t group, Duration duration);
   double compute_rank_limit() const;
 
   const PeerManagerConfig& config_;
@@ -60,7 +60,7 @@ class ReserveSlots {
   const AddressBook& book_;
   const LinkRanker& ranker_;
   Transport& transport_;
-  /// The time of each group's latest record_demand.
+  /// Until these times, each group counts as one that needs the reserve.
   std::map<std::uint64_t, TimePoint> demand_times_;
   std::vector<Grant> grants_, received_grants_;
 };

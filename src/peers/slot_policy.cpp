@@ -12,6 +12,8 @@ constexpr std::size_t kMinRandomPeerCount = 2;
 constexpr std::size_t kMaxPeersPerGroup = 3;
 /// Trades a party's share of the links against the refusals before a newcomer finds a slot.
 constexpr std::size_t kRankedSlotCount = 2;
+/// Three times the demand if 4% of the nodes lack UDP and 30% are public.
+constexpr std::ptrdiff_t kMaxInboundTcpPeerCount = 2;
 /// A new peer is suspect if its first audit takes longer. This allows one request for each sample.
 constexpr Duration kFirstAuditTimeout = 5s;
 /// Trades the rate at which a party's subnets get a new chance against the time for which the
@@ -40,20 +42,37 @@ bool SlotPolicy::has_inbound_slot(TimePoint now, std::uint64_t group,
            admits_unproven_peer(now)));
 }
 
-bool SlotPolicy::has_introduced_slot(TimePoint now, std::uint64_t group, std::size_t dial_count,
-                                     std::size_t pending_count) const {
+bool SlotPolicy::has_introduced_slot(TimePoint now, std::uint64_t group, bool is_requested,
+                                     std::size_t dial_count, std::size_t pending_count) const {
   const std::size_t slot_count = config_.max_inbound_peer_count.value_or(
       get_inbound_slot_count() + config_.low_latency_slot_count);
   return peers_.count_peers(PeerRole::kInbound) + pending_count < slot_count &&
          peers_.count_accepted_peers() + dial_count + pending_count < config_.max_peer_count &&
-         admits_group(now, group) && admits_unproven_peer(now);
+         admits_group(now, group) && (is_requested || admits_unproven_peer(now));
 }
 
-bool SlotPolicy::admits_rank(const AddressRecord& newcomer) const {
-  return !config_.is_discovery_enabled || config_.max_inbound_peer_count || has_group_shortage_ ||
-         get_address_scope(newcomer.ip_address) != AddressScope::kPublic ||
-         peers_.count_accepted_peers() + kRankedSlotCount < config_.max_peer_count ||
+bool SlotPolicy::admits_rank(TimePoint now, const AddressRecord& newcomer) const {
+  // Suspects must not keep a correct node out.
+  const std::size_t peer_count = std::ranges::count_if(peers_, [&](const auto& entry) {
+    const ManagedPeer& peer = entry.second;
+    return peer.is_accepted() && peer.role != PeerRole::kReserve && !is_suspect_peer(now, peer);
+  });
+  return !applies_public_limits(newcomer) ||
+         peer_count + kRankedSlotCount < config_.max_peer_count ||
          ranker_.get_inbound_rank(newcomer) < kPreferredRankLimit;
+}
+
+bool SlotPolicy::admits_tcp_peer(const AddressRecord& newcomer) const {
+  const auto is_tcp_peer = [](const auto& entry) {
+    return entry.second.is_tcp && entry.second.role == PeerRole::kInbound;
+  };
+  return !applies_public_limits(newcomer) ||
+         std::ranges::count_if(peers_, is_tcp_peer) < kMaxInboundTcpPeerCount;
+}
+
+bool SlotPolicy::applies_public_limits(const AddressRecord& newcomer) const {
+  return config_.is_discovery_enabled && !config_.max_inbound_peer_count && !has_group_shortage_ &&
+         get_address_scope(newcomer.ip_address) == AddressScope::kPublic;
 }
 
 bool SlotPolicy::admits_reserve_peer(TimePoint now, std::uint64_t group) const {

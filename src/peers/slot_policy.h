@@ -40,13 +40,17 @@ class SlotPolicy {
   /// dial_count is the number of slots that running dials reserve.
   bool has_inbound_slot(TimePoint now, std::uint64_t group, std::size_t dial_count) const;
   /// The same for an introduced peer, which may also take an empty low-latency slot. pending_count
-  /// further ones are expected.
-  bool has_introduced_slot(TimePoint now, std::uint64_t group, std::size_t dial_count,
-                           std::size_t pending_count = 0) const;
+  /// further ones are expected. Suspects do not block a peer that this node has requested, since it
+  /// is their replacement.
+  bool has_introduced_slot(TimePoint now, std::uint64_t group, bool is_requested,
+                           std::size_t dial_count, std::size_t pending_count = 0) const;
   /// Returns false if a public link would take one of the last slots without having a low rank.
   /// Rationale: a party that dials every node would take them all, and the node would then close
   /// its surplus outbound links.
-  bool admits_rank(const AddressRecord& newcomer) const;
+  bool admits_rank(TimePoint now, const AddressRecord& newcomer) const;
+  /// Returns false if a public peer that has dialled over TCP must use the reserve. Rationale: no
+  /// node passes such addresses on, so a party's dense subnets would go unnoticed.
+  bool admits_tcp_peer(const AddressRecord& newcomer) const;
   /// Applies the limits of subnets, suspects and unproven peers. The subnet must have no link yet.
   bool admits_reserve_peer(TimePoint now, std::uint64_t group) const;
   /// Evicts the peer that newcomer may replace. Returns false if there is none.
@@ -108,6 +112,7 @@ class SlotPolicy {
   /// Returns true if no other unconfigured peer has the IP version of address. Such a link is
   /// preferred at any rank, because a refusal may suggest no address that the peer can reach.
   bool is_sole_peer_of_ip_version(const AddressRecord& address) const;
+  bool applies_public_limits(const AddressRecord& newcomer) const;
   bool is_dense_group(std::uint64_t group) const;
   bool admits_group(TimePoint now, std::uint64_t group) const;
   /// Returns false if a newcomer would end the majority of the peers that are neither suspect nor

@@ -27,11 +27,13 @@ AddressRecord get_own_address(const ManagedPeer& peer, const AddressRecord& clai
 
 }  // namespace
 
-void WalkRouter::start_walk(TimePoint now, PeerMessage::Type type) {
-  forward_walk(now, {type, {{config_.local_node_id, {}, external_port_}}}, std::nullopt,
-               [](const ManagedPeer& peer) {
-                 return peer.is_outbound || peer.role == PeerRole::kConfigured;
-               });
+void WalkRouter::start_walk(TimePoint now, PeerMessage::Type type,
+                            std::span<const NodeId> excluded_ids) {
+  PeerMessage message{type, {{config_.local_node_id, {}, external_port_}}};
+  for (const NodeId& node_id : excluded_ids) message.records.push_back({node_id});
+  forward_walk(now, message, std::nullopt, [](const ManagedPeer& peer) {
+    return peer.is_outbound || peer.role == PeerRole::kConfigured;
+  });
 }
 
 void WalkRouter::handle_walk(TimePoint now, ManagedPeer& sender, const PeerMessage& message,
@@ -44,7 +46,8 @@ void WalkRouter::handle_walk(TimePoint now, ManagedPeer& sender, const PeerMessa
   if (!is_address_permitted(requester, sender.address.ip_address)) return;
   const int link_count = is_first_link ? 1 : std::max(2, message.count + 1);
   const auto try_reply = [&] {
-    if (peers_.find_peer(requester.node_id) || requester.node_id == config_.local_node_id ||
+    if (peers_.find_peer(requester.node_id) ||
+        std::ranges::count(message.records, config_.local_node_id, &AddressRecord::node_id) > 0 ||
         !end_walk(requester)) {
       return false;
     }
@@ -59,7 +62,8 @@ void WalkRouter::handle_walk(TimePoint now, ManagedPeer& sender, const PeerMessa
     return peer.link_id != sender.link_id && peer.address.node_id != requester.node_id &&
            is_address_permitted(requester, peer.address.ip_address);
   };
-  const PeerMessage next_message{message.type, {requester}, static_cast<std::uint8_t>(link_count)};
+  PeerMessage next_message{message.type, message.records, static_cast<std::uint8_t>(link_count)};
+  next_message.records.front() = requester;
   if (!forward_walk(now, next_message, sender.link_id, is_next_peer)) try_reply();
 }
 

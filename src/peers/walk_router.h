@@ -24,7 +24,7 @@ class WalkRouter {
   /// because an older link may still have another one.
   void set_external_port(std::uint16_t port) { external_port_ = port; }
   /// Does nothing if no configured or outbound peer can forward it.
-  void start_walk(TimePoint now, PeerMessage::Type type);
+  void start_walk(TimePoint now, PeerMessage::Type type, std::span<const NodeId> excluded_ids = {});
   /// Calls end_walk from the third link on, or at a dead end. Sends the reply if it succeeds.
   void handle_walk(TimePoint now, ManagedPeer& sender, const PeerMessage& message,
                    const WalkHandler& end_walk);

@@ -20,7 +20,8 @@ std::size_t compute_max_tcp_connection_count() {
 }  // namespace
 
 NetworkDriver::NetworkDriver(const SocketAddress& listen_address, const NodeKey& key,
-                             const Hash& chain_id, EventLoop& event_loop, Logger& logger)
+                             const Hash& chain_id, std::optional<double> max_upload_rate,
+                             EventLoop& event_loop, Logger& logger)
     : event_loop_(event_loop),
       logger_(logger),
       socket_(listen_address, logger),
@@ -28,15 +29,18 @@ NetworkDriver::NetworkDriver(const SocketAddress& listen_address, const NodeKey&
                        create_tcp_callbacks(), logger),
       dtls_context_(key, {.chain_id = chain_id},
                     [this](const NetworkPath& path, ByteSpan datagram) {
-                      const MutableByteSpan buffer = allocate_datagram(path, datagram.size());
-                      std::copy_n(datagram.data(), buffer.size(), buffer.data());
+                      if (handshake_queue_) return handshake_queue_->add_datagram(path, datagram);
+                      queue_datagram(path, datagram);
                     }),
       resolver_(std::bind_front(&EventLoop::post_task, &event_loop), logger,
-                has_ipv4_address(listen_address) ? AF_INET : AF_UNSPEC) {}
+                has_ipv4_address(listen_address) ? AF_INET : AF_UNSPEC) {
+  if (max_upload_rate) handshake_queue_.emplace(*max_upload_rate / 2);
+}
 
 void NetworkDriver::run_engine(Engine& engine, Transport& transport) {
   std::optional<TimeSlice> time_slice;
   attach_engine(engine, transport);
+  running_transport_ = &transport;
   while (!is_stop_requested_) {
     // On a saturated host, prompt wake-ups only make the batches smaller.
     const TimeSlice required_slice =
@@ -54,9 +58,11 @@ void NetworkDriver::run_engine(Engine& engine, Transport& transport) {
          {wait.is_ended_by_packet || tcp_connections_.is_empty() ? tcp_connections_.get_descriptor()
                                                                  : -1,
           POLLIN}}};
-    const TimePoint wakeup_time =
-        event_loop_.process_events(requests, std::min({wait.deadline, endpoint_.get_next_deadline(),
-                                                       tcp_connections_.get_next_deadline()}));
+    const TimePoint wakeup_time = event_loop_.process_events(
+        requests,
+        std::min({wait.deadline, endpoint_.get_next_deadline(),
+                  tcp_connections_.get_next_deadline(),
+                  handshake_queue_ ? handshake_queue_->get_next_deadline() : kNoDeadline}));
     has_tcp_event_ = requests.back().revents != 0;
     run_iteration(wait, wakeup_time);
     ++counters_.loop_iteration_count;
@@ -64,7 +70,9 @@ void NetworkDriver::run_engine(Engine& engine, Transport& transport) {
 }
 
 void NetworkDriver::close_all_links() {
+  const auto queue = std::exchange(handshake_queue_, std::nullopt);  // The notices must not wait.
   endpoint_.close_all_links();
+  handshake_queue_ = queue;
   flush_sockets();
 }
 
@@ -87,6 +95,18 @@ MutableByteSpan NetworkDriver::allocate_datagram(const NetworkPath& path, std::s
   }
   counters_.sent_bytes += buffer.size();
   return buffer;
+}
+
+void NetworkDriver::queue_datagram(const NetworkPath& path, ByteSpan datagram) {
+  const MutableByteSpan buffer = allocate_datagram(path, datagram.size());
+  std::copy_n(datagram.data(), buffer.size(), buffer.data());
+}
+
+void NetworkDriver::send_handshake_datagrams() {
+  if (!handshake_queue_ || now_ < handshake_queue_->get_next_deadline()) return;
+  running_transport_->charge_upload(
+      now_, handshake_queue_->send_due_datagrams(
+                now_, std::bind_front(&NetworkDriver::queue_datagram, this)));
 }
 
 void NetworkDriver::handle_datagrams(TimePoint arrival_time, const NetworkPath& path,
@@ -139,7 +159,8 @@ void NetworkDriver::receive_packets() {
       temporary_socket_.reset();
     }
   }
-  if (has_tcp_event_ || tcp_connections_.get_next_deadline() != kNoDeadline)
+  if (has_tcp_event_ || !tcp_connections_.is_empty() ||
+      tcp_connections_.get_next_deadline() <= now_)
     tcp_connections_.handle_events(now_);
   now_ = steady_clock::now();
   // Before the engine's timers, because an expired handshake would suppress the engine's dial.
@@ -159,6 +180,7 @@ void NetworkDriver::execute_handshake_step(std::function<void()> run,
 }
 
 bool NetworkDriver::send_packets(std::span<OutgoingPacket> packets) {
+  send_handshake_datagrams();
   for (const OutgoingPacket& packet : packets) {
     const NetworkPath& path = endpoint_.get_path(packet.link_id);
     const std::size_t header_bytes =

@@ -4,6 +4,7 @@
 #include "base/worker_pool.h"
 #include "engine/node_loop.h"
 #include "net/dtls_endpoint.h"
+#include "net/handshake_queue.h"
 #include "net/host_resolver.h"
 #include "net/tcp_connections.h"
 #include "net/udp_socket.h"
@@ -15,9 +16,10 @@ namespace blockrelay {
 /// Thread safety: event loop thread only.
 class NetworkDriver final : public Connector, private NodeLoop {
  public:
-  /// Binds the socket. The references must outlive this object.
+  /// Binds the socket. Handshakes get at most half of max_upload_rate, in bytes per second. The
+  /// references must outlive this object.
   NetworkDriver(const SocketAddress& listen_address, const NodeKey& key, const Hash& chain_id,
-                EventLoop& event_loop, Logger& logger);
+                std::optional<double> max_upload_rate, EventLoop& event_loop, Logger& logger);
 
   /// Runs the event loop until request_stop is called.
   void run_engine(Engine& engine, Transport& transport);
@@ -29,7 +31,7 @@ class NetworkDriver final : public Connector, private NodeLoop {
     event_loop_.wake_loop();
   }
 
-  void listen_on_tcp() { tcp_connections_.start_listening(); }
+  void listen_on_tcp() { tcp_connections_.start_listening(read_clock()); }
 
   void dial_peer(const PeerAddress& address) override { dial_host(address, IpProtocol::kUdp); }
   void dial_tcp_peer(const PeerAddress& address) override { dial_host(address, IpProtocol::kTcp); }
@@ -54,6 +56,8 @@ class NetworkDriver final : public Connector, private NodeLoop {
   TcpConnections::Callbacks create_tcp_callbacks();
   /// Returns an empty span if the datagram is lost.
   MutableByteSpan allocate_datagram(const NetworkPath& path, std::size_t byte_count);
+  void queue_datagram(const NetworkPath& path, ByteSpan datagram);
+  void send_handshake_datagrams();
   void handle_datagrams(TimePoint arrival_time, const NetworkPath& path,
                         std::span<const MutableByteSpan> datagrams);
   /// Opens the temporary socket on demand. Returns null if that fails.
@@ -70,6 +74,10 @@ class NetworkDriver final : public Connector, private NodeLoop {
   TimePoint temporary_socket_expiry_time_;
   TcpConnections tcp_connections_;
   bool has_tcp_event_ = false;
+  /// Present with an upload limit.
+  std::optional<HandshakeQueue> handshake_queue_;
+  /// That of run_engine.
+  Transport* running_transport_ = nullptr;
   DtlsContext dtls_context_;
   DtlsEndpoint endpoint_{dtls_context_, *this, logger_,
                          std::bind_front(&NetworkDriver::execute_handshake_step, this)};

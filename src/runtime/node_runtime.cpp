@@ -14,14 +14,16 @@
 namespace blockrelay {
 namespace {
 
+std::optional<double> get_max_upload_rate(const RelayConfig& config) {
+  const std::optional<double> mbps = config.max_upload_mbps;
+  if (!mbps) return std::nullopt;
+  if (!(*mbps > 0)) throw InputError(fmt::format("max_upload_mbps={} is not above 0", *mbps));
+  return *mbps * 1e6 / 8;
+}
+
 std::unique_ptr<Transport> create_node_transport(const RelayConfig& config,
                                                  const NodeExtensions& extensions) {
-  TransportConfig transport_config;
-  if (const std::optional<double> mbps = config.max_upload_mbps) {
-    if (!(*mbps > 0)) throw InputError(fmt::format("max_upload_mbps={} is not above 0", *mbps));
-    transport_config.max_upload_rate = *mbps * 1e6 / 8;
-  }
-  auto transport = create_paced_transport(transport_config);
+  auto transport = create_paced_transport({.max_upload_rate = get_max_upload_rate(config)});
   if (extensions.decorate_transport) return extensions.decorate_transport(std::move(transport));
   return transport;
 }
@@ -74,7 +76,7 @@ NodeRuntime::NodeRuntime(const RelayConfig& config, const NodeExtensions& extens
               .pool_log_mode = config.pool_log_mode}),
       driver_(std::make_unique<NetworkDriver>(
           resolve_host(config.listen).front(), load_node_key(config.data_directory),
-          compute_chain_id(config.chain), event_loop_, logger_)),
+          compute_chain_id(config.chain), get_max_upload_rate(config), event_loop_, logger_)),
       engine_config_(make_engine_config(config, get_node_id(), stream_key_)) {
   get_simd_level();  // Reports an invalid BLOCKRELAY_SIMD here instead of in a job.
   apply_producer_limits();

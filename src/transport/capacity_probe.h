@@ -42,6 +42,9 @@ class CapacityProbe {
   /// Evaluates a complete train. During the first probe, provisional results precede the final one.
   std::optional<Capacity> poll_result(TimePoint now, double current_rate);
 
+  /// The rate of a node that has only TCP links, and therefore no result. TCP finds the true one.
+  double get_assumed_tcp_rate() const { return std::min(25e6, max_rate_); }
+
  private:
   enum class State : std::uint8_t { kIdle, kFitting, kCounting };
 

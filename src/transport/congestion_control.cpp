@@ -16,6 +16,7 @@ const PathLimiter& CongestionControl::add_link(LinkId link_id) {
 void CongestionControl::remove_link(LinkId link_id) {
   set_responsive(link_id, false);
   tcp_links_.reset(link_id);
+  provisional_links_.reset(link_id);
   limited_links_.reset(link_id);
   granted_links_.reset(link_id);
   downlink_.remove_link(link_id);
@@ -26,11 +27,24 @@ void CongestionControl::remove_link(LinkId link_id) {
 void CongestionControl::set_responsive(LinkId link_id, bool is_responsive) {
   if (responsive_links_[link_id] == is_responsive) return;
   responsive_links_.set(link_id, is_responsive);
-  set_tcp(link_id, tcp_links_[link_id]);
+  update_measured_links();
 }
 
 void CongestionControl::set_tcp(LinkId link_id, bool is_tcp) {
-  const LinkSet measured_links = responsive_links_ & ~tcp_links_.set(link_id, is_tcp);
+  tcp_links_.set(link_id, is_tcp);
+  if (is_tcp && !probe_.has_result() && (responsive_links_ & ~tcp_links_).none())
+    controller_.set_capacity({.rate = probe_.get_assumed_tcp_rate(),
+                              .accepted_count = controller_.get_capacity().accepted_count});
+  update_measured_links();
+}
+
+void CongestionControl::set_provisional(LinkId link_id, bool is_provisional) {
+  provisional_links_.set(link_id, is_provisional);
+  update_measured_links();
+}
+
+void CongestionControl::update_measured_links() {
+  const LinkSet measured_links = responsive_links_ & ~tcp_links_ & ~provisional_links_;
   monitor_.set_responsive_link_count(measured_links.count());
   probe_.set_links(measured_links);
 }

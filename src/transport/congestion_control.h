@@ -22,6 +22,7 @@ class CongestionControl {
   void set_responsive(LinkId link_id, bool is_responsive);
   /// A TCP link takes part in no measurement of the node's uplink or downlink.
   void set_tcp(LinkId link_id, bool is_tcp);
+  void set_provisional(LinkId link_id, bool is_provisional);
 
   /// Sets the measurement_number of packet.
   void add_sent_packet(LinkId link_id, SentPacket& packet, Duration min_rtt);
@@ -48,6 +49,9 @@ class CongestionControl {
   }
   /// Call when a packet could have been sent, but none was available.
   void mark_idle() { pacer_.mark_idle(); }
+  void charge_upload(TimePoint now, std::size_t wire_bytes) {
+    pacer_.charge_upload(now, wire_bytes);
+  }
 
   /// Returns true if the next packet must come from poll_train_packet, unless that has none.
   bool is_sending_train() const { return probe_.get_train() && probe_.get_train()->is_sending(); }
@@ -82,12 +86,13 @@ class CongestionControl {
     JitterEstimator jitter;
   };
 
+  void update_measured_links();
   void update_rates(TimePoint now);
 
   const HostLoad& host_load_;
   LinkMap<std::unique_ptr<LinkState>> links_;
   LinkSet responsive_links_;
-  LinkSet tcp_links_;
+  LinkSet tcp_links_, provisional_links_;
   /// The links whose PathLimiter spaces single packets.
   LinkSet limited_links_;
   /// The links whose latest acknowledgement had a grant.

@@ -59,9 +59,13 @@ class TransportLink {
   /// Returns false while several consecutive pings are unanswered.
   bool is_responsive() const { return timeout_count_ < kUnresponsiveTimeoutCount; }
   bool has_window_space(std::size_t extra_window_bytes = 0) const {
+    // A node without UDP has no measured rate, so this window keeps its TCP queue from overflowing.
+    constexpr std::size_t kTcpWindowBytes = 240 << 10;
+    const std::size_t window_bytes = statistics_.protocol == LinkProtocol::kOutboundTcp
+                                         ? kTcpWindowBytes
+                                         : PathLimiter::kMaxInFlightBytes;
     return is_responsive() && !mtu_validator_.is_failing() &&
-           loss_detector_.get_in_flight_bytes() <
-               PathLimiter::kMaxInFlightBytes + extra_window_bytes;
+           loss_detector_.get_in_flight_bytes() < window_bytes + extra_window_bytes;
   }
   bool can_send_data(TimePoint now) const {
     return has_window_space() && limiter_.get_release_time() <= now;

@@ -38,6 +38,10 @@ class PacedTransport final : public Transport {
     congestion_.set_tcp(link_id, protocol != LinkProtocol::kUdp);
   }
 
+  void set_link_provisional(LinkId link_id, bool is_provisional) override {
+    congestion_.set_provisional(link_id, is_provisional);
+  }
+
   void remove_link(LinkId link_id) override {
     scheduler_.remove_link(link_id);
     shares_.remove_link(link_id);
@@ -117,6 +121,9 @@ class PacedTransport final : public Transport {
 
   // The uplink stays busy meanwhile, so there is no time to make up for.
   void handle_backpressure() override { congestion_.mark_idle(); }
+  void charge_upload(TimePoint now, std::size_t wire_bytes) override {
+    congestion_.charge_upload(now, wire_bytes);
+  }
 
  private:
   TimePoint get_timer_deadline() const {

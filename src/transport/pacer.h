@@ -47,6 +47,12 @@ class Pacer {
     release_time_ = drain_time_;
   }
 
+  /// Takes the time of bytes that have bypassed the pacer, at the upload limit.
+  void charge_upload(TimePoint now, std::size_t wire_bytes) {
+    drain_time_ = get_start_time(now) + from_seconds(wire_bytes / max_rate_);
+    if (drain_time_ >= now + quantum_) release_time_ = drain_time_;
+  }
+
   /// Call when a packet could have been sent, but none was available.
   void mark_idle() { is_idle_ = true; }
 

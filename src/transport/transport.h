@@ -105,6 +105,8 @@ class Transport {
   }
   /// A link starts with kUdp. The delays on a TCP link say nothing about the node's uplink.
   virtual void set_link_protocol(LinkId, LinkProtocol) {}
+  /// No capacity probe uses a link while it is provisional, because it will probably end first.
+  virtual void set_link_provisional(LinkId, bool /*is_provisional*/) {}
   virtual void remove_link(LinkId link_id) = 0;
   virtual void send_message(LinkId link_id, Channel channel, SharedBytes message) = 0;
   /// Returns the unsent and unacknowledged bytes, from which callers derive backpressure.
@@ -139,6 +141,8 @@ class Transport {
   /// The socket's send buffer is full. The driver keeps the packets that it has polled, and neither
   /// calls fill_batch nor waits for get_next_deadline() until the socket has taken them.
   virtual void handle_backpressure() {}
+  /// Counts bytes that the driver has sent itself against TransportConfig::max_upload_rate.
+  virtual void charge_upload(TimePoint /*now*/, std::size_t /*wire_bytes*/) {}
 };
 
 struct TransportConfig {

@@ -21,6 +21,9 @@ class TransportDecorator : public Transport, protected TransportListener {
   void set_link_protocol(LinkId link_id, LinkProtocol protocol) override {
     inner_->set_link_protocol(link_id, protocol);
   }
+  void set_link_provisional(LinkId link_id, bool is_provisional) override {
+    inner_->set_link_provisional(link_id, is_provisional);
+  }
   void remove_link(LinkId link_id) override { inner_->remove_link(link_id); }
   void send_message(LinkId link_id, Channel channel, SharedBytes message) override {
     inner_->send_message(link_id, channel, std::move(message));
@@ -54,6 +57,9 @@ class TransportDecorator : public Transport, protected TransportListener {
   TimePoint get_next_deadline() const override { return inner_->get_next_deadline(); }
   bool is_deadline_exact() const override { return inner_->is_deadline_exact(); }
   void handle_backpressure() override { inner_->handle_backpressure(); }
+  void charge_upload(TimePoint now, std::size_t wire_bytes) override {
+    inner_->charge_upload(now, wire_bytes);
+  }
 
  protected:
   void handle_message(TimePoint now, LinkId link_id, ByteSpan message) override {

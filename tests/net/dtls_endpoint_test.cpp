@@ -57,6 +57,22 @@ TEST_F(DtlsEndpointTest, SlowHandshakeDelaysNoLinkAndLosesNoRecord) {
   EXPECT_EQ(host.packets, std::vector(2, Bytes{1}));  // During ChangeCipherSpec and Finished.
 }
 
+TEST_F(DtlsEndpointTest, StartsNoHandshakeWhileTheExecutorIsBehind) {
+  EndpointHost &server = start_host(1), &first_client = start_host(2),
+               &second_client = start_host(3);
+  auto& steps = server.deferred_steps.emplace();
+  first_client.dial_host(server);
+  deliver_datagrams();
+  now_ += DtlsEndpoint::kMaxStepDelay + 1ms;
+  second_client.dial_host(server);
+  deliver_datagrams();
+  ASSERT_EQ(steps.size(), 1);
+  const auto step = steps.front();
+  server.deferred_steps.reset();
+  step();
+  EXPECT_TRUE(run_until([&] { return server.links.size() == 2; }));
+}
+
 Bytes decrypt_copy(PacketCipher& cipher, Bytes record) {
   const ByteSpan packet = cipher.decrypt_record(record);
   return {packet.begin(), packet.end()};

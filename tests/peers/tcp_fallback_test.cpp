@@ -33,5 +33,14 @@ TEST_F(TcpFallbackTest, TheAddressOfATcpClientIsPassedOnOnlyAfterItsMoveToUdp) {
   EXPECT_EQ(request_addresses(1), (std::vector{address, make_record(1, "32.1.0.1")}));
 }
 
+TEST_F(TcpFallbackTest, PublicTcpClientsGetTwoOrdinarySlots) {
+  start_manager({});
+  is_tcp_ = true;
+  EXPECT_TRUE(connect_peer(1, "32.1.0.1") && connect_peer(2, "32.2.0.1"));
+  EXPECT_FALSE(connect_peer(3, "32.3.0.1"));
+  is_tcp_ = false;
+  EXPECT_TRUE(connect_peer(4, "32.4.0.1"));
+}
+
 }  // namespace
 }  // namespace blockrelay

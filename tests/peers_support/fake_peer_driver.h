@@ -46,9 +46,13 @@ struct FakePeerDriver final : StubTransport, Connector {
     return statistics.at(link_id);
   }
 
+  void set_link_provisional(LinkId link_id, bool is_provisional) override {
+    provisional_links.set(link_id, is_provisional);
+  }
   void close_link(LinkId) override {}
 
   std::vector<PeerAddress> dials;
+  LinkSet provisional_links;
   std::size_t tcp_dial_count = 0;
   std::vector<AddressRecord> probes;
   std::vector<std::pair<AddressRecord, int>> punches;

@@ -9,7 +9,9 @@ import subprocess
 import pytest
 
 from block_format import encode_list, make_transactions
+from blockrelay_client import RelayClient
 from node_process import LISTEN_HOST, PROGRAM, TIMEOUT_S, get_program_output, wait_until
+from shaped_links.host import get_estimated_mbps
 
 pytestmark = pytest.mark.usefixtures("network_namespace")
 
@@ -53,6 +55,7 @@ def test_node_without_udp_is_a_full_member_and_returns_to_udp(start_node):
     client = start_node(server, listen=f"{BLOCKED_HOST}:0")
     client.wait_for_status(reachability="tcp", ready=True)
     assert "UDP is blocked" in get_program_output("status", "--data-dir", client.directory)
+    assert get_estimated_mbps(RelayClient(client.directory)) > 150
     assert server.get_status()["reachability"] == "unknown"
     tip_id = exchange_blocks(server, client, server.get_status()["tip_id"], 20_000)
 
@@ -93,6 +96,14 @@ def test_occupied_tcp_port_does_not_stop_a_node(start_node, owner):
         server = start_node(listen=address, **({"api_listen": address} if owner == "api" else {}))
         server.wait_for_log("nodes without UDP cannot dial this one")
         start_node(server).wait_for_status(tip_id=server.publish_block([b"transaction"]))
+
+
+def test_tcp_port_is_bound_once_it_is_free(start_node):
+    set_udp_blocked(True)
+    with socket.create_server((LISTEN_HOST, 7340)):
+        server = start_node(listen=f"{LISTEN_HOST}:7340")
+        server.wait_for_log("nodes without UDP cannot dial this one")
+    start_node(server, listen=f"{BLOCKED_HOST}:0").wait_for_status(peer_count=1)
 
 
 @pytest.mark.parametrize(("descriptor_limit", "expected_limit"), [(4096, 64), (128, 16)])

@@ -1,0 +1,35 @@
+# The TCP fallback
+
+## Problem
+
+3 to 5% of networks block UDP, and their nodes got no block. Above 5% of the nodes, t95 is infinite.
+
+## Decisions
+
+- **The same datagrams, each after its length.** A `SocketAddress` has a protocol, so the DTLS endpoint keeps one table. The cookie exchange and the
+  retransmissions are redundant over TCP, and cost one round trip. TLS would have been a second authentication path.
+- **A link moves to UDP by path validation.** A new handshake would have ended the link, and a full node might not have admitted it again. The move also makes it
+  harmless if TCP wins a race, so the dial can fall back early.
+- **No flag says whether a node accepts TCP.** A refused connection shows that in one round trip.
+- **The listener is bound after the API,** because 0.5.0 allowed both to have one port number, and `tools/check_fault_record.py` uses that. A failed bind was
+  first final. On a busy host, the port was often another program's temporary one, so it is now retried.
+- **A node with only TCP links assumes 200 Mbit/s,** and a window limits each link. It first kept the initial 10 Mbit/s for ever, so 8 MB took 7.1 s on loopback.
+- **A last resort as a parent** is a constant debt in the `PeerHistory`, which the trees, the roots and the choice of parents already respect.
+
+## Measurements
+
+Simulated whole nodes, 32 MB, 70% behind NAT. The model is in docs/testnet-discovery.md; it was not compared with a real connection under delay.
+
+| Variant | Nodes; without UDP | t95 of that class, ms, five blocks |
+| --- | --- | --- |
+| The path limiter sees TCP's delays | 150; 10% | 1,572, 529, 1,508, 1,594, 1,534 |
+| **It sees only drops** | 150; 10% | 1,305, 630, 1,546, 682, 1,759 |
+| The same, a fresh seed | 1,000; 4% | 1,193, 1,156, 1,175, 1,226, 1,146 |
+
+With 150 nodes, the figure is that of the slowest node, and the two rows differ in fidelity too, so they show no clear gain. In the one block examined, that
+node's five peers all had RTTs of 240 to 250 ms, and 2 MB need five rounds of slow start. Nearer peers for such nodes are the next step, and were not tried.
+
+## A party on TCP
+
+No node passes on the address of a TCP client, so nobody learns how many identities its subnet has. With 300 peer managers and 16 dense subnets, a relaying
+party on TCP left 86% of the nodes with a correct majority, against 100% over UDP. Such clients therefore get only two ordinary slots of a node.
