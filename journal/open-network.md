@@ -115,6 +115,19 @@ reports `public` until its second test.
 A silent party held half of the links of restarted nodes behind NAT, in 12 node samples of 8 runs. Ignoring the walks of failed peers left 7. The cause was that
 four suspects among eight peers blocked every introduced replacement; without that rule for a node's own requests, 1 was left.
 
+With 300 nodes and 45 subnets, three runs of the final code had 6 isolated samples, and 0.5.0 had 4.
+
+## With 4% of the nodes on TCP
+
+1,000 whole simulated nodes, one seed each, before the changes of the next section. No node was isolated in the first two rows.
+
+| Scenario | t95, ms | t95 of the TCP class, ms | 4 peers, p95: formation / restart |
+| --- | --- | --- | --- |
+| `open-network.toml` | 531, 541, 558, 540, 577 | 1,146 to 1,226 | 6.8 / 3.9 s |
+| `open-network-90.toml` | 663, 698, 655, 631, 700 | 769 to 1,412 | 21.5 / 4.2 s |
+| `open-network-capacity.toml`, only the first block | 5,511 | | |
+| Its configured reference, the same, with another producer of a like uplink | 5,081 | | |
+
 ## Linux NATs without a firewall
 
 A node cannot see its port change after a collision, so it must avoid them. The sender of a packet knows where it may have reserved a port. 40 peer managers, 80%
@@ -128,7 +141,7 @@ behind such NATs, 12 seeds:
 | A NAT that has once shared a port is not symmetric | 6.1, 8.4 | 8% |
 | A walk names the nodes that must not answer; a declined offer is still punched | 6.2, 8.3 | 3% |
 
-On 40 processes behind nftables, five of five newcomers failed with the third row. With the last, three of three had 8 peers after 6 to 17 s.
+On 40 processes behind nftables, five of five newcomers failed with the third row. With the last, three of three had 8 peers within 17 s, and in a second run after 2.6 to 7.4 s.
 The remaining reservations come from dials of a newcomer's address before its first test. A socket of its own for each introduction would avoid all of them, and was not built.
 
 ## A start on an overloaded host
