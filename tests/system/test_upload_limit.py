@@ -36,5 +36,7 @@ def test_reachable_peers_connect_beside_many_unanswered_dials(start_node):
     servers = [start_node() for _ in range(4)]
     with contextlib.ExitStack() as cleanup:
         peers = list(open_silent_peers(cleanup, 60).values())
-        client = start_node(peer=peers + [server.address for server in servers], max_upload_mbps=0.1)
+        client = start_node(
+            peer=peers + [server.address for server in servers], max_upload_mbps=0.1
+        )
         wait_until(lambda: client.get_status()["peer_count"] == 4, "four peers", timeout_s=20)
