@@ -32,6 +32,8 @@ def test_old_blocks_are_read_extended_and_served(start_node):
 
 def test_format_1_directory_gives_the_same_answers(node):
     expected = json.loads((FORMAT_1_DIRECTORY / "expected.json").read_text())
+    for event in expected["events"]:
+        event["extra"] = expected["responses"][f"/v1/blocks/{event['block_id']}"]["body"]["extra"]
     node.stop()
     shutil.copytree(FORMAT_1_DIRECTORY / "data", node.directory, dirs_exist_ok=True)
     for _ in range(2):

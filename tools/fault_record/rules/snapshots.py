@@ -23,7 +23,12 @@ def find_missing_blocks(
                 and not model.may_be_deleted(block_id, state)
                 and height > model.chain.get_height(state["checkpoint_id"])
             )
-            if is_restorable or model.must_accept(block_id, state):
+            # The header of a refused producer stays out of the tree, so no descendant connects.
+            is_connected = all(
+                ancestor_id in own_ids or model.is_admitted(ancestor_id, state)
+                for ancestor_id in model.chain.get_ancestors(block_id) - {model.chain.root_id}
+            )
+            if is_restorable or (is_connected and model.must_accept(block_id, state)):
                 missing_blocks.append((name, height, block_id))
     return sorted(missing_blocks)
 
