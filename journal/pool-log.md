@@ -24,7 +24,7 @@ The table below has ms from the verification until `held`, as the difference of 
 | 96 separate machines, 33 MB | 120 | 41 to 54 | Not measured |
 | The same, 130 and 326 MB | 310 at 326 MB | 12 to 32 | Segments do not differ |
 | The pair, 32 MB; the host was busier for the middle figure | 235 | 85 | 36 |
-| `machines/operators.toml`, simulated, one seed | 152 (median t95 978) | 34 (897) | Not measured |
+| `machines/operators.toml`, simulated, one seed | 152 (median t95 978) | 34 (897) | 19; other changes also lowered t95 |
 
 `capacity.toml` on 150 simulated nodes, with one seed, gained nothing after its first block: t95 was 5,405, 3,851 and 3,908 ms without the log, and 5,077, 3,890 and 3,862 with it. The
 network is slower there than most of the disks, so the early write already hid them.
@@ -68,7 +68,8 @@ On separate machines, the last `held` followed the last verification by 240 to 3
 - **A start without `pool/` deleted the reference files,** so the blocks did not return with the log.
 - **A new log started at number 1,** and so overlapped a log that the operator restored later. A block that referred to the overlap was lost at the next kill. A new log now starts at the time in ns.
 - **Restored transactions counted** as duplicates and in the status, although a ledger cannot know or remove them.
-- **The first power loss load was too easy.** Twelve real power losses lost nothing, but in the last four at most one block depended on the log. The load now repeats logged transactions.
+- **The first power loss load was too easy.** Twelve real power losses lost nothing, but in the last four at most one block depended on the log. The load now repeats logged transactions;
+  after one SIGKILL with 5 MB/s per node, eight blocks did.
 
 ## What the log does not fix
 
