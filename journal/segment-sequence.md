@@ -75,3 +75,36 @@ The last step has no clear gain in these runs. It removes a stall that one trace
 | A downlink also counts as saturated while it issues grants | Fewer bytes, but a mean of 5,326 against 5,292 for six blocks of 326 MB on 24 `operators` nodes |
 | A lead of 250 ms; later timeouts for late stripes | Within 3% |
 | A chain's producer caps its roots at the median need ([patch](../experiments/schedule_rules/backlog_cap.patch)) | `overload/sustained` at 213 MB/s: the 30th block took 3,377 against 3,329, and 4% of the nodes fetched. |
+
+## Result
+
+These runs have 1,000 nodes and the seed 830001, which tuned nothing, and ran once. The new code also has the pool log, receiver grants and shorter framing. "Whole" is the same commit without segments.
+
+| Scenario | Limit | Before | Whole | Now |
+| --- | --- | --- | --- | --- |
+| `capacity.toml`, three blocks | 2,260 | 5,687, 4,579, 6,004 | Not run; 4,552 and 4,304 before | 3,630, 3,268, 3,387 |
+| `targets/256-mb` | 1,818 | 3,352 | 2,557 | 2,483 |
+| `targets/crash`, 128 MB | 1,432 | | 2,056 | 1,934 |
+| `capacity-faults.toml` on 500 nodes, in their first block | 2,994; 3,016 | | | 3,647; 5,341 |
+
+On 80 nodes with 128 MB and the tuning seed, `withhold` went from 2,404 to 1,501, `withhold-third` from 3,538 to 2,303, `false-claims` from 4,115 to 2,104, and `combined` from
+3,441 and 4,700 to 2,990 and 4,026. Two whole blocks took about 2,950 each in `combined`, and the second of a `fork` 1,660 against 2,045, so a later competitor is still slower in segments.
+
+| `capacity.toml`, the median block: half / 90% / all nodes | ms |
+| --- | --- |
+| Header | 171 / 200 / 239 |
+| The last segment's manifest | 3,073 / 3,157 / 3,403 |
+| Enough symbols | 3,190 / 3,303 / 3,556 |
+| Held | 3,238 / 3,349 / 3,610 |
+
+Until the 90%, receivers computed for 0.48 s per second, and used 60% of their uplinks besides the gossip, 14% of their downlinks and 9% of their disks. Of the last hundred, 88 waited for peers and 12 for the disk.
+
+## What stands in the way
+
+- **Gossip costs 0.5 s.** On 250 nodes, a first block takes 3,377 with it and 2,839 on equal quiet lines. Nodes receive about 60 Mbit/s instead of 77. Slow nodes and the producer
+  overfill their routers' queues and lose 15 to 45% of their symbols, and a stripe needs all of its symbols. Limiting the pacer by today's estimate did not help.
+- **Start and end.** The rate rises during the first 0.7 s and falls during the last 0.4 s.
+- **Surplus and duplicates** are 6% and 5% of the need. A relay carries the highest need of its subtree.
+- **The producer** sends 1.1 times the need if its uplink is the bottleneck, and otherwise 1.4 to 1.8 times, because it serves every request with idle uplink. It signs 1.2 to 2.5 times the need
+  of a large segment.
+- **Uneven misses** all come from the producer, because no holder regenerates a segment. With 1 to 15%, an early version took 4,986 against 6,265 before and a limit of 2,819.
