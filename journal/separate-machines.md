@@ -79,3 +79,7 @@ But they do not yet win overall: a warm 130 MB block was faster whole. One subsc
 | CPU, idle, ms | 1,097, 1,140, 1,353 | **1,579, 1,417, 1,451** | 0.6 times |
 | Peak memory, idle, MB | 935, 941, 934 | 552, 570, 566 | 400 |
 | Hop delay p99, idle, ms | 1, 1, 5 | **15, 12, 25**; [3.5 after a later fix](segments.md#hop-delay) | 3 |
+
+## Second question
+
+Do the pool log, downlink grants and one flow for a list's segments gain on separate machines what they gain in the simulator, and which phase is then the longest?
