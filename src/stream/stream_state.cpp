@@ -184,7 +184,9 @@ void StreamState::update_surplus_factor(double symbol_count) {
   const bool has_idle_links = !is_background && !segment && !precedence.has_successor &&
                               !precedence.has_preceding_competitor &&
                               overload_end_time <= start_time;
-  const double duration_s = symbol_count * to_seconds(position_interval) / geometry.stripe_count;
+  // symbol_count is 0 for an announcement without a manifest.
+  const double duration_s =
+      std::max(1.0, symbol_count) * to_seconds(position_interval) / geometry.stripe_count;
   surplus_factor =
       has_idle_links ? std::clamp(to_seconds(get_median_rtt()) / duration_s, 1.0, kMaxSurplusFactor)
                      : 1;
