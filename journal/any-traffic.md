@@ -49,6 +49,26 @@ same, so three blocks were sent in full. Nodes may now disagree on the order if 
 
 **The notice** of a node that has the producer's key is the beacon of version 0.5.0, so it also crosses old links. Only a ledger's signature needs the new form.
 
+## Results on fresh seeds
+
+Seeds start at 660001. "Before" is dfcd0ae, so the differences include the other changes since then, such as the grants and the pool log.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Search, 110 conditions on up to 100 nodes, 590 blocks: median and worst t95 / limit | | 1.67, 7.2; 151 blocks above 2 |
+| Its medians with at least 5% empty pools; else with competitors; else | | 2.02; 1.73; 1.59 |
+| Its first 28 conditions | 1.91, 5.0 | 1.71, 4.2 |
+| `field.toml`, 1,000 nodes, four blocks 5 s apart: median, worst, wire ratio | | 945, 973, 1.54 |
+| The same with 3 s of notice | | 861, 883, 1.45 |
+| `combined`, 1,000 nodes, both competitors | 1,128, 843 | 1,064, 833 |
+
+The rule for late competitors came from seed 660084 of that search, which fell from 9.0 to 5.9. The worst remaining blocks are late competitors, whose limit is as low as 130 ms (seeds 660050 and 660084),
+a 61 MB block beside a partition (660108), and seven competitors that wait for the disk (660016).
+
+Processes confirmed little, because the host was overloaded. On 20 of them at scale 8, in three alternating runs, single 4 MB blocks took a mean of 503 ms before and 477 after, and five competitors
+657, 721 and 849 before and 733, 918 and 699 after. On 24 at scale 4, where nodes waited for a core ten times as long as they ran, single blocks were 15% slower and competitors 18% slower. A postponed match
+may be a cause there. Those runs preceded the rule for late competitors.
+
 ## What failed
 
 | Variant | Field | Small |
