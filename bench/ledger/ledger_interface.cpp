@@ -57,11 +57,18 @@ class LibraryInterface final : public LedgerInterface {
   Relay& relay_;
 };
 
+NodeConfig make_node_config(const RelayConfig& relay_config) {
+  NodeConfig config;
+  static_cast<RelayConfig&>(config) = relay_config;
+  config.api_listen = {"127.0.0.1", 0};
+  return config;
+}
+
 class HttpInterface final : public LedgerInterface {
  public:
   explicit HttpInterface(Relay& relay)
       : relay_(relay),
-        service_(relay, {relay.get_config(), {"127.0.0.1", 0}},
+        service_(relay, make_node_config(relay.get_config()),
                  load_api_credentials(relay.get_config().data_directory)),
         endpoint_{"127.0.0.1", service_.get_address().port,
                   load_api_token(relay.get_config().data_directory)} {}
