@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from dataclasses import replace
 from hashlib import sha256
 from itertools import combinations, islice
 from pathlib import Path
@@ -29,9 +30,12 @@ def _read_event_log(directory: Path) -> list[Event]:
 
 def _check_log_prefix(name: str, events: list[Event], expected_prefix: list[Event]) -> None:
     for index, expected in enumerate(expected_prefix):
-        actual = events[index] if index < len(events) else "absent"
+        actual = events[index] if index < len(events) else None
+        # Every block of the load has an extra, but the events of version 0.5.0 omit it.
+        if actual and not expected.extra:
+            actual = replace(actual, extra="")
         if actual != expected:
-            raise CheckError(f"{name}: event {index} is {actual}, expected {expected}")
+            raise CheckError(f"{name}: event {index} is {actual or 'absent'}, expected {expected}")
 
 
 def _check_log_order(name: str, events: list[Event], chain_id: str) -> None:
