@@ -309,6 +309,14 @@ TEST_P(ReadinessTest, FalseReadinessOfTheOnlyVoterEndsNoStart) {
   EXPECT_TRUE(run_until_delivered(node, chain.back()));
 }
 
+// A correct peer reports the same depth while a full disk keeps it from saving headers.
+TEST_P(ReadinessTest, OnlyVoterThatKeepsCatchingUpEndsNoStart) {
+  TestNode& node = start_new_node({&start_lying_peer(0)});
+  EXPECT_FALSE(run_until_ready(node, 65s));
+  const bool is_ready_early = run_until_ready(node, 1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_ready_early), "is_ready_early");
+}
+
 TEST_P(ReadinessTest, OutdatedInboundPeerEndsNoRestartBehindWipedPeers) {
   const auto chain = make_chain(6, {}, 300);
   publish_blocks(producer, chain);
