@@ -103,8 +103,11 @@ void TargetFinder::start_summary(TimePoint now, const std::optional<BlockReferen
     lookup_generation_ = generation;
     checked_backlog_ = backlog;
     checked_row_count_ = result->row_count;
-    if (result->is_excluded && generation == index_.get_lookup_generation())
+    if (result->is_excluded && generation == index_.get_lookup_generation()) {
       tree_.exclude_branch(first_id);
+      // Blocks between the two may have been saved meanwhile, and have left the tree's memory.
+      tree_.exclude_branch(backlog->block_id);
+    }
     handle_change_();
   };
   store_.submit_operation(JobKind::kReadBlock, (totals.waiting_count + 1) * sizeof(StoredBlock),
