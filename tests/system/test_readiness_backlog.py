@@ -24,9 +24,10 @@ def assert_backlog_is_a_catch_up(node, start_node, is_inbound, sample_count):
     initiator, responder = (node, receiver) if is_inbound else (receiver, node)
     initiator.send_request("POST", "/v1/peers", {"address": responder.address})
     wait_until(lambda: receiver.get_status()["delayed_block_count"], "a delayed block")
-    for _ in range(sample_count):
+    for sample_index in range(sample_count):
         status = receiver.get_status()
         if status["tip_height"] > 480:  # On a busy host, the samples outlast the backlog.
+            assert sample_index >= 20
             break
         assert not status["ready"]
         assert receiver.send_request("GET", f"/v1/blocks/{block_ids[550]}").status == 503
