@@ -67,3 +67,9 @@ remove about 170 lines.
 - **Whether a pending block still exists.** A holder may be several hops away or offline, so the block stays pending until its height is pruned or finalized.
 - **A branch beyond both allowances** ([bug](bug-branch-beyond-both-allowances.md)). The tree shows that a producer has built on it, but not that the producer is
   correct. An exemption for ancestors of a block that the ledger names would need a call that names an unheld block; the API has none.
+
+## Found later
+
+- **An excluded backlog kept a node unready** in 7 of 96 runs of `test_blocks_announced_before_the_delay_are_no_catch_up` on a busy host. The exclusion was marked from the branch's
+  lowest header in memory. The likely cause is that this block was saved during the check and left the memory, so that nothing was marked. With the backlog's own header marked too, none of 112 runs failed.
+- **A peer on a full disk cannot save headers,** so its depth stays low, and a node behind it is ready after the 70 s timeout. This stays a known issue. Serving unsaved headers would fix it.

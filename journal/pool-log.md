@@ -69,7 +69,7 @@ On separate machines, the last `held` followed the last verification by 240 to 3
 - **A new log started at number 1,** and so overlapped a log that the operator restored later. A block that referred to the overlap was lost at the next kill. A new log now starts at the time in ns.
 - **Restored transactions counted** as duplicates and in the status, although a ledger cannot know or remove them.
 - **The first power loss load was too easy.** Twelve real power losses lost nothing, but in the last four at most one block depended on the log. The load now repeats logged transactions;
-  after one SIGKILL with 5 MB/s per node, eight blocks did.
+  after one SIGKILL with 5 MB/s per node, eight blocks did. Six further real power losses at 20 MiB/s lost nothing, with 34, 0, 19, 4, 40 and 0 such blocks.
 
 ## What the log does not fix
 

@@ -48,7 +48,7 @@ middle rows are those of the last segment.
 
 The limit is the 95th percentile of the path delay plus the needed bytes (3.5 B per transaction, and the misses) at the lowest of the node's, the producer's and the mean line.
 
-## What stands in the way
+## What stood in the way at b5ce5b0
 
 1. **A large block now waits for the network.** The first symbol leaves within 0.2 s, and a warm block is held 0.45 s after its last symbol. The last nodes have 50 Mbit/s: they
    receive 1.46 times their need, which alone takes 5.0 s, and their line is idle for a quarter of the time.
@@ -83,3 +83,38 @@ But they do not yet win overall: a warm 130 MB block was faster whole. One subsc
 ## Second question
 
 Do the pool log, downlink grants and one flow for a list's segments gain on separate machines what they gain in the simulator, and which phase is then the longest?
+
+t95 in seconds. The pools had longer to fill than above, so that their log was written. Only the last two rows alternated, three times, on the same machines and seeds.
+
+| Code | 33 MB, median | 130 MB | 326 MB |
+| --- | --- | --- | --- |
+| 98e0260: the pool log, grants, one flow; lists, then handles | 1.07; 1.05 | 2.8, 3.2; 2.9, 3.0 | 7.6, 6.2; 7.3, 6.1 |
+| 0.5.0 | 1.28 | 6.1, 5.2; 8.4, 5.7; 6.5, 7.0 | 16.3, 19.9; 14.1, 14.5; 17.7, 14.1 |
+| 7340d67: prefaulted memory, early references, slow uplinks as leaves | **1.01** | **2.8, 2.5; 2.8, 2.6; 2.8, 2.9** | **5.4, 5.5; 6.0, 5.5; 6.0, 6.3** |
+
+Every copy had the right bytes, but three nodes of 0.5.0 lacked one block after 20 s. The changes were measured together here, and alone only in the simulator and on one host.
+The first 326 MB block now has 0.64 to 0.69 s of kernel time, like the second; at 98e0260 it had 1.5 s.
+
+Seed 4212 at 7340d67. Cells are the ms at which half / 90% / all of the nodes had finished, and the middle rows of 326 MB are those of the last segment.
+
+| | 33 MB, producer with 200 Mbit/s | 326 MB, 100 Mbit/s | 326 MB, 50 Mbit/s |
+| --- | --- | --- | --- |
+| t95; limit | 1,068; 473 | 6,048; 3,512 | 5,477; 3,543 |
+| The first node has a header | 118 | 43 | 55 |
+| Header | 244 / 282 / 310 | 151 / 204 / 223 | 175 / 219 / 256 |
+| Manifest | 635 / 706 / 768 | 3,822 / 5,610 / 6,118 | 4,860 / 5,122 / 5,510 |
+| Matched | 702 / 801 / 912 | 3,867 / 5,673 / 6,160 | 4,884 / 5,165 / 5,539 |
+| Enough symbols | 778 / 895 / 986 | 3,968 / 5,793 / 6,439 | 4,997 / 5,257 / 5,579 |
+| Verified | 858 / 977 / 1,120 | 4,036 / 5,823 / 6,461 | 5,028 / 5,316 / 5,614 |
+| Held | 876 / 1,003 / 1,158 | 4,060 / 5,877 / 6,506 | 5,043 / 5,340 / 5,668 |
+| Until the 90%, per second: computing; waiting for a core | 0.20; 0.81 | 0.33; 1.57 | 0.30; 1.24 |
+| Uplink; downlink; disk | 0.34; 0.35; 0.01 | 0.43; 0.53; 0.01 | 0.33; 0.44; 0.01 |
+| Received / needed bytes at 50 Mbit/s, until enough | 1.51 | 1.38 | 1.26 |
+| Last tenth: nodes with 50 Mbit/s | 6 of 9 | 9 of 9 | 9 of 9 |
+
+## What stands in the way now
+
+1. **The 50 Mbit/s downlinks decide a large block.** It is held 0.1 s after its last symbol. At 1.38 times the need, the bytes alone take 4.7 s, so those lines are idle for about a
+   sixth of the time. A slow producer is usually faster than a fast one, and the slow nodes then receive less surplus.
+2. **At 33 MB the manifest takes 390 ms after the header,** and the header 244 ms. The save is down to 20 ms. [any-traffic.md](any-traffic.md) has the attempts.
+3. **Threads wait for a core four times as long as they run.** The [tunnels](machine-profile.md) take a twelfth of both cores at a higher priority.

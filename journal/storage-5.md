@@ -1,7 +1,7 @@
 # Storage format 5
 
-**Status: a design.** `docs/storage.md` describes what is built. The first part to be built raises the format version to 5, so that older programs refuse the
-directory. There are no migrations between unreleased forms of it.
+**Status: the pool log and the header tree are built, the commit log is not.** `docs/storage.md` describes what is built.
+There are no migrations between unreleased forms of this format.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Wire version 3
 
-**Status: partly built.** Versions, segments, the larger limits, the age in announcements, introductions, path validation, the header log and the notice exist; TCP and the changes under
+**Status: partly built.** Versions, segments, the larger limits, the age in announcements, introductions, path validation, the header log, the notice, TCP and grants exist; the changes under
 "The stream" do not. `docs/protocol*.md` describe what is built. This page fixes the formats that several parts of the program must agree on.
 
 ## Problem
