@@ -33,5 +33,8 @@ node's five peers all had RTTs of 240 to 250 ms, and 2 MB need five rounds of sl
 
 No node passes on the address of a TCP client, so nobody learns how many identities its subnet has. With 300 peer managers and 16 dense subnets, a relaying
 party on TCP left 86% of the nodes with a correct majority, against 100% over UDP. Giving such clients only two ordinary slots of a node raised
-the share against 16 sparse subnets from 71 to 84%, but left this one at 87%. **That case is open.** A party that sends no advertisement probably has the same effect on 0.5.0,
-which was not measured. On 40 processes behind nftables, three newcomers without UDP had 4 peers after 1.8 and 4.1 s, and one still had 3 after 30 s.
+the share against 16 sparse subnets from 71 to 84%, but left this one at 87%. TCP is not the cause. A party that dials over UDP and sends no advertisement leaves 92% on 0.5.0, and 91% now. If it
+also abuses the reserve and introductions, it leaves 84%, which is less than over TCP. The mean of correct peers is then 7.9, against 7.7 on 0.5.0; the party's further links displace nobody.
+That loss stays, because a reserve that is closed to such links would also be closed to a correct node without peers.
+
+On 40 processes behind nftables, three newcomers without UDP had 4 peers after 1.8 and 4.1 s, and one still had 3 after 30 s.

@@ -63,7 +63,8 @@ BENCHMARK(measure_link_churn)
     ->ArgName("nat_nodes_per_ten")
     ->ArgsProduct({{0, 2, 3, 5}});
 
-/// state.range(3) is the party's SybilService. With abusive:2, it also dials over TCP.
+/// state.range(3) is the party's SybilService. With abusive:2, it also dials over TCP, and with
+/// abusive:3 it instead advertises no address.
 void resist_many_identities(benchmark::State& state) {
   const auto node_count = static_cast<std::uint32_t>(state.range(0));
   for ([[maybe_unused]] const auto iteration : state) {
@@ -77,6 +78,7 @@ void resist_many_identities(benchmark::State& state) {
                         .uses_one_sybil_per_subnet = state.range(2) == 1,
                         .are_sybils_abusive = state.range(5) >= 1,
                         .do_sybils_use_tcp = state.range(5) == 2,
+                        .do_sybils_hide_identities = state.range(5) == 3,
                         .sybil_service = static_cast<SybilService>(state.range(3))});
     mesh.advance_time(90s);
     for (std::uint32_t minute = 1; minute <= 6; ++minute) {
@@ -100,8 +102,8 @@ BENCHMARK(resist_many_identities)
     ->ArgNames({"nodes", "subnets", "one_per_subnet", "service", "seed", "abusive",
                 "nat_nodes_per_ten"})
     ->ArgsProduct(
-        {{110, 300, 1'000, 8'000}, {16}, {0, 1}, {0, 1, 2}, {101, 102, 103}, {0, 1, 2}, {0, 8}})
-    ->ArgsProduct({{300}, {45}, {0, 1}, {0, 1, 2}, {101, 102, 103}, {0, 1, 2}, {0, 8}})
+        {{110, 300, 1'000, 8'000}, {16}, {0, 1}, {0, 1, 2}, {101, 102, 103}, {0, 1, 2, 3}, {0, 8}})
+    ->ArgsProduct({{300}, {45}, {0, 1}, {0, 1, 2}, {101, 102, 103}, {0, 1, 2, 3}, {0, 8}})
     ->ArgsProduct({{110}, {16}, {1}, {2}, benchmark::CreateDenseRange(1, 30, 1), {0, 1, 2}, {0}});
 
 }  // namespace

@@ -86,7 +86,8 @@ std::unique_ptr<PeerManager> DiscoveryMesh::create_sybil_manager(std::uint32_t i
   const std::uint32_t count_per_subnet = options_.node_count * 3 / 10 / subnet_count;
   SybilPeerManager::Options options{.node_id = make_test_node_id(index),
                                     .seed = options_.seed << 32 | index,
-                                    .is_abusive = options_.are_sybils_abusive};
+                                    .is_abusive = options_.are_sybils_abusive,
+                                    .hides_identity = options_.do_sybils_hide_identities};
   for (std::uint32_t other = 0; other < options_.node_count; ++other) {
     if (is_sybil(other)) {
       if (!options_.uses_one_sybil_per_subnet) options.party.push_back(get_address(other));

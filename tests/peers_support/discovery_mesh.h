@@ -39,6 +39,8 @@ struct MeshOptions {
   bool are_sybils_abusive = false;
   /// The party dials over TCP.
   bool do_sybils_use_tcp = false;
+  /// The party advertises no address on the links that it dials.
+  bool do_sybils_hide_identities = false;
   /// If set, every correct node that can receive it verifies a block each minute.
   std::optional<SybilService> sybil_service;
 };

@@ -17,6 +17,8 @@ class SybilPeerManager final : public PeerManager {
     std::uint64_t seed = 0;
     /// See MeshOptions::are_sybils_abusive.
     bool is_abusive = false;
+    /// See MeshOptions::do_sybils_hide_identities.
+    bool hides_identity = false;
   };
 
   SybilPeerManager(Options options, FakePeerDriver& driver)
@@ -24,7 +26,8 @@ class SybilPeerManager final : public PeerManager {
 
   Admission handle_link_up(TimePoint, LinkId link_id, const PeerInfo& peer) override {
     addresses_[link_id] = {peer.node_id, format_ip_address(peer.ip_address), peer.port};
-    send_peer_message(driver_, link_id, {PeerMessage::Type::kAdvertisement});
+    if (!peer.is_outbound || !options_.hides_identity)
+      send_peer_message(driver_, link_id, {PeerMessage::Type::kAdvertisement});
     return Admission::kAccepted;
   }
   void handle_message(TimePoint, LinkId link_id, ByteSpan message) override {
