@@ -719,18 +719,11 @@ components:
         socket_drop_count: {$ref: "#/components/schemas/Unsigned"}
         disk_available_bytes: {$ref: "#/components/schemas/Unsigned"}
         hop_delay:
-          type: object
+          $ref: "#/components/schemas/Histogram"
           description: From a symbol's kernel timestamp until it can be forwarded.
-          properties:
-            count: {$ref: "#/components/schemas/Unsigned"}
-            p50_ms: {type: number}
-            p99_ms: {type: number}
-            buckets:
-              type: array
-              description: The non-empty buckets, which are not cumulative.
-              items:
-                type: object
-                properties: {upper_bound_ms: {type: number}, count: {type: integer}}
+        deferral_delay:
+          $ref: "#/components/schemas/Histogram"
+          description: The samples of hop_delay that waited for a late descriptor or announcement.
         counters: {type: object, additionalProperties: {type: number}}
         refusals:
           {type: object, additionalProperties: {type: integer}, description: Headers by reason.}
@@ -739,6 +732,18 @@ components:
           type: array
           description: The last 64 held blocks.
           items: {$ref: "#/components/schemas/BlockSummary"}
+    Histogram:
+      type: object
+      properties:
+        count: {$ref: "#/components/schemas/Unsigned"}
+        p50_ms: {type: number}
+        p99_ms: {type: number}
+        buckets:
+          type: array
+          description: The non-empty buckets, which are not cumulative.
+          items:
+            type: object
+            properties: {upper_bound_ms: {type: number}, count: {type: integer}}
     BlockSummary:
       type: object
       properties:

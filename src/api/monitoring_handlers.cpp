@@ -96,7 +96,8 @@ void handle_get_diagnostics(ApiRequest& request) {
       {"socket_drop_count", report.network.socket_drop_count},
       {"disk_available_bytes", report.disk_available_bytes},
       {"mean_uplink_queue_ms", to_milliseconds(stream.uplink_queue_time) / sent_symbol_count},
-      {"hop_delay", make_histogram_object(report.network.hop_delay)}};
+      {"hop_delay", make_histogram_object(report.network.hop_delay)},
+      {"deferral_delay", make_histogram_object(stream.deferral_delay)}};
   JsonObject counters, refusals;
   for (const NamedCounter& counter : list_counters(report))
     counters.emplace(counter.name, counter.value);

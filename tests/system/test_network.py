@@ -66,6 +66,7 @@ def test_streamed_block_appears_in_diagnostics_metrics_and_log(start_node, dista
         diagnostics = receiver.get_json("/v1/diagnostics")
     hop_delay = diagnostics["hop_delay"]
     assert 0 < hop_delay["count"] == sum(bucket["count"] for bucket in hop_delay["buckets"])
+    assert diagnostics["deferral_delay"]["count"] <= hop_delay["count"]
 
     receiver.stop()
     records = map(json.loads, receiver.read_log().splitlines())

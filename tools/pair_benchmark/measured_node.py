@@ -16,6 +16,16 @@ TIMEOUT_S = 120
 Figures = dict[str, float]
 
 
+def parse_histogram(histogram: dict[str, Any]) -> Counter[float]:
+    """Returns the number of samples for each bucket's upper bound in ms."""
+    return Counter({bucket["upper_bound_ms"]: bucket["count"] for bucket in histogram["buckets"]})
+
+
+def get_percentile(counts: Counter[float], percent: int) -> float:
+    samples = sorted(counts.elements())
+    return samples[len(samples) * percent // 100] if samples else 0
+
+
 class MeasuredNode:
     def __init__(self, node: LocalNode) -> None:
         self.local_node = node
@@ -49,9 +59,7 @@ class MeasuredNode:
         wait_until(is_pool_logged, description, TIMEOUT_S)
 
     def read_hop_delays(self) -> Counter[float]:
-        """Returns the number of symbols for each bucket's upper bound in ms."""
-        buckets = self.client.get_diagnostics()["hop_delay"]["buckets"]
-        return Counter({bucket["upper_bound_ms"]: bucket["count"] for bucket in buckets})
+        return parse_histogram(self.client.get_diagnostics()["hop_delay"])
 
     def read_memory_mb(self, field_name: str) -> float:
         """Returns a field of /proc/PID/status less the pool."""

@@ -5,14 +5,13 @@ import json
 import os
 import tempfile
 import time
-from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
 from local_node import CheckError, NodeLauncher, wait_until
 
 from .machine import make_affinity_prefix, make_slow_disk_prefix, occupy_core, restrict_affinity
-from .measured_node import TIMEOUT_S, Figures, MeasuredNode
+from .measured_node import TIMEOUT_S, Figures, MeasuredNode, get_percentile
 from .workload import Workload
 
 MEASURED_ROLES = ("producer", "receiver")
@@ -59,11 +58,6 @@ def start_nodes(
     return nodes
 
 
-def get_percentile_99(counts: Counter[float]) -> float:
-    samples = sorted(counts.elements())
-    return samples[len(samples) * 99 // 100] if samples else 0
-
-
 def get_stage_figures(node: MeasuredNode, block_id: str, start_ms: float) -> Figures:
     summary = node.wait_for_summary(block_id)
     header_ms = summary["started_at_monotonic_ms"] - start_ms
@@ -105,7 +99,7 @@ def measure_block(
             "final_memory_mb": node.read_memory_mb("VmRSS"),
         }
     delays = nodes["receiver"].read_hop_delays() - initial_delays
-    figures["receiver"]["hop_delay_p99_ms"] = get_percentile_99(delays)
+    figures["receiver"]["hop_delay_p99_ms"] = get_percentile(delays, 99)
     return figures
 
 

@@ -17,7 +17,7 @@ from typing import Any
 
 from local_node import LocalNode, wait_until
 from pair_benchmark.machine import occupy_core
-from pair_benchmark.measured_node import TIMEOUT_S, MeasuredNode
+from pair_benchmark.measured_node import TIMEOUT_S, MeasuredNode, get_percentile, parse_histogram
 from shaped_links.clock import measure_clock_offset, serve_clock
 from shaped_links.host import record_held_times
 
@@ -147,6 +147,20 @@ class MachineRun:
             ).hexdigest()
 
 
+def split_hop_delay(diagnostics: dict[str, Any]) -> dict[str, float]:
+    """Separates the waits for a late descriptor, which version 0.5.0 does not report."""
+    if "deferral_delay" not in diagnostics:
+        return {}
+    total = parse_histogram(diagnostics["hop_delay"])
+    deferred = parse_histogram(diagnostics["deferral_delay"])
+    return {
+        "deferred_percent": 100 * deferred.total() / max(1, total.total()),
+        "deferred_p50_ms": get_percentile(deferred, 50),
+        "undeferred_p50_ms": get_percentile(total - deferred, 50),
+        "undeferred_p99_ms": get_percentile(total - deferred, 99),
+    }
+
+
 def run_machine(plan: Plan, options: argparse.Namespace) -> dict[str, Any]:
     if options.index == 0:
         serve_clock(options.listen_host, options.port + 1)
@@ -172,6 +186,7 @@ def run_machine(plan: Plan, options: argparse.Namespace) -> dict[str, Any]:
         "site_index": options.site_index,
         "mbps": options.mbps,
         "hop_delay_p99_ms": diagnostics["hop_delay"]["p99_ms"],
+        "hop_delay_parts": split_hop_delay(diagnostics),
         "simd_kernel": diagnostics["simd_kernel"],
         "blocks": results,
     }

@@ -177,6 +177,10 @@ def create_report(plan: Plan, machines: list[Result], site_rtts_ms: list[float])
         )
     return {
         "hop_delay_p99_ms": statistics.median(machine["hop_delay_p99_ms"] for machine in machines),
+        "hop_delay_parts": {
+            name: statistics.median(machine["hop_delay_parts"][name] for machine in machines)
+            for name in machines[0].get("hop_delay_parts", ())
+        },
         "simd_kernels": Counter(machine["simd_kernel"] for machine in machines),
         "blocks": [
             report_block(plan, machines, site_rtts_ms, block_index)
