@@ -93,6 +93,7 @@ void read_transactions_path(TableReader& reader, const std::string& scenario_pat
 void read_draft_settings(TableReader& reader, WorkloadSettings& workload) {
   reader.read_optional_number("draft_lead_s", workload.draft_lead_s, {0, kMaxSeconds});
   reader.read_enum("draft_use", workload.draft_use, {"prefix", "reordered", "unused"});
+  reader.read_number("max_draft_percent", workload.max_draft_percent, {0, 100});
   reader.read_number("drafting_producer_count", workload.drafting_producer_count,
                      {1, kMaxNodeCount});
   reader.read_optional_number("producer_notice_s", workload.producer_notice_s, {0, kMaxSeconds});
@@ -103,6 +104,8 @@ void read_draft_settings(TableReader& reader, WorkloadSettings& workload) {
       reader.reject_key("draft_lead_s", "must be below block_interval_s");
   } else if (reader.has_key("draft_use") || reader.has_key("drafting_producer_count")) {
     reader.reject_key("draft_lead_s", "is required by draft_use and drafting_producer_count");
+  } else if (reader.has_key("max_draft_percent")) {
+    reader.reject_key("draft_lead_s", "is required by max_draft_percent");
   }
 }
 

@@ -152,6 +152,7 @@ struct WorkloadSettings {
   /// If absent, nobody drafts.
   std::optional<double> draft_lead_s;
   DraftUse draft_use = DraftUse::kPrefix;
+  double max_draft_percent = 100;
   std::size_t drafting_producer_count = 1;
   PublishFormat publish_format = PublishFormat::kList;
   bool open_loop = false;

@@ -238,6 +238,8 @@ void Workload::select_drafted_transactions(WorkloadBlock& block, const PlannedRo
   block.is_recent.resize(block.get_count());
   for (const std::uint32_t index : std::span(block.selection_order).subspan(block.drafted_count))
     block.is_recent[index] = true;
+  block.drafted_count = std::min<std::size_t>(
+      block.drafted_count, plan_.scenario.workload.max_draft_percent * block.get_count() / 100);
 }
 
 std::vector<std::uint32_t> Workload::get_missing_indexes(const WorkloadBlock& block,
