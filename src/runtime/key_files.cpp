@@ -7,9 +7,26 @@
 
 namespace blockrelay {
 
+namespace {
+
+void check_node_key_not_lost(const std::string& data_directory) {
+  // These are created only after node.key is durable. An operator may supply one secret beforehand.
+  const bool had_node_key =
+      (has_file(data_directory + kStreamKeySuffix) && has_file(data_directory + kApiTokenSuffix)) ||
+      has_file(data_directory + "/index.sqlite");
+  if (!had_node_key || has_file(data_directory + kNodeKeySuffix)) return;
+  throw InputError(fmt::format(
+      "{0}{1} is missing from an initialized data directory; restore it, or give the node a new ID "
+      "with `blockrelay init --new-node-key --data-dir {0}`",
+      data_directory, kNodeKeySuffix));
+}
+
+}  // namespace
+
 std::string get_existing_path(const std::string& data_directory, const char* suffix) {
   const std::string path = data_directory + suffix;
   if (has_file(path)) return path;
+  check_node_key_not_lost(data_directory);  // init would refuse.
   throw InputError(fmt::format("{} does not exist; create it with `blockrelay init --data-dir {}`",
                                path, data_directory));
 }
@@ -23,17 +40,8 @@ std::string read_trimmed_file(const std::string& path) {
 
 NodeId create_node_keys(const std::string& data_directory, LostKeyPolicy policy) {
   create_durable_directory(data_directory);
-  // These are created only after node.key is durable. An operator may supply one secret beforehand.
-  const bool had_node_key =
-      (has_file(data_directory + kStreamKeySuffix) && has_file(data_directory + kApiTokenSuffix)) ||
-      has_file(data_directory + "/index.sqlite");
+  if (policy == LostKeyPolicy::kRefuse) check_node_key_not_lost(data_directory);
   if (const std::string path = data_directory + kNodeKeySuffix; !has_file(path)) {
-    if (had_node_key && policy == LostKeyPolicy::kRefuse) {
-      throw InputError(fmt::format(
-          "{} is missing from an initialized data directory; restore it, or give the node a new ID "
-          "with `blockrelay init --new-node-key --data-dir {}`",
-          path, data_directory));
-    }
     create_durable_file(path, format_node_key(generate_node_key()));
   }
   if (const std::string path = data_directory + kStreamKeySuffix; !has_file(path)) {

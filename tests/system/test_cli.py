@@ -151,7 +151,10 @@ def test_client_commands_explain_a_failed_request(node):
     assert node.api_address in error and "refused" in error
 
 
-@pytest.mark.parametrize("command", [["init"], ["run", "--init", "--listen=127.0.0.1:0"]])
+@pytest.mark.parametrize(
+    "command",
+    [["init"], ["run", "--listen=127.0.0.1:0"], ["run", "--init", "--listen=127.0.0.1:0"]],
+)
 @pytest.mark.parametrize("lost_names", [["node.key"], ["node.key", "stream.key"]])
 def test_lost_node_key_is_replaced_only_on_request(node, command, lost_names):
     node.stop()

@@ -73,6 +73,25 @@ def test_packaged_program_relays_a_block(package_prefix, start_node, monkeypatch
     assert receiver.wait_for_transactions(block_id) == encoded
 
 
+def test_upgrade_with_a_lost_node_key_succeeds_and_restarts_nothing(package_prefix, tmp_path):
+    directory = tmp_path / "data"
+    script = (
+        'adduser() { :; }; install() { :; }; systemctl() { :; }; runuser() { shift 3; "$@"; }\n'
+        + (REPOSITORY / "packaging/debian/postinst")
+        .read_text()
+        .replace("/usr/bin", f"{package_prefix}/bin")
+        .replace("/var/lib/blockrelay", str(directory))
+        .replace("/run/systemd/system", str(tmp_path))
+        .replace("deb-systemd-invoke", "echo")
+    )
+    command = ["sh", "-c", script, "postinst", "configure"]
+    assert "try-restart" in run_command(*command)
+    (directory / "node.key").unlink()
+    output = subprocess.check_output(command, stderr=subprocess.STDOUT, text=True)
+    assert "init --new-node-key" in output
+    assert "try-restart" not in output
+
+
 def test_package_has_no_lintian_error_and_is_hardened(package_path):
     assert "hardening" not in run_command(
         "lintian", "--fail-on=error", "--display-info", package_path
