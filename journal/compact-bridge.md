@@ -16,6 +16,21 @@ These exclude sockets and the relay's API. Litecoin, the only node available for
 `test_bitcoin_bridge_scripted.py` has a scripted peer. With `BLOCKRELAY_TEST_TRANSACTION_COUNT=150000`, one run on two cores at a load average of about 100 took 322 ms
 from the `cmpctblock` to the signed header, and 237 ms from `held` to the other peer's `cmpctblock`.
 A second run, at about 50, took 269 and 260 ms. Together they miss the target of 0.3 s.
+
+### Cache misses
+
+Each pass followed a pointer per transaction, and the atomic increment of a reference count made its miss wait for all earlier ones. The passes now prefetch, the
+lookups precede the increments, and the Merkle levels use all cores. These runs had cores of their own on a host with a load average of 50 to 120.
+
+| Stage | Before, ms | After, ms |
+| --- | --- | --- |
+| `cmpctblock` to handles: wall; CPU time of the calling thread (three alternating runs, two cores) | 122 to 138; the same | 68 to 70; 60 to 62 |
+| Handles to `cmpctblock` (the same) | 21 to 27 | 18 to 27 |
+| Scripted peer, three cores: `cmpctblock` to the signed header (one run) | 183 | 111 |
+| The same, `held` to `cmpctblock` | 111 | 70 |
+
+The sum is 181 ms against 294. Most of the earlier 0.53 s was therefore the wait for a core.
+
 With Litecoin, `bridge_ms` is 1 to 11 ms for blocks of a few transactions.
 
 ## The tests of the Python bridge

@@ -2,7 +2,6 @@
 #include <benchmark/benchmark.h>
 
 #include <algorithm>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <random>
 
 #include "bridge/compact_block.h"
@@ -10,11 +9,9 @@
 namespace blockrelay {
 namespace {
 
-using Pool = boost::unordered_flat_map<PoolHandle, TransactionPtr>;
-
 /// Each transaction has 214 bytes.
-Pool make_pool(std::size_t count) {
-  Pool pool;
+NativePool make_pool(std::size_t count) {
+  NativePool pool;
   for (PoolHandle handle = 1; handle <= count; ++handle) {
     Bytes bytes = parse_hex(
         "transaction", "0200000001" + std::string(72, '1') + "9a" + std::string(316, '2') + "01");
@@ -25,7 +22,7 @@ Pool make_pool(std::size_t count) {
   return pool;
 }
 
-NativeBlock make_shuffled_block(const Pool& pool) {
+NativeBlock make_shuffled_block(const NativePool& pool) {
   NativeBlock block{Bytes(kNativeHeaderBytes)};
   for (const auto& [handle, transaction] : pool) block.transactions.push_back(transaction);
   std::ranges::shuffle(block.transactions, std::mt19937(1));
@@ -33,13 +30,11 @@ NativeBlock make_shuffled_block(const Pool& pool) {
 }
 
 void convert_compact_block_to_handles(benchmark::State& state) {
-  const Pool pool = make_pool(state.range(0));
+  const NativePool pool = make_pool(state.range(0));
   const Bytes message = build_compact_block(make_shuffled_block(pool), 1);
   for (auto _ : state) {
     AnnouncedBlock announced(message);
-    announced.match_pool([&](const auto& visit_transaction) {
-      for (const auto& [handle, transaction] : pool) visit_transaction(transaction);
-    });
+    announced.match_pool(pool);
     if (announced.build_request()) return state.SkipWithError("short IDs collide");
     // The Merkle root is computed in full before it is found to differ from the header's.
     benchmark::DoNotOptimize(announced.get_block().find_commitment_defect());
@@ -49,13 +44,12 @@ void convert_compact_block_to_handles(benchmark::State& state) {
 BENCHMARK(convert_compact_block_to_handles)->Arg(150'000)->Unit(benchmark::kMillisecond);
 
 void convert_handles_to_compact_block(benchmark::State& state) {
-  const Pool pool = make_pool(state.range(0));
+  const NativePool pool = make_pool(state.range(0));
   std::vector<PoolHandle> handles;
   for (const TransactionPtr& transaction : make_shuffled_block(pool).transactions)
     handles.push_back(transaction->handle);
   for (auto _ : state) {
-    NativeBlock block{Bytes(kNativeHeaderBytes)};
-    for (const PoolHandle handle : handles) block.transactions.push_back(pool.at(handle));
+    const NativeBlock block{Bytes(kNativeHeaderBytes), find_native_transactions(pool, handles)};
     benchmark::DoNotOptimize(build_compact_block(block, 1));
   }
 }

@@ -2,10 +2,6 @@
 
 #include <sodium/crypto_shorthash.h>
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
-#include "base/prefetch.h"
-
 namespace blockrelay {
 namespace {
 
@@ -34,16 +30,29 @@ std::size_t read_next_index(WireReader& reader, std::size_t& next_index, std::si
 
 }  // namespace
 
+std::vector<TransactionPtr> find_native_transactions(const NativePool& pool,
+                                                     std::span<const PoolHandle> handles) {
+  // An atomic increment waits for every earlier cache miss, so the lookups have their own pass.
+  static const TransactionPtr kAbsent;
+  std::vector<const TransactionPtr*> entries(handles.size());
+  std::ranges::transform(handles, entries.begin(), [&](PoolHandle handle) {
+    const auto entry = pool.find(handle);
+    return entry == pool.end() ? &kAbsent : &entry->second;
+  });
+  std::vector<TransactionPtr> transactions(handles.size());
+  visit_with_prefetch(
+      entries.size(), [&](std::size_t index) { return entries[index]->get(); },
+      [&](std::size_t index) { transactions[index] = *entries[index]; });
+  return transactions;
+}
+
 Bytes build_compact_block(const NativeBlock& block, std::uint64_t nonce) {
-  constexpr std::size_t kPrefetchDistance = 16;
   const Hash key = compute_short_id_key(block.header, nonce);
   const std::size_t count = block.transactions.size();
   Bytes short_ids, prefilled, message = block.header;
   WireWriter short_id_writer(short_ids), prefilled_writer(prefilled), writer(message);
-  for (std::size_t index = 0, next_index = 0; index < count; ++index) {
-    prefetch_bytes(block.transactions[std::min(index + kPrefetchDistance, count - 1)].get(),
-                   sizeof(NativeTransaction));
-    const NativeTransaction& transaction = *block.transactions[index];
+  std::size_t index = 0, next_index = 0;
+  visit_with_prefetch(block.transactions, [&](const NativeTransaction& transaction) {
     if (transaction.handle != 0) {
       short_id_writer.write_bytes(
           ByteSpan(compute_native_short_id(key, transaction)).first(kNativeShortIdBytes));
@@ -51,7 +60,8 @@ Bytes build_compact_block(const NativeBlock& block, std::uint64_t nonce) {
       write_compact_size(prefilled_writer, index - std::exchange(next_index, index + 1));
       prefilled_writer.write_bytes(transaction.bytes);
     }
-  }
+    ++index;
+  });
   writer.write_integer(nonce);
   write_compact_size(writer, short_ids.size() / kNativeShortIdBytes);
   writer.write_bytes(short_ids);
@@ -93,7 +103,7 @@ AnnouncedBlock::AnnouncedBlock(ByteSpan compact_block) {
   }
 }
 
-void AnnouncedBlock::match_pool(const PoolVisitor& visit_pool) {
+void AnnouncedBlock::match_pool(const NativePool& pool) {
   boost::unordered_flat_map<std::uint64_t, TransactionPtr*> slots(block_.transactions.size());
   WireReader reader(short_ids_);
   for (TransactionPtr& transaction : block_.transactions) {
@@ -102,11 +112,28 @@ void AnnouncedBlock::match_pool(const PoolVisitor& visit_pool) {
     std::ranges::copy(reader.read_bytes("short_id", kNativeShortIdBytes), short_id.begin());
     slots.emplace(std::bit_cast<std::uint64_t>(short_id), &transaction);
   }
-  visit_pool([&](const TransactionPtr& transaction) {
-    const auto slot =
-        slots.find(std::bit_cast<std::uint64_t>(compute_native_short_id(key_, *transaction)));
+  // Separate passes let the cache misses of each overlap.
+  std::vector<const TransactionPtr*> entries;
+  entries.reserve(pool.size());
+  for (const auto& [handle, transaction] : pool) entries.push_back(&transaction);
+  const auto get_address = [&](std::size_t index) { return entries[index]->get(); };
+  std::vector<std::uint64_t> short_ids(entries.size());
+  visit_with_prefetch(entries.size(), get_address, [&](std::size_t index) {
+    short_ids[index] =
+        std::bit_cast<std::uint64_t>(compute_native_short_id(key_, **entries[index]));
+  });
+  std::vector<TransactionPtr*> targets(entries.size());
+  std::ranges::transform(short_ids, targets.begin(), [&](std::uint64_t short_id) {
+    const auto slot = slots.find(short_id);
+    return slot == slots.end() ? nullptr : slot->second;
+  });
+  const auto get_matched_address = [&](std::size_t index) {
+    prefetch_line(targets[index]);
+    return targets[index] != nullptr ? get_address(index) : nullptr;
+  };
+  visit_with_prefetch(entries.size(), get_matched_address, [&](std::size_t index) {
     // Of two candidates, neither is used.
-    if (slot != slots.end()) *slot->second = *slot->second ? nullptr : transaction;
+    if (TransactionPtr* target = targets[index]) *target = *target ? nullptr : *entries[index];
   });
 }
 

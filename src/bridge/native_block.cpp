@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.h"
+#include "base/parallel.h"
 #include "block/transaction_list.h"
 
 namespace blockrelay {
@@ -78,12 +80,22 @@ ByteSpan find_witness_commitment(const TransactionParts& coinbase) {
 
 /// Returns nothing if two siblings are equal: repeating the last nodes leaves the root unchanged.
 std::optional<Hash> compute_native_root(std::vector<Hash> nodes) {
-  for (; nodes.size() > 1; nodes.resize((nodes.size() + 1) / 2)) {
-    for (std::size_t index = 0; index < nodes.size(); index += 2) {
-      const bool has_sibling = index + 1 < nodes.size();
-      if (has_sibling && nodes[index] == nodes[index + 1]) return std::nullopt;
-      nodes[index / 2] = compute_double_sha256({nodes[index], nodes[index + has_sibling]});
+  /// Hashing a pair takes as long as copying about kPairCostBytes.
+  constexpr std::size_t kTaskPairCount = 1'024, kPairCostBytes = 1'024;
+  for (std::vector<Hash> parents; nodes.size() > 1; nodes.swap(parents)) {
+    for (std::size_t index = 1; index < nodes.size(); index += 2) {
+      if (nodes[index - 1] == nodes[index]) return std::nullopt;
     }
+    parents.resize((nodes.size() + 1) / 2);
+    const auto hash_pairs = [&](std::size_t task_index) {
+      const std::size_t end = std::min(parents.size(), (task_index + 1) * kTaskPairCount);
+      for (std::size_t index = task_index * kTaskPairCount; index < end; ++index) {
+        parents[index] = compute_double_sha256(
+            {nodes[2 * index], nodes[std::min(2 * index + 1, nodes.size() - 1)]});
+      }
+    };
+    run_in_parallel(divide_rounding_up(parents.size(), kTaskPairCount),
+                    parents.size() * kPairCostBytes, hash_pairs);
   }
   return nodes.empty() ? std::nullopt : std::optional(nodes.front());
 }
@@ -92,15 +104,22 @@ std::vector<Hash> list_hashes(std::span<const TransactionPtr> transactions,
                               Hash NativeTransaction::*field) {
   std::vector<Hash> hashes;
   hashes.reserve(transactions.size());
-  for (const TransactionPtr& transaction : transactions) hashes.push_back((*transaction).*field);
+  visit_with_prefetch(transactions, [&](const NativeTransaction& transaction) {
+    hashes.push_back(transaction.*field);
+  });
   return hashes;
 }
 
 bool has_committed_witnesses(std::span<const TransactionPtr> transactions) {
   const TransactionParts coinbase = split_transaction(*transactions.front());
   const ByteSpan commitment = find_witness_commitment(coinbase);
-  if (commitment.empty())
-    return std::ranges::none_of(transactions, &NativeTransaction::has_witness);
+  if (commitment.empty()) {
+    bool has_witness = false;
+    visit_with_prefetch(transactions, [&](const NativeTransaction& transaction) {
+      has_witness |= transaction.has_witness;
+    });
+    return !has_witness;
+  }
   constexpr Hash kZeros{};
   if (!coinbase.witness.empty() && !has_prefix(coinbase.witness, kCoinbaseWitnessPrefix))
     return false;
@@ -203,10 +222,10 @@ Bytes NativeBlock::build_handle_list() const {
   writer.write_integer(static_cast<std::uint32_t>(1 + transactions.size()));
   writer.write_integer(PoolHandle{0});
   append_transaction(list, build_first_entry());
-  for (const TransactionPtr& transaction : transactions) {
-    writer.write_integer(transaction->handle);
-    if (transaction->handle == 0) append_transaction(list, transaction->bytes);
-  }
+  visit_with_prefetch(transactions, [&](const NativeTransaction& transaction) {
+    writer.write_integer(transaction.handle);
+    if (transaction.handle == 0) append_transaction(list, transaction.bytes);
+  });
   writer.write_bytes(list);
   return handles;
 }

@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "base/prefetch.h"
 #include "base/wire.h"
 #include "crypto/sha256.h"
 #include "pool/pool_handle.h"
@@ -38,6 +39,26 @@ struct NativeTransaction {
 };
 
 using TransactionPtr = std::shared_ptr<const NativeTransaction>;
+
+/// Calls visit_index for each index below count, and loads the transactions of later indexes
+/// meanwhile, including their reference counts. get_address may return null.
+void visit_with_prefetch(std::size_t count, const auto& get_address, const auto& visit_index) {
+  constexpr std::size_t kPrefetchDistance = 16, kControlBlockBytes = 16;
+  for (std::size_t index = 0; index < count; ++index) {
+    const NativeTransaction* later = get_address(std::min(index + kPrefetchDistance, count - 1));
+    prefetch_line(later, -kControlBlockBytes);
+    prefetch_bytes(later, sizeof(NativeTransaction));
+    visit_index(index);
+  }
+}
+
+/// The same for each element of transactions.
+void visit_with_prefetch(std::span<const TransactionPtr> transactions,
+                         const auto& visit_transaction) {
+  visit_with_prefetch(
+      transactions.size(), [&](std::size_t index) { return transactions[index].get(); },
+      [&](std::size_t index) { visit_transaction(*transactions[index]); });
+}
 
 TransactionPtr read_native_transaction(WireReader& reader, PoolHandle handle = 0);
 /// bytes has exactly one transaction.

@@ -150,7 +150,7 @@ void NodePeer::handle_compact_block(ByteSpan payload) {
     announced_id_ = compute_native_id(announced.get_block().header);
   }
   if (!listener_.is_block_needed(announced.get_block())) return;
-  announced.match_pool(std::bind_front(&PoolMirror::visit_transactions, &mirror_));
+  mirror_.match_block(announced);
   const std::optional<Bytes> request = announced.build_request();
   if (!request) return listener_.handle_block(announced.get_block(), announcement_time_);
   announced_block_ = std::move(announced);

@@ -15,7 +15,7 @@ void PoolMirror::update_pool(RpcClient& node) {
   constexpr std::size_t kBatchTransactionCount = 100;
   if (const std::string epoch = relay_.get_status().pool_epoch; epoch != pool_epoch_) {
     std::vector<TransactionPtr> transactions;
-    visit_transactions([&](const TransactionPtr& entry) { transactions.push_back(entry); });
+    for (const auto& [handle, transaction] : transactions_) transactions.push_back(transaction);
     send_transactions(transactions);
     pool_epoch_ = epoch;
   }
@@ -83,10 +83,9 @@ void PoolMirror::send_transactions(std::span<const TransactionPtr> transactions)
   }
 }
 
-void PoolMirror::visit_transactions(
-    const std::function<void(const TransactionPtr&)>& visit_transaction) const {
+void PoolMirror::match_block(AnnouncedBlock& block) const {
   const std::lock_guard lock(mutex_);
-  for (const auto& [handle, transaction] : transactions_) visit_transaction(transaction);
+  block.match_pool(transactions_);
 }
 
 std::optional<NativeBlock> PoolMirror::read_block(const std::string& block_id) const {
@@ -121,16 +120,17 @@ std::optional<NativeBlock> PoolMirror::resolve_handle_list(ByteSpan handle_list)
   NativeBlock block{Bytes(header.begin(), header.end()), std::vector<TransactionPtr>(count - 1)};
   if (!std::ranges::equal(first_entry, block.build_first_entry()))
     throw InputError("the first entry is not a header and the transaction count");
-  const std::lock_guard lock(mutex_);
-  for (TransactionPtr& transaction : block.transactions) {
-    const auto handle = handles.read_integer<PoolHandle>("handle");
-    if (handle == 0) {
-      transaction = parse_native_transaction(read_entry());
-    } else if (const auto entry = transactions_.find(handle); entry != transactions_.end()) {
-      transaction = entry->second;
-    } else {
-      return std::nullopt;
-    }
+  std::vector<PoolHandle> transaction_handles(count - 1);
+  for (PoolHandle& handle : transaction_handles)
+    handle = handles.read_integer<PoolHandle>("handle");
+  {
+    const std::lock_guard lock(mutex_);
+    block.transactions = find_native_transactions(transactions_, transaction_handles);
+  }
+  for (std::size_t index = 0; index < transaction_handles.size(); ++index) {
+    if (transaction_handles[index] == 0)
+      block.transactions[index] = parse_native_transaction(read_entry());
+    if (!block.transactions[index]) return std::nullopt;
   }
   return block;
 }

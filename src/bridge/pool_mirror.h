@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 
+#include "bridge/compact_block.h"
 #include "bridge/relay_client.h"
 #include "bridge/rpc_client.h"
 
@@ -16,9 +17,7 @@ class PoolMirror {
   explicit PoolMirror(const RelayClient& relay);
 
   void update_pool(RpcClient& node);
-  /// visit_transaction must not call this object.
-  void visit_transactions(
-      const std::function<void(const TransactionPtr&)>& visit_transaction) const;
+  void match_block(AnnouncedBlock& block) const;
   /// Reads the relay block by handles. Returns nothing if its entries are not those that a bridge
   /// publishes for a block without an extension. Does not check the commitments.
   std::optional<NativeBlock> read_block(const std::string& block_id) const;
@@ -38,7 +37,7 @@ class PoolMirror {
   boost::unordered_flat_map<std::string, PoolHandle> handles_;
   /// Guards the changes of transactions_.
   mutable std::mutex mutex_;
-  boost::unordered_flat_map<PoolHandle, TransactionPtr> transactions_;
+  NativePool transactions_;
 };
 
 }  // namespace blockrelay

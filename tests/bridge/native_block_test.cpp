@@ -56,13 +56,27 @@ TEST(NativeBlock, RepeatedLastTransactionsAreADefectDespiteAnEqualRoot) {
   EXPECT_NE(block.find_commitment_defect(), std::nullopt);
 }
 
+TEST(NativeBlock, RootOfManyTransactionsRepeatsTheLastNodeOfEachOddLevel) {
+  NativeBlock block = make_native_block(20'001);
+  std::vector<Hash> nodes;
+  for (const TransactionPtr& transaction : block.transactions) nodes.push_back(transaction->id);
+  for (; nodes.size() > 1; nodes.resize(nodes.size() / 2)) {
+    if (nodes.size() % 2 == 1) nodes.push_back(nodes.back());
+    for (std::size_t index = 0; index < nodes.size(); index += 2)
+      nodes[index / 2] = compute_double_sha256({nodes[index], nodes[index + 1]});
+  }
+  EXPECT_EQ(block.find_commitment_defect(), "the transactions do not match the Merkle root");
+  std::ranges::copy(nodes.front(), &block.header[36]);
+  EXPECT_EQ(block.find_commitment_defect(), "the witnesses do not match the coinbase's commitment");
+}
+
 TEST(CompactBlock, RequestsWhatThePoolLacksAndRestoresTheBlock) {
   const NativeBlock block = make_native_block(1'000);
   AnnouncedBlock announced(build_compact_block(block, 5));
-  announced.match_pool([&](const auto& visit_transaction) {
-    for (const TransactionPtr& transaction : std::span(block.transactions).first(900))
-      visit_transaction(transaction);
-  });
+  NativePool pool;
+  for (const TransactionPtr& transaction : std::span(block.transactions).first(900))
+    pool.emplace(pool.size() + 1, transaction);
+  announced.match_pool(pool);
   EXPECT_EQ(std::ranges::count(announced.get_block().transactions, nullptr), 66);
   ASSERT_TRUE(announced.add_transactions(
       build_block_transactions(block, announced.build_request().value())));
@@ -75,7 +89,7 @@ TEST(CompactBlock, ChangedBytesCauseAtMostAnInputError) {
   const Bytes message = build_compact_block(block, 5);
   const Bytes request = AnnouncedBlock(message).build_request().value();
   const std::pair<Bytes, std::function<void(ByteSpan)>> parsers[] = {
-      {message, [](ByteSpan input) { AnnouncedBlock(input).match_pool([](const auto&) {}); }},
+      {message, [](ByteSpan input) { AnnouncedBlock(input).match_pool({}); }},
       {request, [&](ByteSpan input) { build_block_transactions(block, input); }},
       {block.serialize_block(),
        [](ByteSpan input) { parse_native_block(input).find_commitment_defect(); }}};
