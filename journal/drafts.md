@@ -69,3 +69,39 @@ simulator's cost derives. The first search compared whole IDs and took 83 ms the
   Leaving the newest parts to the delta, or raising the priority of an awaited part, is untried.
 - Random seed 1355 broke promise 4's deadline: wiped nodes downloaded their peers' retained parts ahead
   of their blocks. A node now ignores drafts while it is catching up.
+
+## Drafts and segments as one mechanism
+
+**Problem.** Any draft switched the segments off, even the empty one that only gives notice, and the remainder was one delta. A reordered block was composed and
+written only after its delta. Parts and segments had separate rules for their height and rate, so drafts of 256 MB every 20 s exceeded a rate that segments did not.
+
+| Option | Judgement |
+| --- | --- |
+| Cut the delta's remainder into a list of its own | The delta's format stays, but the first symbol waits for the whole request, and the remainder's copy and write for the last segment. Not built. |
+| **Segments continue the draft** | They are its last parts, so the hashed copy and the early write just grow. It needs a request that says that the block extends the draft. Chosen for `draft=ID`. |
+| **Segments of the whole list, matched with the parts** | Any order, and no wait for the request. It costs the whole manifest: 28 bits per transaction, against 21 for a shuffled delta's runs. Chosen for whole lists. |
+
+The table has t95 in ms for `scenarios/targets/draft-partial.toml` with modelled nodes: 256 MB, two busy cores and limited disks. Each cell is one block.
+
+| Drafted | Before, 100 nodes | After |
+| --- | --- | --- |
+| 0%, with `draft=ID` | 2,645 | 2,318 |
+| 10% | 2,583 | 2,227 |
+| 50% | 2,169 | 1,452 |
+| 80% | 1,019 | 1,034 |
+| 95%, a delta in both | 612 | 635 |
+| 10%, reordered | 2,658 | 2,223 |
+| 50%, reordered | 2,974 | 1,996 |
+| 80%, reordered | 2,562 | 1,691 |
+| 95%, reordered | 2,373 | 1,724 |
+| 95%, but unused | 2,666 | 2,309 |
+
+The first rule chose the delta by the remainder's size alone, and so kept the 2,373 ms: the producer searched for 0.5 s, and each receiver then copied and saved the
+block for 0.5 s. A large block now needs runs of 64 transactions. An ordered whole list keeps its delta up to a remainder of a third, because the delta's 2,169 and 1,019 ms
+cross the segments' 1,996 and 1,691 at about 58% drafted.
+
+One rule now admits the height of every part, and a block returns the rate of any draft that it uses. What still differs is priority: a draft with segments may exceed
+`max_draft_bytes`, evicts others and is forwarded during a catch-up. Without that, `max_draft_bytes = 0` would make a node fetch every large block.
+
+**What remains.** A draft that segments only match is not refunded, so such drafts have 640 MiB per minute. A large remainder with `prefix_count` starts its
+segments only when the request is complete, which can be later than a small draft is worth.

@@ -31,7 +31,7 @@ Version 3 allows 4,194,304 transactions and 1 GiB; block IDs and the header's fo
 
 | The design had | Built instead | Reason |
 | --- | --- | --- |
-| Flags, an index and a 24 B short-ID key in each segment | A part with `chain_id` 03, the list's size and its own offset | The receiver needs the size to reserve the range. The nonce is fresh for each call, so it can be the key. |
+| Flags, an index and a 24 B short-ID key in each segment | A part with `chain_id` 03, the list's size, its own offset, and the count of the draft that the list continues | The receiver needs the size to reserve the range. The nonce is fresh for each call, so it can be the key. |
 | The seal as datagram type 6 | A delta without a remainder | It travels while the segments still do, so a faster flood gains nothing. Drafts still cross to 0.5.0. |
 | A ledger-signed seal travels first and authorizes the segments | Each segment has the header's other 76 bytes and its `extra` | A segment that overtakes the seal needs no buffer. An `extra` above 320 bytes does not fit. |
 | Pacing at the producer, and a flag to inherit subscriptions | The streams' order, and a lead of 450 ms | A relay knows the order from the headers. |

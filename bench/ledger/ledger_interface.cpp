@@ -26,9 +26,8 @@ class LibraryInterface final : public LedgerInterface {
                      std::span<const PoolHandle> handles) override {
     Header header{.parent_id = relay_.get_status().tip.block_id};
     const auto publication = relay_.prepare_publication(header.parent_id);
-    BlockBody body =
-        resolve_handle_list(relay_.get_pool(), handles, {},
-                            draft_id ? SegmentHandler() : publication->make_segment_handler({}));
+    BlockBody body = resolve_handle_list(relay_.get_pool(), handles, {},
+                                         publication->make_segment_handler({}, draft_id));
     if (draft_id) body = concatenate_body(relay_.get_draft(*draft_id), std::move(body));
     set_header_commitment(header, body);
     relay_.publish_block(

@@ -60,13 +60,16 @@ struct PublishProgress {
 };
 
 BlockBody receive_published_body(ApiRequest& request, PublishProgress& progress,
-                                 const SegmentHandler& handle_segment) {
+                                 const std::optional<SignedHeader>& header) {
+  Publication& publication = *progress.publication;
   const auto prefix_parameter = request.find_parameter("prefix_count");
   if (!request.query.contains("draft") && !prefix_parameter)
-    return receive_block_body(request, handle_segment);
+    return receive_block_body(request, publication.make_segment_handler(header));
   const DraftId draft_id = parse_hex_array<32>("draft", request.get_parameter("draft"));
   const std::size_t prefix_count = parse_unsigned("prefix_count", prefix_parameter.value_or("0"));
-  BlockBody remainder = receive_block_body(request);
+  BlockBody remainder = receive_block_body(
+      request,
+      prefix_count == 0 ? publication.make_segment_handler(header, draft_id) : SegmentHandler());
   TransactionSequence draft = request.draft_seals.seal_draft(draft_id);
   progress.sealed_draft_id = draft_id;
   return concatenate_body(std::move(draft), std::move(remainder), prefix_count);
@@ -82,8 +85,7 @@ Block receive_unsigned_block(ApiRequest& request, PublishProgress& progress) {
     throw ConflictError(fmt::format("the node does not sign with producer_key={}", *key));
   }
   progress.publication = request.relay.prepare_publication(header.parent_id);
-  BlockBody body =
-      receive_published_body(request, progress, progress.publication->make_segment_handler({}));
+  BlockBody body = receive_published_body(request, progress, {});
   set_header_commitment(header, body);
   return {request.relay.complete_header(header), std::move(body)};
 }
@@ -106,8 +108,7 @@ Block receive_signed_block(ApiRequest& request, PublishProgress& progress) {
         fmt::format("header of {} bytes is malformed: {}", header_bytes.size(), error.what()));
   }
   progress.publication = request.relay.prepare_publication(signed_header.header.parent_id);
-  BlockBody body = receive_published_body(
-      request, progress, progress.publication->make_segment_handler(signed_header));
+  BlockBody body = receive_published_body(request, progress, signed_header);
   return {std::move(signed_header), std::move(body)};
 }
 

@@ -111,6 +111,13 @@ PageBuffer PageBuffer::share_range(std::size_t offset, std::size_t byte_count) {
   return range;
 }
 
+PageBuffer PageBuffer::create_view(std::shared_ptr<const PageBuffer> owner) {
+  PageBuffer view;
+  view.bytes_ = owner->bytes_;
+  view.owner_ = std::move(owner);
+  return view;
+}
+
 PageBuffer PageBuffer::share_whole() const {
   PageBuffer whole;
   whole.owner_ = owner_;

@@ -50,6 +50,8 @@ class PageBuffer {
   PageBuffer share_range(std::size_t offset, std::size_t byte_count);
   /// Returns the buffer of which this one is a range, or an empty one.
   PageBuffer share_whole() const;
+  /// Returns a range that is all of owner.
+  static PageBuffer create_view(std::shared_ptr<const PageBuffer> owner);
 
  private:
   MutableByteSpan bytes_;

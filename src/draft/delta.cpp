@@ -17,6 +17,10 @@ namespace {
 /// smaller drafts, for less gain at the same risk that a node lacks a part and must fetch.
 constexpr std::size_t kMinDraftShareDivisor = 4;
 
+/// The delta of a list that could be streamed in segments may have its bytes divided by this. Both
+/// took equally long at a divisor of about 2.4 (journal/drafts.md).
+constexpr std::size_t kMaxRemainderShareDivisor = 3;
+
 /// Exceeds a header with the largest extra, kMaxDraftCount prefixes and all length prefixes.
 constexpr std::size_t kMaxDescriptorBytes = 2 << 10;
 
@@ -218,26 +222,43 @@ std::vector<TransactionRun> read_delta_runs(const BlockBody& delta,
 
 }  // namespace
 
-bool has_sampled_transaction(const TransactionSequence& drafts, const BlockBody& body) {
-  const std::size_t sample_count = std::min<std::size_t>(64, body.get_transaction_count());
+bool is_delta_useful(std::size_t drafted_bytes, std::size_t list_bytes, bool can_stream_segments) {
+  const std::size_t max_remainder_bytes =
+      can_stream_segments ? std::max(kMaxWholeListBytes, list_bytes / kMaxRemainderShareDivisor)
+                          : list_bytes;
+  return drafted_bytes > list_bytes / kMinDraftShareDivisor &&
+         drafted_bytes + max_remainder_bytes >= list_bytes;
+}
+
+bool has_sampled_run(const TransactionSequence& drafts, const BlockBody& body,
+                     std::size_t run_length) {
+  const std::span<const Hash> ids = body.transaction_ids;
+  const std::size_t start_count = ids.size() + 1 - std::min(ids.size() + 1, run_length);
+  const std::size_t sample_count = std::min<std::size_t>(64, start_count);
   const auto get_prefix = [](const Hash& id) { return std::size_t{id[0]} << 8 | id[1]; };
-  std::vector<Hash> samples;
+  std::vector<std::span<const Hash>> samples;
   std::bitset<1 << 16> prefixes;
   for (std::size_t index = 0; index < sample_count; ++index) {
-    samples.push_back(body.transaction_ids[index * body.get_transaction_count() / sample_count]);
-    prefixes.set(get_prefix(samples.back()));
+    samples.push_back(ids.subspan(index * start_count / sample_count, run_length));
+    prefixes.set(get_prefix(samples.back().front()));
   }
-  return std::ranges::any_of(drafts.get_bodies(), [&](const BodyPtr& part) {
-    return std::ranges::any_of(part->transaction_ids, [&](const Hash& id) {
-      return prefixes[get_prefix(id)] && std::ranges::count(samples, id) > 0;
-    });
-  });
+  std::size_t draft_index = 0;
+  for (const BodyPtr& part : drafts.get_bodies()) {
+    for (const Hash& id : part->transaction_ids) {
+      const auto is_match = [&](auto sample) {
+        return sample.front() == id && drafts.has_ids_at(draft_index, sample);
+      };
+      if (prefixes[get_prefix(id)] && std::ranges::any_of(samples, is_match)) return true;
+      ++draft_index;
+    }
+  }
+  return false;
 }
 
 std::optional<BlockBody> encode_delta(const BlockPtr& block,
                                       const std::vector<DraftPrefix>& prefixes,
-                                      const TransactionSequence& drafts,
-                                      const PartTraffic& traffic) {
+                                      const TransactionSequence& drafts, const PartTraffic& traffic,
+                                      bool can_stream_segments) {
   const BlockBody& body = block->body;
   const std::span<const Hash> ids = body.transaction_ids;
   const bool is_extension = prefixes.size() == 1 && drafts.get_transaction_count() <= ids.size() &&
@@ -266,7 +287,8 @@ std::optional<BlockBody> encode_delta(const BlockPtr& block,
       drafted_bytes -= body.offsets[index + 1] - body.offsets[index];
     }
   }
-  if (drafted_bytes <= body.get_list().size() / kMinDraftShareDivisor) return std::nullopt;
+  if (!is_delta_useful(drafted_bytes, body.get_list().size(), can_stream_segments))
+    return std::nullopt;
   std::erase_if(descriptor.prefixes,
                 [](const DraftPrefix& prefix) { return prefix.transaction_count == 0; });
 

@@ -36,15 +36,20 @@ struct PartTraffic {
   std::size_t other_producer_count = 0;
 };
 
-/// Returns true if drafts has one of 64 evenly spaced transactions of body. It takes one pass over
-/// the IDs, so an unrelated draft delays a block far less than encode_delta would.
-bool has_sampled_transaction(const TransactionSequence& drafts, const BlockBody& body);
+/// Returns false if drafts that supply drafted_bytes leave so much of a list that its own stream,
+/// or its segments, are faster than a delta.
+bool is_delta_useful(std::size_t drafted_bytes, std::size_t list_bytes, bool can_stream_segments);
+/// Returns true if drafts has one of 64 evenly spaced runs of body. It takes one pass over the IDs,
+/// so an unrelated draft delays a block far less than encode_delta would.
+bool has_sampled_run(const TransactionSequence& drafts, const BlockBody& body,
+                     std::size_t run_length);
 /// drafts is the concatenation of prefixes. The delta refers only to the parts that select_parts
-/// chooses. Returns nothing if they supply so little of the block that its own stream is better.
+/// chooses. Returns nothing unless is_delta_useful holds for them.
 std::optional<BlockBody> encode_delta(const BlockPtr& block,
                                       const std::vector<DraftPrefix>& prefixes,
                                       const TransactionSequence& drafts,
-                                      const PartTraffic& traffic = {});
+                                      const PartTraffic& traffic = {},
+                                      bool can_stream_segments = false);
 /// Returns the delta of a block that equals one draft.
 BlockBody encode_seal(const SignedHeader& header, const DraftId& draft_id);
 

@@ -100,11 +100,12 @@ SignedHeader sign_draft_object(Header header, const DraftObject& object, const S
   if (object.block_id) {
     writer.write_bytes(*object.block_id);
   } else {
-    writer.write_varint(object.first_index);
+    writer.write_varint(object.first_index - object.drafted_count);
   }
   if (object.segment) {
     writer.write_varint(object.segment->list_bytes);
     writer.write_varint(object.segment->list_offset);
+    writer.write_varint(object.drafted_count);
   }
   writer.write_bytes(origin.authorization.header_fields);
   const BlockId object_id = compute_sha256({serialize_header(header)});
@@ -138,6 +139,9 @@ DraftObject parse_draft_object(const Header& header) {
     check_range("segment_bytes", header.get_list_bytes(), 0, list_bytes);
     object.segment = {reader.read_varint("list_offset", list_bytes - header.get_list_bytes()),
                       list_bytes};
+    object.drafted_count = reader.read_varint(
+        "drafted_count", kMaxTransactionCount - header.transaction_count - object.first_index);
+    object.first_index += object.drafted_count;
   }
   if (const ByteSpan header_fields = reader.get_remainder(); !header_fields.empty()) {
     parse_header_fields(header_fields);

@@ -57,6 +57,17 @@ struct DraftObject {
   std::optional<BlockId> block_id;
   /// Set for a part that is a segment of a block whose publication has begun.
   std::optional<SegmentPosition> segment;
+  /// For a segment: the transactions of the draft that precede the segments' list.
+  std::size_t drafted_count = 0;
+};
+
+/// What a publish request says about its block before its list.
+struct SequenceRequest {
+  BlockId parent_id{};
+  /// Set if the ledger has signed the block.
+  std::optional<SignedHeader> header;
+  /// Set if the block is this draft followed by the list.
+  std::optional<DraftId> draft_id;
 };
 
 bool is_draft_object(const Header& header);

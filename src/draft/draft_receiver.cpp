@@ -53,8 +53,7 @@ AdmissionResult DraftReceiver::admit_object(TimePoint now, const SignedHeader& s
     return {Admission::kComplete};
   }
   if (!dependencies_.producers.contains_producer(header.producer_key, header.height) ||
-      !table.is_height_forwarded(header.height, table.belongs_to_segments(object)) ||
-      !has_transfer_capacity(object)) {
+      !table.is_height_forwarded(header.height) || !has_transfer_capacity(object)) {
     return {Admission::kRefused};
   }
   if (!verify_draft_object(signed_header, dependencies_.chain_id)) {
@@ -88,23 +87,20 @@ AssemblyContext DraftReceiver::create_context(const TransferPtr& transfer, const
       context.get_known_transactions = [] { return PoolSnapshot(); };
     return context;
   }
-  const std::optional<SegmentPosition>& segment = transfer->object.segment;
-  if (segment) {
-    context.segment = {dependencies_.table.find_segments(transfer->draft_id)->group,
-                       segment->list_offset, transfer->object.first_index};
-    context.get_known_transactions = [this, height = header.height] {
-      PoolSnapshot snapshot = dependencies_.get_pool_snapshot();
-      dependencies_.cache.append_blocks(/*min_height=*/height, snapshot);
-      return snapshot;
-    };
-    return context;
+  const DraftObject& object = transfer->object;
+  PartUserPtr user = std::make_shared<PartUser>();
+  if (object.segment) {
+    const SegmentSet& segments = *dependencies_.table.find_segments(transfer->draft_id);
+    context.segment = {segments.group, object.segment->list_offset,
+                       object.first_index - object.drafted_count};
+    user = segments.part_user;
   }
-  // A rebuilt draft repeats the transactions of its predecessor.
-  context.get_known_transactions = [this, header, draft_id = transfer->draft_id,
-                                    user = std::make_shared<PartUser>()] {
+  // A rebuilt draft repeats the transactions of its predecessor, and segments those of any draft.
+  context.get_known_transactions = [this, header, draft_id = transfer->draft_id, user] {
     PoolSnapshot snapshot = dependencies_.get_pool_snapshot();
     dependencies_.table.append_segments(header.producer_key, header.height, user, snapshot,
                                         draft_id);
+    if (is_segment(header)) dependencies_.cache.append_blocks(header.height, snapshot);
     return snapshot;
   };
   return context;
@@ -186,7 +182,7 @@ void DraftReceiver::add_delta(DraftTransfer& transfer, const BlockPtr& object,
         transfer, fmt::format("the descriptor has block_id={} and producer_key={}",
                               to_hex(header.block_id), to_hex(header.header.producer_key)));
   }
-  transfer.block_list_bytes = header.header.get_list_bytes();
+  transfer.block_header = header.header;
   if (dependencies_.index.is_held(header.block_id)) resolve_block(header.block_id);
 }
 
@@ -235,7 +231,7 @@ void DraftReceiver::start_composition(const TransferPtr& transfer, TransactionSe
     result->early_data = dependencies_.table.find_early_data(descriptor.prefixes[0].draft_id);
   }
   const std::size_t byte_count =
-      segments != nullptr ? header.transaction_count * sizeof(Hash)
+      segments != nullptr && !segments->is_extension ? header.transaction_count * sizeof(Hash)
       : descriptor.run_word_count <= 2
           ? get_extension_bytes(drafts, header.get_list_bytes(), header.transaction_count)
           : get_composition_bytes(header.get_list_bytes(), header.transaction_count,
@@ -258,7 +254,7 @@ void DraftReceiver::start_composition(const TransferPtr& transfer, TransactionSe
     if (const TransferPtr owner = weak_transfer.lock()) {
       owner->delta.reset();
       if (result->block) {
-        dependencies_.table.complete_segments(owner->draft_id, owner->block_list_bytes);
+        dependencies_.table.complete_draft(owner->draft_id, owner->block_header);
       } else {
         dependencies_.table.erase_transfer(*owner);
       }
@@ -304,7 +300,7 @@ void DraftReceiver::resolve_block(const BlockId& block_id) {
     transfer->delta.reset();
     if (!dependencies_.index.is_held(block_id)) continue;
     dependencies_.table.refund_delta(*transfer);
-    dependencies_.table.complete_segments(transfer->draft_id, transfer->block_list_bytes);
+    dependencies_.table.complete_draft(transfer->draft_id, transfer->block_header);
   }
 }
 

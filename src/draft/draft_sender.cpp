@@ -21,6 +21,9 @@ constexpr Duration kUsedDraftRetention = 10s;
 /// Comparing IDs takes about as long as a JobKind::kBuildManifest of their size, and searching for
 /// them this many times as long (journal/drafts.md).
 constexpr std::size_t kSearchCostFactor = 30;
+/// A large block needs runs of this length from its drafts. With shorter ones, its receivers would
+/// copy and write all of it after the delta, whereas segments overlap that work.
+constexpr std::size_t kMinLargeBlockRunLength = 64;
 
 std::uint64_t get_sequence_bytes(const TransactionSequence& sequence) {
   const std::uint64_t overhead_bytes = DraftTable::get_part_bytes(0, 0);
@@ -103,7 +106,10 @@ std::size_t DraftSender::append_to_draft(TimePoint now, const DraftId& draft_id,
     });
   }
   draft.append_time = now;
-  if (new_count > count) draft.is_published = false;
+  if (new_count > count) {
+    draft.is_published = false;
+    draft.is_suspended |= draft.is_closed;
+  }
   draft.pending.append_body(std::move(body));
   handle_timeout(now);
   return new_count;
@@ -111,7 +117,8 @@ std::size_t DraftSender::append_to_draft(TimePoint now, const DraftId& draft_id,
 
 void DraftSender::delete_draft(TimePoint now, const DraftId& draft_id) {
   const Draft& draft = find_draft(draft_id);
-  if (!draft.start_times.empty()) {
+  // A closed draft ends with its segments.
+  if (!draft.start_times.empty() && !draft.is_closed) {
     deleted_drafts_.push_back(
         {draft.origin, draft.key, draft.use_time ? *draft.use_time + kUsedDraftRetention : now});
   }
@@ -144,18 +151,26 @@ TransactionSequence DraftSender::get_draft(const DraftId& draft_id) const {
   return sequence;
 }
 
+const TransactionSequence* DraftSender::find_spread_parts(const DraftId& draft_id,
+                                                          TimePoint connect_time) const {
+  const Draft& draft = drafts_.at(draft_id);
+  const TransactionSequence* sequence = table_.find_sequence(draft_id);
+  const bool is_spread = sequence != nullptr && sequence->get_transaction_count() > 0 &&
+                         !draft.start_times.empty() && draft.start_times[0] >= connect_time;
+  return is_spread && !draft.is_closed ? sequence : nullptr;
+}
+
 void DraftSender::stream_block(const BlockPtr& block, const SigningKey& stream_key,
-                               TimePoint connect_time) {
+                               TimePoint connect_time, bool can_stream_segments) {
   std::vector<DraftPrefix> prefixes;
   bool is_extension = false;
   for (const auto& [draft_id, draft] : drafts_) {
-    const TransactionSequence* sequence = table_.find_sequence(draft_id);
-    const std::size_t count = sequence != nullptr ? sequence->get_transaction_count() : 0;
-    if (count == 0 || draft.start_times.empty() || draft.key != &stream_key ||
-        draft.start_times[0] < connect_time ||
+    const TransactionSequence* sequence = find_spread_parts(draft_id, connect_time);
+    if (sequence == nullptr || draft.key != &stream_key ||
         draft.origin.authorization.producer_key != block->header.producer_key) {
       continue;
     }
+    const std::size_t count = sequence->get_transaction_count();
     // A draft that is most of the block, and probably its start, spares the search in the others.
     const std::span<const Hash> ids = block->body.transaction_ids;
     is_extension = count <= ids.size() && 2 * count > ids.size() &&
@@ -164,14 +179,21 @@ void DraftSender::stream_block(const BlockPtr& block, const SigningKey& stream_k
     prefixes.push_back({draft_id, count});
     if (is_extension) break;
   }
-  if (prefixes.empty()) return push_action(StartStream{block, &stream_key});
-  DeltaPlan plan{block, &stream_key, {}, prefixes, table_.concatenate_prefixes(prefixes).value()};
+  DeltaPlan plan{
+      block, &stream_key,        {}, prefixes, table_.concatenate_prefixes(prefixes).value(),
+      {},    can_stream_segments};
+  if (!is_delta_useful(plan.drafts.get_list_bytes(), block->header.get_list_bytes(),
+                       can_stream_segments))
+    return push_action(UndraftedBlock{block, &stream_key});
   for (const auto& [draft_id, draft] : drafts_) plan.origins[draft_id] = draft.origin;
   const std::size_t id_bytes = plan.drafts.get_transaction_count() * sizeof(Hash);
   encoded_block_ids_.insert(block->block_id);
   const auto is_useful = std::make_shared<bool>();
   auto run = [=] {
-    *is_useful = is_extension || has_sampled_transaction(plan.drafts, block->body);
+    const bool is_large =
+        can_stream_segments && block->header.get_list_bytes() > kMaxWholeListBytes;
+    *is_useful = is_extension ||
+                 has_sampled_run(plan.drafts, block->body, is_large ? kMinLargeBlockRunLength : 1);
   };
   auto complete = [=, this](TimePoint now) mutable {
     if (!*is_useful) return send_delta(now, plan, nullptr);
@@ -182,11 +204,45 @@ void DraftSender::stream_block(const BlockPtr& block, const SigningKey& stream_k
       {JobKind::kBuildManifest, is_extension ? 0 : id_bytes, std::move(run), std::move(complete)});
 }
 
-bool DraftSender::has_unused_parts() const {
-  return std::ranges::any_of(drafts_, [](const auto& entry) {
-    return !entry.second.start_times.empty() && !entry.second.is_published &&
-           !entry.second.use_time;
-  });
+bool DraftSender::expects_delta(const ListSegment& first_segment, TimePoint connect_time) const {
+  TransactionSequence parts;
+  for (const auto& [draft_id, draft] : drafts_) {
+    const TransactionSequence* sequence = find_spread_parts(draft_id, connect_time);
+    if (sequence != nullptr && !draft.is_published && !draft.use_time)
+      parts.append_sequence(*sequence, kMaxTransactionCount);
+  }
+  return is_delta_useful(parts.get_list_bytes(), first_segment.position.list_bytes,
+                         /*can_stream_segments=*/true) &&
+         has_sampled_run(parts, first_segment.body, kMinLargeBlockRunLength);
+}
+
+std::optional<SegmentBase> DraftSender::find_segment_base(TimePoint now, const DraftId& draft_id,
+                                                          std::uint64_t height,
+                                                          TimePoint connect_time) const {
+  const auto entry = drafts_.find(draft_id);
+  if (entry == drafts_.end()) return std::nullopt;
+  const Draft& draft = entry->second;
+  const TransactionSequence* spread_parts = find_spread_parts(draft_id, connect_time);
+  const std::size_t spread_count =
+      spread_parts != nullptr ? spread_parts->get_transaction_count() : 0;
+  const TransactionSequence& pending = draft.pending;
+  const TimePoint part_time = table_.get_next_part_time(
+      draft.origin.authorization.producer_key,
+      DraftTable::get_part_bytes(pending.get_transaction_count(), pending.get_list_bytes()));
+  if (draft.origin.height != height || draft.is_closed || draft.is_suspended ||
+      draft.is_published || spread_count != draft.parts.get_transaction_count() ||
+      pending.get_list_bytes() > kMaxWholeListBytes || part_time + kPartRateMargin > now) {
+    return std::nullopt;
+  }
+  return SegmentBase{draft.origin, draft.key, get_draft(draft_id)};
+}
+
+void DraftSender::close_draft(TimePoint now, const DraftId& draft_id) {
+  Draft& draft = drafts_.at(draft_id);
+  draft.is_closed = true;
+  draft.last_part_time = kDistantPast;
+  table_.promote_parts(std::array{DraftPrefix{draft_id, draft.parts.get_transaction_count()}});
+  handle_timeout(now);
 }
 
 void DraftSender::mark_published_drafts(const Block& block) {
@@ -236,8 +292,8 @@ void DraftSender::build_delta(const DeltaPlan& plan, std::size_t job_bytes) {
   const auto object = std::make_shared<BlockPtr>();
   auto run = [object, plan, key = *plan.stream_key] {
     try {
-      if (std::optional<BlockBody> delta =
-              encode_delta(plan.block, plan.prefixes, plan.drafts, plan.traffic)) {
+      if (std::optional<BlockBody> delta = encode_delta(plan.block, plan.prefixes, plan.drafts,
+                                                        plan.traffic, plan.can_stream_segments)) {
         const DraftOrigin& origin =
             plan.origins.at(parse_delta_descriptor(*delta).prefixes[0].draft_id);
         *object = make_draft_object(std::move(*delta), {origin, 0, plan.block->block_id}, key);
@@ -255,7 +311,7 @@ void DraftSender::send_delta(TimePoint now, const DeltaPlan& plan, const BlockPt
   const auto prefixes =
       delta ? parse_delta_descriptor(delta->body).prefixes : std::vector<DraftPrefix>();
   if (!delta || !table_.concatenate_prefixes(prefixes)) {
-    return push_action(StartStream{plan.block, plan.stream_key});
+    return push_action(UndraftedBlock{plan.block, plan.stream_key});
   }
   for (const DraftPrefix& prefix : prefixes) {
     const auto draft = drafts_.find(prefix.draft_id);
@@ -264,14 +320,15 @@ void DraftSender::send_delta(TimePoint now, const DeltaPlan& plan, const BlockPt
     draft->second.is_suspended |= draft->second.origin.height <= plan.block->header.height;
   }
   table_.promote_parts(prefixes);
-  start_stream(*table_.add_transfer(now, parse_draft_object(delta->header)), delta,
-               *plan.stream_key);
+  const TransferPtr transfer = table_.add_transfer(now, parse_draft_object(delta->header));
+  table_.complete_draft(transfer->draft_id, plan.block->header);
+  start_stream(*transfer, delta, *plan.stream_key);
 }
 
 void DraftSender::start_stream(DraftTransfer& transfer, const BlockPtr& object,
-                               const SigningKey& key) {
+                               const SigningKey& key, bool is_promoted) {
   table_.attach_stream(transfer, object->block_id);
-  push_action(StartStream{object, &key});
+  push_action(StartStream{object, &key, is_promoted});
 }
 
 void DraftSender::handle_timeout(TimePoint now) {
@@ -311,7 +368,8 @@ const DraftSender::Draft& DraftSender::find_draft(const DraftId& draft_id) const
 
 TimePoint DraftSender::get_next_part_time(const Draft& draft) const {
   const TransactionSequence& pending = draft.pending;
-  if (draft.is_building || draft.is_suspended || draft.is_published || pending.get_bodies().empty())
+  if (draft.is_building || draft.is_suspended || (draft.is_published && !draft.is_closed) ||
+      pending.get_bodies().empty())
     return kNoDeadline;
   const std::uint64_t part_bytes =
       DraftTable::get_part_bytes(pending.get_transaction_count(), pending.get_list_bytes());
@@ -365,7 +423,7 @@ void DraftSender::send_part(TimePoint now, const DraftId& draft_id, const Transf
   for (const BodyPtr& body : std::span(appends.get_bodies()).subspan(append_count)) {
     draft.pending.append_body(body);
   }
-  start_stream(*transfer, part, *draft.key);
+  start_stream(*transfer, part, *draft.key, /*is_promoted=*/draft.is_closed);
 }
 
 }  // namespace blockrelay

@@ -10,12 +10,29 @@ namespace blockrelay {
 struct StartStream {
   BlockPtr object;
   const SigningKey* stream_key = nullptr;
+  /// Also call Propagation::promote_stream.
+  bool is_promoted = false;
+};
+
+/// No delta supplies the block, so stream it in segments or whole.
+struct UndraftedBlock {
+  BlockPtr block;
+  const SigningKey* stream_key = nullptr;
+};
+
+/// A draft at the moment from which segments continue it.
+struct SegmentBase {
+  DraftOrigin origin;
+  /// The stream key of origin.
+  const SigningKey* key = nullptr;
+  /// Empty if the segments are the whole block.
+  TransactionSequence transactions;
 };
 
 /// Appends are collected into parts, so that the cost for the network does not depend on how often
 /// the ledger appends. Transactions that are in no part yet when the block is published travel in
 /// its delta.
-class DraftSender : public ActionQueue<StartStream> {
+class DraftSender : public ActionQueue<StartStream, UndraftedBlock> {
  public:
   DraftSender(DraftTable& table, const Transport& transport, JobRunner& job_runner)
       : table_(table), transport_(transport), job_runner_(job_runner) {}
@@ -27,11 +44,18 @@ class DraftSender : public ActionQueue<StartStream> {
   void delete_draft(TimePoint now, const DraftId& draft_id);
   TransactionSequence get_draft(const DraftId& draft_id) const;
 
-  /// Streams the block's delta if the drafts supply enough of it, and otherwise the block. Ignores
-  /// the drafts whose first part precedes connect_time, because most peers lack that part.
-  void stream_block(const BlockPtr& block, const SigningKey& stream_key, TimePoint connect_time);
-  /// Returns true if a draft has been spread that no block has used yet.
-  bool has_unused_parts() const;
+  /// Streams the block's delta if the drafts supply enough of it, and otherwise reports an
+  /// UndraftedBlock. Ignores the drafts whose first part precedes connect_time, because most peers
+  /// lack that part.
+  void stream_block(const BlockPtr& block, const SigningKey& stream_key, TimePoint connect_time,
+                    bool can_stream_segments);
+  /// Returns true if the list that starts with first_segment will probably get a delta.
+  bool expects_delta(const ListSegment& first_segment, TimePoint connect_time) const;
+  /// Returns nothing unless segments of a block at height can continue the draft at once.
+  std::optional<SegmentBase> find_segment_base(TimePoint now, const DraftId& draft_id,
+                                               std::uint64_t height, TimePoint connect_time) const;
+  /// Segments continue the draft, so its remaining appends are sent now, and no later ones.
+  void close_draft(TimePoint now, const DraftId& draft_id);
   /// Cancels a stream_block whose jobs are still running.
   void cancel_block(const BlockId& block_id) { encoded_block_ids_.erase(block_id); }
   bool is_encoding_block(const BlockId& block_id) const {
@@ -63,10 +87,12 @@ class DraftSender : public ActionQueue<StartStream> {
     bool is_building = false;
     /// A block has used the draft, or a limit has refused a part, so no further part is useful.
     bool is_suspended = false;
+    /// See close_draft.
+    bool is_closed = false;
     /// When a block's delta last used the draft.
     std::optional<TimePoint> use_time;
     /// A published block at origin.height or above starts with all of the draft's transactions,
-    /// whether or not it has a delta. No part is sent while this is set.
+    /// whether or not it has a delta. No part of an open draft is sent meanwhile.
     bool is_published = false;
 
     /// The draft is kept only so that its publish request can be repeated, and a draft at height
@@ -90,6 +116,7 @@ class DraftSender : public ActionQueue<StartStream> {
     std::vector<DraftPrefix> prefixes;
     TransactionSequence drafts;
     PartTraffic traffic;
+    bool can_stream_segments = false;
   };
 
   void erase_expired_drafts(TimePoint now);
@@ -98,14 +125,18 @@ class DraftSender : public ActionQueue<StartStream> {
   void abandon_deleted_drafts(TimePoint now);
   PartTraffic estimate_traffic(TimePoint now) const;
   void build_delta(const DeltaPlan& plan, std::size_t job_bytes);
-  /// Streams the block itself if delta is null, or if one of its drafts has ended meanwhile.
+  /// Reports an UndraftedBlock if delta is null, or if one of its drafts has ended meanwhile.
   void send_delta(TimePoint now, const DeltaPlan& plan, const BlockPtr& delta);
   const Draft& find_draft(const DraftId& draft_id) const;
+  /// Returns the parts that a block can assume the peers to have, or null if there are none.
+  const TransactionSequence* find_spread_parts(const DraftId& draft_id,
+                                               TimePoint connect_time) const;
   TimePoint get_next_part_time(const Draft& draft) const;
   void build_part(TimePoint now, const DraftId& draft_id, Draft& draft);
   void send_part(TimePoint now, const DraftId& draft_id, const TransferPtr& transfer,
                  const BlockPtr& part, std::size_t append_count);
-  void start_stream(DraftTransfer& transfer, const BlockPtr& object, const SigningKey& key);
+  void start_stream(DraftTransfer& transfer, const BlockPtr& object, const SigningKey& key,
+                    bool is_promoted = false);
 
   DraftTable& table_;
   const Transport& transport_;

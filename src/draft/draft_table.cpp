@@ -12,6 +12,8 @@ constexpr Duration kDraftRefillPeriod = 60s;
 /// Each part costs every node a match with its pool, so even the smallest takes this much of the
 /// bucket: 600 parts per minute. A smaller value lets a producer extend more drafts at once.
 constexpr Duration kMinPartRefillDuration = 100ms;
+/// A refund counts a part as at least this large, so small blocks cannot pay for many tiny parts.
+constexpr std::uint64_t kMinChargedBytes = 1 << 20;
 /// A mapping's last page, the header and the containers.
 constexpr std::uint64_t kPartOverheadBytes = 8 << 10;
 /// A smaller draft is composed and saved in about a millisecond anyway.
@@ -55,11 +57,6 @@ bool DraftTable::is_height_current(std::uint64_t height) const {
   return height >= tip_height && height - tip_height <= kMaxDraftHeightLead;
 }
 
-bool DraftTable::is_height_forwarded(std::uint64_t height, bool has_segments) const {
-  return is_height_current(height) ||
-         ((has_disk_failure_ || has_segments) && height > index_.get_tip().height);
-}
-
 std::uint64_t DraftTable::get_total_limit(bool is_segment) const {
   return is_segment ? std::max(max_bytes_, kDefaultMaxDraftBytes) : max_bytes_;
 }
@@ -86,17 +83,19 @@ TimePoint DraftTable::get_next_part_time(const PublicKey& producer_key, std::uin
 TransferPtr DraftTable::reserve_part(TimePoint now, const DraftObject& part,
                                      std::uint64_t part_bytes) {
   const PublicKey& producer_key = part.origin.authorization.producer_key;
-  const bool is_segment = part.segment.has_value();
-  if (!is_height_forwarded(part.origin.height, is_segment) ||
+  const bool is_segment = belongs_to_segments(part);
+  if (!is_height_forwarded(part.origin.height) ||
       now < get_next_part_time(producer_key, part_bytes, is_segment) ||
       !free_memory(part, part_bytes)) {
     return nullptr;
   }
-  producers_[producer_key].part_bucket.take_tokens(now,
-                                                   get_refill_duration(part_bytes, is_segment));
+  const Duration duration = get_refill_duration(part_bytes, is_segment);
+  producers_[producer_key].part_bucket.take_tokens(now, duration);
   TransferPtr transfer = add_transfer(now, part);
-  if (part_bytes > 0)
-    transfer->reservation = charge_draft(*drafts_.at(transfer->draft_id), part_bytes);
+  Draft& draft = *drafts_.at(transfer->draft_id);
+  draft.charged_duration += duration;
+  draft.charged_bytes += std::max(part_bytes, kMinChargedBytes);
+  if (part_bytes > 0) transfer->reservation = charge_draft(draft, part_bytes);
   return transfer;
 }
 
@@ -107,7 +106,7 @@ ReleaseGuard DraftTable::charge_draft(Draft& draft, std::uint64_t byte_count) {
 
 bool DraftTable::free_memory(const DraftObject& part, std::uint64_t part_bytes) {
   const PublicKey& producer_key = part.origin.authorization.producer_key;
-  const bool is_segment = part.segment.has_value();
+  const bool is_segment = belongs_to_segments(part);
   release_unused_parts();
   const ProducerState& producer = producers_[producer_key];
   while (producer.byte_count + part_bytes > get_producer_limit(is_segment)) {
@@ -150,23 +149,33 @@ TransferPtr DraftTable::reserve_segment(TimePoint now, const DraftObject& segmen
   if (!draft.segments) {
     draft.segments =
         std::make_unique<SegmentSet>(SegmentSet{.list_bytes = list_bytes,
+                                                .is_extension = segment.drafted_count > 0,
                                                 .start_time = now,
                                                 .group = std::make_shared<SegmentGroup>(list_bytes),
                                                 .reservation = charge_draft(draft, list_bytes)});
     transfer->reservation = charge_draft(draft, own_bytes);
+    // Only a new early write can consist of references, which spare the disk most of the list.
+    if (draft.sequence.get_list_bytes() < list_bytes) {
+      draft.early_data.reset();
+      draft.written_count = 0;
+    }
   }
   draft.segments->range_ends[position.list_offset] = position.list_offset + header.get_list_bytes();
-  draft.segments->charged_duration +=
-      get_refill_duration(own_bytes + list_bytes, /*is_segment=*/true);
   return transfer;
 }
 
-void DraftTable::complete_segments(const DraftId& draft_id, std::size_t list_bytes) {
-  SegmentSet* segments = find_segments(draft_id);
-  if (segments == nullptr || segments->list_bytes > list_bytes || segments->is_complete) return;
-  segments->is_complete = true;
-  producers_[drafts_.at(draft_id)->producer_key].part_bucket.return_tokens(
-      segments->charged_duration);
+void DraftTable::complete_draft(const DraftId& draft_id, const Header& header) {
+  const auto entry = drafts_.find(draft_id);
+  if (entry == drafts_.end()) return;
+  Draft& draft = *entry->second;
+  if (draft.segments && draft.segments->list_bytes <= header.get_list_bytes())
+    draft.segments->is_complete = true;
+  const double block_bytes = get_part_bytes(header.transaction_count, header.get_list_bytes());
+  const double share = block_bytes / std::max<double>(block_bytes, draft.charged_bytes);
+  producers_[draft.producer_key].part_bucket.return_tokens(
+      from_seconds(share * to_seconds(draft.charged_duration)));
+  draft.charged_duration = {};
+  draft.charged_bytes = 0;
 }
 
 void DraftTable::release_complete_segments(TimePoint idle_time) {
@@ -243,10 +252,11 @@ void DraftTable::attach_stream(DraftTransfer& transfer, const BlockId& object_id
 
 bool DraftTable::evict_draft(const PublicKey& producer_key, const DraftObject& part) {
   const DraftId excluded_id = part.origin.compute_draft_id();
+  const bool is_segment = belongs_to_segments(part);
   std::optional<std::pair<TimePoint, DraftId>> oldest;
   for (const auto& [draft_id, draft] : drafts_) {
     if (draft->producer_key != producer_key || draft_id == excluded_id || draft->byte_count == 0 ||
-        (draft->segments && !draft->segments->is_complete && !part.segment))
+        (draft->segments && !draft->segments->is_complete && !is_segment))
       continue;
     if (!oldest || draft->update_time < oldest->first) oldest.emplace(draft->update_time, draft_id);
   }
@@ -280,7 +290,9 @@ void DraftTable::add_part(DraftTransfer& transfer, BlockPtr part, bool is_receiv
 void DraftTable::prepare_parts(const std::shared_ptr<Draft>& draft) {
   const TransactionSequence& sequence = draft->sequence;
   const std::size_t count = sequence.get_transaction_count();
-  if (draft->segments || draft->is_preparing || sequence.get_prepared_count() == count) return;
+  // Segments that are the whole block are contiguous already.
+  const bool is_contiguous = draft->segments && !draft->segments->is_extension;
+  if (is_contiguous || draft->is_preparing || sequence.get_prepared_count() == count) return;
   const std::uint64_t prepared_bytes = get_part_bytes(count, sequence.get_list_bytes());
   std::uint64_t total_bytes = prepared_bytes - draft->prepared_bytes;
   for (const auto& [draft_id, other] : drafts_) total_bytes += other->prepared_bytes;
@@ -292,7 +304,7 @@ void DraftTable::prepare_parts(const std::shared_ptr<Draft>& draft) {
   };
   auto complete = [this, count, weak_draft = std::weak_ptr(draft)](TimePoint) {
     const std::shared_ptr<Draft> current_draft = weak_draft.lock();
-    if (!current_draft) return;
+    if (!current_draft || !current_draft->prepared_body) return;
     current_draft->is_preparing = false;
     current_draft->sequence.set_prepared_body(current_draft->prepared_body, count);
     prepare_parts(current_draft);
@@ -340,6 +352,7 @@ void DraftTable::release_parts(Draft& draft) {
   std::vector<std::shared_ptr<const void>> buffers{draft.prepared_body};
   if (draft.segments) {
     buffers.push_back(std::move(draft.segments->group));
+    draft.segments->part_user.reset();
     draft.segments->reservation = {};
     for (const TransferPtr& transfer : draft.transfers) {
       if (!transfer->assembly) transfer->reservation = {};
@@ -357,6 +370,7 @@ void DraftTable::release_parts(Draft& draft) {
   }
   draft.sequence = {};
   draft.prepared_body.reset();
+  draft.prepared_bytes = 0;
   draft.early_data.reset();
   release_unused_parts();
   early_writes_.remove_unused_data();
@@ -383,7 +397,7 @@ void DraftTable::expire_drafts(TimePoint now) {
     std::erase_if(draft->transfers, [&](const TransferPtr& transfer) {
       return has_transfer_expired(now, *transfer, propagation_);
     });
-    const bool is_current = is_height_forwarded(draft->height, draft->segments != nullptr) ||
+    const bool is_current = is_height_forwarded(draft->height) ||
                             std::ranges::any_of(draft->transfers, is_recent_delta) ||
                             std::ranges::any_of(draft->transfers, is_streamed_segment);
     if (!is_current || now - draft->update_time >= kDraftLifetime ||
@@ -447,8 +461,10 @@ std::optional<TransactionSequence> DraftTable::concatenate_prefixes(
 void DraftTable::append_segments(const PublicKey& producer_key, std::uint64_t height,
                                  const PartUserPtr& user, PoolSnapshot& snapshot,
                                  const DraftId& excluded_id) {
+  const bool omits_segments = find_segments(excluded_id) != nullptr;
   for (const auto& [draft_id, draft] : drafts_) {
-    if (draft->producer_key != producer_key || draft->height < height || draft_id == excluded_id) {
+    if (draft->producer_key != producer_key || draft->height < height || draft_id == excluded_id ||
+        (omits_segments && draft->segments)) {
       continue;
     }
     for (auto& [first_index, part] : draft->parts) {

@@ -19,16 +19,12 @@ namespace blockrelay {
 /// Twice the block interval. A longer lifetime tolerates a longer pause of a builder, and keeps the
 /// memory of a crashed one.
 constexpr Duration kDraftLifetime = 120s;
-/// A draft's height may exceed the tip's by this much. A larger value tolerates more lag between
-/// nodes, and keeps an authorization usable for longer.
+/// An own draft's height may exceed the tip's by this much. A larger value tolerates more lag
+/// between nodes, and keeps an authorization usable for longer.
 constexpr std::uint64_t kMaxDraftHeightLead = 16;
 /// A higher count tolerates a longer burst of blocks on a slow disk, and lets a faulty producer
 /// waste more compositions.
 constexpr int kMaxWastedDeltaCount = 4;
-
-/// Identifies a reconstruction that may refer to parts, and is destroyed with its BlockAssembly.
-struct PartUser {};
-using PartUserPtr = std::shared_ptr<const PartUser>;
 
 /// Has one record per draft, which owns its parts, transfers, early write, prepared copy and
 /// reservations. erase_draft is the only way in which a draft ends.
@@ -36,6 +32,7 @@ using PartUserPtr = std::shared_ptr<const PartUser>;
 /// Every node applies the same rules to a producer's parts, its own included, so a producer knows
 /// which of its parts the other nodes have kept.
 /// - A producer's drafts may take half of max_bytes, and its parts may add as much per minute.
+///   A block returns the rate of as many bytes as it has, because its own admission limits it.
 /// - Beyond that share, its least recently extended other draft is evicted. Beyond max_bytes, that
 ///   of the producer with the most bytes is, unless that is the sender. Rationale: faulty producers
 ///   can displace only drafts that are larger than their own.
@@ -43,9 +40,9 @@ using PartUserPtr = std::shared_ptr<const PartUser>;
 ///   admission of blocks limits the others.
 /// - A draft ends kDraftLifetime after its last part or delta, or once the tip is above its height.
 ///   A part that a PartUser still has remains charged to its producer.
-/// - The segments of a list are parts whose first reserves the whole list. They stand for a block,
-///   so their limit is at least kDefaultMaxDraftBytes, all of which one producer may take; no other
-///   part evicts them; no height is too high; and their block returns their rate.
+/// - The segments of a list are parts whose first reserves the whole list. Their draft stands for a
+///   block from then on, so its limit is at least kDefaultMaxDraftBytes, all of which one producer
+///   may take, and only another such draft evicts it.
 /// As soon as the preceding parts are there, a part is added to its draft's PreparedBody, and a
 /// received one is written to disk. The prepared copies may take another half of max_bytes.
 class DraftTable {
@@ -66,8 +63,8 @@ class DraftTable {
   /// For this node's own drafts.
   bool is_height_current(std::uint64_t height) const;
   /// For all drafts that this node keeps and forwards.
-  bool is_height_forwarded(std::uint64_t height, bool has_segments = false) const;
-  /// The tip of a node that cannot save falls behind the chain, so it bounds no height from above.
+  bool is_height_forwarded(std::uint64_t height) const { return height >= index_.get_tip().height; }
+  /// See refund_unsavable_delta.
   void set_disk_failure(bool has_disk_failure) { has_disk_failure_ = has_disk_failure; }
   /// Returns the earliest time at which reserve_part accepts a part of part_bytes from the
   /// producer.
@@ -80,9 +77,9 @@ class DraftTable {
   /// Like reserve_part, and also returns null unless SegmentSet::can_add_range holds.
   [[nodiscard]] TransferPtr reserve_segment(TimePoint now, const DraftObject& segment,
                                             const Header& header);
-  /// A block of list_bytes has used the draft. Does nothing unless that has segments of no more
-  /// bytes.
-  void complete_segments(const DraftId& draft_id, std::size_t list_bytes);
+  /// The block of header has used the draft. Returns its share of the producer's rate, and lets the
+  /// segments be released unless they exceed the block.
+  void complete_draft(const DraftId& draft_id, const Header& header);
   /// Returns null unless the draft has had a segment.
   SegmentSet* find_segments(const DraftId& draft_id) const;
   /// Returns true for a segment, and for any object of a draft that has one.
@@ -127,7 +124,9 @@ class DraftTable {
   /// Returns nothing if a part is missing.
   std::optional<TransactionSequence> concatenate_prefixes(
       std::span<const DraftPrefix> prefixes) const;
-  /// Appends the parts of the producer's drafts from height on, except those of excluded_id.
+  /// Appends the parts of the producer's drafts from height on, except those of excluded_id. If
+  /// that draft has segments, those of other lists are omitted too, since they belong to other
+  /// blocks.
   void append_segments(const PublicKey& producer_key, std::uint64_t height, const PartUserPtr& user,
                        PoolSnapshot& snapshot, const DraftId& excluded_id = {});
   /// Counts the drafts that have or expect a part.
@@ -145,6 +144,10 @@ class DraftTable {
     PublicKey producer_key{};
     std::uint64_t height = 0;
     std::uint64_t byte_count = 0;
+    /// What the parts since the last block have taken of the producer's rate, and for how many
+    /// bytes.
+    Duration charged_duration{};
+    std::uint64_t charged_bytes = 0;
     TimePoint update_time;
     std::vector<TransferPtr> transfers;
     /// By first_index.

@@ -24,8 +24,10 @@ struct DraftTransfer {
   TimePoint progress_time;
   /// Identifies stream.
   BlockId object_id{};
-  /// The size of a received object, and of the block of a verified delta.
-  std::uint64_t list_bytes = 0, block_list_bytes = 0;
+  /// The size of a received object.
+  std::uint64_t list_bytes = 0;
+  /// Set for a verified delta.
+  Header block_header;
   /// The memory of a part, until the draft stores both.
   ReleaseGuard reservation;
   /// Set while the object is being received.

@@ -40,8 +40,8 @@ class BlockTransfer {
   std::size_t append_to_draft(TimePoint now, const DraftId& draft_id, std::size_t first_index,
                               BodyPtr body);
   void delete_draft(TimePoint now, const DraftId& draft_id);
-  std::optional<DraftId> start_sequence(TimePoint now, const BlockId& parent_id,
-                                        const std::optional<SignedHeader>& header);
+  std::optional<DraftId> start_sequence(TimePoint now, const SequenceRequest& request,
+                                        const ListSegment& first_segment);
   void send_segment(TimePoint now, const DraftId& draft_id, ListSegment segment);
   void abandon_sequence(TimePoint now, const DraftId& draft_id);
   TransactionSequence read_draft(const DraftId& draft_id) const;
@@ -123,6 +123,7 @@ class BlockTransfer {
   void execute_action(TimePoint now, const AppliedDecision& action);
   void execute_action(TimePoint now, const FinishedDecision& action);
   void execute_action(TimePoint now, const StartStream& action);
+  void execute_action(TimePoint now, const UndraftedBlock& action);
   void execute_action(TimePoint now, const ComposedBlock& action);
   void execute_action(TimePoint now, const FalseDelta& action);
   void execute_action(TimePoint now, const UnadmittedDelta& action);
@@ -130,6 +131,9 @@ class BlockTransfer {
   void execute_action(TimePoint now, const DraftProgress& action);
 
   DraftOrigin add_nonce(TimePoint now, DraftOrigin origin);
+  /// Returns a new draft, or nothing if header, or else the producer key, cannot authorize it.
+  std::optional<SegmentBase> create_segment_base(TimePoint now, std::uint64_t height,
+                                                 const std::optional<SignedHeader>& header);
   bool is_stream_premature(const Header& header) const;
   /// Stops the deltas of a block that must no longer spread, whether sent or received. Peers need
   /// a delta for some seconds after this node has saved its block.

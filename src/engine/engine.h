@@ -232,11 +232,10 @@ class Engine {
   /// Like get_draft, but also returns the parts of a received draft, up to the first gap.
   virtual TransactionSequence read_draft(const DraftId& draft_id) const = 0;
 
-  /// Returns the ID under which send_segment streams the list of this node's child of parent_id, or
-  /// nothing if that block is better streamed whole. header is set if the ledger has signed the
-  /// block. publish_block ends the sequence.
-  virtual std::optional<DraftId> start_sequence(TimePoint now, const BlockId& parent_id,
-                                                const std::optional<SignedHeader>& header) = 0;
+  /// Returns the ID under which send_segment streams the request's list, or nothing if the block
+  /// should be complete first. publish_block ends the sequence.
+  virtual std::optional<DraftId> start_sequence(TimePoint now, const SequenceRequest& request,
+                                                const ListSegment& first_segment) = 0;
   virtual void send_segment(TimePoint now, const DraftId& draft_id, ListSegment segment) = 0;
   /// Does nothing if the sequence has ended.
   virtual void abandon_sequence(TimePoint now, const DraftId& draft_id) = 0;

@@ -73,9 +73,9 @@ class NodeEngine final : public Engine, TransportListener {
   void delete_draft(TimePoint now, const DraftId& draft_id) override {
     transfer_.delete_draft(now, draft_id);
   }
-  std::optional<DraftId> start_sequence(TimePoint now, const BlockId& parent_id,
-                                        const std::optional<SignedHeader>& header) override {
-    return transfer_.start_sequence(now, parent_id, header);
+  std::optional<DraftId> start_sequence(TimePoint now, const SequenceRequest& request,
+                                        const ListSegment& first_segment) override {
+    return transfer_.start_sequence(now, request, first_segment);
   }
   void send_segment(TimePoint now, const DraftId& draft_id, ListSegment segment) override {
     transfer_.send_segment(now, draft_id, std::move(segment));

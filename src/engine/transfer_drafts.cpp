@@ -51,8 +51,18 @@ TransactionSequence BlockTransfer::read_draft(const DraftId& draft_id) const {
   }
 }
 
-std::optional<DraftId> BlockTransfer::start_sequence(TimePoint now, const BlockId& parent_id,
-                                                     const std::optional<SignedHeader>& header) {
+std::optional<SegmentBase> BlockTransfer::create_segment_base(
+    TimePoint now, std::uint64_t height, const std::optional<SignedHeader>& header) try {
+  const DraftOrigin origin =
+      add_nonce(now, header ? publisher.make_header_origin(*header, height)
+                            : publisher.make_draft_origin(height, std::nullopt));
+  return SegmentBase{origin, publisher.find_stream_key(origin.stream_key)};
+} catch (const InputError&) {
+  return std::nullopt;  // publish_block streams the block whole, or reports its defect.
+}
+
+std::optional<DraftId> BlockTransfer::start_sequence(TimePoint now, const SequenceRequest& request,
+                                                     const ListSegment& first_segment) {
   // Segments cannot wait for the window, and a block that has to wait gains nothing from them.
   update_publish_window(now);
   if (!waiting_publishes_.empty() ||
@@ -61,20 +71,21 @@ std::optional<DraftId> BlockTransfer::start_sequence(TimePoint now, const BlockI
   // A block at or below the tip's height is probably a repeated request.
   const std::uint64_t tip_height = index_.get_tip().height;
   if (!propagation->should_stream_segments() ||
-      index_.find_delivered_height(parent_id) != tip_height || draft_sender.has_unused_parts()) {
+      index_.find_delivered_height(request.parent_id) != tip_height) {
     return std::nullopt;
   }
-  try {
-    const DraftOrigin origin =
-        add_nonce(now, header ? publisher.make_header_origin(*header, tip_height + 1)
-                              : publisher.make_draft_origin(tip_height + 1, std::nullopt));
-    const auto draft_id =
-        segment_sender_.start_sequence(now, origin, *publisher.find_stream_key(origin.stream_key));
-    run_actions(now);
-    return draft_id;
-  } catch (const InputError&) {
-    return std::nullopt;  // publish_block streams the block whole, or reports its defect.
+  const TimePoint connect_time = links_.get_median_connect_time();
+  std::optional<SegmentBase> base;
+  if (request.draft_id) {
+    base = draft_sender.find_segment_base(now, *request.draft_id, tip_height + 1, connect_time);
+  } else if (!draft_sender.expects_delta(first_segment, connect_time)) {
+    base = create_segment_base(now, tip_height + 1, request.header);
   }
+  if (!base) return std::nullopt;
+  const std::optional<DraftId> draft_id = segment_sender_.start_sequence(now, std::move(*base));
+  if (draft_id && request.draft_id) draft_sender.close_draft(now, *draft_id);
+  run_actions(now);
+  return draft_id;
 }
 
 void BlockTransfer::send_segment(TimePoint now, const DraftId& draft_id, ListSegment segment) {
@@ -91,6 +102,16 @@ void BlockTransfer::execute_action(TimePoint now, const StartStream& action) {
   if (is_draft_object(action.object->header))
     reporter_.get_observer().handle_draft_object(action.object);
   propagation->publish_block(now, action.object, *action.stream_key);
+  if (action.is_promoted) propagation->promote_stream(action.object->block_id);
+}
+
+void BlockTransfer::execute_action(TimePoint now, const UndraftedBlock& action) {
+  const Block& block = *action.block;
+  if (block.header.get_list_bytes() > kMaxWholeListBytes && propagation->should_stream_segments()) {
+    std::optional<SegmentBase> base = create_segment_base(now, block.header.height, block);
+    if (base && segment_sender_.stream_block(now, action.block, std::move(*base))) return;
+  }
+  execute_action(now, StartStream{action.block, action.stream_key});
 }
 
 void BlockTransfer::admit_draft_object(TimePoint now, const Propagation::AdmitHeader& request) {

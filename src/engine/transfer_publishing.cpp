@@ -64,8 +64,10 @@ void BlockTransfer::publish_block(TimePoint now, BlockPtr block, const IndexLook
   if (is_new) ++reporter_.get_counters().published_block_count;
   if (is_streamed) {
     publish_window_.add_block(now, block->header);
-    if (!segment_sender_.seal_sequence(now, *block))
-      draft_sender.stream_block(block, *stream_key, links_.get_median_connect_time());
+    if (!segment_sender_.seal_sequence(now, *block)) {
+      draft_sender.stream_block(block, *stream_key, links_.get_median_connect_time(),
+                                propagation->should_stream_segments());
+    }
     peers_.manager->record_local_block(now);
   }
   run_actions(now);

@@ -21,10 +21,10 @@ Publication::~Publication() {
   }
 }
 
-void Publication::send_segment(const std::optional<SignedHeader>& header, ListSegment segment) try {
+void Publication::send_segment(const SequenceRequest& request, ListSegment segment) try {
   if (segment.first_index > 0 && !sequence_id_) return;
   runtime_.call_engine([&](Engine& engine, TimePoint now) {
-    if (!sequence_id_) sequence_id_ = engine.start_sequence(now, parent_id_, header);
+    if (!sequence_id_) sequence_id_ = engine.start_sequence(now, request, segment);
     if (sequence_id_) engine.send_segment(now, *sequence_id_, std::move(segment));
   });
 } catch (const StorageError&) {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "block/list_segment.h"
+#include "draft/draft_object.h"
 
 namespace blockrelay {
 
@@ -19,14 +19,17 @@ class Publication {
   Publication(const Publication&) = delete;
   ~Publication();
 
-  /// header is empty if the node signs the block itself. The transactions that the result receives
-  /// become public, even if the request then fails.
-  SegmentHandler make_segment_handler(const std::optional<SignedHeader>& header) {
-    return std::bind_front(&Publication::send_segment, this, header);
+  /// header is empty if the node signs the block itself. draft_id is set if the block is that draft
+  /// followed by the list. The transactions that the result receives become public, even if the
+  /// request then fails.
+  SegmentHandler make_segment_handler(const std::optional<SignedHeader>& header,
+                                      const std::optional<DraftId>& draft_id = {}) {
+    return std::bind_front(&Publication::send_segment, this,
+                           SequenceRequest{parent_id_, header, draft_id});
   }
 
  private:
-  void send_segment(const std::optional<SignedHeader>& header, ListSegment segment);
+  void send_segment(const SequenceRequest& request, ListSegment segment);
 
   NodeRuntime& runtime_;
   const BlockId parent_id_;

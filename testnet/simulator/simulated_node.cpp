@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "block/body_builder.h"
 #include "block/transaction_list.h"
 #include "compact/short_id.h"
@@ -105,7 +107,7 @@ void SimulatedNode::update_pool(PoolUpdate update, Responder<Reply> responder) {
   });
 }
 
-/// A publish request without a draft, whose list the node is hashing or gathering.
+/// A publish request whose list the node is hashing or gathering.
 struct SimulatedNode::Upload {
   PublishRequest request;
   Responder<PublishReply> responder;
@@ -115,28 +117,28 @@ struct SimulatedNode::Upload {
 };
 
 void SimulatedNode::publish_block(PublishRequest request, Responder<PublishReply> responder) {
-  if (!request.uses_handles && request.draft_id.empty()) {
+  if (!request.uses_handles) {
     return process_.post_request([=, this](TimePoint) { start_upload(request, responder); });
   }
-  Job upload{.kind = JobKind::kHashBlock, .byte_count = request.get_uploaded_list().size()};
-  if (request.uses_handles) upload.byte_count = count_handle_request_bytes(request);
-  upload.complete = [=, this](TimePoint now) {
-    if (!request.draft_id.empty()) return compose_uploaded_block(now, request, responder);
-    start_upload(request, responder);
-  };
+  const Job upload{.kind = JobKind::kHashBlock,
+                   .byte_count = count_handle_request_bytes(request),
+                   .complete = [=, this](TimePoint) { start_upload(request, responder); }};
   process_.post_request(
       [this, upload](TimePoint) { process_.get_job_runner().submit_job(upload); });
 }
 
 void SimulatedNode::start_upload(const PublishRequest& request,
                                  const Responder<PublishReply>& responder) {
-  const auto upload =
-      std::make_shared<Upload>(Upload{request, responder, build_block_body(request.block->list)});
+  const auto upload = std::make_shared<Upload>(
+      Upload{request, responder, build_block_body(request.get_uploaded_list())});
   SegmentCutter([&](ListSegment segment) { upload->segments.push_back(std::move(segment)); },
-                request.block->list.size())
+                request.get_uploaded_list().size())
       .cut_segments(upload->body, upload->body.offsets, [](std::size_t) {});
-  if (environment_.is_modelled() && !upload->segments.empty())
-    draft_model_.add_transactions(request.block, upload->body);
+  if (environment_.is_modelled() && !upload->segments.empty()) {
+    std::vector<std::uint32_t> indexes(upload->body.get_transaction_count());
+    std::iota(indexes.begin(), indexes.end(), request.get_first_uploaded_index());
+    draft_model_.add_transactions(request.block, upload->body, indexes);
+  }
   continue_upload(upload);
 }
 
@@ -146,14 +148,17 @@ void SimulatedNode::continue_upload(const std::shared_ptr<Upload>& upload) {
     Engine& engine = process_.get_engine();
     if (!upload->segments.empty()) {
       ListSegment& segment = upload->segments.front();
-      if (segment.first_index == 0)
-        upload->sequence_id = engine.start_sequence(now, upload->request.parent_id, {});
+      if (segment.first_index == 0) {
+        SequenceRequest request{upload->request.parent_id};
+        if (!upload->request.draft_id.empty())
+          request.draft_id = parse_simulated_draft_id(upload->request.draft_id);
+        upload->sequence_id = engine.start_sequence(now, request, segment);
+      }
       if (upload->sequence_id) engine.send_segment(now, *upload->sequence_id, std::move(segment));
       upload->segments.pop_front();
     }
     if (!upload->segments.empty()) return continue_upload(upload);
-    publish_uploaded_block(now, upload->request, std::move(upload->body), upload->responder);
-    if (upload->sequence_id) engine.abandon_sequence(now, *upload->sequence_id);
+    upload->request.draft_id.empty() ? finish_upload(now, *upload) : compose_upload(now, upload);
   };
   const CostTable& costs = make_simulated_machine(environment_.plan, node_).get_costs();
   process_.get_job_runner().submit_job(
@@ -172,23 +177,28 @@ std::size_t SimulatedNode::count_handle_request_bytes(const PublishRequest& requ
   return byte_count;
 }
 
-void SimulatedNode::compose_uploaded_block(TimePoint now, const PublishRequest& request,
-                                           const Responder<PublishReply>& responder) {
+void SimulatedNode::compose_upload(TimePoint now, const std::shared_ptr<Upload>& upload) {
+  const PublishRequest& request = upload->request;
   TransactionSequence draft;
   try {
     draft = process_.get_engine().get_draft(parse_simulated_draft_id(request.draft_id));
   } catch (const UnknownDraftError& error) {
-    return responder.send_reply(now, {{kStatusNotFound, error.what()}});
+    if (upload->sequence_id) process_.get_engine().abandon_sequence(now, *upload->sequence_id);
+    return upload->responder.send_reply(now, {{kStatusNotFound, error.what()}});
   }
   Job job{.kind = JobKind::kComposeBlock,
           .byte_count =
               get_extension_bytes(draft, request.block->list.size(), request.block->get_count())};
   job.complete = [=, this](TimePoint time) {
-    publish_uploaded_block(time, request,
-                           concatenate_body(draft, build_block_body(request.get_uploaded_list())),
-                           responder);
+    upload->body = concatenate_body(draft, std::move(upload->body));
+    finish_upload(time, *upload);
   };
   process_.get_job_runner().submit_job(std::move(job));
+}
+
+void SimulatedNode::finish_upload(TimePoint now, Upload& upload) {
+  publish_uploaded_block(now, upload.request, std::move(upload.body), upload.responder);
+  if (upload.sequence_id) process_.get_engine().abandon_sequence(now, *upload.sequence_id);
 }
 
 void SimulatedNode::publish_uploaded_block(TimePoint now, const PublishRequest& request,

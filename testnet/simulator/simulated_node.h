@@ -60,8 +60,8 @@ class SimulatedNode final : private EngineObserver {
   void continue_upload(const std::shared_ptr<Upload>& upload);
   std::size_t count_handle_request_bytes(const PublishRequest& request) const;
   /// Concatenates the request's draft and its uploaded list, and publishes the result.
-  void compose_uploaded_block(TimePoint now, const PublishRequest& request,
-                              const Responder<PublishReply>& responder);
+  void compose_upload(TimePoint now, const std::shared_ptr<Upload>& upload);
+  void finish_upload(TimePoint now, Upload& upload);
   void publish_uploaded_block(TimePoint now, const PublishRequest& request, BlockBody body,
                               const Responder<PublishReply>& responder);
   ReadReply read_held_block(TimePoint now, const BlockId& block_id);

@@ -30,6 +30,25 @@ BodyPtr make_delta(const BlockPtr& block, const TransactionSequence& draft) {
       encode_delta(block, {{DraftId{1}, draft.get_transaction_count()}}, draft).value());
 }
 
+TEST(Delta, SampledRunsTellAShiftedDraftFromAShuffledOne) {
+  TestRandom random(1);
+  std::vector<Bytes> transactions = make_random_transactions(random, 2'000, 20, 40);
+  const TransactionSequence draft = make_sequence(random, transactions);
+  transactions.insert(transactions.begin(), Bytes(1));
+  EXPECT_TRUE(has_sampled_run(draft, make_test_block(transactions)->body, 64));
+  EXPECT_FALSE(has_sampled_run(draft, make_test_block(std::span(transactions).last(63))->body, 64));
+  std::ranges::shuffle(transactions, random);
+  EXPECT_FALSE(has_sampled_run(draft, make_test_block(transactions)->body, 64));
+  EXPECT_TRUE(has_sampled_run(draft, make_test_block(transactions)->body, 1));
+}
+
+TEST(Delta, YieldsToSegmentsIfItsRemainderIsLarge) {
+  constexpr std::size_t kListBytes = 256'000'000;
+  EXPECT_TRUE(is_delta_useful(kListBytes / 2, kListBytes, /*can_stream_segments=*/false));
+  EXPECT_FALSE(is_delta_useful(kListBytes / 2, kListBytes, /*can_stream_segments=*/true));
+  EXPECT_TRUE(is_delta_useful(kListBytes * 3 / 4, kListBytes, /*can_stream_segments=*/true));
+}
+
 TEST(Delta, RestoresABlockAfterAnyEditOfItsDraft) {
   for (const std::uint64_t seed : get_test_seeds(/*default_seed_count=*/48)) {
     SCOPED_TRACE(describe_seed(seed));

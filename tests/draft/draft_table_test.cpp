@@ -86,7 +86,7 @@ TEST_F(DraftTableTest, NoTwoSegmentsGetTheSameBytes) {
   EXPECT_TRUE(reserve_segment(origin, {300, 1'000}));
 }
 
-TEST_F(DraftTableTest, OnlyABlockOfTheirSizeReturnsTheRateOfSegments) {
+TEST_F(DraftTableTest, BlockReturnsTheRateOfNoMoreSegmentBytesThanItHas) {
   constexpr std::size_t kListBytes = 500'000'000;
   std::uint8_t nonce = 0;
   const auto count_accepted_lists = [&](std::size_t block_list_bytes) {
@@ -94,13 +94,32 @@ TEST_F(DraftTableTest, OnlyABlockOfTheirSizeReturnsTheRateOfSegments) {
     for (int index = 0; index < 10; ++index) {
       const DraftOrigin origin = make_origin(1, ++nonce);
       accepted_count += reserve_segment(origin, {0, kListBytes});
-      table.complete_segments(origin.compute_draft_id(), block_list_bytes);
+      table.complete_draft(origin.compute_draft_id(), {.transaction_bytes = block_list_bytes});
       EXPECT_LE(table.get_total_bytes(), kDefaultMaxDraftBytes);
     }
     return accepted_count;
   };
   EXPECT_EQ(count_accepted_lists(kListBytes), 10);
-  EXPECT_EQ(count_accepted_lists(kListBytes - 1), 2);
+  EXPECT_EQ(count_accepted_lists(kListBytes / 2), 4);
+  now += 1min;
+  EXPECT_EQ(count_accepted_lists(1), 2);
+}
+
+TEST_F(DraftTableTest, DraftsThatBlocksUseHaveNoRateLimit) {
+  constexpr int kPartCount = 20;
+  for (std::uint8_t nonce = 0; nonce < 10; ++nonce) {
+    const DraftOrigin origin = make_origin(1, nonce);
+    ASSERT_EQ(reserve_parts(origin, kPartCount), kPartCount);
+    table.complete_draft(origin.compute_draft_id(), {.transaction_bytes = kPartCount * kPartBytes});
+  }
+}
+
+TEST_F(DraftTableTest, SmallBlockReturnsTheRateOfNoTinyPart) {
+  const DraftOrigin origin = make_origin(1);
+  ASSERT_EQ(reserve_parts(origin, 600, 1), 600);
+  for (int count = 0; count < 200; ++count)
+    table.complete_draft(origin.compute_draft_id(), {.transaction_bytes = 600});
+  EXPECT_EQ(reserve_parts(origin, 1, 1), 0);
 }
 
 TEST_F(DraftTableTest, SegmentsOfOneGibibyteFitAnyLimitAndNoDraftEvictsThem) {

@@ -45,7 +45,7 @@ struct Segments : testing::Test, FaultNetwork {
   Upload start_upload(const BlockPtr& parent = nullptr) {
     Upload upload = cut_block({.parent = parent.get()});
     upload.sequence_id =
-        engine.start_sequence(events.get_time(), upload.block->header.parent_id, {}).value();
+        engine.start_sequence(events.get_time(), {upload.block->header.parent_id}, {}).value();
     return upload;
   }
 
@@ -55,7 +55,8 @@ struct Segments : testing::Test, FaultNetwork {
     upload.block->header.stream_key = make_test_key(1).get_public_key();
     static_cast<SignedHeader&>(*upload.block) = sign_header(upload.block->header, make_test_key(0));
     upload.sequence_id =
-        engine.start_sequence(events.get_time(), upload.block->header.parent_id, *upload.block)
+        engine
+            .start_sequence(events.get_time(), {upload.block->header.parent_id, *upload.block}, {})
             .value();
     return upload;
   }
@@ -168,7 +169,7 @@ TEST_F(Segments, DoNotBypassAFullPublishWindow) {
     block = publish_in_segments(block);
     ASSERT_TRUE(events.run_until([&] { return producer.has_delivered(block); }, 1s));
   }
-  EXPECT_FALSE(engine.start_sequence(events.get_time(), block->block_id, {}));
+  EXPECT_FALSE(engine.start_sequence(events.get_time(), {block->block_id}, {}));
 }
 
 TEST_F(Segments, ServeBlocksInImmediateSuccession) {
@@ -201,7 +202,7 @@ TEST_F(Segments, FailedRequestFreesTheirMemoryAndItsRepetitionSucceeds) {
   send_segment(upload, 0);
   events.advance_time(1s);
   EXPECT_GT(receiver.get_status().draft_bytes, upload.block->header.get_list_bytes());
-  EXPECT_FALSE(engine.start_sequence(events.get_time(), upload.block->header.parent_id, {}));
+  EXPECT_FALSE(engine.start_sequence(events.get_time(), {upload.block->header.parent_id}, {}));
   engine.abandon_sequence(events.get_time(), upload.sequence_id);
   events.advance_time(1s);
   for (const FaultNode& node : correct_nodes) EXPECT_EQ(node.get_status().draft_bytes, 0U);
@@ -220,10 +221,10 @@ TEST_F(Segments, AnotherBlockOfTheSameTransactionsIsStreamedWhole) {
 
 TEST_F(Segments, RepeatedRequestStartsNoSequence) {
   const BlockPtr block = publish_in_segments();
-  EXPECT_FALSE(engine.start_sequence(events.get_time(), block->header.parent_id, {}));
+  EXPECT_FALSE(engine.start_sequence(events.get_time(), {block->header.parent_id}, {}));
   ASSERT_TRUE(run_until_delivered(block));
   EXPECT_FALSE(
-      receiver.get_engine().start_sequence(events.get_time(), block->header.parent_id, {}));
+      receiver.get_engine().start_sequence(events.get_time(), {block->header.parent_id}, {}));
 }
 
 TEST_F(Segments, PeerOfWireVersion2GetsNoneAndFetchesAsSoonAsAPeerHoldsTheBlock) {
@@ -233,7 +234,7 @@ TEST_F(Segments, PeerOfWireVersion2GetsNoneAndFetchesAsSoonAsAPeerHoldsTheBlock)
   receiver.connect_to_node(relay);
   events.advance_time(2s);
   EXPECT_FALSE(
-      relay.get_engine().start_sequence(events.get_time(), compute_chain_id(kTestChainName), {}));
+      relay.get_engine().start_sequence(events.get_time(), {compute_chain_id(kTestChainName)}, {}));
   const BlockPtr block = publish_in_segments();
   ASSERT_TRUE(events.run_until([&] { return relay.has_delivered(block); }, 3s));
   EXPECT_TRUE(
@@ -265,7 +266,7 @@ TEST_F(Segments, LedgersHeaderAuthorizesThemAndNoneOfTheirObjectsReachesWireVers
 TEST_F(Segments, HeaderThatAuthorizesNoneStartsNoSequence) {
   const BlockPtr block = make_test_block({});
   const auto start_sequence = [&](const SignedHeader& header) {
-    return engine.start_sequence(events.get_time(), block->header.parent_id, header);
+    return engine.start_sequence(events.get_time(), {block->header.parent_id, header}, {});
   };
   std::vector<Header> headers(4, block->header);
   headers[0].height = 2;
@@ -347,6 +348,115 @@ TEST_F(Segments, ThatContradictTheirSealLeaveTheBlockToTheFetch) {
   EXPECT_EQ(get_counters(receiver).composed_block_count, 0U);
 }
 
+/// The draft has the block's first transactions, of which the last kUnsentCount are in no part yet.
+struct DraftedSegments : Segments {
+  static constexpr std::size_t kDraftedCount = 3'000, kUnsentCount = 100;
+
+  DraftedSegments() {
+    append_range(0, kDraftedCount - 2 * kUnsentCount);
+    events.advance_time(3s);
+    append_range(kDraftedCount - 2 * kUnsentCount, kDraftedCount - kUnsentCount);
+    append_range(kDraftedCount - kUnsentCount, kDraftedCount);
+  }
+
+  void append_range(std::size_t begin, std::size_t end) {
+    const BlockPtr part = make_test_block(std::span(transactions).subspan(begin, end - begin));
+    engine.append_to_draft(events.get_time(), draft_id, begin, share_body(part));
+  }
+
+  std::optional<DraftId> continue_draft() {
+    return engine.start_sequence(events.get_time(), {block->header.parent_id, {}, draft_id}, {});
+  }
+
+  void send_remainder() {
+    ASSERT_EQ(continue_draft(), draft_id);
+    BlockBody remainder =
+        build_block_body(make_transaction_list(std::span(transactions).subspan(kDraftedCount)));
+    for (ListSegment& segment : cut_test_segments(remainder, kSegmentTransactionCount))
+      engine.send_segment(events.get_time(), draft_id, std::move(segment));
+  }
+
+  const DraftId draft_id = engine.create_draft(events.get_time(), 1, {});
+  const BlockPtr block = make_test_block(transactions);
+};
+
+TEST_F(DraftedSegments, ContinueTheirDraftBeforeTheHeaderExists) {
+  send_remainder();
+  events.advance_time(2s);
+  EXPECT_EQ(receiver.get_engine().read_draft(draft_id).get_transaction_count(),
+            transactions.size());
+  EXPECT_EQ(engine.get_draft(draft_id).get_transaction_count(), kDraftedCount);
+  producer.publish_block(block);
+  ASSERT_TRUE(run_until_delivered(block));
+  EXPECT_EQ(get_counters(receiver).composed_block_count, 1U);
+  EXPECT_EQ(receiver.store.finished_early_write_count, 1U);
+  events.advance_time(5s);
+  for (const FaultNode& node : correct_nodes) EXPECT_EQ(node.get_status().draft_bytes, 0U);
+}
+
+TEST_F(DraftedSegments, ImmediatePublicationCausesNoFetch) {
+  send_remainder();
+  producer.publish_block(block);
+  ASSERT_TRUE(run_until_delivered(block));
+  for (const FaultNode& node : correct_nodes)
+    EXPECT_EQ(get_counters(node).fetch_fallback_count, 0U);
+  EXPECT_EQ(get_counters(receiver).composed_block_count, 1U);
+}
+
+TEST_F(DraftedSegments, FailedRequestKeepsTheDraftsTransactionsForItsRepetition) {
+  send_remainder();
+  engine.abandon_sequence(events.get_time(), draft_id);
+  events.advance_time(1s);
+  EXPECT_FALSE(continue_draft());
+  EXPECT_EQ(engine.get_draft(draft_id).get_transaction_count(), kDraftedCount);
+  producer.publish_block(block);
+  ASSERT_TRUE(run_until_delivered(block));
+  EXPECT_EQ(get_counters(receiver).fetch_fallback_count, 0U);
+}
+
+TEST_F(DraftedSegments, AreNotStartedForAWholeListThatADeltaCanSupply) {
+  EXPECT_FALSE(
+      engine.start_sequence(events.get_time(), {block->header.parent_id}, cut_block().segments[0]));
+}
+
+TEST_F(DraftedSegments, SealNoOtherBlockOfTheirSize) {
+  send_remainder();
+  std::vector<Bytes> reordered = transactions;
+  std::swap(reordered[1], reordered[2]);
+  const BlockPtr other_block = make_test_block(reordered);
+  producer.publish_block(other_block);
+  ASSERT_TRUE(run_until_delivered(other_block));
+  EXPECT_EQ(get_counters(receiver).false_delta_count, 0U);
+}
+
+TEST_F(Segments, OfAWholeListAreMatchedWithADraftInAnotherOrder) {
+  std::vector<Bytes> drafted;
+  for (std::size_t index = 0; index < transactions.size(); index += 20)
+    drafted.insert(drafted.begin(), transactions[index]);
+  engine.append_to_draft(events.get_time(), engine.create_draft(events.get_time(), 1, {}), 0,
+                         share_body(make_test_block(drafted)));
+  events.advance_time(3s);
+  Upload upload = cut_block();
+  upload.sequence_id =
+      engine.start_sequence(events.get_time(), {upload.block->header.parent_id}, upload.segments[0])
+          .value();
+  for (std::size_t index = 0; index < upload.segments.size(); ++index) send_segment(upload, index);
+  producer.publish_block(upload.block);
+  ASSERT_TRUE(run_until_delivered(upload.block));
+  EXPECT_EQ(get_counters(receiver).composed_block_count, 1U);
+  EXPECT_EQ(receiver.missing_transaction_count, 0U);
+}
+
+TEST_F(Segments, CarryALargeBlockThatWasCompleteBeforeItsFirstSegment) {
+  const std::vector<Bytes> large_transactions =
+      make_random_transactions(random, kMaxWholeListBytes / 100'000 + 1, 100'000, 100'000);
+  fill_pools(large_transactions);
+  const BlockPtr block = make_test_block(large_transactions);
+  producer.publish_block(block);
+  ASSERT_TRUE(run_until_delivered(block, 10s));
+  EXPECT_EQ(get_counters(receiver).composed_block_count, 1U);
+}
+
 TEST(SegmentHeader, BlockHeaderAuthorizesOnlyItsOwnChainHeightAndStreamKey) {
   const BlockPtr block = make_test_block({}, {.extra = {1, 2}});
   const auto verify_object = [&](std::uint64_t height, std::uint64_t key_index,
@@ -377,6 +487,10 @@ TEST(SegmentHeader, OnlySegmentsAndBlocksMayExceedTheLimitsOfWireVersion2) {
   };
   EXPECT_NO_THROW(parse_object({.first_index = kCount, .segment = SegmentPosition{0, 5}}));
   EXPECT_THROW(parse_object({.first_index = kCount}), InputError);
+  EXPECT_THROW(parse_object({.first_index = kMaxTransactionCount,
+                             .segment = SegmentPosition{0, 5},
+                             .drafted_count = kMaxTransactionCount - 1}),
+               InputError);
 }
 
 TEST(SegmentHeader, RangeBeyondItsListIsMalformed) {

@@ -42,10 +42,10 @@ def get_counters(node):
 
 
 @contextlib.contextmanager
-def start_publish_request(producer, receiver, body):
+def start_publish_request(producer, receiver, body, query=""):
     """Sends half of body, and waits until the receiver has a segment."""
     with producer.open_connection() as connection:
-        connection.putrequest("POST", f"/v1/blocks?parent={CHAIN_ID}")
+        connection.putrequest("POST", f"/v1/blocks?parent={CHAIN_ID}{query}")
         connection.putheader("Authorization", f"Bearer {producer.token}")
         connection.putheader("Content-Length", len(body))
         connection.endheaders(body[: len(body) // 2])
@@ -68,6 +68,45 @@ def test_block_spreads_while_its_request_is_being_sent(node, start_receiver, tra
         process.stop()
         process.start()
         assert process.wait_for_transactions(block_id) == body
+
+
+def create_spread_draft(producer, transactions):
+    draft_id = producer.send_request("POST", "/v1/drafts?height=1").get_json(201)["draft_id"]
+    target = f"/v1/drafts/{draft_id}/transactions?first_index=0"
+    producer.send_request("POST", target, encode_list(transactions)).get_json()
+    return draft_id
+
+
+@pytest.mark.parametrize("drafted_count", [0, 1_001])
+def test_large_remainder_spreads_while_its_request_is_being_sent(
+    node, start_receiver, transactions, drafted_count
+):
+    receiver = start_receiver(node)
+    query = f"&draft={create_spread_draft(node, transactions[:drafted_count])}"
+    body = encode_list(transactions[drafted_count:])
+    with start_publish_request(node, receiver, body, query) as connection:
+        connection.send(body[len(body) // 2 :])
+        block_id = json.loads(connection.getresponse().read())["block_id"]
+    assert receiver.wait_for_transactions(block_id) == encode_list(transactions)
+    assert get_counters(receiver)["composed_block_count"] == 1
+    target = f"/v1/blocks?parent={CHAIN_ID}{query}"
+    assert node.send_request("POST", target, body).get_json(200)["block_id"] == block_id
+    receiver.stop()
+    receiver.start()
+    assert receiver.wait_for_transactions(block_id) == encode_list(transactions)
+
+
+def test_interrupted_remainder_can_be_repeated(node, start_receiver, transactions):
+    receiver = start_receiver(node)
+    query = f"&draft={create_spread_draft(node, transactions[:1_001])}"
+    body = encode_list(transactions[1_001:])
+    with start_publish_request(node, receiver, body, query):
+        pass
+    receiver.wait_for_status(draft_bytes=0)
+    response = node.send_request("POST", f"/v1/blocks?parent={CHAIN_ID}{query}", body)
+    block_id = response.get_json(201)["block_id"]
+    assert receiver.wait_for_transactions(block_id) == encode_list(transactions)
+    assert get_counters(receiver)["composed_block_count"] == 1
 
 
 def test_interrupted_request_leaves_nothing_and_can_be_repeated(node, start_receiver, transactions):

@@ -58,6 +58,7 @@ class FaultNode final : Connector, JobRunner, EngineObserver {
   std::multimap<std::size_t, std::string> bans;
   std::size_t reported_refusal_count = 0;
   std::size_t false_match_count = 0;
+  std::size_t missing_transaction_count = 0;
 
  private:
   class FilteringTransport;
@@ -71,6 +72,7 @@ class FaultNode final : Connector, JobRunner, EngineObserver {
   void close_link(LinkId link_id) override;
   void handle_ban(TimePoint now, const PeerInfo& peer, std::string_view reason) override;
   void handle_block_summary(const BlockSummary& summary) override {
+    missing_transaction_count += summary.assembly.missing_transaction_count;
     false_match_count += summary.assembly.false_match_count;
   }
   void handle_refusal(TimePoint, const SignedHeader&, RefusalReason) override {
